@@ -54,6 +54,8 @@ type links struct {
 	history           []submission
 	payloadShift      uint32
 	payloadShiftUntil time.Duration
+	// payloadConnection got the latest request for a payload frame.
+	payloadConnection *connection
 	// claimedHeight is a height that a worker has claimed since claimTime.
 	claimedHeight uint64
 	claimTime     time.Duration
@@ -201,7 +203,10 @@ func (l *links) sendShares(header protocol.SubmissionHeader, shares [ledger.Grou
 			node.ReleaseBuffer(shares[group])
 			continue
 		}
-		header.NeedsPayload = group == payloadGroup
+		header.NeedsPayload, header.ResendHeight = group == payloadGroup, 0
+		if header.NeedsPayload && w.connection != l.payloadConnection {
+			l.payloadConnection, header.ResendHeight = w.connection, l.chain.getState().blockHeight+1
+		}
 		frame := node.Frame{Kind: protocol.KindSubmission, Prefix: protocol.EncodeHeader(header), Body: shares[group], IsPooled: true}
 		sent.UploadBytes += frame.Size()
 		w.connection.sendSubmission(frame, header.Round, now)

@@ -46,6 +46,9 @@ type SubmissionHeader struct {
 	ConfigurationSequence uint64
 	// NeedsPayload asks this worker for the round's payload frame.
 	NeedsPayload bool
+	// ResendHeight is 0, or the first block that the member lacks when it starts to
+	// take payload frames from this connection.
+	ResendHeight uint64
 }
 
 // Report is the part of a summary frame that is specific to one member.
@@ -68,7 +71,7 @@ type Report struct {
 // The encoded sizes of the fixed-layout headers.
 const (
 	WelcomeSize          = 17
-	SubmissionHeaderSize = 17
+	SubmissionHeaderSize = 25
 	ReportSize           = 41
 )
 

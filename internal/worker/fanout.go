@@ -17,6 +17,8 @@ const maxQueuedBlockCount = 3
 // fanout is the state of the frames that go down to members.
 type fanout struct {
 	queue []delivery
+	// retained are the latest released blocks, oldest first.
+	retained []delivery
 	// reportedRound is the highest round whose outcome members have been sent.
 	reportedRound uint64
 	// hasSentLateBlock is true if a block has been sent since that report.
@@ -81,6 +83,7 @@ func (w *Worker) releaseFrames(now time.Time) {
 	for len(w.fanout.queue) > 0 && !now.Before(w.fanout.queue[0].releaseTime) {
 		w.sendDelivery(w.fanout.queue[0])
 		w.options.Recorder.RecordStage(telemetry.StageRelease, w.identity.Configuration, w.fanout.queue[0].round)
+		w.fanout.retainDelivery(w.fanout.queue[0])
 		w.fanout.queue = w.fanout.queue[1:]
 	}
 	if round := protocol.GetOverdueRound(w.identity.Configuration, now); round > w.fanout.reportedRound {
@@ -113,6 +116,7 @@ func (w *Worker) sendDelivery(d delivery) {
 			ArrivalTime:     session.arrivalTime.UnixNano(),
 			SubmissionRound: session.header.Round,
 		}
+		session.resendBlocks(w.fanout.retained, report)
 		if isReport {
 			report.Round, report.Outcome = w.selectOutcome(d.round, session.member)
 			session.isUnanswered = false

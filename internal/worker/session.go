@@ -21,6 +21,8 @@ type Session struct {
 	index int
 	// openTime is monotonic.
 	openTime time.Duration
+	// resentHeight is the highest block that resendBlocks has sent.
+	resentHeight uint64
 
 	// The fields below describe the latest submission. arrivalRound is header.Round
 	// limited to the rounds that were current or open at arrivalTime.

@@ -61,7 +61,7 @@ func ListSamples(chain *ledgertest.Chain) []Sample {
 	blocks := [][]byte{must.Get(chain.Blocks[0].MarshalBinary()), must.Get(chain.Blocks[1].MarshalBinary())}
 	sendTime := chain.Genesis.Configuration.RoundStart(Round).UnixNano()
 	report := protocol.Report{SendTime: sendTime, Height: 1, ArrivalTime: sendTime - 1, SubmissionRound: Round, Round: Round - 1, Outcome: protocol.OutcomeAccepted}
-	submission := protocol.SubmissionHeader{Round: Round, ConfigurationSequence: 2, NeedsPayload: true}
+	submission := protocol.SubmissionHeader{Round: Round, ConfigurationSequence: 2, NeedsPayload: true, ResendHeight: 3}
 	return append([]Sample{
 		{"Welcome", protocol.KindWelcome, protocol.EncodeHeader(protocol.Welcome{SendTime: sendTime, Height: 2, IsConfirmed: true})},
 		{"Submission", protocol.KindSubmission, append(protocol.EncodeHeader(submission), "share"...)},
