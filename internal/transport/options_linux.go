@@ -35,8 +35,8 @@ func (s *socket) raiseLowWaterMark() error {
 	return setOption(s.raw, "SO_RCVLOWAT", unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterMark)
 }
 
-// restoreReceiveOptions sets two options that the kernel overwrites. A delayed ACK
-// would leave at the next read. The calls fail only on a closed socket.
+// restoreReceiveOptions sets two options that the kernel overwrites. The calls fail
+// only on a closed socket.
 func (s *socket) restoreReceiveOptions() {
 	_ = setOption(s.raw, "TCP_WINDOW_CLAMP", unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, windowClamp)
 	_ = setOption(s.raw, "TCP_QUICKACK", unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)

@@ -37,6 +37,7 @@ type socket struct {
 
 	// The reader goroutine owns these fields.
 	readCallback    func(descriptor uintptr) bool // readAvailable, bound once
+	polledReader    polledReader
 	readError       error
 	input           *[]byte
 	unread          []byte // part of input
@@ -110,7 +111,7 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 	input := acquireScratch(readBufferSize)
 	read := syscall.Read
 	if s.polling != nil {
-		read = readNonblocking
+		read = s.polledReader.readInput
 	}
 	count, err := read(int(descriptor), *input)
 	for errors.Is(err, syscall.EINTR) {

@@ -11,16 +11,54 @@ import (
 // give the processor to another goroutine in the middle of a flush, and its monitor
 // thread would wake every 20 microseconds afterwards.
 
-func readNonblocking(descriptor int, buffer []byte) (int, error) {
-	return transferNonblocking(unix.SYS_READ, descriptor, buffer)
+// polledReader leaves the last byte that it has returned in the kernel's receive queue.
+// Linux sends a delayed ACK when a read empties that queue, which would show the time
+// of the read. Closing a socket with such a byte sends RST instead of FIN.
+type polledReader struct {
+	retainedCount int // 0 or 1
+}
+
+// readInput is like a nonblocking syscall.Read. buffer has at least 2 bytes.
+func (r *polledReader) readInput(descriptor int, buffer []byte) (int, error) {
+	count, err := receiveNonblocking(descriptor, buffer, unix.MSG_PEEK)
+	if count == 0 {
+		return 0, err
+	}
+	if start := r.retainedCount; count > start {
+		if _, err := receiveNonblocking(descriptor, buffer[:count-1], unix.MSG_TRUNC); err != nil {
+			return 0, err
+		}
+		r.retainedCount = 1
+		return copy(buffer, buffer[start:count]), nil
+	}
+	if !hasPeerClosed(descriptor) {
+		return 0, unix.EAGAIN
+	}
+	// The retained byte precedes the end of the stream or the error.
+	if _, err := receiveNonblocking(descriptor, buffer[:count], unix.MSG_TRUNC); err != nil {
+		return 0, err
+	}
+	r.retainedCount = 0
+	return r.readInput(descriptor, buffer)
+}
+
+// hasPeerClosed reports whether the socket has received FIN or has failed.
+func hasPeerClosed(descriptor int) bool {
+	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}, unix.Timespec{}
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return request.Revents != 0
+}
+
+func receiveNonblocking(descriptor int, buffer []byte, flags uintptr) (int, error) {
+	return transferNonblocking(unix.SYS_RECVFROM, descriptor, buffer, flags)
 }
 
 func writeNonblocking(descriptor int, data []byte) (int, error) {
-	return transferNonblocking(unix.SYS_WRITE, descriptor, data)
+	return transferNonblocking(unix.SYS_WRITE, descriptor, data, 0)
 }
 
-func transferNonblocking(callNumber uintptr, descriptor int, buffer []byte) (int, error) {
-	count, _, errno := unix.RawSyscall(callNumber, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+func transferNonblocking(callNumber uintptr, descriptor int, buffer []byte, flags uintptr) (int, error) {
+	count, _, errno := unix.RawSyscall6(callNumber, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -7,7 +7,13 @@ import (
 	"time"
 )
 
-var readNonblocking, writeNonblocking = syscall.Read, syscall.Write
+var writeNonblocking = syscall.Write
+
+type polledReader struct{}
+
+func (polledReader) readInput(descriptor int, buffer []byte) (int, error) {
+	return syscall.Read(descriptor, buffer)
+}
 
 // sleepThread returns immediately, so its caller spins.
 func sleepThread(time.Duration) {}

@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"meridian.example/meridian/internal/testutil"
+)
+
+func openPolledSocket(t *testing.T) (s *socket, peer *net.TCPConn) {
+	listener, host := listenTCP(t), NewShapedHost()
+	t.Cleanup(host.Close)
+	s, err := newSocket(dialTCP(t, listener.Addr().String()).(*net.TCPConn))
+	testutil.RequireSuccess(t, err)
+	accepted, err := listener.Accept()
+	testutil.RequireSuccess(t, errors.Join(err, s.enablePolling(host), s.SetReadDeadline(time.Now().Add(testTimeout))))
+	t.Cleanup(func() { accepted.Close() })
+	return s, accepted.(*net.TCPConn)
+}
+
+func getSentSegmentCount(t *testing.T, s *socket) (count uint32) {
+	testutil.RequireSuccess(t, s.raw.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		testutil.RequireSuccess(t, err)
+		count = info.Segs_out
+	}))
+	return count
+}
+
+func TestPolledReadSendsNoAcknowledgment(t *testing.T) {
+	// Linux delays its ACKs after 16 small segments.
+	const segmentCount = 200
+	s, peer := openPolledSocket(t)
+	s.restoreReceiveOptions()
+	var sentCount uint32
+	for value := range byte(segmentCount) {
+		_, err := peer.Write([]byte{value})
+		testutil.RequireSuccess(t, err)
+		previousCount, buffer := getSentSegmentCount(t, s), make([]byte, 2)
+		if count, err := s.Read(buffer); count != 1 || buffer[0] != value {
+			t.Fatalf("Read returned %v and error %v, expected [%d]", buffer[:count], err, value)
+		}
+		sentCount += getSentSegmentCount(t, s) - previousCount
+	}
+	// The kernel's timer can expire during a read.
+	if sentCount > segmentCount/4 {
+		t.Errorf("%d ACKs left during %d reads", sentCount, segmentCount)
+	}
+}
+
+func TestPolledReadReportsCloseAfterAllInput(t *testing.T) {
+	for lingerSeconds, expected := range map[int]error{-1: io.EOF, 0: unix.ECONNRESET} {
+		s, peer := openPolledSocket(t)
+		buffer := make([]byte, 4)
+		_, writeErr := peer.Write([]byte("ab"))
+		_, readErr := io.ReadFull(s, buffer[:2])
+		testutil.RequireSuccess(t, errors.Join(writeErr, readErr))
+		_, writeErr = peer.Write([]byte("cd"))
+		testutil.RequireSuccess(t, errors.Join(writeErr, peer.SetLinger(lingerSeconds), peer.Close()))
+		if _, err := io.ReadFull(s, buffer[2:]); string(buffer) != "abcd" {
+			t.Fatalf("input is %q with error %v, expected abcd", buffer, err)
+		}
+		if _, err := s.Read(buffer); !errors.Is(err, expected) {
+			t.Errorf("error is %v, expected %v", err, expected)
+		}
+	}
+}
