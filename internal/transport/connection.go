@@ -27,15 +27,20 @@ type connection struct {
 	writer    sync.WaitGroup
 	// shaper is nil unless the connection is a periodic one of a ShapedHost.
 	shaper *ShapedHost
+	// usesSharedWriters is true for accepted connections and for unshaped periodic ones.
+	usesSharedWriters bool
 
-	mutex      sync.Mutex
-	socket     *socket
-	stream     *tls.Conn // nil until the handshake is complete
-	queue      []node.Frame
-	spareQueue []node.Frame // empty; the writer exchanges it with queue
-	isWriting  bool
+	mutex     sync.Mutex
+	socket    *socket
+	stream    *tls.Conn // nil until the handshake is complete
+	queue     []node.Frame
+	isWriting bool
 	// The totals cover queue and the batch that the writer holds.
 	frameCount, byteCount, maxFrameSize int
+
+	// The writer owns these fields. batch is empty between two batches.
+	batch          []node.Frame
+	batchByteCount int
 }
 
 func newConnection(parent context.Context) *connection {
@@ -132,6 +137,8 @@ func (c *connection) startWriter() {
 	case c.stream == nil || c.isWriting || len(c.queue) == 0:
 	case c.shaper != nil:
 		c.shaper.addPending(c)
+	case c.usesSharedWriters:
+		sharedWriters.addConnection(c)
 	default:
 		c.isWriting = true
 		c.writer.Add(1)
@@ -139,54 +146,102 @@ func (c *connection) startWriter() {
 	}
 }
 
-func (c *connection) drainQueue() {
+// stageBatch makes the caller the connection's writer and encrypts the queue, unless
+// that could block. If it reports true, the caller must call resumeWriter.
+func (c *connection) stageBatch() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil || c.isWriting || len(c.queue) == 0 {
+		return false
+	}
+	c.isWriting = true
+	c.writer.Add(1)
+	if sumWireSizes(c.queue) <= maxScratchSize {
+		c.takeBatch()
+		c.encryptBatch()
+	}
+	return true
+}
+
+// resumeWriter ends the work of stageBatch. A goroutine writes any remainder.
+func (c *connection) resumeWriter() {
+	if len(c.batch) == 0 || !c.socket.endWrittenBatch() {
+		go c.runWriter()
+		return
+	}
 	defer c.writer.Done()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.queue) > 0 && c.ctx.Err() == nil {
-		batch, byteCount := c.takeBatch()
-		c.mutex.Unlock()
-		c.finishBatch(batch, byteCount, c.encryptBatch(batch))
-		c.mutex.Lock()
-	}
-	c.isWriting, c.maxFrameSize = false, 0
+	c.releaseBatch()
+	c.stopWriter()
 }
 
-// takeBatch empties the queue. It requires mutex.
-func (c *connection) takeBatch() (batch []node.Frame, byteCount int) {
-	batch, c.queue = c.queue, c.spareQueue
-	return batch, c.byteCount
-}
-
-// finishBatch writes the output of encryptBatch, which returned err, and releases batch.
-func (c *connection) finishBatch(batch []node.Frame, byteCount int, err error) {
-	if err == nil {
-		err = c.socket.endBatch()
-	}
-	if err != nil {
-		c.cancel(err)
-	}
-	releaseFrames(batch)
-	clear(batch)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.spareQueue = batch[:0]
-	c.frameCount -= len(batch)
-	c.byteCount -= byteCount
-}
-
-func (c *connection) encryptBatch(batch []node.Frame) error {
-	wireSize := 0
-	for _, frame := range batch {
-		wireSize += GetWireSize(frame.Size())
-	}
-	c.socket.beginBatch(wireSize)
-	for _, frame := range batch {
-		if err := writeFrame(c.stream, frame); err != nil {
-			return err
+// drainQueue writes any staged batch and then the queue, and can block.
+func (c *connection) drainQueue() {
+	defer c.writer.Done()
+	for hasBatch := len(c.batch) > 0 || c.encryptNextBatch(); hasBatch; hasBatch = c.encryptNextBatch() {
+		if err := c.socket.endBatch(); err != nil {
+			c.cancel(err)
 		}
 	}
-	return nil
+}
+
+// encryptNextBatch reports false, and stops the writer, if there is nothing to write.
+func (c *connection) encryptNextBatch() bool {
+	c.mutex.Lock()
+	c.releaseBatch()
+	if len(c.queue) == 0 || c.ctx.Err() != nil {
+		c.stopWriter()
+		c.mutex.Unlock()
+		return false
+	}
+	c.takeBatch()
+	c.mutex.Unlock()
+	c.encryptBatch()
+	return true
+}
+
+// stopWriter schedules the frames that were queued during the write. It requires mutex.
+func (c *connection) stopWriter() {
+	c.isWriting = false
+	if len(c.queue) == 0 {
+		c.maxFrameSize = 0
+	} else if c.ctx.Err() == nil {
+		c.startWriter()
+	}
+}
+
+// takeBatch moves the queue to batch. It requires mutex.
+func (c *connection) takeBatch() {
+	c.batch, c.queue, c.batchByteCount = c.queue, c.batch, c.byteCount
+}
+
+// releaseBatch requires mutex.
+func (c *connection) releaseBatch() {
+	c.frameCount -= len(c.batch)
+	c.byteCount -= c.batchByteCount
+	clear(c.batch)
+	c.batch = c.batch[:0]
+}
+
+// encryptBatch passes batch to the socket, and releases its bodies while they are in
+// the CPU cache. An error closes the connection.
+func (c *connection) encryptBatch() {
+	defer releaseFrames(c.batch)
+	c.socket.beginBatch(sumWireSizes(c.batch))
+	for _, frame := range c.batch {
+		if err := writeFrame(c.stream, frame); err != nil {
+			c.cancel(err)
+			return
+		}
+	}
+}
+
+func sumWireSizes(frames []node.Frame) (size int) {
+	for _, frame := range frames {
+		size += GetWireSize(frame.Size())
+	}
+	return size
 }
 
 func releaseFrames(frames []node.Frame) {

@@ -4,7 +4,7 @@
 // A connection has three layers. connection.go holds the send queue and the life
 // cycle, frame.go converts between frames and the TLS byte stream, and socket.go
 // batches the system calls below TLS. An idle connection has one goroutine, the
-// reader. A writer goroutine exists only while frames are queued.
+// reader. Writers are shared (writers.go), or exist only while frames are queued.
 package transport
 
 import (
@@ -68,6 +68,7 @@ func (h *Host) WallTime() time.Time { return time.Now().Round(0) }
 // handshake first, so a server's refusal arrives as the cause of HandleClose.
 func (h *Host) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
 	c := newConnection(h.ctx)
+	c.usesSharedWriters = endpoint.IsPeriodic
 	h.startConnection(c, handler, func() error { return h.connect(c, endpoint) })
 	return c
 }

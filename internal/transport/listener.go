@@ -93,6 +93,7 @@ func (l *Listener) acceptConnections() {
 			continue
 		}
 		incoming := &registration{connection: newConnection(l.ctx)}
+		incoming.connection.usesSharedWriters = true
 		for !l.registry.addHandshake(incoming, time.Now()) {
 			if !l.waitForRetry() {
 				tcp.Close()

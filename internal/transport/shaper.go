@@ -90,9 +90,9 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
 
 	var sockets []*socket
 	for _, c := range connections {
-		if resumeWriter := c.stageBatch(); resumeWriter != nil {
+		if c.stageBatch() {
 			sockets = append(sockets, c.socket)
-			defer func() { go resumeWriter() }()
+			defer c.resumeWriter()
 		}
 	}
 	rand.Shuffle(len(sockets), func(i, j int) { sockets[i], sockets[j] = sockets[j], sockets[i] })
@@ -115,26 +115,5 @@ func (h *ShapedHost) waitUntil(deadline time.Duration) {
 		if remaining > spinDuration {
 			sleepThread(remaining - spinDuration)
 		}
-	}
-}
-
-// stageBatch makes the caller the connection's writer and encrypts the queue. It
-// returns the function that writes the remainder, or nil if there is nothing to write.
-func (c *connection) stageBatch() (resumeWriter func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.ctx.Err() != nil || c.isWriting || len(c.queue) == 0 {
-		return nil
-	}
-	c.isWriting = true
-	c.writer.Add(1)
-	if c.byteCount > maxScratchSize/2 {
-		return c.runWriter // Encrypting more than one output buffer could block.
-	}
-	batch, byteCount := c.takeBatch()
-	err := c.encryptBatch(batch)
-	return func() {
-		c.finishBatch(batch, byteCount, err)
-		c.drainQueue()
 	}
 }

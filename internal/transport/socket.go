@@ -22,7 +22,7 @@ const (
 	minTransferRate     = 64 << 10 // bytes per second
 )
 
-var errUnscheduledWrite = errors.New("a periodic connection writes no TLS message outside its schedule")
+var errUnscheduledWrite = errors.New("an established connection writes no TLS message other than its frames")
 
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 2}
 
@@ -31,9 +31,10 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interv
 // only while that buffer contains data.
 type socket struct {
 	*net.TCPConn
-	raw         syscall.RawConn
-	baseTimeout time.Duration
-	polling     *pollSchedule // nil unless input is polled; constant after the handshake
+	raw             syscall.RawConn
+	baseTimeout     time.Duration
+	polling         *pollSchedule // nil unless input is polled; constant after the handshake
+	isAuthenticated bool          // constant after the handshake
 
 	// The reader goroutine owns these fields.
 	readCallback    func(descriptor uintptr) bool // readAvailable, bound once
@@ -42,7 +43,6 @@ type socket struct {
 	input           *[]byte
 	unread          []byte // part of input
 	records         recordScanner
-	isAuthenticated bool
 	handshakeSize   int
 	isInsideFrame   bool
 	bodySize        int
@@ -52,6 +52,7 @@ type socket struct {
 	writeMutex sync.Mutex
 	output     *[]byte // nil outside a batch
 	outputSize int
+	isSplit    bool // the batch exceeds output
 }
 
 func newSocket(tcp *net.TCPConn) (*socket, error) {
@@ -109,7 +110,7 @@ func (s *socket) fillInput() error {
 // readAvailable reports false if the read would block.
 func (s *socket) readAvailable(descriptor uintptr) bool {
 	input := acquireScratch(readBufferSize)
-	read := syscall.Read
+	read := readNonblocking
 	if s.polling != nil {
 		read = s.polledReader.readInput
 	}
@@ -158,7 +159,7 @@ func (s *socket) setReadDeadline(deadline time.Time) {
 func (s *socket) beginBatch(wireSize int) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.output = acquireScratch(min(wireSize, maxScratchSize))
+	s.output, s.isSplit = acquireScratch(min(wireSize, maxScratchSize)), wireSize > maxScratchSize
 }
 
 func (s *socket) endBatch() error {
@@ -170,12 +171,25 @@ func (s *socket) endBatch() error {
 	return err
 }
 
-// Write adds data to the current batch. Outside a batch it writes immediately.
+// endWrittenBatch ends the batch and reports true, unless some of it is unwritten.
+func (s *socket) endWrittenBatch() bool {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.outputSize == 0 {
+		releaseScratch(s.output)
+		s.output = nil
+	}
+	return s.output == nil
+}
+
+// Write adds data to the current batch. During the handshake it writes immediately.
+// Afterwards it blocks only within a split batch.
 func (s *socket) Write(data []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.output == nil && s.polling != nil {
-		// An immediate reply to a key update would let the peer measure the load.
+	if s.output == nil && s.isAuthenticated {
+		// An immediate reply to a key update would let the peer measure the load, or
+		// block a shared writer by not reading that reply.
 		return 0, errUnscheduledWrite
 	}
 	if s.output == nil {
@@ -186,6 +200,9 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.outputSize += count
 		if remainder = remainder[count:]; len(remainder) == 0 {
 			return len(data), nil
+		}
+		if !s.isSplit {
+			return 0, errUnscheduledWrite
 		}
 		if err := s.flushOutput(); err != nil {
 			return 0, err

@@ -53,6 +53,10 @@ func receiveNonblocking(descriptor int, buffer []byte, flags uintptr) (int, erro
 	return transferNonblocking(unix.SYS_RECVFROM, descriptor, buffer, flags)
 }
 
+func readNonblocking(descriptor int, buffer []byte) (int, error) {
+	return receiveNonblocking(descriptor, buffer, 0)
+}
+
 func writeNonblocking(descriptor int, data []byte) (int, error) {
 	return transferNonblocking(unix.SYS_WRITE, descriptor, data, 0)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-var writeNonblocking = syscall.Write
+var readNonblocking, writeNonblocking = syscall.Read, syscall.Write
 
 type polledReader struct{}
 

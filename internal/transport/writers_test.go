@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"runtime"
+	"sync"
+	"testing"
+
+	"meridian.example/meridian/internal/node"
+)
+
+func TestFullSocketBufferDoesNotBlockSharedWriters(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // One shared writer serves all connections.
+	const frameCount, bodySize = 24, maxScratchSize / 2
+	accepted := make(chan node.Connection, 1)
+	server := startServer(t, newAcceptor(func(c node.Connection) (node.Handler, error) {
+		accepted <- c
+		return newHandler(nil), nil
+	}))
+	host, resumed, bodies := NewHost(), make(chan struct{}), make(chan []byte, frameCount)
+	defer host.Close()
+	resumeReader := sync.OnceFunc(func() { close(resumed) })
+	defer resumeReader()
+	host.Dial(node.Endpoint{Address: server.Address(), LocalKey: clientKey}, newHandler(func(_ node.Kind, body []byte) error {
+		<-resumed
+		bodies <- body
+		return nil
+	}))
+	toPaused := receiveValue(t, accepted).(*connection)
+	if err := toPaused.socket.SetWriteBuffer(64 << 10); err != nil {
+		t.Fatal(err)
+	}
+	active := dialServer(t, server.Address(), clientKey)
+	toActive := receiveValue(t, accepted)
+	for index := range byte(frameCount) {
+		toPaused.Send(node.Frame{Body: bytes.Repeat([]byte{index}, bodySize)})
+		toActive.Send(node.Frame{})
+		receiveValue(t, active.frames)
+	}
+	resumeReader()
+	for index := range byte(frameCount) {
+		if !bytes.Equal(receiveValue(t, bodies), bytes.Repeat([]byte{index}, bodySize)) {
+			t.Fatalf("frame %d of the paused reader differs", index)
+		}
+	}
+}
+
+// crypto/tls answers a key update on the reader goroutine while it holds its write lock.
+func TestTLSRepliesAreRefused(t *testing.T) {
+	client := dialServer(t, startServer(t, newEchoAcceptor()).Address(), clientKey)
+	client.requireEcho(t)
+	c := client.Connection.(*connection)
+	c.writer.Wait()
+	if _, err := c.socket.Write([]byte{0}); !errors.Is(err, errUnscheduledWrite) {
+		t.Errorf("error outside a batch is %v, expected errUnscheduledWrite", err)
+	}
+	c.socket.beginBatch(64)
+	if _, err := c.socket.Write(make([]byte, 65)); !errors.Is(err, errUnscheduledWrite) {
+		t.Errorf("error beyond the size of a batch is %v, expected errUnscheduledWrite", err)
+	}
+}
