@@ -7,7 +7,8 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/gtank/ristretto255"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"meridian.example/meridian/internal/parallel"
 )
@@ -27,12 +28,12 @@ const (
 type Batch struct {
 	context     Context
 	ciphertexts [][]byte
-	ephemerals  []*ristretto255.Element
+	ephemerals  []*curve.RistrettoPoint
 	// digest commits to context and ciphertexts.
 	digest []byte
 	// encodedShares[group] is nil until shares[group] is verified.
 	encodedShares [groupCount][]byte
-	shares        [groupCount][]*ristretto255.Element
+	shares        [groupCount][]*curve.RistrettoPoint
 }
 
 // GetSharesSize returns the size of one group's encoded shares for a batch of
@@ -49,7 +50,7 @@ func NewBatch(c Context, ciphertexts [][]byte) (*Batch, error) {
 		return nil, errMissingKey
 	}
 	copies := make([][]byte, len(ciphertexts))
-	ephemerals, err := decodeElements(len(ciphertexts), func(index int) (*ristretto255.Element, error) {
+	ephemerals, err := decodeElements(len(ciphertexts), func(index int) (*curve.RistrettoPoint, error) {
 		ephemeral, err := decodeVerifiedEphemeral(c, ciphertexts[index])
 		if err == nil {
 			copies[index] = bytes.Clone(ciphertexts[index])
@@ -72,13 +73,13 @@ func (b *Batch) CreateShares(group int, key *SecretKey) ([]byte, error) {
 	if key == nil || !key.publicKey.hasSameElement(b.context.Key.publicKeys[group]) {
 		return nil, fmt.Errorf("envelope: key is not the secret key of group %d", group)
 	}
-	shares := make([]*ristretto255.Element, len(b.ephemerals))
+	shares := make([]*curve.RistrettoPoint, len(b.ephemerals))
 	size := GetSharesSize(len(shares))
 	encoded := make([]byte, size-proofSize, size)
 	encoded[0] = formatVersion
 	parallel.ForEach(len(shares), func(index int) {
-		shares[index] = ristretto255.NewElement().ScalarMult(key.scalar, b.ephemerals[index])
-		copy(getEncodedShare(encoded, index), shares[index].Encode(nil))
+		shares[index] = curve.NewRistrettoPoint().Mul(b.ephemerals[index], key.scalar)
+		copy(getEncodedShare(encoded, index), appendElement(nil, shares[index]))
 	})
 	transcript := b.computeSharesTranscript(group, encoded)
 	equality := statement{transcript: transcript, base: computeWeightedSum(transcript, b.ephemerals)}
@@ -104,11 +105,11 @@ func (b *Batch) AddShares(group int, encoded []byte) error {
 	return nil
 }
 
-func (b *Batch) decodeVerifiedShares(group int, encoded []byte) ([]*ristretto255.Element, error) {
+func (b *Batch) decodeVerifiedShares(group int, encoded []byte) ([]*curve.RistrettoPoint, error) {
 	if err := checkFormat(encoded, GetSharesSize(len(b.ephemerals))); err != nil {
 		return nil, err
 	}
-	shares, err := decodeElements(len(b.ephemerals), func(index int) (*ristretto255.Element, error) {
+	shares, err := decodeElements(len(b.ephemerals), func(index int) (*curve.RistrettoPoint, error) {
 		return decodeElement(getEncodedShare(encoded, index))
 	})
 	if err != nil {
@@ -141,7 +142,7 @@ func (b *Batch) Decrypt() []Plaintext {
 	}
 	plaintexts := make([]Plaintext, len(b.ciphertexts))
 	parallel.ForEach(len(plaintexts), func(index int) {
-		shared := ristretto255.NewElement()
+		shared := curve.NewRistrettoPoint()
 		for _, shares := range b.shares {
 			shared.Add(shared, shares[index])
 		}
@@ -171,8 +172,8 @@ func getEncodedShare(encoded []byte, index int) []byte {
 
 // decodeElements calls decode in parallel for every index below count, and
 // reports the error with the lowest index.
-func decodeElements(count int, decode func(index int) (*ristretto255.Element, error)) ([]*ristretto255.Element, error) {
-	elements, errs := make([]*ristretto255.Element, count), make([]error, count)
+func decodeElements(count int, decode func(index int) (*curve.RistrettoPoint, error)) ([]*curve.RistrettoPoint, error) {
+	elements, errs := make([]*curve.RistrettoPoint, count), make([]error, count)
 	parallel.ForEach(count, func(index int) { elements[index], errs[index] = decode(index) })
 	for index, err := range errs {
 		if err != nil {
@@ -184,26 +185,26 @@ func decodeElements(count int, decode func(index int) (*ristretto255.Element, er
 
 // computeWeightedSum returns the sum of computeWeight(transcript, index) *
 // elements[index], in variable time. Chunking does not affect the result.
-func computeWeightedSum(transcript []byte, elements []*ristretto255.Element) *ristretto255.Element {
+func computeWeightedSum(transcript []byte, elements []*curve.RistrettoPoint) *curve.RistrettoPoint {
 	chunkLength := min(max(len(elements)/runtime.GOMAXPROCS(0)+1, minChunkLength), maxChunkLength)
 	chunks := slices.Collect(slices.Chunk(elements, chunkLength))
-	partialSums := make([]*ristretto255.Element, len(chunks))
+	partialSums := make([]*curve.RistrettoPoint, len(chunks))
 	parallel.ForEach(len(chunks), func(chunkIndex int) {
-		weights := make([]*ristretto255.Scalar, len(chunks[chunkIndex]))
+		weights := make([]*scalar.Scalar, len(chunks[chunkIndex]))
 		for offset := range weights {
 			weights[offset] = computeWeight(transcript, chunkIndex*chunkLength+offset)
 		}
-		partialSums[chunkIndex] = ristretto255.NewElement().VarTimeMultiScalarMult(weights, chunks[chunkIndex])
+		partialSums[chunkIndex] = curve.NewRistrettoPoint().MultiscalarMulVartime(weights, chunks[chunkIndex])
 	})
-	sum := ristretto255.NewElement()
+	sum := curve.NewRistrettoPoint()
 	for _, partialSum := range partialSums {
 		sum.Add(sum, partialSum)
 	}
 	return sum
 }
 
-func computeWeight(transcript []byte, index int) *ristretto255.Scalar {
+func computeWeight(transcript []byte, index int) *scalar.Scalar {
 	digest := computeHash("weight", transcript, binary.BigEndian.AppendUint32(nil, uint32(index)))
 	clear(digest[weightSize:])
-	return ristretto255.NewScalar().FromUniformBytes(digest)
+	return reduceScalar(digest)
 }

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gtank/ristretto255"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"meridian.example/meridian/internal/must"
 )
@@ -79,7 +80,7 @@ func TestTwoGroupsCannotDecrypt(t *testing.T) {
 	ciphertexts, _ := f.encryptEntries(1)
 	for missingGroup := range groupCount {
 		batch, _ := f.createAllShares(ciphertexts)
-		batch.shares[missingGroup][0] = ristretto255.NewElement()
+		batch.shares[missingGroup][0] = curve.NewRistrettoPoint()
 		if len(batch.Decrypt()) != 0 {
 			t.Errorf("the entry was decrypted without the share of group %d", missingGroup)
 		}
@@ -128,26 +129,26 @@ func TestAddSharesRejectsFalseSharesOfKeyHolder(t *testing.T) {
 	ciphertexts, _ := f.encryptEntries(2)
 	batch, shares := f.createAllShares(ciphertexts)
 	honestShares, honestPrefix := batch.shares[0], shares[0][:len(shares[0])-proofSize]
-	addOffsetShares := func(offsets ...*ristretto255.Scalar) error {
+	addOffsetShares := func(offsets ...*scalar.Scalar) error {
 		encoded := bytes.Clone(honestPrefix)
 		for index, offset := range offsets {
-			share := ristretto255.NewElement().ScalarBaseMult(offset)
-			copy(getEncodedShare(encoded, index), share.Add(share, honestShares[index]).Encode(nil))
+			share := multiplyGenerator(offset)
+			copy(getEncodedShare(encoded, index), appendElement(nil, share.Add(share, honestShares[index])))
 		}
 		transcript := batch.computeSharesTranscript(0, encoded)
 		equality := statement{transcript: transcript, base: computeWeightedSum(transcript, batch.ephemerals)}
 		return batch.AddShares(0, equality.appendProof(encoded, f.keys[0].scalar))
 	}
-	zero, offset := ristretto255.NewScalar(), hashToScalar("test")
+	zero, offset := scalar.New(), hashToScalar("test")
 	if err := addOffsetShares(zero, zero); err != nil {
 		t.Fatal(err)
 	}
 	assertErrorContains(t, addOffsetShares(zero, offset), "proof is invalid")
 	// These offsets cancel in an unweighted sum.
-	assertErrorContains(t, addOffsetShares(offset, ristretto255.NewScalar().Negate(offset)), "proof is invalid")
+	assertErrorContains(t, addOffsetShares(offset, scalar.New().Neg(offset)), "proof is invalid")
 	// These cancel if the weights do not depend on the shares.
 	transcript := batch.computeSharesTranscript(0, honestPrefix)
-	negatedWeight := ristretto255.NewScalar().Negate(computeWeight(transcript, 0))
+	negatedWeight := scalar.New().Neg(computeWeight(transcript, 0))
 	assertErrorContains(t, addOffsetShares(computeWeight(transcript, 1), negatedWeight), "proof is invalid")
 }
 

@@ -18,7 +18,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/gtank/ristretto255"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 const (
@@ -42,6 +43,9 @@ const (
 )
 
 var errMissingKey = errors.New("envelope: Context.Key is nil")
+
+// signatureRule accepts the same signatures as crypto/ed25519, which is slower.
+var signatureRule = &voi.Options{Verify: voi.VerifyOptionsStdLib}
 
 // Context names the only ledger, round and key for which a ciphertext is valid.
 type Context struct {
@@ -103,7 +107,7 @@ func decodeBody(c Context, body []byte) (plaintext Plaintext, isValid bool) {
 	publicKey, signature := body[:signatureOffset], body[signatureOffset:lengthOffset]
 	payload, padding := body[payloadOffset:payloadOffset+length], body[payloadOffset+length:]
 	if slices.ContainsFunc(padding, func(value byte) bool { return value != 0 }) ||
-		!ed25519.Verify(publicKey, c.computeAttemptDigest(payload), signature) {
+		!voi.VerifyWithOptions(publicKey, c.computeAttemptDigest(payload), signature, signatureRule) {
 		return Plaintext{}, false
 	}
 	return Plaintext{PublicKey: [32]byte(publicKey), Payload: slices.Clip(payload)}, true
@@ -113,18 +117,18 @@ func decodeBody(c Context, body []byte) (plaintext Plaintext, isValid bool) {
 // seed. A repeated seed, as after restoring a virtual machine snapshot, thus
 // neither links two attempts nor lets the shares of one decrypt the other.
 func encryptBody(c Context, body, seed []byte) []byte {
-	secret := ristretto255.NewScalar().FromUniformBytes(c.computeTranscript("ephemeral", seed, body))
+	secret := reduceScalar(c.computeTranscript("ephemeral", seed, body))
 	ciphertext := append(make([]byte, 0, CiphertextSize), formatVersion)
-	ciphertext = ristretto255.NewElement().ScalarBaseMult(secret).Encode(ciphertext)
-	shared := ristretto255.NewElement().ScalarMult(secret, c.Key.sum)
+	ciphertext = appendElement(ciphertext, multiplyGenerator(secret))
+	shared := curve.NewRistrettoPoint().Mul(c.Key.sum, secret)
 	ciphertext = append(ciphertext, applyKeystream(c, ciphertext[ephemeralOffset:], shared, body)...)
 	return statement{transcript: c.computeTranscript("ciphertext", ciphertext)}.appendProof(ciphertext, secret)
 }
 
 // applyKeystream encrypts or decrypts input with AES-256-CTR. Each key is used
 // once, so the IV is zero. The proof of knowledge authenticates the result.
-func applyKeystream(c Context, ephemeral []byte, shared *ristretto255.Element, input []byte) []byte {
-	block, err := aes.NewCipher(c.computeTranscript("cipher-key", ephemeral, shared.Encode(nil))[:cipherKeySize])
+func applyKeystream(c Context, ephemeral []byte, shared *curve.RistrettoPoint, input []byte) []byte {
+	block, err := aes.NewCipher(c.computeTranscript("cipher-key", ephemeral, appendElement(nil, shared))[:cipherKeySize])
 	if err != nil {
 		panic(fmt.Sprintf("envelope: AES refused a %d-byte key: %v", cipherKeySize, err))
 	}
@@ -145,7 +149,7 @@ func VerifyCiphertext(c Context, ciphertext []byte) error {
 	return nil
 }
 
-func decodeVerifiedEphemeral(c Context, ciphertext []byte) (*ristretto255.Element, error) {
+func decodeVerifiedEphemeral(c Context, ciphertext []byte) (*curve.RistrettoPoint, error) {
 	if err := checkFormat(ciphertext, CiphertextSize); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/gtank/ristretto255"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"meridian.example/meridian/internal/must"
 )
@@ -117,7 +117,7 @@ func TestIdentityEphemeralKeyIsRejected(t *testing.T) {
 	c := newFixture(0).context
 	ciphertext := make([]byte, proofOffset)
 	ciphertext[0] = formatVersion
-	ciphertext = statement{transcript: c.computeTranscript("ciphertext", ciphertext)}.appendProof(ciphertext, ristretto255.NewScalar())
+	ciphertext = statement{transcript: c.computeTranscript("ciphertext", ciphertext)}.appendProof(ciphertext, scalar.New())
 	assertErrorContains(t, VerifyCiphertext(c, ciphertext), "identity element")
 }
 

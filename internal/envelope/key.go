@@ -7,7 +7,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/gtank/ristretto255"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // SecretKey is one group's decryption key. The zero value is not a valid key:
 // use GenerateKey, UnmarshalBinary or UnmarshalText.
 type SecretKey struct {
-	scalar    *ristretto255.Scalar
+	scalar    *scalar.Scalar
 	publicKey PublicKey
 }
 
@@ -43,10 +44,10 @@ func readSeed(random io.Reader) ([]byte, error) {
 	return seed, nil
 }
 
-func newSecretKey(scalar *ristretto255.Scalar) *SecretKey {
-	encoded := ristretto255.NewElement().ScalarBaseMult(scalar).Encode(nil)
-	encoded = statement{transcript: computeHash("possession", encoded)}.appendProof(encoded, scalar)
-	return &SecretKey{scalar: scalar, publicKey: PublicKey(encoded)}
+func newSecretKey(secret *scalar.Scalar) *SecretKey {
+	encoded := appendElement(nil, multiplyGenerator(secret))
+	encoded = statement{transcript: computeHash("possession", encoded)}.appendProof(encoded, secret)
+	return &SecretKey{scalar: secret, publicKey: PublicKey(encoded)}
 }
 
 // PublicKey returns the public key, which is a deterministic function of k.
@@ -62,7 +63,7 @@ func (k *SecretKey) MarshalBinary() ([]byte, error) {
 	if k.scalar == nil {
 		return nil, errors.New("envelope: secret key is not initialized")
 	}
-	return k.scalar.Encode(nil), nil
+	return appendScalar(nil, k.scalar), nil
 }
 
 // UnmarshalBinary accepts the canonical encoding of a nonzero scalar.
@@ -70,11 +71,11 @@ func (k *SecretKey) UnmarshalBinary(data []byte) error {
 	if len(data) != SecretKeySize {
 		return fmt.Errorf("envelope: secret key has %d bytes, expected %d", len(data), SecretKeySize)
 	}
-	scalar := ristretto255.NewScalar()
-	if scalar.Decode(data) != nil || scalar.Equal(ristretto255.NewScalar()) == 1 {
+	secret := scalar.New()
+	if secret.UnmarshalBinary(data) != nil || secret.Equal(scalar.New()) == 1 {
 		return errors.New("envelope: secret key is not a canonical nonzero scalar")
 	}
-	*k = *newSecretKey(scalar)
+	*k = *newSecretKey(secret)
 	return nil
 }
 
@@ -105,7 +106,7 @@ func (k PublicKey) Verify() error {
 	return nil
 }
 
-func (k PublicKey) decodeVerifiedElement() (*ristretto255.Element, error) {
+func (k PublicKey) decodeVerifiedElement() (*curve.RistrettoPoint, error) {
 	element, err := decodeElement(k[:elementSize])
 	if err != nil {
 		return nil, err
@@ -149,15 +150,15 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 // JointKey is the sum of the three groups' public keys. It is immutable.
 type JointKey struct {
 	publicKeys [groupCount]PublicKey
-	elements   [groupCount]*ristretto255.Element
-	sum        *ristretto255.Element
+	elements   [groupCount]*curve.RistrettoPoint
+	sum        *curve.RistrettoPoint
 	// encoded is the concatenation of the three elements, in group order.
 	encoded []byte
 }
 
 // NewJointKey verifies the groups' keys, which must be distinct, and sums them.
 func NewJointKey(publicKeys [groupCount]PublicKey) (*JointKey, error) {
-	key := &JointKey{publicKeys: publicKeys, sum: ristretto255.NewElement()}
+	key := &JointKey{publicKeys: publicKeys, sum: curve.NewRistrettoPoint()}
 	for group, publicKey := range publicKeys {
 		element, err := publicKey.decodeVerifiedElement()
 		if err != nil {
@@ -170,7 +171,7 @@ func NewJointKey(publicKeys [groupCount]PublicKey) (*JointKey, error) {
 		key.sum.Add(key.sum, element)
 		key.encoded = append(key.encoded, publicKey[:elementSize]...)
 	}
-	if isIdentity(key.sum) {
+	if key.sum.IsIdentity() {
 		return nil, errors.New("envelope: the public keys sum to the identity element")
 	}
 	return key, nil

@@ -9,7 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gtank/ristretto255"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"meridian.example/meridian/internal/must"
 )
@@ -70,14 +71,14 @@ func TestNewJointKeyRejectsInvalidThirdKey(t *testing.T) {
 	f := newFixture(0)
 	joint := f.context.Key
 	// With rogueKey the sum would be group 2's element, whose secret group 2 knows.
-	rogueElement := ristretto255.NewElement().Subtract(joint.elements[2], joint.elements[0])
+	rogueElement := curve.NewRistrettoPoint().Sub(joint.elements[2], joint.elements[0])
 	rogueKey := joint.publicKeys[2]
-	copy(rogueKey[:], rogueElement.Subtract(rogueElement, joint.elements[1]).Encode(nil))
-	negatedSum := ristretto255.NewScalar().Negate(ristretto255.NewScalar().Add(f.keys[0].scalar, f.keys[1].scalar))
+	copy(rogueKey[:], appendElement(nil, rogueElement.Sub(rogueElement, joint.elements[1])))
+	negatedSum := scalar.New().Neg(scalar.New().Add(f.keys[0].scalar, f.keys[1].scalar))
 	for expected, third := range map[string]PublicKey{
 		"group 2: proof is invalid":     rogueKey,
 		"groups 0 and 2 have the same":  joint.publicKeys[0],
-		"group 2: the identity element": newSecretKey(ristretto255.NewScalar()).PublicKey(),
+		"group 2: the identity element": newSecretKey(scalar.New()).PublicKey(),
 		"sum to the identity":           newSecretKey(negatedSum).PublicKey(),
 	} {
 		_, err := NewJointKey([groupCount]PublicKey{joint.publicKeys[0], joint.publicKeys[1], third})

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/gtank/ristretto255"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"meridian.example/meridian/internal/must"
 )
 
 const (
@@ -35,21 +38,35 @@ func computeHash(label string, parts ...[]byte) []byte {
 	return state.Sum(nil)
 }
 
-func hashToScalar(label string, parts ...[]byte) *ristretto255.Scalar {
-	return ristretto255.NewScalar().FromUniformBytes(computeHash(label, parts...))
+func hashToScalar(label string, parts ...[]byte) *scalar.Scalar {
+	return reduceScalar(computeHash(label, parts...))
 }
 
-func isIdentity(element *ristretto255.Element) bool {
-	return element.Equal(ristretto255.NewElement()) == 1
+// reduceScalar converts uniformSize bytes to a scalar.
+func reduceScalar(uniform []byte) *scalar.Scalar {
+	return must.Get(scalar.NewFromBytesModOrderWide(uniform))
+}
+
+func appendScalar(output []byte, value *scalar.Scalar) []byte {
+	return append(output, must.Get(value.MarshalBinary())...)
+}
+
+// multiplyGenerator runs in constant time.
+func multiplyGenerator(factor *scalar.Scalar) *curve.RistrettoPoint {
+	return curve.NewRistrettoPoint().MulBasepoint(curve.RISTRETTO_BASEPOINT_TABLE, factor)
+}
+
+func appendElement(output []byte, element *curve.RistrettoPoint) []byte {
+	return append(output, new(curve.CompressedRistretto).SetRistrettoPoint(element)[:]...)
 }
 
 // decodeElement accepts the canonical encoding of any element but the identity.
-func decodeElement(encoded []byte) (*ristretto255.Element, error) {
-	element := ristretto255.NewElement()
-	if err := element.Decode(encoded); err != nil {
+func decodeElement(encoded []byte) (*curve.RistrettoPoint, error) {
+	element, err := curve.NewRistrettoPoint().SetCompressed((*curve.CompressedRistretto)(encoded))
+	if err != nil {
 		return nil, errors.New("not a canonical ristretto255 element")
 	}
-	if isIdentity(element) {
+	if element.IsIdentity() {
 		return nil, errors.New("the identity element is not allowed")
 	}
 	return element, nil
@@ -61,36 +78,36 @@ func decodeElement(encoded []byte) (*ristretto255.Element, error) {
 type statement struct {
 	// transcript is a labelled hash that determines public, base and product.
 	transcript []byte
-	base       *ristretto255.Element
+	base       *curve.RistrettoPoint
 	// Only the verifier needs public and product.
-	public, product *ristretto255.Element
+	public, product *curve.RistrettoPoint
 }
 
 // appendProof appends a proof for secret. The nonce is a function of secret
 // and transcript, as is the challenge, so no nonce meets two challenges.
-func (s statement) appendProof(output []byte, secret *ristretto255.Scalar) []byte {
-	nonce := hashToScalar("nonce", secret.Encode(nil), s.transcript)
-	commitments := ristretto255.NewElement().ScalarBaseMult(nonce).Encode(nil)
+func (s statement) appendProof(output []byte, secret *scalar.Scalar) []byte {
+	nonce := hashToScalar("nonce", appendScalar(nil, secret), s.transcript)
+	commitments := appendElement(nil, multiplyGenerator(nonce))
 	if s.base != nil {
-		commitments = ristretto255.NewElement().ScalarMult(nonce, s.base).Encode(commitments)
+		commitments = appendElement(commitments, curve.NewRistrettoPoint().Mul(s.base, nonce))
 	}
 	challenge := hashToScalar("challenge", s.transcript, commitments)
-	response := ristretto255.NewScalar().Subtract(nonce, ristretto255.NewScalar().Multiply(challenge, secret))
-	return response.Encode(challenge.Encode(output))
+	response := scalar.New().Sub(nonce, scalar.New().Mul(challenge, secret))
+	return appendScalar(appendScalar(output, challenge), response)
 }
 
 // verifyProof checks a proof of proofSize bytes, in variable time.
 func (s statement) verifyProof(proof []byte) error {
-	challenge, response := ristretto255.NewScalar(), ristretto255.NewScalar()
-	if challenge.Decode(proof[:scalarSize]) != nil || response.Decode(proof[scalarSize:]) != nil {
+	challenge, response := scalar.New(), scalar.New()
+	if challenge.UnmarshalBinary(proof[:scalarSize]) != nil || response.UnmarshalBinary(proof[scalarSize:]) != nil {
 		return errors.New("proof has a non-canonical scalar")
 	}
-	commitments := ristretto255.NewElement().VarTimeDoubleScalarBaseMult(challenge, s.public, response).Encode(nil)
+	commitments := appendElement(nil, curve.NewRistrettoPoint().DoubleScalarMulBasepointVartime(challenge, s.public, response))
 	if s.base != nil {
-		commitments = ristretto255.NewElement().VarTimeMultiScalarMult(
-			[]*ristretto255.Scalar{challenge, response},
-			[]*ristretto255.Element{s.product, s.base},
-		).Encode(commitments)
+		commitments = appendElement(commitments, curve.NewRistrettoPoint().MultiscalarMulVartime(
+			[]*scalar.Scalar{challenge, response},
+			[]*curve.RistrettoPoint{s.product, s.base},
+		))
 	}
 	if hashToScalar("challenge", s.transcript, commitments).Equal(challenge) != 1 {
 		return errors.New("proof is invalid")
