@@ -123,7 +123,7 @@ func (b *Inbox) openFiles() (err error) {
 	if b.sequenceFile, err = b.options.FS.OpenOrCreate(sequenceFileName); err != nil {
 		return err
 	}
-	if err := b.options.FS.Sync(); err != nil {
+	if err := errors.Join(b.trieFile.DiscardCache(), b.sequenceFile.DiscardCache(), b.options.FS.Sync()); err != nil {
 		return err
 	}
 	if data == nil {
@@ -181,7 +181,7 @@ func (b *Inbox) saveState(next state) error {
 		for _, file := range []vfs.File{b.trieFile, b.sequenceFile} {
 			b.options.Pause()
 			if err := file.Sync(); err != nil {
-				return err
+				return errors.Join(err, file.DiscardCache())
 			}
 		}
 	}

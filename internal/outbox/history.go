@@ -81,6 +81,10 @@ func (h *history) appendRequests(count int, readRequest func(index int) (*stored
 		return 0, err
 	}
 	defer file.Close()
+	// Overwriting what a failed fsync left would not make it durable.
+	if err := file.Truncate(getFileSize(size)); err != nil {
+		return 0, err
+	}
 	writer := frameWriter{file: file, end: size}
 	for index := range count {
 		stored, err := readRequest(index)

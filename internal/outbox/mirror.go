@@ -14,8 +14,13 @@ func getFileOffset(copyIndex int, offset int64) int64 {
 	return (offset/pageSize*copyCount+int64(copyIndex))*pageSize + offset%pageSize
 }
 
-// getFileSize returns the size of a file with a positive contentSize.
-func getFileSize(contentSize int64) int64 { return getFileOffset(copyCount-1, contentSize-1) + 1 }
+// getFileSize returns the size of a file whose contents have contentSize bytes.
+func getFileSize(contentSize int64) int64 {
+	if contentSize == 0 {
+		return 0
+	}
+	return getFileOffset(copyCount-1, contentSize-1) + 1
+}
 
 // getContentSize returns the number of bytes that have both copies within fileSize.
 func getContentSize(fileSize int64) int64 {

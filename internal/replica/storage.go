@@ -42,7 +42,7 @@ func OpenStorage(directory vfs.FS, genesis *ledger.Genesis) (*Storage, error) {
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := store.Open(ledgerDirectory, store.Options{Genesis: genesis})
+	blocks, err := store.Open(ledgerDirectory, store.Options{Genesis: genesis, DiscardsCache: true})
 	if err != nil {
 		return nil, err
 	}

@@ -192,9 +192,8 @@ func (s *Store) Sync() error {
 	return nil
 }
 
-// syncInactiveFiles syncs the transitions, the directory and the segments from
-// syncedMarker on, and then moves that marker to the tip.
-func (s *Store) syncInactiveFiles() error {
+// listUnsyncedNames returns the transitions files and the segments from syncedMarker on.
+func (s *Store) listUnsyncedNames() []string {
 	names := s.getTransitionsNames()
 	for _, current := range slices.Backward(s.segments) {
 		if current.last < s.syncedMarker.height {
@@ -202,7 +201,13 @@ func (s *Store) syncInactiveFiles() error {
 		}
 		names = append(names, s.getSegmentName(current, blocksSuffix))
 	}
-	for _, name := range names {
+	return names
+}
+
+// syncInactiveFiles syncs the files of listUnsyncedNames and the directory, and then
+// moves syncedMarker to the tip.
+func (s *Store) syncInactiveFiles() error {
+	for _, name := range s.listUnsyncedNames() {
 		if err := vfs.IgnoreNotExist(vfs.SyncFile(s.directory, name)); err != nil {
 			return err
 		}

@@ -221,6 +221,28 @@ func TestSyncCoversBlocksOfEarlierProcess(t *testing.T) {
 	}
 }
 
+// Truncation after a failed fsync removes neither the blocks of an earlier process nor
+// those of an earlier segment.
+func TestOpenIgnoresBlocksThatOnlyTheCacheHolds(t *testing.T) {
+	disk, options := memfs.New(1), Options{DiscardsCache: true}
+	s := openStore(t, disk, options)
+	appendBlocks(t, s, 10)
+	testutil.RequireSuccess(t, s.Sync())
+	appendBlocks(t, s, 12)
+	disk.CloseFiles()
+	s = openStore(t, disk, options)
+	disk.FailCall(0, memfs.FaultWriteback)
+	requireError(t, s.Sync(), ErrFailed)
+	disk.CloseFiles()
+	s = openStore(t, disk, options)
+	appendBlocks(t, s, 14)
+	testutil.RequireSuccess(t, s.Sync())
+	disk.LosePower()
+	s = openStore(t, disk, options)
+	testutil.RequireEqual(t, "height", s.Tip().Height, 14)
+	testutil.RequireEqual(t, "damaged block count", checkAnswers(t, s), 0)
+}
+
 func TestFailedSyncAfterRepairKeepsSyncedBlocks(t *testing.T) {
 	disk := createDisk(t, Options{}, 10)
 	s := openStore(t, disk, Options{})

@@ -37,6 +37,9 @@ func recoverStore(directory vfs.FS, options Options) (*Store, []string, error) {
 	if err == nil {
 		err = r.loadNames(names)
 	}
+	if err == nil && options.DiscardsCache {
+		err = r.discardCaches()
+	}
 	if err == nil {
 		err = r.recoverChain()
 	}
@@ -73,6 +76,19 @@ func (r *recovery) loadNames(names []string) error {
 		}
 		r.segments, nextHeight = append(r.segments, g), g.last+1
 		r.firstHeight = r.segments[0].first
+	}
+	return nil
+}
+
+func (r *recovery) discardCaches() error {
+	for _, name := range r.listUnsyncedNames() {
+		file, err := r.directory.Open(name)
+		if err == nil {
+			err = errors.Join(file.DiscardCache(), file.Close())
+		}
+		if vfs.IgnoreNotExist(err) != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -47,8 +47,11 @@ func OpenStateFile(directory vfs.FS, name string) (f *StateFile, data []byte, er
 		return nil, nil, err
 	}
 	f = &StateFile{file: file}
-	if data, err = f.loadValue(); err == nil && data != nil {
-		// After a crash or a failed fsync the value may exist only in the page cache.
+	if err = file.DiscardCache(); err == nil {
+		data, err = f.loadValue()
+	}
+	if data != nil {
+		// After a crash the value may exist only in the page cache.
 		err = writeDurably(file, stateFormat.Append(nil, f.sequence, data), getSlotOffset(f.currentSlot))
 	}
 	if err == nil {

@@ -45,6 +45,9 @@ type Options struct {
 	// HasPrivateReads keeps damage that a read finds out of the result of Scrub. A
 	// repair request would tell a replica which block was read.
 	HasPrivateReads bool
+	// DiscardsCache makes Open read from the device the blocks that an earlier process
+	// may have failed to sync. A caller that relies on Sync must set it.
+	DiscardsCache bool
 	// RetainBlocks, unless 0, is the number of recent blocks to keep. Older ones are
 	// deleted one segment at a time.
 	RetainBlocks uint64

@@ -4,23 +4,34 @@ import (
 	"errors"
 	"io/fs"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Sync calls fdatasync, which needs no file system journal commit after an
 // overwrite. Other platforms use (*os.File).Sync.
 func (f osFile) Sync() error {
+	return f.runSystemCall("fdatasync", syscall.Fdatasync)
+}
+
+// DiscardCache implements File.
+func (f osFile) DiscardCache() error {
+	return f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
+}
+
+func (f osFile) runSystemCall(name string, call func(descriptor int) error) error {
 	connection, err := f.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var syncErr error = syscall.EINTR
+	var callErr error = syscall.EINTR
 	err = connection.Control(func(descriptor uintptr) {
-		for errors.Is(syncErr, syscall.EINTR) {
-			syncErr = syscall.Fdatasync(int(descriptor))
+		for errors.Is(callErr, syscall.EINTR) {
+			callErr = call(int(descriptor))
 		}
 	})
-	if err == nil && syncErr != nil {
-		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: syncErr}
+	if err == nil && callErr != nil {
+		return &fs.PathError{Op: name, Path: f.Name(), Err: callErr}
 	}
 	return err
 }

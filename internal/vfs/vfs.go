@@ -48,7 +48,12 @@ type File interface {
 	// Truncate sets the length of the file, extending it with zeros if necessary.
 	Truncate(size int64) error
 	// Sync makes the contents and the size durable (fdatasync), but not the name.
+	// After a failure, reads can return data that no later Sync makes durable, even in
+	// another process. If that data extended the file, overwriting it does not help.
 	Sync() error
+	// DiscardCache ends both effects of a failed Sync: it drops the cached pages that
+	// await no writeback. It does nothing outside Linux.
+	DiscardCache() error
 }
 
 // ReadFile returns the contents of the named file.

@@ -22,7 +22,7 @@ func TestImplementationsAgree(t *testing.T) {
 			vfs.ReplaceFile(directory, "a", []byte("old")), vfs.CopyFile(directory, root, "b"),
 		)
 		replaced, previous := must.Get(directory.Open("a")), make([]byte, 3)
-		err = errors.Join(err, vfs.ReplaceFile(directory, "a", []byte("new")))
+		err = errors.Join(err, vfs.ReplaceFile(directory, "a", []byte("new")), replaced.DiscardCache())
 		must.Get(replaced.ReadAt(previous, 0))
 		actual := slices.Concat(must.Get(root.List()), must.Get(directory.List()),
 			[]string{string(previous), string(must.Get(vfs.ReadFile(directory, "a"))), string(must.Get(vfs.ReadFile(root, "b")))})

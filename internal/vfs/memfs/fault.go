@@ -79,7 +79,7 @@ func (d *disk) runCall(operation Operation, path string, action func() error) er
 		_ = action() // ErrInjected replaces the result.
 	case FaultWriteback:
 		if node := d.names[path]; node != nil && operation == OperationSync {
-			node.dirtySectors = nil
+			node.failWriteback()
 		}
 	case FaultNoDescriptors:
 		err = syscall.EMFILE

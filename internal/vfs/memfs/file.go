@@ -3,6 +3,7 @@ package memfs
 import (
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -14,6 +15,9 @@ const sectorSize = 512
 type inode struct {
 	data, durableData []byte
 	dirtySectors      map[int]struct{}
+	// unwrittenSectors failed their first writeback. As on ext4, later writes to them
+	// do not become durable until they are truncated or leave the cache.
+	unwrittenSectors map[int]bool
 }
 
 func resizeSlice(data []byte, size int) []byte {
@@ -32,13 +36,27 @@ func (n *inode) markDirty(start, end int) {
 		n.dirtySectors = map[int]struct{}{}
 	}
 	for index := start / sectorSize; start < end && index*sectorSize < end; index++ {
-		n.dirtySectors[index] = struct{}{}
+		if !n.unwrittenSectors[index] {
+			n.dirtySectors[index] = struct{}{}
+		}
 	}
 }
 
 func (n *inode) setSize(size int) {
 	n.markDirty(len(n.data), size)
 	n.data = resizeSlice(n.data, size)
+	maps.DeleteFunc(n.unwrittenSectors, func(index int, _ bool) bool { return index*sectorSize >= size })
+}
+
+// failWriteback marks the dirty sectors clean without making them durable.
+func (n *inode) failWriteback() {
+	if n.unwrittenSectors == nil {
+		n.unwrittenSectors = map[int]bool{}
+	}
+	for index := range n.dirtySectors {
+		n.unwrittenSectors[index] = index*sectorSize >= len(n.durableData)
+	}
+	n.dirtySectors = nil
 }
 
 // losePower keeps all unsynced changes, none, or a random subset of the dirty
@@ -151,6 +169,20 @@ func (f *file) Sync() error {
 		}
 		return nil
 	})
+}
+
+func (f *file) DiscardCache() error {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	node := f.inode
+	for index := 0; index*sectorSize < len(node.data); index++ {
+		if _, isDirty := node.dirtySectors[index]; !isDirty {
+			sector := getSector(node.data, index)
+			clear(sector[copy(sector, getSector(node.durableData, index)):])
+		}
+	}
+	node.unwrittenSectors = nil
+	return nil
 }
 
 func (f *file) Close() error {

@@ -199,7 +199,7 @@ func (f *FS) Clone() *FS {
 	copies := map[*inode]*inode{}
 	copyInode := func(node *inode) *inode {
 		if copies[node] == nil {
-			copies[node] = &inode{slices.Clone(node.data), slices.Clone(node.durableData), maps.Clone(node.dirtySectors)}
+			copies[node] = &inode{slices.Clone(node.data), slices.Clone(node.durableData), maps.Clone(node.dirtySectors), maps.Clone(node.unwrittenSectors)}
 		}
 		return copies[node]
 	}
