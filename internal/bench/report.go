@@ -38,6 +38,7 @@ type Report struct {
 	VoidRounds          int     `json:"void_rounds"`
 	MinParticipantCount int     `json:"min_participant_count"`
 	MaxBlockGap         float64 `json:"max_block_gap_ms"`
+	GapDrainDuration    float64 `json:"gap_drain_ms"`
 	DrainDuration       float64 `json:"drain_ms"`
 	Goodput             float64 `json:"goodput_per_second"`
 	SavedBySecond       []int   `json:"saved_by_second"`
@@ -94,6 +95,7 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 		r.saved = append(r.saved, record)
 	}
 	admittedRate := r.measureBlocks(configuration, merged.getLongestLedger())
+	r.measureGapDrain(r.measureBlockGaps(merged.Ledgers), configuration.Parameters.RoundDuration)
 	r.measureLatency(admittedRate)
 	r.measureGoodput()
 	r.measureMembers(merged)
@@ -109,11 +111,8 @@ func (r *Report) getLatency(record submission) time.Duration {
 // final block. It returns the mean entries per second that one member may write.
 func (r *Report) measureBlocks(configuration *ledger.Configuration, chain ledgerCopy) (admittedRate float64) {
 	firstRound, lastRound := configuration.RoundAt(r.workload.startTime)+1, configuration.RoundAt(r.workload.getEndTime())
-	var previousOffset, maxGap time.Duration
 	var admittedWrites float64
 	for _, block := range chain.Blocks[:chain.FinalHeight] {
-		maxGap = max(maxGap, block.ArrivalOffset-previousOffset)
-		previousOffset = max(block.ArrivalOffset, 0)
 		if block.Round < firstRound {
 			continue
 		}
@@ -124,7 +123,6 @@ func (r *Report) measureBlocks(configuration *ledger.Configuration, chain ledger
 		admittedWrites += block.AdmittedWrites
 	}
 	r.VoidRounds = int(lastRound+1-firstRound) - r.Blocks
-	r.MaxBlockGap = toMilliseconds(max(maxGap, r.workload.plan.Duration-previousOffset))
 	return admittedWrites / float64(max(r.Blocks, 1)) / configuration.Parameters.RoundDuration.Seconds()
 }
 

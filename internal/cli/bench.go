@@ -137,12 +137,14 @@ func (f *benchOutputFlags) printReport(command *cobra.Command, r *bench.Report) 
 		_, err = fmt.Fprintf(command.OutOrStdout(), `Entries  %d submitted, %d saved, %d rejected, %d lost, %d duplicated, %d altered, %d misordered
 Latency  p50 %.0f ms, p99 %.0f ms, max %.0f ms
 Rounds   %d saved, %d void, at least %d participants, at most %.0f ms between blocks
+Backlog  drained %.0f ms after the longest gap between blocks
 CPU      %.2f cores for %d servers (%s kernel), %.2f cores for %d members
 Traffic  %d bytes up and %d bytes down per member and round
 `,
 			r.Submitted, r.Saved, r.Rejected, r.Lost, r.Duplicated, r.Altered, r.Misordered,
 			r.LatencyP50, r.LatencyP99, r.LatencyMax,
 			r.Blocks, r.VoidRounds, r.MinParticipantCount, r.MaxBlockGap,
+			r.GapDrainDuration,
 			r.ServerCores, r.SampledServers, r.Kernel, r.MemberCores, r.Members,
 			r.UploadBytes, r.DownloadBytes)
 	}
