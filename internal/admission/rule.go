@@ -14,7 +14,7 @@ const one = ledger.ProbabilityOne
 // Tuning values. journal/admission.md has the measurements behind them.
 const (
 	// maxUndecodedDensity bounds the garbage that an allowance above 1 admits.
-	maxUndecodedDensity = one / 2
+	maxUndecodedDensity = one
 	// maxOversubscription bounds the decoded ciphertexts of a round, as a
 	// multiple of RoundCapacity. Aggregators verify the proof of each.
 	maxOversubscription = 3
@@ -24,7 +24,7 @@ const (
 // most entries. Near peak, it recovers the largest number of them.
 var densityLimits = [ledger.MaxProjectionCount + 1]struct{ lowLoss, peak uint64 }{
 	1: {lowLoss: one * 50 / 100, peak: one * 100 / 100},
-	2: {lowLoss: one * 90 / 100, peak: one * 150 / 100},
+	2: {lowLoss: one * 120 / 100, peak: one * 150 / 100},
 	3: {lowLoss: one * 200 / 100, peak: one * 210 / 100},
 	4: {lowLoss: one * 240 / 100, peak: one * 250 / 100},
 }
