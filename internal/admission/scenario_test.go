@@ -49,7 +49,18 @@ func measureInitialGoodput(s *simulation) float64 { return s.getGoodput(eventRou
 func measureMeanGoodput(s *simulation) float64    { return s.getGoodput(eventRound, s.roundCount) }
 func measureP99(s *simulation) float64            { return s.getP99(0) }
 func measureQuietP99(s *simulation) float64       { return s.getP99(firstQuietMember) }
+func measureSaveTime(s *simulation) float64       { return s.getSaveTime(eventRound + s.voidRoundCount) }
 func measureDrainTime(s *simulation) float64      { return s.getDrainTime(eventRound + s.voidRoundCount) }
+
+// measureQuietLatency returns a measure of the quiet members' entries that arrive in
+// the 60 rounds from firstRound.
+func measureQuietLatency(quantile, firstRound float64) func(*simulation) float64 {
+	return func(s *simulation) float64 {
+		return s.getLatency(quantile, func(entry simulatedEntry) bool {
+			return entry.member >= firstQuietMember && entry.arrivalTime >= firstRound && entry.arrivalTime < firstRound+60
+		})
+	}
+}
 
 func measureRecoveryTime(s *simulation) float64 {
 	return s.getRecoveryTime(eventRound + s.voidRoundCount + s.spoiledRoundCount)
@@ -64,7 +75,13 @@ func listMeasurements() []measurement {
 	batch := scenario{roundCount: 160, rate: peakRate, burstMemberCount: 1, burstSize: 500}
 	overload := scenario{roundCount: 140, rate: peakRate, rateAfterEvent: 10 * peakRate}
 	burst := scenario{roundCount: 70, rate: peakRate, burstMemberCount: 3000, burstSize: 1}
-	pause := scenario{roundCount: 320, rate: peakRate, voidRoundCount: 60}
+	pause := scenario{roundCount: 320, rate: peakRate, voidRoundCount: 60, emptyRoundCount: 1, decoyRate: meanDecoyRate}
+	slowResumption, offPeakPause, risingPause, fallingPause, jammedPause := pause, pause, pause, pause, pause
+	slowResumption.emptyRoundCount = 5
+	offPeakPause.rate = 4.6
+	jammedPause.rate, jammedPause.jammerCount = offPeakPause.rate, 60
+	risingPause.rate, risingPause.rateAfterEvent = peakRate/2, peakRate
+	fallingPause.rateAfterEvent = offPeakPause.rate
 	shortPause := scenario{roundCount: 60, rate: peakRate, voidRoundCount: 2}
 	spoiled := scenario{roundCount: 100, rate: peakRate, spoiledRoundCount: 5}
 	longSpoiled := scenario{roundCount: 60, rate: peakRate, spoiledRoundCount: 30}
@@ -72,23 +89,34 @@ func listMeasurements() []measurement {
 		{"40/s: retried attempts, %", steady, (*simulation).getRetryPercentage, requireAtMost(0.3)},
 		{"40/s: p99, s", steady, measureP99, requireAtMost(1.1)},
 		{"40/s: throttled rounds", steady, (*simulation).countThrottledRounds, requireAtMost(0)},
-		{"batch of 500: saved after, s", batch, measureDrainTime, requireAtMost(70)},
+		{"batch of 500: saved after, s", batch, measureSaveTime, requireAtMost(70)},
 		{"batch of 500: throttled rounds", batch, (*simulation).countThrottledRounds, requireAtMost(0)},
 		{"400/s: worst goodput after 10 s", overload, measureWorstGoodput, requireAtLeast(60)},
 		{"3,000 at once: goodput in the first 10 s", burst, measureInitialGoodput, nil},
 		{"3,000 at once: worst goodput after 10 s", burst, measureWorstGoodput, requireAtLeast(60)},
-		{"60 s pause: backlog saved after, s", pause, measureDrainTime, requireAtMost(120)},
-		{"60 s pause: under 40 queued after, s", pause, measureRecoveryTime, nil},
-		{"2 s pause: backlog saved after, s", shortPause, measureDrainTime, requireAtMost(5)},
+		{"60 s pause: backlog saved after, s", pause, measureSaveTime, requireAtMost(120)},
+		{"60 s pause: drained after, s", pause, measureDrainTime, requireAtMost(120)},
+		{"60 s pause: quiet p50 of the backlog, s", pause, measureQuietLatency(0.5, eventRound), nil},
+		{"60 s pause: quiet p50 in the next 60 s, s", pause, measureQuietLatency(0.5, eventRound+60), nil},
+		{"60 s pause: quiet p99 in the next 60 s, s", pause, measureQuietLatency(0.99, eventRound+60), nil},
+		{"60 s pause, then 5 empty blocks: drained after, s", slowResumption, measureDrainTime, requireAtMost(120)},
+		{"60 s pause at 4.6/s: drained after, s", offPeakPause, measureDrainTime, requireAtMost(15)},
+		{"60 s pause, load rises from 20/s: drained after, s", risingPause, measureDrainTime, requireAtMost(120)},
+		{"60 s pause, load falls to 4.6/s: drained after, s", fallingPause, measureDrainTime, requireAtMost(20)},
+		{"60 s pause at 4.6/s, 60 jammers: drained after, s", jammedPause, measureDrainTime, requireAtMost(60)},
+		{"2 s pause: backlog saved after, s", shortPause, measureSaveTime, requireAtMost(5)},
 		{"5 spoiled rounds: goodput in the next 5 s", spoiled, measureGoodputAfterSpoiling, requireAtLeast(peakRate)},
 		{"5 spoiled rounds: under 40 queued after, s", spoiled, measureRecoveryTime, requireAtMost(20)},
 		{"30 spoiled rounds: goodput in the next 5 s", longSpoiled, measureGoodputAfterSpoiling, requireAtLeast(peakRate)},
 		{"20 garbage jammers: quiet p99, s", newJamScenario(20, jamGarbage), measureQuietP99, requireAtMost(10)},
+		{"20 garbage jammers: goodput", newJamScenario(20, jamGarbage), measureMeanGoodput, nil},
 		{"60 garbage jammers: quiet p99, s", newJamScenario(60, jamGarbage), measureQuietP99, requireAtMost(10)},
-		{"60 garbage jammers: goodput", newJamScenario(60, jamGarbage), measureMeanGoodput, requireAtLeast(32)},
+		{"60 garbage jammers: goodput", newJamScenario(60, jamGarbage), measureMeanGoodput, requireAtLeast(35)},
 		{"60 valid jammers: quiet p99, s", newJamScenario(60, jamValid), measureQuietP99, requireAtMost(10)},
 		{"60 partial jammers: quiet p99, s", newJamScenario(60, jamPartial), measureQuietP99, requireAtMost(10)},
 		{"60 intermittent jammers: quiet p99, s", newJamScenario(60, jamIntermittent), measureQuietP99, requireAtMost(10)},
+		{"60 disjoint jammers: quiet p99, s", newJamScenario(60, jamDisjoint), measureQuietP99, requireAtMost(10)},
+		{"60 disjoint jammers: goodput", newJamScenario(60, jamDisjoint), measureMeanGoodput, nil},
 		{"130 garbage jammers: quiet p99, s", newJamScenario(130, jamGarbage), measureQuietP99, nil},
 		{"130 garbage jammers: goodput", newJamScenario(130, jamGarbage), measureMeanGoodput, requireAtLeast(peakRate / 2)},
 		{"200 garbage jammers: goodput", newJamScenario(200, jamGarbage), measureMeanGoodput, nil},

@@ -2,9 +2,9 @@
 //
 // Every block header carries a write allowance and a write probability, which
 // replicas derive from the round's table with Schedule.ComputeNext. Members and
-// workers look up the values in force with Schedule.Get. All arithmetic is on
-// integers, so every architecture computes the same header. docs/table.md is
-// the specification.
+// workers look up the values in force with Schedule.Get. The rule uses only
+// integers, so every architecture computes the same header. After a pause of the
+// ledger, a Drain spreads the members' backlogs. docs/table.md is the specification.
 package admission
 
 import "meridian.example/meridian/ledger"

@@ -22,6 +22,10 @@ const (
 	eventRound = 20
 	// firstQuietMember is the first member that posts less than once in 4 s at peakRate.
 	firstQuietMember = 17
+	// meanDecoyRate is the decoys per round of all members together.
+	meanDecoyRate = 2.5
+	// foreignEntryIndex marks the attempts of jammers and decoys.
+	foreignEntryIndex = -1
 )
 
 type jamKind int
@@ -35,6 +39,8 @@ const (
 	jamPartial
 	// jamIntermittent is jamGarbage only while the allowance is at least 4.
 	jamIntermittent
+	// jamDisjoint is jamGarbage by jammers that agree on distinct cells.
+	jamDisjoint
 )
 
 type scenario struct {
@@ -47,6 +53,11 @@ type scenario struct {
 	burstMemberCount, burstSize int
 	// From eventRound on, rounds are void, or their table is all garbage.
 	voidRoundCount, spoiledRoundCount int
+	// After the void rounds, emptyRoundCount blocks get no attempts, because the
+	// members' attempt windows have closed.
+	emptyRoundCount int
+	// decoyRate is the mean of the Poisson decoys per round.
+	decoyRate float64
 	// From eventRound on, jammers use the whole allowance and ignore the probability.
 	jammerCount int
 	jamKind     jamKind
@@ -67,6 +78,8 @@ type simulation struct {
 	// cumulativeWeights is the unnormalized distribution function of authors.
 	cumulativeWeights []float64
 	schedule          Schedule
+	drain             Drain
+	backlogs          [memberCount]Backlog
 	height            uint64
 	context           table.Context
 	cells             []byte
@@ -134,10 +147,13 @@ func (s *simulation) addArrivals(round int) {
 func (s *simulation) runRound(round int, limits ledger.Admission) (savedCount int) {
 	s.context.Round = uint64(round)
 	clear(s.cells)
-	s.writeHonestEntries(limits)
+	if !isDuringEvent(round, s.voidRoundCount+s.emptyRoundCount) {
+		s.writeHonestEntries(limits)
+		s.writeDecoys(limits)
+	}
 	if round >= eventRound && (s.jamKind != jamIntermittent || limits.Allowance >= 4) {
-		for range s.jammerCount * int(limits.Allowance) {
-			s.writeJam()
+		for writeIndex := range s.jammerCount * int(limits.Allowance) {
+			s.writeJam(writeIndex)
 		}
 	}
 	if isDuringEvent(round, s.spoiledRoundCount) {
@@ -158,40 +174,61 @@ func (s *simulation) runRound(round int, limits ledger.Admission) (savedCount in
 	}
 	load := Load{EmptyCellCount: result.EmptyCellCount, UndecodedCellCount: result.UndecodedCellCount, DecodedCount: decodedCount}
 	s.height++
-	s.schedule = s.schedule.Append(&ledger.Header{
-		Height: s.height, Round: s.context.Round, ParticipantCount: memberCount,
+	header := &ledger.Header{
+		Height: s.height, Round: s.context.Round, ParticipantCount: memberCount, EntryCount: uint32(min(decodedCount, s.parameters.RoundCapacity)),
 		Admission: s.schedule.ComputeNext(s.parameters, s.context.Round, load),
-	})
+	}
+	s.schedule, s.drain = s.schedule.Append(header), s.drain.Append(header, s.parameters)
 	return savedCount
 }
 
 // writeHonestEntries enables each allowed write with the probability, and
 // assigns a member's oldest entries to its enabled writes.
 func (s *simulation) writeHonestEntries(limits ledger.Admission) {
-	for _, queue := range s.queues {
+	for member, queue := range s.queues {
+		queue = queue[:s.backlogs[member].GetLimit(s.drain, len(queue), s.random)]
 		for write := 0; write < int(limits.Allowance) && len(queue) > 0; write++ {
 			if s.random.Uint32N(ledger.ProbabilityOne) >= limits.Probability {
 				continue
 			}
 			s.entries[queue[0]].attemptCount++
-			value := s.encodeAttempt(queue[0])
-			for projection := range s.parameters.ProjectionCount {
-				s.addValue(&value, projection)
-			}
+			s.writeAttempt(queue[0])
 			queue = queue[1:]
 		}
 	}
 }
 
-func (s *simulation) writeJam() {
-	const jammerEntryIndex = -1
-	value := s.encodeAttempt(jammerEntryIndex)
+func (s *simulation) writeDecoys(limits ledger.Admission) {
+	if s.decoyRate == 0 {
+		return
+	}
+	mean := s.decoyRate * float64(limits.Probability) / ledger.ProbabilityOne
+	for sum := s.random.ExpFloat64(); sum < mean; sum += s.random.ExpFloat64() {
+		s.writeAttempt(foreignEntryIndex)
+	}
+}
+
+func (s *simulation) writeAttempt(entryIndex int) {
+	value := s.encodeAttempt(entryIndex)
+	for projection := range s.parameters.ProjectionCount {
+		s.addValue(&value, projection)
+	}
+}
+
+func (s *simulation) writeJam(writeIndex int) {
+	if cellCount := s.parameters.CellCount; s.jamKind == jamDisjoint {
+		for projection := range s.parameters.ProjectionCount {
+			binary.BigEndian.PutUint64(s.cells[(projection*cellCount+writeIndex%cellCount)*dpf.CellSize:], s.random.Uint64())
+		}
+		return
+	}
+	value := s.encodeAttempt(foreignEntryIndex)
 	if s.jamKind == jamGarbage || s.jamKind == jamIntermittent {
 		binary.BigEndian.PutUint64(value[:], s.random.Uint64())
 	}
 	for projection := range s.parameters.ProjectionCount {
 		if s.jamKind == jamPartial {
-			value = s.encodeAttempt(jammerEntryIndex)
+			value = s.encodeAttempt(foreignEntryIndex)
 		}
 		s.addValue(&value, projection)
 	}
@@ -241,8 +278,8 @@ func (s *simulation) getP99(firstMember int) float64 {
 	})
 }
 
-// getDrainTime returns the time from round until all earlier arrivals are saved.
-func (s *simulation) getDrainTime(round int) float64 {
+// getSaveTime returns the time from round until all earlier arrivals are saved.
+func (s *simulation) getSaveTime(round int) float64 {
 	lastSavedTime := 0.0
 	for _, entry := range s.entries {
 		if entry.arrivalTime < float64(round) {
@@ -250,6 +287,17 @@ func (s *simulation) getDrainTime(round int) float64 {
 		}
 	}
 	return lastSavedTime - float64(round-1)
+}
+
+// getDrainTime returns the time from round until a block leaves no entry unsaved
+// that arrived before the preceding round.
+func (s *simulation) getDrainTime(round int) float64 {
+	for current := round; current <= s.roundCount; current++ {
+		if s.getSaveTime(current-1) <= 2 {
+			return float64(current - round + 1)
+		}
+	}
+	return math.Inf(1)
 }
 
 // getRecoveryTime returns the time from round until a block leaves fewer than

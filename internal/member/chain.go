@@ -50,6 +50,7 @@ type chainState struct {
 	// summaries covers at least the heights above the store.
 	summaries        []*ledger.Summary
 	schedule         admission.Schedule
+	drain            admission.Drain
 	participantCount int
 }
 
@@ -79,6 +80,7 @@ func (c *chain) publish(next chainState, extension *pendingBlock) {
 		c.pending = append(c.pending, *extension)
 		header := &extension.summary.Header
 		next.tip, next.schedule, next.participantCount = extension.tip, next.schedule.Append(header), int(header.ParticipantCount)
+		next.drain = next.drain.Append(header, next.tip.Configuration.Parameters)
 		next.summaries = make([]*ledger.Summary, len(c.pending))
 		for index, p := range c.pending {
 			next.summaries[index] = p.summary

@@ -30,7 +30,7 @@ func sumCounts(counts []int) float64 {
 func listWindowEdges(o outage) []int {
 	total := o.countObservedRounds()
 	edges := []int{0, total}
-	for _, end := range []int{roundsBeforeOutage, roundsBeforeOutage + o.roundCount} {
+	for _, end := range []int{roundsBeforeOutage, roundsBeforeOutage + o.pauseRounds, roundsBeforeOutage + o.roundCount} {
 		for _, distance := range []int{0, 1, 2, 4, 8, 12, 20, 40, 80, 160, 300, 600, 900, 1200, 1500, 1800} {
 			edges = append(edges, max(0, end-distance), min(total, end+distance))
 		}

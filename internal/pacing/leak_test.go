@@ -92,6 +92,14 @@ func TestDefaultDefenceHidesTenMinuteOutage(t *testing.T) {
 			}
 		})
 	}
+	for d, isDetected := range map[pauseDefence]bool{defaultPauseDefence: false, {"no stalls", true, false, true}: true, {"no decoy backlog", true, true, false}: true} {
+		t.Run("pause and cut, "+d.name, func(t *testing.T) {
+			t.Parallel()
+			if auc := e.measurePauseAUC(pauseAttack{pauseRounds: 600, cutRounds: 15}, oracleBackground, d); (auc > 0.6) != isDetected {
+				t.Errorf("AUC = %.3f, expected (AUC > 0.6) = %t", auc, isDetected)
+			}
+		})
+	}
 	// The attackers must detect the suspect if either half of the defence is missing.
 	for _, partial := range []defence{noDefence, pacingDefence, decoyDefence} {
 		s := scenario{rate: 0.1, outage: longCut, background: steadyBackground, defence: partial}

@@ -43,11 +43,16 @@ type Recovery struct {
 type Pacer struct {
 	generator *rand.Rand
 
-	// height is the last observed height. missedCount blocks up to it lacked this
-	// member, which last took part in presentRound (0: never).
-	height       uint64
-	presentRound uint64
-	missedCount  uint64
+	// height and round are the last observed tip. missedCount blocks up to it lacked
+	// this member, which last took part in presentRound (0: never).
+	height, round uint64
+	presentRound  uint64
+	missedCount   uint64
+
+	stall stall
+	// newMissedCount is the number of blocks less that of acceptances since the last
+	// ObserveQueue. A late report of an acceptance makes it negative.
+	newMissedCount int
 
 	recovery       Recovery
 	outageEndRound uint64
@@ -61,7 +66,7 @@ type Pacer struct {
 // NewPacer returns the Pacer of a member whose ledger copy ends at the given
 // height and round. With height 0 the member is new, and has had no outage.
 func NewPacer(generator *rand.Rand, height, round uint64, restored Recovery) *Pacer {
-	return &Pacer{generator: generator, height: height, presentRound: round, recovery: restored}
+	return &Pacer{generator: generator, height: height, round: round, presentRound: round, stall: stall{startRound: round}, recovery: restored}
 }
 
 // ObserveChain reports the verified tip, and the recent rounds in which this
@@ -79,22 +84,30 @@ func (p *Pacer) ObserveChain(height, round uint64, acceptedRounds []uint64) {
 	}
 	p.missedCount += height - p.height
 	p.missedCount -= min(p.missedCount, presentCount)
-	p.height = height
+	p.newMissedCount += int(height-p.height) - int(presentCount)
+	p.height, p.round = height, round
 
 	if p.missedCount >= MinOutageBlocks && p.presentRound > 0 {
-		if p.presentRound >= p.recovery.EndRound {
-			p.recovery.StartRound, p.releasedCount = p.presentRound, 0
-		}
-		p.outageEndRound = round
-		p.recovery.EndRound = max(p.recovery.EndRound, round+min(recoveryFactor*p.missedCount, maxRecoveryRounds))
+		p.extendRecovery(p.presentRound, 0, p.missedCount)
 	}
 	if presentCount > 0 {
 		p.presentRound, p.missedCount = lastPresentRound, 0
 	}
 }
 
+// extendRecovery paces the member after an outage of roundCount rounds that has lasted from
+// startRound to the tip, and in which releasedCount entries were saved.
+func (p *Pacer) extendRecovery(startRound uint64, releasedCount int, roundCount uint64) {
+	if startRound >= p.recovery.EndRound {
+		p.recovery.StartRound, p.releasedCount = startRound, releasedCount
+	}
+	p.outageEndRound = p.round
+	p.recovery.EndRound = max(p.recovery.EndRound, p.round+min(recoveryFactor*roundCount, maxRecoveryRounds))
+}
+
 // CountRelease reports that the block of round holds one of this member's entries.
 func (p *Pacer) CountRelease(round uint64) {
+	p.stall.countRelease(round)
 	if p.isPaced(round) {
 		p.releasedCount++
 	}

@@ -98,6 +98,8 @@ type outage struct {
 	name       string
 	roundCount int
 	isRestart  bool
+	// The whole ledger is paused for the first pauseRounds of roundCount.
+	pauseRounds int
 }
 
 var (
@@ -141,6 +143,7 @@ func simulateSuspect(generator *rand.Rand, rate float64, o outage, getLimit limi
 
 		round := uint64(index + 1)
 		pacer.ObserveChain(round-1, round-1, nil)
+		pacer.ObserveQueue(queuedCount, 0)
 		counts[index] = min(writeCount, queuedCount)
 		if getLimit != nil {
 			counts[index] = min(writeCount, getLimit(pacer, round, queuedCount))
@@ -150,6 +153,7 @@ func simulateSuspect(generator *rand.Rand, rate float64, o outage, getLimit limi
 			pacer.CountRelease(round)
 		}
 		queuedCount -= counts[index]
+		pacer.ObserveQueue(queuedCount, 0)
 		if backlogCount = max(0, backlogCount-counts[index]); backlogCount > 0 {
 			drainRounds++
 		}

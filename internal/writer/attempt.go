@@ -52,7 +52,7 @@ func (w *Writer) fillMailbox() error {
 		w.withdrawOffer()
 		w.plan = roundPlan{round: w.view.NextRound, writeDraws: w.plan.writeDraws[:0]}
 		if w.decoys != nil {
-			w.plan.decoyCount = w.decoys.DrawCount(2 * (configuration.MinParticipants() - 1))
+			w.plan.decoyCount = w.drawDecoyCount()
 		}
 	}
 	if w.plan.offer != nil && w.plan.offer.configurationHash != configuration.Hash() {
@@ -81,11 +81,12 @@ func (w *Writer) countUsableWrites() int {
 // selectEntries returns the oldest offered or ready entries that the round can
 // carry, followed by one nil per decoy. It leaves the queue unchanged.
 func (w *Writer) selectEntries() []*entry {
-	if len(w.queue.entries) == 0 && w.plan.decoyCount == 0 {
+	releasedCount := w.backlog.GetLimit(w.view.Drain, len(w.queue.entries), w.generator)
+	if releasedCount == 0 && w.plan.decoyCount == 0 {
 		return nil
 	}
 	writeCount := w.countUsableWrites()
-	limit := min(writeCount, w.pacer.GetLimit(w.plan.round, len(w.queue.entries)))
+	limit := min(writeCount, releasedCount, w.pacer.GetLimit(w.plan.round, len(w.queue.entries)))
 
 	selected := w.queue.listOldestReady(limit)
 	for _, offered := range w.plan.prepared {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/outbox"
+	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/store"
 	"meridian.example/meridian/ledger"
 )
@@ -44,6 +45,10 @@ func (w *Writer) followChain() error {
 		if err != nil {
 			return err
 		}
+	}
+	if w.view.Tip.Configuration != nil && w.estimateRosterSize() >= pacing.MinDecoyRosterSize {
+		// Without decoys, the missing backlog shows whether it is paced later or not.
+		w.pacer.ObserveQueue(len(w.queue.entries), w.view.Drain.GetSpeed())
 	}
 	w.countCollisions()
 	w.removeStoredHeights()

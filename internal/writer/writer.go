@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/meridian/internal/admission"
 	"meridian.example/meridian/internal/outbox"
 	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/store"
@@ -59,6 +60,8 @@ type View struct {
 	NextRound uint64
 	// Admission applies to NextRound.
 	Admission ledger.Admission
+	// Drain ends with the header of Tip.
+	Drain admission.Drain
 	// BarrierRound bounds the rounds in which a previous process of this member
 	// can have sent. No attempt is made while it is 0 or above Tip.Round.
 	BarrierRound uint64
@@ -82,7 +85,8 @@ type Writer struct {
 	view      View
 	generator *mathrand.Rand
 	pacer     *pacing.Pacer
-	decoys    *pacing.DecoySource // nil if disabled
+	backlog   admission.Backlog
+	decoys    *decoyQueue // nil if disabled
 
 	// unchecked holds durable requests that are not yet looked up in the chain.
 	unchecked []outbox.Pending
@@ -122,7 +126,7 @@ func Open(o Options) (*Writer, error) {
 		unchecked: box.TakePending(),
 	}
 	if !o.DisableDecoys {
-		w.decoys = pacing.NewDecoySource(generator)
+		w.decoys = &decoyQueue{source: pacing.NewDecoySource(generator)}
 	}
 	cursor := box.GetCursor()
 	lastHeight, lastRound := tip.Height, tip.Round

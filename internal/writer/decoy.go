@@ -1,0 +1,39 @@
+package writer
+
+import (
+	"meridian.example/meridian/internal/admission"
+	"meridian.example/meridian/internal/pacing"
+)
+
+// maxDecoyBacklogRounds bounds the rounds of one pause for which decoys are drawn.
+const maxDecoyBacklogRounds = 3600
+
+// decoyQueue makes decoys queue during a pause of the ledger, as entries do. Otherwise
+// the size of the whole backlog would show whether one member's part is missing.
+type decoyQueue struct {
+	source *pacing.DecoySource
+	// height and round are the tip at the latest draw.
+	height, round uint64
+	queuedCount   int
+	backlog       admission.Backlog
+}
+
+// drawDecoyCount returns the number of decoys for view.NextRound. It runs once a round.
+func (w *Writer) drawDecoyCount() int {
+	q, tip, rosterSize := w.decoys, &w.view.Tip, w.estimateRosterSize()
+	if expectedRound := q.round + tip.Height - q.height; q.height > 0 && tip.Round >= expectedRound+admission.MinPauseRounds {
+		for range min(tip.Round-expectedRound, maxDecoyBacklogRounds) {
+			q.queuedCount += q.source.DrawCount(rosterSize)
+		}
+	}
+	q.height, q.round = tip.Height, tip.Round
+	newCount := q.source.DrawCount(rosterSize)
+	releasedCount := min(q.backlog.GetLimit(w.view.Drain, q.queuedCount, w.generator), max(int(w.view.Admission.Allowance)-newCount, 0))
+	q.queuedCount -= releasedCount
+	return newCount + releasedCount
+}
+
+// estimateRosterSize returns the number of active members, rounded down to an even number.
+func (w *Writer) estimateRosterSize() int {
+	return 2 * (w.view.Tip.Configuration.MinParticipants() - 1)
+}

@@ -1,0 +1,67 @@
+package writer
+
+import (
+	"fmt"
+	"testing"
+
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/pacing"
+	"meridian.example/meridian/internal/vfs/memfs"
+)
+
+func TestBacklogOfPause(t *testing.T) {
+	const backlogCount, pauseRounds = 40, 60
+	for name, test := range map[string]struct {
+		// Other members post otherCount entries a round before the pause, and twice as many after it.
+		otherCount, missedCount int
+		minRounds, maxRounds    int
+	}{
+		"idle ledger":             {0, 0, 5, 5},
+		"busy ledger":             {36, 0, 55, 70},
+		"failover after it":       {0, 3, 5, 5},
+		"cut after it":            {0, 4, 40, 200},
+		"short cut in slow drain": {36, 10, 45, 60},
+	} {
+		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+		h.writer.decoys = nil
+		h.sendRound()
+		h.certifyRound(ledgertest.NewEntries("before", test.otherCount, 32)...)
+		for index := range backlogCount {
+			h.submitEntry(fmt.Sprint(index), fmt.Sprint(index))
+		}
+		for range pauseRounds {
+			h.sendRound()
+		}
+		h.certifyRound()
+		roundCount := -test.missedCount
+		for ; h.writer.GetQueuedCount() > 0; roundCount++ {
+			sent := h.sendRound()
+			if roundCount < 0 {
+				h.appendBlock(h.view.NextRound-1, ledgertest.NewEntries(fmt.Sprint(roundCount), 2*test.otherCount, 32)...)
+				h.advanceWriter()
+				continue
+			}
+			h.certifyRound(append(sent, ledgertest.NewEntries(fmt.Sprint(roundCount), max(2*test.otherCount-len(sent), 0), 32)...)...)
+		}
+		if roundCount < test.minRounds || roundCount > test.maxRounds {
+			t.Errorf("%s: drained in %d rounds, expected %d to %d", name, roundCount, test.minRounds, test.maxRounds)
+		}
+	}
+}
+
+func TestDecoysQueueDuringPauses(t *testing.T) {
+	const pauseCount, sentRoundCount = 20, 30
+	h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+	tip, count := &h.writer.view.Tip, 0
+	for range pauseCount {
+		tip.Round += maxDecoyBacklogRounds
+		for range sentRoundCount {
+			tip.Height, tip.Round = tip.Height+1, tip.Round+1
+			count += min(h.writer.drawDecoyCount(), int(h.view.Admission.Allowance))
+		}
+	}
+	// The mean is 180 with the paused rounds, and 1.5 without them.
+	if count < 60 || count > 540 {
+		t.Errorf("decoy count is %d, expected 60 to 540", count)
+	}
+}
