@@ -64,21 +64,35 @@ func broadcastBlock256(source *[blockSize]byte) archsimd.Uint8x32 {
 func expandCell256(keys *roundKeys256, counter *[blockSize]byte, cell, low, high *Cell) {
 	counters := broadcastBlock256(counter).AsUint32x8().Xor(archsimd.LoadUint32x8(&laneIndices256))
 	for offset := 0; offset <= CellSize-stripeSize256; offset += stripeSize256 {
-		counters = expandStripe256(keys, counters, (*stripe256)(cell[offset:]), (*stripe256)(low[offset:]), (*stripe256)(high[offset:]))
+		counters = expandStripe256(keys[:], counters, (*stripe256)(cell[offset:]), (*stripe256)(low[offset:]), (*stripe256)(high[offset:]))
 	}
 }
 
 // expandStripe256 is expandStripe512 with two lanes per vector.
-func expandStripe256(keys *roundKeys256, counters archsimd.Uint32x8, cell, low, high *stripe256) archsimd.Uint32x8 {
+func expandStripe256(keys [][8]uint32, counters archsimd.Uint32x8, cell, low, high *stripe256) archsimd.Uint32x8 {
 	unit := archsimd.LoadUint32x8(&counterUnit256)
 	one, two, four := unit.AsUint8x32(), unit.ShiftAllLeft(1).AsUint8x32(), unit.ShiftAllLeft(2).AsUint8x32()
 	first := counters.Xor(archsimd.LoadUint32x8(&keys[0])).AsUint8x32()
 	x := states256{first, first.Xor(two), first.Xor(four), first.Xor(two).Xor(four)}
 	y := states256{x.a.Xor(one), x.b.Xor(one), x.c.Xor(one), x.d.Xor(one)}
-	for round := 1; round < roundCount; round++ {
-		key := archsimd.LoadUint32x8(&keys[round])
-		x, y = x.encryptRound(key), y.encryptRound(key)
-	}
+	key := archsimd.LoadUint32x8(&keys[1])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x8(&keys[2])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x8(&keys[3])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x8(&keys[4])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x8(&keys[5])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x8(&keys[6])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x8(&keys[7])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x8(&keys[8])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x8(&keys[9])
+	x, y = x.encryptRound(key), y.encryptRound(key)
 	lastKeys := archsimd.LoadUint32x8(&keys[roundCount])
 	lastKeys = lastKeys.Xor(lastKeys.Select128FromPair(1, 0, lastKeys))
 	finishVector := func(x, y archsimd.Uint8x32, offset int) {

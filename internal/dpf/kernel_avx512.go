@@ -88,22 +88,38 @@ func expandCell512(keys *roundKeys512, counter *[blockSize]byte, cell, low, high
 	half := archsimd.Uint32x8{}.SetLo(lane).SetHi(lane)
 	counters := archsimd.Uint32x16{}.SetLo(half).SetHi(half).Xor(archsimd.LoadUint32x16(&laneIndices512))
 	for offset := 0; offset <= CellSize-stripeSize512; offset += stripeSize512 {
-		counters = expandStripe512(keys, counters, (*stripe512)(cell[offset:]), (*stripe512)(low[offset:]), (*stripe512)(high[offset:]))
+		counters = expandStripe512(keys[:], counters, (*stripe512)(cell[offset:]), (*stripe512)(low[offset:]), (*stripe512)(high[offset:]))
 	}
 }
 
 // expandStripe512 XORs both keystreams, low and high into cell. It takes the
 // stripe's first four counter blocks and returns those of the next stripe.
-func expandStripe512(keys *roundKeys512, counters archsimd.Uint32x16, cell, low, high *stripe512) archsimd.Uint32x16 {
+func expandStripe512(keys [][16]uint32, counters archsimd.Uint32x16, cell, low, high *stripe512) archsimd.Uint32x16 {
 	unit := archsimd.LoadUint32x16(&counterUnit512)
 	one, four, eight := unit.AsUint8x64(), unit.ShiftAllLeft(2).AsUint8x64(), unit.ShiftAllLeft(3).AsUint8x64()
 	first := counters.Xor(archsimd.LoadUint32x16(&keys[0])).AsUint8x64()
 	x := states512{first, first.Xor(four), first.Xor(eight), first.Xor(four).Xor(eight)}
 	y := states512{x.a.Xor(one), x.b.Xor(one), x.c.Xor(one), x.d.Xor(one)}
-	for round := 1; round < roundCount; round++ {
-		key := archsimd.LoadUint32x16(&keys[round])
-		x, y = x.encryptRound(key), y.encryptRound(key)
-	}
+	// The rounds are unrolled because a busy sibling thread halves the instruction rate.
+	// The bounds checks of keys keep the compiler from hoisting and spilling the loads.
+	key := archsimd.LoadUint32x16(&keys[1])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x16(&keys[2])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x16(&keys[3])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x16(&keys[4])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x16(&keys[5])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x16(&keys[6])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x16(&keys[7])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x16(&keys[8])
+	x, y = x.encryptRound(key), y.encryptRound(key)
+	key = archsimd.LoadUint32x16(&keys[9])
+	x, y = x.encryptRound(key), y.encryptRound(key)
 	// AESENCLAST ends in an XOR with its operand. The x states use it to add the cell
 	// and the corrections, and the y states to add the last round keys of both seeds.
 	swap := archsimd.LoadUint32x16(&swapLanes512)
