@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -68,6 +69,33 @@ func (c *voteChecker) checkRecoveryReply(p *process, reply *consensus.RecoveryRe
 	if reported.isBefore(m.synced) {
 		c.sim.reportViolation(PropertyDurability, "%s has the state %+v, expected at least %+v", m.name, reported, m.synced)
 	}
+	c.checkSentDecision(m, reply.State.Height, reply.State.Decision)
+}
+
+// checkSentDecision verifies the precommits of a decision that sender sends, which may
+// be nil, and records them as votes. A replica that completes a quorum with its own
+// precommit and fails while it saves the decision sends that precommit only in this form.
+func (c *voteChecker) checkSentDecision(sender *machine, height uint64, sent *consensus.Decision) {
+	if sent == nil {
+		return
+	}
+	// The hashes follow docs/consensus.md, so that a bug in package consensus cannot affect them.
+	tip, proposer := c.sim.chain.tips[height-1], sent.Value.Proposer
+	configurationHash := tip.Configuration.Hash()
+	valueHash := ledger.ComputeHash("consensus/value", []byte{proposer.Group, proposer.Index}, sent.Value.Data)
+	heightAndView := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, height), sent.View)
+	digest := ledger.ComputeHash("consensus/precommit", tip.LedgerID[:], configurationHash[:], heightAndView, valueHash[:])
+	if err := sent.Precommits.Verify(tip.Configuration, digest); err != nil {
+		c.sim.reportViolation(PropertyDecryption, "%s sent a decision of height %d without a precommit quorum: %v", sender.name, height, err)
+		return
+	}
+	sender.recordSynced(position{height, decidedRank})
+	for _, item := range sent.Precommits {
+		if key := (voteKey{"precommit", height, sent.View, item.Replica}); c.recordVote(key, &consensus.Vote{ValueHash: valueHash, Signature: item.Signature}) {
+			c.sim.countEvent("consensus/precommit first sent in a decision")
+			c.checkDecision(key, valueHash)
+		}
+	}
 }
 
 func newVoteChecker(s *simulation) voteChecker {
@@ -91,6 +119,7 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 			p.machine.recordSynced(position{height, uint64(m.View) + 1})
 			c.checkDecision(key, m.Precommit.ValueHash)
 		}
+		c.checkSentDecision(p.machine, height, m.Decision)
 	}
 	if message.Signature != nil {
 		c.recordVote(voteKey{"block", height, 0, sender}, &consensus.Vote{Signature: *message.Signature})
