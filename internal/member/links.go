@@ -128,12 +128,12 @@ func closeOthers(workers, kept []*workerRecord) {
 }
 
 // maintain runs once per round, away from the send instant. It corrects the
-// clock, replaces connections, and raises alarms.
-func (l *links) maintain(state *chainState) {
+// clock, replaces connections, and raises alarms. It returns the correction.
+func (l *links) maintain(state *chainState) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.configure(state.tip.Configuration)
-	l.correctClock()
+	correction := l.correctClock()
 	l.updateBarrier()
 	now := l.host.Now()
 	for group, workers := range l.workers {
@@ -157,6 +157,7 @@ func (l *links) maintain(state *chainState) {
 		}
 	}
 	l.checkHealth(state)
+	return correction
 }
 
 func (l *links) getRoundDuration() time.Duration { return l.configuration.Parameters.RoundDuration }

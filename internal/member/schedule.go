@@ -29,9 +29,12 @@ type sender struct {
 	nextRound atomic.Uint64
 	// isScanDue asks the private half to scan stored blocks. Process clears it.
 	isScanDue atomic.Bool
-	// lastRound is the highest round taken from the mailbox since startRound, the
-	// StartRound of the latest configuration, last changed.
-	lastRound, startRound uint64
+	// usedRounds covers the time since startRound, the StartRound of the latest
+	// configuration, last changed.
+	usedRounds usedRounds
+	startRound uint64
+	// hasClockStepped is true from a large correction until the next submission.
+	hasClockStepped bool
 	// checkedRound is the latest round whose preparation time has been seen.
 	checkedRound uint64
 	prepared     *preparedRound
@@ -62,8 +65,8 @@ func (m *Member) Tick() (time.Duration, error) {
 			return delay, nil
 		}
 		m.links.sendShares(s.prepared.header, s.prepared.shares)
+		s.nextRound.Store(s.prepared.header.Round + 1)
 		s.prepared = nil
-		s.nextRound.Store(s.lastRound + 1)
 		m.signalWork()
 	}
 	if s.maintenanceTime == 0 {
@@ -71,7 +74,9 @@ func (m *Member) Tick() (time.Duration, error) {
 	}
 	needsBlocks := false
 	if host.Now() >= s.maintenanceTime {
-		m.links.maintain(state)
+		if correction := m.links.maintain(state); correction.Abs() > configuration.Parameters.RoundDuration/10 {
+			s.hasClockStepped = true
+		}
 		needsBlocks, s.catchUpTime = m.links.takeCatchUpSignal(state), 0
 		m.links.logAlarms()
 		if (s.checkedRound+s.seed)%scanRoundInterval == 0 {
@@ -99,16 +104,24 @@ func (m *Member) beginRound(state *chainState, round uint64, now time.Time) erro
 	if s.startRound != configuration.StartRound {
 		// The round duration has changed. The previous one may have numbered the
 		// present far higher, and no share of its configuration can be used any more.
-		s.lastRound, s.startRound = 0, configuration.StartRound
+		s.usedRounds, s.startRound = nil, configuration.StartRound
 	}
-	if round <= s.lastRound || now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline {
+	if round == 0 || now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline {
 		return nil
 	}
 	var err error
-	s.lastRound = round
 	s.sendWindowEnd = m.options.Host.Now() + configuration.RoundStart(round).Sub(m.clock.Now()) + configuration.Parameters.SendWindow
 	s.prepared, err = m.prepareRound(state, round, memberIndex)
 	return err
+}
+
+// claimRound reports whether the submission for round holds shares. A round that a step
+// of the clock has reached is not the one that the writer prepared. Its shares would be
+// known to be zeros, so they must not count as participants.
+func (s *sender) claimRound(round uint64) bool {
+	isUnprepared := s.hasClockStepped && round != s.nextRound.Load()
+	s.hasClockStepped = false
+	return !isUnprepared && s.usedRounds.claimRound(round)
 }
 
 // getMaintenancePhase spreads the members' maintenance over 60% to 90% of a round.

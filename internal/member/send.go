@@ -21,6 +21,15 @@ type preparedRound struct {
 	sendTime time.Duration
 }
 
+// convertToProbe makes p a frame of the usual size that holds no share. Workers answer
+// it, so a member whose clock has returned to a used round still gets time reports.
+func (p *preparedRound) convertToProbe() {
+	p.header.ConfigurationSequence = protocol.ProbeSequence
+	for _, share := range p.shares {
+		clear(share)
+	}
+}
+
 var cellPool = sync.Pool{New: func() any { return new([ledger.MaxWriteCount]dpf.Cell) }}
 
 // prepareRound takes the round's cells from the mailbox and splits them into
@@ -37,20 +46,30 @@ func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint3
 		header:   protocol.SubmissionHeader{Round: round, ConfigurationSequence: configuration.Sequence},
 		sendTime: m.options.Host.Now() + configuration.RoundStart(round).Sub(m.clock.Now()) + sendOffset,
 	}
+	geometry := table.NewGeometry(configuration.Parameters)
+	for group := range prepared.shares {
+		prepared.shares[group] = node.AcquireBuffer(geometry.ShareSize())
+	}
+	if !m.sender.claimRound(round) {
+		prepared.convertToProbe()
+		return prepared, nil
+	}
 
 	buffer := cellPool.Get().(*[ledger.MaxWriteCount]dpf.Cell)
 	defer cellPool.Put(buffer)
 	cells := buffer[:state.getAdmission(round).Allowance]
 	defer clear(cells)
-	m.sender.mailbox.Take(round, configuration.Hash(), cells)
+	// A round beyond the attempt window has no cells. Take would close all earlier
+	// rounds, to which ledger time can return.
+	if round <= state.tip.Round+protocol.GetAttemptWindow(configuration.Parameters.RoundDuration) {
+		m.sender.mailbox.Take(round, configuration.Hash(), cells)
+		// Shares for earlier rounds would be known to be zeros, and must not count as participants.
+		m.sender.usedRounds.closeEarlierRounds(round)
+	}
 
-	geometry := table.NewGeometry(configuration.Parameters)
 	points, err := table.PlacePoints(geometry, cells, random)
 	if err != nil {
 		return nil, fmt.Errorf("place the points of round %d: %w", round, err)
-	}
-	for group := range prepared.shares {
-		prepared.shares[group] = node.AcquireBuffer(geometry.ShareSize())
 	}
 	context := dpf.Context{LedgerID: state.tip.LedgerID, ConfigurationHash: configuration.Hash(), Round: round, Member: memberIndex}
 	if err := dpf.Generate(geometry, context, points, random, prepared.shares); err != nil {

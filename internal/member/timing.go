@@ -40,18 +40,21 @@ func (l *links) listCorrections() []time.Duration {
 
 // correctClock runs once per round. It applies in full the correction that all
 // three groups ask for, and moves on toward their median by at most 5% of a round.
-func (l *links) correctClock() {
+// It returns the sum of both.
+func (l *links) correctClock() time.Duration {
 	if !l.timing.isSynchronized {
-		return
+		return 0
 	}
 	corrections := l.listCorrections()
 	median := clock.ComputeMedian(corrections)
 	unanimous := max(slices.Min(corrections), 0) + min(slices.Max(corrections), 0)
-	l.clock.Adjust(unanimous + clock.LimitCorrection(median-unanimous, l.getRoundDuration()/20))
+	applied := unanimous + clock.LimitCorrection(median-unanimous, l.getRoundDuration()/20)
+	l.clock.Adjust(applied)
 	for group, correction := range l.listCorrections() {
 		if correction.Abs() > l.getRoundDuration()/4 {
 			l.raiseAlarm(AlarmClock, fmt.Sprintf("the time of group %s differs from this node's ledger time by %v",
 				l.configuration.Groups[group].Name, correction.Round(time.Millisecond)))
 		}
 	}
+	return applied
 }

@@ -39,6 +39,10 @@ type Welcome struct {
 	IsConfirmed bool
 }
 
+// ProbeSequence is the ConfigurationSequence of a submission that has zeros instead of
+// a share. A worker answers it like any submission for another configuration.
+const ProbeSequence = ^uint64(0)
+
 // SubmissionHeader precedes the DPF share in a submission frame.
 type SubmissionHeader struct {
 	Round uint64

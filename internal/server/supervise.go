@@ -82,7 +82,7 @@ func (s *Server) buildBlockRequest(now time.Duration) *protocol.BlockRequest {
 func (s *Server) updateReadiness() {
 	_, isQuorumLost := s.detector.FindGroupWithoutQuorum()
 	if !isQuorumLost {
-		s.detector.SynchronizeClock(s.getClockFloor())
+		s.detector.SynchronizeClock(getClockFloor(s.tip))
 	}
 	if s.supervision.isQuorumLost && !isQuorumLost {
 		s.fetcher.ResetBackoff()
@@ -120,13 +120,15 @@ func (s *Server) updateReadiness() {
 	}
 }
 
-// getClockFloor returns the start of the tip's round, if the configuration in
-// force defines it. Before that time no candidate could be ordered.
-func (s *Server) getClockFloor() time.Time {
-	if s.tip.Round < s.tip.Configuration.StartRound {
-		return time.Unix(0, 0)
+// getClockFloor returns the earliest ledger time that agrees with tip. Before the
+// tip's round no candidate could be ordered.
+func getClockFloor(tip ledger.Tip) time.Time {
+	configuration := tip.Configuration
+	if tip.Round >= configuration.StartRound {
+		return configuration.RoundStart(tip.Round)
 	}
-	return s.tip.Configuration.RoundStart(s.tip.Round)
+	// The tip has changed the round duration, so only the end of its round is known.
+	return configuration.StartTime.Add(-ledger.MaxRoundDuration)
 }
 
 // endRound runs at the report deadline of round, when the server is least busy.

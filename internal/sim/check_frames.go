@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/table"
 	"meridian.example/meridian/ledger"
 )
 
@@ -48,6 +49,41 @@ func (s *simulation) observeFrame(c *socket, kind node.Kind, body []byte) {
 func (s *simulation) checkPaddedSize(sender *machine, size int, getSize func(roundCapacity int) int) {
 	if !slices.ContainsFunc(s.chain.configurations, func(c *ledger.Configuration) bool { return size == getSize(c.Parameters.RoundCapacity) }) {
 		s.reportViolation(PropertyTraffic, "%s sent a member a body of %d bytes, which is the size under no configuration", sender.name, size)
+	}
+}
+
+// checkRoundOrder checks the configuration and round of a share that p sends to group.
+func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *ledger.Configuration, round uint64) {
+	name := p.machine.name
+	if configuration.Sequence < p.sentSequence {
+		s.reportViolation(PropertyTraffic, "%s sent a share for configuration %d after configuration %d", name, configuration.Sequence, p.sentSequence)
+	}
+	p.sentSequence = configuration.Sequence
+	isLower := slices.ContainsFunc(p.sentRounds[group], func(sent uint64) bool { return round <= sent })
+	switch {
+	case configuration.StartRound > p.startRound:
+		s.countEventIf(isLower, "round/lower number after a change")
+		p.startRound, p.sentRounds = configuration.StartRound, [ledger.GroupCount][]uint64{}
+	case slices.Contains(p.sentRounds[group], round):
+		s.reportViolation(PropertyTraffic, "%s sent group %d a second share for round %d", name, group, round)
+	case isLower && !s.faults.isTimeUnreliable:
+		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after round %d", name, group, round, slices.Max(p.sentRounds[group]))
+	case isLower:
+		s.countEvent("round/lower number after a step of ledger time")
+	}
+	p.sentRounds[group] = append(p.sentRounds[group], round)
+}
+
+// checkProbe checks a submission of p that has padding instead of a share.
+func (s *simulation) checkProbe(p *process, round uint64, padding []byte) {
+	s.countEvent("round/probe")
+	if !s.faults.hasClockFault {
+		s.reportViolation(PropertyTraffic, "%s sent a probe for round %d without a clock fault", p.machine.name, round)
+	}
+	if !slices.ContainsFunc(s.chain.configurations[p.sentSequence:], func(c *ledger.Configuration) bool {
+		return bytes.Equal(padding, make([]byte, table.NewGeometry(c.Parameters).ShareSize()))
+	}) {
+		s.reportViolation(PropertyTraffic, "the %d bytes of the probe of %s for round %d are not zeros of a share's size", len(padding), p.machine.name, round)
 	}
 }
 

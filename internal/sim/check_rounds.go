@@ -24,8 +24,6 @@ type roundChecker struct {
 	accumulators map[dpf.Geometry]*dpf.Accumulator
 	// entryIDs maps the ciphertext of every attempt to the ID of its entry.
 	entryIDs map[string]ledger.Hash
-	// latestOrigin is the maximum of ledger time minus simulated time over all submissions.
-	latestOrigin time.Time
 }
 
 type roundRecord struct {
@@ -64,22 +62,12 @@ func (c *roundChecker) checkSubmission(p *process, group uint8, frame []byte) {
 	s, name := c.sim, p.machine.name
 	header, share, err := protocol.DecodeHeader[protocol.SubmissionHeader](frame)
 	must.Succeed(err)
+	if header.ConfigurationSequence == protocol.ProbeSequence {
+		s.checkProbe(p, header.Round, share)
+		return
+	}
 	configuration := s.chain.configurations[header.ConfigurationSequence]
-	if configuration.Sequence < p.sentSequence {
-		s.reportViolation(PropertyTraffic, "%s sent a share for configuration %d after configuration %d", name, configuration.Sequence, p.sentSequence)
-	}
-	p.sentSequence = configuration.Sequence
-	if origin := configuration.RoundStart(header.Round).Add(-s.now); origin.After(c.latestOrigin) {
-		c.latestOrigin = origin
-	}
-	if configuration.StartRound > p.startRound {
-		s.countEventIf(header.Round <= p.sentRounds[group], "round/lower number after a change")
-		p.startRound, p.sentRounds = configuration.StartRound, [ledger.GroupCount]uint64{}
-	}
-	if header.Round <= p.sentRounds[group] {
-		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after round %d", name, group, header.Round, p.sentRounds[group])
-	}
-	p.sentRounds[group] = header.Round
+	s.checkRoundOrder(p, group, configuration, header.Round)
 
 	geometry := table.NewGeometry(configuration.Parameters)
 	if c.accumulators[geometry] == nil {
@@ -142,13 +130,15 @@ func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configurat
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d, beyond the attempt window of the chain's round %d", r.name, round, tip.Round)
 	case p.startTip.Height > 0 && tip.Round < p.startTip.Round+protocol.GetAttemptWindow(p.startTip.Configuration.Parameters.RoundDuration):
 		s.reportViolation(PropertyRetry, "request %s was sent at the chain's round %d, within the attempt window of round %d, at which its process started", r.name, tip.Round, p.startTip.Round)
+	case round < p.attemptRound && configuration.Sequence == p.attemptSequence:
+		s.reportViolation(PropertyRetry, "request %s was sent for round %d after an attempt for round %d", r.name, round, p.attemptRound)
 	case r.attemptRound > tip.Round:
 		// This holds across configurations too: a ciphertext names only its round and the joint key.
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d while its attempt of round %d is above the chain's round %d", r.name, round, r.attemptRound, tip.Round)
 	}
 	s.logf("attempt of %s for round %d", r.name, round)
 	s.countEventIf(r.attemptRound != 0, "round/retry")
-	r.attemptRound = round
+	r.attemptRound, p.attemptRound, p.attemptSequence = round, round, configuration.Sequence
 	c.entryIDs[string(ciphertext)] = r.id
 }
 

@@ -41,6 +41,8 @@ var otherMutations = []mutation{
 	)),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
 		"internal/writer/attempt.go", "v.Tip.Round+protocol", "v.Tip.Round+1e6*protocol",
+	), testutil.ReplaceSource(
+		"internal/member/send.go", "state.tip.Round+protocol", "state.tip.Round+1e6*protocol",
 	)),
 	newMutation("aggregator ignores min_participants", PropertySum, testutil.ReplaceSource(
 		"internal/aggregator/aggregator.go", "isVoid := r.audit.acceptedCount < a.Configuration.MinParticipants()", "isVoid := r.audit.acceptedCount < 1",
@@ -64,7 +66,7 @@ var otherMutations = []mutation{
 		"internal/member/member.go", "4 * scanRoundInterval", "scanRoundInterval / 2",
 	)),
 	newMutation("member ignores renumbered rounds", PropertyResumption, testutil.ReplaceSource(
-		"internal/member/schedule.go", "s.lastRound, s.startRound = 0,", "_, s.startRound = 0,",
+		"internal/member/schedule.go", "s.usedRounds, s.startRound = nil,", "_, s.startRound = 0,",
 	)),
 }
 

@@ -19,12 +19,9 @@ const (
 )
 
 // checkProgress runs from the end of the faults until the cluster has converged.
-func (s *simulation) checkProgress() {
-	stopped := s.stopMinority()
-	if s.faults.isTimeUnreliable {
-		s.countEvent("progress/wrong clocks in two groups")
-		s.scheduleAfter(convergenceTimeout/4, s.resetClocks)
-	}
+// The stopped machines start once rounds have resumed.
+func (s *simulation) checkProgress(stopped []*machine) {
+	s.countEventIf(s.faults.isTimeUnreliable, "progress/wrong clocks in two groups")
 	s.operator.isSuspended = true
 	s.checkResumption()
 	s.operator.isSuspended = false
@@ -40,24 +37,6 @@ func (s *simulation) checkProgress() {
 			s.countEventIf(err != nil, "progress/wait for a repair")
 			return err
 		})
-	}
-}
-
-// resetClocks is the documented remedy after ledger time has stepped back. In any other
-// run it does nothing, because a restart of all nodes would hide a liveness bug.
-func (s *simulation) resetClocks() {
-	isBehind := func(m *machine) bool {
-		p := m.process
-		return p != nil && p.WallTime().Add(p.server.GetStatus().ClockOffset+time.Second-s.now).Before(s.rounds.latestOrigin)
-	}
-	if !slices.ContainsFunc(s.listByRole(RoleReplica), isBehind) {
-		s.scheduleAfter(convergenceTimeout/4, s.resetClocks)
-		return
-	}
-	s.countEvent("progress/clocks corrected and nodes restarted")
-	for _, m := range s.machines {
-		m.wallOffset = 0
-		m.killProcess(s.now)
 	}
 }
 

@@ -97,7 +97,25 @@ type simulation struct {
 }
 
 // Run simulates one seed on the calling goroutine. Concurrent runs are independent.
-func Run(options Options) (result Result) {
+func Run(options Options) Result {
+	return runSchedule(options, func(s *simulation) {
+		s.buildCluster(ledgertest.Options{
+			Seed:         options.Seed,
+			ReplicaCount: drawItem(s, []int{3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 5}),
+			WorkerCount:  drawItem(s, []int{0, 0, 1}),
+			MemberCount:  3 + s.random.IntN(3),
+			Parameters:   s.drawTable(ledger.DefaultParameters()),
+		})
+		s.scheduleFaults()
+		s.scheduleRequests()
+		s.runOperator()
+		s.runUntil(s.faults.endTime)
+		s.checkProgress(s.stopMinority())
+	})
+}
+
+// runSchedule calls schedule with a new simulation, and reports a panic as a violation.
+func runSchedule(options Options, schedule func(*simulation)) (result Result) {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), trace: sha256.New()}
 	s.result.Coverage = map[string]int{}
 	defer func() {
@@ -107,23 +125,12 @@ func Run(options Options) (result Result) {
 		result = s.result
 		s.trace.Sum(result.TraceHash[:0])
 	}()
-	s.buildCluster()
-	s.scheduleFaults()
-	s.scheduleRequests()
-	s.runOperator()
-	s.runUntil(s.faults.endTime)
-	s.checkProgress()
+	schedule(s)
 	return
 }
 
-func (s *simulation) buildCluster() {
-	s.fixture = ledgertest.New(ledgertest.Options{
-		Seed:         s.options.Seed,
-		ReplicaCount: drawItem(s, []int{3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 5}),
-		WorkerCount:  drawItem(s, []int{0, 0, 1}),
-		MemberCount:  3 + s.random.IntN(3),
-		Parameters:   s.drawTable(ledger.DefaultParameters()),
-	})
+func (s *simulation) buildCluster(size ledgertest.Options) {
+	s.fixture = ledgertest.New(size)
 	s.chain, s.votes, s.rounds = newChainChecker(s), newVoteChecker(s), newRoundChecker(s)
 	s.network.maxDelay = drawItem(s, []time.Duration{time.Millisecond, 5 * time.Millisecond, 25 * time.Millisecond})
 	s.network.maxQueuedFrames = drawItem(s, []int{48, transport.MaxQueuedFrames})
