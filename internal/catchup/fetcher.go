@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// maxTimeout, each time that every replica has failed in turn.
 	minTimeout = time.Second
 	maxTimeout = 32 * time.Second
+	// hedgeDelay is the time after which a request may also go to the next replica.
+	hedgeDelay = 250 * time.Millisecond
 	// maxSourceDuration is how long one replica gets requests. A replica that is no
 	// faster than the chain could otherwise keep a member behind indefinitely.
 	maxSourceDuration = 4 * time.Second
@@ -40,6 +43,12 @@ type FetcherOptions struct {
 	// IsPreferred, if set, reports whether a replica is known to have the block at
 	// height. Poll calls it, and tries such replicas before the others.
 	IsPreferred func(replica ledger.ServerID, height uint64) bool
+	// ListResponsive, if set, returns the replicas that answer on other connections. Poll
+	// calls it without the fetcher's mutex, and sends every second dial to one of them.
+	ListResponsive func() []ledger.Server
+	// CanHedge, if set, reports whether a request may go to several replicas at once. It must
+	// be false for most members, who could overload them. Poll calls it without the mutex.
+	CanHedge func() bool
 	// Apply verifies and stores a response. It runs on the connection's goroutine.
 	Apply func(response *protocol.BlockResponse) error
 }
@@ -52,6 +61,8 @@ type Fetcher struct {
 
 	mutex   sync.Mutex
 	current *source
+	// hedged are earlier connections with an outstanding request. The first response wins.
+	hedged []*source
 	// sourceIndex selects the replica of the next connection.
 	sourceIndex uint64
 	// failureCount is the number of connections since the latest response.
@@ -60,20 +71,8 @@ type Fetcher struct {
 	// preferredDialCount is the number of preferred replicas dialed for dialHeight.
 	dialHeight         uint64
 	preferredDialCount int
-}
-
-// source is one connection to a replica. The fetcher's mutex guards its fields.
-type source struct {
-	fetcher    *Fetcher
-	connection node.Connection
-	timeout    time.Duration
-	dialTime   time.Duration
-	// deadline is 0 while no request is outstanding.
-	deadline   time.Duration
-	isApplying bool
-	request    protocol.BlockRequest
-	// height is the certified height that the replica last claimed.
-	height uint64
+	// dialCount is the number of connections since the start.
+	dialCount uint64
 }
 
 // NewFetcher returns an idle fetcher.
@@ -85,7 +84,7 @@ func NewFetcher(options FetcherOptions) *Fetcher {
 func (f *Fetcher) IsActive() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.current != nil
+	return f.current != nil || len(f.hedged) > 0
 }
 
 // NeedsRetry reports whether the latest connection has had no response, and some
@@ -111,9 +110,18 @@ func (f *Fetcher) GetSourceHeight() uint64 {
 // nil request ends the connection once it is idle. Requests leave only from Poll,
 // so their timing is the caller's schedule.
 func (f *Fetcher) Poll(configuration *ledger.Configuration, request *protocol.BlockRequest) {
+	var responsive []ledger.Server
+	if request != nil && f.options.ListResponsive != nil {
+		responsive = f.options.ListResponsive()
+	}
+	canHedge := request != nil && f.options.CanHedge != nil && f.options.CanHedge()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := f.options.Host.Now()
+	if canHedge && f.isHedgeDue(len(configuration.ListReplicas()), now) {
+		f.current, f.hedged = nil, append(f.hedged, f.current)
+	}
+	f.closeHedged(now)
 	if s := f.current; s != nil {
 		if s.isApplying || now < s.deadline {
 			return
@@ -127,55 +135,87 @@ func (f *Fetcher) Poll(configuration *ledger.Configuration, request *protocol.Bl
 		return
 	}
 	if f.current == nil {
-		f.skipToPreferred(configuration.ListReplicas(), request.FromHeight)
-		f.dialReplica(configuration)
+		isPreferred := f.skipToPreferred(configuration.ListReplicas(), request.FromHeight)
+		f.dialReplica(configuration, responsive)
+		f.current.isPreferred = isPreferred
 	}
 	f.current.request, f.current.deadline = *request, now+f.current.timeout
 	f.current.connection.Send(node.Frame{Kind: protocol.KindBlockRequest, Body: codec.Marshal(request)})
 }
 
-// skipToPreferred selects the next preferred replica, if there is one. It does so
-// for one pass per height, so that false claims cannot exclude a replica.
-func (f *Fetcher) skipToPreferred(replicas []ledger.ServerID, height uint64) {
+// isHedgeDue reports whether the current connection has been silent for hedgeDelay, and
+// nothing suggests that its replica is alive. The caller holds the mutex.
+func (f *Fetcher) isHedgeDue(replicaCount int, now time.Duration) bool {
+	s := f.current
+	return s != nil && !s.isPreferred && !s.isApplying && f.failureCount > 0 && f.failureCount < replicaCount && now-s.dialTime >= hedgeDelay
+}
+
+// closeHedged ends the connections of f.hedged whose deadline is at most limit.
+func (f *Fetcher) closeHedged(limit time.Duration) {
+	for _, s := range slices.Clone(f.hedged) {
+		if s.deadline <= limit {
+			s.close()
+		}
+	}
+}
+
+// skipToPreferred selects the next preferred replica, and reports whether there is one. It
+// does so for one pass per height, so that false claims cannot exclude a replica.
+func (f *Fetcher) skipToPreferred(replicas []ledger.ServerID, height uint64) bool {
 	if height != f.dialHeight {
 		f.dialHeight, f.preferredDialCount = height, 0
 	}
 	if f.options.IsPreferred == nil || f.preferredDialCount >= len(replicas) {
-		return
+		return false
 	}
 	for range replicas {
 		if f.options.IsPreferred(replicas[f.sourceIndex%uint64(len(replicas))], height) {
 			f.preferredDialCount++
-			return
+			return true
 		}
 		f.sourceIndex++
 	}
+	return false
 }
 
-// dialReplica connects to the next replica. Once all of them have failed, the
-// node's configuration may be outdated, so it also tries the bootstrap addresses
+// takeNextEndpoint advances the rotation over the replicas. Once all of them have failed,
+// the node's configuration may be outdated, so it also tries the bootstrap addresses
 // and accepts any server key. Blocks prove themselves, whoever serves them.
-func (f *Fetcher) dialReplica(configuration *ledger.Configuration) {
+func (f *Fetcher) takeNextEndpoint(configuration *ledger.Configuration) node.Endpoint {
 	var endpoints []node.Endpoint
 	for _, id := range configuration.ListReplicas() {
 		replica, _ := configuration.GetServer(id)
 		endpoints = append(endpoints, node.Endpoint{Address: replica.Address, RemoteKey: replica.PublicKey})
 	}
-	passCount := f.failureCount / len(endpoints)
-	if passCount > 0 {
+	haveAllFailed := f.failureCount >= len(endpoints)
+	if haveAllFailed {
 		for _, address := range f.options.BootstrapAddresses {
 			endpoints = append(endpoints, node.Endpoint{Address: address})
 		}
 	}
 	endpoint := endpoints[f.sourceIndex%uint64(len(endpoints))]
-	if passCount > 0 {
+	if f.sourceIndex++; haveAllFailed {
 		endpoint.RemoteKey = ledger.PublicKey{}
 	}
+	return endpoint
+}
+
+// dialReplica alternates between the responsive replicas, which saves the timeouts of
+// dead ones, and the rotation, which keeps dishonest ones from serving every request.
+func (f *Fetcher) dialReplica(configuration *ledger.Configuration, responsive []ledger.Server) {
+	var endpoint node.Endpoint
+	if f.dialCount%2 == 0 && len(responsive) > 0 {
+		replica := responsive[(f.options.Seed+f.dialCount/2)%uint64(len(responsive))]
+		endpoint = node.Endpoint{Address: replica.Address, RemoteKey: replica.PublicKey}
+	} else {
+		endpoint = f.takeNextEndpoint(configuration)
+	}
+	passCount := f.failureCount / len(configuration.ListReplicas())
 	keys := f.options.Keys
 	if endpoint.LocalKey = keys[len(keys)-1]; f.failureCount > 0 {
 		endpoint.LocalKey = keys[f.keyChooser.IntN(len(keys))]
 	}
-	f.sourceIndex++
+	f.dialCount++
 	f.failureCount++
 	f.current = &source{fetcher: f, dialTime: f.options.Host.Now(), timeout: min(minTimeout<<min(passCount, 8), maxTimeout)}
 	f.current.connection = f.options.Host.Dial(endpoint, f.current)
@@ -190,57 +230,4 @@ func (f *Fetcher) ResetBackoff() {
 		f.current.close()
 	}
 	f.failureCount = 0
-}
-
-func (s *source) close() {
-	s.connection.Close()
-	if s.fetcher.current == s {
-		s.fetcher.current = nil
-	}
-}
-
-// GetFrameLimit implements node.Handler.
-func (s *source) GetFrameLimit(kind node.Kind) int {
-	switch kind {
-	case protocol.KindWelcome:
-		return protocol.WelcomeSize
-	case protocol.KindBlockResponse:
-		return maxResponseSize
-	}
-	return -1
-}
-
-// HandleFrame implements node.Handler.
-func (s *source) HandleFrame(kind node.Kind, body []byte) error {
-	if kind != protocol.KindBlockResponse {
-		return nil
-	}
-	var response protocol.BlockResponse
-	if err := codec.Unmarshal(body, &response); err != nil {
-		return err
-	}
-	f := s.fetcher
-	f.mutex.Lock()
-	s.isApplying = true
-	f.mutex.Unlock()
-	err := f.options.Apply(&response)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	s.isApplying, s.deadline, s.height = false, 0, response.Height
-	if err != nil {
-		f.options.Logger.Warn("catch-up response was not applied", "error", err)
-		return err
-	}
-	f.failureCount = 0
-	if len(response.Blocks) == 0 && response.Checkpoint == nil {
-		s.close()
-	}
-	return nil
-}
-
-// HandleClose implements node.Handler.
-func (s *source) HandleClose(error) {
-	s.fetcher.mutex.Lock()
-	defer s.fetcher.mutex.Unlock()
-	s.close()
 }

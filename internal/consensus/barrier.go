@@ -28,7 +28,7 @@ type lockReport struct {
 // after a quorum has reported that includes half of some group with their disks.
 func (i *Instance) checkBarrier() {
 	barrier, configuration := i.barrier, i.options.Configuration
-	if barrier == nil || uint64(i.state.View) < i.state.FirstVotingView {
+	if barrier == nil || i.isAbstaining() {
 		return
 	}
 	barrier.reports[i.options.Self] = lockReport{hasLostDisk: i.state.HasLostDisk}

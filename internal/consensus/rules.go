@@ -19,7 +19,8 @@ const (
 func (i *Instance) applyRules(now time.Duration) {
 	i.now = now
 	for {
-		if i.hasValue() {
+		// A lost disk counts as a fault until the barrier, so that does not wait for a value.
+		if i.hasValue() || i.state.HasLostDisk && i.isAbstaining() {
 			i.activateView(now)
 		}
 		if i.state.Decision != nil {
@@ -41,6 +42,8 @@ func (i *Instance) applyRules(now time.Duration) {
 }
 
 func (i *Instance) hasValue() bool { return i.candidate != nil || i.state.getLockRank() > 0 }
+
+func (i *Instance) isAbstaining() bool { return uint64(i.state.View) < i.state.FirstVotingView }
 
 // canVote reports whether this replica may add its prevote or precommit to votes.
 func (i *Instance) canVote(votes voteSet) bool {
@@ -153,7 +156,7 @@ func (i *Instance) isViewBlocked() bool {
 	isParticipating := func(id ledger.ServerID) bool {
 		return view.timeouts[id] == nil && (id == i.options.Self || view.prevotes[id] != nil || !i.options.IsSuspected(id))
 	}
-	return uint64(i.state.View) < i.state.FirstVotingView ||
+	return i.isAbstaining() ||
 		view.isProposalRejected ||
 		view.proposal != nil && !i.isLockedInView() && i.conflictsWithLock(view.proposalHash) ||
 		view.prevotes[view.proposer] == nil && !isParticipating(view.proposer) ||

@@ -41,6 +41,9 @@ func (s *State) selectHeight(height uint64) State {
 	return State{Height: height}
 }
 
+// HasLostDiskAt reports whether the replica may have forgotten votes at height.
+func (s *State) HasLostDiskAt(height uint64) bool { return s.selectHeight(height).HasLostDisk }
+
 // getLockRank returns the value of Message.LockRank.
 func (s *State) getLockRank() uint64 {
 	switch {

@@ -20,6 +20,9 @@ const (
 	// FailureTimeout is how long a peer counts as live after it last proved that
 	// it receives this server's heartbeats.
 	FailureTimeout = 500 * time.Millisecond
+	// UnknownHeight is the DecidedHeight of a replica that has not finished start-up
+	// recovery, and may therefore have signed any block.
+	UnknownHeight = ^uint64(0)
 )
 
 // Detector is the failure detector of one server. It is not safe for concurrent use.
@@ -121,6 +124,18 @@ func (d *Detector) IsLive(id ledger.ServerID) bool {
 
 // IsReady reports whether server id is live and takes part in rounds.
 func (d *Detector) IsReady(id ledger.ServerID) bool { return d.GetStatus(id).IsReady }
+
+// IsOrdering reports whether replica id is ready and has finished start-up recovery.
+func (d *Detector) IsOrdering(id ledger.ServerID) bool {
+	status := d.GetStatus(id)
+	return status.IsReady && status.DecidedHeight != UnknownHeight
+}
+
+// HasOrderingQuorum reports whether IsOrdering holds for a majority of every linked group.
+func (d *Detector) HasOrderingQuorum() bool {
+	_, isFound := d.findGroupWithoutMajority(d.IsOrdering)
+	return !isFound
+}
 
 // listLinkedGroups returns the groups whose replicas this server is linked to.
 func (d *Detector) listLinkedGroups() []uint8 {

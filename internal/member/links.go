@@ -76,6 +76,8 @@ type submission struct {
 	workers [ledger.GroupCount]*workerRecord
 	// outcome is the union of the groups' reports.
 	outcome protocol.Outcome
+	// A probe has no outcome.
+	isProbe bool
 }
 
 func (l *links) publishState() {
@@ -172,12 +174,13 @@ func (l *links) recordFailure(w *workerRecord) {
 	w.failureCount++
 }
 
-// beginRound returns the member's index, and whether it can submit under configuration.
-func (l *links) beginRound(configuration *ledger.Configuration) (index uint32, canSubmit bool) {
+// beginRound returns the member's index, whether it can submit under configuration, and
+// whether it knows ledger time, without which it submits only probes.
+func (l *links) beginRound(configuration *ledger.Configuration) (index uint32, canSubmit, isSynchronized bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.configure(configuration)
-	return l.index, l.key != nil && l.timing.isSynchronized
+	return l.index, l.key != nil && slices.Contains(l.timing.hasReported[:], true), l.timing.isSynchronized
 }
 
 // sendShares sends each group its share and takes ownership of the buffers.
@@ -185,7 +188,7 @@ func (l *links) sendShares(header protocol.SubmissionHeader, shares [ledger.Grou
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.host.Now()
-	sent := submission{RoundTraffic: RoundTraffic{Round: header.Round}}
+	sent := submission{RoundTraffic: RoundTraffic{Round: header.Round}, isProbe: header.ConfigurationSequence == protocol.ProbeSequence}
 	for group, workers := range l.workers {
 		sent.workers[group] = selectActive(workers, now)
 	}
@@ -225,7 +228,7 @@ func (l *links) sendShares(header protocol.SubmissionHeader, shares [ledger.Grou
 // recordOutcome applies the report of the worker behind c about one round.
 func (l *links) recordOutcome(c *connection, round uint64, outcome protocol.Outcome) {
 	index, isFound := slices.BinarySearchFunc(l.history, round, func(s submission, round uint64) int { return cmp.Compare(s.Round, round) })
-	if !isFound || l.history[index].workers[c.group] != c.worker {
+	if !isFound || l.history[index].isProbe || l.history[index].workers[c.group] != c.worker {
 		return
 	}
 	sent := &l.history[index]
@@ -284,4 +287,27 @@ func (l *links) isRefusedByAllGroups() bool {
 	return l.key == nil || l.health.cutOffRounds > 1 && !slices.ContainsFunc(l.workers[:], func(workers []*workerRecord) bool {
 		return slices.ContainsFunc(workers, (*workerRecord).isReady) || !slices.ContainsFunc(workers, func(w *workerRecord) bool { return w.failureCount > 0 })
 	})
+}
+
+// listResponsiveReplicas returns the connected replicas that have answered every
+// submission whose round has ended.
+func (l *links) listResponsiveReplicas() (replicas []ledger.Server) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for group, workers := range l.workers {
+		for _, w := range workers {
+			if c := w.connection; w.isReady() && (c.unansweredCount == 0 || l.host.Now()-c.waitTime < l.getRoundDuration()) &&
+				slices.Contains(l.configuration.Groups[group].Replicas, w.server) {
+				replicas = append(replicas, w.server)
+			}
+		}
+	}
+	return replicas
+}
+
+// isAwaitingRosterChange reports whether the known roster lacks the member's newest key.
+func (l *links) isAwaitingRosterChange() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.key.Equal(l.keys[len(l.keys)-1])
 }

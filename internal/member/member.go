@@ -112,6 +112,8 @@ func OpenPublicHalf(options Options) (*Member, error) {
 	m.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: options.Logger, Keys: options.Keyring.SigningKeys,
 		BootstrapAddresses: options.BootstrapAddresses, Seed: seed, Apply: m.chain.applyResponse,
+		ListResponsive: func() []ledger.Server { return m.links.listResponsiveReplicas() },
+		CanHedge:       func() bool { return m.links.isAwaitingRosterChange() },
 	})
 	m.links = &links{host: options.Host, clock: m.clock, chain: m.chain, fetcher: m.fetcher, logger: options.Logger, keys: options.Keyring.SigningKeys}
 	m.links.publishState()

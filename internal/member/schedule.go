@@ -96,7 +96,7 @@ func (m *Member) Tick() (time.Duration, error) {
 // beginRound prepares the submission for round unless it is too late for it.
 func (m *Member) beginRound(state *chainState, round uint64, now time.Time) error {
 	s, configuration := m.sender, state.tip.Configuration
-	memberIndex, canSubmit := m.links.beginRound(configuration)
+	memberIndex, canSubmit, isSynchronized := m.links.beginRound(configuration)
 	if !canSubmit {
 		s.nextRound.Store(0)
 		return nil
@@ -111,7 +111,7 @@ func (m *Member) beginRound(state *chainState, round uint64, now time.Time) erro
 	}
 	var err error
 	s.sendWindowEnd = m.options.Host.Now() + configuration.RoundStart(round).Sub(m.clock.Now()) + configuration.Parameters.SendWindow
-	s.prepared, err = m.prepareRound(state, round, memberIndex)
+	s.prepared, err = m.prepareRound(state, round, memberIndex, isSynchronized && s.claimRound(round))
 	return err
 }
 

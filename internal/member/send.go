@@ -22,7 +22,7 @@ type preparedRound struct {
 }
 
 // convertToProbe makes p a frame of the usual size that holds no share. Workers answer
-// it, so a member whose clock has returned to a used round still gets time reports.
+// it, so the member still gets time reports and notices a dead connection.
 func (p *preparedRound) convertToProbe() {
 	p.header.ConfigurationSequence = protocol.ProbeSequence
 	for _, share := range p.shares {
@@ -34,8 +34,8 @@ var cellPool = sync.Pool{New: func() any { return new([ledger.MaxWriteCount]dpf.
 
 // prepareRound takes the round's cells from the mailbox and splits them into
 // shares. It is the only code of the public half that sees cells, and its work
-// does not depend on them.
-func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint32) (*preparedRound, error) {
+// does not depend on them. If hasShares is false, the result is a probe.
+func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint32, hasShares bool) (*preparedRound, error) {
 	configuration, random := state.tip.Configuration, m.options.Random
 	var fraction uint32
 	if err := binary.Read(random, binary.BigEndian, &fraction); err != nil {
@@ -50,7 +50,7 @@ func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint3
 	for group := range prepared.shares {
 		prepared.shares[group] = node.AcquireBuffer(geometry.ShareSize())
 	}
-	if !m.sender.claimRound(round) {
+	if !hasShares {
 		prepared.convertToProbe()
 		return prepared, nil
 	}

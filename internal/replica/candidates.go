@@ -56,7 +56,7 @@ func (r *Replica) DropCandidates() { r.candidates = candidatePool{} }
 // HandleEndorsement adds an aggregator's signature of a candidate.
 func (r *Replica) HandleEndorsement(sender ledger.ServerID, endorsement *protocol.Endorsement) error {
 	pool := &r.candidates
-	if r.current == nil || endorsement.Round > protocol.GetOpenRound(r.tip.Configuration, r.Clock.Now()) || pool.findEndorsement(endorsement.Round, sender) != nil {
+	if r.err != nil || r.identity == nil || endorsement.Round > protocol.GetOpenRound(r.tip.Configuration, r.Clock.Now()) || pool.findEndorsement(endorsement.Round, sender) != nil {
 		return nil
 	}
 	received := receivedEndorsement{Endorsement: endorsement, sender: sender}
@@ -72,16 +72,25 @@ func (r *Replica) HandleEndorsement(sender ledger.ServerID, endorsement *protoco
 		index = len(pool.endorsements)
 	}
 	pool.endorsements = slices.Insert(pool.endorsements, index, received)
+	if r.current == nil {
+		// The candidate waits for the end of start-up recovery.
+		r.dropIneligibleCandidates()
+		return nil
+	}
 	r.offerCandidate(r.current)
 	r.advanceHeight(r.current)
 	return nil
 }
 
+func (r *Replica) dropIneligibleCandidates() {
+	oldestRound := max(r.tip.Round, protocol.GetExpiredRound(r.tip.Configuration, r.Clock.Now())) + 1
+	r.candidates.endorsements = slices.DeleteFunc(r.candidates.endorsements, func(e receivedEndorsement) bool { return e.Round < oldestRound })
+}
+
 // offerCandidate gives consensus the oldest eligible candidate, or the newest one
 // of a long backlog, once per height.
 func (r *Replica) offerCandidate(h *height) {
-	oldestRound := max(r.tip.Round, protocol.GetExpiredRound(r.tip.Configuration, r.Clock.Now())) + 1
-	r.candidates.endorsements = slices.DeleteFunc(r.candidates.endorsements, func(e receivedEndorsement) bool { return e.Round < oldestRound })
+	r.dropIneligibleCandidates()
 	if h.hasCandidate {
 		return
 	}

@@ -44,6 +44,8 @@ func (r *Replica) HandleRecoveryRequest(sender ledger.ServerID, request *protoco
 	if state := r.Storage.state.Consensus; state.Height >= reply.Height {
 		// A state above the tip means that this replica has lost stored blocks.
 		reply.Height, reply.State = state.Height, state
+	} else {
+		reply.State.HasLostDisk = state.HasLostDiskAt(reply.Height)
 	}
 	r.Send(&protocol.Message{RecoveryReply: reply}, sender)
 }

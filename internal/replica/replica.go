@@ -87,6 +87,12 @@ func (r *Replica) Err() error { return r.err }
 // IsRecovered reports whether the replica takes part in ordering.
 func (r *Replica) IsRecovered() bool { return r.current != nil }
 
+// IsWitness reports whether the replica is recovered and its disk counts in the recovery
+// of others. Until then, the loss of another disk can stop the ledger.
+func (r *Replica) IsWitness() bool {
+	return r.current != nil && !r.current.instance.GetState().HasLostDisk
+}
+
 // GetDecidedHeight returns the highest height whose decision the replica has stored.
 // It has signed no later block.
 func (r *Replica) GetDecidedHeight() uint64 {

@@ -51,7 +51,8 @@ type Options struct {
 type Status struct {
 	Tip ledger.Tip
 	// Identity is nil if the configuration does not name the server.
-	Identity     *protocol.Identity
+	Identity *protocol.Identity
+	// IsReady is true if the server takes part in rounds and has made up for any lost state.
 	IsReady      bool
 	IsAggregator bool
 	// LiveReplicaCounts has the reachable replicas of each group, this one included.
@@ -91,8 +92,8 @@ type Server struct {
 	links      []*link
 	// loopback holds the messages that the server has sent to itself.
 	loopback []*protocol.Message
-	// isServing becomes true when the server is first ready, and stays true
-	// through pauses, so that members' traffic continues.
+	// isServing becomes true when the server first takes part in rounds, and stays true
+	// through pauses, so that members' traffic continues. isReady is Status.IsReady.
 	isServing, isReady bool
 	supervision        supervision
 }
@@ -112,7 +113,7 @@ func New(options Options) (*Server, error) {
 	s.worker = worker.New(worker.Options{Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send, GetAggregator: s.detector.GetAggregator})
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: options.Logger, Keys: options.Keyring.SigningKeys,
-		BootstrapAddresses: options.BootstrapAddresses, Seed: incarnation, Apply: s.applyResponse,
+		BootstrapAddresses: options.BootstrapAddresses, Seed: incarnation, Apply: s.applyResponse, CanHedge: func() bool { return true },
 		IsPreferred: func(replica ledger.ServerID, height uint64) bool {
 			return s.identity != nil && replica != s.identity.Self && s.detector.GetStatus(replica).Height >= height
 		},
@@ -137,7 +138,7 @@ func (s *Server) startReplica() {
 	s.replica = replica.New(replica.Options{
 		Storage: s.options.Storage, Repairer: s.repairer, GroupKeys: s.options.Keyring.GroupKeys,
 		Host: s.options.Host, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder,
-		Send: s.send, IsReady: s.detector.IsReady, OnDecision: s.checkCandidate,
+		Send: s.send, IsReady: s.detector.IsOrdering, OnDecision: s.checkCandidate,
 		OnBlock: func(block *ledger.Block, tip ledger.Tip) *protocol.Identity {
 			s.applyBlock(block, tip)
 			return s.identity

@@ -93,23 +93,26 @@ func (s *Server) updateReadiness() {
 		s.supervision.readyUntil = now + quorumGracePeriod
 	}
 	wasReady := s.isReady
-	isStarted := (s.replica == nil || s.replica.IsRecovered()) && (s.isServing || s.detector.IsClockAgreed())
-	if s.isReady = now < s.supervision.readyUntil && isStarted && !s.supervision.hasEndedLastRound; s.isReady != wasReady {
+	isInRounds := now < s.supervision.readyUntil && (s.isServing || s.canStartServing()) && !s.supervision.hasEndedLastRound
+	if s.isReady = isInRounds && (s.replica == nil || s.replica.IsWitness()); s.isReady != wasReady {
 		s.recorder.Logger.Info("readiness changed", "ready", s.isReady, "height", s.tip.Height)
 	}
-	if s.replica != nil && isQuorumLost && !s.isReady {
+	if s.replica != nil && isQuorumLost && !isInRounds {
 		// Rounds that were combined after the quorum was lost belong to the pause.
 		s.replica.DropCandidates()
 	}
-	if s.isReady && !s.isServing {
+	if isInRounds && !s.isServing {
 		s.isServing = true
 		s.supervision.overdueRound = protocol.GetOverdueRound(s.tip.Configuration, s.clock.Now())
 		s.worker.Configure(s.identity, s.tip.Height)
 	}
-	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: s.isReady}
+	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: isInRounds}
 	s.detector.SetStatus(status)
 	if s.replica != nil {
-		status.DecidedHeight, status.TrustedReplicas = s.replica.GetDecidedHeight(), s.elector.GetTrustedReplicas()
+		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
+		if s.replica.IsRecovered() {
+			status.DecidedHeight = s.replica.GetDecidedHeight()
+		}
 		if isQuorumLost {
 			// The grace period keeps an aggregator, but a minority elects no new one.
 			status.TrustedReplicas &= 1 << s.supervision.aggregator.Index
@@ -118,6 +121,14 @@ func (s *Server) updateReadiness() {
 		}
 		s.detector.SetStatus(status)
 	}
+}
+
+// canStartServing reports whether the server may first take part in rounds. Collecting and
+// combining shares need no consensus state. While the ledger is paused, a replica that has
+// all blocks therefore starts during recovery, and a candidate exists when that ends.
+func (s *Server) canStartServing() bool {
+	return s.detector.IsClockAgreed() && (s.replica == nil || s.replica.IsRecovered() ||
+		!s.detector.HasOrderingQuorum() && s.detector.GetHighestHeight() <= s.tip.Height)
 }
 
 // getClockFloor returns the earliest ledger time that agrees with tip. Before the

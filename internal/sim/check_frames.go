@@ -77,8 +77,8 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 // checkProbe checks a submission of p that has padding instead of a share.
 func (s *simulation) checkProbe(p *process, round uint64, padding []byte) {
 	s.countEvent("round/probe")
-	if !s.faults.hasClockFault {
-		s.reportViolation(PropertyTraffic, "%s sent a probe for round %d without a clock fault", p.machine.name, round)
+	if !s.faults.hasClockFault && p.startRound != 0 {
+		s.reportViolation(PropertyTraffic, "%s sent a probe for round %d after its first share and without a clock fault", p.machine.name, round)
 	}
 	if !slices.ContainsFunc(s.chain.configurations[p.sentSequence:], func(c *ledger.Configuration) bool {
 		return bytes.Equal(padding, make([]byte, table.NewGeometry(c.Parameters).ShareSize()))

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 
@@ -62,4 +64,70 @@ func TestMemberWritesAfterLedgerTimeWasAhead(t *testing.T) {
 func TestMemberWritesAfterLedgerTimeWasBehind(t *testing.T) {
 	const step = convergenceTimeout + 20*time.Second
 	runScenario(t, func(s *simulation) []*machine { return s.moveLedgerTime(step+3*time.Second, -step) })
+}
+
+// stopReplicas cuts the power of the replica with index in each group.
+func (s *simulation) stopReplicas(index int) (stopped []*machine) {
+	for group := range uint8(ledger.GroupCount) {
+		m := s.listByGroup(group, RoleReplica)[index]
+		m.cutPower(never)
+		stopped = append(stopped, m)
+	}
+	return stopped
+}
+
+// Without members there is no candidate, so all disks are lost at one height.
+func TestReadyReplicaHasMadeUpForItsLostDisk(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		const endTime = 10 * time.Second
+		for _, m := range s.listByRole(RoleMember) {
+			m.killProcess(endTime)
+		}
+		s.runUntil(time.Second)
+		for group := range uint8(ledger.GroupCount) {
+			m := s.listByGroup(group, RoleReplica)[0]
+			m.killProcess(s.now)
+			m.disk = memfs.New(1)
+			s.waitUntil(PropertyProgress, time.Millisecond, func() error { return m.findUnfinishedWork(0) })
+		}
+		stopped := s.stopReplicas(1)
+		s.runUntil(endTime)
+		return stopped
+	})
+}
+
+func TestSharesAreCombinedDuringRecovery(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.runUntil(3300 * time.Millisecond)
+		for _, m := range s.listByRole(RoleReplica) {
+			m.killProcess(s.now)
+		}
+		stopped, start := s.stopReplicas(2), s.chain.getTip()
+		// Recovery waits 1.5 s for the stopped replicas, and the next round begins after 0.7 s.
+		s.runUntil(s.now + resumeTimeout)
+		testutil.RequireEqual(t, "round of the next block", s.chain.tips[start.Height+1].Round, start.Round+1)
+		return stopped
+	})
+}
+
+// The members have not heard from group 0, so they have no shares to send to group 1.
+func TestWaitingMemberReplacesHalfOpenConnections(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		const endTime = 9100 * time.Millisecond
+		s.runUntil(3 * time.Second)
+		for _, m := range s.listByRole(RoleMember) {
+			m.killProcess(s.now)
+		}
+		for _, m := range s.listByGroup(0, RoleReplica) {
+			m.killProcess(endTime)
+		}
+		s.runUntil(5500 * time.Millisecond)
+		for _, m := range s.listByGroup(1, RoleReplica) {
+			m.cutPower(s.now)
+		}
+		height := s.chain.getTip().Height
+		s.runUntil(endTime + 2500*time.Millisecond)
+		testutil.RequireEqual(t, "has a block within two rounds", s.chain.getTip().Height > height, true)
+		return nil
+	})
 }

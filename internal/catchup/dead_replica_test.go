@@ -1,0 +1,53 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/node/nodetest"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func TestFirstResponseEndsHedgedRequests(t *testing.T) {
+	fixture, host, appliedCount := ledgertest.New(ledgertest.Options{}), &nodetest.Host{}, 0
+	fetcher := NewFetcher(FetcherOptions{
+		Host: host, Keys: fixture.ServerKeys[0][:1], CanHedge: func() bool { return true },
+		Apply: func(*protocol.BlockResponse) error {
+			appliedCount++
+			return nil
+		},
+	})
+	for ; host.Elapsed <= minTimeout; host.Elapsed += hedgeDelay / 2 {
+		fetcher.Poll(fixture.Genesis.Configuration, &protocol.BlockRequest{FromHeight: 1})
+	}
+	testutil.RequireEqual(t, "dial count", len(host.Dialed), 1+int(minTimeout/hedgeDelay))
+	for index, connection := range host.Dialed {
+		testutil.RequireEqual(t, "IsClosed before a response", connection.IsClosed, index == 0)
+	}
+	for _, connection := range host.Dialed[1:] {
+		testutil.RequireSuccess(t, connection.DeliverFrame(protocol.KindBlockResponse, codec.Marshal(&protocol.BlockResponse{})))
+		testutil.RequireEqual(t, "applied response count", appliedCount, 1)
+		testutil.RequireEqual(t, "has an open connection", slices.ContainsFunc(host.Dialed, func(c *nodetest.Connection) bool { return !c.IsClosed }), false)
+	}
+}
+
+func TestResponsiveReplicaAlternatesWithAllOthers(t *testing.T) {
+	fixture, host := ledgertest.New(ledgertest.Options{}), &nodetest.Host{}
+	configuration := fixture.Genesis.Configuration
+	responsive := configuration.Groups[2].Replicas[2:]
+	fetcher := NewFetcher(FetcherOptions{Host: host, Keys: fixture.ServerKeys[0][:1], ListResponsive: func() []ledger.Server { return responsive }})
+	isDialed := map[string]bool{}
+	for index := range 2 * len(configuration.ListReplicas()) {
+		host.Elapsed += 2 * maxTimeout
+		fetcher.Poll(configuration, &protocol.BlockRequest{FromHeight: 1})
+		address := host.Dialed[index].Endpoint.Address
+		if isDialed[address] = true; index%2 == 0 {
+			testutil.RequireEqual(t, "address of an even dial", address, responsive[0].Address)
+		}
+	}
+	testutil.RequireEqual(t, "dialed replica count", len(isDialed), len(configuration.ListReplicas()))
+}

@@ -1,0 +1,97 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
+)
+
+// source is one connection to a replica. The fetcher's mutex guards its fields.
+type source struct {
+	fetcher    *Fetcher
+	connection node.Connection
+	timeout    time.Duration
+	dialTime   time.Duration
+	// deadline is 0 while no request is outstanding.
+	deadline    time.Duration
+	isApplying  bool
+	isPreferred bool
+	request     protocol.BlockRequest
+	// height is the certified height that the replica last claimed.
+	height uint64
+}
+
+func (s *source) close() {
+	s.connection.Close()
+	s.fetcher.hedged = slices.DeleteFunc(s.fetcher.hedged, func(other *source) bool { return other == s })
+	if s.fetcher.current == s {
+		s.fetcher.current = nil
+	}
+}
+
+// GetFrameLimit implements node.Handler.
+func (s *source) GetFrameLimit(kind node.Kind) int {
+	switch kind {
+	case protocol.KindWelcome:
+		return protocol.WelcomeSize
+	case protocol.KindBlockResponse:
+		return maxResponseSize
+	}
+	return -1
+}
+
+// beginApplying makes s the only connection. It reports false if s has been closed.
+func (s *source) beginApplying() bool {
+	f := s.fetcher
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	open := append(slices.Clone(f.hedged), f.current)
+	if !slices.Contains(open, s) {
+		return false
+	}
+	for _, other := range open {
+		if other != s && other != nil {
+			other.close()
+		}
+	}
+	f.current, s.isApplying = s, true
+	return true
+}
+
+// HandleFrame implements node.Handler.
+func (s *source) HandleFrame(kind node.Kind, body []byte) error {
+	if kind != protocol.KindBlockResponse {
+		return nil
+	}
+	var response protocol.BlockResponse
+	if err := codec.Unmarshal(body, &response); err != nil {
+		return err
+	}
+	f := s.fetcher
+	if !s.beginApplying() {
+		return nil
+	}
+	err := f.options.Apply(&response)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	s.isApplying, s.deadline, s.height = false, 0, response.Height
+	if err != nil {
+		f.options.Logger.Warn("catch-up response was not applied", "error", err)
+		return err
+	}
+	f.failureCount = 0
+	if len(response.Blocks) == 0 && response.Checkpoint == nil {
+		s.close()
+	}
+	return nil
+}
+
+// HandleClose implements node.Handler.
+func (s *source) HandleClose(error) {
+	s.fetcher.mutex.Lock()
+	defer s.fetcher.mutex.Unlock()
+	s.close()
+}
