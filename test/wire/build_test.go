@@ -20,7 +20,7 @@ var wireEdits = []testutil.Edit{
 		var sourceAddress = net.ParseIP(os.Getenv("`+sourceAddressVariable+`"))`),
 
 	// The planted leak delays a submission that carries a cell. The phase delays all.
-	testutil.ReplaceSource("internal/member/send.go", "geometry := table.NewGeometry(", `prepared.sendTime += sendPhase
+	testutil.ReplaceSource("internal/member/send.go", "points, err := table.PlacePoints(", `prepared.sendTime += sendPhase
 		if plantedDelay > 0 && len(cells) > 0 && cells[0] != (dpf.Cell{}) { prepared.sendTime += plantedDelay }
 		$0`),
 	testutil.AddSource("internal/member/injected.go", `package member; import ("os"; "time")
