@@ -40,6 +40,7 @@ type testbed struct {
 	t          *testing.T
 	executable string
 	capture    *leakcheck.Capture
+	sizes      *sizeChecker
 	groups     map[netip.AddrPort]uint8
 	trialCount int
 	subjects   []*subject // of the latest trial
@@ -73,7 +74,7 @@ func openTestbed(t *testing.T, executable string, memberCount int, parameters le
 	cluster, err := devnet.Open(t.TempDir(), devnet.Options{Executable: executable, Shape: devnet.Shape{MemberCount: memberCount, ReplicaCount: 3, Parameters: parameters}})
 	testutil.RequireSuccess(t, err)
 	t.Cleanup(func() { testutil.RequireSuccess(t, cluster.Close()) })
-	b := &testbed{Cluster: cluster, t: t, executable: executable, groups: map[netip.AddrPort]uint8{}}
+	b := &testbed{Cluster: cluster, t: t, executable: executable, sizes: newSizeChecker(parameters), groups: map[netip.AddrPort]uint8{}}
 	var ports []uint16
 	for _, server := range cluster.Servers {
 		address := netip.MustParseAddrPort(server.Addresses.Listen)
@@ -202,7 +203,6 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 	for _, packet := range packets {
 		memberPackets[packet.Client.Addr()] = append(memberPackets[packet.Client.Addr()], packet)
 	}
-	sizes := computeFrameSizes(b.Shape.Parameters)
 	for pair := range slices.Chunk(subjects, 2) {
 		r := result{scenario: pair[0].name}
 		if r.Unit = pair[0].Index; f != noFault && !pair[0].isOneCore {
@@ -213,14 +213,14 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 			memberSchedule := schedule
 			memberSchedule.Start = schedule.Start.Add(b.getSendPhase(s.Member))
 			period := leakcheck.Period{Member: s.Index, Samples: leakcheck.ExtractSamples(packets, b.groups, memberSchedule)}
-			if err := errors.Join(sizes.checkFrameSizes(packets), sizes.checkFrameCounts(period.Samples)); err != nil {
+			if err := errors.Join(b.sizes.checkFrameSizes(packets), b.sizes.checkFrameCounts(period.Samples)); err != nil {
 				b.t.Errorf("%s in scenario %q, active %t: %v", s.Name, r.scenario, s.isActive, err)
 			}
 			if s.isActive {
-				r.Active, r.regularCounts[0] = period, sizes.countRegularRounds(period.Samples)
+				r.Active, r.regularCounts[0] = period, b.sizes.countRegularRounds(period.Samples)
 				b.countAttempts(s, &r)
 			} else {
-				r.Idle, r.regularCounts[1] = period, sizes.countRegularRounds(period.Samples)
+				r.Idle, r.regularCounts[1] = period, b.sizes.countRegularRounds(period.Samples)
 			}
 		}
 		b.results = append(b.results, r)

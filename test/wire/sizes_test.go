@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +13,6 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/table"
-	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/ledger"
 )
@@ -22,6 +22,9 @@ const (
 	maxControlSegmentSize = 2500
 	// maxCoalescedCount is the number of writes that a stalled connection may merge.
 	maxCoalescedCount = 4
+	// minSplitSize is below the first segment of any download that TCP splits on loopback.
+	minSplitSize    = 16 << 10
+	maxWelcomeCount = 2
 )
 
 // frameSizes are the sizes of frames in the TCP stream.
@@ -37,56 +40,97 @@ func computeFrameSizes(p ledger.Parameters) frameSizes {
 	}
 }
 
-// checkFrameSizes requires that, from its first submission on, each connection
-// carries only frames of the expected sizes. The result does not depend on timing.
-func (s frameSizes) checkFrameSizes(packets []leakcheck.Packet) (err error) {
-	type segments struct {
-		upload, download           leakcheck.Stream
-		uploadSizes, downloadSizes []int
-	}
-	var connections []*segments
-	flows, isDialed := map[leakcheck.Flow]*segments{}, map[leakcheck.Flow]bool{}
+// sizeChecker follows connections from their dial, across trials. It requires that
+// each connection with a submission carries only frames of the expected sizes after
+// its TLS handshake. The result does not depend on timing.
+type sizeChecker struct {
+	frameSizes
+	connections map[leakcheck.Flow]*connectionState
+}
+
+type connectionState struct {
+	upload, download leakcheck.Stream
+	// isEstablished is true from the client's second TLS flight on.
+	isEstablished, hasSubmitted bool
+	welcomeCount                int
+	// The pending sizes count the bytes since the last segment that ended a write.
+	pendingUploadSize, pendingDownloadSize int
+	err                                    error
+}
+
+func newSizeChecker(p ledger.Parameters) *sizeChecker {
+	return &sizeChecker{computeFrameSizes(p), map[leakcheck.Flow]*connectionState{}}
+}
+
+// checkFrameSizes checks packets, which continue those of earlier calls.
+func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (err error) {
 	for _, packet := range packets {
 		if packet.IsDial() {
-			flows[packet.Flow], isDialed[packet.Flow] = nil, true
+			s.connections[packet.Flow] = new(connectionState)
 		}
-		if flows[packet.Flow] == nil && isDialed[packet.Flow] && packet.IsUpload && packet.Size > maxControlSegmentSize {
-			flows[packet.Flow] = new(segments)
-			connections = append(connections, flows[packet.Flow])
+		c := s.connections[packet.Flow]
+		if c == nil {
+			continue
 		}
-		if c := flows[packet.Flow]; c != nil && packet.IsUpload {
-			c.uploadSizes = append(c.uploadSizes, c.upload.AddPacket(packet))
-		} else if c != nil {
-			c.downloadSizes = append(c.downloadSizes, c.download.AddPacket(packet))
+		if packet.IsUpload {
+			c.err = cmp.Or(c.err, s.checkUpload(c, c.upload.AddPacket(packet)))
+		} else {
+			c.err = cmp.Or(c.err, s.checkDownload(c, c.download.AddPacket(packet)))
 		}
-	}
-	for _, c := range connections {
-		err = errors.Join(err, checkSegments(c.uploadSizes, s.submission, 0, 0), checkSegments(c.downloadSizes, s.summary, s.payload, s.welcome))
+		// A connection without a submission may be one for catch-up.
+		if c.err != nil && c.hasSubmitted {
+			err = errors.Join(err, fmt.Errorf("connection %v: %w", packet.Flow, c.err))
+			delete(s.connections, packet.Flow)
+		}
 	}
 	return err
 }
 
-// checkSegments requires that segmentSizes add up to writes of frameSize bytes,
-// each with or without optionalSize further bytes, and at most one write of
-// welcomeSize bytes: the second welcome can follow the first submission.
-func checkSegments(segmentSizes []int, frameSize, optionalSize, welcomeSize int) error {
-	var validSizes []int
-	for count := range maxCoalescedCount + 1 {
-		for optionalCount := range count + 1 {
-			validSizes = append(validSizes, count*frameSize+optionalCount*optionalSize)
-		}
+func (s frameSizes) checkUpload(c *connectionState, size int) error {
+	if c.isEstablished = c.isEstablished || size > 0 && c.download.Size > 0; !c.isEstablished {
+		return nil
 	}
-	pendingSize := 0
-	for _, size := range segmentSizes {
-		if pendingSize += size; slices.Contains(validSizes, pendingSize) {
-			pendingSize = 0
-		} else if slices.Contains(validSizes, pendingSize-welcomeSize) {
-			pendingSize, welcomeSize = 0, 0
-		} else if pendingSize > slices.Max(validSizes) {
-			return fmt.Errorf("segment sizes are %v, expected frames of %d or %d bytes", segmentSizes, frameSize, frameSize+optionalSize)
-		}
+	if c.hasSubmitted = c.hasSubmitted || size > maxControlSegmentSize; c.hasSubmitted {
+		c.pendingUploadSize += size
+	}
+	if c.pendingUploadSize > maxCoalescedCount*s.submission {
+		return fmt.Errorf("no segment of %d uploaded bytes ends a submission of %d bytes", c.pendingUploadSize, s.submission)
+	}
+	if c.pendingUploadSize%s.submission == 0 {
+		c.pendingUploadSize = 0
 	}
 	return nil
+}
+
+// checkDownload requires a welcome first and at most two in all. Each other write is a
+// summary with or without a payload, and follows the first submission.
+func (s frameSizes) checkDownload(c *connectionState, size int) error {
+	if !c.isEstablished || size == 0 {
+		return nil
+	}
+	c.pendingDownloadSize += size
+	for count := max(c.welcomeCount, 1); count <= maxWelcomeCount; count++ {
+		otherSize := c.pendingDownloadSize - (count-c.welcomeCount)*s.welcome
+		if otherSize == 0 || c.hasSubmitted && s.isDeliverySize(otherSize) {
+			c.pendingDownloadSize, c.welcomeCount = 0, count
+			return nil
+		}
+	}
+	if c.pendingDownloadSize < minSplitSize || c.pendingDownloadSize > maxCoalescedCount*(s.summary+s.payload) {
+		return fmt.Errorf("a download after %d welcomes has %d bytes, expected frames of %+v", c.welcomeCount, c.pendingDownloadSize, s)
+	}
+	return nil
+}
+
+func (s frameSizes) isDeliverySize(size int) bool {
+	for summaryCount := range maxCoalescedCount + 1 {
+		for payloadCount := range summaryCount + 1 {
+			if size == summaryCount*s.summary+payloadCount*s.payload {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkFrameCounts requires at most one submission per group and round. It allows
@@ -114,18 +158,40 @@ func (s frameSizes) countRegularRounds(samples []leakcheck.Sample) (count int) {
 	return count
 }
 
-func TestSizeCheckDetectsOneExtraByte(t *testing.T) {
-	sizes := []int{100, 60, 40, 200, 100, 100, 100, 100}
-	testutil.RequireSuccess(t, checkSegments(sizes, 100, 0, 44))
-	if sizes[1]++; checkSegments(sizes, 100, 0, 44) == nil {
-		t.Errorf("segment sizes %v passed as frames of 100 bytes", sizes)
-	}
-}
-
-func TestSizeCheckAllowsOneWelcome(t *testing.T) {
-	sizes := []int{100, 44, 100, 100, 100, 100, 100}
-	testutil.RequireSuccess(t, checkSegments(sizes, 100, 0, 44))
-	if sizes[0] += 44; checkSegments(sizes, 100, 0, 44) == nil {
-		t.Errorf("segment sizes %v passed with two welcome frames of 44 bytes", sizes)
+func TestSizeCheck(t *testing.T) {
+	parameters := ledger.DefaultParameters()
+	s := computeFrameSizes(parameters)
+	// Uploads have negative sizes.
+	submission, delivery := -s.submission, s.summary+s.payload
+	for name, test := range map[string]struct {
+		sizes   []int
+		isValid bool
+	}{
+		"early second welcome":      {[]int{s.welcome, s.welcome, submission, s.summary}, true},
+		"late second welcome":       {[]int{s.welcome, submission, s.summary, s.welcome}, true},
+		"coalesced writes":          {[]int{s.welcome, submission, 2*s.summary + s.welcome}, true},
+		"split writes":              {[]int{2 * s.welcome, submission + 9, -9, 40_000, delivery - 40_000, s.summary}, true},
+		"third welcome":             {[]int{s.welcome, s.welcome, submission, s.summary, s.welcome}, false},
+		"coalesced third welcome":   {[]int{2 * s.welcome, submission, s.summary + s.welcome}, false},
+		"early third welcome":       {[]int{s.welcome, s.welcome, s.welcome, submission}, false},
+		"two late welcomes":         {[]int{s.welcome, submission, s.summary + s.welcome, s.welcome}, false},
+		"no welcome":                {[]int{submission, s.summary}, false},
+		"summary before submission": {[]int{s.welcome, s.summary, submission}, false},
+		"long summary":              {[]int{s.welcome, submission, s.summary + 1}, false},
+		"long payload":              {append([]int{s.welcome, submission}, slices.Repeat([]int{40_001, delivery - 40_000}, 4)...), false},
+		"long submission":           {[]int{s.welcome, submission - 1, submission, submission, submission}, false},
+	} {
+		checker := newSizeChecker(parameters)
+		checker.connections[leakcheck.Flow{}] = new(connectionState)
+		var packets []leakcheck.Packet
+		sequences := map[bool]uint32{}
+		for _, size := range append([]int{-1500, 1700, -400}, test.sizes...) {
+			packet := leakcheck.Packet{IsUpload: size < 0, Size: uint16(max(size, -size)), Sequence: sequences[size < 0]}
+			packets = append(packets, packet)
+			sequences[packet.IsUpload] += uint32(packet.Size)
+		}
+		if err := checker.checkFrameSizes(packets); (err == nil) != test.isValid {
+			t.Errorf("%s: error is %v, expected validity %t", name, err, test.isValid)
+		}
 	}
 }
