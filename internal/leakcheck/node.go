@@ -1,6 +1,7 @@
 package leakcheck
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/devnet"
@@ -82,15 +85,14 @@ func ObserveNode(ctx context.Context, options NodeOptions) (*NodeObservation, er
 	if err != nil {
 		return nil, err
 	}
-	flows := map[Flow]bool{}
-	refreshFlows := func() error { return addFlows(flows, process, o.groups) }
-	if err = refreshFlows(); err == nil && o.Interface == "" {
-		o.Interface, err = findInterface(flows)
+	tracker := &flowTracker{process, o.groups, map[Flow]bool{}, map[string]bool{}}
+	if err = tracker.refreshFlows(); err == nil && o.Interface == "" {
+		o.Interface, err = findInterface(tracker.flows)
 	}
 	if err != nil {
 		return nil, err
 	}
-	packets, err := o.runRounds(ctx, flows, refreshFlows)
+	packets, err := o.runRounds(ctx, tracker)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +135,7 @@ func (o *nodeObserver) readNodeState(ctx context.Context) error {
 }
 
 // runRounds posts the entries and returns the packets of flows.
-func (o *nodeObserver) runRounds(ctx context.Context, flows map[Flow]bool, refreshFlows func() error) (packets []Packet, err error) {
+func (o *nodeObserver) runRounds(ctx context.Context, tracker *flowTracker) (packets []Packet, err error) {
 	capture, err := StartCapture(o.Interface, o.ports, func(flow Flow) bool {
 		_, isServer := o.groups[flow.Server]
 		return isServer
@@ -149,24 +151,27 @@ func (o *nodeObserver) runRounds(ctx context.Context, flows map[Flow]bool, refre
 	}
 	collectPackets := func() error {
 		captured, captureErr := capture.TakePackets()
-		err := errors.Join(captureErr, refreshFlows())
-		packets = append(packets, slices.DeleteFunc(captured, func(packet Packet) bool { return !flows[packet.Flow] })...)
+		err := errors.Join(captureErr, tracker.refreshFlows())
+		packets = append(packets, slices.DeleteFunc(captured, func(packet Packet) bool { return !tracker.flows[packet.Flow] })...)
 		return err
 	}
-	for index := range o.schedule.RoundCount {
+	// A slow listing of connections must not delay an entry.
+	collector, ctx := errgroup.WithContext(ctx)
+	collector.SetLimit(1)
+	for index := 0; index < o.schedule.RoundCount && err == nil; index++ {
 		o.ReportProgress(index, o.schedule)
 		err = devnet.SleepUntil(ctx, o.schedule.GetTime(float64(index)-0.5))
 		if err == nil && index == o.writeIndices[index/2] {
 			err = o.postEntry(ctx)
 		}
-		if err == nil && index%flowRefreshRounds == 0 {
-			err = collectPackets()
-		}
-		if err != nil {
-			return nil, err
+		if index%flowRefreshRounds == 0 {
+			collector.TryGo(collectPackets)
 		}
 	}
-	err = errors.Join(devnet.SleepUntil(ctx, o.schedule.GetTime(float64(o.schedule.RoundCount))), collectPackets())
+	if err == nil {
+		err = devnet.SleepUntil(ctx, o.schedule.GetTime(float64(o.schedule.RoundCount)))
+	}
+	err = cmp.Or(collector.Wait(), err, collectPackets())
 	return packets, err
 }
 

@@ -6,24 +6,22 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/procfs"
 )
 
-// Socket states in /proc/net/tcp.
-const (
-	stateEstablished = 1
-	stateListening   = 10
-)
+// stateListening is a socket state in /proc/net/tcp.
+const stateListening = 10
 
 func convertAddress(ip net.IP, port uint64) netip.AddrPort {
 	address, _ := netip.AddrFromSlice(ip)
 	return netip.AddrPortFrom(address.Unmap(), uint16(port))
 }
 
-// listSockets returns the TCP sockets in state, by the link target of their
-// descriptors. The local end is Flow.Client.
-func listSockets(state uint64) (map[string]Flow, error) {
+// listSockets returns the TCP sockets by the link target of their descriptors.
+// The local end is Flow.Client.
+func listSockets(isListeningOnly bool) (map[string]Flow, error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil, err
@@ -32,7 +30,7 @@ func listSockets(state uint64) (map[string]Flow, error) {
 	ipv6Lines, _ := proc.NetTCP6() //nolint:staticcheck // As above. The file is absent without IPv6.
 	sockets := map[string]Flow{}
 	for _, line := range slices.Concat(lines, ipv6Lines) {
-		if line.St == state {
+		if !isListeningOnly || line.St == stateListening {
 			sockets[fmt.Sprintf("socket:[%d]", line.Inode)] = Flow{convertAddress(line.LocalAddr, line.LocalPort), convertAddress(line.RemAddr, line.RemPort)}
 		}
 	}
@@ -41,7 +39,7 @@ func listSockets(state uint64) (map[string]Flow, error) {
 
 // findListener returns the process that listens on address.
 func findListener(address *net.TCPAddr) (procfs.Proc, error) {
-	sockets, socketsErr := listSockets(stateListening)
+	sockets, socketsErr := listSockets(true)
 	processes, processesErr := procfs.AllProcs()
 	if err := errors.Join(socketsErr, processesErr); err != nil {
 		return procfs.Proc{}, err
@@ -61,17 +59,33 @@ func findListener(address *net.TCPAddr) (procfs.Proc, error) {
 	return procfs.Proc{}, fmt.Errorf("no accessible process listens on api_address %s: run as root, in the node's network and PID namespaces", address)
 }
 
-// addFlows adds to flows the connections from process to the servers in groups.
-func addFlows(flows map[Flow]bool, process procfs.Proc, groups map[netip.AddrPort]uint8) error {
-	sockets, socketsErr := listSockets(stateEstablished)
-	targets, targetsErr := process.FileDescriptorTargets()
-	for _, target := range targets {
-		if _, isServer := groups[sockets[target].Server]; isServer {
-			flows[sockets[target]] = true
-		}
+// flowTracker collects the connections from process to the servers in groups.
+type flowTracker struct {
+	process procfs.Proc
+	groups  map[netip.AddrPort]uint8
+	flows   map[Flow]bool
+	// knownTargets are the sockets of process that an earlier listing contained.
+	knownTargets map[string]bool
+}
+
+// refreshFlows adds the current connections. It lists the host's sockets, which takes
+// seconds if there are 100,000, only if the process has an unknown one.
+func (f *flowTracker) refreshFlows() error {
+	targets, err := f.process.FileDescriptorTargets()
+	targets = slices.DeleteFunc(targets, func(target string) bool { return f.knownTargets[target] || !strings.HasPrefix(target, "socket:") })
+	var sockets map[string]Flow
+	if err == nil && len(targets) > 0 {
+		sockets, err = listSockets(false)
 	}
-	if err := errors.Join(socketsErr, targetsErr); err != nil {
-		return fmt.Errorf("list the connections of process %d: %w", process.PID, err)
+	if err != nil {
+		return fmt.Errorf("list the connections of process %d: %w", f.process.PID, err)
+	}
+	for _, target := range targets {
+		flow, isListed := sockets[target]
+		f.knownTargets[target] = isListed
+		if _, isServer := f.groups[flow.Server]; isServer {
+			f.flows[flow] = true
+		}
 	}
 	return nil
 }
