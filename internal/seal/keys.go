@@ -1,13 +1,15 @@
 package seal
 
 import (
+	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
 
-	"filippo.io/edwards25519"
 	"github.com/cloudflare/circl/dh/x25519" // Faster than crypto/ecdh; see journal/seal.md.
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"golang.org/x/crypto/chacha20"
 
 	"meridian.example/meridian/internal/must"
@@ -59,11 +61,19 @@ func convertPrivateKey(seed [32]byte) *x25519.Key {
 	return (*x25519.Key)(digest[:x25519.Size])
 }
 
-// convertPublicKey maps an Ed25519 public key to Montgomery form.
-func convertPublicKey(key ledger.PublicKey) (*x25519.Key, error) {
-	point, err := new(edwards25519.Point).SetBytes(key[:])
-	if err != nil {
-		return nil, err
-	}
-	return (*x25519.Key)(point.BytesMontgomery()), nil
+// decodeOneTimeKey returns the curve point of an Ed25519 public key.
+func decodeOneTimeKey(key ledger.PublicKey) (*curve.EdwardsPoint, error) {
+	return curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&key))
+}
+
+// computeSharedSecret returns X25519 of key and the Montgomery form of point, and false
+// if point has small order. It multiplies in Edwards form, in constant time, which uses
+// vector instructions and saves an inversion. The clamped scalar is not reduced, so it
+// still clears the cofactor.
+func computeSharedSecret(key *ecdh.PrivateKey, point *curve.EdwardsPoint) (secret curve.MontgomeryPoint, isValid bool) {
+	clamped := key.Bytes()
+	clamped[0], clamped[31] = clamped[0]&248, clamped[31]&127|64 // RFC 7748, section 5
+	product := curve.NewEdwardsPoint().Mul(point, must.Get(scalar.NewFromBits(clamped)))
+	secret.SetEdwards(product)
+	return secret, !product.IsIdentity()
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cloudflare/circl/dh/x25519"
 	"golang.org/x/crypto/cryptobyte"
 
 	"meridian.example/meridian/ledger"
@@ -33,7 +32,7 @@ func OpenEntry(ledgerID ledger.Hash, keys []*ecdh.PrivateKey, entry ledger.Entry
 	if len(entry.Payload) != ledger.MaxPayloadSize || len(keys) == 0 {
 		return nil, false
 	}
-	ephemeralKey, err := convertPublicKey(entry.PublicKey)
+	ephemeralKey, err := decodeOneTimeKey(entry.PublicKey)
 	if err != nil {
 		return nil, false
 	}
@@ -41,8 +40,8 @@ func OpenEntry(ledgerID ledger.Hash, keys []*ecdh.PrivateKey, entry ledger.Entry
 	binding := computeBinding(ledgerID, entry.PublicKey, slots)
 	digest := computeCiphertextDigest(binding, ciphertext)
 	for _, key := range keys {
-		var sharedSecret x25519.Key
-		if !x25519.Shared(&sharedSecret, (*x25519.Key)(key.Bytes()), ephemeralKey) {
+		sharedSecret, isValid := computeSharedSecret(key, ephemeralKey)
+		if !isValid {
 			return nil, false // The one-time key has small order.
 		}
 		entryKeys := deriveSlotMasks(sharedSecret[:], ledgerID, entry.PublicKey, ledger.PublicKey(key.PublicKey().Bytes()))

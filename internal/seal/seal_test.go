@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
@@ -185,7 +187,7 @@ func TestPayloadsHaveNoBiasOrRepetition(t *testing.T) {
 		request.Seed = [32]byte{byte(index), byte(index >> 8)}
 		for _, entry := range must.Get(EncryptRecord(request, skipPause)) {
 			payloads = append(payloads, entry.Payload)
-			withCurvePoints = append(withCurvePoints, slices.Concat(must.Get(convertPublicKey(entry.PublicKey))[:], entry.Payload[32:]))
+			withCurvePoints = append(withCurvePoints, slices.Concat(curve.NewMontgomeryPoint().SetEdwards(must.Get(decodeOneTimeKey(entry.PublicKey)))[:], entry.Payload[32:]))
 		}
 	}
 	if finding := findDistinguisher(payloads); finding != "" {
