@@ -1,39 +1,12 @@
 package daemon
 
 import (
-	"runtime/debug"
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
 // maxGateDuration bounds the garbage of catch-up when send_window is far above its default.
 const maxGateDuration = 100 * time.Millisecond
-
-// collector is the state of the garbage collector, which all gates of a process share.
-var collector struct {
-	mutex        sync.Mutex
-	suspendCount int
-	gcPercent    int
-}
-
-// suspendCollector waits for a collection in progress, and prevents another until
-// resumeCollector.
-func suspendCollector() {
-	collector.mutex.Lock()
-	defer collector.mutex.Unlock()
-	if collector.suspendCount++; collector.suspendCount == 1 {
-		collector.gcPercent = debug.SetGCPercent(-1)
-	}
-}
-
-func resumeCollector() {
-	collector.mutex.Lock()
-	defer collector.mutex.Unlock()
-	if collector.suspendCount--; collector.suspendCount == 0 {
-		debug.SetGCPercent(collector.gcPercent)
-	}
-}
 
 // sendGate excludes private work from the time between the preparation of a round
 // and its last write, even if that write is late. Garbage collection counts as private

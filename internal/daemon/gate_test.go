@@ -18,11 +18,10 @@ func TestGatesSuspendCollectorUntilLastRelease(t *testing.T) {
 	}{
 		{first.release, gcPercent}, {first.acquire, disabled}, {first.acquire, disabled}, {second.acquire, disabled},
 		{first.release, disabled}, {first.release, disabled}, {second.release, gcPercent},
+		{first.acquire, disabled}, {func() { setGCPercent(90) }, disabled}, {first.release, 90}, {func() { setGCPercent(80) }, 80},
 	} {
 		step.run()
-		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
-		metrics.Read(samples)
-		if actual := int64(samples[0].Value.Uint64()); actual != step.expected {
+		if actual := getGCPercent(); actual != step.expected {
 			t.Errorf("GOGC after step %d is %d, expected %d", index, actual, step.expected)
 		}
 	}
@@ -45,4 +44,10 @@ func TestGateBlocksUntilRelease(t *testing.T) {
 			t.Error("wait blocks after release")
 		}
 	})
+}
+
+func getGCPercent() int64 {
+	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
 }

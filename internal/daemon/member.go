@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -60,9 +59,9 @@ type Member struct {
 // memory grows with the collector's headroom and the number of processors. GOGC
 // and GOMAXPROCS in the environment take precedence.
 func TuneMemberProcess() {
-	const gcPercent, maxProcessorCount = 50, 2
+	const maxProcessorCount = 2
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		adaptGCPercent(0)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))

@@ -1,0 +1,64 @@
+package daemon
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+)
+
+const (
+	// A member's heap is small unless a batch or catch-up is in progress. A small heap
+	// gets more headroom to save processor time, and a large one less to bound memory.
+	maxSmallHeapSize   = 5 << 20
+	smallHeapGCPercent = 150
+	largeHeapGCPercent = 50
+)
+
+// collector is the state of the garbage collector, which all gates of a process share.
+var collector struct {
+	mutex        sync.Mutex
+	suspendCount int
+	gcPercent    int
+}
+
+// suspendCollector waits for a collection in progress, and prevents another until
+// resumeCollector.
+func suspendCollector() {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	if collector.suspendCount++; collector.suspendCount == 1 {
+		collector.gcPercent = debug.SetGCPercent(-1)
+	}
+}
+
+func resumeCollector() {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	if collector.suspendCount--; collector.suspendCount == 0 {
+		debug.SetGCPercent(collector.gcPercent)
+	}
+}
+
+// setGCPercent is debug.SetGCPercent, but leaves a suspended collector suspended.
+func setGCPercent(percent int) {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	if collector.gcPercent = percent; collector.suspendCount == 0 {
+		debug.SetGCPercent(percent)
+	}
+}
+
+// adaptGCPercent selects the percentage for the live heap, now and after every collection.
+func adaptGCPercent(previousPercent int) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	percent := largeHeapGCPercent
+	if samples[0].Value.Uint64() <= maxSmallHeapSize {
+		percent = smallHeapGCPercent
+	}
+	if percent != previousPercent {
+		setGCPercent(percent)
+	}
+	runtime.AddCleanup(new(*byte), adaptGCPercent, percent)
+}
