@@ -26,9 +26,8 @@ type connection struct {
 	runWriter func()
 	writer    sync.WaitGroup
 	// shaper is nil unless the connection is a periodic one of a ShapedHost.
-	shaper *ShapedHost
-	// usesSharedWriters is true for accepted connections and for unshaped periodic ones.
-	usesSharedWriters bool
+	shaper  *ShapedHost
+	writers *writerPool
 
 	mutex     sync.Mutex
 	socket    *socket
@@ -43,8 +42,8 @@ type connection struct {
 	batchByteCount int
 }
 
-func newConnection(parent context.Context) *connection {
-	c := &connection{}
+func newConnection(parent context.Context, writers *writerPool) *connection {
+	c := &connection{writers: writers}
 	c.ctx, c.cancel = context.WithCancelCause(parent)
 	c.runWriter = c.drainQueue
 	return c
@@ -137,12 +136,8 @@ func (c *connection) startWriter() {
 	case c.stream == nil || c.isWriting || len(c.queue) == 0:
 	case c.shaper != nil:
 		c.shaper.addPending(c)
-	case c.usesSharedWriters:
-		sharedWriters.addConnection(c)
 	default:
-		c.isWriting = true
-		c.writer.Add(1)
-		go c.runWriter()
+		c.writers.addConnection(c)
 	}
 }
 

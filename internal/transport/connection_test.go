@@ -149,7 +149,7 @@ func TestOnlyIncompleteFramesTimeOut(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			c := newConnection(t.Context())
+			c := newConnection(t.Context(), new(writerPool))
 			if err := c.establish(tcp.(*net.TCPConn), tls.Server, config); err != nil {
 				t.Fatal(err)
 			}

@@ -4,7 +4,7 @@
 // A connection has three layers. connection.go holds the send queue and the life
 // cycle, frame.go converts between frames and the TLS byte stream, and socket.go
 // batches the system calls below TLS. An idle connection has one goroutine, the
-// reader. Writers are shared (writers.go), or exist only while frames are queued.
+// reader. Writers are shared (writers.go), and exist only while frames are queued.
 package transport
 
 import (
@@ -44,6 +44,7 @@ type Host struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	certificates certificateCache
+	writers      writerPool
 
 	mutex           sync.Mutex
 	idle            sync.Cond // signaled when connectionCount decreases
@@ -67,8 +68,7 @@ func (h *Host) WallTime() time.Time { return time.Now().Round(0) }
 // Dial connects to endpoint in the background. In TLS 1.3 the client finishes its
 // handshake first, so a server's refusal arrives as the cause of HandleClose.
 func (h *Host) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
-	c := newConnection(h.ctx)
-	c.usesSharedWriters = endpoint.IsPeriodic
+	c := newConnection(h.ctx, &h.writers)
 	h.startConnection(c, handler, func() error { return h.connect(c, endpoint) })
 	return c
 }

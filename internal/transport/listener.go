@@ -23,6 +23,7 @@ type Listener struct {
 	acceptor     node.Acceptor
 	config       *tls.Config
 	certificates certificateCache
+	writers      writerPool
 	registry     *registry
 	goroutines   sync.WaitGroup
 
@@ -92,8 +93,7 @@ func (l *Listener) acceptConnections() {
 			}
 			continue
 		}
-		incoming := &registration{connection: newConnection(l.ctx)}
-		incoming.connection.usesSharedWriters = true
+		incoming := &registration{connection: newConnection(l.ctx, &l.writers)}
 		for !l.registry.addHandshake(incoming, time.Now()) {
 			if !l.waitForRetry() {
 				tcp.Close()

@@ -45,7 +45,7 @@ func NewShapedHost() *ShapedHost { return &ShapedHost{Host: NewHost()} }
 
 // Dial implements node.Host.
 func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
-	c := newConnection(h.ctx)
+	c := newConnection(h.ctx, &h.writers)
 	if endpoint.IsPeriodic {
 		c.shaper = h
 	}

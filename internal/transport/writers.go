@@ -12,13 +12,10 @@ const (
 	costPerWriter = 4 << 20
 )
 
-// sharedWriters serves the connections that all write at the same instant of a round.
-// Messages between servers bypass it, so they do not wait for a fan-out.
-var sharedWriters writerPool
-
 // writerPool writes the queues of many connections on a few goroutines, in the order of
 // the requests. It never waits for a peer: a connection whose socket buffer is full
-// continues on a goroutine of its own.
+// continues on a goroutine of its own. A Host and a Listener have separate pools, so
+// messages between servers do not wait for a fan-out.
 type writerPool struct {
 	mutex                    sync.Mutex
 	requests                 []writeRequest
