@@ -98,11 +98,16 @@ func (b *Block) MarshalBinary() ([]byte, error) { return b.AppendBinary(nil) }
 
 // UnmarshalBinary implements [encoding.BinaryUnmarshaler]. All payloads share
 // one copy of data.
-func (b *Block) UnmarshalBinary(data []byte) error {
+func (b *Block) UnmarshalBinary(data []byte) error { return b.decodeBinary(data, bytes.Clone) }
+
+// UnmarshalBinaryNoCopy is like UnmarshalBinary, but the payloads are slices of data.
+func (b *Block) UnmarshalBinaryNoCopy(data []byte) error { return b.decodeBinary(data, slices.Clip) }
+
+func (b *Block) decodeBinary(data []byte, prepareInput func([]byte) []byte) error {
 	if err := checkRange("block size", len(data), HeaderSize, MaxBlockSize(MaxRoundCapacity)+MaxChangeSize); err != nil {
 		return err
 	}
-	d := &decoder{input: bytes.Clone(data)}
+	d := &decoder{input: prepareInput(data)}
 	return finishDecoding(d, "block", b, d.readBlock())
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/admission"
 	"meridian.example/meridian/internal/catchup"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/store"
 	"meridian.example/meridian/ledger"
@@ -39,6 +40,8 @@ type pendingBlock struct {
 	summary *ledger.Summary
 	// block is nil until the entries are verified.
 	block *ledger.Block
+	// frame, unless nil, is the pooled buffer that holds the payloads of block.
+	frame []byte
 }
 
 // chainState is an immutable snapshot of the chain.
@@ -114,32 +117,53 @@ func (c *chain) addSummary(height uint64, encoded []byte) error {
 
 // addBlock verifies block if it is the next one whose entries are missing.
 func (c *chain) addBlock(block *ledger.Block) error {
+	_, err := c.retainBlock(block, nil)
+	return err
+}
+
+// addPayload is addBlock for the body of a payload frame, of which it takes ownership.
+func (c *chain) addPayload(frame []byte) error {
+	block, isRetained := new(ledger.Block), false
+	encoded, err := protocol.UnpadBody(frame)
+	if len(encoded) > 0 {
+		if err = block.UnmarshalBinaryNoCopy(encoded); err == nil {
+			isRetained, err = c.retainBlock(block, frame)
+		}
+	}
+	if !isRetained {
+		node.ReleaseBuffer(frame)
+	}
+	return err
+}
+
+// retainBlock reports whether it has added block to pending. flush then releases frame.
+func (c *chain) retainBlock(block *ledger.Block, frame []byte) (isRetained bool, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.getState()
 	if next.blockHeight++; block.Header.Height != next.blockHeight {
-		return nil
+		return false, nil
 	}
 	if next.blockHeight > next.tip.Height {
 		if len(c.pending) >= maxPendingCount {
-			return nil
+			return false, nil
 		}
 		tip, err := next.tip.Extend(block)
 		if err == nil {
-			c.publish(next, &pendingBlock{tip: tip, summary: block.Summarize(), block: block})
+			c.publish(next, &pendingBlock{tip: tip, summary: block.Summarize(), block: block, frame: frame})
 		}
-		return err
+		return err == nil, err
 	}
 	known := &c.pending[len(c.pending)-1-int(next.tip.Height-next.blockHeight)]
 	if block.Header != known.summary.Header {
-		return fmt.Errorf("block %d has hash %s, expected the certified hash %s", next.blockHeight, block.Header.Hash(), known.tip.Hash)
+		return false, fmt.Errorf("block %d has hash %s, expected the certified hash %s", next.blockHeight, block.Header.Hash(), known.tip.Hash)
 	}
 	if err := block.VerifyBody(); err != nil {
-		return err
+		return false, err
 	}
-	block.Certificate, known.block = known.summary.Certificate, block
+	block.Certificate, known.block, known.frame = known.summary.Certificate, block, frame
 	c.publish(next, nil)
-	return nil
+	return true, nil
 }
 
 // flush writes the verified blocks to the store. A failure is permanent.
@@ -163,6 +187,7 @@ func (c *chain) flush() error {
 		c.mutex.Lock()
 		c.pending = slices.Delete(c.pending, 0, 1)
 		c.mutex.Unlock()
+		node.ReleaseBuffer(first.frame)
 	}
 	return c.flushErr
 }

@@ -54,17 +54,18 @@ func (c *connection) GetFrameLimit(kind node.Kind) int {
 
 // HandleFrame implements node.Handler.
 func (c *connection) HandleFrame(kind node.Kind, body []byte) error {
-	defer node.ReleaseBuffer(body)
 	l := c.links
 	l.countDownload(node.FrameHeaderSize + len(body))
 	var err error
 	switch kind {
 	case protocol.KindWelcome:
 		err = c.handleWelcome(body)
+		node.ReleaseBuffer(body)
 	case protocol.KindSummary:
 		err = c.handleSummary(body)
+		node.ReleaseBuffer(body)
 	default:
-		err = c.handlePayload(body)
+		err = l.chain.addPayload(body)
 	}
 	if err != nil {
 		l.mutex.Lock()
@@ -140,18 +141,6 @@ func (c *connection) applyReport(report protocol.Report) error {
 	l.recordOutcome(c, report.Round, report.Outcome)
 	l.recordClaim(report.Height)
 	return nil
-}
-
-func (c *connection) handlePayload(body []byte) error {
-	encoded, err := protocol.UnpadBody(body)
-	if len(encoded) == 0 {
-		return err
-	}
-	block := new(ledger.Block)
-	if err := block.UnmarshalBinary(encoded); err != nil {
-		return err
-	}
-	return c.links.chain.addBlock(block)
 }
 
 // HandleClose implements node.Handler.

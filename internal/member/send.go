@@ -71,6 +71,7 @@ func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint3
 	if err != nil {
 		return nil, fmt.Errorf("place the points of round %d: %w", round, err)
 	}
+	defer table.ReleasePoints(points)
 	context := dpf.Context{LedgerID: state.tip.LedgerID, ConfigurationHash: configuration.Hash(), Round: round, Member: memberIndex}
 	if err := dpf.Generate(geometry, context, points, random, prepared.shares); err != nil {
 		return nil, fmt.Errorf("generate the shares of round %d: %w", round, err)

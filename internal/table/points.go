@@ -5,12 +5,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync"
 
 	"meridian.example/meridian/internal/dpf"
 )
 
 // No branch, loop bound or memory index in this file may depend on the content
 // of a cell, on a point's index, or on random data.
+
+// pointPool holds zeroed points.
+var pointPool = sync.Pool{New: func() any { return new([dpf.MaxPointCount]dpf.Point) }}
 
 // PlacePoints returns len(cells) points with distinct indices for every
 // projection. Their sum is each cell at its GetCellIndex. Every element of cells
@@ -33,7 +37,7 @@ func PlacePoints(g dpf.Geometry, cells []dpf.Cell, random io.Reader) ([][]dpf.Po
 	}
 	projections := make([][]dpf.Point, g.ProjectionCount)
 	for projection := range projections {
-		points := make([]dpf.Point, len(cells))
+		points := pointPool.Get().(*[dpf.MaxPointCount]dpf.Point)[:len(cells)]
 		for write := range cells {
 			cell, earlier := &cells[write], points[:write]
 			target := GetCellIndex(g, cell, projection)
@@ -51,6 +55,14 @@ func PlacePoints(g dpf.Geometry, cells []dpf.Cell, random io.Reader) ([][]dpf.Po
 		projections[projection] = points
 	}
 	return projections, nil
+}
+
+// ReleasePoints erases a result of PlacePoints and makes its memory available for reuse.
+func ReleasePoints(projections [][]dpf.Point) {
+	for _, points := range projections {
+		clear(points)
+		pointPool.Put((*[dpf.MaxPointCount]dpf.Point)(points[:dpf.MaxPointCount]))
+	}
 }
 
 // compareIndices returns 1 if left equals right, else 0.
@@ -74,11 +86,13 @@ func selectFreeIndex(points []dpf.Point, rank int) int {
 // xorConditionally XORs source into destination if condition is 1, and rewrites
 // destination unchanged if it is 0.
 func xorConditionally(destination, source *dpf.Cell, condition int) {
-	const wordSize = 8
-	mask := -uint64(condition)
-	for offset := 0; offset <= dpf.CellSize-wordSize; offset += wordSize {
-		word := destination[offset : offset+wordSize]
-		masked := binary.LittleEndian.Uint64(source[offset:offset+wordSize]) & mask
-		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)^masked)
+	const stepSize = 32
+	mask, order := -uint64(condition), binary.LittleEndian
+	for offset := 0; offset < dpf.CellSize; offset += stepSize {
+		output, input := (*[stepSize]byte)(destination[offset:]), (*[stepSize]byte)(source[offset:])
+		order.PutUint64(output[0:], order.Uint64(output[0:])^order.Uint64(input[0:])&mask)
+		order.PutUint64(output[8:], order.Uint64(output[8:])^order.Uint64(input[8:])&mask)
+		order.PutUint64(output[16:], order.Uint64(output[16:])^order.Uint64(input[16:])&mask)
+		order.PutUint64(output[24:], order.Uint64(output[24:])^order.Uint64(input[24:])&mask)
 	}
 }

@@ -27,6 +27,15 @@ func (f *fixture) placePoints(t testing.TB, cells []dpf.Cell) [][]dpf.Point {
 	return points
 }
 
+func TestReleasePointsErasesCells(t *testing.T) {
+	f := newFixture(defaultGeometry, 0)
+	projections := f.placePoints(t, f.generateCells(5, 5))
+	ReleasePoints(projections)
+	if slices.ContainsFunc(slices.Concat(projections...), func(point dpf.Point) bool { return point != dpf.Point{} }) {
+		t.Error("a released point is not zero")
+	}
+}
+
 // Equality with the plain sum implies that a member's slots are independent.
 func TestPointsAreDistinctAndSumToTheCells(t *testing.T) {
 	for _, g := range []dpf.Geometry{newTestGeometry(1, 1), newTestGeometry(2, 3), newTestGeometry(4, 8), newTestGeometry(3, 11), newTestGeometry(1, 300)} {
