@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -14,6 +15,8 @@ const (
 	maxPollInterval = 25 * pollInterval
 	// inputWindow is how long after some input more is expected.
 	inputWindow = 2 * pollInterval
+	// earlyPollInterval applies while a reply would be earlier than all recent ones.
+	earlyPollInterval = 8 * pollInterval
 )
 
 // pollSchedule decides when a periodic connection is read. It depends only on the
@@ -25,12 +28,23 @@ type pollSchedule struct {
 	// input has followed that time. Both times are monotonic.
 	replyTime atomic.Int64
 	inputTime time.Duration
+	// isOverdue is true from a write that precedes the previous reply until the next input.
+	isOverdue atomic.Bool
+	// replyLags are the times from replyTime to the latest replies, newest first.
+	replyLags [4]time.Duration
+}
+
+// expectReply records a write whose reply can first arrive at replyTime.
+func (p *pollSchedule) expectReply(replyTime time.Duration) {
+	p.isOverdue.Store(p.replyTime.Swap(int64(replyTime)) != 0)
 }
 
 func (p *pollSchedule) recordInput(now time.Duration) {
 	p.inputTime = now
-	if replyTime := p.replyTime.Load(); int64(now) >= replyTime {
-		p.replyTime.CompareAndSwap(replyTime, 0)
+	p.isOverdue.Store(false)
+	if replyTime := p.replyTime.Load(); replyTime != 0 && int64(now) >= replyTime && p.replyTime.CompareAndSwap(replyTime, 0) {
+		copy(p.replyLags[1:], p.replyLags[:])
+		p.replyLags[0] = now - time.Duration(replyTime)
 	}
 }
 
@@ -38,9 +52,12 @@ func (p *pollSchedule) recordInput(now time.Duration) {
 // process fall on one grid.
 func (p *pollSchedule) getDelay(now time.Duration, isInsideFrame bool) time.Duration {
 	earliest, interval := now, pollInterval
-	if !isInsideFrame && now-p.inputTime >= inputWindow {
+	if !isInsideFrame && !p.isOverdue.Load() && now-p.inputTime >= inputWindow {
 		if replyTime := time.Duration(p.replyTime.Load()); replyTime != 0 {
 			earliest = min(max(now, replyTime), now+maxPollInterval)
+			if earliest+earlyPollInterval+inputWindow < replyTime+slices.Min(p.replyLags[:]) {
+				interval = earlyPollInterval
+			}
 		} else {
 			// An interval within the reply delay notices the next write in time.
 			interval = min(max(p.host.getReplyDelay().Truncate(pollInterval), pollInterval), maxPollInterval)

@@ -20,3 +20,34 @@ func TestPollsAreFrequentOnlyWhileAReplyIsDue(t *testing.T) {
 		t.Errorf("%d polls read the reply after %v, expected at most 16 polls and %v", pollCount, delay, pollInterval)
 	}
 }
+
+// pollUntilInput follows schedule from now until it has read input that arrives at
+// arrivalTime, and returns the number of polls.
+func pollUntilInput(t *testing.T, schedule *pollSchedule, now, arrivalTime time.Duration) (pollCount int) {
+	t.Helper()
+	for ; now < arrivalTime; now += schedule.getDelay(now, false) {
+		pollCount++
+	}
+	if schedule.recordInput(now); now-arrivalTime > pollInterval {
+		t.Errorf("input was read after %v, expected at most %v", now-arrivalTime, pollInterval)
+	}
+	return pollCount
+}
+
+func TestPollsAdaptToSlowReplies(t *testing.T) {
+	schedule, pollCount := &pollSchedule{host: NewShapedHost()}, 0
+	for writeTime := time.Second; writeTime < 10*time.Second; writeTime += time.Second {
+		schedule.expectReply(writeTime + 230*time.Millisecond)
+		pollCount = pollUntilInput(t, schedule, writeTime, writeTime+900*time.Millisecond)
+	}
+	if pollCount > 22 {
+		t.Errorf("a reply after 900 ms took %d polls, expected at most 22", pollCount)
+	}
+}
+
+func TestReplyAfterTheNextWriteIsReadAtOnce(t *testing.T) {
+	schedule := &pollSchedule{host: NewShapedHost()}
+	schedule.expectReply(1230 * time.Millisecond)
+	schedule.expectReply(2230 * time.Millisecond)
+	pollUntilInput(t, schedule, 2*time.Second, 2050*time.Millisecond)
+}

@@ -98,7 +98,7 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
 	rand.Shuffle(len(sockets), func(i, j int) { sockets[i], sockets[j] = sockets[j], sockets[i] })
 	for index, s := range sockets {
 		s.restoreReceiveOptions()
-		s.polling.replyTime.Store(int64(h.Now() + h.getReplyDelay()))
+		s.polling.expectReply(h.Now() + h.getReplyDelay())
 		h.waitUntil(sendTime)
 		s.writeAvailable()
 		// After a late write the next gap is random too.
