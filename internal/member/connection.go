@@ -28,13 +28,24 @@ type connection struct {
 	// sentRound is the latest submitted round, and sendTime is when it left.
 	sentRound uint64
 	sendTime  time.Duration
+	// isAccepted is true once any group has reported the acceptance of sentRound.
+	isAccepted bool
+}
+
+// countOverdueAnswers is like unansweredCount, but excuses one submission that is known
+// to be accepted. The worker was alive at that audit, and its frames are probably queued.
+func (c *connection) countOverdueAnswers() int {
+	if c.unansweredCount == 1 && c.isAccepted {
+		return 0
+	}
+	return c.unansweredCount
 }
 
 func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Duration) {
 	if c.unansweredCount++; c.unansweredCount == 1 {
 		c.waitTime = now
 	}
-	c.sentRound, c.sendTime = round, now
+	c.sentRound, c.sendTime, c.isAccepted = round, now, false
 	c.Send(frame)
 }
 

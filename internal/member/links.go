@@ -247,7 +247,7 @@ func (l *links) recordOutcome(c *connection, round uint64, outcome protocol.Outc
 				l.raiseAlarm(AlarmExcluded, fmt.Sprintf("submissions through %s were repeatedly not accepted, last in round %d", w.server.Name, round))
 			}
 		case news == protocol.OutcomeAccepted:
-			w.recordAcceptance()
+			w.recordAcceptance(round)
 		}
 	}
 	if news != 0 {

@@ -81,7 +81,10 @@ func (w *workerRecord) recordMiss(now, roundDuration time.Duration) {
 	w.missLevel, w.acceptedCount = min(w.missLevel+1, maxMissLevel), 0
 }
 
-func (w *workerRecord) recordAcceptance() {
+func (w *workerRecord) recordAcceptance(round uint64) {
+	if w.connection != nil && w.connection.sentRound == round {
+		w.connection.isAccepted = true
+	}
 	if w.acceptedCount++; w.acceptedCount >= forgiveRounds {
 		w.missLevel, w.acceptedCount = max(w.missLevel-1, 0), 0
 	}
@@ -94,7 +97,7 @@ func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 	var best *workerRecord
 	for _, w := range workers {
 		if w.isReady() && (best == nil || cmp.Or(
-			cmp.Compare(w.connection.unansweredCount, best.connection.unansweredCount),
+			cmp.Compare(w.connection.countOverdueAnswers(), best.connection.countOverdueAnswers()),
 			cmp.Compare(max(w.avoidUntil, now), max(best.avoidUntil, now))) < 0) {
 			best = w
 		}

@@ -96,3 +96,15 @@ func TestOnlyAHealthyConnectionDefersTheStandby(t *testing.T) {
 		t.Error("a connection with one outstanding submission does not defer the standby")
 	}
 }
+
+func TestAcceptanceExcusesOneUnansweredSubmission(t *testing.T) {
+	preferred, standby := newReadyWorker(), newReadyWorker()
+	preferred.connection.sentRound = 7
+	preferred.recordAcceptance(7)
+	for unansweredCount, expected := range map[int]*workerRecord{1: preferred, 2: standby} {
+		preferred.connection.unansweredCount = unansweredCount
+		if selectActive([]*workerRecord{preferred, standby}, 0) != expected {
+			t.Errorf("the wrong worker is active after %d unanswered submissions", unansweredCount)
+		}
+	}
+}
