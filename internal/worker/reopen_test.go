@@ -84,3 +84,25 @@ func TestLateShareDisablesEarlyClose(t *testing.T) {
 		}
 	}
 }
+
+func TestStallAfterTheDeadlineKeepsAnIncompleteRoundOpen(t *testing.T) {
+	fixture := ledgertest.New(ledgertest.Options{})
+	configuration := fixture.Genesis.Configuration
+	deadline, interval := configuration.RoundStart(5).Add(configuration.Parameters.SubmissionDeadline), configuration.Parameters.ReleaseInterval
+	w := New(Options{})
+	w.identity = protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0])
+	r := w.getRound(5)
+	for member := range uint32(100) {
+		r.outcomes[member], r.arrivalTime = protocol.OutcomeUnknown, deadline
+	}
+	for _, test := range []struct {
+		missingCount int
+		gap          time.Duration
+		expected     bool
+	}{{2, interval / 4, false}, {2, interval, true}, {3, interval, false}, {3, 2 * interval, true}} {
+		w.sessionCounts[4] = test.missingCount
+		if actual := w.isRoundDue(5, deadline.Add(test.gap)); actual != test.expected {
+			t.Errorf("with %d members missing and a gap of %v the round is due: %t, expected %t", test.missingCount, test.gap, actual, test.expected)
+		}
+	}
+}

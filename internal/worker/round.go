@@ -76,6 +76,10 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 		return true
 	case elapsed >= parameters.SubmissionDeadline:
 		// A worker that is still reading a backlog would exclude members that sent in time.
+		// While over 2% of them are missing, a short gap is more likely a stall than the end.
+		if r != nil && 50*w.sessionCounts[number-1] > len(r.outcomes) {
+			return now.Sub(r.arrivalTime) >= 2*parameters.ReleaseInterval
+		}
 		return r == nil || now.Sub(r.arrivalTime) >= parameters.ReleaseInterval/2
 	case w.sessionCounts[number-1] > 0:
 		return false
