@@ -29,6 +29,8 @@ type ServerOptions struct {
 	AdminAddress string
 	// HasLostDisk must be set if the server ran before and its subdirectory is gone.
 	HasLostDisk bool
+	// FanoutMbitPerSecond is as in config.ServerSettings.
+	FanoutMbitPerSecond uint32
 }
 
 // RunServer runs a production server until ctx ends, and appends samples of its
@@ -48,6 +50,7 @@ func RunServer(ctx context.Context, setup *Setup, options ServerOptions) error {
 		return err
 	}
 	settings.AdminAddress = cmp.Or(options.AdminAddress, settings.AdminAddress)
+	settings.FanoutMbitPerSecond = options.FanoutMbitPerSecond
 	if err := os.MkdirAll(options.ResultDirectory, 0o700); err != nil {
 		return err
 	}

@@ -72,6 +72,7 @@ func newBenchServerCommand() *cobra.Command {
 	flags.Uint8Var(&options.ID.Group, "group", 0, "group of the server, 0 to 2")
 	flags.Uint8Var(&options.ID.Index, "index", 0, "index of the server in its group's --servers list")
 	flags.StringVar(&options.AdminAddress, "admin-address", "", "loopback HOST:PORT for metrics")
+	flags.Uint32Var(&options.FanoutMbitPerSecond, "fanout-mbit-per-second", 0, "pace at which a block goes to the members (default: that of the server setting)")
 	flags.BoolVar(&options.HasLostDisk, "lost-disk", false, "the replica ran before and must recover an empty --data-dir from its peers")
 	setBenchAction(command, func(setup *bench.Setup, _ []string) error { return bench.RunServer(command.Context(), setup, options) })
 	return command

@@ -20,6 +20,8 @@ const (
 	maxSettingsFileSize = 1 << 20
 	defaultLogLevel     = "info"
 	defaultAPIAddress   = "127.0.0.1:7400"
+	// journal/separate-machines.md compares rates.
+	defaultFanoutMbitPerSecond = 2200
 )
 
 // ServerSettings is the TOML file of a replica or stand-alone worker.
@@ -36,6 +38,17 @@ type ServerSettings struct {
 	// genesis no longer exist.
 	BootstrapAddresses []string `toml:"bootstrap_addresses,omitempty"`
 	LogLevel           string   `toml:"log_level,omitempty"`
+	// FanoutMbitPerSecond is the pace at which a block goes to members; 0 selects the default.
+	FanoutMbitPerSecond uint32 `toml:"fanout_mbit_per_second,omitempty"`
+}
+
+// GetFanoutRate returns the pace of frames to members in bytes per second. It is 0, for
+// no limit, if the pace is not set and the members connect over loopback.
+func (s *ServerSettings) GetFanoutRate() float64 {
+	if s.FanoutMbitPerSecond == 0 && isLoopback(s.ListenAddress) {
+		return 0
+	}
+	return float64(cmp.Or(s.FanoutMbitPerSecond, defaultFanoutMbitPerSecond)) * 1e6 / 8
 }
 
 // MemberSettings is the TOML file of a member node.

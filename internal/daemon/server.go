@@ -47,7 +47,7 @@ func InitializeReplica(dataDirectory string, genesis *ledger.Genesis) error {
 
 // RunServer runs a replica or a stand-alone worker until ctx ends or it fails.
 func RunServer(ctx context.Context, settings *config.ServerSettings) (err error) {
-	options := server.Options{Random: rand.Reader, BootstrapAddresses: settings.BootstrapAddresses}
+	options := server.Options{Random: rand.Reader, BootstrapAddresses: settings.BootstrapAddresses, FanoutRate: settings.GetFanoutRate()}
 	if options.Logger, err = newLogger(settings.LogLevel); err != nil {
 		return err
 	}

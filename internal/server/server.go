@@ -45,6 +45,8 @@ type Options struct {
 	Host               node.Host
 	Random             io.Reader
 	Logger             *slog.Logger
+	// FanoutRate is as in worker.Options.
+	FanoutRate float64
 }
 
 // Status is a snapshot of a server.
@@ -110,7 +112,10 @@ func New(options Options) (*Server, error) {
 	s := &Server{options: options, clock: clock.New(options.Host), tip: options.Genesis.Tip()}
 	s.recorder = telemetry.NewRecorder(options.Logger, s.clock)
 	s.detector = liveness.NewDetector(options.Host, s.clock, incarnation)
-	s.worker = worker.New(worker.Options{Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send, GetAggregator: s.detector.GetAggregator})
+	s.worker = worker.New(worker.Options{
+		Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send,
+		GetAggregator: s.detector.GetAggregator, FanoutRate: options.FanoutRate,
+	})
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: options.Logger, Keys: options.Keyring.SigningKeys,
 		BootstrapAddresses: options.BootstrapAddresses, Seed: incarnation, Apply: s.applyResponse, CanHedge: func() bool { return true },

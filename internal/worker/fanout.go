@@ -4,7 +4,6 @@ import (
 	"encoding"
 	"time"
 
-	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/telemetry"
 	"meridian.example/meridian/ledger"
@@ -17,6 +16,7 @@ const maxQueuedBlockCount = 3
 // fanout is the state of the frames that go down to members.
 type fanout struct {
 	queue []delivery
+	pacer pacer
 	// retained are the latest released blocks, oldest first.
 	retained []delivery
 	// reportedRound is the highest round whose outcome members have been sent.
@@ -74,8 +74,10 @@ func (w *Worker) queueBlock(block *ledger.Block) {
 	w.fanout.queue = w.fanout.queue[max(0, len(w.fanout.queue)-maxQueuedBlockCount):]
 }
 
-// HasQueuedBlocks reports whether a block awaits its release instant.
-func (w *Worker) HasQueuedBlocks() bool { return w.identity != nil && len(w.fanout.queue) > 0 }
+// HasQueuedBlocks reports whether a block has yet to be sent to some member.
+func (w *Worker) HasQueuedBlocks() bool {
+	return w.identity != nil && len(w.fanout.queue)+len(w.fanout.pacer.pending) > 0
+}
 
 // releaseFrames sends the blocks that are due, and filler frames for a round that
 // has no block at its report deadline.
@@ -95,15 +97,16 @@ func (w *Worker) releaseFrames(now time.Time) {
 		}
 		w.sendDelivery(filler)
 	}
+	w.fanout.pacer.sendDueFrames(w.options.Clock)
 }
 
-// sendDelivery sends d to every member that submitted here for its round, or has
+// sendDelivery starts to send d to every member that submitted here for its round, or has
 // a submission without an answer.
 func (w *Worker) sendDelivery(d delivery) {
 	isReport := d.round > w.fanout.reportedRound
 	w.fanout.reportedRound, w.fanout.hasSentLateBlock = max(w.fanout.reportedRound, d.round), !isReport
+	var summaries, payloads []memberFrames
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	for offset := range uint64(len(w.sessions)) {
 		// A prime stride moves the starting point, so that no member is always last.
 		session := w.sessions[(offset+d.round*7919)%uint64(len(w.sessions))]
@@ -111,28 +114,27 @@ func (w *Worker) sendDelivery(d delivery) {
 			continue
 		}
 		report := protocol.Report{
-			SendTime:        w.options.Clock.Now().UnixNano(),
 			Height:          d.height,
 			ArrivalTime:     session.arrivalTime.UnixNano(),
 			SubmissionRound: session.header.Round,
 		}
-		session.resendBlocks(w.fanout.retained, report)
+		summaries = append(summaries, session.takeResends(w.fanout.retained, report)...)
 		if isReport {
 			report.Round, report.Outcome = w.selectOutcome(d.round, session.member)
 			session.isUnanswered = false
 		}
-		frames := []node.Frame{
-			{Kind: protocol.KindSummary, Prefix: protocol.EncodeHeader(report), Body: d.summary},
-			{Kind: protocol.KindPayload, Body: d.payload},
+		if session.header.NeedsPayload && d.payload != nil {
+			payloads = append(payloads, memberFrames{session.connection, report, d.summary, d.payload})
+		} else {
+			summaries = append(summaries, memberFrames{session.connection, report, d.summary, nil})
 		}
-		if !session.header.NeedsPayload || d.payload == nil {
-			frames = frames[:1]
-		}
-		session.connection.Send(frames...)
 	}
+	w.mutex.Unlock()
 	if isReport {
 		w.fanout.lateAudits = nil
 	}
+	// The short frames go first, because a member needs a summary before its next submission.
+	w.fanout.pacer.start(w.options.Clock, append(summaries, payloads...), w.identity.Configuration.Parameters.RoundDuration/2)
 }
 
 // selectOutcome returns the round and outcome for the report that is due in round

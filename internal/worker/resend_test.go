@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
 )
@@ -12,7 +11,7 @@ import (
 func TestSessionGetsEachRetainedBlockOnce(t *testing.T) {
 	var f fanout
 	for height := range uint64(10) {
-		f.retainDelivery(delivery{height: height + 1})
+		f.retainDelivery(delivery{height: height + 1, payload: []byte{byte(height + 1)}})
 	}
 	for name, test := range map[string]struct{ resendHeights, expected []uint64 }{
 		"no request":       {[]uint64{0}, nil},
@@ -21,17 +20,13 @@ func TestSessionGetsEachRetainedBlockOnce(t *testing.T) {
 		"all retained":     {[]uint64{8}, []uint64{8, 9, 10}},
 		"repeated request": {[]uint64{9, 9, 8}, []uint64{9, 10}},
 	} {
-		connection := new(nodetest.Connection)
-		session := &Session{connection: connection}
-		for _, session.header.ResendHeight = range test.resendHeights {
-			session.resendBlocks(f.retained, protocol.Report{})
-		}
+		session := &Session{}
 		var actual []uint64
-		for pair := range slices.Chunk(connection.Sent, 2) {
-			report, _, err := protocol.DecodeHeader[protocol.Report](pair[0].Prefix)
-			testutil.RequireSuccess(t, err)
-			testutil.RequireEqual(t, "kind of the second frame", pair[1].Kind, protocol.KindPayload)
-			actual = append(actual, report.Height)
+		for _, session.header.ResendHeight = range test.resendHeights {
+			for _, frames := range session.takeResends(f.retained, protocol.Report{}) {
+				testutil.RequireEqual(t, "payload", uint64(frames.payload[0]), frames.report.Height)
+				actual = append(actual, frames.report.Height)
+			}
 		}
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: resent heights are %v, expected %v", name, actual, test.expected)

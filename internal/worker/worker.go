@@ -33,6 +33,8 @@ type Options struct {
 	Send     protocol.SendFunc
 	// GetAggregator returns the current aggregator of a group.
 	GetAggregator func(group uint8) (ledger.ServerID, bool)
+	// FanoutRate is the pace of frames to members in bytes per second, or 0 for no limit.
+	FanoutRate float64
 }
 
 // Worker serves members. The caller serializes calls of its methods. The methods
@@ -66,7 +68,7 @@ type Worker struct {
 
 // New returns a worker that serves nobody until Configure is called.
 func New(options Options) *Worker {
-	return &Worker{options: options, sessionCounts: map[uint64]int{}, rounds: map[uint64]*round{}}
+	return &Worker{options: options, fanout: fanout{pacer: pacer{rate: options.FanoutRate}}, sessionCounts: map[uint64]int{}, rounds: map[uint64]*round{}}
 }
 
 // Configure starts serving as identity at the certified height, or stops serving
@@ -142,6 +144,9 @@ func (w *Worker) GetTickDelay(maxDelay time.Duration) time.Duration {
 	delay := min(maxDelay,
 		computeReleaseTime(configuration, number, now.Add(1)).Sub(now),
 		protocol.GetDelayUntilPhase(configuration, now, protocol.GetReportDeadline(parameters)))
+	if len(w.fanout.pacer.pending) > 0 {
+		delay = min(delay, pacingInterval)
+	}
 	if number > w.closedRound {
 		earliestClose := configuration.RoundStart(number).Add(min(parameters.SendWindow+parameters.ReleaseInterval, parameters.SubmissionDeadline))
 		delay = min(delay, max(earliestClose.Sub(now), closeCheckInterval))

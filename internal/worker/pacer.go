@@ -1,0 +1,76 @@
+package worker
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/clock"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
+)
+
+// pacingInterval separates two bursts of a delivery.
+const pacingInterval = 4 * time.Millisecond
+
+// memberFrames is one member's part of a delivery. payload may be nil.
+type memberFrames struct {
+	connection       node.Connection
+	report           protocol.Report
+	summary, payload []byte
+}
+
+func (f *memberFrames) countBytes() float64 { return float64(len(f.summary) + len(f.payload)) }
+
+// pacer spreads the frames of one delivery over time. Each member's frames fit in its
+// congestion window, so TCP would send those of all members at once, and the slowest
+// link would drop them. The schedule depends on frame sizes, and so not on the block.
+type pacer struct {
+	// rate is in bytes per second, or 0 for no limit.
+	rate    float64
+	pending []memberFrames
+	// nextTime is the ledger time at which pending[0] is due.
+	nextTime       time.Time
+	secondsPerByte float64
+	maxDuration    time.Duration
+}
+
+// start sends the remainder of the previous delivery, and schedules frames at
+// p.rate, or faster if they would take more than maxDuration.
+func (p *pacer) start(ledgerClock *clock.Clock, frames []memberFrames, maxDuration time.Duration) {
+	for len(p.pending) > 0 {
+		p.sendNext(ledgerClock.Now())
+	}
+	byteCount := 1.0
+	for index := range frames {
+		byteCount += frames[index].countBytes()
+	}
+	p.pending, p.nextTime, p.maxDuration = frames, ledgerClock.Now(), maxDuration
+	if p.rate > 0 {
+		p.secondsPerByte = min(1/p.rate, maxDuration.Seconds()/byteCount)
+	}
+}
+
+// sendDueFrames sends the frames that are due within pacingInterval, and all of them
+// after a backward step of the clock.
+func (p *pacer) sendDueFrames(ledgerClock *clock.Clock) {
+	for len(p.pending) > 0 {
+		now := ledgerClock.Now()
+		if delay := p.nextTime.Sub(now); delay > pacingInterval && delay <= pacingInterval+p.maxDuration {
+			return
+		}
+		p.sendNext(now)
+	}
+}
+
+func (p *pacer) sendNext(now time.Time) {
+	next := &p.pending[0]
+	p.pending, p.nextTime = p.pending[1:], p.nextTime.Add(time.Duration(next.countBytes()*p.secondsPerByte*float64(time.Second)))
+	next.report.SendTime = now.UnixNano()
+	frames := []node.Frame{
+		{Kind: protocol.KindSummary, Prefix: protocol.EncodeHeader(next.report), Body: next.summary},
+		{Kind: protocol.KindPayload, Body: next.payload},
+	}
+	if next.payload == nil {
+		frames = frames[:1]
+	}
+	next.connection.Send(frames...)
+}
