@@ -87,8 +87,8 @@ func formatStoreReport(path string, report *backup.Report) string {
 func newStoreInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --config FILE",
-		Short: "Create the data directory of a replica of a new ledger",
-		Long: "Create the data directory of a replica before the first round of a new ledger.\n" +
+		Short: "Create the data directory of a replica that has never run",
+		Long: "Create the data directory of a replica with a newly generated key, before its first start.\n" +
 			"Never run it after a lost disk: it declares that the replica has not voted.\n" +
 			"A replica that starts with an empty directory recovers from its peers.",
 		Args: cobra.NoArgs,

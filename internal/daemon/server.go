@@ -39,7 +39,7 @@ func useStorage(dataDirectory string, genesis *ledger.Genesis, action func(*repl
 	return errors.Join(action(storage), storage.Close(), directory.Close())
 }
 
-// InitializeReplica creates the data directory of a replica of a new ledger. A
+// InitializeReplica creates the data directory of a replica that has never run. A
 // replica treats any other empty directory as a lost disk.
 func InitializeReplica(dataDirectory string, genesis *ledger.Genesis) error {
 	return useStorage(dataDirectory, genesis, (*replica.Storage).Initialize)

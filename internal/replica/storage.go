@@ -69,7 +69,7 @@ func decodeState(data []byte) (durableState, error) {
 }
 
 // Initialize marks empty storage as that of a replica that has never voted. It is
-// correct only when the ledger is created.
+// correct only before the first start with a new key.
 func (s *Storage) Initialize() error {
 	if s.isInitialized || s.Blocks.Tip().Height > 0 {
 		return errors.New("the data directory is already initialized")

@@ -131,3 +131,23 @@ func TestWaitingMemberReplacesHalfOpenConnections(t *testing.T) {
 		return nil
 	})
 }
+
+func TestInitializedNewReplicaIsAWitness(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		configuration := s.chain.getTip().Configuration
+		e := &edit{sim: s, group: configuration.Groups[0].Clone()}
+		identity, _ := s.fixture.NewServer("server-0-new")
+		e.removeServer(RoleReplica)
+		e.group.Replicas = append(e.group.Replicas, identity)
+		added := s.addServer(RoleReplica, 0, identity)
+		added.initializeDisk()
+		s.operator.change = s.fixture.SignChange(configuration, &e.Change)
+		s.runOperator()
+		s.runUntil(10 * time.Second)
+		testutil.RequireEqual(t, "isConfigurationSettled", s.isConfigurationSettled(), true)
+		added.scheduleStart(s.now)
+		injectEmptyDisk(s.listByGroup(1, RoleReplica)[1], s.now)
+		injectEmptyDisk(s.listByGroup(2, RoleReplica)[1], s.now)
+		return s.stopReplicas(0)
+	})
+}
