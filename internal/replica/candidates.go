@@ -56,7 +56,7 @@ func (r *Replica) DropCandidates() { r.candidates = candidatePool{} }
 // HandleEndorsement adds an aggregator's signature of a candidate.
 func (r *Replica) HandleEndorsement(sender ledger.ServerID, endorsement *protocol.Endorsement) error {
 	pool := &r.candidates
-	if r.err != nil || r.identity == nil || endorsement.Round > protocol.GetOpenRound(r.tip.Configuration, r.Clock.Now()) || pool.findEndorsement(endorsement.Round, sender) != nil {
+	if r.identity == nil || endorsement.Round > protocol.GetOpenRound(r.tip.Configuration, r.Clock.Now()) || pool.findEndorsement(endorsement.Round, sender) != nil {
 		return nil
 	}
 	received := receivedEndorsement{Endorsement: endorsement, sender: sender}
