@@ -147,8 +147,9 @@ func (b *Batch) Decrypt() []Plaintext {
 			shared.Add(shared, shares[index])
 		}
 		ciphertext := b.ciphertexts[index]
-		body := applyKeystream(b.context, ciphertext[ephemeralOffset:bodyOffset], shared, ciphertext[bodyOffset:proofOffset])
-		if plaintext, isValid := decodeBody(b.context, body); isValid {
+		key := deriveCipherKey(b.context, ciphertext[ephemeralOffset:bodyOffset], shared)
+		if plaintext, isValid := decodeBody(b.context, applyKeystream(key, ciphertext[bodyOffset:proofOffset])); isValid {
+			plaintext.Index, plaintext.CipherKey = index, key
 			plaintexts[index] = plaintext
 		}
 	})

@@ -39,7 +39,8 @@ const (
 	bodyOffset      = ephemeralOffset + elementSize
 	proofOffset     = bodyOffset + bodySize
 
-	cipherKeySize = 32
+	// CipherKeySize is the size of the key that encrypts one body.
+	CipherKeySize = 32
 )
 
 var errMissingKey = errors.New("envelope: Context.Key is nil")
@@ -58,6 +59,10 @@ type Context struct {
 type Plaintext struct {
 	PublicKey [32]byte
 	Payload   []byte
+	// Index is the position of the entry's ciphertext in its batch, and CipherKey
+	// decrypts that ciphertext alone.
+	Index     int
+	CipherKey [CipherKeySize]byte
 }
 
 // computeTranscript hashes the context followed by parts.
@@ -100,17 +105,20 @@ func encodeBody(c Context, oneTimeKey ed25519.PrivateKey, payload []byte) []byte
 
 // decodeBody is the rule by which every replica drops invalid plaintexts.
 func decodeBody(c Context, body []byte) (plaintext Plaintext, isValid bool) {
-	length := int(binary.BigEndian.Uint16(body[lengthOffset:]))
-	if length == 0 || length > MaxPayloadSize {
+	publicKey, payload := splitBody(body)
+	if payload == nil || slices.ContainsFunc(body[payloadOffset+len(payload):], func(value byte) bool { return value != 0 }) ||
+		!voi.VerifyWithOptions(publicKey[:], c.computeAttemptDigest(payload), body[signatureOffset:lengthOffset], signatureRule) {
 		return Plaintext{}, false
 	}
-	publicKey, signature := body[:signatureOffset], body[signatureOffset:lengthOffset]
-	payload, padding := body[payloadOffset:payloadOffset+length], body[payloadOffset+length:]
-	if slices.ContainsFunc(padding, func(value byte) bool { return value != 0 }) ||
-		!voi.VerifyWithOptions(publicKey, c.computeAttemptDigest(payload), signature, signatureRule) {
-		return Plaintext{}, false
+	return Plaintext{PublicKey: publicKey, Payload: payload}, true
+}
+
+// splitBody returns a nil payload if the length in body is out of range.
+func splitBody(body []byte) (publicKey [ed25519.PublicKeySize]byte, payload []byte) {
+	if length := int(binary.BigEndian.Uint16(body[lengthOffset:])); length > 0 && length <= MaxPayloadSize {
+		payload = slices.Clip(body[payloadOffset : payloadOffset+length])
 	}
-	return Plaintext{PublicKey: [32]byte(publicKey), Payload: slices.Clip(payload)}, true
+	return [ed25519.PublicKeySize]byte(body), payload
 }
 
 // encryptBody derives the ephemeral key from the context and body as well as
@@ -121,16 +129,20 @@ func encryptBody(c Context, body, seed []byte) []byte {
 	ciphertext := append(make([]byte, 0, CiphertextSize), formatVersion)
 	ciphertext = appendElement(ciphertext, multiplyGenerator(secret))
 	shared := curve.NewRistrettoPoint().Mul(c.Key.sum, secret)
-	ciphertext = append(ciphertext, applyKeystream(c, ciphertext[ephemeralOffset:], shared, body)...)
+	ciphertext = append(ciphertext, applyKeystream(deriveCipherKey(c, ciphertext[ephemeralOffset:], shared), body)...)
 	return statement{transcript: c.computeTranscript("ciphertext", ciphertext)}.appendProof(ciphertext, secret)
+}
+
+func deriveCipherKey(c Context, ephemeral []byte, shared *curve.RistrettoPoint) [CipherKeySize]byte {
+	return [CipherKeySize]byte(c.computeTranscript("cipher-key", ephemeral, appendElement(nil, shared)))
 }
 
 // applyKeystream encrypts or decrypts input with AES-256-CTR. Each key is used
 // once, so the IV is zero. The proof of knowledge authenticates the result.
-func applyKeystream(c Context, ephemeral []byte, shared *curve.RistrettoPoint, input []byte) []byte {
-	block, err := aes.NewCipher(c.computeTranscript("cipher-key", ephemeral, appendElement(nil, shared))[:cipherKeySize])
+func applyKeystream(key [CipherKeySize]byte, input []byte) []byte {
+	block, err := aes.NewCipher(key[:])
 	if err != nil {
-		panic(fmt.Sprintf("envelope: AES refused a %d-byte key: %v", cipherKeySize, err))
+		panic(fmt.Sprintf("envelope: AES refused a %d-byte key: %v", CipherKeySize, err))
 	}
 	output := make([]byte, len(input))
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(output, input)

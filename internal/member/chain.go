@@ -115,6 +115,16 @@ func (c *chain) addSummary(height uint64, encoded []byte) error {
 	return err
 }
 
+// addEntries is addBlock for a height whose summary is verified. It ignores other heights.
+func (c *chain) addEntries(height uint64, entries []ledger.Entry) error {
+	for _, summary := range c.getState().summaries {
+		if summary.Header.Height == height {
+			return c.addBlock(&ledger.Block{Header: summary.Header, Entries: entries})
+		}
+	}
+	return nil
+}
+
 // addBlock verifies block if it is the next one whose entries are missing.
 func (c *chain) addBlock(block *ledger.Block) error {
 	_, err := c.retainBlock(block, nil)

@@ -30,6 +30,16 @@ type connection struct {
 	sendTime  time.Duration
 	// isAccepted is true once any group has reported the acceptance of sentRound.
 	isAccepted bool
+
+	// Only the calls of node.Handler use the fields below, without the mutex.
+	// batch is the content of the latest batch frame until its keys arrive, or else nil.
+	batch []byte
+	// lastKind is the kind of the latest frame, and summaryHeight is the height in the
+	// latest summary frame.
+	lastKind      node.Kind
+	summaryHeight uint64
+	// isBlockLate is true if that frame was the filler of a round that passed its audit.
+	isBlockLate bool
 }
 
 // countOverdueAnswers is like unansweredCount, but excuses one submission that is known
@@ -57,8 +67,10 @@ func (c *connection) GetFrameLimit(kind node.Kind) int {
 		return protocol.WelcomeSize
 	case protocol.KindSummary:
 		return protocol.ReportSize + protocol.GetSummaryBodySize(ledger.MaxRoundCapacity)
-	case protocol.KindPayload:
+	case protocol.KindPayload, protocol.KindBatch:
 		return protocol.GetPayloadBodySize(ledger.MaxRoundCapacity)
+	case protocol.KindKeys:
+		return protocol.GetKeysBodySize(ledger.MaxRoundCapacity)
 	}
 	return -1
 }
@@ -71,14 +83,17 @@ func (c *connection) HandleFrame(kind node.Kind, body []byte) error {
 	switch kind {
 	case protocol.KindWelcome:
 		err = c.handleWelcome(body)
-		node.ReleaseBuffer(body)
 	case protocol.KindSummary:
 		err = c.handleSummary(body)
-		node.ReleaseBuffer(body)
+	case protocol.KindBatch:
+		err = c.handleBatch(body)
+	case protocol.KindKeys:
+		err = c.handleKeys(body)
 	default:
-		err = l.chain.addPayload(body)
+		err, body = l.chain.addPayload(body), nil
 	}
-	if err != nil {
+	node.ReleaseBuffer(body)
+	if c.lastKind = kind; err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		c.worker.recordMiss(l.host.Now(), l.getRoundDuration())
@@ -123,6 +138,7 @@ func (c *connection) handleSummary(body []byte) error {
 		return err
 	}
 	encoded, err := protocol.UnpadBody(padded)
+	c.summaryHeight, c.isBlockLate = report.Height, len(encoded) == 0 && report.Outcome == protocol.OutcomeAccepted
 	if len(encoded) == 0 {
 		return err
 	}
@@ -152,6 +168,11 @@ func (c *connection) applyReport(report protocol.Report) error {
 	l.recordOutcome(c, report.Round, report.Outcome)
 	l.recordClaim(report.Height)
 	return nil
+}
+
+// IsInputDue implements node.InputPredictor.
+func (c *connection) IsInputDue() bool {
+	return c.lastKind == protocol.KindBatch || c.lastKind == protocol.KindSummary && c.isBlockLate
 }
 
 // HandleClose implements node.Handler.

@@ -58,6 +58,13 @@ type Handler interface {
 	HandleClose(cause error)
 }
 
+// InputPredictor is optionally implemented by the Handler of a periodic connection,
+// whose host may otherwise read late whatever follows the first reply to a write.
+type InputPredictor interface {
+	// IsInputDue reports, after HandleFrame, whether another frame is about to arrive.
+	IsInputDue() bool
+}
+
 // Endpoint describes an outgoing connection.
 type Endpoint struct {
 	Address string

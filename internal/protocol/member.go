@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"meridian.example/meridian/internal/envelope"
 	"meridian.example/meridian/ledger"
 )
 
@@ -112,6 +113,11 @@ func GetSummaryBodySize(roundCapacity int) int {
 // GetPayloadBodySize returns the size of a payload frame.
 func GetPayloadBodySize(roundCapacity int) int {
 	return lengthSize + ledger.MaxBlockSize(roundCapacity)
+}
+
+// GetKeysBodySize returns the size of a keys frame.
+func GetKeysBodySize(roundCapacity int) int {
+	return lengthSize + roundCapacity*envelope.CipherKeySize
 }
 
 // PadBody returns size bytes: the length of content, content, and zeros. Content

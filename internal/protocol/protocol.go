@@ -26,6 +26,12 @@ const (
 	KindBlockResponse
 	// KindServerMessage is a [Message] between two servers.
 	KindServerMessage
+	// KindBatch is the padded Entries of a [Batch] from a worker. It has the size of
+	// a payload frame, and replaces that frame.
+	KindBatch
+	// KindKeys is the padded Keys for the connection's latest batch frame. It is empty
+	// after a payload frame, so that a round has the same size with either.
+	KindKeys
 )
 
 // MaxServerFrameSize bounds a frame from one authenticated server to another.

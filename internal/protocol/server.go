@@ -24,6 +24,9 @@ type Message struct {
 	Change          *ledger.Change           `cbor:"11,keyasint,omitzero"`
 	// Block is a certified block for a stand-alone worker.
 	Block *ledger.Block `cbor:"12,keyasint,omitzero"`
+	// Batch and BatchKeys go from a replica to the workers that it supplies.
+	Batch     *Batch     `cbor:"13,keyasint,omitzero"`
+	BatchKeys *BatchKeys `cbor:"14,keyasint,omitzero"`
 }
 
 // SendFunc queues message for each of the recipients, which may include the

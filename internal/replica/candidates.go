@@ -104,8 +104,9 @@ func (r *Replica) offerCandidate(h *height) {
 	for _, proposal := range proposals {
 		proposal.Change = r.change
 		data := codec.Marshal(&proposal)
-		if _, err := verifyProposal(r.tip, data); err == nil {
+		if verified, err := verifyProposal(r.tip, data); err == nil {
 			h.hasCandidate = true
+			r.SendToWorkers(&protocol.Message{Batch: protocol.NewBatch(&verified.candidate)})
 			h.instance.SetCandidate(r.Host.Now(), data)
 			return
 		}

@@ -71,8 +71,9 @@ func (r *Replica) collectShares(h *height) bool {
 }
 
 // buildBlock decrypts the decided batch. Every replica gets the same block.
-func (r *Replica) buildBlock(h *height) *ledger.Block {
-	block := &ledger.Block{Change: h.decided.change}
+func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.BatchKeys) {
+	block, candidate := &ledger.Block{Change: h.decided.change}, &h.decided.candidate
+	keys := &protocol.BatchKeys{Round: candidate.Round, Keys: make([]byte, len(candidate.Ciphertexts)*envelope.CipherKeySize)}
 	var ids []ledger.Hash
 	isIncluded := map[ledger.Hash]bool{}
 	for _, plaintext := range h.batch.Decrypt() {
@@ -80,9 +81,9 @@ func (r *Replica) buildBlock(h *height) *ledger.Block {
 		id := entry.ID()
 		if _, isRecent := r.history.entryIDs[id]; !isRecent && !isIncluded[id] {
 			block.Entries, ids, isIncluded[id] = append(block.Entries, entry), append(ids, id), true
+			copy(keys.Keys[plaintext.Index*envelope.CipherKeySize:], plaintext.CipherKey[:])
 		}
 	}
-	candidate := &h.decided.candidate
 	block.Header = ledger.Header{
 		Height:                r.tip.Height + 1,
 		Round:                 candidate.Round,
@@ -96,17 +97,19 @@ func (r *Replica) buildBlock(h *height) *ledger.Block {
 		NextConfigurationHash: h.decided.nextConfiguration.Hash(),
 		ChangeHash:            block.Change.Hash(),
 	}
-	return block
+	return block, keys
 }
 
 // signBlock syncs the block to disk and then sends this replica's signature.
 func (r *Replica) signBlock(h *height) {
 	block := r.findSavedBlock()
 	if block == nil {
-		block = r.buildBlock(h)
+		var keys *protocol.BatchKeys
+		block, keys = r.buildBlock(h)
 		if !r.checkStorage(r.Storage.saveState(r.Storage.state.Consensus, block)) {
 			return
 		}
+		r.SendToWorkers(&protocol.Message{BatchKeys: keys})
 	}
 	signature := ledger.Sign(r.identity.Key, block.Header.Hash())
 	h.block, h.signatures[r.identity.Self] = block, signature

@@ -38,6 +38,8 @@ type Options struct {
 	Random    io.Reader
 	Recorder  *telemetry.Recorder
 	Send      protocol.SendFunc
+	// SendToWorkers sends message to the workers that this replica supplies, its own included.
+	SendToWorkers func(message *protocol.Message)
 	// IsReady reports whether a replica is expected to take part in ordering.
 	IsReady func(replica ledger.ServerID) bool
 	// OnDecision is called for each candidate that this replica sees decided.

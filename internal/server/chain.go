@@ -76,6 +76,10 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 	s.setTip(tip)
 }
 
+func (s *Server) sendToWorkers(message *protocol.Message) {
+	s.send(message, append(s.listAssignedWorkers(), s.identity.Self)...)
+}
+
 // listAssignedWorkers returns this replica's part of the group's stand-alone
 // workers, which the ready replicas divide among themselves.
 func (s *Server) listAssignedWorkers() []ledger.ServerID {

@@ -60,6 +60,7 @@ func (s *Server) handleMessage(key ledger.PublicKey, message *protocol.Message) 
 
 // routeMessage hands message to its component if sender's role may send it.
 func (s *Server) routeMessage(sender ledger.ServerID, key ledger.PublicKey, m *protocol.Message) error {
+	isOwnReplica := sender.Group == s.identity.Self.Group && s.tip.Configuration.IsReplica(sender)
 	switch {
 	case m.Heartbeat != nil:
 		s.detector.HandleHeartbeat(key, m.Heartbeat)
@@ -67,6 +68,10 @@ func (s *Server) routeMessage(sender ledger.ServerID, key ledger.PublicKey, m *p
 		return s.worker.HandleVerdict(sender, m.Verdict)
 	case m.Block != nil:
 		return s.addBlock(m.Block)
+	case m.Batch != nil && isOwnReplica:
+		s.worker.HandleBatch(m.Batch)
+	case m.BatchKeys != nil && isOwnReplica:
+		s.worker.HandleBatchKeys(m.BatchKeys)
 
 	case s.aggregator == nil:
 		// The remaining messages are for replicas.

@@ -143,7 +143,7 @@ func (s *Server) startReplica() {
 	s.replica = replica.New(replica.Options{
 		Storage: s.options.Storage, Repairer: s.repairer, GroupKeys: s.options.Keyring.GroupKeys,
 		Host: s.options.Host, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder,
-		Send: s.send, IsReady: s.detector.IsOrdering, OnDecision: s.checkCandidate,
+		Send: s.send, SendToWorkers: s.sendToWorkers, IsReady: s.detector.IsOrdering, OnDecision: s.checkCandidate,
 		OnBlock: func(block *ledger.Block, tip ledger.Tip) *protocol.Identity {
 			s.applyBlock(block, tip)
 			return s.identity

@@ -32,7 +32,10 @@ func (s *simulation) observeFrame(c *socket, kind node.Kind, body []byte) {
 		s.rounds.checkSubmission(c.owner, c.remote.group, body)
 	case protocol.KindSummary:
 		s.checkPaddedSize(sender, len(body)-protocol.ReportSize, protocol.GetSummaryBodySize)
-	case protocol.KindPayload:
+	case protocol.KindKeys:
+		s.checkPaddedSize(sender, len(body), protocol.GetKeysBodySize)
+		s.countEventIf(len(must.Get(protocol.UnpadBody(body))) > 0, "fan-out/batch keys")
+	case protocol.KindPayload, protocol.KindBatch:
 		s.checkPaddedSize(sender, len(body), protocol.GetPayloadBodySize)
 	case protocol.KindBlockResponse:
 		var response protocol.BlockResponse

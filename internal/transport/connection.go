@@ -115,6 +115,9 @@ func (c *connection) receiveFrames(handler node.Handler) error {
 		if err := handler.HandleFrame(kind, body); err != nil {
 			return err
 		}
+		if predictor, ok := handler.(node.InputPredictor); ok && c.socket.polling != nil {
+			c.socket.polling.isInputDue = predictor.IsInputDue()
+		}
 	}
 	return c.ctx.Err()
 }

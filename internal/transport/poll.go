@@ -30,6 +30,8 @@ type pollSchedule struct {
 	inputTime time.Duration
 	// isOverdue is true from a write that precedes the previous reply until the next input.
 	isOverdue atomic.Bool
+	// isInputDue is the handler's prediction after the latest frame.
+	isInputDue bool
 	// replyLags are the times from replyTime to the latest replies, newest first.
 	replyLags [4]time.Duration
 }
@@ -52,7 +54,7 @@ func (p *pollSchedule) recordInput(now time.Duration) {
 // process fall on one grid.
 func (p *pollSchedule) getDelay(now time.Duration, isInsideFrame bool) time.Duration {
 	earliest, interval := now, pollInterval
-	if !isInsideFrame && !p.isOverdue.Load() && now-p.inputTime >= inputWindow {
+	if !isInsideFrame && !p.isInputDue && !p.isOverdue.Load() && now-p.inputTime >= inputWindow {
 		if replyTime := time.Duration(p.replyTime.Load()); replyTime != 0 {
 			earliest = min(max(now, replyTime), now+maxPollInterval)
 			if earliest+earlyPollInterval+inputWindow < replyTime+slices.Min(p.replyLags[:]) {

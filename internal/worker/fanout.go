@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"time"
 
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/telemetry"
 	"meridian.example/meridian/ledger"
@@ -17,6 +18,9 @@ const maxQueuedBlockCount = 3
 type fanout struct {
 	queue []delivery
 	pacer pacer
+	// batches are oldest first. batchRound is the highest round with a batch or a released block.
+	batches    []*earlyBatch
+	batchRound uint64
 	// retained are the latest released blocks, oldest first.
 	retained []delivery
 	// reportedRound is the highest round whose outcome members have been sent.
@@ -34,11 +38,15 @@ type lateAudit struct {
 	outcomes map[uint32]protocol.Outcome
 }
 
-// delivery is one pair of frame bodies that all members share.
+// delivery is the frames of one block or filler that all members share.
 type delivery struct {
-	round, height    uint64
-	releaseTime      time.Time
-	summary, payload []byte
+	round, height uint64
+	releaseTime   time.Time
+	// block is nil in a filler.
+	block   *ledger.Block
+	summary []byte
+	// payload is a payload frame and an empty keys frame.
+	payload []node.Frame
 }
 
 func (w *Worker) newDelivery(round uint64, summary, block []byte) delivery {
@@ -47,8 +55,12 @@ func (w *Worker) newDelivery(round uint64, summary, block []byte) delivery {
 		round:   round,
 		height:  w.height,
 		summary: protocol.PadBody(summary, protocol.GetSummaryBodySize(capacity)),
-		payload: protocol.PadBody(block, protocol.GetPayloadBodySize(capacity)),
+		payload: []node.Frame{{Kind: protocol.KindPayload, Body: protocol.PadBody(block, protocol.GetPayloadBodySize(capacity))}, w.newKeysFrame(nil)},
 	}
+}
+
+func (w *Worker) newKeysFrame(keys []byte) node.Frame {
+	return node.Frame{Kind: protocol.KindKeys, Body: protocol.PadBody(keys, protocol.GetKeysBodySize(w.identity.Configuration.Parameters.RoundCapacity))}
 }
 
 func encodeVerified(value encoding.BinaryMarshaler) []byte {
@@ -69,7 +81,7 @@ func computeReleaseTime(configuration *ledger.Configuration, round uint64, now t
 
 func (w *Worker) queueBlock(block *ledger.Block) {
 	next := w.newDelivery(block.Header.Round, encodeVerified(block.Summarize()), encodeVerified(block))
-	next.releaseTime = computeReleaseTime(w.identity.Configuration, next.round, w.options.Clock.Now())
+	next.block, next.releaseTime = block, computeReleaseTime(w.identity.Configuration, next.round, w.options.Clock.Now())
 	w.fanout.queue = append(w.fanout.queue, next)
 	w.fanout.queue = w.fanout.queue[max(0, len(w.fanout.queue)-maxQueuedBlockCount):]
 }
@@ -98,43 +110,68 @@ func (w *Worker) releaseFrames(now time.Time) {
 		w.sendDelivery(filler)
 	}
 	w.fanout.pacer.sendDueFrames(w.options.Clock)
+	w.scheduleBatch(now)
 }
 
-// sendDelivery starts to send d to every member that submitted here for its round, or has
-// a submission without an answer.
+// sendDelivery starts to send d. A member that has the block's batch gets its keys
+// instead of the payload.
 func (w *Worker) sendDelivery(d delivery) {
 	isReport := d.round > w.fanout.reportedRound
 	w.fanout.reportedRound, w.fanout.hasSentLateBlock = max(w.fanout.reportedRound, d.round), !isReport
+	var batch *earlyBatch
+	var keys []node.Frame
+	if d.block != nil {
+		batch = w.fanout.takeBatch(d.block)
+	}
+	if batch != nil {
+		keys = []node.Frame{w.newKeysFrame(batch.keys)}
+	}
 	var summaries, payloads []memberFrames
-	w.mutex.Lock()
-	for offset := range uint64(len(w.sessions)) {
-		// A prime stride moves the starting point, so that no member is always last.
-		session := w.sessions[(offset+d.round*7919)%uint64(len(w.sessions))]
-		if session.arrivalRound < d.round && !session.isUnanswered {
-			continue
-		}
-		report := protocol.Report{
-			Height:          d.height,
-			ArrivalTime:     session.arrivalTime.UnixNano(),
-			SubmissionRound: session.header.Round,
-		}
-		summaries = append(summaries, session.takeResends(w.fanout.retained, report)...)
+	w.visitRecipients(d.round, func(session *Session) {
+		next := memberFrames{session: session, summary: d.summary}
+		next.report = protocol.Report{Height: d.height, ArrivalTime: session.arrivalTime.UnixNano(), SubmissionRound: session.header.Round}
+		summaries = append(summaries, session.takeResends(w.fanout.retained, next.report)...)
 		if isReport {
-			report.Round, report.Outcome = w.selectOutcome(d.round, session.member)
+			next.report.Round, next.report.Outcome = w.selectOutcome(d.round, session.member)
 			session.isUnanswered = false
 		}
-		if session.header.NeedsPayload && d.payload != nil {
-			payloads = append(payloads, memberFrames{session.connection, report, d.summary, d.payload})
-		} else {
-			summaries = append(summaries, memberFrames{session.connection, report, d.summary, nil})
+		switch {
+		case batch != nil && session.batch == batch:
+			next.shared, session.batch = keys, nil
+		case session.header.NeedsPayload && d.payload != nil:
+			next.shared = d.payload
+			payloads = append(payloads, next)
+			return
 		}
-	}
-	w.mutex.Unlock()
+		summaries = append(summaries, next)
+	})
 	if isReport {
 		w.fanout.lateAudits = nil
 	}
 	// The short frames go first, because a member needs a summary before its next submission.
-	w.fanout.pacer.start(w.options.Clock, append(summaries, payloads...), w.identity.Configuration.Parameters.RoundDuration/2)
+	w.startPacer(append(summaries, payloads...))
+}
+
+// visitRecipients calls visit, with the mutex held, for every member that submitted here
+// for round or has a submission without an answer.
+func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for offset := range uint64(len(w.sessions)) {
+		// A prime stride moves the starting point, so that no member is always last.
+		if session := w.sessions[(offset+round*7919)%uint64(len(w.sessions))]; session.arrivalRound >= round || session.isUnanswered {
+			visit(session)
+		}
+	}
+}
+
+// startPacer interrupts any batch, and sends the first of frames.
+func (w *Worker) startPacer(frames []memberFrames) {
+	for _, batch := range w.fanout.batches {
+		batch.isScheduled = false
+	}
+	w.fanout.pacer.start(w.options.Clock, frames, w.identity.Configuration.Parameters.RoundDuration/2)
+	w.fanout.pacer.sendDueFrames(w.options.Clock)
 }
 
 // selectOutcome returns the round and outcome for the report that is due in round

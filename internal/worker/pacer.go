@@ -11,14 +11,24 @@ import (
 // pacingInterval separates two bursts of a delivery.
 const pacingInterval = 4 * time.Millisecond
 
-// memberFrames is one member's part of a delivery. payload may be nil.
+// memberFrames is one member's part of a delivery: a summary frame and then shared, or
+// only a batch frame.
 type memberFrames struct {
-	connection       node.Connection
-	report           protocol.Report
-	summary, payload []byte
+	session *Session
+	report  protocol.Report
+	summary []byte
+	shared  []node.Frame
+	// batch is not nil if shared is its frame.
+	batch *earlyBatch
 }
 
-func (f *memberFrames) countBytes() float64 { return float64(len(f.summary) + len(f.payload)) }
+func (f *memberFrames) countBytes() float64 {
+	count := len(f.summary)
+	for _, frame := range f.shared {
+		count += len(frame.Body)
+	}
+	return float64(count)
+}
 
 // pacer spreads the frames of one delivery over time. Each member's frames fit in its
 // congestion window, so TCP would send those of all members at once, and the slowest
@@ -33,10 +43,10 @@ type pacer struct {
 	maxDuration    time.Duration
 }
 
-// start sends the remainder of the previous delivery, and schedules frames at
-// p.rate, or faster if they would take more than maxDuration.
+// start sends the remainder of the previous delivery unless that is a batch, and
+// schedules frames at p.rate, or faster if they would take more than maxDuration.
 func (p *pacer) start(ledgerClock *clock.Clock, frames []memberFrames, maxDuration time.Duration) {
-	for len(p.pending) > 0 {
+	for len(p.pending) > 0 && p.pending[0].batch == nil {
 		p.sendNext(ledgerClock.Now())
 	}
 	byteCount := 1.0
@@ -64,13 +74,12 @@ func (p *pacer) sendDueFrames(ledgerClock *clock.Clock) {
 func (p *pacer) sendNext(now time.Time) {
 	next := &p.pending[0]
 	p.pending, p.nextTime = p.pending[1:], p.nextTime.Add(time.Duration(next.countBytes()*p.secondsPerByte*float64(time.Second)))
+	if next.batch != nil {
+		next.session.batch = next.batch
+		next.session.connection.Send(next.shared...)
+		return
+	}
 	next.report.SendTime = now.UnixNano()
-	frames := []node.Frame{
-		{Kind: protocol.KindSummary, Prefix: protocol.EncodeHeader(next.report), Body: next.summary},
-		{Kind: protocol.KindPayload, Body: next.payload},
-	}
-	if next.payload == nil {
-		frames = frames[:1]
-	}
-	next.connection.Send(frames...)
+	summary := node.Frame{Kind: protocol.KindSummary, Prefix: protocol.EncodeHeader(next.report), Body: next.summary}
+	next.session.connection.Send(append([]node.Frame{summary}, next.shared...)...)
 }

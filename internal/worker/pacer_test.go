@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/clock"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
@@ -14,7 +15,7 @@ import (
 // startPacer starts a delivery of 100 summaries of 1,000 bytes that may take one second.
 func startPacer(rate float64) (*pacer, *clock.Clock, *nodetest.Connection) {
 	p, ledgerClock, connection := &pacer{rate: rate}, clock.New(constantClock{time.Unix(1e9, 0)}), new(nodetest.Connection)
-	p.start(ledgerClock, slices.Repeat([]memberFrames{{connection: connection, summary: make([]byte, 1000)}}, 100), time.Second)
+	p.start(ledgerClock, slices.Repeat([]memberFrames{{session: &Session{connection: connection}, summary: make([]byte, 1000)}}, 100), time.Second)
 	return p, ledgerClock, connection
 }
 
@@ -44,4 +45,16 @@ func TestNextDeliveryDropsNoFrame(t *testing.T) {
 	p, ledgerClock, connection := startPacer(1)
 	p.start(ledgerClock, nil, time.Second)
 	testutil.RequireEqual(t, "frame count", len(connection.Sent), 100)
+}
+
+func TestNextDeliveryInterruptsABatch(t *testing.T) {
+	p, ledgerClock, connection := &pacer{rate: 1}, clock.New(constantClock{time.Unix(1e9, 0)}), new(nodetest.Connection)
+	first, second, batch := &Session{connection: connection}, &Session{connection: connection}, new(earlyBatch)
+	shared := []node.Frame{{Kind: protocol.KindBatch, Body: make([]byte, 1000)}}
+	p.start(ledgerClock, []memberFrames{{session: first, shared: shared, batch: batch}, {session: second, shared: shared, batch: batch}}, time.Second)
+	p.sendDueFrames(ledgerClock)
+	p.start(ledgerClock, nil, time.Second)
+	if len(connection.Sent) != 1 || first.batch != batch || second.batch != nil {
+		t.Errorf("%d frames were sent and the sessions have batches %p and %p, expected one frame for the first session", len(connection.Sent), first.batch, second.batch)
+	}
 }

@@ -27,7 +27,7 @@ func (s *Session) takeResends(retained []delivery, report protocol.Report) (fram
 			continue
 		}
 		s.resentHeight, report.Height = d.height, d.height
-		frames = append(frames, memberFrames{s.connection, report, d.summary, d.payload})
+		frames = append(frames, memberFrames{session: s, report: report, summary: d.summary, shared: d.payload})
 	}
 	return frames
 }

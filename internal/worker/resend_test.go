@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
 )
@@ -11,7 +12,7 @@ import (
 func TestSessionGetsEachRetainedBlockOnce(t *testing.T) {
 	var f fanout
 	for height := range uint64(10) {
-		f.retainDelivery(delivery{height: height + 1, payload: []byte{byte(height + 1)}})
+		f.retainDelivery(delivery{height: height + 1, payload: []node.Frame{{Body: []byte{byte(height + 1)}}}})
 	}
 	for name, test := range map[string]struct{ resendHeights, expected []uint64 }{
 		"no request":       {[]uint64{0}, nil},
@@ -24,7 +25,7 @@ func TestSessionGetsEachRetainedBlockOnce(t *testing.T) {
 		var actual []uint64
 		for _, session.header.ResendHeight = range test.resendHeights {
 			for _, frames := range session.takeResends(f.retained, protocol.Report{}) {
-				testutil.RequireEqual(t, "payload", uint64(frames.payload[0]), frames.report.Height)
+				testutil.RequireEqual(t, "payload", uint64(frames.shared[0].Body[0]), frames.report.Height)
 				actual = append(actual, frames.report.Height)
 			}
 		}

@@ -64,6 +64,7 @@ func (w *Worker) reopenRounds(current uint64) {
 		session.setArrivalRound(min(session.arrivalRound, current))
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
+	w.fanout.batches, w.fanout.batchRound = nil, 0
 }
 
 // isRoundDue reports whether round number can close at now: once no further

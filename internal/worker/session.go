@@ -21,6 +21,8 @@ type Session struct {
 	index int
 	// openTime is monotonic.
 	openTime time.Duration
+	// batch is the latest one sent here. Only methods of Worker use it, without the mutex.
+	batch *earlyBatch
 	// resentHeight is the highest block that resendBlocks has sent.
 	resentHeight uint64
 

@@ -84,7 +84,7 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 		}
 	}
 	previous := w.identity
-	w.identity, w.height = identity, height
+	w.identity, w.height, w.fanout.batches = identity, height, nil
 	if identity == nil {
 		for _, session := range w.sessions {
 			session.connection.Close()

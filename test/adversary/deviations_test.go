@@ -211,7 +211,7 @@ func withholdFrames(isSummaryWithheld bool) deviation {
 		c.rewriteSent(func(frame *lockstep.Frame) bool {
 			switch {
 			case frame.To.Member != c.target:
-			case frame.Kind == protocol.KindBlockResponse:
+			case frame.Kind == protocol.KindBlockResponse || frame.Kind == protocol.KindKeys:
 				frame.IsDropped = true
 			case frame.Kind == protocol.KindSummary && isSummaryWithheld:
 				clear(frame.Body[protocol.ReportSize:])

@@ -28,7 +28,7 @@ const (
 )
 
 // frameSizes are the sizes of frames in the TCP stream.
-type frameSizes struct{ submission, summary, payload, welcome int }
+type frameSizes struct{ submission, summary, payload, keys, welcome int }
 
 func computeFrameSizes(p ledger.Parameters) frameSizes {
 	getSize := func(bodySize int) int { return transport.GetWireSize(node.FrameHeaderSize + bodySize) }
@@ -37,6 +37,7 @@ func computeFrameSizes(p ledger.Parameters) frameSizes {
 		summary:    getSize(protocol.ReportSize + protocol.GetSummaryBodySize(p.RoundCapacity)),
 		welcome:    getSize(protocol.WelcomeSize),
 		payload:    getSize(protocol.GetPayloadBodySize(p.RoundCapacity)),
+		keys:       getSize(protocol.GetKeysBodySize(p.RoundCapacity)),
 	}
 }
 
@@ -53,6 +54,8 @@ type connectionState struct {
 	// isEstablished is true from the client's second TLS flight on.
 	isEstablished, hasSubmitted bool
 	welcomeCount                int
+	// hasBatch is true if a batch frame awaits its keys.
+	hasBatch bool
 	// The pending sizes count the bytes since the last segment that ended a write.
 	pendingUploadSize, pendingDownloadSize int
 	err                                    error
@@ -102,8 +105,9 @@ func (s frameSizes) checkUpload(c *connectionState, size int) error {
 	return nil
 }
 
-// checkDownload requires a welcome first and at most two in all. Each other write is a
-// summary with or without a payload, and follows the first submission.
+// checkDownload requires a welcome first and at most two in all. Each other write
+// follows the first submission. It is a summary, a summary with a payload and keys, a
+// batch, or a summary with the keys of an earlier batch.
 func (s frameSizes) checkDownload(c *connectionState, size int) error {
 	if !c.isEstablished || size == 0 {
 		return nil
@@ -111,21 +115,26 @@ func (s frameSizes) checkDownload(c *connectionState, size int) error {
 	c.pendingDownloadSize += size
 	for count := max(c.welcomeCount, 1); count <= maxWelcomeCount; count++ {
 		otherSize := c.pendingDownloadSize - (count-c.welcomeCount)*s.welcome
-		if otherSize == 0 || c.hasSubmitted && s.isDeliverySize(otherSize) {
+		if otherSize == 0 || c.hasSubmitted && s.matchDeliveries(c, otherSize) {
 			c.pendingDownloadSize, c.welcomeCount = 0, count
 			return nil
 		}
 	}
-	if c.pendingDownloadSize < minSplitSize || c.pendingDownloadSize > maxCoalescedCount*(s.summary+s.payload) {
+	if c.pendingDownloadSize < minSplitSize || c.pendingDownloadSize > maxCoalescedCount*(s.summary+s.payload+s.keys) {
 		return fmt.Errorf("a download after %d welcomes has %d bytes, expected frames of %+v", c.welcomeCount, c.pendingDownloadSize, s)
 	}
 	return nil
 }
 
-func (s frameSizes) isDeliverySize(size int) bool {
+// matchDeliveries reports whether size is that of whole writes, and if so updates c.hasBatch.
+func (s frameSizes) matchDeliveries(c *connectionState, size int) bool {
 	for summaryCount := range maxCoalescedCount + 1 {
 		for payloadCount := range summaryCount + 1 {
-			if size == summaryCount*s.summary+payloadCount*s.payload {
+			switch remainder := size - summaryCount*s.summary - payloadCount*(s.payload+s.keys); {
+			case remainder == 0:
+				return true
+			case remainder == s.payload, remainder == s.keys && c.hasBatch && payloadCount < summaryCount:
+				c.hasBatch = remainder == s.payload
 				return true
 			}
 		}
@@ -148,10 +157,10 @@ func (s frameSizes) checkFrameCounts(samples []leakcheck.Sample) error {
 }
 
 // countRegularRounds counts the rounds with exactly three submissions, three
-// summaries and one payload.
+// summaries, one payload or batch, and one keys frame.
 func (s frameSizes) countRegularRounds(samples []leakcheck.Sample) (count int) {
 	for _, sample := range samples {
-		if int(sample[leakcheck.UploadBytes]) == ledger.GroupCount*s.submission && int(sample[leakcheck.DownloadBytes]) == ledger.GroupCount*s.summary+s.payload {
+		if int(sample[leakcheck.UploadBytes]) == ledger.GroupCount*s.submission && int(sample[leakcheck.DownloadBytes]) == ledger.GroupCount*s.summary+s.payload+s.keys {
 			count++
 		}
 	}
@@ -162,7 +171,7 @@ func TestSizeCheck(t *testing.T) {
 	parameters := ledger.DefaultParameters()
 	s := computeFrameSizes(parameters)
 	// Uploads have negative sizes.
-	submission, delivery := -s.submission, s.summary+s.payload
+	submission, delivery := -s.submission, s.summary+s.payload+s.keys
 	for name, test := range map[string]struct {
 		sizes   []int
 		isValid bool
@@ -171,6 +180,10 @@ func TestSizeCheck(t *testing.T) {
 		"late second welcome":       {[]int{s.welcome, submission, s.summary, s.welcome}, true},
 		"coalesced writes":          {[]int{s.welcome, submission, 2*s.summary + s.welcome}, true},
 		"split writes":              {[]int{2 * s.welcome, submission + 9, -9, 40_000, delivery - 40_000, s.summary}, true},
+		"batch and keys":            {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.summary + s.keys}, true},
+		"keys without a batch":      {[]int{s.welcome, submission, s.summary + s.keys}, false},
+		"keys without a summary":    {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.keys}, false},
+		"long keys":                 {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.summary + s.keys + 1}, false},
 		"third welcome":             {[]int{s.welcome, s.welcome, submission, s.summary, s.welcome}, false},
 		"coalesced third welcome":   {[]int{2 * s.welcome, submission, s.summary + s.welcome}, false},
 		"early third welcome":       {[]int{s.welcome, s.welcome, s.welcome, submission}, false},

@@ -68,6 +68,8 @@ func ListSamples(chain *ledgertest.Chain) []Sample {
 		{"Summary", protocol.KindSummary, append(protocol.EncodeHeader(report), encodePadded(must.Get(chain.Blocks[0].Summarize().MarshalBinary()))...)},
 		{"Payload", protocol.KindPayload, encodePadded(blocks[0])},
 		{"Filler", protocol.KindPayload, encodePadded(nil)},
+		{"Batch", protocol.KindBatch, encodePadded([]byte("entries"))},
+		{"Keys", protocol.KindKeys, encodePadded([]byte("keys"))},
 		{"BlockRequest", protocol.KindBlockRequest, codec.Marshal(&protocol.BlockRequest{FromHeight: 1, AllowsCheckpoint: true})},
 		{"BlockResponse", protocol.KindBlockResponse, codec.Marshal(&protocol.BlockResponse{Height: 2, Blocks: blocks})},
 		{"CheckpointResponse", protocol.KindBlockResponse, codec.Marshal(&protocol.BlockResponse{Height: 2, Checkpoint: chain.GetCheckpoint(2)})},
@@ -104,5 +106,7 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 		newSample("RecoveryReply", protocol.Message{RecoveryReply: &consensus.RecoveryReply{Nonce: [16]byte{10}, IsInitialized: true, Height: 1}}),
 		newSample("Change", protocol.Message{Change: proposal.Change}),
 		newSample("Block", protocol.Message{Block: chain.Blocks[0]}),
+		newSample("WorkerBatch", protocol.Message{Batch: &protocol.Batch{Round: Round, Entries: []byte("entries")}}),
+		newSample("BatchKeys", protocol.Message{BatchKeys: &protocol.BatchKeys{Round: Round, Keys: []byte("keys")}}),
 	}
 }

@@ -1,0 +1,22 @@
+package envelope
+
+import "crypto/ed25519"
+
+// EncryptedEntrySize is the size of the part of a ciphertext that holds its entry:
+// the encrypted body without its signature.
+const EncryptedEntrySize = bodySize - ed25519.SignatureSize
+
+// AppendEncryptedEntry appends that part of ciphertext, which has CiphertextSize bytes.
+func AppendEncryptedEntry(output, ciphertext []byte) []byte {
+	body := ciphertext[bodyOffset:proofOffset]
+	return append(append(output, body[:signatureOffset]...), body[lengthOffset:]...)
+}
+
+// DecryptEntry decrypts a result of AppendEncryptedEntry with its Plaintext.CipherKey.
+// The result is not authenticated: a wrong key gives a wrong or nil payload.
+func DecryptEntry(key [CipherKeySize]byte, encrypted *[EncryptedEntrySize]byte) (publicKey [ed25519.PublicKeySize]byte, payload []byte) {
+	var body [bodySize]byte
+	copy(body[:], encrypted[:signatureOffset])
+	copy(body[lengthOffset:], encrypted[signatureOffset:])
+	return splitBody(applyKeystream(key, body[:]))
+}

@@ -1,0 +1,84 @@
+package worker
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/ledger"
+)
+
+// earlyBatch is a batch whose block has not been released. Sending it is optional: a
+// member that has not got it by the release gets a payload frame instead.
+type earlyBatch struct {
+	*protocol.Batch
+	keys        []byte
+	releaseTime time.Time
+	// isScheduled is true if the pacer has sent or holds the batch for every member.
+	isScheduled bool
+}
+
+// HandleBatch queues the encrypted entries of a candidate for the members.
+func (w *Worker) HandleBatch(batch *protocol.Batch) {
+	if w.identity == nil {
+		return
+	}
+	f, configuration, now := &w.fanout, w.identity.Configuration, w.options.Clock.Now()
+	if batch.Round <= f.batchRound || batch.Round > configuration.RoundAt(now) || len(batch.Entries) > configuration.Parameters.RoundCapacity*envelope.EncryptedEntrySize {
+		return
+	}
+	f.batchRound = batch.Round
+	f.batches = append(f.batches[max(0, len(f.batches)-maxQueuedBlockCount):], &earlyBatch{Batch: batch, releaseTime: computeReleaseTime(configuration, batch.Round, now)})
+}
+
+// HandleBatchKeys holds the keys of a batch until its block is released.
+func (w *Worker) HandleBatchKeys(keys *protocol.BatchKeys) {
+	for _, batch := range w.fanout.batches {
+		if batch.Round == keys.Round && len(keys.Keys) <= len(batch.Entries) {
+			batch.keys = keys.Keys
+		}
+	}
+}
+
+// scheduleBatch starts to send the latest batch if it is due and nothing else is.
+func (w *Worker) scheduleBatch(now time.Time) {
+	f := &w.fanout
+	if len(f.batches) == 0 || w.HasQueuedBlocks() {
+		return
+	}
+	batch := f.batches[len(f.batches)-1]
+	if batch.isScheduled || now.Before(batch.releaseTime) {
+		return
+	}
+	body := protocol.PadBody(batch.Entries, protocol.GetPayloadBodySize(w.identity.Configuration.Parameters.RoundCapacity))
+	shared := []node.Frame{{Kind: protocol.KindBatch, Body: body}}
+	var frames []memberFrames
+	w.visitRecipients(batch.Round, func(session *Session) {
+		if session.header.NeedsPayload && session.batch != batch {
+			frames = append(frames, memberFrames{session: session, shared: shared, batch: batch})
+		}
+	})
+	w.startPacer(frames)
+	batch.isScheduled = true
+}
+
+// takeBatch forgets the batches up to block's round. It returns the one whose keys
+// yield the whole block, if there is one.
+func (f *fanout) takeBatch(block *ledger.Block) (found *earlyBatch) {
+	f.batchRound = max(f.batchRound, block.Header.Round)
+	f.batches = slices.DeleteFunc(f.batches, func(batch *earlyBatch) bool {
+		if batch.Round == block.Header.Round && block.Change == nil && batch.isDecryptedTo(block.Entries) {
+			found = batch
+		}
+		return batch.Round <= block.Header.Round
+	})
+	return found
+}
+
+func (b *earlyBatch) isDecryptedTo(expected []ledger.Entry) bool {
+	entries, err := protocol.DecryptBatch(b.Entries, b.keys)
+	return err == nil && slices.EqualFunc(entries, expected, func(a, b ledger.Entry) bool { return a.PublicKey == b.PublicKey && bytes.Equal(a.Payload, b.Payload) })
+}
