@@ -31,6 +31,9 @@ type cluster struct {
 	minDelay, maxDelay time.Duration
 	// candidateDelay bounds the time from the start of a height to its candidate.
 	candidateDelay time.Duration
+	// commonCandidateRate is the probability that a replica gets the height's common
+	// candidate instead of a unique one.
+	commonCandidateRate float64
 
 	decidedValues map[uint64]ledger.Hash
 	signers       map[signedVote]map[ledger.ServerID]bool
@@ -159,7 +162,11 @@ func (c *cluster) startHeight(n *clusterNode, height uint64) {
 	n.instance = instance
 	c.scheduleEvent(c.drawDuration(c.candidateDelay/2, c.candidateDelay), func() {
 		if n.instance == instance {
-			instance.SetCandidate(c.now, fmt.Appendf(nil, "candidate %d", c.random.Uint64()))
+			number := c.random.Uint64()
+			if float64(number) < c.commonCandidateRate*(1<<64) {
+				number = n.height
+			}
+			instance.SetCandidate(c.now, fmt.Appendf(nil, "candidate %d", number))
 			c.processOutput(n)
 		}
 	})

@@ -15,6 +15,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// fanoutRate is low enough that a delivery to a few members overlaps the next one.
+const fanoutRate = 200e3
+
 const (
 	// maxWakeDelay is the scheduling latency of a process.
 	maxWakeDelay = 500 * time.Microsecond
@@ -113,6 +116,9 @@ func (p *process) openNode() (err error) {
 		return err
 	}
 	options := server.Options{Genesis: genesis, Keyring: &p.keyring, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger}
+	if m.index%2 == 0 {
+		options.FanoutRate = fanoutRate
+	}
 	if m.role == RoleReplica {
 		if options.Storage, err = replica.OpenStorage(m.disk, genesis); err != nil {
 			return err

@@ -14,12 +14,12 @@ import (
 	"meridian.example/meridian/test/internal/lockstep"
 )
 
-// delayOrdering makes ordering outlast a release interval, so that batches precede blocks.
+// delayOrdering makes ordering outlast the first release instant, so that batches precede blocks.
 func delayOrdering(c *lockstep.Cluster) {
 	c.FilterSent(func(f *lockstep.Frame) {
 		if delayed := *f; f.Height != nil {
 			f.IsDropped = true
-			c.Schedule(c.GetTime().Add(40*time.Millisecond), delayed.Send)
+			c.Schedule(c.GetTime().Add(80*time.Millisecond), delayed.Send)
 		}
 	})
 }
