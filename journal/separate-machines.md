@@ -32,8 +32,34 @@ let a minority elect a new aggregator and sign a candidate during a pause; a clu
 
 A block that missed the report deadline cost a filler and a second payload. The filler arrived after the next send, so members changed workers and
 fetched blocks that were still in flight, and all of that delayed the next block. The three changes of the third row were not measured apart.
-What remains is 400 ms of collection, seven message delays between groups, and fan-out that overlaps the next collection. Sending the
-candidate to the proposer with the sum, and decryption shares with a later vote, might save two delays. Neither is built.
+
+We blamed the rest on the eight message delays between groups. Stage times for every round and socket statistics showed otherwise: a
+fan-out that takes 250 ms without delay took 750 ms. Each row is one run of 20 to 30 s on a new cluster, unless it shares a letter with another.
+
+| Change, cumulative | p50 | p99 | Retransmissions per server and second | Certified | Last member has the block |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| None (a) | 1.88 s | 2.74 s | 1,400 | 870 ms | 1,700 ms |
+| CUBIC without restart after idle (a; a system setting, dropped) | 1.77 s | 2.61 s | 2,100 | 810 ms | 1,670 ms |
+| Summaries first, fan-out at 500 MB/s, one excused answer, prevotes without a proposal (b) | 1.64 s | 2.57 s | 390 | 780 ms | 1,600 ms |
+| Fan-out at 270 MB/s (b) | 1.59 s | 2.24 s | 50 | 790 ms | 1,270 ms |
+| Polls for overdue replies, and fewer before slow ones | 1.59 s | 2.31 s | 90 | 825 ms | 1,250 ms |
+| Encrypted entries during ordering | 1.47 s | 2.24 s | 50 | 785 ms | 1,070 ms |
+
+- **Pacing.** 86 KB fit in a connection's congestion window, so 2,000 connections sent 65 MB at once and the path dropped a quarter. The default is
+  the rate that worked here. On loopback there is no path to protect, and no limit.
+- **Members changed workers** when their frames were merely queued, up to 600 a round, and each worker that they left waited for the deadline.
+  With summaries first and one excused answer, about 10 change.
+- **Prevotes without a proposal** cut the time from candidate to decision from 205 to 135 ms. Replicas with different candidates now wait out
+  view 0. Ending that view as soon as the prevotes were split worked too, but raised the view during a pause, which a fault test forbids; we dropped it.
+- **Polling.** A reply that arrived after the next submission stayed unread until 225 ms into that round. Waiting for slow replies had also
+  doubled the members' CPU time, from 65 to 105 cores; it fell to 73. The p99 of that row is within the noise between clusters.
+- **Encrypted entries during ordering** cost 2.6 KB more per member and round. Keys in all three summaries would have cost 7.7 KB. Sending the
+  plain block one message delay before its certificate would have gained 45 ms, and slices of the payload about 60 ms (both calculated).
+  Without added delay, p99 went from 1.74 s (no change) to 1.57 s (before this one) and 1.47 s.
+- **Rejected:** releasing a group's decryption shares once its own majority has precommitted. It saves a delay, but a share could leave for a batch that is never decided.
+
+About 0.8% of entries take one more round whatever the network does: collisions, a busy ordering key, or more than 8 entries of one author. The p99 of
+a short run therefore follows its two or three worst rounds.
 
 ## 60,000 members
 
