@@ -3,16 +3,29 @@
 TUNED_GO := GOEXPERIMENT=simd CGO_ENABLED=0 go
 TYPESCRIPT_VERSION := 5.9.3
 
-.PHONY: build test lint install release
+.PHONY: build test test-processes test-compute lint install release
 
 build:
 	$(TUNED_GO) build -trimpath -o bin/meridian ./cmd/meridian
 
-# Packages under test/ start clusters, so they run one at a time.
+# Process tests run clusters in real time, so they run one at a time. Compute tests have
+# no real-time timeout, so they can use just the processor time that those leave idle.
+PROCESS_TESTS := $(addprefix ./test/,cluster console faults operations wire)
+COMPUTE_TESTS := ./ledger $(addprefix ./internal/,sim store hashindex pacing admission consensus dpf)
+OTHER_TESTS = $(filter-out $(shell go list $(PROCESS_TESTS) $(COMPUTE_TESTS)),$(shell go list ./...))
+IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice -n 19)
+
 test:
-	$(TUNED_GO) test $$(go list ./... | grep -v /test/)
-	go test ./internal/dpf/...
-	$(TUNED_GO) test -p 1 -timeout 30m ./test/...
+	GOGC=400 $(TUNED_GO) build ./...
+	@$(MAKE) --no-print-directory --jobs=2 test-processes test-compute
+	@GOGC=400 $(TUNED_GO) test -timeout 30m $(OTHER_TESTS)
+
+test-processes:
+	$(TUNED_GO) test -p 1 -timeout 30m $(PROCESS_TESTS)
+
+test-compute:
+	GOGC=400 $(IDLE_PRIORITY) env $(TUNED_GO) test -timeout 60m $(COMPUTE_TESTS)
+	GOGC=400 $(IDLE_PRIORITY) go test -timeout 60m ./internal/dpf/...
 
 lint:
 	go vet ./...
