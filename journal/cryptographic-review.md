@@ -64,8 +64,8 @@ Go 1.26.8 and the module versions in `go.mod`.
 | A TLS peer proves its key despite `InsecureSkipVerify` | Both sides verify `CertificateVerify`, but after `VerifyConnection`. That callback has no side effect, and `Accept` follows the handshake. |
 | TLS record sizes depend on length alone | `maxPayloadSizeForWrite` is constant with `DynamicRecordSizingDisabled`. |
 | A member writes only on its schedule | `handleKeyUpdate` replies from the reader at once. Commit 5757661 suppresses that reply on connections to workers. |
-| TCP | The code handles short reads, `EINTR`, `EAGAIN` and end of file, and relies on no segment boundary. Not compared with the kernel's source. |
-| fsync and rename | The order is file sync, rename, directory sync. A failed sync is never repeated on the same data without a rewrite. Not compared with the kernel's source. |
+| TCP | The code handles short reads, `EINTR`, `EAGAIN` and end of file, and relies on no segment boundary. See [the later comparison with Linux](kernel-assumptions.md). |
+| fsync and rename | The order is file sync, rename, directory sync. A failed sync is never repeated on the same data without a rewrite. [That was not enough](kernel-assumptions.md). |
 | ristretto255 | Both decoders are canonical. The scalar decoder panics on a wrong length, which every caller excludes. `ScalarMult` selects from its table in constant time. Version 0.1.2 has its own field assembly; a release built on `edwards25519` would be preferable. |
 | curve25519-voi | `Verify` and `VerifyExpanded` must agree, or a crafted signature would make a replica build a certificate that it then refuses. They do on 128 signatures with torsion in the key and in R (`TestKeyAndCertificateUseOneSignatureRule`), with and without assembly. |
 | CIRCL X25519 | `Shared` clamps the scalar, masks the top bit and reports small-order points. |

@@ -36,7 +36,7 @@ A language model that wrote neither commit checked them.
 | Test | As strict? |
 | --- | --- |
 | `TestTakeYieldsZerosUnlessOfferMatches` | Yes. Its assertions are unchanged. Five planted mailbox bugs each failed it: accepting a later round, an earlier round, another configuration or a closed round, and not recording the taken count |
-| `test/wire`, second welcome | Nearly. Uploads are as strict, and a download may have one extra write of exactly the welcome's size. The check starts at the first submission, so that allowance remains even if the second welcome came earlier. A member refuses a third welcome, and the worker's confirmation reads nothing private. Not tightened |
+| `test/wire`, second welcome | Nearly. Uploads are as strict, and a download may have one extra write of exactly the welcome's size. The check starts at the first submission, so that allowance remains even if the second welcome came earlier. A member refuses a third welcome, and the worker's confirmation reads nothing private. [Tightened later](#the-wire-tests-size-check) |
 
 Reading the code against [the argument](restart-barrier.md) found no fault. The writer enforces the window, a heartbeat's status is set after
 its echo arrives, confirmation uses a time that a majority has reached, and the barrier round bounds the confirmed block's round from above.
@@ -55,3 +55,11 @@ They should carry the signature of the worker's current list and arrive before t
 
 The coalition now learns each signature from the audit list itself. With the sender check removed, that test fails again, and so does
 `TestWorkerIgnoresVerdictForAnotherList`.
+
+## The wire test's size check
+
+The check now follows each connection from its TLS handshake. It requires a welcome first, at most two in all, and no summary before the first
+submission. Two more gaps appeared on reading. Connections from an earlier trial were not checked at all. And a wrong size was reported only after
+four full deliveries' worth of bytes, which a connection without payloads did not reach in a short trial. Now the state carries across trials, and a
+download below 16 KiB must end a frame. `TestSizeCheck` has four valid and nine invalid sequences. Connections that never submit remain unchecked,
+since their headers do not distinguish a standby from catch-up.
