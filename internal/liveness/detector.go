@@ -41,6 +41,8 @@ type Detector struct {
 type peer struct {
 	latest      protocol.Heartbeat
 	receiveTime time.Duration
+	// startTime is when the first heartbeat of the peer's current process arrived.
+	startTime time.Duration
 	// liveUntil moves only when the echo advances, which shows that the link
 	// works in both directions, whatever its round-trip time.
 	liveUntil time.Duration
@@ -95,7 +97,19 @@ func (d *Detector) HandleHeartbeat(sender ledger.PublicKey, heartbeat *protocol.
 		p.liveUntil = now + FailureTimeout
 		p.bounds = clock.NewBounds(heartbeat.LedgerTime, now).Narrow(heartbeat.LedgerTime-int64(heartbeat.EchoDelay), heartbeat.Echo.Time)
 	}
+	if heartbeat.Sent.Incarnation != p.latest.Sent.Incarnation {
+		p.startTime = now
+	}
 	p.latest, p.receiveTime = *heartbeat, now
+}
+
+// GetStartTime returns the monotonic time of the first heartbeat from the current process
+// of the server that has key as its key, or 0.
+func (d *Detector) GetStartTime(key ledger.PublicKey) time.Duration {
+	if p := d.peers[key]; p != nil {
+		return p.startTime
+	}
+	return 0
 }
 
 func (d *Detector) findLivePeer(id ledger.ServerID) *peer {

@@ -102,7 +102,9 @@ func (s *Server) maintainLinks(now time.Duration) {
 		if s.detector.IsLive(l.id) {
 			l.liveTime = now
 		}
-		if l.outbound == nil || l.outbound.isClosed.Load() && now-l.dialTime >= redialInterval || now-l.liveTime >= silenceTimeout {
+		// A connection from before the peer's start is half-open or waits to retransmit.
+		isObsolete := s.detector.GetStartTime(l.peer.PublicKey)-l.liveTime >= redialInterval
+		if isObsolete || l.outbound == nil || l.outbound.isClosed.Load() && now-l.dialTime >= redialInterval || now-l.liveTime >= silenceTimeout {
 			l.close()
 			l.outbound, l.dialTime, l.liveTime = &outbound{}, now, now
 			l.outbound.connection = s.options.Host.Dial(node.Endpoint{Address: l.peer.Address, LocalKey: s.identity.Key, RemoteKey: l.peer.PublicKey}, l.outbound)
