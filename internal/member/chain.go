@@ -94,6 +94,7 @@ func (c *chain) publish(next chainState, extension *pendingBlock) {
 }
 
 // addSummary extends the tip if encoded is the valid summary of the next height.
+// It returns ledger.ErrChangeRequired if only the whole block can do that.
 func (c *chain) addSummary(height uint64, encoded []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -106,9 +107,6 @@ func (c *chain) addSummary(height uint64, encoded []byte) error {
 		return err
 	}
 	tip, err := state.tip.ExtendSummary(summary)
-	if errors.Is(err, ledger.ErrChangeRequired) {
-		return nil
-	}
 	if err == nil {
 		c.publish(*state, &pendingBlock{tip: tip, summary: summary})
 	}

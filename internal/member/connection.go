@@ -40,6 +40,8 @@ type connection struct {
 	summaryHeight uint64
 	// isBlockLate is true if that frame was the filler of a round that passed its audit.
 	isBlockLate bool
+	// changeHeight is the height of the latest verified summary of a block with a change.
+	changeHeight uint64
 }
 
 // countOverdueAnswers is like unansweredCount, but excuses one submission that is known
@@ -91,6 +93,7 @@ func (c *connection) HandleFrame(kind node.Kind, body []byte) error {
 		err = c.handleKeys(body)
 	default:
 		err, body = l.chain.addPayload(body), nil
+		l.expireClaim(c.changeHeight)
 	}
 	node.ReleaseBuffer(body)
 	if c.lastKind = kind; err != nil {
@@ -142,7 +145,10 @@ func (c *connection) handleSummary(body []byte) error {
 	if len(encoded) == 0 {
 		return err
 	}
-	return c.links.chain.addSummary(report.Height, encoded)
+	if err = c.links.chain.addSummary(report.Height, encoded); errors.Is(err, ledger.ErrChangeRequired) {
+		c.changeHeight, err = report.Height, nil
+	}
+	return err
 }
 
 func (c *connection) applyReport(report protocol.Report) error {

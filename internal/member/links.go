@@ -76,8 +76,8 @@ type submission struct {
 	workers [ledger.GroupCount]*workerRecord
 	// outcome is the union of the groups' reports.
 	outcome protocol.Outcome
-	// A probe has no outcome.
-	isProbe bool
+	// sequence is the header's ConfigurationSequence.
+	sequence uint64
 }
 
 func (l *links) publishState() {
@@ -188,7 +188,7 @@ func (l *links) sendShares(header protocol.SubmissionHeader, shares [ledger.Grou
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.host.Now()
-	sent := submission{RoundTraffic: RoundTraffic{Round: header.Round}, isProbe: header.ConfigurationSequence == protocol.ProbeSequence}
+	sent := submission{RoundTraffic: RoundTraffic{Round: header.Round}, sequence: header.ConfigurationSequence}
 	for group, workers := range l.workers {
 		sent.workers[group] = selectActive(workers, now)
 	}
@@ -228,10 +228,14 @@ func (l *links) sendShares(header protocol.SubmissionHeader, shares [ledger.Grou
 // recordOutcome applies the report of the worker behind c about one round.
 func (l *links) recordOutcome(c *connection, round uint64, outcome protocol.Outcome) {
 	index, isFound := slices.BinarySearchFunc(l.history, round, func(s submission, round uint64) int { return cmp.Compare(s.Round, round) })
-	if !isFound || l.history[index].isProbe || l.history[index].workers[c.group] != c.worker {
+	if !isFound || l.history[index].sequence == protocol.ProbeSequence || l.history[index].workers[c.group] != c.worker {
 		return
 	}
 	sent := &l.history[index]
+	if outcome != protocol.OutcomeAccepted && sent.sequence < l.chain.getState().tip.Configuration.Sequence {
+		// A change voids the rounds in progress, which is no reason to leave a worker.
+		return
+	}
 	news := outcome &^ sent.outcome
 	sent.outcome |= outcome
 	// One group's claim of acceptance does not outweigh another group's blame.
@@ -259,6 +263,15 @@ func (l *links) recordOutcome(c *connection, round uint64, outcome protocol.Outc
 func (l *links) recordClaim(height uint64) {
 	if blockHeight := l.chain.getState().blockHeight; height > blockHeight && l.claimedHeight <= blockHeight {
 		l.claimedHeight, l.claimTime = height, l.host.Now()
+	}
+}
+
+// expireClaim ends the wait for the block at height if its payload frame did not hold it.
+func (l *links) expireClaim(height uint64) {
+	if height > l.chain.getState().blockHeight {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.claimedHeight, l.claimTime = height, l.host.Now()-l.getRoundDuration()
 	}
 }
 

@@ -106,3 +106,18 @@ func TestStallAfterTheDeadlineKeepsAnIncompleteRoundOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestStartingWorkerListsTheRoundInCollection(t *testing.T) {
+	fixture := ledgertest.New(ledgertest.Options{})
+	configuration, listedRound := fixture.Genesis.Configuration, uint64(0)
+	ledgerClock := clock.New(constantClock{configuration.RoundStart(5).Add(configuration.Parameters.SubmissionDeadline - 1)})
+	w := New(Options{
+		Clock: ledgerClock, Recorder: telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
+		Send:          func(message *protocol.Message, _ ...ledger.ServerID) { listedRound = message.AuditList.Round },
+		GetAggregator: func(uint8) (ledger.ServerID, bool) { return ledger.ServerID{}, true },
+	})
+	w.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]), 0)
+	if w.Tick(); listedRound != 5 {
+		t.Errorf("first audit list has round %d, expected 5", listedRound)
+	}
+}

@@ -99,7 +99,8 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 	}
 	if previous == nil {
 		w.schedule = admission.NewSchedule(parameters)
-		w.closedRound = max(w.closedRound, identity.Configuration.RoundAt(w.options.Clock.Now()))
+		// The aggregator waits for this worker's list of a round that is still being collected.
+		w.closedRound = max(w.closedRound, identity.Configuration.RoundAt(w.options.Clock.Now().Add(-parameters.SubmissionDeadline)))
 		for _, session := range w.sessions {
 			w.sendWelcome(session, height, false)
 		}
