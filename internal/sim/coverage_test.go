@@ -26,6 +26,7 @@ var (
 		"disk/flipped bit in an outbox", "disk/power loss/create", "disk/power loss/sync directory",
 		"log/alarm/damaged_store", "log/round is void/missing_sum", "log/round is void/missing_table",
 		"progress/wait for a repair", "round/lower number after a change", "round/two aggregators in one group",
+		"round/lower number after a step of ledger time", "round/probe",
 	}
 )
 

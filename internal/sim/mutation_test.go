@@ -65,7 +65,14 @@ var otherMutations = []mutation{
 	newMutation("member scans slower than the chain grows", PropertyRepair, testutil.ReplaceSource(
 		"internal/member/member.go", "4 * scanRoundInterval", "scanRoundInterval / 2",
 	)),
-	newMutation("member ignores renumbered rounds", PropertyResumption, testutil.ReplaceSource(
+	newMutation("replica recovers a lock as a decision", PropertyDecryption, testutil.ReplaceSource(
+		"internal/consensus/recovery.go", "\treturn state, true\n",
+		"if l := state.Lock; l != nil { state.Decision = &Decision{Value: l.Value, View: l.View, Precommits: l.Prevotes} }; return state, true\n",
+	)),
+	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
+		"internal/member/used_rounds.go", "\t\treturn false\n", "\t\treturn true\n",
+	)),
+	newMutation("member ignores renumbered rounds", PropertyTraffic, testutil.ReplaceSource(
 		"internal/member/schedule.go", "s.usedRounds, s.startRound = nil,", "_, s.startRound = 0,",
 	)),
 }
