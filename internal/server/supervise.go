@@ -82,7 +82,7 @@ func (s *Server) buildBlockRequest(now time.Duration) *protocol.BlockRequest {
 func (s *Server) updateReadiness() {
 	_, isQuorumLost := s.detector.FindGroupWithoutQuorum()
 	if !isQuorumLost {
-		s.detector.SynchronizeClock(getClockFloor(s.tip))
+		s.detector.SynchronizeClock(s.getClockFloor())
 	}
 	if s.supervision.isQuorumLost && !isQuorumLost {
 		s.fetcher.ResetBackoff()
@@ -131,15 +131,24 @@ func (s *Server) canStartServing() bool {
 		!s.detector.HasOrderingQuorum() && s.detector.GetHighestHeight() <= s.tip.Height)
 }
 
-// getClockFloor returns the earliest ledger time that agrees with tip. Before the
-// tip's round no candidate could be ordered.
-func getClockFloor(tip ledger.Tip) time.Time {
-	configuration := tip.Configuration
-	if tip.Round >= configuration.StartRound {
-		return configuration.RoundStart(tip.Round)
+// getClockFloor returns the start of the tip's round. Before that time no candidate
+// could be ordered.
+func (s *Server) getClockFloor() time.Time {
+	configuration := s.tip.Configuration
+	if s.tip.Round >= configuration.StartRound {
+		return configuration.RoundStart(s.tip.Round)
 	}
-	// The tip has changed the round duration, so only the end of its round is known.
-	return configuration.StartTime.Add(-ledger.MaxRoundDuration)
+	if s.tip.Height == 0 || s.options.Storage == nil {
+		return time.Unix(0, 0)
+	}
+	// The tip has changed the round duration, so its own round had the previous one.
+	duration := s.options.Genesis.Configuration.Parameters.RoundDuration
+	for _, block := range s.options.Storage.Blocks.GetTransitions(s.tip.Height - 1) {
+		if parameters := block.Change.Parameters; parameters != nil {
+			duration = parameters.RoundDuration
+		}
+	}
+	return configuration.StartTime.Add(-duration)
 }
 
 // endRound runs at the report deadline of round, when the server is least busy.

@@ -5,21 +5,21 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 
 func TestClockHasAFloorAfterAChangeOfRoundDuration(t *testing.T) {
-	const blockRound = 90000
-	fixture := ledgertest.New(ledgertest.Options{})
-	previous := fixture.Genesis.Configuration
-	for _, duration := range []time.Duration{ledger.MinRoundDuration, ledger.MaxRoundDuration} {
-		change := fixture.SignChange(previous, &ledger.Change{Parameters: new(previous.Parameters.WithRoundDuration(duration))})
-		next, err := previous.Apply(change, blockRound)
-		testutil.RequireSuccess(t, err)
-		floor := getClockFloor(ledger.Tip{Round: blockRound, Configuration: next})
-		if distance := previous.RoundStart(blockRound).Sub(floor); distance < 0 || distance > ledger.MaxRoundDuration {
-			t.Errorf("with rounds of %v the floor is %v before the block's round, expected 0 to %v", duration, distance, ledger.MaxRoundDuration)
-		}
+	chain := ledgertest.New(ledgertest.Options{}).NewChain()
+	storage := must.Get(replica.OpenStorage(memfs.New(1), chain.Genesis))
+	for index, duration := range []time.Duration{ledger.MinRoundDuration, ledger.MaxRoundDuration, time.Second} {
+		previous := chain.Tip.Configuration
+		chain.AppendChange(&ledger.Change{Parameters: new(ledger.DefaultParameters().WithRoundDuration(duration))})
+		testutil.RequireSuccess(t, storage.Blocks.Append(chain.Blocks[index], chain.Tip))
+		s := &Server{options: Options{Genesis: chain.Genesis, Storage: storage}, tip: chain.Tip}
+		testutil.RequireEqual(t, "floor minus the start of the tip's round", s.getClockFloor().Sub(previous.RoundStart(chain.Tip.Round)), 0)
 	}
 }
