@@ -51,3 +51,29 @@ func TestResponsiveReplicaAlternatesWithAllOthers(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "dialed replica count", len(isDialed), len(configuration.ListReplicas()))
 }
+
+func TestThreeConsecutiveDialsReachEveryGroup(t *testing.T) {
+	fixture := ledgertest.New(ledgertest.Options{})
+	configuration, groups := fixture.Genesis.Configuration, map[string]uint8{}
+	var responsive []ledger.Server
+	for index, group := range configuration.Groups {
+		responsive = append(responsive, group.Replicas[:2]...)
+		for _, replica := range group.Replicas {
+			groups[replica.Address] = uint8(index)
+		}
+	}
+	for seed := range uint64(18) {
+		host := &nodetest.Host{}
+		fetcher := NewFetcher(FetcherOptions{Host: host, Keys: fixture.ServerKeys[0][:1], Seed: seed, ListResponsive: func() []ledger.Server { return responsive }})
+		var dialed []uint8
+		for index := range 18 {
+			host.Elapsed += 2 * maxTimeout
+			fetcher.Poll(configuration, &protocol.BlockRequest{FromHeight: 1})
+			group := groups[host.Dialed[index].Endpoint.Address]
+			if slices.Contains(dialed[max(0, index-2):], group) {
+				t.Fatalf("seed %d: group %d follows groups %v", seed, group, dialed)
+			}
+			dialed = append(dialed, group)
+		}
+	}
+}

@@ -200,12 +200,24 @@ func (f *Fetcher) takeNextEndpoint(configuration *ledger.Configuration) node.End
 	return endpoint
 }
 
+// selectResponsive prefers the group after that of the rotation's next replica. With groups
+// of one size, any three consecutive dials then include the honest group.
+func (f *Fetcher) selectResponsive(configuration *ledger.Configuration, responsive []ledger.Server) ledger.Server {
+	replicas := configuration.ListReplicas()
+	group := &configuration.Groups[(replicas[f.sourceIndex%uint64(len(replicas))].Group+1)%ledger.GroupCount]
+	isOutside := func(server ledger.Server) bool { return !slices.Contains(group.Replicas, server) }
+	if preferred := slices.DeleteFunc(slices.Clone(responsive), isOutside); len(preferred) > 0 {
+		responsive = preferred
+	}
+	return responsive[(f.options.Seed+f.dialCount/2)%uint64(len(responsive))]
+}
+
 // dialReplica alternates between the responsive replicas, which saves the timeouts of
 // dead ones, and the rotation, which keeps dishonest ones from serving every request.
 func (f *Fetcher) dialReplica(configuration *ledger.Configuration, responsive []ledger.Server) {
 	var endpoint node.Endpoint
 	if f.dialCount%2 == 0 && len(responsive) > 0 {
-		replica := responsive[(f.options.Seed+f.dialCount/2)%uint64(len(responsive))]
+		replica := f.selectResponsive(configuration, responsive)
 		endpoint = node.Endpoint{Address: replica.Address, RemoteKey: replica.PublicKey}
 	} else {
 		endpoint = f.takeNextEndpoint(configuration)
