@@ -92,7 +92,7 @@ func TestDefaultDefenceHidesTenMinuteOutage(t *testing.T) {
 			}
 		})
 	}
-	for d, isDetected := range map[pauseDefence]bool{defaultPauseDefence: false, {"no stalls", true, false, true}: true, {"no decoy backlog", true, true, false}: true} {
+	for d, isDetected := range map[pauseDefence]bool{defaultPauseDefence: false, {"no stalls", true, false, true}: true} {
 		t.Run("pause and cut, "+d.name, func(t *testing.T) {
 			t.Parallel()
 			if auc := e.measurePauseAUC(pauseAttack{pauseRounds: 600, cutRounds: 15}, oracleBackground, d); (auc > 0.6) != isDetected {

@@ -2,7 +2,9 @@ package pacing
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/admission"
@@ -33,52 +35,94 @@ var allPauseDefences = []pauseDefence{
 	defaultPauseDefence,
 }
 
+// simulatedQueue is the queue of one member. offeredCount of its entries are eligible
+// in the current round.
+type simulatedQueue struct {
+	queuedCount, offeredCount int
+	backlog                   admission.Backlog
+}
+
+// queueSet holds the suspect's queue, which is the first, and those of Zipf 1.0 authors.
+type queueSet struct {
+	queues []*simulatedQueue
+	byRank map[int]*simulatedQueue
+}
+
+func (s *queueSet) addEntry(generator *rand.Rand) {
+	const memberCount = 6000
+	rank := int(math.Round(math.Pow(2*memberCount, generator.Float64()) / 2))
+	if s.byRank[rank] == nil {
+		s.byRank[rank] = new(simulatedQueue)
+		s.queues = append(s.queues, s.byRank[rank])
+	}
+	s.byRank[rank].queuedCount++
+}
+
+// saveEntries fills one block under the lowest allowance that reaches capacity, and
+// returns its number of entries and that of the entries that remain queued.
+func (s *queueSet) saveEntries(generator *rand.Rand, capacity int) (savedCount, queuedCount int) {
+	var attempts []*simulatedQueue
+	for allowance := 1; allowance <= writeCount && len(attempts) < capacity; allowance++ {
+		for _, q := range s.queues {
+			if q.offeredCount >= allowance {
+				attempts = append(attempts, q)
+			}
+		}
+	}
+	generator.Shuffle(len(attempts), func(i, j int) { attempts[i], attempts[j] = attempts[j], attempts[i] })
+	savedCount = min(len(attempts), capacity)
+	for _, q := range attempts[:savedCount] {
+		q.queuedCount--
+	}
+	for _, q := range s.queues {
+		queuedCount += q.queuedCount
+	}
+	return savedCount, queuedCount
+}
+
 // simulateCounts returns the entries per round with a writer of the given rate that misses
-// cutRounds blocks. All other members share one queue, which has less noise than theirs.
+// cutRounds blocks.
 func (a pauseAttack) simulateCounts(generator *rand.Rand, otherArrivals []int, rate float64, cutRounds int, d pauseDefence) []int {
-	var (
-		drain                   admission.Drain
-		backlog, otherBacklog   admission.Backlog
-		queuedCount, otherCount int
-		height                  uint64
-	)
-	parameters, pacer := ledger.DefaultParameters(), NewPacer(generator, 0, 0, Recovery{})
-	counts, resumeIndex := make([]int, len(otherArrivals)), roundsBeforeOutage+a.pauseRounds
+	var drain admission.Drain
+	parameters, pacer, suspect := ledger.DefaultParameters(), NewPacer(generator, 0, 0, Recovery{}), new(simulatedQueue)
+	set := queueSet{queues: []*simulatedQueue{suspect}, byRank: map[int]*simulatedQueue{}}
+	header := ledger.Header{Admission: ledger.Admission{Allowance: writeCount, Probability: ledger.ProbabilityOne}}
+	counts, resumeIndex := slices.Clone(otherArrivals), roundsBeforeOutage+a.pauseRounds
 	for index := range counts {
-		round := uint64(index + 1)
-		queuedCount, otherCount = queuedCount+drawPoisson(generator, rate), otherCount+otherArrivals[index]
+		header.Round++
+		suspect.queuedCount += drawPoisson(generator, rate)
 		isStalled := index >= roundsBeforeOutage && index < resumeIndex
+		// Without a backlog, the entries of other members need no queue.
+		for ; counts[index] > 0 && (isStalled || len(set.queues) > 1); counts[index]-- {
+			set.addEntry(generator)
+		}
 		if isStalled && !a.isSpoiling && index < resumeIndex-1 { // The block that ends a pause is empty.
 			continue
 		}
-		var acceptedRounds []uint64
-		sentCount, otherSentCount := 0, 0
-		if index < resumeIndex || index >= resumeIndex+cutRounds {
-			acceptedRounds = []uint64{round}
-		}
+		acceptedRounds, previousCount := []uint64{header.Round}, suspect.queuedCount
 		if !isStalled {
-			sentCount = len(acceptedRounds) * min(writeCount, pacer.GetLimit(round, queuedCount), backlog.GetLimit(drain, queuedCount, generator))
-			otherSentCount = otherBacklog.GetLimit(drain, otherCount, generator)
-		}
-		counts[index] = min(sentCount+otherSentCount, parameters.RoundCapacity)
-		height++
-		if d.hasDrain {
-			drain = drain.Append(&ledger.Header{
-				Height: height, Round: round, EntryCount: uint32(counts[index]),
-				Admission: ledger.Admission{Allowance: writeCount, Probability: ledger.ProbabilityOne},
-			}, parameters)
-		}
-		pacer.ObserveChain(height, round, acceptedRounds)
-		otherCount -= counts[index]
-		for range sentCount {
-			if generator.IntN(sentCount+otherSentCount) < counts[index] {
-				queuedCount, otherCount = queuedCount-1, otherCount+1
-				pacer.CountRelease(round)
+			for _, q := range set.queues {
+				q.offeredCount = q.backlog.GetLimit(drain, q.queuedCount, generator)
+			}
+			suspect.offeredCount = min(suspect.offeredCount, pacer.GetLimit(header.Round, suspect.queuedCount))
+			if index >= resumeIndex && index < resumeIndex+cutRounds {
+				suspect.offeredCount, acceptedRounds = 0, nil
+			}
+			savedCount, queuedCount := set.saveEntries(generator, parameters.RoundCapacity)
+			if counts[index] += savedCount; queuedCount == suspect.queuedCount {
+				set.queues = set.queues[:1]
 			}
 		}
-		otherCount = max(otherCount, 0)
+		header.Height, header.EntryCount = header.Height+1, uint32(counts[index])
+		if d.hasDrain {
+			drain = drain.Append(&header, parameters)
+		}
+		pacer.ObserveChain(header.Height, header.Round, acceptedRounds)
+		for range previousCount - suspect.queuedCount {
+			pacer.CountRelease(header.Round)
+		}
 		if d.detectsStalls {
-			pacer.ObserveQueue(queuedCount, drain.GetSpeed())
+			pacer.ObserveQueue(suspect.queuedCount, drain.GetSpeed())
 		}
 	}
 	return counts
@@ -114,6 +158,9 @@ func TestReportPauseAndCut(t *testing.T) {
 	e := newExperiment(*reportTrialCount, *reportBaseSeed)
 	for _, a := range []pauseAttack{{pauseRounds: 60}, {pauseRounds: 600}, {pauseRounds: 60, isSpoiling: true}, {pauseRounds: 600, isSpoiling: true}} {
 		for _, d := range allPauseDefences {
+			if a.isSpoiling && d.hasDrain && d != defaultPauseDefence {
+				continue // Only the detection of stalls has an effect.
+			}
 			row := fmt.Sprintf("| %d s, spoiled = %t | %s", a.pauseRounds, a.isSpoiling, d.name)
 			t.Run(row, func(t *testing.T) {
 				t.Parallel()
