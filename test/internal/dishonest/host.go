@@ -92,6 +92,10 @@ func (c *connection) Send(frames ...node.Frame) {
 	for _, frame := range frames {
 		header, _, err := protocol.DecodeHeader[protocol.SubmissionHeader](frame.Prefix)
 		must.Succeed(err)
+		if header.ConfigurationSequence == protocol.ProbeSequence {
+			c.Connection.Send(frame)
+			continue
+		}
 		if header.Round != h.planRound {
 			h.statistics.RoundCount++
 			h.planRound, h.plan = header.Round, h.strategy(Round{
