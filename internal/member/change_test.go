@@ -38,3 +38,12 @@ func TestChangeWithoutPayloadStartsCatchUpAtOnce(t *testing.T) {
 	testutil.RequireSuccess(t, peer.DeliverFrame(protocol.KindPayload, protocol.PadBody(nil, 100)))
 	testutil.RequireEqual(t, "catch-up signal after an empty payload frame", c.links.takeCatchUpSignal(state), true)
 }
+
+// A removed server can still accept the old key, so not every group refuses the member.
+func TestCutOffMemberWithANewerKeyStartsCatchUpAtOnce(t *testing.T) {
+	l := newSubmittedConnection(ledgertest.New(ledgertest.Options{}).Genesis.Tip()).links
+	l.keys, l.health.cutOffRounds = append(l.keys, l.key), 1
+	testutil.RequireEqual(t, "catch-up signal with the newest key", l.takeCatchUpSignal(l.chain.getState()), false)
+	l.keys = append(l.keys, []byte{2})
+	testutil.RequireEqual(t, "catch-up signal with an older key", l.takeCatchUpSignal(l.chain.getState()), true)
+}

@@ -290,7 +290,7 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 		}
 		return true
 	}
-	return l.health.cutOffRounds > alarmRounds || l.isRefusedByAllGroups()
+	return l.health.cutOffRounds > alarmRounds || l.health.cutOffRounds > 0 && !l.hasNewestKey() || l.isRefusedByAllGroups()
 }
 
 // isRefusedByAllGroups reports whether the member has no key to dial with, or no
@@ -322,5 +322,7 @@ func (l *links) listResponsiveReplicas() (replicas []ledger.Server) {
 func (l *links) isAwaitingRosterChange() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return !l.key.Equal(l.keys[len(l.keys)-1])
+	return !l.hasNewestKey()
 }
+
+func (l *links) hasNewestKey() bool { return l.key.Equal(l.keys[len(l.keys)-1]) }
