@@ -65,8 +65,15 @@ a short run therefore follows its two or three worst rounds.
 
 With replicas also serving members, a round was certified after 1.8 s and 16 of 65 were void; that run's members also started late. With
 replicas reserved for aggregation it was 1.03 s, with no void round and a p99 of 5.74 s. Workers closed at 450 to 550 ms, so up to a third of the
-members missed a round, and 11% more attempts were needed. The audit ended about 200 ms later still: each bundle has 3.1 MB. More workers,
-a longer deadline and smaller audit items are untried.
+members missed a round, and 11% more attempts were needed. The audit ended about 200 ms later still: each bundle has 3.1 MB.
+
+With the changes of the previous section, a longer wait for a stalled backlog, and 30 workers a group instead of 27, p99 was 2.29 s (ad46c3e).
+We could not afford to time them apart at this size. The last worker closed at about 460 ms, the audit ended at 580 ms, the sum at 670 ms and the certificate
+at 700 ms. The fan-out took 430 ms more, partly because each machine of 600 members moves as many bytes as a worker. The smallest block had 55,742
+participants, and a few rounds later than 0.85 s made every group change its aggregator, which voided none.
+
+The run before it, with the same build and seed, had a p99 of 9.50 s: copying files took 30 s, so its load began before any member was writable.
+Smaller audit items are untried.
 
 ## 1 Gbit/s
 
