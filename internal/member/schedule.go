@@ -17,6 +17,9 @@ const (
 	// startDelay is the least time from the start to the first dial. An outbox of
 	// the default size loads within it.
 	startDelay = 500 * time.Millisecond
+	// maxRewindRounds is the largest backward step of ledger time that a member waits out.
+	// It exceeds the step from which workers erase their later rounds.
+	maxRewindRounds = 8
 	// catchUpInterval is the grid on which consecutive catch-up requests leave.
 	catchUpInterval = 50 * time.Millisecond
 )
@@ -29,10 +32,9 @@ type sender struct {
 	nextRound atomic.Uint64
 	// isScanDue asks the private half to scan stored blocks. Process clears it.
 	isScanDue atomic.Bool
-	// usedRounds covers the time since startRound, the StartRound of the latest
-	// configuration, last changed.
-	usedRounds usedRounds
-	startRound uint64
+	// lastRound is the latest round with shares, and takenRound is the highest one taken from
+	// the mailbox, since startRound, the StartRound of the latest configuration, last changed.
+	lastRound, takenRound, startRound uint64
 	// hasClockStepped is true from a large correction until the next submission.
 	hasClockStepped bool
 	// checkedRound is the latest round whose preparation time has been seen.
@@ -104,7 +106,7 @@ func (m *Member) beginRound(state *chainState, round uint64, now time.Time) erro
 	if s.startRound != configuration.StartRound {
 		// The round duration has changed. The previous one may have numbered the
 		// present far higher, and no share of its configuration can be used any more.
-		s.usedRounds, s.startRound = nil, configuration.StartRound
+		s.lastRound, s.takenRound, s.startRound = 0, 0, configuration.StartRound
 	}
 	if round == 0 || now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline {
 		return nil
@@ -115,13 +117,21 @@ func (m *Member) beginRound(state *chainState, round uint64, now time.Time) erro
 	return err
 }
 
-// claimRound reports whether the submission for round holds shares. A round that a step
-// of the clock has reached is not the one that the writer prepared. Its shares would be
-// known to be zeros, so they must not count as participants.
+// claimRound reports whether the submission for round holds shares. After a long backward
+// step of the clock, that includes rounds whose earlier shares were beyond the attempt window,
+// and so publicly zeros. It excludes rounds that the mailbox has closed or that the writer has
+// not prepared: their shares would be known to be zeros while those of other members are not.
 func (s *sender) claimRound(round uint64) bool {
 	isUnprepared := s.hasClockStepped && round != s.nextRound.Load()
 	s.hasClockStepped = false
-	return !isUnprepared && s.usedRounds.claimRound(round)
+	if round+maxRewindRounds < s.lastRound {
+		s.lastRound = s.takenRound
+	}
+	if isUnprepared || round <= s.lastRound {
+		return false
+	}
+	s.lastRound = round
+	return true
 }
 
 // getMaintenancePhase spreads the members' maintenance over 60% to 90% of a round.

@@ -21,3 +21,21 @@ func TestPauseCoversSendingAndMaintenance(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimRoundAfterStepsOfTheClock(t *testing.T) {
+	s := &sender{lastRound: 12, takenRound: 12}
+	for _, step := range []struct {
+		round                     uint64
+		hasClockStepped, expected bool
+	}{
+		{12, false, false}, {13, false, true}, {3600, true, false}, {3601, false, true},
+		{3601 - maxRewindRounds, true, false}, {3601, false, false}, {3602, false, true},
+		{10, true, false}, {11, false, false}, {12, false, false}, {13, false, true}, {14, true, true},
+	} {
+		s.hasClockStepped = step.hasClockStepped
+		if isClaimed := s.claimRound(step.round); isClaimed != step.expected {
+			t.Errorf("claimRound = %t for %+v", isClaimed, step)
+		}
+		s.nextRound.Store(step.round + 1)
+	}
+}

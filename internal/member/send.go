@@ -63,8 +63,7 @@ func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint3
 	// rounds, to which ledger time can return.
 	if round <= state.tip.Round+protocol.GetAttemptWindow(configuration.Parameters.RoundDuration) {
 		m.sender.mailbox.Take(round, configuration.Hash(), cells)
-		// Shares for earlier rounds would be known to be zeros, and must not count as participants.
-		m.sender.usedRounds.closeEarlierRounds(round)
+		m.sender.takenRound = round
 	}
 
 	points, err := table.PlacePoints(geometry, cells, random)

@@ -62,19 +62,19 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 		s.reportViolation(PropertyTraffic, "%s sent a share for configuration %d after configuration %d", name, configuration.Sequence, p.sentSequence)
 	}
 	p.sentSequence = configuration.Sequence
-	isLower := slices.ContainsFunc(p.sentRounds[group], func(sent uint64) bool { return round <= sent })
+	isLower := round <= p.sentRounds[group]
 	switch {
 	case configuration.StartRound > p.startRound:
 		s.countEventIf(isLower, "round/lower number after a change")
-		p.startRound, p.sentRounds = configuration.StartRound, [ledger.GroupCount][]uint64{}
-	case slices.Contains(p.sentRounds[group], round):
-		s.reportViolation(PropertyTraffic, "%s sent group %d a second share for round %d", name, group, round)
+		p.startRound, p.sentRounds, p.attemptRound = configuration.StartRound, [ledger.GroupCount]uint64{}, 0
+	case round <= p.attemptRound:
+		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after an attempt for round %d", name, group, round, p.attemptRound)
 	case isLower && !s.faults.isTimeUnreliable:
-		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after round %d", name, group, round, slices.Max(p.sentRounds[group]))
+		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after round %d", name, group, round, p.sentRounds[group])
 	case isLower:
 		s.countEvent("round/lower number after a step of ledger time")
 	}
-	p.sentRounds[group] = append(p.sentRounds[group], round)
+	p.sentRounds[group] = round
 }
 
 // checkProbe checks a submission of p that has padding instead of a share.

@@ -130,15 +130,13 @@ func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configurat
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d, beyond the attempt window of the chain's round %d", r.name, round, tip.Round)
 	case p.startTip.Height > 0 && tip.Round < p.startTip.Round+protocol.GetAttemptWindow(p.startTip.Configuration.Parameters.RoundDuration):
 		s.reportViolation(PropertyRetry, "request %s was sent at the chain's round %d, within the attempt window of round %d, at which its process started", r.name, tip.Round, p.startTip.Round)
-	case round < p.attemptRound && configuration.Sequence == p.attemptSequence:
-		s.reportViolation(PropertyRetry, "request %s was sent for round %d after an attempt for round %d", r.name, round, p.attemptRound)
 	case r.attemptRound > tip.Round:
 		// This holds across configurations too: a ciphertext names only its round and the joint key.
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d while its attempt of round %d is above the chain's round %d", r.name, round, r.attemptRound, tip.Round)
 	}
 	s.logf("attempt of %s for round %d", r.name, round)
 	s.countEventIf(r.attemptRound != 0, "round/retry")
-	r.attemptRound, p.attemptRound, p.attemptSequence = round, round, configuration.Sequence
+	r.attemptRound, p.attemptRound = round, round
 	c.entryIDs[string(ciphertext)] = r.id
 }
 

@@ -70,10 +70,10 @@ var otherMutations = []mutation{
 		"if l := state.Lock; l != nil { state.Decision = &Decision{Value: l.Value, View: l.View, Precommits: l.Prevotes} }; return state, true\n",
 	)),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
-		"internal/member/used_rounds.go", "\t\treturn false\n", "\t\treturn true\n",
+		"internal/member/schedule.go", " || round <= s.lastRound", "",
 	)),
 	newMutation("member ignores renumbered rounds", PropertyTraffic, testutil.ReplaceSource(
-		"internal/member/schedule.go", "s.usedRounds, s.startRound = nil,", "_, s.startRound = 0,",
+		"internal/member/schedule.go", "s.lastRound, s.takenRound, s.startRound = 0, 0,", "_, s.startRound = 0,",
 	)),
 }
 

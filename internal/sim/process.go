@@ -57,14 +57,14 @@ type process struct {
 	checkedHeight uint64
 	// lastMessage is the latest server message that was checked.
 	lastMessage []byte
-	// sentRounds[g] holds the rounds that a member has submitted to group g
+	// sentRounds[g] is the latest round that a member has submitted to group g
 	// under the configurations whose StartRound is startRound.
 	startRound uint64
-	sentRounds [ledger.GroupCount][]uint64
+	sentRounds [ledger.GroupCount]uint64
 	// sentSequence is the configuration of the latest submission.
 	sentSequence uint64
-	// attemptRound and attemptSequence are the round and configuration of the latest attempt.
-	attemptRound, attemptSequence uint64
+	// attemptRound is the round of the latest attempt since startRound changed.
+	attemptRound uint64
 	// startTip is the end of the chain when the process started.
 	startTip ledger.Tip
 }

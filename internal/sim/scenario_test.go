@@ -60,7 +60,7 @@ func TestMemberWritesAfterLedgerTimeWasAhead(t *testing.T) {
 	runScenario(t, func(s *simulation) []*machine { return s.moveLedgerTime(3*time.Second, time.Hour) })
 }
 
-// The member returns to rounds that it has used, for longer than convergence may take.
+// The step is longer than convergence may take.
 func TestMemberWritesAfterLedgerTimeWasBehind(t *testing.T) {
 	const step = convergenceTimeout + 20*time.Second
 	runScenario(t, func(s *simulation) []*machine { return s.moveLedgerTime(step+3*time.Second, -step) })
