@@ -77,3 +77,17 @@ func TestThreeConsecutiveDialsReachEveryGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestHedgingContinuesAfterAFailedPassWithinItsBound(t *testing.T) {
+	fixture, host := ledgertest.New(ledgertest.Options{}), &nodetest.Host{}
+	configuration := fixture.Genesis.Configuration
+	fetcher := NewFetcher(FetcherOptions{Host: host, Keys: fixture.ServerKeys[0][:1], CanHedge: func() bool { return true }})
+	fetcher.Poll(configuration, &protocol.BlockRequest{FromHeight: 1})
+	maxOpenCount := 0
+	for ; host.Elapsed < maxTimeout; host.Elapsed += hedgeDelay {
+		fetcher.Poll(configuration, nil)
+		host.Dialed = slices.DeleteFunc(host.Dialed, func(c *nodetest.Connection) bool { return c.IsClosed })
+		maxOpenCount = max(maxOpenCount, len(host.Dialed))
+	}
+	testutil.RequireEqual(t, "most open connections", maxOpenCount, len(configuration.ListReplicas()))
+}

@@ -3,6 +3,7 @@
 package catchup
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
@@ -114,11 +115,12 @@ func (f *Fetcher) Poll(configuration *ledger.Configuration, request *protocol.Bl
 	if request != nil && f.options.ListResponsive != nil {
 		responsive = f.options.ListResponsive()
 	}
-	canHedge := request != nil && f.options.CanHedge != nil && f.options.CanHedge()
+	canHedge := f.options.CanHedge != nil && f.options.CanHedge()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := f.options.Host.Now()
 	if canHedge && f.isHedgeDue(len(configuration.ListReplicas()), now) {
+		request = cmp.Or(request, &f.current.request)
 		f.current, f.hedged = nil, append(f.hedged, f.current)
 	}
 	f.closeHedged(now)
@@ -147,7 +149,7 @@ func (f *Fetcher) Poll(configuration *ledger.Configuration, request *protocol.Bl
 // nothing suggests that its replica is alive. The caller holds the mutex.
 func (f *Fetcher) isHedgeDue(replicaCount int, now time.Duration) bool {
 	s := f.current
-	return s != nil && !s.isPreferred && !s.isApplying && f.failureCount > 0 && f.failureCount < replicaCount && now-s.dialTime >= hedgeDelay
+	return s != nil && !s.isPreferred && !s.isApplying && f.failureCount > 0 && len(f.hedged) < replicaCount-1 && now-s.dialTime >= hedgeDelay
 }
 
 // closeHedged ends the connections of f.hedged whose deadline is at most limit.

@@ -64,7 +64,9 @@ func (s *Server) supervise() error {
 }
 
 func (s *Server) buildBlockRequest(now time.Duration) *protocol.BlockRequest {
-	isProbe := !s.isReady && now >= s.supervision.nextProbeTime
+	// Peers ignore a server that has missed the rotation of its own key.
+	mayBeOutdated := !s.isReady || s.supervision.isQuorumLost
+	isProbe := mayBeOutdated && now >= s.supervision.nextProbeTime
 	if isProbe {
 		s.supervision.nextProbeTime = now + probeInterval
 	}
@@ -72,7 +74,7 @@ func (s *Server) buildBlockRequest(now time.Duration) *protocol.BlockRequest {
 	if s.repairer != nil {
 		repairRequest = s.repairer.GetRequest()
 	}
-	isRetry := !s.isReady && repairRequest == nil && s.fetcher.NeedsRetry(s.tip.Configuration)
+	isRetry := mayBeOutdated && repairRequest == nil && s.fetcher.NeedsRetry(s.tip.Configuration)
 	if isProbe || isRetry || max(s.supervision.peerHeight, s.fetcher.GetSourceHeight()) > s.tip.Height {
 		return &protocol.BlockRequest{FromHeight: s.tip.Height + 1, AllowsCheckpoint: s.replica == nil}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/liveness"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/testutil"
@@ -22,4 +23,13 @@ func TestClockHasAFloorAfterAChangeOfRoundDuration(t *testing.T) {
 		s := &Server{options: Options{Genesis: chain.Genesis, Storage: storage}, tip: chain.Tip}
 		testutil.RequireEqual(t, "floor minus the start of the tip's round", s.getClockFloor().Sub(previous.RoundStart(chain.Tip.Round)), 0)
 	}
+}
+
+func TestServerWithoutQuorumAsksForBlocksDuringItsGracePeriod(t *testing.T) {
+	h := startAggregator(t, ledgertest.New(ledgertest.Options{}))
+	h.host.Elapsed += liveness.FailureTimeout
+	h.updateReadiness()
+	h.supervision.peerHeight = h.detector.GetHighestHeight()
+	testutil.RequireEqual(t, "isReady", h.isReady, true)
+	testutil.RequireEqual(t, "has a block request", h.buildBlockRequest(h.host.Now()) != nil, true)
 }
