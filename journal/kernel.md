@@ -106,3 +106,24 @@ One replica's round of 2,000 submissions on four cores, five runs each:
 | portable | 400 | 386 to 460 | 1,423 to 1,732 |
 
 So the portable kernel keeps up with 6,000 members on four-core replicas, but adds about 0.4 s to each round.
+
+## Inside the benchmark
+
+A share took 50 us in the microbenchmark and 88 us in a profile of `meridian bench` on the same machine. Of those, the
+keystream was 50%, hashing 22%, key schedules 9%, the tag 4% and the correction tables 3%. These are nearly the
+microbenchmark's proportions, and the microbenchmark itself has medians of 81 to 86 us while the machine is saturated. So every
+part slows down alike, most probably because of a busy sibling thread. The virtual machine has no hardware counters to confirm it.
+
+| Change | Result |
+| --- | --- |
+| 2 accumulators and batches of 64, against 8 and 16 | 85 us against 88 us, one run each. The tables' cache misses are not the cause |
+| All control bytes zero, so that the corrections stay in the L1 cache (a bound) | Kernel median 45 us against 50 us |
+| `lukechampine.com/blake3` 1.5.2 with a reused hasher | 0.8 us less for the two long inputs, and 0.6 us more for the three short ones |
+| Round keys in registers | 46 to 49 us against 49 to 50 us. Go uses only 15 registers for AES and spills the others |
+| Rounds unrolled, round keys in an array | No gain at the median, and 6 us lost at the minimum: the loads are hoisted and spilled |
+| **Rounds unrolled, round keys in a slice (f000134)** | 42 us against 49 to 50 us, and 39 against 42 us under less load |
+| The same with aligned round keys | 1 us less; not worth a second buffer |
+
+The slice's bounds checks keep each load next to its round. With AVX2 on the idle machine A, a share takes 85 to 87 us against
+87 to 91 us. In `meridian bench` the gain is within the noise. Three alternate runs on the busy machine B had 1.31 to 1.47 cores in
+`Accumulator.Add` against 1.27 to 1.64, and 3.76 to 3.85 server cores against 3.42 to 3.78.
