@@ -92,6 +92,49 @@ excludes random members in each round, and names the one with the highest likeli
 
 Pacing does not apply, since nobody misses 30 consecutive blocks, and the decoy rate varies too slowly to mask a single round.
 
+## A pause followed by a cut
+
+The pacer counted missed blocks, and a pause has none. So a group could pause the ledger, keep a suspect out of the next few
+blocks, and watch its whole backlog arrive unpaced after everyone else's. Decoys did not help either: none were drawn during
+a pause, so the total backlog had only Poisson noise.
+
+`go test ./internal/pacing -run ReportPause -v -leak-trials 2000 -leak-seed 1000` drives the production `Pacer` and `Drain`
+with a queue per Zipf author, a capacity of 80 and an ideal allowance. The figures are the discriminant's AUC for 0.1 entries a second,
+the worse of the steady and batch oracle backgrounds. The cut starts when the ledger resumes. Spoiled rounds have blocks without entries.
+
+| Before the cut | Defence | Cut of 3 blocks | 8 | 15 | 29 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60 s pause | as before | 0.90 | 0.96 | 0.96 | 0.98 | 0.66 |
+|  | drain | 0.61 | 0.96 | 0.96 | 0.98 | 0.65 |
+|  | drain + stalls | 0.61 | 0.66 | 0.67 | 0.65 | 0.64 |
+|  | drain + decoy backlog | 0.60 | 0.93 | 0.96 | 0.98 | 0.60 |
+|  | **all three** | 0.60 | 0.60 | 0.60 | 0.60 | 0.58 |
+| 600 s pause | as before | 0.51 | 0.53 | 0.92 | 1.00 | 0.96 |
+|  | drain | 0.69 | 0.82 | 0.92 | 1.00 | 0.94 |
+|  | drain + stalls | 0.69 | 0.84 | 0.85 | 0.86 | 0.85 |
+|  | drain + decoy backlog | 0.65 | 0.78 | 0.88 | 0.91 | 0.84 |
+|  | **all three** | 0.65 | 0.58 | 0.58 | 0.59 | 0.58 |
+| 60 s spoiled | as before | 0.90 | 0.96 | 0.96 | 0.98 | 0.66 |
+|  | **all three** | 0.90 | 0.67 | 0.67 | 0.67 | 0.66 |
+| 600 s spoiled | as before | 0.51 | 0.53 | 0.92 | 1.00 | 0.96 |
+|  | **all three** | 0.51 | 0.94 | 0.94 | 0.93 | 0.90 |
+
+- The **drain** is the public release of [admission.md](admission.md#the-backlog-of-a-pause).
+- A **stall** is 30 rounds in which none of a member's queued entries is saved. Until that backlog is gone, a missed block counts
+  for the rounds of backlog that it carries, at most 8. A fixed weight of 8 would pace a member at peak load after 4 missed blocks out
+  of 85, and pacing alone takes twice the pause.
+- The **decoy backlog** draws decoys for the paused rounds and releases them with the drain.
+
+The attacker's best cut falls from 0.98 to 0.60 after a 60 s pause, and from 1.00 to 0.65 after 600 s. Three cells got worse, all short
+cuts after 600 s, which used to hide among full blocks. Spoiling stays effective, because a lost decoy is not retried. An aggregator
+also sees the number of attempts in the tables that it spoils, which was not simulated.
+
+The experiments above were repeated with seed 1000 for 0.01, 0.1 and 0.5 entries a second. The aim's figure is still 0.592.
+
+**Simulator seed 327094 at 5f30cda** is the pacing of a member's own outage, not of a pause. Its recovery ran from round 86403 to
+86608 at 0.25 to 0.54 entries a round, and ended 6 s after the checker's 120 s. With a longer timeout the seed passes. Pacing may last
+three rounds per missed block, so that limit does not hold for a member that missed more than 40.
+
 ## What remains
 
 Discriminant only, no defence / default. The likelihood ratio was about 0.01 higher in the scenario above.
@@ -122,7 +165,7 @@ with the default defence (500 samples).
 | 0.50000 | 60 s cut | 1.00 / 0.66 | 1.00 / 0.75 | 1.00 / 0.73 | 0.97 | 40 s |
 
 - The busiest members stay detectable, and evidence accumulates over repeated outages.
-- A cut of fewer than 30 blocks is not paced, so that failovers and quick restarts keep their latency. It is the best attack
+- A cut of fewer than 30 blocks is not paced unless it follows a stall, so that failovers and quick restarts keep their latency. It is the best attack
   for someone who can cut a link.
 - A backlog of about six entries is released quickly by design, and reaches 0.64.
 - Ledgers of fewer than 1,000 members have no decoys, so that an idle one has empty blocks. They get the pacing row at best.

@@ -43,7 +43,7 @@ rounds without a standby, in which a second failure in the group makes the membe
 | Paired: **spread**, 9070e02 | 25 | 0 | 1.23 | 1.67 |
 
 With spread dials the smallest block had 3,990 to 5,664 participants, against 6,000 in the paired run with void rounds.
-The gap of 3.09 s misses the target of 3 s and was not traced. Catch-up connections are not spread.
+The gap of 3.09 s misses the target of 3 s; [failover.md](failover.md) traces it. Catch-up connections are not spread.
 
 ## Result
 
@@ -55,7 +55,7 @@ B has it and misses the target as well.
 
 ## Failures
 
-- **Freezing all three aggregators** left one block with 4,000 participants, and the slowest entry took 11.2 s. The cause was not traced.
+- **Freezing all three aggregators** left one block with 4,000 participants, and the slowest entry took 11.2 s. See [failover.md](failover.md).
 - **The portable build** did not finish start-up in 100 s, nor in 50 s with `submission_deadline` at 800 ms,
   nor in 45 s with `GOMAXPROCS=4 GOGC=400`. Its mean of 431 us
   on one core predicts only 7.8 cores, but the machine was saturated. It allocates 741 KB per share, or 13 GB a second.
