@@ -37,10 +37,10 @@ active if some seed occurs in it an odd number of times.
 3. Among more than `w` active cells, the w-bit vectors `t[j]` have a linear dependency, fixed before the challenge. The
    `h[j]` must satisfy it too. They are encryptions of distinct, fresh blocks, so they do with probability about 2^-128.
 
-Step 3 needs the whole input block to be unpredictable. For a known hash, a generalized birthday search finds seeds whose
-hashes cancel with far less than 2^128 work. The first version used the seed as the AES key and XORed the cell index into
-127 bits of challenge, which needed the ideal-cipher model. Now the challenge supplies the key and a pseudorandom tweak per
-cell ([portable-kernel.md](portable-kernel.md)); [dpf.md](../docs/dpf.md#guarantees) has the bounds.
+Step 3 needs the ideal-cipher model, because the member chooses the AES keys. It also needs the whole input block to
+be unpredictable. For a known input, a generalized birthday search finds seeds whose hashes cancel with far less than
+2^128 work, and the member then only has to hit that input with the challenge. Putting the cell index in its own field,
+next to 64 bits of challenge, would therefore give 64-bit soundness. The index is XORed into 127 bits of challenge instead.
 
 With n = 362, the tag dominates: each offline attempt succeeds with probability of roughly 2^-119.
 
@@ -51,8 +51,8 @@ at uniform positions, and uniform control bits. Each target cell has a fourth se
 That seed appears in three places:
 
 - in the honest group's commitment, which its salt hides;
-- in the correction word, through 80 AES blocks;
-- in the audit word, through one more block under another key.
+- in the correction word, as the key of 80 AES blocks;
+- in the audit word, as the key of one more block, distinct from those 80.
 
 So the correction and audit words are pseudorandom. The honest group's digest equals theirs, and its tag is the XOR of
 the tags that they can compute. They have no input into either, so a verdict that they falsify is independent of the
@@ -64,7 +64,7 @@ Its claims hold, once these gaps are closed.
 
 | Gap | Consequence | Change |
 | --- | --- | --- |
-| The audit block was not separated from the counter blocks. | If they coincide, audit word XOR correction word is 16 bytes of the value. | They use different keys. |
+| The audit block was not separated from the counter blocks. | If they coincide, audit word XOR correction word is 16 bytes of the value. | One bit is set in every audit input and clear in every counter block. |
 | `commitment = Hash(share)` had no salt. | Two groups can reconstruct the third share up to its hidden seeds, and the input of those seeds depends on their own hash. No attack was found, but privacy did not reduce to the pseudorandomness of AES directly. | A 32-byte salt per share. |
 | The commitment did not bind the context. | A group with another round or configuration would publish a tag that the others cannot predict, which the argument above does not cover. | Every hash binds context and geometry, so that group rejects locally. |
 | `w` had no lower bound. | A submission without points would be visibly empty. | `w` = 0 is refused, and generation refuses it too. |

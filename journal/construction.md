@@ -38,11 +38,10 @@ secret-dependent work.
 **Every seed is sent in full.** Deriving one group's seeds from a master seed saves little of the upload, since the
 groups' seeds must be correlated, and every exception to the derivation marks a target.
 
-**The first keystream used the seed as the AES key.** Fixed-key AES with feed-forward needs no key schedules. A timing
+**The keystream uses the seed as the AES key.** Fixed-key AES with feed-forward needs no key schedules. A timing
 model of it on `crypto/aes` took 313 us against 504 us, because `cipher.NewCTR` still allocates for each seed. In the
 vector kernel, key schedules and audit hashes together are 8% of the profile, which bounds the gain there. It would
 base privacy on the random-permutation model instead of the standard assumption on AES, so it was rejected.
-[portable-kernel.md](portable-kernel.md) reverses that decision.
 
 **The random stream is bound to the context.** In the first version the 32 random bytes were the stream key. If a
 restored virtual machine repeated them in another round, the seeds would repeat, and group 2 alone would see the

@@ -82,5 +82,4 @@ keystreams doubles the work.
 
 ## Choice
 
-The public-key generator is adopted. Its privacy bound is 6.3 bits lower, and about equal to that of the audit.
-[dpf.md](../docs/dpf.md#guarantees) has both arguments. The kernel variants of [kernel.md](kernel.md) were measured with the earlier generator.
+The public-key generator lowers the privacy bound, so it is not adopted. It is complete on the branch `fixed-key-generator`.

@@ -1,7 +1,6 @@
 package dpf
 
 import (
-	"crypto/cipher"
 	"crypto/subtle"
 	"fmt"
 )
@@ -59,8 +58,7 @@ func (a *Accumulator) Add(batch []*Submission) {
 			continue
 		}
 		challenge := computeChallenge(&submission.Context, &share)
-		a.computeAuditVector(&share, &challenge)
-		a.expandShare(&submission.Context, &share)
+		a.expandShare(&submission.Context, &share, &challenge)
 		submission.Digest = computeDigest(&submission.Context, &share, &challenge)
 		submission.Tag = a.tagHasher.computeTag(&submission.Digest, a.auditVector)
 	}
@@ -71,9 +69,10 @@ func (a *Accumulator) Add(batch []*Submission) {
 // the same table. Remove skips a share that fails the local checks, as Add does,
 // and does not modify the submissions.
 func (a *Accumulator) Remove(batch []*Submission) {
+	var unusedChallenge [hashSize]byte // The table does not depend on the challenge.
 	for _, submission := range batch {
 		if share, err := parseShare(a.geometry, submission); err == nil {
-			a.expandShare(&submission.Context, &share)
+			a.expandShare(&submission.Context, &share, &unusedChallenge)
 		}
 	}
 }
@@ -90,34 +89,26 @@ func (a *Accumulator) Drain(table []byte) {
 	clear(a.corrections[:])
 }
 
-// computeAuditVector computes z of a checked share.
-func (a *Accumulator) computeAuditVector(share *shareView, challenge *[hashSize]byte) {
-	auditKey, tweakCipher := splitChallenge(challenge)
-	fillRandom(cipher.NewCTR(tweakCipher, zeroCounter[:]), a.auditVector)
-	a.expansion = expansion{key: auditKey, pairs: share.pairs, hashes: a.auditVector}
-	a.kernel.hash(&a.expansion)
-	a.expansion = expansion{}
-	for projection := range a.geometry.ProjectionCount {
-		view := share.getProjection(projection)
-		hashes := getElement(a.auditVector, projection, a.geometry.CellCount*blockSize)
-		addAuditWords(hashes, view.auditWords[:share.getPointCount()*blockSize], view.controls)
-	}
-}
-
-// expandShare XORs a checked share into the table.
-func (a *Accumulator) expandShare(c *Context, share *shareView) {
-	g := a.geometry
+// expandShare XORs a checked share into the table and computes its audit vector.
+func (a *Accumulator) expandShare(c *Context, share *shareView, challenge *[hashSize]byte) {
+	g, pointCount := a.geometry, share.getPointCount()
 	for projection := range g.ProjectionCount {
 		view := share.getProjection(projection)
-		a.corrections.setWords(view.correctionWords[:share.getPointCount()*CellSize])
+		hashes := getElement(a.auditVector, projection, g.CellCount*blockSize)
+		for cellIndex := range g.CellCount {
+			computeAuditInput(challenge, projection, cellIndex).store(hashes[cellIndex*blockSize:])
+		}
+		a.corrections.setWords(view.correctionWords[:pointCount*CellSize])
 		a.expansion = expansion{
-			key:         computeExpansionKey(g, c, projection),
 			pairs:       view.pairs,
+			hashes:      hashes,
 			cells:       getElement(a.table, projection, g.CellCount*CellSize),
 			controls:    view.controls,
 			corrections: a.corrections,
+			counter:     computeCounter(g, c, projection),
 		}
 		a.kernel.expand(&a.expansion)
+		addAuditWords(hashes, view.auditWords[:pointCount*blockSize], view.controls)
 	}
 	a.expansion = expansion{}
 }

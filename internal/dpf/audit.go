@@ -3,8 +3,12 @@ package dpf
 import (
 	"crypto/cipher"
 	"crypto/subtle"
-	"encoding/binary"
 )
+
+// auditDomainBit is the most significant bit of a block's last byte. It is set in
+// every audit input and clear in every counter block, so an audit word never
+// contains a block of the keystream that masks a correction word.
+const auditDomainBit = 1 << 63
 
 // CheckAudit reports whether a submission is well formed, given the digest and
 // tag of each group. A submission that failed a local check in any group has no
@@ -20,17 +24,12 @@ func CheckAudit(digests [GroupCount][32]byte, tags [GroupCount][16]byte) bool {
 	return sum == block{} && digests[0] != [hashSize]byte{}
 }
 
-// splitChallenge returns the key of H and the cipher that generates its tweaks.
-func splitChallenge(challenge *[hashSize]byte) (auditKey [blockSize]byte, tweakCipher cipher.Block) {
-	return [blockSize]byte(challenge[:]), newCipher(challenge[blockSize:])
-}
-
-// storeTweak stores the tweak of the cell with index tableIndex in the whole table,
-// which is that block of the CTR keystream of tweakCipher.
-func storeTweak(destination []byte, tweakCipher cipher.Block, tableIndex int) {
-	clear(destination[:8])
-	binary.BigEndian.PutUint64(destination[8:], uint64(tableIndex))
-	tweakCipher.Encrypt(destination, destination)
+// computeAuditInput returns the block that the seeds of one cell encrypt.
+func computeAuditInput(challenge *[hashSize]byte, projection, cellIndex int) block {
+	input := loadBlock(challenge[:])
+	input.low ^= uint64(projection)<<32 | uint64(cellIndex)
+	input.high |= auditDomainBit
+	return input
 }
 
 // hasFullRank reports whether at most MaxPointCount public words are linearly

@@ -30,7 +30,7 @@ func (k kernel) Generate(g Geometry, c Context, points [][]Point, random io.Read
 	return generateShares(k, g, &c, points, random, shares)
 }
 
-// PrepareExpansion returns a function that hashes and expands cellCount cells with random control bytes.
+// PrepareExpansion returns a function that expands cellCount cells with random control bytes.
 func (k kernel) PrepareExpansion(cellCount int, random rand.Source) func() {
 	e := &expansion{
 		pairs:       make([]byte, cellCount*pairSize),
@@ -43,14 +43,5 @@ func (k kernel) PrepareExpansion(cellCount int, random rand.Source) func() {
 	for index := range e.controls {
 		e.controls[index] = byte(random.Uint64())
 	}
-	return func() {
-		k.hash(e)
-		k.expand(e)
-	}
-}
-
-// ExpandPair returns the XOR of the expansions of two seeds under key.
-func (k kernel) ExpandPair(key [blockSize]byte, pair [2][blockSize]byte) (cell Cell) {
-	k.expand(&expansion{key: key, pairs: append(pair[0][:], pair[1][:]...), cells: cell[:], controls: zeroControls[:1], corrections: &zeroCorrections})
-	return cell
+	return func() { k.expand(e) }
 }

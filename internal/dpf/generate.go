@@ -218,11 +218,12 @@ func selectPair(records []byte, targetIndex int) (x, y block) {
 func (s *generator) writeCorrectionWords(k kernel, c *Context, share *shareView, projection int, targets []Point) {
 	pairCount := 2 * len(targets)
 	s.expansion = expansion{
-		key:         computeExpansionKey(share.geometry, c, projection),
 		pairs:       s.targetSeeds[projection][:pairCount*pairSize],
+		hashes:      s.hashes[:pairCount*blockSize],
 		cells:       s.keystreams[:pairCount*CellSize],
 		controls:    zeroControls[:pairCount],
 		corrections: &zeroCorrections,
+		counter:     computeCounter(share.geometry, c, projection),
 	}
 	clear(s.expansion.cells)
 	k.expand(&s.expansion)
@@ -237,12 +238,11 @@ func (s *generator) writeCorrectionWords(k kernel, c *Context, share *shareView,
 // writeAuditWords hashes the seeds of each target cell under challenge.
 func (s *generator) writeAuditWords(k kernel, challenge *[hashSize]byte, share *shareView, projection int, targets []Point) {
 	pairCount := 2 * len(targets)
-	auditKey, tweakCipher := splitChallenge(challenge)
 	for pair := range pairCount {
-		storeTweak(s.hashes[pair*blockSize:], tweakCipher, projection*share.geometry.CellCount+targets[pair/2].Index)
+		computeAuditInput(challenge, projection, targets[pair/2].Index).store(s.hashes[pair*blockSize:])
 	}
-	s.expansion = expansion{key: auditKey, pairs: s.targetSeeds[projection][:pairCount*pairSize], hashes: s.hashes[:pairCount*blockSize]}
-	k.hash(&s.expansion)
+	s.expansion = expansion{pairs: s.targetSeeds[projection][:pairCount*pairSize], hashes: s.hashes[:pairCount*blockSize]}
+	k.expand(&s.expansion)
 	words := share.getProjection(projection).auditWords
 	for point := range targets {
 		hashes := getElement(s.hashes[:], point, 2*blockSize)

@@ -2,31 +2,31 @@ package dpf
 
 import "crypto/subtle"
 
-// expansion holds the arguments of a kernel for n consecutive cells.
+// expansion describes the work of a kernel on n consecutive cells. For each cell
+// j, with seeds s and t in pairs[j], the kernel computes
+//
+//	hashes[j] = AES(s, hashes[j]) ^ AES(t, hashes[j])
+//	cells[j] ^= CTR(s, counter) ^ CTR(t, counter) ^ corrections[controls[j]]
+//
+// Its branches and memory indices depend only on n and on controls.
 type expansion struct {
-	key         [blockSize]byte // public
-	pairs       []byte          // n*pairSize bytes
-	hashes      []byte          // n*blockSize bytes
-	cells       []byte          // n*CellSize bytes
-	controls    []byte          // n bytes
+	pairs       []byte // n*pairSize bytes
+	hashes      []byte // n*blockSize bytes
+	cells       []byte // n*CellSize bytes, or nil to compute only hashes
+	controls    []byte // n bytes
 	corrections *correctionTable
-	scratch     [CellSize + blockSize]byte // for arguments that would escape to the heap
+	counter     [blockSize]byte // the last byte is zero
+	scratch     [blockSize]byte // for arguments that would escape to the heap
 }
 
-// kernel is one implementation of G and H of docs/dpf.md. All kernels give identical
-// results. Their branches and memory indices depend only on n and on controls.
+// kernel is one implementation of expansion. All kernels give identical results.
 type kernel struct {
-	name string
-	// expand computes, for each cell j with seeds s and t in pairs[j],
-	//
-	//	cells[j] ^= G(s) ^ G(t) ^ corrections[controls[j]]
+	name   string
 	expand func(*expansion)
-	// hash replaces the tweak of each cell in hashes by H(s) ^ H(t).
-	hash func(*expansion)
 }
 
 var (
-	portableKernel = kernel{"portable", expandPortable, hashPortable}
+	portableKernel = kernel{"portable", expandPortable}
 	// supportedKernels lists the kernels of this build and CPU, fastest first.
 	supportedKernels = append(listVectorKernels(), portableKernel)
 )

@@ -9,7 +9,7 @@ import (
 // Each label ends in a zero byte, so that none is a prefix of another.
 const (
 	generatorLabel  = "meridian/v1/dpf/generator\x00"
-	keyLabel        = "meridian/v1/dpf/key\x00"
+	counterLabel    = "meridian/v1/dpf/counter\x00"
 	commitmentLabel = "meridian/v1/dpf/commitment\x00"
 	challengeLabel  = "meridian/v1/dpf/challenge\x00"
 	digestLabel     = "meridian/v1/dpf/digest\x00"
@@ -35,10 +35,12 @@ func computeHash(label string, g Geometry, c *Context, parts ...[]byte) (sum [ha
 	return sum
 }
 
-// computeExpansionKey returns the public AES key of G for a projection.
-func computeExpansionKey(g Geometry, c *Context, projection int) [blockSize]byte {
-	sum := computeHash(keyLabel, g, c, []byte{byte(projection)})
-	return [blockSize]byte(sum[:])
+// computeCounter returns the initial AES-CTR counter block of a projection. Its
+// last byte is zero, so only that byte varies within a cell.
+func computeCounter(g Geometry, c *Context, projection int) (counter [blockSize]byte) {
+	sum := computeHash(counterLabel, g, c, []byte{byte(projection)})
+	copy(counter[:blockSize-1], sum[:])
+	return counter
 }
 
 // computeCommitment binds the fields that differ between the groups.

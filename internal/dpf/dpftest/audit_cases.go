@@ -1,10 +1,6 @@
 package dpftest
 
-import (
-	"encoding/binary"
-
-	"meridian.example/meridian/internal/dpf"
-)
+import "meridian.example/meridian/internal/dpf"
 
 // auditCases pass the local checks of every group. Only dpf.CheckAudit rejects them.
 var auditCases = []Case{
@@ -35,16 +31,6 @@ var auditCases = []Case{
 		isApplicable: func(g dpf.Geometry, _ int) bool { return firstTargetCell+256 < g.CellCount },
 		corrupt:      withUpdatedProof(func(d *draft) { d.copyCell(firstTargetCell+256, firstTargetCell) }),
 	},
-	// This would pass if a cell's tweak were its index, without encryption.
-	{Name: "point-in-two-cells-with-shifted-seeds", corrupt: withUpdatedProof(func(d *draft) {
-		d.copyCell(freeCell, firstTargetCell)
-		firstIndex := (d.geometry.ProjectionCount - 1) * d.geometry.CellCount
-		difference := binary.BigEndian.AppendUint64(nil, uint64((firstIndex+freeCell)^(firstIndex+firstTargetCell)))
-		d.editLastProjections(func(p projection) {
-			xorInto(p.pairs[freeCell][0][8:], difference)
-			xorInto(p.pairs[freeCell][1][8:], difference)
-		})
-	})},
 	// The audit word is chosen after the challenge, to cover the sum of two cells.
 	{Name: "audit-word-covers-extra-cell", corrupt: func(d *draft) {
 		flipSeedBit(d, freeCell)

@@ -153,7 +153,7 @@ func (d *draft) updateProof() {
 func (d *draft) hashCell(projectionIndex, cellIndex int) (sum word) {
 	challenge := d.computeChallenge(d.shares[0])
 	for _, s := range d.shares {
-		hash := d.hashPair(challenge, projectionIndex, cellIndex, s.projections[projectionIndex].pairs[cellIndex])
+		hash := hashPair(challenge, projectionIndex, cellIndex, s.projections[projectionIndex].pairs[cellIndex])
 		xorInto(sum[:], hash[:])
 	}
 	return sum

@@ -15,8 +15,6 @@ import (
 // This file transcribes docs/dpf.md directly. It shares no logic with package dpf,
 // so that it can serve as its test oracle.
 
-const nonceBitCount = 128
-
 type word = [16]byte
 
 type share struct {
@@ -48,14 +46,14 @@ func Evaluate(g dpf.Geometry, c dpf.Context, encoded []byte) (table []byte, dige
 	digestParts := [][]byte{challenge[:]}
 	var auditVector []word
 	for index, p := range decoded.projections {
-		key := s.computeHash("key", []byte{byte(index)})
-		blockCipher := createCipher(key[:16])
+		counter := s.computeHash("counter", []byte{byte(index)})
+		counter[15] = 0
 		for cellIndex, pair := range p.pairs {
 			var cell dpf.Cell
 			for _, seed := range pair {
-				AddExpansion(&cell, blockCipher, seed)
+				cipher.NewCTR(createCipher(seed[:]), counter[:16]).XORKeyStream(cell[:], cell[:])
 			}
-			element := s.hashPair(challenge, index, cellIndex, pair)
+			element := hashPair(challenge, index, cellIndex, pair)
 			for point := range g.PointCount {
 				if p.controls[cellIndex]>>point&1 != 0 {
 					xorInto(cell[:], p.correctionWords[point][:])
@@ -161,50 +159,16 @@ func (s scheme) computeChallenge(decoded *share) [32]byte {
 	return s.computeHash("challenge", decoded.appendFields(parts, projection.listCorrectionWords)...)
 }
 
-// ComputeCounter returns J0 of NIST SP 800-38D, section 7.1, for the nonce seed.
-func ComputeCounter(blockCipher cipher.Block, seed [16]byte) [16]byte {
-	var subkey word
-	blockCipher.Encrypt(subkey[:], subkey[:])
-	product := multiplyElements(seed, subkey)
-	product[15] ^= nonceBitCount
-	return multiplyElements(product, subkey)
-}
-
-// ComputeSeed is the inverse of ComputeCounter.
-func ComputeSeed(blockCipher cipher.Block, counter [16]byte) [16]byte {
-	// The inverse of the subkey is its power 2^128 - 2.
-	power, inverse := word{}, word{0x80}
-	blockCipher.Encrypt(power[:], power[:])
-	for range 127 {
-		power = multiplyElements(power, power)
-		inverse = multiplyElements(inverse, power)
-	}
-	product := multiplyElements(counter, inverse)
-	product[15] ^= nonceBitCount
-	return multiplyElements(product, inverse)
-}
-
-// AddExpansion XORs G(seed) into cell.
-func AddExpansion(cell *dpf.Cell, blockCipher cipher.Block, seed word) {
-	counter, output := ComputeCounter(blockCipher, seed), word{}
-	for destination := range slices.Chunk(cell[:], len(seed)) {
-		binary.BigEndian.PutUint32(counter[12:], binary.BigEndian.Uint32(counter[12:])+1)
-		blockCipher.Encrypt(output[:], counter[:])
-		xorInto(destination, output[:])
-		xorInto(destination, seed[:])
-	}
-}
-
 // hashPair returns the XOR of the audit hashes of two seeds.
-func (s scheme) hashPair(challenge [32]byte, projectionIndex, cellIndex int, pair [2]word) (sum word) {
-	var tweak word
-	binary.BigEndian.PutUint64(tweak[8:], uint64(projectionIndex*s.geometry.CellCount+cellIndex))
-	createCipher(challenge[16:]).Encrypt(tweak[:], tweak[:])
+func hashPair(challenge [32]byte, projectionIndex, cellIndex int, pair [2]word) (sum word) {
+	var input, output word
+	binary.LittleEndian.PutUint32(input[0:], uint32(cellIndex))
+	binary.LittleEndian.PutUint32(input[4:], uint32(projectionIndex))
+	xorInto(input[:], challenge[:16])
+	input[15] |= 0x80
 	for _, seed := range pair {
-		xorInto(sum[:], seed[:])
-		xorInto(seed[:], tweak[:])
-		createCipher(challenge[:16]).Encrypt(seed[:], seed[:])
-		xorInto(sum[:], seed[:])
+		createCipher(seed[:]).Encrypt(output[:], input[:])
+		xorInto(sum[:], output[:])
 	}
 	return sum
 }
