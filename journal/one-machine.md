@@ -83,6 +83,8 @@ so mean CPU load is not the only cause. The other causes were not traced.
 
 ## Not tried
 
+[processor-time.md](processor-time.md) has later results for the garbage, the fan-out and curve25519-voi.
+
 - Less garbage per member and round: `PlacePoints` allocates 20 KB, and `Block.UnmarshalBinary` 43 KB.
 - Dropping unexpanded shares when a worker is overloaded.
 - Fan-out without a goroutine per write; other accumulator counts and batch sizes; fewer cursor syncs.
