@@ -82,4 +82,4 @@ keystreams doubles the work.
 
 ## Choice
 
-The public-key generator lowers the privacy bound, so it is not adopted. It is complete on the branch `fixed-key-generator`.
+The public-key generator lowers the privacy bound, so it is not adopted. It is complete in commit 49fa191.

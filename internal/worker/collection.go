@@ -93,6 +93,13 @@ func (c *collection) add(submission *dpf.Submission, frame []byte) {
 	}
 }
 
+// hasBacklog reports whether full batches wait for an accumulator.
+func (c *collection) hasBacklog() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.submissions)-c.expandedCount >= batchSize
+}
+
 func (c *collection) reserveAccumulators(count int) {
 	for len(c.idle) < count {
 		c.idle = append(c.idle, c.pool.acquire())

@@ -64,7 +64,7 @@ func (w *Worker) reopenRounds(current uint64) {
 		session.setArrivalRound(min(session.arrivalRound, current))
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
-	w.fanout.batches, w.fanout.batchRound = nil, 0
+	w.unlistedRound, w.fanout.batches, w.fanout.batchRound = 0, nil, 0
 }
 
 // isRoundDue reports whether round number can close at now: once no further
@@ -96,20 +96,26 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	}
 }
 
-// closeDueRound ends collection for the current round if it is due, and sends the
-// signed audit list to the aggregator.
+// closeDueRound ends collection for the current round if it is due. The round's list
+// waits for any backlog of shares without blocking, which would stop the heartbeats.
 func (w *Worker) closeDueRound(now time.Time) {
-	identity := w.identity
-	number := identity.Configuration.RoundAt(now)
+	number := w.identity.Configuration.RoundAt(now)
 	w.mutex.Lock()
-	if number <= w.closedRound || !w.isRoundDue(number, now) {
-		w.mutex.Unlock()
-		return
+	if number > w.closedRound && w.isRoundDue(number, now) {
+		w.closedRound, w.unlistedRound = number, number
+		w.getRound(number)
 	}
-	w.closedRound = number
-	r := w.getRound(number)
+	r := w.rounds[w.unlistedRound]
 	w.mutex.Unlock()
+	if r != nil && r.collection != nil && !r.collection.hasBacklog() {
+		w.sendAuditList(w.unlistedRound, r)
+		w.unlistedRound = 0
+	}
+}
 
+// sendAuditList signs the list of r, the closed round number, for the aggregator.
+func (w *Worker) sendAuditList(number uint64, r *round) {
+	identity := w.identity
 	r.listed = r.collection.close()
 	list := &protocol.AuditList{
 		Round: number, ConfigurationSequence: identity.Configuration.Sequence, Worker: identity.Self.Index,
@@ -186,7 +192,7 @@ func (w *Worker) eraseRounds(now time.Time) {
 		if number <= expiredRound {
 			delete(w.rounds, number)
 		}
-		if r.collection != nil && (number <= expiredRound || number <= overdueRound && r.aggregator == nil) {
+		if r.collection != nil && (number <= expiredRound || number <= overdueRound && r.aggregator == nil && !r.collection.hasBacklog()) {
 			finished = append(finished, r)
 		}
 	}

@@ -23,7 +23,7 @@ type Session struct {
 	openTime time.Duration
 	// batch is the latest one sent here. Only methods of Worker use it, without the mutex.
 	batch *earlyBatch
-	// resentHeight is the highest block that resendBlocks has sent.
+	// resentHeight is the highest block that takeResends has sent.
 	resentHeight uint64
 
 	// The fields below describe the latest submission. arrivalRound is header.Round

@@ -62,6 +62,8 @@ type Worker struct {
 	rounds        map[uint64]*round
 	// No share for a round up to closedRound is accepted. Only reopenRounds lowers it.
 	closedRound uint64
+	// unlistedRound is 0, or the closed round whose audit list has yet to be sent.
+	unlistedRound uint64
 	// lateRound is the latest round for which a share arrived after the close.
 	lateRound uint64
 }
@@ -148,7 +150,7 @@ func (w *Worker) GetTickDelay(maxDelay time.Duration) time.Duration {
 	if len(w.fanout.pacer.pending) > 0 {
 		delay = min(delay, pacingInterval)
 	}
-	if number > w.closedRound {
+	if number > w.closedRound || number == w.unlistedRound {
 		earliestClose := configuration.RoundStart(number).Add(min(parameters.SendWindow+parameters.ReleaseInterval, parameters.SubmissionDeadline))
 		delay = min(delay, max(earliestClose.Sub(now), closeCheckInterval))
 	}

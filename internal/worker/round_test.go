@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/clock"
+	"meridian.example/meridian/internal/dpf"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -17,6 +19,15 @@ type constantClock struct{ wallTime time.Time }
 
 func (constantClock) Now() time.Duration    { return time.Second }
 func (c constantClock) WallTime() time.Time { return c.wallTime }
+
+func startWorker(fixture *ledgertest.Fixture, ledgerClock *clock.Clock, send protocol.SendFunc) *Worker {
+	w := New(Options{
+		Clock: ledgerClock, Recorder: telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock), Send: send,
+		GetAggregator: func(uint8) (ledger.ServerID, bool) { return ledger.ServerID{}, true },
+	})
+	w.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]), 0)
+	return w
+}
 
 func TestWorkerClosesRoundsAfterRoundNumberFalls(t *testing.T) {
 	fixture := ledgertest.New(ledgertest.Options{})
@@ -28,12 +39,7 @@ func TestWorkerClosesRoundsAfterRoundNumberFalls(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ledgerClock, listedRound := clock.New(constantClock{genesis.StartTime.Add(time.Hour)}), uint64(0)
-			w := New(Options{
-				Clock: ledgerClock, Recorder: telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
-				Send:          func(message *protocol.Message, _ ...ledger.ServerID) { listedRound = message.AuditList.Round },
-				GetAggregator: func(uint8) (ledger.ServerID, bool) { return ledger.ServerID{}, true },
-			})
-			w.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]), 0)
+			w := startWorker(fixture, ledgerClock, func(message *protocol.Message, _ ...ledger.ServerID) { listedRound = message.AuditList.Round })
 			lowerRound(w)
 			for range 25 {
 				ledgerClock.Adjust(100 * time.Millisecond)
@@ -50,12 +56,7 @@ func TestWorkerIgnoresVerdictForAnotherList(t *testing.T) {
 	fixture := ledgertest.New(ledgertest.Options{})
 	ledgerClock := clock.New(constantClock{fixture.Genesis.Configuration.StartTime})
 	var list *protocol.AuditList
-	w := New(Options{
-		Clock: ledgerClock, Recorder: telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
-		Send:          func(message *protocol.Message, _ ...ledger.ServerID) { list = message.AuditList },
-		GetAggregator: func(uint8) (ledger.ServerID, bool) { return ledger.ServerID{}, true },
-	})
-	w.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]), 0)
+	w := startWorker(fixture, ledgerClock, func(message *protocol.Message, _ ...ledger.ServerID) { list = message.AuditList })
 	ledgerClock.Adjust(1500 * time.Millisecond)
 	w.Tick()
 	verdict := &protocol.Verdict{Round: list.Round, Outcomes: []byte{byte(protocol.OutcomeAccepted)}}
@@ -111,13 +112,23 @@ func TestStartingWorkerListsTheRoundInCollection(t *testing.T) {
 	fixture := ledgertest.New(ledgertest.Options{})
 	configuration, listedRound := fixture.Genesis.Configuration, uint64(0)
 	ledgerClock := clock.New(constantClock{configuration.RoundStart(5).Add(configuration.Parameters.SubmissionDeadline - 1)})
-	w := New(Options{
-		Clock: ledgerClock, Recorder: telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
-		Send:          func(message *protocol.Message, _ ...ledger.ServerID) { listedRound = message.AuditList.Round },
-		GetAggregator: func(uint8) (ledger.ServerID, bool) { return ledger.ServerID{}, true },
-	})
-	w.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]), 0)
+	w := startWorker(fixture, ledgerClock, func(message *protocol.Message, _ ...ledger.ServerID) { listedRound = message.AuditList.Round })
 	if w.Tick(); listedRound != 5 {
 		t.Errorf("first audit list has round %d, expected 5", listedRound)
 	}
+}
+
+func TestTickDoesNotWaitForABacklog(t *testing.T) {
+	fixture := ledgertest.New(ledgertest.Options{})
+	ledgerClock, listCount := clock.New(constantClock{fixture.Genesis.Configuration.StartTime}), 0
+	w := startWorker(fixture, ledgerClock, func(*protocol.Message, ...ledger.ServerID) { listCount++ })
+	ledgerClock.Adjust(1700 * time.Millisecond)
+	backlogged := w.getRound(w.identity.Configuration.RoundAt(ledgerClock.Now())).collection
+	backlogged.submissions = make([]*dpf.Submission, batchSize)
+	w.Tick()
+	testutil.RequireEqual(t, "lists during the backlog", listCount, 0)
+	backlogged.submissions = nil
+	w.Tick()
+	w.Tick()
+	testutil.RequireEqual(t, "lists after the backlog", listCount, 1)
 }
