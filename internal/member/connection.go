@@ -25,6 +25,8 @@ type connection struct {
 	unansweredCount int
 	// waitTime is when the dial or the oldest unanswered submission left.
 	waitTime time.Duration
+	// answerTime is when the first welcome or the latest report arrived.
+	answerTime time.Duration
 	// sentRound is the latest submitted round, and sendTime is when it left.
 	sentRound uint64
 	sendTime  time.Duration
@@ -51,6 +53,11 @@ func (c *connection) countOverdueAnswers() int {
 		return 0
 	}
 	return c.unansweredCount
+}
+
+// isIdleAt reports whether c is ready and has had no answer in the two rounds before instant.
+func (c *connection) isIdleAt(instant time.Duration) bool {
+	return c.isWelcomed && instant-c.answerTime > 2*c.links.getRoundDuration()
 }
 
 func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Duration) {
@@ -126,7 +133,7 @@ func (c *connection) handleWelcome(body []byte) error {
 	if !slices.ContainsFunc(l.workers[c.group], (*workerRecord).isReady) {
 		l.fetcher.ResetBackoff()
 	}
-	c.isWelcomed, c.worker.failureCount = true, 0
+	c.isWelcomed, c.answerTime, c.worker.failureCount = true, l.host.Now(), 0
 	l.recordWelcome(c.group, clock.NewBounds(welcome.SendTime, l.host.Now()).Narrow(welcome.SendTime, c.waitTime))
 	l.recordClaim(welcome.Height)
 	return nil
@@ -162,7 +169,7 @@ func (c *connection) applyReport(report protocol.Report) error {
 		return fmt.Errorf("the outcome of round %d is %d, expected at most %d", report.Round, report.Outcome, protocol.OutcomeAccepted)
 	}
 	if report.Round != 0 || report.SubmissionRound == c.sentRound {
-		c.unansweredCount = 0
+		c.unansweredCount, c.answerTime = 0, l.host.Now()
 	}
 	if l.history[len(l.history)-1].workers[c.group] == c.worker {
 		bounds := clock.NewBounds(report.SendTime, l.host.Now())
@@ -187,6 +194,7 @@ func (c *connection) HandleClose(cause error) {
 	c.links.mutex.Lock()
 	defer c.links.mutex.Unlock()
 	if c.worker.connection == c {
+		c.links.hasLostIdleConnection = c.links.hasLostIdleConnection || c.unansweredCount > 0 && c.isIdleAt(c.waitTime)
 		c.links.recordFailure(c.worker)
 	}
 }

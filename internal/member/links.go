@@ -50,6 +50,8 @@ type links struct {
 	standbyDialTimes [ledger.GroupCount]time.Duration
 	timing           timing
 	barrier          barrier
+	// hasLostIdleConnection is true from the failure of a standby at its first use until maintenance.
+	hasLostIdleConnection bool
 	// history holds the latest submissions, oldest first.
 	history           []submission
 	payloadShift      uint32
@@ -129,6 +131,20 @@ func closeOthers(workers, kept []*workerRecord) {
 	}
 }
 
+// closeSuspectStandbys ends all idle connections once one has turned out to be half-open.
+// They probably share its cause, and each would otherwise cost a round at its first use.
+func (l *links) closeSuspectStandbys() {
+	if !l.hasLostIdleConnection {
+		return
+	}
+	l.hasLostIdleConnection = false
+	for _, workers := range l.workers {
+		closeOthers(workers, slices.DeleteFunc(slices.Clone(workers), func(w *workerRecord) bool {
+			return w.isReady() && w.connection.unansweredCount == 0 && w.connection.isIdleAt(l.host.Now())
+		}))
+	}
+}
+
 // maintain runs once per round, away from the send instant. It corrects the
 // clock, replaces connections, and raises alarms. It returns the correction.
 func (l *links) maintain(state *chainState) time.Duration {
@@ -136,6 +152,7 @@ func (l *links) maintain(state *chainState) time.Duration {
 	defer l.mutex.Unlock()
 	l.configure(state.tip.Configuration)
 	correction := l.correctClock()
+	l.closeSuspectStandbys()
 	l.updateBarrier()
 	now := l.host.Now()
 	for group, workers := range l.workers {
