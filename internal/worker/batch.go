@@ -12,10 +12,14 @@ import (
 )
 
 // earlyBatch is a batch whose block has not been released. Sending it is optional: a
-// member that has not got it by the release gets a payload frame instead.
+// member that has not got it by the release gets a payload frame instead. Work that grows
+// with its entries precedes the release instants, where it would show their count.
 type earlyBatch struct {
 	*protocol.Batch
-	keys        []byte
+	body []byte
+	keys *protocol.BatchKeys
+	// block is nil until keys are known to yield a whole queued block.
+	block       *ledger.Block
 	releaseTime time.Time
 	// isScheduled is true if the pacer has sent or holds the batch for every member.
 	isScheduled bool
@@ -31,14 +35,30 @@ func (w *Worker) HandleBatch(batch *protocol.Batch) {
 		return
 	}
 	f.batchRound = batch.Round
-	f.batches = append(f.batches[max(0, len(f.batches)-maxQueuedBlockCount):], &earlyBatch{Batch: batch, releaseTime: computeReleaseTime(configuration, batch.Round, now)})
+	f.batches = append(f.batches[max(0, len(f.batches)-maxQueuedBlockCount):], &earlyBatch{
+		Batch:       batch,
+		body:        protocol.PadBody(batch.Entries, protocol.GetPayloadBodySize(configuration.Parameters.RoundCapacity)),
+		releaseTime: computeReleaseTime(configuration, batch.Round, now),
+	})
 }
 
 // HandleBatchKeys holds the keys of a batch until its block is released.
 func (w *Worker) HandleBatchKeys(keys *protocol.BatchKeys) {
 	for _, batch := range w.fanout.batches {
-		if batch.Round == keys.Round && len(keys.Keys) <= len(batch.Entries) {
-			batch.keys = keys.Keys
+		if batch.Round == keys.Round && batch.block == nil && len(keys.Keys) <= len(batch.Entries) {
+			batch.keys = keys
+		}
+	}
+	w.fanout.matchBatches()
+}
+
+// matchBatches sets the block of each batch whose keys yield a queued one.
+func (f *fanout) matchBatches() {
+	for _, batch := range f.batches {
+		for _, queued := range f.queue {
+			if batch.block == nil && batch.isDecryptedTo(queued.block) {
+				batch.block = queued.block
+			}
 		}
 	}
 }
@@ -53,8 +73,7 @@ func (w *Worker) scheduleBatch(now time.Time) {
 	if batch.isScheduled || now.Before(batch.releaseTime) {
 		return
 	}
-	body := protocol.PadBody(batch.Entries, protocol.GetPayloadBodySize(w.identity.Configuration.Parameters.RoundCapacity))
-	shared := []node.Frame{{Kind: protocol.KindBatch, Body: body}}
+	shared := []node.Frame{{Kind: protocol.KindBatch, Body: batch.body}}
 	var frames []memberFrames
 	w.visitRecipients(batch.Round, func(session *Session) {
 		if session.header.NeedsPayload && session.batch != batch {
@@ -70,7 +89,7 @@ func (w *Worker) scheduleBatch(now time.Time) {
 func (f *fanout) takeBatch(block *ledger.Block) (found *earlyBatch) {
 	f.batchRound = max(f.batchRound, block.Header.Round)
 	f.batches = slices.DeleteFunc(f.batches, func(batch *earlyBatch) bool {
-		if batch.Round == block.Header.Round && block.Change == nil && batch.isDecryptedTo(block.Entries) {
+		if batch.block == block {
 			found = batch
 		}
 		return batch.Round <= block.Header.Round
@@ -78,7 +97,11 @@ func (f *fanout) takeBatch(block *ledger.Block) (found *earlyBatch) {
 	return found
 }
 
-func (b *earlyBatch) isDecryptedTo(expected []ledger.Entry) bool {
-	entries, err := protocol.DecryptBatch(b.Entries, b.keys)
-	return err == nil && slices.EqualFunc(entries, expected, func(a, b ledger.Entry) bool { return a.PublicKey == b.PublicKey && bytes.Equal(a.Payload, b.Payload) })
+func (b *earlyBatch) isDecryptedTo(block *ledger.Block) bool {
+	// An empty batch needs its keys message too, or the frames would show that it is empty.
+	if b.Round != block.Header.Round || block.Change != nil || b.keys == nil {
+		return false
+	}
+	entries, err := protocol.DecryptBatch(b.Entries, b.keys.Keys)
+	return err == nil && slices.EqualFunc(entries, block.Entries, func(a, b ledger.Entry) bool { return a.PublicKey == b.PublicKey && bytes.Equal(a.Payload, b.Payload) })
 }

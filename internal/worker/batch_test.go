@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/clock"
 	"meridian.example/meridian/internal/envelope"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
@@ -39,8 +40,30 @@ func TestKeysAreSentOnlyIfTheyYieldTheWholeBlock(t *testing.T) {
 		"change":            {ledger.Block{Header: header, Entries: entries, Change: new(ledger.Change)}, slices.Concat(key, zeroKey), false},
 	} {
 		batch := protocol.NewBatch(&protocol.Candidate{Round: round, Ciphertexts: [][]byte{ciphertext, ciphertext}})
-		f := fanout{batches: []*earlyBatch{{Batch: batch, keys: test.keys}}}
+		f := fanout{queue: []delivery{{block: &test.block}}, batches: []*earlyBatch{{Batch: batch, keys: &protocol.BatchKeys{Keys: test.keys}}}}
+		f.matchBatches()
+		clear(batch.Entries) // takeBatch runs at the release instant, and must not decrypt them.
 		testutil.RequireEqual(t, name+": keys are sent", f.takeBatch(&test.block) != nil, test.expected)
 		testutil.RequireEqual(t, name+": remaining batches", len(f.batches), 0)
+	}
+}
+
+func TestBatchMatchesWithItsFirstValidKeysInEitherOrder(t *testing.T) {
+	fixture := ledgertest.New(ledgertest.Options{})
+	block := fixture.NewChain().AppendBlock()
+	round := block.Header.Round
+	addBlock := func(w *Worker) { w.AddBlock(block) }
+	addKeys := func(w *Worker) { w.HandleBatchKeys(&protocol.BatchKeys{Round: round}) }
+	for name, steps := range map[string][]func(*Worker){"keys first": {addKeys, addBlock}, "block first": {addBlock, addKeys}} {
+		w := startWorker(fixture, clock.New(constantClock{fixture.Genesis.Configuration.RoundStart(round)}), nil)
+		w.HandleBatch(&protocol.Batch{Round: round})
+		batch := w.fanout.batches[0]
+		for index, runStep := range steps {
+			runStep(w)
+			testutil.RequireEqual(t, name+": batch has a block", batch.block != nil, index == 1)
+		}
+		verifiedKeys := batch.keys
+		addKeys(w)
+		testutil.RequireEqual(t, name+": verified keys are kept", batch.keys == verifiedKeys, true)
 	}
 }

@@ -84,6 +84,7 @@ func (w *Worker) queueBlock(block *ledger.Block) {
 	next.block, next.releaseTime = block, computeReleaseTime(w.identity.Configuration, next.round, w.options.Clock.Now())
 	w.fanout.queue = append(w.fanout.queue, next)
 	w.fanout.queue = w.fanout.queue[max(0, len(w.fanout.queue)-maxQueuedBlockCount):]
+	w.fanout.matchBatches()
 }
 
 // HasQueuedBlocks reports whether a block has yet to be sent to some member.
@@ -124,7 +125,7 @@ func (w *Worker) sendDelivery(d delivery) {
 		batch = w.fanout.takeBatch(d.block)
 	}
 	if batch != nil {
-		keys = []node.Frame{w.newKeysFrame(batch.keys)}
+		keys = []node.Frame{w.newKeysFrame(batch.keys.Keys)}
 	}
 	var summaries, payloads []memberFrames
 	w.visitRecipients(d.round, func(session *Session) {
