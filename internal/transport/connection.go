@@ -219,7 +219,7 @@ func (c *connection) releaseBatch() {
 	c.frameCount -= len(c.batch)
 	c.byteCount -= c.batchByteCount
 	clear(c.batch)
-	c.batch = c.batch[:0]
+	c.batch, c.batchByteCount = c.batch[:0], 0
 }
 
 // encryptBatch passes batch to the socket, and releases its bodies while they are in

@@ -60,3 +60,15 @@ func TestTLSRepliesAreRefused(t *testing.T) {
 		t.Errorf("error beyond the size of a batch is %v, expected errUnscheduledWrite", err)
 	}
 }
+
+func TestQueuedByteCountExcludesWrittenBatches(t *testing.T) {
+	c := newConnection(t.Context(), nil)
+	c.Send(node.Frame{Body: make([]byte, 100)})
+	c.takeBatch()
+	c.releaseBatch()
+	// drainQueue makes this call without a batch if the queue was too large to stage.
+	c.encryptNextBatch()
+	if c.byteCount != 0 {
+		t.Errorf("byteCount of an empty queue is %d, expected 0", c.byteCount)
+	}
+}
