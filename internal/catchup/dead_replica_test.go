@@ -91,3 +91,19 @@ func TestHedgingContinuesAfterAFailedPassWithinItsBound(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "most open connections", maxOpenCount, len(configuration.ListReplicas()))
 }
+
+func TestHedgedConnectionThatRespondsGetsTheNextRequest(t *testing.T) {
+	fixture, host := ledgertest.New(ledgertest.Options{}), &nodetest.Host{}
+	fetcher := NewFetcher(FetcherOptions{
+		Host: host, Keys: fixture.ServerKeys[0][:1], CanHedge: func() bool { return true },
+		Apply: func(*protocol.BlockResponse) error { return nil },
+	})
+	for ; host.Elapsed <= hedgeDelay; host.Elapsed += hedgeDelay {
+		fetcher.Poll(fixture.Genesis.Configuration, &protocol.BlockRequest{FromHeight: 1})
+	}
+	response := &protocol.BlockResponse{Height: 9, Blocks: [][]byte{{1}}}
+	testutil.RequireSuccess(t, host.Dialed[0].DeliverFrame(protocol.KindBlockResponse, codec.Marshal(response)))
+	fetcher.Poll(fixture.Genesis.Configuration, &protocol.BlockRequest{FromHeight: 2})
+	testutil.RequireEqual(t, "dial count", len(host.Dialed), 2)
+	testutil.RequireEqual(t, "source height", fetcher.GetSourceHeight(), response.Height)
+}

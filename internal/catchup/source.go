@@ -57,7 +57,7 @@ func (s *source) beginApplying() bool {
 			other.close()
 		}
 	}
-	f.current, s.isApplying = s, true
+	f.current, f.hedged, s.isApplying = s, nil, true
 	return true
 }
 
