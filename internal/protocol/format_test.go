@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/envelope"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/protocoltest"
 	"meridian.example/meridian/internal/testutil"
@@ -75,6 +76,26 @@ func FuzzUnpadBody(f *testing.F) {
 		const lengthSize = 4
 		if content, err := protocol.UnpadBody(body); err == nil && !bytes.HasPrefix(body, protocol.PadBody(content, lengthSize+len(content))) {
 			t.Errorf("body %x does not start with the length and bytes of its content %x", body, content)
+		}
+	})
+}
+
+func FuzzDecryptBatch(f *testing.F) {
+	key := bytes.Repeat([]byte{1}, envelope.CipherKeySize)
+	for _, size := range []int{0, envelope.EncryptedEntrySize - 1, envelope.EncryptedEntrySize, envelope.EncryptedEntrySize + 1} {
+		for _, keys := range [][]byte{nil, key[1:], key, make([]byte, envelope.CipherKeySize)} {
+			f.Add(make([]byte, size), keys)
+		}
+	}
+	f.Fuzz(func(t *testing.T, encrypted, keys []byte) {
+		entries, err := protocol.DecryptBatch(encrypted, keys)
+		if err == nil && len(encrypted)*envelope.CipherKeySize != len(keys)*envelope.EncryptedEntrySize {
+			t.Errorf("%d bytes of entries decrypt with %d bytes of keys", len(encrypted), len(keys))
+		}
+		for index, entry := range entries {
+			if size := len(entry.Payload); size == 0 || size > ledger.MaxPayloadSize {
+				t.Errorf("payload %d has %d bytes, expected 1 to %d", index, size, ledger.MaxPayloadSize)
+			}
 		}
 	})
 }
