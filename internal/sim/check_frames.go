@@ -67,14 +67,22 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 	case configuration.StartRound > p.startRound:
 		s.countEventIf(isLower, "round/lower number after a change")
 		p.startRound, p.sentRounds, p.attemptRound = configuration.StartRound, [ledger.GroupCount]uint64{}, 0
+		clear(p.windowEnds[:])
+		clear(p.writableRounds[:])
 	case round <= p.attemptRound:
 		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after an attempt for round %d", name, group, round, p.attemptRound)
+	case round <= p.writableRounds[group]:
+		// A member that repeats only the rounds without an attempt shows which ones had one.
+		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after it could attempt in round %d", name, group, round, p.writableRounds[group])
 	case isLower && !s.faults.isTimeUnreliable:
 		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after round %d", name, group, round, p.sentRounds[group])
 	case isLower:
 		s.countEvent("round/lower number after a step of ledger time")
 	}
-	p.sentRounds[group] = round
+	if p.sentRounds[group] = round; round <= p.windowEnds[group] {
+		p.writableRounds[group] = round
+	}
+	p.windowEnds[group] = p.getTip().Round + protocol.GetAttemptWindow(configuration.Parameters.RoundDuration)
 }
 
 // checkProbe checks a submission of p that has padding instead of a share.

@@ -66,6 +66,25 @@ func TestMemberWritesAfterLedgerTimeWasBehind(t *testing.T) {
 	runScenario(t, func(s *simulation) []*machine { return s.moveLedgerTime(step+3*time.Second, -step) })
 }
 
+// After a pause, ledger time returns to the latest block, and so to its attempt window.
+func TestIdleMemberRepeatsNoRoundInWhichItCouldAttempt(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		const pauseTime, stepTime, endTime = 3 * time.Second, 20 * time.Second, 26 * time.Second
+		s.runUntil(pauseTime)
+		for _, m := range s.listByRole(RoleMember)[1:] {
+			m.killProcess(endTime)
+		}
+		s.runUntil(stepTime)
+		s.faults.hasClockFault = true
+		for _, m := range s.listByRole(RoleReplica) {
+			m.wallOffset = -time.Hour
+			m.killProcess(s.now)
+		}
+		s.runUntil(endTime)
+		return nil
+	})
+}
+
 // stopReplicas cuts the power of the replica with index in each group.
 func (s *simulation) stopReplicas(index int) (stopped []*machine) {
 	for group := range uint8(ledger.GroupCount) {
