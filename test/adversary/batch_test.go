@@ -31,7 +31,8 @@ func TestBatchAndKeysReplaceThePayload(t *testing.T) {
 		corruptFrame    func(*lockstep.Frame)
 		isAlarmExpected bool
 	}{
-		"honest": {func(*lockstep.Frame) {}, false},
+		"honest":        {func(*lockstep.Frame) {}, false},
+		"withheld keys": {func(f *lockstep.Frame) { f.IsDropped = f.Kind == protocol.KindKeys && f.To.Member == 0 }, false},
 		"forged batch": {func(f *lockstep.Frame) {
 			if f.Kind == protocol.KindBatch && f.To.Member == 0 {
 				f.Body[contentOffset]++
@@ -66,7 +67,7 @@ func TestBatchAndKeysReplaceThePayload(t *testing.T) {
 			payload := c.ReadLatestBlock().Entries[0].Payload
 			testutil.RequireEqual(t, "a batch has the plaintext", slices.ContainsFunc(batches, func(body []byte) bool { return bytes.Contains(body, payload) }), false)
 			testutil.RequireEqual(t, "alarm", c.Members[0].HasAlarm(member.AlarmInvalidFrame), test.isAlarmExpected)
-			testutil.RequireEqual(t, "saved in its round", c.GetStatus(entry).State == writer.StateSaved, !test.isAlarmExpected)
+			testutil.RequireEqual(t, "saved in its round", c.GetStatus(entry).State == writer.StateSaved, name == "honest")
 			c.RunUntil(5, "the entry is saved", func() bool { return c.GetStatus(entry).State == writer.StateSaved })
 			c.CheckLedger()
 		})

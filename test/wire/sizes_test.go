@@ -25,6 +25,8 @@ const (
 	// minSplitSize is below the first segment of any download that TCP splits on loopback.
 	minSplitSize    = 16 << 10
 	maxWelcomeCount = 2
+	// maxBatchSurplus allows for a batch that awaits its block, and one whose block went elsewhere.
+	maxBatchSurplus = 2
 )
 
 // frameSizes are the sizes of frames in the TCP stream.
@@ -56,6 +58,8 @@ type connectionState struct {
 	welcomeCount                int
 	// hasBatch is true if a batch frame awaits its keys.
 	hasBatch bool
+	// batchSurplus counts the batch frames in excess of later summaries.
+	batchSurplus int
 	// The pending sizes count the bytes since the last segment that ended a write.
 	pendingUploadSize, pendingDownloadSize int
 	err                                    error
@@ -117,6 +121,9 @@ func (s frameSizes) checkDownload(c *connectionState, size int) error {
 		otherSize := c.pendingDownloadSize - (count-c.welcomeCount)*s.welcome
 		if otherSize == 0 || c.hasSubmitted && s.matchDeliveries(c, otherSize) {
 			c.pendingDownloadSize, c.welcomeCount = 0, count
+			if c.batchSurplus > maxBatchSurplus {
+				return fmt.Errorf("%d batches have no summary, expected at most %d", c.batchSurplus, maxBatchSurplus)
+			}
 			return nil
 		}
 	}
@@ -126,17 +133,21 @@ func (s frameSizes) checkDownload(c *connectionState, size int) error {
 	return nil
 }
 
-// matchDeliveries reports whether size is that of whole writes, and if so updates c.hasBatch.
+// matchDeliveries reports whether size is that of whole writes, and if so updates c.
 func (s frameSizes) matchDeliveries(c *connectionState, size int) bool {
 	for summaryCount := range maxCoalescedCount + 1 {
 		for payloadCount := range summaryCount + 1 {
+			surplus := c.batchSurplus - summaryCount
 			switch remainder := size - summaryCount*s.summary - payloadCount*(s.payload+s.keys); {
-			case remainder == 0:
-				return true
-			case remainder == s.payload, remainder == s.keys && c.hasBatch && payloadCount < summaryCount:
-				c.hasBatch = remainder == s.payload
-				return true
+			case remainder == s.payload:
+				c.hasBatch, surplus = true, surplus+1
+			case remainder == s.keys && c.hasBatch && payloadCount < summaryCount:
+				c.hasBatch = false
+			case remainder != 0:
+				continue
 			}
+			c.batchSurplus = max(surplus, 0)
+			return true
 		}
 	}
 	return false
@@ -181,6 +192,7 @@ func TestSizeCheck(t *testing.T) {
 		"coalesced writes":          {[]int{s.welcome, submission, 2*s.summary + s.welcome}, true},
 		"split writes":              {[]int{2 * s.welcome, submission + 9, -9, 40_000, delivery - 40_000, s.summary}, true},
 		"batch and keys":            {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.summary + s.keys}, true},
+		"two batches a round":       {append([]int{s.welcome, submission}, slices.Repeat([]int{40_000, s.payload - 40_000, 40_000, s.payload - 40_000, s.summary + s.keys}, 4)...), false},
 		"keys without a batch":      {[]int{s.welcome, submission, s.summary + s.keys}, false},
 		"keys without a summary":    {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.keys}, false},
 		"long keys":                 {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.summary + s.keys + 1}, false},
