@@ -21,20 +21,11 @@ type preparedRound struct {
 	sendTime time.Duration
 }
 
-// convertToProbe makes p a frame of the usual size that holds no share. Workers answer
-// it, so the member still gets time reports and notices a dead connection.
-func (p *preparedRound) convertToProbe() {
-	p.header.ConfigurationSequence = protocol.ProbeSequence
-	for _, share := range p.shares {
-		clear(share)
-	}
-}
-
 var cellPool = sync.Pool{New: func() any { return new([ledger.MaxWriteCount]dpf.Cell) }}
 
 // prepareRound takes the round's cells from the mailbox and splits them into
 // shares. It is the only code of the public half that sees cells, and its work
-// does not depend on them. If hasShares is false, the result is a probe.
+// does not depend on them. If hasShares is false, the result is a probe, which has zeros instead.
 func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint32, hasShares bool) (*preparedRound, error) {
 	configuration, random := state.tip.Configuration, m.options.Random
 	var fraction uint32
@@ -51,7 +42,8 @@ func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint3
 		prepared.shares[group] = node.AcquireBuffer(geometry.ShareSize())
 	}
 	if !hasShares {
-		prepared.convertToProbe()
+		// Workers answer a probe, so the member still gets time reports and notices a dead connection.
+		prepared.header.ConfigurationSequence = protocol.ProbeSequence
 		return prepared, nil
 	}
 
