@@ -56,7 +56,7 @@ The first 3,000 seeds had 28 failures, from the first four causes. No seed has s
 The coverage counts also showed 15,734 void rounds diagnosed as missing lists against 3 for all later steps, because a round was
 erased before its diagnosis. That was fixed separately, and the coverage check now requires each reason.
 
-## Open: ledger time can step back
+## Ledger time can step back ([fixed later](#time-without-the-remedy))
 
 If replicas of two groups start with wrong clocks together, the median moves, in either direction. Clock agreement removes the
 transient cases only. The checks were relaxed for that case when it was fixed, so the fix's gain alone is unmeasured. Of 3,000 seeds,
@@ -77,7 +77,7 @@ and would not survive old disks.
 Seeds 100000 to 200099 ran at 913b962. None violated a safety property, and 17 violated resumption. A code change alters what a seed
 does, so the experiments below ran on 913b962 with each change enabled only from the end of the faults.
 
-### Four stalls: recovery lacks witnesses (not fixed)
+### Four stalls: recovery lacks witnesses ([fixed later](#witnesses))
 
 In each, disks were emptied, and then one replica per group stayed down. Start-up recovery needs replies from half of some group with
 disks that were not lost (witnesses), which is 2 of 3. A replica with a lost disk becomes a witness only at the lock barrier or a later
@@ -133,13 +133,82 @@ A verdict did not identify its list, so one of equal length would have been appl
 
 ## Seeds 300000 to 399999 at 5f30cda
 
-Ten seeds fail, and none is fixed yet.
+Ten seeds failed.
 
-- 319970, 337974, 343110 and 375470 do not resume. They have the symptom of the four earlier stalls and were not traced.
-- 371517 and 386848 resume after 5.08 and 5.02 s. The earlier range had thirteen such seeds.
-- In 358968 and 399984 one member stalls after the groups disagreed about the time. A member that does not submit gets no fresh time
-  report, which is the suspected cause.
-- In 327094 a member still saves an entry every few rounds when the 2 minutes end, probably because its backlog is paced.
-- 323244 violates "decryption". In the trace, the replica gets a decision with its precommits in a recovery reply and then releases shares. The
-  checker counts only precommits that travel as votes. We think that the checker is wrong, but have not changed it: it should verify the
-  certificates inside decisions too.
+| Seeds | Cause |
+| --- | --- |
+| 323244 | A gap in the decryption check |
+| 319970, 337974 | A replica reported ready while its disk still counted as lost |
+| 343110 | No clock floor while the tip is a block that changes the round duration |
+| 358968, 399984, 375470 | Members fell silent after ledger time stepped, and then got no time reports |
+| 371517 | Reconnection, the recovery wait and the wait for a round ran one after another |
+| 386848 | Catch-up dialed three dead replicas in turn |
+| 327094 | Pacing, by the pattern of the attempts: after a power loss the member released about 30 entries at 0.25 a round |
+
+The first guess, that all four stalls lacked witnesses, was right for two.
+
+### The decryption check
+
+In 323244, five replicas sent precommits. The sixth locked, signed its own, completed the quorum and decided in one step. Its fsync failed,
+so it exited without sending anything. The decision was in the page cache, and the restart synced it again before use. It then reached a
+peer in a recovery reply. The certificate was valid, so the product was right, and the check had never seen the sixth precommit.
+
+The check now verifies the certificate of every decision that is sent, with its own hashes, feeds the signatures to the single-vote and
+agreement checks, and requires the decision to survive a restart. With only that change, the seed passes at 5f30cda. A new planted bug, a lock
+that is recovered as a decision, is caught.
+
+### Time without the remedy
+
+The simulator no longer corrects clocks or restarts nodes. A member follows a backward step of over 8 rounds, and sends probes where it
+may not send shares.
+
+- Shares beyond the attempt window are publicly zeros, so a second share for such a round reveals nothing about the first. A restarted member
+  always did this. Rounds that were taken from the mailbox are never used again.
+- The first version never used a round twice, and kept a set of ranges. A member that had submitted through a pause of 78 s was then silent
+  for as long again, and missed the convergence limit.
+- A draft sent zero shares for rounds that the mailbox had closed. Two dishonest groups could have filled a round with known zeros around one
+  writer. Those rounds, and the first after any step, get a probe, which does not count as a participant.
+
+The check of round order had to change with this. After wrong clocks in two groups, a round may now fall within one process, where the remedy's
+restart hid that before. It must stay above the process's attempts, which is new. The planted bug "member ignores renumbered rounds" no
+longer stalls a member, and is caught by the check of probes instead. No other reviewer has checked these changes yet.
+
+### Witnesses
+
+A lost disk counted as lost until the lock barrier, which waited for a candidate, while `/readyz` already told operators to go on. The barrier now
+starts by itself, and readiness waits for it. By reading, a recovery reply also dropped the lost-disk flag one height early, which is fixed.
+
+One case has no solution in the protocol: a new replica with an empty directory looks like a lost disk. The manual now prescribes `store init` for
+a newly generated key. The simulator's operator follows it, and omits the step in half of the cases that the limit on lost disks allows. This narrows the workload.
+
+### The tail of resumption
+
+Ordinary seeds show one failure in tens of thousands, so the experiments used an uncommitted copy with biased schedules. The table has 3,000
+seeds with many outages and partitions, and one replica per group down where possible.
+
+| Variant | p99 | Maximum | Over 4 s | Over 5 s |
+| --- | --- | --- | --- | --- |
+| Before | 4.18 s | 5.28 s | 43 | 3 |
+| Every restart runs the barrier at once, and a lost disk serves only afterwards (rejected) | 4.38 s | 6.18 s | 84 | 7 |
+| Replicas collect shares during recovery | 3.52 s | 4.70 s | 4 | 0 |
+| Also probes before the first time agreement, and an earlier change of catch-up source | 3.38 s | 4.18 s | 3 | 0 |
+
+The last three rows include members' catch-up from responsive replicas. The remaining tail had a configuration change that is decided just after
+recovery, so a second bias made that common:
+
+| Variant | Seeds | p99 | Maximum |
+| --- | --- | --- | --- |
+| With hedged catch-up | 3,000 | 3.92 s | 5.02 s |
+| Redial when a peer's new process is heard (no measurable gain) | 3,000 | 4.00 s | 4.88 s |
+| No blame for the round that a change voids, catch-up at once for an oversized change, and a list from a starting worker, together | 6,000 | 3.86 s | 4.56 s |
+
+A third bias used only long fault periods, which 3% of the seeds have. Four of 10,500 failed, each from another cause, and pacing alone failed none.
+One was the silent member above. These fixes have unit tests, and their gains are unmeasured:
+
+| Resumed after | Cause | Fix |
+| --- | --- | --- |
+| 6.10 s | A removed server accepted a member's old key, so not all groups refused it | A cut-off member with a newer key catches up at once |
+| 5.84 s | Hedging stopped after one pass over the replicas | It continues, with at most as many connections as replicas |
+| 5.12 s | Half-open standbys in three groups each cost a round | The first such failure replaces all idle connections |
+
+The limit of 5 s is not a bound. Reconnection (2 s), the recovery wait (1.8 s), the barrier (0.4 s) and a round after a change (1.5 s) can exceed it together.
