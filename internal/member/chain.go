@@ -60,8 +60,20 @@ type chainState struct {
 func newChain(blocks *store.Store, onChange func()) *chain {
 	c := &chain{store: blocks, repairer: catchup.NewRepairer(blocks), onChange: onChange}
 	tip := blocks.Tip()
-	c.state.Store(&chainState{tip: tip, blockHeight: tip.Height, schedule: admission.NewSchedule(tip.Configuration.Parameters)})
+	c.state.Store(&chainState{tip: tip, blockHeight: tip.Height, schedule: admission.NewSchedule(tip.Configuration.Parameters), drain: loadDrain(blocks)})
 	return c
+}
+
+// loadDrain applies the latest readable headers. Without them, a member that restarts
+// during a pause would be the only one to release its whole backlog at once.
+func loadDrain(blocks *store.Store) (drain admission.Drain) {
+	tip := blocks.Tip()
+	for height := tip.Height - min(tip.Height, admission.HistoryLength) + 1; height <= tip.Height; height++ {
+		if block, err := blocks.ReadBlock(height); err == nil {
+			drain = drain.Append(&block.Header, tip.Configuration.Parameters)
+		}
+	}
+	return drain
 }
 
 func (c *chain) getState() *chainState { return c.state.Load() }
