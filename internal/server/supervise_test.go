@@ -33,3 +33,13 @@ func TestServerWithoutQuorumAsksForBlocksDuringItsGracePeriod(t *testing.T) {
 	testutil.RequireEqual(t, "isReady", h.isReady, true)
 	testutil.RequireEqual(t, "has a block request", h.buildBlockRequest(h.host.Now()) != nil, true)
 }
+
+// A confirmed height from a rolled-back disk would let a restarted member repeat an entry.
+func TestServingReplicaConfirmsNoHeightDuringRecovery(t *testing.T) {
+	h := startAggregator(t, ledgertest.New(ledgertest.Options{}))
+	h.startReplica()
+	h.updateReadiness()
+	status := h.detector.GetStatus(h.identity.Self)
+	testutil.RequireEqual(t, "IsReady", status.IsReady, true)
+	testutil.RequireEqual(t, "DecidedHeight", status.DecidedHeight, liveness.UnknownHeight)
+}

@@ -112,6 +112,10 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 		s.countEventIf(m.Lock != nil, "consensus/lock sent")
 		s.countEventIf(m.Decision != nil, "consensus/decision sent")
 		s.countEventIf(m.HasLostDisk, "consensus/lost disk reported")
+		if m.HasLostDisk && p.server.GetStatus().IsReady {
+			// permitDataLoss and operators rely on readiness.
+			s.reportViolation(PropertyDurability, "%s is ready and reports a lost disk at height %d", p.machine.name, height)
+		}
 		if m.Proposal != nil && m.Prevote != nil {
 			c.recordProposal(height, m.Prevote.ValueHash, m.Proposal.Data)
 		}

@@ -109,6 +109,7 @@ func TestReadyReplicaHasMadeUpForItsLostDisk(t *testing.T) {
 			m.disk = memfs.New(1)
 			s.waitUntil(PropertyProgress, time.Millisecond, func() error { return m.findUnfinishedWork(0) })
 		}
+		testutil.RequireEqual(t, "replicas are ready without a candidate", s.now < endTime, true)
 		stopped := s.stopReplicas(1)
 		s.runUntil(endTime)
 		return stopped
