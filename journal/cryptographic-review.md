@@ -73,3 +73,34 @@ Go 1.26.8 and the module versions in `go.mod`.
 | `simd/archsimd` | The disassembled kernels use only AVX, AVX2 and VAES, or those and AVX-512 F and BW. The feature checks cover them. `VAES()` does not depend on AVX-512, and the 256-bit kernel has no EVEX encoding. |
 
 The sources of the standard AES, GCM, SHA-2, HMAC, HKDF and Ed25519 and of ChaCha20 were not read; only their uses were.
+
+## Review of the changes from 4400126 to d28158b
+
+A language model that wrote none of these commits read them against P1 to P6. Each fix has a regression test.
+
+| Fault | Fix |
+| --- | --- |
+| A worker checked a batch's keys at the release instant. Decrypting 80 entries takes 145 to 183 µs, so the time of the first frame depended on the entry count | It checks when the block or the keys arrive |
+| An empty batch matched its block without a keys message, so after a lost message the kind of frame showed an empty block | It needs the message too |
+| A member that restarted during a pause had no earlier header, and alone released its whole backlog at once. An observer sees who restarted | It loads its last four headers |
+| A connection subtracted a written batch twice from its queued bytes, which moved the bound on its queue | Once |
+| A hedged catch-up connection that answered first was closed at the next poll | It is kept |
+
+Not fixed, and not measured:
+
+- A member that restarts more than three blocks into a drain leaves it.
+- A fast empty response closes a slower hedged connection that has blocks. That delays catch-up.
+
+Checked by reading, with no fault found:
+
+- **View 0.** In `model/consensus.pml` every proposer equivocates and a replica may prevote for either value, which includes its own candidate. Spin was not run again.
+- **Early batches.** A cipher key exists only after the decision and decrypts one ciphertext. Each attempt has a fresh key, so an undecided one stays unreadable and
+  unlinkable. A worker sends keys only if they yield the certified block, so a member cannot blame an honest one. It lists four batches, and a session holds one.
+  `DecryptBatch` had no fuzz target and the encrypted entry no vector; both exist now.
+- **A backward step.** A member can send two shares for one round, but the first was publicly zeros, the second has fresh seeds, and their digests differ.
+  A round that was taken from the mailbox is not repeated, so neither is an attempt.
+- **Pacing, resends, the excused answer and polling** read nothing private. Shared writers never wait for a peer. A pooled payload is released after the store has copied it.
+  The race detector found nothing in the transport, member, worker, server, daemon, table and catch-up tests, or in the batch and failover clusters.
+- **curve25519-voi** accepts only canonical scalars, and the envelope vector is unchanged. In trial decryption the clamped scalar is a multiple of 8 below 8 times
+  the group order, so the product is the identity exactly for a point of small order.
+- **A failed fsync.** The state file and a replica's blocks are read again from the device, and the outbox history is truncated to its committed size.

@@ -41,3 +41,9 @@ three are public library API, and tests use the other three.
 - The pacing tests and the leak check each compute an AUC, of unweighted and of weighted samples.
 - Frame decoders accept any nonzero byte as a true flag, nonzero padding, and CBOR that is not in its shortest form. Hashes
   and signatures cover canonical binary encodings or the received bytes.
+
+## The changes from 4400126 to d28158b
+
+A language model reviewed them. The only added repetition is the unrolled rounds of the two kernels, and every added function has a caller.
+`internal/member/links.go` had gained a second job, the triggers of catch-up, which are now in `catchup.go`. A probe's buffers were erased although they
+were already zeros. The simulator and the adversary tests each compute the consensus hashes themselves, on purpose.

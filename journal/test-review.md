@@ -63,3 +63,25 @@ submission. Two more gaps appeared on reading. Connections from an earlier trial
 four full deliveries' worth of bytes, which a connection without payloads did not reach in a short trial. Now the state carries across trials, and a
 download below 16 KiB must end a frame. `TestSizeCheck` has four valid and nine invalid sequences. Connections that never submit remain unchecked,
 since their headers do not distinguish a standby from catch-up.
+
+## Review of the tests edited from 4400126 to d28158b
+
+A language model that wrote none of these commits checked them. Each planted bug was a `go build -overlay`.
+
+| Check | Planted bug | Verdict |
+| --- | --- | --- |
+| Simulator: decryption | Deciding on prevotes; recovering a lock as a decision; skipping fsync | All caught. Stricter, since it verifies every sent certificate |
+| Simulator: decisions without a proposal | A view-0 value that names no replica | Caught. As strict: the candidate is still compared with its table |
+| Simulator: round order | After a backward step, a member repeats exactly the rounds in which it did not write | **Was weaker: this leak passed.** The check now refuses every round in which the member could attempt, and a new scenario reaches one |
+| Simulator: lost disks | Readiness ignores a lost disk; the barrier waits for a candidate | **Both passed the scenarios written for them.** The limit on faults trusted the product's readiness. A ready replica may now report no lost disk, and both fail |
+| Simulator: convergence | None | The limit is still 120 s, and no restart helps any more |
+| `TestEachDeadProposerCostsOneMessageDelay` | Waiting for a dead proposer | Caught. Its case without a dead proposer moved to a test with exact counts: 2 delays for equal candidates, and 36 for different ones, which took 3 |
+| `TestReplicaVotesAfterItsOwnTimeoutVote` | No vote after a timeout vote | Caught |
+| `becomeProposer` | Locking without a quorum | Caught. `newValue` asserts that the proposer has changed |
+| `withholdFrames` | A member never changes its payload group | Passed, at 4400126 too. A unit test now catches it. The batch test has a case with withheld keys |
+| `test/wire`, sizes | Two batch frames per round, as a size sequence | **Was weaker: batches were unlimited.** At most two may now lack a summary |
+| `test/wire`, planted delay | Its own | Still detected. The new anchor follows `Take`; the old one no longer does |
+| Serving during recovery | A recovering replica reports a decided height of 0, and so confirms heights | **Passed the server's tests and the scenarios.** A unit test now catches it |
+
+With the tighter checks, 1,000 seeds and the wire test pass. One narrowing remains: the simulator no longer adds an uninitialized replica
+while both other groups have a lost disk. Progress is not promised there, but agreement is, which is left to `TestRandomFaults`.
