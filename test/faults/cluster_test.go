@@ -4,11 +4,9 @@ package faults
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,7 +17,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/admin"
 	"meridian.example/meridian/internal/devnet"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -149,28 +146,13 @@ func (h *harness) superviseNodes(ctx context.Context) {
 	}
 }
 
-var adminClient = &http.Client{Timeout: time.Second, Transport: &http.Transport{}}
-
-// fetchReadyStatus returns the status of a replica, or an error unless it is ready.
-func fetchReadyStatus(n *node) (status admin.Status, err error) {
-	response, err := adminClient.Get("http://" + n.server.Addresses.Admin + "/v1/status")
-	if err != nil {
-		return status, err
-	}
-	defer response.Body.Close()
-	if err = json.NewDecoder(response.Body).Decode(&status); err == nil && !status.IsReady {
-		err = fmt.Errorf("%s is not ready: %+v", n.Name, status)
-	}
-	return status, err
-}
-
 // waitForBlock reports whether a replica's height grew within timeout.
 func (h *harness) waitForBlock(timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(h.t.Context(), timeout)
 	defer cancel()
 	fetchHeight := func() (height uint64) {
 		for _, n := range h.replicas {
-			status, _ := fetchReadyStatus(n) // A replica that is not ready also reports its height.
+			status, _ := workload.FetchReadyStatus(n.server.Addresses.Admin) // A replica that is not ready also reports its height.
 			height = max(height, status.Height)
 		}
 		return height
@@ -213,7 +195,7 @@ func (h *harness) verifyRecovery() {
 }
 
 func (h *harness) verifyServer(n *node, finalHeight uint64) error {
-	status, err := fetchReadyStatus(n)
+	status, err := workload.FetchReadyStatus(n.server.Addresses.Admin)
 	if err != nil || slices.Contains(h.workers, n) {
 		return err
 	}

@@ -33,7 +33,7 @@ func (f *fault) damageDisks(kind history.Kind, damage func(directory string) err
 	for _, n := range f.targets {
 		if isReplica && !f.t.Failed() {
 			f.reportError(workload.RetryUntilDone(f.t.Context(), progressTimeout, func() (uint64, error) {
-				_, err := fetchReadyStatus(n)
+				_, err := workload.FetchReadyStatus(n.server.Addresses.Admin)
 				return 0, err
 			}))
 		}

@@ -142,13 +142,16 @@ func (c *checker) checkTips() {
 	for height, block := range c.blocks {
 		hashes[height] = block.Hash
 	}
-	for _, event := range c.events[KindTip] {
+	for _, event := range slices.Concat(c.events[KindTip], c.events[KindReplicaTip]) {
 		tip := event.Tip
 		if hash, exists := hashes[tip.Height]; !exists {
 			hashes[tip.Height] = tip.Hash
 		} else if hash != tip.Hash {
 			c.reportViolation(RuleFork, "%s reports hash %s at height %d, expected %s", event.Node, tip.Hash, tip.Height, hash)
 		}
+	}
+	for _, event := range c.events[KindTip] {
+		tip := event.Tip
 		if earlier := latest[event.Node]; earlier != nil && tip.Height < earlier.Tip.Height && !c.mayRegress(earlier, event) {
 			c.reportViolation(RuleRetracted, "the height of %s fell from %d to %d", event.Node, earlier.Tip.Height, tip.Height)
 		}
@@ -166,6 +169,12 @@ func (c *checker) checkProofs() {
 		}
 		if r := c.requestsByKey[event.Key]; r == nil || r.id != event.Receipt.EntryID {
 			c.reportViolation(RuleReceipt, "receipt of %s proves another entry, %s", event.Key, event.Receipt.EntryID)
+		}
+		switch proof := event.Receipt.Authorship; {
+		case event.Statement == "" && proof != nil:
+			c.reportViolation(RuleLinkable, "the plain receipt of %s names %s", event.Key, proof.MemberName)
+		case event.Statement != "" && (proof == nil || proof.MemberName != event.Node || proof.Statement != event.Statement):
+			c.reportViolation(RuleReceipt, "receipt of %s has authorship %+v, expected member %s and statement %q", event.Key, proof, event.Node, event.Statement)
 		}
 		c.checkHeader(event.Node, event.Receipt.Checkpoint.Header)
 	}

@@ -31,6 +31,12 @@ const (
 	RuleReceipt      Rule = "receipt"
 	RuleInbox        Rule = "inbox"
 	RuleDisclosed    Rule = "disclosed"
+	RuleLinkable     Rule = "linkable"
+	RuleTraffic      Rule = "traffic"
+	RuleAllowance    Rule = "allowance"
+	RuleQuorum       Rule = "quorum"
+	RuleAlarm        Rule = "alarm"
+	RuleStale        Rule = "stale"
 	RuleFailure      Rule = "failure"
 	RuleProgress     Rule = "progress"
 	RuleIncomplete   Rule = "incomplete"
@@ -40,16 +46,23 @@ const maxExampleCount = 5
 
 // Report is the result of Check.
 type Report struct {
-	EventCounts     map[Kind]int   `json:"event_counts"`
-	FaultCounts     map[string]int `json:"fault_counts"`
-	BlockCount      int            `json:"block_count"`
-	VoidRoundCount  uint64         `json:"void_round_count"`
-	MaxRoundGap     uint64         `json:"max_round_gap"`
-	EntryCount      int            `json:"entry_count"`
-	RecordCount     int            `json:"sealed_record_count"`
-	ChangeCount     int            `json:"configuration_change_count"`
-	OrderedPairs    int            `json:"overlapping_ordered_pairs"`
-	ViolationCounts map[Rule]int   `json:"violation_counts"`
+	EventCounts    map[Kind]int   `json:"event_counts"`
+	FaultCounts    map[string]int `json:"fault_counts"`
+	BlockCount     int            `json:"block_count"`
+	VoidRoundCount uint64         `json:"void_round_count"`
+	MaxRoundGap    uint64         `json:"max_round_gap"`
+	EntryCount     int            `json:"entry_count"`
+	RecordCount    int            `json:"sealed_record_count"`
+	ChangeCount    int            `json:"configuration_change_count"`
+	OrderedPairs   int            `json:"overlapping_ordered_pairs"`
+	DecoyCount     int            `json:"decoy_count"`
+	// WritingRoundCount and IdleRoundCount count the pairs of a member and a round,
+	// with and without its entries, whose upload sizes were compared.
+	WritingRoundCount int `json:"writing_round_count"`
+	IdleRoundCount    int `json:"idle_round_count"`
+	// StalledSampleCount counts the health samples that had to show an alarm.
+	StalledSampleCount int          `json:"stalled_sample_count"`
+	ViolationCounts    map[Rule]int `json:"violation_counts"`
 	// Examples describes the first violations of each rule.
 	Examples []string `json:"examples,omitempty"`
 }
@@ -111,6 +124,11 @@ func Check(genesis *ledger.Genesis, events []Event) *Report {
 	c.checkOrder()
 	c.checkProofs()
 	c.checkInboxes()
+	c.checkUnlinkability()
+	c.checkTraffic(c.checkAllowances())
+	c.checkQuorumLosses()
+	c.checkAlarms()
+	c.checkReplicaHeights()
 	c.checkCompletion()
 	return &c.Report
 }
@@ -139,19 +157,19 @@ func (c *checker) checkCompletion() {
 	for _, event := range c.events[KindFailure] {
 		c.reportViolation(RuleFailure, "%s: %s", event.Node, event.Error)
 	}
-	lastRequestTimes := map[string]int64{}
-	for _, event := range c.events[KindRequest] {
-		lastRequestTimes[event.Node] = event.EndTime
+	lastEventTimes := map[string]int64{}
+	for _, event := range slices.Concat(c.events[KindRequest], c.events[KindReplicaTip]) {
+		lastEventTimes[event.Node] = event.EndTime
 	}
 	for _, event := range c.events[KindFinal] {
 		if event.Error != "" {
 			c.reportViolation(RuleProgress, "%s did not recover: %s", event.Node, event.Error)
 		}
-		if event.EndTime >= lastRequestTimes[event.Node] {
-			delete(lastRequestTimes, event.Node)
+		if event.EndTime >= lastEventTimes[event.Node] {
+			delete(lastEventTimes, event.Node)
 		}
 	}
-	for _, node := range slices.Sorted(maps.Keys(lastRequestTimes)) {
+	for _, node := range slices.Sorted(maps.Keys(lastEventTimes)) {
 		c.reportViolation(RuleIncomplete, "the history of %s has no final event", node)
 	}
 	if c.EntryCount == 0 {

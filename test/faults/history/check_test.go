@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/client"
@@ -24,7 +25,15 @@ type scenario struct {
 
 var validBlocks = [][]string{{"a", "r"}, {"b", "r2"}, {"s"}}
 
-func getID(payload string) ledger.Hash { return ledgertest.NewEntry(payload).ID() }
+// newEntry pads the entries of sealed records to the full size.
+func newEntry(payload string) ledger.Entry {
+	if payload[0] == 'r' || payload[0] == 's' {
+		payload += strings.Repeat(" ", ledger.MaxPayloadSize-len(payload))
+	}
+	return ledgertest.NewEntry(payload)
+}
+
+func getID(payload string) ledger.Hash { return newEntry(payload).ID() }
 
 func (s *scenario) addEvent(event Event) {
 	event.StartTime = int64(10 * len(s.events))
@@ -79,7 +88,7 @@ func newScenario(blocks [][]string) *scenario {
 	for _, payloads := range blocks {
 		var entries []ledger.Entry
 		for _, payload := range payloads {
-			entries = append(entries, ledgertest.NewEntry(payload))
+			entries = append(entries, newEntry(payload))
 		}
 		s.chain.AppendBlock(entries...)
 	}

@@ -17,14 +17,18 @@ const (
 	// KindRequest precedes the first transmission of Request under Key.
 	KindRequest Kind = "request"
 	// KindResponse is the outcome of one transmission of Key: Status, or Error.
+	// The responses of one batch have the same nonzero Stream.
 	KindResponse Kind = "response"
 	// KindStatus is the Status that a poll returned for Key.
 	KindStatus Kind = "status"
 	// KindBlock is the next Block of the reader Stream, which began at FromHeight.
 	KindBlock Kind = "block"
-	// KindTip is a node's Tip.
+	// KindTip is a node's Tip and, optionally, its Health just before.
 	KindTip Kind = "tip"
-	// KindReceipt is the Receipt that a node returned for Key.
+	// KindReplicaTip is the Tip of a replica that reported itself ready.
+	KindReplicaTip Kind = "replica_tip"
+	// KindReceipt is the Receipt that a node returned for Key. With a Statement, the
+	// client requested a proof of authorship.
 	KindReceipt Kind = "receipt"
 	// KindCheckpoint is a node's Checkpoint, which shows the configuration changes.
 	KindCheckpoint Kind = "checkpoint"
@@ -34,6 +38,9 @@ const (
 	KindLedgerLoss Kind = "ledger_loss"
 	// KindOutboxLoss declares that the node may have an empty or old disk.
 	KindOutboxLoss Kind = "outbox_loss"
+	// KindQuorumLoss declares that no quorum could communicate from StartTime to
+	// EndTime. It needs all clocks to be within one round of ledger time.
+	KindQuorumLoss Kind = "quorum_loss"
 	// KindFault names an injected Fault and its Duration. It exempts nothing.
 	KindFault Kind = "fault"
 	// KindFailure is an Error that no fault justifies, such as a panic.
@@ -46,8 +53,8 @@ const (
 type Event struct {
 	Kind Kind   `json:"kind"`
 	Node string `json:"node"`
-	// StartTime and EndTime, in Unix nanoseconds, enclose the operation. Only
-	// times of one node are compared, so machines need no common clock.
+	// StartTime and EndTime, in Unix nanoseconds, enclose the operation. Except for
+	// KindQuorumLoss, only times of one node are compared.
 	StartTime int64 `json:"start_time"`
 	EndTime   int64 `json:"end_time"`
 
@@ -61,6 +68,8 @@ type Event struct {
 	FromHeight    uint64              `json:"from_height,omitempty"`
 	Block         *client.Block       `json:"block,omitempty"`
 	Tip           *client.Status      `json:"tip,omitempty"`
+	Health        *client.Health      `json:"health,omitempty"`
+	Statement     string              `json:"statement,omitempty"`
 	Receipt       *ledger.Receipt     `json:"receipt,omitempty"`
 	Checkpoint    *ledger.Checkpoint  `json:"checkpoint,omitempty"`
 	Records       []Record            `json:"records,omitempty"`
@@ -72,10 +81,12 @@ type Event struct {
 // Request describes an entry or, with Recipients, a sealed record. No two
 // requests have the same body.
 type Request struct {
-	OrderingKey string      `json:"ordering_key"`
-	Recipients  []string    `json:"recipients,omitempty"`
-	BodySize    int         `json:"body_size"`
-	BodyHash    ledger.Hash `json:"body_hash"`
+	OrderingKey string   `json:"ordering_key"`
+	Recipients  []string `json:"recipients,omitempty"`
+	BodySize    int      `json:"body_size"`
+	// BodyPrefix is the start of a sealed record's body.
+	BodyPrefix []byte      `json:"body_prefix,omitempty"`
+	BodyHash   ledger.Hash `json:"body_hash"`
 }
 
 // Record describes a record of an inbox page.

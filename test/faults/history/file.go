@@ -134,13 +134,13 @@ func (e *Event) isWellFormed() bool {
 		return e.Status != nil
 	case KindBlock:
 		return e.Block != nil
-	case KindTip:
+	case KindTip, KindReplicaTip:
 		return e.Tip != nil
 	case KindReceipt:
 		return e.Receipt != nil
 	case KindCheckpoint:
 		return e.Checkpoint != nil
-	case KindResponse, KindInbox, KindLedgerLoss, KindOutboxLoss, KindFault, KindFailure, KindFinal:
+	case KindResponse, KindInbox, KindLedgerLoss, KindOutboxLoss, KindQuorumLoss, KindFault, KindFailure, KindFinal:
 		return true
 	}
 	return false

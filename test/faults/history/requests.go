@@ -21,11 +21,14 @@ type request struct {
 	observations []*Event
 	id           ledger.Hash
 	entryIDs     []ledger.Hash
+	positions    []position // of the entries that the ledger has
 	// isSaved reports that the ledger has all entries, from first to last.
 	isSaved     bool
 	first, last position
 	// The times of the first acknowledgment and first saved status, or MaxInt64.
 	acknowledgedTime, savedTime int64
+	// batch identifies the first acknowledged batch that had the request, or is 0.
+	batch int64
 }
 
 func (r *request) isSealed() bool { return len(r.Request.Recipients) > 0 }
@@ -42,7 +45,7 @@ func (c *checker) loadRequests() {
 		case r == nil:
 			c.reportViolation(RuleIncomplete, "key %s has no request event", event.Key)
 		case event.Status != nil:
-			r.observations = append(r.observations, event)
+			r.observations, r.batch = append(r.observations, event), cmp.Or(r.batch, event.Stream)
 			c.checkIdentity(r, event.Status.ID, event.Status.EntryIDs)
 		case event.StatusCode == http.StatusConflict:
 			c.reportViolation(RuleIdempotency, "an unchanged repetition of %s was refused: %s", r.Key, event.Error)
@@ -81,8 +84,14 @@ func (c *checker) checkRequests() {
 		}
 		areAllIDsKnown = areAllIDsKnown && (!r.isSealed() || len(r.entryIDs) > 0)
 	}
-	if areAllIDsKnown && len(c.tips[len(c.tips)-1].Configuration.Members) < minDecoyRosterSize {
-		for _, location := range slices.SortedFunc(maps.Values(unclaimed), comparePositions) {
+	if !areAllIDsKnown {
+		return
+	}
+	hasDecoys := len(c.tips[len(c.tips)-1].Configuration.Members) >= minDecoyRosterSize
+	for _, location := range slices.SortedFunc(maps.Values(unclaimed), comparePositions) {
+		if hasDecoys && len(c.blocks[location.height].Entries[location.index].Payload) == ledger.MaxPayloadSize {
+			c.DecoyCount++
+		} else {
 			c.reportViolation(RuleForeign, "no recorded client submitted the entry at %+v", location)
 		}
 	}
@@ -99,14 +108,13 @@ func (c *checker) locateRequest(r *request) {
 		}
 		r.entryIDs = []ledger.Hash{r.id}
 	}
-	var positions []position
 	for _, id := range r.entryIDs {
 		if location, exists := c.idPositions[id]; exists {
-			positions = append(positions, location)
+			r.positions = append(r.positions, location)
 		}
 	}
-	if r.isSaved = len(positions) > 0 && len(positions) == len(r.entryIDs); r.isSaved {
-		r.first, r.last = slices.MinFunc(positions, comparePositions), slices.MaxFunc(positions, comparePositions)
+	if r.isSaved = len(r.positions) > 0 && len(r.positions) == len(r.entryIDs); r.isSaved {
+		r.first, r.last = slices.MinFunc(r.positions, comparePositions), slices.MaxFunc(r.positions, comparePositions)
 	}
 }
 
@@ -145,8 +153,8 @@ func (c *checker) checkSavedPosition(r *request, status *client.EntryStatus) {
 }
 
 // checkOrder compares each request with those of its ordering key that were
-// acknowledged before it was sent. A request that may have been lost with its
-// outbox before it was saved constrains no later one.
+// acknowledged before it was sent, or precede it in its batch. A request that may
+// have been lost with its outbox before it was saved constrains no later one.
 func (c *checker) checkOrder() {
 	queues := map[[2]string][]*request{}
 	for _, r := range c.requests {
@@ -155,7 +163,7 @@ func (c *checker) checkOrder() {
 		}
 		queue := [2]string{r.Node, r.Request.OrderingKey}
 		for _, earlier := range queues[queue] {
-			if earlier.acknowledgedTime > r.StartTime {
+			if earlier.acknowledgedTime > r.StartTime && (r.batch == 0 || r.batch != earlier.batch) {
 				continue
 			}
 			if earlier.savedTime > r.StartTime {

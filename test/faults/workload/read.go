@@ -14,6 +14,9 @@ import (
 	"meridian.example/meridian/test/faults/history"
 )
 
+// trafficRoundCount is the number of rounds whose traffic a recorded health keeps.
+const trafficRoundCount = 4
+
 // followEvents records one connection's events. It parses them itself, because
 // client.StreamBlocks could hide a gap by reconnecting.
 func (d *driver) followEvents(ctx context.Context) error {
@@ -71,6 +74,25 @@ func (d *driver) readBlocks(ctx context.Context, nextHeight, lastHeight uint64) 
 	return nextHeight, nil
 }
 
+// readTip records the tip and, once per round, the health.
+func (d *driver) readTip(ctx context.Context) error {
+	health, _, err := callAPI(ctx, d, d.member.Client.GetHealth)
+	if err != nil {
+		return err
+	}
+	tip, startTime, err := callAPI(ctx, d, d.member.Client.GetStatus)
+	if err != nil {
+		return err
+	}
+	event := history.Event{Kind: history.KindTip, StartTime: startTime, Tip: &tip}
+	if health.Round != d.healthRound {
+		health.Traffic = health.Traffic[max(0, len(health.Traffic)-trafficRoundCount):]
+		d.healthRound, event.Health = health.Round, &health
+	}
+	d.recordEvent(event)
+	return nil
+}
+
 func (d *driver) readCheckpoint(ctx context.Context) (height uint64, err error) {
 	checkpoint, startTime, err := callAPI(ctx, d, d.member.Client.GetCheckpoint)
 	if err != nil {
@@ -80,12 +102,16 @@ func (d *driver) readCheckpoint(ctx context.Context) (height uint64, err error) 
 	return checkpoint.Header.Height, nil
 }
 
-func (d *driver) readReceipt(ctx context.Context, r *request) error {
+// readReceipt records a plain receipt or, with a statement, a proof of authorship.
+func (d *driver) readReceipt(ctx context.Context, r *request, statement string) error {
 	receipt, startTime, err := callAPI(ctx, d, func(ctx context.Context) (*ledger.Receipt, error) {
+		if statement != "" {
+			return d.member.Client.ProveAuthorship(ctx, d.listIDs(r)[0], statement)
+		}
 		return d.member.Client.GetReceipt(ctx, d.listIDs(r)[0])
 	})
 	if err == nil {
-		d.recordEvent(history.Event{Kind: history.KindReceipt, StartTime: startTime, Key: r.key, Receipt: receipt})
+		d.recordEvent(history.Event{Kind: history.KindReceipt, StartTime: startTime, Key: r.key, Receipt: receipt, Statement: statement})
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/faults/history"
 )
 
@@ -26,7 +27,9 @@ type Options struct {
 	Layout *devnet.Layout
 	// Members are the members to drive. Only their Index and API fields are used.
 	Members []*devnet.Member
-	History *history.Writer
+	// Replicas are the replicas whose admin endpoints are polled.
+	Replicas []ledger.ServerID
+	History  *history.Writer
 	// PreviousEvents are those of an interrupted run, whose requests Run completes.
 	PreviousEvents []history.Event
 	// Rate is the number of entries per second of all of the layout's API members.
@@ -46,6 +49,8 @@ type driver struct {
 	name   string
 	// streamHeight is the last height that the event stream delivered.
 	streamHeight atomic.Uint64
+	// healthRound is the round of the last recorded health, and belongs to pollMember.
+	healthRound uint64
 
 	mutex    sync.Mutex
 	requests []*request
@@ -54,11 +59,14 @@ type driver struct {
 // Run offers the load until loadEnd is closed. It then waits until all requests
 // are saved, and reads each member's statuses, ledger and inbox again.
 func Run(ctx context.Context, options Options, loadEnd <-chan struct{}) error {
-	failures := make([]error, len(options.Members))
+	failures := make([]error, len(options.Members)+len(options.Replicas))
 	var tasks sync.WaitGroup
 	for index, member := range options.Members {
 		d := &driver{Options: options, member: member, name: options.getMemberName(member.Index)}
 		tasks.Go(func() { failures[index] = d.driveMember(ctx, loadEnd) })
+	}
+	for index, id := range options.Replicas {
+		tasks.Go(func() { failures[len(options.Members)+index] = options.watchReplica(ctx, id, loadEnd) })
 	}
 	tasks.Wait()
 	return errors.Join(failures...)
@@ -68,12 +76,22 @@ func (o Options) getMemberName(index int) string {
 	return o.Layout.Genesis.Configuration.Members[index].Name
 }
 
-func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error {
+// restoreRequests also restores the statuses: repeating an acknowledged request
+// instead of polling it would conceal that the node has lost it.
+func (d *driver) restoreRequests() {
+	requestsByKey := map[string]*request{}
 	for _, event := range d.PreviousEvents {
 		if event.Kind == history.KindRequest && event.Node == d.name {
-			d.requests = append(d.requests, &request{Request: *event.Request, key: event.Key, isRecorded: true})
+			r := &request{Request: *event.Request, key: event.Key, isRecorded: true}
+			d.requests, requestsByKey[r.key] = append(d.requests, r), r
+		} else if r := requestsByKey[event.Key]; r != nil && event.Status != nil {
+			r.status = *event.Status
 		}
 	}
+}
+
+func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error {
+	d.restoreRequests()
 	d.recordOutage(0, errors.New("the recorder was not running"))
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
@@ -97,11 +115,16 @@ func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error
 	err := d.completeHistory(ctx)
 	cancel()
 	tasks.Wait()
-	final := history.Event{Kind: history.KindFinal}
+	return d.recordFinal(d.name, err)
+}
+
+// recordFinal ends the history of node, and returns err with the node's name.
+func (o Options) recordFinal(node string, err error) error {
+	final := history.Event{Kind: history.KindFinal, Node: node}
 	if err != nil {
-		final.Error, err = err.Error(), fmt.Errorf("%s: %w", d.name, err)
+		final.Error, err = err.Error(), fmt.Errorf("%s: %w", node, err)
 	}
-	d.recordEvent(final)
+	o.History.Append(final)
 	return err
 }
 

@@ -14,9 +14,11 @@ import (
 
 const (
 	senderCount      = 3 // concurrent submitters per member
+	batchSender      = 0 // the submitter that uses batch requests
 	orderingKeyCount = 32
 	// sealedShare of the requests are sealed records of 1 to 3 entries.
 	sealedShare       = 0.1
+	minRecordSize     = 16
 	maxRecordSize     = 2400
 	entriesPerRequest = 1 + sealedShare
 	// Member i has the weight 1/(i+rankOffset). At 40 entries a second, that keeps
@@ -76,7 +78,8 @@ func (d *driver) generateRequests(ctx context.Context, loadEnd <-chan struct{}) 
 		r := &request{key: fmt.Sprintf("%s/%x/%d", d.name, runID, len(d.requests))}
 		r.OrderingKey, r.BodySize = fmt.Sprint(random.IntN(orderingKeyCount)), ledger.MaxPayloadSize
 		if random.Float64() < sealedShare {
-			r.BodySize = 16 + random.IntN(maxRecordSize-16)
+			r.BodySize = minRecordSize + random.IntN(maxRecordSize-minRecordSize)
+			r.BodyPrefix = r.deriveBody()[:minRecordSize]
 			for _, index := range random.Perm(memberCount)[:min(memberCount, 1+random.IntN(3))] {
 				r.Recipients = append(r.Recipients, d.getMemberName(index))
 			}
@@ -91,13 +94,14 @@ func (d *driver) generateRequests(ctx context.Context, loadEnd <-chan struct{}) 
 // sendRequests submits the unacknowledged requests of the sender's ordering keys,
 // oldest first, until one fails.
 func (d *driver) sendRequests(ctx context.Context, sender int) error {
-	for _, r := range d.selectRequests(func(r *request) bool {
+	pending := d.selectRequests(func(r *request) bool {
 		return !r.isAcknowledged() && int(history.HashBody([]byte(r.OrderingKey))[0])%senderCount == sender
-	}) {
-		if !r.isRecorded {
-			r.isRecorded = true
-			d.recordEvent(history.Event{Kind: history.KindRequest, Key: r.key, Request: &r.Request})
-		}
+	})
+	if sender == batchSender && len(pending) > 0 {
+		return d.submitBatch(ctx, pending[:min(len(pending), client.MaxBatchItemCount)])
+	}
+	for _, r := range pending {
+		d.recordRequest(r)
 		if err := d.submitRequest(ctx, r); err != nil {
 			return err
 		}
@@ -105,19 +109,62 @@ func (d *driver) sendRequests(ctx context.Context, sender int) error {
 	return nil
 }
 
+func (d *driver) recordRequest(r *request) {
+	if !r.isRecorded {
+		r.isRecorded = true
+		d.recordEvent(history.Event{Kind: history.KindRequest, Key: r.key, Request: &r.Request})
+	}
+}
+
+func (r *request) buildSubmission() client.Submission {
+	return client.Submission{Payload: r.deriveBody(), Recipients: r.Recipients, IdempotencyKey: r.key, OrderingKey: r.OrderingKey}
+}
+
 func (d *driver) submitRequest(ctx context.Context, r *request) error {
 	status, startTime, err := callAPI(ctx, d, func(ctx context.Context) (client.EntryStatus, error) {
-		return d.member.Client.Submit(ctx, client.Submission{Payload: r.deriveBody(), Recipients: r.Recipients, IdempotencyKey: r.key, OrderingKey: r.OrderingKey})
+		return d.member.Client.Submit(ctx, r.buildSubmission())
 	})
-	event := history.Event{Kind: history.KindResponse, StartTime: startTime, Key: r.key, Status: &status}
-	if err != nil {
-		event.Status, event.StatusCode, event.Error = nil, client.GetStatusCode(err), err.Error()
-	}
-	d.recordEvent(event)
-	if err == nil {
-		d.swapStatus(r, status)
-	}
+	d.recordResponses(history.Event{StartTime: startTime}, []*request{r}, []client.EntryStatus{status}, err)
 	return err
+}
+
+func (d *driver) submitBatch(ctx context.Context, requests []*request) error {
+	var submissions []client.Submission
+	for _, r := range requests {
+		d.recordRequest(r)
+		submissions = append(submissions, r.buildSubmission())
+	}
+	statuses, startTime, err := callAPI(ctx, d, func(ctx context.Context) ([]client.EntryStatus, error) {
+		return d.member.Client.SubmitBatch(ctx, submissions)
+	})
+	d.recordResponses(history.Event{StartTime: startTime, Stream: startTime}, requests, statuses, err)
+	return err
+}
+
+// recordResponses records a copy of event for each request, with err or its status.
+func (d *driver) recordResponses(event history.Event, requests []*request, statuses []client.EntryStatus, err error) {
+	if err == nil && !d.checkStatusCount(statuses, requests) {
+		return
+	}
+	for index, r := range requests {
+		event.Kind, event.Key = history.KindResponse, r.key
+		if err != nil {
+			event.StatusCode, event.Error = client.GetStatusCode(err), err.Error()
+			d.recordEvent(event)
+			continue
+		}
+		event.Status = &statuses[index]
+		d.recordEvent(event)
+		d.swapStatus(r, statuses[index])
+	}
+}
+
+// checkStatusCount records a failure and returns false unless each request has a status.
+func (d *driver) checkStatusCount(statuses []client.EntryStatus, requests []*request) bool {
+	if len(statuses) != len(requests) {
+		d.recordEvent(history.Event{Kind: history.KindFailure, Error: fmt.Sprintf("%d statuses for %d requests", len(statuses), len(requests))})
+	}
+	return len(statuses) == len(requests)
 }
 
 func (d *driver) swapStatus(r *request, status client.EntryStatus) (previous client.EntryStatus) {
@@ -137,13 +184,11 @@ func (d *driver) listIDs(requests ...*request) (ids []ledger.Hash) {
 }
 
 // pollMember reads the tip and the statuses of all pending and some saved requests.
-// At random it also repeats a saved request or fetches its receipt.
+// At random it also repeats a saved request or fetches a receipt for it.
 func (d *driver) pollMember(ctx context.Context, random *rand.Rand) error {
-	tip, startTime, err := callAPI(ctx, d, d.member.Client.GetStatus)
-	if err != nil {
+	if err := d.readTip(ctx); err != nil {
 		return err
 	}
-	d.recordEvent(history.Event{Kind: history.KindTip, StartTime: startTime, Tip: &tip})
 	polled := d.selectRequests(func(r *request) bool { return r.isAcknowledged() && r.status.State != client.StateSaved })
 	saved := d.selectRequests(func(r *request) bool { return r.status.State == client.StateSaved })
 	if len(saved) == 0 {
@@ -158,7 +203,9 @@ func (d *driver) pollMember(ctx context.Context, random *rand.Rand) error {
 	case 0:
 		return d.submitRequest(ctx, sample)
 	case 1:
-		return d.readReceipt(ctx, sample)
+		return d.readReceipt(ctx, sample, "")
+	case 2:
+		return d.readReceipt(ctx, sample, sample.key)
 	}
 	return nil
 }
@@ -172,8 +219,7 @@ func (d *driver) pollStatuses(ctx context.Context, requests []*request) error {
 		if err != nil {
 			return err
 		}
-		if len(statuses) != len(batch) {
-			d.recordEvent(history.Event{Kind: history.KindFailure, Error: fmt.Sprintf("%d statuses for %d IDs", len(statuses), len(batch))})
+		if !d.checkStatusCount(statuses, batch) {
 			continue
 		}
 		for index, status := range statuses {

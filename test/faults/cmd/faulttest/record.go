@@ -18,7 +18,7 @@ import (
 )
 
 func newRecordCommand() *cobra.Command {
-	command := &cobra.Command{Use: "record [MEMBER...]", Short: "Drive the APIs of members on this machine and write a history file"}
+	command := &cobra.Command{Use: "record [NODE...]", Short: "Drive the members and poll the replicas on this machine, and write a history file"}
 	flags, options := command.Flags(), workload.Options{}
 	path := flags.String("history", "history.jsonl", "history file; an existing one resumes")
 	duration := flags.Duration("duration", time.Minute, "duration of the load")
@@ -36,10 +36,14 @@ func newRecordCommand() *cobra.Command {
 		}
 		replica, err := findServer(layout, *changeReplica)
 		if err != nil && (*changeReplica != "" || len(names) == 0) {
-			return fmt.Errorf("expected members or a valid --change-replica: %w", err)
+			return fmt.Errorf("expected nodes or a valid --change-replica: %w", err)
 		}
 		options.Layout = layout
 		for _, name := range names {
+			if id, err := findServer(layout, name); err == nil && layout.Genesis.Configuration.IsReplica(id) {
+				options.Replicas = append(options.Replicas, id)
+				continue
+			}
 			member, err := loadMember(layout, name)
 			if err != nil {
 				return err

@@ -1,0 +1,57 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/client"
+)
+
+// alarmRoundCount is the number of rounds without progress after which a member
+// must show an alarm.
+const alarmRoundCount = 10
+
+// checkQuorumLosses requires that no node has, before a quorum returns, the block
+// of a round that began after it was lost. One round at each end allows for clock error.
+func (c *checker) checkQuorumLosses() {
+	tips := slices.Concat(c.events[KindTip], c.events[KindReplicaTip])
+	for _, loss := range c.events[KindQuorumLoss] {
+		for _, event := range tips {
+			configuration := c.getConfiguration(event.Tip.Height)
+			lastRound := configuration.RoundAt(time.Unix(0, loss.StartTime)) + 1
+			if event.Tip.Round > lastRound && event.EndTime < loss.EndTime-int64(configuration.Parameters.RoundDuration) {
+				c.reportViolation(RuleQuorum, "%s has a block of round %d without a quorum since round %d", event.Node, event.Tip.Round, lastRound)
+			}
+		}
+	}
+}
+
+// checkAlarms requires an alarm from a member that submits without a block or an acceptance.
+func (c *checker) checkAlarms() {
+	stallStarts, sentRoundCounts := map[string]*Event{}, map[string]uint64{}
+	for _, event := range c.listHealthSamples() {
+		start, health := stallStarts[event.Node], event.Health
+		hasRestarted := health.SentRoundCount < sentRoundCounts[event.Node]
+		sentRoundCounts[event.Node] = health.SentRoundCount
+		if start == nil || hasRestarted || event.Tip.Height != start.Tip.Height ||
+			slices.ContainsFunc(health.Traffic, func(traffic client.RoundTraffic) bool { return traffic.IsAccepted }) {
+			stallStarts[event.Node] = event
+		} else if count := health.SentRoundCount - start.Health.SentRoundCount; count >= alarmRoundCount {
+			if c.StalledSampleCount++; len(health.Alarms) == 0 {
+				c.reportViolation(RuleAlarm, "%s has no alarm after %d rounds at height %d", event.Node, count, event.Tip.Height)
+			}
+		}
+	}
+}
+
+// checkReplicaHeights requires that a replica catches up before it is ready, whatever
+// happened to its disk. It may have been the only holder of its last certificate.
+func (c *checker) checkReplicaHeights() {
+	maxHeights := map[string]uint64{}
+	for _, event := range c.events[KindReplicaTip] {
+		if event.Tip.Height+1 < maxHeights[event.Node] {
+			c.reportViolation(RuleStale, "%s is ready at height %d after height %d", event.Node, event.Tip.Height, maxHeights[event.Node])
+		}
+		maxHeights[event.Node] = max(maxHeights[event.Node], event.Tip.Height)
+	}
+}

@@ -1,0 +1,105 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/ledger"
+)
+
+func (s *scenario) getTip(height int) *client.Status {
+	header := s.chain.Blocks[height-1].Header
+	return &client.Status{Height: header.Height, Round: header.Round, Hash: header.Hash()}
+}
+
+func (s *scenario) addHealth(health client.Health) {
+	s.addEvent(Event{Kind: KindTip, Node: author, Tip: s.getTip(3), Health: &health})
+}
+
+func addUpload(size int, isAccepted bool) func(*scenario) {
+	return func(s *scenario) {
+		s.addHealth(client.Health{Traffic: []client.RoundTraffic{{Round: 1, UploadBytes: 300, IsAccepted: true}, {Round: 2, UploadBytes: size, IsAccepted: isAccepted}}})
+	}
+}
+
+func addStall(roundCount uint64, alarms ...client.Alarm) func(*scenario) {
+	return func(s *scenario) {
+		s.addHealth(client.Health{})
+		s.addHealth(client.Health{SentRoundCount: roundCount, Alarms: alarms})
+	}
+}
+
+// addQuorumLoss declares a loss between two rounds, and a tip of round 3 in round 5.
+func addQuorumLoss(startRound, endRound uint64) func(*scenario) {
+	return func(s *scenario) {
+		getTime := func(round uint64) int64 { return s.chain.Genesis.Configuration.RoundStart(round).UnixNano() }
+		s.events = append(s.events,
+			Event{Kind: KindQuorumLoss, StartTime: getTime(startRound), EndTime: getTime(endRound)},
+			Event{Kind: KindTip, Node: recipient, EndTime: getTime(5), Tip: s.getTip(3)})
+		s.findEvent(KindTip, 0).Kind = KindFault
+	}
+}
+
+func restartReplica(height int) func(*scenario) {
+	return func(s *scenario) {
+		s.addEvent(Event{Kind: KindReplicaTip, Tip: s.getTip(3)})
+		s.addEvent(Event{Kind: KindReplicaTip, Tip: s.getTip(height)})
+		s.addEvent(Event{Kind: KindFinal})
+	}
+}
+
+func TestCheckPrivacyAndOutages(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected Rule
+		mutate   func(*scenario)
+	}{
+		"equal upload":             {"", addUpload(300, true)},
+		"smaller accepted upload":  {RuleTraffic, addUpload(200, true)},
+		"unreachable group":        {"", addUpload(200, false)},
+		"partial share":            {RuleTraffic, addUpload(250, false)},
+		"fourth share":             {RuleTraffic, addUpload(400, false)},
+		"short stall":              {"", addStall(alarmRoundCount - 1)},
+		"stall with alarm":         {"", addStall(alarmRoundCount, client.Alarm{})},
+		"stall without alarm":      {RuleAlarm, addStall(alarmRoundCount)},
+		"block without quorum":     {RuleQuorum, addQuorumLoss(1, 9)},
+		"round before quorum loss": {"", addQuorumLoss(2, 9)},
+		"block after quorum loss":  {"", addQuorumLoss(1, 5)},
+		"lost last certificate":    {"", restartReplica(2)},
+		"ready before catch-up":    {RuleStale, restartReplica(1)},
+		"forked replica":           {RuleFork, func(s *scenario) { restartReplica(3)(s); s.findEvent(KindReplicaTip, 1).Tip.Hash[0]++ }},
+		"unfinished replica":       {RuleIncomplete, func(s *scenario) { s.addEvent(Event{Kind: KindReplicaTip, Tip: s.getTip(3)}) }},
+		"repeated one-time key":    {RuleLinkable, func(s *scenario) { s.findBlock(1).Entries[0].PublicKey = s.findBlock(0).Entries[0].PublicKey }},
+		"unpadded record":          {RuleLinkable, func(s *scenario) { s.findBlock(2).Entries[0].Payload = []byte("s") }},
+		"plaintext record":         {RuleDisclosed, func(s *scenario) { s.findEvent(KindRequest, 3).Request.BodyPrefix = []byte("s") }},
+		"author in plain receipt":  {RuleLinkable, func(s *scenario) { s.findEvent(KindReceipt, 0).Receipt.Authorship = &ledger.Authorship{} }},
+		"missing authorship":       {RuleReceipt, func(s *scenario) { s.findEvent(KindReceipt, 0).Statement = "claim" }},
+		"oversized block": {RuleAllowance, func(s *scenario) {
+			s.findBlock(2).Entries = append(s.findBlock(2).Entries, make([]client.Entry, s.chain.Genesis.Configuration.Parameters.RoundCapacity)...)
+		}},
+		"too many writes": {RuleAllowance, func(s *scenario) {
+			var entries []ledger.Entry
+			for index := range s.chain.Genesis.Configuration.Parameters.WriteCount + 1 {
+				key := fmt.Sprint(index)
+				entries = append(entries, newEntry(key))
+				s.addEvent(Event{Kind: KindRequest, Node: author, Key: key, Request: &Request{BodyHash: HashBody([]byte(key))}})
+			}
+			s.addEvent(Event{Kind: KindBlock, Node: author, Block: convertBlock(s.chain.AppendBlock(entries...))})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(validBlocks)
+			test.mutate(s)
+			s.requireVerdict(t, test.expected)
+		})
+	}
+}
+
+func TestConcurrentRequestsAreOrderedOnlyWithinBatch(t *testing.T) {
+	s := newScenario([][]string{{"b", "r"}, {"a", "r2"}, {"s"}})
+	first, second := s.findEvent(KindResponse, 0), s.findEvent(KindResponse, 1)
+	first.EndTime = second.EndTime
+	s.requireVerdict(t, "")
+	first.Stream, second.Stream = 1, 1
+	s.requireVerdict(t, RuleMisordered)
+}
