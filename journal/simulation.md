@@ -171,7 +171,7 @@ may not send shares.
 
 The check of round order had to change with this. After wrong clocks in two groups, a round may now fall within one process, where the remedy's
 restart hid that before. It must stay above the process's attempts, which is new. The planted bug "member ignores renumbered rounds" no
-longer stalls a member, and is caught by the check of probes instead. No other reviewer has checked these changes yet.
+longer stalls a member, and is caught by the check of probes instead. A [later review](test-review.md) tightened the check of round order.
 
 ### Witnesses
 
