@@ -212,3 +212,8 @@ One was the silent member above. These fixes have unit tests, and their gains ar
 | 5.12 s | Half-open standbys in three groups each cost a round | The first such failure replaces all idle connections |
 
 The limit of 5 s is not a bound. Reconnection (2 s), the recovery wait (1.8 s), the barrier (0.4 s) and a round after a change (1.5 s) can exceed it together.
+
+### Open: pacing against the convergence limit
+
+Of 3,000 further long seeds at 01da404, one failed, like 327094. A member missed over 30 blocks, and then had 10 of 22 requests saved after 120 s of
+2 s rounds. Pacing lasts up to three rounds per missed block and releases at random, so it can outlast the limit by design. Neither was changed.
