@@ -217,3 +217,7 @@ The limit of 5 s is not a bound. Reconnection (2 s), the recovery wait (1.8 s), 
 
 Of 3,000 further long seeds at 01da404, one failed, like 327094. A member missed over 30 blocks, and then had 10 of 22 requests saved after 120 s of
 2 s rounds. Pacing lasts up to three rounds per missed block and releases at random, so it can outlast the limit by design. Neither was changed.
+
+## 100,000 new seeds
+
+Seeds 800000 to 899999 ran once, at da44937, and all passed.
