@@ -60,7 +60,7 @@ loads per vector gained only 1.6 us. Even the plain table, which is 41 MB, takes
 
 The two kernels are separate source files because `archsimd` has a distinct type for each vector width. A test
 disassembles the AVX2 kernel, since one AVX-512 operation on a 256-bit type would compile and pass every other test on
-this machine. It failed, as it should, when a shift was replaced by a rotation.
+a CPU with AVX-512. It failed, as it should, when a shift was replaced by a rotation.
 
 ## The hash
 
