@@ -88,6 +88,9 @@ type Writer struct {
 	backlog   admission.Backlog
 	decoys    *decoyQueue // nil if disabled
 
+	// lostTipHeight is the previous process's last height while the store lacks it, or 0.
+	lostTipHeight uint64
+
 	// unchecked holds durable requests that are not yet looked up in the chain.
 	unchecked []outbox.Pending
 	// No entry of queue is in a block at or below scannedHeight.
@@ -130,10 +133,11 @@ func Open(o Options) (*Writer, error) {
 	}
 	cursor := box.GetCursor()
 	lastHeight, lastRound := tip.Height, tip.Round
-	if tip.Height == 0 {
-		// If the ledger copy was lost, the outage began after the cursor, whose round is at
-		// least its height. Too early a start only slows the release.
-		lastHeight, lastRound = cursor.Height, cursor.Height
+	if tip.Height < cursor.Height {
+		// The ledger copy has lost blocks, so the outage began after the cursor. lastRound
+		// is a lower bound until correctOutageStart has read that block.
+		lastHeight, lastRound = cursor.Height, tip.Round+cursor.Height-tip.Height
+		w.lostTipHeight = cursor.Height
 	}
 	w.pacer = pacing.NewPacer(generator, lastHeight, lastRound, cursor.Recovery)
 	if len(w.unchecked) > 0 {
@@ -156,12 +160,26 @@ func (w *Writer) Advance(v View) error {
 
 	w.mutex.Lock()
 	w.view = v
+	w.correctOutageStart()
 	w.pacer.ObserveChain(v.Tip.Height, v.Tip.Round, v.AcceptedRounds)
 	err := w.updateState()
 	w.mutex.Unlock()
 
 	w.outbox.FlushProgress()
 	return err
+}
+
+// correctOutageStart restarts the pacer from the round of lostTipHeight, before the pacer
+// observes a later block. If that block is unreadable the lower bound stays, which only
+// slows the release.
+func (w *Writer) correctOutageStart() {
+	if w.lostTipHeight == 0 || w.view.Tip.Height < w.lostTipHeight {
+		return
+	}
+	if summary, err := w.getSummary(w.lostTipHeight); err == nil {
+		w.pacer = pacing.NewPacer(w.generator, w.lostTipHeight, summary.Header.Round, w.pacer.GetRecovery())
+	}
+	w.lostTipHeight = 0
 }
 
 // updateState brings the queue and the mailbox up to date with the view.
