@@ -1,0 +1,93 @@
+# Checking each promise against a recorded run
+
+A model that had written no product code listed the promises of the initial design, the README and docs/, extended the
+[checker](../docs/fault-testing.md), and recorded clients on separate machines at commit da44937. It then wrote the fix below.
+
+**Result.** No wrong answer and no lost data was found, but the run is not a clean pass. One pacing promise was broken, and the
+recording ended before six members had drained their queues. The run was not repeated on separate machines after the fix.
+
+## The run
+
+Nine replicas had a 4-core machine each, in three sites. 5,976 cover members ran on twelve machines, and 24 recording members on four.
+They posted 40 entries a second for 310 s, from 4.9 down to 0.7 a second each. Six of them had no exemption in the checker, twelve
+could lose unsynced blocks, and six their whole disks. A power loss dropped unsynced writes.
+
+| Second | Fault |
+| --- | --- |
+| 8, 160 | Power loss of one replica |
+| 18, 40 | Power loss of six recording members, the second time during a pause of the ledger |
+| 24, 196; 26 | One replica paused for 6 and 7 s; six recording members paused for 6 s |
+| 36 | Two replicas of one group partitioned for 16 s |
+| 64 | Power loss of all replicas |
+| 82; 95 | One-way partitions: one replica per group cannot send for 8 s; one group cannot receive for 6 s |
+| 110 | One replica per group restarts from a 100 s old disk, consensus state included |
+| 126; 212 | Six recording members restart from a 54 s old backup; then from empty disks |
+| 134 to 246 | 80 ms round trips between the three sites and the members |
+| 150 | A configuration change that resizes every frame |
+| 172 | All replicas of one group restart with empty disks |
+| 192 | 1,002 members, six of them recording, partitioned for 15 s |
+| 222 | Power loss of all replicas and twelve recording members |
+| 260 | The same, and of all cover members |
+
+The history has 10,957 requests, 548 blocks, 114 void rounds and 13,029 entries, with 1,154 sealed records and 1,090 presumed decoys.
+
+## Promises
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| P1: a saved entry is never lost or altered | `lost`, `altered`, `retracted`, `misreported`, on 171,178 statuses | Held |
+| P1: one chain, signed by a majority of every group | `fork`, `certificate`, on 25,332 block copies and the tips of members and replicas | Held |
+| P2: at most once; a repeated request keeps its IDs after a lost disk | `duplicated`, `idempotency` | Held |
+| P2: an acknowledged request survives power loss and is saved | `lost`, `progress`, `incomplete` | 10,751 saved; **206 still queued at the end** |
+| P2: the author learns of a collision | `TestForcedCollisionIsReportedAndSavedOnceOnRetry` | Not in this run |
+| P3: constant size | `traffic`, on 3,940 writing and 2,824 idle member-rounds. The upload sizes are the members' own reports | Held |
+| P3: constant timing, and sizes on the wire | `test/wire`, on loopback only | Not in this run |
+| P4: rounds pause without a quorum, and resume by themselves | `quorum`, on six declared intervals | Held; once slowly |
+| P4: never misordered, also within a batch | `misordered`, on 15,960 overlapping pairs | Held |
+| P4: no partial table leaves a group | `TestHonestGroupReleasesOneSumPerRound`, `TestHonestGroupReleasesNoSumOfTooFewMembers` | Clients cannot observe it |
+| P5: over half the roster takes part; keys and plain receipts identify nobody | `participants`, `linkable` | Held; the minimum was 3,016 |
+| P5: two groups cannot tell the author | `TestViewOfTwoGroupsIsIndependentOfAuthors`, `test/collusion`; no test proves it | Clients cannot observe it |
+| P6: malformed writes corrupt nothing | `TestInvalidSubmissionsAffectNoHonestEntry`, `test/adversary` | Not in this run |
+| Entry limits per author and block | `allowance` | Held |
+| A sealed record reaches exactly its recipients: whole, once, in order; cursors survive a lost disk | `inbox`, `disclosed`, on 6,000 pages | Held |
+| Nobody can alter or readdress a record | The tests of `internal/seal` | Not in this run |
+| Receipts, proofs of authorship and checkpoints verify offline, across a change | `receipt`, `certificate`, on 10,814 receipts | Held |
+| Event streams resume without a gap | `stream` | Held |
+| A batch is queued whole or not at all | `TestBatchIsAllOrNothing`, `TestRefusedBatchLeavesNothing` | Not in this run |
+| A replica with an old or empty disk catches up before it is ready | `stale`, on 10,654 tips | Held |
+| Power loss needs no operator | `failure`; `meridian store check` on each replica | No exit, panic or damage |
+| A stalled member raises an alarm | `alarm`, on 420 samples | Held |
+| Rounds continue through a change | Read from the chain | One void round, as documented |
+| A backlog is sent at full speed after fewer than 30 missed blocks | Read from queue lengths; there is no rule | **Broken, and fixed** |
+| Key rotation, revocation, server changes, retention, API access | `test/operations`, the tests of `internal/api` | Not in this run |
+| Full disks, failing fsync, flipped bits, wrong clocks | The one-machine runs below | Held |
+| Latency, and the entry count figures | [Performance](../docs/performance.md), [count-leak.md](count-leak.md) | Unchecked here |
+
+At this size `foreign` cannot tell an invented entry of 1,024 bytes from a decoy. The one-machine runs have no decoys.
+
+## Findings
+
+**A short power loss was paced like a long outage.** Six members were off for 4 s and missed 6 blocks, yet the busiest one's queue then grew from
+8 to over 300. They had lost their unsynced ledger copies. The writer took the cursor's height, about 97, as its round, which was 162,
+and the difference looked like a long stall. If only part of the copy was lost, the lost blocks counted as missed instead. The writer now starts the outage
+at the cursor's block and reads its round once it is refetched. `TestLostBlocksDoNotLengthenOutage` fails in both cases without that.
+
+**The checker printed `lost` 206 times and `incomplete` 6 times.** Our time on the machines ended 270 s after the load, while six members were
+still paced after the last fault, as documented for blocks missed after a long pause. Their nodes reported all 206 requests as queued or submitted. Each
+node's final queue length (151, 22, 3, 24, 8 and 7 entries) equalled the number of its entries that the ledger lacked, and each had saved an entry in the last 13 rounds.
+That these requests were saved in the end was not observed. Allow three rounds of drain per round of stall next time.
+
+**Recovery was slow after nearly all machines lost power.** There was no block for 46 rounds, about 10 of them without power, and participation
+needed 75 more to go from 3,016 to 5,997. The recording members that we inspected had lost the unsynced block of the configuration change, and sent shares of the old size until they had
+fetched it again. We infer that the cover members did too, and that the replicas' catch-up limit set the pace. No page promises a time for this.
+Syncing a member's ledger after a change should avoid it. That is untried, and needs a check that the fsync's duration does not show outbox activity.
+
+**The recorder could have concealed a lost request.** After its own restart it repeated every earlier request, so an outbox that had dropped one in a
+power loss would have accepted it again unnoticed. The earlier run on 1,000 machines used that version. The recorder now polls acknowledged requests.
+
+## One machine, with the extended checker
+
+| Run | Commit | Entries | Violations |
+| --- | --- | --- | --- |
+| The schedule above with 36 members, kills for power losses, and no network faults | fe47b66 | 12,106 | 0; 1,193 of `quorum` when we declared a pause 10 s too long |
+| Seeds 201 and 202, 200 faults of every class each, with replica tips recorded | a4eb364 | 20,633 | 0 |
