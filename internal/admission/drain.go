@@ -76,6 +76,12 @@ func (d *Drain) releaseRounds(speed float64) {
 	d.heldRounds = max(d.heldRounds-d.speed, 0)
 }
 
+// ForgetReleased returns d for a member whose queue holds only what d has not released.
+func (d Drain) ForgetReleased() Drain {
+	d.pauseRounds = d.heldRounds
+	return d
+}
+
 // GetSpeed returns the number of paused rounds whose entries the latest block has
 // released, or 0 if nothing is held.
 func (d Drain) GetSpeed() float64 {
