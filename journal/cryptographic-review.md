@@ -83,12 +83,13 @@ A language model that wrote none of these commits read them against P1 to P6. Ea
 | A worker checked a batch's keys at the release instant. Decrypting 80 entries takes 145 to 183 µs, so the time of the first frame depended on the entry count | It checks when the block or the keys arrive |
 | An empty batch matched its block without a keys message, so after a lost message the kind of frame showed an empty block | It needs the message too |
 | A member that restarted during a pause had no earlier header, and alone released its whole backlog at once. An observer sees who restarted | It loads its last four headers |
+| A member that restarted later in the drain left it too: 30 blocks in, the drain released 100 of its 100 queued entries instead of 0 | It replays the headers since the pause, and spreads its queue over the rounds that are still held |
 | A connection subtracted a written batch twice from its queued bytes, which moved the bound on its queue | Once |
 | A hedged catch-up connection that answered first was closed at the next poll | It is kept |
 
 Not fixed, and not measured:
 
-- A member that restarts more than three blocks into a drain leaves it.
+- A member that restarts more than 2,048 blocks, or `retain_blocks`, into a drain leaves it.
 - A fast empty response closes a slower hedged connection that has blocks. That delays catch-up.
 
 Checked by reading, with no fault found:
