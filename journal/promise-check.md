@@ -91,3 +91,4 @@ power loss would have accepted it again unnoticed. The earlier run on 1,000 mach
 | --- | --- | --- | --- |
 | The schedule above with 36 members, kills for power losses, and no network faults | fe47b66 | 12,106 | 0; 1,193 of `quorum` when we declared a pause 10 s too long |
 | Seeds 201 and 202, 200 faults of every class each, with replica tips recorded | a4eb364 | 20,633 | 0 |
+| Seeds 203 and 204, 100 faults each, after the fix | f3a3636 | 9,150 | 0 |
