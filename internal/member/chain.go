@@ -216,7 +216,13 @@ func (c *chain) flush() error {
 		if first.block == nil {
 			break
 		}
-		if err := c.store.AppendWithIDs(first.block, first.summary.EntryIDs, first.tip); err != nil {
+		err := c.store.AppendWithIDs(first.block, first.summary.EntryIDs, first.tip)
+		if err == nil && first.block.Change != nil {
+			// A member that loses this block cannot take part until it has caught up. If
+			// that happens to half the members at once, the ledger pauses.
+			err = c.store.Sync()
+		}
+		if err != nil {
 			c.flushErr = fmt.Errorf("store block %d: %w", first.tip.Height, err)
 			break
 		}

@@ -9,10 +9,20 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/internal/vfs/memfs"
 	"meridian.example/meridian/internal/writer"
+	"meridian.example/meridian/ledger"
 )
+
+func newOfflineOptions(chain *ledgertest.Chain, disk *memfs.FS) Options {
+	// The host never dials, because the tests do not call Tick.
+	return Options{
+		Genesis: chain.Genesis, Keyring: &config.Keyring{SigningKeys: []ed25519.PrivateKey{chain.DeriveSigningKey("member")}},
+		Directory: disk, RetainBlocks: 1, Host: transport.NewHost(), Random: rand.Reader, Logger: slog.New(slog.DiscardHandler),
+	}
+}
 
 func TestCatchUpPrunesOnlyWhatTheOutboxHasScanned(t *testing.T) {
 	requireSuccess := func(errs ...error) {
@@ -22,11 +32,7 @@ func TestCatchUpPrunesOnlyWhatTheOutboxHasScanned(t *testing.T) {
 		}
 	}
 	chain, disk := ledgertest.New(ledgertest.Options{}).NewChain(), memfs.New(1)
-	// The host never dials, because the test does not call Tick.
-	options := Options{
-		Genesis: chain.Genesis, Keyring: &config.Keyring{SigningKeys: []ed25519.PrivateKey{chain.DeriveSigningKey("member")}},
-		Directory: disk, RetainBlocks: 1, Host: transport.NewHost(), Random: rand.Reader, Logger: slog.New(slog.DiscardHandler),
-	}
+	options := newOfflineOptions(chain, disk)
 	m, err := Open(options)
 	requireSuccess(err)
 	request, err := m.Writer().NewEntryRequest([]byte("pending"), "", "")
@@ -48,4 +54,17 @@ func TestCatchUpPrunesOnlyWhatTheOutboxHasScanned(t *testing.T) {
 	disk.LosePower()
 	_, err = Open(options)
 	requireSuccess(err)
+}
+
+func TestConfigurationChangeSurvivesPowerLoss(t *testing.T) {
+	for seed := range uint64(8) {
+		chain, disk := ledgertest.New(ledgertest.Options{}).NewChain(), memfs.New(seed)
+		m, err := Open(newOfflineOptions(chain, disk))
+		testutil.RequireSuccess(t, err)
+		testutil.RequireSuccess(t, errors.Join(m.chain.addBlock(chain.AppendChange(&ledger.Change{Revoke: []string{"member-3"}})), m.chain.flush()))
+		disk.LosePower()
+		m, err = Open(newOfflineOptions(chain, disk))
+		testutil.RequireSuccess(t, err)
+		testutil.RequireEqual(t, "height after the power loss", m.Store().Tip().Height, 1)
+	}
 }
