@@ -178,3 +178,9 @@ with the default defence (500 samples).
 Calculated: 2.5 decoys a second are 216,000 entries a day, 54% on top of 400,000, or about 0.8 TB in ten years in each full
 ledger copy. They take 3% of a round's capacity and no bandwidth, since frames have a fixed size. After its own outage a
 member's backlog waits up to two thirds of the outage's length on average, and new entries queue behind it.
+
+## A member without a past
+
+A member with an empty disk could not tell that it was not new, and sent its clients' backlog at full speed. But a new member's arrival is just as public
+as a return. Both are now paced as after the 10-minute outage of the experiments, once the ledger has 600 blocks. Counting the whole ledger as
+missed would have slowed a new member's first hour to its queue over 3,600 rounds. The case of a longer real outage was not simulated.

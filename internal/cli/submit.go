@@ -42,7 +42,9 @@ All input is validated before anything is posted. Running the same command again
 resumes it and posts nothing twice; to post equal input anew, pass a new --batch-id.
 
 Records with one ordering key are saved in order, one per round. By default all
-records share a key, so use --ordering-field or --unordered for large batches.`,
+records share a key, so use --ordering-field or --unordered for large batches.
+A fast batch shows in the entry counts, from which a dishonest server can find
+its author.`,
 		Example: `  meridian submit --to carrier,insurer --wait event.json
   meridian submit --to carrier --ordering-field container discharge.jsonl
   echo 'Berth 4 is closed' | meridian submit`,

@@ -18,6 +18,9 @@ const (
 	// that makes an outage. A failover or a quick restart misses fewer, and a
 	// pause of the ledger produces no block at all.
 	MinOutageBlocks = 30
+	// assumedOutageBlocks is the outage of a member without a past that joins a ledger at
+	// least this long. Its arrival is public, whether it is new or has lost its disk.
+	assumedOutageBlocks = 600
 
 	// Pacing lasts recoveryFactor rounds per missed block, at most maxRecoveryRounds.
 	recoveryFactor    = 3
@@ -64,7 +67,7 @@ type Pacer struct {
 }
 
 // NewPacer returns the Pacer of a member whose ledger copy ends at the given
-// height and round. With height 0 the member is new, and has had no outage.
+// height and round. With height 0 the member is new, or has lost its disk.
 func NewPacer(generator *rand.Rand, height, round uint64, restored Recovery) *Pacer {
 	return &Pacer{generator: generator, height: height, round: round, presentRound: round, stall: stall{startRound: round}, recovery: restored}
 }
@@ -89,6 +92,11 @@ func (p *Pacer) ObserveChain(height, round uint64, acceptedRounds []uint64) {
 
 	if p.missedCount >= MinOutageBlocks && p.presentRound > 0 {
 		p.extendRecovery(p.presentRound, 0, p.missedCount)
+	}
+	if p.missedCount >= assumedOutageBlocks && p.presentRound == 0 {
+		// The outage ends at the tip, which moves during catch-up.
+		p.recovery = Recovery{}
+		p.extendRecovery(round-min(round, assumedOutageBlocks), 0, assumedOutageBlocks)
 	}
 	if presentCount > 0 {
 		p.presentRound, p.missedCount = lastPresentRound, 0

@@ -13,7 +13,8 @@ func TestPacerDetectsOnlyOwnLongOutage(t *testing.T) {
 	}{
 		{"quick restart", 100, 129, 129, Recovery{}},
 		{"ledger pause", 100, 101, 700, Recovery{}},
-		{"new member", 0, 700, 700, Recovery{}},
+		{"new member of a new ledger", 0, 599, 599, Recovery{}},
+		{"new member of an older ledger", 0, 700, 700, Recovery{StartRound: 100, EndRound: 2500}},
 		{"outage", 100, 700, 700, Recovery{StartRound: 100, EndRound: 2500}},
 		{"outage of a day", 100, 86500, 86500, Recovery{StartRound: 100, EndRound: 86500 + maxRecoveryRounds}},
 	} {
