@@ -92,3 +92,17 @@ power loss would have accepted it again unnoticed. The earlier run on 1,000 mach
 | The schedule above with 36 members, kills for power losses, and no network faults | fe47b66 | 12,106 | 0; 1,193 of `quorum` when we declared a pause 10 s too long |
 | Seeds 201 and 202, 200 faults of every class each, with replica tips recorded | a4eb364 | 20,633 | 0 |
 | Seeds 203 and 204, 100 faults each, after the fix | f3a3636 | 9,150 | 0 |
+
+## Review of the fixes
+
+A second model, which had written none of the code either, reviewed f3a3636, 3bfebd1, 81549d6 and adae07b. It reproduced each case at adae07b in a unit test.
+
+| Commit | Finding | Measured |
+| --- | --- | --- |
+| adae07b | **Leak.** An outbox without pending entries does not log its cursor (`hasUnloggedProgress`), so a restart between catch-up and the first request forgets the recovery | Of 80 entries, 78 are queued after 15 rounds without the restart, and 0 with it |
+| 3bfebd1 | **Leak.** `ForgetReleased` applies at the stored tip. After a power loss in a drain, refetched blocks release their share a second time | Of 100 held entries, 0 are released at once with no lost block, 49 with 30 lost, and 74 with all lost |
+| 81549d6 | **Regressing height.** A failed fsync truncates the segment to `rollbackSize`. On a member that drops blocks which it has already served, without a power loss | Height 200 before the failure, 0 after the restart |
+| adae07b | **Cost.** A new member without a backlog is paced for 1,800 rounds too | At one entry a round, the median delay is 350 rounds; at one in 10 rounds, 80; at one in 60, 1 |
+
+It found no fault in f3a3636. The changed row of `TestPacerDetectsOnlyOwnLongOutage` keeps its input, requires an exact interval, and has a new neighbour
+for a ledger of 599 blocks, so the test is as strict as before. `TestConfigurationChangeSurvivesPowerLoss` fails without its fix.
