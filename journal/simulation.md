@@ -220,4 +220,8 @@ Of 3,000 further long seeds at 01da404, one failed, like 327094. A member missed
 
 ## 100,000 new seeds
 
-Seeds 800000 to 899999 ran once, at da44937, and all passed.
+Seeds 800000 to 899999 ran once, at da44937, and all passed. Of seeds 900000 to 999999 at adae07b, 973916 failed the decryption check.
+
+It is the case of 323244 in another order. A replica completed a quorum with its own precommit, failed while it saved the decision, and after
+its restart sent decryption shares before the decision. The check now reads the sender's disk in that case, and requires a valid precommit quorum that
+survives a power loss, which is the rule itself. The seed passes with no change to the product.
