@@ -85,3 +85,20 @@ A language model that wrote none of these commits checked them. Each planted bug
 
 With the tighter checks, 1,000 seeds and the wire test pass. One narrowing remains: the simulator no longer adds an uninitialized replica
 while both other groups have a lost disk. Progress is not promised there, but agreement is, which is left to `TestRandomFaults`.
+
+## The decryption check after seed 973916 (a model's review, not a human audit)
+
+The product was right. When server-2-1 sent its shares for height 3, its synced state held valid precommits of view 0 from a majority of every group.
+Only its own had not been sent.
+
+The changed check was weaker than the rule, as was the one before it: it read the sender's disk only while no precommit quorum had been sent.
+It now reads the synced bytes at every process's first release of a height, instead of sampling 16 power losses. Seeds that expose each planted bug:
+
+| Planted bug | Check at 8f74185 | New check |
+| --- | --- | --- |
+| Decides on prevotes | 20 of 20 | 20 of 20 |
+| Releases shares on a lock | 20 of 20 | 20 of 20 |
+| Skips the fsync of a decision | 1 of 20 | 20 of 20 |
+| Releases shares before it saves the decision | 0 of 250 | 20 of 20 |
+
+The last three are new mutations. Without a planted bug, seeds 0 to 249 and 973000 to 973999 pass the new check. The ranges of 100,000 seeds predate it.

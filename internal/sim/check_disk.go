@@ -7,26 +7,34 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// powerLossSampleCount is the number of random power losses that a durable state must survive.
-const powerLossSampleCount = 16
-
-// readDurableDecision returns the decision of height on the disk of m, a replica, or nil
-// if there is none or a power loss can remove it. It does not change the disk.
-func (m *machine) readDurableDecision(height uint64) (decision *consensus.Decision) {
-	for seed := range uint64(powerLossSampleCount) {
-		disk := m.disk.Clone()
-		disk.SetSeed(seed)
-		disk.LosePower()
-		var state struct {
-			Version   int             `cbor:"0,keyasint"`
-			Consensus consensus.State `cbor:"1,keyasint"`
-			Block     *ledger.Block   `cbor:"2,keyasint,omitzero"`
-		}
-		_, data, err := store.OpenStateFile(disk, "consensus")
-		if err != nil || codec.Unmarshal(data, &state) != nil || state.Consensus.Height != height || state.Consensus.Decision == nil {
-			return nil
-		}
-		decision = state.Consensus.Decision
+// checkShareRelease checks that p has a synced decision with a valid precommit quorum
+// when it first sends the decryption shares of height. It skips resends, which can
+// follow a flipped bit.
+func (c *voteChecker) checkShareRelease(p *process, height uint64) {
+	if p.releasedHeight == height {
+		return
 	}
-	return decision
+	p.releasedHeight = height
+	// The sender's own precommit may complete a decision that it has yet to send.
+	durable := p.machine.readDurableDecision(height)
+	c.checkSentDecision(p.machine, height, durable)
+	if durable == nil && c.decisions[height] != nil {
+		c.sim.reportViolation(PropertyDurability, "%s sent decryption shares for height %d without a synced decision", p.machine.name, height)
+	}
+}
+
+// readDurableDecision returns the synced decision of height on the disk of m, a
+// replica, or nil if there is none. It does not change the disk.
+func (m *machine) readDurableDecision(height uint64) *consensus.Decision {
+	const path = "consensus"
+	var state struct {
+		Version   int             `cbor:"0,keyasint"`
+		Consensus consensus.State `cbor:"1,keyasint"`
+		Block     *ledger.Block   `cbor:"2,keyasint,omitzero"`
+	}
+	data, err := store.ReadStateFile(m.disk.CloneSyncedFile(path), path)
+	if err != nil || codec.Unmarshal(data, &state) != nil || state.Consensus.Height != height {
+		return nil
+	}
+	return state.Consensus.Decision
 }

@@ -133,10 +133,7 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 		return
 	}
 	p.machine.recordSynced(position{height, decidedRank})
-	if c.decisions[height] == nil {
-		// The sender's own precommit may complete a decision that it has yet to send.
-		c.checkSentDecision(p.machine, height, p.machine.readDurableDecision(height))
-	}
+	c.checkShareRelease(p, height)
 	if decided := c.decisions[height]; decided == nil {
 		s.reportViolation(PropertyDecryption, "%s sent decryption shares for the undecided height %d", p.machine.name, height)
 	} else if err := decided.batch.AddShares(int(sender.Group), message.Shares); err != nil {

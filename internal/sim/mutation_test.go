@@ -56,6 +56,21 @@ var otherMutations = []mutation{
 	newMutation("replica decides on prevotes", PropertyDecryption, testutil.ReplaceSource(
 		"internal/consensus/rules.go", "findQuorumValue(i.view.precommits, kindPrecommit)", "findQuorumValue(i.view.prevotes, kindPrevote)",
 	)),
+	newMutation("replica releases shares on a lock", PropertyDecryption, testutil.ReplaceSource(
+		"internal/replica/order.go", "if output.Decision != nil {",
+		"if l := h.instance.GetState().Lock; l != nil && h.batch == nil { r.releaseShares(h, &consensus.Decision{Value: l.Value}) }; if output.Decision != nil {",
+	)),
+	newMutation("replica releases shares before it saves the decision", PropertyDurability, testutil.ReplaceSource(
+		"internal/replica/order.go", "output := h.instance.TakeOutput()",
+		"output := h.instance.TakeOutput(); if output.Decision != nil && len(output.Messages) == 0 { r.releaseShares(h, output.Decision); output.Decision = nil }",
+	)),
+	newMutation("replica skips the fsync of a decision", PropertyDurability, testutil.ReplaceSource(
+		"internal/replica/storage.go", "next := durableState{", "s.stateFile.SkipsSync = state.Decision != nil && block == nil; next := durableState{",
+	), testutil.ReplaceSource(
+		"internal/store/statefile.go", "type StateFile struct {", "type StateFile struct { SkipsSync bool",
+	), testutil.ReplaceSource(
+		"internal/store/statefile.go", "return writeDurably(f.file,", "if f.SkipsSync { _, err := f.file.WriteAt(f.frame, getSlotOffset(slot)); return err }; return writeDurably(f.file,",
+	)),
 	newMutation("worker omits padding", PropertyTraffic, testutil.ReplaceSource(
 		"internal/worker/fanout.go", "protocol.GetPayloadBodySize(capacity)", "4+len(block)",
 	)),

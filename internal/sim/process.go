@@ -55,6 +55,8 @@ type process struct {
 	// isInspected exempts the checks' disk calls from faults.
 	isInspected   bool
 	checkedHeight uint64
+	// releasedHeight is the height of the latest decryption shares that were sent.
+	releasedHeight uint64
 	// lastMessage is the latest server message that was checked.
 	lastMessage []byte
 	// sentRounds[g] is the latest round that a member has submitted to group g
