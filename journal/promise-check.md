@@ -4,7 +4,8 @@ A model that had written no product code listed the promises of the initial desi
 [checker](../docs/fault-testing.md), and recorded clients on separate machines at commit da44937. It then wrote the fix below.
 
 **Result.** No wrong answer and no lost data was found, but the run is not a clean pass. One pacing promise was broken, and the
-recording ended before six members had drained their queues. The run was not repeated on separate machines after the fix.
+recording ended before six members had drained their queues. A [second run](#the-second-run) after the fixes drained completely, without a violation.
+A [review of those fixes](#review-of-the-fixes) found two leaks and a regressing height that neither run shows.
 
 ## The run
 
@@ -92,10 +93,57 @@ power loss would have accepted it again unnoticed. The earlier run on 1,000 mach
 | The schedule above with 36 members, kills for power losses, and no network faults | fe47b66 | 12,106 | 0; 1,193 of `quorum` when we declared a pause 10 s too long |
 | Seeds 201 and 202, 200 faults of every class each, with replica tips recorded | a4eb364 | 20,633 | 0 |
 | Seeds 203 and 204, 100 faults each, after the fix | f3a3636 | 9,150 | 0 |
+| Seeds 101 to 104, 255 faults each | adae07b | 46,856 | 0 |
+
+Before the extension, 1,475 faults on groups of 3 and 5, with 68,882 entries, found one status that regressed after a failed fsync. That was fixed.
+
+## The second run
+
+A second model, which had written none of the code either, repeated the run at adae07b with the same checker, rate and distribution over 25 machines.
+It kept every fault and its duration, fitted them into 240 s of load, and moved the largest power loss to 14 s after the change. It ran once.
+
+| Second | Fault | Longest run of void rounds |
+| --- | --- | --- |
+| 6, 176 | Power loss of one replica for 6 s | 0 |
+| 16, 36 | Power loss of six recording members, the second time during the partition below | 0 |
+| 21, 206; 23 | One replica paused for 6 and 7 s; six recording members paused for 6 s | 1 |
+| 32 | Two replicas of one group partitioned for 16 s | 17 |
+| 56 | Power loss of all replicas for 5 s | 8 |
+| 72; 84 | One replica per group cannot send for 8 s; one group cannot receive for 6 s | 1; 8 |
+| 104 | One replica per group restarts from a 90 s old disk | 2 |
+| 114; 222 | Six recording members restart from a 48 s old backup; then from empty disks | 0 |
+| 120 | A configuration change that resizes every frame | 1 |
+| 134 | Power loss of 23 machines for 9 s: all replicas, all cover members and twelve recording members | 14 |
+| 169 to 251 | 80 ms round trips between the three sites and the members | 0 |
+| 190 | All replicas of one group restart with empty disks after 4 s | 8 |
+| 202 | 1,002 members, six of them recording, partitioned for 15 s | 0 |
+| 229 | Power loss of all replicas and twelve recording members for 5 s | 9 |
+
+**No rule was violated, and all 8,318 requests were saved**, the last one 37 rounds after the load. The history has 227 blocks, 69 void rounds and
+9,249 entries, with 832 sealed records and 104 presumed decoys. What the first run could not check, this one did not check either.
+
+| Rules | Evidence |
+| --- | --- |
+| `lost`, `altered`, `retracted`, `misreported`, `duplicated`, `idempotency` | 13,733 responses and 106,565 statuses |
+| `progress`, `incomplete` | All 24 members and 9 replicas completed their histories, and every queue was empty |
+| `fork`, `certificate`, `stream`, `allowance`, `linkable`, `participants` | 15,109 block copies and 26,737 tips; at least 3,593 participants |
+| `traffic` | 2,852 writing and 1,200 idle member-rounds |
+| `misordered` | 9,049 overlapping pairs |
+| `inbox`, `disclosed`; `receipt` | 3,740 pages; 6,580 receipts |
+| `quorum`; `stale`; `alarm` | Six intervals; 7,912 replica tips; 143 samples |
+| `failure` | No exit or panic, and `meridian store check` passed on each replica |
+
+- **The ledger paused for 14 rounds after nearly all machines lost power**, 9 of them without power, against 46 in the first run. The next two blocks
+  had 5,650 and 5,992 participants. The runs differ in more than 81549d6: the ledger was shorter here, and the change more recent.
+  Whether the duration of that commit's fsync shows outbox activity is still unmeasured.
+- **The 4 s power loss caused no pacing.** The busiest of those members missed 6 blocks again, and had 5 queued entries 8 rounds later.
+- The six members with the old backup were about 38 blocks behind, and their queues stayed long, as documented. Their empty disks ended that pacing at height 178,
+  so no member was observed to the end of a paced interval.
+- **The pacing of adae07b was not exercised**, here or on one machine. It needs 600 blocks, and the longest of these histories has 390.
 
 ## Review of the fixes
 
-A second model, which had written none of the code either, reviewed f3a3636, 3bfebd1, 81549d6 and adae07b. It reproduced each case at adae07b in a unit test.
+The second model also reviewed f3a3636, 3bfebd1, 81549d6 and adae07b. It reproduced each case at adae07b in a unit test.
 
 | Commit | Finding | Measured |
 | --- | --- | --- |
