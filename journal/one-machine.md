@@ -81,7 +81,9 @@ The unmodified build with `GOGC=400 GOMAXPROCS=4` and rounds of 2 s saved all 35
 With rounds of 4 s and 15 entries a second it saved all 193, with 2 void rounds and a p99 of 26 s. That run averaged only 8.4 cores,
 so mean CPU load is not the only cause. The other causes were not traced.
 
-## Not tried
+## Not tried at that point
+
+[processor-time.md](processor-time.md), [portable-kernel.md](portable-kernel.md) and [failover.md](failover.md) continue from here.
 
 [processor-time.md](processor-time.md) has later results for the garbage, the fan-out and curve25519-voi.
 

@@ -83,3 +83,6 @@ keystreams doubles the work.
 ## Choice
 
 The public-key generator lowers the privacy bound, so it is not adopted. It is complete in commit 49fa191.
+
+Workers no longer wait for their backlog under the mutex (fe47b66). One machine still saturates, also with 3 or 8 stand-alone workers a group. On separate
+machines with six 4-core servers a group, the unchanged portable kernel served 6,000 members with a p99 of 1.68 s and no void round.

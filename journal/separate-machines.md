@@ -79,4 +79,4 @@ Smaller audit items are untried.
 
 The shares of 2,000 members need 525 ms of such a link. With three servers a group most rounds were void, at a deadline of 400 ms and of 700 ms
 alike. Constant traffic cannot be shed, so there is no graceful state beyond that point. With six servers a group the p99 was 1.98 s.
-Staggered sends on such links were not measured.
+[timing.md](timing.md) has staggered sends.

@@ -2,8 +2,23 @@
 
 ## Problem
 
-Each offset trades latency against slack for slow members and servers. The runs with 300 members are tabulated in
-[performance.md](../docs/performance.md#timing). Two runs of the defaults differed there by 49 ms at p50 and 146 ms at p99,
+Each offset trades latency against slack for slow members and servers.
+
+Machine B, `--members 300 --duration 30s`. Two runs of the defaults show the noise.
+
+| Setting | p50, ms | p99, ms | Server cores |
+| --- | ---: | ---: | ---: |
+| **Defaults** | 828, 877 | 1,398, 1,544 | 0.95, 0.90 |
+| `--round-duration 500ms` | 453 | 745 | 1.42 |
+| `--round-duration 250ms` (3 void rounds) | 322 | 962 | 2.21 |
+| `--send-window 200ms` | 927 | 1,568 | 0.99 |
+| `--release-offset 150ms` | 743 | 1,396 | 0.94 |
+| `--release-offset 400ms` | 965 | 1,680 | 0.96 |
+| 30 dishonest members, `--submission-deadline 250ms` | 945 | 1,634 | 1.12 |
+| The same, **400ms** | 1,015 | 1,685 | 1.22 |
+| The same, 600ms | 1,203 | 1,881 | 1.35 |
+
+The two runs of the defaults differed by 49 ms at p50 and 146 ms at p99,
 so only p50 separates the options. These are runs of 12 s with 6,000 members on machine A, at 9ee8772:
 
 | Setting | p50, ms | p99, ms | End of collect | Certify | Release |
@@ -28,4 +43,6 @@ No default changed.
 - **Rounds of 1 s.** 500 ms halves the latency of 300 members, for 1.5 times the server CPU time and twice the bandwidth. 250 ms voided three
   rounds in 30 s on the busy machine, and had a worse p99 than 500 ms. With 6,000 members on A, a round's work takes about 500 ms.
 
-Not measured: 1 Gbit/s links, and separate offsets for summary and payload frames, which leave together.
+On 1 Gbit/s links with 1,000 members a server, staggering over 200 ms moved p99 from 2.76 to 2.62 s and p50 from 1.33 to 1.35 s, one run each. Both lost
+packets: workers with over 850 members got their last shares after a retransmission timeout. An earlier build had 1.98 s on another cluster, and we did not trace the
+difference. [Summaries now leave before payloads](separate-machines.md).
