@@ -96,6 +96,8 @@ type Backlog struct {
 	resumeRound uint64
 	// entryCount is the length of the queue at the first call after the pause.
 	entryCount int
+	// initialRounds is the number of paused rounds that those entries stand for.
+	initialRounds float64
 	// roundingOffset is uniform in [0, 1), so a single entry leaves at a random point of the drain.
 	roundingOffset float64
 }
@@ -108,7 +110,9 @@ func (b *Backlog) GetLimit(d Drain, queuedCount int, generator *rand.Rand) int {
 	}
 	if b.resumeRound != d.resumeRound {
 		*b = Backlog{resumeRound: d.resumeRound, entryCount: queuedCount, roundingOffset: generator.Float64()}
+		// A member that starts or catches up during the drain gets one block's share at once, not all so far.
+		b.initialRounds = min(d.pauseRounds, d.heldRounds+d.speed)
 	}
-	heldCount := int(float64(b.entryCount)*d.heldRounds/d.pauseRounds + b.roundingOffset)
+	heldCount := int(float64(b.entryCount)*d.heldRounds/b.initialRounds + b.roundingOffset)
 	return max(queuedCount-heldCount, 0)
 }
