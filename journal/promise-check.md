@@ -154,3 +154,6 @@ The second model also reviewed f3a3636, 3bfebd1, 81549d6 and adae07b. It reprodu
 
 It found no fault in f3a3636. The changed row of `TestPacerDetectsOnlyOwnLongOutage` keeps its input, requires an exact interval, and has a new neighbour
 for a ledger of 599 blocks, so the test is as strict as before. `TestConfigurationChangeSurvivesPowerLoss` fails without its fix.
+
+Both leaks are fixed, each with a regression test: an idle outbox logs a changed recovery interval, and a backlog's share counts from the member's first
+round in the drain. The lower height after a failed fsync is that of a power loss, and the blocks are fetched again. It and the cost for new members are documented.

@@ -223,9 +223,10 @@ func newCommitItem(syncedSize int64, cursor Cursor) item {
 	}}
 }
 
-// hasUnloggedProgress ignores the cursor of an idle outbox, which protects nothing.
+// hasUnloggedProgress ignores the cursor height of an idle outbox, which protects nothing.
+// The recovery interval also paces requests that have yet to arrive.
 func (o *Outbox) hasUnloggedProgress() bool {
-	return len(o.dirty) > 0 || o.pendingCount > 0 && o.cursor != o.loggedCursor
+	return len(o.dirty) > 0 || o.pendingCount > 0 && o.cursor != o.loggedCursor || o.cursor.Recovery != o.loggedCursor.Recovery
 }
 
 // discardTail handles a failed write or fsync. The kernel may have dropped dirty
@@ -251,6 +252,10 @@ func (o *Outbox) FlushProgress() {
 		return
 	}
 	defer o.endWrite(nil)
+	if o.log == nil {
+		_ = o.commitRequests(nil) // creates and syncs the log of a new outbox
+		return
+	}
 	start := o.logSize
 	if _, err := o.writeTransaction(nil); err != nil {
 		o.discardTail(start)

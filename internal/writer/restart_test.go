@@ -2,6 +2,7 @@ package writer
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
@@ -38,5 +39,29 @@ func TestLostBlocksDoNotLengthenOutage(t *testing.T) {
 				t.Errorf("with %d kept and %d missed blocks, %d of 80 entries are queued, expected pacing = %t", keptBlockCount, missedBlockCount, count, isPaced)
 			}
 		}
+	}
+}
+
+func TestPacingSurvivesARestartBeforeTheFirstRequest(t *testing.T) {
+	h := newHarness(t)
+	for range 700 {
+		h.chain.AppendBlock()
+	}
+	h.view.NextRound, h.disk = h.chain.Tip.Round+1, memfs.New(2)
+	h.replaceStore(nil)
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	h.certifyRound(h.sendRound()...)
+	h.requireSuccess(h.writer.Close())
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	for index := range 80 {
+		h.submitEntry(strconv.Itoa(index), strconv.Itoa(index))
+	}
+	for range 15 {
+		h.certifyRound(h.sendRound()...)
+	}
+	if queuedCount := h.writer.GetQueuedCount(); queuedCount < 60 {
+		t.Errorf("%d of 80 entries are queued after 15 rounds, expected at least 60", queuedCount)
 	}
 }
