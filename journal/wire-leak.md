@@ -152,3 +152,8 @@ processors, because the scenario with one has the largest leak.
 - The command once printed "no leak detected" beside an AUC of 0.94, because 36 pairs were too few. That is now "inconclusive".
   On an unmodified node, 200 rounds were inconclusive with 0.606 [0.527, 0.691] and a first gap 107 µs shorter. Another 600 rounds
   gave 0.515 [0.473, 0.565] and no such difference.
+
+## After the changes to polling and fan-out
+
+The long form passed twice: 0.503 [0.498, 0.508] per round at da44937, and 0.494 [0.483, 0.502] at adae07b. With `send_window` 0, which is not the default,
+one-core members reached 0.536 per round and 0.897 per member in the first run.
