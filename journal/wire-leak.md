@@ -155,5 +155,6 @@ processors, because the scenario with one has the largest leak.
 
 ## After the changes to polling and fan-out
 
-The long form passed twice: 0.503 [0.498, 0.508] per round at da44937, and 0.494 [0.483, 0.502] at adae07b. With `send_window` 0, which is not the default,
+The long form passed twice: 0.503 [0.498, 0.508] per round at da44937, and 0.494 [0.483, 0.502] at adae07b. The batch scenario alone had 0.503 and 0.523 [0.506, 0.540];
+another scenario of that run was as far below 0.5, so we read it as noise. With `send_window` 0, which is not the default,
 one-core members reached 0.536 per round and 0.897 per member in the first run.
