@@ -6,6 +6,7 @@ A model that had written no product code listed the promises of the initial desi
 **Result.** No wrong answer and no lost data was found, but the run is not a clean pass. One pacing promise was broken, and the
 recording ended before six members had drained their queues. A [second run](#the-second-run) after the fixes drained completely, without a violation.
 A [review of those fixes](#review-of-the-fixes) found two leaks and a regressing height that neither run shows.
+A [third run](#the-third-run) after their fixes had no violation either, but its review found that one leak remains after a power loss.
 
 ## The run
 
@@ -157,3 +158,25 @@ for a ledger of 599 blocks, so the test is as strict as before. `TestConfigurati
 
 Both leaks are fixed, each with a regression test: an idle outbox logs a changed recovery interval, and a backlog's share counts from the member's first
 round in the drain. The lower height after a failed fsync is that of a power loss, and the blocks are fetched again. It and the cost for new members are documented.
+
+## The third run
+
+A third model, which had written none of the code, repeated the second run once at 0836748, with the same scripts and checker. It rebuilt the schedule from
+the table above and that run's logs. Every machine had 4 cores. Faults began up to 7 s later, and the power loss of 23 machines lasted 11 s instead of 9.
+
+**No rule was violated, and all 8,177 requests were saved**, the last one about 40 rounds after the load. The history has 214 blocks, 80 void rounds and
+9,291 entries, with 781 sealed records and 278 presumed decoys. The checker read 107,367 statuses, 6,608 receipts, 3,661 inbox pages and six quorum losses.
+All 24 members and 9 replicas completed their histories, no process exited or panicked, and `meridian store check` passed on each replica.
+Every block had at least 3,291 participants.
+
+- **The configuration change voided 3 rounds**, against 1 before, for too few participants. Eight rounds later only 5,586 took part. The cause is unknown.
+  An untested guess is the fsync of that block by 498 members on one disk.
+- The ledger paused for 17 rounds after the largest power loss, against 14. Participation then needed 9 rounds to go from 3,854 to over 5,900.
+- No rule checks pacing, so the run does not show that b47d0ce and 0836748 close their leaks.
+
+The same model reviewed those two commits, and found no fault in b47d0ce. It found two in 0836748:
+
+| Finding | Evidence |
+| --- | --- |
+| **Leak.** `FlushProgress` syncs the recovery interval only when it creates the log. A power loss before the next sync or writeback forgets the pacing, if the ledger copy keeps its blocks | In a unit test, 0 of 80 entries are queued after 15 rounds instead of over 70. This happens on 4 of 10 disk seeds for an idle member that missed 200 blocks, and on 3 of 10 for a new member that fetched 2,600. It never happens after a kill |
+| `Advance` waits for the fsync that creates the log, although its comment and docs/outbox.md say that it never waits for one | Read from the code |
