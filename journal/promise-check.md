@@ -180,3 +180,5 @@ The same model reviewed those two commits, and found no fault in b47d0ce. It fou
 | --- | --- |
 | **Leak.** `FlushProgress` syncs the recovery interval only when it creates the log. A power loss before the next sync or writeback forgets the pacing, if the ledger copy keeps its blocks | In a unit test, 0 of 80 entries are queued after 15 rounds instead of over 70. This happens on 4 of 10 disk seeds for an idle member that missed 200 blocks, and on 3 of 10 for a new member that fetched 2,600. It never happens after a kill |
 | `Advance` waits for the fsync that creates the log, although its comment and docs/outbox.md say that it never waits for one | Read from the code |
+
+The outbox now syncs a changed recovery interval, which closes that leak. `Advance` waits for that fsync, during and just after an outage only.

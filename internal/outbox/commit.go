@@ -242,7 +242,8 @@ func (o *Outbox) discardTail(size int64) {
 
 // FlushProgress writes changed progress without an fsync, unless another write is
 // running. Progress can be recovered from the chain, so a failure is left for the
-// next Append or Sync to report.
+// next Append or Sync to report. Only a changed recovery interval is synced, because
+// the chain does not show it.
 func (o *Outbox) FlushProgress() {
 	o.mutex.Lock()
 	canWrite := !o.isWriting && !o.isClosed && !o.isReadOnly && o.hasUnloggedProgress()
@@ -252,8 +253,8 @@ func (o *Outbox) FlushProgress() {
 		return
 	}
 	defer o.endWrite(nil)
-	if o.log == nil {
-		_ = o.commitRequests(nil) // creates and syncs the log of a new outbox
+	if o.GetCursor().Recovery != o.loggedCursor.Recovery {
+		_ = o.commitRequests(nil)
 		return
 	}
 	start := o.logSize

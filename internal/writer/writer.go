@@ -151,7 +151,8 @@ func Open(o Options) (*Writer, error) {
 }
 
 // Advance applies a new view and refills the mailbox. Call it after every change
-// of the view or the store, and after every Take. It never waits for an fsync.
+// of the view or the store, and after every Take. It waits for an fsync only when an
+// outage changes the pacing.
 // After an error the mailbox is empty, and the call may be repeated. The caller
 // must keep sending: whether Advance fails depends on the outbox.
 func (w *Writer) Advance(v View) error {
