@@ -182,3 +182,4 @@ The same model reviewed those two commits, and found no fault in b47d0ce. It fou
 | `Advance` waits for the fsync that creates the log, although its comment and docs/outbox.md say that it never waits for one | Read from the code |
 
 The outbox now syncs a changed recovery interval, which closes that leak. `Advance` waits for that fsync, during and just after an outage only.
+A day of catch-up with that fsync took 38 s, in one run.

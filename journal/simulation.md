@@ -226,4 +226,4 @@ It is the case of 323244 in another order. A replica completed a quorum with its
 its restart sent decryption shares before the decision. The check now reads the sender's disk in that case, and requires a valid precommit quorum that
 survives a power loss, which is the rule itself. The seed passes with no change to the product.
 
-A [review](test-review.md) then made that check apply to every release. With it, seeds 900000 to 999999 all pass at 0836748.
+A [review](test-review.md) then made that check apply to every release. With it, seeds 900000 to 999999 all pass at 0836748 and at bfac8c3.
