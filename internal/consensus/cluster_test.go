@@ -31,9 +31,6 @@ type cluster struct {
 	minDelay, maxDelay time.Duration
 	// candidateDelay bounds the time from the start of a height to its candidate.
 	candidateDelay time.Duration
-	// commonCandidateRate is the probability that a replica gets the height's common
-	// candidate instead of a unique one.
-	commonCandidateRate float64
 
 	decidedValues map[uint64]ledger.Hash
 	signers       map[signedVote]map[ledger.ServerID]bool
@@ -162,11 +159,7 @@ func (c *cluster) startHeight(n *clusterNode, height uint64) {
 	n.instance = instance
 	c.scheduleEvent(c.drawDuration(c.candidateDelay/2, c.candidateDelay), func() {
 		if n.instance == instance {
-			number := c.random.Uint64()
-			if float64(number) < c.commonCandidateRate*(1<<64) {
-				number = n.height
-			}
-			instance.SetCandidate(c.now, fmt.Appendf(nil, "candidate %d", number))
+			instance.SetCandidate(c.now, fmt.Appendf(nil, "candidate %d", c.random.Uint64()))
 			c.processOutput(n)
 		}
 	})

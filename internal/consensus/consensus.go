@@ -53,14 +53,6 @@ func (v *Value) computeHash() ledger.Hash {
 	return ledger.ComputeHash("consensus/value", []byte{v.Proposer.Group, v.Proposer.Index}, v.Data)
 }
 
-// hashedValue is a Value with its hash. The zero hashedValue is no value.
-type hashedValue struct {
-	*Value
-	hash ledger.Hash
-}
-
-func newHashedValue(value *Value) hashedValue { return hashedValue{value, value.computeHash()} }
-
 // Lock is a value with its prevote quorum.
 type Lock struct {
 	_        struct{} `cbor:",toarray"`

@@ -41,16 +41,13 @@ func TestRandomFaults(t *testing.T) {
 	} {
 		f := newFixture(profile.replicaCount)
 		for seed := range *seedCount {
-			for _, commonCandidateRate := range []float64{0, 0.8} {
-				t.Run(fmt.Sprintf("%s/%d/%v", name, seed, commonCandidateRate), func(t *testing.T) {
-					t.Parallel()
-					c := newCluster(t, f, seed)
-					c.commonCandidateRate = commonCandidateRate
-					injectFaults(c, profile)
-					endFaults(c)
-					c.requireProgress(maxResumeDelay)
-				})
-			}
+			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, f, seed)
+				injectFaults(c, profile)
+				endFaults(c)
+				c.requireProgress(maxResumeDelay)
+			})
 		}
 	}
 }
@@ -154,18 +151,8 @@ func endFaults(c *cluster) {
 	}
 }
 
-func TestCandidatesDetermineTheMessageDelays(t *testing.T) {
-	// Different candidates split the prevotes, so view 0 ends with its timeout.
-	for commonCandidateRate, expected := range map[float64]int{1: 2, 0: 36} {
-		c := newCluster(t, getFixture(), 1)
-		c.commonCandidateRate = commonCandidateRate
-		c.runUntil(time.Minute, func() bool { return c.nodes[8].disk.state.Decision != nil })
-		testutil.RequireEqual(t, "message delays until the decision", int(c.now/c.maxDelay), expected)
-	}
-}
-
 func TestEachDeadProposerCostsOneMessageDelay(t *testing.T) {
-	for deadCount := 1; deadCount < 4; deadCount++ {
+	for deadCount := range 4 {
 		c := newCluster(t, getFixture(), 1)
 		for _, n := range c.nodes[:deadCount] {
 			c.stopNode(n)

@@ -35,10 +35,9 @@ type Instance struct {
 type viewState struct {
 	proposer ledger.ServerID
 	// proposal is the proposer's first new value, unless that was rejected.
-	proposal           hashedValue
+	proposal           *Value
+	proposalHash       ledger.Hash
 	isProposalRejected bool
-	// implicitProposal is the first candidate under the proposer's name. Only view 0 has one.
-	implicitProposal hashedValue
 
 	prevotes, precommits, timeouts voteSet
 
@@ -82,13 +81,10 @@ func NewInstance(o Options, restored State, now time.Duration) *Instance {
 }
 
 // SetCandidate sets or replaces the data that this replica proposes when it is the
-// proposer and has no lock. In view 0 every replica prevotes for its first candidate.
-// data must satisfy Options.IsValid, and the caller must not modify it afterwards.
+// proposer and has no lock. data must satisfy Options.IsValid, and the caller must
+// not modify it afterwards.
 func (i *Instance) SetCandidate(now time.Duration, data []byte) {
 	i.candidate = &Value{Proposer: i.options.Self, Data: data}
-	if view := &i.view; i.state.View == 0 && view.implicitProposal.Value == nil && !i.options.IsSuspected(view.proposer) {
-		view.implicitProposal = newHashedValue(&Value{Proposer: view.proposer, Data: data})
-	}
 	i.applyRules(now)
 }
 
@@ -172,10 +168,10 @@ func (i *Instance) adoptCertified(m *Message) {
 // recordVotes records the proposal and votes of a message of the current view.
 func (i *Instance) recordVotes(now time.Duration, from ledger.ServerID, m *Message) {
 	view := &i.view
-	if m.Proposal != nil && from == view.proposer && view.proposal.Value == nil && !view.isProposalRejected {
+	if m.Proposal != nil && from == view.proposer && view.proposal == nil && !view.isProposalRejected {
 		// A proposer can name only itself as the next height's first proposer.
 		if m.Proposal.Proposer == from && i.options.IsValid(m.Proposal.Data) {
-			view.proposal = newHashedValue(m.Proposal)
+			view.proposal, view.proposalHash = m.Proposal, m.Proposal.computeHash()
 		} else {
 			view.isProposalRejected = true
 		}

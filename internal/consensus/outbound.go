@@ -63,8 +63,8 @@ func (i *Instance) sendMissingValue(peer ledger.ServerID, status *Message) {
 	switch {
 	case m.LockRank > status.LockRank:
 		m.Lock, m.Decision = i.state.Lock, i.state.Decision
-	case i.view.proposer == i.options.Self && i.view.proposal.Value != nil && status.LockRank == 0 && (status.View < m.View || status.Prevote == nil):
-		m.Proposal = i.view.proposal.Value
+	case i.view.proposer == i.options.Self && i.view.proposal != nil && status.LockRank == 0 && (status.View < m.View || status.Prevote == nil):
+		m.Proposal = i.view.proposal
 	default:
 		return
 	}

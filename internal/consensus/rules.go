@@ -65,38 +65,28 @@ func (i *Instance) proposeValue() {
 		i.signVote(view.prevotes, kindPrevote, i.lockHash)
 		i.broadcastStatus().Lock = i.state.Lock
 	case i.candidate != nil:
-		view.proposal = newHashedValue(i.candidate)
-		i.signVote(view.prevotes, kindPrevote, view.proposal.hash)
-		i.broadcastStatus().Proposal = i.candidate
+		view.proposal, view.proposalHash = i.candidate, i.candidate.computeHash()
+		i.signVote(view.prevotes, kindPrevote, view.proposalHash)
+		i.broadcastStatus().Proposal = view.proposal
 	}
 }
 
-// prevoteProposal prevotes for the first proposed value unless another value is locked.
+// prevoteProposal prevotes for the proposed value unless another value is locked.
 func (i *Instance) prevoteProposal() {
-	if values := i.listProposedValues(); len(values) > 0 && i.canVote(i.view.prevotes) && !i.conflictsWithLock(values[0].hash) {
-		i.signVote(i.view.prevotes, kindPrevote, values[0].hash)
+	if value, hash := i.findProposedValue(); value != nil && i.canVote(i.view.prevotes) && !i.conflictsWithLock(hash) {
+		i.signVote(i.view.prevotes, kindPrevote, hash)
 		i.broadcastStatus()
 	}
 }
 
-// listProposedValues returns the values of the current view that this replica has.
-// A prevote quorum of the view overrides what the proposer sent.
-//
-// In view 0 the replica's own candidate counts as a proposal, which saves a message
-// delay whenever a quorum has the same candidate. That is safe because an
-// equivocating proposer could have sent each replica exactly this value.
-func (i *Instance) listProposedValues() []hashedValue {
+// findProposedValue returns the value of the current view, or nil if this replica
+// does not have it. A prevote quorum of the view overrides what the proposer sent.
+func (i *Instance) findProposedValue() (*Value, ledger.Hash) {
 	prevote := i.view.prevotes[i.view.proposer]
 	if i.isLockedInView() || i.state.Lock != nil && prevote != nil && prevote.ValueHash == i.lockHash {
-		return []hashedValue{{&i.state.Lock.Value, i.lockHash}}
+		return &i.state.Lock.Value, i.lockHash
 	}
-	var values []hashedValue
-	for _, value := range []hashedValue{i.view.proposal, i.view.implicitProposal} {
-		if value.Value != nil {
-			values = append(values, value)
-		}
-	}
-	return values
+	return i.view.proposal, i.view.proposalHash
 }
 
 func (i *Instance) isLockedInView() bool {
@@ -107,24 +97,14 @@ func (i *Instance) conflictsWithLock(valueHash ledger.Hash) bool {
 	return i.state.Lock != nil && i.lockHash != valueHash
 }
 
-// findQuorumValue returns the proposed value that has a quorum of votes, with that
-// quorum. The certificate is nil if there is none.
-func (i *Instance) findQuorumValue(votes voteSet, kind voteKind) (hashedValue, ledger.Certificate) {
-	for _, value := range i.listProposedValues() {
-		if certificate, ok := votes.findQuorum(&i.options, kind, i.state.View, value.hash); ok {
-			return value, certificate
-		}
-	}
-	return hashedValue{}, nil
-}
-
 func (i *Instance) lockValue() {
-	if i.isLockedInView() {
+	value, hash := i.findProposedValue()
+	if value == nil || i.isLockedInView() {
 		return
 	}
-	if value, prevotes := i.findQuorumValue(i.view.prevotes, kindPrevote); prevotes != nil {
-		i.state.Lock = &Lock{Value: *value.Value, View: i.state.View, Prevotes: prevotes}
-		i.lockHash, i.isStateChanged = value.hash, true
+	if prevotes, ok := i.view.prevotes.findQuorum(&i.options, kindPrevote, i.state.View, hash); ok {
+		i.state.Lock = &Lock{Value: *value, View: i.state.View, Prevotes: prevotes}
+		i.lockHash, i.isStateChanged = hash, true
 	}
 }
 
@@ -137,12 +117,16 @@ func (i *Instance) precommitLock() {
 
 // decideValue decides on a precommit quorum, and reports whether it did.
 func (i *Instance) decideValue() bool {
-	value, precommits := i.findQuorumValue(i.view.precommits, kindPrecommit)
-	if precommits != nil {
-		i.state.Decision = &Decision{Value: *value.Value, View: i.state.View, Precommits: precommits}
+	value, hash := i.findProposedValue()
+	if value == nil {
+		return false
+	}
+	precommits, ok := i.view.precommits.findQuorum(&i.options, kindPrecommit, i.state.View, hash)
+	if ok {
+		i.state.Decision = &Decision{Value: *value, View: i.state.View, Precommits: precommits}
 		i.state.Lock, i.isStateChanged = nil, true
 	}
-	return precommits != nil
+	return ok
 }
 
 // voteTimeout asks for the next view. The vote promises nothing, so the replica
@@ -174,7 +158,7 @@ func (i *Instance) isViewBlocked() bool {
 	}
 	return i.isAbstaining() ||
 		view.isProposalRejected ||
-		view.proposal.Value != nil && !i.isLockedInView() && i.conflictsWithLock(view.proposal.hash) ||
+		view.proposal != nil && !i.isLockedInView() && i.conflictsWithLock(view.proposalHash) ||
 		view.prevotes[view.proposer] == nil && !isParticipating(view.proposer) ||
 		len(view.timeouts) > 0 && !i.options.Configuration.HasQuorum(isParticipating)
 }

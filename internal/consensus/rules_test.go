@@ -121,36 +121,11 @@ func TestViewAdvancesOnlyOnATimeoutQuorum(t *testing.T) {
 
 func TestReplicaVotesAfterItsOwnTimeoutVote(t *testing.T) {
 	d := newDriver(t, State{})
-	d.deliverMessage(Message{HasValue: true}, 1)
+	d.setCandidate("a")
 	d.advanceClock(baseTimeout)
 	value := d.newValue(0, "late")
 	d.deliverProposal(0, value)
 	d.requireVotes(value, nil, true)
-}
-
-func TestOwnCandidateIsAProposalOfViewZeroOnly(t *testing.T) {
-	for _, quorumData := range []string{"own", "proposed"} {
-		d := newDriver(t, State{})
-		own, decided := d.newValue(0, "own"), d.newValue(0, quorumData)
-		d.setCandidate("own")
-		d.requireVotes(own, nil, false)
-		d.setCandidate("later")
-		d.deliverProposal(0, d.newValue(0, "proposed"))
-		d.requireVotes(own, nil, false)
-		d.deliverVotes(kindPrevote, 0, decided, 1, 2, 3, 4, 5, 6)
-		d.requireVotes(own, decided, false)
-	}
-
-	d := newDriver(t, State{})
-	d.deliverMessage(Message{View: 1}, 2)
-	d.setCandidate("own")
-	d.requireVotes(nil, nil, false)
-}
-
-func TestRestartedReplicaDoesNotPrevoteForItsCandidate(t *testing.T) {
-	d := newDriver(t, State{Height: testHeight})
-	d.setCandidate("own")
-	d.requireVotes(nil, nil, true)
 }
 
 func TestVoteCountsOnlyInItsOwnContext(t *testing.T) {

@@ -115,8 +115,6 @@ func (s *simulation) observeMessage(c *socket, body []byte) {
 		s.rounds.recordBundle(p.machine.group, message.AuditBundle)
 	case message.GroupSum != nil:
 		s.rounds.checkSum(p.machine, message.GroupSum)
-	case message.Endorsement != nil:
-		s.votes.endorsed.addEndorsement(p.machine.group, message.Endorsement)
 	case message.Height != nil:
 		s.votes.checkMessage(p, message.Height)
 		s.interruptOrdering(p.machine)

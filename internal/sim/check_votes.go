@@ -21,7 +21,6 @@ type voteChecker struct {
 	// candidates holds the proposed candidates by value hash.
 	candidates map[ledger.Hash]*protocol.Candidate
 	decisions  map[uint64]*decision
-	endorsed   endorsedProposals
 }
 
 // voteKey identifies something that a replica may sign only once.
@@ -117,7 +116,7 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 			s.reportViolation(PropertyDurability, "%s is ready and reports a lost disk at height %d", p.machine.name, height)
 		}
 		if m.Proposal != nil && m.Prevote != nil {
-			c.recordProposal(height, m.Prevote.ValueHash, m.Proposal.Data)
+			c.recordProposal(height, m)
 		}
 		c.recordVote(voteKey{"prevote", height, m.View, sender}, m.Prevote)
 		if key := (voteKey{"precommit", height, m.View, sender}); c.recordVote(key, m.Precommit) {
@@ -141,15 +140,15 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 	}
 }
 
-func (c *voteChecker) recordProposal(height uint64, valueHash ledger.Hash, data []byte) {
-	if c.candidates[valueHash] != nil {
+func (c *voteChecker) recordProposal(height uint64, m *consensus.Message) {
+	if c.candidates[m.Prevote.ValueHash] != nil {
 		return
 	}
 	var proposal protocol.Proposal
 	candidate := new(protocol.Candidate)
-	must.Succeed(codec.Unmarshal(data, &proposal))
+	must.Succeed(codec.Unmarshal(m.Proposal.Data, &proposal))
 	must.Succeed(codec.Unmarshal(proposal.Candidate, candidate))
-	c.candidates[valueHash] = candidate
+	c.candidates[m.Prevote.ValueHash] = candidate
 	c.sim.rounds.checkCandidate(c.sim.chain.tips[height-1].Configuration, candidate)
 }
 
@@ -182,15 +181,6 @@ func (c *voteChecker) checkDecision(key voteKey, valueHash ledger.Hash) {
 		return
 	}
 	s.countEventIf(key.View > 0, "consensus/decision after a view change")
-	if c.candidates[valueHash] == nil {
-		data := c.endorsed.findProposal(tip.Configuration, valueHash)
-		if data == nil {
-			s.reportViolation(PropertyAgreement, "the decision %s of height %d was neither proposed nor endorsed", valueHash, key.Height)
-			return
-		}
-		s.countEvent("consensus/decision without a proposal")
-		c.recordProposal(key.Height, valueHash, data)
-	}
 	candidate := c.candidates[valueHash]
 	encryption := envelope.Context{LedgerID: tip.LedgerID, Round: candidate.Round, Key: tip.Configuration.JointKey()}
 	c.decisions[key.Height] = &decision{valueHash, candidate, must.Get(envelope.NewBatch(encryption, candidate.Ciphertexts))}

@@ -54,7 +54,7 @@ var otherMutations = []mutation{
 		"internal/worker/round.go", "takeTable(excluded)", "takeTable(nil)",
 	)),
 	newMutation("replica decides on prevotes", PropertyDecryption, testutil.ReplaceSource(
-		"internal/consensus/rules.go", "findQuorumValue(i.view.precommits, kindPrecommit)", "findQuorumValue(i.view.prevotes, kindPrevote)",
+		"internal/consensus/rules.go", "precommits.findQuorum(&i.options, kindPrecommit,", "prevotes.findQuorum(&i.options, kindPrevote,",
 	)),
 	newMutation("replica releases shares on a lock", PropertyDecryption, testutil.ReplaceSource(
 		"internal/replica/order.go", "if output.Decision != nil {",

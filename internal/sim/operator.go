@@ -126,7 +126,6 @@ func (s *simulation) submitChange() {
 	}
 	if p, change := drawItem(s, s.listByRole(RoleReplica)).process, s.operator.change; p != nil && s.now >= s.operator.resubmitTime {
 		s.operator.resubmitTime = s.now + resubmitInterval
-		s.votes.endorsed.addChange(change)
 		p.scheduleStep(0, func() error {
 			s.countEventIf(p.server.SubmitChange(change) != nil, "change/refused")
 			return nil

@@ -31,13 +31,10 @@ type proposedValue struct {
 }
 
 // becomeProposer makes the first dishonest server the proposer, by invalidating the
-// proposals of all others for one round, and the prevotes that need no proposal.
+// proposals of all others for one round.
 func (c *coalition) becomeProposer() {
-	round, isProposer := c.GetRound()+1, c.ReadLatestBlock().Header.Proposer == c.servers[0]
+	round := c.GetRound() + 1
 	c.FilterSent(func(frame *lockstep.Frame) {
-		if h := frame.Height; c.GetRound() == round && !isProposer && h != nil && h.Consensus != nil && h.Consensus.View == 0 {
-			h.Consensus.Prevote = nil
-		}
 		if h := frame.Height; c.GetRound() == round && frame.From.Server != c.servers[0] && h != nil && h.Consensus != nil && h.Consensus.Proposal != nil {
 			h.Consensus.Proposal.Data = nil
 		}
