@@ -95,6 +95,7 @@ func listMeasurements() []measurement {
 		{"3,000 at once: goodput in the first 10 s", burst, measureInitialGoodput, nil},
 		{"3,000 at once: worst goodput after 10 s", burst, measureWorstGoodput, requireAtLeast(60)},
 		{"60 s pause: backlog saved after, s", pause, measureSaveTime, requireAtMost(120)},
+		{"60 s pause without decoys: backlog saved after, s", scenario{roundCount: 320, rate: peakRate, voidRoundCount: 60}, measureSaveTime, requireAtMost(120)},
 		{"60 s pause: drained after, s", pause, measureDrainTime, requireAtMost(120)},
 		{"60 s pause: quiet p50 of the backlog, s", pause, measureQuietLatency(0.5, eventRound), nil},
 		{"60 s pause: quiet p50 in the next 60 s, s", pause, measureQuietLatency(0.5, eventRound+60), nil},

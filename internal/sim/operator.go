@@ -175,12 +175,7 @@ func (e *edit) addServer(role Role) bool {
 	identity, _ := e.sim.fixture.NewServer(fmt.Sprintf("server-%d-new%d", e.groupIndex, e.sim.operator.changeCount))
 	servers := e.editServers(role)
 	*servers = append(*servers, identity)
-	m := e.sim.addServer(role, e.groupIndex, identity)
-	// Without "store init" a new replica cannot be told from one that has lost its disk.
-	if role == RoleReplica && (e.sim.drawBool(0.5) || !m.permitDataLoss()) {
-		m.initializeDisk()
-	}
-	return m.scheduleFirstStart()
+	return e.sim.addServer(role, e.groupIndex, identity).scheduleFirstStart()
 }
 
 // removeServer retires and returns a random server with role, or nil if there is none.
