@@ -1,9 +1,9 @@
 package worker
 
 import (
-	"encoding"
 	"time"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/telemetry"
@@ -63,14 +63,6 @@ func (w *Worker) newKeysFrame(keys []byte) node.Frame {
 	return node.Frame{Kind: protocol.KindKeys, Body: protocol.PadBody(keys, protocol.GetKeysBodySize(w.identity.Configuration.Parameters.RoundCapacity))}
 }
 
-func encodeVerified(value encoding.BinaryMarshaler) []byte {
-	encoded, err := value.MarshalBinary()
-	if err != nil {
-		panic("a verified block has no encoding: " + err.Error())
-	}
-	return encoded
-}
-
 // computeReleaseTime returns the first release instant of round at or after now.
 // Releasing on this grid hides how long the round's entries took to process.
 func computeReleaseTime(configuration *ledger.Configuration, round uint64, now time.Time) time.Time {
@@ -80,7 +72,7 @@ func computeReleaseTime(configuration *ledger.Configuration, round uint64, now t
 }
 
 func (w *Worker) queueBlock(block *ledger.Block) {
-	next := w.newDelivery(block.Header.Round, encodeVerified(block.Summarize()), encodeVerified(block))
+	next := w.newDelivery(block.Header.Round, must.Get(block.Summarize().MarshalBinary()), must.Get(block.MarshalBinary()))
 	next.block, next.releaseTime = block, computeReleaseTime(w.identity.Configuration, next.round, w.options.Clock.Now())
 	w.fanout.queue = append(w.fanout.queue, next)
 	w.fanout.queue = w.fanout.queue[max(0, len(w.fanout.queue)-maxQueuedBlockCount):]

@@ -177,9 +177,7 @@ func TestSavedIsNotRetractedBeforeFirstAdvance(t *testing.T) {
 func TestOutageWithLostLedgerCopyIsPaced(t *testing.T) {
 	for missedBlockCount, isPaced := range map[int]bool{5: false, 60: true} {
 		h := newHarness(t)
-		for range 40 {
-			h.certifyRound(h.sendRound()...)
-		}
+		h.runRounds(40)
 		h.submitEntry("earlier", "")
 		h.certifyRound(h.sendRound()...)
 		for range missedBlockCount {
@@ -189,12 +187,8 @@ func TestOutageWithLostLedgerCopyIsPaced(t *testing.T) {
 		h.replaceStore(nil)
 		h.requireSuccess(h.openWriter())
 		h.advanceWriter()
-		for index := range 80 {
-			h.submitEntry(fmt.Sprint(index), fmt.Sprint(index))
-		}
-		for range 15 {
-			h.certifyRound(h.sendRound()...)
-		}
+		h.submitUnorderedEntries(80)
+		h.runRounds(15)
 		if count := h.writer.GetQueuedCount(); (count > 0) != isPaced {
 			t.Errorf("after %d missed blocks and 15 rounds, %d of 80 entries are queued, expected pacing = %t", missedBlockCount, count, isPaced)
 		}

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"fmt"
 	"strconv"
 	"testing"
 
@@ -10,18 +9,27 @@ import (
 	"meridian.example/meridian/internal/vfs/memfs"
 )
 
+func (h *harness) submitUnorderedEntries(count int) {
+	for index := range count {
+		h.submitEntry(strconv.Itoa(index), strconv.Itoa(index))
+	}
+}
+
+// runRounds sends count rounds and certifies every attempt.
+func (h *harness) runRounds(count int) {
+	for range count {
+		h.certifyRound(h.sendRound()...)
+	}
+}
+
 func TestLostBlocksDoNotLengthenOutage(t *testing.T) {
 	const voidRoundCount = 70
 	for _, keptBlockCount := range []int{0, 3} {
 		for _, missedBlockCount := range []int{5, 60} {
 			h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
 			h.view.NextRound += voidRoundCount
-			for range 40 {
-				h.certifyRound(h.sendRound()...)
-			}
-			for index := range 80 {
-				h.submitEntry(fmt.Sprint(index), fmt.Sprint(index))
-			}
+			h.runRounds(40)
+			h.submitUnorderedEntries(80)
 			for range missedBlockCount {
 				h.chain.AppendBlock()
 			}
@@ -32,9 +40,7 @@ func TestLostBlocksDoNotLengthenOutage(t *testing.T) {
 			}
 			h.requireSuccess(h.openWriter())
 			h.advanceWriter()
-			for range 15 {
-				h.certifyRound(h.sendRound()...)
-			}
+			h.runRounds(15)
 			if count, isPaced := h.writer.GetQueuedCount(), missedBlockCount >= pacing.MinOutageBlocks; (count > 0) != isPaced {
 				t.Errorf("with %d kept and %d missed blocks, %d of 80 entries are queued, expected pacing = %t", keptBlockCount, missedBlockCount, count, isPaced)
 			}
@@ -55,12 +61,8 @@ func TestPacingSurvivesARestartBeforeTheFirstRequest(t *testing.T) {
 	h.requireSuccess(h.writer.Close())
 	h.requireSuccess(h.openWriter())
 	h.advanceWriter()
-	for index := range 80 {
-		h.submitEntry(strconv.Itoa(index), strconv.Itoa(index))
-	}
-	for range 15 {
-		h.certifyRound(h.sendRound()...)
-	}
+	h.submitUnorderedEntries(80)
+	h.runRounds(15)
 	if queuedCount := h.writer.GetQueuedCount(); queuedCount < 60 {
 		t.Errorf("%d of 80 entries are queued after 15 rounds, expected at least 60", queuedCount)
 	}
