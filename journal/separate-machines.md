@@ -61,6 +61,9 @@ fan-out that takes 250 ms without delay took 750 ms. Each row is one run of 20 t
 About 0.8% of entries take one more round whatever the network does: collisions, a busy ordering key, or more than 8 entries of one author. The p99 of
 a short run therefore follows its two or three worst rounds. A run of 120 s on another cluster had 1.95 s.
 
+**Prevotes without a proposal are reverted (617b8e1).** With different candidates they took 36 message delays where a fault test requires 3, and we had raised
+that limit instead of meeting it. Without them, one run of 60 s had a p99 of 2.10 s.
+
 ## 60,000 members
 
 With replicas also serving members, a round was certified after 1.8 s and 16 of 65 were void; that run's members also started late. With

@@ -227,3 +227,7 @@ its restart sent decryption shares before the decision. The check now reads the 
 survives a power loss, which is the rule itself. The seed passes with no change to the product.
 
 A [review](test-review.md) then made that check apply to every release. With it, seeds 900000 to 999999 all pass at 0836748 and at bfac8c3.
+
+4af0f87 had narrowed the workload: half or more of the new replicas ran `store init`. 42e878f restores it, and 617b8e1 changes every trace. At 2a1370c, seeds
+900000 to 999999 ran again, except 945000 to 947499, whose machine timed out. **Seed 937841 does not resume.** It has an uninitialized new replica, and one replica
+per group stays down. The cause is not traced.
