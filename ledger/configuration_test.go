@@ -59,7 +59,7 @@ func TestValidateRefusesInvalidConfiguration(t *testing.T) {
 	} {
 		c := base.Clone()
 		test.mutate(c)
-		requireError(t, c.Validate(), test.expectedText)
+		testutil.RequireErrorContains(t, c.Validate(), test.expectedText)
 		if c.Hash() == base.Hash() {
 			t.Errorf("case %d does not change the configuration hash", index)
 		}
@@ -76,7 +76,7 @@ func TestSmallOrderAndNoncanonicalKeysAreRefused(t *testing.T) {
 	sealKeys := map[ledger.PublicKey]bool{encoded: true}
 	point := edwards25519.NewIdentityPoint()
 	for range 8 {
-		requireError(t, ledger.PublicKey(point.Bytes()).ValidateSigningKey(), "small order")
+		testutil.RequireErrorContains(t, ledger.PublicKey(point.Bytes()).ValidateSigningKey(), "small order")
 		sealKeys[ledger.PublicKey(point.BytesMontgomery())] = true
 		point.Add(point, generator)
 	}
@@ -88,16 +88,16 @@ func TestSmallOrderAndNoncanonicalKeysAreRefused(t *testing.T) {
 		publicKey, err := ecdh.X25519().NewPublicKey(key[:])
 		testutil.RequireSuccess(t, err)
 		_, err = secretKey.ECDH(publicKey)
-		requireError(t, err, "low order")
-		requireError(t, key.ValidateSealKey(), "small order")
+		testutil.RequireErrorContains(t, err, "low order")
+		testutil.RequireErrorContains(t, key.ValidateSealKey(), "small order")
 		key[31] |= 0x80
-		requireError(t, key.ValidateSealKey(), "not a canonical")
+		testutil.RequireErrorContains(t, key.ValidateSealKey(), "not a canonical")
 	}
 	for encoded[0]++; encoded[0] != 0; encoded[0]++ { // p to 2^255-1
-		requireError(t, encoded.ValidateSigningKey(), "not a canonical")
-		requireError(t, encoded.ValidateSealKey(), "not a canonical")
+		testutil.RequireErrorContains(t, encoded.ValidateSigningKey(), "not a canonical")
+		testutil.RequireErrorContains(t, encoded.ValidateSealKey(), "not a canonical")
 	}
-	requireError(t, ledger.PublicKey{2}.ValidateSigningKey(), "not a canonical")
+	testutil.RequireErrorContains(t, ledger.PublicKey{2}.ValidateSigningKey(), "not a canonical")
 }
 
 func TestLookups(t *testing.T) {
@@ -171,7 +171,7 @@ func TestApplyRefusesInvalidChange(t *testing.T) {
 		"are revoked":                  {Revoke: []string{"member-0", "member-1", "member-3", "insurer"}},
 	} {
 		_, err := c.Apply(chain.SignChange(c, change), 20)
-		requireError(t, err, expectedText)
+		testutil.RequireErrorContains(t, err, expectedText)
 	}
 	if _, err := c.Apply(chain.Blocks[3].Change, 20); !errors.Is(err, ledger.ErrStaleChange) {
 		t.Errorf("replay returned %v, expected ErrStaleChange", err)
@@ -180,7 +180,7 @@ func TestApplyRefusesInvalidChange(t *testing.T) {
 		change := chain.SignChange(c, &ledger.Change{Revoke: []string{"insurer"}})
 		change.Signatures[index] = change.Signatures[(index+1)%ledger.GroupCount]
 		_, err := c.Apply(change, 20)
-		requireError(t, err, group.Name)
+		testutil.RequireErrorContains(t, err, group.Name)
 	}
 	if c.Clone().Hash() != c.Hash() {
 		t.Error("Apply modified its receiver")

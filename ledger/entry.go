@@ -6,10 +6,12 @@ import (
 	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"meridian.example/meridian/internal/envelope"
 )
 
-// MaxPayloadSize is the size limit of an entry's payload in bytes.
-const MaxPayloadSize = 1024
+// MaxPayloadSize is the size limit of an entry's payload: 1,024 bytes.
+const MaxPayloadSize = envelope.MaxPayloadSize
 
 // entryOverhead is the encoded size of an entry without its payload.
 const entryOverhead = len(PublicKey{}) + 2

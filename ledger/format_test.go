@@ -68,9 +68,9 @@ func TestBinaryFormats(t *testing.T) {
 					t.Fatalf("a prefix of %d bytes was accepted", size)
 				}
 			}
-			requireError(t, decoded.UnmarshalBinary(append(encoded, 0)), "trailing")
+			testutil.RequireErrorContains(t, decoded.UnmarshalBinary(append(encoded, 0)), "trailing")
 			encoded[0]++
-			requireError(t, decoded.UnmarshalBinary(encoded), "format version is 2")
+			testutil.RequireErrorContains(t, decoded.UnmarshalBinary(encoded), "format version is 2")
 			if clear(encoded); !reflect.DeepEqual(decoded, value) {
 				t.Errorf("decoded value is %+v, expected %+v", decoded, value)
 			}
@@ -95,10 +95,10 @@ func TestJSONFormats(t *testing.T) {
 				`"version": 1, "ver\u017fion": 1,`:    "unknown field",
 				`"other":` + strings.Repeat("[", 100): "nesting depth",
 			} {
-				requireError(t, decoded.UnmarshalJSON(bytes.Replace(text, []byte(`"version": 1,`), []byte(replacement), 1)), expectedText)
+				testutil.RequireErrorContains(t, decoded.UnmarshalJSON(bytes.Replace(text, []byte(`"version": 1,`), []byte(replacement), 1)), expectedText)
 			}
-			requireError(t, decoded.UnmarshalJSON(append(text, "{}"...)), "trailing data")
-			requireError(t, decoded.UnmarshalJSON(text[:len(text)-1]), "unexpected")
+			testutil.RequireErrorContains(t, decoded.UnmarshalJSON(append(text, "{}"...)), "trailing data")
+			testutil.RequireErrorContains(t, decoded.UnmarshalJSON(text[:len(text)-1]), "unexpected")
 		})
 	}
 }
@@ -128,9 +128,9 @@ func TestEntriesRootFollowsRFC6962(t *testing.T) {
 }
 
 func TestGroupArraysNeedThreeElements(t *testing.T) {
-	requireError(t, new(ledger.Change).UnmarshalJSON([]byte(`{"version":1,"groups":[null,null,null,null]}`)), "4 elements")
+	testutil.RequireErrorContains(t, new(ledger.Change).UnmarshalJSON([]byte(`{"version":1,"groups":[null,null,null,null]}`)), "4 elements")
 	_, err := ledger.ParseGenesis([]byte(`{"version":1,"groups":[{},{}]}`))
-	requireError(t, err, "2 elements")
+	testutil.RequireErrorContains(t, err, "2 elements")
 }
 
 func TestSizeLimits(t *testing.T) {
@@ -147,11 +147,11 @@ func TestSizeLimits(t *testing.T) {
 	}
 	block.Entries[0].Payload = make([]byte, ledger.MaxPayloadSize+1)
 	_, err := block.MarshalBinary()
-	requireError(t, err, "payload size is 1025")
+	testutil.RequireErrorContains(t, err, "payload size is 1025")
 	_, err = (&ledger.Change{Admit: make([]ledger.Member, 4000)}).MarshalBinary()
-	requireError(t, err, "split it")
+	testutil.RequireErrorContains(t, err, "split it")
 	header, _ := block.Header.MarshalBinary()
-	requireError(t, block.UnmarshalBinary(append(header, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff)), "entry count is 4294967295")
+	testutil.RequireErrorContains(t, block.UnmarshalBinary(append(header, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff)), "entry count is 4294967295")
 }
 
 func fuzzBinary(f *testing.F, name string) {

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -9,13 +8,6 @@ import (
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
-
-func requireError(t testing.TB, err error, expectedText string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expectedText) {
-		t.Fatalf("error is %v, expected one that contains %q", err, expectedText)
-	}
-}
 
 // buildChain returns 6 blocks of 3 entries. Block 2 has a change that sets every
 // field, and block 4 rotates the keys of member-0.

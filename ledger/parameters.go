@@ -23,11 +23,12 @@ type Parameters struct {
 	RoundDuration time.Duration
 	// SendWindow bounds the random instant of a round at which a member sends.
 	SendWindow time.Duration
-	// SubmissionDeadline is the latest instant at which a worker closes a round.
+	// SubmissionDeadline is the instant from which a worker closes a round unless shares
+	// are still arriving.
 	// SendWindow < SubmissionDeadline <= 0.8 * RoundDuration.
 	SubmissionDeadline time.Duration
-	// Workers send a round's frames at the first instant
-	// ReleaseOffset + k*ReleaseInterval at which its block is certified.
+	// Workers start to send a round's block at the first instant
+	// ReleaseOffset + k*ReleaseInterval at which it is certified.
 	// SendWindow < ReleaseOffset <= 0.8 * RoundDuration.
 	ReleaseOffset, ReleaseInterval time.Duration
 

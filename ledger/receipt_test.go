@@ -41,12 +41,12 @@ func TestEveryEntryHasValidReceipt(t *testing.T) {
 			testutil.RequireSuccess(t, verifyReceiptText(encodeJSON(t, chain.GetReceipt(block.Header.Height, index)), chain.Genesis))
 		}
 		_, err := ledger.NewReceipt(chain.Tip.LedgerID, nil, block, len(block.Entries))
-		requireError(t, err, "out of range")
+		testutil.RequireErrorContains(t, err, "out of range")
 	}
 	receipt, other := chain.GetReceipt(3, 0), ledgertest.New(ledgertest.Options{Seed: 1}).Genesis
-	requireError(t, receipt.Verify(other), "ledger_id")
+	testutil.RequireErrorContains(t, receipt.Verify(other), "ledger_id")
 	receipt.LedgerID = other.LedgerID()
-	requireError(t, receipt.Verify(other), "configuration_hash")
+	testutil.RequireErrorContains(t, receipt.Verify(other), "configuration_hash")
 }
 
 // visitMutations calls visit with copies of a JSON value in which one scalar is
@@ -111,7 +111,7 @@ func TestReceiptRefusesNoncanonicalPayload(t *testing.T) {
 	chain := buildChain()
 	text := encodeJSON(t, chain.GetReceipt(1, 0))
 	// Both strings decode to "first/0".
-	requireError(t, verifyReceiptText(bytes.Replace(text, []byte("Zmlyc3QvMA=="), []byte("Zmlyc3QvMB=="), 1), chain.Genesis), "canonical")
+	testutil.RequireErrorContains(t, verifyReceiptText(bytes.Replace(text, []byte("Zmlyc3QvMA=="), []byte("Zmlyc3QvMB=="), 1), chain.Genesis), "canonical")
 }
 
 func TestAuthorshipAcrossRosterChanges(t *testing.T) {
@@ -143,15 +143,15 @@ func TestAuthorshipNeedsBothKeys(t *testing.T) {
 
 	receipt := buildAuthoredReceipt(chain, 1, "member-3", 0)
 	receipt.Authorship.EntrySignature = genuine.EntrySignature
-	requireError(t, receipt.Verify(chain.Genesis), "entry_signature")
+	testutil.RequireErrorContains(t, receipt.Verify(chain.Genesis), "entry_signature")
 
 	receipt = buildAuthoredReceipt(chain, 3, "member-0", 0)
 	receipt.Authorship.MemberSignature = genuine.MemberSignature
-	requireError(t, receipt.Verify(chain.Genesis), "member_signature")
+	testutil.RequireErrorContains(t, receipt.Verify(chain.Genesis), "member_signature")
 
 	oneTimeKey := ledgertest.DeriveEntryKey(string(receipt.Payload))
 	receipt.AddAuthorship(oneTimeKey, chain.Members[3].SigningKey, "member-0", "")
-	requireError(t, receipt.Verify(chain.Genesis), `not the key of "member-0"`)
+	testutil.RequireErrorContains(t, receipt.Verify(chain.Genesis), `not the key of "member-0"`)
 
 	receipt.AddAuthorship(oneTimeKey, chain.Members[3].SigningKey, "member-3", "invalid UTF-8 \xff, <markup> and \n")
 	testutil.RequireSuccess(t, verifyReceiptText(encodeJSON(t, receipt), chain.Genesis))
@@ -160,7 +160,7 @@ func TestAuthorshipNeedsBothKeys(t *testing.T) {
 	chain.AppendBlock(ledgertest.NewEntry("other"), ledger.Entry{PublicKey: ledger.PublicKey{1}})
 	receipt = buildAuthoredReceipt(chain, 7, "member-3", 0)
 	receipt.Authorship.EntrySignature = ledger.Signature{1}
-	requireError(t, receipt.Verify(chain.Genesis), "small order")
+	testutil.RequireErrorContains(t, receipt.Verify(chain.Genesis), "small order")
 }
 
 func ExampleReceipt_Verify() {

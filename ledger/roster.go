@@ -1,43 +1,9 @@
 package ledger
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
-
-	"meridian.example/meridian/internal/envelope"
+	"strings"
 )
-
-// GroupCount is the number of independently operated server groups.
-const GroupCount = 3
-
-// Limits of a [Configuration].
-const (
-	MinReplicaCount = 3       // per group
-	MaxReplicaCount = 5       // per group
-	MaxWorkerCount  = 250     // stand-alone workers per group
-	MaxMemberCount  = 250_000 // including revoked members
-	MaxNameSize     = 64      // bytes
-	MaxAddressSize  = 255     // bytes
-)
-
-// Server is a replica or a stand-alone worker.
-type Server struct {
-	Name      string    `json:"name"`
-	Address   string    `json:"address"` // host:port
-	PublicKey PublicKey `json:"public_key"`
-}
-
-// Group is the servers and keys of one operator.
-type Group struct {
-	Name string `json:"name"`
-	// OperatorKey signs configuration changes.
-	OperatorKey PublicKey `json:"operator_key"`
-	// EncryptionKey is the group's part of the key that attempts are encrypted to.
-	EncryptionKey envelope.PublicKey `json:"encryption_key"`
-	Replicas      []Server           `json:"replicas"`
-	Workers       []Server           `json:"workers,omitempty"`
-}
 
 // Member is an organization on the roster. Its index never changes.
 type Member struct {
@@ -49,55 +15,51 @@ type Member struct {
 	Revoked bool      `json:"revoked,omitempty"`
 }
 
-// ServerID identifies a server within one configuration. Index counts the
-// group's replicas, then its stand-alone workers.
-type ServerID struct {
-	Group uint8 `json:"group"`
-	Index uint8 `json:"index"`
+// FindMember returns the index of the member that has key, unless it is revoked.
+func (c *Configuration) FindMember(key PublicKey) (uint32, bool) {
+	return searchRoster(c, &c.keyOrder, key, func(index uint32) PublicKey { return c.Members[index].PublicKey }, compareKeys)
 }
 
-// String returns "GROUP/INDEX".
-func (id ServerID) String() string { return fmt.Sprintf("%d/%d", id.Group, id.Index) }
-
-// Compare orders IDs by group, then by index.
-func (id ServerID) Compare(other ServerID) int {
-	return cmp.Or(cmp.Compare(id.Group, other.Group), cmp.Compare(id.Index, other.Index))
+// FindMemberByName returns the index of the named member, unless it is revoked.
+func (c *Configuration) FindMemberByName(name string) (uint32, bool) {
+	return searchRoster(c, &c.nameOrder, name, func(index uint32) string { return c.Members[index].Name }, strings.Compare)
 }
 
-// Clone returns a copy of g that shares no memory with it.
-func (g *Group) Clone() *Group {
-	clone := *g
-	clone.Replicas, clone.Workers = slices.Clone(g.Replicas), slices.Clone(g.Workers)
-	return &clone
+// searchRoster finds the active member whose field equals target. cache holds
+// the indices of the active members, sorted by that field.
+func searchRoster[T any](c *Configuration, cache *lazy[[]uint32], target T, getField func(uint32) T, compare func(T, T) int) (uint32, bool) {
+	order := cache.getValue(func() []uint32 {
+		indices := c.listActiveMembers()
+		slices.SortFunc(indices, func(a, b uint32) int { return compare(getField(a), getField(b)) })
+		return indices
+	})
+	position, isFound := slices.BinarySearchFunc(order, target, func(index uint32, target T) int {
+		return compare(getField(index), target)
+	})
+	if !isFound {
+		return 0, false
+	}
+	return order[position], true
 }
 
-// MajoritySize returns how many of the group's replicas a quorum needs.
-func (g *Group) MajoritySize() int { return len(g.Replicas)/2 + 1 }
-
-func appendServer(buffer []byte, s Server) []byte {
-	return append(appendString(appendString(buffer, s.Name), s.Address), s.PublicKey[:]...)
+func (c *Configuration) listActiveMembers() []uint32 {
+	indices := make([]uint32, 0, len(c.Members))
+	for index := range c.Members {
+		if !c.Members[index].Revoked {
+			indices = append(indices, uint32(index))
+		}
+	}
+	return indices
 }
 
-func (d *decoder) readServer() Server {
-	s := Server{Name: d.readName(), Address: d.readString(MaxAddressSize)}
-	d.readArray(s.PublicKey[:])
-	return s
+// CountActiveMembers returns the number of members that are not revoked.
+func (c *Configuration) CountActiveMembers() int {
+	return c.activeCount.getValue(func() int { return len(c.listActiveMembers()) })
 }
 
-func appendGroup(buffer []byte, g *Group) []byte {
-	buffer = append(appendString(buffer, g.Name), g.OperatorKey[:]...)
-	buffer = append(buffer, g.EncryptionKey[:]...)
-	return appendList(appendList(buffer, g.Replicas, appendServer), g.Workers, appendServer)
-}
-
-func (d *decoder) readGroup() *Group {
-	g := &Group{Name: d.readName()}
-	d.readArray(g.OperatorKey[:])
-	d.readArray(g.EncryptionKey[:])
-	g.Replicas = readList(d, "replica count", MaxReplicaCount, d.readServer)
-	g.Workers = readList(d, "worker count", MaxWorkerCount, d.readServer)
-	return g
-}
+// MinParticipants returns the smallest permitted anonymity set: more than half
+// of the active members.
+func (c *Configuration) MinParticipants() int { return c.CountActiveMembers()/2 + 1 }
 
 // memberOverhead is the encoded size of a member without its name.
 const memberOverhead = countSize + 2*len(PublicKey{}) + 1
@@ -113,8 +75,4 @@ func (d *decoder) readMember() Member {
 	d.readArray(m.SealKey[:])
 	m.Revoked = d.readBool()
 	return m
-}
-
-func (d *decoder) readServerID() ServerID {
-	return ServerID{Group: d.readUint8(), Index: d.readUint8()}
 }

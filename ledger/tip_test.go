@@ -62,7 +62,7 @@ func TestExtendRefusesInvalidBlockDespiteCertificate(t *testing.T) {
 		mutate(block)
 		block.Certificate = chain.CertifyDigest(tip.Configuration, block.Header.Hash())
 		actual, err := tip.Extend(block)
-		requireError(t, err, expectedText)
+		testutil.RequireErrorContains(t, err, expectedText)
 		requireEqualTips(t, actual, tip)
 	}
 }
@@ -72,10 +72,10 @@ func TestInvalidSummaryDoesNotRequestChange(t *testing.T) {
 	summary := chain.Blocks[1].Summarize()
 	summary.EntryIDs[0][0]++
 	_, err := chain.Tips[0].ExtendSummary(summary)
-	requireError(t, err, "entries_root")
+	testutil.RequireErrorContains(t, err, "entries_root")
 	summary.Header.EntriesRoot = ledger.ComputeEntriesRoot(summary.EntryIDs)
 	_, err = chain.Tips[0].ExtendSummary(summary)
-	requireError(t, err, "invalid signature")
+	testutil.RequireErrorContains(t, err, "invalid signature")
 }
 
 func TestReplacedReplicaCannotCertify(t *testing.T) {
@@ -83,7 +83,7 @@ func TestReplacedReplicaCannotCertify(t *testing.T) {
 	block := chain.Blocks[2]
 	block.Certificate = chain.CertifyDigest(chain.Genesis.Configuration, block.Header.Hash())
 	_, err := chain.Tips[1].Extend(block)
-	requireError(t, err, `invalid signature of replica "replacement"`)
+	testutil.RequireErrorContains(t, err, `invalid signature of replica "replacement"`)
 }
 
 func TestCheckpointNeedsExactlyItsTransitions(t *testing.T) {
@@ -133,7 +133,7 @@ func TestCertificateExistsExactlyForQuorums(t *testing.T) {
 			t.Fatalf("signer counts %v: NewCertificate is %t and HasQuorum %t, expected %t", counts, isComplete, hasQuorum, expected)
 		}
 		if isComplete { // The structure is checked before the placeholder signatures.
-			requireError(t, certificate.Verify(c, ledger.Hash{}), "invalid signature")
+			testutil.RequireErrorContains(t, certificate.Verify(c, ledger.Hash{}), "invalid signature")
 		}
 	}
 }
@@ -151,6 +151,6 @@ func TestCertificateMustBeCanonical(t *testing.T) {
 			id := ledger.ServerID{Group: 2, Index: index}
 			certificate = append(certificate, ledger.ReplicaSignature{Replica: id, Signature: ledger.Sign(fixture.GetServerKey(id), digest)})
 		}
-		requireError(t, certificate.Verify(c, digest), expectedText)
+		testutil.RequireErrorContains(t, certificate.Verify(c, digest), expectedText)
 	}
 }

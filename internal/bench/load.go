@@ -53,10 +53,8 @@ func (g *loadGenerator) startAuthors(ctx context.Context, members []*daemon.Memb
 func (g *loadGenerator) runAuthor(ctx context.Context, member *daemon.Member, queue []*submission) error {
 	for _, record := range queue {
 		entry := g.workload.arrivals[record.Index]
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(entry.offset - time.Since(g.workload.startTime)):
+		if devnet.SleepUntil(ctx, g.workload.startTime.Add(entry.offset)) != nil {
+			break
 		}
 		switch err := g.submitEntry(member.Writer(), record); {
 		case errors.Is(err, writer.ErrFull):

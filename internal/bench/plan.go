@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/devnet"
 	"meridian.example/meridian/ledger"
 )
@@ -98,7 +99,7 @@ func Prepare(directory string, shape devnet.Shape, servers [ledger.GroupCount][]
 			if err != nil {
 				return nil, fmt.Errorf("servers of group %d: %w", group, err)
 			}
-			if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			if !config.IsLoopback(address) {
 				host = ""
 			}
 			addresses.Servers[group] = append(addresses.Servers[group], devnet.ServerAddresses{Advertised: address, Listen: net.JoinHostPort(host, port)})

@@ -45,7 +45,7 @@ type ServerSettings struct {
 // GetFanoutRate returns the pace of frames to members in bytes per second. It is 0, for
 // no limit, if the pace is not set and the members connect over loopback.
 func (s *ServerSettings) GetFanoutRate() float64 {
-	if s.FanoutMbitPerSecond == 0 && isLoopback(s.ListenAddress) {
+	if s.FanoutMbitPerSecond == 0 && IsLoopback(s.ListenAddress) {
 		return 0
 	}
 	return float64(cmp.Or(s.FanoutMbitPerSecond, defaultFanoutMbitPerSecond)) * 1e6 / 8
@@ -85,7 +85,7 @@ func LoadServerSettings(path string) (*ServerSettings, error) {
 		v.checkAddresses("listen_address", s.ListenAddress)
 		if s.AdminAddress != "" {
 			v.checkAddresses("admin_address", s.AdminAddress)
-			v.checkSetting(isLoopback(s.AdminAddress), "admin_address %q must be a loopback address: the endpoint has no authentication", s.AdminAddress)
+			v.checkSetting(IsLoopback(s.AdminAddress), "admin_address %q must be a loopback address: the endpoint has no authentication", s.AdminAddress)
 		}
 		v.checkAddresses("bootstrap_addresses", s.BootstrapAddresses...)
 		v.checkLogLevel(s.LogLevel)
@@ -101,7 +101,7 @@ func LoadMemberSettings(path string) (*MemberSettings, error) {
 		v.requirePath("api_token_file", &s.APITokenFile)
 		v.resolvePath(&s.Checkpoint)
 		v.checkAddresses("api_address", s.APIAddress)
-		v.checkSetting(s.AllowRemoteAPI || isLoopback(s.APIAddress),
+		v.checkSetting(s.AllowRemoteAPI || IsLoopback(s.APIAddress),
 			"api_address %q is not a loopback address, and API traffic shows when this member writes: set allow_remote_api = true only on a private network", s.APIAddress)
 		v.checkSetting(s.MaxQueuedEntries >= 0, "max_queued_entries is %d, expected at least 0", s.MaxQueuedEntries)
 		v.checkAddresses("bootstrap_addresses", s.BootstrapAddresses...)
@@ -179,7 +179,8 @@ func (v *validator) checkLogLevel(level string) {
 	v.checkSetting(new(slog.Level).UnmarshalText([]byte(level)) == nil, "log_level is %q, expected debug, info, warn or error", level)
 }
 
-func isLoopback(address string) bool {
+// IsLoopback reports whether the host of address, a HOST:PORT, is a loopback address.
+func IsLoopback(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }

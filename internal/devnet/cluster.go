@@ -120,14 +120,14 @@ func (c *Cluster) createLayout(directory string, options Options) error {
 	return err
 }
 
-// GetOperatorKeyFile returns the path of the key that signs changes for group.
-func (c *Cluster) GetOperatorKeyFile(group int) string {
+// getOperatorKeyFile returns the path of the key that signs changes for group.
+func (c *Cluster) getOperatorKeyFile(group int) string {
 	return filepath.Join(c.Directory, "operators", getGroupName(group)+".key")
 }
 
 func (c *Cluster) saveOperatorKeys() (err error) {
 	for group := range ledger.GroupCount {
-		err = errors.Join(err, saveKeyring(c.GetOperatorKeyFile(group), func() (*config.Keyring, error) { return c.DeriveOperatorKeyring(group) }))
+		err = errors.Join(err, saveKeyring(c.getOperatorKeyFile(group), func() (*config.Keyring, error) { return c.DeriveOperatorKeyring(group) }))
 	}
 	return err
 }
@@ -177,7 +177,7 @@ func (c *Cluster) addMembers() error {
 func (c *Cluster) addSwarms() error {
 	for _, members := range (MemberRange{c.Shape.MemberCount, c.Shape.SwarmMemberCount}).Split(MaxSwarmSize) {
 		directory := filepath.Join(c.Directory, members.GetName())
-		if err := os.RemoveAll(GetReadyPath(directory)); err != nil {
+		if err := os.RemoveAll(getReadyPath(directory)); err != nil {
 			return err
 		}
 		c.Swarms = append(c.Swarms, c.newProcess(members.GetName(), "swarm", "--layout", c.Directory, "--data-dir", directory,

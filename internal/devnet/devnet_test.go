@@ -53,11 +53,12 @@ func TestProcessLifeCycle(t *testing.T) {
 	if process.Start() == nil {
 		t.Error("a running process started again")
 	}
-	testutil.RequireSuccess(t, process.Restart())
+	testutil.RequireSuccess(t, process.Kill())
+	testutil.RequireSuccess(t, process.Start())
 	testutil.RequireSuccess(t, process.Pause())
 	testutil.RequireSuccess(t, process.Stop())
 	if process.IsRunning() || process.GetPID() == firstPID || process.GetFailure() != nil {
-		t.Errorf("after Restart and Stop: running %t, PID %d, failure %v", process.IsRunning(), process.GetPID(), process.GetFailure())
+		t.Errorf("after a restart and Stop: running %t, PID %d, failure %v", process.IsRunning(), process.GetPID(), process.GetFailure())
 	}
 	process.Command = []string{"sh", "-c", "echo disk full; exit 3"}
 	testutil.RequireSuccess(t, process.Start())
@@ -101,7 +102,7 @@ func TestClusterResumesWithSameKeysAndPorts(t *testing.T) {
 	}
 	derived, err := resumed.deriveGenesis(configuration.StartTime)
 	testutil.RequireSuccess(t, err)
-	operator, err := config.LoadKeyring(resumed.GetOperatorKeyFile(1))
+	operator, err := config.LoadKeyring(resumed.getOperatorKeyFile(1))
 	testutil.RequireSuccess(t, err)
 	if derived.LedgerID() != resumed.Genesis.LedgerID() || ledger.GetPublicKey(operator.SigningKeys[0]) != configuration.Groups[1].OperatorKey {
 		t.Error("the derived or saved keys differ from the genesis")

@@ -50,7 +50,7 @@ type NodeFiles struct {
 	APITokenFile string
 }
 
-// GetNodeFiles returns the paths of the node that lives in directory.
+// GetNodeFiles returns the paths of the node whose files are in directory.
 func GetNodeFiles(directory string) NodeFiles {
 	return NodeFiles{
 		SettingsFile:  filepath.Join(directory, "settings.toml"),

@@ -56,8 +56,8 @@ func (s Shape) Validate() error {
 		CheckRange("members", s.MemberCount, 0, maxMemberCount),
 		CheckRange("swarm-members", s.SwarmMemberCount, 0, maxMemberCount),
 		CheckRange("the total number of members", s.GetRosterSize(), 1, maxMemberCount),
-		CheckRange("replicas", s.ReplicaCount, 3, 5),
-		CheckRange("workers", s.WorkerCount, 0, 250),
+		CheckRange("replicas", s.ReplicaCount, ledger.MinReplicaCount, ledger.MaxReplicaCount),
+		CheckRange("workers", s.WorkerCount, 0, ledger.MaxWorkerCount),
 		s.Parameters.Validate(),
 	)
 }

@@ -46,7 +46,7 @@ func (c *Cluster) GetManifestPath() string { return filepath.Join(c.Directory, "
 func (c *Cluster) WriteManifest() error {
 	m := manifest{Genesis: c.GetGenesisPath()}
 	for group := range c.Addresses.Servers {
-		m.OperatorKeyFiles = append(m.OperatorKeyFiles, c.GetOperatorKeyFile(group))
+		m.OperatorKeyFiles = append(m.OperatorKeyFiles, c.getOperatorKeyFile(group))
 	}
 	for _, s := range c.Servers {
 		server := serverManifest{s.ID.Group, s.ID.Index, describeProcess(s.Process, ""), s.Addresses.Listen, "http://" + s.Addresses.Admin}

@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	stopTimeout  = 10 * time.Second
-	pollInterval = 50 * time.Millisecond
-	logTailSize  = 512
+	stopTimeout = 10 * time.Second
+	logTailSize = 512
 )
 
 // Process is a child process that can be started repeatedly. Its methods are safe
@@ -173,14 +172,6 @@ func (p *Process) Kill() error { return p.terminate(syscall.SIGKILL) }
 // Stop is like Kill, but sends SIGTERM first and allows 10 seconds.
 func (p *Process) Stop() error { return p.terminate(syscall.SIGTERM, syscall.SIGCONT) }
 
-// Restart kills the process if it is running, and starts it again.
-func (p *Process) Restart() error {
-	if err := p.Kill(); err != nil {
-		return err
-	}
-	return p.Start()
-}
-
 func (p *Process) terminate(signals ...os.Signal) error {
 	run := p.getLatest()
 	if !run.isRunning() {
@@ -240,23 +231,4 @@ func (processes Processes) WaitUntil(ctx context.Context, condition func() bool)
 		return isSatisfied || failure != nil
 	})
 	return errors.Join(err, failure)
-}
-
-// WaitUntil polls condition until it holds or ctx ends.
-func WaitUntil(ctx context.Context, condition func() bool) error {
-	for !condition() {
-		if err := SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// SleepUntil returns nil at deadline, or the cause if ctx ends first.
-func SleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	return context.Cause(ctx)
 }

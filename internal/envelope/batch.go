@@ -36,9 +36,9 @@ type Batch struct {
 	shares        [groupCount][]*curve.RistrettoPoint
 }
 
-// GetSharesSize returns the size of one group's encoded shares for a batch of
+// getSharesSize returns the size of one group's encoded shares for a batch of
 // ciphertextCount ciphertexts: a version, the elements and one proof.
-func GetSharesSize(ciphertextCount int) int {
+func getSharesSize(ciphertextCount int) int {
 	return 1 + ciphertextCount*elementSize + proofSize
 }
 
@@ -74,7 +74,7 @@ func (b *Batch) CreateShares(group int, key *SecretKey) ([]byte, error) {
 		return nil, fmt.Errorf("envelope: key is not the secret key of group %d", group)
 	}
 	shares := make([]*curve.RistrettoPoint, len(b.ephemerals))
-	size := GetSharesSize(len(shares))
+	size := getSharesSize(len(shares))
 	encoded := make([]byte, size-proofSize, size)
 	encoded[0] = formatVersion
 	parallel.ForEach(len(shares), func(index int) {
@@ -106,7 +106,7 @@ func (b *Batch) AddShares(group int, encoded []byte) error {
 }
 
 func (b *Batch) decodeVerifiedShares(group int, encoded []byte) ([]*curve.RistrettoPoint, error) {
-	if err := checkFormat(encoded, GetSharesSize(len(b.ephemerals))); err != nil {
+	if err := checkFormat(encoded, getSharesSize(len(b.ephemerals))); err != nil {
 		return nil, err
 	}
 	shares, err := decodeElements(len(b.ephemerals), func(index int) (*curve.RistrettoPoint, error) {

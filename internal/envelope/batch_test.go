@@ -11,6 +11,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // createAllShares returns a batch that is ready for Decrypt, and each group's shares.
@@ -97,7 +98,7 @@ func TestTwoGroupsCannotDecrypt(t *testing.T) {
 
 func TestDecryptPanicsWithoutShares(t *testing.T) {
 	batch := must.Get(NewBatch(newFixture(0).context, nil))
-	defer func() { assertErrorContains(t, fmt.Errorf("%v", recover()), "without the shares of group 0") }()
+	defer func() { testutil.RequireErrorContains(t, fmt.Errorf("%v", recover()), "without the shares of group 0") }()
 	batch.Decrypt()
 }
 
@@ -106,10 +107,10 @@ func TestCreateSharesRejectsInvalidArguments(t *testing.T) {
 	batch := must.Get(NewBatch(f.context, nil))
 	for _, key := range []*SecretKey{f.keys[1], nil, {}} {
 		_, err := batch.CreateShares(0, key)
-		assertErrorContains(t, err, "not the secret key of group 0")
+		testutil.RequireErrorContains(t, err, "not the secret key of group 0")
 	}
 	_, err := batch.CreateShares(3, f.keys[0])
-	assertErrorContains(t, err, "group is 3")
+	testutil.RequireErrorContains(t, err, "group is 3")
 }
 
 func TestAddSharesRejectsModifiedAndForeignShares(t *testing.T) {
@@ -122,10 +123,10 @@ func TestAddSharesRejectsModifiedAndForeignShares(t *testing.T) {
 		}
 	}
 	_, reorderedShares := f.createAllShares([][]byte{ciphertexts[1], ciphertexts[0]})
-	assertErrorContains(t, batch.AddShares(0, reorderedShares[0]), "proof is invalid")
-	assertErrorContains(t, batch.AddShares(0, shares[1]), "proof is invalid")
-	assertErrorContains(t, batch.AddShares(-1, shares[0]), "group is -1")
-	assertErrorContains(t, must.Get(NewBatch(f.context, nil)).AddShares(0, nil), "size is 0 bytes")
+	testutil.RequireErrorContains(t, batch.AddShares(0, reorderedShares[0]), "proof is invalid")
+	testutil.RequireErrorContains(t, batch.AddShares(0, shares[1]), "proof is invalid")
+	testutil.RequireErrorContains(t, batch.AddShares(-1, shares[0]), "group is -1")
+	testutil.RequireErrorContains(t, must.Get(NewBatch(f.context, nil)).AddShares(0, nil), "size is 0 bytes")
 	if !hasEntries(batch, batch.Decrypt(), expected) {
 		t.Error("rejected shares changed the batch")
 	}
@@ -151,13 +152,13 @@ func TestAddSharesRejectsFalseSharesOfKeyHolder(t *testing.T) {
 	if err := addOffsetShares(zero, zero); err != nil {
 		t.Fatal(err)
 	}
-	assertErrorContains(t, addOffsetShares(zero, offset), "proof is invalid")
+	testutil.RequireErrorContains(t, addOffsetShares(zero, offset), "proof is invalid")
 	// These offsets cancel in an unweighted sum.
-	assertErrorContains(t, addOffsetShares(offset, scalar.New().Neg(offset)), "proof is invalid")
+	testutil.RequireErrorContains(t, addOffsetShares(offset, scalar.New().Neg(offset)), "proof is invalid")
 	// These cancel if the weights do not depend on the shares.
 	transcript := batch.computeSharesTranscript(0, honestPrefix)
 	negatedWeight := scalar.New().Neg(computeWeight(transcript, 0))
-	assertErrorContains(t, addOffsetShares(computeWeight(transcript, 1), negatedWeight), "proof is invalid")
+	testutil.RequireErrorContains(t, addOffsetShares(computeWeight(transcript, 1), negatedWeight), "proof is invalid")
 }
 
 func FuzzAddShares(fuzz *testing.F) {

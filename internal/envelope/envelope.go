@@ -20,6 +20,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"meridian.example/meridian/internal/must"
 )
 
 const (
@@ -140,10 +142,7 @@ func deriveCipherKey(c Context, ephemeral []byte, shared *curve.RistrettoPoint) 
 // applyKeystream encrypts or decrypts input with AES-256-CTR. Each key is used
 // once, so the IV is zero. The proof of knowledge authenticates the result.
 func applyKeystream(key [CipherKeySize]byte, input []byte) []byte {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(fmt.Sprintf("envelope: AES refused a %d-byte key: %v", CipherKeySize, err))
-	}
+	block := must.Get(aes.NewCipher(key[:]))
 	output := make([]byte, len(input))
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(output, input)
 	return output

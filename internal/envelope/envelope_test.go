@@ -6,13 +6,13 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // fixture holds three group keys and a seeded source of randomness.
@@ -20,13 +20,6 @@ type fixture struct {
 	random  *rand.ChaCha8
 	keys    [groupCount]*SecretKey
 	context Context
-}
-
-func assertErrorContains(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one that contains %q", err, expected)
-	}
 }
 
 func newFixture(seed byte) *fixture {
@@ -72,13 +65,13 @@ func TestEncryptRejectsInvalidArguments(t *testing.T) {
 	f := newFixture(0)
 	key := f.generateOneTimeKey()
 	_, err := Encrypt(f.context, key, nil, f.random)
-	assertErrorContains(t, err, "payload has 0 bytes")
+	testutil.RequireErrorContains(t, err, "payload has 0 bytes")
 	_, err = Encrypt(f.context, key, make([]byte, MaxPayloadSize+1), f.random)
-	assertErrorContains(t, err, "payload has 1025 bytes")
+	testutil.RequireErrorContains(t, err, "payload has 1025 bytes")
 	_, err = Encrypt(f.context, key[:32], []byte{1}, f.random)
-	assertErrorContains(t, err, "oneTimeKey has 32 bytes")
+	testutil.RequireErrorContains(t, err, "oneTimeKey has 32 bytes")
 	_, err = Encrypt(Context{}, key, []byte{1}, f.random)
-	assertErrorContains(t, err, "Context.Key is nil")
+	testutil.RequireErrorContains(t, err, "Context.Key is nil")
 	if _, err = Encrypt(f.context, key, []byte{1}, iotest.ErrReader(io.ErrClosedPipe)); !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("error is %v, expected that of the random source", err)
 	}
@@ -95,8 +88,8 @@ func TestProofCoversEveryCiphertextByte(t *testing.T) {
 			t.Errorf("a modification at offset %d was accepted", offset)
 		}
 	}
-	assertErrorContains(t, VerifyCiphertext(f.context, nil), "size is 0 bytes")
-	assertErrorContains(t, VerifyCiphertext(f.context, append(ciphertexts[0], 0)), "size is 1220 bytes")
+	testutil.RequireErrorContains(t, VerifyCiphertext(f.context, nil), "size is 0 bytes")
+	testutil.RequireErrorContains(t, VerifyCiphertext(f.context, append(ciphertexts[0], 0)), "size is 1220 bytes")
 }
 
 func TestCiphertextIsBoundToContext(t *testing.T) {
@@ -107,9 +100,9 @@ func TestCiphertextIsBoundToContext(t *testing.T) {
 	contexts[1].Round++
 	contexts[2].Key = newFixture(1).context.Key
 	for _, other := range contexts {
-		assertErrorContains(t, VerifyCiphertext(other, ciphertexts[0]), "proof is invalid")
+		testutil.RequireErrorContains(t, VerifyCiphertext(other, ciphertexts[0]), "proof is invalid")
 		_, err := NewBatch(other, ciphertexts)
-		assertErrorContains(t, err, "index 0: proof is invalid")
+		testutil.RequireErrorContains(t, err, "index 0: proof is invalid")
 	}
 }
 
@@ -118,7 +111,7 @@ func TestIdentityEphemeralKeyIsRejected(t *testing.T) {
 	ciphertext := make([]byte, proofOffset)
 	ciphertext[0] = formatVersion
 	ciphertext = statement{transcript: c.computeTranscript("ciphertext", ciphertext)}.appendProof(ciphertext, scalar.New())
-	assertErrorContains(t, VerifyCiphertext(c, ciphertext), "identity element")
+	testutil.RequireErrorContains(t, VerifyCiphertext(c, ciphertext), "identity element")
 }
 
 func TestAttemptsOfOneEntryShareNoField(t *testing.T) {

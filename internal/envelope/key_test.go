@@ -13,6 +13,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 )
 
 func TestKeysRoundTripThroughJSON(t *testing.T) {
@@ -37,12 +38,12 @@ func TestKeyParsersRejectInvalidInput(t *testing.T) {
 		strings.Repeat("00", 32): "nonzero scalar",
 		strings.Repeat("ff", 32): "canonical",
 	} {
-		assertErrorContains(t, new(SecretKey).UnmarshalText([]byte(text)), expected)
+		testutil.RequireErrorContains(t, new(SecretKey).UnmarshalText([]byte(text)), expected)
 	}
-	assertErrorContains(t, new(PublicKey).UnmarshalText([]byte("00")), "has 1 bytes, expected 96")
-	assertErrorContains(t, new(PublicKey).UnmarshalText([]byte("zz")), "hexadecimal")
+	testutil.RequireErrorContains(t, new(PublicKey).UnmarshalText([]byte("00")), "has 1 bytes, expected 96")
+	testutil.RequireErrorContains(t, new(PublicKey).UnmarshalText([]byte("zz")), "hexadecimal")
 	_, err := new(SecretKey).MarshalText()
-	assertErrorContains(t, err, "not initialized")
+	testutil.RequireErrorContains(t, err, "not initialized")
 }
 
 func TestFormattingOmitsSecretScalar(t *testing.T) {
@@ -82,7 +83,7 @@ func TestNewJointKeyRejectsInvalidThirdKey(t *testing.T) {
 		"sum to the identity":           newSecretKey(negatedSum).PublicKey(),
 	} {
 		_, err := NewJointKey([groupCount]PublicKey{joint.publicKeys[0], joint.publicKeys[1], third})
-		assertErrorContains(t, err, expected)
+		testutil.RequireErrorContains(t, err, expected)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
@@ -87,11 +88,7 @@ type FixedHeader interface {
 
 // EncodeHeader returns the encoding of header.
 func EncodeHeader[T FixedHeader](header T) []byte {
-	encoded, err := binary.Append(nil, binary.BigEndian, &header)
-	if err != nil {
-		panic(err)
-	}
-	return encoded
+	return must.Get(binary.Append(nil, binary.BigEndian, &header))
 }
 
 // DecodeHeader decodes the header at the start of frame and returns the rest.

@@ -4,10 +4,7 @@
 package protocol
 
 import (
-	"time"
-
 	"meridian.example/meridian/internal/node"
-	"meridian.example/meridian/ledger"
 )
 
 // The kinds of frames.
@@ -36,50 +33,3 @@ const (
 
 // MaxServerFrameSize bounds a frame from one authenticated server to another.
 const MaxServerFrameSize = 64 << 20
-
-// GetOpenRound returns the round whose start is nearest to now. A worker accepts
-// no submission for a later round, so the acceptance window of a round opens half
-// a round before its start.
-func GetOpenRound(configuration *ledger.Configuration, now time.Time) uint64 {
-	return configuration.RoundAt(now.Add(configuration.Parameters.RoundDuration / 2))
-}
-
-// GetDelayUntilPhase returns the positive time from now until the next instant
-// that is phase after the start of a round.
-func GetDelayUntilPhase(configuration *ledger.Configuration, now time.Time, phase time.Duration) time.Duration {
-	duration := configuration.Parameters.RoundDuration
-	elapsed := ((now.Sub(configuration.StartTime)-phase)%duration + duration) % duration
-	return duration - elapsed
-}
-
-// GetLatestClose returns the time after a round's start at which a worker closes
-// even though shares are still arriving.
-func GetLatestClose(parameters ledger.Parameters) time.Duration {
-	return min(parameters.SubmissionDeadline+parameters.RoundDuration/5, parameters.RoundDuration*4/5)
-}
-
-// GetReportDeadline returns the time after a round's start at which workers send
-// filler frames if the round has no block.
-func GetReportDeadline(parameters ledger.Parameters) time.Duration {
-	return parameters.RoundDuration * 85 / 100
-}
-
-// GetOverdueRound returns the highest round whose report deadline has passed at now.
-func GetOverdueRound(configuration *ledger.Configuration, now time.Time) uint64 {
-	return configuration.RoundAt(now.Add(-GetReportDeadline(configuration.Parameters)))
-}
-
-// GetExpiredRound returns the highest round whose shares, sums and unproposed
-// candidates servers have erased at now: four rounds, and at least four seconds,
-// after its start.
-func GetExpiredRound(configuration *ledger.Configuration, now time.Time) uint64 {
-	return configuration.RoundAt(now.Add(-4 * max(configuration.Parameters.RoundDuration, time.Second)))
-}
-
-// GetAttemptWindow returns the number of rounds after its latest block for which a
-// member may send attempts: three rounds, or two seconds if that is more. The start-up
-// barrier relies on the value that earlier processes used, so it must never decrease
-// from one release to the next.
-func GetAttemptWindow(roundDuration time.Duration) uint64 {
-	return uint64(max(3, 2*time.Second/roundDuration))
-}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/dpf"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // generateCells returns writeCount cells, of which realCount random ones are nonzero.
@@ -112,9 +113,7 @@ func TestPlacePointsRejectsInvalidArguments(t *testing.T) {
 		{dpf.Geometry{ProjectionCount: 1, CellCount: 2, PointCount: 3}, 3, "PointCount is 3"},
 	} {
 		_, err := PlacePoints(c.geometry, make([]dpf.Cell, c.writeCount), strings.NewReader(""))
-		if err == nil || !strings.Contains(err.Error(), c.expected) {
-			t.Errorf("error is %v, expected one that contains %q", err, c.expected)
-		}
+		testutil.RequireErrorContains(t, err, c.expected)
 	}
 }
 

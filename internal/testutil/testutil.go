@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 )
 
@@ -15,6 +16,14 @@ func RequireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// RequireErrorContains ends the test unless err is an error whose message has expectedText.
+func RequireErrorContains(t testing.TB, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Fatalf("error is %v, expected one that contains %q", err, expectedText)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // earlyBatch is a batch whose block has not been released. Sending it is optional: a
-// member that has not got it by the release gets a payload frame instead. Work that grows
+// member that lacks it at the release gets a payload frame instead. Work that grows
 // with its entries precedes the release instants, where it would show their count.
 type earlyBatch struct {
 	*protocol.Batch
@@ -84,7 +84,7 @@ func (w *Worker) scheduleBatch(now time.Time) {
 	batch.isScheduled = true
 }
 
-// takeBatch forgets the batches up to block's round. It returns the one whose keys
+// takeBatch removes the batches up to block's round. It returns the one whose keys
 // yield the whole block, if there is one.
 func (f *fanout) takeBatch(block *ledger.Block) (found *earlyBatch) {
 	f.batchRound = max(f.batchRound, block.Header.Round)

@@ -12,16 +12,16 @@ import (
 )
 
 const (
-	// batchSize is the number of shares that one pass over an accumulator handles.
-	batchSize = 16
+	// chunkSize is the number of shares that one pass over an accumulator handles.
+	chunkSize = 16
 	// maxAccumulatorCount bounds the tables, and so the threads, of one round.
 	maxAccumulatorCount = 8
 )
 
 // collection holds the shares of one round and their running sum.
 //
-// The goroutines that deliver shares do the expansion: one that completes a batch
-// takes an idle accumulator and works until no full batch is left. Every call of
+// The goroutines that deliver shares do the expansion: one that completes a chunk
+// takes an idle accumulator and works until no full chunk is left. Every call of
 // add happens before close, and the other methods follow it on one goroutine.
 type collection struct {
 	pool *accumulatorPool
@@ -79,25 +79,25 @@ func (c *collection) add(submission *dpf.Submission, frame []byte) {
 	defer c.mutex.Unlock()
 	c.frames = append(c.frames, frame)
 	c.submissions = append(c.submissions, submission)
-	for len(c.submissions)-c.expandedCount >= batchSize && c.busyCount < c.pool.limit {
+	for len(c.submissions)-c.expandedCount >= chunkSize && c.busyCount < c.pool.limit {
 		c.reserveAccumulators(1)
 		accumulator := popLast(&c.idle)
-		batch := c.submissions[c.expandedCount:][:batchSize]
-		c.expandedCount += batchSize
+		chunk := c.submissions[c.expandedCount:][:chunkSize]
+		c.expandedCount += chunkSize
 		c.busyCount++
 		c.mutex.Unlock()
-		accumulator.Add(batch)
+		accumulator.Add(chunk)
 		c.mutex.Lock()
 		c.busyCount--
 		c.idle = append(c.idle, accumulator)
 	}
 }
 
-// hasBacklog reports whether full batches wait for an accumulator.
+// hasBacklog reports whether full chunks wait for an accumulator.
 func (c *collection) hasBacklog() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.submissions)-c.expandedCount >= batchSize
+	return len(c.submissions)-c.expandedCount >= chunkSize
 }
 
 func (c *collection) reserveAccumulators(count int) {
@@ -106,7 +106,7 @@ func (c *collection) reserveAccumulators(count int) {
 	}
 }
 
-// applyInParallel calls operation on batches of submissions, spread evenly over
+// applyInParallel calls operation on chunks of submissions, spread evenly over
 // the accumulators.
 func (c *collection) applyInParallel(submissions []*dpf.Submission, operation func(*dpf.Accumulator, []*dpf.Submission)) {
 	const minSharesPerThread = 4
@@ -114,8 +114,8 @@ func (c *collection) applyInParallel(submissions []*dpf.Submission, operation fu
 	c.reserveAccumulators(threadCount)
 	parallel.ForEach(threadCount, func(index int) {
 		part := submissions[index*len(submissions)/threadCount : (index+1)*len(submissions)/threadCount]
-		for batch := range slices.Chunk(part, batchSize) {
-			operation(c.idle[index], batch)
+		for chunk := range slices.Chunk(part, chunkSize) {
+			operation(c.idle[index], chunk)
 		}
 	})
 }

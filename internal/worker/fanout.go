@@ -33,11 +33,6 @@ type fanout struct {
 	lateAudits []lateAudit
 }
 
-type lateAudit struct {
-	round    uint64
-	outcomes map[uint32]protocol.Outcome
-}
-
 // delivery is the frames of one block or filler that all members share.
 type delivery struct {
 	round, height uint64
@@ -69,6 +64,18 @@ func computeReleaseTime(configuration *ledger.Configuration, round uint64, now t
 	interval := configuration.Parameters.ReleaseInterval
 	first := configuration.RoundStart(round).Add(configuration.Parameters.ReleaseOffset)
 	return first.Add((max(now.Sub(first), 0) + interval - 1).Truncate(interval))
+}
+
+// AddBlock queues the next certified block for the members. It precedes the call
+// of Configure that the block's change causes.
+func (w *Worker) AddBlock(block *ledger.Block) {
+	if w.identity == nil {
+		return
+	}
+	w.mutex.Lock()
+	w.height, w.schedule = block.Header.Height, w.schedule.Append(&block.Header)
+	w.mutex.Unlock()
+	w.queueBlock(block)
 }
 
 func (w *Worker) queueBlock(block *ledger.Block) {
@@ -165,27 +172,4 @@ func (w *Worker) startPacer(frames []memberFrames) {
 	}
 	w.fanout.pacer.start(w.options.Clock, frames, w.identity.Configuration.Parameters.RoundDuration/2)
 	w.fanout.pacer.sendDueFrames(w.options.Clock)
-}
-
-// selectOutcome returns the round and outcome for the report that is due in round
-// number. A miss in a late audit takes precedence: otherwise a server that delays
-// every audit could exclude a member without any honest worker reporting it.
-func (w *Worker) selectOutcome(number uint64, member uint32) (uint64, protocol.Outcome) {
-	outcome := w.getOutcome(number, member)
-	for _, audit := range w.fanout.lateAudits {
-		late := audit.outcomes[member]
-		if late&protocol.OutcomeMismatch != 0 || late == protocol.OutcomeAccepted && outcome == protocol.OutcomeUnknown {
-			number, outcome = audit.round, late
-		}
-	}
-	return number, outcome
-}
-
-func (w *Worker) getOutcome(number uint64, member uint32) protocol.Outcome {
-	if r := w.rounds[number]; r != nil {
-		if outcome, ok := r.outcomes[member]; ok {
-			return outcome
-		}
-	}
-	return protocol.BlameGroup(w.identity.Self.Group)
 }

@@ -124,7 +124,7 @@ func TestTickDoesNotWaitForABacklog(t *testing.T) {
 	w := startWorker(fixture, ledgerClock, func(*protocol.Message, ...ledger.ServerID) { listCount++ })
 	ledgerClock.Adjust(1700 * time.Millisecond)
 	backlogged := w.getRound(w.identity.Configuration.RoundAt(ledgerClock.Now())).collection
-	backlogged.submissions = make([]*dpf.Submission, batchSize)
+	backlogged.submissions = make([]*dpf.Submission, chunkSize)
 	w.Tick()
 	testutil.RequireEqual(t, "lists during the backlog", listCount, 0)
 	backlogged.submissions = nil

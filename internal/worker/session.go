@@ -125,7 +125,7 @@ func (s *Session) admitSubmission(frame []byte) (*collection, *dpf.Submission, e
 	}
 	now := w.options.Clock.Now()
 	openRound := protocol.GetOpenRound(configuration, now)
-	isNewcomer := s.arrivalRound+1 < openRound
+	isNewMember := s.arrivalRound+1 < openRound
 	s.header, s.arrivalTime, s.isUnanswered = header, now, true
 	s.setArrivalRound(min(openRound, max(header.Round, configuration.RoundAt(now))))
 
@@ -143,8 +143,8 @@ func (s *Session) admitSubmission(frame []byte) (*collection, *dpf.Submission, e
 		return nil, nil, nil
 	}
 	r.outcomes[s.member] = protocol.BlameGroup(w.identity.Self.Group)
-	if r.arrivalTime = now; isNewcomer {
-		r.newcomerTime = now
+	if r.arrivalTime = now; isNewMember {
+		r.newMemberTime = now
 	}
 	limits, _ := w.schedule.Get(header.Round)
 	r.collection.addCalls.Add(1)

@@ -1,9 +1,16 @@
 // Package worker is one group's endpoint for a shard of the members.
 //
-// For each round a worker collects shares (session.go, collection.go), signs its
-// audit list, hands the sum of the accepted shares to the aggregator once
-// (round.go), and sends members fixed-size frames with the result (fanout.go).
-// It keeps nothing on disk.
+// A worker keeps nothing on disk. A round passes through these steps, of which only the
+// first is concurrent:
+//
+//  1. Admit the members' shares (session.go), and check and sum them (collection.go).
+//  2. Close the round and send its signed audit list to the aggregator (close.go).
+//  3. On the verdict, hand over the sum of the accepted shares, once (round.go).
+//  4. While the candidate is ordered, send members its encrypted entries (batch.go).
+//  5. Once the block is certified, send members its summary and keys (fanout.go), with
+//     the outcome of their submission (outcome.go).
+//
+// The frames of steps 4 and 5 have fixed sizes and leave at a limited rate (pacer.go).
 package worker
 
 import (
@@ -107,18 +114,6 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 			w.sendWelcome(session, height, false)
 		}
 	}
-}
-
-// AddBlock queues the next certified block for the members. It precedes the call
-// of Configure that the block's change causes.
-func (w *Worker) AddBlock(block *ledger.Block) {
-	if w.identity == nil {
-		return
-	}
-	w.mutex.Lock()
-	w.height, w.schedule = block.Header.Height, w.schedule.Append(&block.Header)
-	w.mutex.Unlock()
-	w.queueBlock(block)
 }
 
 // Tick closes, releases and erases whatever is due.

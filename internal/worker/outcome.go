@@ -1,0 +1,33 @@
+package worker
+
+import (
+	"meridian.example/meridian/internal/protocol"
+)
+
+type lateAudit struct {
+	round    uint64
+	outcomes map[uint32]protocol.Outcome
+}
+
+// selectOutcome returns the round and outcome for the report that is due in round
+// number. A miss in a late audit takes precedence: otherwise a server that delays
+// every audit could exclude a member without any honest worker reporting it.
+func (w *Worker) selectOutcome(number uint64, member uint32) (uint64, protocol.Outcome) {
+	outcome := w.getOutcome(number, member)
+	for _, audit := range w.fanout.lateAudits {
+		late := audit.outcomes[member]
+		if late&protocol.OutcomeMismatch != 0 || late == protocol.OutcomeAccepted && outcome == protocol.OutcomeUnknown {
+			number, outcome = audit.round, late
+		}
+	}
+	return number, outcome
+}
+
+func (w *Worker) getOutcome(number uint64, member uint32) protocol.Outcome {
+	if r := w.rounds[number]; r != nil {
+		if outcome, ok := r.outcomes[member]; ok {
+			return outcome
+		}
+	}
+	return protocol.BlameGroup(w.identity.Self.Group)
+}
