@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -59,8 +58,8 @@ func (f *shapeFlags) checkExisting(directory string) error {
 
 // addDirectoryFlag adds a required flag that names a directory.
 func addDirectoryFlag(command *cobra.Command, value *string, name, usage string) {
-	command.Flags().StringVar(value, name, "", usage+" (required)")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired(name), command.MarkFlagDirname(name)))
+	addRequiredFlag(command, value, name, usage)
+	cobra.CheckErr(command.MarkFlagDirname(name))
 }
 
 func addMemberRangeFlags(command *cobra.Command, members *devnet.MemberRange) {

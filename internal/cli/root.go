@@ -34,7 +34,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newServerCommand(),
 		newMemberCommand(),
-		// One constructor per line.
 		newDevCommand(),
 		newBenchCommand(),
 		newSwarmCommand(),
