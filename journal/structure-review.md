@@ -47,3 +47,32 @@ three are public library API, and tests use the other three.
 A language model reviewed them. The only added repetition is the unrolled rounds of the two kernels, and every added function has a caller.
 `internal/member/links.go` had gained a second job, the triggers of catch-up, which are now in `catchup.go`. A probe's buffers were erased although they
 were already zeros. The simulator and the adversary tests each compute the consensus hashes themselves, on purpose.
+
+## After the performance work, at f98893d
+
+Another language model followed the entry's path again. It read the worker, aggregator, protocol, table, envelope, config, devnet and bench
+packages and the two public ones without their tests, and of the others mainly the files on that path. Searches covered the whole tree.
+No change affects the protocol or a format.
+
+| Finding | Action |
+| --- | --- |
+| The entry's path skipped the calls between components, explained message routing only afterwards, and put the early batch frame after certification | It lists the functions in call order, and marks the terms that it introduces |
+| `worker/round.go` held two steps with the aggregator's between them, `fanout.go` also selected outcomes, and the package comment omitted the batch frame and the pacer | `close.go`, `outcome.go`, and a comment that lists the steps |
+| In the worker, "batch" meant both a candidate's entries and 16 shares | The shares are a chunk |
+| The aggregator's steps shared a file with its diagnostics, frame kinds with round deadlines, and the configuration with servers, roster and round arithmetic | One file each |
+| Second copies of the payload limit, the replica and worker limits, the loopback test, the required flag and the assertion of an error's text | One of each |
+| `Process.Restart` had only its own test as a caller, and three exported functions none outside their package | Removed, and unexported |
+| The executable contains `bench --fault`, although the manual said that it has no fault injection | It only signals the benchmark's child processes. The manual says so, and a test keeps `bench`, `devnet` and `leakcheck` out of the nodes' imports |
+| The manual said that the logic starts no goroutine, and that every JSON parser refuses repeated fields. A comment called `submission_deadline` the latest close | Corrected: the logic has fork-join parallelism, key files accept repeated fields, and a worker can close later |
+| The format page omitted the Ed25519 edge cases and three validity rules. The benchmark page omitted that its members are not shaped | Added |
+
+A type-checked listing of identifiers without a use, read or write in production code found what `deadcode` cannot: unused fields and options.
+These remain:
+
+- Nothing sets `writer.Options.DisableDecoys`.
+- All three callers of `record.Format.Scan` discard its `ScanResult`. The damage tests use it to check which bytes were skipped.
+- Only the simulator and tests call `member.Open` and `transport.Listener.Address`.
+- `ledger.ParseGenesis` and `client.WaitUntilSaved` are library API.
+
+Tried and reverted: `devnet.SleepUntil` in the benchmark's load generator, where cancellation is not an error and the linter objected.
+`sendVerdicts` and `HandleVerdict` stay in their files, which the simulator's planted bugs name.

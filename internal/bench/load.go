@@ -53,8 +53,10 @@ func (g *loadGenerator) startAuthors(ctx context.Context, members []*daemon.Memb
 func (g *loadGenerator) runAuthor(ctx context.Context, member *daemon.Member, queue []*submission) error {
 	for _, record := range queue {
 		entry := g.workload.arrivals[record.Index]
-		if devnet.SleepUntil(ctx, g.workload.startTime.Add(entry.offset)) != nil {
-			break
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(entry.offset - time.Since(g.workload.startTime)):
 		}
 		switch err := g.submitEntry(member.Writer(), record); {
 		case errors.Is(err, writer.ErrFull):
