@@ -229,5 +229,25 @@ survives a power loss, which is the rule itself. The seed passes with no change 
 A [review](test-review.md) then made that check apply to every release. With it, seeds 900000 to 999999 all pass at 0836748 and at bfac8c3.
 
 4af0f87 had narrowed the workload: half or more of the new replicas ran `store init`. 42e878f restores it, and 617b8e1 changes every trace. At 2a1370c, seeds
-900000 to 999999 ran again, except 945000 to 947499, whose machine timed out. **Seed 937841 does not resume.** It has an uninitialized new replica, and one replica
-per group stays down. The cause is not traced.
+900000 to 999999 ran again, and 945000 to 947499 on another machine after theirs timed out. **Seed 937841 does not resume.** It has an uninitialized new replica, and one replica
+per group stays down.
+
+## Seed 937841: the check required a fork
+
+At its end, every group had one replica with an intact disk, one stopped, and one with an empty disk: two were wiped, and one was new. All six running replicas
+reached view 2, and the barrier then waited for a second intact disk in some group, as `TestBarrierWithSilentReplicas` requires. It is the case of the
+[four earlier stalls](#four-stalls-recovery-lacks-witnesses-fixed-later), which narrowing the workload had only hidden.
+
+The stopped and the empty replicas are a quorum. `TestQuorumWaitsForHiddenBlocks` reaches the same state after that quorum has certified blocks. With the rule about
+intact disks removed, seed 937841 passes the old check, and this scenario forks at height 3. So the old check contradicted the agreement check.
+
+| Option | Result |
+| --- | --- |
+| Count the reply of a replica that is itself recovering as its lock report | Not built. One stopped replica had sent such a reply, so by reading it would pass this seed. It does nothing if that replica stops a second earlier, and the report would rest on a promise that is not on disk |
+| Register a new key with a quorum before its first vote | Not built. The quorum that holds the registration can be the stopped and empty one |
+| Count a new replica as a lost disk when faults are drawn | Rejected: it narrows the workload again |
+| Keep the workload and limits, and correct the check | Chosen |
+
+The check first waits its full 120 s, so a late block still fails, and every seed that passed before has the same trace. It then asks whether the stopped replicas and those whose
+votes the simulation removed are a quorum. A replica leaves that set as soon as it votes or reports an intact disk. Only in that case are the stopped replicas started, with the limit of 5 s again.
+Seed 937841 resumes 1.98 s later at 2a1370c.

@@ -7,6 +7,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// consensusPath is the file of a replica's consensus state.
+const consensusPath = "consensus"
+
 // checkShareRelease checks that p has a synced decision with a valid precommit quorum
 // when it first sends the decryption shares of height. It skips resends, which can
 // follow a flipped bit.
@@ -26,13 +29,12 @@ func (c *voteChecker) checkShareRelease(p *process, height uint64) {
 // readDurableDecision returns the synced decision of height on the disk of m, a
 // replica, or nil if there is none. It does not change the disk.
 func (m *machine) readDurableDecision(height uint64) *consensus.Decision {
-	const path = "consensus"
 	var state struct {
 		Version   int             `cbor:"0,keyasint"`
 		Consensus consensus.State `cbor:"1,keyasint"`
 		Block     *ledger.Block   `cbor:"2,keyasint,omitzero"`
 	}
-	data, err := store.ReadStateFile(m.disk.CloneSyncedFile(path), path)
+	data, err := store.ReadStateFile(m.disk.CloneSyncedFile(consensusPath), consensusPath)
 	if err != nil || codec.Unmarshal(data, &state) != nil || state.Consensus.Height != height {
 		return nil
 	}

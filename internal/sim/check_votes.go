@@ -69,6 +69,7 @@ func (c *voteChecker) checkRecoveryReply(p *process, reply *consensus.RecoveryRe
 	if reported.isBefore(m.synced) {
 		c.sim.reportViolation(PropertyDurability, "%s has the state %+v, expected at least %+v", m.name, reported, m.synced)
 	}
+	m.hasLostVotes = m.hasLostVotes && (!reply.IsInitialized || reply.State.HasLostDisk)
 	c.checkSentDecision(m, reply.State.Height, reply.State.Decision)
 }
 
@@ -115,6 +116,7 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 			// permitDataLoss and operators rely on readiness.
 			s.reportViolation(PropertyDurability, "%s is ready and reports a lost disk at height %d", p.machine.name, height)
 		}
+		p.machine.hasLostVotes = p.machine.hasLostVotes && m.HasLostDisk && m.Prevote == nil && m.Precommit == nil
 		if m.Proposal != nil && m.Prevote != nil {
 			c.recordProposal(height, m)
 		}

@@ -58,6 +58,9 @@ type machine struct {
 	// restoreHeight is 0 unless the node may have lost synced data. It has made up
 	// for the loss once it is ready at that height with an intact store.
 	restoreHeight uint64
+	// hasLostVotes is true from when the simulation removes or damages a replica's
+	// consensus state, or starts it without one, until it votes or reports an intact disk.
+	hasLostVotes bool
 	// synced is the consensus state that a replica's messages have implied to be on
 	// its disk, since it last lost data.
 	synced position
@@ -77,7 +80,7 @@ func (s *simulation) addServer(role Role, group uint8, identity ledger.Server) *
 	m := s.addMachine(role, identity.Name, s.fixture.GetSigningKey(identity.PublicKey))
 	m.address, m.group = identity.Address, group
 	if role == RoleReplica {
-		m.keyring.GroupKeys = s.operator.groupKeys[group]
+		m.keyring.GroupKeys, m.hasLostVotes = s.operator.groupKeys[group], true
 	}
 	return m
 }
@@ -105,6 +108,7 @@ func (m *machine) initializeDisk() {
 	storage := must.Get(replica.OpenStorage(m.disk, m.sim.fixture.Genesis))
 	must.Succeed(storage.Initialize())
 	must.Succeed(storage.Close())
+	m.hasLostVotes = false
 }
 
 // scheduleStart keeps a node that is down from starting before startTime, and

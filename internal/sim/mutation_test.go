@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/testutil"
@@ -108,5 +109,15 @@ func TestMutationIsDetected(t *testing.T) {
 			}
 			t.Log(violation)
 		})
+	}
+}
+
+// This shows that checkResumption must permit the wait for a hidden decision.
+func TestResumptionWithoutIntactDisksForks(t *testing.T) {
+	binaryPath := filepath.Join(t.TempDir(), "sim.test")
+	buildBinary(t, binaryPath, testutil.ReplaceSource("internal/consensus/quorum.go", "excludedCount >= overlap", "excludedCount >= overlap-1"))
+	output, _ := runBinary(t, binaryPath, "-test.run=^TestQuorumWaitsForHiddenBlocks$")
+	if !strings.Contains(output, fmt.Sprintf("property %q", PropertyAgreement)) {
+		t.Fatalf("the property %q is not violated:\n%s", PropertyAgreement, output)
 	}
 }

@@ -27,9 +27,9 @@ func buildBinary(t *testing.T, outputPath string, edits ...testutil.Edit) {
 	testutil.RunGo(t, "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", outputPath)
 }
 
-// runBinary runs TestSeeds of a result of buildBinary.
+// runBinary runs a result of buildBinary, by default its TestSeeds.
 func runBinary(t *testing.T, path string, arguments ...string) (output string, err error) {
-	data, err := exec.CommandContext(t.Context(), path, append(arguments, "-test.run=^TestSeeds$", "-test.v")...).CombinedOutput()
+	data, err := exec.CommandContext(t.Context(), path, append([]string{"-test.run=^TestSeeds$", "-test.v"}, arguments...)...).CombinedOutput()
 	return string(data), err
 }
 

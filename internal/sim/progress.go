@@ -16,6 +16,8 @@ const (
 	resumeTimeout = 5 * time.Second
 	// convergenceTimeout is the promised time to drain a backlog.
 	convergenceTimeout = 120 * time.Second
+	// hiddenDecisionEvent counts the runs that rightly wait for their stopped replicas.
+	hiddenDecisionEvent = "progress/wait for a hidden decision"
 )
 
 // checkProgress runs from the end of the faults until the cluster has converged.
@@ -23,12 +25,9 @@ const (
 func (s *simulation) checkProgress(stopped []*machine) {
 	s.countEventIf(s.faults.isTimeUnreliable, "progress/wrong clocks in two groups")
 	s.operator.isSuspended = true
-	s.checkResumption()
+	s.checkResumption(stopped)
 	s.operator.isSuspended = false
-	for _, m := range stopped {
-		m.startTime = 0
-		m.scheduleStart(s.now)
-	}
+	s.startMachines(stopped)
 	height := s.chain.getTip().Height
 	s.waitUntil(PropertyProgress, 500*time.Millisecond, func() error { return s.findUnfinishedWork(height) })
 	for _, m := range s.listByRole(storageRoles...) {
@@ -56,16 +55,24 @@ func (s *simulation) stopMinority() (stopped []*machine) {
 }
 
 // checkResumption waits for a block of a round for which no member had submitted
-// when the faults ended.
-func (s *simulation) checkResumption() {
+// when the faults ended. If there is none because a decision may be hidden, the faults
+// end only when the stopped machines start.
+func (s *simulation) checkResumption(stopped []*machine) {
 	s.logf("END of the faults")
 	startTime, start := s.now, s.chain.getTip()
-	s.waitUntil(PropertyResumption, 20*time.Millisecond, func() error {
+	err := s.pollCheck(20*time.Millisecond, func() error {
 		if tip := s.chain.getTip(); tip.Height == start.Height || s.rounds.getRound(tip.Round).startTime < startTime {
 			return fmt.Errorf("the chain ends at height %d and round %d", tip.Height, tip.Round)
 		}
 		return nil
 	})
+	if err != nil && s.canHideDecision(stopped) {
+		s.countEvent(hiddenDecisionEvent)
+		s.startMachines(stopped)
+		s.checkResumption(nil)
+		return
+	}
+	s.reportTimeout(PropertyResumption, err)
 	if s.faults.hasClockFault {
 		return
 	}
@@ -75,17 +82,46 @@ func (s *simulation) checkResumption() {
 	}
 }
 
-// waitUntil runs the simulation until check, called once per interval, returns nil.
+// canHideDecision reports whether, in every group, the stopped replicas and those that
+// have lost their votes are a majority. That quorum can have certified a block of which
+// no running replica knows, so ordering another one could fork the chain.
+func (s *simulation) canHideDecision(stopped []*machine) bool {
+	tip := s.chain.getTip()
+	return len(stopped) > 0 && tip.Configuration.HasQuorum(func(id ledger.ServerID) bool {
+		identity, _ := tip.Configuration.GetServer(id)
+		return slices.ContainsFunc(s.machines, func(m *machine) bool {
+			return m.name == identity.Name && (m.hasLostVotes || slices.Contains(stopped, m))
+		})
+	})
+}
+
+func (s *simulation) startMachines(machines []*machine) {
+	for _, m := range machines {
+		m.startTime = 0
+		m.scheduleStart(s.now)
+	}
+}
+
+// waitUntil reports a violation of property unless pollCheck succeeds.
 func (s *simulation) waitUntil(property Property, interval time.Duration, check func() error) {
+	s.reportTimeout(property, s.pollCheck(interval, check))
+}
+
+func (s *simulation) reportTimeout(property Property, err error) {
+	if err != nil {
+		s.reportViolation(property, "after %v: %v", convergenceTimeout, err)
+	}
+}
+
+// pollCheck runs the simulation until check, called once per interval, returns nil or a
+// property is violated. After convergenceTimeout it returns the error of check.
+func (s *simulation) pollCheck(interval time.Duration, check func() error) error {
 	for deadline := s.now + convergenceTimeout; s.result.Violation == nil; s.runUntil(s.now + interval) {
-		err := check()
-		if err == nil {
-			return
-		}
-		if s.now >= deadline {
-			s.reportViolation(property, "after %v: %v", convergenceTimeout, err)
+		if err := check(); err == nil || s.now >= deadline {
+			return err
 		}
 	}
+	return nil
 }
 
 // findUnfinishedWork returns nil once every node takes part in rounds at height

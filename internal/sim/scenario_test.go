@@ -15,6 +15,11 @@ import (
 // replicas, and then requires progress without the machines that injectFaults returns.
 // The seed selects only delays and keys.
 func runScenario(t *testing.T, injectFaults func(*simulation) (stopped []*machine)) {
+	runScenarioWithWaits(t, 0, injectFaults)
+}
+
+// runScenarioWithWaits requires expectedWaitCount waits for the stopped machines.
+func runScenarioWithWaits(t *testing.T, expectedWaitCount int, injectFaults func(*simulation) (stopped []*machine)) {
 	t.Parallel()
 	for seed := range uint64(2) {
 		options := Options{Seed: seed, LogsFrames: *logLevel > 1}
@@ -33,6 +38,7 @@ func runScenario(t *testing.T, injectFaults func(*simulation) (stopped []*machin
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
+		testutil.RequireEqual(t, hiddenDecisionEvent, result.Coverage[hiddenDecisionEvent], expectedWaitCount)
 	}
 }
 
@@ -169,5 +175,22 @@ func TestInitializedNewReplicaIsAWitness(t *testing.T) {
 		injectEmptyDisk(s.listByGroup(1, RoleReplica)[1], s.now)
 		injectEmptyDisk(s.listByGroup(2, RoleReplica)[1], s.now)
 		return s.stopReplicas(0)
+	})
+}
+
+// Replicas 0 and 1 of each group certify blocks while replica 2 is down. Then replica 0 loses
+// its disk, replica 1 stops and replica 2 starts, so a quorum runs without those blocks.
+func TestQuorumWaitsForHiddenBlocks(t *testing.T) {
+	runScenarioWithWaits(t, 1, func(s *simulation) []*machine {
+		s.runUntil(3 * time.Second)
+		outdated, height := s.stopReplicas(2), s.chain.getTip().Height
+		s.runUntil(9 * time.Second)
+		testutil.RequireEqual(t, "has new blocks", s.chain.getTip().Height > height, true)
+		for _, m := range s.stopReplicas(0) {
+			m.disk, m.synced, m.hasLostVotes = memfs.New(1), position{}, true
+			outdated = append(outdated, m)
+		}
+		s.startMachines(outdated)
+		return s.stopReplicas(1)
 	})
 }
