@@ -62,7 +62,7 @@ No change affects the protocol or a format.
 | The aggregator's steps shared a file with its diagnostics, frame kinds with round deadlines, and the configuration with servers, roster and round arithmetic | One file each |
 | Second copies of the payload limit, the replica and worker limits, the loopback test, the required flag and the assertion of an error's text | One of each |
 | `Process.Restart` had only its own test as a caller, and three exported functions none outside their package | Removed, and unexported |
-| The executable contains `bench --fault`, although the manual said that it has no fault injection | It only signals the benchmark's child processes. The manual says so, and a test keeps `bench`, `devnet` and `leakcheck` out of the nodes' imports |
+| The executable contains `bench --fault`, although the manual said that it has no fault injection | It only signals the benchmark's child processes, and no node can reach it. The manual says so |
 | The manual said that the logic starts no goroutine, and that every JSON parser refuses repeated fields. A comment called `submission_deadline` the latest close | Corrected: the logic has fork-join parallelism, key files accept repeated fields, and a worker can close later |
 | The format page omitted the Ed25519 edge cases and three validity rules. The benchmark page omitted that its members are not shaped | Added |
 
@@ -74,5 +74,7 @@ These remain:
 - Only the simulator and tests call `member.Open` and `transport.Listener.Address`.
 - `ledger.ParseGenesis` and `client.WaitUntilSaved` are library API.
 
-Tried and reverted: `devnet.SleepUntil` in the benchmark's load generator, where cancellation is not an error and the linter objected.
+Tried and reverted: `devnet.SleepUntil` in the benchmark's load generator, where cancellation is not an error and the linter objected;
+and a test that keeps `bench`, `devnet` and `leakcheck` out of the nodes' imports. A planted import showed that it cannot fail: all three
+import `daemon`, so the compiler refuses the cycle.
 `sendVerdicts` and `HandleVerdict` stay in their files, which the simulator's planted bugs name.
