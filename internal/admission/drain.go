@@ -30,18 +30,18 @@ const (
 // and the longest queues would grow until the others are empty.
 //
 // A Drain depends only on headers, and no header depends on it. It is an immutable
-// value, and the zero value has seen no header.
+// value, and the zero value has seen no header. Its fields are part of the outbox format.
 type Drain struct {
-	// height, round and admittedRate (allowance times probability) describe the latest header.
-	height, round uint64
-	admittedRate  float64
-	// entryCounts are those of the latest blocks, indexed by height.
-	entryCounts [HistoryLength]uint32
-	// resumeRound is the round of the first block after the latest pause.
-	resumeRound uint64
-	// The entries of heldRounds of the pauseRounds are not released yet.
-	pauseRounds, heldRounds float64
-	speed                   float64
+	_ struct{} `cbor:",toarray"`
+	// Height, Round and AdmittedRate (allowance times probability) describe the latest header.
+	Height, Round uint64
+	AdmittedRate  float64
+	// EntryCounts are those of the latest blocks, indexed by height.
+	EntryCounts [HistoryLength]uint32
+	// ResumeRound is the round of the first block after the latest pause.
+	ResumeRound uint64
+	// The entries of HeldRounds paused rounds are not released yet. Speed is that of the latest release.
+	HeldRounds, Speed float64
 }
 
 // Append returns d extended by the certified header h, after which p is in force.
@@ -49,70 +49,67 @@ func (d Drain) Append(h *ledger.Header, p ledger.Parameters) Drain {
 	targetCount := targetFill * float64(p.RoundCapacity)
 	admittedRate := float64(h.Admission.Allowance) * float64(h.Admission.Probability)
 	switch {
-	case d.height == 0 || h.Height != d.height+1:
+	case d.Height == 0 || h.Height != d.Height+1:
 		d = Drain{}
-	case h.Round > d.round+MinPauseRounds:
-		d.resumeRound, d.pauseRounds = h.Round, d.heldRounds+float64(h.Round-d.round)
-		d.heldRounds = 0
-		if arrivalRate := float64(slices.Max(d.entryCounts[:])); arrivalRate > 0 {
-			d.heldRounds = d.pauseRounds
+	case h.Round > d.Round+MinPauseRounds:
+		d.ResumeRound = h.Round
+		if arrivalRate := float64(slices.Max(d.EntryCounts[:])); arrivalRate > 0 {
+			d.HeldRounds += float64(h.Round - d.Round)
 			d.releaseRounds(targetCount/arrivalRate - 1)
+		} else {
+			d.HeldRounds = 0
 		}
-	case d.heldRounds > 0 && (h.EntryCount > 0 || h.Round > d.resumeRound+resumptionRounds):
+	case d.HeldRounds > 0 && (h.EntryCount > 0 || h.Round > d.ResumeRound+resumptionRounds):
 		growth := min(targetCount/float64(max(h.EntryCount, 1)), maxSpeedGrowth)
-		if admittedRate < d.admittedRate {
+		if admittedRate < d.AdmittedRate {
 			// An overloaded table yields few entries too.
-			growth = min(growth, admittedRate/d.admittedRate)
+			growth = min(growth, admittedRate/d.AdmittedRate)
 		}
-		d.releaseRounds(d.speed * growth)
+		d.releaseRounds(d.Speed * growth)
 	}
-	d.height, d.round, d.admittedRate = h.Height, h.Round, admittedRate
-	d.entryCounts[h.Height%HistoryLength] = h.EntryCount
+	d.Height, d.Round, d.AdmittedRate = h.Height, h.Round, admittedRate
+	d.EntryCounts[h.Height%HistoryLength] = h.EntryCount
 	return d
 }
 
 func (d *Drain) releaseRounds(speed float64) {
-	d.speed = max(speed, minSpeed)
-	d.heldRounds = max(d.heldRounds-d.speed, 0)
-}
-
-// ForgetReleased returns d for a member whose queue holds only what d has not released.
-func (d Drain) ForgetReleased() Drain {
-	d.pauseRounds = d.heldRounds
-	return d
+	d.Speed = max(speed, minSpeed)
+	d.HeldRounds = max(d.HeldRounds-d.Speed, 0)
 }
 
 // GetSpeed returns the number of paused rounds whose entries the latest block has
 // released, or 0 if nothing is held.
 func (d Drain) GetSpeed() float64 {
-	if d.heldRounds == 0 {
+	if d.HeldRounds == 0 {
 		return 0
 	}
-	return d.speed
+	return d.Speed
 }
 
-// Backlog is one member's part of a Drain. The zero value is ready for use.
+// Backlog is one member's part of a Drain. The zero value is ready for use. Its fields
+// are part of the outbox format.
 type Backlog struct {
-	resumeRound uint64
-	// entryCount is the length of the queue at the first call after the pause.
-	entryCount int
-	// initialRounds is the number of paused rounds that those entries stand for.
-	initialRounds float64
-	// roundingOffset is uniform in [0, 1), so a single entry leaves at a random point of the drain.
-	roundingOffset float64
+	_           struct{} `cbor:",toarray"`
+	ResumeRound uint64
+	// EntryCount is the length of the queue at the first call after the pause.
+	EntryCount int
+	// InitialRounds is the number of paused rounds that those entries stand for.
+	InitialRounds float64
+	// RoundingOffset is uniform in [0, 1), so a single entry leaves at a random point of the drain.
+	RoundingOffset float64
 }
 
 // GetLimit returns how many of a member's queuedCount entries d has released. The
 // member must call it in every round in which it can send, also with an empty queue.
 func (b *Backlog) GetLimit(d Drain, queuedCount int, generator *rand.Rand) int {
-	if d.heldRounds == 0 {
+	if d.HeldRounds == 0 {
 		return queuedCount
 	}
-	if b.resumeRound != d.resumeRound {
-		*b = Backlog{resumeRound: d.resumeRound, entryCount: queuedCount, roundingOffset: generator.Float64()}
+	if b.ResumeRound != d.ResumeRound {
+		*b = Backlog{ResumeRound: d.ResumeRound, EntryCount: queuedCount, RoundingOffset: generator.Float64()}
 		// A member that starts or catches up during the drain gets one block's share at once, not all so far.
-		b.initialRounds = min(d.pauseRounds, d.heldRounds+d.speed)
+		b.InitialRounds = d.HeldRounds + d.Speed
 	}
-	heldCount := int(float64(b.entryCount)*d.heldRounds/b.initialRounds + b.roundingOffset)
+	heldCount := int(float64(b.EntryCount)*d.HeldRounds/b.InitialRounds + b.RoundingOffset)
 	return max(queuedCount-heldCount, 0)
 }

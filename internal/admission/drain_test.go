@@ -46,7 +46,7 @@ func TestDrainEndsWhateverTheBlocksHold(t *testing.T) {
 }
 
 func TestBacklogThatJoinsLateGetsOneShare(t *testing.T) {
-	drain := Drain{resumeRound: 70, pauseRounds: 60, heldRounds: 18, speed: 2}
+	drain := Drain{ResumeRound: 70, HeldRounds: 18, Speed: 2}
 	if limit := new(Backlog).GetLimit(drain, 100, rand.New(rand.NewPCG(1, 1))); limit != 10 {
 		t.Errorf("limit is %d of 100 entries, expected 10", limit)
 	}

@@ -18,9 +18,6 @@ import (
 // maxPendingCount bounds the verified blocks and summaries above the store.
 const maxPendingCount = 64
 
-// maxDrainDepth bounds the blocks that loadDrain reads at a start.
-const maxDrainDepth = 2048
-
 // chain verifies summaries and blocks in memory. Writing them to the store is a
 // separate step, so that a slow disk does not delay reading from the network.
 type chain struct {
@@ -56,40 +53,14 @@ type chainState struct {
 	// summaries covers at least the heights above the store.
 	summaries        []*ledger.Summary
 	schedule         admission.Schedule
-	drain            admission.Drain
 	participantCount int
 }
 
 func newChain(blocks *store.Store, onChange func()) *chain {
 	c := &chain{store: blocks, repairer: catchup.NewRepairer(blocks), onChange: onChange}
 	tip := blocks.Tip()
-	c.state.Store(&chainState{tip: tip, blockHeight: tip.Height, schedule: admission.NewSchedule(tip.Configuration.Parameters), drain: loadDrain(blocks)})
+	c.state.Store(&chainState{tip: tip, blockHeight: tip.Height, schedule: admission.NewSchedule(tip.Configuration.Parameters)})
 	return c
-}
-
-// loadDrain applies the latest readable headers. Without them, a member that restarts
-// during a pause or its drain would be the only one to release its whole backlog at once.
-func loadDrain(blocks *store.Store) (drain admission.Drain) {
-	tip := blocks.Tip()
-	for height := tip.Height - min(tip.Height, findDrainDepth(blocks)+admission.HistoryLength) + 1; height <= tip.Height; height++ {
-		if block, err := blocks.ReadBlock(height); err == nil {
-			drain = drain.Append(&block.Header, tip.Configuration.Parameters)
-		}
-	}
-	return drain.ForgetReleased()
-}
-
-// findDrainDepth returns a number of latest blocks that includes any unfinished drain.
-// A drain has under 3 blocks per void round, and doubling overshoots by under a factor of 2.
-func findDrainDepth(blocks *store.Store) (depth uint64) {
-	tip := blocks.Tip()
-	for count := uint64(1); count <= maxDrainDepth; count *= 2 {
-		block, err := blocks.ReadBlock(max(tip.Height-min(tip.Height, count), blocks.FirstHeight()))
-		if err == nil && 6*(tip.Round-block.Header.Round-(tip.Height-block.Header.Height)) >= count {
-			depth = count
-		}
-	}
-	return depth
 }
 
 func (c *chain) getState() *chainState { return c.state.Load() }
@@ -111,7 +82,6 @@ func (c *chain) publish(next chainState, extension *pendingBlock) {
 		c.pending = append(c.pending, *extension)
 		header := &extension.summary.Header
 		next.tip, next.schedule, next.participantCount = extension.tip, next.schedule.Append(header), int(header.ParticipantCount)
-		next.drain = next.drain.Append(header, next.tip.Configuration.Parameters)
 		next.summaries = make([]*ledger.Summary, len(c.pending))
 		for index, p := range c.pending {
 			next.summaries[index] = p.summary

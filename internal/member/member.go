@@ -193,7 +193,7 @@ func (m *Member) advanceWriter(view writer.View) {
 
 func (m *Member) buildView() writer.View {
 	chain, links := m.chain.getState(), m.links.state.Load()
-	view := writer.View{Tip: chain.tip, Summaries: chain.summaries, Drain: chain.drain, NextRound: m.sender.nextRound.Load(), AcceptedRounds: links.acceptedRounds}
+	view := writer.View{Tip: chain.tip, Summaries: chain.summaries, NextRound: m.sender.nextRound.Load(), AcceptedRounds: links.acceptedRounds}
 	view.Admission, view.BarrierRound = chain.getAdmission(view.NextRound), links.barrierRound
 	return view
 }

@@ -173,7 +173,7 @@ func (o *Outbox) commitRequests(requests []*storedRequest) error {
 		o.discardTail(start)
 		return fmt.Errorf("write the outbox log: %w", err)
 	}
-	o.syncedSize = o.logSize
+	o.syncedSize, o.hasUnsyncedProgress = o.logSize, false
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -187,7 +187,8 @@ func (o *Outbox) commitRequests(requests []*storedRequest) error {
 // fsync, and returns the offsets of the requests.
 func (o *Outbox) writeTransaction(requests []*storedRequest) ([]int64, error) {
 	o.mutex.Lock()
-	isEmpty := len(requests) == 0 && !o.hasUnloggedProgress()
+	isEmpty := len(requests) == 0 && !o.hasUnloggedProgress() && !o.hasUnloggedPresence()
+	o.hasUnsyncedProgress = o.hasUnsyncedProgress || o.hasUnloggedProgress()
 	cursor := o.cursor
 	updates := make([]storedUpdate, len(o.dirty))
 	for index, r := range o.dirty {
@@ -217,16 +218,18 @@ func (o *Outbox) writeTransaction(requests []*storedRequest) ([]int64, error) {
 }
 
 func newCommitItem(syncedSize int64, cursor Cursor) item {
-	return item{Commit: &storedCommit{
-		SyncedSize: syncedSize, CursorHeight: cursor.Height,
-		RecoveryStartRound: cursor.Recovery.StartRound, RecoveryEndRound: cursor.Recovery.EndRound,
-	}}
+	return item{Commit: &storedCommit{SyncedSize: syncedSize, Cursor: cursor}}
 }
 
-// hasUnloggedProgress ignores the cursor height of an idle outbox, which protects nothing.
-// The recovery interval also paces requests that have yet to arrive.
+// hasUnloggedProgress ignores the cursor of an idle outbox, whose height protects nothing.
 func (o *Outbox) hasUnloggedProgress() bool {
-	return len(o.dirty) > 0 || o.pendingCount > 0 && o.cursor != o.loggedCursor || o.cursor.Recovery != o.loggedCursor.Recovery
+	return len(o.dirty) > 0 || o.pendingCount > 0 && o.cursor != o.loggedCursor
+}
+
+// hasUnloggedPresence reports whether the member has taken part in a block since the
+// logged cursor. Every other change of an idle cursor follows from the chain.
+func (o *Outbox) hasUnloggedPresence() bool {
+	return o.cursor.Pacing.PresentRound != o.loggedCursor.Pacing.PresentRound
 }
 
 // discardTail handles a failed write or fsync. The kernel may have dropped dirty
@@ -240,21 +243,21 @@ func (o *Outbox) discardTail(size int64) {
 	o.needsRewrite = true
 }
 
-// FlushProgress writes changed progress without an fsync, unless another write is
-// running. Progress can be recovered from the chain, so a failure is left for the
-// next Append or Sync to report. Only a changed recovery interval is synced, because
-// the chain does not show it.
+// FlushProgress writes the changed progress and cursor without an fsync, unless another
+// write is running. Their loss is safe: progress can be recovered from the chain, and an
+// older cursor lengthens the pacing. A failure is left for the next Append or Sync to
+// report. An idle outbox gets neither call, so its log is created and compacted here.
 func (o *Outbox) FlushProgress() {
 	o.mutex.Lock()
-	canWrite := !o.isWriting && !o.isClosed && !o.isReadOnly && o.hasUnloggedProgress()
+	canWrite := !o.isWriting && !o.isClosed && (o.hasUnloggedProgress() || o.hasUnloggedPresence())
+	isIdle := o.pendingCount == 0 && len(o.dirty) == 0
 	o.isWriting = o.isWriting || canWrite
 	o.mutex.Unlock()
 	if !canWrite {
 		return
 	}
 	defer o.endWrite(nil)
-	if o.GetCursor().Recovery != o.loggedCursor.Recovery {
-		_ = o.commitRequests(nil)
+	if isIdle && o.compactIfDue() != nil || o.isReadOnly {
 		return
 	}
 	start := o.logSize
@@ -272,7 +275,7 @@ func (o *Outbox) Sync() error {
 
 func (o *Outbox) syncProgress() error {
 	o.mutex.Lock()
-	isNeeded := o.hasUnloggedProgress() || o.isReadOnly || o.garbageSize > 0 && o.syncedSize < o.logSize
+	isNeeded := o.hasUnloggedProgress() || o.isReadOnly || o.hasUnsyncedProgress
 	o.mutex.Unlock()
 	if !isNeeded {
 		return nil

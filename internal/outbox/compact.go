@@ -129,7 +129,7 @@ func (o *Outbox) adoptSnapshot(file vfs.File, s *snapshot, isNameUncertain bool)
 		defer previous.Close()
 	}
 	o.logSize, o.syncedSize, o.garbageSize, o.loggedCursor = s.size, s.size, 0, s.cursor
-	o.isReadOnly = isNameUncertain
+	o.isReadOnly, o.hasUnsyncedProgress = isNameUncertain, false
 	o.history.setSize(s.historySize)
 
 	o.mutex.Lock()

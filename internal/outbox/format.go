@@ -72,9 +72,8 @@ type storedCommit struct {
 	_ struct{} `cbor:",toarray"`
 	// SyncedSize is the length of the log that was durable when this was written.
 	// It tells damage from a torn tail.
-	SyncedSize                           int64
-	CursorHeight                         uint64
-	RecoveryStartRound, RecoveryEndRound uint64
+	SyncedSize int64
+	Cursor     Cursor
 }
 
 // decodeItem accepts only the canonical encoding of a well-formed item.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"meridian.example/meridian/internal/admission"
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/record"
@@ -13,7 +14,16 @@ import (
 	"meridian.example/meridian/internal/vfs/memfs"
 )
 
-var sampleCursor = Cursor{Height: 2, Recovery: pacing.Recovery{StartRound: 5, EndRound: 500}}
+var sampleCursor = Cursor{
+	Height: 2,
+	Pacing: pacing.State{
+		Height: 90, Round: 160, PresentRound: 159, MissedCount: 1,
+		Stall:    pacing.Stall{StartRound: 120, EndRound: 155, ReleasedCount: 3, MissedRounds: 1.5},
+		Recovery: pacing.Recovery{StartRound: 5, EndRound: 500}, OutageEndRound: 80, ReleasedCount: 7,
+	},
+	Drain:   admission.Drain{Height: 89, Round: 158, AdmittedRate: 65536, EntryCounts: [4]uint32{70, 71, 72, 73}, ResumeRound: 154, HeldRounds: 30.1, Speed: 0.5},
+	Backlog: admission.Backlog{ResumeRound: 154, EntryCount: 40, InitialRounds: 33, RoundingOffset: 0.25},
+}
 
 func readFile(t testing.TB, disk *memfs.FS, name string) []byte {
 	data, err := vfs.ReadFile(disk, name)

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/meridian/internal/admission"
 	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/record"
 	"meridian.example/meridian/internal/store"
@@ -41,9 +42,13 @@ type Options struct {
 // Cursor is the reader's position in the chain. It is stored with the requests,
 // so it is as old as they are.
 type Cursor struct {
+	_ struct{} `cbor:",toarray"`
 	// Height is such that no attempt of a pending entry is in a block up to it.
-	Height   uint64
-	Recovery pacing.Recovery
+	Height uint64
+	// The other fields are all that the release of a backlog keeps across a restart.
+	Pacing  pacing.State
+	Drain   admission.Drain
+	Backlog admission.Backlog
 }
 
 // liveRequest is the memory of a request in the log.
@@ -55,7 +60,8 @@ type liveRequest struct {
 	isDirty     bool // listed in Outbox.dirty
 }
 
-// Outbox is safe for concurrent use. Only Append, Sync and Close wait for an fsync.
+// Outbox is safe for concurrent use. Only Append, Sync, Close and, while no
+// entry is pending, FlushProgress wait for an fsync.
 type Outbox struct {
 	options Options
 	history *history
@@ -82,6 +88,8 @@ type Outbox struct {
 
 	// The goroutine that set isWriting owns the remaining fields.
 	logSize, syncedSize int64
+	// hasUnsyncedProgress means that the log beyond syncedSize holds more than an idle cursor.
+	hasUnsyncedProgress bool
 	// isReadOnly means that nothing may be appended before a rewrite: the log has a
 	// torn tail, an operation on it failed, or its name may not be durable.
 	isReadOnly bool

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/record"
 	"meridian.example/meridian/ledger"
 )
@@ -96,9 +95,7 @@ func (o *Outbox) applyTransaction(frames []frame, commit *storedCommit) error {
 			}
 		}
 	}
-	recovery := pacing.Recovery{StartRound: commit.RecoveryStartRound, EndRound: commit.RecoveryEndRound}
-	o.cursor = Cursor{Height: commit.CursorHeight, Recovery: recovery}
-	o.loggedCursor = o.cursor
+	o.cursor, o.loggedCursor = commit.Cursor, commit.Cursor
 	return nil
 }
 

@@ -37,87 +37,99 @@ const (
 )
 
 // Recovery is the interval from the start of an outage to the end of its pacing.
-// The outbox stores it, so that a restart does not release the backlog at once.
 type Recovery struct {
+	_                    struct{} `cbor:",toarray"`
 	StartRound, EndRound uint64
+}
+
+// State is what a Pacer has concluded from the blocks up to Height. A Pacer that resumes
+// from it counts all later blocks as missed, so a restart is an outage like any other,
+// and an outdated State overestimates that outage. The zero value is a member without a
+// past. The fields are part of the outbox format.
+type State struct {
+	_ struct{} `cbor:",toarray"`
+	// Height and Round are the last observed tip. MissedCount blocks up to it lacked
+	// this member, which last took part in PresentRound (0: never).
+	Height, Round uint64
+	PresentRound  uint64
+	MissedCount   uint64
+
+	Stall Stall
+
+	// Recovery is the current or last one. Its outage ended in OutageEndRound, and
+	// ReleasedCount entries have been saved during it.
+	Recovery       Recovery
+	OutageEndRound uint64
+	ReleasedCount  int
 }
 
 // Pacer detects this member's own outages, and limits its writes after one.
 type Pacer struct {
 	generator *rand.Rand
+	state     State
 
-	// height and round are the last observed tip. missedCount blocks up to it lacked
-	// this member, which last took part in presentRound (0: never).
-	height, round uint64
-	presentRound  uint64
-	missedCount   uint64
-
-	stall stall
-	// newMissedCount is the number of blocks less that of acceptances since the last
-	// ObserveQueue. A late report of an acceptance makes it negative.
-	newMissedCount int
-
-	recovery       Recovery
-	outageEndRound uint64
-	releasedCount  int
+	// newMissedRounds is the weight of the blocks less that of the acceptances since the
+	// last ObserveQueue. A late report of an acceptance makes it negative.
+	newMissedRounds float64
 
 	// draw is the uniform variate of drawRound.
 	drawRound uint64
 	draw      float64
 }
 
-// NewPacer returns the Pacer of a member whose ledger copy ends at the given
-// height and round. With height 0 the member is new, or has lost its disk.
-func NewPacer(generator *rand.Rand, height, round uint64, restored Recovery) *Pacer {
-	return &Pacer{generator: generator, height: height, round: round, presentRound: round, stall: stall{startRound: round}, recovery: restored}
+// NewPacer returns a Pacer that resumes from state.
+func NewPacer(generator *rand.Rand, state State) *Pacer {
+	return &Pacer{generator: generator, state: state}
 }
 
 // ObserveChain reports the verified tip, and the recent rounds in which this
-// member's share was accepted.
-func (p *Pacer) ObserveChain(height, round uint64, acceptedRounds []uint64) {
-	if height < p.height {
+// member's share was accepted. drainSpeed is the rounds of backlog that the other
+// members release per block, or 0 if nothing limits them.
+func (p *Pacer) ObserveChain(height, round uint64, acceptedRounds []uint64, drainSpeed float64) {
+	s := &p.state
+	if height < s.Height {
 		return
 	}
-	presentCount, lastPresentRound := uint64(0), p.presentRound
+	presentCount, lastPresentRound := uint64(0), s.PresentRound
 	for _, accepted := range acceptedRounds {
-		if accepted > p.presentRound && accepted <= round {
+		if accepted > s.PresentRound && accepted <= round {
 			presentCount++
 			lastPresentRound = max(lastPresentRound, accepted)
 		}
 	}
-	p.missedCount += height - p.height
-	p.missedCount -= min(p.missedCount, presentCount)
-	p.newMissedCount += int(height-p.height) - int(presentCount)
-	p.height, p.round = height, round
+	s.MissedCount += height - s.Height
+	s.MissedCount -= min(s.MissedCount, presentCount)
+	p.newMissedRounds += getBlockWeight(drainSpeed) * (float64(height-s.Height) - float64(presentCount))
+	s.Height, s.Round = height, round
 
-	if p.missedCount >= MinOutageBlocks && p.presentRound > 0 {
-		p.extendRecovery(p.presentRound, 0, p.missedCount)
+	if s.MissedCount >= MinOutageBlocks && s.PresentRound > 0 {
+		s.extendRecovery(s.PresentRound, 0, s.MissedCount)
 	}
-	if p.missedCount >= assumedOutageBlocks && p.presentRound == 0 {
+	if s.MissedCount >= assumedOutageBlocks && s.PresentRound == 0 {
 		// The outage ends at the tip, which moves during catch-up.
-		p.recovery = Recovery{}
-		p.extendRecovery(round-min(round, assumedOutageBlocks), 0, assumedOutageBlocks)
+		s.Recovery = Recovery{}
+		s.extendRecovery(round-min(round, assumedOutageBlocks), 0, assumedOutageBlocks)
 	}
 	if presentCount > 0 {
-		p.presentRound, p.missedCount = lastPresentRound, 0
+		s.PresentRound, s.MissedCount = lastPresentRound, 0
 	}
 }
 
 // extendRecovery paces the member after an outage of roundCount rounds that has lasted from
-// startRound to the tip, and in which releasedCount entries were saved.
-func (p *Pacer) extendRecovery(startRound uint64, releasedCount int, roundCount uint64) {
-	if startRound >= p.recovery.EndRound {
-		p.recovery.StartRound, p.releasedCount = startRound, releasedCount
+// startRound to the tip, and in which releasedCount entries were saved. Overlapping recoveries merge.
+func (s *State) extendRecovery(startRound uint64, releasedCount int, roundCount uint64) {
+	if startRound >= s.Recovery.EndRound || startRound < s.Recovery.StartRound {
+		s.Recovery.StartRound, s.ReleasedCount = startRound, releasedCount
 	}
-	p.outageEndRound = p.round
-	p.recovery.EndRound = max(p.recovery.EndRound, p.round+min(recoveryFactor*roundCount, maxRecoveryRounds))
+	s.OutageEndRound = s.Round
+	s.Recovery.EndRound = max(s.Recovery.EndRound, s.Round+min(recoveryFactor*roundCount, maxRecoveryRounds))
 }
 
 // CountRelease reports that the block of round holds one of this member's entries.
 func (p *Pacer) CountRelease(round uint64) {
-	p.stall.countRelease(round)
+	p.state.Stall.countRelease(round)
 	if p.isPaced(round) {
-		p.releasedCount++
+		p.state.ReleasedCount++
 	}
 }
 
@@ -131,12 +143,12 @@ func (p *Pacer) GetLimit(round uint64, queuedCount int) int {
 	}
 	// Entries that arrive after the outage count as backlog too: while the
 	// member's process is down, the backlog is in its clients.
-	arrivalCount := float64(p.releasedCount + queuedCount)
+	arrivalCount := float64(p.state.ReleasedCount + queuedCount)
 	rate := max(
-		rateFactor*arrivalCount/float64(round-p.recovery.StartRound),
-		float64(queuedCount)/float64(p.recovery.EndRound-round),
+		rateFactor*arrivalCount/float64(round-p.state.Recovery.StartRound),
+		float64(queuedCount)/float64(p.state.Recovery.EndRound-round),
 	)
-	if round > p.outageEndRound+smallBacklogDelay {
+	if round > p.state.OutageEndRound+smallBacklogDelay {
 		rate = max(rate, smallBacklogRate/arrivalCount)
 	}
 	if rate > maxPacedRate {
@@ -148,13 +160,13 @@ func (p *Pacer) GetLimit(round uint64, queuedCount int) int {
 	return min(queuedCount, computePoissonQuantile(rate, p.draw))
 }
 
-// GetRecovery returns the current or last recovery interval.
-func (p *Pacer) GetRecovery() Recovery {
-	return p.recovery
+// GetState returns the value from which a later Pacer can resume.
+func (p *Pacer) GetState() State {
+	return p.state
 }
 
 func (p *Pacer) isPaced(round uint64) bool {
-	return p.recovery.StartRound < round && round < p.recovery.EndRound
+	return p.state.Recovery.StartRound < round && round < p.state.Recovery.EndRound
 }
 
 // computePoissonQuantile inverts the distribution function of a Poisson variable

@@ -5,6 +5,24 @@ import (
 	"testing"
 )
 
+// newPresentState returns the state of an idle member that took part in every round up to round.
+func newPresentState(round uint64) State {
+	return State{Height: round, Round: round, PresentRound: round, Stall: Stall{StartRound: round}}
+}
+
+func TestCutAfterAStallIsPacedFromTheStall(t *testing.T) {
+	for _, responseBlockCount := range []uint64{1, 60} {
+		pacer := NewPacer(newGenerator(1), newPresentState(100))
+		for missedCount := uint64(0); missedCount <= 60; missedCount += responseBlockCount {
+			pacer.ObserveChain(101+missedCount, 700+missedCount, []uint64{700}, 0)
+			pacer.ObserveQueue(60)
+		}
+		if startRound := pacer.GetState().Recovery.StartRound; startRound != 100 {
+			t.Errorf("with %d blocks per call, the recovery starts in round %d, expected 100", responseBlockCount, startRound)
+		}
+	}
+}
+
 func TestPacerDetectsOnlyOwnLongOutage(t *testing.T) {
 	for _, test := range []struct {
 		name                       string
@@ -18,18 +36,18 @@ func TestPacerDetectsOnlyOwnLongOutage(t *testing.T) {
 		{"outage", 100, 700, 700, Recovery{StartRound: 100, EndRound: 2500}},
 		{"outage of a day", 100, 86500, 86500, Recovery{StartRound: 100, EndRound: 86500 + maxRecoveryRounds}},
 	} {
-		pacer := NewPacer(newGenerator(1), test.startHeight, test.startHeight, Recovery{})
-		pacer.ObserveChain(test.height, test.round, nil)
-		if recovery := pacer.GetRecovery(); recovery != test.expected {
+		pacer := NewPacer(newGenerator(1), newPresentState(test.startHeight))
+		pacer.ObserveChain(test.height, test.round, nil, 0)
+		if recovery := pacer.GetState().Recovery; recovery != test.expected {
 			t.Errorf("%s: recovery is %+v, expected %+v", test.name, recovery, test.expected)
 		}
 	}
 }
 
 func TestLateOrSparseAcceptanceIsNoOutage(t *testing.T) {
-	pacer := NewPacer(newGenerator(1), 10, 10, Recovery{})
+	pacer := NewPacer(newGenerator(1), newPresentState(10))
 	for round := uint64(11); round < 1000; round++ {
-		pacer.ObserveChain(round, round, []uint64{(round - 2) / 5 * 5})
+		pacer.ObserveChain(round, round, []uint64{(round - 2) / 5 * 5}, 0)
 		if limit := pacer.GetLimit(round+1, 500); limit != 500 {
 			t.Fatalf("the limit of round %d is %d, expected 500", round+1, limit)
 		}
@@ -37,7 +55,7 @@ func TestLateOrSparseAcceptanceIsNoOutage(t *testing.T) {
 }
 
 func TestLimitIsDrawnOncePerRound(t *testing.T) {
-	pacer := NewPacer(newGenerator(1), 0, 0, Recovery{StartRound: 1, EndRound: 400})
+	pacer := NewPacer(newGenerator(1), State{Recovery: Recovery{StartRound: 1, EndRound: 400}})
 	for round := uint64(100); round < 200; round++ {
 		if first, second := pacer.GetLimit(round, 200), pacer.GetLimit(round, 200); first != second || first == 200 {
 			t.Fatalf("the limits of round %d are %d and %d", round, first, second)

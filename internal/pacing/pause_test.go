@@ -84,7 +84,7 @@ func (s *queueSet) saveEntries(generator *rand.Rand, capacity int) (savedCount, 
 // cutRounds blocks.
 func (a pauseAttack) simulateCounts(generator *rand.Rand, otherArrivals []int, rate float64, cutRounds int, d pauseDefence) []int {
 	var drain admission.Drain
-	parameters, pacer, suspect := ledger.DefaultParameters(), NewPacer(generator, 0, 0, Recovery{}), new(simulatedQueue)
+	parameters, pacer, suspect := ledger.DefaultParameters(), NewPacer(generator, State{}), new(simulatedQueue)
 	set := queueSet{queues: []*simulatedQueue{suspect}, byRank: map[int]*simulatedQueue{}}
 	header := ledger.Header{Admission: ledger.Admission{Allowance: writeCount, Probability: ledger.ProbabilityOne}}
 	counts, resumeIndex := slices.Clone(otherArrivals), roundsBeforeOutage+a.pauseRounds
@@ -117,12 +117,12 @@ func (a pauseAttack) simulateCounts(generator *rand.Rand, otherArrivals []int, r
 		if d.hasDrain {
 			drain = drain.Append(&header, parameters)
 		}
-		pacer.ObserveChain(header.Height, header.Round, acceptedRounds)
+		pacer.ObserveChain(header.Height, header.Round, acceptedRounds, drain.GetSpeed())
 		for range previousCount - suspect.queuedCount {
 			pacer.CountRelease(header.Round)
 		}
 		if d.detectsStalls {
-			pacer.ObserveQueue(suspect.queuedCount, drain.GetSpeed())
+			pacer.ObserveQueue(suspect.queuedCount)
 		}
 	}
 	return counts

@@ -122,7 +122,7 @@ func simulateSuspect(generator *rand.Rand, rate float64, o outage, getLimit limi
 	endIndex := roundsBeforeOutage + o.roundCount
 	arrivals := make([]int, o.countObservedRounds())
 	counts = make([]int, len(arrivals))
-	pacer := NewPacer(generator, 0, 0, Recovery{})
+	pacer := NewPacer(generator, State{})
 	queuedCount, backlogCount := 0, 0
 	for index := range counts {
 		isOffline := index >= roundsBeforeOutage && index < endIndex
@@ -138,22 +138,22 @@ func simulateSuspect(generator *rand.Rand, rate float64, o outage, getLimit limi
 			continue
 		}
 		if index == endIndex && o.isRestart {
-			pacer = NewPacer(generator, roundsBeforeOutage, roundsBeforeOutage, pacer.GetRecovery())
+			pacer = NewPacer(generator, pacer.GetState())
 		}
 
 		round := uint64(index + 1)
-		pacer.ObserveChain(round-1, round-1, nil)
-		pacer.ObserveQueue(queuedCount, 0)
+		pacer.ObserveChain(round-1, round-1, nil, 0)
+		pacer.ObserveQueue(queuedCount)
 		counts[index] = min(writeCount, queuedCount)
 		if getLimit != nil {
 			counts[index] = min(writeCount, getLimit(pacer, round, queuedCount))
 		}
-		pacer.ObserveChain(round, round, []uint64{round})
+		pacer.ObserveChain(round, round, []uint64{round}, 0)
 		for range counts[index] {
 			pacer.CountRelease(round)
 		}
 		queuedCount -= counts[index]
-		pacer.ObserveQueue(queuedCount, 0)
+		pacer.ObserveQueue(queuedCount)
 		if backlogCount = max(0, backlogCount-counts[index]); backlogCount > 0 {
 			drainRounds++
 		}

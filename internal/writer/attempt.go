@@ -81,7 +81,7 @@ func (w *Writer) countUsableWrites() int {
 // selectEntries returns the oldest offered or ready entries that the round can
 // carry, followed by one nil per decoy. It leaves the queue unchanged.
 func (w *Writer) selectEntries() []*entry {
-	releasedCount := w.backlog.GetLimit(w.view.Drain, len(w.queue.entries), w.generator)
+	releasedCount := w.backlog.GetLimit(w.drain, len(w.queue.entries), w.generator)
 	if releasedCount == 0 && w.plan.decoyCount == 0 {
 		return nil
 	}
@@ -198,6 +198,7 @@ func (w *Writer) finishOffer(takenCount int) {
 		switch {
 		case offered.entry == nil:
 		case index < takenCount:
+			offered.entry.isAttempted = true
 			w.inFlight = append(w.inFlight, attempt{entry: offered.entry, round: w.plan.round})
 			w.outbox.CountAttempt(offered.entry.id)
 		default:

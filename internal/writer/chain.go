@@ -19,14 +19,18 @@ var ErrLedgerPruned = errors.New("the ledger copy does not reach back to the out
 // its share was accepted, which can arrive after the block's first summary.
 const acceptanceTimeoutRounds = 16
 
+// maxHeaderCount bounds the blocks that one call of observeHeaders reads. A member that has
+// missed more is paced for its own outage.
+const maxHeaderCount = 2048
+
 // attempt is an entry that the send loop took for a round.
 type attempt struct {
 	entry *entry
 	round uint64
 }
 
-// followChain scans the blocks above scannedHeight, queues the new requests and
-// moves the scan cursor. Its work is proportional to the new blocks and requests.
+// followChain scans the blocks above scannedHeight, and queues the new requests.
+// Its work is proportional to the new blocks and requests.
 func (w *Writer) followChain() error {
 	if err := w.scanBlocks(); err != nil {
 		return err
@@ -48,11 +52,41 @@ func (w *Writer) followChain() error {
 	}
 	if w.view.Tip.Configuration != nil && w.estimateRosterSize() >= pacing.MinDecoyRosterSize {
 		// Without decoys, the missing backlog shows whether it is paced later or not.
-		w.pacer.ObserveQueue(len(w.queue.entries), w.view.Drain.GetSpeed())
+		w.pacer.ObserveQueue(len(w.queue.entries))
 	}
 	w.countCollisions()
 	w.removeStoredHeights()
-	w.outbox.SetCursor(outbox.Cursor{Height: w.scannedHeight, Recovery: w.pacer.GetRecovery()})
+	return nil
+}
+
+func (w *Writer) setCursor(height uint64) {
+	w.outbox.SetCursor(outbox.Cursor{Height: height, Pacing: w.pacer.GetState(), Drain: w.drain, Backlog: w.backlog})
+}
+
+// observeHeaders shows the drain and the pacer each readable header, so that their state does
+// not depend on how many blocks arrive together. After an outage only the latest headers
+// matter, so it defers reading them until catch-up has determined the barrier.
+func (w *Writer) observeHeaders() {
+	tip := &w.view.Tip
+	if w.view.BarrierRound != 0 || w.pacer.GetState().MissedCount < pacing.MinOutageBlocks {
+		for height := max(w.drain.Height, tip.Height-min(tip.Height, maxHeaderCount)) + 1; height <= tip.Height; height++ {
+			if header := w.findHeader(height); header != nil {
+				w.drain = w.drain.Append(header, tip.Configuration.Parameters)
+				w.pacer.ObserveChain(height, header.Round, w.view.AcceptedRounds, w.drain.GetSpeed())
+			}
+		}
+	}
+	w.pacer.ObserveChain(tip.Height, tip.Round, w.view.AcceptedRounds, w.drain.GetSpeed())
+}
+
+// findHeader returns nil if the block at height is pruned or unreadable.
+func (w *Writer) findHeader(height uint64) *ledger.Header {
+	if summary := w.findViewSummary(height); summary != nil {
+		return &summary.Header
+	}
+	if block, err := w.store.ReadBlock(height); err == nil {
+		return &block.Header
+	}
 	return nil
 }
 
@@ -94,11 +128,19 @@ func (w *Writer) scanBlocks() error {
 	return nil
 }
 
-func (w *Writer) getSummary(height uint64) (*ledger.Summary, error) {
+// findViewSummary returns nil if the view has no summary of height.
+func (w *Writer) findViewSummary(height uint64) *ledger.Summary {
 	if summaries := w.view.Summaries; len(summaries) > 0 {
 		if first := summaries[0].Header.Height; height >= first && height-first < uint64(len(summaries)) {
-			return summaries[height-first], nil
+			return summaries[height-first]
 		}
+	}
+	return nil
+}
+
+func (w *Writer) getSummary(height uint64) (*ledger.Summary, error) {
+	if summary := w.findViewSummary(height); summary != nil {
+		return summary, nil
 	}
 	block, err := w.store.ReadBlock(height)
 	if err != nil {
@@ -137,7 +179,10 @@ func (w *Writer) markCertifiedEntries(summary *ledger.Summary) {
 			w.queue.removeEntry(certified)
 			w.outbox.SetLocation(id, store.Location{Height: header.Height, Round: header.Round, Index: index})
 			w.unstoredHeights = append(w.unstoredHeights, header.Height)
-			w.pacer.CountRelease(header.Round)
+			// The pacer counts the blocks of an earlier process as missed. Their entries would raise its rate.
+			if certified.isAttempted {
+				w.pacer.CountRelease(header.Round)
+			}
 		}
 	}
 }

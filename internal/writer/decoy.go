@@ -28,7 +28,7 @@ func (w *Writer) drawDecoyCount() int {
 	}
 	q.height, q.round = tip.Height, tip.Round
 	newCount := q.source.DrawCount(rosterSize)
-	releasedCount := min(q.backlog.GetLimit(w.view.Drain, q.queuedCount, w.generator), max(int(w.view.Admission.Allowance)-newCount, 0))
+	releasedCount := min(q.backlog.GetLimit(w.drain, q.queuedCount, w.generator), max(int(w.view.Admission.Allowance)-newCount, 0))
 	q.queuedCount -= releasedCount
 	return newCount + releasedCount
 }

@@ -147,8 +147,7 @@ func (h *harness) expectRound(expected ...string) []ledger.Entry {
 }
 
 func (h *harness) appendBlock(round uint64, entries ...ledger.Entry) {
-	block := h.chain.CommitBlock(ledgertest.BuildBlock(h.chain.Tip, round, entries, nil))
-	h.view.Drain = h.view.Drain.Append(&block.Header, h.chain.Tip.Configuration.Parameters)
+	h.chain.CommitBlock(ledgertest.BuildBlock(h.chain.Tip, round, entries, nil))
 }
 
 // certifyRound certifies the last sent round, with the member's share accepted.

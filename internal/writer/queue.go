@@ -16,6 +16,7 @@ type entry struct {
 	sequence    uint64 // submission order
 	request     *request
 	heapIndex   int32 // -1 unless the entry is ready
+	isAttempted bool  // by this process
 	isCertified bool
 }
 

@@ -60,8 +60,6 @@ type View struct {
 	NextRound uint64
 	// Admission applies to NextRound.
 	Admission ledger.Admission
-	// Drain ends with the header of Tip.
-	Drain admission.Drain
 	// BarrierRound bounds the rounds in which a previous process of this member
 	// can have sent. No attempt is made while it is 0 or above Tip.Round.
 	BarrierRound uint64
@@ -85,11 +83,9 @@ type Writer struct {
 	view      View
 	generator *mathrand.Rand
 	pacer     *pacing.Pacer
+	drain     admission.Drain
 	backlog   admission.Backlog
 	decoys    *decoyQueue // nil if disabled
-
-	// lostTipHeight is the previous process's last height while the store lacks it, or 0.
-	lostTipHeight uint64
 
 	// unchecked holds durable requests that are not yet looked up in the chain.
 	unchecked []outbox.Pending
@@ -114,45 +110,37 @@ func Open(o Options) (*Writer, error) {
 	if _, err := io.ReadFull(o.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read random seed: %w", err)
 	}
-	// Catch-up may extend the store while the outbox loads, which would hide an outage.
-	tip := o.Store.Tip()
 	box, err := outbox.Open(outbox.Options{FS: o.FS, LedgerID: o.LedgerID, MaxQueuedEntries: o.MaxQueuedEntries, Pause: o.Pause})
 	if err != nil {
 		return nil, err
 	}
-	generator := mathrand.New(mathrand.NewChaCha8(seed))
+	generator, cursor := mathrand.New(mathrand.NewChaCha8(seed)), box.GetCursor()
 	w := &Writer{
 		store: o.Store, outbox: box, mailbox: o.Mailbox, ledgerID: o.LedgerID, secret: o.Secret,
 		random:    &lockedReader{reader: o.Random},
 		generator: generator,
+		pacer:     pacing.NewPacer(generator, cursor.Pacing),
+		drain:     cursor.Drain,
+		backlog:   cursor.Backlog,
 		queue:     newQueue(),
 		unchecked: box.TakePending(),
 	}
 	if !o.DisableDecoys {
 		w.decoys = &decoyQueue{source: pacing.NewDecoySource(generator)}
 	}
-	cursor := box.GetCursor()
-	lastHeight, lastRound := tip.Height, tip.Round
-	if tip.Height < cursor.Height {
-		// The ledger copy has lost blocks, so the outage began after the cursor. lastRound
-		// is a lower bound until correctOutageStart has read that block.
-		lastHeight, lastRound = cursor.Height, tip.Round+cursor.Height-tip.Height
-		w.lostTipHeight = cursor.Height
-	}
-	w.pacer = pacing.NewPacer(generator, lastHeight, lastRound, cursor.Recovery)
 	if len(w.unchecked) > 0 {
 		if err := w.checkRetention(cursor.Height); err != nil {
 			return nil, errors.Join(err, box.Close())
 		}
 	} else {
-		box.SetCursor(outbox.Cursor{Height: tip.Height, Recovery: cursor.Recovery})
+		w.setCursor(o.Store.Tip().Height)
 	}
 	return w, nil
 }
 
 // Advance applies a new view and refills the mailbox. Call it after every change
-// of the view or the store, and after every Take. It waits for an fsync only when an
-// outage changes the pacing.
+// of the view or the store, and after every Take. It waits for an fsync only while
+// no entry is queued.
 // After an error the mailbox is empty, and the call may be repeated. The caller
 // must keep sending: whether Advance fails depends on the outbox.
 func (w *Writer) Advance(v View) error {
@@ -161,26 +149,12 @@ func (w *Writer) Advance(v View) error {
 
 	w.mutex.Lock()
 	w.view = v
-	w.correctOutageStart()
-	w.pacer.ObserveChain(v.Tip.Height, v.Tip.Round, v.AcceptedRounds)
+	w.observeHeaders()
 	err := w.updateState()
 	w.mutex.Unlock()
 
 	w.outbox.FlushProgress()
 	return err
-}
-
-// correctOutageStart restarts the pacer from the round of lostTipHeight, before the pacer
-// observes a later block. If that block is unreadable the lower bound stays, which only
-// slows the release.
-func (w *Writer) correctOutageStart() {
-	if w.lostTipHeight == 0 || w.view.Tip.Height < w.lostTipHeight {
-		return
-	}
-	if summary, err := w.getSummary(w.lostTipHeight); err == nil {
-		w.pacer = pacing.NewPacer(w.generator, w.lostTipHeight, summary.Header.Round, w.pacer.GetRecovery())
-	}
-	w.lostTipHeight = 0
 }
 
 // updateState brings the queue and the mailbox up to date with the view.
@@ -196,7 +170,9 @@ func (w *Writer) updateState() error {
 		}
 		return err
 	}
-	return w.fillMailbox()
+	err := w.fillMailbox()
+	w.setCursor(w.scannedHeight)
+	return err
 }
 
 // Submit makes all requests durable, or none, and returns their statuses. A
