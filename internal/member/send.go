@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/table"
+	"meridian.example/meridian/internal/writer"
 	"meridian.example/meridian/ledger"
 )
 
@@ -53,7 +54,7 @@ func (m *Member) prepareRound(state *chainState, round uint64, memberIndex uint3
 	defer clear(cells)
 	// A round beyond the attempt window has no cells. Take would close all earlier
 	// rounds, to which ledger time can return.
-	if round <= state.tip.Round+protocol.GetAttemptWindow(configuration.Parameters.RoundDuration) {
+	if writer.IsInAttemptWindow(state.tip, round) {
 		m.sender.mailbox.Take(round, configuration.Hash(), cells)
 		m.sender.takenRound = round
 	}

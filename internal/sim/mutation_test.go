@@ -41,9 +41,7 @@ var otherMutations = []mutation{
 		"internal/writer/attempt.go", " && v.Tip.Round >= v.BarrierRound", "",
 	)),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
-		"internal/writer/attempt.go", "v.Tip.Round+protocol", "v.Tip.Round+1e6*protocol",
-	), testutil.ReplaceSource(
-		"internal/member/send.go", "state.tip.Round+protocol", "state.tip.Round+1e6*protocol",
+		"internal/writer/attempt.go", "tip.Round+protocol", "tip.Round+1e6*protocol",
 	)),
 	newMutation("aggregator ignores min_participants", PropertySum, testutil.ReplaceSource(
 		"internal/aggregator/aggregator.go", "isVoid := r.audit.acceptedCount < a.Configuration.MinParticipants()", "isVoid := r.audit.acceptedCount < 1",

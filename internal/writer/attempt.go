@@ -35,10 +35,14 @@ type preparedCell struct {
 func (w *Writer) canAttempt() bool {
 	v := &w.view
 	isBarrierPassed := v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound
-	// The next process derives its barrier from this limit. Also, only the next block
-	// tells a pause of the ledger from an outage of this member, whose backlog must be paced.
-	isTipRecent := isBarrierPassed && v.NextRound <= v.Tip.Round+protocol.GetAttemptWindow(v.Tip.Configuration.Parameters.RoundDuration)
-	return isTipRecent && v.NextRound > v.Tip.Round && !w.mailbox.isClosed(v.NextRound)
+	return isBarrierPassed && IsInAttemptWindow(v.Tip, v.NextRound) && v.NextRound > v.Tip.Round && !w.mailbox.isClosed(v.NextRound)
+}
+
+// IsInAttemptWindow reports whether tip is recent enough for an attempt in round. The next
+// process derives its barrier from this limit. Also, only the next block tells a pause of
+// the ledger from an outage of this member, whose backlog must be paced.
+func IsInAttemptWindow(tip ledger.Tip, round uint64) bool {
+	return round <= tip.Round+protocol.GetAttemptWindow(tip.Configuration.Parameters.RoundDuration)
 }
 
 // fillMailbox makes the mailbox hold the cells that the view allows.
