@@ -98,10 +98,14 @@ func StartMember(options MemberOptions) (*Member, error) {
 		return errors.Join(err, m.Member.Close(), directory.Close())
 	})
 	m.tasks.Go(func() error { return m.runPublicHalf(!options.DisableShaping) })
+	m.tasks.Go(func() error { return m.RunLedgerLoop(m.ctx) })
 	if err := m.OpenPrivateHalf(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), m.Close())
 	}
-	m.tasks.Go(m.runPrivateHalf)
+	m.tasks.Go(func() error {
+		m.RunWriterLoop(m.ctx)
+		return nil
+	})
 	return m, nil
 }
 
@@ -125,20 +129,6 @@ func (m *Member) runPublicHalf(isShaped bool) error {
 		}
 		return dueTime - m.host.Now(), err
 	})
-}
-
-func (m *Member) runPrivateHalf() error {
-	for {
-		select {
-		case <-m.ctx.Done():
-			return nil
-		case <-m.Work():
-		}
-		m.Pause()
-		if err := m.Process(); err != nil {
-			return err
-		}
-	}
 }
 
 // Pause blocks while the send path, maintenance or a dial runs.

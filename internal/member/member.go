@@ -8,7 +8,8 @@
 // writer's mailbox, with the same work whether they are entries or zeros.
 //
 // A Member is passive. Its environment calls Tick for the public half on one
-// goroutine, and Process for the private half on another.
+// goroutine, RunLedgerLoop on a second, and RunWriterLoop for the private half on a
+// third (process.go). A single-threaded environment calls Process instead of the loops.
 package member
 
 import (
@@ -66,14 +67,14 @@ type Member struct {
 	links   *links
 	sender  *sender
 	fetcher *catchup.Fetcher
-	// work tells the private half that the public state has changed.
-	work chan struct{}
+	// work reports a change of the public state. RunLedgerLoop forwards it to writerWork.
+	work, writerWork chan struct{}
 	// outboxHeight is at most the outbox's durable scan cursor.
 	outboxHeight atomic.Uint64
 	// outboxAlarm is nil unless the writer's latest step has failed.
 	outboxAlarm atomic.Pointer[Alarm]
 
-	// processMutex serializes Process and Close, and guards the fields below it.
+	// processMutex serializes the private half and Close, and guards the fields below it.
 	processMutex sync.Mutex
 	writer       *writer.Writer
 	syncPeriod   uint64
@@ -99,7 +100,7 @@ func OpenPublicHalf(options Options) (*Member, error) {
 		return nil, errors.New("key_file holds no signing key")
 	}
 	startTime := options.Host.Now()
-	m := &Member{options: options, clock: clock.New(options.Host), work: make(chan struct{}, 1)}
+	m := &Member{options: options, clock: clock.New(options.Host), work: make(chan struct{}, 1), writerWork: make(chan struct{}, 1)}
 	m.changed.Store(new(make(chan struct{})))
 	// The seed is public. It spreads the members' dials over time and replicas.
 	publicKey := ledger.GetPublicKey(options.Keyring.SigningKeys[0])
@@ -133,7 +134,8 @@ func (m *Member) openStore(seed uint64) (*store.Store, error) {
 	})
 }
 
-// OpenPrivateHalf loads the outbox. It must succeed before Process or Writer is called.
+// OpenPrivateHalf loads the outbox. It must succeed before Process, RunWriterLoop or
+// Writer is called.
 func (m *Member) OpenPrivateHalf() error {
 	o := m.options
 	outboxDirectory, err := o.Directory.Sub("outbox")
@@ -145,57 +147,6 @@ func (m *Member) OpenPrivateHalf() error {
 		Secret: o.Keyring.EntrySecret, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries, Pause: o.Pause,
 	})
 	return err
-}
-
-func (m *Member) signalWork() {
-	select {
-	case m.work <- struct{}{}:
-	default:
-	}
-}
-
-// Work returns a channel that receives a value when Process has work.
-func (m *Member) Work() <-chan struct{} { return m.work }
-
-// Process stores the verified blocks and shows the writer the public state. An
-// error is a failure of the ledger copy, after which the process must exit.
-func (m *Member) Process() error {
-	m.processMutex.Lock()
-	defer m.processMutex.Unlock()
-	if err := m.chain.flush(); err != nil {
-		return err
-	}
-	view := m.buildView()
-	m.advanceWriter(view)
-	close(*m.changed.Swap(new(make(chan struct{}))))
-	m.syncCursor()
-	if m.sender.isScanDue.Swap(false) {
-		blockCount := uint64(scanBlockCount)
-		if retained := m.options.RetainBlocks; retained > 0 {
-			// A short ledger copy is pruned before a repair would be of use.
-			blockCount = min(blockCount, 1+retained/scanRoundInterval)
-		}
-		_, err := m.chain.repairer.ScanBlocks(int(blockCount))
-		return err
-	}
-	return nil
-}
-
-// advanceWriter turns a failure into an alarm. Only a member with queued entries can
-// fail here, so an exit would show that it has some.
-func (m *Member) advanceWriter(view writer.View) {
-	if err := m.writer.Advance(view); err == nil {
-		m.outboxAlarm.Store(nil)
-	} else if m.outboxAlarm.Swap(&Alarm{AlarmOutbox, err.Error()}) == nil {
-		m.options.Logger.Error("alarm", "kind", AlarmOutbox, "detail", err.Error())
-	}
-}
-
-func (m *Member) buildView() writer.View {
-	chain, links := m.chain.getState(), m.links.state.Load()
-	view := writer.View{Tip: chain.tip, Summaries: chain.summaries, NextRound: m.sender.nextRound.Load(), AcceptedRounds: links.acceptedRounds}
-	view.Admission, view.BarrierRound = chain.getAdmission(view.NextRound), links.barrierRound
-	return view
 }
 
 // Changed returns a channel that is closed after the next change of the store or

@@ -30,7 +30,7 @@ type sender struct {
 	seed    uint64
 	// nextRound is the round that the writer should prepare, or 0.
 	nextRound atomic.Uint64
-	// isScanDue asks the private half to scan stored blocks. Process clears it.
+	// isScanDue asks processLedger, which clears it, to scan stored blocks.
 	isScanDue atomic.Bool
 	// lastRound is the latest round with shares, and takenRound is the highest one taken from
 	// the mailbox, since startRound, the StartRound of the latest configuration, last changed.
