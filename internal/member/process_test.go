@@ -69,7 +69,7 @@ func recordTraffic(t *testing.T, chain *ledgertest.Chain, hang outboxHang) (even
 				sendWelcomes(connection, host.WallTime().UnixNano())
 			}
 			for _, frame := range connection.Sent {
-				events = append(events, fmt.Sprint(host.Elapsed, index, frame.Kind, frame.Size(), frame.Prefix))
+				events = append(events, fmt.Sprintf("%v %d %d %d %x", host.Elapsed, index, frame.Kind, frame.Size(), frame.Prefix))
 			}
 			acceptSubmissions(t, connection, host.WallTime().UnixNano(), height)
 		}

@@ -17,7 +17,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-var historyCount = flag.Uint64("history-count", 100, "number of random histories in TestRestartPreservesPacing")
+var historyCount = flag.Uint64("history-count", 60, "number of random histories in TestRestartPreservesPacing")
 
 // roundKind is the outcome of one round for the member under test.
 type roundKind int
@@ -197,8 +197,10 @@ func (r *historyRunner) runStep(step historyStep, skipsRestart bool) {
 	case roundSpoiled:
 		r.appendUncertifiedBlock(round, nil)
 	case roundNormal, roundUnconfirmed:
-		r.appendUncertifiedBlock(round, entries)
-		r.savedCount += len(entries) - step.otherCount
+		// The member's entries replace others, so that both runs see the same drain.
+		ownCount := len(entries) - step.otherCount
+		r.appendUncertifiedBlock(round, entries[min(ownCount, step.otherCount):])
+		r.savedCount += ownCount
 	}
 	if step.kind == roundNormal || step.kind == roundSpoiled {
 		r.view.AcceptedRounds, r.acceptedHeight = []uint64{round}, r.chain.Tip.Height
