@@ -186,7 +186,7 @@ func TestRestoredViewGetsNoSecondPrevote(t *testing.T) {
 	d.requireVotes(nil, nil, true)
 }
 
-func TestRestoredDecisionIsReportedOnceAndSentToLaggards(t *testing.T) {
+func TestRestoredDecisionIsReportedOnceAndSentToUndecidedReplicas(t *testing.T) {
 	f := getFixture()
 	d := newDriver(t, State{Height: testHeight, Decision: f.newDecision(3, f.newValue(0, "a"))})
 	d.deliverMessage(Message{IsResend: true, LockRank: math.MaxUint64}, 1)

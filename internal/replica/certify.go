@@ -26,16 +26,15 @@ func (r *Replica) releaseShares(h *height, decision *consensus.Decision) {
 	r.Recorder.RecordStage(telemetry.StageOrder, configuration, decided.candidate.Round)
 	r.OnDecision(&decided.candidate)
 
-	for _, key := range r.GroupKeys {
-		if key.PublicKey() == configuration.Groups[group].EncryptionKey {
-			if h.ownShares, err = h.batch.CreateShares(int(group), key); err != nil {
-				panic(fmt.Sprintf("create the decryption shares of height %d: %v", r.tip.Height+1, err))
-			}
-			r.sendCertification(h, &protocol.HeightMessage{Shares: h.ownShares})
-			return
-		}
+	key := r.FindGroupKey(configuration.Groups[group].EncryptionKey)
+	if key == nil {
+		r.Recorder.RaiseAlarm(telemetry.AlarmMissingKey, group, "key_files lacks the group's current encryption key: add it and restart this replica")
+		return
 	}
-	r.Recorder.RaiseAlarm(telemetry.AlarmMissingKey, group, "key_files lacks the group's current encryption key: add it and restart this replica")
+	if h.ownShares, err = h.batch.CreateShares(int(group), key); err != nil {
+		panic(fmt.Sprintf("create the decryption shares of height %d: %v", r.tip.Height+1, err))
+	}
+	r.sendCertification(h, &protocol.HeightMessage{Shares: h.ownShares})
 }
 
 func (r *Replica) sendCertification(h *height, message *protocol.HeightMessage) {

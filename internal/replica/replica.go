@@ -30,14 +30,15 @@ const (
 
 // Options are the dependencies of a Replica.
 type Options struct {
-	Storage   *Storage
-	Repairer  *catchup.Repairer
-	GroupKeys []*envelope.SecretKey
-	Host      node.Clock
-	Clock     *clock.Clock
-	Random    io.Reader
-	Recorder  *telemetry.Recorder
-	Send      protocol.SendFunc
+	Storage  *Storage
+	Repairer *catchup.Repairer
+	Host     node.Clock
+	Clock    *clock.Clock
+	Random   io.Reader
+	Recorder *telemetry.Recorder
+	Send     protocol.SendFunc
+	// FindGroupKey returns the secret key of publicKey, or nil if this replica lacks it.
+	FindGroupKey func(publicKey envelope.PublicKey) *envelope.SecretKey
 	// SendToWorkers sends message to the workers that this replica supplies, its own included.
 	SendToWorkers func(message *protocol.Message)
 	// IsReady reports whether a replica is expected to take part in ordering.
@@ -114,7 +115,7 @@ func (r *Replica) checkStorage(err error) bool {
 }
 
 func (r *Replica) broadcast(message *protocol.Message) {
-	others := slices.DeleteFunc(slices.Clone(r.tip.Configuration.ListReplicas()), func(id ledger.ServerID) bool { return id == r.identity.Self })
+	others := slices.DeleteFunc(r.tip.Configuration.ListReplicas(), func(id ledger.ServerID) bool { return id == r.identity.Self })
 	r.Send(message, others...)
 }
 

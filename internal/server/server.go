@@ -141,7 +141,7 @@ func (s *Server) startReplica() {
 	s.responder = catchup.NewResponder(s.options.Host, s.options.Storage.Blocks)
 	s.repairer = catchup.NewRepairer(s.options.Storage.Blocks)
 	s.replica = replica.New(replica.Options{
-		Storage: s.options.Storage, Repairer: s.repairer, GroupKeys: s.options.Keyring.GroupKeys,
+		Storage: s.options.Storage, Repairer: s.repairer, FindGroupKey: s.options.Keyring.FindGroupKey,
 		Host: s.options.Host, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder,
 		Send: s.send, SendToWorkers: s.sendToWorkers, IsReady: s.detector.IsOrdering, OnDecision: s.checkCandidate,
 		OnBlock: func(block *ledger.Block, tip ledger.Tip) *protocol.Identity {
