@@ -52,7 +52,8 @@ type socket struct {
 	writeMutex sync.Mutex
 	output     *[]byte // nil outside a batch
 	outputSize int
-	isSplit    bool // the batch exceeds output
+	// missingSize is the part of the batch that Write has not received yet.
+	missingSize int
 }
 
 func newSocket(tcp *net.TCPConn) (*socket, error) {
@@ -159,7 +160,7 @@ func (s *socket) setReadDeadline(deadline time.Time) {
 func (s *socket) beginBatch(wireSize int) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.output, s.isSplit = acquireScratch(min(wireSize, maxScratchSize)), wireSize > maxScratchSize
+	s.output, s.missingSize = acquireScratch(min(wireSize, maxScratchSize)), wireSize
 }
 
 func (s *socket) endBatch() error {
@@ -183,26 +184,24 @@ func (s *socket) endWrittenBatch() bool {
 }
 
 // Write adds data to the current batch. During the handshake it writes immediately.
-// Afterwards it blocks only within a split batch.
+// Afterwards it blocks only within a batch above maxScratchSize.
 func (s *socket) Write(data []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.output == nil && s.isAuthenticated {
-		// An immediate reply to a key update would let the peer measure the load, or
-		// block a shared writer by not reading that reply.
-		return 0, errUnscheduledWrite
-	}
-	if s.output == nil {
+	if s.output == nil && !s.isAuthenticated {
 		return s.writeWithTimeout(data)
 	}
+	if s.output == nil || len(data) > s.missingSize {
+		// A reply to a key update would show the peer when its request was read, or let
+		// it block a shared writer by not reading that reply.
+		return 0, errUnscheduledWrite
+	}
+	s.missingSize -= len(data)
 	for remainder := data; ; {
 		count := copy((*s.output)[s.outputSize:], remainder)
 		s.outputSize += count
 		if remainder = remainder[count:]; len(remainder) == 0 {
 			return len(data), nil
-		}
-		if !s.isSplit {
-			return 0, errUnscheduledWrite
 		}
 		if err := s.flushOutput(); err != nil {
 			return 0, err

@@ -3,10 +3,13 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"io"
+	"net"
 	"runtime"
 	"sync"
 	"testing"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 )
 
@@ -58,6 +61,28 @@ func TestTLSRepliesAreRefused(t *testing.T) {
 	c.socket.beginBatch(64)
 	if _, err := c.socket.Write(make([]byte, 65)); !errors.Is(err, errUnscheduledWrite) {
 		t.Errorf("error beyond the size of a batch is %v, expected errUnscheduledWrite", err)
+	}
+}
+
+// A shaped batch stays staged for most of the send window, in a buffer with spare capacity.
+func TestTLSReplyDoesNotExtendBatch(t *testing.T) {
+	const keyUpdateSize = recordOverhead + 5
+	for _, wireSize := range []int{100, maxScratchSize + 100} {
+		listener := listenTCP(t)
+		s := must.Get(newSocket(dialTCP(t, listener.Addr().String()).(*net.TCPConn)))
+		peer, receivedSizes := must.Get(listener.Accept()), make(chan int64, 1)
+		go func() {
+			defer peer.Close()
+			receivedSizes <- must.Get(io.Copy(io.Discard, peer))
+		}()
+		s.isAuthenticated = true
+		s.beginBatch(wireSize)
+		must.Get(s.Write(make([]byte, wireSize)))
+		_, err := s.Write(make([]byte, keyUpdateSize))
+		must.Succeed(errors.Join(s.endBatch(), s.Close()))
+		if size := receiveValue(t, receivedSizes); size != int64(wireSize) || !errors.Is(err, errUnscheduledWrite) {
+			t.Errorf("peer received %d bytes and the reply's error is %v, expected %d and errUnscheduledWrite", size, err, wireSize)
+		}
 	}
 }
 
