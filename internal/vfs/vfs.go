@@ -108,6 +108,12 @@ func writeFile(directory FS, name string, data []byte, shouldSync bool) error {
 	if err != nil {
 		return err
 	}
+	// The file can be left over from a call whose Sync failed.
+	if shouldSync {
+		if err := file.DiscardCache(); err != nil {
+			return errors.Join(err, file.Close())
+		}
+	}
 	// Truncation comes last: ext4 starts writeback when a file that was truncated
 	// to zero is closed.
 	if _, err = file.WriteAt(data, 0); err == nil {

@@ -43,6 +43,26 @@ func TestImplementationsAgree(t *testing.T) {
 	}
 }
 
+func TestReplaceFileIsDurableAfterFailedSync(t *testing.T) {
+	const expected = "contents"
+	disk := memfs.New(1)
+	disk.SetInjector(func(call memfs.Call) memfs.Fault {
+		if call.Operation == memfs.OperationSync {
+			return memfs.FaultWriteback
+		}
+		return memfs.FaultNone
+	})
+	if err := vfs.ReplaceFile(disk, "a", []byte(expected)); !errors.Is(err, memfs.ErrInjected) {
+		t.Fatalf("error is %v, expected ErrInjected", err)
+	}
+	disk.SetInjector(nil)
+	must.Succeed(vfs.ReplaceFile(disk, "a", []byte(expected)))
+	disk.LosePower()
+	if actual := must.Get(vfs.ReadFile(disk, "a")); string(actual) != expected {
+		t.Errorf("contents after a power loss are %q, expected %q", actual, expected)
+	}
+}
+
 func TestDirectoryLock(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "data")
 	directory := must.Get(vfs.OpenDirectory(path))
