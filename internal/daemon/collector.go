@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"math"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -20,6 +21,7 @@ var collector struct {
 	mutex        sync.Mutex
 	suspendCount int
 	gcPercent    int
+	memoryLimit  int64
 }
 
 // suspendCollector waits for a collection in progress, and prevents another until
@@ -28,6 +30,8 @@ func suspendCollector() {
 	collector.mutex.Lock()
 	defer collector.mutex.Unlock()
 	if collector.suspendCount++; collector.suspendCount == 1 {
+		// GOMEMLIMIT starts collections whatever the percentage is.
+		collector.memoryLimit = debug.SetMemoryLimit(math.MaxInt64)
 		collector.gcPercent = debug.SetGCPercent(-1)
 	}
 }
@@ -37,6 +41,7 @@ func resumeCollector() {
 	defer collector.mutex.Unlock()
 	if collector.suspendCount--; collector.suspendCount == 0 {
 		debug.SetGCPercent(collector.gcPercent)
+		debug.SetMemoryLimit(collector.memoryLimit)
 	}
 }
 

@@ -71,5 +71,11 @@ func disableCoreDumps() error {
 	if err := syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}); err != nil {
 		return fmt.Errorf("disable core dumps: %w", err)
 	}
+	// Linux ignores that limit if it pipes dumps to a program. The filter is absent on other
+	// systems, and belongs to root in a process that is already not dumpable.
+	err := os.WriteFile("/proc/self/coredump_filter", []byte("0"), 0)
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) {
+		return fmt.Errorf("disable core dumps: %w", err)
+	}
 	return nil
 }

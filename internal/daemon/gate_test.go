@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -21,9 +22,26 @@ func TestGatesSuspendCollectorUntilLastRelease(t *testing.T) {
 		{first.acquire, disabled}, {func() { setGCPercent(90) }, disabled}, {first.release, 90}, {func() { setGCPercent(80) }, 80},
 	} {
 		step.run()
-		if actual := getGCPercent(); actual != step.expected {
+		if actual := readMetric("/gc/gogc:percent"); actual != step.expected {
 			t.Errorf("GOGC after step %d is %d, expected %d", index, actual, step.expected)
 		}
+	}
+}
+
+func TestGateSuspendsCollectorAtMemoryLimit(t *testing.T) {
+	const memoryLimit, bufferCount = 1 << 20, 64
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memoryLimit))
+	var gate sendGate
+	gate.acquire()
+	runtime.GC() // This ends a collection that started during acquire.
+	previousCount := readMetric("/gc/cycles/total:gc-cycles")
+	for range bufferCount {
+		runtime.KeepAlive(make([]byte, memoryLimit))
+	}
+	cycleCount := readMetric("/gc/cycles/total:gc-cycles") - previousCount
+	gate.release()
+	if limit := debug.SetMemoryLimit(-1); cycleCount != 0 || limit != memoryLimit {
+		t.Errorf("%d collections ran and the limit after release is %d, expected 0 and %d", cycleCount, limit, memoryLimit)
 	}
 }
 
@@ -46,8 +64,8 @@ func TestGateBlocksUntilRelease(t *testing.T) {
 	})
 }
 
-func getGCPercent() int64 {
-	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+func readMetric(name string) int64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
 	return int64(samples[0].Value.Uint64())
 }
