@@ -81,6 +81,9 @@ func (c *connection) Close() { c.cancel(ErrClosed) }
 func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
 	context.AfterFunc(c.ctx, func() { tcp.Close() })
 	socket, err := newSocket(tcp)
+	if err == nil && c.shaper != nil {
+		err = socket.maximizeReceiveBuffer()
+	}
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -29,10 +30,19 @@ func setUserTimeout(_, _ string, raw syscall.RawConn) error {
 	return setOption(raw, "TCP_USER_TIMEOUT", unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
 }
 
-// raiseLowWaterMark suppresses readiness notifications. It also enlarges the receive
-// buffer beyond what autotuning, which follows the pace of reads, would select.
-func (s *socket) raiseLowWaterMark() error {
-	return setOption(s.raw, "SO_RCVLOWAT", unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterMark)
+// maximizeReceiveBuffer enlarges the receive buffer to the limit of autotuning, which
+// follows the pace of reads and overwrites the window clamp whenever it adds space.
+// SO_RCVBUF has a lower limit than SO_RCVLOWAT. The call must precede all input, which
+// changes the factor between the mark and the buffer's size.
+func (s *socket) maximizeReceiveBuffer() error {
+	return errors.Join(s.setLowWaterMark(math.MaxInt32), s.setLowWaterMark(1))
+}
+
+// raiseLowWaterMark suppresses readiness notifications.
+func (s *socket) raiseLowWaterMark() error { return s.setLowWaterMark(lowWaterMark) }
+
+func (s *socket) setLowWaterMark(size int) error {
+	return setOption(s.raw, "SO_RCVLOWAT", unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)
 }
 
 // restoreReceiveOptions sets two options that the kernel overwrites. The calls fail

@@ -4,11 +4,16 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/testutil"
 )
 
@@ -51,6 +56,21 @@ func TestPolledReadSendsNoAcknowledgment(t *testing.T) {
 	if sentCount > segmentCount/4 {
 		t.Errorf("%d ACKs left during %d reads", sentCount, segmentCount)
 	}
+}
+
+func TestAutotuningCannotEnlargePolledReceiveBuffer(t *testing.T) {
+	limits := strings.Fields(string(must.Get(os.ReadFile("/proc/sys/net/ipv4/tcp_rmem"))))
+	// The kernel halves the limit and doubles the result.
+	maxSize := must.Get(strconv.Atoi(limits[2])) &^ 1
+	listener, host := startServer(t, newEchoAcceptor()), NewShapedHost()
+	defer host.Close()
+	c := host.Dial(node.Endpoint{Address: listener.Address(), LocalKey: clientKey, IsPeriodic: true}, newHandler(nil)).(*connection)
+	waitUntil(t, func() bool { return host.dialCount.Load() == 0 })
+	testutil.RequireSuccess(t, c.socket.raw.Control(func(descriptor uintptr) {
+		if size := must.Get(unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)); size < maxSize {
+			t.Errorf("SO_RCVBUF is %d, expected at least the tcp_rmem maximum %d", size, maxSize)
+		}
+	}))
 }
 
 func TestPolledReadReportsCloseAfterAllInput(t *testing.T) {
