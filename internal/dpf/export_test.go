@@ -11,9 +11,10 @@ type Kernel = kernel
 // HasFullRank exposes the rank check.
 var HasFullRank = hasFullRank
 
-// ListKernels returns the kernels of this build and CPU.
+// ListKernels returns the kernels of this build and CPU, including any that the start-up
+// comparison removed, so that an incorrect kernel fails the tests.
 func ListKernels() []Kernel {
-	return supportedKernels
+	return append(listVectorKernels(), portableKernel)
 }
 
 func (k kernel) GetName() string {

@@ -1,6 +1,11 @@
 package dpf
 
-import "crypto/subtle"
+import (
+	"bytes"
+	"crypto/cipher"
+	"crypto/subtle"
+	"slices"
+)
 
 // expansion describes the work of a kernel on n consecutive cells. For each cell
 // j, with seeds s and t in pairs[j], the kernel computes
@@ -28,8 +33,30 @@ type kernel struct {
 var (
 	portableKernel = kernel{"portable", expandPortable}
 	// supportedKernels lists the kernels of this build and CPU, fastest first.
-	supportedKernels = append(listVectorKernels(), portableKernel)
+	supportedKernels = append(removeIncorrectKernels(listVectorKernels()), portableKernel)
 )
+
+// removeIncorrectKernels compares each kernel with the portable one on a fixed input.
+// Feature flags are not sufficient: QEMU 7.2 reports VAES and miscomputes its upper lane.
+func removeIncorrectKernels(kernels []kernel) []kernel {
+	return slices.DeleteFunc(kernels, func(k kernel) bool {
+		return !bytes.Equal(expandFixedInput(k), expandFixedInput(portableKernel))
+	})
+}
+
+func expandFixedInput(k kernel) []byte {
+	const cellCount = 3
+	e := &expansion{
+		pairs:       make([]byte, cellCount*pairSize),
+		hashes:      make([]byte, cellCount*blockSize),
+		cells:       make([]byte, cellCount*CellSize),
+		controls:    zeroControls[:cellCount],
+		corrections: &zeroCorrections,
+	}
+	fillRandom(cipher.NewCTR(newCipher(zeroCounter[:]), zeroCounter[:]), e.pairs)
+	k.expand(e)
+	return slices.Concat(e.hashes, e.cells)
+}
 
 // KernelName returns the name of the AES implementation in use: "avx512-vaes",
 // "avx2-vaes" or "portable". The first two need a build with GOEXPERIMENT=simd.
