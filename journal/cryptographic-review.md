@@ -105,3 +105,35 @@ Checked by reading, with no fault found:
 - **curve25519-voi** accepts only canonical scalars, and the envelope vector is unchanged. In trial decryption the clamped scalar is a multiple of 8 below 8 times
   the group order, so the product is the identity exactly for a point of small order.
 - **A failed fsync.** The state file and a replica's blocks are read again from the device, and the outbox history is truncated to its committed size.
+
+## Libraries read again, from commit f98893d
+
+Another model that wrote none of the code read the changes since `baseline` against Go 1.26.8 and the module sources. It wrote the
+two fixes, and nobody else has reviewed them. [TCP and files](kernel-assumptions.md#second-reading-from-commit-f98893d) have their own entry.
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| The reply to a TLS key update was refused only outside a batch or beyond its buffer, whose size is a power of two. A shaped batch stays staged until its send instant, so a worker could learn whether its request was read in that time | `handleKeyUpdate` writes from the reader. In `TestTLSReplyDoesNotExtendBatch`, which imitates that write, the peer got 127 bytes instead of 100 | A batch takes only its calculated size |
+| The VAES flag does not imply correct VAES. Under QEMU 7.2.22 with `-cpu max`, `avx2-vaes` was selected and generated wrong shares with no error | `TestVectors` fails there. A C program confirmed that the upper lane of `VAESENC` is wrong | At start-up each vector kernel must match the portable one on three cells (`TestOnlyIncorrectKernelsAreRemoved`). The other tests still run every kernel |
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| A refused reply to a key update ends the connection | `handleKeyUpdate` | Holds, though not at once: the next write fails, and the read key stays the old one |
+| `GetWireSize` is exact | `maxPayloadSizeForWrite`, `writeRecordLocked` | Holds: records carry 16,384 bytes. A value that is too low now fails every write |
+| Every connection is pinned anew | `newTLSConfig` | Holds: tickets are disabled on both sides, and there is no session cache |
+| AES-GCM has a limit of 2^24.5 records | RFC 8446, section 5.5, as several TLS implementations quote it | The figure above is right. **Still not fixed** |
+| The feature checks cover the rewritten kernels | Disassembly with `GOAMD64=v1`; `internal/cpu` | Holds: AVX, AVX2 and VAES without EVEX, or also AVX-512 F and BW. The flags include the system's support for the registers. Emulated Nehalem and Haswell pass the vectors, and so does `GODEBUG` without `avx512f`, `avx512bw`, `avx2` or `aes` |
+| Preemption preserves the vector registers | `preempt_amd64.s` | Holds: it tests the same AVX2 and AVX-512 flags |
+| `ClearAVXUpperBits` and other assembly cannot disturb a zero vector | Disassembly | Holds: no kernel reads `Y15` or `Z15` |
+| `VerifyOptionsStdLib` is the rule of `crypto/ed25519` | voi's `verifyWithOptionsNoPanic` | Holds: cofactorless, canonical S and R, any decodable key. `TestSignatureRuleMatchesStandardLibrary` also passes with `purego` and without AVX2 |
+| `PublicKey.Verify` is cofactored | `VerifyOptionsDefault` | Holds. Unlike RFC 8032 it refuses keys of small order, as `ValidateSigningKey` does. Nothing uses batch verification |
+| A cached replica key is current and follows the same rule | `checkExpandedPublicKey`; `ledger/configuration.go` | Holds: a cloned configuration starts with no cached key |
+| voi's ristretto255 decoder is canonical, and `IsIdentity` compares cosets | `SetCompressed`, `Equal`, `SetCanonicalBytes` | Holds. The row on version 0.1.2 above describes a library that is no longer used |
+| `Mul` is constant-time and takes an unreduced scalar | `edwardsMulVector`, `ToRadix16`, `window_amd64.s` | Holds below 2^255, which clamping ensures. The table lookups branch only on their loop counter |
+| `rand.Perm` gives the same slots in every Go version | `math/rand/v2/regress_test.go` | Holds |
+| Send gaps, dial delays, decoys and pacing are unpredictable | `runtime.rand`; `writer.go` | Holds by the source: all use ChaCha8. The documentation of `math/rand/v2` does not promise it for the top-level functions that the shaper calls |
+| Key generation uses the injected reader | `config/keyring.go`, `envelope/key.go` | Holds: both read a seed themselves and call no library's `GenerateKey` |
+| Zero nonces are used with single-use keys | `deriveCipherKey`, `sealStream` | Holds: each key depends on the whole plaintext |
+
+`docs/dpf.md` matches the code in its offsets, hashes, order of randomness, local checks and tag. It lacked the limits of P and N.
+`docs/leakcheck.md` called the test one-sided, counted the round index as a packet feature, and gave one remedy for two causes of exit code 1.
