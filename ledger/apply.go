@@ -5,25 +5,53 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"weak"
 )
 
 // ErrStaleChange reports a change whose base is not the current configuration.
 // Retrying does not help: propose and sign it again.
 var ErrStaleChange = errors.New("change is not based on the current configuration")
 
+// successorCache is the latest result of Apply. The pointer is weak, so that a genesis
+// does not keep every later configuration in memory.
+type successorCache struct {
+	mutex      sync.Mutex
+	changeHash Hash
+	blockRound uint64
+	result     weak.Pointer[Configuration]
+}
+
 // Apply returns the configuration that follows c when change is saved in the
 // block of blockRound. It checks the base hash, the three operators' signatures
 // and the validity of the result. c must be valid.
+//
+// Time and memory are proportional to the roster, so equal calls share one result,
+// which the caller must not modify.
 func (c *Configuration) Apply(change *Change, blockRound uint64) (*Configuration, error) {
 	if err := c.checkBase(change); err != nil {
 		return nil, err
+	}
+	// Only a change with a valid encoding is identified by its hash.
+	if _, err := change.MarshalBinary(); err != nil {
+		return nil, err
+	}
+	cache, changeHash := &c.successor, change.Hash()
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if next := cache.result.Value(); next != nil && cache.changeHash == changeHash && cache.blockRound == blockRound {
+		return next, nil
 	}
 	for index, isSigned := range c.CheckSignatures(change) {
 		if !isSigned {
 			return nil, fmt.Errorf("change has no valid signature by the operator of group %q", c.Groups[index].Name)
 		}
 	}
-	return c.PreviewChange(change, blockRound)
+	next, err := c.PreviewChange(change, blockRound)
+	if err == nil {
+		cache.changeHash, cache.blockRound, cache.result = changeHash, blockRound, weak.Make(next)
+	}
+	return next, err
 }
 
 // CheckSignatures reports for each group whether its operator signed change.

@@ -44,6 +44,7 @@ type Configuration struct {
 	replicaKeys [GroupCount][MaxReplicaCount]lazy[*voi.ExpandedPublicKey]
 	// Sorted member indices take 4 bytes a member; a map takes over 40.
 	keyOrder, nameOrder lazy[[]uint32]
+	successor           successorCache
 }
 
 // lazy is a value that is computed on first use.
