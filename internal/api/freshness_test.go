@@ -71,3 +71,22 @@ func TestOversizedBodyIsDiscarded(t *testing.T) {
 		t.Errorf("status is %d with %d unread bytes, expected 413 and 0", code, body.Len())
 	}
 }
+
+func TestOutdatedRosterSealsNoRecord(t *testing.T) {
+	const roundAfterAnHour = 3600
+	node := startNode(t, newCluster(t), 0)
+	for _, scenario := range []struct {
+		health   member.Health
+		expected int
+	}{
+		{member.Health{Round: roundAfterAnHour}, http.StatusServiceUnavailable},
+		{member.Health{Round: roundAfterAnHour, IsWritable: true, MayLackBlocks: true}, http.StatusServiceUnavailable},
+		{member.Health{Round: roundAfterAnHour, IsWritable: true}, http.StatusAccepted},
+		{member.Health{Round: 1, IsWritable: true, MayLackBlocks: true}, http.StatusAccepted},
+	} {
+		node.SetHealth(scenario.health)
+		if code := serveRequest(t, node, newRequest("POST /v1/records?to=member-1", "a")).Code; code != scenario.expected {
+			t.Errorf("status is %d with health %+v, expected %d", code, scenario.health, scenario.expected)
+		}
+	}
+}

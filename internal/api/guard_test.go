@@ -74,7 +74,7 @@ func TestUnauthenticatedResponsesAreIdentical(t *testing.T) {
 
 func TestUnusableTokenIsRefused(t *testing.T) {
 	for _, token := range []string{"", "two words", "line\r"} {
-		if _, err := api.Open(api.Options{Token: token}); err == nil {
+		if _, err := api.New(api.Options{Token: token}); err == nil {
 			t.Errorf("token %q is accepted", token)
 		}
 	}

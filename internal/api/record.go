@@ -14,8 +14,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// maxRosterAge is how far a starting node may lag and still seal records. An older
-// roster is more likely to name a key that was replaced because it was compromised.
+// maxRosterAge is how far a node may lag and still seal records. An older roster
+// is more likely to name a key that was replaced because it was compromised.
 const maxRosterAge = 10 * time.Minute
 
 // buildRecordRequest seals a submission. The fingerprint covers the recipients' names
@@ -58,9 +58,9 @@ func (s *Service) buildRecordRequest(submission client.Submission) (writer.Reque
 
 func (s *Service) checkRosterAge(tip ledger.Tip) error {
 	health := s.options.Node.GetHealth()
-	if !health.IsWritable && health.Round > tip.Round+uint64(maxRosterAge/tip.Configuration.Parameters.RoundDuration) {
+	if (!health.IsWritable || health.MayLackBlocks) && health.Round > tip.Round+uint64(maxRosterAge/tip.Configuration.Parameters.RoundDuration) {
 		return newError(http.StatusServiceUnavailable,
-			"the node is catching up (round %d of %d) and does not know the recipients' current keys yet", tip.Round, health.Round)
+			"the node is catching up or disconnected (round %d of %d) and does not know the recipients' current keys", tip.Round, health.Round)
 	}
 	return nil
 }

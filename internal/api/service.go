@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/config"
@@ -48,9 +49,7 @@ type Options struct {
 	Node    Node
 	Genesis *ledger.Genesis
 	Keyring *config.Keyring
-	// FS is the inbox directory. The caller closes it after Run has returned.
-	FS    vfs.FS
-	Token string
+	Token   string
 	// AllowRemote accepts peers and Host headers other than loopback. It is off by
 	// default because the timing of requests reveals the member's activity even under
 	// TLS; set it only on a network that is as trusted as the node.
@@ -75,12 +74,14 @@ type Service struct {
 	tokenDigest ledger.Hash
 	mux         *http.ServeMux
 	metrics     *metrics
+	// openErr is nil once OpenInbox has succeeded. Until then no handler of mux runs.
+	openErr atomic.Pointer[error]
 	// The semaphores hold one element for each request in progress.
 	requestSemaphore, streamSemaphore, batchSemaphore chan struct{}
 }
 
-// Open opens the inbox and returns the service. Call Run exactly once.
-func Open(options Options) (*Service, error) {
+// New returns a service that answers with status 503 until OpenInbox has succeeded.
+func New(options Options) (*Service, error) {
 	if options.Token == "" || strings.ContainsFunc(options.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errors.New("API token must be one nonempty line of printable ASCII without spaces")
 	}
@@ -93,21 +94,33 @@ func Open(options Options) (*Service, error) {
 	s := &Service{
 		options:          options,
 		store:            options.Node.Store(),
-		writer:           options.Node.Writer(),
 		pause:            options.Pause,
 		tokenDigest:      hashToken(options.Token),
 		requestSemaphore: make(chan struct{}, maxRequestCount),
 		streamSemaphore:  make(chan struct{}, maxStreamCount),
 		batchSemaphore:   make(chan struct{}, maxBatchCount),
 	}
-	var err error
-	s.inbox, err = inbox.Open(inbox.Options{FS: options.FS, Ledger: s.store, Genesis: options.Genesis, Keyring: options.Keyring, Pause: s.pause})
+	s.ReportFailure(errors.New("its files are not open yet"))
+	return s, nil
+}
+
+// ReportFailure sets the cause in the responses that precede a successful OpenInbox.
+func (s *Service) ReportFailure(cause error) {
+	s.openErr.Store(new(newError(http.StatusServiceUnavailable, "the node sends only cover traffic: %v", cause)))
+}
+
+// OpenInbox needs the node's writer to be open, and may be repeated after an error. After
+// a success, call Run exactly once, and close directory after Run has returned.
+func (s *Service) OpenInbox(directory vfs.FS) (err error) {
+	s.inbox, err = inbox.Open(inbox.Options{FS: directory, Ledger: s.store, Genesis: s.options.Genesis, Keyring: s.options.Keyring, Pause: s.pause})
 	if err != nil {
-		return nil, fmt.Errorf("open the inbox: %w", err)
+		return fmt.Errorf("open the inbox: %w", err)
 	}
+	s.writer = s.options.Node.Writer()
 	s.metrics = newMetrics(s)
 	s.mux = s.buildMux()
-	return s, nil
+	s.openErr.Store(nil)
+	return nil
 }
 
 // ServeHTTP implements http.Handler. A response to a request without the token
@@ -126,6 +139,10 @@ func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := s.checkToken(r); err != nil {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		s.writeError(w, r, err)
+		return
+	}
+	if err := s.openErr.Load(); err != nil {
+		s.writeError(w, r, *err)
 		return
 	}
 	// http.ServeMux would answer with a redirect in HTML.

@@ -186,8 +186,9 @@ func TestRecordIsNotSealedWithStaleRoster(t *testing.T) {
 }
 
 func TestInboxFailureRaisesAlarmAndRecovers(t *testing.T) {
-	ctx, cluster, disk := t.Context(), newCluster(t), memfs.New(1)
-	node := startNode(t, cluster, 0, func(o *api.Options) { o.FS = disk })
+	ctx, cluster := t.Context(), newCluster(t)
+	node := startNode(t, cluster, 0)
+	disk := node.InboxDisk
 	disk.SetCapacity(disk.GetUsage().ByteCount)
 	must.Get(node.Client.Submit(ctx, client.Submission{Payload: []byte("x"), Recipients: []string{"member-0"}}))
 	cluster.SaveQueuedEntries()

@@ -4,16 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"meridian.example/meridian/internal/api"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/console"
 )
 
-const maxTokenFileSize = 1024
+const (
+	maxTokenFileSize = 1024
+	// openRetryInterval is the delay after a failure to open the outbox or the inbox.
+	openRetryInterval = time.Second
+)
 
 func loadMemberOptions(settings *config.MemberSettings) (options MemberOptions, err error) {
 	options = MemberOptions{
@@ -62,29 +68,61 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 		}
 		return 0
 	}
-	m, err := StartMember(options)
+	m, err := startPublicHalf(options)
 	if err != nil {
 		return err
 	}
-	inboxDirectory, err := m.directory.Sub("inbox")
-	if err != nil {
-		return errors.Join(err, m.Close())
-	}
-	service, err := api.Open(api.Options{
-		Node: m, Genesis: options.Genesis, Keyring: options.Keyring, FS: inboxDirectory,
+	service, err := api.New(api.Options{
+		Node: m, Genesis: options.Genesis, Keyring: options.Keyring,
 		Token: strings.TrimSpace(string(token)), AllowRemote: settings.AllowRemoteAPI, Logger: options.Logger, Pause: m.Pause,
 		Console: console.NewHandler(),
 	})
 	if err != nil {
 		return errors.Join(err, m.Close())
 	}
-	openedService.Store(service)
-	m.tasks.Go(func() error { return service.Run(m.ctx) })
+	// Connections wait in the listener's backlog during the first attempt.
+	openErr := m.openPrivateFiles(service)
+	m.tasks.Go(func() error {
+		if !m.retryOpen(service, openErr, options.Logger) {
+			return nil
+		}
+		openedService.Store(service)
+		options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID())
+		return service.Run(m.ctx)
+	})
 	m.tasks.Go(func() error { return serveHTTP(m.ctx, listener, service, options.Logger) })
-	options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID())
 	select {
 	case <-ctx.Done():
 	case <-m.Done():
 	}
 	return m.Close()
+}
+
+func (m *Member) openPrivateFiles(service *api.Service) error {
+	if err := m.startPrivateHalf(); err != nil {
+		return err
+	}
+	inboxDirectory, err := m.directory.Sub("inbox")
+	if err != nil {
+		return err
+	}
+	return service.OpenInbox(inboxDirectory)
+}
+
+// retryOpen repeats openPrivateFiles, whose first result is err, and returns false if the
+// member stops first. An exit would show that the member has written or received records.
+func (m *Member) retryOpen(service *api.Service, err error, logger *slog.Logger) bool {
+	if err != nil {
+		logger.Error("the outbox or the inbox cannot be opened; the node retries and sends cover traffic", "error", err)
+	}
+	for ; err != nil; err = m.openPrivateFiles(service) {
+		service.ReportFailure(err)
+		select {
+		case <-m.Done():
+			return false
+		case <-time.After(openRetryInterval):
+		}
+		m.Pause()
+	}
+	return true
 }

@@ -70,6 +70,18 @@ func TuneMemberProcess() {
 
 // StartMember opens the data directory and starts both halves of a member.
 func StartMember(options MemberOptions) (*Member, error) {
+	m, err := startPublicHalf(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.startPrivateHalf(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), m.Close())
+	}
+	return m, nil
+}
+
+// startPublicHalf opens the ledger copy and starts the cover traffic.
+func startPublicHalf(options MemberOptions) (*Member, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -98,15 +110,20 @@ func StartMember(options MemberOptions) (*Member, error) {
 		return errors.Join(err, m.Member.Close(), directory.Close())
 	})
 	m.tasks.Go(func() error { return m.runPublicHalf(!options.DisableShaping) })
-	m.tasks.Go(func() error { return m.RunLedgerLoop(m.ctx) })
-	if err := m.OpenPrivateHalf(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), m.Close())
-	}
-	m.tasks.Go(func() error {
-		m.RunWriterLoop(m.ctx)
-		return nil
-	})
+	m.startLoop(m.RunLedgerLoop)
 	return m, nil
+}
+
+// startPrivateHalf opens the outbox and starts the writer, unless it has done so before.
+func (m *Member) startPrivateHalf() error {
+	if m.Writer() != nil {
+		return nil
+	}
+	if err := m.OpenPrivateHalf(); err != nil {
+		return err
+	}
+	m.startLoop(m.RunWriterLoop)
+	return nil
 }
 
 // runPublicHalf sends the frames of each Tick flushDelay after the Tick was due,
@@ -128,6 +145,13 @@ func (m *Member) runPublicHalf(isShaped bool) error {
 			m.gate.release()
 		}
 		return dueTime - m.host.Now(), err
+	})
+}
+
+func (m *Member) startLoop(runLoop func(context.Context)) {
+	m.tasks.Go(func() error {
+		runLoop(m.ctx)
+		return nil
 	})
 }
 

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,27 +14,33 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// maxPendingCount bounds the verified blocks and summaries above the store.
-const maxPendingCount = 64
+// maxIncompleteCount bounds the verified summaries whose entries are missing.
+const maxIncompleteCount = 64
 
-// chain verifies summaries and blocks in memory. Writing them to the store is a
-// separate step, so that a slow disk does not delay reading from the network.
+// chain verifies summaries and blocks in memory. Its public state never waits for the
+// disk, whose latency and free space depend on the outbox. storage.go writes the blocks.
 type chain struct {
-	store    *store.Store
-	repairer *catchup.Repairer
-	onChange func()
-	state    atomic.Pointer[chainState]
-	// flushMutex serializes writes to the store and guards flushErr.
-	flushMutex sync.Mutex
-	flushErr   error
+	store       *store.Store
+	repairer    *catchup.Repairer
+	onChange    func()
+	storageWork chan struct{}
+	state       atomic.Pointer[chainState]
+	writerState atomic.Pointer[writerState]
+	// refetchHeight is the first block that the queue has dropped and now has room for, or 0.
+	refetchHeight atomic.Uint64
+	// repairResponse is nil unless a catch-up response waits for repairBlocks.
+	repairResponse atomic.Pointer[protocol.BlockResponse]
+	// storageErr is nil unless the latest processLedger has failed.
+	storageErr atomic.Pointer[error]
 
+	// mutex guards the fields below it, and is never held during I/O.
 	mutex sync.Mutex
-	// pending are the verified heights above the store, in order. Those that have
-	// a block form a prefix.
-	pending []pendingBlock
+	// incomplete are the heights above state.blockHeight up to state.tip, in order.
+	incomplete []verifiedBlock
+	queue      writeQueue
 }
 
-type pendingBlock struct {
+type verifiedBlock struct {
 	tip     ledger.Tip
 	summary *ledger.Summary
 	// block is nil until the entries are verified.
@@ -48,18 +53,28 @@ type pendingBlock struct {
 type chainState struct {
 	// tip is the position verified by summaries.
 	// store height <= blockHeight <= tip.Height.
-	tip         ledger.Tip
-	blockHeight uint64
-	// summaries covers at least the heights above the store.
-	summaries        []*ledger.Summary
+	tip              ledger.Tip
+	blockHeight      uint64
 	schedule         admission.Schedule
 	participantCount int
 }
 
+// writerState is the immutable part of the chain that has no gap above the store. It
+// equals the public state, unless the queue has dropped blocks.
+type writerState struct {
+	*chainState
+	// summaries covers at least the heights above the store.
+	summaries []*ledger.Summary
+}
+
 func newChain(blocks *store.Store, onChange func()) *chain {
-	c := &chain{store: blocks, repairer: catchup.NewRepairer(blocks), onChange: onChange}
 	tip := blocks.Tip()
+	c := &chain{
+		store: blocks, repairer: catchup.NewRepairer(blocks), onChange: onChange,
+		storageWork: make(chan struct{}, 1), queue: writeQueue{maxSize: maxQueueSize, tip: tip},
+	}
 	c.state.Store(&chainState{tip: tip, blockHeight: tip.Height, schedule: admission.NewSchedule(tip.Configuration.Parameters)})
+	c.writerState.Store(&writerState{chainState: c.getState()})
 	return c
 }
 
@@ -76,19 +91,25 @@ func (s *chainState) getAdmission(round uint64) ledger.Admission {
 	return limits
 }
 
-// publish makes next the current state, after it adds extension if there is one.
-func (c *chain) publish(next chainState, extension *pendingBlock) {
-	if extension != nil {
-		c.pending = append(c.pending, *extension)
-		header := &extension.summary.Header
-		next.tip, next.schedule, next.participantCount = extension.tip, next.schedule.Append(header), int(header.ParticipantCount)
-		next.summaries = make([]*ledger.Summary, len(c.pending))
-		for index, p := range c.pending {
-			next.summaries[index] = p.summary
-		}
+// extend returns a copy of s whose tip is that of next.
+func (s *chainState) extend(next verifiedBlock) *chainState {
+	extended, header := *s, &next.summary.Header
+	extended.tip, extended.schedule, extended.participantCount = next.tip, s.schedule.Append(header), int(header.ParticipantCount)
+	return &extended
+}
+
+// extendWriterState adds next if it is the successor. The caller holds the mutex.
+func (c *chain) extendWriterState(next verifiedBlock) {
+	state, storeHeight := c.writerState.Load(), c.store.Tip().Height
+	if next.tip.Height != state.tip.Height+1 {
+		return
 	}
-	c.state.Store(&next)
-	c.onChange()
+	summaries := state.summaries
+	for len(summaries) > 0 && summaries[0].Header.Height <= storeHeight {
+		summaries = summaries[1:]
+	}
+	// Earlier snapshots share the array, and end before the appended element.
+	c.writerState.Store(&writerState{state.extend(next), append(summaries, next.summary)})
 }
 
 // addSummary extends the tip if encoded is the valid summary of the next height.
@@ -97,7 +118,7 @@ func (c *chain) addSummary(height uint64, encoded []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := c.getState()
-	if height != state.tip.Height+1 || len(c.pending) >= maxPendingCount {
+	if height != state.tip.Height+1 || len(c.incomplete) >= maxIncompleteCount {
 		return nil
 	}
 	summary := new(ledger.Summary)
@@ -105,109 +126,119 @@ func (c *chain) addSummary(height uint64, encoded []byte) error {
 		return err
 	}
 	tip, err := state.tip.ExtendSummary(summary)
-	if err == nil {
-		c.publish(*state, &pendingBlock{tip: tip, summary: summary})
+	if err != nil {
+		return err
 	}
-	return err
+	next := verifiedBlock{tip: tip, summary: summary}
+	c.incomplete = append(c.incomplete, next)
+	c.state.Store(state.extend(next))
+	if c.queue.tip.Height == state.blockHeight {
+		c.extendWriterState(next)
+	}
+	c.onChange()
+	return nil
 }
 
 // addEntries is addBlock for a height whose summary is verified. It ignores other heights.
 func (c *chain) addEntries(height uint64, entries []ledger.Entry) error {
-	for _, summary := range c.getState().summaries {
-		if summary.Header.Height == height {
-			return c.addBlock(&ledger.Block{Header: summary.Header, Entries: entries})
-		}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.incomplete) == 0 || c.incomplete[0].tip.Height != height {
+		return nil
 	}
-	return nil
+	_, err := c.acceptBlock(&ledger.Block{Header: c.incomplete[0].summary.Header, Entries: entries}, nil)
+	return err
 }
 
-// addBlock verifies block if it is the next one whose entries are missing.
+// addBlock verifies block if it is the next one whose entries are missing or were dropped.
 func (c *chain) addBlock(block *ledger.Block) error {
-	_, err := c.retainBlock(block, nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, err := c.acceptBlock(block, nil)
 	return err
 }
 
 // addPayload is addBlock for the body of a payload frame, of which it takes ownership.
 func (c *chain) addPayload(frame []byte) error {
-	block, isRetained := new(ledger.Block), false
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	block, isQueued := new(ledger.Block), false
+	decode, sharedFrame := block.UnmarshalBinaryNoCopy, frame
+	if len(c.queue.blocks) > 0 {
+		// The disk is behind, and padding would fill the queue.
+		decode, sharedFrame = block.UnmarshalBinary, nil
+	}
 	encoded, err := protocol.UnpadBody(frame)
 	if len(encoded) > 0 {
-		if err = block.UnmarshalBinaryNoCopy(encoded); err == nil {
-			isRetained, err = c.retainBlock(block, frame)
+		if err = decode(encoded); err == nil {
+			isQueued, err = c.acceptBlock(block, sharedFrame)
 		}
 	}
-	if !isRetained {
+	if !isQueued || sharedFrame == nil {
 		node.ReleaseBuffer(frame)
 	}
 	return err
 }
 
-// retainBlock reports whether it has added block to pending. flush then releases frame.
-func (c *chain) retainBlock(block *ledger.Block, frame []byte) (isRetained bool, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	next := *c.getState()
-	if next.blockHeight++; block.Header.Height != next.blockHeight {
+// acceptBlock reports whether the queue has taken block, and with it frame. The caller
+// holds the mutex.
+func (c *chain) acceptBlock(block *ledger.Block, frame []byte) (isQueued bool, err error) {
+	state, height := c.getState(), block.Header.Height
+	var next verifiedBlock
+	switch {
+	case height == c.queue.tip.Height+1 && height <= state.blockHeight:
+		next, err = verifySuccessor(c.queue.tip, block)
+	case height != state.blockHeight+1:
 		return false, nil
+	case len(c.incomplete) == 0:
+		next, err = verifySuccessor(state.tip, block)
+	default:
+		next, err = c.completeBlock(block)
 	}
-	if next.blockHeight > next.tip.Height {
-		if len(c.pending) >= maxPendingCount {
-			return false, nil
-		}
-		tip, err := next.tip.Extend(block)
-		if err == nil {
-			c.publish(next, &pendingBlock{tip: tip, summary: block.Summarize(), block: block, frame: frame})
-		}
-		return err == nil, err
-	}
-	known := &c.pending[len(c.pending)-1-int(next.tip.Height-next.blockHeight)]
-	if block.Header != known.summary.Header {
-		return false, fmt.Errorf("block %d has hash %s, expected the certified hash %s", next.blockHeight, block.Header.Hash(), known.tip.Hash)
-	}
-	if err := block.VerifyBody(); err != nil {
+	if err != nil {
 		return false, err
 	}
-	block.Certificate, known.block, known.frame = known.summary.Certificate, block, frame
-	c.publish(next, nil)
-	return true, nil
-}
-
-// flush writes the verified blocks to the store. A failure is permanent.
-func (c *chain) flush() error {
-	c.flushMutex.Lock()
-	defer c.flushMutex.Unlock()
-	for c.flushErr == nil {
-		var first pendingBlock
-		c.mutex.Lock()
-		if len(c.pending) > 0 {
-			first = c.pending[0]
-		}
-		c.mutex.Unlock()
-		if first.block == nil {
-			break
-		}
-		err := c.store.AppendWithIDs(first.block, first.summary.EntryIDs, first.tip)
-		if err == nil && first.block.Change != nil {
-			// A member that loses this block cannot take part until it has caught up. If
-			// that happens to half the members at once, the ledger pauses.
-			err = c.store.Sync()
-		}
-		if err != nil {
-			c.flushErr = fmt.Errorf("store block %d: %w", first.tip.Height, err)
-			break
-		}
-		c.mutex.Lock()
-		c.pending = slices.Delete(c.pending, 0, 1)
-		c.mutex.Unlock()
-		node.ReleaseBuffer(first.frame)
+	if height > state.tip.Height {
+		state = state.extend(next)
 	}
-	return c.flushErr
+	published := *state
+	published.blockHeight, next.frame = max(state.blockHeight, height), frame
+	c.state.Store(&published)
+	defer c.onChange()
+	return c.queueBlock(next), nil
 }
 
-// applyResponse verifies and stores the result of catch-up.
+func verifySuccessor(tip ledger.Tip, block *ledger.Block) (verifiedBlock, error) {
+	tip, err := tip.Extend(block)
+	if err != nil {
+		return verifiedBlock{}, err
+	}
+	return verifiedBlock{tip: tip, summary: block.Summarize(), block: block}, nil
+}
+
+// completeBlock removes the first incomplete height if block matches its summary.
+func (c *chain) completeBlock(block *ledger.Block) (verifiedBlock, error) {
+	known := c.incomplete[0]
+	if block.Header != known.summary.Header {
+		return known, fmt.Errorf("block %d has hash %s, expected the certified hash %s", known.tip.Height, block.Header.Hash(), known.tip.Hash)
+	}
+	if err := block.VerifyBody(); err != nil {
+		return known, err
+	}
+	block.Certificate, known.block, c.incomplete = known.summary.Certificate, block, slices.Delete(c.incomplete, 0, 1)
+	return known, nil
+}
+
+// applyResponse verifies and queues the result of catch-up.
 func (c *chain) applyResponse(response *protocol.BlockResponse) error {
-	defer c.onChange()
-	return response.ForEachBlock(func(block *ledger.Block) error {
-		return errors.Join(c.repairer.RepairBlock(block), c.addBlock(block), c.flush())
-	})
+	if c.repairer.GetRequest() != nil && c.repairResponse.CompareAndSwap(nil, response) {
+		c.signalStorage()
+	}
+	return response.ForEachBlock(c.addBlock)
+}
+
+// signalStorage schedules processLedger, also in an environment that calls it through Process.
+func (c *chain) signalStorage() {
+	sendSignal(c.storageWork)
+	c.onChange()
 }

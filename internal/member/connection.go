@@ -123,7 +123,7 @@ func (c *connection) handleWelcome(body []byte) error {
 	if c.isConfirmed || welcome.IsConfirmed != c.isWelcomed {
 		return fmt.Errorf("unexpected welcome frame with IsConfirmed = %t: expected one with false and then one with true", welcome.IsConfirmed)
 	}
-	if welcome.IsConfirmed {
+	if l.health.reportedHeights[c.group] = welcome.Height; welcome.IsConfirmed {
 		c.isConfirmed = true
 		l.barrier.recordHeight(c.group, welcome.Height)
 		l.updateBarrier()
@@ -180,6 +180,7 @@ func (c *connection) applyReport(report protocol.Report) error {
 	}
 	l.recordOutcome(c, report.Round, report.Outcome)
 	l.recordClaim(report.Height)
+	l.health.reportedHeights[c.group] = report.Height
 	return nil
 }
 

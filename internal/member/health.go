@@ -27,6 +27,8 @@ const (
 	AlarmNotInRoster = "not_in_roster"
 	// AlarmOutbox means that queued entries cannot be sent. Cover traffic continues.
 	AlarmOutbox = "outbox"
+	// AlarmStorage means that verified blocks do not reach the disk. Cover traffic continues.
+	AlarmStorage = "storage"
 )
 
 const (
@@ -43,7 +45,8 @@ const (
 	alarmLifetimeRounds = 60
 )
 
-// Health describes the public half of a member. Only AlarmOutbox depends on the outbox.
+// Health describes the public half of a member. Only AlarmOutbox, and what describes
+// the disk, can depend on the outbox.
 type Health struct {
 	// Name is the member's name in the roster, or empty.
 	Name string
@@ -52,8 +55,11 @@ type Health struct {
 	// ReleasedRound is the latest round whose block another member may already have.
 	ReleasedRound uint64
 	// IsCatchingUp is true from the start until the chain is current, or has stalled
-	// for long enough to raise an alarm.
+	// for long enough to raise an alarm. It is also true while the store lags the chain.
 	IsCatchingUp bool
+	// MayLackBlocks is false only if every group is reachable and has last reported a
+	// height that the store has. An old tip then means that the ledger is paused.
+	MayLackBlocks bool
 	// ParticipantCount is the anonymity set of the latest block, out of RosterSize.
 	ParticipantCount, RosterSize int
 	Groups                       [ledger.GroupCount]GroupHealth
@@ -100,6 +106,11 @@ type healthRecord struct {
 	stalledHeight uint64
 	// unconfirmedRounds counts consecutive rounds with a current chain and no barrier round.
 	unconfirmedRounds int
+	// unstoredRounds counts consecutive rounds in which the store stayed at storedHeight below the chain.
+	unstoredRounds int
+	storedHeight   uint64
+	// reportedHeights[g] is the height in the latest welcome or report of group g.
+	reportedHeights [ledger.GroupCount]uint64
 }
 
 type activeAlarm struct {
@@ -119,7 +130,7 @@ func (l *links) countDownload(byteCount int) {
 
 func (l *links) raiseAlarm(kind, message string) {
 	lifetime := alarmLifetimeRounds * l.getRoundDuration()
-	if kind == AlarmDisconnected || kind == AlarmNoBlocks || kind == AlarmNotInRoster {
+	if kind == AlarmDisconnected || kind == AlarmNoBlocks || kind == AlarmNotInRoster || kind == AlarmStorage {
 		// These are raised again every round while they hold.
 		lifetime = l.getRoundDuration() / 2
 	}
@@ -129,6 +140,12 @@ func (l *links) raiseAlarm(kind, message string) {
 		l.health.alarms = append(l.health.alarms, activeAlarm{})
 	}
 	l.health.alarms[index].Alarm, l.health.alarms[index].expiryTime = Alarm{kind, message}, l.host.Now()+lifetime
+}
+
+func (l *links) hasUnloggedAlarm() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.health.alarms, func(a activeAlarm) bool { return !a.isLogged })
 }
 
 // logAlarms writes new alarms to the log, which may block, without the mutex.
@@ -178,8 +195,24 @@ func (l *links) checkHealth(state *chainState) {
 		l.raiseAlarm(AlarmExcluded, fmt.Sprintf("this node may not write until every group confirms a height of at most %d: the confirmed heights are %v, with 0 for none",
 			state.tip.Height, l.barrier.heights))
 	}
+	l.checkStorage(state)
 	now := l.host.Now()
 	h.alarms = slices.DeleteFunc(h.alarms, func(a activeAlarm) bool { return now >= a.expiryTime })
+}
+
+func (l *links) checkStorage(state *chainState) {
+	h, height := &l.health, l.chain.store.Tip().Height
+	if h.unstoredRounds++; height != h.storedHeight || height >= state.blockHeight {
+		h.unstoredRounds, h.storedHeight = 0, height
+	}
+	if h.unstoredRounds < alarmRounds {
+		return
+	}
+	cause := "no write has completed"
+	if err := l.chain.storageErr.Load(); err != nil {
+		cause = (*err).Error()
+	}
+	l.raiseAlarm(AlarmStorage, fmt.Sprintf("the ledger copy has stayed at height %d of %d for %d rounds: %s", height, state.blockHeight, h.unstoredRounds, cause))
 }
 
 // GetHealth returns the current state of the public half.
@@ -203,7 +236,10 @@ func (m *Member) GetHealth() Health {
 		health.Name = l.configuration.Members[l.index].Name
 		health.IsWritable = l.barrier.round != 0 && state.tip.Round >= l.barrier.round
 	}
-	health.IsCatchingUp = !health.IsWritable && state.tip.Round < health.ReleasedRound && l.health.stalledRounds <= maxStalledRounds
+	storeHeight := m.chain.store.Tip().Height
+	health.IsCatchingUp = storeHeight+alarmRounds < state.blockHeight ||
+		!health.IsWritable && state.tip.Round < health.ReleasedRound && l.health.stalledRounds <= maxStalledRounds
+	health.MayLackBlocks = l.health.cutOffRounds > 0 || slices.Max(l.health.reportedHeights[:]) > storeHeight
 	for _, alarm := range l.health.alarms {
 		health.Alarms = append(health.Alarms, alarm.Alarm)
 	}

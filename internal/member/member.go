@@ -67,18 +67,20 @@ type Member struct {
 	links   *links
 	sender  *sender
 	fetcher *catchup.Fetcher
-	// work reports a change of the public state. RunLedgerLoop forwards it to writerWork.
-	work, writerWork chan struct{}
+	// work reports a change of the public state.
+	work chan struct{}
 	// outboxHeight is at most the outbox's durable scan cursor.
 	outboxHeight atomic.Uint64
 	// outboxAlarm is nil unless the writer's latest step has failed.
 	outboxAlarm atomic.Pointer[Alarm]
 
-	// processMutex serializes the private half and Close, and guards the fields below it.
-	processMutex sync.Mutex
-	writer       *writer.Writer
-	syncPeriod   uint64
-	changed      atomic.Pointer[chan struct{}]
+	// ledgerMutex serializes processLedger and Close.
+	ledgerMutex sync.Mutex
+	// writerMutex serializes the private half and Close, and guards the fields below it.
+	writerMutex sync.Mutex
+	writer      *writer.Writer
+	syncPeriod  uint64
+	changed     atomic.Pointer[chan struct{}]
 }
 
 // Open loads the member's ledger copy and outbox.
@@ -100,7 +102,7 @@ func OpenPublicHalf(options Options) (*Member, error) {
 		return nil, errors.New("key_file holds no signing key")
 	}
 	startTime := options.Host.Now()
-	m := &Member{options: options, clock: clock.New(options.Host), work: make(chan struct{}, 1), writerWork: make(chan struct{}, 1)}
+	m := &Member{options: options, clock: clock.New(options.Host), work: make(chan struct{}, 1)}
 	m.changed.Store(new(make(chan struct{})))
 	// The seed is public. It spreads the members' dials over time and replicas.
 	publicKey := ledger.GetPublicKey(options.Keyring.SigningKeys[0])
@@ -129,13 +131,13 @@ func (m *Member) openStore(seed uint64) (*store.Store, error) {
 		return nil, err
 	}
 	return store.Open(ledgerDirectory, store.Options{
-		Genesis: o.Genesis, Checkpoint: o.Checkpoint, IndexEntries: true, HasPrivateReads: true,
+		Genesis: o.Genesis, Checkpoint: o.Checkpoint, IndexEntries: true, HasPrivateReads: true, AllowsRetries: true,
 		RetainBlocks: o.RetainBlocks, SegmentPhase: seed, GetPruneLimit: m.getPruneLimit,
 	})
 }
 
-// OpenPrivateHalf loads the outbox. It must succeed before Process, RunWriterLoop or
-// Writer is called.
+// OpenPrivateHalf loads the outbox. It may be repeated after an error, and must succeed
+// before Process, RunWriterLoop or a method of Writer is called.
 func (m *Member) OpenPrivateHalf() error {
 	o := m.options
 	outboxDirectory, err := o.Directory.Sub("outbox")
@@ -153,7 +155,7 @@ func (m *Member) OpenPrivateHalf() error {
 // of an entry's status.
 func (m *Member) Changed() <-chan struct{} { return *m.changed.Load() }
 
-// Writer returns the private half.
+// Writer returns the private half, or nil before it is open.
 func (m *Member) Writer() *writer.Writer { return m.writer }
 
 // Store returns the verified ledger copy.
@@ -161,8 +163,10 @@ func (m *Member) Store() *store.Store { return m.chain.store }
 
 // Close closes the member's files. The caller has ended its connections.
 func (m *Member) Close() error {
-	m.processMutex.Lock()
-	defer m.processMutex.Unlock()
+	m.ledgerMutex.Lock()
+	defer m.ledgerMutex.Unlock()
+	m.writerMutex.Lock()
+	defer m.writerMutex.Unlock()
 	if m.writer == nil {
 		return m.chain.store.Close()
 	}

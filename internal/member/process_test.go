@@ -34,7 +34,7 @@ func recordTraffic(t *testing.T, chain *ledgertest.Chain, hang outboxHang) (even
 	host, disk := &nodetest.Host{StartTime: chain.Genesis.Configuration.StartTime}, memfs.New(1)
 	m := must.Get(OpenPublicHalf(Options{
 		Genesis: chain.Genesis, Keyring: &config.Keyring{SigningKeys: []ed25519.PrivateKey{chain.Members[0].SigningKey}},
-		Directory: disk, RetainBlocks: maxPendingCount, Host: host, Random: rand.NewChaCha8([32]byte{}), Logger: slog.New(slog.DiscardHandler),
+		Directory: disk, RetainBlocks: maxIncompleteCount, Host: host, Random: rand.NewChaCha8([32]byte{}), Logger: slog.New(slog.DiscardHandler),
 	}))
 	var isBlocked atomic.Bool
 	disk.SetInjector(func(call memfs.Call) memfs.Fault {
@@ -44,7 +44,7 @@ func recordTraffic(t *testing.T, chain *ledgertest.Chain, hang outboxHang) (even
 		}
 		return memfs.FaultNone
 	})
-	go func() { must.Succeed(m.RunLedgerLoop(t.Context())) }()
+	go m.RunLedgerLoop(t.Context())
 	go func() {
 		must.Succeed(m.OpenPrivateHalf())
 		if hang.hasRequest {
@@ -103,7 +103,7 @@ func acceptSubmissions(t *testing.T, connection *nodetest.Connection, now int64,
 
 func TestBlockedOutboxDiskDoesNotChangeTraffic(t *testing.T) {
 	chain := ledgertest.New(ledgertest.Options{}).NewChain()
-	for range 2 * maxPendingCount {
+	for range 2 * maxIncompleteCount {
 		chain.AppendBlock()
 	}
 	var expected []string

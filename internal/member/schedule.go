@@ -80,11 +80,7 @@ func (m *Member) Tick() (time.Duration, error) {
 			s.hasClockStepped = true
 		}
 		needsBlocks, s.catchUpTime = m.links.takeCatchUpSignal(state), 0
-		m.links.logAlarms()
-		if (s.checkedRound+s.seed)%scanRoundInterval == 0 {
-			s.isScanDue.Store(true)
-			m.signalWork()
-		}
+		m.requestPrivateWork()
 		m.scheduleMaintenance(configuration, host.Now()+configuration.Parameters.RoundDuration/2)
 		// The clock may have moved, so the next call computes the phase again.
 		wakeTime = 0
@@ -93,6 +89,19 @@ func (m *Member) Tick() (time.Duration, error) {
 		m.pollCatchUp(state, needsBlocks)
 	}
 	return max(0, min(wakeTime, s.maintenanceTime, max(s.catchUpTime, s.startTime+startDelay))-host.Now()), nil
+}
+
+// requestPrivateWork hands over all periodic work that can block on a disk, logging included.
+func (m *Member) requestPrivateWork() {
+	if m.links.hasUnloggedAlarm() {
+		m.signalWork()
+	}
+	if (m.sender.checkedRound+m.sender.seed)%scanRoundInterval == 0 {
+		m.sender.isScanDue.Store(true)
+	}
+	if m.sender.isScanDue.Load() || m.chain.storageErr.Load() != nil {
+		m.chain.signalStorage()
+	}
 }
 
 // beginRound prepares the submission for round unless it is too late for it.
@@ -148,15 +157,28 @@ func (m *Member) scheduleMaintenance(configuration *ledger.Configuration, earlie
 
 // pollCatchUp starts, continues or ends the transfer of missing blocks.
 func (m *Member) pollCatchUp(state *chainState, needsBlocks bool) {
-	request := m.chain.repairer.GetRequest()
-	isRetry := request == nil && m.fetcher.NeedsRetry(state.tip.Configuration)
-	if needsBlocks || isRetry || m.fetcher.GetSourceHeight() > state.blockHeight {
-		request = &protocol.BlockRequest{FromHeight: state.blockHeight + 1}
-	}
-	m.fetcher.Poll(state.tip.Configuration, request)
+	m.fetcher.Poll(state.tip.Configuration, m.selectRequest(state, needsBlocks))
 	if m.sender.catchUpTime = m.sender.maintenanceTime; m.fetcher.IsActive() {
 		m.sender.catchUpTime = m.options.Host.Now().Truncate(catchUpInterval) + catchUpInterval
 	}
+}
+
+// selectRequest returns the request for new, dropped or damaged blocks, or nil. Of the
+// first two the shorter range goes first, so that neither transfer starves the other.
+func (m *Member) selectRequest(state *chainState, needsBlocks bool) *protocol.BlockRequest {
+	c, newCount := m.chain, max(m.fetcher.GetSourceHeight(), state.blockHeight)-state.blockHeight
+	var request *protocol.BlockRequest
+	if height := c.refetchHeight.Load(); height != 0 {
+		if request = (&protocol.BlockRequest{FromHeight: height}); height+newCount > state.blockHeight {
+			return request
+		}
+	} else if c.repairResponse.Load() == nil && c.storageErr.Load() == nil {
+		request = c.repairer.GetRequest()
+	}
+	if needsBlocks || newCount > 0 || request == nil && m.fetcher.NeedsRetry(state.tip.Configuration) {
+		return &protocol.BlockRequest{FromHeight: state.blockHeight + 1}
+	}
+	return request
 }
 
 // GetPauseDuration returns how long work that depends on the outbox must wait now, so

@@ -172,7 +172,8 @@ func (p *process) runStep(action func() error) {
 func (p *process) runPrivateHalf() error {
 	<-p.member.Work()
 	p.isWorkScheduled = false
-	return p.member.Process()
+	p.member.Process()
+	return nil
 }
 
 func (p *process) tick() (err error) {

@@ -68,7 +68,7 @@ func (s *Store) writeBlock(block *ledger.Block, tip ledger.Tip, frame []byte) er
 	if err := s.openActiveFile(tip.Height); err != nil {
 		return err
 	}
-	transitions := s.transitions
+	transitions, transitionsSize := s.transitions, s.transitionsSize
 	if block.Change != nil {
 		transition, err := s.appendTransition(block)
 		if err != nil {
@@ -77,6 +77,7 @@ func (s *Store) writeBlock(block *ledger.Block, tip ledger.Tip, frame []byte) er
 		transitions = append(transitions, transition)
 	}
 	if _, err := s.activeFile.WriteAt(frame, s.activeSize); err != nil {
+		s.transitionsSize = transitionsSize
 		return err
 	}
 	s.mutex.Lock()
@@ -177,6 +178,9 @@ func (s *Store) Sync() error {
 	}
 	if s.activeFile != nil {
 		if err := s.activeFile.Sync(); err != nil {
+			if s.options.AllowsRetries {
+				return s.recordFailure(err)
+			}
 			// Linux keeps pages whose writeback failed readable and marks them clean.
 			// Truncation stops the next process from taking them for durable blocks.
 			return s.recordFailure(errors.Join(err, s.activeFile.Truncate(s.rollbackSize)))

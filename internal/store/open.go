@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"syscall"
 
 	"meridian.example/meridian/internal/vfs"
 	"meridian.example/meridian/ledger"
@@ -55,10 +56,12 @@ func (s *Store) prepareWrites(names []string) error {
 			return err
 		}
 	}
-	if err := s.restoreTransitionsFiles(); err != nil {
-		return err
+	err := s.restoreTransitionsFiles()
+	if err == nil {
+		err = cmp.Or(s.pruneSegments(), s.updateSnapshot())
 	}
-	if err := cmp.Or(s.pruneSegments(), s.updateSnapshot()); err != nil {
+	// Append and Scrub repeat these writes once the disk has space.
+	if isDeferred := s.options.AllowsRetries && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)); err != nil && !isDeferred {
 		return err
 	}
 	s.scrubber = newScrubber(s.firstHeight, s.tip)

@@ -30,6 +30,7 @@ var (
 	ErrWrongLedger = errors.New("directory belongs to another ledger")
 	// ErrFailed reports a failed write or fsync. The store or state file refuses all
 	// later writes, because the state of the disk is unknown until it is reopened.
+	// Options.AllowsRetries is the exception.
 	ErrFailed = errors.New("storage write failed")
 	// ErrReadOnly reports a write after Close or OpenReadOnly.
 	ErrReadOnly = errors.New("store is closed or read-only")
@@ -48,6 +49,10 @@ type Options struct {
 	// DiscardsCache makes Open read from the device the blocks that an earlier process
 	// may have failed to sync. A caller that relies on Sync must set it.
 	DiscardsCache bool
+	// AllowsRetries keeps the store writable after ErrFailed, and keeps the blocks of a
+	// failed Sync readable. No later Sync guarantees their durability, so it is only for
+	// a caller that can fetch them again. A failed Append may have advanced Tip.
+	AllowsRetries bool
 	// RetainBlocks, unless 0, is the number of recent blocks to keep. Older ones are
 	// deleted one segment at a time.
 	RetainBlocks uint64
@@ -168,10 +173,13 @@ func (s *Store) recordFailure(err error) error {
 	if err == nil || isOutOfDescriptors(err) {
 		return err
 	}
+	if err = fmt.Errorf("%w: %w", ErrFailed, err); s.options.AllowsRetries {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.writeErr == nil {
-		s.writeErr = fmt.Errorf("%w: %w", ErrFailed, err)
+		s.writeErr = err
 	}
 	return s.writeErr
 }

@@ -43,9 +43,10 @@ type Cluster struct {
 
 // Node is one running member. It implements api.Node.
 type Node struct {
-	Service *api.Service
-	Server  *httptest.Server
-	Client  *client.Client
+	InboxDisk *memfs.FS
+	Service   *api.Service
+	Server    *httptest.Server
+	Client    *client.Client
 
 	store      *store.Store
 	writer     *writer.Writer
@@ -68,7 +69,7 @@ func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
 	genesis, keys := c.Chain.Genesis, c.Chain.Members[index]
 	name := genesis.Configuration.Members[index].Name
 	_, rotatedKeys := c.Chain.NewMember(name, 1)
-	n := &Node{outboxDisk: memfs.New(1), changed: make(chan struct{}), health: member.Health{Name: name, IsWritable: true}}
+	n := &Node{InboxDisk: memfs.New(3), outboxDisk: memfs.New(1), changed: make(chan struct{}), health: member.Health{Name: name, IsWritable: true}}
 	n.store = must.Get(store.Open(memfs.New(2), store.Options{Genesis: genesis, IndexEntries: true, RetainBlocks: c.RetainBlocks}))
 	n.writer = must.Get(writer.Open(writer.Options{
 		FS: n.outboxDisk, Store: n.store, Mailbox: &writer.Mailbox{}, LedgerID: genesis.LedgerID(),
@@ -77,14 +78,15 @@ func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
 	for offset, block := range c.Chain.Blocks {
 		n.applyBlock(block, c.Chain.Tips[offset])
 	}
-	options := api.Options{Node: n, Genesis: genesis, FS: memfs.New(3), Token: Token, Keyring: &config.Keyring{
+	options := api.Options{Node: n, Genesis: genesis, Token: Token, Keyring: &config.Keyring{
 		SigningKeys: []ed25519.PrivateKey{keys.SigningKey, rotatedKeys.SigningKey},
 		SealKeys:    []*ecdh.PrivateKey{keys.SealKey, rotatedKeys.SealKey},
 	}}
 	for _, modify := range modifiers {
 		modify(&options)
 	}
-	n.Service = must.Get(api.Open(options))
+	n.Service = must.Get(api.New(options))
+	must.Succeed(n.Service.OpenInbox(n.InboxDisk))
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- n.Service.Run(ctx) }()

@@ -123,7 +123,7 @@ func runMember(ctx context.Context, setup *bench.Setup, index int, host *dishone
 		case <-ctx.Done():
 			return nil
 		case <-m.Work():
-			err = m.Process()
+			m.Process()
 		case <-timer.C:
 			var delay time.Duration
 			delay, err = m.Tick()

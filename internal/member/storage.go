@@ -1,0 +1,133 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// maxQueueSize bounds the bytes of the blocks that wait for the disk: ten minutes at
+	// 40 entries a second. Later blocks are verified, dropped and fetched again.
+	maxQueueSize = 32 << 20
+	// blockOverhead and entryOverhead estimate the memory beyond the payloads.
+	blockOverhead, entryOverhead = 2048, 128
+)
+
+// writeQueue holds the blocks above the store, in order. The chain's mutex guards it.
+type writeQueue struct {
+	blocks []verifiedBlock
+	// size is the sum of the blocks' sizes. From maxSize on, the queue takes no block.
+	size, maxSize int
+	// tip is the position after the last block, or else that of the store.
+	tip ledger.Tip
+}
+
+func (b *verifiedBlock) estimateSize() int {
+	size := blockOverhead + len(b.frame)
+	if b.block.Change != nil {
+		size += entryOverhead * len(b.tip.Configuration.Members)
+	}
+	for _, entry := range b.block.Entries {
+		size += entryOverhead + len(entry.Payload)
+	}
+	return size
+}
+
+// queueBlock reports whether the queue has taken next. The caller holds the mutex.
+func (c *chain) queueBlock(next verifiedBlock) bool {
+	defer c.updateRefetchHeight()
+	defer sendSignal(c.storageWork)
+	q := &c.queue
+	if next.tip.Height != q.tip.Height+1 || q.size >= q.maxSize {
+		return false
+	}
+	q.blocks, q.size, q.tip = append(q.blocks, next), q.size+next.estimateSize(), next.tip
+	c.extendWriterState(next)
+	if q.tip.Height == c.getState().blockHeight {
+		for _, later := range c.incomplete {
+			c.extendWriterState(later)
+		}
+	}
+	return true
+}
+
+func (c *chain) updateRefetchHeight() {
+	var height uint64
+	if q := &c.queue; q.tip.Height < c.getState().blockHeight && q.size <= q.maxSize/2 {
+		height = q.tip.Height + 1
+	}
+	c.refetchHeight.Store(height)
+}
+
+// advanceQueue removes the first block if the store has it, and returns the next one to store.
+func (c *chain) advanceQueue() (next verifiedBlock, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q := &c.queue
+	if len(q.blocks) > 0 && q.blocks[0].tip.Height <= c.store.Tip().Height {
+		q.size -= q.blocks[0].estimateSize()
+		node.ReleaseBuffer(q.blocks[0].frame)
+		q.blocks[0], q.blocks = verifiedBlock{}, q.blocks[1:]
+		c.updateRefetchHeight()
+	}
+	if len(q.blocks) == 0 {
+		return next, false
+	}
+	return q.blocks[0], true
+}
+
+// flush writes the queue to the store. Calls are sequential, and may be repeated after an error.
+func (c *chain) flush() error {
+	for next, isFound := c.advanceQueue(); isFound; next, isFound = c.advanceQueue() {
+		err := c.store.AppendWithIDs(next.block, next.summary.EntryIDs, next.tip)
+		if err == nil && next.block.Change != nil {
+			// A member that loses this block cannot take part until it has caught up. If
+			// that happens to half the members at once, the ledger pauses.
+			err = c.store.Sync()
+		}
+		if err != nil {
+			return fmt.Errorf("store block %d: %w", next.tip.Height, err)
+		}
+	}
+	return nil
+}
+
+// repairBlocks replaces the damaged blocks that the latest catch-up response holds.
+func (c *chain) repairBlocks() error {
+	response := c.repairResponse.Load()
+	if response == nil {
+		return nil
+	}
+	defer c.repairResponse.Store(nil)
+	return response.ForEachBlock(c.repairer.RepairBlock)
+}
+
+// processLedger stores, repairs and scans blocks. It logs a failure, and the next call
+// tries again: the outbox can fill the disk, so an exit would show its activity.
+func (m *Member) processLedger() {
+	m.ledgerMutex.Lock()
+	defer m.ledgerMutex.Unlock()
+	err := errors.Join(m.chain.flush(), m.chain.repairBlocks())
+	m.announceChange()
+	if err = errors.Join(err, m.scanBlocks()); err == nil {
+		m.chain.storageErr.Store(nil)
+	} else if m.chain.storageErr.Swap(new(err)) == nil {
+		m.options.Logger.Error("an operation on the ledger copy failed; cover traffic continues", "error", err)
+	}
+}
+
+func (m *Member) scanBlocks() error {
+	if !m.sender.isScanDue.Swap(false) {
+		return nil
+	}
+	blockCount := uint64(scanBlockCount)
+	if retained := m.options.RetainBlocks; retained > 0 {
+		// A short ledger copy is pruned before a repair would be of use.
+		blockCount = min(blockCount, 1+retained/scanRoundInterval)
+	}
+	_, err := m.chain.repairer.ScanBlocks(int(blockCount))
+	return err
+}

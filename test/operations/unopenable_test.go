@@ -1,0 +1,38 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestUnopenableFilesKeepCoverTraffic(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.saveEntry("carrier", "before the fault", "terminal")
+	for name, directory := range map[string]string{"carrier": "outbox", "terminal": "inbox"} {
+		path := d.getPath(name + "/data/" + directory)
+		d.stopNodes(name)
+		d.waitForParticipants(len(foundingMemberNames) - 1)
+		d.requireSuccess(os.Rename(path, path+".intact"))
+		d.requireSuccess(os.WriteFile(path, nil, 0o600))
+		d.startNodes(name)
+		d.waitForParticipants(len(foundingMemberNames))
+		d.waitUntil(func() error {
+			if _, err := d.nodes[name].fetchText("/v1/status"); err == nil || !strings.Contains(err.Error(), directory) {
+				return fmt.Errorf("GET /v1/status of %s must name the %s in its error: %w", name, directory, err)
+			}
+			return nil
+		})
+		// The paused node cannot create the directory between these two calls.
+		d.requireSuccess(d.nodes[name].Pause())
+		d.requireSuccess(os.Remove(path))
+		d.requireSuccess(os.Rename(path+".intact", path))
+		d.requireSuccess(d.nodes[name].Resume())
+		d.waitForAllNodes()
+	}
+	d.saveEntry("carrier", "after the fault", "terminal")
+	d.expectInbox("terminal", "carrier: before the fault", "carrier: after the fault")
+	d.checkLedger()
+}
