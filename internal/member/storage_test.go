@@ -63,7 +63,7 @@ func (s *scriptedLedger) runUntilHeight(height uint64, runPrivateWork func()) {
 		}
 		for index, connection := range s.host.Dialed {
 			for _, frame := range connection.Sent {
-				s.trace = append(s.trace, fmt.Sprint(s.host.Elapsed, index, frame.Kind, frame.Prefix, frame.Size()))
+				s.trace = append(s.trace, fmt.Sprintf("%v %d %d %x %d", s.host.Elapsed, index, frame.Kind, frame.Prefix, frame.Size()))
 				s.answerFrame(connection, frame)
 			}
 			connection.Sent = nil
