@@ -85,7 +85,9 @@ func TestOutdatedRosterSealsNoRecord(t *testing.T) {
 		{member.Health{Round: 1, IsWritable: true, MayLackBlocks: true}, http.StatusAccepted},
 	} {
 		node.SetHealth(scenario.health)
-		if code := serveRequest(t, node, newRequest("POST /v1/records?to=member-1", "a")).Code; code != scenario.expected {
+		request := newRequest("POST /v1/records?to=member-1", "a")
+		request.Header.Set("Content-Type", "application/octet-stream")
+		if code := serveRequest(t, node, request).Code; code != scenario.expected {
 			t.Errorf("status is %d with health %+v, expected %d", code, scenario.health, scenario.expected)
 		}
 	}
