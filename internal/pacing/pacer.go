@@ -68,10 +68,6 @@ type Pacer struct {
 	generator *rand.Rand
 	state     State
 
-	// newMissedRounds is the weight of the blocks less that of the acceptances since the
-	// last ObserveQueue. A late report of an acceptance makes it negative.
-	newMissedRounds float64
-
 	// draw is the uniform variate of drawRound.
 	drawRound uint64
 	draw      float64
@@ -99,7 +95,7 @@ func (p *Pacer) ObserveChain(height, round uint64, acceptedRounds []uint64, drai
 	}
 	s.MissedCount += height - s.Height
 	s.MissedCount -= min(s.MissedCount, presentCount)
-	p.newMissedRounds += getBlockWeight(drainSpeed) * (float64(height-s.Height) - float64(presentCount))
+	s.Stall.countMissedBlocks(int(height-s.Height)-int(presentCount), drainSpeed)
 	s.Height, s.Round = height, round
 
 	if s.MissedCount >= MinOutageBlocks && s.PresentRound > 0 {

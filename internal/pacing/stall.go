@@ -4,13 +4,6 @@ package pacing
 // Four missed blocks then make an outage, and a failover misses fewer.
 const maxBlockWeight = 8
 
-func getBlockWeight(drainSpeed float64) float64 {
-	if drainSpeed > 0 {
-		return min(maxBlockWeight, 1+drainSpeed)
-	}
-	return maxBlockWeight
-}
-
 // Stall is an interval in which a member has queued entries and none is saved, such as a
 // pause of the ledger or a run of spoiled tables. It gives every member a backlog. A
 // short cut would then separate this member's backlog from those of the others.
@@ -26,6 +19,15 @@ type Stall struct {
 
 func (s *Stall) isLongAt(round uint64) bool { return round >= s.StartRound+MinOutageBlocks }
 
+// countMissedBlocks takes a negative blockCount after a late report of an acceptance.
+func (s *Stall) countMissedBlocks(blockCount int, drainSpeed float64) {
+	weight := float64(maxBlockWeight)
+	if drainSpeed > 0 {
+		weight = min(weight, 1+drainSpeed)
+	}
+	s.MissedRounds = max(0, s.MissedRounds+weight*float64(blockCount))
+}
+
 func (s *Stall) countRelease(round uint64) {
 	if s.EndRound == 0 {
 		s.EndRound = round
@@ -37,10 +39,9 @@ func (s *Stall) countRelease(round uint64) {
 }
 
 // ObserveQueue turns a long stall into an outage if the member misses blocks before its
-// backlog is saved. It follows ObserveChain and the calls of CountRelease for the same blocks.
+// backlog is saved. It follows ObserveChain and the calls of CountRelease for the same block.
 func (p *Pacer) ObserveQueue(queuedCount int) {
 	s := &p.state.Stall
-	s.MissedRounds, p.newMissedRounds = max(0, s.MissedRounds+p.newMissedRounds), 0
 	switch {
 	case queuedCount == 0 || p.state.PresentRound == 0:
 		*s = Stall{StartRound: p.state.Round}

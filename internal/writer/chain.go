@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/outbox"
-	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/store"
 	"meridian.example/meridian/ledger"
 )
@@ -18,10 +17,6 @@ var ErrLedgerPruned = errors.New("the ledger copy does not reach back to the out
 // acceptanceTimeoutRounds is how long a failed attempt waits for the report that
 // its share was accepted, which can arrive after the block's first summary.
 const acceptanceTimeoutRounds = 16
-
-// maxHeaderCount bounds the blocks that one call of observeHeaders reads. A member that has
-// missed more is paced for its own outage.
-const maxHeaderCount = 2048
 
 // attempt is an entry that the send loop took for a round.
 type attempt struct {
@@ -50,10 +45,6 @@ func (w *Writer) followChain() error {
 			return err
 		}
 	}
-	if w.view.Tip.Configuration != nil && w.estimateRosterSize() >= pacing.MinDecoyRosterSize {
-		// Without decoys, the missing backlog shows whether it is paced later or not.
-		w.pacer.ObserveQueue(len(w.queue.entries))
-	}
 	w.countCollisions()
 	w.removeStoredHeights()
 	return nil
@@ -61,33 +52,6 @@ func (w *Writer) followChain() error {
 
 func (w *Writer) setCursor(height uint64) {
 	w.outbox.SetCursor(outbox.Cursor{Height: height, Pacing: w.pacer.GetState(), Drain: w.drain, Backlog: w.backlog})
-}
-
-// observeHeaders shows the drain and the pacer each readable header, so that their state does
-// not depend on how many blocks arrive together. After an outage only the latest headers
-// matter, so it defers reading them until catch-up has determined the barrier.
-func (w *Writer) observeHeaders() {
-	tip := &w.view.Tip
-	if w.view.BarrierRound != 0 || w.pacer.GetState().MissedCount < pacing.MinOutageBlocks {
-		for height := max(w.drain.Height, tip.Height-min(tip.Height, maxHeaderCount)) + 1; height <= tip.Height; height++ {
-			if header := w.findHeader(height); header != nil {
-				w.drain = w.drain.Append(header, tip.Configuration.Parameters)
-				w.pacer.ObserveChain(height, header.Round, w.view.AcceptedRounds, w.drain.GetSpeed())
-			}
-		}
-	}
-	w.pacer.ObserveChain(tip.Height, tip.Round, w.view.AcceptedRounds, w.drain.GetSpeed())
-}
-
-// findHeader returns nil if the block at height is pruned or unreadable.
-func (w *Writer) findHeader(height uint64) *ledger.Header {
-	if summary := w.findViewSummary(height); summary != nil {
-		return &summary.Header
-	}
-	if block, err := w.store.ReadBlock(height); err == nil {
-		return &block.Header
-	}
-	return nil
 }
 
 // SyncCursor makes the scan cursor durable and returns its height. The outbox never
@@ -181,7 +145,7 @@ func (w *Writer) markCertifiedEntries(summary *ledger.Summary) {
 			w.unstoredHeights = append(w.unstoredHeights, header.Height)
 			// The pacer counts the blocks of an earlier process as missed. Their entries would raise its rate.
 			if certified.isAttempted {
-				w.pacer.CountRelease(header.Round)
+				w.releaseRounds = append(w.releaseRounds, header.Round)
 			}
 		}
 	}

@@ -220,7 +220,12 @@ func (r *historyRunner) appendUncertifiedBlock(round uint64, entries []ledger.En
 func TestRestartPreservesPacing(t *testing.T) {
 	fixture := ledgertest.New(ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
 	otherEntries := ledgertest.NewEntries("other", 70, 16)
+	// This seed merges a stall with an earlier recovery during one large catch-up response.
+	seeds := []uint64{2781}
 	for seed := range *historyCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			compareRuns(t, newHistoryRunner(t, fixture, otherEntries, seed), newHistoryRunner(t, fixture, otherEntries, seed))

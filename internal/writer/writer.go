@@ -86,6 +86,8 @@ type Writer struct {
 	drain     admission.Drain
 	backlog   admission.Backlog
 	decoys    *decoyQueue // nil if disabled
+	// releaseRounds has the round of each certified entry that pacer has yet to count.
+	releaseRounds []uint64
 
 	// unchecked holds durable requests that are not yet looked up in the chain.
 	unchecked []outbox.Pending
@@ -149,7 +151,6 @@ func (w *Writer) Advance(v View) error {
 
 	w.mutex.Lock()
 	w.view = v
-	w.observeHeaders()
 	err := w.updateState()
 	w.mutex.Unlock()
 
@@ -163,14 +164,16 @@ func (w *Writer) updateState() error {
 		return ErrClosed
 	}
 	w.collectTakenOffer()
-	if err := w.followChain(); err != nil {
+	err := w.followChain()
+	w.updatePacing()
+	if err != nil {
 		w.withdrawOffer()
 		if errors.Is(err, store.ErrCorrupt) {
 			return nil // attempts resume once the member has repaired the block
 		}
 		return err
 	}
-	err := w.fillMailbox()
+	err = w.fillMailbox()
 	w.setCursor(w.scannedHeight)
 	return err
 }
