@@ -169,8 +169,8 @@ with the default defence (500 samples).
   for someone who can cut a link.
 - A backlog of about six entries is released quickly by design, and reaches 0.64.
 - Ledgers of fewer than 1,000 members have no decoys, so that an idle one has empty blocks. They get the pacing row at best.
-- A member that starts with an empty disk or from a recent checkpoint does not know how long it was away, and does not pace.
-  With only the ledger copy lost, it paces from the outbox's scan cursor. An idle member does not save the cursor, so this can overestimate the outage.
+- A member without an outbox does not know how long it was away, and assumes [10 minutes](#a-member-without-a-past).
+  [pacing-state.md](pacing-state.md) covers restarts.
 - Colluding members can subtract their own decoys. This was not simulated.
 
 ## Cost
