@@ -37,7 +37,7 @@ finds the author of a single batch. Pausing after a miss would make the signal s
 
 **TLS key lifetime.** crypto/tls never starts a key update. By calculation, a link between aggregators passes TLS 1.3's
 recommended 2^24.5 full records per AES-GCM key in about 9 days, and its distinguishing bound goes from 2^-57 to about 2^-46 in a
-year. The recommendation is quoted from memory. Reconnecting would void a round, for no practical gain.
+year. The recommendation is quoted from memory. We first left it, because reconnecting can void a round. A connection now closes before the limit.
 
 ## Checked by reading, with no fault found
 
@@ -121,7 +121,7 @@ two fixes, and nobody else has reviewed them. [TCP and files](kernel-assumptions
 | A refused reply to a key update ends the connection | `handleKeyUpdate` | Holds, though not at once: the next write fails, and the read key stays the old one |
 | `GetWireSize` is exact | `maxPayloadSizeForWrite`, `writeRecordLocked` | Holds: records carry 16,384 bytes. A value that is too low now fails every write |
 | Every connection is pinned anew | `newTLSConfig` | Holds: tickets are disabled on both sides, and there is no session cache |
-| AES-GCM has a limit of 2^24.5 records | RFC 8446, section 5.5, as several TLS implementations quote it | The figure above is right. **Still not fixed** |
+| AES-GCM has a limit of 2^24.5 records | RFC 8446, section 5.5, as several TLS implementations quote it | The figure above is right. Fixed: a connection closes before it |
 | The feature checks cover the rewritten kernels | Disassembly with `GOAMD64=v1`; `internal/cpu` | Holds: AVX, AVX2 and VAES without EVEX, or also AVX-512 F and BW. The flags include the system's support for the registers. Emulated Nehalem and Haswell pass the vectors, and so does `GODEBUG` without `avx512f`, `avx512bw`, `avx2` or `aes` |
 | Preemption preserves the vector registers | `preempt_amd64.s` | Holds: it tests the same AVX2 and AVX-512 flags |
 | `ClearAVXUpperBits` and other assembly cannot disturb a zero vector | Disassembly | Holds: no kernel reads `Y15` or `Z15` |
@@ -131,7 +131,7 @@ two fixes, and nobody else has reviewed them. [TCP and files](kernel-assumptions
 | voi's ristretto255 decoder is canonical, and `IsIdentity` compares cosets | `SetCompressed`, `Equal`, `SetCanonicalBytes` | Holds. The row on version 0.1.2 above describes a library that is no longer used |
 | `Mul` is constant-time and takes an unreduced scalar | `edwardsMulVector`, `ToRadix16`, `window_amd64.s` | Holds below 2^255, which clamping ensures. The table lookups branch only on their loop counter |
 | `rand.Perm` gives the same slots in every Go version | `math/rand/v2/regress_test.go` | Holds |
-| Send gaps, dial delays, decoys and pacing are unpredictable | `runtime.rand`; `writer.go` | Holds by the source: all use ChaCha8. The documentation of `math/rand/v2` does not promise it for the top-level functions that the shaper calls |
+| Send gaps, dial delays, decoys and pacing are unpredictable | `runtime.rand`; `writer.go` | Holds by the source: all use ChaCha8. The documentation of `math/rand/v2` does not promise it for the top-level functions that the shaper called, so it now reads `crypto/rand` |
 | Key generation uses the injected reader | `config/keyring.go`, `envelope/key.go` | Holds: both read a seed themselves and call no library's `GenerateKey` |
 | Zero nonces are used with single-use keys | `deriveCipherKey`, `sealStream` | Holds: each key depends on the whole plaintext |
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"meridian.example/meridian/internal/node"
 )
@@ -16,6 +17,13 @@ const (
 	// MaxQueuedBytes bounds the unwritten bytes of one connection, in addition to
 	// twice the size of the largest frame since its queue was last empty.
 	MaxQueuedBytes = 16 << 20
+	// A connection closes once it has sent minKeyLimit bytes plus a random count below
+	// keyLimitRange. RFC 8446, section 5.5, allows 2^38.5 bytes per AES-GCM key, and
+	// crypto/tls never starts a key update. The range keeps members from reconnecting together.
+	minKeyLimit   = 1 << 38
+	keyLimitRange = 1 << 36
+	// keyLimitDelay moves that close from a round's largest frames to its idle part.
+	keyLimitDelay = 400 * time.Millisecond
 )
 
 // connection implements node.Connection. Canceling ctx closes the socket.
@@ -40,10 +48,12 @@ type connection struct {
 	// The writer owns these fields. batch is empty between two batches.
 	batch          []node.Frame
 	batchByteCount int
+	// remainingKeyBytes is the wire size that remains until the key limit.
+	remainingKeyBytes int64
 }
 
 func newConnection(parent context.Context, writers *writerPool) *connection {
-	c := &connection{writers: writers}
+	c := &connection{writers: writers, remainingKeyBytes: minKeyLimit + secureRandom.Int64N(keyLimitRange)}
 	c.ctx, c.cancel = context.WithCancelCause(parent)
 	c.runWriter = c.drainQueue
 	return c
@@ -229,7 +239,12 @@ func (c *connection) releaseBatch() {
 // the CPU cache. An error closes the connection.
 func (c *connection) encryptBatch() {
 	defer releaseFrames(c.batch)
-	c.socket.beginBatch(sumWireSizes(c.batch))
+	size := sumWireSizes(c.batch)
+	c.socket.beginBatch(size)
+	if 0 <= c.remainingKeyBytes && c.remainingKeyBytes < int64(size) {
+		time.AfterFunc(keyLimitDelay, func() { c.cancel(ErrKeyExhausted) })
+	}
+	c.remainingKeyBytes -= int64(size)
 	for _, frame := range c.batch {
 		if err := writeFrame(c.stream, frame); err != nil {
 			c.cancel(err)

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -160,5 +162,23 @@ func TestOnlyIncompleteFramesTimeOut(t *testing.T) {
 				t.Errorf("got %d frames and error %v, expected 1 frame and a timeout", frameCount, err)
 			}
 		})
+	}
+}
+
+func TestConnectionClosesAtTheKeyLimit(t *testing.T) {
+	client := dialServer(t, startServer(t, newEchoAcceptor()).Address(), clientKey)
+	c := client.Connection.(*connection)
+	if float64(c.remainingKeyBytes) > math.Exp2(38.5) {
+		t.Fatalf("remainingKeyBytes is %d, expected at most 2^38.5", c.remainingKeyBytes)
+	}
+	c.remainingKeyBytes = int64(GetWireSize(node.Frame{Body: []byte("echo")}.Size()))
+	client.requireEcho(t)
+	time.Sleep(2 * keyLimitDelay)
+	if err := context.Cause(c.ctx); err != nil {
+		t.Fatalf("cause is %v at the limit, expected an open connection", err)
+	}
+	client.Send(node.Frame{})
+	if err := receiveValue(t, client.closed); !errors.Is(err, ErrKeyExhausted) {
+		t.Fatalf("cause is %v, expected %v", err, ErrKeyExhausted)
 	}
 }

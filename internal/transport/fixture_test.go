@@ -18,7 +18,7 @@ const (
 	forbiddenKind = 255
 )
 
-var serverKey, clientKey, strangerKey = deriveKey(1 << 20), deriveKey(1<<20 + 1), deriveKey(1<<20 + 2)
+var serverKey, clientKey, unauthorizedKey = deriveKey(1 << 20), deriveKey(1<<20 + 1), deriveKey(1<<20 + 2)
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
@@ -53,7 +53,7 @@ func (h *testHandler) HandleClose(cause error) {
 	close(h.closed)
 }
 
-// testAcceptor authorizes every key except strangerKey.
+// testAcceptor authorizes every key except unauthorizedKey.
 type testAcceptor struct {
 	key        atomic.Pointer[ed25519.PrivateKey]
 	newHandler func(node.Connection) (node.Handler, error)
@@ -66,7 +66,7 @@ func newAcceptor(newHandler func(node.Connection) (node.Handler, error)) *testAc
 }
 
 func (a *testAcceptor) GetLocalKey() ed25519.PrivateKey { return *a.key.Load() }
-func (a *testAcceptor) IsAuthorized(key publicKey) bool { return key != getPublicKey(strangerKey) }
+func (a *testAcceptor) IsAuthorized(key publicKey) bool { return key != getPublicKey(unauthorizedKey) }
 func (a *testAcceptor) Accept(_ publicKey, c node.Connection) (node.Handler, error) {
 	return a.newHandler(c)
 }

@@ -30,6 +30,8 @@ var (
 	ErrClosed = errors.New("connection closed locally")
 	// ErrSendQueueFull means that the peer read too slowly.
 	ErrSendQueueFull = errors.New("send queue is full")
+	// ErrKeyExhausted means that the connection's TLS key may encrypt no more data.
+	ErrKeyExhausted = errors.New("TLS key has reached its data limit")
 	// ErrFrameRefused means that a frame's kind or size was not allowed.
 	ErrFrameRefused = errors.New("frame refused")
 	// ErrUnauthorized means that the peer presented an unexpected key.

@@ -30,13 +30,13 @@ func TestInvalidClientsNeverReachAccept(t *testing.T) {
 		t.Error("Accept was called")
 		return nil, io.EOF
 	}))
-	stranger, err := new(certificateCache).getCertificate(strangerKey)
+	stranger, err := new(certificateCache).getCertificate(unauthorizedKey)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for name, modify := range map[string]func(*tls.Config){
 		"unknown key":       func(c *tls.Config) { c.Certificates[0] = *stranger },
-		"wrong private key": func(c *tls.Config) { c.Certificates[0].PrivateKey = strangerKey },
+		"wrong private key": func(c *tls.Config) { c.Certificates[0].PrivateKey = unauthorizedKey },
 		"no certificate":    func(c *tls.Config) { c.Certificates = nil },
 		"no ALPN":           func(c *tls.Config) { c.NextProtos, c.VerifyConnection = nil, nil },
 		"TLS 1.2":           func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
@@ -60,7 +60,7 @@ func startLimitedServer(t *testing.T, tcp net.Listener, limits connectionLimits)
 	return server
 }
 
-func TestIdleStrangersDoNotLockOutNodes(t *testing.T) {
+func TestIdleUnauthenticatedPeersDoNotLockOutNodes(t *testing.T) {
 	server := startLimitedServer(t, listenTCP(t), connectionLimits{maxConnections: 100, maxHandshakes: 8, gracePeriod: 10 * time.Millisecond})
 	established := dialServer(t, server.Address(), clientKey)
 	established.requireEcho(t)

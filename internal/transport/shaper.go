@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +52,7 @@ func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Con
 	h.dialCount.Add(1)
 	h.startConnection(c, handler, func() error {
 		defer h.dialCount.Add(-1)
-		time.Sleep(dialLead + rand.N(dialRange))
+		time.Sleep(dialLead + drawDuration(dialRange))
 		return h.connect(c, endpoint)
 	})
 	return c
@@ -95,7 +94,7 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
 			defer c.resumeWriter()
 		}
 	}
-	rand.Shuffle(len(sockets), func(i, j int) { sockets[i], sockets[j] = sockets[j], sockets[i] })
+	secureRandom.Shuffle(len(sockets), func(i, j int) { sockets[i], sockets[j] = sockets[j], sockets[i] })
 	for index, s := range sockets {
 		s.restoreReceiveOptions()
 		s.polling.expectReply(h.Now() + h.getReplyDelay())
@@ -104,7 +103,7 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
 		// After a late write the next gap is random too.
 		sendTime = max(sendTime+minWriteGap, h.Now())
 		remainingCount := time.Duration(max(1, len(sockets)-1-index))
-		sendTime += rand.N(max(minWriteGapRange, (endTime-sendTime)/remainingCount))
+		sendTime += drawDuration(max(minWriteGapRange, (endTime-sendTime)/remainingCount))
 	}
 }
 
