@@ -16,6 +16,10 @@ const (
 	blockOverhead, entryOverhead = 2048, 128
 )
 
+// syncSemaphore bounds the concurrent ledger syncs of a process with many members. All
+// of them sync a change at once, and each call occupies a thread (journal/member-disk.md).
+var syncSemaphore = make(chan struct{}, 4)
+
 // writeQueue holds the blocks above the store, in order. The chain's mutex guards it.
 type writeQueue struct {
 	blocks []verifiedBlock
@@ -86,13 +90,19 @@ func (c *chain) flush() error {
 		if err == nil && next.block.Change != nil {
 			// A member that loses this block cannot take part until it has caught up. If
 			// that happens to half the members at once, the ledger pauses.
-			err = c.store.Sync()
+			err = c.syncStore()
 		}
 		if err != nil {
 			return fmt.Errorf("store block %d: %w", next.tip.Height, err)
 		}
 	}
 	return nil
+}
+
+func (c *chain) syncStore() error {
+	syncSemaphore <- struct{}{}
+	defer func() { <-syncSemaphore }()
+	return c.store.Sync()
 }
 
 // repairBlocks replaces the damaged blocks that the latest catch-up response holds.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -232,5 +233,30 @@ func TestAnyFailedDiskCallIsRetried(t *testing.T) {
 			options := newOfflineOptions(s.blocks, s.disk)
 			testutil.RequireEqual(t, "height after a restart", must.Get(Open(options)).Store().Tip().Height, s.blocks.Tip.Height)
 		}
+	}
+}
+
+func TestMembersOfOneProcessShareTheCostOfAChange(t *testing.T) {
+	blocks := ledgertest.New(ledgertest.Options{}).NewChain()
+	block := blocks.AppendChange(&ledger.Change{Revoke: []string{"member-3"}})
+	var syncCount atomic.Int64
+	var members sync.WaitGroup
+	defer members.Wait()
+	for range 4 * cap(syncSemaphore) {
+		disk := memfs.New(1)
+		m := must.Get(Open(newOfflineOptions(blocks, disk)))
+		testutil.RequireSuccess(t, m.chain.addBlock(block))
+		testutil.RequireEqual(t, "the configuration is shared", m.chain.getState().tip.Configuration == blocks.Tip.Configuration, true)
+		disk.SetInjector(func(call memfs.Call) memfs.Fault {
+			if call.Operation == memfs.OperationSync {
+				defer syncCount.Add(-1)
+				if count := int(syncCount.Add(1)); count > cap(syncSemaphore) {
+					t.Errorf("%d syncs are concurrent, expected at most %d", count, cap(syncSemaphore))
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+			return memfs.FaultNone
+		})
+		members.Go(m.processLedger)
 	}
 }
