@@ -169,8 +169,8 @@ the table above and that run's logs. Every machine had 4 cores. Faults began up 
 All 24 members and 9 replicas completed their histories, no process exited or panicked, and `meridian store check` passed on each replica.
 Every block had at least 3,291 participants.
 
-- **The configuration change voided 3 rounds**, against 1 before, for too few participants. Eight rounds later only 5,586 took part. The cause is unknown.
-  An untested guess is the fsync of that block by 498 members on one disk.
+- **The configuration change voided 3 rounds**, against 1 before, for too few participants. Eight rounds later only 5,586 took part.
+  We guessed at the fsync of that block by 498 members on one disk. [member-disk.md](member-disk.md) has the two causes that we later found, and their fixes.
 - The ledger paused for 17 rounds after the largest power loss, against 14. Participation then needed 9 rounds to go from 3,854 to over 5,900.
 - No rule checks pacing, so the run does not show that b47d0ce and 0836748 close their leaks.
 

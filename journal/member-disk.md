@@ -1,0 +1,46 @@
+# A member's traffic and its disk
+
+## Why a configuration change voided rounds
+
+**Problem.** In [the third promise check](promise-check.md#the-third-run) a change voided 3 rounds, with 498 members to a 4-core machine.
+The guess was that members waited for the fsync of its block. That was wrong as stated: a member adopts a change in memory, before the write.
+
+**Method.** `meridian dev --members 2 --swarm-members 5998` on one 32-core machine that other work kept 80 to 100% busy. Each run submitted up to
+four changes, 9 s apart, which alternately resized the frames and admitted a member. The table counts void rounds after the first change,
+and the changes that a later block followed. The load differed between runs. The original run's logs were not available, so we infer that it had the same causes.
+
+| Shared result of `Apply` | fsync of the change | Void rounds | Changes |
+| --- | --- | --- | --- |
+| No (the original code) | All at once | 43 | 3 |
+| No (the original code) | None | 47 | 2 |
+| No | 4 at a time per process | 37 | 1 |
+| Yes | All at once | 24; 34 | 4; 3 |
+| Yes | None | 0 | 4 |
+| **Yes** | **4 at a time per process** | **0; 2** (at most 1 per change) | 4; 4 |
+
+There are two causes. Either suffices, and both need many members in one process:
+
+- `Configuration.Apply` takes 5.8 ms and allocates 1 MB at 6,000 members. For 498 members that is 2.9 core-seconds within one round, and each then keeps
+  its own roster. Equal calls now share one result. A member with its own process still pays the 5.8 ms, or 72 ms at 60,000 members.
+- Up to 5,875 threads were blocked on the disk at once, for about 10 s. A process now runs four ledger syncs at a time. Dropping the fsync works
+  too, but it is there to shorten the recovery from a power loss of most members.
+
+The block after a change still had as few as 3,720 participants on this busy machine. The run on separate machines was not repeated here.
+
+## Where traffic did wait for the disk
+
+The outbox determines the disk's latency and free space, so each of these could show its activity:
+
+| Before | Now |
+| --- | --- |
+| A hanging write stopped the chain after 64 blocks, and catch-up, which large changes need, at once | Blocks wait in a queue of 32 MiB. Beyond that they are verified, dropped and fetched again later |
+| A hanging ledger fsync stopped attempts after 3 rounds | The writer reads the queue's summaries on its own goroutine |
+| A repair synced on the catch-up connection | The ledger loop does it |
+| The send loop wrote alarms to the log, which may be on that disk | The writer's loop logs them |
+| A failed write ended the process, and a failed fsync truncated the ledger copy | The write is retried, and nothing is truncated. Checksums and the scan find what the kernel loses |
+| An outbox or inbox that could not be opened ended the process | Cover traffic continues, the API answers 503, and the node retries |
+
+`TestTrafficIsIndependentOfTheDisk` compares every dial and frame of a healthy member with those under four disk faults, over 125 blocks and two changes.
+
+Two options were rejected without being built. An unbounded queue ends in an exit for lack of memory. Back pressure on catch-up makes its requests
+follow the disk. The cost of the choice is that a disk slower than bulk catch-up makes the member download blocks twice.
