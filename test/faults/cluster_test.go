@@ -53,6 +53,8 @@ type harness struct {
 	cluster *devnet.Cluster
 	history *history.Writer
 	network network
+	// environment holds further NAME=VALUE settings of every node.
+	environment []string
 
 	nodes, replicas, workers, members, swarms []*node
 	groups                                    [ledger.GroupCount][]*node
@@ -60,8 +62,8 @@ type harness struct {
 	diskLossSlots chan struct{}
 }
 
-func startHarness(t *testing.T, executable, directory string, shape devnet.Shape, seed uint64) *harness {
-	h := &harness{t: t, diskLossSlots: make(chan struct{}, ledger.GroupCount-1)}
+func startHarness(t *testing.T, executable, directory string, shape devnet.Shape, seed uint64, environment ...string) *harness {
+	h := &harness{t: t, environment: environment, diskLossSlots: make(chan struct{}, ledger.GroupCount-1)}
 	h.network.random = rand.New(rand.NewPCG(seed, 0))
 	listeners := map[ledger.ServerID]net.Listener{}
 	var err error
@@ -104,7 +106,7 @@ func (h *harness) addNode(role *[]*node, process *devnet.Process, dataDirectory 
 		Process: process, dataDirectory: dataDirectory, sourceAddress: fmt.Sprintf("127.0.1.%d", len(h.nodes)+1),
 		controlFile: filepath.Join(h.cluster.Directory, process.Name+".control"),
 	}
-	process.Environment = []string{inject.ControlFileVariable + "=" + n.controlFile, inject.SourceAddressVariable + "=" + n.sourceAddress, "GOMAXPROCS=2"}
+	process.Environment = append([]string{inject.ControlFileVariable + "=" + n.controlFile, inject.SourceAddressVariable + "=" + n.sourceAddress, "GOMAXPROCS=2"}, h.environment...)
 	h.nodes, *role = append(h.nodes, n), append(*role, n)
 	return n
 }
@@ -146,19 +148,20 @@ func (h *harness) superviseNodes(ctx context.Context) {
 	}
 }
 
+func (h *harness) fetchHeight() (height uint64) {
+	for _, n := range h.replicas {
+		status, _ := workload.FetchReadyStatus(n.server.Addresses.Admin) // A replica that is not ready also reports its height.
+		height = max(height, status.Height)
+	}
+	return height
+}
+
 // waitForBlock reports whether a replica's height grew within timeout.
 func (h *harness) waitForBlock(timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(h.t.Context(), timeout)
 	defer cancel()
-	fetchHeight := func() (height uint64) {
-		for _, n := range h.replicas {
-			status, _ := workload.FetchReadyStatus(n.server.Addresses.Admin) // A replica that is not ready also reports its height.
-			height = max(height, status.Height)
-		}
-		return height
-	}
-	for startHeight := fetchHeight(); devnet.SleepUntil(ctx, time.Now().Add(restartInterval)) == nil; {
-		if fetchHeight() > startHeight {
+	for startHeight := h.fetchHeight(); devnet.SleepUntil(ctx, time.Now().Add(restartInterval)) == nil; {
+		if h.fetchHeight() > startHeight {
 			return true
 		}
 	}

@@ -49,16 +49,19 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
-func runCluster(t *testing.T, executable string, seed uint64) {
-	directory := t.TempDir()
-	if *outputDirectory != "" {
-		var err error
-		directory, err = os.MkdirTemp(*outputDirectory, fmt.Sprintf("seed-%d-", seed))
-		testutil.RequireSuccess(t, err)
+func createClusterDirectory(t *testing.T, name string) string {
+	if *outputDirectory == "" {
+		return t.TempDir()
 	}
+	directory, err := os.MkdirTemp(*outputDirectory, name+"-")
+	testutil.RequireSuccess(t, err)
+	return directory
+}
+
+func runCluster(t *testing.T, executable string, seed uint64) {
 	shape := devnet.DefaultShape()
 	shape.ReplicaCount, shape.WorkerCount, shape.SwarmMemberCount = *replicaCount, 1, 4
-	h := startHarness(t, executable, directory, shape, seed)
+	h := startHarness(t, executable, createClusterDirectory(t, fmt.Sprint("seed-", seed)), shape, seed)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
@@ -72,6 +75,15 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 	cancel()
 	tasks.Wait()
 
+	report := h.checkHistory()
+	if report.ChangeCount != 1 || report.RecordCount == 0 || report.OrderedPairs == 0 || report.EventCounts[history.KindReceipt] == 0 {
+		t.Fatal("the history lacks a configuration change, sealed records, overlapping ordered requests or receipts")
+	}
+}
+
+// checkHistory closes the history, and ends the test if it violates a rule.
+func (h *harness) checkHistory() *history.Report {
+	t := h.t
 	testutil.RequireSuccess(t, h.history.Close())
 	events, err := history.ReadFiles(h.getHistoryPath())
 	testutil.RequireSuccess(t, err)
@@ -80,9 +92,7 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 	testutil.RequireSuccess(t, err)
 	t.Log(string(summary))
 	testutil.RequireSuccess(t, report.GetError())
-	if report.ChangeCount != 1 || report.RecordCount == 0 || report.OrderedPairs == 0 || report.EventCounts[history.KindReceipt] == 0 {
-		t.Fatal("the history lacks a configuration change, sealed records, overlapping ordered requests or receipts")
-	}
+	return report
 }
 
 // planFaults draws all faults from seed. Every type occurs once before any recurs.

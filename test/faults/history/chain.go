@@ -53,7 +53,7 @@ func (c *checker) checkBlocks() {
 		if !isStarted {
 			expected = event.FromHeight
 		}
-		if block.Height != expected {
+		if c.countCase(RuleStream, RuleFork); block.Height != expected {
 			c.reportViolation(RuleStream, "%s delivered height %d, expected %d", event.Node, block.Height, expected)
 		}
 		nextHeights[stream] = block.Height + 1
@@ -80,6 +80,7 @@ func areBlocksEqual(a, b *client.Block) bool {
 // checkCertificate counts signatures itself, so that it does not share a defect
 // with ledger.Certificate.Verify.
 func (c *checker) checkCertificate(node string, block *client.Block) {
+	c.countCase(RuleCertificate)
 	validCount := 0
 	for groupIndex, group := range c.getConfiguration(block.Height).Groups {
 		signerCount := 0
@@ -113,6 +114,7 @@ func (c *checker) checkChain() {
 			c.VoidRoundCount += block.Round - previous.Round - 1
 			c.MaxRoundGap = max(c.MaxRoundGap, block.Round-previous.Round)
 		}
+		c.countCase(RuleParticipants)
 		if size := c.getConfiguration(height).CountActiveMembers(); 2*block.ParticipantCount <= size || block.ParticipantCount > size {
 			c.reportViolation(RuleParticipants, "block %d has %d participants of %d members", height, block.ParticipantCount, size)
 		}
@@ -126,6 +128,7 @@ func (c *checker) checkChain() {
 
 func (c *checker) indexEntry(entry client.Entry, location position) {
 	c.EntryCount++
+	c.countCase(RuleAltered, RuleDuplicated)
 	if entry.ID != ledger.ComputeHash("entry", entry.PublicKey[:], entry.Payload) {
 		c.reportViolation(RuleAltered, "ID %s at %+v is not the hash of its entry", entry.ID, location)
 	}
@@ -164,6 +167,7 @@ func (c *checker) checkProofs() {
 		c.checkHeader(event.Node, event.Checkpoint.Header)
 	}
 	for _, event := range c.events[KindReceipt] {
+		c.countCase(RuleReceipt)
 		if err := event.Receipt.Verify(c.genesis); err != nil {
 			c.reportViolation(RuleReceipt, "receipt of %s: %v", event.Key, err)
 		}
@@ -187,6 +191,7 @@ func (c *checker) checkHeader(node string, header ledger.Header) {
 	if block == nil {
 		return
 	}
+	c.admissions[header.Height] = header.Admission
 	var ids []ledger.Hash
 	for _, entry := range block.Entries {
 		ids = append(ids, entry.ID)

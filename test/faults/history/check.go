@@ -37,10 +37,22 @@ const (
 	RuleQuorum       Rule = "quorum"
 	RuleAlarm        Rule = "alarm"
 	RuleStale        Rule = "stale"
+	RuleUnpaced      Rule = "unpaced"
+	RuleOverpaced    Rule = "overpaced"
+	RuleBatch        Rule = "batch"
+	RuleCollision    Rule = "collision"
+	RuleChange       Rule = "change"
 	RuleFailure      Rule = "failure"
 	RuleProgress     Rule = "progress"
 	RuleIncomplete   Rule = "incomplete"
 )
+
+var allRules = []Rule{
+	RuleLost, RuleAltered, RuleDuplicated, RuleMisordered, RuleForeign, RuleFork, RuleCertificate, RuleParticipants,
+	RuleRetracted, RuleMisreported, RuleIdempotency, RuleStream, RuleReceipt, RuleInbox, RuleDisclosed, RuleLinkable,
+	RuleTraffic, RuleAllowance, RuleQuorum, RuleAlarm, RuleStale, RuleUnpaced, RuleOverpaced, RuleBatch, RuleCollision,
+	RuleChange, RuleFailure, RuleProgress, RuleIncomplete,
+}
 
 const maxExampleCount = 5
 
@@ -60,9 +72,14 @@ type Report struct {
 	// with and without its entries, whose upload sizes were compared.
 	WritingRoundCount int `json:"writing_round_count"`
 	IdleRoundCount    int `json:"idle_round_count"`
-	// StalledSampleCount counts the health samples that had to show an alarm.
-	StalledSampleCount int          `json:"stalled_sample_count"`
-	ViolationCounts    map[Rule]int `json:"violation_counts"`
+	// PacedRestartCount counts the cases of RuleUnpaced in which a restart or another
+	// short outage interrupted the pacing.
+	PacedRestartCount int `json:"paced_restart_count"`
+	// ShortOutageCount counts the outages after which RuleOverpaced had enough cases for a violation.
+	ShortOutageCount int `json:"short_outage_count"`
+	// CaseCounts has the number of cases that each rule evaluated. A rule with 0 passed vacuously.
+	CaseCounts      map[Rule]int `json:"case_counts"`
+	ViolationCounts map[Rule]int `json:"violation_counts"`
 	// Examples describes the first violations of each rule.
 	Examples []string `json:"examples,omitempty"`
 }
@@ -92,18 +109,21 @@ type checker struct {
 	// tips holds the genesis tip and the tip after each configuration change.
 	tips          []ledger.Tip
 	blocks        map[uint64]*client.Block
+	admissions    map[uint64]ledger.Admission // by height, of the headers in receipts and checkpoints
 	idPositions   map[ledger.Hash]position
 	bodyPositions map[ledger.Hash]position
 	requests      []*request // in order of first transmission
 	requestsByKey map[string]*request
 }
 
-// Check verifies the merged histories of all API members of the ledger of genesis.
-func Check(genesis *ledger.Genesis, events []Event) *Report {
+func newChecker(genesis *ledger.Genesis, events []Event) *checker {
 	c := &checker{
-		Report:  Report{EventCounts: map[Kind]int{}, FaultCounts: map[string]int{}, ViolationCounts: map[Rule]int{}},
-		genesis: genesis, events: map[Kind][]*Event{}, blocks: map[uint64]*client.Block{},
+		Report:  Report{EventCounts: map[Kind]int{}, FaultCounts: map[string]int{}, CaseCounts: map[Rule]int{}, ViolationCounts: map[Rule]int{}},
+		genesis: genesis, events: map[Kind][]*Event{}, blocks: map[uint64]*client.Block{}, admissions: map[uint64]ledger.Admission{},
 		idPositions: map[ledger.Hash]position{}, bodyPositions: map[ledger.Hash]position{}, requestsByKey: map[string]*request{},
+	}
+	for _, rule := range allRules {
+		c.CaseCounts[rule] = 0
 	}
 	events = slices.Clone(events)
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.EndTime, b.EndTime) })
@@ -115,6 +135,12 @@ func Check(genesis *ledger.Genesis, events []Event) *Report {
 	for _, event := range c.events[KindFault] {
 		c.FaultCounts[event.Fault]++
 	}
+	return c
+}
+
+// Check verifies the merged histories of all API members of the ledger of genesis.
+func Check(genesis *ledger.Genesis, events []Event) *Report {
+	c := newChecker(genesis, events)
 	c.loadConfigurations()
 	c.checkBlocks()
 	c.checkChain()
@@ -125,12 +151,22 @@ func Check(genesis *ledger.Genesis, events []Event) *Report {
 	c.checkProofs()
 	c.checkInboxes()
 	c.checkUnlinkability()
-	c.checkTraffic(c.checkAllowances())
+	c.checkBatches()
+	entryCounts := c.checkAllowances()
+	c.checkTraffic(entryCounts)
+	c.checkTimelines(entryCounts)
+	c.checkChanges()
 	c.checkQuorumLosses()
 	c.checkAlarms()
 	c.checkReplicaHeights()
 	c.checkCompletion()
 	return &c.Report
+}
+
+func (c *checker) countCase(rules ...Rule) {
+	for _, rule := range rules {
+		c.CaseCounts[rule]++
+	}
 }
 
 func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
@@ -162,6 +198,7 @@ func (c *checker) checkCompletion() {
 		lastEventTimes[event.Node] = event.EndTime
 	}
 	for _, event := range c.events[KindFinal] {
+		c.countCase(RuleFailure, RuleProgress, RuleIncomplete)
 		if event.Error != "" {
 			c.reportViolation(RuleProgress, "%s did not recover: %s", event.Node, event.Error)
 		}

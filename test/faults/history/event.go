@@ -14,7 +14,8 @@ type Kind string
 
 // The kinds of events.
 const (
-	// KindRequest precedes the first transmission of Request under Key.
+	// KindRequest precedes the first transmission of Request under Key. The requests of
+	// a batch that the client does not repeat after a failure have the same nonzero Stream.
 	KindRequest Kind = "request"
 	// KindResponse is the outcome of one transmission of Key: Status, or Error.
 	// The responses of one batch have the same nonzero Stream.
@@ -38,6 +39,11 @@ const (
 	KindLedgerLoss Kind = "ledger_loss"
 	// KindOutboxLoss declares that the node may have an empty or old disk.
 	KindOutboxLoss Kind = "outbox_loss"
+	// KindEmptyDisk adds to a KindOutboxLoss that the node's disk is certainly empty.
+	KindEmptyDisk Kind = "empty_disk"
+	// KindNoFault declares that no fault was active from StartTime to EndTime. It
+	// needs the same clocks as KindQuorumLoss.
+	KindNoFault Kind = "no_fault"
 	// KindQuorumLoss declares that no quorum could communicate from StartTime to
 	// EndTime. It needs all clocks to be within one round of ledger time.
 	KindQuorumLoss Kind = "quorum_loss"
@@ -54,7 +60,7 @@ type Event struct {
 	Kind Kind   `json:"kind"`
 	Node string `json:"node"`
 	// StartTime and EndTime, in Unix nanoseconds, enclose the operation. Except for
-	// KindQuorumLoss, only times of one node are compared.
+	// KindQuorumLoss and KindNoFault, only times of one node are compared.
 	StartTime int64 `json:"start_time"`
 	EndTime   int64 `json:"end_time"`
 
@@ -87,6 +93,8 @@ type Request struct {
 	// BodyPrefix is the start of a sealed record's body.
 	BodyPrefix []byte      `json:"body_prefix,omitempty"`
 	BodyHash   ledger.Hash `json:"body_hash"`
+	// IsInInvalidBatch reports that another item of the request's batch is invalid.
+	IsInInvalidBatch bool `json:"is_in_invalid_batch,omitempty"`
 }
 
 // Record describes a record of an inbox page.

@@ -140,7 +140,7 @@ func (e *Event) isWellFormed() bool {
 		return e.Receipt != nil
 	case KindCheckpoint:
 		return e.Checkpoint != nil
-	case KindResponse, KindInbox, KindLedgerLoss, KindOutboxLoss, KindQuorumLoss, KindFault, KindFailure, KindFinal:
+	case KindResponse, KindInbox, KindLedgerLoss, KindOutboxLoss, KindEmptyDisk, KindNoFault, KindQuorumLoss, KindFault, KindFailure, KindFinal:
 		return true
 	}
 	return false

@@ -36,6 +36,7 @@ func (c *checker) computeInboxes() map[string][]*request {
 func (c *checker) checkInboxes() {
 	sealed, inboxes, offsets := c.indexSealedRequests(), c.computeInboxes(), map[streamID]int{}
 	for _, event := range c.events[KindInbox] {
+		c.countCase(RuleInbox)
 		stream, expected := streamID{event.Node, event.Stream}, inboxes[event.Node]
 		for _, record := range event.Records {
 			r := sealed[record.BodyHash]

@@ -19,7 +19,13 @@ func (c *checker) checkQuorumLosses() {
 		for _, event := range tips {
 			configuration := c.getConfiguration(event.Tip.Height)
 			lastRound := configuration.RoundAt(time.Unix(0, loss.StartTime)) + 1
-			if event.Tip.Round > lastRound && event.EndTime < loss.EndTime-int64(configuration.Parameters.RoundDuration) {
+			if event.EndTime >= loss.EndTime-int64(configuration.Parameters.RoundDuration) {
+				continue
+			}
+			if configuration.RoundAt(time.Unix(0, event.EndTime)) > lastRound {
+				c.countCase(RuleQuorum)
+			}
+			if event.Tip.Round > lastRound {
 				c.reportViolation(RuleQuorum, "%s has a block of round %d without a quorum since round %d", event.Node, event.Tip.Round, lastRound)
 			}
 		}
@@ -37,7 +43,7 @@ func (c *checker) checkAlarms() {
 			slices.ContainsFunc(health.Traffic, func(traffic client.RoundTraffic) bool { return traffic.IsAccepted }) {
 			stallStarts[event.Node] = event
 		} else if count := health.SentRoundCount - start.Health.SentRoundCount; count >= alarmRoundCount {
-			if c.StalledSampleCount++; len(health.Alarms) == 0 {
+			if c.countCase(RuleAlarm); len(health.Alarms) == 0 {
 				c.reportViolation(RuleAlarm, "%s has no alarm after %d rounds at height %d", event.Node, count, event.Tip.Height)
 			}
 		}
@@ -49,9 +55,29 @@ func (c *checker) checkAlarms() {
 func (c *checker) checkReplicaHeights() {
 	maxHeights := map[string]uint64{}
 	for _, event := range c.events[KindReplicaTip] {
-		if event.Tip.Height+1 < maxHeights[event.Node] {
+		if c.countCase(RuleStale); event.Tip.Height+1 < maxHeights[event.Node] {
 			c.reportViolation(RuleStale, "%s is ready at height %d after height %d", event.Node, event.Tip.Height, maxHeights[event.Node])
 		}
 		maxHeights[event.Node] = max(maxHeights[event.Node], event.Tip.Height)
+	}
+}
+
+// checkChanges requires that a configuration change voids at most one round, if the
+// history declares that there was no fault from its block until the next one was due.
+func (c *checker) checkChanges() {
+	const maxVoidRoundCount = 1
+	for _, tip := range c.tips[1:] {
+		block, next := c.blocks[tip.Height], c.blocks[tip.Height+1]
+		if block == nil || next == nil {
+			continue
+		}
+		dueRound := block.Round + 1 + maxVoidRoundCount
+		if slices.ContainsFunc(c.events[KindNoFault], func(event *Event) bool {
+			return event.StartTime <= tip.Configuration.RoundStart(block.Round+1).UnixNano() && tip.Configuration.RoundStart(dueRound+1).UnixNano() <= event.EndTime
+		}) {
+			if c.countCase(RuleChange); next.Round > dueRound {
+				c.reportViolation(RuleChange, "%d void rounds follow the change at height %d, expected at most %d", next.Round-block.Round-1, tip.Height, maxVoidRoundCount)
+			}
+		}
 	}
 }

@@ -21,6 +21,7 @@ func (c *checker) checkUnlinkability() {
 	keyHeights := map[ledger.PublicKey]uint64{}
 	for _, height := range slices.Sorted(maps.Keys(c.blocks)) {
 		for _, entry := range c.blocks[height].Entries {
+			c.countCase(RuleLinkable)
 			if earlier, exists := keyHeights[entry.PublicKey]; exists {
 				c.reportViolation(RuleLinkable, "entry %s at height %d repeats a one-time key of height %d", entry.ID, height, earlier)
 			}
@@ -36,6 +37,7 @@ func (c *checker) checkUnlinkability() {
 			if len(payload) != ledger.MaxPayloadSize {
 				c.reportViolation(RuleLinkable, "the entry of %s at %+v has %d bytes, expected %d", r.Key, location, len(payload), ledger.MaxPayloadSize)
 			}
+			c.countCase(RuleDisclosed)
 			if prefix := r.Request.BodyPrefix; len(prefix) > 0 && bytes.Contains(payload, prefix) {
 				c.reportViolation(RuleDisclosed, "the entry at %+v contains plaintext of %s", location, r.Key)
 			}
@@ -59,6 +61,7 @@ func (c *checker) checkAllowances() map[memberRound]int {
 			}
 		}
 	}
+	c.CaseCounts[RuleAllowance] = len(c.blocks) + len(entryCounts)
 	return entryCounts
 }
 
@@ -86,6 +89,7 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 	for key := range isCompared {
 		c.WritingRoundCount += min(1, entryCounts[key])
 	}
+	c.CaseCounts[RuleTraffic] = len(isCompared)
 	c.IdleRoundCount = len(isCompared) - c.WritingRoundCount
 	for _, event := range samples {
 		for _, traffic := range event.Health.Traffic {

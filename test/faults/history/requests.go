@@ -33,6 +33,20 @@ type request struct {
 
 func (r *request) isSealed() bool { return len(r.Request.Recipients) > 0 }
 
+// findSavedStatus returns the first status with the state saved, or nil.
+func (r *request) findSavedStatus() *client.EntryStatus {
+	for _, event := range r.observations {
+		if event.Status.State == client.StateSaved {
+			return event.Status
+		}
+	}
+	return nil
+}
+
+func (c *checker) hasDecoys() bool {
+	return len(c.tips[len(c.tips)-1].Configuration.Members) >= minDecoyRosterSize
+}
+
 func (c *checker) loadRequests() {
 	for _, event := range c.events[KindRequest] {
 		r := &request{Event: event, acknowledgedTime: math.MaxInt64, savedTime: math.MaxInt64}
@@ -45,8 +59,12 @@ func (c *checker) loadRequests() {
 		case r == nil:
 			c.reportViolation(RuleIncomplete, "key %s has no request event", event.Key)
 		case event.Status != nil:
+			if event.Kind == KindResponse && len(r.observations) > 0 {
+				c.countCase(RuleIdempotency)
+			}
 			r.observations, r.batch = append(r.observations, event), cmp.Or(r.batch, event.Stream)
 			c.checkIdentity(r, event.Status.ID, event.Status.EntryIDs)
+		case r.Request.IsInInvalidBatch: // The refusal is correct.
 		case event.StatusCode == http.StatusConflict:
 			c.reportViolation(RuleIdempotency, "an unchanged repetition of %s was refused: %s", r.Key, event.Error)
 		case event.StatusCode/100 == 4 && event.StatusCode != http.StatusTooManyRequests:
@@ -87,9 +105,9 @@ func (c *checker) checkRequests() {
 	if !areAllIDsKnown {
 		return
 	}
-	hasDecoys := len(c.tips[len(c.tips)-1].Configuration.Members) >= minDecoyRosterSize
+	c.CaseCounts[RuleForeign] = len(c.idPositions)
 	for _, location := range slices.SortedFunc(maps.Values(unclaimed), comparePositions) {
-		if hasDecoys && len(c.blocks[location.height].Entries[location.index].Payload) == ledger.MaxPayloadSize {
+		if c.hasDecoys() && len(c.blocks[location.height].Entries[location.index].Payload) == ledger.MaxPayloadSize {
 			c.DecoyCount++
 		} else {
 			c.reportViolation(RuleForeign, "no recorded client submitted the entry at %+v", location)
@@ -121,6 +139,9 @@ func (c *checker) locateRequest(r *request) {
 func (c *checker) checkObservations(r *request) {
 	var known, saved *Event // the latest observations in such a state
 	for _, event := range r.observations {
+		if saved != nil && !c.mayRegress(saved, event) {
+			c.countCase(RuleRetracted)
+		}
 		switch status := event.Status; {
 		case status.State == client.StateUnknown:
 			if known != nil && known.EndTime <= event.StartTime && !c.hasLoss(KindOutboxLoss, r.Node, known.StartTime, event.EndTime) {
@@ -135,7 +156,10 @@ func (c *checker) checkObservations(r *request) {
 		}
 		known, r.acknowledgedTime = event, min(r.acknowledgedTime, event.EndTime)
 	}
-	if known != nil && !r.isSaved && (saved != nil || !c.hasLoss(KindOutboxLoss, r.Node, known.StartTime, math.MaxInt64)) {
+	if known == nil {
+		return
+	}
+	if c.countCase(RuleLost); !r.isSaved && (saved != nil || !c.hasLoss(KindOutboxLoss, r.Node, known.StartTime, math.MaxInt64)) {
 		c.reportViolation(RuleLost, "acknowledged request %s with ID %s is not in the ledger", r.Key, r.id)
 	}
 }
@@ -143,8 +167,9 @@ func (c *checker) checkObservations(r *request) {
 // checkSavedPosition accepts the position of any one entry of a sealed record,
 // since the API does not specify which, but always the same one.
 func (c *checker) checkSavedPosition(r *request, status *client.EntryStatus) {
+	c.countCase(RuleMisreported)
 	reported := position{status.Height, status.Index}
-	first := r.observations[slices.IndexFunc(r.observations, func(e *Event) bool { return e.Status.State == client.StateSaved })].Status
+	first := r.findSavedStatus()
 	if !r.isSaved || reported != (position{first.Height, first.Index}) ||
 		!slices.ContainsFunc(r.entryIDs, func(id ledger.Hash) bool { return c.idPositions[id] == reported }) ||
 		c.blocks[status.Height].Round != status.Round {
@@ -169,7 +194,7 @@ func (c *checker) checkOrder() {
 			if earlier.savedTime > r.StartTime {
 				c.OrderedPairs++
 			}
-			if earlier.last.height >= r.first.height {
+			if c.countCase(RuleMisordered); earlier.last.height >= r.first.height {
 				c.reportViolation(RuleMisordered, "%s at %+v is not in a later block than %s at %+v", r.Key, r.first, earlier.Key, earlier.last)
 			}
 		}

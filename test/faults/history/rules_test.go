@@ -2,6 +2,8 @@ package history
 
 import (
 	"fmt"
+	"math"
+	"net/http"
 	"testing"
 
 	"meridian.example/meridian/client"
@@ -102,4 +104,69 @@ func TestConcurrentRequestsAreOrderedOnlyWithinBatch(t *testing.T) {
 	s.requireVerdict(t, "")
 	first.Stream, second.Stream = 1, 1
 	s.requireVerdict(t, RuleMisordered)
+}
+
+// addBatch makes an unrepeated batch of request a and a request with payload.
+func addBatch(payload string, isInvalid bool) func(*scenario) {
+	return func(s *scenario) {
+		s.events = slices.DeleteFunc(s.events, func(event Event) bool { return event.Key == payload || event.Kind == KindResponse && event.Key == "a" })
+		first := s.findEvent(KindRequest, 0)
+		first.Stream, first.Request.IsInInvalidBatch = 1, isInvalid
+		s.addEvent(Event{Kind: KindRequest, Node: author, Stream: 1, Key: payload, Request: &Request{BodyHash: HashBody([]byte(payload)), IsInInvalidBatch: isInvalid}})
+		s.addEvent(Event{Kind: KindFinal, Node: author})
+	}
+}
+
+// addRetry reports that request b, which was sent in round 1, was saved in round 2.
+func addRetry(collisionCount int) func(*scenario) {
+	return func(s *scenario) {
+		s.addHealth(client.Health{Round: 1, IsWritable: true})
+		s.addEvent(Event{Kind: KindStatus, Node: author, Key: "b", Status: &client.EntryStatus{
+			ID: getID("b"), State: client.StateSaved, Height: 2, Round: 2, Attempts: 2, Collisions: collisionCount,
+		}})
+	}
+}
+
+func addChange(voidRoundCount uint64) func(*scenario) {
+	return func(s *scenario) {
+		change := s.chain.AppendChange(&ledger.Change{Parameters: new(s.chain.Genesis.Configuration.Parameters)})
+		s.chain.Tip.Round += voidRoundCount
+		for _, block := range []*ledger.Block{change, s.chain.AppendBlock()} {
+			s.addEvent(Event{Kind: KindBlock, Node: author, Block: convertBlock(block)})
+		}
+		s.addEvent(Event{Kind: KindCheckpoint, Node: author, Checkpoint: s.chain.GetCheckpoint(s.chain.Tip.Height)})
+		s.events = append(s.events, Event{Kind: KindNoFault, EndTime: math.MaxInt64})
+	}
+}
+
+func TestCheckBatchesCollisionsAndChanges(t *testing.T) {
+	for name, test := range map[string]struct {
+		evaluated, expected Rule
+		mutate              func(*scenario)
+	}{
+		"whole batch":         {RuleBatch, "", addBatch("b", false)},
+		"partial batch":       {RuleBatch, RuleBatch, addBatch("x", false)},
+		"saved invalid batch": {RuleBatch, RuleBatch, addBatch("b", true)},
+		"refused invalid batch": {RuleBatch, "", func(s *scenario) {
+			s.addEvent(Event{Kind: KindRequest, Node: author, Stream: 1, Key: "x", Request: &Request{IsInInvalidBatch: true}})
+			s.addEvent(Event{Kind: KindResponse, Node: author, Key: "x", StatusCode: http.StatusBadRequest})
+			s.addEvent(Event{Kind: KindFinal, Node: author})
+		}},
+		"reported collision":   {RuleCollision, "", addRetry(1)},
+		"unreported collision": {RuleCollision, RuleCollision, addRetry(0)},
+		"one void round":       {RuleChange, "", addChange(1)},
+		"two void rounds":      {RuleChange, RuleChange, addChange(2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(validBlocks)
+			if count, exists := Check(s.chain.Genesis, s.events).CaseCounts[test.evaluated]; !exists || count != 0 {
+				t.Fatalf("the report lists rule %s: %t, with %d cases, expected it with 0", test.evaluated, exists, count)
+			}
+			test.mutate(s)
+			s.requireVerdict(t, test.expected)
+			if count := Check(s.chain.Genesis, s.events).CaseCounts[test.evaluated]; count != 1 {
+				t.Fatalf("rule %s has %d cases, expected 1", test.evaluated, count)
+			}
+		})
+	}
 }

@@ -35,6 +35,11 @@ type Options struct {
 	// Rate is the number of entries per second of all of the layout's API members.
 	Rate float64
 	Seed uint64
+	// Backlogs, if not nil, delivers numbers of further requests that a member creates at once.
+	Backlogs <-chan int
+	// UnrepeatedBatchInterval, if not 0, is the number of a member's requests after which it also
+	// submits a batch that it does not repeat. Every second such batch is invalid.
+	UnrepeatedBatchInterval int
 	// ProgressTimeout is how long a member may make no progress after the load.
 	ProgressTimeout time.Duration
 	// OutageKind, if set, is recorded whenever an API does not answer. It declares

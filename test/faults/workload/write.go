@@ -26,6 +26,8 @@ const (
 	rankOffset = 4
 	// Each poll also checks savedSampleSize saved requests again.
 	savedSampleSize = 2
+	// maxArrivalInterval keeps the interval finite at a rate of 0.
+	maxArrivalInterval = 24 * time.Hour
 )
 
 type request struct {
@@ -66,29 +68,55 @@ func (d *driver) generateRequests(ctx context.Context, loadEnd <-chan struct{}) 
 	}
 	rate := d.Rate / entriesPerRequest / totalWeight / float64(d.member.Index+rankOffset)
 	random, runID := rand.New(rand.NewPCG(d.Seed, uint64(d.member.Index))), history.GetTime()
-	for arrival := time.Now(); ; {
-		arrival = arrival.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
-		select {
-		case <-ctx.Done():
-			return
-		case <-loadEnd:
-			return
-		case <-time.After(time.Until(arrival)):
+	requestCount := 0
+	drawRequests := func(count int) (requests []*request) {
+		for range count {
+			requests = append(requests, d.drawRequest(random, fmt.Sprintf("%s/%x/%d", d.name, runID, requestCount)))
+			requestCount++
 		}
-		r := &request{key: fmt.Sprintf("%s/%x/%d", d.name, runID, len(d.requests))}
-		r.OrderingKey, r.BodySize = fmt.Sprint(random.IntN(orderingKeyCount)), ledger.MaxPayloadSize
-		if random.Float64() < sealedShare {
-			r.BodySize = minRecordSize + random.IntN(maxRecordSize-minRecordSize)
-			r.BodyPrefix = r.deriveBody()[:minRecordSize]
-			for _, index := range random.Perm(memberCount)[:min(memberCount, 1+random.IntN(3))] {
-				r.Recipients = append(r.Recipients, d.getMemberName(index))
+		return requests
+	}
+	for arrival, arrivalCount := time.Now(), 1; ; arrivalCount++ {
+		arrival = arrival.Add(time.Duration(min(random.ExpFloat64()/rate, maxArrivalInterval.Seconds()) * float64(time.Second)))
+		for hasArrived := false; !hasArrived; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-loadEnd:
+				if len(d.Backlogs) == 0 {
+					return
+				}
+			case count := <-d.Backlogs:
+				d.addRequests(drawRequests(count)...)
+			case <-time.After(time.Until(arrival)):
+				hasArrived = true
 			}
 		}
-		r.BodyHash = history.HashBody(r.deriveBody())
-		d.mutex.Lock()
-		d.requests = append(d.requests, r)
-		d.mutex.Unlock()
+		d.addRequests(drawRequests(1)...)
+		if interval := d.UnrepeatedBatchInterval; interval > 0 && arrivalCount%interval == 0 {
+			d.submitUnrepeatedBatch(ctx, drawRequests(unrepeatedBatchSize), arrivalCount/interval%2 == 1)
+		}
 	}
+}
+
+func (d *driver) drawRequest(random *rand.Rand, key string) *request {
+	r, memberCount := &request{key: key}, d.Layout.Shape.MemberCount
+	r.OrderingKey, r.BodySize = fmt.Sprint(random.IntN(orderingKeyCount)), ledger.MaxPayloadSize
+	if random.Float64() < sealedShare {
+		r.BodySize = minRecordSize + random.IntN(maxRecordSize-minRecordSize)
+		r.BodyPrefix = r.deriveBody()[:minRecordSize]
+		for _, index := range random.Perm(memberCount)[:min(memberCount, 1+random.IntN(3))] {
+			r.Recipients = append(r.Recipients, d.getMemberName(index))
+		}
+	}
+	r.BodyHash = history.HashBody(r.deriveBody())
+	return r
+}
+
+func (d *driver) addRequests(requests ...*request) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.requests = append(d.requests, requests...)
 }
 
 // sendRequests submits the unacknowledged requests of the sender's ordering keys,
@@ -128,14 +156,14 @@ func (d *driver) submitRequest(ctx context.Context, r *request) error {
 	return err
 }
 
-func (d *driver) submitBatch(ctx context.Context, requests []*request) error {
+func (d *driver) submitBatch(ctx context.Context, requests []*request, extraItems ...client.Submission) error {
 	var submissions []client.Submission
 	for _, r := range requests {
 		d.recordRequest(r)
 		submissions = append(submissions, r.buildSubmission())
 	}
 	statuses, startTime, err := callAPI(ctx, d, func(ctx context.Context) ([]client.EntryStatus, error) {
-		return d.member.Client.SubmitBatch(ctx, submissions)
+		return d.member.Client.SubmitBatch(ctx, slices.Concat(submissions, extraItems))
 	})
 	d.recordResponses(history.Event{StartTime: startTime, Stream: startTime}, requests, statuses, err)
 	return err

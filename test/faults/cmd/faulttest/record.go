@@ -24,6 +24,8 @@ func newRecordCommand() *cobra.Command {
 	duration := flags.Duration("duration", time.Minute, "duration of the load")
 	changeReplica := flags.String("change-replica", "", "replica on this machine that receives a configuration change after half of --duration")
 	flags.Float64Var(&options.Rate, "rate", 40, "entries per second of all machines together")
+	backlogSize := flags.Int("backlog", 0, "further requests that the only member submits at once at the start")
+	flags.IntVar(&options.UnrepeatedBatchInterval, "batch-interval", 50, "requests of a member between two batches that it does not repeat; 0 for none")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the load")
 	flags.DurationVar(&options.ProgressTimeout, "progress-timeout", 2*time.Minute, "longest time without progress after the load")
 	flags.StringVar((*string)(&options.OutageKind), "outage", "", "what an API outage may mean: ledger_loss (power loss) or outbox_loss (empty or old disk)")
@@ -31,9 +33,15 @@ func newRecordCommand() *cobra.Command {
 		if !slices.Contains([]history.Kind{"", history.KindLedgerLoss, history.KindOutboxLoss}, options.OutageKind) {
 			return fmt.Errorf("--outage is %q, expected ledger_loss or outbox_loss", options.OutageKind)
 		}
-		if err := devnet.CheckRange("--rate", options.Rate, 0.01, 10_000); err != nil {
+		if err := errors.Join(devnet.CheckRange("--rate", options.Rate, 0, 10_000), devnet.CheckRange("--backlog", *backlogSize, 0, 10_000)); err != nil {
 			return err
 		}
+		if *backlogSize > 0 && len(names) != 1 {
+			return fmt.Errorf("--backlog is given with %d nodes, expected 1", len(names))
+		}
+		backlogs := make(chan int, 1)
+		backlogs <- *backlogSize
+		options.Backlogs = backlogs
 		replica, err := findServer(layout, *changeReplica)
 		if err != nil && (*changeReplica != "" || len(names) == 0) {
 			return fmt.Errorf("expected nodes or a valid --change-replica: %w", err)

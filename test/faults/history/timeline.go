@@ -1,0 +1,176 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"time"
+)
+
+// timeline is one member's part in the chain.
+type timeline struct {
+	*checker
+	node string
+	// ownRequests are in order of first transmission.
+	ownRequests []*request
+	// samples are the tips with a health, and clockSamples those of a writable member.
+	samples, clockSamples []*Event
+	// steps has one element per block, in ascending order.
+	steps []step
+}
+
+// step describes one block as one member's client saw it.
+type step struct {
+	height uint64
+	round  int
+	// isAccepted reports that the member took part in the block. Otherwise it missed it.
+	isAccepted bool
+	// entryCount counts the member's entries in the block, and backlogSize those
+	// that were acknowledged before its round and are in no earlier block.
+	entryCount, backlogSize int
+	// deliveryRound is the round in which the member first served the block.
+	deliveryRound int
+}
+
+func (c *checker) checkTimelines(entryCounts map[memberRound]int) {
+	for _, t := range c.listTimelines(entryCounts) {
+		recoveries := t.listRecoveries()
+		t.checkPacedRelease(recoveries)
+		t.checkFullSpeedRelease(recoveries)
+		t.checkCollisions()
+	}
+}
+
+// listTimelines returns a timeline for each member with requests and health samples.
+func (c *checker) listTimelines(entryCounts map[memberRound]int) (timelines []*timeline) {
+	byNode := map[string]*timeline{}
+	for _, r := range c.requests {
+		byNode[r.Node] = cmp.Or(byNode[r.Node], &timeline{checker: c, node: r.Node})
+		byNode[r.Node].ownRequests = append(byNode[r.Node].ownRequests, r)
+	}
+	for _, event := range c.listHealthSamples() {
+		if t := byNode[event.Node]; t != nil {
+			if t.samples = append(t.samples, event); event.Health.IsWritable {
+				t.clockSamples = append(t.clockSamples, event)
+			}
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(byNode)) {
+		if t := byNode[node]; len(t.clockSamples) > 0 && len(c.blocks) > 0 {
+			t.loadSteps(entryCounts)
+			t.loadBacklogSizes()
+			timelines = append(timelines, t)
+		}
+	}
+	return timelines
+}
+
+// listAcceptedRounds presumes the acceptance of submissions that the member
+// counted while no recorder was reading its traffic.
+func (t *timeline) listAcceptedRounds() map[uint64]bool {
+	isAccepted, sentRoundCount := map[uint64]bool{}, uint64(0)
+	for _, event := range t.samples {
+		health := event.Health
+		if health.SentRoundCount < sentRoundCount {
+			sentRoundCount = 0 // The member has restarted.
+		}
+		for offset := range int(health.SentRoundCount - sentRoundCount) {
+			if offset >= len(health.Traffic) {
+				isAccepted[health.Round-uint64(offset)] = true
+			}
+		}
+		for _, traffic := range health.Traffic {
+			isAccepted[traffic.Round] = isAccepted[traffic.Round] || traffic.IsAccepted
+		}
+		sentRoundCount = health.SentRoundCount
+	}
+	return isAccepted
+}
+
+func (t *timeline) loadSteps(entryCounts map[memberRound]int) {
+	isAccepted, deliveryRounds := t.listAcceptedRounds(), map[uint64]int{}
+	for _, event := range slices.Backward(t.events[KindBlock]) {
+		if event.Node == t.node {
+			deliveryRounds[event.Block.Height] = t.getRound(event.EndTime)
+		}
+	}
+	for _, height := range slices.Sorted(maps.Keys(t.blocks)) {
+		round := t.blocks[height].Round
+		entryCount := entryCounts[memberRound{t.node, round}]
+		t.steps = append(t.steps, step{
+			height: height, round: int(round), isAccepted: isAccepted[round] || entryCount > 0,
+			entryCount: entryCount, deliveryRound: cmp.Or(deliveryRounds[height], math.MaxInt),
+		})
+	}
+}
+
+func (t *timeline) loadBacklogSizes() {
+	for _, r := range t.ownRequests {
+		first := t.findStepAfter(t.getQueuedRound(r))
+		for _, round := range t.listEntryRounds(r) {
+			for index := first; index < t.findStepAfter(round); index++ {
+				t.steps[index].backlogSize++
+			}
+		}
+	}
+}
+
+// getRound converts a time of the member's recorder to the member's round. It uses
+// the next health sample, so the recorder's clock need not agree with ledger time.
+func (t *timeline) getRound(unixNanoseconds int64) int {
+	index := sort.Search(len(t.clockSamples)-1, func(index int) bool { return t.clockSamples[index].StartTime >= unixNanoseconds })
+	sample := t.clockSamples[index]
+	configuration := t.getConfiguration(sample.Tip.Height + 1)
+	return int(sample.Health.Round + configuration.RoundAt(time.Unix(0, unixNanoseconds)) - configuration.RoundAt(time.Unix(0, sample.StartTime)))
+}
+
+// findStepAfter returns the index of the first step after round, or len(t.steps).
+func (t *timeline) findStepAfter(round int) int {
+	return sort.Search(len(t.steps), func(index int) bool { return t.steps[index].round > round })
+}
+
+// isReturn reports whether the member took part in a step after it missed the previous one.
+func (t *timeline) isReturn(index int) bool {
+	return index > 0 && t.steps[index].isAccepted && !t.steps[index-1].isAccepted
+}
+
+// getQueuedRound returns the round from which the outbox certainly held r until it
+// was saved, or math.MaxInt.
+func (t *timeline) getQueuedRound(r *request) int {
+	if r.acknowledgedTime == math.MaxInt64 || t.hasLoss(KindOutboxLoss, t.node, r.StartTime, r.savedTime) {
+		return math.MaxInt
+	}
+	return t.getRound(r.acknowledgedTime)
+}
+
+// listEntryRounds returns the round of each entry of r, or math.MaxInt if it is not saved.
+func (t *timeline) listEntryRounds(r *request) []int {
+	rounds := slices.Repeat([]int{math.MaxInt}, len(r.entryIDs))
+	for index, location := range r.positions {
+		rounds[index] = int(t.blocks[location.height].Round)
+	}
+	return rounds
+}
+
+// isUninterrupted reports whether each round from firstRound to lastRound has a block
+// in which the member took part.
+func (t *timeline) isUninterrupted(firstRound, lastRound int) bool {
+	first, end := t.findStepAfter(firstRound-1), t.findStepAfter(lastRound)
+	return first < end && end-first == lastRound-firstRound+1 && !slices.ContainsFunc(t.steps[first:end], func(s step) bool { return !s.isAccepted })
+}
+
+// checkCollisions requires that each retry is reported as a collision, unless a void
+// or missed round can have caused it.
+func (t *timeline) checkCollisions() {
+	for _, r := range t.ownRequests {
+		status := r.findSavedStatus()
+		if status == nil || len(r.entryIDs) != 1 || status.Attempts < 2 || !t.isUninterrupted(t.getRound(r.StartTime), int(status.Round)) {
+			continue
+		}
+		if t.countCase(RuleCollision); status.Collisions != status.Attempts-1 {
+			t.reportViolation(RuleCollision, "%s has %d attempts in accepted rounds and %d collisions", r.Key, status.Attempts, status.Collisions)
+		}
+	}
+}
