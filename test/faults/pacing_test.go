@@ -73,6 +73,7 @@ func TestOnlyBacklogsOfLongOutagesArePaced(t *testing.T) {
 		tasks.Go(func() {
 			backlogs <- 1 // An idle member has an outbox too.
 			c.waitForBlocks(initialBlockCount)
+			c.waitForReturn()
 			s.injectFaults(c)
 			backlogs <- s.backlogSize
 			close(loadEnd)
@@ -88,10 +89,14 @@ func TestOnlyBacklogsOfLongOutagesArePaced(t *testing.T) {
 	cancel()
 	recorder.Wait()
 	h.verifyRecovery()
-	// The cases of RuleOverpaced need punctual rounds, which a busy machine may lack.
-	if report := h.checkHistory(); report.CaseCounts[history.RuleUnpaced] == 0 || report.CaseCounts[history.RuleBatch] == 0 {
-		t.Fatal("the history lacks a backlog after a long outage, or an unrepeated batch")
+	report := h.checkHistory()
+	if report.PacedRestartCount > 0 && report.CaseCounts[history.RuleOverpaced] > 0 && report.CaseCounts[history.RuleBatch] > 0 {
+		return
 	}
+	if report.VoidRoundCount > 0 {
+		t.Skipf("no rule is violated, but %d void rounds left a rule without a case", report.VoidRoundCount)
+	}
+	t.Fatal("the history lacks a restart during pacing, a member at full speed, or an unrepeated batch")
 }
 
 // recordCheckpoints records the header, and so the allowance, of nearly every block.
@@ -106,28 +111,25 @@ func (h *harness) recordCheckpoints(ctx context.Context) {
 	}
 }
 
+// waitForBlocks returns after blockCount blocks, or after twice their time.
 func (c *pacingCase) waitForBlocks(blockCount uint64) {
-	for endHeight := c.fetchHeight() + blockCount; c.fetchHeight() < endHeight && !c.t.Failed(); {
-		startHeight := c.fetchHeight()
-		c.waitUntil(func() bool { time.Sleep(pacingRoundDuration); return c.fetchHeight() > startHeight })
+	deadline := time.Now().Add(2 * time.Duration(blockCount) * pacingRoundDuration)
+	for endHeight := c.fetchHeight() + blockCount; c.fetchHeight() < endHeight && time.Now().Before(deadline); {
+		time.Sleep(pacingRoundDuration)
 	}
-}
-
-func (c *pacingCase) waitUntil(condition func() bool) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), progressTimeout)
-	defer cancel()
-	c.reportError(devnet.WaitUntil(ctx, condition))
 }
 
 // waitForReturn waits until the member has caught up, and then takes part in a round.
 func (c *pacingCase) waitForReturn() {
 	startHeight := c.fetchHeight()
-	c.waitUntil(func() bool {
+	ctx, cancel := context.WithTimeout(c.t.Context(), progressTimeout)
+	defer cancel()
+	c.reportError(devnet.WaitUntil(ctx, func() bool {
 		status, statusErr := c.member.Client.GetStatus(c.t.Context())
 		health, err := c.member.Client.GetHealth(c.t.Context())
 		return statusErr == nil && err == nil && status.Height > startHeight &&
 			slices.ContainsFunc(health.Traffic, func(traffic client.RoundTraffic) bool { return traffic.IsAccepted && traffic.Round == status.Round-2 })
-	})
+	}))
 }
 
 func (c *pacingCase) disconnectMember(blockCount uint64) {

@@ -80,7 +80,9 @@ func (t *timeline) listRecoveries() (recoveries []recovery) {
 		}
 	}
 	addLoss := func(startRound, round int) {
-		recoveries = append(recoveries, newRecovery(startRound, round, 0, t.findReturn(round)-t.findStepAfter(startRound)+blockCountTolerance))
+		if end := t.findReturn(round); end < len(t.steps) {
+			recoveries = append(recoveries, newRecovery(startRound, t.steps[end].round, 0, end-t.findStepAfter(startRound)+blockCountTolerance))
+		}
 	}
 	for _, round := range t.listEventRounds(KindLedgerLoss) {
 		round = t.getStartRound(round)
@@ -193,41 +195,33 @@ func (t *timeline) listArrivalRounds(r recovery) (rounds []int) {
 	return rounds
 }
 
-// computeReleaseRates returns, for each step, the highest rate in entries per round
-// that any of recoveries permits.
+// computeReleaseRates returns, for each step, the highest rate in entries per round that
+// any of recoveries permits, or 0 if none of them requires pacing.
 func (t *timeline) computeReleaseRates(recoveries []recovery) []float64 {
-	rates := make([]float64, len(t.steps))
-	for _, r := range recoveries {
-		if !r.permitsPacing(r.returnRound) {
-			continue
-		}
-		arrivalRounds := t.listArrivalRounds(r)
-		for index, s := range t.steps {
-			if r.permitsPacing(s.round) {
-				arrivalCount, _ := slices.BinarySearch(arrivalRounds, s.round+1)
-				rate := releaseRateFactor*float64(arrivalCount)/float64(s.round-r.maxStartRound) + smallBacklogFactor/float64(max(1, s.backlogSize))
-				rates[index] = max(rates[index], rate)
+	rates, arrivalRounds := make([]float64, len(t.steps)), map[recovery][]int{}
+	for index, s := range t.steps {
+		startRound, endRound := math.MinInt, s.round
+		for _, r := range recoveries {
+			if r.requiresPacing(s.round) {
+				startRound, endRound = max(startRound, r.maxStartRound), max(endRound, r.minEndRound)
 			}
 		}
-	}
-	// A backlog must not remain for the end of the pacing, which would release it at once.
-	for index, s := range t.steps {
-		if endRound := findPacingEnd(recoveries, s.round); endRound > s.round {
-			rates[index] = max(rates[index], float64(s.backlogSize)/float64(endRound-s.round))
+		for _, r := range recoveries {
+			if endRound == s.round || !r.permitsPacing(s.round) {
+				continue
+			}
+			if arrivalRounds[r] == nil {
+				arrivalRounds[r] = t.listArrivalRounds(r)
+			}
+			arrivalCount, _ := slices.BinarySearch(arrivalRounds[r], s.round+1)
+			rates[index] = max(rates[index],
+				releaseRateFactor*float64(arrivalCount)/float64(s.round-min(startRound, r.maxStartRound)),
+				smallBacklogFactor/float64(max(1, s.backlogSize)),
+				float64(s.backlogSize)/float64(endRound-s.round), // Nothing may remain for the end of the pacing.
+			)
 		}
 	}
 	return rates
-}
-
-// findPacingEnd returns the first round, from round on, in which pacing may have ended.
-func findPacingEnd(recoveries []recovery, round int) int {
-	endRound := round
-	for _, r := range recoveries {
-		if r.requiresPacing(round) {
-			endRound = max(endRound, r.minEndRound)
-		}
-	}
-	return endRound
 }
 
 // isImprobable applies the Chernoff bound to count events of a Poisson process with mean.
@@ -244,7 +238,7 @@ func (t *timeline) checkPacedRelease(recoveries []recovery) {
 	var paced []step
 	var means []float64 // of the entry counts of paced
 	for index, s := range t.steps {
-		if findPacingEnd(recoveries, s.round) == s.round {
+		if rates[index] == 0 {
 			paced, means = nil, nil
 			continue
 		}
@@ -271,11 +265,21 @@ func (t *timeline) checkPacedRelease(recoveries []recovery) {
 // isBurstDetectable reports whether, between t.steps[first] and the next missed block,
 // the member has a backlog whose release at full speed would be improbable.
 func (t *timeline) isBurstDetectable(first int, rates []float64) bool {
-	for index := first; index < min(len(t.steps), first+maxWindowLength) && t.steps[index].isAccepted; index++ {
-		s := t.steps[index]
-		roundCount := s.backlogSize / t.getConfiguration(s.height).Parameters.WriteCount
-		if rates[index] > 0 && isImprobable(roundCount*t.getConfiguration(s.height).Parameters.WriteCount, rates[index]*float64(roundCount+1)) {
-			return true
+	end := first
+	for end < len(t.steps) && t.steps[end].isAccepted && rates[end] > 0 {
+		end++
+	}
+	for start := first; start < end; start++ {
+		savedCount, burstSize, mean := 0, 0, rates[start]
+		for offset, s := range t.steps[start:min(end, start+maxWindowLength)] {
+			// A void round or a late block limits a member to one write.
+			if previous := t.steps[start+offset-1]; offset > 0 && (previous.round+1 != s.round || s.deliveryRound > s.round+1) {
+				break
+			}
+			burstSize = min(burstSize+t.getConfiguration(s.height).Parameters.WriteCount, savedCount+s.backlogSize)
+			if savedCount, mean = savedCount+s.entryCount, mean+rates[start+offset]; isImprobable(burstSize, mean) {
+				return true
+			}
 		}
 	}
 	return false

@@ -69,7 +69,8 @@ func (m pacingModel) checkHistory(genesis *ledger.Genesis) *Report {
 		}})
 		count := 0
 		if isAccepted {
-			count = min(len(queue), configuration.Parameters.WriteCount)
+			// The entries of the previous round are not ready yet.
+			count = min(max(0, len(queue)-modelArrivalRate), configuration.Parameters.WriteCount)
 		}
 		if returnRound <= round && round < returnRound+m.pacedCount {
 			rate := releaseRateFactor * modelArrivalRate
@@ -95,9 +96,7 @@ func (m pacingModel) checkHistory(genesis *ledger.Genesis) *Report {
 	c.blocks = blocks
 	c.loadConfigurations()
 	if m.hasDecoys {
-		large := *configuration
-		large.Members = slices.Repeat(large.Members[:1], minDecoyRosterSize)
-		c.tips[0].Configuration = &large
+		c.tips = append(c.tips, ledger.Tip{Height: uint64(len(blocks)) + 1, Configuration: &ledger.Configuration{Members: make([]ledger.Member, minDecoyRosterSize)}})
 	}
 	for height, block := range blocks {
 		c.admissions[height] = ledger.Admission{Allowance: uint8(configuration.Parameters.WriteCount), Probability: fullProbability}
@@ -159,7 +158,7 @@ func TestPacingCaseCounts(t *testing.T) {
 		{}:                                 {0, 0, 0},
 		{missedCount: 20}:                  {0, 0, 1},
 		{missedCount: 50, pacedCount: 150}: {1, 0, 0},
-		{missedCount: 50, pacedCount: 150, restart: KindFault}: {2, 1, 0},
+		{missedCount: 50, pacedCount: 150, restart: KindFault}: {1, 1, 0},
 	} {
 		report := model.checkHistory(genesis)
 		if actual := [3]int{report.CaseCounts[RuleUnpaced], report.PacedRestartCount, report.ShortOutageCount}; actual != expected {

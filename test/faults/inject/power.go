@@ -10,7 +10,7 @@ import (
 	"syscall"
 )
 
-// PowerLossVariable, if it is set, makes a node keep the copies that DropUnsyncedWrites needs.
+// PowerLossVariable with any value makes a node keep the copies that DropUnsyncedWrites needs.
 const PowerLossVariable = "FAULT_POWER_LOSS"
 
 // getCopyPath names the copy by the inode of path, so that it follows a renamed file.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/faults/history"
 )
 
@@ -14,7 +15,9 @@ const unrepeatedBatchSize = 3
 func (d *driver) submitUnrepeatedBatch(ctx context.Context, requests []*request, isInvalid bool) {
 	batch := history.GetTime()
 	for _, r := range requests {
-		r.Recipients, r.BodyPrefix = nil, nil // Without a response, only a plain entry can be found in the ledger.
+		// Without a response, only a plain entry can be found in the ledger.
+		r.Request = history.Request{BodySize: ledger.MaxPayloadSize}
+		r.BodyHash = history.HashBody(r.deriveBody())
 		// A key of its own, since the senders do not order other requests after these.
 		r.OrderingKey, r.IsInInvalidBatch, r.isRecorded = r.key, isInvalid, true
 		d.recordEvent(history.Event{Kind: history.KindRequest, Stream: batch, Key: r.key, Request: &r.Request})
