@@ -21,12 +21,14 @@ import (
 	"meridian.example/meridian/test/faults/workload"
 )
 
-var hasEmptyDiskCase = flag.Bool("empty-disk", false, "begin the pacing test after 600 blocks, and empty one member's disk")
+var (
+	hasEmptyDiskCase    = flag.Bool("empty-disk", false, "begin the pacing test after 600 blocks, and empty one member's disk")
+	pacingRoundDuration = flag.Duration("pacing-round", 125*time.Millisecond, "round duration of the pacing test")
+)
 
 const (
-	pacingRoundDuration = 125 * time.Millisecond
-	// pacingEntryRate is about one entry per member and round.
-	pacingEntryRate                             = 64
+	// entriesPerRound is about one for each member.
+	entriesPerRound                             = 8
 	shortOutageBlockCount, longOutageBlockCount = 18, 45
 	establishedLedgerBlockCount                 = 610
 	pacedBacklogSize, unpacedBacklogSize        = 70, 200
@@ -40,19 +42,19 @@ type pacingCase struct {
 
 func TestOnlyBacklogsOfLongOutagesArePaced(t *testing.T) {
 	type schedule struct {
-		entryRate float64
+		entriesPerRound float64
 		// backlogSize requests wait in the application until the faults have ended.
 		backlogSize  int
 		injectFaults func(*pacingCase)
 	}
 	schedules := []schedule{
-		{pacingEntryRate, 0, func(c *pacingCase) { c.disconnectMember(longOutageBlockCount); c.losePower(true) }},
-		{pacingEntryRate, 0, func(c *pacingCase) { c.disconnectMember(longOutageBlockCount); c.killMember(0) }},
-		{pacingEntryRate, 0, func(c *pacingCase) { c.disconnectMember(longOutageBlockCount) }},
+		{entriesPerRound, 0, func(c *pacingCase) { c.disconnectMember(longOutageBlockCount); c.losePower(true) }},
+		{entriesPerRound, 0, func(c *pacingCase) { c.disconnectMember(longOutageBlockCount); c.killMember(0) }},
+		{entriesPerRound, 0, func(c *pacingCase) { c.disconnectMember(longOutageBlockCount) }},
 		{0, pacedBacklogSize, func(c *pacingCase) { c.disconnectMember(longOutageBlockCount); c.losePower(false) }},
 		{0, pacedBacklogSize, func(c *pacingCase) { c.killMember(longOutageBlockCount) }},
-		{pacingEntryRate, unpacedBacklogSize, func(c *pacingCase) { c.disconnectMember(shortOutageBlockCount) }},
-		{pacingEntryRate, unpacedBacklogSize, func(c *pacingCase) { c.waitForBlocks(longOutageBlockCount); c.losePower(true) }},
+		{entriesPerRound, unpacedBacklogSize, func(c *pacingCase) { c.disconnectMember(shortOutageBlockCount) }},
+		{entriesPerRound, unpacedBacklogSize, func(c *pacingCase) { c.waitForBlocks(longOutageBlockCount); c.losePower(true) }},
 	}
 	initialBlockCount := uint64(3)
 	if *hasEmptyDiskCase {
@@ -61,7 +63,7 @@ func TestOnlyBacklogsOfLongOutagesArePaced(t *testing.T) {
 	}
 	shape := devnet.DefaultShape()
 	shape.MemberCount, shape.SwarmMemberCount = len(schedules), len(schedules)+3
-	shape.Parameters = shape.Parameters.WithRoundDuration(pacingRoundDuration)
+	shape.Parameters = shape.Parameters.WithRoundDuration(*pacingRoundDuration)
 	h := startHarness(t, testutil.BuildExecutable(t, injectionEdits...), createClusterDirectory(t, "pacing"), shape, *firstSeed, inject.PowerLossVariable+"=1")
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -80,7 +82,7 @@ func TestOnlyBacklogsOfLongOutagesArePaced(t *testing.T) {
 		})
 		tasks.Go(func() {
 			h.reportError(workload.Run(t.Context(), workload.Options{
-				Layout: h.cluster.Layout, Members: []*devnet.Member{c.member}, History: h.history, Rate: s.entryRate, Seed: *firstSeed,
+				Layout: h.cluster.Layout, Members: []*devnet.Member{c.member}, History: h.history, Rate: s.entriesPerRound / pacingRoundDuration.Seconds(), Seed: *firstSeed,
 				ProgressTimeout: progressTimeout, Backlogs: backlogs, UnrepeatedBatchInterval: 20,
 			}, loadEnd))
 		})
@@ -101,7 +103,7 @@ func TestOnlyBacklogsOfLongOutagesArePaced(t *testing.T) {
 
 // recordCheckpoints records the header, and so the allowance, of nearly every block.
 func (h *harness) recordCheckpoints(ctx context.Context) {
-	for height := uint64(0); devnet.SleepUntil(ctx, time.Now().Add(pacingRoundDuration/2)) == nil; {
+	for height := uint64(0); devnet.SleepUntil(ctx, time.Now().Add(*pacingRoundDuration/2)) == nil; {
 		for _, member := range h.cluster.Members {
 			if checkpoint, err := member.Client.GetCheckpoint(ctx); err == nil && checkpoint.Header.Height > height {
 				height = checkpoint.Header.Height
@@ -113,9 +115,9 @@ func (h *harness) recordCheckpoints(ctx context.Context) {
 
 // waitForBlocks returns after blockCount blocks, or after twice their time.
 func (c *pacingCase) waitForBlocks(blockCount uint64) {
-	deadline := time.Now().Add(2 * time.Duration(blockCount) * pacingRoundDuration)
+	deadline := time.Now().Add(2 * time.Duration(blockCount) * *pacingRoundDuration)
 	for endHeight := c.fetchHeight() + blockCount; c.fetchHeight() < endHeight && time.Now().Before(deadline); {
-		time.Sleep(pacingRoundDuration)
+		time.Sleep(*pacingRoundDuration)
 	}
 }
 

@@ -229,7 +229,9 @@ func (d *driver) pollMember(ctx context.Context, random *rand.Rand) error {
 	}
 	switch random.IntN(8) {
 	case 0:
-		return d.submitRequest(ctx, sample)
+		if d.Rate > 0 { // A repetition can sync the outbox, which an idle application does not.
+			return d.submitRequest(ctx, sample)
+		}
 	case 1:
 		return d.readReceipt(ctx, sample, "")
 	case 2:
