@@ -20,7 +20,15 @@ func (secureSource) Uint64() uint64 {
 	return binary.LittleEndian.Uint64(value[:])
 }
 
+// newFlushRandom returns a cryptographic generator for one goroutine. Before Linux 6.11,
+// crypto/rand makes a system call in which the Go scheduler can interrupt a flush.
+func newFlushRandom() *rand.Rand {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	return rand.New(rand.NewChaCha8(seed))
+}
+
 // drawDuration returns a uniform duration in [0, limit).
-func drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(secureRandom.Int64N(int64(limit)))
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit)))
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,7 @@ type ShapedHost struct {
 	dialCount    atomic.Int32
 	dialPauseEnd atomic.Int64
 	replyDelay   atomic.Int64
+	flushRandom  *rand.Rand
 
 	pendingMutex sync.Mutex
 	// pending lists the connections whose writer starts at the next Flush.
@@ -40,7 +42,7 @@ type ShapedHost struct {
 }
 
 // NewShapedHost returns a ShapedHost without connections.
-func NewShapedHost() *ShapedHost { return &ShapedHost{Host: NewHost()} }
+func NewShapedHost() *ShapedHost { return &ShapedHost{Host: NewHost(), flushRandom: newFlushRandom()} }
 
 // Dial implements node.Host.
 func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
@@ -52,7 +54,7 @@ func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Con
 	h.dialCount.Add(1)
 	h.startConnection(c, handler, func() error {
 		defer h.dialCount.Add(-1)
-		time.Sleep(dialLead + drawDuration(dialRange))
+		time.Sleep(dialLead + drawDuration(secureRandom, dialRange))
 		return h.connect(c, endpoint)
 	})
 	return c
@@ -80,7 +82,7 @@ func (h *ShapedHost) addPending(c *connection) {
 
 // Flush encrypts the queued frames of periodic connections and then writes them in
 // random order: the first at the monotonic time sendTime, and the others at random
-// times up to about endTime. It never waits for a peer.
+// times up to about endTime. It never waits for a peer. Calls must not overlap.
 func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
 	h.pendingMutex.Lock()
 	connections := h.pending
@@ -94,7 +96,7 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
 			defer c.resumeWriter()
 		}
 	}
-	secureRandom.Shuffle(len(sockets), func(i, j int) { sockets[i], sockets[j] = sockets[j], sockets[i] })
+	h.flushRandom.Shuffle(len(sockets), func(i, j int) { sockets[i], sockets[j] = sockets[j], sockets[i] })
 	for index, s := range sockets {
 		s.restoreReceiveOptions()
 		s.polling.expectReply(h.Now() + h.getReplyDelay())
@@ -103,7 +105,7 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
 		// After a late write the next gap is random too.
 		sendTime = max(sendTime+minWriteGap, h.Now())
 		remainingCount := time.Duration(max(1, len(sockets)-1-index))
-		sendTime += drawDuration(max(minWriteGapRange, (endTime-sendTime)/remainingCount))
+		sendTime += drawDuration(h.flushRandom, max(minWriteGapRange, (endTime-sendTime)/remainingCount))
 	}
 }
 

@@ -2,21 +2,32 @@ package transport
 
 import (
 	"bytes"
+	"crypto/rand"
+	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/node"
 )
 
-func TestShapedHostSendsOnlyInFlush(t *testing.T) {
-	listener, host, bodies := startServer(t, newEchoAcceptor()), NewShapedHost(), make(chan []byte, 1)
-	defer host.Close()
+// dialShaped returns an established periodic connection, its host, and channels for its
+// bodies and the cause of its close.
+func dialShaped(t *testing.T, listener *Listener) (host *ShapedHost, c *connection, bodies chan []byte, closed chan error) {
+	host, bodies = NewShapedHost(), make(chan []byte, 1)
+	t.Cleanup(host.Close)
 	handler := newHandler(func(_ node.Kind, body []byte) error {
 		bodies <- body
 		return nil
 	})
-	c := host.Dial(node.Endpoint{Address: listener.Address(), LocalKey: clientKey, IsPeriodic: true}, handler).(*connection)
+	c = host.Dial(node.Endpoint{Address: listener.Address(), LocalKey: clientKey, IsPeriodic: true}, handler).(*connection)
 	waitUntil(t, func() bool { return host.dialCount.Load() == 0 })
+	return host, c, bodies, handler.closed
+}
+
+func TestShapedHostSendsOnlyInFlush(t *testing.T) {
+	listener := startServer(t, newEchoAcceptor())
+	host, c, bodies, closed := dialShaped(t, listener)
 	isIdle := func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -41,7 +52,38 @@ func TestShapedHostSendsOnlyInFlush(t *testing.T) {
 		}
 	}
 	listener.Close()
-	if receiveValue(t, handler.closed) == nil {
+	if receiveValue(t, closed) == nil {
 		t.Fatal("the cause of the close is nil")
+	}
+}
+
+type countingReader struct {
+	source    io.Reader
+	byteCount atomic.Int64
+}
+
+func (r *countingReader) Read(buffer []byte) (int, error) {
+	r.byteCount.Add(int64(len(buffer)))
+	return r.source.Read(buffer)
+}
+
+func TestFlushDoesNotReadSystemRandomness(t *testing.T) {
+	reader := &countingReader{source: rand.Reader}
+	rand.Reader = reader
+	t.Cleanup(func() { rand.Reader = reader.source })
+	NewShapedHost().Close()
+	if count := reader.byteCount.Load(); count != 32 {
+		t.Errorf("NewShapedHost read %d bytes from crypto/rand, expected a seed of 32", count)
+	}
+	host, c, bodies, _ := dialShaped(t, startServer(t, newEchoAcceptor()))
+	// The server's handshake can overlap the first flush.
+	for range 2 {
+		reader.byteCount.Store(0)
+		c.Send(node.Frame{Body: []byte("echo")})
+		host.Flush(0, 0)
+		receiveValue(t, bodies)
+	}
+	if count := reader.byteCount.Load(); count != 0 {
+		t.Errorf("Flush read %d bytes from crypto/rand, expected 0", count)
 	}
 }
