@@ -50,10 +50,13 @@ func expandFixedInput(k kernel) []byte {
 		pairs:       make([]byte, cellCount*pairSize),
 		hashes:      make([]byte, cellCount*blockSize),
 		cells:       make([]byte, cellCount*CellSize),
-		controls:    zeroControls[:cellCount],
-		corrections: &zeroCorrections,
+		controls:    []byte{0x01, 0x10, 0x11},
+		corrections: new(correctionTable),
 	}
-	fillRandom(cipher.NewCTR(newCipher(zeroCounter[:]), zeroCounter[:]), e.pairs)
+	stream := cipher.NewCTR(newCipher(zeroCounter[:]), zeroCounter[:])
+	for _, input := range [][]byte{e.pairs, e.hashes, e.cells, e.corrections[0][1][:], e.corrections[1][1][:], e.counter[:blockSize-1]} {
+		fillRandom(stream, input)
+	}
 	k.expand(e)
 	return slices.Concat(e.hashes, e.cells)
 }
