@@ -44,3 +44,5 @@ The outbox determines the disk's latency and free space, so each of these could 
 
 Two options were rejected without being built. An unbounded queue ends in an exit for lack of memory. Back pressure on catch-up makes its requests
 follow the disk. The cost of the choice is that a disk slower than bulk catch-up makes the member download blocks twice.
+
+On the saturated machine, a day of catch-up took 59.7 and 58.6 s with 33 MB of memory. The original code, run between those two, took 55.4 s with 31 MB.
