@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,15 +85,17 @@ func (o Options) getMemberName(index int) string {
 // restoreRequests also restores the statuses: repeating an acknowledged request
 // instead of polling it would conceal that the node has lost it.
 func (d *driver) restoreRequests() {
-	requestsByKey := map[string]*request{}
+	requestsByKey, isUnrepeated := map[string]*request{}, map[string]bool{}
 	for _, event := range d.PreviousEvents {
 		if event.Kind == history.KindRequest && event.Node == d.name {
 			r := &request{Request: *event.Request, key: event.Key, isRecorded: true}
 			d.requests, requestsByKey[r.key] = append(d.requests, r), r
+			isUnrepeated[r.key] = event.Stream != 0
 		} else if r := requestsByKey[event.Key]; r != nil && event.Status != nil {
 			r.status = *event.Status
 		}
 	}
+	d.requests = slices.DeleteFunc(d.requests, func(r *request) bool { return isUnrepeated[r.key] && r.status.State == "" })
 }
 
 func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error {

@@ -15,6 +15,7 @@ func TestResumedRunRepeatsOnlyUnacknowledgedRequests(t *testing.T) {
 		{Kind: history.KindResponse, Node: d.name, Key: "acknowledged", Error: "timeout"},
 		{Kind: history.KindRequest, Node: d.name, Key: "failed", Request: &history.Request{}},
 		{Kind: history.KindResponse, Node: d.name, Key: "failed", Error: "timeout"},
+		{Kind: history.KindRequest, Node: d.name, Key: "unrepeated", Stream: 1, Request: &history.Request{}},
 		{Kind: history.KindRequest, Node: "member-1", Key: "foreign", Request: &history.Request{}},
 	}
 	d.restoreRequests()
