@@ -7,6 +7,7 @@ A model that had written no product code listed the promises of the initial desi
 recording ended before six members had drained their queues. A [second run](#the-second-run) after the fixes drained completely, without a violation.
 A [review of those fixes](#review-of-the-fixes) found two leaks and a regressing height that neither run shows.
 A [third run](#the-third-run) after their fixes had no violation either, but its review found that one leak remains after a power loss.
+The checker has since gained [rules for pacing](#rules-for-pacing), batches, collisions and configuration changes.
 
 ## The run
 
@@ -183,3 +184,55 @@ The same model reviewed those two commits, and found no fault in b47d0ce. It fou
 
 The outbox now syncs a changed recovery interval, which closes that leak. `Advance` waits for that fsync, during and just after an outage only.
 A day of catch-up with that fsync took 38 s, in one run.
+
+## Rules for pacing
+
+Every review above found a pacing bug that its recorded run had missed. A fourth model, which had written no product code, wrote the rules
+`unpaced` and `overpaced` from docs/outbox.md and docs/table.md. It read the pacer afterwards, to plant bugs, and took one term from it that the page lacked:
+the rate is at least the backlog divided by the remaining paced rounds.
+
+- A block counts as missed if the member reported no acceptance for its round. A crash loses the last reports, so outages of 25 to 34 blocks are not judged.
+- `unpaced` applies the Chernoff bound at 10⁻⁹ to every window of up to 32 blocks. The paced rate is 1.5 times the arrival rate and the allowance is 8, so
+  it needs a backlog of about 50 entries after 45 missed blocks, and cannot judge the busiest members or a few entries.
+- `overpaced` exempts everything that the docs permit: the drain after a pause, a stall followed by missed blocks, an old outbox, a full block and late blocks.
+
+| Planted bug, on real processes with 500 ms rounds | Violations |
+| --- | --- |
+| None, three runs | 0 |
+| No pacing | 1 of `unpaced` |
+| Four times the release rate | 1 of `unpaced` |
+| A restart forgets the paced interval | 3 of `unpaced` |
+| Stored blocks count as attended after a power loss drops the outbox's unsynced state, as before bfac8c3 | 1 of `unpaced`, in each of two runs |
+| No pacing after an empty disk | 4 of `unpaced` |
+| Pacing from 10 missed blocks | 2 of `overpaced` |
+| Lost blocks count as missed, as in the first run | 6 of `overpaced` |
+
+| Existing workload | Cases of `unpaced`; of `overpaced` | Violations of either |
+| --- | --- | --- |
+| The first run's history | 2; 430 | **28 of `overpaced`**, the bug that was then read from queue lengths |
+| The second run's | 0; 129 | 0 |
+| The third run's | 0; 93 | 0 |
+| Seeds 101 and 102, 120 faults each, 13,026 entries | 0; 70 | 0 |
+
+The three histories were checked with an earlier revision of the rules and a substitute genesis, since theirs were not kept. So the second and third runs could not have shown a missing pacer.
+
+What went wrong on the way:
+
+- **The workload concealed the power loss bug.** It repeats saved requests, and a repetition syncs the outbox. An idle member now repeats none.
+- **Void rounds concealed a missing pacer, while the report claimed 19 cases.** On a saturated machine half of the 125 ms rounds were void, and a member then
+  declares one write. A case now needs consecutive blocks that arrive in time, and the test is skipped if it has none. With 53 void rounds, the fourfold rate still passed.
+- A recorder that started at height 80 declared a possible ledger loss, which exempted its members for 240 rounds and hid the first run's bug. A loss now counts from the start of the member's process.
+- A resumed recorder submitted the valid items of refused batches, which caused 83 false violations of `batch`.
+
+### Promises that the runs above did not check
+
+| Promise | Now |
+| --- | --- |
+| A backlog is paced after 30 missed blocks, across kills and power losses, and after an empty disk | `unpaced` |
+| It is sent at full speed after fewer | `overpaced` |
+| P2: the author learns of a collision | `collision`; the three histories have 22, 34 and 15 cases, and no violation |
+| A batch is queued whole or not at all | `batch`, with batches that are refused or submitted only once. A crash rarely hits one |
+| A configuration change voids at most one round | `change`; the third run's 3 void rounds would violate it |
+| Pacing after a stall and 4 missed blocks; equal shares in a drain; the delay of a few entries; the decoy rate | No rule requires them. Unit tests and [simulations](count-leak.md) only |
+| P3 on the wire, P5, P6, partial tables, altered records | Honest clients cannot observe them; the tests in the first table |
+| Key rotation, revocation, server changes, retention, API access and limits | No rule; `test/operations` and the tests of `internal/api` |
