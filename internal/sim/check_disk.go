@@ -27,16 +27,32 @@ func (c *voteChecker) checkShareRelease(p *process, height uint64) {
 }
 
 // readDurableDecision returns the synced decision of height on the disk of m, a
-// replica, or nil if there is none. It does not change the disk.
+// replica, or nil if there is none.
 func (m *machine) readDurableDecision(height uint64) *consensus.Decision {
+	if state := m.readDurableState(); state != nil && state.Height == height {
+		return state.Decision
+	}
+	return nil
+}
+
+// hasLostDisk reports whether the synced consensus state of m is absent, or dates from the
+// recovery of an empty disk. Any other state, however old, must not delay resumption.
+func (m *machine) hasLostDisk() bool {
+	state := m.readDurableState()
+	return state == nil || state.HasLostDisk
+}
+
+// readDurableState returns the synced consensus state of m, or nil if there is none.
+// It does not change the disk.
+func (m *machine) readDurableState() *consensus.State {
 	var state struct {
 		Version   int             `cbor:"0,keyasint"`
 		Consensus consensus.State `cbor:"1,keyasint"`
 		Block     *ledger.Block   `cbor:"2,keyasint,omitzero"`
 	}
 	data, err := store.ReadStateFile(m.disk.CloneSyncedFile(consensusPath), consensusPath)
-	if err != nil || codec.Unmarshal(data, &state) != nil || state.Consensus.Height != height {
+	if err != nil || codec.Unmarshal(data, &state) != nil {
 		return nil
 	}
-	return state.Consensus.Decision
+	return &state.Consensus
 }

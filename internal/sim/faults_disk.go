@@ -120,7 +120,7 @@ func (m *machine) replaceDisk(restored *backup, endTime time.Duration) bool {
 	m.disk, m.client.acknowledgedCount = restored.disk.Clone(), restored.acknowledgedCount
 	m.disk.SetCapacity(memfs.Unlimited)
 	m.disk.LosePower()
-	m.hasLostVotes = true
+	m.hasLostVotes = m.hasLostDisk()
 	return true
 }
 
@@ -171,6 +171,6 @@ func injectFlippedBit(m *machine, endTime time.Duration) bool {
 	}
 	path := m.disk.FlipRandomBit()
 	m.sim.logf("%s: flip a bit of %s", m.name, path)
-	m.hasLostVotes = m.hasLostVotes || path == consensusPath
+	m.hasLostVotes = m.hasLostVotes || path == consensusPath && m.hasLostDisk()
 	return path != ""
 }

@@ -58,8 +58,8 @@ type machine struct {
 	// restoreHeight is 0 unless the node may have lost synced data. It has made up
 	// for the loss once it is ready at that height with an intact store.
 	restoreHeight uint64
-	// hasLostVotes is true from when the simulation removes or damages a replica's
-	// consensus state, or starts it without one, until it votes or reports an intact disk.
+	// hasLostVotes is true from when the simulation gives a replica a disk that
+	// satisfies hasLostDisk until it votes or reports an intact disk.
 	hasLostVotes bool
 	// synced is the consensus state that a replica's messages have implied to be on
 	// its disk, since it last lost data.

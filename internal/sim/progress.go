@@ -55,8 +55,8 @@ func (s *simulation) stopMinority() (stopped []*machine) {
 }
 
 // checkResumption waits for a block of a round for which no member had submitted
-// when the faults ended. If there is none because a decision may be hidden, the faults
-// end only when the stopped machines start.
+// when the faults ended. If there is none because a decision may be hidden, it starts
+// one stopped machine and repeats the check.
 func (s *simulation) checkResumption(stopped []*machine) {
 	s.logf("END of the faults")
 	startTime, start := s.now, s.chain.getTip()
@@ -68,8 +68,8 @@ func (s *simulation) checkResumption(stopped []*machine) {
 	})
 	if err != nil && s.canHideDecision(stopped) {
 		s.countEvent(hiddenDecisionEvent)
-		s.startMachines(stopped)
-		s.checkResumption(nil)
+		s.startMachines(stopped[:1])
+		s.checkResumption(stopped[1:])
 		return
 	}
 	s.reportTimeout(PropertyResumption, err)

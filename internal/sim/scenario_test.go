@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/vfs"
 	"meridian.example/meridian/internal/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
@@ -114,6 +116,7 @@ func TestReadyReplicaHasMadeUpForItsLostDisk(t *testing.T) {
 			m.killProcess(s.now)
 			m.disk = memfs.New(1)
 			s.waitUntil(PropertyProgress, time.Millisecond, func() error { return m.findUnfinishedWork(0) })
+			testutil.RequireEqual(t, "hasLostDisk of a ready replica", m.hasLostDisk(), false)
 		}
 		testutil.RequireEqual(t, "replicas are ready without a candidate", s.now < endTime, true)
 		stopped := s.stopReplicas(1)
@@ -187,10 +190,44 @@ func TestQuorumWaitsForHiddenBlocks(t *testing.T) {
 		s.runUntil(9 * time.Second)
 		testutil.RequireEqual(t, "has new blocks", s.chain.getTip().Height > height, true)
 		for _, m := range s.stopReplicas(0) {
-			m.disk, m.synced, m.hasLostVotes = memfs.New(1), position{}, true
+			m.eraseDisk()
 			outdated = append(outdated, m)
 		}
 		s.startMachines(outdated)
 		return s.stopReplicas(1)
 	})
+}
+
+func TestReadableStatePermitsNoWait(t *testing.T) {
+	for name, injectFault := range map[string]func(*machine, time.Duration) bool{
+		"old disk": injectOldDisk,
+		"flipped bit": func(m *machine, endTime time.Duration) bool {
+			// The state file is the only file, and one of its two slots stays intact.
+			data := must.Get(vfs.ReadFile(m.disk, consensusPath))
+			m.disk = memfs.New(1)
+			must.Succeed(vfs.ReplaceFile(m.disk, consensusPath, data))
+			return injectFlippedBit(m, endTime)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulation) []*machine {
+				m := s.listByGroup(0, RoleReplica)[1]
+				m.backup = &backup{disk: m.disk.Clone()}
+				s.runUntil(3 * time.Second)
+				damaged, stopped := s.stopReplicas(1), s.stopReplicas(0)
+				testutil.RequireEqual(t, "is injected", injectFault(m, s.now), true)
+				for _, other := range damaged[1:] {
+					other.eraseDisk()
+				}
+				testutil.RequireEqual(t, "canHideDecision", s.canHideDecision(stopped), false)
+				s.startMachines(damaged)
+				return stopped
+			})
+		})
+	}
+}
+
+// eraseDisk empties the disk of a stopped replica, without the limit of permitDataLoss.
+func (m *machine) eraseDisk() {
+	m.disk, m.synced, m.hasLostVotes = memfs.New(1), position{}, true
 }

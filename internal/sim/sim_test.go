@@ -71,6 +71,10 @@ func runSeeds(t *testing.T, first Options, count int) *summary {
 		options := first
 		options.Seed += uint64(index)
 		result := Run(options)
+		if result.Coverage[hiddenDecisionEvent] > 0 {
+			// A replica that recovers too slowly from a lost disk also causes this wait.
+			t.Logf("seed %d: %s", options.Seed, hiddenDecisionEvent)
+		}
 		if total.addResult(result); result.Violation != nil {
 			t.Errorf("seed %d: %v", options.Seed, result.Violation)
 			total.isStopped.CompareAndSwap(false, result.Violation.Property == Property(*stopProperty))
