@@ -16,7 +16,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// harness plays the network half and the servers around one Writer.
+// harness plays the public half and the servers around one Writer.
 type harness struct {
 	t         testing.TB
 	chain     *ledgertest.Chain

@@ -1,7 +1,7 @@
 // Package writer is the private half of a member: it turns durable requests into
 // attempts, follows the chain to learn their outcome, and retries them.
 //
-// The network half never learns what the Writer holds. It reports public state
+// The public half never learns what the Writer holds. It reports public state
 // through [Writer.Advance], and at its send instant calls [Mailbox.Take], which
 // does the same work whether or not anything is written.
 //
@@ -43,14 +43,9 @@ type Options struct {
 	MaxQueuedEntries int
 	// Pause is as in outbox.Options.
 	Pause func()
-	// DisableDecoys stops this member from contributing decoy entries. If every
-	// member sets it, a large ledger stores about 216,000 fewer entries a day and
-	// entry counts reveal more about outages (journal/count-leak.md). Set it only
-	// in measurements that must account for every entry of the ledger.
-	DisableDecoys bool
 }
 
-// View is the public state that the network half has verified.
+// View is the public state that the public half has verified.
 type View struct {
 	// Tip is verified by summaries, and may be ahead of the store.
 	Tip ledger.Tip
@@ -85,7 +80,7 @@ type Writer struct {
 	pacer     *pacing.Pacer
 	drain     admission.Drain
 	backlog   admission.Backlog
-	decoys    *decoyQueue // nil if disabled
+	decoys    *decoyQueue // nil only in tests
 	// releaseRounds has the round of each certified entry that pacer has yet to count.
 	releaseRounds []uint64
 
@@ -124,11 +119,9 @@ func Open(o Options) (*Writer, error) {
 		pacer:     pacing.NewPacer(generator, cursor.Pacing),
 		drain:     cursor.Drain,
 		backlog:   cursor.Backlog,
+		decoys:    &decoyQueue{source: pacing.NewDecoySource(generator)},
 		queue:     newQueue(),
 		unchecked: box.TakePending(),
-	}
-	if !o.DisableDecoys {
-		w.decoys = &decoyQueue{source: pacing.NewDecoySource(generator)}
 	}
 	if len(w.unchecked) > 0 {
 		if err := w.checkRetention(cursor.Height); err != nil {
