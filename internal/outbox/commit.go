@@ -250,7 +250,8 @@ func (o *Outbox) discardTail(size int64) {
 func (o *Outbox) FlushProgress() {
 	o.mutex.Lock()
 	canWrite := !o.isWriting && !o.isClosed && (o.hasUnloggedProgress() || o.hasUnloggedPresence())
-	isIdle := o.pendingCount == 0 && len(o.dirty) == 0
+	// A read-only log takes no progress, so only a rewrite can empty dirty.
+	isIdle := canWrite && o.pendingCount == 0 && (len(o.dirty) == 0 || o.isReadOnly)
 	o.isWriting = o.isWriting || canWrite
 	o.mutex.Unlock()
 	if !canWrite {
