@@ -22,6 +22,8 @@ const (
 	// Empty blocks within resumptionRounds of a pause release nothing, because members
 	// send no attempts until they have a recent block.
 	resumptionRounds = 6
+	// clientRetryRounds is how long after a member's start its clients are assumed to repeat failed requests.
+	clientRetryRounds = 30
 )
 
 // Drain is the pace at which all members release the entries that queued during a
@@ -112,4 +114,13 @@ func (b *Backlog) GetLimit(d Drain, queuedCount int, generator *rand.Rand) int {
 	}
 	heldCount := int(float64(b.EntryCount)*d.HeldRounds/b.InitialRounds + b.RoundingOffset)
 	return max(queuedCount-heldCount, 0)
+}
+
+// IncludeClientBacklog precedes GetLimit. If the member's process started during or after
+// the pause, in startRound, it extends b to the entries that clients post soon afterwards.
+func (b *Backlog) IncludeClientBacklog(d Drain, queuedCount int, startRound uint64) {
+	isRestarted := b.ResumeRound == d.ResumeRound && float64(startRound)+b.InitialRounds > float64(d.ResumeRound)
+	if d.HeldRounds > 0 && isRestarted && d.Round <= max(startRound, d.ResumeRound)+clientRetryRounds {
+		b.EntryCount = max(b.EntryCount, queuedCount)
+	}
 }

@@ -100,6 +100,12 @@ func TestDefaultDefenceHidesTenMinuteOutage(t *testing.T) {
 			}
 		})
 	}
+	t.Run("pause and restart", func(t *testing.T) {
+		t.Parallel()
+		if auc := e.measurePauseAUC(pauseAttack{pauseRounds: 600, cutRounds: 15, isRestart: true}, oracleBackground, defaultPauseDefence); auc > 0.6 {
+			t.Errorf("AUC = %.3f, expected at most 0.6", auc)
+		}
+	})
 	// The attackers must detect the suspect if either half of the defence is missing.
 	for _, partial := range []defence{noDefence, pacingDefence, decoyDefence} {
 		s := scenario{rate: 0.1, outage: longCut, background: steadyBackground, defence: partial}

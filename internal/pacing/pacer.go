@@ -129,6 +129,12 @@ func (p *Pacer) CountRelease(round uint64) {
 	}
 }
 
+// CountEarlierRelease is CountRelease for an entry that an earlier process has sent. It
+// does not raise the rate of a recovery, which may have begun too early for lack of state.
+func (p *Pacer) CountEarlierRelease(round uint64) {
+	p.state.Stall.countRelease(round)
+}
+
 // GetLimit returns the number of entries that may be sent in round, of the
 // queuedCount that are not certified; outside a recovery, all of them. The limit
 // is Poisson distributed, since a regular release would be a detectable pattern.

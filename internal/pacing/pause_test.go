@@ -17,6 +17,8 @@ type pauseAttack struct {
 	pauseRounds, cutRounds int
 	// isSpoiling replaces the pause with blocks that have no entry, which start no drain.
 	isSpoiling bool
+	// isRestart stops the suspect's process for the pause and the cut, as in outage.
+	isRestart bool
 }
 
 // pauseDefence selects the mechanisms that act in addition to defaultDefence.
@@ -80,17 +82,25 @@ func (s *queueSet) saveEntries(generator *rand.Rand, capacity int) (savedCount, 
 	return savedCount, queuedCount
 }
 
-// simulateCounts returns the entries per round with a writer of the given rate that misses
-// cutRounds blocks.
-func (a pauseAttack) simulateCounts(generator *rand.Rand, otherArrivals []int, rate float64, cutRounds int, d pauseDefence) []int {
+// simulateCounts returns the entries per round with a writer of the given rate as the suspect.
+func (a pauseAttack) simulateCounts(generator *rand.Rand, otherArrivals []int, rate float64, d pauseDefence) []int {
 	var drain admission.Drain
 	parameters, pacer, suspect := ledger.DefaultParameters(), NewPacer(generator, State{}), new(simulatedQueue)
 	set := queueSet{queues: []*simulatedQueue{suspect}, byRank: map[int]*simulatedQueue{}}
 	header := ledger.Header{Admission: ledger.Admission{Allowance: writeCount, Probability: ledger.ProbabilityOne}}
 	counts, resumeIndex := slices.Clone(otherArrivals), roundsBeforeOutage+a.pauseRounds
+	arrivals, returnIndex := make([]int, len(counts)), resumeIndex+a.cutRounds
+	if a.isRestart {
+		returnIndex-- // The first missed block is the one that ends the pause.
+	}
 	for index := range counts {
 		header.Round++
-		suspect.queuedCount += drawPoisson(generator, rate)
+		arrivalIndex, isDown := index, a.isRestart && index >= roundsBeforeOutage && index < returnIndex
+		if isDown {
+			arrivalIndex = returnIndex + generator.IntN(clientRetryRounds)
+		}
+		arrivals[arrivalIndex] += drawPoisson(generator, rate)
+		suspect.queuedCount += arrivals[index]
 		isStalled := index >= roundsBeforeOutage && index < resumeIndex
 		// Without a backlog, the entries of other members need no queue.
 		for ; counts[index] > 0 && (isStalled || len(set.queues) > 1); counts[index]-- {
@@ -101,17 +111,23 @@ func (a pauseAttack) simulateCounts(generator *rand.Rand, otherArrivals []int, r
 		}
 		acceptedRounds, previousCount := []uint64{header.Round}, suspect.queuedCount
 		if !isStalled {
+			if a.isRestart && index >= returnIndex {
+				suspect.backlog.IncludeClientBacklog(drain, suspect.queuedCount, uint64(returnIndex))
+			}
 			for _, q := range set.queues {
 				q.offeredCount = q.backlog.GetLimit(drain, q.queuedCount, generator)
 			}
 			suspect.offeredCount = min(suspect.offeredCount, pacer.GetLimit(header.Round, suspect.queuedCount))
-			if index >= resumeIndex && index < resumeIndex+cutRounds {
+			if index >= resumeIndex && index < returnIndex {
 				suspect.offeredCount, acceptedRounds = 0, nil
 			}
 			savedCount, queuedCount := set.saveEntries(generator, parameters.RoundCapacity)
 			if counts[index] += savedCount; queuedCount == suspect.queuedCount {
 				set.queues = set.queues[:1]
 			}
+		}
+		if isDown {
+			suspect.backlog, acceptedRounds = admission.Backlog{}, nil
 		}
 		header.Height, header.EntryCount = header.Height+1, uint32(counts[index])
 		if d.hasDrain {
@@ -132,6 +148,7 @@ func (a pauseAttack) simulateCounts(generator *rand.Rand, otherArrivals []int, r
 func (e *experiment) measurePauseAUC(a pauseAttack, b background, d pauseDefence) float64 {
 	const rate = 0.1
 	o := outage{roundCount: a.pauseRounds + a.cutRounds, pauseRounds: a.pauseRounds}
+	online := pauseAttack{pauseRounds: a.pauseRounds, isSpoiling: a.isSpoiling}
 	simulateTrials := func(seed uint64, decoys *decoyTrace) []trial {
 		generator, trials := newGenerator(seed), make([]trial, e.trialCount)
 		for index := range trials {
@@ -142,7 +159,7 @@ func (e *experiment) measurePauseAUC(a pauseAttack, b background, d pauseDefence
 			for round, count := range b.simulateCounts(generator, len(others)) {
 				others[round] += count
 			}
-			trials[index] = trial{idle: a.simulateCounts(generator, others, rate, 0, d), writing: a.simulateCounts(generator, others, rate, a.cutRounds, d)}
+			trials[index] = trial{idle: online.simulateCounts(generator, others, rate, d), writing: a.simulateCounts(generator, others, rate, d)}
 		}
 		return trials
 	}
@@ -156,16 +173,23 @@ func TestReportPauseAndCut(t *testing.T) {
 		t.Skip("set -leak-trials to print the report")
 	}
 	e := newExperiment(*reportTrialCount, *reportBaseSeed)
-	for _, a := range []pauseAttack{{pauseRounds: 60}, {pauseRounds: 600}, {pauseRounds: 60, isSpoiling: true}, {pauseRounds: 600, isSpoiling: true}} {
+	for _, a := range []pauseAttack{
+		{pauseRounds: 60},
+		{pauseRounds: 600},
+		{pauseRounds: 60, isSpoiling: true},
+		{pauseRounds: 600, isSpoiling: true},
+		{pauseRounds: 60, isRestart: true},
+		{pauseRounds: 600, isRestart: true},
+	} {
 		for _, d := range allPauseDefences {
-			if a.isSpoiling && d.hasDrain && d != defaultPauseDefence {
+			if (a.isSpoiling || a.isRestart) && d.hasDrain && d != defaultPauseDefence {
 				continue // Only the detection of stalls has an effect.
 			}
-			row := fmt.Sprintf("| %d s, spoiled = %t | %s", a.pauseRounds, a.isSpoiling, d.name)
+			row := fmt.Sprintf("| %d s, spoiled = %t, restart = %t | %s", a.pauseRounds, a.isSpoiling, a.isRestart, d.name)
 			t.Run(row, func(t *testing.T) {
 				t.Parallel()
-				for _, cutRounds := range []int{3, 8, 15, 29, 60} {
-					attack := pauseAttack{a.pauseRounds, cutRounds, a.isSpoiling}
+				for _, cutRounds := range []int{0, 3, 8, 15, 29, 60} {
+					attack := pauseAttack{a.pauseRounds, cutRounds, a.isSpoiling, a.isRestart}
 					row += fmt.Sprintf(" | %.2f", max(e.measurePauseAUC(attack, oracleBackground, d), e.measurePauseAUC(attack, steadyBackground, d)))
 				}
 				t.Log(row + " |")

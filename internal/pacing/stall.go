@@ -40,10 +40,11 @@ func (s *Stall) countRelease(round uint64) {
 
 // ObserveQueue turns a long stall into an outage if the member misses blocks before its
 // backlog is saved. It follows ObserveChain and the calls of CountRelease for the same block.
+// An empty queue ends no stall while the member is absent, since its clients may hold the backlog.
 func (p *Pacer) ObserveQueue(queuedCount int) {
 	s := &p.state.Stall
 	switch {
-	case queuedCount == 0 || p.state.PresentRound == 0:
+	case queuedCount == 0 && p.state.MissedCount == 0 || p.state.PresentRound == 0:
 		*s = Stall{StartRound: p.state.Round}
 	case s.isLongAt(p.state.Round) && s.MissedRounds >= MinOutageBlocks:
 		p.state.extendRecovery(s.StartRound, s.ReleasedCount, p.state.Round-s.StartRound)

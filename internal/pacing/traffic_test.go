@@ -12,6 +12,7 @@ const (
 	roundsAfterOutage  = 2100
 	writeCount         = 8
 	meanEntryRate      = 4.6
+	clientRetryRounds  = 10
 )
 
 func newGenerator(seed uint64) *rand.Rand {
@@ -118,7 +119,6 @@ type limitFunction func(pacer *Pacer, round uint64, queuedCount int) int
 // simulateSuspect returns the suspect's entries per round, and the rounds from
 // the end of the outage until every entry created during it is sent.
 func simulateSuspect(generator *rand.Rand, rate float64, o outage, getLimit limitFunction) (counts []int, drainRounds int) {
-	const clientRetryRounds = 10
 	endIndex := roundsBeforeOutage + o.roundCount
 	arrivals := make([]int, o.countObservedRounds())
 	counts = make([]int, len(arrivals))

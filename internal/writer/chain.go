@@ -124,6 +124,7 @@ func (w *Writer) queueUncheckedRequests() error {
 			}
 			if isFound {
 				w.outbox.SetLocation(id, location)
+				w.addRelease(release{round: location.Round})
 			} else {
 				absent.EntryIDs = append(absent.EntryIDs, id)
 			}
@@ -143,10 +144,7 @@ func (w *Writer) markCertifiedEntries(summary *ledger.Summary) {
 			w.queue.removeEntry(certified)
 			w.outbox.SetLocation(id, store.Location{Height: header.Height, Round: header.Round, Index: index})
 			w.unstoredHeights = append(w.unstoredHeights, header.Height)
-			// The pacer counts the blocks of an earlier process as missed. Their entries would raise its rate.
-			if certified.isAttempted {
-				w.releaseRounds = append(w.releaseRounds, header.Round)
-			}
+			w.addRelease(release{round: header.Round, isAttempted: certified.isAttempted})
 		}
 	}
 }

@@ -18,12 +18,22 @@ func (h *harness) openClone() *Writer {
 	return clone.writer
 }
 
+// restartOn returns the writer of a process that starts on disk and has seen the current view.
+func (h *harness) restartOn(disk *memfs.FS) *Writer {
+	clone := *h
+	clone.disk, clone.view.AcceptedRounds = disk, nil
+	h.requireSuccess(clone.openWriter())
+	clone.advanceWriter()
+	return clone.writer
+}
+
 func TestRestartDuringAPauseKeepsTheDrainState(t *testing.T) {
 	h := newHarness(t)
 	for index := range byte(2 * admission.HistoryLength) {
 		h.sendRound()
 		h.certifyRound(ledger.Entry{Payload: []byte{index}})
 		testutil.RequireEqual(t, "drain after a restart", h.openClone().drain, h.writer.drain)
+		testutil.RequireEqual(t, "drain after the loss of the outbox", h.restartOn(memfs.New(1)).drain, h.writer.drain)
 	}
 }
 
@@ -42,5 +52,6 @@ func TestRestartDuringADrainKeepsItsPace(t *testing.T) {
 		testutil.RequireEqual(t, "entries are held", getLimit(restarted) < queuedCount, index >= 10 && index <= 130)
 		testutil.RequireEqual(t, "speed after a restart", restarted.drain.GetSpeed(), h.writer.drain.GetSpeed())
 		testutil.RequireEqual(t, "entries released by a restart", getLimit(restarted)-getLimit(h.writer), 0)
+		testutil.RequireEqual(t, "drain after the loss of the outbox", h.restartOn(memfs.New(1)).drain, h.writer.drain)
 	}
 }

@@ -1,6 +1,9 @@
 package writer
 
 import (
+	"cmp"
+	"slices"
+
 	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/ledger"
 )
@@ -8,6 +11,20 @@ import (
 // maxHeaderCount bounds the blocks that one call of updatePacing reads. A member that has
 // missed more is paced for its own outage.
 const maxHeaderCount = 2048
+
+// release is a certified entry of this member. It proves that the member took part in
+// round, also if a power loss has dropped that round's cursor.
+type release struct {
+	round       uint64
+	isAttempted bool // by this process
+}
+
+// addRelease ignores an earlier process's entry in a block that the pacer has passed.
+func (w *Writer) addRelease(added release) {
+	if added.isAttempted || added.round > w.pacer.GetState().Round {
+		w.releases = append(w.releases, added)
+	}
+}
 
 // updatePacing shows the drain and the pacer one block at a time, so that their state does
 // not depend on how many blocks arrive together. After an outage only the latest headers
@@ -17,6 +34,7 @@ func (w *Writer) updatePacing() {
 	if tip.Configuration == nil {
 		return // before the first Advance
 	}
+	slices.SortStableFunc(w.releases, func(a, b release) int { return cmp.Compare(a.round, b.round) })
 	if w.view.BarrierRound != 0 || w.pacer.GetState().MissedCount < pacing.MinOutageBlocks {
 		for height := max(w.drain.Height, tip.Height-min(tip.Height, maxHeaderCount)) + 1; height <= tip.Height; height++ {
 			if header := w.findHeader(height); header != nil {
@@ -29,14 +47,31 @@ func (w *Writer) updatePacing() {
 }
 
 func (w *Writer) advancePacer(height, round uint64) {
-	w.pacer.ObserveChain(height, round, w.view.AcceptedRounds, w.drain.GetSpeed())
-	for ; len(w.releaseRounds) > 0 && w.releaseRounds[0] <= round; w.releaseRounds = w.releaseRounds[1:] {
-		w.pacer.CountRelease(w.releaseRounds[0])
+	dueCount, presentRounds := 0, w.view.AcceptedRounds
+	for dueCount < len(w.releases) && w.releases[dueCount].round <= round {
+		dueCount++
 	}
-	// Without decoys, the missing backlog of a stall shows whether it is paced later or not.
-	if w.estimateRosterSize() >= pacing.MinDecoyRosterSize {
-		w.pacer.ObserveQueue(w.outbox.GetPendingCount() + len(w.releaseRounds))
+	if dueCount > 0 && w.releases[dueCount-1].round == round && !slices.Contains(presentRounds, round) {
+		presentRounds = append(slices.Clip(presentRounds), round)
 	}
+	w.pacer.ObserveChain(height, round, presentRounds, w.drain.GetSpeed())
+	for _, due := range w.releases[:dueCount] {
+		if due.isAttempted {
+			w.pacer.CountRelease(due.round)
+		} else if due.round == round {
+			w.pacer.CountEarlierRelease(round)
+		}
+	}
+	w.releases = w.releases[dueCount:]
+	if w.hasDecoyRoster() {
+		w.pacer.ObserveQueue(w.outbox.GetPendingCount() + len(w.releases))
+	}
+}
+
+// hasDecoyRoster reports whether the ledger has decoys. Without them, a backlog that is
+// missing after a stall shows whether it is paced later or not.
+func (w *Writer) hasDecoyRoster() bool {
+	return w.estimateRosterSize() >= pacing.MinDecoyRosterSize
 }
 
 // findHeader returns nil if the block at height is pruned or unreadable.

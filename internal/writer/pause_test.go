@@ -65,3 +65,50 @@ func TestDecoysQueueDuringPauses(t *testing.T) {
 		t.Errorf("decoy count is %d, expected 60 to 540", count)
 	}
 }
+
+func TestClientBacklogOfPauseIsPacedAfterMissedBlocks(t *testing.T) {
+	for missedBlockCount, isPaced := range map[int]bool{3: false, 4: true, 29: true} {
+		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+		h.runRounds(5)
+		h.view.NextRound, h.view.AcceptedRounds = h.view.NextRound+60, nil
+		for range missedBlockCount {
+			h.appendBlock(h.view.NextRound)
+			h.view.NextRound++
+		}
+		h.requireSuccess(h.openWriter())
+		h.advanceWriter()
+		h.runRounds(3)
+		h.submitUnorderedEntries(40)
+		roundCount := 0
+		for ; h.writer.GetQueuedCount() > 0; roundCount++ {
+			h.runRounds(1)
+		}
+		if isPaced && roundCount < 30 || !isPaced && roundCount > 5 || roundCount > 120 {
+			t.Errorf("after %d missed blocks the backlog drained in %d rounds, expected pacing = %t and at most 120", missedBlockCount, roundCount, isPaced)
+		}
+	}
+}
+
+func TestClientBacklogJoinsTheDrainAfterARestart(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+		otherEntries := ledgertest.NewEntries("other", 72, 16)
+		h.runRounds(10)
+		h.sendRound()
+		h.certifyRound(otherEntries[:36]...)
+		if h.view.NextRound += 60; isRestarted {
+			h.view.BarrierRound = h.chain.Tip.Round + 2
+			h.requireSuccess(h.openWriter())
+		}
+		h.certifyRound()
+		h.submitUnorderedEntries(40)
+		roundCount := 0
+		for ; h.writer.GetQueuedCount() > 0; roundCount++ {
+			sent := h.sendRound()
+			h.certifyRound(append(sent, otherEntries[len(sent):]...)...)
+		}
+		if isRestarted && roundCount < 55 || !isRestarted && roundCount > 5 || roundCount > 70 {
+			t.Errorf("with isRestarted = %t the backlog drained in %d rounds, expected 55 to 70 after a restart and otherwise 5", isRestarted, roundCount)
+		}
+	}
+}

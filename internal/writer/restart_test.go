@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/pacing"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/vfs/memfs"
 )
 
@@ -58,6 +59,13 @@ func TestPacingSurvivesARestartBeforeTheFirstRequest(t *testing.T) {
 	h.requireSuccess(h.openWriter())
 	h.advanceWriter()
 	h.certifyRound(h.sendRound()...)
+	h.runRounds(3)
+	for seed := range uint64(10) {
+		disk := h.disk.(*memfs.FS).Clone()
+		disk.SetSeed(seed)
+		disk.LosePower()
+		testutil.RequireEqual(t, "recovery after a power loss", h.restartOn(disk).pacer.GetState().Recovery, h.writer.pacer.GetState().Recovery)
+	}
 	h.requireSuccess(h.writer.Close())
 	h.requireSuccess(h.openWriter())
 	h.advanceWriter()
@@ -65,5 +73,36 @@ func TestPacingSurvivesARestartBeforeTheFirstRequest(t *testing.T) {
 	h.runRounds(15)
 	if queuedCount := h.writer.GetQueuedCount(); queuedCount < 60 {
 		t.Errorf("%d of 80 entries are queued after 15 rounds, expected at least 60", queuedCount)
+	}
+}
+
+// The member sends one batch for 50 rounds, without a submission that would sync its outbox.
+func TestLostOutboxWritesDoNotLengthenOutageOfABusyMember(t *testing.T) {
+	for _, losesBlocks := range []bool{false, true} {
+		for _, missedBlockCount := range []int{6, 60} {
+			disk := memfs.New(1)
+			h := newHarnessOn(t, disk, ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+			h.runRounds(5)
+			h.view.Admission.Allowance = 1
+			h.submitUnorderedEntries(130)
+			h.runRounds(50)
+			for range missedBlockCount {
+				h.chain.AppendBlock()
+			}
+			h.disk = disk.CloneSyncedFile("log")
+			if losesBlocks {
+				h.replaceStore(nil)
+			}
+			h.view.NextRound, h.view.AcceptedRounds, h.view.Admission.Allowance = h.chain.Tip.Round+1, nil, 8
+			h.isStorePaused = losesBlocks
+			h.requireSuccess(h.openWriter())
+			h.advanceWriter()
+			h.runRounds(10)
+			count, recovery := h.writer.outbox.GetPendingCount(), h.writer.pacer.GetState().Recovery
+			if isPaced := missedBlockCount >= pacing.MinOutageBlocks; isPaced && count < 50 || !isPaced && (count > 0 || recovery.EndRound > 0) {
+				t.Errorf("with losesBlocks = %t and %d missed blocks, %d of 80 entries are pending in the recovery %+v, expected pacing = %t",
+					losesBlocks, missedBlockCount, count, recovery, isPaced)
+			}
+		}
 	}
 }

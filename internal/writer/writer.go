@@ -81,8 +81,8 @@ type Writer struct {
 	drain     admission.Drain
 	backlog   admission.Backlog
 	decoys    *decoyQueue // nil only in tests
-	// releaseRounds has the round of each certified entry that pacer has yet to count.
-	releaseRounds []uint64
+	// releases has the certified entries that pacer has yet to count.
+	releases []release
 
 	// unchecked holds durable requests that are not yet looked up in the chain.
 	unchecked []outbox.Pending

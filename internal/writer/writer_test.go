@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
@@ -257,6 +258,7 @@ func TestLoweredAllowanceDoesNotStopDecoys(t *testing.T) {
 }
 
 func TestOnlyLargeLedgerHasDecoys(t *testing.T) {
+	var blockCallCounts []int
 	for _, memberCount := range []int{12, pacing.MinDecoyRosterSize} {
 		disk := memfs.New(1)
 		h := newHarnessOn(t, disk, ledgertest.Options{MemberCount: memberCount})
@@ -266,9 +268,17 @@ func TestOnlyLargeLedgerHasDecoys(t *testing.T) {
 			t.Errorf("%d members: unexpected decoys %v", memberCount, decoys)
 		}
 		if usage := disk.GetUsage(); usage.CallCount != callCount || usage.OpenFileCount != 0 {
-			t.Errorf("%d members: an idle writer used the disk: %+v", memberCount, usage)
+			t.Errorf("%d members: an idle writer used the disk before its first block: %+v", memberCount, usage)
 		}
+		h.certifyRound(decoys...)
+		h.runRounds(5)
+		blockCallCounts = append(blockCallCounts, disk.GetUsage().CallCount-callCount)
+		callCount = disk.GetUsage().CallCount
+		h.runRounds(5)
+		testutil.RequireEqual(t, "disk calls for two copies of 5 cursors", disk.GetUsage().CallCount-callCount, 10)
+		testutil.RequireEqual(t, "open files", disk.GetUsage().OpenFileCount, 1)
 	}
+	testutil.RequireEqual(t, "disk calls with decoys", blockCallCounts[1], blockCallCounts[0])
 }
 
 func TestSeedDerivation(t *testing.T) {
