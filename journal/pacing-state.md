@@ -69,8 +69,47 @@ One goroutine stored blocks and ran the writer. A blocked outbox call stopped th
 443 recorded events against 391 in `TestBlockedOutboxDiskDoesNotChangeTraffic`. Removing the fsync would have left the
 reads and writes. Blocks are now stored and scanned by a loop that only signals the writer's loop, and that starts before the outbox is open.
 
+## Review
+
+A model that had written none of this code reviewed it at 20a652e. It found no lost or duplicated entry, no data race and no traffic that
+depends on the outbox. A new test fails each disk call of an idle outbox's rewrite and append in turn, and then cuts the power.
+It found three faults in the pacing, reproduced each in a test, and wrote the fixes, which nobody else has reviewed.
+
+| Finding | Before | Fix |
+| --- | --- | --- |
+| **A short power loss was paced like a long outage again.** Only a submission syncs the log, so a member that was sending an earlier batch lost its presence | With 50 unsynced and 6 missed blocks, 61 of 80 entries were pending after 10 rounds instead of 0 | A block that holds one of the member's entries proves its presence. This needs no fsync |
+| **After a failed write the state was not logged until the next submission.** Unlogged progress kept the outbox from counting as idle, so it was never rewritten | A later kill counted every block since the failure as missed | A read-only log without pending entries is rewritten |
+| **Leak.** A process that is down during a pause has its backlog in its clients, and sent it unpaced | AUC 0.92, against 0.72 for the documented 20 s cut | See below |
+
+The discriminant's worst AUC at 0.1 entries a second, from `-run ReportPause -leak-trials 2000 -leak-seed 1000`:
+
+| Pause | Defence | 0 missed blocks | 3 | 8 | 15 | 29 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 60 s | As before | 0.60 | 0.65 | 0.70 | 0.73 | 0.75 | 0.59 |
+|  | An empty queue ends no stall while the member is absent | 0.60 | 0.65 | 0.62 | 0.63 | 0.61 | 0.59 |
+|  | **And entries of the 30 rounds after a restart join the drain** | 0.58 | 0.66 | 0.62 | 0.63 | 0.61 | 0.59 |
+| 600 s | As before | 0.84 | 0.89 | 0.90 | 0.92 | 0.92 | 0.63 |
+|  | The first change | 0.84 | 0.89 | 0.59 | 0.58 | 0.58 | 0.58 |
+|  | **Both** | 0.72 | 0.78 | 0.59 | 0.58 | 0.58 | 0.58 |
+
+The first change alone gains little, since a dishonest group chooses when the pause ends. Both apply only to ledgers with decoys.
+In the tests, 40 entries of a 60-round pause leave within 120 rounds when paced, and within 70 in the drain.
+`TestRestartPreservesPacing` is unchanged and passes 3,000 histories.
+
+The tests that the redesign touched:
+
+| Test | As strict as before? |
+| --- | --- |
+| The two drain restart tests | No: they stopped checking that the drain follows from the chain alone. They now also restart without an outbox. "A restart releases nothing" became "nothing more than without it", which fits a stored backlog |
+| `TestRecoveryOfAnIdleOutboxSurvivesPowerLoss` | No: it lost its upper bound, and has one again. A new member's recovery is now compared exactly after ten power losses |
+| `TestOnlyLargeLedgerHasDecoys` | Unchanged, but "no disk use" held only because it certifies no block. It now also requires two calls per block and one descriptor, with or without decoys |
+| `TestLostBlocksDoNotLengthenOutage` | Yes: unchanged, and it fails if the pacer starts from the store's tip. It loses no outbox write, so it missed the first finding |
+| `traffic_test.go` | Yes: the same traffic, seeds and limits |
+| The simulator's attempt window mutation | Yes: one edit now reaches both callers, and seed 1 detects it |
+
 ## What remains
 
-- If the process is down during a pause, its backlog is in its clients. The pacer sees no stall, so unless 30 blocks are missed, entries that
-  are posted after its first writable round leave like any batch.
+- A process that is down for a whole 10-minute pause and misses fewer than 4 blocks still gives 0.78.
+- A member that saved no entry in the 30 s before a power loss can be paced after a short one. A periodic fsync on every member would avoid that, and was not built.
+- The log is compacted only by a submission, a sync or an idle outbox, so it grows for as long as an entry stays pending.
 - Decoys that queued during a pause are not stored.

@@ -69,7 +69,6 @@ No change affects the protocol or a format.
 A type-checked listing of identifiers without a use, read or write in production code found what `deadcode` cannot: unused fields and options.
 These remain:
 
-- Nothing sets `writer.Options.DisableDecoys`.
 - All three callers of `record.Format.Scan` discard its `ScanResult`. The damage tests use it to check which bytes were skipped.
 - Only the simulator and tests call `member.Open` and `transport.Listener.Address`.
 - `ledger.ParseGenesis` and `client.WaitUntilSaved` are library API.
