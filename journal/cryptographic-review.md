@@ -109,7 +109,7 @@ Checked by reading, with no fault found:
 ## Libraries read again, from commit f98893d
 
 Another model that wrote none of the code read the changes since `baseline` against Go 1.26.8 and the module sources. It wrote the
-two fixes, and nobody else has reviewed them. [TCP and files](kernel-assumptions.md#second-reading-from-commit-f98893d) have their own entry.
+two fixes, which [a third model reviewed](test-review.md). [TCP and files](kernel-assumptions.md#second-reading-from-commit-f98893d) have their own entry.
 
 | Fault | Evidence | Fix |
 | --- | --- | --- |
@@ -131,7 +131,7 @@ two fixes, and nobody else has reviewed them. [TCP and files](kernel-assumptions
 | voi's ristretto255 decoder is canonical, and `IsIdentity` compares cosets | `SetCompressed`, `Equal`, `SetCanonicalBytes` | Holds. The row on version 0.1.2 above describes a library that is no longer used |
 | `Mul` is constant-time and takes an unreduced scalar | `edwardsMulVector`, `ToRadix16`, `window_amd64.s` | Holds below 2^255, which clamping ensures. The table lookups branch only on their loop counter |
 | `rand.Perm` gives the same slots in every Go version | `math/rand/v2/regress_test.go` | Holds |
-| Send gaps, dial delays, decoys and pacing are unpredictable | `runtime.rand`; `writer.go` | Holds by the source: all use ChaCha8. The documentation of `math/rand/v2` does not promise it for the top-level functions that the shaper called, so it now reads `crypto/rand` |
+| Send gaps, dial delays, decoys and pacing are unpredictable | `runtime.rand`; `writer.go` | Holds by the source: all use ChaCha8. The documentation of `math/rand/v2` does not promise it for the top-level functions that the shaper called, so its randomness now comes from `crypto/rand` |
 | Key generation uses the injected reader | `config/keyring.go`, `envelope/key.go` | Holds: both read a seed themselves and call no library's `GenerateKey` |
 | Zero nonces are used with single-use keys | `deriveCipherKey`, `sealStream` | Holds: each key depends on the whole plaintext |
 

@@ -81,7 +81,7 @@ Discarding only after a failure would miss a process that is killed during its f
 ## Second reading, from commit f98893d
 
 Another model that wrote none of the code read the changes since `baseline` against Linux 6.12.124 and Go 1.26.8. It wrote the
-fixes, and nobody else has reviewed them. Each regression test failed before its fix.
+fixes, which [a third model reviewed](test-review.md). Each regression test failed before its fix.
 
 ### Fault: autotuning showed the pace of reads
 

@@ -102,3 +102,49 @@ It now reads the synced bytes at every process's first release of a height, inst
 | Releases shares before it saves the decision | 0 of 250 | 20 of 20 |
 
 The last three are new mutations. Without a planted bug, seeds 0 to 249 and 973000 to 973999 pass the new check. The ranges of 100,000 seeds predate it.
+
+## The resumption check after seed 937841 (a model's review)
+
+**The old check was wrong, and the product should stay as it is.** The seed fails again at f98893d. At its end each group has one intact replica, one stopped
+and one without its consensus state. The last two are a quorum, and no running replica can exclude that they certified a block. A new key without `store init`
+looks like an erased disk. This one seed could be passed by a protocol that used the replies sent just before the stop, but the general case cannot, and
+`TestResumptionWithoutIntactDisksForks` shows the fork. So "rounds resume within 5 s of a quorum's return" holds only if half of some group returns with its disks.
+
+**The replacement, d57e6f1, permitted more than that.** It counted every old disk and every flipped bit in the state file as lost votes until the product
+reported otherwise. It now reads the disk (`TestReadableStatePermitsNoWait`). It also started all stopped replicas together, although one intact replica must suffice.
+It now starts one at a time.
+
+| Planted bug, at f98893d | Check of d57e6f1 | Now |
+| --- | --- | --- |
+| After 350 queries, recovery needs every replica | Passed the seed and the three lost-disk scenarios | Fails `TestQuorumWaitsForHiddenBlocks` |
+| Recovery needs intact disks in two groups | Passed the seed and that scenario; failed `TestInitializedNewReplicaIsAWitness` | Fails all three |
+| The end of a lost disk's barrier is not saved | Passed those scenarios, 150 seeds and the consensus and replica tests | Fails `TestReadyReplicaHasMadeUpForItsLostDisk` |
+| A replica with a lost disk needs every reply | Failed 6 of 150 seeds | Not repeated |
+| `HasLostDisk` survives later heights | Failed 37 of 150 seeds | Not repeated |
+| The barrier waits for a candidate | Failed only its scenario | The same |
+
+None of those 600 runs used the permitted wait, so the old check would have failed no more of them. Without a planted bug, seed 937841 resumes 2.16 s after one replica starts.
+To look for false alarms, 150 seeds ran with a majority of every group stopped or erased at the end, where the configuration had settled. That gave 90 such seeds,
+107 waits and no violation.
+
+**One loss of strictness remains.** A bug that only prolongs the recovery of a lost disk makes the permitted wait more frequent and fails no seed. The old check found the last
+row's bug that way, among four stalls in 100,000 seeds. `TestSeeds` now prints each seed that waits, so that it can be read.
+
+## Transport, kernel and runtime fixes, 4397028 to a172f5b (a model's review)
+
+The tests of `transport`, `daemon`, `vfs` and `dpf` pass with the race detector. With the fixes reverted in an overlay, the six tests for the receive buffer, key update reply,
+key limit, `ReplaceFile`, memory limit and core dump filter fail. The kernel test plants its own incorrect kernels.
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| a172f5b made `Flush` read `crypto/rand` between its writes. Without the vDSO of Linux 6.11 that is `syscall.Syscall`, which lets the scheduler give the processor to other work; every other call of a flush avoids this | Go's `GetRandom`; 8 bytes read per write. The effect on timing was not measured, since this kernel has the vDSO | ChaCha8, seeded once from `crypto/rand` (`TestFlushDoesNotReadSystemRandomness`) |
+| The kernel comparison used zeros for the counter, corrections, hashes and cells | Four kernels that each ignore one of them were accepted | All inputs are pseudorandom |
+
+With the key limit lowered to 1 MiB, 12 members saved 200 of 200 entries in 40 s with no void round. p99 was 1,280 ms, against 1,274 ms with the real limit (one run each).
+
+Found by reading, and left:
+
+- A dishonest worker still learns whether its key update was read before a batch was encrypted, because that batch then fails. It costs the connection, and `docs/leakcheck.md` lists such probes.
+- A member's close at the key limit follows a plain timer, so its time is not shaped. That is one packet per connection in three months or more.
+- The larger receive buffer reserves no memory. Its bound, the maximum of `tcp_rmem`, is the one that autotuning had.
+- A read-only `/proc` prevents the start, with an error that names the file. A refused write to `coredump_filter` is ignored, and piped dumps still contain registers.
