@@ -12,6 +12,7 @@ and operators, the protocol, the limits in the other specifications, the setting
 | A node does not start with an outbox or inbox that it cannot open | Only a member that writes or receives has much to damage | `TestUnopenableFilesKeepCoverTraffic` |
 | After a failed fsync a member restarts at a lower height | It retracted `saved` without a power loss | `TestAnyFailedDiskCallIsRetried` |
 | Only a *starting* node refuses to seal with an old roster | A node that was cut off kept sealing to a replaced key for any length of time | `TestOutdatedRosterSealsNoRecord` |
+| Ledgers under 1,000 members have no decoys | Their count leak was 0.92 against 0.59. The threshold is now a ledger parameter, which is 0 except in `dev`, `bench` and test clusters | `TestSmallLedgerHasDecoysByDefault` |
 | A change once voided 3 rounds | The docs promise at most one | `TestMembersOfOneProcessShareTheCostOfAChange` |
 
 [member-disk.md](member-disk.md) has the design and the measurements.
@@ -37,7 +38,6 @@ and operators, the protocol, the limits in the other specifications, the setting
 | --- | --- |
 | A power loss lowers a member's height until it has caught up | Nothing is lost. An fsync per block would add to every entry's latency |
 | A node does not start if `ledger/` cannot be opened | That directory does not depend on what the member writes, and an existing one opens on a full disk |
-| Ledgers under 1,000 members have no decoys | Decoys would dominate them. **This leaves a larger count leak under the defaults**, 0.92 against 0.59 |
 | Catch-up connections are not shaped, and a server can time a node's reaction to a close | No longer dependent on the disk, but still on processor load. Not measured |
 | Sealed records have transferable signatures and no forward secrecy; nothing is post-quantum | Custody records must be provable, and readable again after a lost disk |
 

@@ -168,7 +168,7 @@ with the default defence (500 samples).
 - A cut of fewer than 30 blocks is not paced unless it follows a stall, so that failovers and quick restarts keep their latency. It is the best attack
   for someone who can cut a link.
 - A backlog of about six entries is released quickly by design, and reaches 0.64.
-- Ledgers of fewer than 1,000 members have no decoys, so that an idle one has empty blocks. They get the pacing row at best.
+- Development ledgers of fewer than 1,000 members have no decoys ([at first, no ledger of that size had any](caveats.md)), so that an idle one has empty blocks. They get the pacing row at best.
 - A member without an outbox does not know how long it was away, and assumes [10 minutes](#a-member-without-a-past).
   [pacing-state.md](pacing-state.md) covers restarts.
 - Colluding members can subtract their own decoys. This was not simulated.

@@ -32,6 +32,7 @@ func TestValidateRefusesInvalidConfiguration(t *testing.T) {
 		{"cell_count is 7", func(c *configuration) { c.Parameters.CellCount = 7 }},
 		{"write_count is 9", func(c *configuration) { c.Parameters.WriteCount = 9 }},
 		{"round_capacity is -1", func(c *configuration) { c.Parameters.RoundCapacity = -1 }},
+		{"min_decoy_roster_size is -1", func(c *configuration) { c.Parameters.MinDecoyRosterSize = -1 }},
 		{"start_time", func(c *configuration) { c.StartTime = time.Time{} }},
 		{"start round", func(c *configuration) { c.StartRound = 0 }},
 		{"member count is 0", func(c *configuration) { c.Members = nil }},

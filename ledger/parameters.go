@@ -18,7 +18,7 @@ const (
 	MaxRoundCapacity   = 4096
 )
 
-// Parameters are the schedule of a round and the geometry of its table.
+// Parameters are the schedule of a round, the geometry of its table and the use of decoys.
 type Parameters struct {
 	RoundDuration time.Duration
 	// SendWindow bounds the random instant of a round at which a member sends.
@@ -36,6 +36,10 @@ type Parameters struct {
 	CellCount       int // per projection
 	WriteCount      int // per member and round
 	RoundCapacity   int // entries per block
+
+	// MinDecoyRosterSize is the number of active members from which members post decoys.
+	// Without decoys, entry counts reveal much more about a member that is cut off.
+	MinDecoyRosterSize int
 }
 
 // DefaultParameters returns the parameters for 6,000 members and 40 entries a
@@ -54,12 +58,21 @@ func DefaultParameters() Parameters {
 	}
 }
 
+// DevelopmentParameters returns DefaultParameters without decoys below 1,000 members, so
+// that a small ledger has only the entries of its clients. Use it where nothing is secret.
+// journal/count-leak.md has the cost in anonymity.
+func DevelopmentParameters() Parameters {
+	p := DefaultParameters()
+	p.MinDecoyRosterSize = 1000
+	return p
+}
+
 func (p *Parameters) listDurations() [5]*time.Duration {
 	return [...]*time.Duration{&p.RoundDuration, &p.SendWindow, &p.SubmissionDeadline, &p.ReleaseOffset, &p.ReleaseInterval}
 }
 
-func (p *Parameters) listCounts() [4]*int {
-	return [...]*int{&p.ProjectionCount, &p.CellCount, &p.WriteCount, &p.RoundCapacity}
+func (p *Parameters) listCounts() [5]*int {
+	return [...]*int{&p.ProjectionCount, &p.CellCount, &p.WriteCount, &p.RoundCapacity, &p.MinDecoyRosterSize}
 }
 
 // WithRoundDuration returns p with all five durations scaled so that a round
@@ -88,6 +101,7 @@ func (p Parameters) Validate() error {
 		checkRange("write_count", p.WriteCount, 1, MaxWriteCount),
 		checkRange("cell_count", p.CellCount, p.WriteCount, MaxTableCellCount/max(p.ProjectionCount, 1)),
 		checkRange("round_capacity", p.RoundCapacity, 1, MaxRoundCapacity),
+		checkRange("min_decoy_roster_size", p.MinDecoyRosterSize, 0, MaxMemberCount),
 	)
 }
 
@@ -134,10 +148,11 @@ func (p *Parameters) bindJSON() any {
 		CellCount          *int          `json:"cell_count"`
 		WriteCount         *int          `json:"write_count"`
 		RoundCapacity      *int          `json:"round_capacity"`
+		MinDecoyRosterSize *int          `json:"min_decoy_roster_size"`
 	}{
 		(*textDuration)(&p.RoundDuration), (*textDuration)(&p.SendWindow), (*textDuration)(&p.SubmissionDeadline),
 		(*textDuration)(&p.ReleaseOffset), (*textDuration)(&p.ReleaseInterval),
-		&p.ProjectionCount, &p.CellCount, &p.WriteCount, &p.RoundCapacity,
+		&p.ProjectionCount, &p.CellCount, &p.WriteCount, &p.RoundCapacity, &p.MinDecoyRosterSize,
 	}
 }
 

@@ -30,7 +30,7 @@ func (f *shapeFlags) scaleDefaults(command *cobra.Command) (err error) {
 	if count, _ := f.GetInt("members"); count < 1 {
 		return fmt.Errorf("members is %d, expected at least 1", count)
 	}
-	if f.shape.Parameters, err = overrideLedgerParameters(command, ledger.DefaultParameters()); err != nil {
+	if f.shape.Parameters, err = overrideLedgerParameters(command, ledger.DevelopmentParameters()); err != nil {
 		return err
 	}
 	return f.shape.Validate()

@@ -24,6 +24,7 @@ func bindLedgerParameters(p *ledger.Parameters) *pflag.FlagSet {
 	flags.IntVar(&p.CellCount, "cell-count", p.CellCount, "cells per projection")
 	flags.IntVar(&p.WriteCount, "write-count", p.WriteCount, "writes per member and round")
 	flags.IntVar(&p.RoundCapacity, "round-capacity", p.RoundCapacity, "entries per block")
+	flags.IntVar(&p.MinDecoyRosterSize, "min-decoy-roster-size", p.MinDecoyRosterSize, "with fewer members there are no decoys, and entry counts reveal more")
 	return flags
 }
 

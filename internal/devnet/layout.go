@@ -44,7 +44,7 @@ type Shape struct {
 
 // DefaultShape returns 12 members, 3 replicas per group and production parameters.
 func DefaultShape() Shape {
-	return Shape{MemberCount: 12, ReplicaCount: 3, Parameters: ledger.DefaultParameters()}
+	return Shape{MemberCount: 12, ReplicaCount: 3, Parameters: ledger.DevelopmentParameters()}
 }
 
 // GetRosterSize returns the number of all members.

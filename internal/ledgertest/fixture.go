@@ -26,7 +26,7 @@ type Options struct {
 	ReplicaCount int               // per group; default 3
 	WorkerCount  int               // stand-alone workers per group
 	MemberCount  int               // default 4
-	Parameters   ledger.Parameters // default ledger.DefaultParameters()
+	Parameters   ledger.Parameters // default ledger.DevelopmentParameters()
 	StartTime    time.Time         // default 2026-01-01T00:00:00Z
 }
 
@@ -58,7 +58,7 @@ func New(options Options) *Fixture {
 	c := &ledger.Configuration{
 		StartTime:  cmp.Or(options.StartTime, time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)),
 		StartRound: 1,
-		Parameters: cmp.Or(options.Parameters, ledger.DefaultParameters()),
+		Parameters: cmp.Or(options.Parameters, ledger.DevelopmentParameters()),
 	}
 	for index := range c.Groups {
 		c.Groups[index] = f.buildGroup(index, cmp.Or(options.ReplicaCount, ledger.MinReplicaCount), options.WorkerCount)

@@ -11,7 +11,7 @@ import (
 
 func TestOnlyWithheldEntriesChangeThePayloadGroup(t *testing.T) {
 	for summaryHeight, expected := range map[uint64]uint32{1: 0, 2: 1} {
-		l := &links{host: &nodetest.Host{Elapsed: time.Second}, configuration: &ledger.Configuration{Parameters: ledger.DefaultParameters()}, claimedHeight: 2}
+		l := &links{host: &nodetest.Host{Elapsed: time.Second}, configuration: &ledger.Configuration{Parameters: ledger.DevelopmentParameters()}, claimedHeight: 2}
 		testutil.RequireEqual(t, "catch-up signal", l.takeCatchUpSignal(&chainState{tip: ledger.Tip{Height: summaryHeight}, blockHeight: 1}), true)
 		testutil.RequireEqual(t, "payloadShift", l.payloadShift, expected)
 	}

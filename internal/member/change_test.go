@@ -30,7 +30,7 @@ func TestRoundThatAChangeVoidsBlamesNoWorker(t *testing.T) {
 
 func TestChangeWithoutPayloadStartsCatchUpAtOnce(t *testing.T) {
 	blocks := ledgertest.New(ledgertest.Options{}).NewChain()
-	blocks.AppendChange(&ledger.Change{Parameters: new(ledger.DefaultParameters().WithRoundDuration(ledger.MaxRoundDuration))})
+	blocks.AppendChange(&ledger.Change{Parameters: new(ledger.DevelopmentParameters().WithRoundDuration(ledger.MaxRoundDuration))})
 	c, summary := newSubmittedConnection(blocks.Genesis.Tip()), must.Get(blocks.Blocks[0].Summarize().MarshalBinary())
 	peer, state := &nodetest.Connection{Handler: c}, c.links.chain.getState()
 	testutil.RequireSuccess(t, peer.DeliverFrame(protocol.KindSummary, append(protocol.EncodeHeader(protocol.Report{Height: 1}), protocol.PadBody(summary, 4+len(summary))...)))

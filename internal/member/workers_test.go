@@ -118,7 +118,7 @@ func TestHalfOpenStandbyEndsTheOtherIdleConnections(t *testing.T) {
 	for answerTime, expected := range map[time.Duration]bool{0: true, now - time.Second: false} {
 		l := &links{
 			host: &nodetest.Host{Elapsed: now}, logger: slog.New(slog.DiscardHandler), key: make([]byte, ed25519.PrivateKeySize),
-			configuration: &ledger.Configuration{Parameters: ledger.DefaultParameters()},
+			configuration: &ledger.Configuration{Parameters: ledger.DevelopmentParameters()},
 		}
 		failed, active, standby := newReadyWorker(), newReadyWorker(), newReadyWorker()
 		l.workers = [ledger.GroupCount][]*workerRecord{{failed}, {active, standby}}

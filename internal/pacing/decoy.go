@@ -3,10 +3,6 @@ package pacing
 import "math/rand/v2"
 
 const (
-	// MinDecoyRosterSize is the smallest roster whose members send decoys. Their
-	// total rate is independent of the roster, so they would dominate a small ledger.
-	MinDecoyRosterSize = 1000
-
 	// On average meanActiveSources members of the roster send decoys, each for
 	// meanActiveRounds rounds at a rate drawn uniformly below maxDecoyRate a round.
 	meanActiveSources = 5.0
@@ -29,9 +25,6 @@ func NewDecoySource(generator *rand.Rand) *DecoySource {
 
 // DrawCount returns the number of decoys for the next round. Call it once a round.
 func (d *DecoySource) DrawCount(rosterSize int) int {
-	if rosterSize < MinDecoyRosterSize {
-		return 0
-	}
 	transition := d.generator.Float64()
 	switch {
 	case d.rate == 0 && transition*float64(rosterSize) >= meanActiveSources/meanActiveRounds:

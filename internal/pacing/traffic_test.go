@@ -65,9 +65,9 @@ type decoyTrace struct {
 }
 
 func simulateDecoys(seed uint64, roundCount int) *decoyTrace {
-	const warmUpRounds = 2000
+	const warmUpRounds, rosterSize = 2000, 1000
 	generator := newGenerator(seed)
-	sources := make([]*DecoySource, MinDecoyRosterSize)
+	sources := make([]*DecoySource, rosterSize)
 	for index := range sources {
 		sources[index] = NewDecoySource(generator)
 	}

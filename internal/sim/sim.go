@@ -104,7 +104,7 @@ func Run(options Options) Result {
 			ReplicaCount: drawItem(s, []int{3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 5}),
 			WorkerCount:  drawItem(s, []int{0, 0, 1}),
 			MemberCount:  3 + s.random.IntN(3),
-			Parameters:   s.drawTable(ledger.DefaultParameters()),
+			Parameters:   s.drawTable(ledger.DevelopmentParameters()),
 		})
 		s.scheduleFaults()
 		s.scheduleRequests()

@@ -85,7 +85,7 @@ func (w *Writer) countUsableWrites() int {
 // selectEntries returns the oldest offered or ready entries that the round can
 // carry, followed by one nil per decoy. It leaves the queue unchanged.
 func (w *Writer) selectEntries() []*entry {
-	if w.hasDecoyRoster() {
+	if w.view.Tip.Configuration.HasDecoys() {
 		w.backlog.IncludeClientBacklog(w.drain, len(w.queue.entries), w.view.BarrierRound)
 	}
 	releasedCount := w.backlog.GetLimit(w.drain, len(w.queue.entries), w.generator)

@@ -20,7 +20,11 @@ type decoyQueue struct {
 
 // drawDecoyCount returns the number of decoys for view.NextRound. It runs once a round.
 func (w *Writer) drawDecoyCount() int {
-	q, tip, rosterSize := w.decoys, &w.view.Tip, w.estimateRosterSize()
+	q, tip := w.decoys, &w.view.Tip
+	if !tip.Configuration.HasDecoys() {
+		return 0
+	}
+	rosterSize := tip.Configuration.CountActiveMembers()
 	if expectedRound := q.round + tip.Height - q.height; q.height > 0 && tip.Round >= expectedRound+admission.MinPauseRounds {
 		for range min(tip.Round-expectedRound, maxDecoyBacklogRounds) {
 			q.queuedCount += q.source.DrawCount(rosterSize)
@@ -31,9 +35,4 @@ func (w *Writer) drawDecoyCount() int {
 	releasedCount := min(q.backlog.GetLimit(w.drain, q.queuedCount, w.generator), max(int(w.view.Admission.Allowance)-newCount, 0))
 	q.queuedCount -= releasedCount
 	return newCount + releasedCount
-}
-
-// estimateRosterSize returns the number of active members, rounded down to an even number.
-func (w *Writer) estimateRosterSize() int {
-	return 2 * (w.view.Tip.Configuration.MinParticipants() - 1)
 }

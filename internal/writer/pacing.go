@@ -63,15 +63,10 @@ func (w *Writer) advancePacer(height, round uint64) {
 		}
 	}
 	w.releases = w.releases[dueCount:]
-	if w.hasDecoyRoster() {
+	// Without decoys, a backlog that is missing after a stall shows whether it is paced later or not.
+	if w.view.Tip.Configuration.HasDecoys() {
 		w.pacer.ObserveQueue(w.outbox.GetPendingCount() + len(w.releases))
 	}
-}
-
-// hasDecoyRoster reports whether the ledger has decoys. Without them, a backlog that is
-// missing after a stall shows whether it is paced later or not.
-func (w *Writer) hasDecoyRoster() bool {
-	return w.estimateRosterSize() >= pacing.MinDecoyRosterSize
 }
 
 // findHeader returns nil if the block at height is pruned or unreadable.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/vfs/memfs"
 )
 
@@ -22,7 +21,7 @@ func TestBacklogOfPause(t *testing.T) {
 		"cut after it":            {0, 4, 40, 200},
 		"short cut in slow drain": {36, 10, 45, 60},
 	} {
-		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: decoyRosterSize})
 		h.writer.decoys = nil
 		h.sendRound()
 		h.certifyRound(ledgertest.NewEntries("before", test.otherCount, 32)...)
@@ -51,7 +50,7 @@ func TestBacklogOfPause(t *testing.T) {
 
 func TestDecoysQueueDuringPauses(t *testing.T) {
 	const pauseCount, sentRoundCount = 20, 30
-	h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+	h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: decoyRosterSize})
 	tip, count := &h.writer.view.Tip, 0
 	for range pauseCount {
 		tip.Round += maxDecoyBacklogRounds
@@ -68,7 +67,7 @@ func TestDecoysQueueDuringPauses(t *testing.T) {
 
 func TestClientBacklogOfPauseIsPacedAfterMissedBlocks(t *testing.T) {
 	for missedBlockCount, isPaced := range map[int]bool{3: false, 4: true, 29: true} {
-		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: decoyRosterSize})
 		h.runRounds(5)
 		h.view.NextRound, h.view.AcceptedRounds = h.view.NextRound+60, nil
 		for range missedBlockCount {
@@ -91,7 +90,7 @@ func TestClientBacklogOfPauseIsPacedAfterMissedBlocks(t *testing.T) {
 
 func TestClientBacklogJoinsTheDrainAfterARestart(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
-		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+		h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: decoyRosterSize})
 		otherEntries := ledgertest.NewEntries("other", 72, 16)
 		h.runRounds(10)
 		h.sendRound()

@@ -218,7 +218,7 @@ func (r *historyRunner) appendUncertifiedBlock(round uint64, entries []ledger.En
 // TestRestartPreservesPacing runs each history twice. The reference run misses the same
 // blocks, but its process survives the last restart.
 func TestRestartPreservesPacing(t *testing.T) {
-	fixture := ledgertest.New(ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+	fixture := ledgertest.New(ledgertest.Options{MemberCount: decoyRosterSize})
 	otherEntries := ledgertest.NewEntries("other", 70, 16)
 	// This seed merges a stall with an earlier recovery during one large catch-up response.
 	seeds := []uint64{2781}

@@ -27,7 +27,7 @@ func TestLostBlocksDoNotLengthenOutage(t *testing.T) {
 	const voidRoundCount = 70
 	for _, keptBlockCount := range []int{0, 3} {
 		for _, missedBlockCount := range []int{5, 60} {
-			h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+			h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: decoyRosterSize})
 			h.view.NextRound += voidRoundCount
 			h.runRounds(40)
 			h.submitUnorderedEntries(80)
@@ -81,7 +81,7 @@ func TestLostOutboxWritesDoNotLengthenOutageOfABusyMember(t *testing.T) {
 	for _, losesBlocks := range []bool{false, true} {
 		for _, missedBlockCount := range []int{6, 60} {
 			disk := memfs.New(1)
-			h := newHarnessOn(t, disk, ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+			h := newHarnessOn(t, disk, ledgertest.Options{MemberCount: decoyRosterSize})
 			h.runRounds(5)
 			h.view.Admission.Allowance = 1
 			h.submitUnorderedEntries(130)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/pacing"
 	"meridian.example/meridian/internal/store"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/vfs/memfs"
@@ -124,7 +123,7 @@ func TestOfferIsEncryptedAgainForAnotherRoundOrConfiguration(t *testing.T) {
 	id := h.submitEntry("a", "")
 	h.view.NextRound = 5
 	h.advanceWriter()
-	parameters := ledger.DefaultParameters()
+	parameters := ledger.DevelopmentParameters()
 	parameters.CellCount = 200
 	h.chain.AppendChange(&ledger.Change{Parameters: &parameters})
 	h.advanceWriter()
@@ -249,17 +248,20 @@ func (h *harness) sendFirstDecoys() []ledger.Entry {
 	return h.sendRound()
 }
 
+// decoyRosterSize is the smallest roster of a fixture with decoys.
+var decoyRosterSize = ledger.DevelopmentParameters().MinDecoyRosterSize
+
 func TestLoweredAllowanceDoesNotStopDecoys(t *testing.T) {
-	h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: pacing.MinDecoyRosterSize})
+	h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: decoyRosterSize})
 	h.view.Admission.Allowance = 1
 	if decoys := h.sendFirstDecoys(); len(decoys) != 1 {
 		t.Errorf("the round has %d decoys, expected 1", len(decoys))
 	}
 }
 
-func TestOnlyLargeLedgerHasDecoys(t *testing.T) {
+func TestOnlyLargeDevelopmentLedgerHasDecoys(t *testing.T) {
 	var blockCallCounts []int
-	for _, memberCount := range []int{12, pacing.MinDecoyRosterSize} {
+	for _, memberCount := range []int{12, decoyRosterSize} {
 		disk := memfs.New(1)
 		h := newHarnessOn(t, disk, ledgertest.Options{MemberCount: memberCount})
 		callCount := disk.GetUsage().CallCount
@@ -281,9 +283,16 @@ func TestOnlyLargeLedgerHasDecoys(t *testing.T) {
 	testutil.RequireEqual(t, "disk calls with decoys", blockCallCounts[1], blockCallCounts[0])
 }
 
+func TestSmallLedgerHasDecoysByDefault(t *testing.T) {
+	h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: 12, Parameters: ledger.DefaultParameters()})
+	if decoys := h.sendFirstDecoys(); len(decoys) == 0 {
+		t.Error("the writer sent no decoy")
+	}
+}
+
 func TestSeedDerivation(t *testing.T) {
 	h := newHarness(t)
-	const expectedID = "5758afbc17342c638056de9ce8e0c6bfe7343ee68f3fc518b583df723c330496"
+	const expectedID = "2db98bed91f572f3ba6ab96b19049678193e0bb8335fc0aab610848786f5bd39"
 	if id := h.submitEntry("a", ""); id.String() != expectedID {
 		t.Errorf("ID = %s, expected %s", id, expectedID)
 	}

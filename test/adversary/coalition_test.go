@@ -50,7 +50,7 @@ type coalition struct {
 // newSmallParameters returns a table of 96 cells in which two entries collide with a
 // probability of 1 in 330,000.
 func newSmallParameters() ledger.Parameters {
-	parameters := ledger.DefaultParameters()
+	parameters := ledger.DevelopmentParameters()
 	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 4, 24, 4, 12
 	return parameters
 }

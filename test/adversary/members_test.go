@@ -59,7 +59,7 @@ func TestInvalidSubmissionsInEveryRoundDelayNoHonestEntry(t *testing.T) {
 const jammedCellCount, jammerCount, jammedEntryRate, jammedHonestCount = 36, 12, 8, 32
 
 func startJammedCluster(t *testing.T) (*lockstep.Cluster, []*dishonest.Host) {
-	parameters := ledger.DefaultParameters()
+	parameters := ledger.DevelopmentParameters()
 	parameters.CellCount, parameters.RoundCapacity = jammedCellCount, 2*jammedEntryRate
 	return startDishonestMembers(t, lockstep.Options{MemberCount: jammedHonestCount + jammerCount, Parameters: parameters}, jammerCount, dishonest.SendGarbage)
 }

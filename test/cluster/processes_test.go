@@ -55,7 +55,7 @@ func newShape(replicaCount, workerCount int) devnet.Shape {
 	// One member per server of a group gives every server a member to serve.
 	return devnet.Shape{
 		MemberCount: replicaCount + workerCount, ReplicaCount: replicaCount, WorkerCount: workerCount,
-		Parameters: ledger.DefaultParameters().WithRoundDuration(500 * time.Millisecond),
+		Parameters: ledger.DevelopmentParameters().WithRoundDuration(500 * time.Millisecond),
 	}
 }
 

@@ -37,7 +37,7 @@ func findCollidingCell(c *lockstep.Cluster, round uint64, ciphertext []byte) dpf
 func TestForcedCollisionIsReportedAndSavedOnceOnRetry(t *testing.T) {
 	t.Parallel()
 	const author, collider = 0, 1
-	parameters := ledger.DefaultParameters()
+	parameters := ledger.DevelopmentParameters()
 	parameters.CellCount = 16
 	c := lockstep.Start(t, lockstep.Options{MemberCount: 4, Parameters: parameters})
 	round, submissions := c.GetRound()+1, c.RecordSubmissions()
@@ -92,7 +92,7 @@ const honestMemberCount = 4
 func startDeviationTest(t *testing.T) *deviationTest {
 	// More than 256 cells enable every malformed case. With three projections two
 	// honest entries collide with a probability of 1 in 17 million.
-	parameters := ledger.DefaultParameters()
+	parameters := ledger.DevelopmentParameters()
 	parameters.ProjectionCount, parameters.CellCount = 3, 260
 	d := &deviationTest{listedGroups: map[uint8]bool{}}
 	d.Cluster = lockstep.Start(t, lockstep.Options{

@@ -179,7 +179,7 @@ func (s frameSizes) countRegularRounds(samples []leakcheck.Sample) (count int) {
 }
 
 func TestSizeCheck(t *testing.T) {
-	parameters := ledger.DefaultParameters()
+	parameters := ledger.DevelopmentParameters()
 	s := computeFrameSizes(parameters)
 	// Uploads have negative sizes.
 	submission, delivery := -s.submission, s.summary+s.payload+s.keys

@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	defaultSendWindow = ledger.DefaultParameters().SendWindow
+	defaultSendWindow = ledger.DevelopmentParameters().SendWindow
 	faultCycle        = []fault{noFault, noFault, failoverFault, noFault, pauseFault}
 )
 

@@ -96,7 +96,7 @@ func (m pacingModel) checkHistory(genesis *ledger.Genesis) *Report {
 	c.blocks = blocks
 	c.loadConfigurations()
 	if m.hasDecoys {
-		c.tips = append(c.tips, ledger.Tip{Height: uint64(len(blocks)) + 1, Configuration: &ledger.Configuration{Members: make([]ledger.Member, minDecoyRosterSize)}})
+		c.tips = append(c.tips, ledger.Tip{Height: uint64(len(blocks)) + 1, Configuration: &ledger.Configuration{Parameters: ledger.DefaultParameters()}})
 	}
 	for height, block := range blocks {
 		c.admissions[height] = ledger.Admission{Allowance: uint8(configuration.Parameters.WriteCount), Probability: fullProbability}

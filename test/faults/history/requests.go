@@ -11,9 +11,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// minDecoyRosterSize is the roster size from which members post entries of their own.
-const minDecoyRosterSize = 1000
-
 // request collects all events of one idempotency key.
 type request struct {
 	*Event
@@ -44,7 +41,8 @@ func (r *request) findSavedStatus() *client.EntryStatus {
 }
 
 func (c *checker) hasDecoys() bool {
-	return len(c.tips[len(c.tips)-1].Configuration.Members) >= minDecoyRosterSize
+	configuration := c.tips[len(c.tips)-1].Configuration
+	return len(configuration.Members) >= configuration.Parameters.MinDecoyRosterSize
 }
 
 func (c *checker) loadRequests() {

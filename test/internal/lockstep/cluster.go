@@ -34,7 +34,7 @@ import (
 // Options configures Start.
 type Options struct {
 	MemberCount int
-	// Parameters defaults to ledger.DefaultParameters.
+	// Parameters defaults to ledger.DevelopmentParameters.
 	Parameters ledger.Parameters
 	// WrapMemberHost and WrapServerDirectory, if not nil, replace a node's environment.
 	WrapMemberHost      func(genesis *ledger.Genesis, index int, host node.Host) node.Host
@@ -90,7 +90,7 @@ type Member struct {
 func Start(t *testing.T, options Options) *Cluster {
 	t.Helper()
 	if options.Parameters == (ledger.Parameters{}) {
-		options.Parameters = ledger.DefaultParameters()
+		options.Parameters = ledger.DevelopmentParameters()
 	}
 	c := &Cluster{t: t, options: options, Servers: map[ledger.ServerID]*Server{}}
 	c.idle.L = &c.mutex
