@@ -39,7 +39,9 @@ func (c *Configuration) Apply(change *Change, blockRound uint64) (*Configuration
 	cache, changeHash := &c.successor, change.Hash()
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if next := cache.result.Value(); next != nil && cache.changeHash == changeHash && cache.blockRound == blockRound {
+	// The hash covers only the low 32 bits of each count in Parameters.
+	if next := cache.result.Value(); next != nil && cache.changeHash == changeHash && cache.blockRound == blockRound &&
+		(change.Parameters == nil || *change.Parameters == next.Parameters) {
 		return next, nil
 	}
 	for index, isSigned := range c.CheckSignatures(change) {

@@ -19,5 +19,11 @@ func TestOnlyEqualCallsOfApplyShareTheirResult(t *testing.T) {
 	if _, err := base.Apply(&copied, 1); err == nil {
 		t.Error("Apply accepts an invalid signature after a valid call")
 	}
+	// The encoding, and so the hash, has only the low 32 bits of a count.
+	copied.Signatures, copied.Parameters = change.Signatures, new(*change.Parameters)
+	copied.Parameters.MinDecoyRosterSize += 1 << 32
+	if _, err := base.Apply(&copied, 1); err == nil {
+		t.Error("Apply accepts an invalid min_decoy_roster_size after a valid call")
+	}
 	testutil.RequireEqual(t, "StartRound for a later block", must.Get(base.Apply(change, 2)).StartRound, first.StartRound+1)
 }
