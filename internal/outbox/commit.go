@@ -246,7 +246,7 @@ func (o *Outbox) discardTail(size int64) {
 // FlushProgress writes the changed progress and cursor without an fsync, unless another
 // write is running. Their loss is safe: progress can be recovered from the chain, and an
 // older cursor lengthens the pacing. A failure is left for the next Append or Sync to
-// report. An idle outbox gets neither call, so its log is created and compacted here.
+// report. Neither call need occur, so the log is also created and compacted here.
 func (o *Outbox) FlushProgress() {
 	o.mutex.Lock()
 	canWrite := !o.isWriting && !o.isClosed && (o.hasUnloggedProgress() || o.hasUnloggedPresence())
@@ -258,6 +258,10 @@ func (o *Outbox) FlushProgress() {
 		return
 	}
 	defer o.endWrite(nil)
+	if !isIdle && o.hasExcessGarbage() && o.compactLog() != nil {
+		// A rewrite copies every pending entry, so the next attempt waits for as much garbage.
+		o.garbageSize = 0
+	}
 	if isIdle && o.compactIfDue() != nil || o.isReadOnly {
 		return
 	}

@@ -21,10 +21,11 @@ const (
 	snapshotTransactionSize = 256
 )
 
+func (o *Outbox) hasExcessGarbage() bool { return o.garbageSize >= max(minGarbageSize, o.logSize/2) }
+
 func (o *Outbox) compactIfDue() error {
 	o.mutex.Lock()
-	isDue := o.needsRewrite || o.completedCount >= max(minCompletedCount, o.pendingCount/2) ||
-		o.garbageSize >= max(minGarbageSize, o.logSize/2)
+	isDue := o.needsRewrite || o.completedCount >= max(minCompletedCount, o.pendingCount/2) || o.hasExcessGarbage()
 	o.mutex.Unlock()
 	if !isDue {
 		return nil

@@ -60,8 +60,8 @@ type liveRequest struct {
 	isDirty     bool // listed in Outbox.dirty
 }
 
-// Outbox is safe for concurrent use. Only Append, Sync, Close and, while no
-// entry is pending, FlushProgress wait for an fsync.
+// Outbox is safe for concurrent use. Only Append, Sync, Close and FlushProgress wait for
+// an fsync. While an entry is pending, FlushProgress does so at most once per minGarbageSize.
 type Outbox struct {
 	options Options
 	history *history

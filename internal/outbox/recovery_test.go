@@ -110,3 +110,47 @@ func TestFailedCallOfAnIdleOutboxLosesNoRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestPendingEntryLogsPresenceInBoundedSpace(t *testing.T) {
+	const roundCount = 50_000
+	for _, killInterval := range []uint64{5000, roundCount} {
+		disk := memfs.New(1)
+		box := must.Get(Open(Options{FS: disk}))
+		id := must.Get(box.Append([]Request{{Drafts: []Draft{{Payload: []byte("a")}}}}))[0].EntryIDs[0]
+		for round := uint64(1); round <= roundCount; round++ {
+			box.SetCursor(Cursor{Height: round, Pacing: pacing.State{PresentRound: round}})
+			if box.FlushProgress(); round%killInterval == 0 {
+				disk.CloseFiles()
+				box = must.Get(Open(Options{FS: disk}))
+			}
+		}
+		if byteCount := disk.GetUsage().ByteCount; byteCount > 3*minGarbageSize {
+			t.Errorf("with killInterval = %d the outbox has %d bytes, expected at most %d", killInterval, byteCount, 3*minGarbageSize)
+		}
+		testutil.RequireEqual(t, "PresentRound after a kill", box.GetCursor().Pacing.PresentRound, roundCount)
+		disk.LosePower()
+		testutil.RequireEqual(t, "payload", string(must.Get(must.Get(Open(Options{FS: disk})).ReadDraft(id)).Payload), "a")
+	}
+}
+
+func TestFailedRewriteOfPendingEntriesIsNotRepeatedForEveryBlock(t *testing.T) {
+	const roundCount = 30_000
+	disk, rewriteCount := memfs.New(1), 0
+	box := must.Get(Open(Options{FS: disk}))
+	must.Get(box.Append([]Request{{Drafts: []Draft{{Payload: []byte("a")}}}}))
+	disk.SetInjector(func(call memfs.Call) memfs.Fault {
+		if call.Operation == memfs.OperationCreate && call.Path == temporaryLogFileName {
+			rewriteCount++
+			return memfs.FaultLost
+		}
+		return memfs.FaultNone
+	})
+	for round := range uint64(roundCount) {
+		box.SetCursor(Cursor{Height: round, Pacing: pacing.State{PresentRound: round + 1}})
+		box.FlushProgress()
+	}
+	if rewriteCount < 1 || rewriteCount > 5 {
+		t.Errorf("the outbox began %d rewrites, expected 1 to 5", rewriteCount)
+	}
+	testutil.RequireEqual(t, "PresentRound after a kill", must.Get(Open(Options{FS: disk})).GetCursor().Pacing.PresentRound, roundCount)
+}

@@ -41,6 +41,9 @@ func (o *Outbox) replayLog() error {
 		if err != nil {
 			return err
 		}
+		if read.Request == nil {
+			o.garbageSize += read.end - offset
+		}
 		offset = read.end
 		o.needsRewrite = o.needsRewrite || read.isDegraded
 		if read.Commit != nil {

@@ -134,8 +134,8 @@ func Open(o Options) (*Writer, error) {
 }
 
 // Advance applies a new view and refills the mailbox. Call it after every change
-// of the view or the store, and after every Take. It waits for an fsync only while
-// no entry is queued.
+// of the view or the store, and after every Take. It waits for an fsync only when
+// it compacts the outbox.
 // After an error the mailbox is empty, and the call may be repeated. The caller
 // must keep sending: whether Advance fails depends on the outbox.
 func (w *Writer) Advance(v View) error {
