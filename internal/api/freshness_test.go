@@ -92,3 +92,16 @@ func TestOutdatedRosterSealsNoRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordIsSealedWithAVerifiedRosterThatIsNotStoredYet(t *testing.T) {
+	cluster := newCluster(t)
+	node := startNode(t, cluster, 0)
+	base := node.Store().Tip().Configuration
+	change := cluster.Chain.SignChange(base, &ledger.Change{Revoke: []string{"member-1"}})
+	node.SetHealth(member.Health{IsWritable: true, MayLackBlocks: true, Configuration: must.Get(base.Apply(change, 1))})
+	request := newRequest("POST /v1/records?to=member-1", "a")
+	request.Header.Set("Content-Type", "application/octet-stream")
+	if response := serveRequest(t, node, request); !strings.Contains(response.Body.String(), "revoked") {
+		t.Errorf("status is %d with body %s, expected an error about the revoked recipient", response.Code, response.Body)
+	}
+}

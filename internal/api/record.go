@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"net/http"
@@ -23,15 +24,16 @@ const maxRosterAge = 10 * time.Minute
 // key rotation.
 func (s *Service) buildRecordRequest(submission client.Submission) (writer.Request, error) {
 	tip := s.store.Tip()
-	if err := s.checkRosterAge(tip); err != nil {
+	configuration, err := s.getSealingConfiguration(tip)
+	if err != nil {
 		return writer.Request{}, err
 	}
-	recipients, err := findRecipients(tip.Configuration, submission.Recipients)
+	recipients, err := findRecipients(configuration, submission.Recipients)
 	if err != nil {
 		return writer.Request{}, err
 	}
 	record := seal.Request{LedgerID: tip.LedgerID, Body: submission.Payload}
-	if record.Author, record.AuthorKey, err = s.findOwnMember(tip.Configuration); err != nil {
+	if record.Author, record.AuthorKey, err = s.findOwnMember(configuration); err != nil {
 		return writer.Request{}, err
 	}
 	inputs := [][]byte{submission.Payload}
@@ -56,13 +58,14 @@ func (s *Service) buildRecordRequest(submission client.Submission) (writer.Reque
 	return request, s.checkRevocations(recipients, entries[0].ID())
 }
 
-func (s *Service) checkRosterAge(tip ledger.Tip) error {
+// getSealingConfiguration returns the latest verified configuration, unless the store's tip is too old.
+func (s *Service) getSealingConfiguration(tip ledger.Tip) (*ledger.Configuration, error) {
 	health := s.options.Node.GetHealth()
 	if (!health.IsWritable || health.MayLackBlocks) && health.Round > tip.Round+uint64(maxRosterAge/tip.Configuration.Parameters.RoundDuration) {
-		return newError(http.StatusServiceUnavailable,
+		return nil, newError(http.StatusServiceUnavailable,
 			"the node is catching up or disconnected (round %d of %d) and does not know the recipients' current keys", tip.Round, health.Round)
 	}
-	return nil
+	return cmp.Or(health.Configuration, tip.Configuration), nil
 }
 
 // checkRevocations refuses a record for a revoked member, unless the request repeats

@@ -180,7 +180,7 @@ func (c *connection) applyReport(report protocol.Report) error {
 	}
 	l.recordOutcome(c, report.Round, report.Outcome)
 	l.recordClaim(report.Height)
-	l.health.reportedHeights[c.group] = report.Height
+	l.health.reportedHeights[c.group], l.health.reportTimes[c.group] = report.Height, report.SendTime
 	return nil
 }
 

@@ -45,7 +45,7 @@ func deliverToNewMember(t *testing.T, chain *ledgertest.Chain, kind node.Kind, b
 			_ = connection.DeliverFrame(kind, body) // An invalid frame only closes the connection.
 		}
 	}
-	m.Process()
+	testutil.RequireSuccess(t, m.Process())
 	height := m.Store().Tip().Height
 	for _, expected := range chain.Blocks[:height] {
 		actual, err := m.Store().ReadBlock(expected.Header.Height)

@@ -57,9 +57,11 @@ type Health struct {
 	// IsCatchingUp is true from the start until the chain is current, or has stalled
 	// for long enough to raise an alarm. It is also true while the store lags the chain.
 	IsCatchingUp bool
-	// MayLackBlocks is false only if every group is reachable and has last reported a
+	// MayLackBlocks is false only if every group is reachable and has recently reported a
 	// height that the store has. An old tip then means that the ledger is paused.
 	MayLackBlocks bool
+	// Configuration is the latest verified one, whose block may still wait for the disk.
+	Configuration *ledger.Configuration
 	// ParticipantCount is the anonymity set of the latest block, out of RosterSize.
 	ParticipantCount, RosterSize int
 	Groups                       [ledger.GroupCount]GroupHealth
@@ -111,6 +113,8 @@ type healthRecord struct {
 	storedHeight   uint64
 	// reportedHeights[g] is the height in the latest welcome or report of group g.
 	reportedHeights [ledger.GroupCount]uint64
+	// reportTimes[g] is the SendTime of group g's latest report, which may have waited in a socket.
+	reportTimes [ledger.GroupCount]int64
 }
 
 type activeAlarm struct {
@@ -222,6 +226,7 @@ func (m *Member) GetHealth() Health {
 	health := Health{
 		Round:            configuration.RoundAt(m.clock.Now()),
 		ReleasedRound:    configuration.RoundAt(m.clock.Now().Add(-m.GetReplyDelay())),
+		Configuration:    configuration,
 		ParticipantCount: state.participantCount,
 		RosterSize:       configuration.CountActiveMembers(),
 		ClockOffset:      m.clock.GetWallOffset(),
@@ -239,7 +244,9 @@ func (m *Member) GetHealth() Health {
 	storeHeight := m.chain.store.Tip().Height
 	health.IsCatchingUp = storeHeight+alarmRounds < state.blockHeight ||
 		!health.IsWritable && state.tip.Round < health.ReleasedRound && l.health.stalledRounds <= maxStalledRounds
-	health.MayLackBlocks = l.health.cutOffRounds > 0 || slices.Max(l.health.reportedHeights[:]) > storeHeight
+	reportAge := m.clock.Now().Sub(time.Unix(0, slices.Min(l.health.reportTimes[:])))
+	health.MayLackBlocks = l.health.cutOffRounds > 0 || slices.Max(l.health.reportedHeights[:]) > storeHeight ||
+		reportAge > maxStalledRounds*configuration.Parameters.RoundDuration
 	for _, alarm := range l.health.alarms {
 		health.Alarms = append(health.Alarms, alarm.Alarm)
 	}

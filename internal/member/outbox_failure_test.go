@@ -25,8 +25,8 @@ func TestWriterFailureRaisesAlarmWithoutExit(t *testing.T) {
 	if err := m.Writer().Close(); err != nil {
 		t.Fatal(err)
 	}
-	m.Process()
-	if alarms := m.GetHealth().Alarms; len(alarms) != 1 || alarms[0].Kind != AlarmOutbox {
-		t.Fatalf("the alarms are %v, expected the outbox alarm", alarms)
+	err = m.Process()
+	if alarms := m.GetHealth().Alarms; err != nil || len(alarms) != 1 || alarms[0].Kind != AlarmOutbox {
+		t.Fatalf("Process returned %v with alarms %v, expected nil and the outbox alarm", err, alarms)
 	}
 }

@@ -18,17 +18,19 @@ func (m *Member) signalWork() { sendSignal(m.work) }
 // Work returns a channel that receives a value when Process has work.
 func (m *Member) Work() <-chan struct{} { return m.work }
 
-// Process does one step of both loops.
-func (m *Member) Process() {
-	m.processLedger()
+// Process does one step of both loops. It returns a failure to store or scan blocks,
+// which it has logged, and after which the member must keep running.
+func (m *Member) Process() error {
+	err := m.processLedger()
 	m.processWriter()
+	return err
 }
 
 // RunLedgerLoop does all writes to the ledger copy until ctx ends. It never waits for
 // the private half, and may start before that is open.
 func (m *Member) RunLedgerLoop(ctx context.Context) {
 	for m.waitForSignal(ctx, m.chain.storageWork) {
-		m.processLedger()
+		_ = m.processLedger() // Tick schedules the retry.
 	}
 }
 

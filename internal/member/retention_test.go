@@ -44,7 +44,7 @@ func TestCatchUpPrunesOnlyWhatTheOutboxHasScanned(t *testing.T) {
 		for range 2 * cursorSyncInterval {
 			requireSuccess(m.chain.addBlock(chain.AppendBlock()), m.chain.flush(), m.Store().Sync())
 			if isScanned {
-				m.Process()
+				requireSuccess(m.Process())
 			}
 		}
 		if firstHeight := m.Store().FirstHeight(); (firstHeight > 1) != isScanned {

@@ -84,19 +84,24 @@ func (c *chain) advanceQueue() (next verifiedBlock, isFound bool) {
 }
 
 // flush writes the queue to the store. Calls are sequential, and may be repeated after an error.
-func (c *chain) flush() error {
+func (c *chain) flush() (firstErr error) {
 	for next, isFound := c.advanceQueue(); isFound; next, isFound = c.advanceQueue() {
 		err := c.store.AppendWithIDs(next.block, next.summary.EntryIDs, next.tip)
-		if err == nil && next.block.Change != nil {
+		// A failure in a derived file follows the write of the block.
+		isStored := c.store.Tip().Height == next.tip.Height
+		if isStored && next.block.Change != nil {
 			// A member that loses this block cannot take part until it has caught up. If
 			// that happens to half the members at once, the ledger pauses.
-			err = c.syncStore()
+			err = errors.Join(err, c.syncStore())
 		}
-		if err != nil {
-			return fmt.Errorf("store block %d: %w", next.tip.Height, err)
+		if err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("store block %d: %w", next.tip.Height, err)
+		}
+		if !isStored {
+			break
 		}
 	}
-	return nil
+	return firstErr
 }
 
 func (c *chain) syncStore() error {
@@ -116,17 +121,20 @@ func (c *chain) repairBlocks() error {
 }
 
 // processLedger stores, repairs and scans blocks. It logs a failure, and the next call
-// tries again: the outbox can fill the disk, so an exit would show its activity.
-func (m *Member) processLedger() {
+// tries again: the outbox can fill the disk, so an exit would show its activity. The result
+// omits the errors of repairs, which a replica's response can cause.
+func (m *Member) processLedger() error {
 	m.ledgerMutex.Lock()
 	defer m.ledgerMutex.Unlock()
-	err := errors.Join(m.chain.flush(), m.chain.repairBlocks())
+	flushErr, repairErr := m.chain.flush(), m.chain.repairBlocks()
 	m.announceChange()
-	if err = errors.Join(err, m.scanBlocks()); err == nil {
+	diskErr := errors.Join(flushErr, m.scanBlocks())
+	if err := errors.Join(diskErr, repairErr); err == nil {
 		m.chain.storageErr.Store(nil)
 	} else if m.chain.storageErr.Swap(new(err)) == nil {
 		m.options.Logger.Error("an operation on the ledger copy failed; cover traffic continues", "error", err)
 	}
+	return diskErr
 }
 
 func (m *Member) scanBlocks() error {

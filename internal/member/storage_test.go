@@ -73,6 +73,8 @@ func (s *scriptedLedger) runUntilHeight(height uint64, runPrivateWork func()) {
 	}
 }
 
+func (s *scriptedLedger) processIgnoringErrors() { _ = s.Process() }
+
 func (s *scriptedLedger) deliverFrame(connection *nodetest.Connection, kind node.Kind, body []byte) {
 	testutil.RequireSuccess(s.t, connection.DeliverFrame(kind, body))
 }
@@ -120,7 +122,7 @@ func (s *scriptedLedger) certifyRound(round uint64) *ledger.Block {
 
 // hangLedgerSync runs up to the first change, whose fsync then blocks until the result is called.
 func (s *scriptedLedger) hangLedgerSync() (resumeDisk func()) {
-	s.runUntilHeight(firstChangeHeight-1, s.Process)
+	s.runUntilHeight(firstChangeHeight-1, s.processIgnoringErrors)
 	s.runUntilHeight(firstChangeHeight, s.processWriter)
 	hanging, resumed := make(chan struct{}, 1), make(chan struct{})
 	s.disk.SetInjector(func(call memfs.Call) memfs.Fault {
@@ -131,7 +133,7 @@ func (s *scriptedLedger) hangLedgerSync() (resumeDisk func()) {
 		return memfs.FaultNone
 	})
 	var storage sync.WaitGroup
-	storage.Go(s.processLedger)
+	storage.Go(func() { must.Succeed(s.processLedger()) })
 	<-hanging
 	return func() {
 		close(resumed)
@@ -161,17 +163,17 @@ func (s *scriptedLedger) requireCompleteStore() {
 func TestTrafficIsIndependentOfTheDisk(t *testing.T) {
 	const faultEndHeight, finalHeight = 120, 125
 	healthy := newScriptedLedger(t)
-	healthy.runUntilHeight(finalHeight, healthy.Process)
+	healthy.runUntilHeight(finalHeight, func() { testutil.RequireSuccess(t, healthy.Process()) })
 	for name, injectFault := range map[string]func(*scriptedLedger) (runPrivateWork, endFault func()){
 		"hanging fsync": func(s *scriptedLedger) (func(), func()) { return s.processWriter, s.hangLedgerSync() },
 		"hanging disk":  func(*scriptedLedger) (func(), func()) { return func() {}, func() {} },
 		"full disk": func(s *scriptedLedger) (func(), func()) {
 			s.disk.SetCapacity(5000)
-			return s.Process, func() { s.disk.SetCapacity(memfs.Unlimited) }
+			return s.processIgnoringErrors, func() { s.disk.SetCapacity(memfs.Unlimited) }
 		},
 		"failing disk": func(s *scriptedLedger) (func(), func()) {
 			s.disk.SetInjector(func(memfs.Call) memfs.Fault { return memfs.FaultLost })
-			return s.Process, func() { s.disk.SetInjector(nil) }
+			return s.processIgnoringErrors, func() { s.disk.SetInjector(nil) }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -179,8 +181,9 @@ func TestTrafficIsIndependentOfTheDisk(t *testing.T) {
 			runPrivateWork, endFault := injectFault(s)
 			s.runUntilHeight(faultEndHeight, runPrivateWork)
 			s.requireStorageAlarm(true)
+			testutil.RequireEqual(t, "the health has the latest configuration", s.GetHealth().Configuration == s.blocks.Tip.Configuration, true)
 			endFault()
-			s.runUntilHeight(finalHeight, s.Process)
+			s.runUntilHeight(finalHeight, s.processIgnoringErrors)
 			s.requireCompleteStore()
 			for index := range min(len(s.trace), len(healthy.trace)) {
 				testutil.RequireEqual(t, "event", s.trace[index], healthy.trace[index])
@@ -208,7 +211,7 @@ func TestDroppedBlocksAreFetchedAgain(t *testing.T) {
 		if storeHeight := s.Store().Tip().Height; storeHeight+uint64(len(view.Summaries)) < view.Tip.Height || len(s.chain.queue.blocks) > maxBlockCount {
 			t.Fatalf("the store has height %d, the queue %d blocks, and the writer %d summaries up to %d", storeHeight, len(s.chain.queue.blocks), len(view.Summaries), view.Tip.Height)
 		}
-		s.Process()
+		s.processIgnoringErrors()
 	}
 	s.disk.SetCapacity(5000)
 	s.runUntilHeight(100, processAndCheck)
@@ -224,10 +227,10 @@ func TestAnyFailedDiskCallIsRetried(t *testing.T) {
 			s := newScriptedLedger(t)
 			startCount := s.disk.GetUsage().CallCount
 			s.disk.FailCall(skipCount, fault)
-			s.runUntilHeight(firstChangeHeight, s.Process)
+			s.runUntilHeight(firstChangeHeight, s.processIgnoringErrors)
 			callCount = s.disk.GetUsage().CallCount - startCount
 			s.disk.SetInjector(nil)
-			s.runUntilHeight(firstChangeHeight+3, s.Process)
+			s.runUntilHeight(firstChangeHeight+3, s.processIgnoringErrors)
 			s.requireCompleteStore()
 			s.disk.CloseFiles()
 			options := newOfflineOptions(s.blocks, s.disk)
@@ -257,6 +260,41 @@ func TestMembersOfOneProcessShareTheCostOfAChange(t *testing.T) {
 			}
 			return memfs.FaultNone
 		})
-		members.Go(m.processLedger)
+		members.Go(func() { must.Succeed(m.processLedger()) })
 	}
+}
+
+func TestFailedOffsetPageDelaysNeitherBlocksNorTheSyncOfAChange(t *testing.T) {
+	const pageEndHeight = 64
+	s := newScriptedLedger(t)
+	s.disk.SetInjector(func(call memfs.Call) memfs.Fault {
+		if strings.HasSuffix(call.Path, ".offsets") {
+			return memfs.FaultLost
+		}
+		return memfs.FaultNone
+	})
+	for range pageEndHeight - 1 {
+		s.blocks.AppendBlock()
+	}
+	s.blocks.AppendChange(&ledger.Change{Revoke: []string{"member-3"}})
+	s.blocks.AppendBlock()
+	for _, block := range s.blocks.Blocks {
+		testutil.RequireSuccess(t, s.chain.addBlock(block))
+	}
+	if err := s.chain.flush(); err == nil || s.Store().Tip().Height != s.blocks.Tip.Height {
+		t.Errorf("flush ended at height %d with error %v, expected %d and an error", s.Store().Tip().Height, err, s.blocks.Tip.Height)
+	}
+	s.disk.SetInjector(nil)
+	s.disk.LosePower()
+	restarted := must.Get(Open(newOfflineOptions(s.blocks, s.disk)))
+	testutil.RequireEqual(t, "configuration after a power loss", restarted.Store().Tip().Configuration.Sequence, 1)
+}
+
+// API requests that waited for a stopped process can run before its next Tick.
+func TestResumedProcessMayLackBlocks(t *testing.T) {
+	s := newScriptedLedger(t)
+	s.runUntilHeight(5, s.processIgnoringErrors)
+	testutil.RequireEqual(t, "MayLackBlocks", s.GetHealth().MayLackBlocks, false)
+	s.host.Elapsed += time.Hour
+	testutil.RequireEqual(t, "MayLackBlocks after an hour without a report", s.GetHealth().MayLackBlocks, true)
 }

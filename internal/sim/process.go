@@ -172,7 +172,9 @@ func (p *process) runStep(action func() error) {
 func (p *process) runPrivateHalf() error {
 	<-p.member.Work()
 	p.isWorkScheduled = false
-	p.member.Process()
+	if err := p.member.Process(); !p.hasDiskError {
+		return err
+	}
 	return nil
 }
 

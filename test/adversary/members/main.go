@@ -123,7 +123,7 @@ func runMember(ctx context.Context, setup *bench.Setup, index int, host *dishone
 		case <-ctx.Done():
 			return nil
 		case <-m.Work():
-			m.Process()
+			err = m.Process()
 		case <-timer.C:
 			var delay time.Duration
 			delay, err = m.Tick()

@@ -260,7 +260,7 @@ func (c *Cluster) runPrivateHalves() {
 	for _, m := range c.Members {
 		if !m.isStopped && len(m.Work()) > 0 {
 			<-m.Work()
-			m.Process()
+			c.Require(m.Process())
 		}
 	}
 }
