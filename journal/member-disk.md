@@ -46,3 +46,40 @@ Two options were rejected without being built. An unbounded queue ends in an exi
 follow the disk. The cost of the choice is that a disk slower than bulk catch-up makes the member download blocks twice.
 
 On the saturated machine, a day of catch-up took 59.7 and 58.6 s with 33 MB of memory. The original code, run between those two, took 55.4 s with 31 MB.
+
+## Review
+
+A model that had written none of this code reviewed it at d2b1593, together with the fixes of [pacing-state.md](pacing-state.md#review) and the decoy
+parameter. It found no lost or repeated entry, no deadlock and no data race. Besides the packages' tests, the race detector ran both loops, concurrent
+submissions, a queue of a few blocks and a disk that failed 90% of its calls. Each finding was reproduced in a test. Nobody else has reviewed the fixes.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| While a verified change waited for the disk, records were sealed with the previous roster, for up to 10 minutes | Sealing uses the verified configuration | `TestRecordIsSealedWithAVerifiedRosterThatIsNotStoredYet` |
+| A process that resumed after an hour took its old reports as proof of a pause, and could seal with the old roster | A report counts for 6 rounds from its send time | `TestResumedProcessMayLackBlocks` |
+| An error in a derived file skipped the fsync of a change, and ended the flush | Both continue once the block is written | `TestFailedOffsetPageDelaysNeitherBlocksNorTheSyncOfAChange` |
+| `Apply` returned its cached result for an invalid change whose count differed by 2^32, which the hash omits. Only JSON can express one | The parameters are compared too | `TestOnlyEqualCallsOfApplyShareTheirResult` |
+| With one pending entry the outbox had 8 MB after 50,000 blocks | It is compacted once per MiB of progress, which now includes that of earlier processes. A failed rewrite waits for as much again | `TestPendingEntryLogsPresenceInBoundedSpace` |
+
+The tests that these changes touched:
+
+| Test | As strict as before? |
+| --- | --- |
+| The simulator, the lockstep clusters, `FuzzFrame` and two member tests | No: `Process` had lost its error, so a failure to store or scan on a healthy disk went unreported. They check it again |
+| `TestOnlyBacklogsOfLongOutagesArePaced` | Violations still fail it. Since 4eb7ba9 a run without a case for a pacing rule is skipped, even if no block was late. Not restored: the report has no count of late blocks |
+| `test/operations` | The same assertions. Its ledger comes from `genesis create`, so its workload now includes decoys |
+| The other fault and leak tests | Yes: `DevelopmentParameters` has the former threshold. The genesis hash changed, so a simulator seed need not repeat its former trace |
+
+`genesis create` enables decoys, and `TestEveryKindOfChange` shows that a change keeps the threshold. A roster of N has 5N/(N+5) active sources
+instead of 5, and the AUC had been measured only for 1,000 members. The discriminant's worst AUC for one 10-minute cut at 0.1 entries a second,
+in 2,000 trials from seed 1000, with the other traffic of a large ledger:
+
+| Members | 4 | 12 | 50 | 200 | 1,000 |
+| --- | --- | --- | --- | --- | --- |
+| Decoys per round | 1.11 | 1.74 | 2.30 | 2.45 | 2.47 |
+| AUC | 0.64 | 0.60 | 0.58 | 0.58 | 0.58 |
+
+Two limits follow from reading the code, and were neither reproduced nor fixed:
+
+- Ledger time stops while a machine is suspended. After it resumes, the node can seal with its old roster until it has reached the servers.
+- If only the index directory is unwritable while blocks are stored, the index keeps 40 bytes per entry in memory until it is writable. The error is logged.

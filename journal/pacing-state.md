@@ -111,5 +111,5 @@ The tests that the redesign touched:
 
 - A process that is down for a whole 10-minute pause and misses fewer than 4 blocks still gives 0.78.
 - A member that saved no entry in the 30 s before a power loss can be paced after a short one. A periodic fsync on every member would avoid that, and was not built.
-- The log is compacted only by a submission, a sync or an idle outbox, so it grows for as long as an entry stays pending.
+- The log grew for as long as an entry stayed pending. [A later review](member-disk.md#review) bounded it.
 - Decoys that queued during a pause are not stored.
