@@ -48,4 +48,4 @@ and operators, the protocol, the limits in the other specifications, the setting
 | `retain_blocks`, `checkpoint` | After a lost outbox, a repeated request that is older than the first block is saved again and identifies its author. Keeping every entry ID would grow without bound, and would not cover a checkpoint. Asking a server would name the entry. The page for these settings now says so |
 | `--unordered`, `--ordering-field`, many ordering keys | A fast batch shows in the counts. The default is one key |
 | `allow_remote_api`, `#token=` in the console's URL, `--prove-authorship`, `--allow-pause` | Each is explicit, and its description states the cost |
-| `DisableShaping`, `DisableDecoys` | Options for test clusters. No setting of a production node reaches them |
+| `DisableShaping` | An option for test clusters. No setting of a production node reaches it |

@@ -20,8 +20,8 @@ const (
 	// disconnectMissLevel is the level from which an avoided worker is not even
 	// kept as the standby.
 	disconnectMissLevel = 3
-	// forgiveRounds is the number of accepted submissions that lower a worker's level.
-	forgiveRounds = 30
+	// levelDecayRounds is the number of accepted submissions that lower a worker's level.
+	levelDecayRounds = 30
 	// maxRedialRounds bounds the backoff between dials of one worker.
 	maxRedialRounds = 4
 	// standbySpreadRounds is the number of rounds over which the members of a failed
@@ -85,7 +85,7 @@ func (w *workerRecord) recordAcceptance(round uint64) {
 	if w.connection != nil && w.connection.sentRound == round {
 		w.connection.isAccepted = true
 	}
-	if w.acceptedCount++; w.acceptedCount >= forgiveRounds {
+	if w.acceptedCount++; w.acceptedCount >= levelDecayRounds {
 		w.missLevel, w.acceptedCount = max(w.missLevel-1, 0), 0
 	}
 }
