@@ -236,3 +236,9 @@ What went wrong on the way:
 | Pacing after a stall and 4 missed blocks; equal shares in a drain; the delay of a few entries; the decoy rate | No rule requires them. Unit tests and [simulations](count-leak.md) only |
 | P3 on the wire, P5, P6, partial tables, altered records | Honest clients cannot observe them; the tests in the first table |
 | Key rotation, revocation, server changes, retention, API access and limits | No rule; `test/operations` and the tests of `internal/api` |
+
+## A gap in the recorded traffic
+
+`TestOnlyBacklogsOfLongOutagesArePaced` reported `overpaced` in CI at 8dcd3cd, and in 1 of 8 further runs. In that run the member had missed rounds 21 to 66, and
+rightly paced its backlog. A recorded health kept only four rounds, two polls were five rounds apart, and the checker presumed that the missing round 42 was accepted.
+That made two short outages of one long one. The recorder now keeps every round since its previous sample. The rules, limits and workload are unchanged.

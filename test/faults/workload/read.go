@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"sort"
 	"time"
 
 	"meridian.example/meridian/client"
@@ -14,8 +15,9 @@ import (
 	"meridian.example/meridian/test/faults/history"
 )
 
-// trafficRoundCount is the number of rounds whose traffic a recorded health keeps.
-const trafficRoundCount = 4
+// trafficOverlapCount is the number of submissions that a recorded health repeats from
+// the previous one, because their reports of acceptance may have arrived since.
+const trafficOverlapCount = 4
 
 // followEvents records one connection's events. It parses them itself, because
 // client.StreamBlocks could hide a gap by reconnecting.
@@ -86,11 +88,17 @@ func (d *driver) readTip(ctx context.Context) error {
 	}
 	event := history.Event{Kind: history.KindTip, StartTime: startTime, Tip: &tip}
 	if health.Round != d.healthRound {
-		health.Traffic = health.Traffic[max(0, len(health.Traffic)-trafficRoundCount):]
+		health.Traffic = selectUnrecordedTraffic(health.Traffic, d.healthRound)
 		d.healthRound, event.Health = health.Round, &health
 	}
 	d.recordEvent(event)
 	return nil
+}
+
+// selectUnrecordedTraffic returns the submissions after recordedRound, with their overlap.
+func selectUnrecordedTraffic(traffic []client.RoundTraffic, recordedRound uint64) []client.RoundTraffic {
+	first := sort.Search(len(traffic), func(index int) bool { return traffic[index].Round > recordedRound })
+	return traffic[max(0, first-trafficOverlapCount):]
 }
 
 func (d *driver) readCheckpoint(ctx context.Context) (height uint64, err error) {
