@@ -11,6 +11,10 @@ import (
 // must show an alarm.
 const alarmRoundCount = 10
 
+// recentSubmissionCount is the number of a sample's latest submissions whose acceptance
+// counts as progress.
+const recentSubmissionCount = 4
+
 // checkQuorumLosses requires that no node has, before a quorum returns, the block
 // of a round that began after it was lost. One round at each end allows for clock error.
 func (c *checker) checkQuorumLosses() {
@@ -39,8 +43,9 @@ func (c *checker) checkAlarms() {
 		start, health := stallStarts[event.Node], event.Health
 		hasRestarted := health.SentRoundCount < sentRoundCounts[event.Node]
 		sentRoundCounts[event.Node] = health.SentRoundCount
+		recentTraffic := health.Traffic[max(0, len(health.Traffic)-recentSubmissionCount):]
 		if start == nil || hasRestarted || event.Tip.Height != start.Tip.Height ||
-			slices.ContainsFunc(health.Traffic, func(traffic client.RoundTraffic) bool { return traffic.IsAccepted }) {
+			slices.ContainsFunc(recentTraffic, func(traffic client.RoundTraffic) bool { return traffic.IsAccepted }) {
 			stallStarts[event.Node] = event
 		} else if count := health.SentRoundCount - start.Health.SentRoundCount; count >= alarmRoundCount {
 			if c.countCase(RuleAlarm); len(health.Alarms) == 0 {

@@ -33,6 +33,17 @@ func addStall(roundCount uint64, alarms ...client.Alarm) func(*scenario) {
 	}
 }
 
+// addStallAfterAcceptance adds a stall without an alarm. In its last sample, missCount
+// unaccepted submissions follow an accepted one.
+func addStallAfterAcceptance(missCount int) func(*scenario) {
+	return func(s *scenario) {
+		traffic := make([]client.RoundTraffic, 1+missCount)
+		traffic[0].IsAccepted = true
+		s.addHealth(client.Health{})
+		s.addHealth(client.Health{SentRoundCount: alarmRoundCount, Traffic: traffic})
+	}
+}
+
 // addQuorumLoss declares a loss between two rounds, and a tip of round 3 in round 5.
 func addQuorumLoss(startRound, endRound uint64) func(*scenario) {
 	return func(s *scenario) {
@@ -65,6 +76,8 @@ func TestCheckPrivacyAndOutages(t *testing.T) {
 		"short stall":              {"", addStall(alarmRoundCount - 1)},
 		"stall with alarm":         {"", addStall(alarmRoundCount, client.Alarm{})},
 		"stall without alarm":      {RuleAlarm, addStall(alarmRoundCount)},
+		"recent acceptance":        {"", addStallAfterAcceptance(3)},
+		"old acceptance":           {RuleAlarm, addStallAfterAcceptance(4)},
 		"block without quorum":     {RuleQuorum, addQuorumLoss(1, 9)},
 		"round before quorum loss": {"", addQuorumLoss(2, 9)},
 		"block after quorum loss":  {"", addQuorumLoss(1, 5)},
