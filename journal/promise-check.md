@@ -3,11 +3,12 @@
 A model that had written no product code listed the promises of the initial design, the README and docs/, extended the
 [checker](../docs/fault-testing.md), and recorded clients on separate machines at commit da44937. It then wrote the fix below.
 
-**Result.** No wrong answer and no lost data was found, but the run is not a clean pass. One pacing promise was broken, and the
-recording ended before six members had drained their queues. A [second run](#the-second-run) after the fixes drained completely, without a violation.
-A [review of those fixes](#review-of-the-fixes) found two leaks and a regressing height that neither run shows.
-A [third run](#the-third-run) after their fixes had no violation either, but its review found that one leak remains after a power loss.
-The checker has since gained [rules for pacing](#rules-for-pacing), batches, collisions and configuration changes.
+**Result.** The [latest run](#the-fourth-run), at ad6056a, violated no rule. Every rule had a case, and every queue drained.
+Some promises have [no rule](#promises-without-a-rule), and rest on other tests.
+
+No run found a wrong answer or lost data. The first broke one pacing promise, and ended before six members had drained their queues.
+The [second](#the-second-run) and [third](#the-third-run) had no violation, but [their reviews](#review-of-the-fixes) found three leaks and a regressing height.
+Those are fixed, and the checker then gained [rules for pacing](#rules-for-pacing), batches, collisions and configuration changes.
 
 ## The run
 
@@ -241,4 +242,89 @@ What went wrong on the way:
 
 `TestOnlyBacklogsOfLongOutagesArePaced` reported `overpaced` in CI at 8dcd3cd, and in 1 of 8 further runs. In that run the member had missed rounds 21 to 66, and
 rightly paced its backlog. A recorded health kept only four rounds, two polls were five rounds apart, and the checker presumed that the missing round 42 was accepted.
-That made two short outages of one long one. The recorder now keeps every round since its previous sample. The rules, limits and workload are unchanged.
+That made two short outages of one long one. The recorder now keeps every round since its previous sample. The limits and workload are unchanged.
+
+A fifth model, which had written none of the code, confirmed that the test was wrong. The failing history has 5 violations, and none once
+round 42, which lies inside the member's partition, is added as missed.
+
+But the change had weakened `alarm`, which took any accepted round of a sample as progress. Samples now hold five rounds or more, so an alarm could
+come at least one round later. The rule again reads only the last four, and its new test case fails without that. `traffic` now compares more rounds.
+The pacing and collision rules use a reported outcome where they presumed one.
+
+## The fourth run
+
+The fifth model ran it once, at ad6056a, and checked it with the corrected `alarm` rule. A 26th machine, with 2 cores, had four more recording members:
+two at 1.5 entries a second, and two idle. The load lasted 339 s. These faults came first, and the second run's followed from second 100.
+
+| Second | Fault |
+| --- | --- |
+| 8 | The four members are partitioned for 55 s |
+| 15; 45 | Six recording members are paused for 15 s; six others lose power for 4 s |
+| 72 | Power loss of the four, while they are paced. The idle two then submit 90 requests each |
+| 91 | The four are killed |
+
+**No rule was violated, and all 13,102 valid requests were saved**, the last one about 60 rounds after the load. The other 375 were in invalid batches, and were refused.
+The history has 325 blocks, 86 void rounds and 15,077 entries, with 1,235 sealed records and 676 presumed decoys.
+
+| Rules | Cases |
+| --- | --- |
+| `lost`; `altered`, `duplicated`, `foreign`, `linkable` | 13,102 requests; 15,077 entries |
+| `misreported`; `retracted`; `idempotency` | 167,656; 137,345; 8,128 |
+| `fork`, `stream`; `certificate`; `participants` | 26,311 block copies; 11,361; at least 3,038 participants |
+| `misordered`; `batch`; `collision` | 13,372 overlapping pairs; 201; 41 |
+| `inbox`; `disclosed`; `receipt` | 6,583 pages; 2,534; 11,155 |
+| `traffic`; `allowance` | 4,908 writing and 2,184 idle member-rounds; 5,263 |
+| `quorum`; `stale`; `alarm` | Six intervals; 12,239 replica tips; 385 samples |
+| `unpaced`; `overpaced` | 15 returns, 14 of them within a paced interval; 110 blocks, with 4 short outages |
+| `change` | One change, with **no void round**. The next 11 blocks had at least 5,944 participants |
+| `progress`, `incomplete`, `failure` | 28 members and 9 replicas. No exit or panic, and `meridian store check` passed on each replica |
+
+No rule bounds the time to resume. It exceeded the target of 5 s twice, counted from the end of the fault until member 0 served a new block:
+
+| Fault | Void rounds | Time |
+| --- | --- | --- |
+| Two replicas of one group partitioned for 16 s | 17 | 2.3 s |
+| Power loss of all replicas for 6 s | 9 | 3.5 s |
+| One group cannot receive for 6 s | 9 | 3.7 s |
+| Power loss of 23 machines for 11 s | 17, and 4 of the next 8 | **7.1 s**, in which 5,984 members restarted too |
+| One group restarts with empty disks after 5 s, with 80 ms round trips | 12 | **8.2 s**. Its majority had refetched 235 blocks and was ready after 6.5 s |
+| Power loss of all replicas and twelve members for 6 s, with 80 ms round trips | 9 | 4.4 s |
+
+What the run did not exercise:
+
+- Pacing after an empty disk, which needs 600 blocks.
+- Full, failing or hanging disks, flipped bits and wrong clocks. So it does not test the error paths of [member-disk.md](member-disk.md).
+- Dishonest servers or members, packet timing, stand-alone workers, groups of five, and any change of keys, members or servers.
+- `overpaced` during most of the run, since it exempts the drain after each of the six pauses.
+
+### Promises without a rule
+
+The fifth model compared the lists above with the initial design, the README, and the pages on use, operation, the protocol and consensus.
+These promises were missing. It matched them to tests by name, and did not run those tests.
+
+| Promise | Tests |
+| --- | --- |
+| A member's traffic never waits for its disk, and continues if its outbox or inbox cannot be opened | `TestTrafficIsIndependentOfTheDisk`, `TestUnopenableFilesKeepCoverTraffic` |
+| Ledgers of every size have decoys by default | `TestSmallLedgerHasDecoysByDefault` |
+| Records are sealed with the latest verified roster, and refused if it may be 10 minutes old | `TestOutdatedRosterSealsNoRecord`, `TestRecordIsSealedWithAVerifiedRosterThatIsNotStoredYet` |
+| Records survive a key rotation, and arrive once if they are sealed again | `TestRecordsSurviveRotationAndRevocation`, `TestResealedRequestArrivesOnce` |
+| A restarted member does not attempt a saved entry again, whatever the clocks say. `duplicated` sees only what is saved twice | `TestSavedEntryIsNeverResentAfterDiskLoss`, `TestFalsePastCannotMakeRestoredMemberResendSavedEntry` |
+| An undecided attempt stays encrypted, and servers retain no share | `TestCorruptedSumAndExcludedSuspectRevealNoAttempt`, `TestServersRetainNoShareOrUnsavedAttempt` |
+| Dishonest servers cannot fork the chain while one group is honest | `TestEquivocatingProposerCannotForkChain`, `model/` |
+| A lasting exclusion raises an alarm; jammers only delay entries | `TestDishonestServersCannotExcludeMemberUndetected`, `TestJammersOnlyDelayHonestEntries` |
+| A damaged block is never served, and a member's read causes no repair traffic | `TestBitFlipInEveryByte`, `TestPrivateReadDoesNotReportDamage` |
+| The outbox survives a flipped bit, a lost sector and a full disk | `TestFlippedBitInEveryByte`, `TestLossOfEverySector`, `TestFullDiskRefusesAndRecovers` |
+| Strangers are refused, and connections and queues are bounded | `TestInvalidClientsNeverReachAccept`, `TestPeerThatNeverReadsIsClosed`, `TestFullOutboxHasBoundedMemory` |
+| A repeated `submit` posts nothing twice, invalid input posts nothing, and output is escaped | `TestSubmittedFilesReachTheInboxOnce`, `TestInvalidInputPostsNothing`, `TestLedgerTextIsEscaped` |
+| Backup and restore; key commands overwrite nothing; the genesis is reproducible | `TestStoreCommands`, `TestKeyCommandsKeepExistingFiles`, `TestGenesisCeremony`. Six members of the run restarted from a live backup |
+| Rolling restarts, starts from a checkpoint, and metrics that name a failure's cause | `TestRollingRestart`, `TestCheckpointAndRetention`, `TestMetricsDescribeFailures` |
+
+### Review of the last five fixes
+
+The fifth model read the fixes in [member-disk.md](member-disk.md#review), and ran their regression tests, which pass. It found no lost data, wrong answer or leak.
+The new compaction holds no lock that the send path takes. Two minor faults remain:
+
+| Finding | Evidence |
+| --- | --- |
+| A failed fsync of a change's block is not repeated, as before the fix. A power loss before writeback can then cost that member a catch-up | In a unit test, the next two flushes make no fsync and return no error |
+| While a change waits for the disk, `GET /v1/members` lists the stored roster, but records are checked against the verified one | Read from the code |
