@@ -51,7 +51,7 @@ On the saturated machine, a day of catch-up took 59.7 and 58.6 s with 33 MB of m
 
 A model that had written none of this code reviewed it at d2b1593, together with the fixes of [pacing-state.md](pacing-state.md#review) and the decoy
 parameter. It found no lost or repeated entry, no deadlock and no data race. Besides the packages' tests, the race detector ran both loops, concurrent
-submissions, a queue of a few blocks and a disk that failed 90% of its calls. Each finding was reproduced in a test. Nobody else has reviewed the fixes.
+submissions, a queue of a few blocks and a disk that failed 90% of its calls. Each finding was reproduced in a test. [The fourth promise check](promise-check.md) reviewed the fixes.
 
 | Finding | Fix | Test |
 | --- | --- | --- |

@@ -91,3 +91,12 @@ so mean CPU load is not the only cause. The other causes were not traced.
 - Dropping unexpanded shares when a worker is overloaded.
 - Fan-out without a goroutine per write; other accumulator counts and batch sizes; fewer cursor syncs.
 - curve25519-voi in `internal/envelope`. At 400 entries a second, 141 ms passed between the decision and the block's signature.
+
+## Repetition at 8dcd3cd
+
+Alternating with f98893d on machine A, p99 was 1.47, 1.45 and 1.57 s against 1.67, 1.45 and 1.50 s. Members used 6.2 to 6.4 cores against 6.0, 6.1 and, in a disturbed run, 6.8.
+So the logged pacing state and the second loop probably cost a member about 4%. On another machine of that type, the p99 equalled the baseline's; an earlier comparison had shown
+1.48 against 1.65 s. Only the savings in processor time are established. On B the replicas used 3.85 cores against 4.04 before, with no change that aimed at it.
+
+A soak with 6,000 members shared its machine with other clusters, one of the same size, and 878 of 3,631 rounds were void. Only 2 of them fell in its last 17 minutes.
+The ledger then lacked 1,665 entries. After a restart and 8 more blocks the busiest member had 1,609 queued and the others none, and that queue fell by 8 a round for the 90 s that we observed.

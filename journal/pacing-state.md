@@ -73,7 +73,7 @@ reads and writes. Blocks are now stored and scanned by a loop that only signals 
 
 A model that had written none of this code reviewed it at 20a652e. It found no lost or duplicated entry, no data race and no traffic that
 depends on the outbox. A new test fails each disk call of an idle outbox's rewrite and append in turn, and then cuts the power.
-It found three faults in the pacing, reproduced each in a test, and wrote the fixes, which nobody else has reviewed.
+It found three faults in the pacing, reproduced each in a test, and wrote the fixes, which [another model](member-disk.md#review) then reviewed.
 
 | Finding | Before | Fix |
 | --- | --- | --- |

@@ -83,3 +83,14 @@ Smaller audit items are untried.
 The shares of 2,000 members need 525 ms of such a link. With three servers a group most rounds were void, at a deadline of 400 ms and of 700 ms
 alike. Constant traffic cannot be shed, so there is no graceful state beyond that point. With six servers a group the p99 was 1.98 s.
 [timing.md](timing.md) has staggered sends.
+
+## Repetition at 8dcd3cd
+
+| Setting, one run of 60 s each | Earlier p99 | p99 |
+| --- | --- | --- |
+| No added delay | 1.55 s | 1.53 s |
+| One aggregator killed | 3.21 s | 1.75 s. The kill's instant within the round was not controlled, so this shows no gain |
+| 80 ms round trips | 2.10 s | 2.206 s, which misses the target. The median certificate came 40 ms earlier, but one block gap was 1.83 s |
+
+The repetition at 400 entries a second gave no figure, through two mistakes of ours. Its load began before any member was writable, and we released the machines
+without the results of the two that hold the ledger copies. The other 5,700 members reported all their 4,707 entries as saved.

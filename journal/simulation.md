@@ -251,3 +251,5 @@ intact disks removed, seed 937841 passes the old check, and this scenario forks 
 The check first waits its full 120 s, so a late block still fails, and every seed that passed before has the same trace. It then asks whether the stopped replicas and those whose
 votes the simulation removed are a quorum. A replica leaves that set as soon as it votes or reports an intact disk. Only in that case are the stopped replicas started, with the limit of 5 s again.
 Seed 937841 resumes 1.98 s later at 2a1370c.
+
+Seeds 1100000 to 1199999 ran once, at 8dcd3cd, and all passed. 1155548, 1171454 and 1198814 waited for a stopped replica, so the old check would have failed them.
