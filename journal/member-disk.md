@@ -81,5 +81,5 @@ in 2,000 trials from seed 1000, with the other traffic of a large ledger:
 
 Two limits follow from reading the code, and were neither reproduced nor fixed:
 
-- Ledger time stops while a machine is suspended. After it resumes, the node can seal with its old roster until it has reached the servers.
+- Ledger time stops while a machine is suspended. After it resumes, the node could seal with its old roster until it had reached the servers. The wall clock now adds that time.
 - If only the index directory is unwritable while blocks are stored, the index keeps 40 bytes per entry in memory until it is writable. The error is logged.

@@ -83,6 +83,7 @@ func TestOutdatedRosterSealsNoRecord(t *testing.T) {
 		{member.Health{Round: roundAfterAnHour, IsWritable: true, MayLackBlocks: true}, http.StatusServiceUnavailable},
 		{member.Health{Round: roundAfterAnHour, IsWritable: true}, http.StatusAccepted},
 		{member.Health{Round: 1, IsWritable: true, MayLackBlocks: true}, http.StatusAccepted},
+		{member.Health{Round: 1, IsWritable: true, MayLackBlocks: true, SuspendedDuration: time.Hour}, http.StatusServiceUnavailable},
 	} {
 		node.SetHealth(scenario.health)
 		request := newRequest("POST /v1/records?to=member-1", "a")

@@ -61,9 +61,11 @@ func (s *Service) buildRecordRequest(submission client.Submission) (writer.Reque
 // getSealingConfiguration returns the latest verified configuration, unless the store's tip is too old.
 func (s *Service) getSealingConfiguration(tip ledger.Tip) (*ledger.Configuration, error) {
 	health := s.options.Node.GetHealth()
-	if (!health.IsWritable || health.MayLackBlocks) && health.Round > tip.Round+uint64(maxRosterAge/tip.Configuration.Parameters.RoundDuration) {
+	roundDuration := tip.Configuration.Parameters.RoundDuration
+	round := health.Round + uint64(health.SuspendedDuration/roundDuration)
+	if (!health.IsWritable || health.MayLackBlocks) && round > tip.Round+uint64(maxRosterAge/roundDuration) {
 		return nil, newError(http.StatusServiceUnavailable,
-			"the node is catching up or disconnected (round %d of %d) and does not know the recipients' current keys", tip.Round, health.Round)
+			"the node is catching up or disconnected (round %d of %d) and does not know the recipients' current keys", tip.Round, round)
 	}
 	return cmp.Or(health.Configuration, tip.Configuration), nil
 }

@@ -60,6 +60,9 @@ type Health struct {
 	// MayLackBlocks is false only if every group is reachable and has recently reported a
 	// height that the store has. An old tip then means that the ledger is paused.
 	MayLackBlocks bool
+	// SuspendedDuration is how far Round may be behind, because the machine's wall clock
+	// has advanced that much more than its monotonic clock since an accepted submission.
+	SuspendedDuration time.Duration
 	// Configuration is the latest verified one, whose block may still wait for the disk.
 	Configuration *ledger.Configuration
 	// ParticipantCount is the anonymity set of the latest block, out of RosterSize.
@@ -108,9 +111,10 @@ type healthRecord struct {
 	stalledHeight uint64
 	// unconfirmedRounds counts consecutive rounds with a current chain and no barrier round.
 	unconfirmedRounds int
-	// unstoredRounds counts consecutive rounds in which the store stayed at storedHeight below the chain.
+	// unstoredRounds counts the rounds for which the block at awaitedHeight has waited for the store.
 	unstoredRounds int
-	storedHeight   uint64
+	awaitedHeight  uint64
+	suspension     suspension
 	// reportedHeights[g] is the height in the latest welcome or report of group g.
 	reportedHeights [ledger.GroupCount]uint64
 	// reportTimes[g] is the SendTime of group g's latest report, which may have waited in a socket.
@@ -200,23 +204,24 @@ func (l *links) checkHealth(state *chainState) {
 			state.tip.Height, l.barrier.heights))
 	}
 	l.checkStorage(state)
+	l.checkSuspension()
 	now := l.host.Now()
 	h.alarms = slices.DeleteFunc(h.alarms, func(a activeAlarm) bool { return now >= a.expiryTime })
 }
 
 func (l *links) checkStorage(state *chainState) {
 	h, height := &l.health, l.chain.store.Tip().Height
-	if h.unstoredRounds++; height != h.storedHeight || height >= state.blockHeight {
-		h.unstoredRounds, h.storedHeight = 0, height
+	if h.unstoredRounds++; height >= h.awaitedHeight {
+		h.unstoredRounds, h.awaitedHeight = 1, state.blockHeight
 	}
 	if h.unstoredRounds < alarmRounds {
 		return
 	}
-	cause := "no write has completed"
+	cause := "the disk is slow or hangs"
 	if err := l.chain.storageErr.Load(); err != nil {
 		cause = (*err).Error()
 	}
-	l.raiseAlarm(AlarmStorage, fmt.Sprintf("the ledger copy has stayed at height %d of %d for %d rounds: %s", height, state.blockHeight, h.unstoredRounds, cause))
+	l.raiseAlarm(AlarmStorage, fmt.Sprintf("the ledger copy is at height %d of %d, and a block has waited for %d rounds: %s", height, state.blockHeight, h.unstoredRounds, cause))
 }
 
 // GetHealth returns the current state of the public half.
@@ -244,7 +249,8 @@ func (m *Member) GetHealth() Health {
 	storeHeight := m.chain.store.Tip().Height
 	health.IsCatchingUp = storeHeight+alarmRounds < state.blockHeight ||
 		!health.IsWritable && state.tip.Round < health.ReleasedRound && l.health.stalledRounds <= maxStalledRounds
-	reportAge := m.clock.Now().Sub(time.Unix(0, slices.Min(l.health.reportTimes[:])))
+	health.SuspendedDuration = l.getSuspendedDuration()
+	reportAge := m.clock.Now().Sub(time.Unix(0, slices.Min(l.health.reportTimes[:]))) + health.SuspendedDuration
 	health.MayLackBlocks = l.health.cutOffRounds > 0 || slices.Max(l.health.reportedHeights[:]) > storeHeight ||
 		reportAge > maxStalledRounds*configuration.Parameters.RoundDuration
 	for _, alarm := range l.health.alarms {

@@ -298,3 +298,30 @@ func TestResumedProcessMayLackBlocks(t *testing.T) {
 	s.host.Elapsed += time.Hour
 	testutil.RequireEqual(t, "MayLackBlocks after an hour without a report", s.GetHealth().MayLackBlocks, true)
 }
+
+func TestSuspensionCountsUntilALaterSubmissionIsAccepted(t *testing.T) {
+	s := newScriptedLedger(t)
+	s.runUntilHeight(5, s.processIgnoringErrors)
+	s.host.StartTime = s.host.StartTime.Add(time.Hour)
+	for range 3 {
+		testutil.RequireEqual(t, "SuspendedDuration", s.GetHealth().SuspendedDuration, time.Hour)
+		testutil.RequireEqual(t, "MayLackBlocks", s.GetHealth().MayLackBlocks, true)
+		s.links.checkSuspension()
+	}
+	s.runUntilHeight(15, s.processIgnoringErrors)
+	testutil.RequireEqual(t, "SuspendedDuration after new blocks", s.GetHealth().SuspendedDuration, 0)
+}
+
+func TestSlowDiskRaisesTheStorageAlarm(t *testing.T) {
+	s := newScriptedLedger(t)
+	s.runUntilHeight(1, s.processIgnoringErrors)
+	for height := uint64(2); !slices.ContainsFunc(s.GetHealth().Alarms, func(a Alarm) bool { return a.Kind == AlarmStorage }); height++ {
+		testutil.RequireEqual(t, "the alarm is overdue", height > 20, false)
+		if height%2 == 1 {
+			next, _ := s.chain.advanceQueue()
+			testutil.RequireSuccess(t, s.Store().AppendWithIDs(next.block, next.summary.EntryIDs, next.tip))
+		}
+		testutil.RequireSuccess(t, s.chain.addBlock(s.certifyRound(s.blocks.Tip.Round+2)))
+		s.links.checkStorage(s.chain.getState())
+	}
+}
