@@ -107,11 +107,13 @@ func (f *fault) permitExit() (endFault func()) {
 func applyState(state inject.State) func(*fault) {
 	return func(f *fault) {
 		defer f.lockTargets()()
-		if state.IsDiskFull || state.IsSyncFailing {
+		isRestarted := f.random.IntN(3) == 0
+		// A running member outlasts these faults.
+		if (state.IsDiskFull || state.IsSyncFailing) && (isRestarted || f.targets[0].server != nil || !f.targets[0].IsRunning()) {
 			defer f.permitExit()()
 		}
 		f.reportError(devnet.WriteJSON(f.targets[0].controlFile, state))
-		if f.random.IntN(3) == 0 {
+		if isRestarted {
 			time.Sleep(f.duration / 2)
 			f.restartTargets((*node).Kill, func() {})
 		}
