@@ -1,5 +1,6 @@
 # Alerts for a member node, scraped as the job meridian-member. A notification is
-# observable traffic, so no rule depends on the outbox, the inbox or API requests.
+# observable traffic, so no rule depends on the outbox, the inbox or API requests
+# while the disk works. A disk fault can fire MeridianMemberDown or MeridianMemberStalled.
 groups:
   - name: meridian-member
     rules:
@@ -8,13 +9,13 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The member does not answer. While it is offline, it is in no anonymity set.
+          summary: The member does not answer, or cannot open its outbox or inbox. While it is offline, it is in no anonymity set.
       - alert: MeridianMemberStalled
         expr: changes(meridian_member_height[2m]) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The member receives no blocks. GET /v1/health gives the cause.
+          summary: The member receives or stores no blocks. GET /v1/health gives the cause.
       - alert: MeridianMemberNotWritable
         expr: meridian_member_writable == 0
         for: 10m
