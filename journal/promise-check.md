@@ -3,7 +3,8 @@
 A model that had written no product code listed the promises of the initial design, the README and docs/, extended the
 [checker](../docs/fault-testing.md), and recorded clients on separate machines at commit da44937. It then wrote the fix below.
 
-**Result.** The [latest run](#the-fourth-run), at ad6056a, violated no rule. Every rule had a case, and every queue drained.
+**Result.** The [latest run on separate machines](#the-fourth-run), at ad6056a, violated no rule. Every rule had a case, and every queue drained.
+The [one-machine run after the last fixes](#the-run-after-the-last-fixes), at 749990e, violated none either.
 Some promises have [no rule](#promises-without-a-rule), and rest on other tests.
 
 No run found a wrong answer or lost data. The first broke one pacing promise, and ended before six members had drained their queues.
@@ -328,3 +329,40 @@ The new compaction holds no lock that the send path takes. Two minor faults rema
 | --- | --- |
 | A failed fsync of a change's block is not repeated, as before the fix. A power loss before writeback can then cost that member a catch-up | In a unit test, the next two flushes make no fsync and return no error |
 | While a change waits for the disk, `GET /v1/members` lists the stored roster, but records are checked against the verified one | Read from the code |
+
+## The run after the last fixes
+
+A sixth model, which had written none of the code, ran seeds 101 to 104 once at 749990e, with the [documented arguments](../docs/fault-testing.md).
+It took 10 minutes on 12 cores of a shared machine. An earlier invocation started no cluster, because its output directory did not exist.
+
+**No rule was violated, and every queue drained.** The 1,020 faults included 42 full disks, 41 failing and 40 hanging fsyncs, of which 24, 25 and 15
+were on members. The histories have 1,628 blocks, 417 void rounds and 47,530 entries, with 4,325 sealed records.
+
+| Rules | Cases |
+| --- | --- |
+| `lost`; `altered`, `duplicated`, `foreign`, `linkable` | 43,044 requests; 47,530 entries |
+| `misreported`; `retracted`; `idempotency` | 325,780; 248,433; 29,751 |
+| `fork`, `stream`; `certificate`; `participants` | 23,188 block copies; 10,542; 1,628 |
+| `misordered`; `collision` | 100,297 overlapping pairs; 11 |
+| `inbox`; `disclosed`; `receipt` | 12,977 pages; 8,811; 18,030 |
+| `traffic`; `allowance` | 8,850 writing and 1,905 idle member-rounds; 10,662 |
+| `alarm`; `overpaced` | 71 samples; 259 blocks, with 6 short outages |
+| `progress`, `incomplete`, `failure` | 96 nodes |
+| `unpaced`; `batch` | None. The pacing test of the same invocation had 8 and 10, and passed |
+| `quorum`, `change`, `stale` | None, so the fourth run is their latest check |
+
+### Review of the last three changes
+
+| Claim | Evidence | Result |
+| --- | --- | --- |
+| d83b06f changes no frame of a member, and no send time | Only `GetHealth` and the alarms read its new state. Simulator seeds 0 to 249, with 32 clock jumps and 71 full, failing or hanging disks on members, have the same trace hash before and after it | Confirmed |
+| Its tests fail without it | All three fail with the old logic. The suspension test also fails if the report age omits the suspension, or if an earlier acceptance ends it | Confirmed |
+| 2746194 weakens no rule | It permits an exit in a subset of the earlier cases, and a seed draws the same values | Confirmed |
+| b701984 weakens no rule | Fewer acceptances count as progress. Its case `old acceptance` fails without it | Confirmed |
+
+It found no lost data, wrong answer or leak. Three minor findings remain:
+
+- A forward step of the wall clock by an hour now makes a connected member refuse records with status 503, so they are queued later. The run has 168 such
+  responses, all during a clock fault of that member or within 5 s of its end. The step counts for two accepted rounds, where docs/records.md says one.
+- `TestSuspensionCountsUntilALaterSubmissionIsAccepted` still passes if a later submission that was not accepted ends the suspension.
+- A member that starts during a disk fault, or has a descriptor fault, may exit until its next start. The harness misses an exit in that interval, as it did before.
