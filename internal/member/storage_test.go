@@ -303,9 +303,11 @@ func TestSuspensionCountsUntilALaterSubmissionIsAccepted(t *testing.T) {
 	s := newScriptedLedger(t)
 	s.runUntilHeight(5, s.processIgnoringErrors)
 	s.host.StartTime = s.host.StartTime.Add(time.Hour)
-	for range 3 {
+	for range 4 {
 		testutil.RequireEqual(t, "SuspendedDuration", s.GetHealth().SuspendedDuration, time.Hour)
 		testutil.RequireEqual(t, "MayLackBlocks", s.GetHealth().MayLackBlocks, true)
+		s.links.health.sentRoundCount++
+		s.links.history = append(s.links.history, submission{})
 		s.links.checkSuspension()
 	}
 	s.runUntilHeight(15, s.processIgnoringErrors)
