@@ -158,3 +158,9 @@ processors, because the scenario with one has the largest leak.
 The long form passed twice: 0.503 [0.498, 0.508] per round at da44937, and 0.494 [0.483, 0.502] at adae07b. The batch scenario alone had 0.503 and 0.523 [0.506, 0.540];
 another scenario of that run was as far below 0.5, so we read it as noise. With `send_window` 0, which is not the default,
 one-core members reached 0.536 per round and 0.897 per member in the first run.
+
+## The collision scenario at 8dcd3cd
+
+The long test passed, but this scenario had 0.534 [0.512, 0.558]. Alone, five runs gave 0.508, 0.509, 0.518, 0.513 and 0.517, which suggested a regression.
+Alternating runs refuted that: f98893d gave 0.502, 0.522 and 0.524, and 749990e gave 0.483, 0.505 and 0.500. All twelve average 0.511, so a small effect is likely in both.
+Its feature is not identified. Each of the shorter runs fails the test's requirements on sample size and coverage, and reports no leak.
