@@ -66,7 +66,7 @@ The tests that these changes touched:
 | Test | As strict as before? |
 | --- | --- |
 | The simulator, the lockstep clusters, `FuzzFrame` and two member tests | No: `Process` had lost its error, so a failure to store or scan on a healthy disk went unreported. They check it again |
-| `TestOnlyBacklogsOfLongOutagesArePaced` | Violations still fail it. Since 4eb7ba9 a run without a case for a pacing rule is skipped, even if no block was late. Not restored: the report has no count of late blocks |
+| `TestOnlyBacklogsOfLongOutagesArePaced` | Violations still fail it. Since 4eb7ba9 a run without a case for a pacing rule is skipped, even if no block was late. That commit was later reverted. The test then passed on 32 cores; of ten runs on two cores, one passed and nine were skipped for void rounds |
 | `test/operations` | The same assertions. Its ledger comes from `genesis create`, so its workload now includes decoys |
 | The other fault and leak tests | Yes: `DevelopmentParameters` has the former threshold. The genesis hash changed, so a simulator seed need not repeat its former trace |
 

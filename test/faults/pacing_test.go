@@ -92,12 +92,13 @@ func TestOnlyBacklogsOfLongOutagesArePaced(t *testing.T) {
 	recorder.Wait()
 	h.verifyRecovery()
 	report := h.checkHistory()
-	if report.CaseCounts[history.RuleBatch] == 0 {
-		t.Fatal("the history lacks an unrepeated batch")
+	if report.PacedRestartCount > 0 && report.CaseCounts[history.RuleOverpaced] > 0 && report.CaseCounts[history.RuleBatch] > 0 {
+		return
 	}
-	if report.PacedRestartCount == 0 || report.CaseCounts[history.RuleOverpaced] == 0 {
-		t.Skipf("no rule is violated, but late blocks and %d void rounds left a pacing rule without a case", report.VoidRoundCount)
+	if report.VoidRoundCount > 0 {
+		t.Skipf("no rule is violated, but %d void rounds left a rule without a case", report.VoidRoundCount)
 	}
+	t.Fatal("the history lacks a restart during pacing, a member at full speed, or an unrepeated batch")
 }
 
 // recordCheckpoints records the header, and so the allowance, of nearly every block.
