@@ -53,7 +53,7 @@ type connection struct {
 }
 
 func newConnection(parent context.Context, writers *writerPool) *connection {
-	c := &connection{writers: writers, remainingKeyBytes: minKeyLimit + secureRandom.Int64N(keyLimitRange)}
+	c := &connection{writers: writers, remainingKeyBytes: minKeyLimit + newSecureRandom().Int64N(keyLimitRange)}
 	c.ctx, c.cancel = context.WithCancelCause(parent)
 	c.runWriter = c.drainQueue
 	return c

@@ -42,7 +42,7 @@ type ShapedHost struct {
 }
 
 // NewShapedHost returns a ShapedHost without connections.
-func NewShapedHost() *ShapedHost { return &ShapedHost{Host: NewHost(), flushRandom: newFlushRandom()} }
+func NewShapedHost() *ShapedHost { return &ShapedHost{Host: NewHost(), flushRandom: newSecureRandom()} }
 
 // Dial implements node.Host.
 func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
@@ -54,7 +54,7 @@ func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Con
 	h.dialCount.Add(1)
 	h.startConnection(c, handler, func() error {
 		defer h.dialCount.Add(-1)
-		time.Sleep(dialLead + drawDuration(secureRandom, dialRange))
+		time.Sleep(dialLead + drawDuration(newSecureRandom(), dialRange))
 		return h.connect(c, endpoint)
 	})
 	return c
