@@ -32,3 +32,9 @@ a burst of real members evict each other. The listener allows 4,096 handshakes o
 evicts those older than 2 s while newer connections wait in the kernel's backlog. This is no defence against a
 sustained flood above about 2,000 connections a second (calculated), which needs a firewall. 6,000 simultaneous
 connections took 2.6 s on four cores, both ends together (one run of `BenchmarkConnect`).
+
+## Closing at the TLS key limit
+
+To measure the cost of [that close](cryptographic-review.md), the limit was lowered to 8 to 16 MiB, with 30 members for 60 s on a saturated machine.
+Closing before the frame that crosses the limit usually loses a table or a sum. In one simultaneous run each, that gave 5 void rounds, a close 400 ms
+later gave 3, and no limit gave 1. Two earlier runs of the immediate close had 12 each. The delay is kept, on this weak evidence.
