@@ -11,7 +11,7 @@ build:
 # Process tests run clusters in real time, so they run one at a time. Compute tests have
 # no real-time timeout, so they can use just the processor time that those leave idle.
 PROCESS_TESTS := $(addprefix ./test/,cluster console faults operations wire)
-COMPUTE_TESTS := ./ledger $(addprefix ./internal/,sim store hashindex pacing admission consensus dpf)
+COMPUTE_TESTS := ./ledger $(addprefix ./internal/,sim storage/store storage/hashindex member/private/pacing protocol/admission protocol/consensus crypto/dpf)
 OTHER_TESTS = $(filter-out $(shell go list $(PROCESS_TESTS) $(COMPUTE_TESTS)),$(shell go list ./...))
 IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice -n 19)
 
@@ -25,14 +25,14 @@ test-processes:
 
 test-compute:
 	GOGC=400 $(IDLE_PRIORITY) env $(TUNED_GO) test -timeout 60m $(COMPUTE_TESTS)
-	GOGC=400 $(IDLE_PRIORITY) go test -timeout 60m ./internal/dpf/...
+	GOGC=400 $(IDLE_PRIORITY) go test -timeout 60m ./internal/crypto/dpf/...
 
 lint:
 	go vet ./...
 	$(TUNED_GO) vet ./...
 	golangci-lint run ./...
-	GOEXPERIMENT=simd golangci-lint run ./internal/dpf/...
-	npx --yes --package typescript@$(TYPESCRIPT_VERSION) tsc --checkJs --strict --project internal/console
+	GOEXPERIMENT=simd golangci-lint run ./internal/crypto/dpf/...
+	npx --yes --package typescript@$(TYPESCRIPT_VERSION) tsc --checkJs --strict --project internal/member/console
 
 PREFIX ?= /usr/local
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty --abbrev=12 2>/dev/null || echo unknown)

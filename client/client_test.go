@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/api/apitest"
+	"meridian.example/meridian/internal/member/api/apitest"
 )
 
 func connectToHandler(t *testing.T, handler http.HandlerFunc) *client.Client {

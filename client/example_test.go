@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/api/apitest"
+	"meridian.example/meridian/internal/member/api/apitest"
 )
 
 // Submit an entry, wait until it is saved, and verify its receipt offline.

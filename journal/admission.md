@@ -7,7 +7,7 @@ for good. The rule sees only public counts, acts 2 rounds late, and must give th
 
 ## Simulation
 
-`internal/admission/simulation_test.go` runs the production decoder and rule round by round: 6,000 members, Poisson
+`internal/protocol/admission/simulation_test.go` runs the production decoder and rule round by round: 6,000 members, Poisson
 arrivals at 40 a second with Zipf 1.0 authors, and a retry in the next round. It has no network, encryption or ordering
 keys, and latency ends at the successful send instant. Quiet members post less than once in 4 s. Goodput is honest entries
 saved per second; the worst goodput is the lowest 5-round mean.
@@ -16,7 +16,7 @@ Jammers use their whole allowance and ignore the probability. They write garbage
 per projection (partial), garbage in cells that they agree on (disjoint), or garbage only while the allowance is at least 4 (intermittent).
 
 ```
-go test ./internal/admission -v -run Report -report 2x181/8/80
+go test ./internal/protocol/admission -v -run Report -report 2x181/8/80
 ```
 
 | Measurement | Median (range) of 9 seeds |

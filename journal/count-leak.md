@@ -8,7 +8,7 @@ lowers the count while it lasts (the dip) and raises it afterwards (the backlog)
 
 ## Method
 
-`go test ./internal/pacing -run Report -v -timeout 30m -leak-trials 5000` drives the production `Pacer` and `DecoySource`
+`go test ./internal/member/private/pacing -run Report -v -timeout 30m -leak-trials 5000` drives the production `Pacer` and `DecoySource`
 with fixed seeds. Queueing is modelled (8 writes a round, no collisions). The attacker must decide whether a writer of
 known rate is the suspect or a member that stayed online. It sees 15 minutes before the outage and 35 after, and knows
 the outage's rounds, the defence and all distributions.
@@ -36,7 +36,7 @@ Decisions rest on the other two.
 | fixed-rate pacing + decoys | 0.618 | 0.679 (0.687) | 0.665 (0.671) | 119 s |
 
 Pacing cannot hide the dip, and decoys cannot hide a burst at a known instant. **Pacing with decoys is the default**, and the
-only one that meets the aim. The last two rows are in commit fb907c6 (`internal/pacing/candidates.go`) and were then removed.
+only one that meets the aim. The last two rows are in commit fb907c6 (`internal/member/private/pacing/candidates.go`) and were then removed.
 Steady decoys cost the same 2.5/s but add only Poisson noise; a fixed release rate of 0.5/s is too fast for this member.
 
 ## Tuning the decoys
@@ -80,7 +80,7 @@ by more than 0.01. The threat model quotes that run, with the worst background a
 
 ## Exclusion during a batch
 
-`go test ./internal/pacing -run BatchExclusion -v -leak-trials 1000 -leak-seed 1000` models one member of 6,000 that posts 500
+`go test ./internal/member/private/pacing -run BatchExclusion -v -leak-trials 1000 -leak-seed 1000` models one member of 6,000 that posts 500
 entries at 8 a round, on steady background with decoys. The attacker knows when the batch runs and the mean background rate. It
 excludes random members in each round, and names the one with the highest likelihood. An adaptive attacker would do better.
 
@@ -98,7 +98,7 @@ The pacer counted missed blocks, and a pause has none. So a group could pause th
 blocks, and watch its whole backlog arrive unpaced after everyone else's. Decoys did not help either: none were drawn during
 a pause, so the total backlog had only Poisson noise.
 
-`go test ./internal/pacing -run ReportPause -v -leak-trials 2000 -leak-seed 1000` drives the production `Pacer` and `Drain`
+`go test ./internal/member/private/pacing -run ReportPause -v -leak-trials 2000 -leak-seed 1000` drives the production `Pacer` and `Drain`
 with a queue per Zipf author, a capacity of 80 and an ideal allowance. The figures are the discriminant's AUC for 0.1 entries a second,
 the worse of the steady and batch oracle backgrounds. The cut starts when the ledger resumes. Spoiled rounds have blocks without entries.
 

@@ -29,7 +29,7 @@ Additions to the initial design:
 
 ## Cost
 
-`GOMAXPROCS=N go test ./internal/envelope -bench Batch`, in milliseconds: median (range) of three runs, alternating
+`GOMAXPROCS=N go test ./internal/crypto/envelope -bench Batch`, in milliseconds: median (range) of three runs, alternating
 between 1 and 4 cores. The machine was a shared 32-core AMD EPYC with a load average above 20, hence the ranges.
 
 | Stage | 40, 1 core | 40, 4 cores | 800, 1 core | 800, 4 cores |

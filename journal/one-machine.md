@@ -90,7 +90,7 @@ so mean CPU load is not the only cause. The other causes were not traced.
 - Less garbage per member and round: `PlacePoints` allocates 20 KB, and `Block.UnmarshalBinary` 43 KB.
 - Dropping unexpanded shares when a worker is overloaded.
 - Fan-out without a goroutine per write; other accumulator counts and batch sizes; fewer cursor syncs.
-- curve25519-voi in `internal/envelope`. At 400 entries a second, 141 ms passed between the decision and the block's signature.
+- curve25519-voi in `internal/crypto/envelope`. At 400 entries a second, 141 ms passed between the decision and the block's signature.
 
 ## Repetition at 8dcd3cd
 

@@ -20,7 +20,7 @@ The alternatives here were rejected by reasoning; only the chosen design was bui
 
 ## Measurements
 
-AMD EPYC, 32 cores, shared with other jobs. `go test ./internal/writer -run - -bench . -count 3`:
+AMD EPYC, 32 cores, shared with other jobs. `go test ./internal/member/private/writer -run - -bench . -count 3`:
 
 | Case | Three runs |
 | --- | --- |

@@ -6,7 +6,7 @@ Three reviews each found a restart that forgot the pacing or paced wrongly ([pro
 got a special case. The cause was that only the recovery interval was stored. A new process guessed the rest, above all that
 the member had been present up to the tip of its ledger copy. Catch-up moves that tip whether or not the writer has seen the outage.
 
-`TestRestartPreservesPacing` in `internal/writer` runs a random history of cuts, pauses, spoiled tables, bursts and restarts twice on
+`TestRestartPreservesPacing` in `internal/member/private/writer` runs a random history of cuts, pauses, spoiled tables, bursts and restarts twice on
 the real writer, outbox and store. The reference run misses the same blocks, but skips the last restart. Both use the same random draws.
 
 - The restarted member may never be more than 7 entries ahead.

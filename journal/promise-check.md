@@ -55,7 +55,7 @@ The history has 10,957 requests, 548 blocks, 114 void rounds and 13,029 entries,
 | P6: malformed writes corrupt nothing | `TestInvalidSubmissionsAffectNoHonestEntry`, `test/adversary` | Not in this run |
 | Entry limits per author and block | `allowance` | Held |
 | A sealed record reaches exactly its recipients: whole, once, in order; cursors survive a lost disk | `inbox`, `disclosed`, on 6,000 pages | Held |
-| Nobody can alter or readdress a record | The tests of `internal/seal` | Not in this run |
+| Nobody can alter or readdress a record | The tests of `internal/crypto/seal` | Not in this run |
 | Receipts, proofs of authorship and checkpoints verify offline, across a change | `receipt`, `certificate`, on 10,814 receipts | Held |
 | Event streams resume without a gap | `stream` | Held |
 | A batch is queued whole or not at all | `TestBatchIsAllOrNothing`, `TestRefusedBatchLeavesNothing` | Not in this run |
@@ -64,7 +64,7 @@ The history has 10,957 requests, 548 blocks, 114 void rounds and 13,029 entries,
 | A stalled member raises an alarm | `alarm`, on 420 samples | Held |
 | Rounds continue through a change | Read from the chain | One void round, as documented |
 | A backlog is sent at full speed after fewer than 30 missed blocks | Read from queue lengths; there is no rule | **Broken, and fixed** |
-| Key rotation, revocation, server changes, retention, API access | `test/operations`, the tests of `internal/api` | Not in this run |
+| Key rotation, revocation, server changes, retention, API access | `test/operations`, the tests of `internal/member/api` | Not in this run |
 | Full disks, failing fsync, flipped bits, wrong clocks | The one-machine runs below | Held |
 | Latency, and the entry count figures | [Performance](../docs/performance.md), [count-leak.md](count-leak.md) | Unchecked here |
 
@@ -237,7 +237,7 @@ What went wrong on the way:
 | A configuration change voids at most one round | `change`; the third run's 3 void rounds would violate it |
 | Pacing after a stall and 4 missed blocks; equal shares in a drain; the delay of a few entries; the decoy rate | No rule requires them. Unit tests and [simulations](count-leak.md) only |
 | P3 on the wire, P5, P6, partial tables, altered records | Honest clients cannot observe them; the tests in the first table |
-| Key rotation, revocation, server changes, retention, API access and limits | No rule; `test/operations` and the tests of `internal/api` |
+| Key rotation, revocation, server changes, retention, API access and limits | No rule; `test/operations` and the tests of `internal/member/api` |
 
 ## A gap in the recorded traffic
 

@@ -7,7 +7,7 @@ look random and can be saved in any order. A co-recipient knows every key that a
 its own. Every member trial-decrypts every entry, within 100 us each (0.4% of a core at 40 entries a second).
 
 Byte counts below are calculated; only the chosen format was built. Times were measured on a shared 32-core AMD EPYC
-under other load, with `go test -bench . -cpu 1` in `internal/seal` and `internal/inbox`.
+under other load, with `go test -bench . -cpu 1` in `internal/crypto/seal` and `internal/member/private/inbox`.
 
 ## The ephemeral key
 
@@ -76,7 +76,7 @@ All three give 1, 1, 1, 1 and 3 entries, so the standard library's default level
 
 A fragment has no author until its chain is complete, so a quota in memory would let an anonymous flood evict honest
 fragments. Fragments go to an append-only hash trie on disk, in which the newest node is the root. Committing one offset
-commits data and index together, and readers keep a snapshot without blocking the scanner. `internal/hashindex` was not
+commits data and index together, and readers keep a snapshot without blocking the scanner. `internal/storage/hashindex` was not
 used because it keeps one value per key, has no concurrent readers and needs a replay after a crash.
 
 A block of 40 records for this member takes 20.5 ms with its three fsyncs, and 1,404 bytes of disk per entry. Bodies are

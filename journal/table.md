@@ -13,7 +13,7 @@ capacity 80. Upload is the three shares of one member and round. Latency ends at
 means not within the run. Goodput is entries per second, of 40 offered under jamming.
 
 ```
-go test ./internal/admission -v -run Report -report 2x181/8/80,3x64/8/80
+go test ./internal/protocol/admission -v -run Report -report 2x181/8/80,3x64/8/80
 ```
 
 | Table | W | Upload, bytes | Retried, % | p99, s | Batch of 500, s | Goodput at 400/s | 60 jammers: quiet p99, s | Goodput, 60 jammers | 130 | 300 |

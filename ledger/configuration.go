@@ -9,7 +9,7 @@ import (
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 )
 
 // Limits of a [Configuration].

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 )
 
 // GroupCount is the number of independently operated server groups.

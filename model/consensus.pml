@@ -1,6 +1,6 @@
 /*
  * One height of ordering, decryption release and start-up recovery, as
- * internal/consensus and internal/replica implement them. Run model/check.
+ * internal/protocol/consensus and internal/server/replica implement them. Run model/check.
  * docs/consensus.md lists the properties and the abstractions.
  *
  * Only honest replicas are processes. A dishonest group signs everything, so it

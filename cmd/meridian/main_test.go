@@ -11,7 +11,7 @@ import (
 
 // testOnlyPackage matches fault injection, test doubles and fixtures: everything under
 // test/, the simulator, its file system, and any directory with "test" in its name.
-var testOnlyPackage = regexp.MustCompile(`^testing(/|$)|/httptest$|^meridian\.example/meridian/(.*test|internal/(sim|vfs/memfs)(/|$))`)
+var testOnlyPackage = regexp.MustCompile(`^testing(/|$)|/httptest$|^meridian\.example/meridian/(.*test|internal/(sim|storage/vfs/memfs)(/|$))`)
 
 func TestExecutableLinksNoTestCode(t *testing.T) {
 	for _, experiment := range []string{"simd", "nosimd"} {

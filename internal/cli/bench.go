@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"meridian.example/meridian/internal/bench"
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/bench"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 func newBenchCommand() *cobra.Command {

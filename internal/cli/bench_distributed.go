@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/meridian/internal/bench"
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/bench"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
 

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"meridian.example/meridian/internal/ceremony"
+	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/ledger"

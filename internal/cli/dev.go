@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 func newDevCommand() *cobra.Command {

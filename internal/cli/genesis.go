@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/meridian/internal/ceremony"
+	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
 )

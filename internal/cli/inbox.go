@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/display"
+	"meridian.example/meridian/internal/cli/display"
 )
 
 func newInboxCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/meridian/internal/ceremony"
+	"meridian.example/meridian/internal/cli/ceremony"
 )
 
 func newKeyCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/leakcheck"
-	"meridian.example/meridian/internal/vfs"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/tools/leakcheck"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/api/apitest"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/api/apitest"
 )
 
 // memberTest runs commands against member-0, which the environment selects.

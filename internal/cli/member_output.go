@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/display"
-	"meridian.example/meridian/internal/vfs"
+	"meridian.example/meridian/internal/cli/display"
+	"meridian.example/meridian/internal/storage/vfs"
 )
 
 // Output files show what the member wrote or received, so only their owner reads them.

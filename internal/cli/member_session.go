@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/batch"
-	"meridian.example/meridian/internal/display"
+	"meridian.example/meridian/internal/cli/batch"
+	"meridian.example/meridian/internal/cli/display"
 )
 
 // The exit codes of the member commands, besides 0 and 1.

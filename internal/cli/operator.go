@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/meridian/internal/ceremony"
+	"meridian.example/meridian/internal/cli/ceremony"
 )
 
 // newParentCommand returns a command that fails on an unknown subcommand.

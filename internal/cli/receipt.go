@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/display"
+	"meridian.example/meridian/internal/cli/display"
 	"meridian.example/meridian/ledger"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/meridian/internal/display"
+	"meridian.example/meridian/internal/cli/display"
 )
 
 // exitError is an error that selects the exit code of the process.

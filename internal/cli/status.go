@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/batch"
-	"meridian.example/meridian/internal/display"
+	"meridian.example/meridian/internal/cli/batch"
+	"meridian.example/meridian/internal/cli/display"
 	"meridian.example/meridian/ledger"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/daemon"
-	"meridian.example/meridian/internal/store/backup"
+	"meridian.example/meridian/internal/storage/store/backup"
 	"meridian.example/meridian/ledger"
 )
 

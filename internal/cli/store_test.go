@@ -6,8 +6,8 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/vfs"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
 )
 
 func TestStoreCommands(parent *testing.T) {

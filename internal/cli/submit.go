@@ -13,8 +13,8 @@ import (
 	"golang.org/x/term"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/batch"
-	"meridian.example/meridian/internal/display"
+	"meridian.example/meridian/internal/cli/batch"
+	"meridian.example/meridian/internal/cli/display"
 )
 
 // slowBatchLength is the length from which a batch with one ordering key gets a notice.

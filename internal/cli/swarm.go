@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 func newSwarmCommand() *cobra.Command {

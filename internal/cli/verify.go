@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/meridian/internal/cli/display"
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/display"
 	"meridian.example/meridian/ledger"
 )
 

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"meridian.example/meridian/internal/vfs"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 )
 
 const (

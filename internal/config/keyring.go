@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"io"
 
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/ledger"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"meridian.example/meridian/internal/vfs"
+	"meridian.example/meridian/internal/storage/vfs"
 )
 
 const (

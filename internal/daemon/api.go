@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/api"
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/console"
+	"meridian.example/meridian/internal/member/api"
+	"meridian.example/meridian/internal/member/console"
 )
 
 const (

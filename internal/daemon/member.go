@@ -16,8 +16,8 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/transport"
-	"meridian.example/meridian/internal/vfs"
 	"meridian.example/meridian/ledger"
 )
 

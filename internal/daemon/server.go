@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/meridian/internal/admin"
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/server"
+	"meridian.example/meridian/internal/server/admin"
+	"meridian.example/meridian/internal/server/replica"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/transport"
-	"meridian.example/meridian/internal/vfs"
 	"meridian.example/meridian/ledger"
 )
 

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )

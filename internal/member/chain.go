@@ -6,11 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meridian.example/meridian/internal/admission"
-	"meridian.example/meridian/internal/catchup"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/catchup"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/clock"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/clock"
 	"meridian.example/meridian/ledger"
 )
 

@@ -14,8 +14,8 @@ import (
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/protocoltest"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/internal/vfs/memfs"
 )
 
 // deliverToNewMember runs a member until it submits and catches up, sends it a frame on

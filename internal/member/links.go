@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/catchup"
-	"meridian.example/meridian/internal/clock"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/catchup"
+	"meridian.example/meridian/internal/protocol/clock"
 	"meridian.example/meridian/ledger"
 )
 

@@ -20,13 +20,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meridian.example/meridian/internal/catchup"
-	"meridian.example/meridian/internal/clock"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/node"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/vfs"
-	"meridian.example/meridian/internal/writer"
+	"meridian.example/meridian/internal/protocol/catchup"
+	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/transport"
-	"meridian.example/meridian/internal/vfs/memfs"
 )
 
 func TestWriterFailureRaisesAlarmWithoutExit(t *testing.T) {

@@ -3,7 +3,7 @@ package member
 import (
 	"context"
 
-	"meridian.example/meridian/internal/writer"
+	"meridian.example/meridian/internal/member/private/writer"
 )
 
 func sendSignal(channel chan<- struct{}) {

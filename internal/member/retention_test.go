@@ -9,10 +9,10 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/transport"
-	"meridian.example/meridian/internal/vfs/memfs"
-	"meridian.example/meridian/internal/writer"
 	"meridian.example/meridian/ledger"
 )
 

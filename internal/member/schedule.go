@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/writer"
 	"meridian.example/meridian/ledger"
 )
 

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/meridian/internal/dpf"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/table"
-	"meridian.example/meridian/internal/writer"
 	"meridian.example/meridian/ledger"
 )
 

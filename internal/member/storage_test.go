@@ -13,13 +13,13 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/internal/vfs/memfs"
-	"meridian.example/meridian/internal/writer"
 	"meridian.example/meridian/ledger"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/clock"
+	"meridian.example/meridian/internal/protocol/clock"
 	"meridian.example/meridian/ledger"
 )
 

@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/ledger"
 )
 

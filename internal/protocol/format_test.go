@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/protocoltest"
 	"meridian.example/meridian/internal/testutil"

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )

@@ -3,8 +3,8 @@ package protocol
 import (
 	"time"
 
-	"meridian.example/meridian/internal/admission"
-	"meridian.example/meridian/internal/consensus"
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
 )
 

@@ -3,9 +3,9 @@ package server
 import (
 	"errors"
 
-	"meridian.example/meridian/internal/aggregator"
-	"meridian.example/meridian/internal/liveness"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/server/aggregator"
+	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/ledger"
 )
 

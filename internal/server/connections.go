@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/meridian/internal/catchup"
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/worker"
+	"meridian.example/meridian/internal/protocol/catchup"
+	"meridian.example/meridian/internal/server/worker"
 	"meridian.example/meridian/ledger"
 )
 

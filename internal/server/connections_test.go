@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol/protocoltest"
-	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
 )
 

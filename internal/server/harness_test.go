@@ -9,14 +9,14 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/consensus"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/internal/protocol/protocoltest"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/server/replica"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/internal/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 

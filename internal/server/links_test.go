@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/liveness"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )

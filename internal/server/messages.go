@@ -6,7 +6,7 @@ import (
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
 

@@ -17,16 +17,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/aggregator"
-	"meridian.example/meridian/internal/catchup"
-	"meridian.example/meridian/internal/clock"
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/liveness"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/replica"
-	"meridian.example/meridian/internal/telemetry"
-	"meridian.example/meridian/internal/worker"
+	"meridian.example/meridian/internal/protocol/catchup"
+	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/server/aggregator"
+	"meridian.example/meridian/internal/server/liveness"
+	"meridian.example/meridian/internal/server/replica"
+	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/server/worker"
 	"meridian.example/meridian/ledger"
 )
 

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"meridian.example/meridian/internal/liveness"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/server/liveness"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
 

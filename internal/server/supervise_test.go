@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/liveness"
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/server/liveness"
+	"meridian.example/meridian/internal/server/replica"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/internal/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 

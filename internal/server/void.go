@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/server/telemetry"
 )
 
 // diagnosis is what a round without a block was waiting for at its report deadline.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/vfs/memfs"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 

@@ -2,8 +2,8 @@ package sim
 
 import (
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/consensus"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/protocol/consensus"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/table"
 	"meridian.example/meridian/ledger"
 )
 

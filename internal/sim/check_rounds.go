@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/dpf"
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/table"
 	"meridian.example/meridian/ledger"
 )
 

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/consensus"
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
 )
 

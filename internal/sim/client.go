@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/writer"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 

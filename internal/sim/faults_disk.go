@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/vfs/memfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 
 	"meridian.example/meridian/internal/member"
-	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/server/telemetry"
 )
 
 func (s *simulation) logf(format string, arguments ...any) {

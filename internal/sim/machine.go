@@ -8,8 +8,8 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/replica"
-	"meridian.example/meridian/internal/vfs/memfs"
+	"meridian.example/meridian/internal/server/replica"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 

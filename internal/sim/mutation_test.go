@@ -29,58 +29,58 @@ var defaultMutations = []mutation{
 	{name: "member skips fsync", property: PropertyDurability, unsyncedRole: RoleMember},
 	{name: "replica skips fsync", property: PropertyDurability, unsyncedRole: RoleReplica},
 	newMutation("replica skips recovery", PropertySingleVote, testutil.ReplaceSource(
-		"internal/replica/recovery.go", "r.recovery.replies.Finish(r.newConsensusOptions(), r.Storage.state.Consensus)", "r.Storage.state.Consensus, true",
+		"internal/server/replica/recovery.go", "r.recovery.replies.Finish(r.newConsensusOptions(), r.Storage.state.Consensus)", "r.Storage.state.Consensus, true",
 	)),
 	newMutation("member retries early", PropertyRetry, testutil.ReplaceSource(
-		"internal/writer/chain.go", "\tw.countCollisions()\n", "\tw.resolveAttempts(w.view.NextRound - 2)\n",
+		"internal/member/private/writer/chain.go", "\tw.countCollisions()\n", "\tw.resolveAttempts(w.view.NextRound - 2)\n",
 	)),
 }
 
 var otherMutations = []mutation{
 	newMutation("member ignores the start-up barrier", PropertyRetry, testutil.ReplaceSource(
-		"internal/writer/attempt.go", " && v.Tip.Round >= v.BarrierRound", "",
+		"internal/member/private/writer/attempt.go", " && v.Tip.Round >= v.BarrierRound", "",
 	)),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
-		"internal/writer/attempt.go", "tip.Round+protocol", "tip.Round+1e6*protocol",
+		"internal/member/private/writer/attempt.go", "tip.Round+protocol", "tip.Round+1e6*protocol",
 	)),
 	newMutation("aggregator ignores min_participants", PropertySum, testutil.ReplaceSource(
-		"internal/aggregator/aggregator.go", "isVoid := r.audit.acceptedCount < a.Configuration.MinParticipants()", "isVoid := r.audit.acceptedCount < 1",
+		"internal/server/aggregator/aggregator.go", "isVoid := r.audit.acceptedCount < a.Configuration.MinParticipants()", "isVoid := r.audit.acceptedCount < 1",
 	)),
 	newMutation("aggregator sends a partial sum", PropertyTable, testutil.ReplaceSource(
-		"internal/aggregator/sum.go", "isAdded && len(r.missingTables) == 0", "isAdded",
+		"internal/server/aggregator/sum.go", "isAdded && len(r.missingTables) == 0", "isAdded",
 	)),
 	newMutation("worker keeps excluded shares", PropertyTable, testutil.ReplaceSource(
-		"internal/worker/round.go", "takeTable(excluded)", "takeTable(nil)",
+		"internal/server/worker/round.go", "takeTable(excluded)", "takeTable(nil)",
 	)),
 	newMutation("replica decides on prevotes", PropertyDecryption, testutil.ReplaceSource(
-		"internal/consensus/rules.go", "precommits.findQuorum(&i.options, kindPrecommit,", "prevotes.findQuorum(&i.options, kindPrevote,",
+		"internal/protocol/consensus/rules.go", "precommits.findQuorum(&i.options, kindPrecommit,", "prevotes.findQuorum(&i.options, kindPrevote,",
 	)),
 	newMutation("replica releases shares on a lock", PropertyDecryption, testutil.ReplaceSource(
-		"internal/replica/order.go", "if output.Decision != nil {",
+		"internal/server/replica/order.go", "if output.Decision != nil {",
 		"if l := h.instance.GetState().Lock; l != nil && h.batch == nil { r.releaseShares(h, &consensus.Decision{Value: l.Value}) }; if output.Decision != nil {",
 	)),
 	newMutation("replica releases shares before it saves the decision", PropertyDurability, testutil.ReplaceSource(
-		"internal/replica/order.go", "output := h.instance.TakeOutput()",
+		"internal/server/replica/order.go", "output := h.instance.TakeOutput()",
 		"output := h.instance.TakeOutput(); if output.Decision != nil && len(output.Messages) == 0 { r.releaseShares(h, output.Decision); output.Decision = nil }",
 	)),
 	newMutation("replica skips the fsync of a decision", PropertyDurability, testutil.ReplaceSource(
-		"internal/replica/storage.go", "next := durableState{", "s.stateFile.SkipsSync = state.Decision != nil && block == nil; next := durableState{",
+		"internal/server/replica/storage.go", "next := durableState{", "s.stateFile.SkipsSync = state.Decision != nil && block == nil; next := durableState{",
 	), testutil.ReplaceSource(
-		"internal/store/statefile.go", "type StateFile struct {", "type StateFile struct { SkipsSync bool",
+		"internal/storage/store/statefile.go", "type StateFile struct {", "type StateFile struct { SkipsSync bool",
 	), testutil.ReplaceSource(
-		"internal/store/statefile.go", "return writeDurably(f.file,", "if f.SkipsSync { _, err := f.file.WriteAt(f.frame, getSlotOffset(slot)); return err }; return writeDurably(f.file,",
+		"internal/storage/store/statefile.go", "return writeDurably(f.file,", "if f.SkipsSync { _, err := f.file.WriteAt(f.frame, getSlotOffset(slot)); return err }; return writeDurably(f.file,",
 	)),
 	newMutation("worker omits padding", PropertyTraffic, testutil.ReplaceSource(
-		"internal/worker/fanout.go", "protocol.GetPayloadBodySize(capacity)", "4+len(block)",
+		"internal/server/worker/fanout.go", "protocol.GetPayloadBodySize(capacity)", "4+len(block)",
 	)),
 	newMutation("aggregator ignores a list's configuration", PropertyNoFalseAlarm, testutil.ReplaceSource(
-		"internal/aggregator/aggregator.go", "list.ConfigurationSequence != a.Configuration.Sequence", "false",
+		"internal/server/aggregator/aggregator.go", "list.ConfigurationSequence != a.Configuration.Sequence", "false",
 	)),
 	newMutation("member scans slower than the chain grows", PropertyRepair, testutil.ReplaceSource(
 		"internal/member/member.go", "4 * scanRoundInterval", "scanRoundInterval / 2",
 	)),
 	newMutation("replica recovers a lock as a decision", PropertyDecryption, testutil.ReplaceSource(
-		"internal/consensus/recovery.go", "\treturn state, true\n",
+		"internal/protocol/consensus/recovery.go", "\treturn state, true\n",
 		"if l := state.Lock; l != nil { state.Decision = &Decision{Value: l.Value, View: l.View, Precommits: l.Prevotes} }; return state, true\n",
 	)),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
@@ -113,7 +113,7 @@ func TestMutationIsDetected(t *testing.T) {
 // This shows that checkResumption must permit the wait for a hidden decision.
 func TestResumptionWithoutIntactDisksForks(t *testing.T) {
 	binaryPath := filepath.Join(t.TempDir(), "sim.test")
-	buildBinary(t, binaryPath, testutil.ReplaceSource("internal/consensus/quorum.go", "excludedCount >= overlap", "excludedCount >= overlap-1"))
+	buildBinary(t, binaryPath, testutil.ReplaceSource("internal/protocol/consensus/quorum.go", "excludedCount >= overlap", "excludedCount >= overlap-1"))
 	output, _ := runBinary(t, binaryPath, "-test.run=^TestQuorumWaitsForHiddenBlocks$")
 	if !strings.Contains(output, fmt.Sprintf("property %q", PropertyAgreement)) {
 		t.Fatalf("the property %q is not violated:\n%s", PropertyAgreement, output)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/ledger"
 )
 

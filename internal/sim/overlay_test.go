@@ -14,8 +14,8 @@ func listMemoizingEdits(t *testing.T) []testutil.Edit {
 		testutil.ReplaceSource("ledger/key.go", ") Verify(", ") computeVerification("),
 		testutil.ReplaceSource("ledger/key.go", ") ValidateSigningKey(", ") computeValidation("),
 		testutil.AddSource("ledger/memoized.go", testutil.ReadFile(t, "testdata/ledger/memoized.go")),
-		testutil.ReplaceSource("internal/envelope/proof.go", ") verifyProof(", ") computeVerification("),
-		testutil.AddSource("internal/envelope/memoized.go", testutil.ReadFile(t, "testdata/envelope/memoized.go")),
+		testutil.ReplaceSource("internal/crypto/envelope/proof.go", ") verifyProof(", ") computeVerification("),
+		testutil.AddSource("internal/crypto/envelope/memoized.go", testutil.ReadFile(t, "testdata/envelope/memoized.go")),
 	}
 }
 

@@ -8,10 +8,10 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/server"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/vfs/memfs"
+	"meridian.example/meridian/internal/server/replica"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 

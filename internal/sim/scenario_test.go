@@ -7,9 +7,9 @@ import (
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/internal/vfs"
-	"meridian.example/meridian/internal/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
 

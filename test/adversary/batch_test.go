@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/internal/writer"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 

@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/consensus"
-	"meridian.example/meridian/internal/dpf"
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/table"
-	"meridian.example/meridian/internal/writer"
+	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/lockstep"
 )

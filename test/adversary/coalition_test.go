@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/lockstep"
 )

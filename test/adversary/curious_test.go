@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/meridian/internal/dpf"
+	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"

@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/consensus"
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/table"
-	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/protocol/consensus"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/lockstep"
 )

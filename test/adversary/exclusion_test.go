@@ -7,7 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/telemetry"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"testing"
 
-	"meridian.example/meridian/internal/admin"
-	"meridian.example/meridian/internal/vfs"
+	"meridian.example/meridian/internal/server/admin"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 

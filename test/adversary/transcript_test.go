@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/dpf"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/table"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/lockstep"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/table"
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/ledger"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/member"
-	"meridian.example/meridian/internal/pacing"
+	"meridian.example/meridian/internal/member/private/pacing"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/writer"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/cli"
-	"meridian.example/meridian/internal/devnet"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
 

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/test/faults/history"
 	"meridian.example/meridian/test/faults/workload"
 )

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/devnet"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/test/faults/history"
 	"meridian.example/meridian/test/faults/workload"
 )

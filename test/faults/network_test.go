@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/devnet"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/test/faults/history"
 	"meridian.example/meridian/test/faults/inject"
 	"meridian.example/meridian/test/faults/workload"

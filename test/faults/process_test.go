@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/test/faults/history"
 	"meridian.example/meridian/test/faults/inject"
 )

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/seal"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/vfs"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 type options struct {

@@ -4,9 +4,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meridian.example/meridian/internal/devnet"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/vfs"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 func TestGeneratedLedgerIsValid(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/devnet"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/admin"
+	"meridian.example/meridian/internal/server/admin"
 )
 
 var httpClient = &http.Client{Timeout: timeoutRounds * roundDuration}

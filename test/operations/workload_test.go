@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/devnet"
-	"meridian.example/meridian/internal/leakcheck"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/ledger"
 )
 

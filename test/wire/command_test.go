@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 // requireCommandDetectsLeak runs meridian leakcheck on a member with a planted

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/meridian/internal/leakcheck"
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/table"
+	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/ledger"
 )

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/devnet"
-	"meridian.example/meridian/internal/leakcheck"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/ledger"
 )
 

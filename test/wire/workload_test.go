@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/devnet"
-	"meridian.example/meridian/internal/leakcheck"
+	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/ledger"
 )
 

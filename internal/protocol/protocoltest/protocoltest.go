@@ -2,13 +2,13 @@
 package protocoltest
 
 import (
-	"meridian.example/meridian/internal/admission"
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/consensus"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
 )
 

@@ -23,11 +23,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/meridian/internal/bench"
-	"meridian.example/meridian/internal/devnet"
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/tools/bench"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/internal/transport"
-	"meridian.example/meridian/internal/vfs"
 	"meridian.example/meridian/test/internal/dishonest"
 )
 

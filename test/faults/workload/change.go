@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"meridian.example/meridian/internal/ceremony"
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/cli/ceremony"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/admin"
+	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/faults/history"
 )

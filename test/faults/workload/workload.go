@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/faults/history"
 )

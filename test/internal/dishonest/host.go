@@ -8,11 +8,11 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/meridian/internal/dpf"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/table"
 	"meridian.example/meridian/ledger"
 )
 

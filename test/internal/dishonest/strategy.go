@@ -4,8 +4,8 @@ import (
 	"crypto/rand"
 	mathrand "math/rand/v2"
 
-	"meridian.example/meridian/internal/dpf"
-	"meridian.example/meridian/internal/dpf/dpftest"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/dpf/dpftest"
 	"meridian.example/meridian/internal/must"
 )
 

@@ -21,13 +21,13 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/devnet"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/node"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/server"
+	"meridian.example/meridian/internal/server/replica"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/internal/transport"
-	"meridian.example/meridian/internal/vfs"
 	"meridian.example/meridian/ledger"
 )
 

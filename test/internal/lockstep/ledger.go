@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 	"slices"
 
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/member"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/table"
-	"meridian.example/meridian/internal/writer"
+	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 

@@ -1,8 +1,8 @@
 package lockstep
 
 import (
-	"meridian.example/meridian/internal/dpf"
-	"meridian.example/meridian/internal/envelope"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )

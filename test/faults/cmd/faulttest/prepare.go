@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/devnet"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/test/faults/history"
 	"meridian.example/meridian/test/faults/workload"
 )

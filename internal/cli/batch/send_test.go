@@ -1,0 +1,102 @@
+package batch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/must"
+)
+
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func startSender(t *testing.T) (*apitest.Cluster, *apitest.Node, Sender) {
+	cluster := apitest.NewCluster()
+	t.Cleanup(cluster.Close)
+	node := cluster.StartNode(0)
+	return cluster, node, Sender{Client: node.Client, OnProgress: func(int) {}, OnRetry: func(error) {}}
+}
+
+func TestResumeAfterUnavailableNodeAndLostResponse(t *testing.T) {
+	_, node, sender := startSender(t)
+	transport, requestCount := node.Client.HTTPClient.Transport, 0
+	node.Client.HTTPClient.Transport = transportFunc(func(r *http.Request) (*http.Response, error) {
+		if requestCount++; requestCount == 1 {
+			return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+		}
+		response, err := transport.RoundTrip(r)
+		if err == nil && requestCount == 3 {
+			return nil, errors.Join(errors.New("connection reset"), response.Body.Close())
+		}
+		return response, err
+	})
+	text := strings.Repeat("{}\n", 600)
+	first, err := sender.QueueSubmissions(t.Context(), buildLines(Options{}, text))
+	if err == nil || len(first) != maxChunkLength {
+		t.Fatalf("first run has %d statuses and error %v, expected %d and an error", len(first), err, maxChunkLength)
+	}
+	second := must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{}, text)))
+	entries := node.ListQueuedEntries()
+	if len(entries) != 600 {
+		t.Fatalf("outbox has %d entries, expected 600", len(entries))
+	}
+	for index, entry := range entries {
+		if entry.ID() != second[index].ID {
+			t.Fatalf("entry %d of the outbox is out of order", index)
+		}
+	}
+}
+
+func TestBatchLargerThanTheOutbox(t *testing.T) {
+	cluster, node, sender := startSender(t)
+	const totalCount = apitest.MaxQueuedEntries + 100
+	var retryCount, completedCount int
+	sender.OnRetry = func(err error) {
+		if queuedCount := len(node.ListQueuedEntries()); queuedCount != apitest.MaxQueuedEntries {
+			t.Errorf("sender waits after %v with %d queued entries, expected a full outbox", err, queuedCount)
+		}
+		retryCount++
+		cluster.SaveQueuedEntries()
+	}
+	statuses := must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{IsUnordered: true}, strings.Repeat("{}\n", totalCount))))
+	sender.OnProgress = func(count int) {
+		if completedCount = count; count == apitest.MaxQueuedEntries {
+			cluster.SaveQueuedEntries()
+		}
+	}
+	if err := sender.WaitUntilSaved(t.Context(), statuses); err != nil || retryCount != 1 || completedCount != totalCount {
+		t.Errorf("error is %v after %d retries and %d saved, expected 1 and %d", err, retryCount, completedCount, totalCount)
+	}
+}
+
+func TestLargeRecordsAreSplitAcrossRequests(t *testing.T) {
+	_, _, sender := startSender(t)
+	line := fmt.Sprintf("%q\n", strings.Repeat("a", client.MaxRecordSize-2))
+	options := Options{Recipients: []string{"member-1"}, OrderingKey: strings.Repeat("<", client.MaxKeySize)}
+	if statuses, err := sender.QueueSubmissions(t.Context(), buildLines(options, strings.Repeat(line, 60))); err != nil || len(statuses) != 60 {
+		t.Errorf("result has %d statuses and error %v, expected 60", len(statuses), err)
+	}
+}
+
+func TestWaitFailsOnUnknownID(t *testing.T) {
+	_, _, sender := startSender(t)
+	if err := sender.WaitUntilSaved(t.Context(), make([]client.EntryStatus, 1)); err == nil || !strings.Contains(err.Error(), "no longer") {
+		t.Errorf("error is %v, expected one about the outbox", err)
+	}
+}
+
+func TestRetryEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := RetryWhileBusy(ctx, func(error) { cancel() }, func() (int, error) { return 0, &client.Error{StatusCode: http.StatusTooManyRequests} })
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("error is %v, expected %v", err, context.Canceled)
+	}
+}

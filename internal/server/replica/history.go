@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"errors"
+
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
+)
+
+// DuplicateWindow is the number of preceding blocks whose entry IDs a block may
+// not repeat. It is part of the protocol: replicas must agree on it.
+const DuplicateWindow = 256
+
+// history is what the recent blocks contribute to the next one.
+type history struct {
+	schedule admission.Schedule
+	// proposer is the original proposer of the latest block.
+	proposer ledger.ServerID
+	// blockIDs are the entry IDs of the last DuplicateWindow blocks, oldest first.
+	blockIDs [][]ledger.Hash
+	entryIDs map[ledger.Hash]struct{}
+}
+
+// loadHistory reads the recent blocks. If some are damaged it returns their
+// heights and no history.
+func loadHistory(blocks *store.Store) (h *history, damagedHeights []uint64, err error) {
+	tip := blocks.Tip()
+	h = &history{schedule: admission.NewSchedule(tip.Configuration.Parameters), entryIDs: map[ledger.Hash]struct{}{}}
+	for height := tip.Height - min(tip.Height, DuplicateWindow) + 1; height <= tip.Height; height++ {
+		switch block, err := blocks.ReadBlock(height); {
+		case errors.Is(err, store.ErrCorrupt):
+			damagedHeights = append(damagedHeights, height)
+		case err != nil:
+			return nil, nil, err
+		default:
+			h.addBlock(block)
+		}
+	}
+	if damagedHeights != nil {
+		return nil, damagedHeights, nil
+	}
+	return h, nil, nil
+}
+
+func (h *history) addBlock(block *ledger.Block) {
+	h.schedule, h.proposer = h.schedule.Append(&block.Header), block.Header.Proposer
+	if len(h.blockIDs) == DuplicateWindow {
+		for _, id := range h.blockIDs[0] {
+			delete(h.entryIDs, id)
+		}
+		h.blockIDs = h.blockIDs[1:]
+	}
+	ids := block.Summarize().EntryIDs
+	for _, id := range ids {
+		h.entryIDs[id] = struct{}{}
+	}
+	h.blockIDs = append(h.blockIDs, ids)
+}

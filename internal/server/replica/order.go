@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/consensus"
+	"meridian.example/meridian/ledger"
+)
+
+// baseTimeout is the consensus timeout of view 0.
+const baseTimeout = 300 * time.Millisecond
+
+// height is the progress of the block after the tip. Its pointer fields are set
+// in the order of their declaration.
+type height struct {
+	instance     *consensus.Instance
+	hasCandidate bool
+	decided      *verifiedProposal
+	proposer     ledger.ServerID
+	batch        *envelope.Batch
+	// ownShares are this group's decryption shares.
+	ownShares []byte
+	// block is on disk and signed by this replica.
+	block      *ledger.Block
+	signatures map[ledger.ServerID]ledger.Signature
+
+	// Shares and signatures wait here, one per sender, until they can be checked.
+	unverifiedShares     map[ledger.ServerID][]byte
+	unverifiedSignatures map[ledger.ServerID]ledger.Signature
+	nextResendTime       time.Duration
+}
+
+func (r *Replica) newConsensusOptions() consensus.Options {
+	tip := r.tip
+	return consensus.Options{
+		LedgerID:         tip.LedgerID,
+		Configuration:    tip.Configuration,
+		Height:           tip.Height + 1,
+		Self:             r.identity.Self,
+		Key:              r.identity.Key,
+		PreviousProposer: r.history.proposer,
+		BaseTimeout:      baseTimeout,
+		IsSuspected:      func(id ledger.ServerID) bool { return id != r.identity.Self && !r.IsReady(id) },
+		IsValid: func(data []byte) bool {
+			_, err := verifyProposal(tip, data)
+			return err == nil
+		},
+	}
+}
+
+func (r *Replica) startHeight() {
+	h := &height{
+		instance:             consensus.NewInstance(r.newConsensusOptions(), r.Storage.state.Consensus, r.Host.Now()),
+		signatures:           map[ledger.ServerID]ledger.Signature{},
+		unverifiedShares:     map[ledger.ServerID][]byte{},
+		unverifiedSignatures: map[ledger.ServerID]ledger.Signature{},
+	}
+	r.current = h
+	r.offerCandidate(h)
+	r.advanceHeight(h)
+}
+
+// advanceHeight takes every step that the messages so far allow.
+func (r *Replica) advanceHeight(h *height) {
+	output := h.instance.TakeOutput()
+	if output.State != nil && !r.checkStorage(r.Storage.saveState(*output.State, r.findSavedBlock())) {
+		return
+	}
+	for _, e := range output.Messages {
+		message := &protocol.Message{Height: &protocol.HeightMessage{Height: r.tip.Height + 1, Consensus: e.Message}}
+		if e.To == nil {
+			r.broadcast(message)
+		} else {
+			r.Send(message, *e.To)
+		}
+	}
+	if output.Decision != nil {
+		r.releaseShares(h, output.Decision)
+	}
+	if h.batch != nil && h.block == nil && (r.findSavedBlock() != nil || r.collectShares(h)) {
+		r.signBlock(h)
+	}
+	if h.block != nil {
+		r.collectSignatures(h)
+	}
+}

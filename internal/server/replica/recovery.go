@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/consensus"
+	"meridian.example/meridian/ledger"
+)
+
+// recovery is the start-up phase in which a replica, whose disk may be old or
+// empty, learns from its peers what it may have signed.
+type recovery struct {
+	nonce           [16]byte
+	replies         *consensus.Recovery
+	nextRequestTime time.Duration
+}
+
+func newRecovery(random io.Reader) (*recovery, error) {
+	var nonce [16]byte
+	if _, err := io.ReadFull(random, nonce[:]); err != nil {
+		return nil, fmt.Errorf("generate the recovery nonce: %w", err)
+	}
+	return &recovery{nonce: nonce, replies: consensus.NewRecovery(nonce)}, nil
+}
+
+func (r *Replica) requestRecovery() {
+	now := r.Host.Now()
+	if r.recovery == nil || r.identity == nil || now < r.recovery.nextRequestTime {
+		return
+	}
+	r.recovery.nextRequestTime = now + resendInterval
+	r.Send(&protocol.Message{RecoveryRequest: &protocol.RecoveryRequest{Nonce: r.recovery.nonce}}, r.tip.Configuration.ListReplicas()...)
+}
+
+// HandleRecoveryRequest answers from the durable state, also during recovery.
+func (r *Replica) HandleRecoveryRequest(sender ledger.ServerID, request *protocol.RecoveryRequest) {
+	if r.err != nil {
+		return
+	}
+	reply := &consensus.RecoveryReply{Nonce: request.Nonce, IsInitialized: r.Storage.isInitialized, Height: r.tip.Height + 1}
+	if state := r.Storage.state.Consensus; state.Height >= reply.Height {
+		// A state above the tip means that this replica has lost stored blocks.
+		reply.Height, reply.State = state.Height, state
+	} else {
+		reply.State.HasLostDisk = state.HasLostDiskAt(reply.Height)
+	}
+	r.Send(&protocol.Message{RecoveryReply: reply}, sender)
+}
+
+// HandleRecoveryReply records the reply of the replica that has sender as its
+// key, and ends recovery once the replies suffice.
+func (r *Replica) HandleRecoveryReply(sender ledger.PublicKey, reply *consensus.RecoveryReply) {
+	if r.err != nil || r.recovery == nil || r.identity == nil {
+		return
+	}
+	r.recovery.replies.AddReply(sender, reply)
+	if r.history == nil {
+		loaded, damagedHeights, err := loadHistory(r.Storage.Blocks)
+		r.Repairer.AddDamage(damagedHeights...)
+		if r.history = loaded; !r.checkStorage(err) || loaded == nil {
+			return
+		}
+	}
+	state, isFinished := r.recovery.replies.Finish(r.newConsensusOptions(), r.Storage.state.Consensus)
+	if !isFinished || !r.checkStorage(r.Storage.saveState(state, r.findSavedBlock())) {
+		return
+	}
+	r.recovery = nil
+	r.Recorder.Logger.Info("start-up recovery finished", "height", r.tip.Height)
+	r.startHeight()
+}
+
+// findSavedBlock returns the uncertified block of the current height, if the
+// durable state has one.
+func (r *Replica) findSavedBlock() *ledger.Block {
+	if block := r.Storage.state.Block; block != nil && block.Header.Height == r.tip.Height+1 {
+		return block
+	}
+	return nil
+}

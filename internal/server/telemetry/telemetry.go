@@ -1,0 +1,217 @@
+// Package telemetry records what a server does as Prometheus metrics, structured
+// logs and alarms. Nothing in it describes the content of a share or an attempt.
+package telemetry
+
+import (
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/ledger"
+)
+
+// Stage is a step of a round.
+type Stage string
+
+// The stages, in order.
+const (
+	StageCollect Stage = "collect"
+	StageAudit   Stage = "audit"
+	StageCombine Stage = "combine"
+	StageOrder   Stage = "order"
+	StageDecrypt Stage = "decrypt"
+	StageCertify Stage = "certify"
+	StageRelease Stage = "release"
+)
+
+// ShareResult is what became of a share that arrived in time.
+type ShareResult string
+
+// The results of a share.
+const (
+	ShareAccepted  ShareResult = "accepted"
+	ShareMalformed ShareResult = "malformed"
+	ShareExcluded  ShareResult = "excluded"
+)
+
+// VoidReason is the step at which a round without a block stopped.
+type VoidReason string
+
+// The reasons for a void round.
+const (
+	VoidNoQuorum           VoidReason = "no_quorum"
+	VoidMissingLists       VoidReason = "missing_lists"
+	VoidMissingBundle      VoidReason = "missing_bundle"
+	VoidTooFewParticipants VoidReason = "too_few_participants"
+	VoidMissingTable       VoidReason = "missing_table"
+	VoidMissingSum         VoidReason = "missing_sum"
+	VoidNotOrdered         VoidReason = "not_ordered"
+	// VoidSeeAggregator is reported by replicas that did not aggregate the round.
+	VoidSeeAggregator VoidReason = "see_aggregator"
+)
+
+var voidReasons = []VoidReason{
+	VoidNoQuorum, VoidMissingLists, VoidMissingBundle, VoidTooFewParticipants, VoidMissingTable, VoidMissingSum, VoidNotOrdered, VoidSeeAggregator,
+}
+
+// AlarmKind classifies a condition that an operator must look at.
+type AlarmKind string
+
+// The kinds of alarms.
+const (
+	AlarmExclusion      AlarmKind = "exclusion"
+	AlarmOmittedWorker  AlarmKind = "omitted_worker"
+	AlarmSaturatedTable AlarmKind = "saturated_table"
+	AlarmInvalidMessage AlarmKind = "invalid_message"
+	AlarmClockSkew      AlarmKind = "clock_skew"
+	AlarmDamagedStore   AlarmKind = "damaged_store"
+	AlarmMissingKey     AlarmKind = "missing_key"
+)
+
+var alarmKinds = []AlarmKind{
+	AlarmExclusion, AlarmOmittedWorker, AlarmSaturatedTable, AlarmInvalidMessage, AlarmClockSkew, AlarmDamagedStore, AlarmMissingKey,
+}
+
+// UnknownGroup stands for the group of an event that cannot be attributed.
+const UnknownGroup uint8 = ledger.GroupCount
+
+const (
+	// alarmLifetime is how long an alarm stays active after it was last raised.
+	alarmLifetime = 5 * time.Minute
+	// alarmLogInterval is the least time between two log records of one alarm.
+	alarmLogInterval = 10 * time.Second
+)
+
+// Alarm is the latest occurrence of one kind of alarm about one group.
+type Alarm struct {
+	Kind    AlarmKind `json:"kind"`
+	Group   string    `json:"group"`
+	Message string    `json:"message"`
+	Time    time.Time `json:"time"`
+	logTime time.Time
+}
+
+// Recorder is the telemetry of one server. It is safe for concurrent use.
+type Recorder struct {
+	// Logger receives the server's log records.
+	Logger *slog.Logger
+	// Registry holds the server's metrics.
+	Registry *prometheus.Registry
+
+	clock                      *clock.Clock
+	stageSeconds               *prometheus.HistogramVec
+	shares, voidRounds, alarms *prometheus.CounterVec
+	entries                    prometheus.Counter
+	participants, allowance    prometheus.Gauge
+
+	mutex        sync.Mutex
+	latestAlarms []Alarm
+}
+
+// NewRecorder returns a recorder that times events by ledgerClock.
+func NewRecorder(logger *slog.Logger, ledgerClock *clock.Clock) *Recorder {
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(registry)
+	newCounter := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	r := &Recorder{
+		Logger:   logger,
+		Registry: registry,
+		clock:    ledgerClock,
+		stageSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "meridian_stage_end_seconds",
+			Help:    "Time from the start of a round to the end of each of its stages.",
+			Buckets: prometheus.ExponentialBucketsRange(0.02, 5, 30),
+		}, []string{"stage"}),
+		shares:       newCounter("meridian_shares_total", "Shares that reached this worker in time.", "result"),
+		voidRounds:   newCounter("meridian_void_rounds_total", "Rounds that expired without a block.", "reason", "group"),
+		alarms:       newCounter("meridian_alarms_total", "Alarms raised.", "kind", "group"),
+		entries:      newCounter("meridian_entries_total", "Entries in the blocks applied since the process started.").WithLabelValues(),
+		participants: factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_participants", Help: "Participant count of the latest block."}),
+		allowance:    factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_write_allowance", Help: "Write allowance set by the latest block."}),
+	}
+	r.createSeries()
+	return r
+}
+
+// createSeries exports every counter at 0. Prometheus does not count the first
+// value of a series as an increase, so a single event would raise no alert.
+func (r *Recorder) createSeries() {
+	for _, result := range []ShareResult{ShareAccepted, ShareMalformed, ShareExcluded} {
+		r.CountShares(result, 0)
+	}
+	for group := range UnknownGroup + 1 {
+		for _, reason := range voidReasons {
+			r.voidRounds.WithLabelValues(string(reason), formatGroup(group))
+		}
+		for _, kind := range alarmKinds {
+			r.alarms.WithLabelValues(string(kind), formatGroup(group))
+		}
+	}
+}
+
+func formatGroup(group uint8) string {
+	if group >= UnknownGroup {
+		return "unknown"
+	}
+	return strconv.Itoa(int(group))
+}
+
+// RecordStage records that stage of round has just ended.
+func (r *Recorder) RecordStage(stage Stage, configuration *ledger.Configuration, round uint64) {
+	elapsed := r.clock.Now().Sub(configuration.RoundStart(round))
+	r.stageSeconds.WithLabelValues(string(stage)).Observe(elapsed.Seconds())
+	r.Logger.Debug("stage ended", "round", round, "stage", stage, "elapsed_ms", elapsed.Milliseconds())
+}
+
+// CountShares adds count shares with the given result.
+func (r *Recorder) CountShares(result ShareResult, count int) {
+	r.shares.WithLabelValues(string(result)).Add(float64(count))
+}
+
+// RecordBlock records the next certified block.
+func (r *Recorder) RecordBlock(header *ledger.Header) {
+	r.entries.Add(float64(header.EntryCount))
+	r.participants.Set(float64(header.ParticipantCount))
+	r.allowance.Set(float64(header.Admission.Allowance))
+}
+
+// RecordVoidRound records that round expired while it waited for group.
+func (r *Recorder) RecordVoidRound(round uint64, reason VoidReason, group uint8) {
+	r.voidRounds.WithLabelValues(string(reason), formatGroup(group)).Inc()
+	r.Logger.Warn("round is void", "round", round, "reason", reason, "group", formatGroup(group))
+}
+
+// RaiseAlarm records an alarm about group.
+func (r *Recorder) RaiseAlarm(kind AlarmKind, group uint8, message string) {
+	label := formatGroup(group)
+	r.alarms.WithLabelValues(string(kind), label).Inc()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.IndexFunc(r.latestAlarms, func(a Alarm) bool { return a.Kind == kind && a.Group == label })
+	if index < 0 {
+		index = len(r.latestAlarms)
+		r.latestAlarms = append(r.latestAlarms, Alarm{Kind: kind, Group: label})
+	}
+	alarm := &r.latestAlarms[index]
+	alarm.Message, alarm.Time = message, r.clock.Now()
+	if alarm.Time.Sub(alarm.logTime).Abs() >= alarmLogInterval {
+		alarm.logTime = alarm.Time
+		r.Logger.Warn("alarm", "kind", kind, "group", label, "detail", message)
+	}
+}
+
+// ListAlarms returns the alarms that were raised in the last five minutes.
+func (r *Recorder) ListAlarms() []Alarm {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.clock.Now()
+	return slices.DeleteFunc(append([]Alarm{}, r.latestAlarms...), func(a Alarm) bool { return now.Sub(a.Time) > alarmLifetime })
+}

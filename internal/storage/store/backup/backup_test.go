@@ -1,0 +1,141 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+// memberStorage is the open data directory of a member.
+type memberStorage struct {
+	blocks *store.Store
+	outbox *outbox.Outbox
+	inbox  *inbox.Inbox
+}
+
+func openMemberStorage(t *testing.T, path string, genesis *ledger.Genesis, retainBlocks uint64) (m memberStorage) {
+	root := must.Get(vfs.OpenDirectory(path))
+	m.blocks = must.Get(store.Open(must.Get(root.Sub(ledgerName)), store.Options{Genesis: genesis, IndexEntries: true, RetainBlocks: retainBlocks}))
+	m.outbox = must.Get(outbox.Open(outbox.Options{FS: must.Get(root.Sub(outboxName)), LedgerID: genesis.LedgerID()}))
+	m.inbox = must.Get(inbox.Open(inbox.Options{
+		FS: must.Get(root.Sub(inboxName)), Ledger: m.blocks, Genesis: genesis, Keyring: &config.Keyring{}, Pause: func() {},
+	}))
+	t.Cleanup(func() {
+		if err := errors.Join(m.inbox.Close(), m.outbox.Close(), m.blocks.Close(), root.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	return m
+}
+
+// runRound stores one block and one completed request, and returns the request's ID.
+func (m memberStorage) runRound(chain *ledgertest.Chain) (ledger.Hash, error) {
+	entry := ledgertest.NewEntry(fmt.Sprint(chain.Tip.Height))
+	id := must.Get(m.outbox.Append([]outbox.Request{{Drafts: []outbox.Draft{{Payload: entry.Payload}}}}))[0].EntryIDs[0]
+	block := chain.AppendBlock(entry)
+	m.outbox.SetLocation(id, store.Location{Height: chain.Tip.Height})
+	if err := m.blocks.Append(block, chain.Tip); err != nil {
+		return id, err
+	}
+	_, err := m.inbox.ScanBlocks()
+	return id, err
+}
+
+func TestCopyWhileMemberWritesAndPrunes(t *testing.T) {
+	chain, path := ledgertest.New(ledgertest.Options{}).NewChain(), t.TempDir()
+	running := openMemberStorage(t, path, chain.Genesis, 100)
+	var requestIDs [600]ledger.Hash
+	const roundsPerCopy = 40
+	for acknowledgedCount := uint64(0); acknowledgedCount < uint64(len(requestIDs)); acknowledgedCount += roundsPerCopy {
+		result := make(chan error)
+		go func() {
+			var err error
+			for index := acknowledgedCount; index < acknowledgedCount+roundsPerCopy && err == nil; index++ {
+				requestIDs[index], err = running.runRound(chain)
+			}
+			result <- err
+		}()
+		copyPath := t.TempDir()
+		report, err := Copy(t.Context(), path, copyPath, chain.Genesis)
+		if err := errors.Join(err, <-result); err != nil || len(report.Problems) > 0 || report.Ledger.Height < acknowledgedCount {
+			t.Fatalf("after %d rounds: report %+v, error %v", acknowledgedCount, report, err)
+		}
+		restored := openMemberStorage(t, copyPath, chain.Genesis, 100)
+		for index, id := range requestIDs[:acknowledgedCount] {
+			_, outboxErr := restored.outbox.FindRecord(id)
+			_, isFound, err := restored.blocks.FindEntry(chain.Blocks[index].Entries[0].ID())
+			if err := errors.Join(outboxErr, err); err != nil || isFound != (uint64(index+1) >= restored.blocks.FirstHeight()) {
+				t.Fatalf("round %d of %d: isFound is %t, error %v", index+1, acknowledgedCount, isFound, err)
+			}
+		}
+	}
+	for _, private := range memberDirectories {
+		must.Get(os.Stat(filepath.Join(path, private.name, private.commitFileName)))
+	}
+}
+
+func createMemberDirectory(t *testing.T) (string, *ledger.Genesis) {
+	chain, path := ledgertest.New(ledgertest.Options{}).NewChain(), t.TempDir()
+	running := openMemberStorage(t, path, chain.Genesis, 0)
+	for range 5 {
+		must.Get(running.runRound(chain))
+	}
+	return path, chain.Genesis
+}
+
+func TestCheckFindsDamageInBackup(t *testing.T) {
+	path, genesis := createMemberDirectory(t)
+	for _, test := range []struct {
+		pattern    string
+		damageData func([]byte)
+	}{
+		{"ledger/*.blocks", func(data []byte) { data[len(data)/2]++ }},
+		{"ledger/*.blocks", func(data []byte) { data[len(data)-1]++ }},
+		{"ledger/*.blocks", func(data []byte) { clear(data) }},
+		{"outbox/log", func(data []byte) { clear(data[200:400]); clear(data[4096+200 : 4096+400]) }},
+	} {
+		copyPath := t.TempDir()
+		must.Get(Copy(t.Context(), path, copyPath, genesis))
+		filePath := must.Get(filepath.Glob(filepath.Join(copyPath, test.pattern)))[0]
+		data := must.Get(os.ReadFile(filePath))
+		test.damageData(data)
+		err := os.WriteFile(filePath, data, 0o600)
+		if report := must.Get(Check(t.Context(), copyPath, genesis)); len(report.Problems) != 1 {
+			t.Errorf("%s: problems are %q, expected one; error %v", test.pattern, report.Problems, err)
+		}
+	}
+}
+
+func TestInterruptedCopyIsRefusedAndRepeatable(t *testing.T) {
+	path, genesis := createMemberDirectory(t)
+	copyPath := t.TempDir()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Copy(ctx, path, copyPath, genesis); !errors.Is(err, context.Canceled) {
+		t.Fatalf("error is %v, expected context.Canceled", err)
+	}
+	if err := os.MkdirAll(filepath.Join(copyPath, stagingName, ledgerName), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Copy(t.Context(), copyPath, t.TempDir(), genesis); err == nil {
+		t.Fatal("an incomplete backup was restored")
+	}
+	if report := must.Get(Copy(t.Context(), path, copyPath, genesis)); report.Ledger.BlockCount != 5 {
+		t.Fatalf("report is %+v, expected 5 blocks", report)
+	}
+	if _, err := Copy(t.Context(), copyPath, path, genesis); !errors.Is(err, vfs.ErrLocked) {
+		t.Fatalf("restoring over a running node returned %v, expected ErrLocked", err)
+	}
+}

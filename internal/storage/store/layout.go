@@ -1,0 +1,123 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	layoutVersion = "1"
+	// A segment spans a quarter of RetainBlocks, within these limits.
+	minSegmentSpan = 8
+	maxSegmentSpan = 16384
+
+	blocksSuffix       = ".blocks"
+	offsetsSuffix      = ".offsets"
+	firstSuffix        = ".first"
+	syncedSuffix       = ".synced"
+	indexDirectoryName = "index"
+)
+
+var (
+	maxEncodedBlockSize = ledger.MaxBlockSize(ledger.MaxRoundCapacity) + ledger.MaxChangeSize
+
+	blockFormat      = record.Format{Kind: 'B', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
+	transitionFormat = record.Format{Kind: 'T', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
+	offsetFormat     = record.Format{Kind: 'P', Version: 1, MaxPayloadSize: offsetPageSize - record.HeaderSize}
+	snapshotFormat   = record.Format{Kind: 'C', Version: 1, MaxPayloadSize: ledger.MaxDocumentSize}
+	stateFormat      = record.Format{Kind: 'S', Version: 1, MaxPayloadSize: MaxStateSize}
+
+	prefixPattern = regexp.MustCompile(`^v([0-9]+)-([0-9a-f]{16})-`)
+)
+
+// segment is the inclusive range of heights that one file holds once it is full.
+type segment struct{ first, last uint64 }
+
+// hasOffsetsFile is false for a segment that is short enough to search by headers.
+func (g segment) hasOffsetsFile() bool { return g.last-g.first >= offsetsPerPage }
+
+func formatPrefix(ledgerID ledger.Hash) string {
+	return fmt.Sprintf("v%s-%x-", layoutVersion, ledgerID[:8])
+}
+
+func (s *Store) getSegmentName(g segment, suffix string) string {
+	return fmt.Sprintf("%s%012d-%012d%s", s.prefix, g.first, g.last, suffix)
+}
+
+func (s *Store) parseSegmentName(name, suffix string) (g segment, isValid bool) {
+	first, last, _ := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(name, s.prefix), suffix), "-")
+	g = segment{parseHeight(first), parseHeight(last)}
+	return g, g.first > 0 && g.last-g.first < maxSegmentSpan && s.getSegmentName(g, suffix) == name
+}
+
+// parseHeight returns 0 for invalid text.
+func parseHeight(text string) uint64 {
+	height, err := strconv.ParseUint(text, 10, 64-entryIndexBitCount)
+	if err != nil {
+		return 0
+	}
+	return height
+}
+
+// checkPrefix refuses the file of another ledger or layout version.
+func (s *Store) checkPrefix(name string) error {
+	if strings.HasPrefix(name, s.prefix) {
+		return nil
+	}
+	switch match := prefixPattern.FindStringSubmatch(name); {
+	case match == nil:
+		return nil
+	case match[1] != layoutVersion:
+		return fmt.Errorf("%w %s of file %s, expected %s", record.ErrVersion, match[1], name, layoutVersion)
+	default:
+		return fmt.Errorf("%w: its ledger ID starts with %s, but the genesis has ledger ID %s", ErrWrongLedger, match[2], s.options.Genesis.LedgerID())
+	}
+}
+
+// marker is a height that is stored in the name of an empty file, which a power
+// loss cannot tear. Height 0 means that there is no file.
+type marker struct {
+	prefix, suffix string
+	height         uint64
+}
+
+func (m *marker) formatName(height uint64) string {
+	return fmt.Sprintf("%s%012d%s", m.prefix, height, m.suffix)
+}
+
+// loadHeight adopts the height in name if name is a file of this marker.
+func (m *marker) loadHeight(name string) {
+	if text, hasSuffix := strings.CutSuffix(name, m.suffix); hasSuffix {
+		if height := parseHeight(strings.TrimPrefix(text, m.prefix)); m.formatName(height) == name {
+			m.height = height
+		}
+	}
+}
+
+// storeHeight renames the file, or creates it if there is none. If a crash leaves
+// both names, loadHeight adopts the higher.
+func (m *marker) storeHeight(directory vfs.FS, height uint64) error {
+	if height == m.height {
+		return nil
+	}
+	err := directory.Rename(m.formatName(m.height), m.formatName(height))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = vfs.WriteFile(directory, m.formatName(height), nil)
+	}
+	if err == nil {
+		m.height = height
+	}
+	return err
+}
+
+func (m *marker) isStaleName(name string) bool {
+	return strings.HasPrefix(name, m.prefix) && strings.HasSuffix(name, m.suffix) && name != m.formatName(m.height)
+}

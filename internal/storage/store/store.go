@@ -1,0 +1,185 @@
+// Package store keeps a certified chain on disk, and a replica's consensus state.
+//
+// Blocks are checksummed records in append-only segment files. Offsets and the
+// entry index are derived from them and are rebuilt when damaged. A damaged block
+// is never served: Scrub reports it, and Repair accepts a copy from any peer.
+// docs/storage.md specifies the files.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+
+	"meridian.example/meridian/internal/storage/hashindex"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+var (
+	// ErrNotFound reports height 0 or a height above the tip.
+	ErrNotFound = errors.New("block not found")
+	// ErrPruned reports a height below FirstHeight.
+	ErrPruned = errors.New("block is pruned")
+	// ErrCorrupt reports a damaged block. The next Scrub returns its height, and a
+	// retry succeeds after Repair.
+	ErrCorrupt = errors.New("stored block is damaged")
+	// ErrWrongLedger reports a directory that holds the files of another ledger.
+	ErrWrongLedger = errors.New("directory belongs to another ledger")
+	// ErrFailed reports a failed write or fsync. The store or state file refuses all
+	// later writes, because the state of the disk is unknown until it is reopened.
+	// Options.AllowsRetries is the exception.
+	ErrFailed = errors.New("storage write failed")
+	// ErrReadOnly reports a write after Close or OpenReadOnly.
+	ErrReadOnly = errors.New("store is closed or read-only")
+)
+
+// Options configures a store.
+type Options struct {
+	Genesis *ledger.Genesis
+	// Checkpoint, if set, is the position after which an empty store starts.
+	Checkpoint *ledger.Checkpoint
+	// IndexEntries enables FindEntry.
+	IndexEntries bool
+	// HasPrivateReads keeps damage that a read finds out of the result of Scrub. A
+	// repair request would tell a replica which block was read.
+	HasPrivateReads bool
+	// DiscardsCache makes Open read from the device the blocks that an earlier process
+	// may have failed to sync. A caller that relies on Sync must set it.
+	DiscardsCache bool
+	// AllowsRetries keeps the store writable after ErrFailed, and keeps the blocks of a
+	// failed Sync readable. No later Sync guarantees their durability, so it is only for
+	// a caller that can fetch them again. A failed Append may have advanced Tip.
+	AllowsRetries bool
+	// RetainBlocks, unless 0, is the number of recent blocks to keep. Older ones are
+	// deleted one segment at a time.
+	RetainBlocks uint64
+	// SegmentPhase shortens the first segment, so that stores that share a file
+	// system and start together create and delete files at different heights.
+	SegmentPhase uint64
+	// GetPruneLimit, if not nil, returns the highest height that no reader needs any
+	// more, even after a crash. Later blocks are kept whatever RetainBlocks is. Open
+	// and Append call it, so it must not block.
+	GetPruneLimit func() uint64
+}
+
+// Store is a gap-free range of a chain. It is safe for concurrent use, and holds
+// one descriptor between calls. Locks are taken in the order of the fields.
+type Store struct {
+	directory vfs.FS
+	options   Options
+	// prefix starts every file name. It holds the layout version and the ledger ID.
+	prefix string
+
+	verifierMutex sync.Mutex
+	verifier      blockVerifier
+
+	// writeMutex serializes Append, Sync, Repair, Close and writes of transitions.
+	writeMutex sync.Mutex
+	// activeFile is the last segment, or nil if it has to be opened.
+	activeFile vfs.File
+	// activeSize is the size of the last segment. Appends since the last Sync, or
+	// since Open, start at rollbackSize <= activeSize.
+	activeSize, rollbackSize int64
+	transitionsSize          int64
+	// snapshotSequence is the configuration sequence of the snapshot file, or 0.
+	snapshotSequence uint64
+	// hasUnsyncedMetadata covers file names and the transitions files.
+	hasUnsyncedMetadata       bool
+	firstMarker, syncedMarker marker
+	obsoleteNames             []string
+
+	indexMutex sync.Mutex
+	index      *hashindex.Index
+
+	// mutex guards the remaining fields and is never held during I/O. Writers of
+	// those up to transitions hold writeMutex too.
+	mutex sync.Mutex
+	tip   ledger.Tip
+	// tipBlock has only a header and a certificate. It is nil at height 0.
+	tipBlock *ledger.Block
+	// firstHeight <= tip.Height+1, with equality if the store is empty.
+	firstHeight uint64
+	// segments cover the heights from firstHeight to tip.Height without a gap.
+	// Their files may be missing.
+	segments    []segment
+	transitions []*ledger.Block
+	// tailPage is the offset page of the tip.
+	tailPage offsetPage
+	scrubber scrubber
+	// writeErr is the reason why writes are refused.
+	writeErr error
+}
+
+// Tip returns the position after the last block.
+func (s *Store) Tip() ledger.Tip {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.tip
+}
+
+// FirstHeight returns the lowest stored height, or Tip().Height+1 if there is none.
+func (s *Store) FirstHeight() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.firstHeight
+}
+
+// GetTransitions returns every block with a change up to and including height,
+// without entries, whether pruned or not. The caller must not modify them.
+func (s *Store) GetTransitions(height uint64) []*ledger.Block {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(selectTransitions(s.transitions, height))
+}
+
+// GetCheckpoint returns the checkpoint of the tip, or ErrNotFound at height 0.
+func (s *Store) GetCheckpoint() (*ledger.Checkpoint, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tipBlock == nil {
+		return nil, fmt.Errorf("%w: the ledger is empty", ErrNotFound)
+	}
+	return &ledger.Checkpoint{Transitions: slices.Clone(s.transitions), Header: s.tipBlock.Header, Certificate: s.tipBlock.Certificate}, nil
+}
+
+// Close ends all writes and releases the descriptor. It does not call Sync.
+func (s *Store) Close() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	s.mutex.Lock()
+	s.writeErr = ErrReadOnly
+	s.mutex.Unlock()
+	return s.closeActiveFile()
+}
+
+func (s *Store) getWriteError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writeErr
+}
+
+// isOutOfDescriptors identifies an error that has left the disk unchanged.
+func isOutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// recordFailure takes the result of a write, and refuses later writes if it failed.
+func (s *Store) recordFailure(err error) error {
+	if err == nil || isOutOfDescriptors(err) {
+		return err
+	}
+	if err = fmt.Errorf("%w: %w", ErrFailed, err); s.options.AllowsRetries {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.writeErr == nil {
+		s.writeErr = err
+	}
+	return s.writeErr
+}

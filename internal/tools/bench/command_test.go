@@ -1,0 +1,102 @@
+package bench_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/cli"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/bench"
+	"meridian.example/meridian/internal/tools/devnet"
+)
+
+const loadFlags = " --members 5 --rate 5 --duration 2s --seed 1 --round-duration 500ms"
+
+// TestMain runs the test binary as meridian if its first argument is bench.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "bench" {
+		os.Exit(cli.Run(os.Args[1:]))
+	}
+	m.Run()
+}
+
+// workspace runs bench commands in one temporary directory.
+type workspace struct {
+	*testing.T
+	directory string
+}
+
+func (w workspace) newCommand(arguments string) *exec.Cmd {
+	executable, err := os.Executable()
+	w.requireSuccess(err)
+	ctx, cancel := context.WithTimeout(w.Context(), 2*time.Minute)
+	w.Cleanup(cancel)
+	command := exec.CommandContext(ctx, executable, strings.Fields("bench "+arguments)...)
+	command.Dir, command.Stderr = w.directory, w.Output()
+	return command
+}
+
+func (w workspace) requireSuccess(err error) {
+	w.Helper()
+	testutil.RequireSuccess(w, err)
+}
+
+func (w workspace) runReport(arguments string) (report bench.Report, exitError error) {
+	w.Helper()
+	output, exitError := w.newCommand(arguments + " --json").Output()
+	w.requireSuccess(json.Unmarshal(output, &report))
+	return report, exitError
+}
+
+func (w workspace) requireCorrectRun(arguments string) bench.Report {
+	w.Helper()
+	report, err := w.runReport(arguments)
+	if err != nil || report.Saved == 0 || report.Saved != report.Submitted || report.SampledServers != 9 || report.UploadBytes == 0 {
+		w.Fatalf("report is %+v with error %v, expected a complete and correct run", report, err)
+	}
+	return report
+}
+
+func TestLocalRunWithLostQuorum(t *testing.T) {
+	t.Parallel()
+	report := workspace{t, t.TempDir()}.requireCorrectRun("--dir run --members-per-process 3 --fault kill --fault-target quorum --fault-duration 1500ms" + loadFlags)
+	if report.VoidRounds == 0 {
+		t.Error("void_rounds is 0, expected the fault to pause rounds")
+	}
+}
+
+func TestRunFromSeparateCommands(t *testing.T) {
+	t.Parallel()
+	w := workspace{t, t.TempDir()}
+	var ports devnet.PortReservation
+	t.Cleanup(ports.Release)
+	var addresses []any
+	for range 9 {
+		address, err := ports.ReserveAddress()
+		w.requireSuccess(err)
+		addresses = append(addresses, address)
+	}
+	w.requireSuccess(w.newCommand("prepare --layout layout" + loadFlags + fmt.Sprintf(strings.Repeat(" --servers %s,%s,%s", 3), addresses...)).Run())
+	const directoryFlags = " --layout layout --data-dir data --results results"
+	for index := range addresses {
+		server := w.newCommand(fmt.Sprintf("server --group %d --index %d", index/3, index%3) + directoryFlags)
+		w.requireSuccess(server.Start())
+		t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.
+	}
+	members := "members --start-time " + time.Now().Add(2*time.Second).Format(time.RFC3339Nano) + directoryFlags
+	first := w.newCommand(members + " --count 3")
+	w.requireSuccess(first.Start())
+	w.requireSuccess(w.newCommand(members + " --first 3 --count 2 --members-per-process 1").Run())
+	w.requireSuccess(first.Wait())
+	w.requireCorrectRun("report --layout layout results")
+
+	if report, err := w.runReport("report --layout layout results/swarm-0-2.members.json"); err == nil || report.MissingMembers != 2 {
+		t.Errorf("partial results give %d missing members and error %v, expected 2 and a failure", report.MissingMembers, err)
+	}
+}

@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/internal/daemon"
+	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/tools/devnet"
+)
+
+// loadGenerator submits the entries of a range of members. Each author has one
+// goroutine that submits in schedule order without waiting for earlier entries to
+// be saved, and each submitted entry has one that waits for it.
+type loadGenerator struct {
+	workload     *workload
+	members      devnet.MemberRange
+	tasks        *errgroup.Group
+	submissions  []submission // complete once tasks has ended
+	pendingCount atomic.Int64 // entries that are neither saved nor rejected
+}
+
+func newLoadGenerator(w *workload, members devnet.MemberRange, tasks *errgroup.Group) *loadGenerator {
+	g := &loadGenerator{workload: w, members: members, tasks: tasks}
+	for index, entry := range w.arrivals {
+		if members.Contains(entry.author) {
+			g.submissions = append(g.submissions, submission{Index: index})
+		}
+	}
+	g.pendingCount.Store(int64(len(g.submissions)))
+	return g
+}
+
+// startAuthors starts the goroutines. They end without an error when ctx ends.
+func (g *loadGenerator) startAuthors(ctx context.Context, members []*daemon.Member) {
+	queues := make(map[int][]*submission)
+	for index := range g.submissions {
+		record := &g.submissions[index]
+		author := g.workload.arrivals[record.Index].author
+		queues[author] = append(queues[author], record)
+	}
+	for author, queue := range queues {
+		g.tasks.Go(func() error { return g.runAuthor(ctx, members[author-g.members.First], queue) })
+	}
+}
+
+func (g *loadGenerator) runAuthor(ctx context.Context, member *daemon.Member, queue []*submission) error {
+	for _, record := range queue {
+		entry := g.workload.arrivals[record.Index]
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(entry.offset - time.Since(g.workload.startTime)):
+		}
+		switch err := g.submitEntry(member.Writer(), record); {
+		case errors.Is(err, writer.ErrFull):
+			record.IsRejected = true
+			g.pendingCount.Add(-1)
+		case err != nil:
+			return fmt.Errorf("submit entry %d to member %d: %w", record.Index, entry.author, err)
+		default:
+			g.tasks.Go(func() error { return g.waitUntilSaved(ctx, member, record) })
+		}
+	}
+	return nil
+}
+
+func (g *loadGenerator) submitEntry(outbox *writer.Writer, record *submission) error {
+	orderingKey := strconv.Itoa(g.workload.arrivals[record.Index].orderingKey)
+	request, err := outbox.NewEntryRequest(g.workload.generatePayload(record.Index), strconv.Itoa(record.Index), orderingKey)
+	if err != nil {
+		return err
+	}
+	statuses, err := outbox.Submit([]writer.Request{request})
+	if err == nil {
+		record.ID = statuses[0].ID
+	}
+	return err
+}
+
+func (g *loadGenerator) waitUntilSaved(ctx context.Context, member *daemon.Member, record *submission) error {
+	for {
+		changed := member.Changed()
+		status, err := member.Writer().GetStatus(record.ID)
+		if err != nil {
+			return fmt.Errorf("get status of entry %d: %w", record.Index, err)
+		}
+		record.Attempts, record.Collisions = status.Attempts, status.Collisions
+		if status.State == writer.StateSaved {
+			record.SavedOffset = time.Since(g.workload.startTime)
+			record.Position = position{status.Location.Height, status.Location.Index}
+			g.pendingCount.Add(-1)
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}

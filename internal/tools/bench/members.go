@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"meridian.example/meridian/internal/tools/devnet"
+)
+
+// MemberOptions configures RunMembers.
+type MemberOptions struct {
+	devnet.MemberRange
+	// MembersPerProcess bounds a process. A larger range runs in child processes.
+	MembersPerProcess int
+	// DataDirectory receives one new subdirectory per process.
+	DataDirectory   string
+	ResultDirectory string
+	// StartTime is the start of the load. If StartFile is set instead, the members
+	// wait until they are writable and until that file holds a JSON time.
+	StartTime time.Time
+	StartFile string
+}
+
+func (o MemberOptions) getSwarmDirectory() string { return filepath.Join(o.DataDirectory, o.GetName()) }
+
+func (o MemberOptions) validate(setup *Setup) error {
+	if o.StartFile == "" && time.Since(o.StartTime) > setup.Plan.Duration {
+		return fmt.Errorf("the load with start-time %s has already ended", o.StartTime.Format(time.RFC3339))
+	}
+	if directory := o.getSwarmDirectory(); devnet.FileExists(directory) {
+		return fmt.Errorf("%s exists; every run needs a new data-dir", directory)
+	}
+	return errors.Join(o.Validate(setup.CountMeasuredMembers()), devnet.CheckRange("members-per-process", o.MembersPerProcess, 1, devnet.MaxSwarmSize))
+}
+
+// RunMembers runs a range of members until the whole load of all machines is saved
+// or stalls, and writes one result file to ResultDirectory.
+func RunMembers(ctx context.Context, setup *Setup, options MemberOptions) error {
+	if err := options.validate(setup); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(options.ResultDirectory, 0o700); err != nil {
+		return err
+	}
+	run := runSwarm
+	if options.Count > options.MembersPerProcess {
+		run = runMemberProcesses
+	}
+	record, err := run(ctx, setup, options)
+	if err != nil {
+		return err
+	}
+	return devnet.WriteJSON(filepath.Join(options.ResultDirectory, options.GetName()+resultFileSuffix), record)
+}
+
+func runMemberProcesses(ctx context.Context, setup *Setup, options MemberOptions) (_ *result, err error) {
+	options.ResultDirectory = options.getSwarmDirectory()
+	processes, err := newMemberProcesses(setup, options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, processes.Stop()) }()
+	if err := processes.Start(); err != nil {
+		return nil, err
+	}
+	if err := processes.WaitUntil(ctx, func() bool { return haveExited(processes) }); err != nil {
+		return nil, err
+	}
+	return readResults(setup, []string{options.ResultDirectory})
+}
+
+func haveExited(processes devnet.Processes) bool {
+	return !slices.ContainsFunc(processes, (*devnet.Process).IsRunning)
+}
+
+func readResults(setup *Setup, roots []string) (*result, error) {
+	paths, err := findFiles(roots, resultFileSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return mergeResultFiles(paths, setup.Genesis.LedgerID())
+}
+
+// newMemberProcesses returns one `bench members` process for each part of the range.
+func newMemberProcesses(setup *Setup, options MemberOptions) (processes devnet.Processes, err error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	startFlag := "--start-time=" + options.StartTime.Format(time.RFC3339Nano)
+	if options.StartFile != "" {
+		startFlag = "--start-file=" + options.StartFile
+	}
+	for _, part := range options.Split(options.MembersPerProcess) {
+		processes = append(processes, &devnet.Process{
+			Name:    part.GetName(),
+			LogFile: filepath.Join(options.DataDirectory, "logs", part.GetName()+".log"),
+			Command: []string{
+				executable, "bench", "members", "--layout", setup.Directory, startFlag,
+				"--first", strconv.Itoa(part.First), "--count", strconv.Itoa(part.Count),
+				"--data-dir", options.DataDirectory, "--results", options.ResultDirectory,
+			},
+		})
+	}
+	return processes, nil
+}

@@ -1,0 +1,213 @@
+package bench
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+// lowRateLimit is the entries per second below which an author counts in LatencyP99LowRate.
+const lowRateLimit = 0.25
+
+// Report is the outcome of a run. docs/benchmarking.md defines its fields.
+type Report struct {
+	Members         int     `json:"members"`
+	Rate            float64 `json:"rate"`
+	DurationSeconds float64 `json:"duration_s"`
+	Seed            uint64  `json:"seed"`
+	Kernel          string  `json:"kernel"`
+	Verdict
+	LateMembers int `json:"late_members"`
+	Attempts    int `json:"attempts"`
+	Collisions  int `json:"collisions"`
+
+	LatencyP50                float64 `json:"latency_p50_ms"`
+	LatencyP99                float64 `json:"latency_p99_ms"`
+	LatencyMax                float64 `json:"latency_max_ms"`
+	LatencyP99WithinAllowance float64 `json:"latency_p99_within_allowance_ms"`
+	LatencyP99LowRate         float64 `json:"latency_p99_low_rate_ms"`
+
+	Blocks              int     `json:"blocks"`
+	VoidRounds          int     `json:"void_rounds"`
+	MinParticipantCount int     `json:"min_participant_count"`
+	MaxBlockGap         float64 `json:"max_block_gap_ms"`
+	GapDrainDuration    float64 `json:"gap_drain_ms"`
+	DrainDuration       float64 `json:"drain_ms"`
+	Goodput             float64 `json:"goodput_per_second"`
+	SavedBySecond       []int   `json:"saved_by_second"`
+
+	ServerCores            float64 `json:"server_cores"`
+	SampledServers         int     `json:"sampled_servers"`
+	ServerMaxResidentBytes int64   `json:"server_max_resident_bytes"`
+	MemberCores            float64 `json:"member_cores"`
+	MemberMaxResidentBytes int64   `json:"member_process_max_resident_bytes"`
+	UploadBytes            uint64  `json:"upload_bytes_per_member_round"`
+	DownloadBytes          uint64  `json:"download_bytes_per_member_round"`
+
+	workload *workload
+	saved    []submission // the entries that were reported as saved
+}
+
+// ComputeReport merges the result and sample files at or below paths and checks the
+// run. A wrong answer is not an error of this call: see [Violations.Err].
+func ComputeReport(setup *Setup, paths []string) (*Report, error) {
+	merged, err := readResults(setup, paths)
+	if err != nil {
+		return nil, err
+	}
+	samplePaths, err := findFiles(paths, sampleFileSuffix)
+	if err != nil {
+		return nil, err
+	}
+	servers := make([]*serverUsage, len(samplePaths))
+	for index, path := range samplePaths {
+		if servers[index], err = readServerUsage(path); err != nil {
+			return nil, err
+		}
+	}
+	return newReport(setup.Genesis.Configuration, newWorkload(setup.Plan, setup.CountMeasuredMembers(), merged.StartTime), merged, servers)
+}
+
+func newReport(configuration *ledger.Configuration, w *workload, merged *result, servers []*serverUsage) (*Report, error) {
+	if err := merged.validate(w); err != nil {
+		return nil, err
+	}
+	r := &Report{
+		Members: w.memberCount, Rate: w.plan.Rate, DurationSeconds: w.plan.Duration.Seconds(), Seed: w.plan.Seed,
+		Verdict: checkRun(w, merged), workload: w,
+	}
+	for _, record := range merged.Submissions {
+		r.Attempts += record.Attempts
+		r.Collisions += record.Collisions
+		if record.Position.Height == 0 {
+			continue
+		}
+		if latency := r.getLatency(record); latency < 0 || latency > maxDuration {
+			return nil, fmt.Errorf("entry %d has a latency of %s, expected 0s to %s", record.Index, latency, maxDuration)
+		}
+		r.saved = append(r.saved, record)
+	}
+	admittedRate := r.measureBlocks(configuration, merged.getLongestLedger())
+	r.measureGapDrain(r.measureBlockGaps(merged.Ledgers), configuration.Parameters.RoundDuration)
+	r.measureLatency(admittedRate)
+	r.measureGoodput()
+	r.measureMembers(merged)
+	r.measureServers(servers)
+	return r, nil
+}
+
+func (r *Report) getLatency(record submission) time.Duration {
+	return record.SavedOffset - r.workload.arrivals[record.Index].offset
+}
+
+// measureBlocks covers the rounds from the first that starts during the load to the
+// final block. It returns the mean entries per second that one member may write.
+func (r *Report) measureBlocks(configuration *ledger.Configuration, chain ledgerCopy) (admittedRate float64) {
+	firstRound, lastRound := configuration.RoundAt(r.workload.startTime)+1, configuration.RoundAt(r.workload.getEndTime())
+	var admittedWrites float64
+	for _, block := range chain.Blocks[:chain.FinalHeight] {
+		if block.Round < firstRound {
+			continue
+		}
+		if r.Blocks++; r.Blocks == 1 || block.ParticipantCount < r.MinParticipantCount {
+			r.MinParticipantCount = block.ParticipantCount
+		}
+		lastRound = max(lastRound, block.Round)
+		admittedWrites += block.AdmittedWrites
+	}
+	r.VoidRounds = int(lastRound+1-firstRound) - r.Blocks
+	return admittedWrites / float64(max(r.Blocks, 1)) / configuration.Parameters.RoundDuration.Seconds()
+}
+
+func (r *Report) measureLatency(admittedRate float64) {
+	entryCounts := make([]float64, r.Members)
+	for _, entry := range r.workload.arrivals {
+		entryCounts[entry.author]++
+	}
+	var all, withinAllowance, lowRate []time.Duration
+	for _, record := range r.saved {
+		all = append(all, r.getLatency(record))
+		entryCount := entryCounts[r.workload.arrivals[record.Index].author]
+		if entryCount < lowRateLimit*r.DurationSeconds {
+			lowRate = append(lowRate, r.getLatency(record))
+		}
+		if entryCount <= admittedRate*r.DurationSeconds {
+			withinAllowance = append(withinAllowance, r.getLatency(record))
+		}
+	}
+	r.LatencyP50, r.LatencyP99, r.LatencyMax = computePercentile(all, 50), computePercentile(all, 99), computePercentile(all, 100)
+	r.LatencyP99WithinAllowance, r.LatencyP99LowRate = computePercentile(withinAllowance, 99), computePercentile(lowRate, 99)
+}
+
+func (r *Report) measureGoodput() {
+	endOffset := r.workload.plan.Duration
+	for _, record := range r.saved {
+		endOffset = max(endOffset, record.SavedOffset)
+	}
+	r.SavedBySecond = make([]int, endOffset/time.Second+1)
+	for _, record := range r.saved {
+		r.SavedBySecond[record.SavedOffset/time.Second]++
+	}
+	r.DrainDuration = toMilliseconds(endOffset - r.workload.plan.Duration)
+	r.Goodput = roundToThousandths(float64(len(r.saved)) / endOffset.Seconds())
+}
+
+func (r *Report) measureMembers(merged *result) {
+	var roundCount, uploadBytes, downloadBytes uint64
+	for _, member := range merged.Members {
+		roundCount += member.SentRoundCount
+		uploadBytes += member.UploadBytes
+		downloadBytes += member.DownloadBytes
+		if member.IsLate {
+			r.LateMembers++
+		}
+	}
+	r.UploadBytes, r.DownloadBytes = uploadBytes/max(roundCount, 1), downloadBytes/max(roundCount, 1)
+	r.MemberCores, r.MemberMaxResidentBytes = roundToThousandths(merged.CPUSeconds/r.DurationSeconds), merged.MaxResidentBytes
+}
+
+func (r *Report) measureServers(servers []*serverUsage) {
+	names, kernels := make(map[string]bool), make(map[string]bool)
+	var totalSeconds float64
+	for _, server := range servers {
+		seconds := server.interpolateCPUSeconds(r.workload.getEndTime()) - server.interpolateCPUSeconds(r.workload.startTime)
+		if seconds > 0 {
+			totalSeconds += seconds
+			names[server.Name], kernels[server.Kernel] = true, true
+			r.ServerMaxResidentBytes = max(r.ServerMaxResidentBytes, server.samples[len(server.samples)-1].MaxResidentBytes)
+		}
+	}
+	r.ServerCores, r.SampledServers = roundToThousandths(totalSeconds/r.DurationSeconds), len(names)
+	r.Kernel = strings.Join(slices.Sorted(maps.Keys(kernels)), ",")
+}
+
+// WriteLatencies writes one CSV row per saved entry to path.
+func (r *Report) WriteLatencies(path string) error {
+	table := bytes.NewBufferString("entry,author,scheduled_ms,latency_ms,attempts,height\n")
+	for _, record := range r.saved {
+		entry := r.workload.arrivals[record.Index]
+		fmt.Fprintf(table, "%d,%d,%.3f,%.3f,%d,%d\n", record.Index, entry.author,
+			toMilliseconds(entry.offset), toMilliseconds(r.getLatency(record)), record.Attempts, record.Position.Height)
+	}
+	return vfs.WriteFileAtomically(path, table.Bytes(), 0o644)
+}
+
+// computePercentile sorts values and returns the nearest-rank percentile in
+// milliseconds, or 0 if there are none.
+func computePercentile(values []time.Duration, percent int) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return toMilliseconds(values[(len(values)*percent+99)/100-1])
+}
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+func roundToThousandths(value float64) float64      { return math.Round(value*1000) / 1000 }

@@ -1,0 +1,164 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/internal/daemon"
+	"meridian.example/meridian/internal/tools/devnet"
+)
+
+// observerRetainBlocks is the retention of a process's first member, whose store
+// the observer reads. It leaves room for a catch-up of many blocks at once.
+const observerRetainBlocks = 256
+
+// swarmRun is the part of a run that one process of members performs.
+type swarmRun struct {
+	setup    *Setup
+	members  devnet.MemberRange
+	swarm    *devnet.Swarm
+	workload *workload
+	observer *observer
+	result   result
+}
+
+func runSwarm(ctx context.Context, setup *Setup, options MemberOptions) (_ *result, err error) {
+	r := &swarmRun{setup: setup, members: options.MemberRange}
+	r.swarm, err = setup.StartSwarm(devnet.SwarmOptions{
+		MemberRange: options.MemberRange, DataDirectory: options.getSwarmDirectory(), GetRetainBlocks: r.getRetainBlocks,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.swarm.Close()) }()
+	startTime, err := r.getStartTime(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	r.workload = newWorkload(setup.Plan, setup.CountMeasuredMembers(), startTime)
+	r.observer = newObserver(r.workload, r.swarm.Members[0])
+	r.result = result{Version: formatVersion, LedgerID: setup.Genesis.LedgerID(), StartTime: startTime, Members: make([]memberRecord, options.Count)}
+	if err := r.runLoad(ctx); err != nil {
+		return nil, err
+	}
+	return &r.result, r.recordLedgers(ctx)
+}
+
+// isChecker reports whether the member with a roster index keeps the whole ledger.
+func (r *swarmRun) isChecker(index int) bool {
+	return index == 0 || index == r.setup.CountMeasuredMembers()-1
+}
+
+func (r *swarmRun) getRetainBlocks(index int) uint64 {
+	switch {
+	case r.isChecker(index):
+		return 0
+	case index == r.members.First:
+		return observerRetainBlocks
+	}
+	return devnet.SwarmRetainBlocks
+}
+
+// getStartTime returns the start of the load with a monotonic reading, so that a
+// step of the calendar clock changes no latency.
+func (r *swarmRun) getStartTime(ctx context.Context, options MemberOptions) (time.Time, error) {
+	startTime := options.StartTime
+	if options.StartFile != "" {
+		if err := r.swarm.WaitUntilReady(ctx); err != nil {
+			return startTime, err
+		}
+		if err := devnet.WaitUntil(ctx, func() bool { return devnet.FileExists(options.StartFile) }); err != nil {
+			return startTime, err
+		}
+		if err := devnet.ReadJSON(options.StartFile, &startTime); err != nil {
+			return startTime, err
+		}
+	}
+	now := time.Now()
+	return now.Add(startTime.Sub(now)), nil
+}
+
+// runLoad submits the members' entries and returns once the run is over.
+func (r *swarmRun) runLoad(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	authorContext, stopAuthors := context.WithCancel(ctx)
+	defer stopAuthors()
+	load := newLoadGenerator(r.workload, r.members, tasks)
+	load.startAuthors(authorContext, r.swarm.Members)
+	tasks.Go(func() error { return r.measureUsage(ctx) })
+	tasks.Go(func() error {
+		defer stopAuthors()
+		if err := r.observer.waitUntilDrained(ctx); err != nil {
+			return err
+		}
+		// After the deadline the report counts what is still missing as wrong.
+		deadline := time.Now().Add(r.setup.Plan.DrainTimeout)
+		isLagging := func(member *daemon.Member) bool { return member.Store().Tip().Height < r.observer.finalHeight }
+		return devnet.WaitUntil(ctx, func() bool {
+			return load.pendingCount.Load() == 0 && !slices.ContainsFunc(r.swarm.Members, isLagging) || time.Now().After(deadline)
+		})
+	})
+	err := tasks.Wait()
+	r.result.Submissions = load.submissions
+	return err
+}
+
+// measureUsage records the CPU time and the traffic between the start and the end
+// of the load.
+func (r *swarmRun) measureUsage(ctx context.Context) error {
+	if err := devnet.SleepUntil(ctx, r.workload.startTime); err != nil {
+		return err
+	}
+	initial := sampleUsage()
+	for offset, member := range r.swarm.Members {
+		health := member.GetHealth()
+		r.result.Members[offset] = memberRecord{
+			Index: r.members.First + offset, IsLate: !health.IsWritable,
+			SentRoundCount: health.SentRoundCount, UploadBytes: health.UploadBytes, DownloadBytes: health.DownloadBytes,
+		}
+	}
+	if err := devnet.SleepUntil(ctx, r.workload.getEndTime()); err != nil {
+		return err
+	}
+	final := sampleUsage()
+	r.result.CPUSeconds, r.result.MaxResidentBytes = final.CPUSeconds-initial.CPUSeconds, final.MaxResidentBytes
+	for offset, member := range r.swarm.Members {
+		health, record := member.GetHealth(), &r.result.Members[offset]
+		record.SentRoundCount = health.SentRoundCount - record.SentRoundCount
+		record.UploadBytes = health.UploadBytes - record.UploadBytes
+		record.DownloadBytes = health.DownloadBytes - record.DownloadBytes
+	}
+	return nil
+}
+
+// recordLedgers records every member's tip and the checkers' whole chains. Checkers
+// stay until the chain stops for lack of participants, so that their copies reach
+// the tips that other processes record later.
+func (r *swarmRun) recordLedgers(ctx context.Context) error {
+	var checkers []*daemon.Member
+	for offset, member := range r.swarm.Members {
+		tip, record := member.Store().Tip(), &r.result.Members[offset]
+		record.Height, record.Hash = tip.Height, tip.Hash
+		if r.isChecker(record.Index) {
+			checkers = append(checkers, member)
+		}
+	}
+	if err := r.swarm.CloseMembers(func(offset int) bool { return !r.isChecker(r.members.First + offset) }); err != nil || len(checkers) == 0 {
+		return err
+	}
+	if err := waitUntilChainStops(ctx, checkers[0], r.setup.Plan.DrainTimeout); err != nil {
+		return err
+	}
+	for _, checker := range checkers {
+		blocks, err := readLedger(r.setup.Genesis, checker.Store(), r.observer.arrivalOffsets)
+		if err != nil {
+			return err
+		}
+		r.result.Ledgers = append(r.result.Ledgers, ledgerCopy{blocks, min(r.observer.finalHeight, uint64(len(blocks)))})
+	}
+	return nil
+}
