@@ -26,6 +26,10 @@ type AuditList struct {
 	ConfigurationSequence uint64
 	// Worker is the index of the signer in its group.
 	Worker uint8
+	// WitnessedHeight is the highest verified tip of a listed member.
+	WitnessedHeight uint64
+	// PendingMembers are connected and await their activation. They are only displayed.
+	PendingMembers []uint32
 	// Items are encoded AuditItem values in strictly increasing member order.
 	Items     []byte
 	Signature ledger.Signature
@@ -58,6 +62,10 @@ func (l *AuditList) GetItem(index int) AuditItem {
 func (l *AuditList) ComputeHash(ledgerID ledger.Hash, configuration *ledger.Configuration, aggregator ledger.ServerID) ledger.Hash {
 	configurationHash := configuration.Hash()
 	position := binary.BigEndian.AppendUint64([]byte{aggregator.Group, aggregator.Index, l.Worker}, l.Round)
+	position = binary.BigEndian.AppendUint64(position, l.WitnessedHeight)
+	for _, member := range l.PendingMembers {
+		position = binary.BigEndian.AppendUint32(position, member)
+	}
 	return ledger.ComputeHash("audit-list", ledgerID[:], configurationHash[:], position, l.Items)
 }
 

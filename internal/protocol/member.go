@@ -55,6 +55,11 @@ type SubmissionHeader struct {
 	// ResendHeight is 0, or the first block that the member lacks when it starts to
 	// take payload frames from this connection.
 	ResendHeight uint64
+	// Height is the member's verified tip. The member takes no part in a round of
+	// servers that lack it.
+	Height uint64
+	// Incarnation is random for each start of the member's process.
+	Incarnation uint64
 }
 
 // Report is the part of a summary frame that is specific to one member.
@@ -72,13 +77,18 @@ type Report struct {
 	// delivers a block that was certified after its round's report deadline.
 	Round   uint64
 	Outcome Outcome
+	// PausedGroups has bit g set if the worker knows that group g has no quorum.
+	PausedGroups uint8
+	// IsDuplicate means that the latest submission was ignored, because another process
+	// with the member's key submitted here before it and still does.
+	IsDuplicate bool
 }
 
 // The encoded sizes of the fixed-layout headers.
 const (
 	WelcomeSize          = 17
-	SubmissionHeaderSize = 25
-	ReportSize           = 41
+	SubmissionHeaderSize = 41
+	ReportSize           = 43
 )
 
 // FixedHeader is a header that is encoded as its big-endian fields in order.

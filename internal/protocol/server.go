@@ -8,31 +8,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// Message is one message between servers. Exactly one field is set. The fields
-// from AuditList to Height are in the order in which a round uses them.
-type Message struct {
-	Heartbeat       *Heartbeat               `cbor:"1,keyasint,omitzero"`
-	AuditList       *AuditList               `cbor:"2,keyasint,omitzero"`
-	AuditBundle     *AuditBundle             `cbor:"3,keyasint,omitzero"`
-	Verdict         *Verdict                 `cbor:"4,keyasint,omitzero"`
-	WorkerTable     *Table                   `cbor:"5,keyasint,omitzero"`
-	GroupSum        *Table                   `cbor:"6,keyasint,omitzero"`
-	Endorsement     *Endorsement             `cbor:"7,keyasint,omitzero"`
-	Height          *HeightMessage           `cbor:"8,keyasint,omitzero"`
-	RecoveryRequest *RecoveryRequest         `cbor:"9,keyasint,omitzero"`
-	RecoveryReply   *consensus.RecoveryReply `cbor:"10,keyasint,omitzero"`
-	Change          *ledger.Change           `cbor:"11,keyasint,omitzero"`
-	// Block is a certified block for a stand-alone worker.
-	Block *ledger.Block `cbor:"12,keyasint,omitzero"`
-	// Batch and BatchKeys go from a replica to the workers that it supplies.
-	Batch     *Batch     `cbor:"13,keyasint,omitzero"`
-	BatchKeys *BatchKeys `cbor:"14,keyasint,omitzero"`
-}
-
-// SendFunc queues message for each of the recipients, which may include the
-// sender. Delivery is not guaranteed and never happens during the call.
-type SendFunc func(message *Message, recipients ...ledger.ServerID)
-
 // Timestamp is a reading of one process's monotonic clock.
 type Timestamp struct {
 	_ struct{} `cbor:",toarray"`
@@ -68,30 +43,6 @@ type ServerStatus struct {
 	TrustedReplicas uint8
 }
 
-// Verdict tells a worker which submissions of its audit list were accepted.
-type Verdict struct {
-	_     struct{} `cbor:",toarray"`
-	Round uint64
-	// ListSignature identifies the list. A worker that restarts, or whose clock steps
-	// back, can sign a second list for one round.
-	ListSignature ledger.Signature
-	// IsVoid is true if too few submissions were accepted. The worker then
-	// erases its table instead of handing it over.
-	IsVoid       bool
-	AcceptedHash ledger.Hash
-	// Outcomes has one Outcome for each item of the list.
-	Outcomes []byte
-}
-
-// Table is the XOR of the accepted shares of one worker or one group.
-type Table struct {
-	_     struct{} `cbor:",toarray"`
-	Round uint64
-	// AcceptedHash identifies the accepted set of the round.
-	AcceptedHash ledger.Hash
-	Cells        []byte
-}
-
 // Candidate is the result of one round before ordering and decryption.
 type Candidate struct {
 	_                struct{} `cbor:",toarray"`
@@ -104,6 +55,9 @@ type Candidate struct {
 	Aggregators [ledger.GroupCount]uint8
 	Workers     [ledger.GroupCount][]uint8
 	Ciphertexts [][]byte
+	// WitnessedHeight is the highest verified tip of a participant. The candidate
+	// may only be ordered above it.
+	WitnessedHeight uint64
 }
 
 // IsSaturated reports whether the round's table had no empty cell, which is what

@@ -52,6 +52,7 @@ func (a *Aggregator) buildCandidate(r *round, cells []byte) *protocol.Candidate 
 		candidate.Aggregators[group] = aggregator.Index
 		for _, list := range r.bundles[aggregator].Lists {
 			candidate.Workers[group] = append(candidate.Workers[group], list.Worker)
+			candidate.WitnessedHeight = max(candidate.WitnessedHeight, list.WitnessedHeight)
 		}
 	}
 	if candidate.IsSaturated() {

@@ -60,7 +60,13 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 // sendAuditList signs the list of r, the closed round number, for the aggregator.
 func (w *Worker) sendAuditList(number uint64, r *round) {
 	identity := w.identity
-	r.listed = r.collection.close()
+	for _, submission := range r.collection.close() {
+		if r.heights[submission.Context.Member] <= max(w.height, w.witnessedHeight) {
+			r.listed = append(r.listed, submission)
+		} else {
+			r.unlisted = append(r.unlisted, submission)
+		}
+	}
 	list := &protocol.AuditList{
 		Round: number, ConfigurationSequence: identity.Configuration.Sequence, Worker: identity.Self.Index,
 		Items: make([]byte, 0, len(r.listed)*protocol.AuditItemSize),
@@ -68,6 +74,7 @@ func (w *Worker) sendAuditList(number uint64, r *round) {
 	for _, submission := range r.listed {
 		list.AppendItem(protocol.AuditItem{Member: submission.Context.Member, Digest: submission.Digest, Tag: submission.Tag})
 		r.outcomes[submission.Context.Member] = protocol.OutcomeUnknown
+		list.WitnessedHeight = max(list.WitnessedHeight, r.heights[submission.Context.Member])
 	}
 	w.options.Recorder.CountShares(telemetry.ShareMalformed, len(r.outcomes)-len(r.listed))
 	w.options.Recorder.RecordStage(telemetry.StageCollect, identity.Configuration, number)

@@ -129,7 +129,10 @@ func (w *Worker) sendDelivery(d delivery) {
 	var summaries, payloads []memberFrames
 	w.visitRecipients(d.round, func(session *Session) {
 		next := memberFrames{session: session, summary: d.summary}
-		next.report = protocol.Report{Height: d.height, ArrivalTime: session.arrivalTime.UnixNano(), SubmissionRound: session.header.Round}
+		next.report = protocol.Report{
+			Height: d.height, ArrivalTime: session.arrivalTime.UnixNano(), SubmissionRound: session.header.Round,
+			PausedGroups: w.pausedGroups, IsDuplicate: session.isDuplicate,
+		}
 		summaries = append(summaries, session.takeResends(w.fanout.retained, next.report)...)
 		if isReport {
 			next.report.Round, next.report.Outcome = w.selectOutcome(d.round, session.member)

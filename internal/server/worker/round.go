@@ -17,6 +17,8 @@ type round struct {
 	collection *collection
 	// outcomes has a key for every member whose share arrived in time.
 	outcomes map[uint32]protocol.Outcome
+	// heights has the verified tips of the same members.
+	heights map[uint32]uint64
 	// newMemberTime is the latest arrival of a member that did not submit here in
 	// the previous round.
 	newMemberTime time.Time
@@ -29,19 +31,22 @@ type round struct {
 	// listed are the submissions of the audit list, in its order.
 	listed        []*dpf.Submission
 	listSignature ledger.Signature
+	// unlisted are the valid submissions of members that are ahead of this server.
+	unlisted []*dpf.Submission
 }
 
 func (r *round) eraseShares() {
 	if r.collection != nil {
 		r.collection.erase()
 	}
-	r.collection, r.aggregator, r.listed = nil, nil, nil
+	r.collection, r.aggregator, r.listed, r.unlisted = nil, nil, nil, nil
 }
 
 func (w *Worker) getRound(number uint64) *round {
 	r := w.rounds[number]
 	if r == nil {
-		r = &round{collection: &collection{pool: w.pool}, outcomes: make(map[uint32]protocol.Outcome, w.sessionCounts[number-1])}
+		memberCount := w.sessionCounts[number-1]
+		r = &round{collection: &collection{pool: w.pool}, outcomes: make(map[uint32]protocol.Outcome, memberCount), heights: make(map[uint32]uint64, memberCount)}
 		w.rounds[number] = r
 	}
 	return r
@@ -99,6 +104,7 @@ func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict
 		w.fanout.summedRound = verdict.Round
 	}
 	if !verdict.IsVoid && len(excluded) < len(r.listed) {
+		excluded = append(excluded, r.unlisted...)
 		cells := r.collection.takeTable(excluded)
 		w.options.Send(&protocol.Message{WorkerTable: &protocol.Table{Round: verdict.Round, AcceptedHash: verdict.AcceptedHash, Cells: cells}}, sender)
 	}

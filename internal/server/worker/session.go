@@ -11,6 +11,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// duplicateRounds is how long a process counts as running after its latest submission.
+const duplicateRounds = 4
+
 // Session is one connection of a member. The worker's mutex guards its fields.
 type Session struct {
 	worker     *Worker
@@ -19,8 +22,8 @@ type Session struct {
 	key        ledger.PublicKey
 	// index is the session's position in worker.sessions.
 	index int
-	// openTime is monotonic.
-	openTime time.Duration
+	// openTime and shareTime, the arrival of the latest share, are monotonic.
+	openTime, shareTime time.Duration
 	// batch is the latest one sent here. Only methods of Worker use it, without the mutex.
 	batch *earlyBatch
 	// resentHeight is the highest block that takeResends has sent.
@@ -32,6 +35,7 @@ type Session struct {
 	arrivalTime  time.Time
 	arrivalRound uint64
 	isUnanswered bool
+	isDuplicate  bool
 }
 
 // OpenSession registers a connection that proved the key of member.
@@ -68,6 +72,9 @@ func (s *Session) Close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	s.setArrivalRound(0)
+	if w.submitters[s.member] == s {
+		delete(w.submitters, s.member)
+	}
 	w.unconfirmedSessions = slices.DeleteFunc(w.unconfirmedSessions, func(other *Session) bool { return other == s })
 	lastIndex := len(w.sessions) - 1
 	w.sessions[s.index] = w.sessions[lastIndex]
@@ -84,6 +91,18 @@ func (s *Session) setArrivalRound(round uint64) {
 	if s.arrivalRound = round; round != 0 {
 		counts[round]++
 	}
+}
+
+// claimMember reports whether the session's latest submission speaks for its member. Of two
+// processes with one key, the one that submitted here first keeps that right while it runs.
+func (s *Session) claimMember() bool {
+	holder := s.worker.submitters[s.member]
+	s.isDuplicate = holder != nil && holder.header.Incarnation != s.header.Incarnation &&
+		holder.shareTime > s.openTime && holder.arrivalRound+duplicateRounds >= s.arrivalRound
+	if !s.isDuplicate && s.header.ConfigurationSequence != protocol.ProbeSequence {
+		s.worker.submitters[s.member], s.shareTime = s, s.worker.options.Host.Now()
+	}
+	return !s.isDuplicate
 }
 
 // GetSubmissionLimit returns the largest valid size of a submission frame.
@@ -129,6 +148,9 @@ func (s *Session) admitSubmission(frame []byte) (*collection, *dpf.Submission, e
 	s.header, s.arrivalTime, s.isUnanswered = header, now, true
 	s.setArrivalRound(min(openRound, max(header.Round, configuration.RoundAt(now))))
 
+	if !s.claimMember() {
+		return nil, nil, nil
+	}
 	if header.Round == w.closedRound {
 		w.lateRound = header.Round
 	}
@@ -143,7 +165,8 @@ func (s *Session) admitSubmission(frame []byte) (*collection, *dpf.Submission, e
 		return nil, nil, nil
 	}
 	r.outcomes[s.member] = protocol.BlameGroup(w.identity.Self.Group)
-	if r.arrivalTime = now; isNewMember {
+	r.heights[s.member], r.arrivalTime = header.Height, now
+	if isNewMember {
 		r.newMemberTime = now
 	}
 	limits, _ := w.schedule.Get(header.Round)

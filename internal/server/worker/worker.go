@@ -49,6 +49,9 @@ type Options struct {
 type Worker struct {
 	options Options
 	fanout  fanout
+	// witnessedHeight and pausedGroups are the arguments of their setters.
+	witnessedHeight uint64
+	pausedGroups    uint8
 
 	// mutex guards the fields below against sessions. Methods of Worker may read
 	// identity, height and closedRound without it, since only they write them.
@@ -62,6 +65,8 @@ type Worker struct {
 	// sent just before a change does not close its connection.
 	maxShareSize int
 	sessions     []*Session
+	// submitters has, for each member, the session of its latest share.
+	submitters map[uint32]*Session
 	// unconfirmedSessions await their second welcome, oldest first.
 	unconfirmedSessions []*Session
 	// sessionCounts[r] is the number of sessions whose arrivalRound is r.
@@ -77,8 +82,18 @@ type Worker struct {
 
 // New returns a worker that serves nobody until Configure is called.
 func New(options Options) *Worker {
-	return &Worker{options: options, fanout: fanout{pacer: pacer{rate: options.FanoutRate}}, sessionCounts: map[uint64]int{}, rounds: map[uint64]*round{}}
+	return &Worker{
+		options: options, fanout: fanout{pacer: pacer{rate: options.FanoutRate}},
+		submitters: map[uint32]*Session{}, sessionCounts: map[uint64]int{}, rounds: map[uint64]*round{},
+	}
 }
+
+// SetWitnessedHeight records that a certificate for height has been verified. Members up
+// to that height are listed, although the worker may not have the block yet.
+func (w *Worker) SetWitnessedHeight(height uint64) { w.witnessedHeight = height }
+
+// SetPausedGroups sets protocol.Report.PausedGroups for later reports.
+func (w *Worker) SetPausedGroups(groups uint8) { w.pausedGroups = groups }
 
 // Configure starts serving as identity at the certified height, or stops serving
 // if identity is nil. Rounds that were collected under another configuration are
