@@ -80,6 +80,7 @@ func (c *Configuration) PreviewChange(change *Change, blockRound uint64) (*Confi
 	}
 	if next.Parameters.RoundDuration != c.Parameters.RoundDuration {
 		next.StartRound, next.StartTime = blockRound+1, c.RoundStart(blockRound+1)
+		next.previousRoundDuration = c.Parameters.RoundDuration
 	}
 	for index, group := range change.Groups {
 		if group != nil {
@@ -110,7 +111,7 @@ func (c *Configuration) checkBase(change *Change) error {
 	return nil
 }
 
-// updateMembers applies rotations and revocations to members, a copy of c.Members.
+// updateMembers applies rotations, revocations and activations to members, a copy of c.Members.
 func (c *Configuration) updateMembers(members []Member, change *Change) error {
 	names := slices.Clone(change.Revoke)
 	for _, member := range change.Rotate {
@@ -118,7 +119,10 @@ func (c *Configuration) updateMembers(members []Member, change *Change) error {
 		if !isFound {
 			return fmt.Errorf("cannot rotate the keys of %q: no active member has that name", member.Name)
 		}
-		members[index] = member
+		if member.Pending {
+			return fmt.Errorf("rotated member %q is marked as pending", member.Name)
+		}
+		members[index].PublicKey, members[index].SealKey = member.PublicKey, member.SealKey
 		names = append(names, member.Name)
 	}
 	for _, name := range change.Revoke {
@@ -127,6 +131,15 @@ func (c *Configuration) updateMembers(members []Member, change *Change) error {
 			return fmt.Errorf("cannot revoke %q: no active member has that name", name)
 		}
 		members[index].Revoked = true
+	}
+	for position, index := range change.Activate {
+		if position > 0 && index <= change.Activate[position-1] {
+			return fmt.Errorf("activated member index %d is repeated or out of order", index)
+		}
+		if uint64(index) >= uint64(len(members)) || members[index].Revoked || !members[index].Pending {
+			return fmt.Errorf("cannot activate member index %d: no pending member has that index", index)
+		}
+		members[index].Pending = false
 	}
 	return checkDistinct("rotated or revoked member", names, strings.Compare)
 }

@@ -53,7 +53,7 @@ func (r *Receipt) verifyAuthorship(configuration *Configuration, tip Tip) error 
 	a := r.Authorship
 	// Member indices are the same in all later configurations.
 	index, isFound := configuration.FindMemberByName(a.MemberName)
-	if !isFound {
+	if !isFound || !configuration.Members[index].IsActive() {
 		return fmt.Errorf("%.80q was not an active member at height %d", a.MemberName, tip.Height)
 	}
 	latest, err := tip.applyTransitions(a.Transitions)

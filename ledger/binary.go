@@ -7,7 +7,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// FormatVersion is the version of every binary and JSON format of this package.
+// FormatVersion is the version of a genesis, checkpoint and receipt.
 const FormatVersion = 1
 
 // countSize is the size of the length prefix of a list or string.
@@ -91,10 +91,12 @@ func (d *decoder) readBool() bool {
 	return value == 1
 }
 
-func (d *decoder) readVersion() {
-	if err := checkVersion(int(d.readUint8())); err != nil {
+func (d *decoder) readVersion(maxVersion int) int {
+	version := int(d.readUint8())
+	if err := checkVersion(version, maxVersion); err != nil {
 		d.setError("%w", err)
 	}
+	return version
 }
 
 // readCount reads a length prefix. It refuses a count above maxCount or above
@@ -141,9 +143,9 @@ func finishDecoding[T any](d *decoder, kind string, destination *T, value T) err
 	return nil
 }
 
-func checkVersion(version int) error {
-	if version != FormatVersion {
-		return fmt.Errorf("format version is %d, expected %d", version, FormatVersion)
+func checkVersion(version, maxVersion int) error {
+	if version < 1 || version > maxVersion {
+		return fmt.Errorf("format version is %d, but the latest that this program reads is %d", version, maxVersion)
 	}
 	return nil
 }

@@ -1,12 +1,18 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // MaxChangeSize is the size limit of a change's binary encoding in bytes.
 const MaxChangeSize = 256 << 10
+
+// activationVersion is the format version of a change that admits pending members
+// or activates them.
+const activationVersion = 2
 
 // Change turns one configuration into the next. See [Configuration.Apply].
 type Change struct {
@@ -19,6 +25,9 @@ type Change struct {
 	Admit, Rotate []Member
 	// Revoke names members to revoke. Their names and indices are never reused.
 	Revoke []string
+	// Activate lists, in ascending order, the indices of pending members that become
+	// active. No change makes an active member pending.
+	Activate []uint32
 	// Signatures are by the base configuration's operators, of SigningDigest.
 	Signatures [GroupCount]Signature
 }
@@ -35,8 +44,25 @@ func (c *Change) Hash() Hash {
 	return ComputeHash("change", c.appendFields(nil))
 }
 
+// getVersion returns the earliest format version that can express c.
+func (c *Change) getVersion() int {
+	isPending := func(m Member) bool { return m.Pending }
+	if len(c.Activate) > 0 || slices.ContainsFunc(c.Admit, isPending) || slices.ContainsFunc(c.Rotate, isPending) {
+		return activationVersion
+	}
+	return 1
+}
+
+func (c *Change) checkCanonicalVersion(version int) error {
+	if expected := c.getVersion(); version != expected {
+		return fmt.Errorf("format version is %d, expected %d for the fields of this change", version, expected)
+	}
+	return nil
+}
+
 func (c *Change) appendProposal(buffer []byte) []byte {
-	buffer = append(append(buffer, FormatVersion), c.BaseHash[:]...)
+	version := c.getVersion()
+	buffer = append(append(buffer, uint8(version)), c.BaseHash[:]...)
 	if buffer = appendBool(buffer, c.Parameters != nil); c.Parameters != nil {
 		buffer = appendParameters(buffer, *c.Parameters)
 	}
@@ -47,7 +73,11 @@ func (c *Change) appendProposal(buffer []byte) []byte {
 	}
 	buffer = appendList(buffer, c.Admit, appendMember)
 	buffer = appendList(buffer, c.Rotate, appendMember)
-	return appendList(buffer, c.Revoke, appendString)
+	buffer = appendList(buffer, c.Revoke, appendString)
+	if version == activationVersion {
+		buffer = appendList(buffer, c.Activate, binary.BigEndian.AppendUint32)
+	}
+	return buffer
 }
 
 func (c *Change) appendFields(buffer []byte) []byte {
@@ -78,7 +108,7 @@ func (c *Change) UnmarshalBinary(data []byte) error {
 	}
 	d := &decoder{input: data}
 	var change Change
-	d.readVersion()
+	version := d.readVersion(activationVersion)
 	d.readArray(change.BaseHash[:])
 	if d.readBool() {
 		change.Parameters = new(d.readParameters())
@@ -91,6 +121,12 @@ func (c *Change) UnmarshalBinary(data []byte) error {
 	change.Admit = readList(d, "admitted member count", MaxChangeSize/memberOverhead, d.readMember)
 	change.Rotate = readList(d, "rotated member count", MaxChangeSize/memberOverhead, d.readMember)
 	change.Revoke = readList(d, "revoked member count", MaxChangeSize/countSize, d.readName)
+	if version == activationVersion {
+		change.Activate = readList(d, "activated member count", MaxMemberCount, d.readUint32)
+	}
+	if err := change.checkCanonicalVersion(version); err != nil {
+		d.setError("%w", err)
+	}
 	for index := range change.Signatures {
 		d.readArray(change.Signatures[index][:])
 	}
@@ -105,20 +141,25 @@ type changeJSON struct {
 	Admit      []Member              `json:"admit,omitempty"`
 	Rotate     []Member              `json:"rotate,omitempty"`
 	Revoke     []string              `json:"revoke,omitempty"`
+	Activate   []uint32              `json:"activate,omitempty"`
 	Signatures groupArray[Signature] `json:"signatures,omitzero"`
 }
 
 // MarshalJSON implements [json.Marshaler].
 func (c Change) MarshalJSON() ([]byte, error) {
-	return json.Marshal(changeJSON{FormatVersion, c.BaseHash, c.Parameters, c.Groups, c.Admit, c.Rotate, c.Revoke, c.Signatures})
+	return json.Marshal(changeJSON{c.getVersion(), c.BaseHash, c.Parameters, c.Groups, c.Admit, c.Rotate, c.Revoke, c.Activate, c.Signatures})
 }
 
 // UnmarshalJSON implements [json.Unmarshaler].
 func (c *Change) UnmarshalJSON(data []byte) error {
 	var form changeJSON
-	if err := decodeDocument("change", data, &form, &form.Version); err != nil {
+	if err := decodeDocument("change", data, &form, &form.Version, activationVersion); err != nil {
 		return err
 	}
-	*c = Change{form.BaseHash, form.Parameters, form.Groups, form.Admit, form.Rotate, form.Revoke, form.Signatures}
+	change := Change{form.BaseHash, form.Parameters, form.Groups, form.Admit, form.Rotate, form.Revoke, form.Activate, form.Signatures}
+	if err := change.checkCanonicalVersion(form.Version); err != nil {
+		return fmt.Errorf("decode change: %w", err)
+	}
+	*c = change
 	return nil
 }

@@ -30,7 +30,7 @@ func (c *Checkpoint) verifyHeader(genesis *Genesis) (Tip, *Configuration, error)
 		if count := len(earlier); count > 0 {
 			earlier, last = earlier[:count-1], earlier[count-1]
 		}
-		if last == nil || last.Header != c.Header {
+		if last == nil || last.Header.Hash() != c.Header.Hash() {
 			return Tip{}, nil, fmt.Errorf("block %d has a change, but is not the checkpoint's last transition", c.Header.Height)
 		}
 	}
@@ -103,7 +103,7 @@ func (c Checkpoint) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements [json.Unmarshaler].
 func (c *Checkpoint) UnmarshalJSON(data []byte) error {
 	var form checkpointJSON
-	if err := decodeDocument("checkpoint", data, &form, &form.Version); err != nil {
+	if err := decodeDocument("checkpoint", data, &form, &form.Version, FormatVersion); err != nil {
 		return err
 	}
 	*c = Checkpoint{form.Transitions, form.Header, form.Certificate}

@@ -38,10 +38,13 @@ type Configuration struct {
 	Groups     [GroupCount]Group
 	Members    []Member
 
-	hash        lazy[Hash]
-	jointKey    lazy[*envelope.JointKey]
-	activeCount lazy[int]
-	replicaKeys [GroupCount][MaxReplicaCount]lazy[*voi.ExpandedPublicKey]
+	// previousRoundDuration is the duration of round StartRound-1, or 0 in a genesis.
+	previousRoundDuration time.Duration
+
+	hash          lazy[Hash]
+	jointKey      lazy[*envelope.JointKey]
+	activeIndices lazy[[]uint32]
+	replicaKeys   [GroupCount][MaxReplicaCount]lazy[*voi.ExpandedPublicKey]
 	// Sorted member indices take 4 bytes a member; a map takes over 40.
 	keyOrder, nameOrder lazy[[]uint32]
 	successor           successorCache
@@ -62,7 +65,7 @@ func (l *lazy[T]) getValue(compute func() T) T {
 func (c *Configuration) Clone() *Configuration {
 	clone := &Configuration{
 		Sequence: c.Sequence, Salt: c.Salt, StartTime: c.StartTime, StartRound: c.StartRound,
-		Parameters: c.Parameters, Members: slices.Clone(c.Members),
+		Parameters: c.Parameters, Members: slices.Clone(c.Members), previousRoundDuration: c.previousRoundDuration,
 	}
 	for index := range c.Groups {
 		clone.Groups[index] = *c.Groups[index].Clone()

@@ -6,6 +6,6 @@
 // [Receipt.Verify].
 //
 // Decoding checks syntax and limits only: a decoded value is untrusted until
-// one of those methods accepts it. Every format carries [FormatVersion], and
+// one of those methods accepts it. Every format carries a version, and
 // each value has exactly one binary encoding.
 package ledger

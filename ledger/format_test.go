@@ -69,8 +69,8 @@ func TestBinaryFormats(t *testing.T) {
 				}
 			}
 			testutil.RequireErrorContains(t, decoded.UnmarshalBinary(append(encoded, 0)), "trailing")
-			encoded[0]++
-			testutil.RequireErrorContains(t, decoded.UnmarshalBinary(encoded), "format version is 2")
+			encoded[0] = 3
+			testutil.RequireErrorContains(t, decoded.UnmarshalBinary(encoded), "format version is 3")
 			if clear(encoded); !reflect.DeepEqual(decoded, value) {
 				t.Errorf("decoded value is %+v, expected %+v", decoded, value)
 			}
@@ -87,7 +87,7 @@ func TestJSONFormats(t *testing.T) {
 			testutil.RequireSuccess(t, decoded.UnmarshalJSON(bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n\r\n"))))
 			checkVector(t, name+".json", encodeJSON(t, decoded))
 			for replacement, expectedText := range map[string]string{
-				`"version": 2, "other": 0,`:           "format version is 2",
+				`"version": 3, "other": 0,`:           "format version is 3",
 				``:                                    "format version is 0",
 				`"version": 1, "other": 0,`:           `unknown field "other"`,
 				`"version": 1, "version": 1,`:         `duplicate field "version"`,

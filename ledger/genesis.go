@@ -78,7 +78,7 @@ func (g Genesis) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements [json.Unmarshaler]. It refuses an invalid genesis.
 func (g *Genesis) UnmarshalJSON(data []byte) error {
 	var form genesisJSON
-	if err := decodeDocument("genesis", data, &form, &form.Version); err != nil {
+	if err := decodeDocument("genesis", data, &form, &form.Version, FormatVersion); err != nil {
 		return err
 	}
 	genesis := Genesis{Name: form.Name, Configuration: &Configuration{

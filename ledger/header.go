@@ -1,38 +1,71 @@
 package ledger
 
-import "encoding/binary"
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+)
 
-// ProbabilityOne is the [Admission.Probability] that admits every write.
-const ProbabilityOne = 1 << 16
+// HeaderVersion is the format version of new headers.
+const HeaderVersion = 2
 
-// HeaderSize is the size of a header's binary encoding in bytes.
+// HeaderSize is the size of a header's binary encoding in bytes, in both versions.
 const HeaderSize = 192
-
-// Admission limits the load on the table in later rounds.
-type Admission struct {
-	// Allowance is the number of writes that a member may declare in a round.
-	Allowance uint8 `json:"allowance"`
-	// Probability, out of ProbabilityOne, is the chance that a ready entry is sent.
-	Probability uint32 `json:"probability"`
-}
 
 // Header is the part of a block that replicas sign.
 type Header struct {
 	Height uint64 `json:"height"`
 	Round  uint64 `json:"round"`
 	// PreviousHash is the previous header's hash, or the ledger ID at height 1.
-	PreviousHash     Hash      `json:"previous_hash"`
-	EntriesRoot      Hash      `json:"entries_root"`
-	EntryCount       uint32    `json:"entry_count"`
-	ParticipantCount uint32    `json:"participant_count"`
-	Admission        Admission `json:"admission"`
-	Proposer         ServerID  `json:"proposer"`
+	PreviousHash     Hash   `json:"previous_hash"`
+	EntriesRoot      Hash   `json:"entries_root"`
+	EntryCount       uint32 `json:"entry_count"`
+	ParticipantCount uint32 `json:"participant_count"`
+	// Admission is stored only in version 1. In version 2 it follows from Rate.
+	Admission Admission `json:"admission"`
+	Proposer  ServerID  `json:"proposer"`
 	// ConfigurationHash identifies the configuration that certifies this block.
 	ConfigurationHash Hash `json:"configuration_hash"`
 	// NextConfigurationHash identifies the configuration of the next height. It
 	// differs from ConfigurationHash if and only if ChangeHash is not zero.
 	NextConfigurationHash Hash `json:"next_configuration_hash"`
 	ChangeHash            Hash `json:"change_hash"`
+
+	// IsVersion1 selects the first format, in which the remaining fields are zero.
+	IsVersion1 bool `json:"-"`
+	// Rate is the number of writes admitted per member in later rounds, in units of
+	// 1/RateOne. Use GetRate and SetRate.
+	Rate  uint32     `json:"-"`
+	Table TableState `json:"-"`
+	// StrideShift reduces the load: only one round in 1<<StrideShift is used.
+	StrideShift uint8 `json:"-"`
+}
+
+// GetRate returns Rate, or the equivalent of Admission if Rate is zero.
+func (h Header) GetRate() uint32 {
+	return cmp.Or(h.Rate, uint32(h.Admission.Allowance)*h.Admission.Probability)
+}
+
+// SetRate sets Rate and the Admission that follows from it.
+func (h *Header) SetRate(rate uint32) { h.Rate, h.Admission = rate, NewAdmission(rate) }
+
+// validate refuses values that are out of range or that the hash does not cover.
+func (h *Header) validate() error {
+	if h.IsVersion1 {
+		if h.Rate != 0 || h.Table != TableDecoded || h.StrideShift != 0 {
+			return fmt.Errorf("header of version 1 has rate %d, table %s and stride_shift %d, expected none", h.Rate, h.Table, h.StrideShift)
+		}
+		return nil
+	}
+	if expected := NewAdmission(h.GetRate()); h.Admission != expected {
+		return fmt.Errorf("admission is %+v, expected %+v for rate %d", h.Admission, expected, h.GetRate())
+	}
+	return cmp.Or(
+		checkRange("rate", int64(h.GetRate()), 0, MaxRate),
+		checkRange("table", int(h.Table), 0, int(TableAbsent)),
+		checkRange("stride_shift", int(h.StrideShift), 0, MaxStrideShift),
+	)
 }
 
 // Hash returns the block hash.
@@ -57,15 +90,22 @@ func (h *Header) UnmarshalBinary(data []byte) error {
 }
 
 func appendHeader(buffer []byte, h *Header) []byte {
-	buffer = append(buffer, FormatVersion)
+	if h.IsVersion1 {
+		buffer = append(buffer, 1)
+	} else {
+		buffer = append(buffer, HeaderVersion)
+	}
 	buffer = binary.BigEndian.AppendUint64(buffer, h.Height)
 	buffer = binary.BigEndian.AppendUint64(buffer, h.Round)
 	buffer = append(buffer, h.PreviousHash[:]...)
 	buffer = append(buffer, h.EntriesRoot[:]...)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.EntryCount)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.ParticipantCount)
-	buffer = append(buffer, h.Admission.Allowance)
-	buffer = binary.BigEndian.AppendUint32(buffer, h.Admission.Probability)
+	if h.IsVersion1 {
+		buffer = binary.BigEndian.AppendUint32(append(buffer, h.Admission.Allowance), h.Admission.Probability)
+	} else {
+		buffer = binary.BigEndian.AppendUint32(append(buffer, h.StrideShift<<4|uint8(h.Table)), h.GetRate())
+	}
 	buffer = append(buffer, h.Proposer.Group, h.Proposer.Index)
 	buffer = append(buffer, h.ConfigurationHash[:]...)
 	buffer = append(buffer, h.NextConfigurationHash[:]...)
@@ -73,8 +113,8 @@ func appendHeader(buffer []byte, h *Header) []byte {
 }
 
 func (d *decoder) readHeader() Header {
-	d.readVersion()
-	return Header{
+	h := Header{
+		IsVersion1:            d.readVersion(HeaderVersion) == 1,
 		Height:                d.readUint64(),
 		Round:                 d.readUint64(),
 		PreviousHash:          d.readHash(),
@@ -87,6 +127,61 @@ func (d *decoder) readHeader() Header {
 		NextConfigurationHash: d.readHash(),
 		ChangeHash:            d.readHash(),
 	}
+	if !h.IsVersion1 {
+		// Version 2 stores its fields in the five bytes of version 1's admission.
+		h.StrideShift, h.Table = h.Admission.Allowance>>4, TableState(h.Admission.Allowance&0x0f)
+		h.SetRate(h.Admission.Probability)
+	}
+	if err := h.validate(); err != nil {
+		d.setError("%w", err)
+	}
+	return h
+}
+
+// commonHeaderJSON is the JSON form of the fields that both versions have.
+type commonHeaderJSON Header
+
+// headerJSON has either all of its pointers, or in version 1 none.
+type headerJSON struct {
+	Version *int `json:"version,omitempty"`
+	commonHeaderJSON
+	Rate        *uint32     `json:"rate,omitempty"`
+	Table       *TableState `json:"table,omitempty"`
+	StrideShift *uint8      `json:"stride_shift,omitempty"`
+}
+
+// MarshalJSON implements [json.Marshaler].
+func (h Header) MarshalJSON() ([]byte, error) {
+	if h.IsVersion1 {
+		return json.Marshal(commonHeaderJSON(h))
+	}
+	h.SetRate(h.GetRate())
+	return json.Marshal(headerJSON{new(HeaderVersion), commonHeaderJSON(h), &h.Rate, &h.Table, &h.StrideShift})
+}
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (h *Header) UnmarshalJSON(data []byte) error {
+	var form headerJSON
+	if err := decodeObject(data, &form); err != nil {
+		return err
+	}
+	header := Header(form.commonHeaderJSON)
+	switch {
+	case form == headerJSON{commonHeaderJSON: form.commonHeaderJSON}:
+		header.IsVersion1 = true
+	case form.Version == nil || *form.Version != HeaderVersion || form.Rate == nil || form.Table == nil || form.StrideShift == nil:
+		return fmt.Errorf("header must have version %d, rate, table and stride_shift, or none of these fields", HeaderVersion)
+	default:
+		header.Rate, header.Table, header.StrideShift = *form.Rate, *form.Table, *form.StrideShift
+		if header.Rate != header.GetRate() {
+			return fmt.Errorf("header has rate 0, which contradicts admission %+v", header.Admission)
+		}
+	}
+	if err := header.validate(); err != nil {
+		return err
+	}
+	*h = header
+	return nil
 }
 
 func (d *decoder) readHash() (h Hash) {

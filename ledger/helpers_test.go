@@ -10,9 +10,10 @@ import (
 )
 
 // buildChain returns 6 blocks of 3 entries. Block 2 has a change that sets every
-// field, and block 4 rotates the keys of member-0.
+// field, and block 4 rotates the keys of member-0. Only block 6 has header version 2.
 func buildChain() *ledgertest.Chain {
 	chain := ledgertest.New(ledgertest.Options{WorkerCount: 1}).NewChain()
+	chain.Version1Height = 5
 	chain.AppendBlock(ledgertest.NewEntries("first", 3, 0)...)
 
 	group := chain.Tip.Configuration.Groups[1].Clone()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,13 +28,13 @@ func decodeObject(data []byte, value any) error {
 }
 
 // decodeDocument decodes a versioned JSON object. version points into value.
-func decodeDocument(kind string, data []byte, value any, version *int) error {
+func decodeDocument(kind string, data []byte, value any, version *int, maxVersion int) error {
 	err := checkDocumentSyntax(data)
 	if err == nil {
 		err = decodeObject(data, value)
 		// An unsupported version explains any unknown field.
-		if *version != FormatVersion && (err == nil || *version != 0) {
-			err = checkVersion(*version)
+		if err == nil || *version != 0 {
+			err = cmp.Or(checkVersion(*version, maxVersion), err)
 		}
 	}
 	if err != nil {

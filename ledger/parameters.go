@@ -67,6 +67,9 @@ func DevelopmentParameters() Parameters {
 	return p
 }
 
+// GetAttemptCount returns K, the number of attempts that every table is padded to.
+func (p Parameters) GetAttemptCount() int { return max(1, p.RoundCapacity*4/5) }
+
 func (p *Parameters) listDurations() [5]*time.Duration {
 	return [...]*time.Duration{&p.RoundDuration, &p.SendWindow, &p.SubmissionDeadline, &p.ReleaseOffset, &p.ReleaseInterval}
 }

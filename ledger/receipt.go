@@ -70,7 +70,7 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 
 // Verify checks every field of the receipt against genesis.
 func (r *Receipt) Verify(genesis *Genesis) error {
-	if err := checkVersion(r.Version); err != nil {
+	if err := checkVersion(r.Version, FormatVersion); err != nil {
 		return err
 	}
 	if id := genesis.LedgerID(); r.LedgerID != id {
@@ -99,7 +99,7 @@ func (r *Receipt) Verify(genesis *Genesis) error {
 func (r *Receipt) UnmarshalJSON(data []byte) error {
 	type receiptJSON Receipt
 	var form receiptJSON
-	if err := decodeDocument("receipt", data, &form, &form.Version); err != nil {
+	if err := decodeDocument("receipt", data, &form, &form.Version, FormatVersion); err != nil {
 		return err
 	}
 	canonical, err := json.Marshal(form)

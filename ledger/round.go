@@ -17,11 +17,24 @@ func (c *Configuration) RoundAt(instant time.Time) uint64 {
 
 // RoundStart returns the instant at which round begins. It saturates 292 years
 // from StartTime.
-func (c *Configuration) RoundStart(round uint64) time.Time {
-	duration := c.Parameters.RoundDuration
-	maxDistance := uint64(math.MaxInt64 / duration)
-	if round < c.StartRound {
-		return c.StartTime.Add(-time.Duration(min(c.StartRound-round, maxDistance)) * duration)
+func (c *Configuration) RoundStart(round uint64) time.Time { return c.getSchedule().getStart(round) }
+
+// roundSchedule is a sequence of rounds of equal duration, of which startRound
+// begins at startTime.
+type roundSchedule struct {
+	startRound uint64
+	startTime  time.Time
+	duration   time.Duration
+}
+
+func (c *Configuration) getSchedule() roundSchedule {
+	return roundSchedule{c.StartRound, c.StartTime, c.Parameters.RoundDuration}
+}
+
+func (s roundSchedule) getStart(round uint64) time.Time {
+	maxDistance := uint64(math.MaxInt64 / s.duration)
+	if round < s.startRound {
+		return s.startTime.Add(-time.Duration(min(s.startRound-round, maxDistance)) * s.duration)
 	}
-	return c.StartTime.Add(time.Duration(min(round-c.StartRound, maxDistance)) * duration)
+	return s.startTime.Add(time.Duration(min(round-s.startRound, maxDistance)) * s.duration)
 }

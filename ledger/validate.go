@@ -96,8 +96,8 @@ func (c *Configuration) validateWithMembers(newMembers []Member) error {
 	if c.StartRound == 0 {
 		return errors.New("start round is 0, expected at least 1")
 	}
-	if !slices.ContainsFunc(c.Members, func(m Member) bool { return !m.Revoked }) {
-		return fmt.Errorf("all %d members are revoked", len(c.Members))
+	if !slices.ContainsFunc(c.Members, Member.IsActive) {
+		return fmt.Errorf("all %d members are revoked or pending", len(c.Members))
 	}
 	for index := range c.Groups {
 		if err := c.Groups[index].Validate(); err != nil {

@@ -65,11 +65,11 @@ func BuildBlock(tip ledger.Tip, round uint64, entries []ledger.Entry, change *le
 		EntriesRoot:           ledger.ComputeEntriesRoot(block.Summarize().EntryIDs),
 		EntryCount:            uint32(len(entries)),
 		ParticipantCount:      uint32(current.CountActiveMembers()),
-		Admission:             ledger.Admission{Allowance: uint8(current.Parameters.WriteCount), Probability: ledger.ProbabilityOne},
 		ConfigurationHash:     current.Hash(),
 		NextConfigurationHash: next.Hash(),
 		ChangeHash:            change.Hash(),
 	}
+	block.Header.SetRate(uint32(current.Parameters.WriteCount) * ledger.RateOne)
 	return block
 }
 
@@ -80,6 +80,8 @@ type Chain struct {
 	// Blocks[i] has height i+1, and Tips[i] is the position after it.
 	Blocks []*ledger.Block
 	Tips   []ledger.Tip
+	// Version1Height is the last height whose header has format version 1.
+	Version1Height uint64
 }
 
 // NewChain returns an empty chain.
@@ -98,6 +100,9 @@ func (c *Chain) AppendChange(change *ledger.Change, entries ...ledger.Entry) *le
 // CommitBlock certifies and appends a result of BuildBlock, whose header the
 // caller may have edited.
 func (c *Chain) CommitBlock(block *ledger.Block) *ledger.Block {
+	if block.Header.Height <= c.Version1Height {
+		block.Header.IsVersion1, block.Header.Rate = true, 0
+	}
 	block.Certificate = c.CertifyDigest(c.Tip.Configuration, block.Header.Hash())
 	c.Tip = must.Get(c.Tip.Extend(block))
 	c.Blocks, c.Tips = append(c.Blocks, block), append(c.Tips, c.Tip)
