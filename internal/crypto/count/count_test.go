@@ -239,18 +239,19 @@ func TestMaskedTotalAfterMergeAndRemoval(t *testing.T) {
 			sums[group].Merge(&decoded)
 		}
 	}
-	var total MaskedTotal
-	expected := uint64(0 + 1 + 2 + 3 + 5)
-	for group := range uint8(groupCount) {
+	ownMask := DeriveMask([32]byte{})
+	total := sums[0].NewMaskedTotal(&ownMask)
+	expected := 0 + 1 + 2 + 3 + 5 + ownMask.GetLowBits()
+	for _, group := range []uint8{1, 2} {
 		mask := DeriveMask([32]byte{group})
 		expected += mask.GetLowBits()
 		commitment, masked := mask.ComputeCommitment(), sums[group].OpenMasked(&mask)
 		shifted := masked
 		shifted[0] ^= 1
-		if total.AddOpening(&sums[0], group, &commitment, &shifted) == nil {
+		if total.AddOpening(group, &commitment, &shifted) == nil {
 			t.Errorf("shifted opening of group %d is accepted", group)
 		}
-		must.Succeed(total.AddOpening(&sums[0], group, &commitment, &masked))
+		must.Succeed(total.AddOpening(group, &commitment, &masked))
 	}
 	if total.GetLowBits() != expected {
 		t.Errorf("masked total is %d, expected %d", total.GetLowBits(), expected)

@@ -46,11 +46,19 @@ func (s *Sum) OpenMasked(mask *Mask) Share {
 	return masked.encodeShare()
 }
 
-// MaskedTotal accumulates masked openings. The zero value holds none.
-type MaskedTotal struct{ value scalar }
+// MaskedTotal accumulates the masked openings of the three groups.
+type MaskedTotal struct {
+	sum   *Sum
+	value scalar
+}
 
-// AddOpening adds masked, provided that it opens the column of group in sum plus commitment.
-func (t *MaskedTotal) AddOpening(sum *Sum, group uint8, commitment *MaskCommitment, masked *Share) error {
+// NewMaskedTotal returns a total that holds the group's own opening under mask.
+func (s *Sum) NewMaskedTotal(mask *Mask) *MaskedTotal {
+	return &MaskedTotal{sum: s, value: *new(scalar).Add(&s.share.value, &mask.opening.value)}
+}
+
+// AddOpening adds masked, provided that it opens the column of group plus commitment.
+func (t *MaskedTotal) AddOpening(group uint8, commitment *MaskCommitment, masked *Share) error {
 	var (
 		decoded  opening
 		expected point
@@ -61,7 +69,7 @@ func (t *MaskedTotal) AddOpening(sum *Sum, group uint8, commitment *MaskCommitme
 	if err := curve.DecodeAffine(commitment[:], &expected); err != nil {
 		return fmt.Errorf("count: mask commitment of group %d: %w", group, err)
 	}
-	if !decoded.matchesCommitment(expected.Add(&expected, sum.getColumn(int(group)))) {
+	if !decoded.matchesCommitment(expected.Add(&expected, t.sum.getColumn(int(group)))) {
 		return fmt.Errorf("count: opening of group %d does not match its commitments", group)
 	}
 	t.value.Add(&t.value, &decoded.value)
