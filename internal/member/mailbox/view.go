@@ -1,0 +1,79 @@
+package mailbox
+
+import (
+	"errors"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/ledger"
+)
+
+// ErrBehind means that the node cannot show that it has the latest blocks. A retry
+// succeeds once it has caught up, so the HTTP status is 503.
+var ErrBehind = errors.New("the node has not caught up")
+
+// Membership is the node's status in the roster.
+type Membership string
+
+// The values of Membership. Only an active member sends shares.
+const (
+	// MembershipUnknown means that no configuration has had one of the node's keys.
+	MembershipUnknown Membership = "unknown"
+	// MembershipPending means that the member is admitted and not yet activated.
+	MembershipPending Membership = "pending"
+	MembershipActive  Membership = "active"
+	MembershipRevoked Membership = "revoked"
+	// MembershipKeyReplaced means that the member's current key is not among the node's keys.
+	MembershipKeyReplaced Membership = "key_replaced"
+)
+
+// View is an immutable snapshot of what the public half has verified. A reader must
+// not modify its slices.
+type View struct {
+	// Tip is verified by summaries, and may be ahead of the store.
+	Tip ledger.Tip
+	// Summaries holds consecutive heights that end at Tip. The heights between the
+	// store's tip and GetFirstHeight are a gap: certified, and not yet readable. The store
+	// fills a gap in ascending order. A gap can appear between any two views.
+	Summaries []*ledger.Summary
+	// Membership follows from Tip.Configuration.
+	Membership Membership
+	// Epoch changes when a new round duration renumbers the rounds after Tip.Round.
+	// NextRound may then decrease, and no attempt for those rounds can be certified.
+	Epoch uint64
+	// NextRound is the round of the next Take; 0 means that nothing is sent.
+	NextRound uint64
+	// Admission applies to NextRound.
+	Admission ledger.Admission
+	// BarrierRound bounds the rounds in which a previous process of this member
+	// can have sent. No attempt is made while it is 0 or above Tip.Round.
+	BarrierRound uint64
+	// AcceptedRounds lists the recent rounds in which the groups reported this
+	// member's share accepted.
+	AcceptedRounds []uint64
+}
+
+// GetFirstHeight returns the height of the first summary, or Tip.Height+1 without one.
+func (v *View) GetFirstHeight() uint64 { return v.Tip.Height + 1 - uint64(len(v.Summaries)) }
+
+// HasGap reports whether a height up to Tip is neither in a store whose tip is at
+// storeHeight nor in Summaries.
+func (v *View) HasGap(storeHeight uint64) bool { return storeHeight+1 < v.GetFirstHeight() }
+
+// FindSummary returns the summary of height, or nil if Summaries lacks it.
+func (v *View) FindSummary(height uint64) *ledger.Summary {
+	if height < v.GetFirstHeight() || height > v.Tip.Height {
+		return nil
+	}
+	return v.Summaries[height-v.GetFirstHeight()]
+}
+
+// AllowsAttempts reports whether attempts may be offered for NextRound.
+func (v *View) AllowsAttempts() bool {
+	return v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound && v.NextRound > v.Tip.Round && v.IsInAttemptWindow(v.NextRound)
+}
+
+// IsInAttemptWindow reports whether Tip is recent enough for an attempt in round. The
+// next process derives its barrier from this limit.
+func (v *View) IsInAttemptWindow(round uint64) bool {
+	return round <= v.Tip.Round+protocol.GetAttemptWindow(v.Tip.Configuration.Parameters.RoundDuration)
+}
