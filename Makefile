@@ -42,7 +42,7 @@ RELEASE_ARCHITECTURES := amd64 arm64
 RELEASE_NAME = meridian-$(VERSION)-linux
 # The output depends only on the source, VERSION and the Go version.
 RELEASE_BUILD = GOAMD64=v1 GOARM64=v8.0 $(TUNED_GO) build -trimpath -buildvcs=false \
-	-ldflags '-X meridian.example/meridian/internal/cli.releaseVersion=$(VERSION)'
+	-ldflags '-X meridian.example/meridian/internal/version.release=$(VERSION)'
 
 install:
 	$(RELEASE_BUILD) -o bin/meridian ./cmd/meridian

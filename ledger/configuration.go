@@ -40,6 +40,8 @@ type Configuration struct {
 
 	// previousRoundDuration is the duration of round StartRound-1, or 0 in a genesis.
 	previousRoundDuration time.Duration
+	// trusted is inherited from the genesis.
+	trusted trustedHeaders
 
 	hash          lazy[Hash]
 	jointKey      lazy[*envelope.JointKey]
@@ -65,7 +67,7 @@ func (l *lazy[T]) getValue(compute func() T) T {
 func (c *Configuration) Clone() *Configuration {
 	clone := &Configuration{
 		Sequence: c.Sequence, Salt: c.Salt, StartTime: c.StartTime, StartRound: c.StartRound,
-		Parameters: c.Parameters, Members: slices.Clone(c.Members), previousRoundDuration: c.previousRoundDuration,
+		Parameters: c.Parameters, Members: slices.Clone(c.Members), previousRoundDuration: c.previousRoundDuration, trusted: c.trusted,
 	}
 	for index := range c.Groups {
 		clone.Groups[index] = *c.Groups[index].Clone()

@@ -22,8 +22,10 @@ func buildChain() *ledgertest.Chain {
 	group.EncryptionKey = chain.DeriveGroupKey("rotated group").PublicKey()
 	admitted, _ := chain.NewMember("insurer", 0)
 	rotated, _ := chain.NewMember("member-1", 1)
+	parameters := ledgertest.GetVectorParameters().WithRoundDuration(500 * time.Millisecond)
+	parameters.MinDecoyRosterSize = 0
 	chain.AppendChange(&ledger.Change{
-		Parameters: new(ledger.DefaultParameters().WithRoundDuration(500 * time.Millisecond)),
+		Parameters: &parameters,
 		Groups:     [ledger.GroupCount]*ledger.Group{1: group},
 		Admit:      []ledger.Member{admitted}, Rotate: []ledger.Member{rotated}, Revoke: []string{"member-2"},
 	}, ledgertest.NewEntries("second", 3, 0)...)

@@ -43,7 +43,7 @@ type Parameters struct {
 }
 
 // DefaultParameters returns the parameters for 6,000 members and 40 entries a
-// second.
+// second. Below 200 members, call WithRosterSize on the result.
 func DefaultParameters() Parameters {
 	return Parameters{
 		RoundDuration:      time.Second,
@@ -51,11 +51,20 @@ func DefaultParameters() Parameters {
 		SubmissionDeadline: 400 * time.Millisecond,
 		ReleaseOffset:      250 * time.Millisecond,
 		ReleaseInterval:    50 * time.Millisecond,
-		ProjectionCount:    2,
-		CellCount:          181,
 		WriteCount:         8,
-		RoundCapacity:      80,
+	}.WithRosterSize(6000)
+}
+
+// WithRosterSize returns p with the default table and capacity for memberCount active
+// members. A small roster gets less, because few members supply all of a round's decoys.
+func (p Parameters) WithRosterSize(memberCount int) Parameters {
+	p.ProjectionCount, p.CellCount, p.RoundCapacity = 2, 32, 20
+	for _, threshold := range []int{8, 50, 200} {
+		if memberCount >= threshold {
+			p.CellCount, p.RoundCapacity = 2*p.CellCount, 2*p.RoundCapacity
+		}
 	}
+	return p
 }
 
 // DevelopmentParameters returns DefaultParameters without decoys below 1,000 members, so
@@ -63,7 +72,7 @@ func DefaultParameters() Parameters {
 // journal/count-leak.md has the cost in anonymity.
 func DevelopmentParameters() Parameters {
 	p := DefaultParameters()
-	p.MinDecoyRosterSize = 1000
+	p.CellCount, p.RoundCapacity, p.MinDecoyRosterSize = 181, 80, 1000
 	return p
 }
 

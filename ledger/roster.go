@@ -37,7 +37,7 @@ func (c *Configuration) FindMemberByName(name string) (uint32, bool) {
 // the indices of the unrevoked members, sorted by that field.
 func searchRoster[T any](c *Configuration, cache *lazy[[]uint32], target T, getField func(uint32) T, compare func(T, T) int) (uint32, bool) {
 	order := cache.getValue(func() []uint32 {
-		indices := c.selectMembers(func(m Member) bool { return !m.Revoked })
+		indices := c.listUnrevokedMembers()
 		slices.SortFunc(indices, func(a, b uint32) int { return compare(getField(a), getField(b)) })
 		return indices
 	})
@@ -48,6 +48,10 @@ func searchRoster[T any](c *Configuration, cache *lazy[[]uint32], target T, getF
 		return 0, false
 	}
 	return order[position], true
+}
+
+func (c *Configuration) listUnrevokedMembers() []uint32 {
+	return c.selectMembers(func(m Member) bool { return !m.Revoked })
 }
 
 func (c *Configuration) selectMembers(isSelected func(Member) bool) []uint32 {

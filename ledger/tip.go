@@ -72,7 +72,7 @@ func (t Tip) verifyDescendant(h *Header, certificate Certificate) error {
 	case uint64(h.EntryCount) > uint64(c.Parameters.RoundCapacity):
 		return fmt.Errorf("block %d has entry_count %d, expected at most %d", h.Height, h.EntryCount, c.Parameters.RoundCapacity)
 	}
-	if err := cmp.Or(h.validate(), certificate.Verify(c, h.Hash())); err != nil {
+	if err := cmp.Or(h.validate(), c.trusted.checkHeader(h, c.Sequence), certificate.Verify(c, h.Hash())); err != nil {
 		return fmt.Errorf("block %d: %w", h.Height, err)
 	}
 	return nil

@@ -8,7 +8,5 @@ import (
 func TestVersionCommand(parent *testing.T) {
 	t := newOperatorTest(parent)
 	t.expectText(t.runCommand("version"), runtime.Version(), runtime.GOARCH)
-	releaseVersion = "v1.2.3"
-	defer func() { releaseVersion = "" }()
-	t.expectText(t.runCommand("version --json"), `"version":"v1.2.3"`)
+	t.expectText(t.runCommand("version --json"), `"version":"(devel)"`)
 }

@@ -24,6 +24,9 @@ type Keyring struct {
 	GroupKeys []*envelope.SecretKey
 	// EntrySecret derives a member's one-time keys. It is zero in other keyrings.
 	EntrySecret [secretSize]byte
+	// RetiredEntrySecrets derived the one-time keys of requests from before a rotation.
+	// They only serve to recognize those requests and to prove their authorship.
+	RetiredEntrySecrets [][secretSize]byte
 }
 
 // GenerateSigningKeyring returns the keyring of an operator or a server. Like
@@ -79,10 +82,20 @@ func (k *Keyring) Merge(other *Keyring) error {
 		return errors.New("keyrings have different values of entry_secret, so they belong to different members")
 	}
 	k.EntrySecret = entrySecret
+	k.RetiredEntrySecrets = append(k.RetiredEntrySecrets, other.RetiredEntrySecrets...)
 	k.SigningKeys = append(k.SigningKeys, other.SigningKeys...)
 	k.SealKeys = append(k.SealKeys, other.SealKeys...)
 	k.GroupKeys = append(k.GroupKeys, other.GroupKeys...)
 	return nil
+}
+
+// Rotate appends the keys of generated, and retires a member's entry secret in favor of
+// that of generated.
+func (k *Keyring) Rotate(generated *Keyring) error {
+	if k.EntrySecret != (secret{}) && generated.EntrySecret != (secret{}) {
+		k.RetiredEntrySecrets, k.EntrySecret = append(k.RetiredEntrySecrets, k.EntrySecret), generated.EntrySecret
+	}
+	return k.Merge(generated)
 }
 
 // FindSigningKey returns the private half of publicKey, or nil.

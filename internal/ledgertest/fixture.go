@@ -26,8 +26,18 @@ type Options struct {
 	ReplicaCount int               // per group; default 3
 	WorkerCount  int               // stand-alone workers per group
 	MemberCount  int               // default 4
-	Parameters   ledger.Parameters // default ledger.DevelopmentParameters()
+	Parameters   ledger.Parameters // default GetVectorParameters()
 	StartTime    time.Time         // default 2026-01-01T00:00:00Z
+}
+
+// GetVectorParameters returns the parameters that the stored test vectors were hashed with.
+// A test that runs rounds is faster with ledger.DefaultParameters().WithRosterSize.
+func GetVectorParameters() ledger.Parameters {
+	return ledger.Parameters{
+		RoundDuration: time.Second, SendWindow: 20 * time.Millisecond, SubmissionDeadline: 400 * time.Millisecond,
+		ReleaseOffset: 250 * time.Millisecond, ReleaseInterval: 50 * time.Millisecond,
+		ProjectionCount: 2, CellCount: 181, WriteCount: 8, RoundCapacity: 80, MinDecoyRosterSize: 1000,
+	}
 }
 
 // MemberKeys are the secrets of one member.
@@ -58,7 +68,7 @@ func New(options Options) *Fixture {
 	c := &ledger.Configuration{
 		StartTime:  cmp.Or(options.StartTime, time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)),
 		StartRound: 1,
-		Parameters: cmp.Or(options.Parameters, ledger.DevelopmentParameters()),
+		Parameters: cmp.Or(options.Parameters, GetVectorParameters()),
 	}
 	for index := range c.Groups {
 		c.Groups[index] = f.buildGroup(index, cmp.Or(options.ReplicaCount, ledger.MinReplicaCount), options.WorkerCount)

@@ -6,10 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
-
-	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
@@ -35,7 +32,7 @@ func GenerateKey(keyPath string, subject Subject, random io.Reader) (Identity, e
 }
 
 // RotateKey appends new keys to a key file and rewrites its public file, which
-// supplies the subject. Old keys and a member's entry secret are kept.
+// supplies the subject. The old keys stay in use until a change replaces them.
 func RotateKey(keyPath string, random io.Reader) (Identity, error) {
 	return updatePublicFile(keyPath, func(keyring *config.Keyring, resolvedPath string) (Identity, error) {
 		previous, err := LoadIdentity(GetPublicPath(keyPath))
@@ -49,8 +46,7 @@ func RotateKey(keyPath string, random io.Reader) (Identity, error) {
 		if err != nil {
 			return Identity{}, err
 		}
-		added.EntrySecret = keyring.EntrySecret
-		if err := keyring.Merge(added); err != nil {
+		if err := keyring.Rotate(added); err != nil {
 			return Identity{}, err
 		}
 		return identity, keyring.Save(resolvedPath)
@@ -64,30 +60,15 @@ func ExportKey(keyPath string, subject Subject) (Identity, error) {
 	})
 }
 
-// updatePublicFile saves the identity that update returns. It locks the key
-// file's directory, since concurrent rotations would lose a published key.
-func updatePublicFile(keyPath string, update func(keyring *config.Keyring, resolvedPath string) (Identity, error)) (Identity, error) {
-	resolvedPath, err := filepath.EvalSymlinks(keyPath)
-	if err != nil {
-		return Identity{}, err
-	}
-	directory, err := os.Open(filepath.Dir(resolvedPath))
-	if err != nil {
-		return Identity{}, err
-	}
-	defer directory.Close()
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return Identity{}, fmt.Errorf("directory %s is locked by another process: %w", directory.Name(), err)
-	}
-	keyring, err := config.LoadKeyring(resolvedPath)
-	if err != nil {
-		return Identity{}, err
-	}
-	identity, err := update(keyring, resolvedPath)
-	if err != nil {
-		return Identity{}, err
-	}
-	return identity, config.SaveDocument(GetPublicPath(keyPath), identity)
+// updatePublicFile saves the identity that update returns, while the key file is locked.
+func updatePublicFile(keyPath string, update func(keyring *config.Keyring, resolvedPath string) (Identity, error)) (identity Identity, err error) {
+	err = config.LockKeyFile(keyPath, func(keyring *config.Keyring, resolvedPath string) error {
+		if identity, err = update(keyring, resolvedPath); err != nil {
+			return err
+		}
+		return config.SaveDocument(GetPublicPath(keyPath), identity)
+	})
+	return identity, err
 }
 
 func generateIdentity(subject Subject, random io.Reader) (*config.Keyring, Identity, error) {

@@ -48,7 +48,7 @@ func TestGenerateAndRotateKeys(t *testing.T) {
 	}
 }
 
-func TestRotationKeepsMemberSecretsBehindSymbolicLink(t *testing.T) {
+func TestRotationRetiresEntrySecretBehindSymbolicLink(t *testing.T) {
 	t.Chdir(t.TempDir())
 	random := rand.NewChaCha8([32]byte{})
 	_, generateErr := GenerateKey("port.key", Subject{Role: RoleMember, Name: "port"}, random)
@@ -59,8 +59,11 @@ func TestRotationKeepsMemberSecretsBehindSymbolicLink(t *testing.T) {
 	if err := errors.Join(generateErr, linkErr, beforeErr, rotateErr, afterErr); err != nil {
 		t.Fatal(err)
 	}
-	if after.EntrySecret != before.EntrySecret || len(after.SealKeys) != 2 || !after.SealKeys[0].Equal(before.SealKeys[0]) {
-		t.Error("rotation must keep the entry secret and append a seal key")
+	if after.EntrySecret == before.EntrySecret || !slices.Equal(after.RetiredEntrySecrets, [][32]byte{before.EntrySecret}) {
+		t.Error("rotation must replace the entry secret and keep the old one as retired")
+	}
+	if len(after.SealKeys) != 2 || !after.SealKeys[0].Equal(before.SealKeys[0]) {
+		t.Error("rotation must append a seal key")
 	}
 }
 

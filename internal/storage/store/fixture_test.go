@@ -20,6 +20,7 @@ import (
 // blocks 161 to 173 are full, and the others have height%13 entries.
 var getChain = sync.OnceValue(func() *ledgertest.Chain {
 	chain := ledgertest.New(ledgertest.Options{}).NewChain()
+	chain.Version1Height = 66
 	for height := 1; height <= 400; height++ {
 		entryCount := height % 13
 		if height > 160 && height <= 173 {

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Limits of [Configuration.CheckLimits].
+const (
+	// minActiveMemberCount is the smallest roster whose minimum anonymity set exceeds 1.
+	minActiveMemberCount = 2
+	// MaxConnectedMemberCount bounds the active and pending members, and so the lists
+	// of members that servers exchange.
+	MaxConnectedMemberCount = 1 << 16
+	// Below minUsableCapacity the members' own decoy entries overflow the table.
+	minUsableCapacity   = 10
+	maxUsableCapacity   = 640
+	maxUsableCellCount  = 2048
+	minCellsPerAttempt  = 2
+	maxUploadSize       = 16 << 20  // per round and per second
+	maxServerInputSize  = 512 << 20 // per round and per second
+	maxAttemptRate      = 512       // per second
+	maxDecoyExpandRate  = 2 << 30   // bytes per second
+	minDeadlineFraction = 10        // of a round, between send_window and submission_deadline
+)
+
+// Sizes of the round protocol. The tests of this package compare them with the encodings.
+const (
+	cellSize = 1280
+	// maxFixedSubmissionSize bounds the headers and the count proof of a submission.
+	maxFixedSubmissionSize = 1024
+	decoysPerAttempt       = 5
+	expandedKeysPerAttempt = 4
+)
+
+// getShareSize bounds what a member sends to one group in a round, without decoys.
+func (p Parameters) getShareSize() int64 {
+	return int64(maxFixedSubmissionSize + p.ProjectionCount*((cellSize+16)*p.WriteCount+33*p.CellCount))
+}
+
+// getDecoySize returns what one decoy adds to getShareSize.
+func (p Parameters) getDecoySize() int64 {
+	return int64(162 + p.ProjectionCount*(cellSize+16+66*p.CellCount))
+}
+
+// GetMaxUploadSize bounds the bytes that one member sends to all groups in a round. It is
+// large for a small roster, whose members each supply many of the round's decoys.
+func (c *Configuration) GetMaxUploadSize() int64 {
+	decoyCount := (decoysPerAttempt*c.Parameters.GetAttemptCount()-1)/c.CountActiveMembers() + 1
+	return GroupCount * (c.Parameters.getShareSize() + int64(decoyCount)*c.Parameters.getDecoySize())
+}
+
+// getServerInputSize returns the bytes that the aggregator of a group of serverCount servers
+// receives and holds in a round after one of them has failed.
+func (c *Configuration) getServerInputSize(serverCount int) int64 {
+	p := c.Parameters
+	submissionsSize := int64(c.CountActiveMembers())*p.getShareSize() + int64(decoysPerAttempt*p.GetAttemptCount())*p.getDecoySize()
+	return submissionsSize/int64(serverCount-1) + int64(serverCount)*int64(cellSize*p.ProjectionCount*p.CellCount)
+}
+
+// CheckLimits checks that nodes can run a valid configuration: that its frames, memory
+// and work per round are bounded and that its tables decode. It applies to a new genesis
+// and to the result of a new change. Verification does not apply it, because a saved
+// chain must stay valid under every later release.
+func (c *Configuration) CheckLimits() error {
+	p := c.Parameters
+	attemptCount, cellCount := p.GetAttemptCount(), p.ProjectionCount*p.CellCount
+	scale := func(rate int64, duration time.Duration) int64 { return rate * duration.Milliseconds() / 1000 }
+	cappedDuration := min(p.RoundDuration, time.Second)
+	err := cmp.Or(
+		checkRange("active member count", c.CountActiveMembers(), minActiveMemberCount, MaxConnectedMemberCount),
+		checkRange("count of active and pending members", len(c.listUnrevokedMembers()), 0, MaxConnectedMemberCount),
+		checkRange("submission_deadline", p.SubmissionDeadline, p.SendWindow+p.RoundDuration/minDeadlineFraction, p.RoundDuration*4/5),
+		checkRange("round_capacity", p.RoundCapacity, minUsableCapacity, maxUsableCapacity),
+		checkRange(fmt.Sprintf("for round_capacity %d, projection_count * cell_count", p.RoundCapacity),
+			cellCount, minCellsPerAttempt*attemptCount, maxUsableCellCount),
+		checkCost("a table's attempt count", int64(attemptCount), scale(maxAttemptRate, p.RoundDuration), "raise round_duration or lower round_capacity"),
+		checkCost("the byte count of expanded decoy keys", int64(expandedKeysPerAttempt*attemptCount)*int64(2*cellSize*cellCount),
+			scale(maxDecoyExpandRate, p.RoundDuration), "raise round_duration, or lower round_capacity or cell_count"),
+		checkCost("a member's upload in bytes", c.GetMaxUploadSize(), scale(maxUploadSize, cappedDuration), "lower round_capacity or cell_count"),
+	)
+	for index := range c.Groups {
+		group := &c.Groups[index]
+		err = cmp.Or(err, checkCost(fmt.Sprintf("the input in bytes of a server of group %q", group.Name),
+			c.getServerInputSize(len(group.Replicas)+len(group.Workers)), scale(maxServerInputSize, cappedDuration), "add workers or lower cell_count"))
+	}
+	return err
+}
+
+func checkCost(name string, cost, limit int64, remedy string) error {
+	if cost > limit {
+		return fmt.Errorf("%s is %d per round, expected at most %d: %s", name, cost, limit, remedy)
+	}
+	return nil
+}
+
+// CheckNewChange checks a change that no block holds yet: it must apply to c, and its
+// result must pass CheckLimits.
+func (c *Configuration) CheckNewChange(change *Change) error {
+	next, err := c.Apply(change, c.StartRound)
+	if err != nil {
+		return err
+	}
+	if err := next.CheckLimits(); err != nil {
+		return fmt.Errorf("configuration after the change cannot run: %w", err)
+	}
+	return nil
+}
