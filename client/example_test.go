@@ -21,6 +21,7 @@ func Example() {
 	defer node.Close()
 	status, err := node.Submit(ctx, client.Submission{
 		Payload:        []byte("TSTU0000001 gate in"),
+		IsPublic:       true,
 		IdempotencyKey: "gate-event-1",
 		OrderingKey:    "TSTU0000001",
 	})

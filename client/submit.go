@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -12,6 +13,19 @@ import (
 
 	"meridian.example/meridian/ledger"
 )
+
+// Validate checks what does not depend on the node's state, except the payload's size.
+func (s Submission) Validate() error {
+	switch {
+	case s.IsPublic && len(s.Recipients) > 0:
+		return errors.New(`both "to" and "public" are set, expected exactly one`)
+	case !s.IsPublic && len(s.Recipients) == 0:
+		return errors.New(`"to" names 0 recipients: name at least one, or set "public" to true so that every member can read the payload`)
+	case !s.FirstSubmissionTime.IsZero() && s.IdempotencyKey == "":
+		return errors.New("a first submission time needs an idempotency key")
+	}
+	return s.ValidateKeys()
+}
 
 // ValidateKeys checks the idempotency key and the ordering key. A valid key has the
 // same value in an HTTP header and in a JSON string.
@@ -36,11 +50,11 @@ func validateKey(name, key string) error {
 // Submit queues an entry or a sealed record. On success it is durable in the node's
 // outbox, and the node retries until it is saved.
 func (c *Client) Submit(ctx context.Context, submission Submission) (EntryStatus, error) {
-	if err := submission.ValidateKeys(); err != nil {
+	if err := submission.Validate(); err != nil {
 		return EntryStatus{}, &Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
 	}
 	r := request{path: "/v1/entries", body: submission.Payload, header: http.Header{"Content-Type": {"application/octet-stream"}}}
-	if submission.Recipients != nil {
+	if !submission.IsPublic {
 		r.path, r.query = "/v1/records", url.Values{"to": {strings.Join(submission.Recipients, ",")}}
 	}
 	// net/http resends a POST request that has this header, even with an empty value.
@@ -58,7 +72,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (EntryStatus
 func (c *Client) SubmitBatch(ctx context.Context, submissions []Submission) ([]EntryStatus, error) {
 	// JSON encoding would replace invalid UTF-8, and so merge distinct keys.
 	for index, submission := range submissions {
-		if err := submission.ValidateKeys(); err != nil {
+		if err := submission.Validate(); err != nil {
 			return nil, &Error{StatusCode: http.StatusBadRequest, Message: fmt.Sprintf("items[%d]: %v", index, err)}
 		}
 	}

@@ -84,7 +84,7 @@ Post a first entry:
 
 Or use the commands, in another terminal:
   %[5]s
-  echo 'Container discharged' | meridian submit --wait
+  echo 'Container discharged' | meridian submit --public --wait
 
 Open the console:
   %[3]s/#token=%[4]s

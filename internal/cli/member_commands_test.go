@@ -95,14 +95,15 @@ func TestInvalidInputPostsNothing(parent *testing.T) {
 	t.writeFile("valid.jsonl", "{}\n")
 	t.writeFile("invalid.jsonl", strings.Repeat("{}\n", 1500)+"{\n")
 	for line, expected := range map[string]string{
-		"submit valid.jsonl invalid.jsonl":                "invalid.jsonl, line 1501",
-		"submit valid.jsonl missing.json":                 "no such file",
-		"submit valid.jsonl .":                            "is a directory",
+		"submit --public valid.jsonl invalid.jsonl":       "invalid.jsonl, line 1501",
+		"submit --public valid.jsonl missing.json":        "no such file",
+		"submit --public valid.jsonl .":                   "is a directory",
 		"submit valid.jsonl --to=":                        "--to has 0 names",
 		"submit valid.jsonl --to member-1,nobody":         "meridian roster",
 		"submit valid.jsonl --unordered --ordering-key a": "--help",
-		"submit --jsonl=false invalid.jsonl":              "with --to",
-		"submit":                                          "stdin: input is empty",
+		"submit --public --jsonl=false invalid.jsonl":     "with --to",
+		"submit --public":                                 "stdin: input is empty",
+		"submit valid.jsonl":                              "no audience",
 		"status abc":                                      "64 lowercase hexadecimal digits",
 		"status --unknown":                                "unknown flag",
 		"inbox --after x":                                 "cursor",
@@ -154,7 +155,7 @@ func TestConfigExportIsQuoted(t *testing.T) {
 func TestLedgerTextIsEscaped(parent *testing.T) {
 	t := newMemberTest(parent)
 	const text = "marker\x1b[2J\a\x7f\u009b\u202e"
-	id := t.submitText(text, "")
+	id := t.submitText(text, "--public")
 	t.submitText(text, "--to member-0")
 	t.cluster.SaveQueuedEntries()
 	receiptLine := fmt.Sprintf("receipt %s --prove-authorship --statement %s", id, text)
@@ -173,7 +174,7 @@ func TestExportCommand(parent *testing.T) {
 	t := newMemberTest(parent)
 	id := t.submitText("=SUM(1,\"2\")\né", "--to member-0")
 	for index := range 220 {
-		t.submitText(fmt.Sprint(index), "")
+		t.submitText(fmt.Sprint(index), "--public")
 		t.cluster.SaveQueuedEntries()
 	}
 	t.runCommand("export -o inbox.CSV")

@@ -52,6 +52,8 @@ its author.`,
 	}
 	f, flags := new(submitFlags), command.Flags()
 	flags.StringSliceVar(&f.Recipients, "to", nil, "seal to the members with these comma-separated `NAMES`")
+	flags.BoolVar(&f.IsPublic, "public", false, "post unencrypted, for every member to read for ever")
+	command.MarkFlagsMutuallyExclusive("to", "public")
 	flags.BoolVar(&f.isJSONLines, "jsonl", false, "read one record per line (default: by file extension)")
 	flags.StringVar(&f.BatchID, "batch-id", "", "`NAME` under which each record is posted once (default: each file's content)")
 	flags.StringVar(&f.OrderingKey, "ordering-key", "", "ordering `KEY` of all records")
@@ -66,7 +68,10 @@ its author.`,
 }
 
 func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
-	if s.command.Flags().Changed("to") {
+	if !f.IsPublic && !s.command.Flags().Changed("to") {
+		return newInputError("no audience: pass --to NAMES to seal the records, or --public to let every member read them for ever")
+	}
+	if !f.IsPublic {
 		if err := f.checkRecipients(s); err != nil {
 			return err
 		}

@@ -98,7 +98,7 @@ func (c *processCluster) submitEntries() (added []submittedEntry) {
 	for _, member := range c.Members {
 		payload := make([]byte, ledger.MaxPayloadSize)
 		rand.Read(payload)
-		status, err := member.Client.Submit(c.ctx, client.Submission{Payload: payload})
+		status, err := member.Client.Submit(c.ctx, client.Submission{Payload: payload, IsPublic: true})
 		c.requireSuccess(err)
 		added = append(added, submittedEntry{member.Client, status.ID, payload})
 	}

@@ -32,7 +32,7 @@ type workload struct {
 func (w *workload) buildSubmission(index int) client.Submission {
 	orderingKey := fmt.Sprintf("%s/%d", w.member.Name, index%orderingKeyCount)
 	payload := fmt.Sprintf("%s:%d", orderingKey, index)
-	return client.Submission{Payload: []byte(payload), IdempotencyKey: payload, OrderingKey: orderingKey}
+	return client.Submission{Payload: []byte(payload), IsPublic: true, IdempotencyKey: payload, OrderingKey: orderingKey}
 }
 
 // submitEntries repeats each submission until the member accepts it.
@@ -132,7 +132,7 @@ func (d *deployment) listPayloads() (payloads []string) {
 // submitEntry queues payload at author, sealed if there are recipients.
 func (d *deployment) submitEntry(author, payload string, recipients ...string) client.EntryStatus {
 	d.Helper()
-	status, err := d.nodes[author].client.Submit(d.Context(), client.Submission{Payload: []byte(payload), Recipients: recipients})
+	status, err := d.nodes[author].client.Submit(d.Context(), client.Submission{Payload: []byte(payload), Recipients: recipients, IsPublic: len(recipients) == 0})
 	d.requireSuccess(err)
 	return status
 }

@@ -34,8 +34,9 @@ const (
 // Options apply to all inputs of a Builder. At most one of OrderingKey,
 // OrderingField and IsUnordered is set.
 type Options struct {
-	// Recipients is nil for unencrypted entries.
+	// Recipients and IsPublic are as in client.Submission.
 	Recipients []string
+	IsPublic   bool
 	// BatchID, if not empty, identifies the batch in place of each input's content.
 	BatchID string
 	// OrderingKey is the ordering key of every submission.
@@ -143,7 +144,7 @@ func (b *Builder) addPayload(source string, payload []byte) (err error) {
 	if err := b.checkSize(len(payload)); err != nil {
 		return err
 	}
-	submission := client.Submission{Payload: payload, Recipients: b.options.Recipients, OrderingKey: b.options.OrderingKey}
+	submission := client.Submission{Payload: payload, Recipients: b.options.Recipients, IsPublic: b.options.IsPublic, OrderingKey: b.options.OrderingKey}
 	if b.options.OrderingField != "" {
 		if submission.OrderingKey, err = readOrderingField(payload, b.options.OrderingField); err != nil {
 			return err

@@ -38,11 +38,11 @@ func TestResumeAfterUnavailableNodeAndLostResponse(t *testing.T) {
 		return response, err
 	})
 	text := strings.Repeat("{}\n", 600)
-	first, err := sender.QueueSubmissions(t.Context(), buildLines(Options{}, text))
+	first, err := sender.QueueSubmissions(t.Context(), buildLines(Options{IsPublic: true}, text))
 	if err == nil || len(first) != maxChunkLength {
 		t.Fatalf("first run has %d statuses and error %v, expected %d and an error", len(first), err, maxChunkLength)
 	}
-	second := must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{}, text)))
+	second := must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{IsPublic: true}, text)))
 	entries := node.ListQueuedEntries()
 	if len(entries) != 600 {
 		t.Fatalf("outbox has %d entries, expected 600", len(entries))
@@ -65,7 +65,7 @@ func TestBatchLargerThanTheOutbox(t *testing.T) {
 		retryCount++
 		cluster.SaveQueuedEntries()
 	}
-	statuses := must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{IsUnordered: true}, strings.Repeat("{}\n", totalCount))))
+	statuses := must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{IsPublic: true, IsUnordered: true}, strings.Repeat("{}\n", totalCount))))
 	sender.OnProgress = func(count int) {
 		if completedCount = count; count == apitest.MaxQueuedEntries {
 			cluster.SaveQueuedEntries()

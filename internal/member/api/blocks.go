@@ -41,7 +41,7 @@ func (s *Service) getBlock(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.writeJSON(w, http.StatusOK, convertBlock(block))
+	return s.writeJSON(w, http.StatusOK, s.convertBlock(block))
 }
 
 // listBlocks reads upwards from the parameter from, or downwards from the tip if that
@@ -75,7 +75,7 @@ func (s *Service) listBlocks(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		page.Blocks = slices.Insert(page.Blocks, int(height-start), convertBlock(block))
+		page.Blocks = slices.Insert(page.Blocks, int(height-start), s.convertBlock(block))
 		size += len(block.Entries) * ledger.MaxPayloadSize
 	}
 	return s.writeJSON(w, http.StatusOK, page)
@@ -102,7 +102,7 @@ func (s *Service) streamEvents(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return false, err
 		}
-		data, err := json.Marshal(convertBlock(block))
+		data, err := json.Marshal(s.convertBlock(block))
 		sentHeight++
 		event = fmt.Appendf(nil, "id: %d\ndata: %s\n\n", sentHeight, data)
 		return true, err

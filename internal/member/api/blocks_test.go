@@ -91,7 +91,7 @@ func TestPrunedBlocksAreGone(t *testing.T) {
 	cluster := newCluster(t)
 	cluster.RetainBlocks = 1
 	node := startNode(t, cluster, 0)
-	id := must.Get(node.Client.Submit(t.Context(), client.Submission{Payload: []byte("x")})).ID
+	id := must.Get(node.Client.Submit(t.Context(), client.Submission{Payload: []byte("x"), IsPublic: true})).ID
 	for cluster.SaveQueuedEntries(); node.Store().FirstHeight() == 1; {
 		cluster.PublishBlock(cluster.Chain.AppendBlock())
 	}

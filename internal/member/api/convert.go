@@ -24,13 +24,17 @@ func convertStatus(status writer.Status) client.EntryStatus {
 	}
 }
 
-func convertBlock(block *ledger.Block) client.Block {
+func (s *Service) convertBlock(block *ledger.Block) client.Block {
+	index := -1
 	return client.Block{
+		Time:  ledger.NewTimeline(s.options.Genesis, s.store.GetTransitions(block.Header.Height)).GetTime(block.Header.Round),
+		Table: block.Header.Table.String(), EntryCount: len(block.Entries),
 		Height: block.Header.Height, Round: block.Header.Round,
 		Hash: block.Header.Hash(), PreviousHash: block.Header.PreviousHash,
 		ParticipantCount: int(block.Header.ParticipantCount),
 		Entries: convertSlice(block.Entries, func(entry ledger.Entry) client.Entry {
-			return client.Entry{ID: entry.ID(), PublicKey: entry.PublicKey, Payload: entry.Payload}
+			index++
+			return client.Entry{ID: entry.ID(), Index: index, PublicKey: entry.PublicKey, Payload: entry.Payload}
 		}),
 		Certificate: convertSlice(block.Certificate, func(signed ledger.ReplicaSignature) client.ReplicaSignature {
 			return client.ReplicaSignature{Group: int(signed.Replica.Group), Replica: int(signed.Replica.Index), Signature: signed.Signature}

@@ -50,7 +50,7 @@ func TestSourceChecks(t *testing.T) {
 func TestUnauthenticatedResponsesAreIdentical(t *testing.T) {
 	cluster := newCluster(t)
 	idle, busy := startNode(t, cluster, 0), startNode(t, cluster, 1)
-	id := must.Get(busy.Client.Submit(t.Context(), client.Submission{Payload: []byte("x")})).ID
+	id := must.Get(busy.Client.Submit(t.Context(), client.Submission{Payload: []byte("x"), IsPublic: true})).ID
 	cluster.SaveQueuedEntries()
 	var expected *httptest.ResponseRecorder
 	operations := busy.Service.ListOperations()

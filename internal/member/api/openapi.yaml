@@ -267,8 +267,8 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [name, is_revoked]
-                      properties: {name: {type: string}, is_revoked: {type: boolean}}
+                      required: [name, is_revoked, is_pending]
+                      properties: {name: {type: string}, is_revoked: {type: boolean}, is_pending: {type: boolean}}
         default: {$ref: "#/components/responses/Error"}
   /v1/openapi.yaml:
     get:
@@ -330,59 +330,94 @@ components:
     Unsigned: {type: integer, format: int64, minimum: 0}
     Key: {type: string, maxLength: 256, description: At most 256 bytes of UTF-8 without control characters or surrounding spaces.}
     Recipients: {type: array, minItems: 1, maxItems: 8, items: {type: string}, description: Member names.}
+    Time: {type: string, format: date-time}
+    State:
+      type: string
+      description: >-
+        `queued` and `submitted` are pending. `cancelled` and `failed` are never saved. `unverifiable` is not sent
+        again, because blocks that the node lacks may hold it. Only a batch status can be `unknown`.
+      enum: [queued, submitted, saved, cancelled, failed, unverifiable, unknown]
     Submission:
       type: object
-      description: An entry of up to 1,024 bytes or, with `to`, a sealed record of up to 65,536 bytes.
+      description: With `to`, a sealed record of up to 65,536 bytes. With `public`, an unencrypted entry of up to 1,024.
       additionalProperties: false
       required: [payload]
+      oneOf: [{required: [to]}, {required: [public], properties: {public: {enum: [true]}}}]
       properties:
         payload: {$ref: "#/components/schemas/Bytes"}
         to: {$ref: "#/components/schemas/Recipients"}
+        public: {type: boolean}
         idempotency_key: {$ref: "#/components/schemas/Key"}
+        first_submission_time: {$ref: "#/components/schemas/Time"}
         ordering_key: {$ref: "#/components/schemas/Key"}
     EntryStatus:
       type: object
-      description: Height, round and index locate the first entry, and are 0 until every entry is saved.
+      description: Height, round, index and time are those of the entry that completed the submission, once it is saved.
       required: [id, state, attempts, collisions, height, round, index]
       properties:
         id: {$ref: "#/components/schemas/Hash"}
-        state: {type: string, enum: [queued, submitted, saved, unknown], description: Only a batch status can be unknown.}
+        state: {$ref: "#/components/schemas/State"}
+        record_id: &recordID
+          type: string
+          description: The ID in the recipients' inboxes, if the record was sealed again after a key rotation.
+        reason: &reason {type: string, description: A code for why the submission waits or has failed.}
+        detail: &detail {type: string, description: The reason as a sentence.}
         entry_ids: {$ref: "#/components/schemas/Hashes"}
         attempts: {$ref: "#/components/schemas/Unsigned"}
         collisions: {$ref: "#/components/schemas/Unsigned"}
         height: {$ref: "#/components/schemas/Unsigned"}
         round: {$ref: "#/components/schemas/Unsigned"}
         index: {$ref: "#/components/schemas/Unsigned"}
+        time: {$ref: "#/components/schemas/Time"}
     Record:
       type: object
-      required: [id, author, body, entry_ids, height, round, is_author_key_retired, cursor]
+      description: >-
+        A received record, or a submission of this member. Height, round and time are those of the block that completed
+        it. Until a submission is saved, the first two are 0 and time is its submission time.
+      required: [id, direction, state, author, body, entry_ids, height, round, is_author_key_retired]
       properties:
         id: {$ref: "#/components/schemas/Hash"}
+        direction: {type: string}
+        state: {type: string}
         author: {type: string}
         body: {$ref: "#/components/schemas/Bytes"}
         entry_ids: {$ref: "#/components/schemas/Hashes"}
         height: {$ref: "#/components/schemas/Unsigned"}
         round: {$ref: "#/components/schemas/Unsigned"}
+        time: {$ref: "#/components/schemas/Time"}
         is_author_key_retired:
           type: boolean
           description: The signing key was rotated out or revoked before the block that completed the record.
-        cursor: {type: string}
+        cursor: {type: string, description: Resumes reading the inbox after this record.}
+        to:
+          type: array
+          items: {type: string}
+          description: The recipients of a submission. Empty if it is public, or if the outbox did not store them.
+        public: {type: boolean}
+        submission_time: {$ref: "#/components/schemas/Time"}
+        record_id: *recordID
+        reason: *reason
+        detail: *detail
     Block:
       type: object
-      required: [height, round, hash, previous_hash, participant_count, entries, certificate]
+      required: [height, round, time, hash, previous_hash, participant_count, table, entry_count, entries, certificate]
       properties:
         height: {$ref: "#/components/schemas/Unsigned"}
         round: {$ref: "#/components/schemas/Unsigned"}
+        time: {$ref: "#/components/schemas/Time"}
         hash: {$ref: "#/components/schemas/Hash"}
         previous_hash: {$ref: "#/components/schemas/Hash"}
         participant_count: {$ref: "#/components/schemas/Unsigned"}
+        table: {type: string, enum: [decoded, overflowed, damaged, short, absent]}
+        entry_count: {$ref: "#/components/schemas/Unsigned"}
         entries:
           type: array
           items:
             type: object
-            required: [id, public_key, payload]
+            required: [id, index, public_key, payload]
             properties:
               id: {$ref: "#/components/schemas/Hash"}
+              index: {$ref: "#/components/schemas/Unsigned"}
               public_key: {$ref: "#/components/schemas/Hash"}
               payload: {$ref: "#/components/schemas/Bytes"}
         certificate:
@@ -418,21 +453,28 @@ components:
       additionalProperties: true
     Status:
       type: object
-      required: [height, round, hash, queued_count, first_height, ledger_id]
+      required: [height, round, hash, is_caught_up, queued_count, first_height, ledger_id, version]
       properties:
         height: {$ref: "#/components/schemas/Unsigned"}
         round: {$ref: "#/components/schemas/Unsigned"}
+        time: {$ref: "#/components/schemas/Time"}
         hash: {$ref: "#/components/schemas/Hash"}
+        is_caught_up: &isCaughtUp {type: boolean, description: False if the ledger may have blocks above the height.}
         queued_count: {$ref: "#/components/schemas/Unsigned"}
         first_height: {$ref: "#/components/schemas/Unsigned"}
         ledger_id: {$ref: "#/components/schemas/Hash"}
+        version: {type: string}
     Health:
       type: object
-      required: [name, round, participant_count, roster_size, groups, alarms, clock_offset_seconds, is_writable,
-        traffic, sent_round_count, upload_bytes, download_bytes]
+      required: [name, membership, round, height, is_caught_up, version, participant_count, roster_size, groups, alarms,
+        clock_offset_seconds, is_writable, traffic, sent_round_count, upload_bytes, download_bytes]
       properties:
         name: {type: string}
+        membership: {type: string}
         round: {$ref: "#/components/schemas/Unsigned"}
+        height: {$ref: "#/components/schemas/Unsigned"}
+        is_caught_up: *isCaughtUp
+        version: {type: string}
         participant_count: {$ref: "#/components/schemas/Unsigned"}
         roster_size: {$ref: "#/components/schemas/Unsigned"}
         clock_offset_seconds: {type: number}
@@ -444,13 +486,15 @@ components:
           type: array
           items:
             type: object
-            required: [name, worker, is_connected, has_standby, miss_count]
+            required: [name, worker, is_connected, has_standby, miss_count, is_pausing_rounds]
             properties:
               name: {type: string}
               worker: {type: string}
               is_connected: {type: boolean}
               has_standby: {type: boolean}
               miss_count: {$ref: "#/components/schemas/Unsigned"}
+              is_pausing_rounds: {type: boolean, description: Rounds are paused because this group has no quorum.}
+              connection_error: {type: string}
         alarms:
           type: array
           items:
@@ -461,9 +505,10 @@ components:
           type: array
           items:
             type: object
-            required: [round, upload_bytes, download_bytes, is_accepted]
+            required: [round, upload_bytes, download_bytes, is_accepted, saved_entry_count]
             properties:
               round: {$ref: "#/components/schemas/Unsigned"}
               upload_bytes: {$ref: "#/components/schemas/Unsigned"}
               download_bytes: {$ref: "#/components/schemas/Unsigned"}
               is_accepted: {type: boolean}
+              saved_entry_count: {$ref: "#/components/schemas/Unsigned"}

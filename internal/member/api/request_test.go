@@ -40,7 +40,7 @@ func TestOpenAPIDocumentMatchesRoutes(t *testing.T) {
 func TestInvalidRequestsQueueNothing(t *testing.T) {
 	node := startNode(t, newCluster(t), 0)
 	id := strings.Repeat("ab", 32)
-	const validItem = `{"payload":"eA=="}`
+	const validItem = `{"payload":"eA==","public":true}`
 	newBatch := func(items string) *http.Request {
 		return newRequest("POST /v1/batch", `{"items":[`+validItem+","+items+"]}")
 	}
@@ -68,12 +68,16 @@ func TestInvalidRequestsQueueNothing(t *testing.T) {
 		{newRequest("POST /v1/records?to=member-1,nobody", "x"), 400, "nobody"},
 		{newRequest("POST /v1/records?to=a,b,c,d,e,f,g,h,i", "x"), 400, "9 recipients"},
 		{newRequest("POST /v1/records?to=member-1", strings.Repeat("x", 65537)), 413, "65537 bytes"},
-		{newBatch(`{"payload":""}`), 400, "items[1]: payload is empty"},
+		{newBatch(`{"payload":"","public":true}`), 400, "items[1]: payload is empty"},
 		{newBatch(`{"payload":"?"}`), 400, "base64"},
 		{newBatch(`{"payload":"eA==","to":[]}`), 400, "0 recipients"},
+		{newBatch(`{"payload":"eA==","to":null}`), 400, "0 recipients"},
+		{newBatch(`{"payload":"eA=="}`), 400, "0 recipients"},
+		{newBatch(`{"payload":"eA==","public":false}`), 400, "0 recipients"},
+		{newBatch(`{"payload":"eA==","public":true,"to":["member-1"]}`), 400, "exactly one"},
 		{newBatch(`{"payload":"eA==","recipients":["member-1"]}`), 400, "unknown field"},
-		{newBatch(`{"payload":"` + base64.StdEncoding.EncodeToString(make([]byte, 1025)) + `"}`), 413, "items[1]"},
-		{newBatch(`{"payload":"eA==","idempotency_key":"k"},{"payload":"eQ==","idempotency_key":"k"}`), 409, "conflict"},
+		{newBatch(`{"public":true,"payload":"` + base64.StdEncoding.EncodeToString(make([]byte, 1025)) + `"}`), 413, "items[1]"},
+		{newBatch(`{"payload":"eA==","public":true,"idempotency_key":"k"},{"payload":"eQ==","public":true,"idempotency_key":"k"}`), 409, "conflict"},
 		{newBatch(strings.Repeat(validItem+",", 999) + validItem), 413, "1000 elements"},
 		{newBatch(strings.Repeat(" ", client.MaxBatchBodySize) + validItem), 413, "limit"},
 		{newBatch(validItem + `]}{"items":[`), 400, "continues"},

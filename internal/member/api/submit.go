@@ -24,7 +24,7 @@ func (s *Service) submitRecord(w http.ResponseWriter, r *http.Request) error {
 }
 
 func getMaxPayloadSize(recipients []string) int {
-	if recipients != nil {
+	if len(recipients) > 0 {
 		return client.MaxRecordSize
 	}
 	return ledger.MaxPayloadSize
@@ -42,7 +42,7 @@ func (s *Service) submitBody(w http.ResponseWriter, r *http.Request, recipients 
 		return err
 	}
 	request, err := s.buildRequest(client.Submission{
-		Payload: payload, Recipients: recipients,
+		Payload: payload, Recipients: recipients, IsPublic: recipients == nil,
 		IdempotencyKey: r.Header.Get("Idempotency-Key"), OrderingKey: r.Header.Get("Ordering-Key"),
 	})
 	if err != nil {
@@ -59,7 +59,7 @@ func (s *Service) submitBody(w http.ResponseWriter, r *http.Request, recipients 
 
 func (s *Service) buildRequest(submission client.Submission) (writer.Request, error) {
 	s.pause()
-	if err := submission.ValidateKeys(); err != nil {
+	if err := submission.Validate(); err != nil {
 		return writer.Request{}, newError(http.StatusBadRequest, "%v", err)
 	}
 	switch size, maxSize := len(submission.Payload), getMaxPayloadSize(submission.Recipients); {
@@ -67,7 +67,7 @@ func (s *Service) buildRequest(submission client.Submission) (writer.Request, er
 		return writer.Request{}, newError(http.StatusBadRequest, "payload is empty, expected 1 to %d bytes", maxSize)
 	case size > maxSize:
 		return writer.Request{}, newError(http.StatusRequestEntityTooLarge, "payload has %d bytes, limit is %d", size, maxSize)
-	case submission.Recipients != nil:
+	case !submission.IsPublic:
 		return s.buildRecordRequest(submission)
 	}
 	return s.writer.NewEntryRequest(submission.Payload, submission.IdempotencyKey, submission.OrderingKey)

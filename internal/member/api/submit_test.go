@@ -37,12 +37,12 @@ func rotateKeys(cluster *apitest.Cluster, name string) {
 func TestEntryIsSavedAndProved(t *testing.T) {
 	ctx, cluster := t.Context(), newCluster(t)
 	author, other := startNode(t, cluster, 0), startNode(t, cluster, 1)
-	submission := client.Submission{Payload: generateBytes(1024), IdempotencyKey: "schlüssel 1", OrderingKey: "TSTU0000001"}
+	submission := client.Submission{Payload: generateBytes(1024), IsPublic: true, IdempotencyKey: "schlüssel 1", OrderingKey: "TSTU0000001"}
 	id := must.Get(author.Client.Submit(ctx, submission)).ID
 	if repeated := must.Get(author.Client.SubmitBatch(ctx, []client.Submission{submission})); repeated[0].ID != id {
 		t.Errorf("repeated submission has ID %s, expected %s", repeated[0].ID, id)
 	}
-	_, err := author.Client.Submit(ctx, client.Submission{Payload: []byte("other"), IdempotencyKey: submission.IdempotencyKey})
+	_, err := author.Client.Submit(ctx, client.Submission{Payload: []byte("other"), IsPublic: true, IdempotencyKey: submission.IdempotencyKey})
 	requireStatusCode(t, err, http.StatusConflict)
 	_, err = author.Client.GetReceipt(ctx, id)
 	requireStatusCode(t, err, http.StatusConflict)
@@ -82,9 +82,9 @@ func TestBatchIsAllOrNothing(t *testing.T) {
 	node := startNode(t, cluster, 0)
 	items := make([]client.Submission, client.MaxBatchItemCount)
 	for index := range items {
-		items[index] = client.Submission{Payload: fmt.Append(nil, "line ", index), OrderingKey: fmt.Sprint(index % 7)}
+		items[index] = client.Submission{Payload: fmt.Append(nil, "line ", index), IsPublic: true, OrderingKey: fmt.Sprint(index % 7)}
 	}
-	items[3].Recipients = []string{"member-0"}
+	items[3].Recipients, items[3].IsPublic = []string{"member-0"}, false
 	var ids []ledger.Hash
 	for _, status := range must.Get(node.Client.SubmitBatch(ctx, items)) {
 		ids = append(ids, status.ID)
@@ -105,7 +105,7 @@ func TestBatchIsAllOrNothing(t *testing.T) {
 	if records := must.Get(node.Client.ReadInbox(ctx, client.InboxQuery{})).Records; len(records) != 1 || string(records[0].Body) != "line 3" {
 		t.Errorf("inbox is %+v, expected line 3", records)
 	}
-	withByteOrderMark := newRequest("POST /v1/batch", "\ufeff{\"items\":\r\n\r\n[{\"payload\":\"eA==\"}]}\r\n")
+	withByteOrderMark := newRequest("POST /v1/batch", "\ufeff{\"items\":\r\n\r\n[{\"payload\":\"eA==\",\"public\":true}]}\r\n")
 	if node.Service.ServeHTTP(httptest.NewRecorder(), withByteOrderMark); node.Writer().GetQueuedCount() != 1 {
 		t.Error("a batch with a byte order mark and CRLF is not queued")
 	}
@@ -182,7 +182,7 @@ func TestRecordIsNotSealedWithStaleRoster(t *testing.T) {
 	node.SetHealth(member.Health{Round: 86400})
 	_, err := node.Client.Submit(t.Context(), client.Submission{Payload: []byte("x"), Recipients: []string{"member-1"}})
 	requireStatusCode(t, err, http.StatusServiceUnavailable)
-	must.Get(node.Client.Submit(t.Context(), client.Submission{Payload: []byte("x")}))
+	must.Get(node.Client.Submit(t.Context(), client.Submission{Payload: []byte("x"), IsPublic: true}))
 }
 
 func TestInboxFailureRaisesAlarmAndRecovers(t *testing.T) {

@@ -179,7 +179,7 @@ func (o *nodeObserver) runRounds(ctx context.Context, tracker *flowTracker) (pac
 func (o *nodeObserver) postEntry(ctx context.Context) error {
 	payload := make([]byte, ledger.MaxPayloadSize)
 	rand.Read(payload)
-	status, err := o.api.Submit(ctx, client.Submission{Payload: payload, OrderingKey: rand.Text()})
+	status, err := o.api.Submit(ctx, client.Submission{Payload: payload, IsPublic: true, OrderingKey: rand.Text()})
 	o.ids = append(o.ids, status.ID)
 	return err
 }

@@ -145,7 +145,7 @@ func (d *driver) recordRequest(r *request) {
 }
 
 func (r *request) buildSubmission() client.Submission {
-	return client.Submission{Payload: r.deriveBody(), Recipients: r.Recipients, IdempotencyKey: r.key, OrderingKey: r.OrderingKey}
+	return client.Submission{Payload: r.deriveBody(), Recipients: r.Recipients, IsPublic: len(r.Recipients) == 0, IdempotencyKey: r.key, OrderingKey: r.OrderingKey}
 }
 
 func (d *driver) submitRequest(ctx context.Context, r *request) error {

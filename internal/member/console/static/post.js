@@ -92,6 +92,7 @@ async function postRecord() {
   }
   const item = {
     to: sealedInput.checked ? recipientsInput.value.split(/[,\s]+/).filter(Boolean) : undefined,
+    public: sealedInput.checked ? undefined : true,
     ordering_key: getTypedElement("ordering-key", HTMLInputElement).value.trim(),
     payload: btoa(Array.from(new Uint8Array(await body.arrayBuffer()), (byte) => String.fromCharCode(byte)).join("")),
   };
@@ -103,6 +104,7 @@ async function postRecord() {
   const { statuses } = await fetchJson("batch", { items: [{ ...item, idempotency_key: unacknowledged.idempotencyKey }] });
   unacknowledged.content = "";
   (file ? fileInput : bodyInput).value = "";
+  sealedInput.checked = true;
   renderStatuses(statuses);
 }
 

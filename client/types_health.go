@@ -1,0 +1,92 @@
+package client
+
+import (
+	"time"
+
+	"meridian.example/meridian/ledger"
+)
+
+// Status is the position of the node's verified copy of the ledger.
+type Status struct {
+	Height uint64      `json:"height"`
+	Round  uint64      `json:"round"`
+	Time   time.Time   `json:"time,omitzero"`
+	Hash   ledger.Hash `json:"hash"`
+	// IsCaughtUp is false if the ledger may have blocks above Height.
+	IsCaughtUp bool `json:"is_caught_up"`
+	// QueuedCount is the number of entries in the outbox that are not yet saved.
+	QueuedCount int `json:"queued_count"`
+	// FirstHeight is the lowest height that the node retains.
+	FirstHeight uint64      `json:"first_height"`
+	LedgerID    ledger.Hash `json:"ledger_id"`
+	// Version is that of the node's program.
+	Version string `json:"version"`
+}
+
+// Membership is the standing of the node's keys in the roster.
+type Membership string
+
+// The values of [Health.Membership].
+const (
+	MembershipActive  Membership = "active"
+	MembershipPending Membership = "pending"
+	MembershipRevoked Membership = "revoked"
+	MembershipAbsent  Membership = "absent"
+)
+
+// Health describes the node's participation in rounds. A running node always reports it.
+type Health struct {
+	// Name is the name of the node's member.
+	Name       string     `json:"name"`
+	Membership Membership `json:"membership"`
+	// Round is the current round by ledger time.
+	Round uint64 `json:"round"`
+	// Height, IsCaughtUp and Version are as in [Status].
+	Height     uint64 `json:"height"`
+	IsCaughtUp bool   `json:"is_caught_up"`
+	Version    string `json:"version"`
+	// ParticipantCount is the size of the anonymity set of the latest block.
+	ParticipantCount int           `json:"participant_count"`
+	RosterSize       int           `json:"roster_size"`
+	Groups           []GroupHealth `json:"groups"`
+	Alarms           []Alarm       `json:"alarms"`
+	// ClockOffsetSeconds is the correction that the node applies to its clock.
+	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
+	// IsWritable is false until the node may send entries after a start.
+	IsWritable bool `json:"is_writable"`
+	// Traffic lists the most recent rounds, oldest first.
+	Traffic []RoundTraffic `json:"traffic"`
+	// SentRoundCount, UploadBytes and DownloadBytes are totals since the node started.
+	SentRoundCount uint64 `json:"sent_round_count"`
+	UploadBytes    uint64 `json:"upload_bytes"`
+	DownloadBytes  uint64 `json:"download_bytes"`
+}
+
+// GroupHealth describes the node's connections to one server group.
+type GroupHealth struct {
+	Name        string `json:"name"`
+	Worker      string `json:"worker"`
+	IsConnected bool   `json:"is_connected"`
+	HasStandby  bool   `json:"has_standby"`
+	MissCount   int    `json:"miss_count"`
+	// IsPausingRounds means that rounds are paused because this group has no quorum.
+	IsPausingRounds bool `json:"is_pausing_rounds"`
+	// ConnectionError is the cause of the latest failure to connect.
+	ConnectionError string `json:"connection_error,omitempty"`
+}
+
+// Alarm is a condition that needs the attention of the node's operator.
+type Alarm struct {
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
+}
+
+// RoundTraffic is the node's network traffic in one round.
+type RoundTraffic struct {
+	Round         uint64 `json:"round"`
+	UploadBytes   int    `json:"upload_bytes"`
+	DownloadBytes int    `json:"download_bytes"`
+	IsAccepted    bool   `json:"is_accepted"`
+	// SavedEntryCount is the number of the member's own entries in the round's block.
+	SavedEntryCount int `json:"saved_entry_count"`
+}
