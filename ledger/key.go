@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
-	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"meridian.example/meridian/internal/crypto/curve"
 )
 
 // PublicKey is an Ed25519 public key or, in [Member.SealKey], an X25519 public
@@ -28,23 +28,17 @@ func Sign(key ed25519.PrivateKey, digest Hash) Signature {
 }
 
 // Verify reports whether s is k's signature of digest, by the cofactored equation
-// of RFC 8032. Every member verifies a certificate per round, and this library
-// does that twice as fast as crypto/ed25519.
+// of RFC 8032. No signature is valid under a key that fails [PublicKey.ValidateSigningKey].
 func (k PublicKey) Verify(digest Hash, s Signature) bool {
-	return voi.Verify(k[:], digest[:], s[:])
+	key, err := curve.NewVerifyingKey(k)
+	return err == nil && key.Verify(digest[:], s)
 }
 
 // ValidateSigningKey checks that k canonically encodes an Ed25519 point that is
 // not of small order. Anyone can forge signatures under a small-order key.
 func (k PublicKey) ValidateSigningKey() error {
-	y := k
-	y[len(y)-1] &= 0x7f // The top bit is the sign of x.
-	var point edwards25519.Point
-	if _, err := point.SetBytes(k[:]); err != nil || !isCanonicalFieldElement(y) {
-		return fmt.Errorf("key %s is not a canonical Ed25519 point", k)
-	}
-	if point.MultByCofactor(&point).Equal(edwards25519.NewIdentityPoint()) == 1 {
-		return fmt.Errorf("key %s has small order", k)
+	if _, err := curve.NewVerifyingKey(k); err != nil {
+		return fmt.Errorf("key %s %w", k, err)
 	}
 	return nil
 }

@@ -28,6 +28,14 @@ var curveD = func() *field.Element {
 // tableEntry is the point (x, y) as y+x, y-x and 2dxy.
 type tableEntry struct{ sum, difference, product field.Element }
 
+func newTableEntry(point *affinePoint) (entry tableEntry) {
+	entry.sum.Add(&point.y, &point.x)
+	entry.difference.Subtract(&point.y, &point.x)
+	entry.product.Multiply(entry.product.Multiply(&point.x, &point.y), curveD)
+	entry.product.Add(&entry.product, &entry.product)
+	return entry
+}
+
 // Table holds multiples of one point, in 15 KB. It is immutable.
 type Table struct {
 	// rows[i][j] is (j+1) * 2^(16i) times the point.
@@ -53,12 +61,8 @@ func NewTable(point *edwards25519.Point) *Table {
 		doubleRepeatedly(base, passCount*digitBits)
 	}
 	table := new(Table)
-	twiceD := new(field.Element).Add(curveD, curveD)
 	for index, multiple := range convertToAffine(pointers) {
-		entry := &table.rows[index/maxDigit][index%maxDigit]
-		entry.sum.Add(&multiple.y, &multiple.x)
-		entry.difference.Subtract(&multiple.y, &multiple.x)
-		entry.product.Multiply(entry.product.Multiply(&multiple.x, &multiple.y), twiceD)
+		table.rows[index/maxDigit][index%maxDigit] = newTableEntry(&multiple)
 	}
 	return table
 }
@@ -97,9 +101,7 @@ func sumTerms(terms []Term, isSecret bool) *edwards25519.Point {
 	}
 	total := edwards25519.NewIdentityPoint()
 	for pass := passCount - 1; pass >= 0; pass-- {
-		var point edwards25519.Point
-		sum := &passes[pass]
-		total.Add(total, must.Get(point.SetExtendedCoordinates(&sum.x, &sum.y, &sum.z, &sum.t)))
+		total.Add(total, passes[pass].convertToPoint(new(edwards25519.Point)))
 		if pass > 0 {
 			doubleRepeatedly(total, digitBits)
 		}
@@ -128,6 +130,10 @@ func (e *tableEntry) negateIf(condition int) {
 
 // accumulator is a point in extended coordinates.
 type accumulator struct{ x, y, z, t field.Element }
+
+func (p *accumulator) convertToPoint(output *edwards25519.Point) *edwards25519.Point {
+	return must.Get(output.SetExtendedCoordinates(&p.x, &p.y, &p.z, &p.t))
+}
 
 // addSecretMultiple adds digit * row[0]. It reads every entry of row.
 func (p *accumulator) addSecretMultiple(row *[maxDigit]tableEntry, digit int8) {

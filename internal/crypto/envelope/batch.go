@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"filippo.io/edwards25519"
 
+	"meridian.example/meridian/internal/crypto/curve"
 	"meridian.example/meridian/internal/parallel"
 )
 
@@ -28,12 +28,12 @@ const (
 type Batch struct {
 	context     Context
 	ciphertexts [][]byte
-	ephemerals  []*curve.RistrettoPoint
+	ephemerals  []*edwards25519.Point
 	// digest commits to context and ciphertexts.
 	digest []byte
 	// encodedShares[group] is nil until shares[group] is verified.
 	encodedShares [groupCount][]byte
-	shares        [groupCount][]*curve.RistrettoPoint
+	shares        [groupCount][]*edwards25519.Point
 }
 
 // getSharesSize returns the size of one group's encoded shares for a batch of
@@ -50,7 +50,7 @@ func NewBatch(c Context, ciphertexts [][]byte) (*Batch, error) {
 		return nil, errMissingKey
 	}
 	copies := make([][]byte, len(ciphertexts))
-	ephemerals, err := decodeElements(len(ciphertexts), func(index int) (*curve.RistrettoPoint, error) {
+	ephemerals, err := decodeElements(len(ciphertexts), func(index int) (*edwards25519.Point, error) {
 		ephemeral, err := decodeVerifiedEphemeral(c, ciphertexts[index])
 		if err == nil {
 			copies[index] = bytes.Clone(ciphertexts[index])
@@ -73,13 +73,13 @@ func (b *Batch) CreateShares(group int, key *SecretKey) ([]byte, error) {
 	if key == nil || !key.publicKey.hasSameElement(b.context.Key.publicKeys[group]) {
 		return nil, fmt.Errorf("envelope: key is not the secret key of group %d", group)
 	}
-	shares := make([]*curve.RistrettoPoint, len(b.ephemerals))
+	shares := make([]*edwards25519.Point, len(b.ephemerals))
 	size := getSharesSize(len(shares))
 	encoded := make([]byte, size-proofSize, size)
 	encoded[0] = formatVersion
 	parallel.ForEach(len(shares), func(index int) {
-		shares[index] = curve.NewRistrettoPoint().Mul(b.ephemerals[index], key.scalar)
-		copy(getEncodedShare(encoded, index), appendElement(nil, shares[index]))
+		shares[index] = new(edwards25519.Point).ScalarMult(key.scalar, b.ephemerals[index])
+		copy(getEncodedShare(encoded, index), curve.AppendRistretto(nil, shares[index]))
 	})
 	transcript := b.computeSharesTranscript(group, encoded)
 	equality := statement{transcript: transcript, base: computeWeightedSum(transcript, b.ephemerals)}
@@ -105,11 +105,11 @@ func (b *Batch) AddShares(group int, encoded []byte) error {
 	return nil
 }
 
-func (b *Batch) decodeVerifiedShares(group int, encoded []byte) ([]*curve.RistrettoPoint, error) {
+func (b *Batch) decodeVerifiedShares(group int, encoded []byte) ([]*edwards25519.Point, error) {
 	if err := checkFormat(encoded, getSharesSize(len(b.ephemerals))); err != nil {
 		return nil, err
 	}
-	shares, err := decodeElements(len(b.ephemerals), func(index int) (*curve.RistrettoPoint, error) {
+	shares, err := decodeElements(len(b.ephemerals), func(index int) (*edwards25519.Point, error) {
 		return decodeElement(getEncodedShare(encoded, index))
 	})
 	if err != nil {
@@ -142,7 +142,7 @@ func (b *Batch) Decrypt() []Plaintext {
 	}
 	plaintexts := make([]Plaintext, len(b.ciphertexts))
 	parallel.ForEach(len(plaintexts), func(index int) {
-		shared := curve.NewRistrettoPoint()
+		shared := edwards25519.NewIdentityPoint()
 		for _, shares := range b.shares {
 			shared.Add(shared, shares[index])
 		}
@@ -173,8 +173,8 @@ func getEncodedShare(encoded []byte, index int) []byte {
 
 // decodeElements calls decode in parallel for every index below count, and
 // reports the error with the lowest index.
-func decodeElements(count int, decode func(index int) (*curve.RistrettoPoint, error)) ([]*curve.RistrettoPoint, error) {
-	elements, errs := make([]*curve.RistrettoPoint, count), make([]error, count)
+func decodeElements(count int, decode func(index int) (*edwards25519.Point, error)) ([]*edwards25519.Point, error) {
+	elements, errs := make([]*edwards25519.Point, count), make([]error, count)
 	parallel.ForEach(count, func(index int) { elements[index], errs[index] = decode(index) })
 	for index, err := range errs {
 		if err != nil {
@@ -186,26 +186,26 @@ func decodeElements(count int, decode func(index int) (*curve.RistrettoPoint, er
 
 // computeWeightedSum returns the sum of computeWeight(transcript, index) *
 // elements[index], in variable time. Chunking does not affect the result.
-func computeWeightedSum(transcript []byte, elements []*curve.RistrettoPoint) *curve.RistrettoPoint {
+func computeWeightedSum(transcript []byte, elements []*edwards25519.Point) *edwards25519.Point {
 	chunkLength := min(max(len(elements)/runtime.GOMAXPROCS(0)+1, minChunkLength), maxChunkLength)
 	chunks := slices.Collect(slices.Chunk(elements, chunkLength))
-	partialSums := make([]*curve.RistrettoPoint, len(chunks))
+	partialSums := make([]*edwards25519.Point, len(chunks))
 	parallel.ForEach(len(chunks), func(chunkIndex int) {
-		weights := make([]*scalar.Scalar, len(chunks[chunkIndex]))
+		weights := make([]*edwards25519.Scalar, len(chunks[chunkIndex]))
 		for offset := range weights {
 			weights[offset] = computeWeight(transcript, chunkIndex*chunkLength+offset)
 		}
-		partialSums[chunkIndex] = curve.NewRistrettoPoint().MultiscalarMulVartime(weights, chunks[chunkIndex])
+		partialSums[chunkIndex] = new(edwards25519.Point).VarTimeMultiScalarMult(weights, chunks[chunkIndex])
 	})
-	sum := curve.NewRistrettoPoint()
+	sum := edwards25519.NewIdentityPoint()
 	for _, partialSum := range partialSums {
 		sum.Add(sum, partialSum)
 	}
 	return sum
 }
 
-func computeWeight(transcript []byte, index int) *scalar.Scalar {
+func computeWeight(transcript []byte, index int) *edwards25519.Scalar {
 	digest := computeHash("weight", transcript, binary.BigEndian.AppendUint32(nil, uint32(index)))
 	clear(digest[weightSize:])
-	return reduceScalar(digest)
+	return curve.ReduceScalar(digest)
 }

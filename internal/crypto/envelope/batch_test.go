@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"filippo.io/edwards25519"
 
+	"meridian.example/meridian/internal/crypto/curve"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 )
@@ -89,7 +89,7 @@ func TestTwoGroupsCannotDecrypt(t *testing.T) {
 	ciphertexts, _ := f.encryptEntries(1)
 	for missingGroup := range groupCount {
 		batch, _ := f.createAllShares(ciphertexts)
-		batch.shares[missingGroup][0] = curve.NewRistrettoPoint()
+		batch.shares[missingGroup][0] = edwards25519.NewIdentityPoint()
 		if len(batch.Decrypt()) != 0 {
 			t.Errorf("the entry was decrypted without the share of group %d", missingGroup)
 		}
@@ -138,26 +138,26 @@ func TestAddSharesRejectsFalseSharesOfKeyHolder(t *testing.T) {
 	ciphertexts, _ := f.encryptEntries(2)
 	batch, shares := f.createAllShares(ciphertexts)
 	honestShares, honestPrefix := batch.shares[0], shares[0][:len(shares[0])-proofSize]
-	addOffsetShares := func(offsets ...*scalar.Scalar) error {
+	addOffsetShares := func(offsets ...*edwards25519.Scalar) error {
 		encoded := bytes.Clone(honestPrefix)
 		for index, offset := range offsets {
 			share := multiplyGenerator(offset)
-			copy(getEncodedShare(encoded, index), appendElement(nil, share.Add(share, honestShares[index])))
+			copy(getEncodedShare(encoded, index), curve.AppendRistretto(nil, share.Add(share, honestShares[index])))
 		}
 		transcript := batch.computeSharesTranscript(0, encoded)
 		equality := statement{transcript: transcript, base: computeWeightedSum(transcript, batch.ephemerals)}
 		return batch.AddShares(0, equality.appendProof(encoded, f.keys[0].scalar))
 	}
-	zero, offset := scalar.New(), hashToScalar("test")
+	zero, offset := edwards25519.NewScalar(), hashToScalar("test")
 	if err := addOffsetShares(zero, zero); err != nil {
 		t.Fatal(err)
 	}
 	testutil.RequireErrorContains(t, addOffsetShares(zero, offset), "proof is invalid")
 	// These offsets cancel in an unweighted sum.
-	testutil.RequireErrorContains(t, addOffsetShares(offset, scalar.New().Neg(offset)), "proof is invalid")
+	testutil.RequireErrorContains(t, addOffsetShares(offset, edwards25519.NewScalar().Negate(offset)), "proof is invalid")
 	// These cancel if the weights do not depend on the shares.
 	transcript := batch.computeSharesTranscript(0, honestPrefix)
-	negatedWeight := scalar.New().Neg(computeWeight(transcript, 0))
+	negatedWeight := edwards25519.NewScalar().Negate(computeWeight(transcript, 0))
 	testutil.RequireErrorContains(t, addOffsetShares(computeWeight(transcript, 1), negatedWeight), "proof is invalid")
 }
 

@@ -18,9 +18,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"filippo.io/edwards25519"
 
+	"meridian.example/meridian/internal/crypto/curve"
 	"meridian.example/meridian/internal/must"
 )
 
@@ -46,9 +46,6 @@ const (
 )
 
 var errMissingKey = errors.New("envelope: Context.Key is nil")
-
-// signatureRule accepts the same signatures as crypto/ed25519, which is slower.
-var signatureRule = &voi.Options{Verify: voi.VerifyOptionsStdLib}
 
 // Context names the only ledger, round and key for which a ciphertext is valid.
 type Context struct {
@@ -109,7 +106,7 @@ func encodeBody(c Context, oneTimeKey ed25519.PrivateKey, payload []byte) []byte
 func decodeBody(c Context, body []byte) (plaintext Plaintext, isValid bool) {
 	publicKey, payload := splitBody(body)
 	if payload == nil || slices.ContainsFunc(body[payloadOffset+len(payload):], func(value byte) bool { return value != 0 }) ||
-		!voi.VerifyWithOptions(publicKey[:], c.computeAttemptDigest(payload), body[signatureOffset:lengthOffset], signatureRule) {
+		!ed25519.Verify(publicKey[:], c.computeAttemptDigest(payload), body[signatureOffset:lengthOffset]) {
 		return Plaintext{}, false
 	}
 	return Plaintext{PublicKey: publicKey, Payload: payload}, true
@@ -127,16 +124,16 @@ func splitBody(body []byte) (publicKey [ed25519.PublicKeySize]byte, payload []by
 // seed. A repeated seed, as after restoring a virtual machine snapshot, thus
 // neither links two attempts nor lets the shares of one decrypt the other.
 func encryptBody(c Context, body, seed []byte) []byte {
-	secret := reduceScalar(c.computeTranscript("ephemeral", seed, body))
+	secret := curve.ReduceScalar(c.computeTranscript("ephemeral", seed, body))
 	ciphertext := append(make([]byte, 0, CiphertextSize), formatVersion)
-	ciphertext = appendElement(ciphertext, multiplyGenerator(secret))
-	shared := curve.NewRistrettoPoint().Mul(c.Key.sum, secret)
+	ciphertext = curve.AppendRistretto(ciphertext, multiplyGenerator(secret))
+	shared := new(edwards25519.Point).ScalarMult(secret, c.Key.sum)
 	ciphertext = append(ciphertext, applyKeystream(deriveCipherKey(c, ciphertext[ephemeralOffset:], shared), body)...)
 	return statement{transcript: c.computeTranscript("ciphertext", ciphertext)}.appendProof(ciphertext, secret)
 }
 
-func deriveCipherKey(c Context, ephemeral []byte, shared *curve.RistrettoPoint) [CipherKeySize]byte {
-	return [CipherKeySize]byte(c.computeTranscript("cipher-key", ephemeral, appendElement(nil, shared)))
+func deriveCipherKey(c Context, ephemeral []byte, shared *edwards25519.Point) [CipherKeySize]byte {
+	return [CipherKeySize]byte(c.computeTranscript("cipher-key", ephemeral, curve.AppendRistretto(nil, shared)))
 }
 
 // applyKeystream encrypts or decrypts input with AES-256-CTR. Each key is used
@@ -160,7 +157,7 @@ func VerifyCiphertext(c Context, ciphertext []byte) error {
 	return nil
 }
 
-func decodeVerifiedEphemeral(c Context, ciphertext []byte) (*curve.RistrettoPoint, error) {
+func decodeVerifiedEphemeral(c Context, ciphertext []byte) (*edwards25519.Point, error) {
 	if err := checkFormat(ciphertext, CiphertextSize); err != nil {
 		return nil, err
 	}

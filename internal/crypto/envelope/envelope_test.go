@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"filippo.io/edwards25519"
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
@@ -110,7 +110,7 @@ func TestIdentityEphemeralKeyIsRejected(t *testing.T) {
 	c := newFixture(0).context
 	ciphertext := make([]byte, proofOffset)
 	ciphertext[0] = formatVersion
-	ciphertext = statement{transcript: c.computeTranscript("ciphertext", ciphertext)}.appendProof(ciphertext, scalar.New())
+	ciphertext = statement{transcript: c.computeTranscript("ciphertext", ciphertext)}.appendProof(ciphertext, edwards25519.NewScalar())
 	testutil.RequireErrorContains(t, VerifyCiphertext(c, ciphertext), "identity element")
 }
 

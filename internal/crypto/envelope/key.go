@@ -7,8 +7,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"filippo.io/edwards25519"
+
+	"meridian.example/meridian/internal/crypto/curve"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // SecretKey is one group's decryption key. The zero value is not a valid key:
 // use GenerateKey, UnmarshalBinary or UnmarshalText.
 type SecretKey struct {
-	scalar    *scalar.Scalar
+	scalar    *edwards25519.Scalar
 	publicKey PublicKey
 }
 
@@ -44,8 +45,8 @@ func readSeed(random io.Reader) ([]byte, error) {
 	return seed, nil
 }
 
-func newSecretKey(secret *scalar.Scalar) *SecretKey {
-	encoded := appendElement(nil, multiplyGenerator(secret))
+func newSecretKey(secret *edwards25519.Scalar) *SecretKey {
+	encoded := curve.AppendRistretto(nil, multiplyGenerator(secret))
 	encoded = statement{transcript: computeHash("possession", encoded)}.appendProof(encoded, secret)
 	return &SecretKey{scalar: secret, publicKey: PublicKey(encoded)}
 }
@@ -63,7 +64,7 @@ func (k *SecretKey) MarshalBinary() ([]byte, error) {
 	if k.scalar == nil {
 		return nil, errors.New("envelope: secret key is not initialized")
 	}
-	return appendScalar(nil, k.scalar), nil
+	return curve.AppendScalars(nil, k.scalar), nil
 }
 
 // UnmarshalBinary accepts the canonical encoding of a nonzero scalar.
@@ -71,8 +72,8 @@ func (k *SecretKey) UnmarshalBinary(data []byte) error {
 	if len(data) != SecretKeySize {
 		return fmt.Errorf("envelope: secret key has %d bytes, expected %d", len(data), SecretKeySize)
 	}
-	secret := scalar.New()
-	if secret.UnmarshalBinary(data) != nil || secret.Equal(scalar.New()) == 1 {
+	secret := edwards25519.NewScalar()
+	if curve.DecodeScalars(data, secret) != nil || secret.Equal(edwards25519.NewScalar()) == 1 {
 		return errors.New("envelope: secret key is not a canonical nonzero scalar")
 	}
 	*k = *newSecretKey(secret)
@@ -106,7 +107,7 @@ func (k PublicKey) Verify() error {
 	return nil
 }
 
-func (k PublicKey) decodeVerifiedElement() (*curve.RistrettoPoint, error) {
+func (k PublicKey) decodeVerifiedElement() (*edwards25519.Point, error) {
 	element, err := decodeElement(k[:elementSize])
 	if err != nil {
 		return nil, err
@@ -150,15 +151,15 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 // JointKey is the sum of the three groups' public keys. It is immutable.
 type JointKey struct {
 	publicKeys [groupCount]PublicKey
-	elements   [groupCount]*curve.RistrettoPoint
-	sum        *curve.RistrettoPoint
+	elements   [groupCount]*edwards25519.Point
+	sum        *edwards25519.Point
 	// encoded is the concatenation of the three elements, in group order.
 	encoded []byte
 }
 
 // NewJointKey verifies the groups' keys, which must be distinct, and sums them.
 func NewJointKey(publicKeys [groupCount]PublicKey) (*JointKey, error) {
-	key := &JointKey{publicKeys: publicKeys, sum: curve.NewRistrettoPoint()}
+	key := &JointKey{publicKeys: publicKeys, sum: edwards25519.NewIdentityPoint()}
 	for group, publicKey := range publicKeys {
 		element, err := publicKey.decodeVerifiedElement()
 		if err != nil {
@@ -171,7 +172,7 @@ func NewJointKey(publicKeys [groupCount]PublicKey) (*JointKey, error) {
 		key.sum.Add(key.sum, element)
 		key.encoded = append(key.encoded, publicKey[:elementSize]...)
 	}
-	if key.sum.IsIdentity() {
+	if curve.HasSmallOrder(key.sum) {
 		return nil, errors.New("envelope: the public keys sum to the identity element")
 	}
 	return key, nil

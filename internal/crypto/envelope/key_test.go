@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"filippo.io/edwards25519"
 
+	"meridian.example/meridian/internal/crypto/curve"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 )
@@ -72,14 +72,14 @@ func TestNewJointKeyRejectsInvalidThirdKey(t *testing.T) {
 	f := newFixture(0)
 	joint := f.context.Key
 	// With rogueKey the sum would be group 2's element, whose secret group 2 knows.
-	rogueElement := curve.NewRistrettoPoint().Sub(joint.elements[2], joint.elements[0])
+	rogueElement := new(edwards25519.Point).Subtract(joint.elements[2], joint.elements[0])
 	rogueKey := joint.publicKeys[2]
-	copy(rogueKey[:], appendElement(nil, rogueElement.Sub(rogueElement, joint.elements[1])))
-	negatedSum := scalar.New().Neg(scalar.New().Add(f.keys[0].scalar, f.keys[1].scalar))
+	copy(rogueKey[:], curve.AppendRistretto(nil, rogueElement.Subtract(rogueElement, joint.elements[1])))
+	negatedSum := edwards25519.NewScalar().Negate(edwards25519.NewScalar().Add(f.keys[0].scalar, f.keys[1].scalar))
 	for expected, third := range map[string]PublicKey{
 		"group 2: proof is invalid":     rogueKey,
 		"groups 0 and 2 have the same":  joint.publicKeys[0],
-		"group 2: the identity element": newSecretKey(scalar.New()).PublicKey(),
+		"group 2: the identity element": newSecretKey(edwards25519.NewScalar()).PublicKey(),
 		"sum to the identity":           newSecretKey(negatedSum).PublicKey(),
 	} {
 		_, err := NewJointKey([groupCount]PublicKey{joint.publicKeys[0], joint.publicKeys[1], third})
