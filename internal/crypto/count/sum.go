@@ -54,7 +54,12 @@ func (s *Sum) Merge(other *Sum) {
 // MarshalBinary returns SumSize bytes: the share, then the three columns.
 func (s Sum) MarshalBinary() ([]byte, error) {
 	share := s.share.encodeShare()
-	return curve.AppendAffine(share[:], s.getColumn(0), s.getColumn(1), s.getColumn(2)), nil
+	return s.AppendColumns(share[:]), nil
+}
+
+// AppendColumns appends the public part of s, which is equal in all groups.
+func (s *Sum) AppendColumns(output []byte) []byte {
+	return curve.AppendAffine(output, s.getColumn(0), s.getColumn(1), s.getColumn(2))
 }
 
 // UnmarshalBinary parses the output of MarshalBinary. An error leaves s unchanged.

@@ -46,8 +46,10 @@ func newOptions(group uint8, attemptCount, seed int) Options {
 		Random: rand.NewChaCha8([32]byte{group, byte(seed), byte(seed >> 8)})}
 }
 
+func newOrder(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 0)) }
+
 func newNetwork(attemptCount, seed int) *network {
-	n := &network{decoyCount: 5 * attemptCount, random: rand.New(rand.NewPCG(uint64(seed), 0)), intercept: func(delivery) {}}
+	n := &network{decoyCount: 5 * attemptCount, random: newOrder(seed), intercept: func(delivery) {}}
 	for group := range uint8(groupCount) {
 		n.sessions[group] = must.Get(NewSession(newOptions(group, attemptCount, seed)))
 	}

@@ -131,7 +131,9 @@ func (s *Session) verifySetup() error {
 func (s *Session) getOwnMask() *count.Mask { return &s.pairs[s.listPeers()[0]].mask }
 
 func (s *Session) sendOpening() error {
-	s.contexts[StepOpening] = ledger.ComputeHash("padding/opening", s.contexts[StepSetup][:], s.accepted.hash[:], encodeInteger(s.accepted.decoyCount))
+	// Equal columns make the garblers encode the same total, whatever accepted.hash covers.
+	s.contexts[StepOpening] = ledger.ComputeHash("padding/opening", s.contexts[StepSetup][:],
+		s.accepted.hash[:], encodeInteger(s.accepted.decoyCount), s.accepted.sum.AppendColumns(nil))
 	masked := s.accepted.sum.OpenMasked(s.getOwnMask())
 	for _, peer := range s.listPeers() {
 		s.sendStep(peer, StepOpening, masked[:], s.coin[:])
