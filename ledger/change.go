@@ -7,8 +7,9 @@ import (
 	"slices"
 )
 
-// MaxChangeSize is the size limit of a change's binary encoding in bytes.
-const MaxChangeSize = 256 << 10
+// MaxChangeSize is the size limit of a change's binary encoding in bytes. It admits
+// over 7,000 members with the longest names.
+const MaxChangeSize = 1 << 20
 
 // activationVersion is the format version of a change that admits pending members
 // or activates them.

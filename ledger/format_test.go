@@ -148,7 +148,7 @@ func TestSizeLimits(t *testing.T) {
 	block.Entries[0].Payload = make([]byte, ledger.MaxPayloadSize+1)
 	_, err := block.MarshalBinary()
 	testutil.RequireErrorContains(t, err, "payload size is 1025")
-	_, err = (&ledger.Change{Admit: make([]ledger.Member, 4000)}).MarshalBinary()
+	_, err = (&ledger.Change{Admit: make([]ledger.Member, 16000)}).MarshalBinary()
 	testutil.RequireErrorContains(t, err, "split it")
 	header, _ := block.Header.MarshalBinary()
 	testutil.RequireErrorContains(t, block.UnmarshalBinary(append(header, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff)), "entry count is 4294967295")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,7 +26,9 @@ func newChangeCommand() *cobra.Command {
 // changeSteps are what distinguishes propose, show and sign. Each obtains a
 // change, reviews it against the current configuration and prints the review.
 type changeSteps struct {
-	obtainChange func(base *ledger.Configuration, arguments []string) (*ledger.Change, error)
+	obtainChange func(state ceremony.State, arguments []string) (*ledger.Change, error)
+	// needsPresence, if not nil, reports whether obtainChange must know which members are connected.
+	needsPresence func() bool
 	// saveChange, if not nil, runs once the review has passed.
 	saveChange func(change *ledger.Change, arguments []string) error
 }
@@ -37,15 +40,15 @@ func (s changeSteps) configureCommand(command *cobra.Command) *cobra.Command {
 		command.Flags().BoolVar(&isPauseAllowed, "allow-pause", false, "accept that rounds stop until the new or updated nodes are online")
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		tip, err := source.loadTip(command.Context())
+		state, err := source.loadState(command.Context(), s.needsPresence != nil && s.needsPresence())
 		if err != nil {
 			return err
 		}
-		change, err := s.obtainChange(tip.Configuration, arguments)
+		change, err := s.obtainChange(state, arguments)
 		if err != nil {
 			return err
 		}
-		review, err := ceremony.ReviewChange(tip.Configuration, change)
+		review, err := ceremony.ReviewChange(state, change)
 		if errors.Is(err, ledger.ErrStaleChange) {
 			return fmt.Errorf("%w; pass --admin or a current --checkpoint, or propose the change again", err)
 		} else if err != nil {
@@ -69,26 +72,36 @@ func newChangeProposeCommand() *cobra.Command {
 		Use:   "propose CHANGE_FILE --genesis FILE",
 		Short: "Create an unsigned change",
 		Example: `  meridian change propose admit.json --genesis genesis.json --admin 127.0.0.1:7001 --add insurer.pub
+  meridian change propose activate.json --genesis genesis.json --admin 127.0.0.1:7001 --activate-connected
   meridian change propose replace.json --genesis genesis.json --checkpoint checkpoint.json --remove-server north-2 --add north-4.pub`,
 		Args: cobra.ExactArgs(1),
 	}
-	var proposal ceremony.Proposal
+	proposal := ceremony.Proposal{OverrideParameters: newParametersFunc(command)}
 	flags := command.Flags()
 	addPaths := flags.StringArray("add", nil, "public file or directory `PATH` of new members, replicas or workers (repeatable)")
 	updatePaths := flags.StringArray("update", nil, "public file or directory `PATH` with rotated keys or new addresses (repeatable)")
 	flags.StringSliceVar(&proposal.RevokeMembers, "revoke", nil, "`NAME` of a member to revoke (repeatable)")
 	flags.StringSliceVar(&proposal.RemoveServers, "remove-server", nil, "`NAME` of a replica or worker to remove (repeatable)")
+	flags.BoolVar(&proposal.AdmitsPending, "pending", false, "admit new members as pending, even if rounds could continue without them")
+	flags.StringSliceVar(&proposal.ActivateMembers, "activate", nil, "`NAME` of a pending member to activate (repeatable); needs --admin")
+	activatesConnected := flags.Bool("activate-connected", false, "activate every pending member that is connected; needs --admin")
 	flags.AddFlagSet(bindLedgerParameters(new(ledger.Parameters)))
 	return changeSteps{
-		obtainChange: func(base *ledger.Configuration, _ []string) (*ledger.Change, error) {
-			var addErr, updateErr, parametersErr error
+		needsPresence: func() bool { return *activatesConnected || len(proposal.ActivateMembers) > 0 },
+		obtainChange: func(state ceremony.State, _ []string) (*ledger.Change, error) {
+			var addErr, updateErr error
 			proposal.Add, addErr = ceremony.LoadIdentities(*addPaths)
 			proposal.Update, updateErr = ceremony.LoadIdentities(*updatePaths)
-			proposal.Parameters, parametersErr = overrideLedgerParameters(command, base.Parameters)
-			if err := cmp.Or(addErr, updateErr, parametersErr); err != nil {
+			if err := cmp.Or(addErr, updateErr); err != nil {
 				return nil, err
 			}
-			return proposal.BuildChange(base)
+			if *activatesConnected {
+				if len(state.Presence.ConnectedPending) == 0 {
+					return nil, errors.New("no pending member is connected")
+				}
+				proposal.ActivateMembers = append(proposal.ActivateMembers, state.Presence.ConnectedPending...)
+			}
+			return proposal.BuildChange(state)
 		},
 		saveChange: func(change *ledger.Change, paths []string) error { return ceremony.CreateDocument(paths[0], change) },
 	}.configureCommand(command)
@@ -96,7 +109,7 @@ func newChangeProposeCommand() *cobra.Command {
 
 func newChangeShowCommand() *cobra.Command {
 	return changeSteps{
-		obtainChange: func(_ *ledger.Configuration, paths []string) (*ledger.Change, error) {
+		obtainChange: func(_ ceremony.State, paths []string) (*ledger.Change, error) {
 			return ceremony.LoadChange(paths...)
 		},
 	}.configureCommand(&cobra.Command{
@@ -115,13 +128,13 @@ func newChangeSignCommand() *cobra.Command {
 	var keyPath string
 	addRequiredFlag(command, &keyPath, "key", "operator's secret key `FILE`")
 	return changeSteps{
-		obtainChange: func(base *ledger.Configuration, paths []string) (*ledger.Change, error) {
+		obtainChange: func(state ceremony.State, paths []string) (*ledger.Change, error) {
 			change, changeErr := ceremony.LoadChange(paths...)
 			keyring, keyringErr := config.LoadKeyring(keyPath)
 			if err := cmp.Or(changeErr, keyringErr); err != nil {
 				return nil, err
 			}
-			return change, ceremony.SignChange(base, change, keyring)
+			return change, ceremony.SignChange(state.Configuration, change, keyring)
 		},
 		saveChange: func(change *ledger.Change, paths []string) error { return config.SaveDocument(paths[0], change) },
 	}.configureCommand(command)
@@ -156,12 +169,23 @@ func newChangeSubmitCommand() *cobra.Command {
 	return command
 }
 
+func formatEffect(effect *ceremony.Effect) string {
+	text := fmt.Sprintf("Digest:\t%s\nConfiguration:\t%d to %d\nActive members:\t%d to %d\n\n",
+		effect.Digest, effect.BaseSequence, effect.BaseSequence+1, effect.OldActiveCount, effect.NewActiveCount)
+	text += formatListings("-", effect.Removed) + formatListings("+", effect.Added) + formatNames("+ activation", effect.Activated)
+	if effect.OldParameters != effect.NewParameters {
+		text += fmt.Sprintf("- parameters %s\n+ parameters %s\n", formatLedgerParameters(effect.OldParameters), formatLedgerParameters(effect.NewParameters))
+	}
+	return text
+}
+
 func formatReview(review *ceremony.Review) string {
-	text := fmt.Sprintf("Digest:\t%s\nConfiguration:\t%d to %d\nMissing signatures:\t%s\n\n", review.Digest,
-		review.BaseSequence, review.BaseSequence+1, cmp.Or(strings.Join(review.MissingSignatures, ", "), "(none)"))
-	text += formatListings("-", review.Removed) + formatListings("+", review.Added)
-	if review.OldParameters != review.NewParameters {
-		text += fmt.Sprintf("- parameters %s\n+ parameters %s\n", formatLedgerParameters(review.OldParameters), formatLedgerParameters(review.NewParameters))
+	text := fmt.Sprintf("Missing signatures:\t%s\n", cmp.Or(strings.Join(review.MissingSignatures, ", "), "(none)")) + formatEffect(&review.Effect)
+	if !review.IsPresenceKnown && review.NewActiveCount != review.OldActiveCount {
+		text += "This review assumes that the existing members are connected. With --admin of an aggregator it checks that.\n"
+	}
+	if slices.ContainsFunc(review.Added, func(l ceremony.Listing) bool { return l.IsPending }) {
+		text += "Pending members cannot write. Once their nodes are connected, propose --activate-connected.\n"
 	}
 	if len(review.PauseRisks) > 0 {
 		text += "Warning: rounds stop until new or updated nodes are online: " + strings.Join(review.PauseRisks, "; ") + "\n"

@@ -85,24 +85,25 @@ func TestInvalidProposalsWriteNothing(parent *testing.T) {
 	t.requireSuccess(os.Mkdir("members", 0o700))
 	t.expectFailure("change propose change.json --add members"+online, "no *.pub file")
 	for index := range 6 {
-		t.runCommand("key generate member members/%[1]d.key --name new-%[1]d", index)
+		t.runCommand("key generate member members/%[1]d.key --name member-%[1]d", index)
 	}
 	for flags, expectedText := range map[string]string{
-		"":                           "no effect",
-		"--revoke absent":            `cannot revoke "absent"`,
-		"--remove-server absent":     `cannot remove "absent"`,
-		"--remove-server server-0-0": "replica count is 2",
-		"--update a.pub":             `cannot update replica "a"`,
-		"--update operator-0.pub":    "already matches",
-		"--add operator-0.pub":       "can only be updated",
-		"--add c.pub":                `group "west"`,
-		"--add members":              "a round needs 7 members",
-		"--round-duration 1ms":       "round_duration is 1ms",
+		"--cell-count 181 --round-capacity 80": "no effect",
+		"--revoke absent":                      `cannot revoke "absent"`,
+		"--remove-server absent":               `cannot remove "absent"`,
+		"--remove-server server-0-0":           "replica count is 2",
+		"--update a.pub":                       `cannot update replica "a"`,
+		"--update operator-0.pub":              "already matches",
+		"--add operator-0.pub":                 "can only be updated",
+		"--add c.pub":                          `group "west"`,
+		"--cell-count 32000":                   "cell_count is 64000",
+		"--update members":                     "a round needs 4 members",
+		"--round-duration 1ms":                 "round_duration is 1ms",
 		"--remove-server server-0-0,server-0-1 --add a.pub --add b.pub": "keeps 1 unchanged",
 	} {
 		t.expectFailure("change propose change.json "+flags+online, expectedText)
 	}
-	t.expectText(t.runCommand("change propose change.json --add members --allow-pause %s", online), "Warning")
+	t.expectText(t.runCommand("change propose change.json --update members --allow-pause %s", online), "Warning")
 	t.expectFailure("change sign change.json --key operator-0.key"+online, "--allow-pause")
 	t.expectFailure("change sign change.json --allow-pause --key a.key"+online, "no operator key")
 	t.expectText(t.runCommand("change show change.json --json %s", online), `"missing_signatures":["group-0","group-1","group-2"]`)

@@ -25,6 +25,15 @@ func addTipFlags(command *cobra.Command) *tipSource {
 	command.Flags().StringVar(&s.adminAddress, "admin", "", adminFlagUsage+", to fetch the current configuration")
 	command.Flags().StringVar(&s.checkpointPath, "checkpoint", "", "checkpoint `FILE` with the current configuration, for use offline")
 	command.MarkFlagsMutuallyExclusive("admin", "checkpoint")
+	refuseEmptyFlags(command, "admin", "checkpoint")
+	return s
+}
+
+// addCurrentTipFlags is addTipFlags for a command that must not mistake the genesis
+// for the current configuration.
+func addCurrentTipFlags(command *cobra.Command) *tipSource {
+	s := addTipFlags(command)
+	command.MarkFlagsOneRequired("admin", "checkpoint")
 	return s
 }
 
@@ -33,6 +42,7 @@ func addAdminFlags(command *cobra.Command) *tipSource {
 	s := new(tipSource)
 	addGenesisFlag(command, &s.genesisPath)
 	addRequiredFlag(command, &s.adminAddress, "admin", adminFlagUsage)
+	refuseEmptyFlags(command, "admin")
 	return s
 }
 
@@ -44,36 +54,57 @@ func (s *tipSource) newAdminClient() (*ceremony.AdminClient, error) {
 	return ceremony.NewAdminClient(s.adminAddress, genesis)
 }
 
-func (s *tipSource) fetchCheckpoint(ctx context.Context) (*ledger.Checkpoint, ledger.Tip, error) {
-	client, err := s.newAdminClient()
-	if err != nil {
-		return nil, ledger.Tip{}, err
-	}
-	return client.FetchCheckpoint(ctx)
+// verifiedChain is a checkpoint and the position that it proves.
+type verifiedChain struct {
+	genesis *ledger.Genesis
+	// checkpoint is empty at height 0.
+	checkpoint *ledger.Checkpoint
+	tip        ledger.Tip
+	// client is nil without --admin.
+	client *ceremony.AdminClient
 }
 
-// loadTip returns the genesis position if neither --admin nor --checkpoint is set.
-func (s *tipSource) loadTip(ctx context.Context) (ledger.Tip, error) {
-	if s.adminAddress != "" {
-		_, tip, err := s.fetchCheckpoint(ctx)
-		return tip, err
+// loadChain returns the genesis position if neither --admin nor --checkpoint is set.
+func (s *tipSource) loadChain(ctx context.Context) (chain verifiedChain, err error) {
+	chain.genesis, err = config.LoadGenesis(s.genesisPath)
+	switch {
+	case err != nil:
+	case s.adminAddress != "":
+		chain.client, err = ceremony.NewAdminClient(s.adminAddress, chain.genesis)
+		if err == nil {
+			chain.checkpoint, chain.tip, err = chain.client.FetchCheckpoint(ctx)
+		}
+	case s.checkpointPath != "":
+		chain.checkpoint, err = config.LoadCheckpoint(s.checkpointPath)
+		if err != nil {
+			return chain, err
+		}
+		chain.tip, err = chain.checkpoint.Verify(chain.genesis)
+		if err != nil {
+			return chain, fmt.Errorf("%s does not match %s: %w", s.checkpointPath, s.genesisPath, err)
+		}
+	default:
+		chain.checkpoint, chain.tip = new(ledger.Checkpoint), chain.genesis.Tip()
 	}
-	genesis, err := config.LoadGenesis(s.genesisPath)
+	return chain, err
+}
+
+// loadState omits the presence of members if it is unknown, unless needsPresence is set.
+func (s *tipSource) loadState(ctx context.Context, needsPresence bool) (ceremony.State, error) {
+	chain, err := s.loadChain(ctx)
 	if err != nil {
-		return ledger.Tip{}, err
+		return ceremony.State{}, err
 	}
-	if s.checkpointPath == "" {
-		return genesis.Tip(), nil
+	state := ceremony.State{Configuration: chain.tip.Configuration}
+	if chain.client != nil {
+		state.Presence, err = chain.client.FetchPresence(ctx, state.Configuration)
+	} else if needsPresence {
+		err = errors.New("only a replica knows which members are connected: pass --admin")
 	}
-	checkpoint, err := config.LoadCheckpoint(s.checkpointPath)
-	if err != nil {
-		return ledger.Tip{}, err
+	if errors.Is(err, ceremony.ErrNoPresence) && !needsPresence {
+		return state, nil
 	}
-	tip, err := checkpoint.Verify(genesis)
-	if err != nil {
-		return ledger.Tip{}, fmt.Errorf("%s does not match %s: %w", s.checkpointPath, s.genesisPath, err)
-	}
-	return tip, nil
+	return state, err
 }
 
 func newCheckpointCommand() *cobra.Command {
@@ -88,10 +119,11 @@ func newCheckpointCommand() *cobra.Command {
 		if _, err := config.LoadCheckpoint(*outputPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("--output %s exists and is not a checkpoint: choose another path", *outputPath)
 		}
-		checkpoint, tip, err := source.fetchCheckpoint(command.Context())
+		chain, err := source.loadChain(command.Context())
 		if err != nil {
 			return err
 		}
+		checkpoint, tip := chain.checkpoint, chain.tip
 		if tip.Height == 0 {
 			return fmt.Errorf("--admin %s has no checkpoint: it is not a replica, or has no block yet", source.adminAddress)
 		}

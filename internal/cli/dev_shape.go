@@ -25,15 +25,15 @@ func newShapeFlags() *shapeFlags {
 }
 
 // scaleDefaults scales the timing parameters that the user did not set to the
-// round duration, and validates the shape.
+// round duration and the table to the roster, and validates the shape.
 func (f *shapeFlags) scaleDefaults(command *cobra.Command) (err error) {
 	if count, _ := f.GetInt("members"); count < 1 {
 		return fmt.Errorf("members is %d, expected at least 1", count)
 	}
-	if f.shape.Parameters, err = overrideLedgerParameters(command, ledger.DevelopmentParameters()); err != nil {
+	if f.shape.Parameters, err = overrideLedgerParameters(command, ledger.DefaultParameters().WithRosterSize(f.shape.GetRosterSize())); err != nil {
 		return err
 	}
-	return f.shape.Validate()
+	return f.shape.CheckLimits()
 }
 
 // checkExisting refuses flags that contradict the cluster in directory.

@@ -25,12 +25,11 @@ func newGenesisCreateCommand() *cobra.Command {
 		Short: "Assemble a genesis from every organization's public files",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			parameters, parametersErr := overrideLedgerParameters(command, ledger.DefaultParameters())
-			identities, identitiesErr := ceremony.LoadIdentities(paths)
-			if err := cmp.Or(parametersErr, identitiesErr); err != nil {
+			identities, err := ceremony.LoadIdentities(paths)
+			if err != nil {
 				return err
 			}
-			genesis, err := ceremony.CreateGenesis(name, cmp.Or(startTime, time.Now().Truncate(time.Second)), parameters, identities)
+			genesis, err := ceremony.CreateGenesis(name, cmp.Or(startTime, time.Now().Truncate(time.Second)), newParametersFunc(command), identities)
 			if err != nil {
 				return err
 			}
@@ -60,7 +59,7 @@ func newGenesisShowCommand() *cobra.Command {
 			return err
 		}
 		c := genesis.Configuration
-		listings := ceremony.NewListings(ceremony.ListIdentities(c))
+		listings := ceremony.ListConfiguration(c)
 		return printResult(map[string]any{
 			"ledger_id": genesis.LedgerID(), "name": genesis.Name, "start_time": c.StartTime, "parameters": c.Parameters, "identities": listings,
 		}, formatGenesis(genesis)+"\n"+formatListings(" ", listings))
@@ -95,6 +94,6 @@ func newGenesisCheckCommand() *cobra.Command {
 
 func formatGenesis(genesis *ledger.Genesis) string {
 	c := genesis.Configuration
-	return fmt.Sprintf("Ledger ID:\t%s\nName:\t%s\nStart time:\t%s\nMembers:\t%d\nParameters:\t%s\n",
-		genesis.LedgerID(), genesis.Name, c.StartTime.Format(time.RFC3339Nano), c.CountActiveMembers(), formatLedgerParameters(c.Parameters))
+	return fmt.Sprintf("Ledger ID:\t%s\nName:\t%s\nStart time:\t%s\n",
+		genesis.LedgerID(), genesis.Name, c.StartTime.Format(time.RFC3339Nano)) + formatConfiguration(c)
 }

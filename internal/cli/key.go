@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/internal/cli/ceremony"
+	"meridian.example/meridian/internal/config"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -33,7 +34,29 @@ func newKeyCommand() *cobra.Command {
 				"public file to `meridian change propose --update`.\n")
 		},
 	}
-	return newParentCommand("key", "Generate and rotate keys", generate, rotate, export)
+	return newParentCommand("key", "Generate and rotate keys", generate, rotate, export, newKeyPruneCommand())
+}
+
+func newKeyPruneCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "prune KEY_FILE --genesis FILE (--admin HOST:PORT | --checkpoint FILE)",
+		Short: "Erase the retired keys of an operator, a group or a server from a key file",
+		Long:  "Erase the keys that a saved change has replaced. A running server does this to its own\nkey files. Use this command for operator keys and for every other copy, such as backups.",
+		Args:  cobra.ExactArgs(1),
+	}
+	source := addCurrentTipFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		chain, err := source.loadChain(command.Context())
+		if err != nil {
+			return err
+		}
+		count, err := config.EraseRetiredKeys(arguments[0], chain.tip.Configuration)
+		if err != nil {
+			return err
+		}
+		return printReport(command, fmt.Sprintf("Configuration:\t%d\nErased keys:\t%d\n", chain.tip.Configuration.Sequence, count))
+	}
+	return command
 }
 
 func newSubjectCommand(name, description string, run func(string, ceremony.Subject) (ceremony.Identity, error)) *cobra.Command {

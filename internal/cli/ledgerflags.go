@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/ledger"
 )
 
@@ -21,10 +22,9 @@ func bindLedgerParameters(p *ledger.Parameters) *pflag.FlagSet {
 	flags.DurationVar(&p.ReleaseOffset, "release-offset", p.ReleaseOffset, "earliest offset at which a block is sent to members")
 	flags.DurationVar(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "interval between later release instants")
 	flags.IntVar(&p.ProjectionCount, "projection-count", p.ProjectionCount, "projections of the table")
-	flags.IntVar(&p.CellCount, "cell-count", p.CellCount, "cells per projection")
+	flags.IntVar(&p.CellCount, "cell-count", p.CellCount, "cells per projection; the default depends on the roster's size")
 	flags.IntVar(&p.WriteCount, "write-count", p.WriteCount, "writes per member and round")
-	flags.IntVar(&p.RoundCapacity, "round-capacity", p.RoundCapacity, "entries per block")
-	flags.IntVar(&p.MinDecoyRosterSize, "min-decoy-roster-size", p.MinDecoyRosterSize, "with fewer members there are no decoys, and entry counts reveal more")
+	flags.IntVar(&p.RoundCapacity, "round-capacity", p.RoundCapacity, "entries per block; the default depends on the roster's size")
 	return flags
 }
 
@@ -42,6 +42,12 @@ func overrideLedgerParameters(command *cobra.Command, p ledger.Parameters) (ledg
 		}
 	})
 	return p, errors.Join(err, p.Validate())
+}
+
+func newParametersFunc(command *cobra.Command) ceremony.ParametersFunc {
+	return func(defaults ledger.Parameters) (ledger.Parameters, error) {
+		return overrideLedgerParameters(command, defaults)
+	}
 }
 
 // formatLedgerParameters returns the flags that reproduce p.

@@ -1,6 +1,6 @@
 package cli
 
-// Flags and output that the key, genesis, change, checkpoint and verify commands share.
+// Flags and output that the key, genesis, change, configuration, checkpoint and verify commands share.
 
 import (
 	"encoding/json"
@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/internal/cli/ceremony"
+	"meridian.example/meridian/internal/cli/display"
 )
 
 // newParentCommand returns a command that fails on an unknown subcommand.
@@ -30,6 +31,18 @@ func newParentCommand(name, description string, subcommands ...*cobra.Command) *
 func addRequiredFlag(command *cobra.Command, value *string, name, usage string) {
 	command.Flags().StringVar(value, name, "", usage+" (required)")
 	cobra.CheckErr(command.MarkFlagRequired(name))
+}
+
+// refuseEmptyFlags keeps an unset shell variable from silently selecting less verification.
+func refuseEmptyFlags(command *cobra.Command, names ...string) {
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		for _, name := range names {
+			if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+				return fmt.Errorf("--%s is empty", name)
+			}
+		}
+		return nil
+	}
 }
 
 func addGenesisFlag(command *cobra.Command, path *string) {
@@ -58,7 +71,19 @@ func addReportFormatFlag(command *cobra.Command) func(value any, text string) er
 func formatListings(prefix string, listings []ceremony.Listing) string {
 	var text strings.Builder
 	for _, l := range listings {
-		fmt.Fprintf(&text, "%s %s\t%s\t%s\t%s\t%s\n", prefix, l.Role, l.Name, l.Group, l.Address, l.Fingerprint)
+		fmt.Fprintf(&text, "%s %s\t%s\t%s\t%s\t%s", prefix, l.Role, l.Name, l.Group, l.Address, l.Fingerprint)
+		if l.IsPending {
+			text.WriteString("  pending")
+		}
+		text.WriteString("\n")
+	}
+	return text.String()
+}
+
+func formatNames(label string, names []string) string {
+	var text strings.Builder
+	for _, name := range names {
+		fmt.Fprintf(&text, "%s\t%s\n", label, display.EscapeLine(name))
 	}
 	return text.String()
 }

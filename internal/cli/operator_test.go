@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -90,6 +91,13 @@ type mockAdminEndpoint struct {
 	discardStatuses []int
 	// savedStatus answers a post whose change is saved.
 	savedStatus int
+	presence    *admin.Presence
+}
+
+func (m *mockAdminEndpoint) setPresence(presence *admin.Presence) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.presence = presence
 }
 
 func (m *mockAdminEndpoint) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -99,6 +107,8 @@ func (m *mockAdminEndpoint) ServeHTTP(response http.ResponseWriter, request *htt
 	switch route := request.Method + " " + request.URL.Path; {
 	case route == "GET /v1/checkpoint" && tip.Height > 0:
 		_ = json.NewEncoder(response).Encode(m.chain.GetCheckpoint(tip.Height))
+	case route == "GET /v1/presence" && m.presence != nil:
+		_ = json.NewEncoder(response).Encode(m.presence)
 	case route != "POST /v1/changes":
 		http.NotFound(response, request)
 	case len(m.discardStatuses) > 0:

@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newKeyCommand(),
 		newGenesisCommand(),
 		newChangeCommand(),
+		newConfigurationCommand(),
 		newCheckpointCommand(),
 		newVerifyCommand(),
 		newLeakcheckCommand(),

@@ -4,6 +4,7 @@ package codec
 
 import (
 	"fmt"
+	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -25,6 +26,7 @@ func newModes() (cbor.EncMode, cbor.DecMode) {
 		IndefLength:       cbor.IndefLengthForbidden,
 		TagsMd:            cbor.TagsForbidden,
 		ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
+		FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
 		MaxNestedLevels:   maxNestingDepth,
 		MaxArrayElements:  maxArrayLength,
 	}.DecMode()
@@ -45,9 +47,13 @@ func Marshal(value any) []byte {
 }
 
 // Unmarshal decodes data into the value that target points to. The result shares
-// no memory with data.
+// no memory with data. Every Go array in it must be encoded with its exact length.
 func Unmarshal(data []byte, target any) error {
-	if err := decoder.Unmarshal(data, target); err != nil {
+	err := decoder.Unmarshal(data, target)
+	if err == nil {
+		err = new(lengthChecker(data)).checkItem(reflect.TypeOf(target).Elem())
+	}
+	if err != nil {
 		return fmt.Errorf("decode %T: %w", target, err)
 	}
 	return nil

@@ -9,12 +9,12 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// minMemberCount is the smallest roster whose minimum anonymity set exceeds 1.
-const minMemberCount = 2
+// ParametersFunc applies an operator's explicit choices to the default parameters.
+type ParametersFunc func(defaults ledger.Parameters) (ledger.Parameters, error)
 
 // CreateGenesis assembles a genesis from public files. It sorts them by name, so
 // everyone with the same arguments and files computes the same ledger ID.
-func CreateGenesis(name string, startTime time.Time, parameters ledger.Parameters, identities []Identity) (*ledger.Genesis, error) {
+func CreateGenesis(name string, startTime time.Time, overrideParameters ParametersFunc, identities []Identity) (*ledger.Genesis, error) {
 	byRole := make(map[Role][]Identity)
 	for _, identity := range slices.SortedFunc(slices.Values(identities), func(a, b Identity) int { return strings.Compare(a.Name, b.Name) }) {
 		byRole[identity.Role] = append(byRole[identity.Role], identity)
@@ -23,6 +23,10 @@ func CreateGenesis(name string, startTime time.Time, parameters ledger.Parameter
 	if len(groupNames) != ledger.GroupCount || !slices.Equal(operatorNames, groupNames) {
 		return nil, fmt.Errorf("found operator files for %q and group files for %q, expected one of each for %d groups",
 			operatorNames, groupNames, ledger.GroupCount)
+	}
+	parameters, err := overrideParameters(ledger.DefaultParameters().WithRosterSize(len(byRole[RoleMember])))
+	if err != nil {
+		return nil, err
 	}
 	c := &ledger.Configuration{
 		Salt: ledger.ComputeHash("salt", []byte(name)), StartTime: startTime.UTC(), StartRound: 1, Parameters: parameters,
@@ -38,18 +42,11 @@ func CreateGenesis(name string, startTime time.Time, parameters ledger.Parameter
 	for _, member := range byRole[RoleMember] {
 		c.Members = append(c.Members, member.toMember())
 	}
-	if err := checkMemberCount(c); err != nil {
+	genesis := &ledger.Genesis{Name: name, Configuration: c}
+	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
-	genesis := &ledger.Genesis{Name: name, Configuration: c}
-	return genesis, genesis.Validate()
-}
-
-func checkMemberCount(c *ledger.Configuration) error {
-	if count := c.CountActiveMembers(); count < minMemberCount {
-		return fmt.Errorf("active member count is %d, expected at least %d", count, minMemberCount)
-	}
-	return nil
+	return genesis, c.CheckLimits()
 }
 
 func listNames(identities []Identity) (names []string) {

@@ -176,12 +176,15 @@ func listGroupIdentities(group *ledger.Group) []Identity {
 	return identities
 }
 
-// ListIdentities returns the unsigned identities of c's groups and active members.
-func ListIdentities(c *ledger.Configuration) (identities []Identity) {
+// ListIdentities returns the unsigned identities of c's groups and unrevoked members.
+func ListIdentities(c *ledger.Configuration) []Identity { return listIdentities(c, c.Members) }
+
+// listIdentities is ListIdentities for a part of the roster.
+func listIdentities(c *ledger.Configuration, members []ledger.Member) (identities []Identity) {
 	for index := range c.Groups {
 		identities = append(identities, listGroupIdentities(&c.Groups[index])...)
 	}
-	for _, m := range c.Members {
+	for _, m := range members {
 		if !m.Revoked {
 			identities = append(identities, Identity{Subject: Subject{Role: RoleMember, Name: m.Name}, PublicKey: m.PublicKey, SealKey: m.SealKey})
 		}

@@ -18,17 +18,66 @@ type Proposal struct {
 	Update        []Identity
 	RevokeMembers []string
 	RemoveServers []string
-	// Parameters are those of the resulting configuration.
-	Parameters ledger.Parameters
+	// AdmitsPending admits new members as pending even if they could be active at once.
+	AdmitsPending bool
+	// ActivateMembers names pending members. A name may repeat.
+	ActivateMembers    []string
+	OverrideParameters ParametersFunc
 }
 
-// BuildChange returns the unsigned change that applies the proposal to base.
-// ReviewChange checks its result.
-func (p *Proposal) BuildChange(base *ledger.Configuration) (*ledger.Change, error) {
-	change := &ledger.Change{BaseHash: base.Hash(), Revoke: p.RevokeMembers}
-	if p.Parameters != base.Parameters {
-		change.Parameters = new(p.Parameters)
+// BuildChange returns the unsigned change that applies the proposal to state. A default
+// table follows the size of the roster. New members are active at once only if two thirds
+// of the resulting roster are connected already, so that rounds do not depend on them.
+func (p *Proposal) BuildChange(state State) (*ledger.Change, error) {
+	base := state.Configuration
+	change, err := p.buildIdentityChange(base)
+	if err != nil {
+		return nil, err
 	}
+	next, err := base.PreviewChange(change, base.StartRound)
+	if err != nil {
+		return nil, err
+	}
+	activeCount := next.CountActiveMembers()
+	if p.AdmitsPending || 3*state.countConnected(next) < 2*activeCount {
+		activeCount -= len(change.Admit)
+		for index := range change.Admit {
+			change.Admit[index].Pending = true
+		}
+	}
+	parameters, err := p.OverrideParameters(base.Parameters)
+	if err == nil && isDefaultTable(parameters, base.CountActiveMembers()) {
+		parameters, err = p.OverrideParameters(base.Parameters.WithRosterSize(activeCount))
+	}
+	if parameters != base.Parameters {
+		change.Parameters = &parameters
+	}
+	return change, err
+}
+
+// isDefaultTable also recognizes the default of releases without padding.
+func isDefaultTable(p ledger.Parameters, memberCount int) bool {
+	return p == p.WithRosterSize(memberCount) || p.ProjectionCount == 2 && p.CellCount == 181 && p.RoundCapacity == 80
+}
+
+func findPendingMembers(c *ledger.Configuration, names []string) (indices []uint32, err error) {
+	for _, name := range names {
+		index, isFound := c.FindMemberByName(name)
+		if !isFound || !c.Members[index].Pending {
+			return nil, fmt.Errorf("cannot activate %q: no pending member has that name", name)
+		}
+		indices = append(indices, index)
+	}
+	slices.Sort(indices)
+	return slices.Compact(indices), nil
+}
+
+func (p *Proposal) buildIdentityChange(base *ledger.Configuration) (*ledger.Change, error) {
+	activated, err := findPendingMembers(base, p.ActivateMembers)
+	if err != nil {
+		return nil, err
+	}
+	change := &ledger.Change{BaseHash: base.Hash(), Revoke: p.RevokeMembers, Activate: activated}
 	if unchanged := subtractIdentities(p.Update, subtractIdentities(p.Update, ListIdentities(base))); len(unchanged) > 0 {
 		return nil, fmt.Errorf("cannot update %s: the configuration already matches its public file", unchanged[0].Subject)
 	}

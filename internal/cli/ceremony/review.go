@@ -14,48 +14,84 @@ import (
 type Listing struct {
 	Subject
 	Fingerprint ledger.Hash `json:"fingerprint"`
+	IsPending   bool        `json:"pending,omitempty"`
 }
 
-// NewListings returns the listing of each identity.
-func NewListings(identities []Identity) []Listing {
+// ListConfiguration returns the listings of c's groups and unrevoked members.
+func ListConfiguration(c *ledger.Configuration) []Listing { return newListings(c, ListIdentities(c)) }
+
+func newListings(c *ledger.Configuration, identities []Identity) []Listing {
+	isPending := make(map[Subject]bool)
+	for _, member := range c.Members {
+		if member.Pending {
+			isPending[Subject{Role: RoleMember, Name: member.Name}] = true
+		}
+	}
 	listings := make([]Listing, len(identities))
 	for index, identity := range identities {
-		listings[index] = Listing{identity.Subject, identity.Fingerprint()}
+		listings[index] = Listing{identity.Subject, identity.Fingerprint(), isPending[identity.Subject]}
 	}
 	return listings
 }
 
-// Review is the effect of a change, computed from the configurations before and
-// after it. An updated subject is in both Removed and Added.
-type Review struct {
+// Effect describes a change by the configurations before and after it. An updated
+// subject is in both Removed and Added.
+type Effect struct {
 	// Digest identifies the change regardless of its signatures.
-	Digest        ledger.Hash       `json:"digest"`
-	BaseSequence  uint64            `json:"base_sequence"`
-	Removed       []Listing         `json:"removed"`
-	Added         []Listing         `json:"added"`
-	OldParameters ledger.Parameters `json:"old_parameters"`
-	NewParameters ledger.Parameters `json:"new_parameters"`
-	// PauseRisks say where the unchanged nodes cannot produce a block by
-	// themselves. No further change can be saved while rounds pause.
+	Digest         ledger.Hash       `json:"digest"`
+	BaseSequence   uint64            `json:"base_sequence"`
+	Removed        []Listing         `json:"removed"`
+	Added          []Listing         `json:"added"`
+	Activated      []string          `json:"activated"`
+	OldActiveCount int               `json:"old_active_member_count"`
+	NewActiveCount int               `json:"new_active_member_count"`
+	OldParameters  ledger.Parameters `json:"old_parameters"`
+	NewParameters  ledger.Parameters `json:"new_parameters"`
+}
+
+func describeChange(base, next *ledger.Configuration, change *ledger.Change) Effect {
+	var oldMembers, newMembers []ledger.Member
+	for index, member := range base.Members {
+		if member != next.Members[index] {
+			oldMembers, newMembers = append(oldMembers, member), append(newMembers, next.Members[index])
+		}
+	}
+	before, after := listIdentities(base, oldMembers), listIdentities(next, append(newMembers, change.Admit...))
+	effect := Effect{
+		Digest: change.SigningDigest(), BaseSequence: base.Sequence, Activated: []string{},
+		Removed: newListings(base, subtractIdentities(before, after)), Added: newListings(next, subtractIdentities(after, before)),
+		OldActiveCount: base.CountActiveMembers(), NewActiveCount: next.CountActiveMembers(),
+		OldParameters: base.Parameters, NewParameters: next.Parameters,
+	}
+	for _, index := range change.Activate {
+		effect.Activated = append(effect.Activated, next.Members[index].Name)
+	}
+	return effect
+}
+
+// Review describes a change that is not saved yet.
+type Review struct {
+	Effect
+	// PauseRisks say where the unchanged nodes cannot run a round by themselves.
 	PauseRisks []string `json:"pause_risks"`
+	// IsPresenceKnown is false if PauseRisks assumes that every member is connected.
+	IsPresenceKnown bool `json:"presence_known"`
 	// MissingSignatures names the groups whose operators have not signed.
 	MissingSignatures []string `json:"missing_signatures"`
 }
 
-// ReviewChange checks that change, once signed, applies to base, and describes it.
-func ReviewChange(base *ledger.Configuration, change *ledger.Change) (*Review, error) {
+// ReviewChange checks that replicas will accept change once it is signed, and describes it.
+func ReviewChange(state State, change *ledger.Change) (*Review, error) {
+	base := state.Configuration
 	next, err := base.PreviewChange(change, base.StartRound)
 	if err != nil {
 		return nil, err
 	}
-	before, after := ListIdentities(base), ListIdentities(next)
 	review := &Review{
-		Digest: change.SigningDigest(), BaseSequence: base.Sequence,
-		Removed: NewListings(subtractIdentities(before, after)), Added: NewListings(subtractIdentities(after, before)),
-		OldParameters: base.Parameters, NewParameters: next.Parameters,
-		PauseRisks: listPauseRisks(base, next), MissingSignatures: []string{},
+		Effect: describeChange(base, next, change), PauseRisks: listPauseRisks(state, next),
+		IsPresenceKnown: state.Presence != nil, MissingSignatures: []string{},
 	}
-	if len(review.Removed)+len(review.Added) == 0 && base.Parameters == next.Parameters {
+	if len(review.Removed)+len(review.Added)+len(review.Activated) == 0 && base.Parameters == next.Parameters {
 		return nil, errors.New("change has no effect")
 	}
 	for index, isSigned := range base.CheckSignatures(change) {
@@ -63,10 +99,11 @@ func ReviewChange(base *ledger.Configuration, change *ledger.Change) (*Review, e
 			review.MissingSignatures = append(review.MissingSignatures, base.Groups[index].Name)
 		}
 	}
-	return review, checkMemberCount(next)
+	return review, next.CheckLimits()
 }
 
-func listPauseRisks(base, next *ledger.Configuration) []string {
+func listPauseRisks(state State, next *ledger.Configuration) []string {
+	base := state.Configuration
 	risks := []string{}
 	for index, group := range next.Groups {
 		unchangedCount := 0
@@ -79,14 +116,8 @@ func listPauseRisks(base, next *ledger.Configuration) []string {
 			risks = append(risks, fmt.Sprintf("group %q needs %d replicas for a quorum and keeps %d unchanged", group.Name, group.MajoritySize(), unchangedCount))
 		}
 	}
-	unchangedCount := 0
-	for index, member := range base.Members {
-		if !member.Revoked && member == next.Members[index] {
-			unchangedCount++
-		}
-	}
-	if unchangedCount < next.MinParticipants() {
-		risks = append(risks, fmt.Sprintf("a round needs %d members and the roster keeps %d unchanged", next.MinParticipants(), unchangedCount))
+	if count := state.countConnected(next); count < next.MinParticipants() {
+		risks = append(risks, fmt.Sprintf("a round needs %d members and %d are connected and keep their keys", next.MinParticipants(), count))
 	}
 	return risks
 }

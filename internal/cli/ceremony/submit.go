@@ -69,7 +69,7 @@ func (a *AdminClient) findChange(ctx context.Context, change *ledger.Change) (ui
 		}
 		return block.Header.Height, nil
 	}
-	if _, err = tip.Configuration.Apply(change, tip.Round+1); errors.Is(err, ledger.ErrStaleChange) {
+	if err = tip.Configuration.CheckNewChange(change); errors.Is(err, ledger.ErrStaleChange) {
 		return 0, fmt.Errorf("%w: at height %d the replica has not reached base_hash %s", errPending, tip.Height, change.BaseHash)
 	}
 	return 0, err

@@ -27,7 +27,7 @@ const (
 	layoutVersion   = 1
 	layoutFileName  = "layout.json"
 	genesisFileName = "genesis.json"
-	maxMemberCount  = 200_000
+	maxMemberCount  = ledger.MaxConnectedMemberCount
 )
 
 // Shape is the size of a cluster and the parameters of its ledger.
@@ -44,7 +44,7 @@ type Shape struct {
 
 // DefaultShape returns 12 members, 3 replicas per group and production parameters.
 func DefaultShape() Shape {
-	return Shape{MemberCount: 12, ReplicaCount: 3, Parameters: ledger.DevelopmentParameters()}
+	return Shape{MemberCount: 12, ReplicaCount: 3, Parameters: ledger.DefaultParameters().WithRosterSize(12)}
 }
 
 // GetRosterSize returns the number of all members.
@@ -60,6 +60,18 @@ func (s Shape) Validate() error {
 		CheckRange("workers", s.WorkerCount, 0, ledger.MaxWorkerCount),
 		s.Parameters.Validate(),
 	)
+}
+
+// CheckLimits is Validate and the limits of a new genesis, except that it permits one member.
+func (s Shape) CheckLimits() error {
+	if err := s.Validate(); err != nil {
+		return err
+	}
+	c := ledger.Configuration{Parameters: s.Parameters, Members: make([]ledger.Member, max(2, s.GetRosterSize()))}
+	for index := range c.Groups {
+		c.Groups[index] = ledger.Group{Name: getGroupName(index), Replicas: make([]ledger.Server, s.ReplicaCount), Workers: make([]ledger.Server, s.WorkerCount)}
+	}
+	return c.CheckLimits()
 }
 
 // CheckRange returns an error that names the parameter unless low <= value <= high.

@@ -1,0 +1,49 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	keyCheckInterval = time.Second
+	keyRetryInterval = time.Minute
+)
+
+// eraseRetiredKeys removes from a server's key files each key that a certified change has
+// replaced, until ctx ends. A quorum of retired keys could forge receipts of their period.
+func eraseRetiredKeys(ctx context.Context, paths []string, getConfiguration func() *ledger.Configuration, logger *slog.Logger) {
+	var checkedSequence uint64
+	for {
+		delay := keyCheckInterval
+		if configuration := getConfiguration(); configuration.Sequence != checkedSequence {
+			if eraseFromFiles(paths, configuration, logger) {
+				checkedSequence = configuration.Sequence
+			} else {
+				delay = keyRetryInterval
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
+
+func eraseFromFiles(paths []string, configuration *ledger.Configuration, logger *slog.Logger) (isComplete bool) {
+	isComplete = true
+	for _, path := range paths {
+		if count, err := config.EraseRetiredKeys(path, configuration); err != nil {
+			isComplete = false
+			logger.Error("cannot erase retired keys: run `meridian key prune` as the file's owner", "path", path, "error", err)
+		} else if count > 0 {
+			logger.Info("erased retired keys", "path", path, "count", count)
+		}
+	}
+	return isComplete
+}

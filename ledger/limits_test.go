@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// ledgerSize is what CheckLimits reads of a configuration.
+type ledgerSize struct {
+	memberCount, workerCount             int
+	projectionCount, cellCount, capacity int
+	roundDuration                        time.Duration
+}
+
+func (s ledgerSize) buildConfiguration() *ledger.Configuration {
+	c := &ledger.Configuration{Parameters: ledger.DefaultParameters().WithRoundDuration(s.roundDuration), Members: make([]ledger.Member, s.memberCount)}
+	c.Parameters.ProjectionCount, c.Parameters.CellCount, c.Parameters.RoundCapacity = s.projectionCount, s.cellCount, s.capacity
+	for index := range c.Groups {
+		c.Groups[index].Replicas, c.Groups[index].Workers = make([]ledger.Server, ledger.MinReplicaCount), make([]ledger.Server, s.workerCount)
+	}
+	return c
+}
+
+func TestEachLimitAtItsBoundary(t *testing.T) {
+	const second, minute = time.Second, time.Minute
+	for _, test := range []struct {
+		expectedText      string
+		accepted, refused ledgerSize
+	}{
+		{"active member count is 1,", ledgerSize{2, 0, 2, 32, 20, second}, ledgerSize{1, 0, 2, 32, 20, second}},
+		{"active member count is 65537", ledgerSize{65536, 20, 2, 256, 160, second}, ledgerSize{65537, 20, 2, 256, 160, second}},
+		{"round_capacity is 9", ledgerSize{12, 0, 2, 8, 10, second}, ledgerSize{12, 0, 2, 8, 9, second}},
+		{"round_capacity is 641", ledgerSize{200, 0, 2, 1024, 640, minute}, ledgerSize{200, 0, 2, 1024, 641, minute}},
+		{"cell_count is 255", ledgerSize{200, 0, 1, 256, 160, second}, ledgerSize{200, 0, 1, 255, 160, second}},
+		{"cell_count is 2049", ledgerSize{200, 0, 1, 2048, 40, second}, ledgerSize{200, 0, 1, 2049, 40, second}},
+		{"cell_count is 64000", ledgerSize{6000, 0, 2, 256, 160, second}, ledgerSize{6000, 0, 2, 32000, 160, second}},
+		{"attempt count is 52", ledgerSize{200, 0, 2, 64, 64, second / 10}, ledgerSize{200, 0, 2, 64, 65, second / 10}},
+		{"expanded decoy keys", ledgerSize{200, 0, 2, 819, 160, second}, ledgerSize{200, 0, 2, 820, 160, second}},
+		{"upload", ledgerSize{5, 0, 2, 256, 160, minute}, ledgerSize{4, 0, 2, 256, 160, minute}},
+		{"add workers", ledgerSize{60000, 3, 2, 256, 160, second}, ledgerSize{60000, 2, 2, 256, 160, minute}},
+		{"input in bytes of a server", ledgerSize{200, 201, 1, 2048, 40, second}, ledgerSize{200, 202, 1, 2048, 40, second}},
+	} {
+		t.Run(test.expectedText, func(t *testing.T) {
+			testutil.RequireSuccess(t, test.accepted.buildConfiguration().CheckLimits())
+			testutil.RequireErrorContains(t, test.refused.buildConfiguration().CheckLimits(), test.expectedText)
+		})
+	}
+	c := ledgerSize{65537, 20, 2, 256, 160, second}.buildConfiguration()
+	c.Members[0].Pending = true
+	testutil.RequireErrorContains(t, c.Clone().CheckLimits(), "active and pending members is 65537")
+	c.Members[0].Revoked, c.Parameters.SubmissionDeadline = true, c.Parameters.SendWindow+second/10
+	testutil.RequireSuccess(t, c.Clone().CheckLimits())
+	c.Parameters.SubmissionDeadline--
+	testutil.RequireErrorContains(t, c.CheckLimits(), "submission_deadline")
+}
+
+func TestDefaultsFitEveryRoster(t *testing.T) {
+	const maxUploadSize = 10_000_000 / 8
+	for memberCount, expectedCapacity := range map[int]int{2: 20, 7: 20, 8: 40, 12: 40, 49: 40, 50: 80, 199: 80, 200: 160, 6000: 160} {
+		p := ledger.DefaultParameters().WithRosterSize(memberCount)
+		c := ledgerSize{memberCount, 0, p.ProjectionCount, p.CellCount, p.RoundCapacity, p.RoundDuration}.buildConfiguration()
+		testutil.RequireSuccess(t, c.CheckLimits())
+		if p.RoundCapacity != expectedCapacity || p.CellCount != 2*p.GetAttemptCount() || c.GetMaxUploadSize() > maxUploadSize {
+			t.Errorf("%d members get %+v and upload %d bytes, expected capacity %d within 10 Mbit/s", memberCount, p, c.GetMaxUploadSize(), expectedCapacity)
+		}
+	}
+}
+
+func TestLimitsApplyToNewChangesOnly(t *testing.T) {
+	chain := ledgertest.New(ledgertest.Options{}).NewChain()
+	parameters := chain.Tip.Configuration.Parameters
+	parameters.CellCount = 32000
+	block := chain.AppendChange(&ledger.Change{Parameters: &parameters})
+	testutil.RequireErrorContains(t, chain.Genesis.Configuration.CheckNewChange(block.Change), "cell_count is 64000")
+	tip, err := chain.GetCheckpoint(1).Verify(chain.Genesis)
+	testutil.RequireSuccess(t, err)
+	correction := chain.SignChange(tip.Configuration, &ledger.Change{Parameters: new(parameters.WithRosterSize(4))})
+	testutil.RequireSuccess(t, tip.Configuration.CheckNewChange(correction))
+}
