@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"meridian.example/meridian/internal/crypto/curve"
 )
 
 const (
@@ -66,11 +66,11 @@ func (c Certificate) Verify(configuration *Configuration, digest Hash) error {
 	for _, item := range c {
 		replica, _ := configuration.GetServer(item.Replica)
 		// This is PublicKey.Verify with the key's tables computed once.
-		key := configuration.replicaKeys[item.Replica.Group][item.Replica.Index].getValue(func() *voi.ExpandedPublicKey {
-			expanded, _ := voi.NewExpandedPublicKey(replica.PublicKey[:])
+		key := configuration.replicaKeys[item.Replica.Group][item.Replica.Index].getValue(func() *curve.VerifyingKey {
+			expanded, _ := curve.NewExpandedKey(replica.PublicKey)
 			return expanded
 		})
-		if key == nil || !voi.VerifyExpanded(key, digest[:], item.Signature[:]) {
+		if key == nil || !key.Verify(digest[:], item.Signature) {
 			return fmt.Errorf("certificate has an invalid signature of replica %q", replica.Name)
 		}
 	}

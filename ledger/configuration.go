@@ -7,8 +7,7 @@ import (
 	"sync"
 	"time"
 
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
+	"meridian.example/meridian/internal/crypto/curve"
 	"meridian.example/meridian/internal/crypto/envelope"
 )
 
@@ -46,7 +45,7 @@ type Configuration struct {
 	hash          lazy[Hash]
 	jointKey      lazy[*envelope.JointKey]
 	activeIndices lazy[[]uint32]
-	replicaKeys   [GroupCount][MaxReplicaCount]lazy[*voi.ExpandedPublicKey]
+	replicaKeys   [GroupCount][MaxReplicaCount]lazy[*curve.VerifyingKey]
 	// Sorted member indices take 4 bytes a member; a map takes over 40.
 	keyOrder, nameOrder lazy[[]uint32]
 	successor           successorCache
