@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
@@ -58,6 +59,10 @@ type Candidate struct {
 	// WitnessedHeight is the highest verified tip of a participant. The candidate
 	// may only be ordered above it.
 	WitnessedHeight uint64
+	// Table and StrideShift are copied into the header. Table is ledger.TableAbsent in a
+	// candidate that only carries a configuration change.
+	Table       ledger.TableState
+	StrideShift uint8
 }
 
 // IsSaturated reports whether the round's table had no empty cell, which is what
@@ -80,6 +85,20 @@ type Endorsement struct {
 	// Candidate is the encoded Candidate. Only replicas of the aggregator's own
 	// group get it.
 	Candidate []byte
+}
+
+// EndorseCandidate signs candidate as an aggregator, and sends that to all replicas.
+func (i *Identity) EndorseCandidate(candidate *Candidate, send SendFunc) {
+	encoded := codec.Marshal(candidate)
+	hash := ComputeCandidateHash(i.LedgerID, i.Configuration, encoded)
+	signature := ledger.Sign(i.Key, hash)
+	for group := range uint8(ledger.GroupCount) {
+		endorsement := &Endorsement{Round: candidate.Round, Hash: hash, Signature: signature}
+		if group == i.Self.Group {
+			endorsement.Candidate = encoded
+		}
+		send(&Message{Endorsement: endorsement}, i.ListGroupReplicas(group)...)
+	}
 }
 
 // Proposal is the value that replicas order.

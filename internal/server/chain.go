@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/server/aggregator"
 	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/ledger"
@@ -35,6 +36,10 @@ func (s *Server) applyConfiguration() {
 		s.identity = nil
 	}
 	s.aggregator, s.elector, s.loopback = nil, nil, nil
+	if s.replica != nil {
+		s.replica.SetIdentity(s.identity)
+	}
+	s.recorder.Configure(s.tip.Configuration, s.identity)
 	s.configureLinks(previous)
 	s.recorder.Logger.Info("configuration is in force", "sequence", s.tip.Configuration.Sequence, "height", s.tip.Height+1, "names_this_server", s.identity != nil)
 	if s.isServing {
@@ -56,7 +61,8 @@ func (s *Server) applyConfiguration() {
 
 func (s *Server) setTip(tip ledger.Tip) {
 	isChanged := tip.Configuration.Sequence != s.tip.Configuration.Sequence
-	if s.tip = tip; isChanged {
+	s.tip, s.supervision.stallTime = tip, s.options.Host.Now()
+	if isChanged {
 		s.applyConfiguration()
 	}
 	s.publishStatus()
@@ -64,6 +70,7 @@ func (s *Server) setTip(tip ledger.Tip) {
 
 // applyBlock passes the next certified block on to members and stand-alone workers.
 func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
+	s.monitor.Advance(tip, witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
 	s.recorder.RecordBlock(&block.Header)
 	s.worker.AddBlock(block)
 	if s.isServing {
@@ -74,10 +81,6 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 		}
 	}
 	s.setTip(tip)
-}
-
-func (s *Server) sendToWorkers(message *protocol.Message) {
-	s.send(message, append(s.listAssignedWorkers(), s.identity.Self)...)
 }
 
 // listAssignedWorkers returns this replica's part of the group's stand-alone
@@ -99,6 +102,7 @@ func (s *Server) listAssignedWorkers() []ledger.ServerID {
 
 // addBlock verifies and applies a block from another server.
 func (s *Server) addBlock(block *ledger.Block) error {
+	s.monitor.CheckHeader(witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
 	if block.Header.Height != s.tip.Height+1 {
 		if s.repairer != nil {
 			return s.repairer.RepairBlock(block)
@@ -106,11 +110,7 @@ func (s *Server) addBlock(block *ledger.Block) error {
 		return nil
 	}
 	tip, err := s.tip.Extend(block)
-	switch {
-	case err != nil:
-	case s.replica != nil:
-		s.replica.CommitBlock(block, tip)
-	default:
+	if err == nil && (s.replica == nil || s.replica.CommitBlock(block, tip)) {
 		s.applyBlock(block, tip)
 	}
 	return err
@@ -125,6 +125,7 @@ func (s *Server) applyResponse(response *protocol.BlockResponse) error {
 		}
 		return s.runLocked(func() error {
 			if tip.Height > s.tip.Height {
+				s.monitor.SkipTo(tip, response.Checkpoint)
 				s.setTip(tip)
 			}
 			return nil

@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/catchup"
+	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/server/worker"
 	"meridian.example/meridian/ledger"
 )
@@ -23,7 +27,8 @@ const maxConnectionsPerKey = 3
 type inboundConnections struct {
 	mutex sync.Mutex
 	byKey map[ledger.PublicKey][]*inbound
-	// checkedSequence is the configuration that all keys were last checked against.
+	// checkedSequence is the configuration that all keys were last checked against. The
+	// server's mutex guards it.
 	checkedSequence uint64
 }
 
@@ -35,6 +40,12 @@ type inbound struct {
 	requester  catchup.Requester
 	// session is nil if the peer is a server.
 	session *worker.Session
+	// evidenceLimiter is nil before a member's first proof.
+	evidenceLimiter *rate.Limiter
+	// claimedHeight is the unverified tip in the member's latest proof.
+	claimedHeight atomic.Uint64
+	// uploadCredit is the number of uploads that the member has been asked for and has not sent.
+	uploadCredit atomic.Int32
 }
 
 func isAuthorized(configuration *ledger.Configuration, key ledger.PublicKey) bool {
@@ -95,29 +106,41 @@ func (c *inboundConnections) remove(in *inbound) {
 
 // closeUnauthorized ends the connections of keys that configuration has dropped.
 func (c *inboundConnections) closeUnauthorized(configuration *ledger.Configuration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if c.checkedSequence == configuration.Sequence {
 		return
 	}
 	c.checkedSequence = configuration.Sequence
-	var unauthorized []*inbound
-	for key, open := range c.byKey {
-		if !isAuthorized(configuration, key) {
-			unauthorized = append(unauthorized, open...)
-		}
-	}
-	slices.SortStableFunc(unauthorized, func(a, b *inbound) int { return bytes.Compare(a.key[:], b.key[:]) })
-	for _, in := range unauthorized {
+	for _, in := range c.list(func(in *inbound) bool { return !isAuthorized(configuration, in.key) }) {
 		in.connection.Close()
 	}
 }
+
+// list returns the connections that satisfy isIncluded, in a reproducible order.
+func (c *inboundConnections) list(isIncluded func(*inbound) bool) (included []*inbound) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, open := range c.byKey {
+		for _, in := range open {
+			if isIncluded(in) {
+				included = append(included, in)
+			}
+		}
+	}
+	slices.SortStableFunc(included, func(a, b *inbound) int { return bytes.Compare(a.key[:], b.key[:]) })
+	return included
+}
+
+func (in *inbound) isMember() bool { return in.session != nil }
 
 // GetFrameLimit implements node.Handler.
 func (in *inbound) GetFrameLimit(kind node.Kind) int {
 	switch {
 	case kind == protocol.KindSubmission && in.session != nil:
-		return in.session.GetSubmissionLimit()
+		return in.getSubmissionLimit()
+	case kind == witness.KindProof || kind == witness.KindFork:
+		return witness.MaxEvidenceSize
+	case kind == witness.KindUpload && (in.session == nil || in.uploadCredit.Load() > 0):
+		return witness.MaxUploadFrameSize
 	case kind == protocol.KindServerMessage && in.session == nil:
 		return protocol.MaxServerFrameSize
 	case kind == protocol.KindBlockRequest && in.server.responder != nil:
@@ -126,13 +149,28 @@ func (in *inbound) GetFrameLimit(kind node.Kind) int {
 	return -1
 }
 
+// getSubmissionLimit keeps the connections of members whose shares are those of a
+// configuration that the server has lost, and is fetching from them.
+func (in *inbound) getSubmissionLimit() int {
+	limit := in.session.GetSubmissionLimit()
+	if in.server.GetStatus().IsRestoring {
+		return max(limit, witness.UploadSize)
+	}
+	return limit
+}
+
 // HandleFrame implements node.Handler.
 func (in *inbound) HandleFrame(kind node.Kind, body []byte) error {
 	if kind == protocol.KindSubmission {
 		return in.session.HandleSubmission(body)
 	}
 	defer node.ReleaseBuffer(body)
-	if kind == protocol.KindBlockRequest {
+	switch kind {
+	case witness.KindProof, witness.KindFork:
+		return in.handleEvidence(kind, body)
+	case witness.KindUpload:
+		return in.handleUpload(body)
+	case protocol.KindBlockRequest:
 		response, err := in.server.responder.BuildResponse(&in.requester, body)
 		if err == nil {
 			in.connection.Send(response)

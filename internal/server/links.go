@@ -50,6 +50,12 @@ func (l *link) close() {
 	}
 }
 
+func (l *link) sendFrames(frames ...node.Frame) {
+	if l.outbound != nil && len(frames) > 0 {
+		l.outbound.connection.Send(frames...)
+	}
+}
+
 func (s *Server) findLink(id ledger.ServerID) *link {
 	if index := slices.IndexFunc(s.links, func(l *link) bool { return l.id == id }); index >= 0 {
 		return s.links[index]

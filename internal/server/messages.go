@@ -18,6 +18,7 @@ func (s *Server) runLocked(action func() error) error {
 	if s.isClosed {
 		return errClosed
 	}
+	s.applyEvidence()
 	err := action()
 	s.deliverLoopback()
 	return err
@@ -38,8 +39,31 @@ func (s *Server) send(message *protocol.Message, recipients ...ledger.ServerID) 
 	}
 }
 
+// advanceReplica carries out the replica's steps until it waits for input.
+func (s *Server) advanceReplica() {
+	for s.applyEvidence(); s.replica != nil; s.applyEvidence() {
+		output, isFound := s.replica.TakeOutput()
+		if !isFound {
+			return
+		}
+		for _, envelope := range output.Messages {
+			s.send(envelope.Message, envelope.Recipients...)
+		}
+		for _, message := range output.WorkerMessages {
+			s.send(message, append(s.listAssignedWorkers(), s.identity.Self)...)
+		}
+		if output.Decision != nil {
+			s.checkCandidate(output.Decision)
+		}
+		if output.Block != nil {
+			s.applyBlock(output.Block, output.Tip)
+		}
+	}
+}
+
+// deliverLoopback passes messages between the server's components until none is left.
 func (s *Server) deliverLoopback() {
-	for len(s.loopback) > 0 {
+	for s.advanceReplica(); len(s.loopback) > 0; s.advanceReplica() {
 		message := s.loopback[0]
 		s.loopback[0], s.loopback = nil, s.loopback[1:]
 		s.handleMessage(ledger.GetPublicKey(s.identity.Key), message)
@@ -64,7 +88,8 @@ func (s *Server) routeMessage(sender ledger.ServerID, key ledger.PublicKey, m *p
 	switch {
 	case m.Heartbeat != nil:
 		s.detector.HandleHeartbeat(key, m.Heartbeat)
-	case m.Verdict != nil:
+	case m.Verdict != nil && isOwnReplica:
+		s.checkParticipation(m.Verdict)
 		return s.worker.HandleVerdict(sender, m.Verdict)
 	case m.Block != nil:
 		return s.addBlock(m.Block)
@@ -83,10 +108,12 @@ func (s *Server) routeMessage(sender ledger.ServerID, key ledger.PublicKey, m *p
 	case !s.tip.Configuration.IsReplica(sender):
 		// The remaining messages are from replicas.
 	case m.AuditBundle != nil:
+		s.recorder.RecordArrival(telemetry.StageCollect, sender.Group, s.tip.Configuration, m.AuditBundle.Round)
 		return s.aggregator.HandleBundle(sender, m.AuditBundle)
 	case m.GroupSum != nil:
 		return s.aggregator.HandleGroupSum(sender, m.GroupSum)
 	case m.Endorsement != nil:
+		s.recorder.RecordArrival(telemetry.StageCombine, sender.Group, s.tip.Configuration, m.Endorsement.Round)
 		return s.replica.HandleEndorsement(sender, m.Endorsement)
 	case m.Height != nil:
 		s.replica.HandleHeightMessage(sender, m.Height)

@@ -22,6 +22,7 @@ import (
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/catchup"
 	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/server/aggregator"
 	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/internal/server/replica"
@@ -54,7 +55,13 @@ type Status struct {
 	Tip ledger.Tip
 	// Identity is nil if the configuration does not name the server.
 	Identity *protocol.Identity
-	// IsReady is true if the server takes part in rounds and has made up for any lost state.
+	// KnownHeight is the highest height that a certificate, or the replicas of two groups, attest.
+	KnownHeight uint64
+	// Fork is nil unless a fork has stopped the server.
+	Fork *witness.Fork
+	// IsRestoring is true while the server fetches blocks from members.
+	IsRestoring bool
+	// IsReady is true if the server takes part in rounds, is not far behind, and has made up for any lost state.
 	IsReady      bool
 	IsAggregator bool
 	// LiveReplicaCounts has the reachable replicas of each group, this one included.
@@ -66,12 +73,28 @@ type Status struct {
 	UpdateTime time.Duration
 }
 
+// CheckReadiness returns why the server is not ready, or nil.
+func (s *Status) CheckReadiness() error {
+	switch {
+	case s.Fork != nil:
+		return errors.New(s.Fork.String())
+	case s.Identity == nil:
+		return fmt.Errorf("configuration %d does not name this server", s.Tip.Configuration.Sequence)
+	case s.IsReady:
+		return nil
+	case s.KnownHeight > s.Tip.Height:
+		return fmt.Errorf("the server is catching up: it has height %d of %d", s.Tip.Height, s.KnownHeight)
+	}
+	return errors.New("the server is in start-up recovery, or does not reach a quorum of replicas with initialized data directories")
+}
+
 // Server is a replica or a stand-alone worker. It is safe for concurrent use.
 type Server struct {
 	options  Options
 	clock    *clock.Clock
 	recorder *telemetry.Recorder
 	fetcher  *catchup.Fetcher
+	monitor  *witness.Monitor
 	inbound  inboundConnections
 	status   atomic.Pointer[Status]
 	// isStopping is set by BeginStop.
@@ -98,6 +121,8 @@ type Server struct {
 	// through pauses, so that members' traffic continues. isReady is Status.IsReady.
 	isServing, isReady bool
 	supervision        supervision
+	evidence           evidenceState
+	restoration        restoration
 }
 
 // New returns a server that has no connection yet.
@@ -117,14 +142,15 @@ func New(options Options) (*Server, error) {
 		GetAggregator: s.detector.GetAggregator, FanoutRate: options.FanoutRate,
 	})
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
-		Host: options.Host, Logger: options.Logger, Keys: options.Keyring.SigningKeys,
+		Host: options.Host, Logger: s.recorder.Logger, Keys: options.Keyring.SigningKeys,
 		BootstrapAddresses: options.BootstrapAddresses, Seed: incarnation, Apply: s.applyResponse, CanHedge: func() bool { return true },
 		IsPreferred: func(replica ledger.ServerID, height uint64) bool {
 			return s.identity != nil && replica != s.identity.Self && s.detector.GetStatus(replica).Height >= height
 		},
 	})
-	if options.Storage != nil {
-		s.tip = options.Storage.Blocks.Tip()
+	s.restoration = newRestoration(incarnation)
+	if err := s.loadChain(); err != nil {
+		return nil, err
 	}
 	if err := s.checkRole(protocol.FindIdentity(s.tip, options.Keyring.SigningKeys)); err != nil {
 		return nil, err
@@ -133,8 +159,22 @@ func New(options Options) (*Server, error) {
 	if options.Storage != nil {
 		s.startReplica()
 	}
+	s.applyEvidence()
 	s.publishStatus()
 	return s, nil
+}
+
+// loadChain sets the tip and the monitor from the storage, if there is one.
+func (s *Server) loadChain() error {
+	storage := s.options.Storage
+	if storage == nil {
+		s.monitor = witness.NewMonitor(s.tip, nil)
+		return nil
+	}
+	s.tip = storage.Blocks.Tip()
+	checkpoint, _ := storage.Blocks.GetCheckpoint() // An empty store has none.
+	s.monitor = witness.NewMonitor(s.tip, checkpoint)
+	return s.monitor.LoadForks(storage.Directory)
 }
 
 func (s *Server) startReplica() {
@@ -143,11 +183,7 @@ func (s *Server) startReplica() {
 	s.replica = replica.New(replica.Options{
 		Storage: s.options.Storage, Repairer: s.repairer, FindGroupKey: s.options.Keyring.FindGroupKey,
 		Host: s.options.Host, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder,
-		Send: s.send, SendToWorkers: s.sendToWorkers, IsReady: s.detector.IsOrdering, OnDecision: s.checkCandidate,
-		OnBlock: func(block *ledger.Block, tip ledger.Tip) *protocol.Identity {
-			s.applyBlock(block, tip)
-			return s.identity
-		},
+		IsReady: s.detector.IsOrdering,
 	}, s.identity)
 }
 
@@ -159,13 +195,15 @@ func (s *Server) Tick() (time.Duration, error) {
 	if s.isClosed {
 		return 0, errClosed
 	}
+	s.applyEvidence()
 	s.worker.Tick()
 	if s.aggregator != nil {
 		s.aggregator.Tick()
 	}
 	if s.replica != nil {
 		s.replica.Tick(!s.worker.HasQueuedBlocks())
-		if err := s.replica.Err(); err != nil {
+		s.advanceReplica()
+		if err := errors.Join(s.replica.Err(), s.monitor.SaveFork(s.options.Storage.Directory)); err != nil {
 			return 0, err
 		}
 	}
@@ -200,6 +238,7 @@ func (s *Server) CountMemberConnections() int { return s.worker.CountSessions() 
 func (s *Server) publishStatus() {
 	s.status.Store(&Status{
 		Tip: s.tip, Identity: s.identity, IsReady: s.isReady, IsAggregator: s.isAggregator(),
+		KnownHeight: s.getKnownHeight(), Fork: s.evidence.fork, IsRestoring: s.restoration.isActive,
 		LiveReplicaCounts: s.countLiveReplicas(), ClockOffset: s.clock.GetWallOffset(), UpdateTime: s.options.Host.Now(),
 	})
 }
@@ -219,19 +258,4 @@ func (s *Server) isAggregator() bool {
 	}
 	elected, ok := s.detector.GetAggregator(s.identity.Self.Group)
 	return ok && elected == s.identity.Self
-}
-
-// SubmitChange verifies a signed configuration change and hands it to all
-// replicas, which hold it in memory until a block includes it.
-func (s *Server) SubmitChange(change *ledger.Change) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.aggregator == nil {
-		return errors.New("this server is not a replica of the current configuration")
-	}
-	if err := s.replica.AddChange(change); err != nil {
-		return err
-	}
-	s.send(&protocol.Message{Change: change}, s.tip.Configuration.ListReplicas()...)
-	return nil
 }

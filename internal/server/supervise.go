@@ -38,6 +38,10 @@ type supervision struct {
 	hasEndedLastRound bool
 	// diagnoses are the unexpired overdue rounds without a block, in order.
 	diagnoses []diagnosis
+	// stallTime is since when the server has taken part in rounds, with a quorum, at its current tip.
+	stallTime time.Duration
+	// smallRoundCount is the number of consecutive verdicts with too few participants.
+	smallRoundCount int
 }
 
 // supervise runs the checks that are due once per heartbeat and once per round.
@@ -47,13 +51,17 @@ func (s *Server) supervise() error {
 		s.supervision.nextHeartbeatTime = now + liveness.HeartbeatInterval
 		s.fetcher.Poll(s.tip.Configuration, s.buildBlockRequest(now))
 		if s.identity != nil {
+			s.updateRestoration(now)
 			s.updateReadiness()
 			s.maintainLinks(now)
 			s.supervision.peerHeight = s.detector.GetHighestHeight()
 		}
+		if s.evidence.fork != nil {
+			s.recorder.RaiseAlarm(telemetry.AlarmFork, telemetry.UnknownGroup, s.evidence.fork.String())
+		}
 		s.publishStatus()
 	}
-	if s.isServing {
+	if s.isServing && !s.isSuspended() {
 		s.worker.ConfirmHeight(s.tip.Height, s.detector.GetConfirmationTime(s.tip.Height))
 	}
 	if round := protocol.GetOverdueRound(s.tip.Configuration, s.clock.Now()); round != s.supervision.overdueRound && s.isServing {
@@ -96,7 +104,13 @@ func (s *Server) updateReadiness() {
 	}
 	wasReady := s.isReady
 	isInRounds := now < s.supervision.readyUntil && (s.isServing || s.canStartServing()) && !s.supervision.hasEndedLastRound
-	if s.isReady = isInRounds && (s.replica == nil || s.replica.IsWitness()); s.isReady != wasReady {
+	if !isInRounds || isQuorumLost {
+		s.supervision.stallTime = now
+	}
+	s.worker.SetPausedGroups(s.detector.GetGroupsWithoutQuorum())
+	isCurrent := s.evidence.fork == nil && !s.restoration.isActive && s.getKnownHeight() <= s.tip.Height+maxReadyLag
+	s.isReady = isInRounds && isCurrent && (s.replica == nil || s.replica.HasIntactState())
+	if s.isReady != wasReady {
 		s.recorder.Logger.Info("readiness changed", "ready", s.isReady, "height", s.tip.Height)
 	}
 	if s.replica != nil && isQuorumLost && !isInRounds {
@@ -112,8 +126,8 @@ func (s *Server) updateReadiness() {
 	s.detector.SetStatus(status)
 	if s.replica != nil {
 		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
-		if s.replica.IsRecovered() {
-			status.DecidedHeight = s.replica.GetDecidedHeight()
+		if s.replica.IsRecovered() && s.evidence.fork == nil {
+			status.DecidedHeight = max(s.replica.GetDecidedHeight(), s.monitor.GetWitnessedHeight())
 		}
 		if isQuorumLost {
 			// The grace period keeps an aggregator, but a minority elects no new one.
@@ -163,10 +177,12 @@ func (s *Server) endRound(round uint64) error {
 		s.supervision.hasEndedLastRound, s.supervision.nextHeartbeatTime = true, 0
 	}
 	s.inbound.closeUnauthorized(s.tip.Configuration)
+	s.sendEvidence()
 	if s.replica == nil {
 		return nil
 	}
 	s.recordVoidRounds(round)
+	s.endorseChange(round)
 	s.elector.EndRound(round)
 	damagedCount, err := s.repairer.ScanBlocks(scanBlocksPerRound)
 	if damagedCount > 0 {
@@ -177,6 +193,9 @@ func (s *Server) endRound(round uint64) error {
 
 // checkCandidate judges this group's aggregator by a decided candidate.
 func (s *Server) checkCandidate(candidate *protocol.Candidate) {
+	if candidate.Table == ledger.TableAbsent {
+		return
+	}
 	group := s.identity.Self.Group
 	for _, id := range s.elector.CheckCandidate(candidate) {
 		omitted, _ := s.tip.Configuration.GetServer(id)

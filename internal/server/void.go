@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 
 	"meridian.example/meridian/internal/protocol"
@@ -43,4 +44,18 @@ func (s *Server) recordVoidRounds(round uint64) {
 // removeDiagnosis is called when round gets its block.
 func (s *Server) removeDiagnosis(round uint64) {
 	s.supervision.diagnoses = slices.DeleteFunc(s.supervision.diagnoses, func(d diagnosis) bool { return d.round == round })
+}
+
+// checkParticipation raises an alarm once consecutive rounds have had too few participants.
+func (s *Server) checkParticipation(verdict *protocol.Verdict) {
+	if !verdict.IsVoid {
+		s.supervision.smallRoundCount = 0
+		s.recorder.ClearAlarm(telemetry.AlarmTooFewParticipants)
+		return
+	}
+	s.supervision.smallRoundCount++
+	if count, c := s.supervision.smallRoundCount, s.tip.Configuration; count >= witnessRounds && !s.isSuspended() {
+		s.recorder.RaiseAlarm(telemetry.AlarmTooFewParticipants, telemetry.UnknownGroup, fmt.Sprintf(
+			"%d consecutive rounds had fewer than the required %d of %d members: bring members back online, or revoke absent ones", count, c.MinParticipants(), c.CountActiveMembers()))
+	}
 }

@@ -151,6 +151,13 @@ func (c *voteChecker) recordProposal(height uint64, m *consensus.Message) {
 	must.Succeed(codec.Unmarshal(m.Proposal.Data, &proposal))
 	must.Succeed(codec.Unmarshal(proposal.Candidate, candidate))
 	c.candidates[m.Prevote.ValueHash] = candidate
+	if candidate.Table == ledger.TableAbsent {
+		if proposal.Change == nil || len(candidate.Ciphertexts) > 0 {
+			c.sim.reportViolation(PropertyTable, "the candidate of round %d has no table, and has ciphertexts or no change", candidate.Round)
+		}
+		c.sim.countEvent("round/change without a table")
+		return
+	}
 	c.sim.rounds.checkCandidate(c.sim.chain.tips[height-1].Configuration, candidate)
 }
 

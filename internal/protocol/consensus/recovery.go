@@ -9,6 +9,9 @@ const (
 	// replica in every group together with a dishonest group.
 	shortWaitReplyCount = 2
 	longWaitReplyCount  = 6
+	// restoreWaitReplyCount applies if every group has lost most of its states. Only
+	// members can then know of later blocks, and they need this time to connect.
+	restoreWaitReplyCount = 18
 )
 
 // RecoveryReply is a replica's durable state, read after it received Nonce.
@@ -138,7 +141,10 @@ func hasEnoughReplies(o *Options, replicas map[ledger.ServerID]senderReplies) bo
 	case !hasReplied(o.Self):
 		return false
 	case includesAllReplicas(c, hasReplied):
-		return countIntersectingGroups(c, 1, selectSenders(isInitializedReply)) > 0
+		// After a restore from backups, no further wait can bring back a vote. Without any
+		// block there was no restore, and the directories are more likely the wrong ones.
+		hasWaited := func(id ledger.ServerID) bool { return replicas[id].replyCount >= restoreWaitReplyCount }
+		return countIntersectingGroups(c, 1, selectSenders(isInitializedReply)) > 0 || o.Height > 1 && includesAllReplicas(c, hasWaited)
 	case countIntersectingGroups(c, 1, isWitness) == 0:
 		return false
 	case countIntersectingGroups(c, 2, isWitness) >= 2:

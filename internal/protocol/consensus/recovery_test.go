@@ -60,7 +60,10 @@ func TestStartUpRule(t *testing.T) {
 		"eii- eee- eee-":    longWaitReplyCount,
 		"ei- ei- ei-":       never,
 		"ei- li- li-":       never,
-		"eei eei eei":       never,
+		"eei eei eei":       restoreWaitReplyCount,
+		"eee eee eee":       restoreWaitReplyCount,
+		"eee eee ee-":       never,
+		"eei eei ee-":       never,
 		"iii iii i--":       never,
 		"iii iii iss":       never,
 		"iii iii iaa":       never,
@@ -83,6 +86,17 @@ func TestStartUpRule(t *testing.T) {
 			testutil.RequireEqual(t, "request count", requestCount, expectedRequestCount)
 		})
 	}
+}
+
+func TestEmptyDisksStartNoLedger(t *testing.T) {
+	f, r := getFixture(), NewRecovery(testNonce)
+	for range 2 * restoreWaitReplyCount {
+		for _, id := range f.replicas {
+			f.addReply(r, id, RecoveryReply{Nonce: testNonce, Height: 1})
+		}
+	}
+	_, isFinished := r.Finish(*f.newOptions(f.replicas[0], 1), State{})
+	testutil.RequireEqual(t, "recovery is finished", isFinished, false)
 }
 
 func TestRecoveryFinishesWhileTheChainGrows(t *testing.T) {

@@ -5,6 +5,7 @@
 package liveness
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -165,7 +166,15 @@ func (d *Detector) FindGroupWithoutQuorum() (group uint8, isFound bool) {
 	return d.findGroupWithoutMajority(d.IsLive)
 }
 
+// GetGroupsWithoutQuorum has bit g set if no majority of the linked group g is live.
+func (d *Detector) GetGroupsWithoutQuorum() uint8 { return d.getGroupsWithoutMajority(d.IsLive) }
+
 func (d *Detector) findGroupWithoutMajority(isIncluded func(ledger.ServerID) bool) (group uint8, isFound bool) {
+	groups := d.getGroupsWithoutMajority(isIncluded)
+	return uint8(bits.TrailingZeros8(groups)), groups != 0
+}
+
+func (d *Detector) getGroupsWithoutMajority(isIncluded func(ledger.ServerID) bool) (groups uint8) {
 	for _, group := range d.listLinkedGroups() {
 		replicas, includedCount := d.identity.ListGroupReplicas(group), 0
 		for _, replica := range replicas {
@@ -174,10 +183,25 @@ func (d *Detector) findGroupWithoutMajority(isIncluded func(ledger.ServerID) boo
 			}
 		}
 		if 2*includedCount <= len(replicas) {
-			return group, true
+			groups |= 1 << group
 		}
 	}
-	return 0, false
+	return groups
+}
+
+// GetAttestedHeight returns the highest height that live replicas claim in most of the linked
+// groups, so that one dishonest group cannot raise it in the others.
+func (d *Detector) GetAttestedHeight() uint64 {
+	var heights []uint64
+	for _, group := range d.listLinkedGroups() {
+		var height uint64
+		for _, replica := range d.identity.ListGroupReplicas(group) {
+			height = max(height, d.GetStatus(replica).Height)
+		}
+		heights = append(heights, height)
+	}
+	slices.Sort(heights)
+	return heights[len(heights)/2]
 }
 
 // GetHighestHeight returns the highest height that a live replica claims.

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
@@ -72,13 +70,12 @@ func (r *Replica) HandleEndorsement(sender ledger.ServerID, endorsement *protoco
 		index = len(pool.endorsements)
 	}
 	pool.endorsements = slices.Insert(pool.endorsements, index, received)
-	if r.current == nil {
-		// The candidate waits for the end of start-up recovery.
+	if !r.isVoting() {
+		// The candidate waits for the end of start-up recovery or of the suspension.
 		r.dropIneligibleCandidates()
 		return nil
 	}
 	r.offerCandidate(r.current)
-	r.advanceHeight(r.current)
 	return nil
 }
 
@@ -106,49 +103,9 @@ func (r *Replica) offerCandidate(h *height) {
 		data := codec.Marshal(&proposal)
 		if verified, err := verifyProposal(r.tip, data); err == nil {
 			h.hasCandidate = true
-			r.SendToWorkers(&protocol.Message{Batch: protocol.NewBatch(&verified.candidate)})
+			r.sendToWorkers(&protocol.Message{Batch: protocol.NewBatch(&verified.candidate)})
 			h.instance.SetCandidate(r.Host.Now(), data)
 			return
 		}
 	}
-}
-
-// verifiedProposal is a proposal that may be decided at the height after a tip.
-type verifiedProposal struct {
-	candidate         protocol.Candidate
-	change            *ledger.Change
-	nextConfiguration *ledger.Configuration
-}
-
-// verifyProposal decodes and checks data. The result depends on tip alone, never
-// on the clock.
-func verifyProposal(tip ledger.Tip, data []byte) (*verifiedProposal, error) {
-	var proposal protocol.Proposal
-	if err := codec.Unmarshal(data, &proposal); err != nil {
-		return nil, err
-	}
-	verified := &verifiedProposal{change: proposal.Change, nextConfiguration: tip.Configuration}
-	if err := codec.Unmarshal(proposal.Candidate, &verified.candidate); err != nil {
-		return nil, err
-	}
-	round := verified.candidate.Round
-	if round <= tip.Round {
-		return nil, fmt.Errorf("candidate has round %d, expected a round above %d", round, tip.Round)
-	}
-	hash := protocol.ComputeCandidateHash(tip.LedgerID, tip.Configuration, proposal.Candidate)
-	for group, index := range verified.candidate.Aggregators {
-		id := ledger.ServerID{Group: uint8(group), Index: index}
-		aggregator, _ := tip.Configuration.GetServer(id)
-		if !tip.Configuration.IsReplica(id) || !aggregator.PublicKey.Verify(hash, proposal.Signatures[group]) {
-			return nil, fmt.Errorf("candidate of round %d lacks a valid signature of group %d", round, group)
-		}
-	}
-	if proposal.Change == nil {
-		return verified, nil
-	}
-	var err error
-	if verified.nextConfiguration, err = tip.Configuration.Apply(proposal.Change, round); err != nil {
-		return nil, errors.Join(fmt.Errorf("proposal of round %d has an invalid change", round), err)
-	}
-	return verified, nil
 }

@@ -5,16 +5,15 @@ import (
 
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
 
 // releaseShares sends this group's decryption shares for a decision that is on
 // disk. It is the only use of the group's secret key.
-func (r *Replica) releaseShares(h *height, decision *consensus.Decision) {
+func (r *Replica) releaseShares(h *height) {
 	configuration, group := r.tip.Configuration, r.identity.Self.Group
-	decided, err := verifyProposal(r.tip, decision.Value.Data)
+	decided, err := decodeProposal(r.tip, h.decision.Value.Data)
 	if err == nil {
 		encryption := envelope.Context{LedgerID: r.tip.LedgerID, Round: decided.candidate.Round, Key: configuration.JointKey()}
 		h.batch, err = envelope.NewBatch(encryption, decided.candidate.Ciphertexts)
@@ -22,16 +21,16 @@ func (r *Replica) releaseShares(h *height, decision *consensus.Decision) {
 	if err != nil {
 		panic(fmt.Sprintf("a quorum of every group decided an invalid proposal at height %d: %v", r.tip.Height+1, err))
 	}
-	h.decided, h.proposer = decided, decision.Value.Proposer
+	h.decided, r.output.Decision = decided, &decided.candidate
 	r.Recorder.RecordStage(telemetry.StageOrder, configuration, decided.candidate.Round)
-	r.OnDecision(&decided.candidate)
 
 	key := r.FindGroupKey(configuration.Groups[group].EncryptionKey)
 	if key == nil {
 		r.Recorder.RaiseAlarm(telemetry.AlarmMissingKey, group, "key_files lacks the group's current encryption key: add it and restart this replica")
 		return
 	}
-	if h.ownShares, err = h.batch.CreateShares(int(group), key); err != nil {
+	h.ownShares, err = h.batch.CreateShares(int(group), key)
+	if err != nil {
 		panic(fmt.Sprintf("create the decryption shares of height %d: %v", r.tip.Height+1, err))
 	}
 	r.sendCertification(h, &protocol.HeightMessage{Shares: h.ownShares})
@@ -63,6 +62,8 @@ func (r *Replica) collectShares(h *height) bool {
 		}
 		if err := h.batch.AddShares(int(sender.Group), shares); err != nil {
 			r.Recorder.RaiseAlarm(telemetry.AlarmInvalidMessage, sender.Group, fmt.Sprintf("replica %d at height %d: %v", sender.Index, r.tip.Height+1, err))
+		} else {
+			r.Recorder.RecordArrival(telemetry.StageOrder, sender.Group, r.tip.Configuration, h.decided.candidate.Round)
 		}
 	}
 	clear(h.unverifiedShares)
@@ -71,7 +72,7 @@ func (r *Replica) collectShares(h *height) bool {
 
 // buildBlock decrypts the decided batch. Every replica gets the same block.
 func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.BatchKeys) {
-	block, candidate := &ledger.Block{Change: h.decided.change}, &h.decided.candidate
+	block, candidate := &ledger.Block{Change: h.decided.Change}, &h.decided.candidate
 	keys := &protocol.BatchKeys{Round: candidate.Round, Keys: make([]byte, len(candidate.Ciphertexts)*envelope.CipherKeySize)}
 	var ids []ledger.Hash
 	isIncluded := map[ledger.Hash]bool{}
@@ -90,13 +91,25 @@ func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.BatchKeys) {
 		EntriesRoot:           ledger.ComputeEntriesRoot(ids),
 		EntryCount:            uint32(len(ids)),
 		ParticipantCount:      candidate.ParticipantCount,
-		Admission:             r.history.schedule.ComputeNext(r.tip.Configuration.Parameters, candidate.Round, candidate.Load),
-		Proposer:              h.proposer,
+		Table:                 candidate.Table,
+		StrideShift:           candidate.StrideShift,
+		Proposer:              h.decision.Value.Proposer,
 		ConfigurationHash:     r.tip.Configuration.Hash(),
 		NextConfigurationHash: h.decided.nextConfiguration.Hash(),
 		ChangeHash:            block.Change.Hash(),
 	}
+	r.setAdmission(&block.Header, h.decided)
 	return block, keys
+}
+
+// setAdmission fills in the fields of header that limit the load of later rounds.
+func (r *Replica) setAdmission(header *ledger.Header, decided *decodedProposal) {
+	parameters := r.tip.Configuration.Parameters
+	if decided.version1 != nil {
+		header.IsVersion1, header.Admission = true, decided.version1.ComputeAdmission(parameters, r.history.headers)
+		return
+	}
+	header.Admission = r.history.schedule.ComputeNext(parameters, header.Round, decided.candidate.Load)
 }
 
 // signBlock syncs the block to disk and then sends this replica's signature.
@@ -108,7 +121,7 @@ func (r *Replica) signBlock(h *height) {
 		if !r.checkStorage(r.Storage.saveState(r.Storage.state.Consensus, block)) {
 			return
 		}
-		r.SendToWorkers(&protocol.Message{BatchKeys: keys})
+		r.sendToWorkers(&protocol.Message{BatchKeys: keys})
 	}
 	signature := ledger.Sign(r.identity.Key, block.Header.Hash())
 	h.block, h.signatures[r.identity.Self] = block, signature
@@ -116,10 +129,11 @@ func (r *Replica) signBlock(h *height) {
 	r.Recorder.RecordStage(telemetry.StageDecrypt, r.tip.Configuration, block.Header.Round)
 }
 
-// collectSignatures commits the block once a majority of every group has signed it.
-func (r *Replica) collectSignatures(h *height) {
+// collectSignatures commits the block once a majority of every group has signed it, and
+// reports whether it did.
+func (r *Replica) collectSignatures(h *height) bool {
 	if len(h.unverifiedSignatures) == 0 {
-		return
+		return false
 	}
 	configuration, hash := r.tip.Configuration, h.block.Header.Hash()
 	for _, sender := range configuration.ListReplicas() {
@@ -136,7 +150,7 @@ func (r *Replica) collectSignatures(h *height) {
 	clear(h.unverifiedSignatures)
 	certificate, isComplete := ledger.NewCertificate(configuration, h.signatures)
 	if !isComplete {
-		return
+		return false
 	}
 	block := *h.block
 	block.Certificate = certificate
@@ -145,5 +159,6 @@ func (r *Replica) collectSignatures(h *height) {
 		panic(fmt.Sprintf("block %d was certified and does not verify: %v", block.Header.Height, err))
 	}
 	r.Recorder.RecordStage(telemetry.StageCertify, configuration, block.Header.Round)
-	r.CommitBlock(&block, tip)
+	r.output.Block, r.output.Tip = &block, tip
+	return r.CommitBlock(&block, tip)
 }

@@ -23,7 +23,7 @@ func newSampleState() durableState {
 	return durableState{Version: stateVersion, Consensus: consensus.State{Height: 1, View: 2, Decision: decision}, Block: block}
 }
 
-func TestStateVersion1(t *testing.T) {
+func TestStateVersion2(t *testing.T) {
 	disk, genesis, expected := memfs.New(1), protocoltest.NewChain().Genesis, newSampleState()
 	storage, err := OpenStorage(disk, genesis)
 	testutil.RequireSuccess(t, err)
@@ -43,9 +43,9 @@ func TestStateVersion1(t *testing.T) {
 }
 
 func TestLaterStateVersionIsRefused(t *testing.T) {
-	_, err := decodeState(codec.Marshal(map[int]any{0: 2, 9: "unknown field"}))
-	if err == nil || !strings.Contains(err.Error(), "format version 2") {
-		t.Errorf("error is %v, expected one that names format version 2", err)
+	_, err := decodeState(codec.Marshal(map[int]any{0: 3, 9: "unknown field"}))
+	if err == nil || !strings.Contains(err.Error(), "format version 3") {
+		t.Errorf("error is %v, expected one that names format version 3", err)
 	}
 }
 
@@ -79,7 +79,7 @@ func FuzzVerifyProposal(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !reflect.DeepEqual(verified.candidate, candidate) || verified.change != nil && verified.change.Hash() != proposal.Change.Hash() {
+		if !reflect.DeepEqual(verified.candidate, candidate) || verified.Change != nil && verified.Change.Hash() != proposal.Change.Hash() {
 			t.Errorf("proposal %+v verifies, although its candidate or change was never signed", verified)
 		}
 	})

@@ -17,7 +17,8 @@ type history struct {
 	schedule admission.Schedule
 	// proposer is the original proposer of the latest block.
 	proposer ledger.ServerID
-	// blockIDs are the entry IDs of the last DuplicateWindow blocks, oldest first.
+	// headers and blockIDs, the entry IDs, are those of the last DuplicateWindow blocks, oldest first.
+	headers  []ledger.Header
 	blockIDs [][]ledger.Hash
 	entryIDs map[ledger.Hash]struct{}
 }
@@ -49,11 +50,11 @@ func (h *history) addBlock(block *ledger.Block) {
 		for _, id := range h.blockIDs[0] {
 			delete(h.entryIDs, id)
 		}
-		h.blockIDs = h.blockIDs[1:]
+		h.headers, h.blockIDs = h.headers[1:], h.blockIDs[1:]
 	}
 	ids := block.Summarize().EntryIDs
 	for _, id := range ids {
 		h.entryIDs[id] = struct{}{}
 	}
-	h.blockIDs = append(h.blockIDs, ids)
+	h.headers, h.blockIDs = append(h.headers, block.Header), append(h.blockIDs, ids)
 }

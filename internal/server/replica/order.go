@@ -17,9 +17,10 @@ const baseTimeout = 300 * time.Millisecond
 type height struct {
 	instance     *consensus.Instance
 	hasCandidate bool
-	decided      *verifiedProposal
-	proposer     ledger.ServerID
-	batch        *envelope.Batch
+	// decision is on disk.
+	decision *consensus.Decision
+	decided  *decodedProposal
+	batch    *envelope.Batch
 	// ownShares are this group's decryption shares.
 	ownShares []byte
 	// block is on disk and signed by this replica.
@@ -58,31 +59,56 @@ func (r *Replica) startHeight() {
 		unverifiedSignatures: map[ledger.ServerID]ledger.Signature{},
 	}
 	r.current = h
-	r.offerCandidate(h)
-	r.advanceHeight(h)
+	if r.isVoting() {
+		r.offerCandidate(h)
+	}
+	early := r.earlyMessages
+	r.earlyMessages = nil
+	for _, e := range early {
+		r.HandleHeightMessage(e.sender, e.message)
+	}
 }
 
-// advanceHeight takes every step that the messages so far allow.
-func (r *Replica) advanceHeight(h *height) {
+// advanceHeight takes one step toward the next block, and reports whether there was one.
+func (r *Replica) advanceHeight() bool {
+	h := r.current
+	switch {
+	case r.err != nil || r.identity == nil || r.recovery != nil:
+		return false
+	case h == nil:
+		r.startHeight()
+	case r.isVoting() && r.applyConsensusOutput(h):
+	case h.block != nil:
+		return r.collectSignatures(h)
+	case !r.isVoting() || h.decision == nil:
+		return false
+	case h.batch == nil:
+		r.releaseShares(h)
+	case r.findSavedBlock() != nil || r.collectShares(h):
+		r.signBlock(h)
+	default:
+		return false
+	}
+	return true
+}
+
+// applyConsensusOutput syncs the consensus state and then queues its messages. It reports
+// whether there were any.
+func (r *Replica) applyConsensusOutput(h *height) bool {
 	output := h.instance.TakeOutput()
 	if output.State != nil && !r.checkStorage(r.Storage.saveState(*output.State, r.findSavedBlock())) {
-		return
+		return true
 	}
 	for _, e := range output.Messages {
 		message := &protocol.Message{Height: &protocol.HeightMessage{Height: r.tip.Height + 1, Consensus: e.Message}}
 		if e.To == nil {
 			r.broadcast(message)
 		} else {
-			r.Send(message, *e.To)
+			r.send(message, *e.To)
 		}
 	}
 	if output.Decision != nil {
-		r.releaseShares(h, output.Decision)
+		h.decision = output.Decision
 	}
-	if h.batch != nil && h.block == nil && (r.findSavedBlock() != nil || r.collectShares(h)) {
-		r.signBlock(h)
-	}
-	if h.block != nil {
-		r.collectSignatures(h)
-	}
+	return len(output.Messages) > 0
 }

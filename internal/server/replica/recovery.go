@@ -32,7 +32,7 @@ func (r *Replica) requestRecovery() {
 		return
 	}
 	r.recovery.nextRequestTime = now + resendInterval
-	r.Send(&protocol.Message{RecoveryRequest: &protocol.RecoveryRequest{Nonce: r.recovery.nonce}}, r.tip.Configuration.ListReplicas()...)
+	r.send(&protocol.Message{RecoveryRequest: &protocol.RecoveryRequest{Nonce: r.recovery.nonce}}, r.tip.Configuration.ListReplicas()...)
 }
 
 // HandleRecoveryRequest answers from the durable state, also during recovery.
@@ -47,7 +47,7 @@ func (r *Replica) HandleRecoveryRequest(sender ledger.ServerID, request *protoco
 	} else {
 		reply.State.HasLostDisk = state.HasLostDiskAt(reply.Height)
 	}
-	r.Send(&protocol.Message{RecoveryReply: reply}, sender)
+	r.send(&protocol.Message{RecoveryReply: reply}, sender)
 }
 
 // HandleRecoveryReply records the reply of the replica that has sender as its
@@ -60,7 +60,8 @@ func (r *Replica) HandleRecoveryReply(sender ledger.PublicKey, reply *consensus.
 	if r.history == nil {
 		loaded, damagedHeights, err := loadHistory(r.Storage.Blocks)
 		r.Repairer.AddDamage(damagedHeights...)
-		if r.history = loaded; !r.checkStorage(err) || loaded == nil {
+		r.history = loaded
+		if !r.checkStorage(err) || loaded == nil {
 			return
 		}
 	}
@@ -70,7 +71,6 @@ func (r *Replica) HandleRecoveryReply(sender ledger.PublicKey, reply *consensus.
 	}
 	r.recovery = nil
 	r.Recorder.Logger.Info("start-up recovery finished", "height", r.tip.Height)
-	r.startHeight()
 }
 
 // findSavedBlock returns the uncertified block of the current height, if the

@@ -12,11 +12,10 @@ import (
 func TestReplyReportsLostDiskAtTheNextHeight(t *testing.T) {
 	storage := &Storage{isInitialized: true, state: durableState{Consensus: consensus.State{Height: 7, MayHaveLeftHeight: true, HasLostDisk: true}}}
 	for tipHeight, expected := range map[uint64]bool{6: true, 7: true, 8: false} {
-		var reply *consensus.RecoveryReply
-		send := func(message *protocol.Message, _ ...ledger.ServerID) { reply = message.RecoveryReply }
-		r := &Replica{Options: Options{Storage: storage, Send: send}, tip: ledger.Tip{Height: tipHeight}}
+		r := &Replica{Options: Options{Storage: storage}, tip: ledger.Tip{Height: tipHeight}}
 		r.HandleRecoveryRequest(ledger.ServerID{}, &protocol.RecoveryRequest{})
-		if reply.State.HasLostDisk != expected {
+		output, _ := r.TakeOutput()
+		if reply := output.Messages[0].Message.RecoveryReply; reply.State.HasLostDisk != expected {
 			t.Errorf("HasLostDisk is %t at height %d, expected %t", reply.State.HasLostDisk, reply.Height, expected)
 		}
 	}

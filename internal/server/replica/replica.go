@@ -8,7 +8,6 @@ package replica
 
 import (
 	"io"
-	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/crypto/envelope"
@@ -36,22 +35,15 @@ type Options struct {
 	Clock    *clock.Clock
 	Random   io.Reader
 	Recorder *telemetry.Recorder
-	Send     protocol.SendFunc
 	// FindGroupKey returns the secret key of publicKey, or nil if this replica lacks it.
 	FindGroupKey func(publicKey envelope.PublicKey) *envelope.SecretKey
-	// SendToWorkers sends message to the workers that this replica supplies, its own included.
-	SendToWorkers func(message *protocol.Message)
 	// IsReady reports whether a replica is expected to take part in ordering.
 	IsReady func(replica ledger.ServerID) bool
-	// OnDecision is called for each candidate that this replica sees decided.
-	OnDecision func(candidate *protocol.Candidate)
-	// OnBlock is called for each stored block. It returns the replica's identity
-	// for the next height, or nil if the configuration does not name it.
-	OnBlock func(block *ledger.Block, tip ledger.Tip) *protocol.Identity
 }
 
 // Replica is the ordering state of one server. It is not safe for concurrent use.
 //
+// Its inputs only record what has happened, and TakeOutput acts on them.
 // A storage failure stops it for good: it sends nothing more, and Err reports the
 // cause. Errors that its methods return describe invalid input from a peer.
 type Replica struct {
@@ -69,7 +61,10 @@ type Replica struct {
 	earlyMessages []earlyMessage
 	// change is a valid configuration change that awaits ordering.
 	change *ledger.Change
-	err    error
+	// isSuspended is the argument of SetSuspended.
+	isSuspended bool
+	output      Output
+	err         error
 }
 
 type earlyMessage struct {
@@ -90,9 +85,9 @@ func (r *Replica) Err() error { return r.err }
 // IsRecovered reports whether the replica takes part in ordering.
 func (r *Replica) IsRecovered() bool { return r.current != nil }
 
-// IsWitness reports whether the replica is recovered and its disk counts in the recovery
+// HasIntactState reports whether the replica is recovered and its disk counts in the recovery
 // of others. Until then, the loss of another disk can stop the ledger.
-func (r *Replica) IsWitness() bool {
+func (r *Replica) HasIntactState() bool {
 	return r.current != nil && !r.current.instance.GetState().HasLostDisk
 }
 
@@ -106,17 +101,28 @@ func (r *Replica) GetDecidedHeight() uint64 {
 	return max(r.tip.Height, state.Height)
 }
 
+// SetSuspended stops or resumes voting, decrypting and signing. The owner suspends a replica
+// that knows of a certified block above its tip, or of a fork.
+func (r *Replica) SetSuspended(isSuspended bool) {
+	wasSuspended := r.isSuspended
+	r.isSuspended = isSuspended
+	if wasSuspended && r.isVoting() {
+		r.offerCandidate(r.current)
+	}
+}
+
+func (r *Replica) isVoting() bool { return r.current != nil && !r.isSuspended }
+
+// SetIdentity sets the role under the tip's configuration, or nil for none. It follows a
+// block with a change, before the next call of TakeOutput.
+func (r *Replica) SetIdentity(identity *protocol.Identity) { r.identity = identity }
+
 // checkStorage stops the replica if err is not nil, and reports whether it runs.
 func (r *Replica) checkStorage(err error) bool {
 	if err != nil && r.err == nil {
 		r.err, r.current = err, nil
 	}
 	return r.err == nil
-}
-
-func (r *Replica) broadcast(message *protocol.Message) {
-	others := slices.DeleteFunc(r.tip.Configuration.ListReplicas(), func(id ledger.ServerID) bool { return id == r.identity.Self })
-	r.Send(message, others...)
 }
 
 // Tick drives timeouts and resends. If isIdle is true it also syncs stored
@@ -126,10 +132,9 @@ func (r *Replica) Tick(isIdle bool) {
 		return
 	}
 	r.requestRecovery()
-	if h := r.current; h != nil {
-		h.instance.Tick(r.Host.Now())
-		r.resendCertification(h)
-		r.advanceHeight(h)
+	if r.isVoting() {
+		r.current.instance.Tick(r.Host.Now())
+		r.resendCertification(r.current)
 	}
 }
 
@@ -141,7 +146,7 @@ func (r *Replica) HandleHeightMessage(sender ledger.ServerID, message *protocol.
 	case message.Height == r.tip.Height+2:
 		r.keepEarlyMessage(sender, message)
 	case message.Height == r.tip.Height+1:
-		if message.Consensus != nil {
+		if message.Consensus != nil && r.isVoting() {
 			h.instance.Step(r.Host.Now(), sender, message.Consensus)
 		}
 		if message.Shares != nil {
@@ -150,7 +155,6 @@ func (r *Replica) HandleHeightMessage(sender ledger.ServerID, message *protocol.
 		if message.Signature != nil {
 			h.unverifiedSignatures[sender] = *message.Signature
 		}
-		r.advanceHeight(h)
 	}
 }
 
@@ -166,28 +170,23 @@ func (r *Replica) keepEarlyMessage(sender ledger.ServerID, message *protocol.Hei
 	}
 }
 
-// CommitBlock stores the verified next block, whose position is tip, and starts
-// the height after it.
-func (r *Replica) CommitBlock(block *ledger.Block, tip ledger.Tip) {
+// CommitBlock stores the verified next block, whose position is tip, and reports whether it did.
+func (r *Replica) CommitBlock(block *ledger.Block, tip ledger.Tip) bool {
 	if r.err != nil || !r.checkStorage(r.Storage.appendBlock(block, tip)) {
-		return
+		return false
 	}
-	early := r.earlyMessages
-	r.tip, r.current, r.earlyMessages = tip, nil, nil
+	r.tip, r.current = tip, nil
 	if r.history != nil {
 		r.history.addBlock(block)
 	}
 	if block.Change != nil {
-		r.candidates, r.change, early = candidatePool{}, nil, nil
+		r.candidates, r.change, r.earlyMessages = candidatePool{}, nil, nil
 	}
-	if r.identity = r.OnBlock(block, tip); r.identity == nil || r.recovery != nil {
-		return
-	}
-	r.startHeight()
-	for _, e := range early {
-		r.HandleHeightMessage(e.sender, e.message)
-	}
+	return true
 }
+
+// HasChange reports whether a configuration change awaits ordering.
+func (r *Replica) HasChange() bool { return r.change != nil }
 
 // AddChange holds a configuration change until a block includes it.
 func (r *Replica) AddChange(change *ledger.Change) error {

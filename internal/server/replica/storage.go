@@ -11,8 +11,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// stateVersion is the format version of durableState.
-const stateVersion = 1
+// stateVersion is the format version of durableState. Version 1 differs only in that its
+// candidate is always a version1.Candidate.
+const stateVersion = 2
 
 // durableState is what a replica syncs to disk before it signs anything.
 type durableState struct {
@@ -27,6 +28,8 @@ type durableState struct {
 type Storage struct {
 	// Blocks holds the certified chain.
 	Blocks *store.Store
+	// Directory is the data directory.
+	Directory vfs.FS
 
 	stateFile *store.StateFile
 	state     durableState
@@ -50,7 +53,7 @@ func OpenStorage(directory vfs.FS, genesis *ledger.Genesis) (*Storage, error) {
 	if err != nil {
 		return nil, errors.Join(err, blocks.Close())
 	}
-	s := &Storage{Blocks: blocks, stateFile: stateFile, isInitialized: data != nil, hasUnsyncedBlocks: true}
+	s := &Storage{Blocks: blocks, Directory: directory, stateFile: stateFile, isInitialized: data != nil, hasUnsyncedBlocks: true}
 	if s.isInitialized {
 		if s.state, err = decodeState(data); err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -62,8 +65,8 @@ func OpenStorage(directory vfs.FS, genesis *ledger.Genesis) (*Storage, error) {
 func decodeState(data []byte) (durableState, error) {
 	var state durableState
 	err := codec.Unmarshal(data, &state)
-	if state.Version != stateVersion {
-		return durableState{}, fmt.Errorf("consensus state has format version %d, and this release reads version %d", state.Version, stateVersion)
+	if state.Version < 1 || state.Version > stateVersion {
+		return durableState{}, fmt.Errorf("consensus state has format version %d, and this release reads versions 1 to %d", state.Version, stateVersion)
 	}
 	return state, err
 }

@@ -5,8 +5,8 @@ package telemetry
 import (
 	"log/slog"
 	"slices"
-	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +23,7 @@ type Stage string
 const (
 	StageCollect Stage = "collect"
 	StageAudit   Stage = "audit"
+	StageSelect  Stage = "select"
 	StageCombine Stage = "combine"
 	StageOrder   Stage = "order"
 	StageDecrypt Stage = "decrypt"
@@ -49,6 +50,9 @@ const (
 	VoidMissingLists       VoidReason = "missing_lists"
 	VoidMissingBundle      VoidReason = "missing_bundle"
 	VoidTooFewParticipants VoidReason = "too_few_participants"
+	VoidTooFewDecoys       VoidReason = "too_few_decoys"
+	VoidFailedCheck        VoidReason = "failed_check"
+	VoidMissingSelection   VoidReason = "missing_selection"
 	VoidMissingTable       VoidReason = "missing_table"
 	VoidMissingSum         VoidReason = "missing_sum"
 	VoidNotOrdered         VoidReason = "not_ordered"
@@ -57,7 +61,8 @@ const (
 )
 
 var voidReasons = []VoidReason{
-	VoidNoQuorum, VoidMissingLists, VoidMissingBundle, VoidTooFewParticipants, VoidMissingTable, VoidMissingSum, VoidNotOrdered, VoidSeeAggregator,
+	VoidNoQuorum, VoidMissingLists, VoidMissingBundle, VoidTooFewParticipants, VoidTooFewDecoys, VoidFailedCheck,
+	VoidMissingSelection, VoidMissingTable, VoidMissingSum, VoidNotOrdered, VoidSeeAggregator,
 }
 
 // AlarmKind classifies a condition that an operator must look at.
@@ -65,17 +70,26 @@ type AlarmKind string
 
 // The kinds of alarms.
 const (
-	AlarmExclusion      AlarmKind = "exclusion"
-	AlarmOmittedWorker  AlarmKind = "omitted_worker"
-	AlarmSaturatedTable AlarmKind = "saturated_table"
-	AlarmInvalidMessage AlarmKind = "invalid_message"
-	AlarmClockSkew      AlarmKind = "clock_skew"
-	AlarmDamagedStore   AlarmKind = "damaged_store"
-	AlarmMissingKey     AlarmKind = "missing_key"
+	AlarmExclusion          AlarmKind = "exclusion"
+	AlarmOmittedWorker      AlarmKind = "omitted_worker"
+	AlarmSaturatedTable     AlarmKind = "saturated_table"
+	AlarmInvalidMessage     AlarmKind = "invalid_message"
+	AlarmClockSkew          AlarmKind = "clock_skew"
+	AlarmDamagedStore       AlarmKind = "damaged_store"
+	AlarmMissingKey         AlarmKind = "missing_key"
+	AlarmFork               AlarmKind = "fork"
+	AlarmMissingBlocks      AlarmKind = "missing_blocks"
+	AlarmTooFewParticipants AlarmKind = "too_few_participants"
+	AlarmFailedPadding      AlarmKind = "failed_padding"
+	AlarmOverflowedTables   AlarmKind = "overflowed_tables"
+	AlarmDamagedTables      AlarmKind = "damaged_tables"
+	AlarmShortTables        AlarmKind = "short_tables"
+	AlarmLongerRounds       AlarmKind = "longer_rounds"
 )
 
 var alarmKinds = []AlarmKind{
 	AlarmExclusion, AlarmOmittedWorker, AlarmSaturatedTable, AlarmInvalidMessage, AlarmClockSkew, AlarmDamagedStore, AlarmMissingKey,
+	AlarmFork, AlarmMissingBlocks, AlarmTooFewParticipants, AlarmFailedPadding, AlarmOverflowedTables, AlarmDamagedTables, AlarmShortTables, AlarmLongerRounds,
 }
 
 // UnknownGroup stands for the group of an event that cannot be attributed.
@@ -88,7 +102,7 @@ const (
 	alarmLogInterval = 10 * time.Second
 )
 
-// Alarm is the latest occurrence of one kind of alarm about one group.
+// Alarm is the latest occurrence of one kind of alarm about one group, which Group names.
 type Alarm struct {
 	Kind    AlarmKind `json:"kind"`
 	Group   string    `json:"group"`
@@ -104,11 +118,12 @@ type Recorder struct {
 	// Registry holds the server's metrics.
 	Registry *prometheus.Registry
 
-	clock                      *clock.Clock
-	stageSeconds               *prometheus.HistogramVec
-	shares, voidRounds, alarms *prometheus.CounterVec
-	entries                    prometheus.Counter
-	participants, allowance    prometheus.Gauge
+	clock                        *clock.Clock
+	groups                       atomic.Pointer[groupNames]
+	stageSeconds, arrivalSeconds *prometheus.HistogramVec
+	shares, voidRounds, alarms   *prometheus.CounterVec
+	entries                      prometheus.Counter
+	participants, allowance      prometheus.Gauge
 
 	mutex        sync.Mutex
 	latestAlarms []Alarm
@@ -121,23 +136,24 @@ func NewRecorder(logger *slog.Logger, ledgerClock *clock.Clock) *Recorder {
 	newCounter := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 	}
-	r := &Recorder{
-		Logger:   logger,
-		Registry: registry,
-		clock:    ledgerClock,
-		stageSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name:    "meridian_stage_end_seconds",
-			Help:    "Time from the start of a round to the end of each of its stages.",
-			Buckets: prometheus.ExponentialBucketsRange(0.02, 5, 30),
-		}, []string{"stage"}),
-		shares:       newCounter("meridian_shares_total", "Shares that reached this worker in time.", "result"),
-		voidRounds:   newCounter("meridian_void_rounds_total", "Rounds that expired without a block.", "reason", "group"),
-		alarms:       newCounter("meridian_alarms_total", "Alarms raised.", "kind", "group"),
-		entries:      newCounter("meridian_entries_total", "Entries in the blocks applied since the process started.").WithLabelValues(),
-		participants: factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_participants", Help: "Participant count of the latest block."}),
-		allowance:    factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_write_allowance", Help: "Write allowance set by the latest block."}),
+	newHistogram := func(name, help string) *prometheus.HistogramVec {
+		buckets := append(prometheus.ExponentialBucketsRange(0.02, 5, 30), prometheus.ExponentialBuckets(7.5, 2, 6)...)
+		return factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}, []string{"stage", "group"})
 	}
-	r.createSeries()
+	r := &Recorder{
+		Registry:       registry,
+		clock:          ledgerClock,
+		stageSeconds:   newHistogram("meridian_stage_end_seconds", "Time from the start of a round to the end of each of its stages on this server."),
+		arrivalSeconds: newHistogram("meridian_stage_arrival_seconds", "Time from the start of a round to the arrival of each group's result of a stage."),
+		shares:         newCounter("meridian_shares_total", "Shares that reached this worker in time.", "result"),
+		voidRounds:     newCounter("meridian_void_rounds_total", "Rounds that expired without a block.", "reason", "group"),
+		alarms:         newCounter("meridian_alarms_total", "Alarms raised.", "kind", "group"),
+		entries:        newCounter("meridian_entries_total", "Entries in the blocks applied since the process started.").WithLabelValues(),
+		participants:   factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_participants", Help: "Participant count of the latest block."}),
+		allowance:      factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_write_allowance", Help: "Write allowance set by the latest block."}),
+	}
+	r.groups.Store(&groupNames{own: UnknownGroup})
+	r.Logger = slog.New(groupHandler{logger.Handler(), r})
 	return r
 }
 
@@ -149,26 +165,24 @@ func (r *Recorder) createSeries() {
 	}
 	for group := range UnknownGroup + 1 {
 		for _, reason := range voidReasons {
-			r.voidRounds.WithLabelValues(string(reason), formatGroup(group))
+			r.voidRounds.WithLabelValues(string(reason), r.formatGroup(group))
 		}
 		for _, kind := range alarmKinds {
-			r.alarms.WithLabelValues(string(kind), formatGroup(group))
+			r.alarms.WithLabelValues(string(kind), r.formatGroup(group))
 		}
 	}
-}
-
-func formatGroup(group uint8) string {
-	if group >= UnknownGroup {
-		return "unknown"
-	}
-	return strconv.Itoa(int(group))
 }
 
 // RecordStage records that stage of round has just ended.
 func (r *Recorder) RecordStage(stage Stage, configuration *ledger.Configuration, round uint64) {
 	elapsed := r.clock.Now().Sub(configuration.RoundStart(round))
-	r.stageSeconds.WithLabelValues(string(stage)).Observe(elapsed.Seconds())
+	r.stageSeconds.WithLabelValues(string(stage), r.formatOwnGroup()).Observe(elapsed.Seconds())
 	r.Logger.Debug("stage ended", "round", round, "stage", stage, "elapsed_ms", elapsed.Milliseconds())
+}
+
+// RecordArrival records that the result of stage has just arrived from group.
+func (r *Recorder) RecordArrival(stage Stage, group uint8, configuration *ledger.Configuration, round uint64) {
+	r.arrivalSeconds.WithLabelValues(string(stage), r.formatGroup(group)).Observe(r.clock.Now().Sub(configuration.RoundStart(round)).Seconds())
 }
 
 // CountShares adds count shares with the given result.
@@ -185,13 +199,13 @@ func (r *Recorder) RecordBlock(header *ledger.Header) {
 
 // RecordVoidRound records that round expired while it waited for group.
 func (r *Recorder) RecordVoidRound(round uint64, reason VoidReason, group uint8) {
-	r.voidRounds.WithLabelValues(string(reason), formatGroup(group)).Inc()
-	r.Logger.Warn("round is void", "round", round, "reason", reason, "group", formatGroup(group))
+	r.voidRounds.WithLabelValues(string(reason), r.formatGroup(group)).Inc()
+	r.Logger.Warn("round is void", "round", round, "reason", reason, "group", r.formatGroup(group))
 }
 
 // RaiseAlarm records an alarm about group.
 func (r *Recorder) RaiseAlarm(kind AlarmKind, group uint8, message string) {
-	label := formatGroup(group)
+	label := r.formatGroup(group)
 	r.alarms.WithLabelValues(string(kind), label).Inc()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -206,6 +220,13 @@ func (r *Recorder) RaiseAlarm(kind AlarmKind, group uint8, message string) {
 		alarm.logTime = alarm.Time
 		r.Logger.Warn("alarm", "kind", kind, "group", label, "detail", message)
 	}
+}
+
+// ClearAlarm ends the alarms of kind, whose condition is known to be over.
+func (r *Recorder) ClearAlarm(kind AlarmKind) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.latestAlarms = slices.DeleteFunc(r.latestAlarms, func(a Alarm) bool { return a.Kind == kind })
 }
 
 // ListAlarms returns the alarms that were raised in the last five minutes.

@@ -1,0 +1,261 @@
+package witness
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/ledger"
+)
+
+// recentCount is the number of its latest headers that a monitor compares others with. An
+// older fork shows at the node on the shorter branch, which cannot extend its tip.
+const recentCount = 8
+
+// Monitor compares the certificates that a node receives with its own chain. It is safe
+// for concurrent use. Its Get methods never block.
+type Monitor struct {
+	view atomic.Pointer[chainView]
+	// witnessed is the highest verified header above the tip, or nil.
+	witnessed atomic.Pointer[CertifiedHeader]
+	fork      atomic.Pointer[Fork]
+	// savedFork belongs to the caller of SaveFork.
+	savedFork *Fork
+
+	// mutex serializes writers, and guards forks.
+	mutex sync.Mutex
+	forks []knownFork
+}
+
+type knownFork struct {
+	*Fork
+	// isAccepted means that the operator has chosen a branch. The node then ignores all
+	// forks until the keys that signed this one are retired.
+	isAccepted bool
+}
+
+// chainView is an immutable excerpt of the node's chain.
+type chainView struct {
+	tip ledger.Tip
+	// recent ends with the tip, and transitions are all blocks with a change.
+	recent, transitions []*CertifiedHeader
+}
+
+// NewMonitor returns the monitor of a chain that ends at tip. checkpoint is that of tip,
+// or nil at height 0.
+func NewMonitor(tip ledger.Tip, checkpoint *ledger.Checkpoint) *Monitor {
+	m := new(Monitor)
+	m.SkipTo(tip, checkpoint)
+	return m
+}
+
+// SkipTo is Advance for a node that jumps to a verified checkpoint.
+func (m *Monitor) SkipTo(tip ledger.Tip, checkpoint *ledger.Checkpoint) {
+	view := &chainView{tip: tip}
+	if checkpoint != nil {
+		view.recent = []*CertifiedHeader{{Header: checkpoint.Header, Certificate: checkpoint.Certificate}}
+		for _, block := range checkpoint.Transitions {
+			view.transitions = append(view.transitions, &CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
+		}
+	}
+	m.setView(view)
+}
+
+// Advance records the node's next verified header, after which its position is tip. Calls
+// of Advance and SkipTo are sequential.
+func (m *Monitor) Advance(tip ledger.Tip, next CertifiedHeader) {
+	previous := m.view.Load()
+	kept := previous.recent[max(0, len(previous.recent)+1-recentCount):]
+	view := &chainView{tip: tip, recent: append(slices.Clip(kept), &next), transitions: previous.transitions}
+	if next.Header.HasChange() {
+		view.transitions = append(slices.Clip(view.transitions), &next)
+	}
+	m.setView(view)
+}
+
+func (m *Monitor) setView(view *chainView) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.view.Swap(view)
+	if previous != nil && previous.tip.Configuration.Sequence != view.tip.Configuration.Sequence {
+		m.selectFork()
+	}
+	if witnessed := m.witnessed.Load(); witnessed != nil {
+		m.addFork(view.findConflict(witnessed))
+		if !view.canVerifyLater(&witnessed.Header) {
+			m.witnessed.Store(nil)
+		}
+	}
+}
+
+// canVerifyLater reports whether header is above the tip and names the tip's configuration.
+func (v *chainView) canVerifyLater(header *ledger.Header) bool {
+	return header.Height > v.tip.Height && header.ConfigurationHash == v.tip.Configuration.Hash()
+}
+
+func (v *chainView) findConflict(other *CertifiedHeader) *Fork {
+	for _, own := range slices.Backward(v.recent) {
+		if own.Header.Height <= other.Header.Height {
+			return findFork(own, other)
+		}
+	}
+	return nil
+}
+
+// isProven reports whether both headers of fork belong to this ledger, and are signed by
+// keys that are still those of its replicas.
+func (v *chainView) isProven(fork *Fork) bool {
+	isCertified := func(c *CertifiedHeader) bool {
+		hash := c.Header.ConfigurationHash
+		hasSameConfiguration := func(transition *CertifiedHeader) bool { return transition.Header.ConfigurationHash == hash }
+		return (hash == v.tip.Configuration.Hash() || slices.ContainsFunc(v.transitions, hasSameConfiguration)) && c.Verify(v.tip.Configuration) == nil
+	}
+	return fork != nil && isCertified(&fork.Second) && isCertified(&fork.First)
+}
+
+// addFork stops the node if fork, which may be nil, is proven. The caller holds the mutex.
+func (m *Monitor) addFork(fork *Fork) {
+	if m.GetFork() == nil && m.view.Load().isProven(fork) && m.findProvenFork(true) == nil {
+		m.forks = append(m.forks, knownFork{Fork: fork})
+		m.fork.Store(fork)
+	}
+}
+
+func (m *Monitor) findProvenFork(isAccepted bool) *Fork {
+	for _, known := range m.forks {
+		if known.isAccepted == isAccepted && m.view.Load().isProven(findFork(&known.First, &known.Second)) {
+			return known.Fork
+		}
+	}
+	return nil
+}
+
+// selectFork judges the known forks by the current configuration. A node that was behind
+// thus resumes once it learns that the keys which stopped it are retired.
+func (m *Monitor) selectFork() {
+	if m.findProvenFork(true) == nil {
+		m.fork.Store(m.findProvenFork(false))
+	} else {
+		m.fork.Store(nil)
+	}
+}
+
+// AddHeader takes an untrusted header. It verifies the certificate only if the header
+// conflicts with the chain, or is the highest one that the current configuration can verify.
+func (m *Monitor) AddHeader(other CertifiedHeader) error {
+	view := m.view.Load()
+	if fork := view.findConflict(&other); fork != nil {
+		m.AddFork(fork)
+		return nil
+	}
+	if !view.canVerifyLater(&other.Header) || other.Header.Height <= m.GetWitnessedHeight() {
+		return nil
+	}
+	if err := other.Verify(view.tip.Configuration); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// The chain may have advanced during the verification.
+	view = m.view.Load()
+	m.addFork(view.findConflict(&other))
+	if view.canVerifyLater(&other.Header) && other.Header.Height > m.GetWitnessedHeight() {
+		m.witnessed.Store(&other)
+	}
+	return nil
+}
+
+// AddFork takes untrusted evidence. It ignores what it cannot verify, which an honest
+// sender under another configuration may have sent.
+func (m *Monitor) AddFork(evidence *Fork) {
+	fork := findFork(&evidence.First, &evidence.Second)
+	// Invalid evidence is rejected without the mutex, so it cannot delay Advance.
+	if m.GetFork() == nil && m.view.Load().isProven(fork) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.addFork(fork)
+	}
+}
+
+// CheckHeader looks for a fork between the chain and an untrusted header.
+func (m *Monitor) CheckHeader(other CertifiedHeader) {
+	if fork := m.view.Load().findConflict(&other); fork != nil {
+		m.AddFork(fork)
+	}
+}
+
+// CheckSummary is CheckHeader for an encoded ledger.Summary. It does not decode the tip's.
+func (m *Monitor) CheckSummary(encoded []byte) {
+	recent := m.view.Load().recent
+	if len(recent) == 0 || bytes.HasPrefix(encoded, must.Get(recent[len(recent)-1].Header.MarshalBinary())) {
+		return
+	}
+	var summary ledger.Summary
+	if summary.UnmarshalBinary(encoded) == nil {
+		m.CheckHeader(CertifiedHeader{Header: summary.Header, Certificate: summary.Certificate})
+	}
+}
+
+// HandleEvidence takes the body of a frame of KindProof or KindFork, and returns the
+// unverified height that a proof claims. After an error the caller closes the connection.
+func (m *Monitor) HandleEvidence(kind node.Kind, body []byte) (claimedHeight uint64, err error) {
+	if kind == KindFork {
+		var fork Fork
+		if err := codec.Unmarshal(body, &fork); err != nil {
+			return 0, err
+		}
+		m.AddFork(&fork)
+		return 0, nil
+	}
+	var proof Proof
+	if err := codec.Unmarshal(body, &proof); err != nil {
+		return 0, err
+	}
+	if len(proof) == 0 || len(proof) > maxProofLength {
+		return 0, fmt.Errorf("proof has %d headers, expected 1 to %d", len(proof), maxProofLength)
+	}
+	for _, header := range proof {
+		if err := m.AddHeader(header); err != nil {
+			return 0, err
+		}
+	}
+	return proof[len(proof)-1].Header.Height, nil
+}
+
+// GetFork returns the fork that stops the node, or nil.
+func (m *Monitor) GetFork() *Fork { return m.fork.Load() }
+
+// GetWitnessed returns the highest verified header above the tip, or nil.
+func (m *Monitor) GetWitnessed() *CertifiedHeader { return m.witnessed.Load() }
+
+// GetWitnessedHeight returns the highest height that is known to be certified.
+func (m *Monitor) GetWitnessedHeight() uint64 {
+	if witnessed := m.witnessed.Load(); witnessed != nil {
+		return witnessed.Header.Height
+	}
+	return m.view.Load().tip.Height
+}
+
+// GetEvidence returns the frames that a server needs whose latest known height is
+// peerHeight: none if it has the tip and there is no fork.
+func (m *Monitor) GetEvidence(peerHeight uint64) []node.Frame {
+	if fork := m.GetFork(); fork != nil {
+		return []node.Frame{NewFrame(KindFork, fork)}
+	}
+	view := m.view.Load()
+	if peerHeight >= view.tip.Height {
+		return nil
+	}
+	var proof Proof
+	for _, transition := range view.transitions {
+		if height := transition.Header.Height; height > peerHeight && height < view.tip.Height && len(proof) < maxProofLength-1 {
+			proof = append(proof, *transition)
+		}
+	}
+	return []node.Frame{NewFrame(KindProof, append(proof, *view.recent[len(view.recent)-1]))}
+}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/ledger"
+)
+
+// witnessRounds is the number of rounds, and the least number of seconds, in which every
+// running member replaces a dead connection and presents its tip.
+const witnessRounds = 5
+
+// SubmitChange verifies a signed configuration change and hands it to all
+// replicas, which hold it in memory until a block includes it.
+func (s *Server) SubmitChange(change *ledger.Change) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.aggregator == nil {
+		return errors.New("this server is not a replica of the current configuration")
+	}
+	if err := s.replica.AddChange(change); err != nil {
+		return err
+	}
+	s.send(&protocol.Message{Change: change}, s.tip.Configuration.ListReplicas()...)
+	return nil
+}
+
+// endorseChange runs at the report deadline of round. If a change waits and rounds give no
+// block, an aggregator signs a candidate without a table. No participant vouches for that
+// candidate's height, so the aggregator first serves members for witnessRounds.
+func (s *Server) endorseChange(round uint64) {
+	delay := witnessRounds * max(s.tip.Configuration.Parameters.RoundDuration, time.Second)
+	if !s.replica.HasChange() || !s.isAggregator() || s.isSuspended() || s.options.Host.Now()-s.supervision.stallTime < delay {
+		return
+	}
+	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent}
+	for group := range uint8(ledger.GroupCount) {
+		aggregator, isElected := s.detector.GetAggregator(group)
+		if !isElected {
+			return
+		}
+		candidate.Aggregators[group] = aggregator.Index
+	}
+	s.identity.EndorseCandidate(candidate, s.send)
+}

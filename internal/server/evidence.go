@@ -1,0 +1,119 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol/witness"
+	"meridian.example/meridian/internal/server/telemetry"
+)
+
+const (
+	// evidencePerRound and evidenceBurst limit the proofs on one connection of a member.
+	// An honest member sends at most one a round.
+	evidencePerRound, evidenceBurst = 4, 32
+	// maxReadyLag is the number of certified blocks that a ready server may lack.
+	maxReadyLag = 3
+)
+
+// evidenceState is what the server has concluded from the certificates of witnesses.
+type evidenceState struct {
+	// witnessed and fork are the monitor's results that the server has acted on.
+	witnessed *witness.CertifiedHeader
+	fork      *witness.Fork
+	// settledHeight is the tip at the previous report deadline, which no peer should lack.
+	settledHeight uint64
+}
+
+// handleEvidence verifies a proof or fork without the server's mutex. The result is in force
+// before the connection's next frame, which is the submission that it belongs to.
+func (in *inbound) handleEvidence(kind node.Kind, body []byte) error {
+	s := in.server
+	if in.isMember() && !in.allowEvidence() {
+		// Dropping only the proof would let the round go on without this witness.
+		return errors.New("the member exceeds the rate limit of proofs")
+	}
+	witnessed, fork := s.monitor.GetWitnessed(), s.monitor.GetFork()
+	claimedHeight, err := s.monitor.HandleEvidence(kind, body)
+	in.claimedHeight.Store(claimedHeight)
+	if err != nil || witnessed == s.monitor.GetWitnessed() && fork == s.monitor.GetFork() {
+		return err
+	}
+	// runLocked applies the evidence.
+	return s.runLocked(func() error { return nil })
+}
+
+func (in *inbound) allowEvidence() bool {
+	now := time.Unix(0, 0).Add(in.server.options.Host.Now())
+	limit := rate.Every(in.server.GetStatus().Tip.Configuration.Parameters.RoundDuration / evidencePerRound)
+	if in.evidenceLimiter == nil || in.evidenceLimiter.Limit() != limit {
+		in.evidenceLimiter = rate.NewLimiter(limit, evidenceBurst)
+	}
+	return in.evidenceLimiter.AllowN(now, 1)
+}
+
+// applyEvidence brings the worker and the replica up to date with the monitor. News goes to
+// all peers at once, and so precedes this server's next list, endorsement or vote.
+func (s *Server) applyEvidence() {
+	witnessed, fork := s.monitor.GetWitnessed(), s.monitor.GetFork()
+	if witnessed == s.evidence.witnessed && fork == s.evidence.fork {
+		return
+	}
+	s.evidence.witnessed = witnessed
+	s.forwardWitnessed()
+	if fork != s.evidence.fork {
+		s.evidence.fork, s.supervision.nextHeartbeatTime = fork, 0
+		s.recorder.ClearAlarm(telemetry.AlarmFork)
+		s.sendEvidence()
+	}
+	var witnessedHeight uint64
+	if witnessed != nil {
+		witnessedHeight = witnessed.Header.Height
+	}
+	s.worker.SetWitnessedHeight(witnessedHeight)
+	if s.replica != nil {
+		s.replica.SetSuspended(s.isSuspended())
+	}
+}
+
+// isSuspended reports whether the server knows of a certified block that its chain lacks.
+func (s *Server) isSuspended() bool { return s.evidence.witnessed != nil || s.evidence.fork != nil }
+
+func (s *Server) forwardWitnessed() {
+	if witnessed := s.evidence.witnessed; witnessed != nil {
+		frame := witness.NewFrame(witness.KindProof, witness.Proof{*witnessed})
+		for _, l := range s.links {
+			l.sendFrames(frame)
+		}
+	}
+}
+
+// sendEvidence runs once per round. It sends a fork to all peers and members, and otherwise
+// a proof to each live peer that has been behind for a whole round.
+func (s *Server) sendEvidence() {
+	s.forwardWitnessed()
+	for _, l := range s.links {
+		height := s.detector.GetStatus(l.id).Height
+		if s.evidence.fork != nil || s.detector.IsLive(l.id) && height < s.evidence.settledHeight {
+			l.sendFrames(s.monitor.GetEvidence(height)...)
+		}
+	}
+	s.evidence.settledHeight = s.tip.Height
+	if s.evidence.fork != nil {
+		frame := witness.NewFrame(witness.KindFork, s.evidence.fork)
+		for _, in := range s.inbound.list((*inbound).isMember) {
+			in.connection.Send(frame)
+		}
+	}
+}
+
+// getKnownHeight returns the value of Status.KnownHeight.
+func (s *Server) getKnownHeight() uint64 {
+	if s.identity == nil {
+		return s.monitor.GetWitnessedHeight()
+	}
+	return max(s.monitor.GetWitnessedHeight(), s.detector.GetAttestedHeight())
+}

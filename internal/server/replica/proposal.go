@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/server/replica/version1"
+	"meridian.example/meridian/ledger"
+)
+
+// decodedProposal is a proposal for the height after a tip.
+type decodedProposal struct {
+	protocol.Proposal
+	candidate protocol.Candidate
+	// version1 is nil unless the candidate was locked before an upgrade.
+	version1          *version1.Candidate
+	nextConfiguration *ledger.Configuration
+}
+
+// decodeProposal decodes data and applies its change. It verifies no aggregator's signature.
+func decodeProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
+	p := &decodedProposal{nextConfiguration: tip.Configuration}
+	if err := codec.Unmarshal(data, &p.Proposal); err != nil {
+		return nil, err
+	}
+	if err := codec.Unmarshal(p.Candidate, &p.candidate); err != nil {
+		old := new(version1.Candidate)
+		if codec.Unmarshal(p.Candidate, old) != nil {
+			return nil, err
+		}
+		p.version1 = old
+		p.candidate = protocol.Candidate{Round: old.Round, ParticipantCount: old.ParticipantCount, Aggregators: old.Aggregators, Workers: old.Workers, Ciphertexts: old.Ciphertexts}
+	}
+	if p.Change == nil {
+		return p, nil
+	}
+	next, err := tip.Configuration.Apply(p.Change, p.candidate.Round)
+	if err != nil {
+		return nil, fmt.Errorf("proposal of round %d has an invalid change: %w", p.candidate.Round, err)
+	}
+	p.nextConfiguration = next
+	return p, nil
+}
+
+// verifyProposal checks that data may be newly proposed. The result depends on tip alone,
+// never on the clock.
+func verifyProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
+	p, err := decodeProposal(tip, data)
+	if err != nil {
+		return nil, err
+	}
+	candidate := &p.candidate
+	switch {
+	case p.version1 != nil:
+		return nil, errors.New("candidate has version 1, which is valid only with a lock")
+	case candidate.Round <= tip.Round:
+		return nil, fmt.Errorf("candidate has round %d, expected a round above %d", candidate.Round, tip.Round)
+	case candidate.WitnessedHeight > tip.Height:
+		return nil, fmt.Errorf("a participant of round %d has height %d, and the tip has height %d", candidate.Round, candidate.WitnessedHeight, tip.Height)
+	case candidate.Table == ledger.TableAbsent && (p.Change == nil || len(candidate.Ciphertexts) > 0):
+		return nil, fmt.Errorf("candidate of round %d has no table, so it must have a change and no ciphertexts", candidate.Round)
+	}
+	hash := protocol.ComputeCandidateHash(tip.LedgerID, tip.Configuration, p.Candidate)
+	for group, index := range candidate.Aggregators {
+		id := ledger.ServerID{Group: uint8(group), Index: index}
+		aggregator, _ := tip.Configuration.GetServer(id)
+		if !tip.Configuration.IsReplica(id) || !aggregator.PublicKey.Verify(hash, p.Signatures[group]) {
+			return nil, fmt.Errorf("candidate of round %d lacks a valid signature of group %d", candidate.Round, group)
+		}
+	}
+	return p, nil
+}
