@@ -1,6 +1,13 @@
-# The vector kernels need the simd experiment. Without it the same source builds
-# with the portable kernel only.
-TUNED_GO := GOEXPERIMENT=simd CGO_ENABLED=0 go
+# The vector kernels need the simd experiment, whose API changes with each Go release. A
+# later Go command therefore switches to SIMD_TOOLCHAIN. If GOTOOLCHAIN forbids that, or the
+# toolchain is unavailable, the same source builds with the portable kernels only.
+SIMD_TOOLCHAIN := go1.26.8
+SIMD_ENVIRONMENT := $(shell \
+	if go env GOVERSION | grep -q '^$(basename $(SIMD_TOOLCHAIN))'; then echo GOEXPERIMENT=simd; \
+	elif go env GOTOOLCHAIN | grep -q auto && GOTOOLCHAIN=$(SIMD_TOOLCHAIN) go version >/dev/null; \
+	then echo GOEXPERIMENT=simd GOTOOLCHAIN=$(SIMD_TOOLCHAIN); \
+	else echo GOEXPERIMENT=nosimd; echo 'Building without the vector kernels, which need $(SIMD_TOOLCHAIN).' >&2; fi)
+TUNED_GO := $(SIMD_ENVIRONMENT) CGO_ENABLED=0 go
 TYPESCRIPT_VERSION := 5.9.3
 
 .PHONY: build test test-processes test-compute lint install release
@@ -51,11 +58,13 @@ install:
 release: $(RELEASE_ARCHITECTURES:%=release-%)
 	cd "$(RELEASE_DIRECTORY)" && sha256sum $(RELEASE_ARCHITECTURES:%=$(RELEASE_NAME)-%.tar.gz) > SHA256SUMS
 
+# An archive includes the source, because the manual links to its specifications and vectors.
 release-%: STAGING_DIRECTORY = $(RELEASE_DIRECTORY)/$(RELEASE_NAME)-$*
 release-%:
 	rm -rf "$(STAGING_DIRECTORY)"
+	mkdir -p "$(STAGING_DIRECTORY)"
 	GOOS=linux GOARCH=$* $(RELEASE_BUILD) -o "$(STAGING_DIRECTORY)/meridian" ./cmd/meridian
-	cp -R --parents LICENSE *.md docs deploy/prometheus deploy/settings deploy/systemd "$(STAGING_DIRECTORY)"
+	git ls-files -z | xargs -0 cp --parents --target-directory "$(STAGING_DIRECTORY)"
 	tar --create --file "$(STAGING_DIRECTORY).tar.gz" --use-compress-program 'gzip --no-name' --format=ustar \
 		--sort=name --mtime=@$(SOURCE_DATE_EPOCH) --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX,a-s \
 		--directory "$(RELEASE_DIRECTORY)" $(RELEASE_NAME)-$*
