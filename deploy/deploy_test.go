@@ -1,14 +1,17 @@
-// Package deploy holds example settings, systemd units and Prometheus rules.
+// Package deploy holds example settings, systemd units, Prometheus rules and a dashboard.
 package deploy
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // copyWithReplacement copies a file to a temporary directory, replaces every match
@@ -67,4 +70,24 @@ func TestPrometheusRules(t *testing.T) {
 	runTool(t, "promtool", "check", "config", "--syntax-only", "prometheus/server.yml", "prometheus/member.yml")
 	runTool(t, "promtool", "check", "rules", "prometheus/server-alerts.yml", "prometheus/member-alerts.yml")
 	runTool(t, "promtool", "test", "rules", "testdata/alerts.yml")
+}
+
+// Package test/operations compares the dashboard's metric names with those of a running server.
+func TestDashboardQueriesParse(t *testing.T) {
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	testutil.RequireSuccess(t, json.Unmarshal([]byte(testutil.ReadFile(t, "grafana/servers.json")), &dashboard))
+	var rules []map[string]string
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			rules = append(rules, map[string]string{"record": "panel", "expr": strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")})
+		}
+	}
+	if len(rules) == 0 {
+		t.Fatal("the dashboard has no query")
+	}
+	text, err := json.Marshal(map[string]any{"groups": []any{map[string]any{"name": "dashboard", "rules": rules}}})
+	testutil.RequireSuccess(t, err)
+	runTool(t, "promtool", "check", "rules", "--lint=none", testutil.WriteTemporaryFile(t, string(text)))
 }

@@ -21,7 +21,7 @@ var (
 )
 
 func listAnchors(page []byte) (anchors []string) {
-	for _, heading := range headingPattern.FindAllStringSubmatch(string(page), -1) {
+	for _, heading := range headingPattern.FindAllStringSubmatch(linkPattern.ReplaceAllString(string(page), ""), -1) {
 		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
 	}
 	return anchors

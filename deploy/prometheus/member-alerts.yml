@@ -28,18 +28,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No worker of group {{ $labels.group }} is reachable.
+      # A miss leaves the gauge after 120 rounds, so a `for` clause would hide short exclusions.
       - alert: MeridianMemberExcluded
-        expr: meridian_member_group_misses > 12
-        for: 5m
+        expr: max_over_time(meridian_member_group_misses[5m]) > 6
         labels: {severity: warning}
         annotations:
-          summary: Group {{ $labels.group }} lacked more than 10% of the last 120 submissions.
+          summary: Group {{ $labels.group }} lacked more than 5% of 120 consecutive submissions.
       - alert: MeridianMemberSmallAnonymitySet
-        expr: meridian_member_participants / meridian_member_roster_size < 0.75
-        for: 5m
+        expr: min_over_time((meridian_member_participants / meridian_member_roster_size > 0)[2m:]) < 0.75
         labels: {severity: warning}
         annotations:
-          summary: Fewer than 75% of the members take part.
+          summary: Fewer than 75% of the members took part.
       - alert: MeridianMemberClockSkew
         expr: abs(meridian_member_clock_offset_seconds) > 1
         for: 10m

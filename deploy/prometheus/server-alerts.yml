@@ -42,22 +42,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Rounds are void with reason {{ $labels.reason }} at group {{ $labels.group }}.
+      # The quantile cannot exceed the last bucket, so the mean is compared too.
       - alert: MeridianSlowRounds
         expr: >-
-          histogram_quantile(0.99, sum by (instance, le) (rate(meridian_stage_end_seconds_bucket{stage="release"}[10m])))
-          > on (instance) 0.85 * meridian_round_duration_seconds
+          histogram_quantile(0.99, rate(meridian_stage_end_seconds_bucket{stage="release"}[10m]))
+          > on (instance) group_left () 0.85 * meridian_round_duration_seconds
+          or rate(meridian_stage_end_seconds_sum{stage="release"}[10m]) / rate(meridian_stage_end_seconds_count{stage="release"}[10m])
+          > on (instance) group_left () 0.85 * meridian_round_duration_seconds
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: More than 1% of blocks miss their round's report deadline. Compare the stages.
+          summary: More than 1% of the blocks of group {{ $labels.group }} are late. meridian_stage_arrival_seconds shows which group it waits for.
       - alert: MeridianSmallAnonymitySet
-        expr: max(meridian_participants / meridian_roster_size) < 0.75
-        for: 5m
+        expr: min_over_time(max(meridian_participants / meridian_roster_size > 0)[2m:]) < 0.75
         labels: {severity: warning}
         annotations:
-          summary: Fewer than 75% of the members take part. Rounds pause at 50%.
+          summary: Fewer than 75% of the members took part. Rounds pause at 50%. `meridian configuration absent` lists the others.
+      - alert: MeridianFork
+        expr: increase(meridian_alarms_total{kind="fork"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The server holds two certified blocks of one height, and has stopped. Keep its data directory and contact the other operators.
       - alert: MeridianServerAlarm
-        expr: increase(meridian_alarms_total[5m]) > 0
+        expr: increase(meridian_alarms_total{kind!="fork"}[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: Alarm {{ $labels.kind }} about group {{ $labels.group }}. GET /v1/status has the details.

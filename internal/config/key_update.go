@@ -39,6 +39,24 @@ func LockKeyFile(path string, action func(keyring *Keyring, resolvedPath string)
 // older than one that configuration names, and returns their count. Newer keys await their
 // change and are kept.
 func EraseRetiredKeys(path string, configuration *ledger.Configuration) (erasedCount int, err error) {
+	// Most calls erase nothing, and must not make a concurrent rotation fail on the lock.
+	keyring, err := LoadKeyring(path)
+	switch {
+	case err != nil:
+		return 0, err
+	case len(keyring.SealKeys) > 0:
+		return 0, fmt.Errorf("%s is a member's key file, whose old keys open and identify its earlier records", path)
+	case keyring.removeRetiredKeys(configuration) == 0:
+		return 0, nil
+	}
+	err = LockKeyFile(path, func(keyring *Keyring, resolvedPath string) error {
+		erasedCount = keyring.removeRetiredKeys(configuration)
+		return keyring.Save(resolvedPath)
+	})
+	return erasedCount, err
+}
+
+func (k *Keyring) removeRetiredKeys(configuration *ledger.Configuration) (removedCount int) {
 	groups := configuration.Groups[:]
 	isSigningKeyInForce := func(key ed25519.PrivateKey) bool {
 		publicKey := ledger.GetPublicKey(key)
@@ -48,17 +66,8 @@ func EraseRetiredKeys(path string, configuration *ledger.Configuration) (erasedC
 	isGroupKeyInForce := func(key *envelope.SecretKey) bool {
 		return slices.ContainsFunc(groups, func(g ledger.Group) bool { return g.EncryptionKey == key.PublicKey() })
 	}
-	err = LockKeyFile(path, func(keyring *Keyring, resolvedPath string) error {
-		if len(keyring.SealKeys) > 0 {
-			return fmt.Errorf("%s is a member's key file, whose old keys open and identify its earlier records", path)
-		}
-		signingIndex := max(0, slices.IndexFunc(keyring.SigningKeys, isSigningKeyInForce))
-		groupIndex := max(0, slices.IndexFunc(keyring.GroupKeys, isGroupKeyInForce))
-		if erasedCount = signingIndex + groupIndex; erasedCount == 0 {
-			return nil
-		}
-		keyring.SigningKeys, keyring.GroupKeys = keyring.SigningKeys[signingIndex:], keyring.GroupKeys[groupIndex:]
-		return keyring.Save(resolvedPath)
-	})
-	return erasedCount, err
+	signingIndex := max(0, slices.IndexFunc(k.SigningKeys, isSigningKeyInForce))
+	groupIndex := max(0, slices.IndexFunc(k.GroupKeys, isGroupKeyInForce))
+	k.SigningKeys, k.GroupKeys = k.SigningKeys[signingIndex:], k.GroupKeys[groupIndex:]
+	return signingIndex + groupIndex
 }

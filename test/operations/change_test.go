@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
 )
 
@@ -92,10 +93,10 @@ func TestMemberAndParameterChanges(t *testing.T) {
 	d.copyFile("north/operator.key", "retired.key")
 	d.runCommand("key rotate north/operator.key")
 	d.applyChange("--update north/operator.pub")
-	d.runCommand("change propose unsigned.json --round-capacity 50 %s", d.getAdminFlags("north"))
+	d.runCommand("change propose unsigned.json --round-capacity 30 %s", d.getAdminFlags("north"))
 	d.expectExitCode(1, "change sign unsigned.json --key retired.key %s", d.getAdminFlags("north"))
 
-	d.applyChange("--projection-count 3 --cell-count 256 --round-capacity 120")
+	d.applyChange("--projection-count 3 --cell-count 48 --round-capacity 40")
 	d.applyChange("--projection-count 2 --cell-count 64 --write-count 2 --round-capacity 20")
 	d.applyChange(fmt.Sprint("--round-duration ", 2*roundDuration))
 	d.applyChange(fmt.Sprint("--round-duration ", roundDuration*4/5))
@@ -147,6 +148,14 @@ func TestServerChanges(t *testing.T) {
 	d.restartNodes(listReplicaNames("west")...)
 	d.applyChange("--update west-1/node.pub")
 	d.applyChange("--update west/group.pub")
+	d.waitUntil(func() error {
+		keyring, err := config.LoadKeyring(d.getPath("west-1/node.key"), d.getPath("west/group.key"))
+		if err == nil && (len(keyring.SigningKeys) != 1 || len(keyring.GroupKeys) != 1) {
+			err = fmt.Errorf("west-1 has %d signing keys and %d group keys, expected only those in force", len(keyring.SigningKeys), len(keyring.GroupKeys))
+		}
+		return err
+	})
+	d.restartNodes("west-1")
 
 	last := d.saveEntry(observerName, "after all changes")
 	d.startNodes("terminal")

@@ -79,18 +79,19 @@ func TestMetricsDescribeFailures(t *testing.T) {
 	d.startLoad(observerName, "carrier")
 	east := listReplicaNames("east")
 	d.checkMetricNames("../../deploy/prometheus/server-alerts.yml", "east-1")
+	d.checkMetricNames("../../deploy/grafana/servers.json", "east-1")
 	d.checkMetricNames("../../deploy/prometheus/member-alerts.yml", observerName)
 	d.checkMetricNames("../../docs/monitoring.md", "east-1", observerName)
 
 	d.createMember("outsider")
 	d.expectIncrease("meridian_failed_handshakes_total", listReplicaNames(groupNames...), func() { d.startNodes("outsider") })
 	d.stopNodes("outsider")
-	d.expectIncrease(`meridian_alarms_total{group="0",kind="damaged_store"}`, east, func() { d.damageBlock("east-2") })
+	d.expectIncrease(`meridian_alarms_total{group="east",kind="damaged_store"}`, east, func() { d.damageBlock("east-2") })
 
 	offline := []string{"north-2", "north-3"}
-	d.expectIncrease(`meridian_void_rounds_total{group="1",reason="no_quorum"}`, east, func() {
+	d.expectIncrease(`meridian_void_rounds_total{group="north",reason="no_quorum"}`, east, func() {
 		d.killNodes(offline...)
-		d.waitForValue(`meridian_live_replicas{group="1"}`, "east-1", 1)
+		d.waitForValue(`meridian_live_replicas{group="north"}`, "east-1", 1)
 		d.waitForValue("meridian_ready", "east-1", 0)
 		if _, err := d.nodes["east-1"].fetchText("/readyz"); err == nil {
 			t.Error("/readyz succeeds without a quorum")
@@ -111,7 +112,7 @@ func TestMetricsDescribeFailures(t *testing.T) {
 	// The operator forgets to restart its replicas with the rotated group key.
 	west := listReplicaNames("west")
 	d.runCommand("key rotate west/group.key")
-	d.expectIncrease(`meridian_alarms_total{group="2",kind="missing_key"}`, west, func() { d.saveChange("--update west/group.pub") })
+	d.expectIncrease(`meridian_alarms_total{group="west",kind="missing_key"}`, west, func() { d.saveChange("--update west/group.pub") })
 	d.waitForValue("meridian_configuration_sequence", "east-1", 1)
 	d.stopNodes(west...)
 	d.startNodes(west...)
