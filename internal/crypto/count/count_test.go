@@ -109,6 +109,23 @@ func TestProofIsBoundToStatement(t *testing.T) {
 	}
 }
 
+// A point that a challenge omits could be solved for after the responses are chosen.
+func TestChallengesCoverEveryEarlierPoint(t *testing.T) {
+	proof := newSubmission(0, 0, 8).proof
+	link := proof.computeLinkChallenge(testContext, 8)
+	for index := range responsesOffset {
+		modified := proof
+		modified[index] ^= 1
+		modifiedLink := modified.computeLinkChallenge(testContext, 8)
+		if index < nonceCommitmentOffset && modifiedLink.Equal(link) == 1 {
+			t.Errorf("y does not depend on byte %d", index)
+		}
+		if modified.computeChallenge(modifiedLink).Equal(proof.computeChallenge(link)) == 1 {
+			t.Errorf("x does not depend on byte %d", index)
+		}
+	}
+}
+
 func TestEveryModifiedByteIsRejected(t *testing.T) {
 	s := newSubmission(0, 3, 8)
 	for name, encoded := range map[string][]byte{"proof": s.proof[:], "share": s.shares[1][:]} {

@@ -177,7 +177,7 @@ func FuzzAddShares(fuzz *testing.F) {
 }
 
 func BenchmarkBatch(b *testing.B) {
-	for _, count := range []int{40, 80, 800} {
+	for _, count := range []int{16, 128, 800} {
 		f := newFixture(0)
 		ciphertexts, _ := f.encryptEntries(count)
 		batch, shares := f.createAllShares(ciphertexts)

@@ -1,6 +1,7 @@
 package padding
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/ledger"
 )
 
 // listObservations returns bits that one group computes from its own view, for D = 4.
@@ -58,6 +60,31 @@ func TestOneGroupLearnsNeitherTotalNorSelection(t *testing.T) {
 				t.Errorf("group %d, %s: true in %g of %g rounds", observer, key, trueCounts[key], sampleCount)
 			}
 		}
+	}
+}
+
+func TestPairSecretsNeverReachThirdGroup(t *testing.T) {
+	var views [groupCount][]byte
+	n := newNetwork(testAttemptCount, 0)
+	n.intercept = func(item delivery) { views[item.recipient] = append(views[item.recipient], item.message.Body...) }
+	n.runSessions(testSums[1])
+	for _, s := range n.sessions {
+		for _, peer := range s.listPeers() {
+			third := route{sender: s.group, recipient: peer}.getThirdGroup()
+			if bytes.Contains(views[third], s.pairs[peer].contribution[:]) || bytes.Contains(views[third], s.pairs[peer].seed[:]) {
+				t.Errorf("group %d receives a secret of groups %d and %d", third, s.group, peer)
+			}
+		}
+	}
+}
+
+func TestChoiceOfDecoysDependsOnAllCoins(t *testing.T) {
+	n := newNetwork(16, 0)
+	n.runSessions(testSums[1])
+	s := n.sessions
+	transcript := ledger.ComputeHash("padding/transcript", s[0].contexts[StepOpening][:], s[0].coin[:], s[1].coin[:], s[2].coin[:])
+	if expected := chooseDecoys(transcript, 32, n.decoyCount); !slices.Equal(s[0].result.Decoys, expected) {
+		t.Errorf("choice is %v, expected %v", s[0].result.Decoys, expected)
 	}
 }
 
