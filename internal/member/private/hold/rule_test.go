@@ -1,0 +1,164 @@
+package hold
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// driver shows one rule a chain. round is the next round.
+type driver struct {
+	*Rule
+	height, round uint64
+	strideShift   uint8
+}
+
+func newDriver() *driver {
+	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1}
+	d.observeBlocks(10, ledger.TableDecoded, ParticipationAccepted)
+	return d
+}
+
+func (d *driver) observeBlocks(count int, table ledger.TableState, participation Participation) {
+	for range count {
+		d.height++
+		d.ObserveHeader(&ledger.Header{Height: d.height, Round: d.round, Table: table, StrideShift: d.strideShift}, participation)
+		d.round += 1 << d.strideShift
+	}
+}
+
+func (d *driver) submitEntries(queue QueueID, count int) {
+	d.AddEntries(Arrival{Queue: queue, Round: d.round, Count: count})
+}
+
+// countRoundsUntilReady returns the number of good rounds before queue has count ready entries.
+func (d *driver) countRoundsUntilReady(queue QueueID, count int) (roundCount int) {
+	for d.StartRound(d.round); d.CountReady(queue) < count; d.StartRound(d.round) {
+		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		roundCount++
+	}
+	return roundCount
+}
+
+func requireWithin(t *testing.T, name string, actual, low, high int) {
+	t.Helper()
+	if actual < low || actual > high {
+		t.Errorf("%s is %d, expected %d to %d", name, actual, low, high)
+	}
+}
+
+func TestEachKindOfBadRoundHoldsEntries(t *testing.T) {
+	for name, runOutage := range map[string]func(*driver){
+		"void":       func(d *driver) { d.round += 60 },
+		"stride":     func(d *driver) { d.round, d.strideShift = d.round+243, 2 },
+		"skipped":    func(d *driver) { d.round, d.height = d.round+60, d.height+60 },
+		"missed":     func(d *driver) { d.observeBlocks(60, ledger.TableDecoded, ParticipationMissed) },
+		"overflowed": func(d *driver) { d.observeBlocks(60, ledger.TableOverflowed, ParticipationAccepted) },
+		"damaged":    func(d *driver) { d.observeBlocks(60, ledger.TableDamaged, ParticipationUnknown) },
+	} {
+		d := newDriver()
+		d.submitEntries(1, 1000)
+		runOutage(d)
+		d.observeBlocks(1, ledger.TableShort, ParticipationAccepted)
+		requireWithin(t, name+": rounds for half the backlog", d.countRoundsUntilReady(1, 500), 47, 52)
+		requireWithin(t, name+": rounds for the other half", d.countRoundsUntilReady(1, 1000), 47, 52)
+	}
+}
+
+func TestOldOutageDoesNotDelayNewEntries(t *testing.T) {
+	d := newDriver()
+	d.submitEntries(1, 300)
+	d.observeBlocks(600, ledger.TableDecoded, ParticipationMissed)
+	d.submitEntries(2, 20)
+	d.observeBlocks(reconnectRounds, ledger.TableDecoded, ParticipationMissed)
+	d.submitEntries(3, 20)
+	testutil.RequireEqual(t, "delay of entries submitted after the outage", d.countRoundsUntilReady(3, 20), 0)
+	requireWithin(t, "delay of entries submitted while reconnecting", d.countRoundsUntilReady(2, 20), 1, 4)
+	d.observeBlocks(1, ledger.TableOverflowed, ParticipationAccepted)
+	requireWithin(t, "delay after one more bad round", d.countRoundsUntilReady(3, 20), 1, 1)
+	requireWithin(t, "released backlog", d.CountReady(1), 0, 3)
+}
+
+func TestOnlyIsolatedFailoverAddsNoDelay(t *testing.T) {
+	for name, runOutage := range map[string]func(*driver){
+		"void":   func(d *driver) { d.round++ },
+		"missed": func(d *driver) { d.observeBlocks(maxFailoverRounds, ledger.TableDecoded, ParticipationMissed) },
+	} {
+		d := newDriver()
+		d.submitEntries(1, 100)
+		d.AddEntries(Arrival{Queue: 2, Round: d.round, Count: 100, IsBatch: true})
+		runOutage(d)
+		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		testutil.RequireEqual(t, name+": delay", d.countRoundsUntilReady(1, 100), 0)
+		testutil.RequireEqual(t, name+": batch entries in the round of the retries", d.CountReady(2), 0)
+		for range 3 {
+			runOutage(d)
+			d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		}
+		requireWithin(t, name+": delay after repeated outages", d.countRoundsUntilReady(1, 100), 1, 10)
+	}
+}
+
+func TestRepeatedCallsReleaseNothingMore(t *testing.T) {
+	d := newDriver()
+	d.submitEntries(1, 1000)
+	header := &ledger.Header{Height: d.height + 1, Round: d.round + 60}
+	for range 50 {
+		testutil.RequireEqual(t, "ObserveHeader", d.ObserveHeader(header, ParticipationUnknown), false)
+		d.StartRound(header.Round + 1)
+		testutil.RequireEqual(t, "ready entries", d.CountReady(1), 10)
+	}
+}
+
+func TestRestartKeepsDebts(t *testing.T) {
+	for _, goodCount := range []int{0, 20} {
+		d := newDriver()
+		arrival := Arrival{Queue: 1, Round: d.round, Count: 1000}
+		d.AddEntries(arrival)
+		d.observeBlocks(60, ledger.TableDecoded, ParticipationMissed)
+		d.observeBlocks(goodCount, ledger.TableDecoded, ParticipationAccepted)
+		var state State
+		testutil.RequireSuccess(t, codec.Unmarshal(codec.Marshal(d.GetState()), &state))
+		d.Rule = NewRule(d.generator, state)
+		d.AddEntries(arrival)
+		requireWithin(t, "rounds to drain", goodCount+d.countRoundsUntilReady(1, 1000), 98, 100)
+	}
+}
+
+func TestRemovalTakesReadyEntriesFirst(t *testing.T) {
+	d := newDriver()
+	d.submitEntries(1, 3)
+	d.observeBlocks(2000, ledger.TableDecoded, ParticipationMissed)
+	d.submitEntries(1, 2)
+	d.StartRound(d.round)
+	d.RemoveEntries(1, 1)
+	testutil.RequireEqual(t, "ready entries", d.CountReady(1), 1)
+	d.RemoveEntries(1, 4)
+	d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+	testutil.RequireEqual(t, "queues and debts of an idle rule", len(d.queues)+len(d.state.Debts), 0)
+}
+
+func TestRosterSendsTwoAndAHalfDecoysPerRound(t *testing.T) {
+	const memberCount, roundCount = 300, 20000
+	source, decoyCount := NewDecoySource(rand.New(rand.NewPCG(1, 0))), 0
+	for range memberCount * roundCount {
+		decoyCount += source.DrawCount(memberCount)
+	}
+	requireWithin(t, "decoys in 100 rounds", decoyCount*100/roundCount, 225, 275)
+}
+
+func TestPoissonQuantileHasPoissonMoments(t *testing.T) {
+	const mean, stepCount = 4.6, 100000
+	sum, squareSum := 0.0, 0.0
+	for step := range stepCount {
+		deviation := float64(computePoissonQuantile(mean, (float64(step)+0.5)/stepCount)) - mean
+		sum, squareSum = sum+deviation, squareSum+deviation*deviation
+	}
+	if math.Abs(sum/stepCount) > 0.01 || math.Abs(squareSum/stepCount-mean) > 0.01 {
+		t.Errorf("mean error %g and variance %g, expected 0 and %g", sum/stepCount, squareSum/stepCount, mean)
+	}
+}
