@@ -34,8 +34,8 @@ func findFork(a, b *CertifiedHeader) *Fork {
 	return nil
 }
 
-// GetFileName returns the name of the fork's file in a data directory.
-func (f *Fork) GetFileName() string {
+// getFileName returns the name of the fork's file in a data directory.
+func (f *Fork) getFileName() string {
 	return fmt.Sprintf("%s%d%s", filePrefix, f.First.Header.Height, fileSuffix)
 }
 
@@ -46,7 +46,7 @@ func (f *Fork) String() string {
 		secondHash = f.Second.Header.Hash()
 	}
 	return fmt.Sprintf("the ledger has forked, and this node has stopped: height %d has the certified hashes %s and %s. Send %s from data_dir to the three operators",
-		f.First.Header.Height, f.First.Header.Hash(), secondHash, f.GetFileName())
+		f.First.Header.Height, f.First.Header.Hash(), secondHash, f.getFileName())
 }
 
 // forkFileVersion is the format version of forkFile.
@@ -57,14 +57,14 @@ type forkFile struct {
 	Fork
 }
 
-// Save durably writes the fork to directory.
-func (f *Fork) Save(directory vfs.FS) error {
+// save durably writes the fork to directory.
+func (f *Fork) save(directory vfs.FS) error {
 	data, err := json.MarshalIndent(forkFile{forkFileVersion, *f}, "", "  ")
 	if err == nil {
-		err = vfs.ReplaceFile(directory, f.GetFileName(), append(data, '\n'))
+		err = vfs.ReplaceFile(directory, f.getFileName(), append(data, '\n'))
 	}
 	if err != nil {
-		return fmt.Errorf("save %s: %w", f.GetFileName(), err)
+		return fmt.Errorf("save %s: %w", f.getFileName(), err)
 	}
 	return nil
 }
@@ -113,7 +113,7 @@ func (m *Monitor) SaveFork(directory vfs.FS) error {
 	if fork == nil || fork == m.savedFork {
 		return nil
 	}
-	if err := fork.Save(directory); err != nil {
+	if err := fork.save(directory); err != nil {
 		return err
 	}
 	m.savedFork = fork

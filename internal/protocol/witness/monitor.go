@@ -145,12 +145,12 @@ func (m *Monitor) selectFork() {
 	}
 }
 
-// AddHeader takes an untrusted header. It verifies the certificate only if the header
+// addHeader takes an untrusted header. It verifies the certificate only if the header
 // conflicts with the chain, or is the highest one that the current configuration can verify.
-func (m *Monitor) AddHeader(other CertifiedHeader) error {
+func (m *Monitor) addHeader(other CertifiedHeader) error {
 	view := m.view.Load()
 	if fork := view.findConflict(&other); fork != nil {
-		m.AddFork(fork)
+		m.addEvidence(fork)
 		return nil
 	}
 	if !view.canVerifyLater(&other.Header) || other.Header.Height <= m.GetWitnessedHeight() {
@@ -170,9 +170,9 @@ func (m *Monitor) AddHeader(other CertifiedHeader) error {
 	return nil
 }
 
-// AddFork takes untrusted evidence. It ignores what it cannot verify, which an honest
+// addEvidence takes untrusted evidence. It ignores what it cannot verify, which an honest
 // sender under another configuration may have sent.
-func (m *Monitor) AddFork(evidence *Fork) {
+func (m *Monitor) addEvidence(evidence *Fork) {
 	fork := findFork(&evidence.First, &evidence.Second)
 	// Invalid evidence is rejected without the mutex, so it cannot delay Advance.
 	if m.GetFork() == nil && m.view.Load().isProven(fork) {
@@ -185,7 +185,7 @@ func (m *Monitor) AddFork(evidence *Fork) {
 // CheckHeader looks for a fork between the chain and an untrusted header.
 func (m *Monitor) CheckHeader(other CertifiedHeader) {
 	if fork := m.view.Load().findConflict(&other); fork != nil {
-		m.AddFork(fork)
+		m.addEvidence(fork)
 	}
 }
 
@@ -209,7 +209,7 @@ func (m *Monitor) HandleEvidence(kind node.Kind, body []byte) (claimedHeight uin
 		if err := codec.Unmarshal(body, &fork); err != nil {
 			return 0, err
 		}
-		m.AddFork(&fork)
+		m.addEvidence(&fork)
 		return 0, nil
 	}
 	var proof Proof
@@ -220,7 +220,7 @@ func (m *Monitor) HandleEvidence(kind node.Kind, body []byte) (claimedHeight uin
 		return 0, fmt.Errorf("proof has %d headers, expected 1 to %d", len(proof), maxProofLength)
 	}
 	for _, header := range proof {
-		if err := m.AddHeader(header); err != nil {
+		if err := m.addHeader(header); err != nil {
 			return 0, err
 		}
 	}

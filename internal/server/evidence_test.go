@@ -1,0 +1,91 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node/nodetest"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/witness"
+	"meridian.example/meridian/internal/server/liveness"
+	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// startOutdatedServer returns a server at height 0, a chain of 10 blocks, and a member's connection.
+func startOutdatedServer(t *testing.T) (*harness, *ledgertest.Chain, *nodetest.Connection) {
+	chain := ledgertest.New(ledgertest.Options{}).NewChain()
+	for _, entry := range ledgertest.NewEntries("entry", 10, 10) {
+		chain.AppendBlock(entry)
+	}
+	h := startAggregator(t, chain.Fixture)
+	return h, chain, h.connectPeer(chain.Members[0].SigningKey)
+}
+
+func encodeProof(block *ledger.Block) []byte {
+	return codec.Marshal(witness.Proof{{Header: block.Header, Certificate: block.Certificate}})
+}
+
+func encodeUpload(blocks ...*ledger.Block) []byte {
+	var upload protocol.BlockResponse
+	for _, block := range blocks {
+		upload.Blocks = append(upload.Blocks, must.Get(block.MarshalBinary()))
+	}
+	return codec.Marshal(&upload)
+}
+
+func (h *harness) hasAlarm(kind telemetry.AlarmKind) bool {
+	return slices.ContainsFunc(h.recorder.ListAlarms(), func(a telemetry.Alarm) bool { return a.Kind == kind })
+}
+
+func TestServerIsNotReadyUntilItHasTheWitnessedBlocks(t *testing.T) {
+	h, chain, member := startOutdatedServer(t)
+	testutil.RequireErrorContains(t, member.DeliverFrame(witness.KindUpload, encodeUpload(chain.Blocks...)), "limit")
+	testutil.RequireSuccess(t, member.DeliverFrame(witness.KindProof, encodeProof(chain.Blocks[9])))
+	h.advanceClock(2 * liveness.HeartbeatInterval)
+	testutil.RequireErrorContains(t, h.GetStatus().CheckReadiness(), "height 0 of 10")
+	testutil.RequireEqual(t, "DecidedHeight", h.detector.GetStatus(h.identity.Self).DecidedHeight, 10)
+
+	altered := *chain.Blocks[0]
+	altered.Entries = chain.Blocks[1].Entries
+	h.advanceClock(restoreDelay)
+	testutil.RequireEqual(t, "has the missing_blocks alarm", h.hasAlarm(telemetry.AlarmMissingBlocks), true)
+	testutil.RequireErrorContains(t, member.DeliverFrame(witness.KindUpload, encodeUpload(&altered)), "entries_root")
+	for _, blocks := range [][]*ledger.Block{chain.Blocks[5:], chain.Blocks[:5]} {
+		testutil.RequireEqual(t, "height", h.GetStatus().Tip.Height, 0)
+		h.advanceClock(queryRounds * time.Second)
+		testutil.RequireSuccess(t, member.DeliverFrame(witness.KindUpload, encodeUpload(blocks...)))
+	}
+	h.advanceClock(2 * liveness.HeartbeatInterval)
+	testutil.RequireEqual(t, "hash of the tip", h.GetStatus().Tip.Hash, chain.Tip.Hash)
+	testutil.RequireSuccess(t, h.GetStatus().CheckReadiness())
+	testutil.RequireEqual(t, "has the missing_blocks alarm", h.hasAlarm(telemetry.AlarmMissingBlocks), false)
+}
+
+// The server cannot tell that the keys of its configuration are retired, and that the blocks are forged.
+func TestServerWithoutQuorumTakesNoBlockFromMembers(t *testing.T) {
+	h, chain, member := startOutdatedServer(t)
+	testutil.RequireSuccess(t, member.DeliverFrame(witness.KindProof, encodeProof(chain.Blocks[9])))
+	h.advanceClock(2 * restoreDelay)
+	h.host.Elapsed += liveness.FailureTimeout
+	must.Get(h.Tick())
+	testutil.RequireSuccess(t, member.DeliverFrame(witness.KindUpload, encodeUpload(chain.Blocks...)))
+	testutil.RequireEqual(t, "height", h.GetStatus().Tip.Height, 0)
+}
+
+func TestFalseOrFrequentProofsCloseOnlyTheirConnection(t *testing.T) {
+	h, chain, member := startOutdatedServer(t)
+	forged := *chain.Blocks[9]
+	forged.Header.Height++
+	for range evidenceBurst {
+		testutil.RequireErrorContains(t, member.DeliverFrame(witness.KindProof, encodeProof(&forged)), "invalid signature")
+	}
+	testutil.RequireErrorContains(t, member.DeliverFrame(witness.KindProof, encodeProof(&forged)), "rate limit")
+	h.advanceClock(2 * restoreDelay)
+	testutil.RequireSuccess(t, h.GetStatus().CheckReadiness())
+}

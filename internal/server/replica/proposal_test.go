@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/protocoltest"
+	"meridian.example/meridian/internal/server/replica/version1"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func TestVerifyProposal(t *testing.T) {
+	const round = protocoltest.Round
+	chain := protocoltest.NewChain()
+	tip, change := chain.Tips[0], chain.Blocks[1].Change
+	absent := protocol.Candidate{Round: round, Table: ledger.TableAbsent}
+	for name, test := range map[string]struct {
+		candidate     any
+		change        *ledger.Change
+		isUnsigned    bool
+		expectedError string
+	}{
+		"participants at the tip":    {candidate: protocol.Candidate{Round: round, WitnessedHeight: 1}},
+		"participant above the tip":  {candidate: protocol.Candidate{Round: round, WitnessedHeight: 2}, expectedError: "has height 2"},
+		"change without a table":     {candidate: absent, change: change},
+		"change with two signatures": {candidate: absent, change: change, isUnsigned: true, expectedError: "signature of group 2"},
+		"neither table nor change":   {candidate: absent, expectedError: "must have a change"},
+		"new version 1 candidate":    {candidate: version1.Candidate{Round: round}, expectedError: "version 1"},
+		"attempts without a table": {
+			candidate: protocol.Candidate{Round: round, Table: ledger.TableAbsent, Ciphertexts: [][]byte{{1}}}, change: change, expectedError: "no ciphertexts",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			proposal, _ := protocoltest.SignProposal(chain.Fixture, codec.Marshal(test.candidate))
+			proposal.Change = test.change
+			if test.isUnsigned {
+				proposal.Signatures[2] = ledger.Signature{}
+			}
+			if _, err := verifyProposal(tip, codec.Marshal(proposal)); test.expectedError == "" {
+				testutil.RequireSuccess(t, err)
+			} else {
+				testutil.RequireErrorContains(t, err, test.expectedError)
+			}
+		})
+	}
+}
