@@ -1,9 +1,9 @@
 // Package client is the Go client of a Meridian member node's HTTP API, and the
 // definition of that API's JSON types.
 //
-// Create a [Client] with [New], pass an entry or sealed record to [Client.Submit],
-// and call [Client.WaitUntilSaved]. Recipients read records with [Client.ReadInbox];
-// [Client.StreamBlocks] follows the whole ledger.
+// Create a [Client] with [New], pass a sealed record or a public entry to [Client.Submit],
+// and call [Client.WaitUntilSaved]. Recipients read and search records with
+// [Client.ReadInbox]. [Client.FollowInbox] and [Client.FollowBlocks] wait for new ones.
 //
 // A method returns an [*Error] if the node refused the request. After any other
 // error the outcome of a submission is unknown: repeat it with the same idempotency
@@ -11,12 +11,10 @@
 package client
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -24,7 +22,7 @@ import (
 )
 
 const (
-	maxErrorBodySize       = 16 << 10
+	defaultSilenceTimeout  = time.Minute
 	maxIdleConnectionCount = 16
 	idleConnectionTimeout  = 30 * time.Second
 )
@@ -35,6 +33,9 @@ type Error struct {
 	// succeed later.
 	StatusCode int    `json:"-"`
 	Message    string `json:"error"`
+
+	// isForeign marks the response of a proxy or of another server.
+	isForeign bool
 }
 
 // Error implements the error interface.
@@ -56,6 +57,14 @@ type Client struct {
 	// default uses no proxy and follows no redirect, because requests reveal the
 	// member's activity.
 	HTTPClient *http.Client
+	// SilenceTimeout fails a request with [ErrSilent] if the node sends nothing for that
+	// long, in addition to the request's own wait.
+	SilenceTimeout time.Duration
+	// AllowsStaleReads makes a node that is behind answer reads from its own copy, which
+	// may lack recent blocks and records, in place of status 503.
+	AllowsStaleReads bool
+	// OnRetry, if not nil, receives each failure after which a Follow method tries again.
+	OnRetry func(error)
 
 	baseURL string
 	token   string
@@ -76,91 +85,26 @@ func New(baseURL, token string) (*Client, error) {
 	}
 	return &Client{
 		HTTPClient: &http.Client{
-			Transport:     &http.Transport{MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: idleConnectionTimeout},
+			Transport:     newTransport(nil),
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-		baseURL: strings.TrimRight(baseURL, "/"),
-		token:   token,
+		SilenceTimeout: defaultSilenceTimeout,
+		baseURL:        strings.TrimRight(baseURL, "/"),
+		token:          token,
 	}, nil
+}
+
+// SetRootCertificates replaces the system's certificate authorities for an https URL. It
+// replaces the transport of HTTPClient, so call it before the first request.
+func (c *Client) SetRootCertificates(roots *x509.CertPool) {
+	c.HTTPClient.Transport = newTransport(&tls.Config{RootCAs: roots})
+}
+
+func newTransport(tlsConfig *tls.Config) *http.Transport {
+	return &http.Transport{MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: idleConnectionTimeout, TLSClientConfig: tlsConfig}
 }
 
 // Close closes the client's idle connections.
 func (c *Client) Close() {
 	c.HTTPClient.CloseIdleConnections()
-}
-
-// request is an API request. Its method is POST if header has a Content-Type, and
-// GET otherwise.
-type request struct {
-	path   string
-	query  url.Values
-	header http.Header
-	body   []byte
-}
-
-// sendRequest returns a successful response, whose body the caller closes.
-func (c *Client) sendRequest(ctx context.Context, r request) (*http.Response, error) {
-	method := http.MethodGet
-	if r.header.Get("Content-Type") != "" {
-		method = http.MethodPost
-	}
-	httpRequest, err := http.NewRequestWithContext(ctx, method, c.baseURL+r.path, bytes.NewReader(r.body))
-	if err != nil {
-		return nil, err
-	}
-	httpRequest.URL.RawQuery = r.query.Encode()
-	if r.header != nil {
-		httpRequest.Header = r.header
-	}
-	httpRequest.Header.Set("Authorization", "Bearer "+c.token)
-	response, err := c.HTTPClient.Do(httpRequest)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode < http.StatusMultipleChoices {
-		return response, nil
-	}
-	defer response.Body.Close()
-	refusal := &Error{StatusCode: response.StatusCode}
-	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(refusal) != nil || refusal.Message == "" {
-		refusal.Message = fmt.Sprintf("%s %s: the response is not from a Meridian member node", method, c.baseURL+r.path)
-	}
-	return nil, refusal
-}
-
-func fetchJSON[T any](ctx context.Context, c *Client, r request) (T, error) {
-	var result, zero T
-	response, err := c.sendRequest(ctx, r)
-	if err != nil {
-		return zero, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil {
-		err = json.Unmarshal(body, &result)
-	}
-	if err != nil {
-		return zero, fmt.Errorf("read the response of %s: %w", r.path, err)
-	}
-	return result, nil
-}
-
-func postJSON[T any](ctx context.Context, c *Client, r request, body any) (result T, err error) {
-	if r.body, err = json.Marshal(body); err != nil {
-		return result, err
-	}
-	r.header = http.Header{"Content-Type": {"application/json"}}
-	return fetchJSON[T](ctx, c, r)
-}
-
-// setParameter adds a query parameter unless its value is zero.
-func setParameter[T comparable](r *request, name string, value T) {
-	var zero T
-	if value == zero {
-		return
-	}
-	if r.query == nil {
-		r.query = url.Values{}
-	}
-	r.query.Set(name, fmt.Sprint(value))
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/api/apitest"
@@ -54,39 +56,88 @@ func TestRedirectIsNotFollowed(t *testing.T) {
 	}
 }
 
-func TestStreamResumesAndDetectsGaps(t *testing.T) {
-	exchanges := []struct {
-		from       string
-		statusCode int
-		body       string
-	}{
-		{"", 200, `{"height":4}`},
-		{"5", 200, ": heartbeat\n\nid: 5\ndata: {\"height\":5}\n\nid: 6\ndata: {\"hei"},
-		{"6", 503, `{"error":"starting"}`},
-		{"6", 200, "data: {\"height\":6}\n\ndata: {\"height\":8}\n\n"},
-	}
+// followScript answers the requests of a follower in order. An exchange without a status
+// code stays silent after its body.
+type followScript []struct {
+	position   string
+	statusCode int
+	body       string
+}
+
+func (script followScript) connect(t *testing.T, parameter string) *client.Client {
 	var requestCount atomic.Int32
 	c := connectToHandler(t, func(w http.ResponseWriter, r *http.Request) {
-		exchange := exchanges[requestCount.Add(1)-1]
-		if from := r.URL.Query().Get("from"); from != exchange.from {
-			t.Errorf("from is %q, expected %q", from, exchange.from)
+		exchange := script[requestCount.Add(1)-1]
+		if position := r.URL.Query().Get(parameter); position != exchange.position {
+			t.Errorf("%s is %q, expected %q", parameter, position, exchange.position)
 		}
-		w.WriteHeader(exchange.statusCode)
-		fmt.Fprint(w, exchange.body)
+		if exchange.body != "" {
+			w.WriteHeader(cmp.Or(exchange.statusCode, http.StatusOK))
+			fmt.Fprint(w, exchange.body)
+			w.(http.Flusher).Flush()
+		}
+		if exchange.statusCode == 0 {
+			<-r.Context().Done()
+		}
 	})
+	c.SilenceTimeout = 500 * time.Millisecond
+	return c
+}
+
+func TestBlockFollowerResumesAndDetectsGaps(t *testing.T) {
+	t.Parallel()
+	c := followScript{
+		{"", 503, `{"error":"catching up"}`},
+		{"", 200, `{"height":4}`},
+		{"5", 200, `{"blocks":[{"height":5}]}`},
+		{"6", 0, ""},
+		{"6", 0, `{"blocks":[{"hei`},
+		{"6", 502, "<html>Bad Gateway</html>"},
+		{"6", 404, "<html>No route</html>"},
+		{"6", 200, "<html>Maintenance</html>"},
+		{"6", 200, `{"blocks":[]}`},
+		{"6", 200, `{"blocks":[{"height":6},{"height":8}]}`},
+	}.connect(t, "from")
 	var results []string
 	for block, err := range c.StreamBlocks(t.Context(), 0) {
 		results = append(results, fmt.Sprint(block.Height, err))
 	}
-	if expected := []string{"5 <nil>", "6 <nil>", "0 event has height 8, expected 7"}; !slices.Equal(results, expected) {
+	if expected := []string{"5 <nil>", "6 <nil>", "0 the node serves another chain than before: block 8 does not extend block 6"}; !slices.Equal(results, expected) {
 		t.Errorf("results are %q, expected %q", results, expected)
 	}
 }
 
-func TestStreamEndsWithItsContext(t *testing.T) {
+func TestInboxFollowerResumesUntilTheNodeRefuses(t *testing.T) {
+	t.Parallel()
+	c := followScript{
+		{"", 200, `{"records":[{"author":"a"}],"cursor":"1-0"}`},
+		{"1-0", 0, ""},
+		{"1-0", 200, `{"records":[{"author":"b"}],"cursor":"2-0"}`},
+		{"2-0", 401, `{"error":"token"}`},
+	}.connect(t, "after")
+	var results []string
+	for record, err := range c.FollowInbox(t.Context(), client.InboxQuery{}) {
+		results = append(results, fmt.Sprint(record.Author, client.GetStatusCode(err)))
+	}
+	if expected := []string{"a0", "b0", "401"}; !slices.Equal(results, expected) {
+		t.Errorf("results are %q, expected %q", results, expected)
+	}
+}
+
+func TestSilentNodeFailsARequest(t *testing.T) {
+	t.Parallel()
+	c := followScript{{"", 0, ""}, {"", 0, `{"hei`}}.connect(t, "from")
+	for range 2 {
+		if _, err := c.GetStatus(t.Context()); !errors.Is(err, client.ErrSilent) {
+			t.Errorf("error is %v, expected %v", err, client.ErrSilent)
+		}
+	}
+}
+
+func TestFollowerEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	c := connectToHandler(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "data: {\"height\":1}\n\n") })
+	c := followScript{{"1", 200, `{"blocks":[{"height":1}]}`}}.connect(t, "from")
 	var err error
 	for _, err = range c.StreamBlocks(ctx, 1) {
 		cancel()

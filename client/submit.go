@@ -21,6 +21,8 @@ func (s Submission) Validate() error {
 		return errors.New(`both "to" and "public" are set, expected exactly one`)
 	case !s.IsPublic && len(s.Recipients) == 0:
 		return errors.New(`"to" names 0 recipients: name at least one, or set "public" to true so that every member can read the payload`)
+	case len(s.Recipients) > MaxRecipientCount:
+		return fmt.Errorf(`"to" names %d recipients, limit is %d`, len(s.Recipients), MaxRecipientCount)
 	case !s.FirstSubmissionTime.IsZero() && s.IdempotencyKey == "":
 		return errors.New("a first submission time needs an idempotency key")
 	}
@@ -53,7 +55,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (EntryStatus
 	if err := submission.Validate(); err != nil {
 		return EntryStatus{}, &Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
 	}
-	r := request{path: "/v1/entries", body: submission.Payload, header: http.Header{"Content-Type": {"application/octet-stream"}}}
+	r := request{method: http.MethodPost, path: "/v1/entries", body: submission.Payload, header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if !submission.IsPublic {
 		r.path, r.query = "/v1/records", url.Values{"to": {strings.Join(submission.Recipients, ",")}}
 	}
@@ -61,14 +63,18 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (EntryStatus
 	if submission.IdempotencyKey != "" {
 		r.header.Set("Idempotency-Key", submission.IdempotencyKey)
 	}
+	if !submission.FirstSubmissionTime.IsZero() {
+		r.header.Set("First-Submission-Time", formatTime(submission.FirstSubmissionTime))
+	}
 	if submission.OrderingKey != "" {
 		r.header.Set("Ordering-Key", submission.OrderingKey)
 	}
 	return fetchJSON[EntryStatus](ctx, c, r)
 }
 
-// SubmitBatch queues all submissions, in order, or none. The batch is limited by
-// [MaxBatchItemCount] and [MaxBatchBodySize].
+// SubmitBatch queues all submissions, in order, or none. The node packs records for the same
+// recipients together, so one batch is saved much sooner than its records one by one. It
+// is limited by [MaxBatchItemCount] and [MaxBatchBodySize].
 func (c *Client) SubmitBatch(ctx context.Context, submissions []Submission) ([]EntryStatus, error) {
 	// JSON encoding would replace invalid UTF-8, and so merge distinct keys.
 	for index, submission := range submissions {
@@ -80,30 +86,39 @@ func (c *Client) SubmitBatch(ctx context.Context, submissions []Submission) ([]E
 	return response.Statuses, err
 }
 
-// GetEntry returns the status of an entry or record. It blocks until that is saved
-// or wait, at most [MaxWait], has elapsed; the latter is not an error.
+// GetEntry returns the status of a submission. It blocks while that is pending, until
+// wait, at most [MaxWait], has elapsed; the latter is not an error.
 func (c *Client) GetEntry(ctx context.Context, id ledger.Hash, wait time.Duration) (EntryStatus, error) {
-	r := request{path: "/v1/entries/" + id.String()}
-	setParameter(&r, "wait", wait)
-	return fetchJSON[EntryStatus](ctx, c, r)
+	return fetchJSON[EntryStatus](ctx, c, c.newRead("/v1/entries/"+id.String(), wait))
 }
 
-// GetEntries is [Client.GetEntry] for up to [MaxBatchItemCount] IDs. It blocks until
-// all known IDs are saved or wait has elapsed. An unknown ID has [StateUnknown].
+// GetEntries is [Client.GetEntry] for up to [MaxBatchItemCount] IDs. It blocks while any
+// is pending. An unknown ID has [StateUnknown].
 func (c *Client) GetEntries(ctx context.Context, ids []ledger.Hash, wait time.Duration) ([]EntryStatus, error) {
-	r := request{path: "/v1/batch/status"}
-	setParameter(&r, "wait", wait)
-	response, err := postJSON[BatchResponse](ctx, c, r, BatchStatusRequest{IDs: ids})
+	response, err := postJSON[BatchResponse](ctx, c, c.newRead("/v1/batch/status", wait), BatchStatusRequest{IDs: ids})
 	return response.Statuses, err
 }
 
-// WaitUntilSaved blocks until the entry or record is saved, a request fails or ctx
-// is done.
+// ErrNotSaved reports a submission that the node has stopped trying to save.
+var ErrNotSaved = errors.New("the submission is not saved")
+
+// WaitUntilSaved blocks until the submission is saved, a request fails or ctx is done. Any
+// other final state is returned with an error that matches [ErrNotSaved].
 func (c *Client) WaitUntilSaved(ctx context.Context, id ledger.Hash) (EntryStatus, error) {
 	for {
 		status, err := c.GetEntry(ctx, id, time.Minute)
-		if err != nil || status.State == StateSaved {
+		switch {
+		case GetStatusCode(err) == http.StatusServiceUnavailable && waitForRetry(ctx):
+		case err != nil || status.State == StateSaved:
 			return status, err
+		case !status.State.IsPending():
+			return status, fmt.Errorf("%w: %s is %s", ErrNotSaved, id, strings.TrimSuffix(string(status.State)+": "+status.Detail, ": "))
 		}
 	}
+}
+
+// CancelEntry withdraws a submission. After a success it is never saved. The status code
+// is 409 if it is saved, or may be.
+func (c *Client) CancelEntry(ctx context.Context, id ledger.Hash) (EntryStatus, error) {
+	return fetchJSON[EntryStatus](ctx, c, request{method: http.MethodDelete, path: "/v1/entries/" + id.String()})
 }

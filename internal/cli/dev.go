@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/daemon"
 	"meridian.example/meridian/internal/tools/devnet"
 )
 
@@ -40,6 +41,7 @@ One directory holds the keys of all groups, so this cluster offers no anonymity.
 			if err != nil {
 				return err
 			}
+			daemon.IgnoreBrokenPipes() // The nodes end with this process.
 			cluster, err := devnet.Open(directory, devnet.Options{Shape: flags.shape})
 			if err != nil {
 				return err

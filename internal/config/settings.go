@@ -27,6 +27,9 @@ const (
 // ServerSettings is the TOML file of a replica or stand-alone worker.
 type ServerSettings struct {
 	Genesis string `toml:"genesis"`
+	// TrustedCheckpoint is an optional file. The node refuses every chain that contradicts
+	// it, even one that retired keys have signed.
+	TrustedCheckpoint string `toml:"trusted_checkpoint,omitempty"`
 	// KeyFiles hold the server's key and, for a replica, its group's key.
 	KeyFiles []string `toml:"key_files"`
 	// DataDirectory is empty for a stand-alone worker.
@@ -57,7 +60,16 @@ type MemberSettings struct {
 	KeyFile       string `toml:"key_file"`
 	DataDirectory string `toml:"data_dir"`
 	APIAddress    string `toml:"api_address,omitempty"`
-	APITokenFile  string `toml:"api_token_file"`
+	// APITokenFile has the token with all permissions. The other three are optional.
+	APITokenFile        string `toml:"api_token_file"`
+	APIReadTokenFile    string `toml:"api_read_token_file,omitempty"`
+	APIPostTokenFile    string `toml:"api_post_token_file,omitempty"`
+	APIMetricsTokenFile string `toml:"api_metrics_token_file,omitempty"`
+	// The API uses TLS if these two PEM files are set.
+	APITLSCertificateFile string `toml:"api_tls_certificate_file,omitempty"`
+	APITLSKeyFile         string `toml:"api_tls_key_file,omitempty"`
+	// TrustedCheckpoint is as in ServerSettings. Its default is Checkpoint.
+	TrustedCheckpoint string `toml:"trusted_checkpoint,omitempty"`
 	// Checkpoint is an optional file after whose height an empty store starts.
 	Checkpoint string `toml:"checkpoint,omitempty"`
 	// AllowRemoteAPI permits an APIAddress other than loopback. API traffic
@@ -81,7 +93,7 @@ func LoadServerSettings(path string) (*ServerSettings, error) {
 		for index := range s.KeyFiles {
 			v.requirePath(fmt.Sprintf("key_files[%d]", index), &s.KeyFiles[index])
 		}
-		v.resolvePath(&s.DataDirectory)
+		v.resolvePaths(&s.DataDirectory, &s.TrustedCheckpoint)
 		v.checkAddresses("listen_address", s.ListenAddress)
 		if s.AdminAddress != "" {
 			v.checkAddresses("admin_address", s.AdminAddress)
@@ -99,7 +111,9 @@ func LoadMemberSettings(path string) (*MemberSettings, error) {
 		v.requirePath("key_file", &s.KeyFile)
 		v.requirePath("data_dir", &s.DataDirectory)
 		v.requirePath("api_token_file", &s.APITokenFile)
-		v.resolvePath(&s.Checkpoint)
+		v.resolvePaths(&s.Checkpoint, &s.TrustedCheckpoint, &s.APIReadTokenFile, &s.APIPostTokenFile, &s.APIMetricsTokenFile,
+			&s.APITLSCertificateFile, &s.APITLSKeyFile)
+		v.checkSetting((s.APITLSCertificateFile == "") == (s.APITLSKeyFile == ""), "api_tls_certificate_file and api_tls_key_file must be set together")
 		v.checkAddresses("api_address", s.APIAddress)
 		v.checkSetting(s.AllowRemoteAPI || IsLoopback(s.APIAddress),
 			"api_address %q is not a loopback address, and API traffic shows when this member writes: set allow_remote_api = true only on a private network", s.APIAddress)
@@ -156,15 +170,17 @@ func (v *validator) checkSetting(isValid bool, format string, arguments ...any) 
 	}
 }
 
-func (v *validator) resolvePath(path *string) {
-	if *path != "" && !filepath.IsAbs(*path) {
-		*path = filepath.Join(v.directory, *path)
+func (v *validator) resolvePaths(paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(v.directory, *path)
+		}
 	}
 }
 
 func (v *validator) requirePath(key string, path *string) {
 	v.checkSetting(*path != "", "%s is required", key)
-	v.resolvePath(path)
+	v.resolvePaths(path)
 }
 
 func (v *validator) checkAddresses(key string, addresses ...string) {

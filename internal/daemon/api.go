@@ -1,38 +1,38 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
 	"sync/atomic"
 	"time"
+
+	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/version"
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/console"
 )
 
-const (
-	maxTokenFileSize = 1024
-	// openRetryInterval is the delay after a failure to open the outbox or the inbox.
-	openRetryInterval = time.Second
-)
+// openRetryInterval is the delay after a failure to open the outbox or the inbox.
+const openRetryInterval = time.Second
 
 func loadMemberOptions(settings *config.MemberSettings) (options MemberOptions, err error) {
 	options = MemberOptions{
 		DataDirectory: settings.DataDirectory, RetainBlocks: settings.RetainBlocks,
 		MaxQueuedEntries: settings.MaxQueuedEntries, BootstrapAddresses: settings.BootstrapAddresses,
 	}
-	if options.Logger, err = newLogger(settings.LogLevel); err != nil {
+	options.Genesis, err = config.LoadTrustedGenesis(settings.Genesis, cmp.Or(settings.TrustedCheckpoint, settings.Checkpoint))
+	if err != nil {
 		return options, err
 	}
-	if options.Genesis, err = config.LoadGenesis(settings.Genesis); err != nil {
-		return options, err
-	}
-	if options.Keyring, err = config.LoadKeyring(settings.KeyFile); err != nil {
+	options.Keyring, err = config.LoadKeyring(settings.KeyFile)
+	if err != nil {
 		return options, err
 	}
 	if settings.Checkpoint != "" {
@@ -48,11 +48,15 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	if err != nil {
 		return err
 	}
-	token, err := config.ReadTextFile(settings.APITokenFile, maxTokenFileSize)
+	logger, stopLogger, err := startLogger(settings.LogLevel)
 	if err != nil {
-		return fmt.Errorf("api_token_file: %w", err)
+		return err
 	}
-	if err := disableCoreDumps(); err != nil {
+	defer stopLogger()
+	options.Logger = logger
+	tokens, tokenErr := loadTokens(settings)
+	tlsConfig, tlsErr := loadTLSConfig(settings)
+	if err := errors.Join(tokenErr, tlsErr, disableCoreDumps()); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", settings.APIAddress)
@@ -72,14 +76,11 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	if err != nil {
 		return err
 	}
-	service, err := api.New(api.Options{
+	defer gate.Register(m.Pause)()
+	service := api.New(api.Options{
 		Node: m, Genesis: options.Genesis, Keyring: options.Keyring,
-		Token: strings.TrimSpace(string(token)), AllowRemote: settings.AllowRemoteAPI, Logger: options.Logger, Pause: m.Pause,
-		Console: console.NewHandler(),
+		Tokens: tokens, TLS: tlsConfig, AllowRemote: settings.AllowRemoteAPI, Logger: logger, Console: console.NewHandler(),
 	})
-	if err != nil {
-		return errors.Join(err, m.Close())
-	}
 	// Connections wait in the listener's backlog during the first attempt.
 	openErr := m.openPrivateFiles(service)
 	m.tasks.Go(func() error {
@@ -87,10 +88,11 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 			return nil
 		}
 		openedService.Store(service)
-		options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID())
+		options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
+			"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
 		return service.Run(m.ctx)
 	})
-	m.tasks.Go(func() error { return serveHTTP(m.ctx, listener, service, options.Logger) })
+	m.tasks.Go(func() error { return httpserver.Serve(m.ctx, listener, service.GetServerOptions()) })
 	select {
 	case <-ctx.Done():
 	case <-m.Done():

@@ -11,11 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/server/replica"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/transport"
+	"meridian.example/meridian/internal/version"
 	"meridian.example/meridian/ledger"
 )
 
@@ -47,14 +49,18 @@ func InitializeReplica(dataDirectory string, genesis *ledger.Genesis) error {
 
 // RunServer runs a replica or a stand-alone worker until ctx ends or it fails.
 func RunServer(ctx context.Context, settings *config.ServerSettings) (err error) {
-	options := server.Options{Random: rand.Reader, BootstrapAddresses: settings.BootstrapAddresses, FanoutRate: settings.GetFanoutRate()}
-	if options.Logger, err = newLogger(settings.LogLevel); err != nil {
+	logger, stopLogger, err := startLogger(settings.LogLevel)
+	if err != nil {
 		return err
 	}
-	if options.Genesis, err = config.LoadGenesis(settings.Genesis); err != nil {
+	defer stopLogger()
+	options := server.Options{Logger: logger, Random: rand.Reader, BootstrapAddresses: settings.BootstrapAddresses, FanoutRate: settings.GetFanoutRate()}
+	options.Genesis, err = config.LoadTrustedGenesis(settings.Genesis, settings.TrustedCheckpoint)
+	if err != nil {
 		return err
 	}
-	if options.Keyring, err = config.LoadKeyring(settings.KeyFiles...); err != nil {
+	options.Keyring, err = config.LoadKeyring(settings.KeyFiles...)
+	if err != nil {
 		return err
 	}
 	if err := disableCoreDumps(); err != nil {
@@ -78,6 +84,7 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 		return err
 	}
 	defer node.Close()
+	options.Logger = node.Recorder().Logger
 	listener, err := transport.Listen(settings.ListenAddress, node)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
@@ -97,11 +104,16 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 			return fmt.Errorf("admin_address: %w", err)
 		}
 		admin.RegisterListenerMetrics(node.Recorder().Registry, listener)
-		handler := admin.NewHandler(node, options)
-		tasks.Go(func() error { return serveHTTP(ctx, adminListener, handler, options.Logger) })
+		endpoint := admin.NewEndpoint(node, options)
+		tasks.Go(func() error { return httpserver.Serve(ctx, adminListener, endpoint) })
 	}
-	options.Logger.Info("server started", "listen_address", settings.ListenAddress, "ledger_id", options.Genesis.LedgerID())
+	options.Logger.Info("server started", "listen_address", settings.ListenAddress, "ledger_id", options.Genesis.LedgerID(),
+		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
 	tasks.Go(func() error { return runTicks(ctx, node.Tick) })
+	tasks.Go(func() error {
+		eraseRetiredKeys(ctx, settings.KeyFiles, func() *ledger.Configuration { return node.GetStatus().Tip.Configuration }, options.Logger)
+		return nil
+	})
 	return tasks.Wait()
 }
 

@@ -99,7 +99,7 @@ func (f recordingFile) WriteAt(data []byte, offset int64) (int, error) {
 // readTelemetry returns the debug logs, metrics and status pages of all servers.
 func (c *coalition) readTelemetry() (telemetry []byte) {
 	for _, server := range c.Servers {
-		handler := admin.NewHandler(server.Server, server.Options)
+		handler := admin.NewEndpoint(server.Server, server.Options).Handler
 		for _, path := range []string{"/metrics", "/v1/status"} {
 			response := httptest.NewRecorder()
 			handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "http://127.0.0.1"+path, nil))

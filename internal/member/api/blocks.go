@@ -1,120 +1,96 @@
 package api
 
 import (
-	"encoding/json"
-	"fmt"
+	"bytes"
 	"net/http"
 	"slices"
-	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/ledger"
 )
 
-// heartbeatInterval is the longest silence on an event stream.
-const heartbeatInterval = 15 * time.Second
+// minRandomValueCount is far below the 251 distinct values that 1,024 random bytes have on
+// average. They have fewer with a probability under 2^-100.
+const minRandomValueCount = 200
 
-func (s *Service) checkRetained(height uint64) error {
-	if first := s.store.FirstHeight(); height < first {
-		return newError(http.StatusGone, "height %d is not retained; this node's first block has height %d", height, first)
+// looksRandom reports whether payload can be a decoy or an entry of a sealed record.
+func looksRandom(payload []byte) bool {
+	var isSeen [256]byte
+	for _, value := range payload {
+		isSeen[value] = 1
 	}
-	return nil
+	return len(payload) == ledger.MaxPayloadSize && bytes.Count(isSeen[:], []byte{1}) >= minRandomValueCount
 }
 
 func (s *Service) readBlock(height uint64) (*ledger.Block, error) {
-	s.pause()
 	if verified := s.store.Tip().Height; height == 0 || height > verified {
 		return nil, newError(http.StatusNotFound, "height %d does not exist; heights start at 1 and this node has verified up to %d", height, verified)
 	}
-	if err := s.checkRetained(height); err != nil {
-		return nil, err
+	if first := s.store.FirstHeight(); height < first {
+		return nil, newError(http.StatusGone, "height %d is not retained; this node's first block has height %d", height, first)
 	}
 	return s.store.ReadBlock(height)
 }
 
-func (s *Service) getBlock(w http.ResponseWriter, r *http.Request) error {
-	height, err := parseHeight("height", r.PathValue("height"), 0)
-	if err != nil {
-		return err
-	}
+// describeBlock omits the entries that look random if isReadableOnly is set.
+func (s *Service) describeBlock(height uint64, isReadableOnly bool) (client.Block, error) {
 	block, err := s.readBlock(height)
 	if err != nil {
-		return err
+		return client.Block{}, err
 	}
-	return s.writeJSON(w, http.StatusOK, s.convertBlock(block))
+	entries := []client.Entry{}
+	for index, entry := range block.Entries {
+		if !isReadableOnly || !looksRandom(entry.Payload) {
+			entries = append(entries, client.Entry{ID: entry.ID(), Index: index, PublicKey: entry.PublicKey, Payload: bytes.Clone(entry.Payload)})
+		}
+	}
+	header := block.Header
+	return client.Block{
+		Height: height, Round: header.Round, Hash: header.Hash(), PreviousHash: header.PreviousHash,
+		Time:             ledger.NewTimeline(s.options.Genesis, s.store.GetTransitions(height)).GetTime(header.Round),
+		ParticipantCount: int(header.ParticipantCount), Table: header.Table.String(), EntryCount: len(block.Entries), Entries: entries,
+		Certificate: convertSlice(block.Certificate, func(signed ledger.ReplicaSignature) client.ReplicaSignature {
+			return client.ReplicaSignature{Group: int(signed.Replica.Group), Replica: int(signed.Replica.Index), Signature: signed.Signature}
+		}),
+	}, nil
+}
+
+func (s *Service) getBlock(r *request) error {
+	height, isReadableOnly := r.parseHeight("height", r.PathValue("height")), r.parseBool("readable")
+	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
+		block, err := s.describeBlock(height, isReadableOnly)
+		return answer{value: block, certainty: always}, err
+	})
 }
 
 // listBlocks reads upwards from the parameter from, or downwards from the tip if that
 // is absent. The page is ascending in both cases.
-func (s *Service) listBlocks(w http.ResponseWriter, r *http.Request) error {
-	limit, err := parseLimit(r)
-	if err != nil {
-		return err
-	}
-	from, tipHeight := r.URL.Query().Get("from"), s.store.Tip().Height
-	start, err := parseHeight("from", from, tipHeight+1)
-	if err != nil {
-		return err
-	}
-	// The page holds the heights from start to NextHeight-1.
-	start = max(start, 1)
-	page := client.BlockPage{Blocks: []client.Block{}, NextHeight: start}
-	for size := 0; len(page.Blocks) < limit && size < maxPageSize; {
-		var height uint64
-		if from != "" && page.NextHeight <= tipHeight {
-			height = page.NextHeight
-			page.NextHeight++
-		} else if from == "" && start > max(s.store.FirstHeight(), 1) {
-			start--
-			height = start
+func (s *Service) listBlocks(r *request) error {
+	from := r.query.Get("from")
+	fromHeight, limit, isReadableOnly := max(r.parseHeight("from", from), 1), r.parseLimit(), r.parseBool("readable")
+	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
+		tipHeight, blocks, size := s.store.Tip().Height, []client.Block{}, 0
+		isFull := func() bool { return len(blocks) == limit || size >= maxPageSize }
+		for !isFull() {
+			height := fromHeight + uint64(len(blocks))
+			if from == "" {
+				height = tipHeight - uint64(len(blocks))
+			}
+			if height > tipHeight || from == "" && height < max(s.store.FirstHeight(), 1) {
+				break
+			}
+			block, err := s.describeBlock(height, isReadableOnly)
+			if err != nil {
+				return answer{}, err
+			}
+			blocks = append(blocks, block)
+			size += len(block.Entries) * ledger.MaxPayloadSize
 		}
-		if height == 0 {
-			break
+		if from == "" {
+			slices.Reverse(blocks)
+			return answer{value: client.BlockPage{Blocks: blocks, NextHeight: tipHeight + 1}}, nil
 		}
-		block, err := s.readBlock(height)
-		if err != nil {
-			return err
-		}
-		page.Blocks = slices.Insert(page.Blocks, int(height-start), s.convertBlock(block))
-		size += len(block.Entries) * ledger.MaxPayloadSize
-	}
-	return s.writeJSON(w, http.StatusOK, page)
-}
-
-// streamEvents reads every block from the store, so a slow client needs no buffer and
-// misses nothing.
-func (s *Service) streamEvents(w http.ResponseWriter, r *http.Request) error {
-	from, err := parseHeight("from", r.URL.Query().Get("from"), s.store.Tip().Height+1)
-	if err != nil {
-		return err
-	}
-	sentHeight, err := parseHeight("header Last-Event-ID", r.Header.Get("Last-Event-ID"), max(from, 1)-1)
-	if err != nil {
-		return err
-	}
-	var event []byte
-	encodeNextEvent := func() (bool, error) {
-		if sentHeight >= s.store.Tip().Height {
-			event = []byte(": heartbeat\n\n")
-			return false, nil
-		}
-		block, err := s.readBlock(sentHeight + 1)
-		if err != nil {
-			return false, err
-		}
-		data, err := json.Marshal(s.convertBlock(block))
-		sentHeight++
-		event = fmt.Appendf(nil, "id: %d\ndata: %s\n\n", sentHeight, data)
-		return true, err
-	}
-	// A later error ends the stream, and is reported here when the client resumes.
-	if _, err := encodeNextEvent(); err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "text/event-stream")
-	for isOpen := true; isOpen; {
-		isOpen = s.writeBody(w, event) && http.NewResponseController(w).Flush() == nil &&
-			s.waitUntil(r.Context(), heartbeatInterval, s.options.Node.Changed, encodeNextEvent) == nil && r.Context().Err() == nil
-	}
-	return nil
+		page := client.BlockPage{Blocks: blocks, NextHeight: fromHeight + uint64(len(blocks))}
+		return answer{value: page, certainty: selectCertainty(isFull(), ifCurrent), isAwaited: len(blocks) == 0}, nil
+	})
 }

@@ -108,7 +108,7 @@ func TestNodeDescription(t *testing.T) {
 	node := startNode(t, cluster, 0)
 	node.SetHealth(member.Health{
 		Name: "member-0", ParticipantCount: 9, ClockOffset: -1500 * time.Millisecond,
-		Groups:  [3]member.GroupHealth{1: {Name: "b", IsConnected: true}},
+		Groups:  [3]member.GroupHealth{{Name: "a"}, {Name: "b", IsConnected: true}, {Name: "c"}},
 		Alarms:  []member.Alarm{{Kind: member.AlarmClock, Message: "skew"}},
 		Traffic: []member.RoundTraffic{{Round: 4, UploadBytes: 100}},
 	})
@@ -123,7 +123,7 @@ func TestNodeDescription(t *testing.T) {
 		t.Errorf("status is %+v, and the checkpoint has hash %s", status, tip.Hash)
 	}
 	metrics := serveRequest(t, node, newRequest("GET /metrics", "")).Body.String()
-	for _, sample := range []string{"height 1", "participants 9", "alarms 1", `group_connected{group="1"} 1`, `api_requests_total{code="200",path="/v1/status"} 1`} {
+	for _, sample := range []string{"height 1", "participants 9", "alarms 1", `group_connected{group="b"} 1`, `api_requests_total{code="200",path="/v1/status"} 1`} {
 		if !strings.Contains(metrics, "\nmeridian_member_"+sample+"\n") {
 			t.Errorf("metrics lack %s", sample)
 		}

@@ -4,7 +4,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/writer"
-	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/internal/version"
 )
 
 // convertSlice never returns nil, which JSON would encode as null.
@@ -24,27 +24,10 @@ func convertStatus(status writer.Status) client.EntryStatus {
 	}
 }
 
-func (s *Service) convertBlock(block *ledger.Block) client.Block {
-	index := -1
-	return client.Block{
-		Time:  ledger.NewTimeline(s.options.Genesis, s.store.GetTransitions(block.Header.Height)).GetTime(block.Header.Round),
-		Table: block.Header.Table.String(), EntryCount: len(block.Entries),
-		Height: block.Header.Height, Round: block.Header.Round,
-		Hash: block.Header.Hash(), PreviousHash: block.Header.PreviousHash,
-		ParticipantCount: int(block.Header.ParticipantCount),
-		Entries: convertSlice(block.Entries, func(entry ledger.Entry) client.Entry {
-			index++
-			return client.Entry{ID: entry.ID(), Index: index, PublicKey: entry.PublicKey, Payload: entry.Payload}
-		}),
-		Certificate: convertSlice(block.Certificate, func(signed ledger.ReplicaSignature) client.ReplicaSignature {
-			return client.ReplicaSignature{Group: int(signed.Replica.Group), Replica: int(signed.Replica.Index), Signature: signed.Signature}
-		}),
-	}
-}
-
 func convertHealth(health member.Health) client.Health {
 	return client.Health{
 		Name: health.Name, Round: health.Round, ParticipantCount: health.ParticipantCount, RosterSize: health.RosterSize,
+		IsCaughtUp: !health.IsCatchingUp, Version: version.Get(),
 		ClockOffsetSeconds: health.ClockOffset.Seconds(), IsWritable: health.IsWritable,
 		SentRoundCount: health.SentRoundCount, UploadBytes: health.UploadBytes, DownloadBytes: health.DownloadBytes,
 		Groups: convertSlice(health.Groups[:], func(group member.GroupHealth) client.GroupHealth {

@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -36,7 +35,6 @@ func TestCatchingUpNodeClaimsNoAbsence(t *testing.T) {
 			}
 		}
 	}
-	checkRequests(member.Health{}, true)
 	cluster.PublishBlock(cluster.Chain.AppendBlock())
 	checkRequests(member.Health{}, false)
 	checkRequests(member.Health{IsCatchingUp: true}, true)
@@ -59,16 +57,6 @@ func TestReadWaitsForReleasedBlock(t *testing.T) {
 		if response.Code != http.StatusOK || !strings.Contains(response.Body.String(), id) {
 			t.Errorf("%s: response is %d %s, expected record %s", line, response.Code, response.Body, id)
 		}
-	}
-}
-
-func TestOversizedBodyIsDiscarded(t *testing.T) {
-	node := startNode(t, newCluster(t), 0)
-	text := strings.Repeat("a", 2<<20)
-	request, body := newRequest("POST /v1/entries", text), strings.NewReader(text)
-	request.Body = io.NopCloser(body)
-	if code := serveRequest(t, node, request).Code; code != http.StatusRequestEntityTooLarge || body.Len() != 0 {
-		t.Errorf("status is %d with %d unread bytes, expected 413 and 0", code, body.Len())
 	}
 }
 

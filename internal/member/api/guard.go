@@ -50,12 +50,44 @@ func isLoopbackHost(host string) bool {
 	return strings.EqualFold(name, "localhost") || (err == nil && address.IsLoopback())
 }
 
-// checkToken compares digests in constant time, which also hides the token's length.
-func (s *Service) checkToken(r *http.Request) error {
+// Permission is a set of rights that a token grants.
+type Permission uint8
+
+// The rights of a token. Each includes status and health.
+const (
+	// PermissionMetrics reads /metrics.
+	PermissionMetrics Permission = 1 << iota
+	// PermissionRead reads records, blocks and proofs.
+	PermissionRead
+	// PermissionPost submits and cancels, and reads the roster and the state of a known ID.
+	PermissionPost
+	// permissionSign signs a statement with the member's key.
+	permissionSign
+	// PermissionAll is the set of all rights.
+	PermissionAll = PermissionMetrics | PermissionRead | PermissionPost | permissionSign
+)
+
+// grant is a token, of which only the digest is compared, and its rights.
+type grant struct {
+	digest      ledger.Hash
+	permissions Permission
+}
+
+// checkToken requires one of permissions, unless that is empty. It compares digests in
+// constant time, which also hides the tokens' lengths.
+func (s *Service) checkToken(r *http.Request, permissions Permission) error {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	digest := hashToken(strings.TrimSpace(token))
-	if subtle.ConstantTimeCompare(digest[:], s.tokenDigest[:]) != 1 || !strings.EqualFold(scheme, "Bearer") {
-		return newError(http.StatusUnauthorized, "header Authorization must be Bearer TOKEN, with the content of the node's API token file")
+	var granted Permission
+	for _, grant := range s.grants {
+		granted |= grant.permissions * Permission(subtle.ConstantTimeCompare(digest[:], grant.digest[:]))
+	}
+	switch {
+	case permissions == 0:
+	case granted == 0 || !strings.EqualFold(scheme, "Bearer"):
+		return newError(http.StatusUnauthorized, "header Authorization must be Bearer TOKEN, with the content of one of the node's token files")
+	case granted&permissions == 0:
+		return newError(http.StatusForbidden, "the token does not permit %s %s; that of api_token_file permits everything", r.Method, r.Pattern)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -55,6 +56,8 @@ func TestUnauthenticatedResponsesAreIdentical(t *testing.T) {
 	var expected *httptest.ResponseRecorder
 	operations := busy.Service.ListOperations()
 	operations["GET /unknown"] = nil
+	delete(operations, "GET /healthz")
+	delete(operations, "GET /readyz")
 	for operation := range operations {
 		for _, authorization := range []string{"", "Bearer", "Bearer " + apitest.Token[1:], "Bearer " + apitest.Token + "x", "Basic " + apitest.Token} {
 			for _, node := range []*apitest.Node{idle, busy} {
@@ -72,10 +75,30 @@ func TestUnauthenticatedResponsesAreIdentical(t *testing.T) {
 	}
 }
 
-func TestUnusableTokenIsRefused(t *testing.T) {
-	for _, token := range []string{"", "two words", "line\r"} {
-		if _, err := api.New(api.Options{Token: token}); err == nil {
-			t.Errorf("token %q is accepted", token)
+func TestEachTokenGrantsOnlyItsOperations(t *testing.T) {
+	node := startNode(t, newCluster(t), 0, func(o *api.Options) {
+		o.Tokens = map[string]api.Permission{"metrics": api.PermissionMetrics, "post": api.PermissionPost, "read": api.PermissionRead}
+	})
+	const probes, common = "GET /(healthz|readyz)", "|GET /v1/(status|health|openapi.yaml)"
+	for token, permitted := range map[string]string{
+		"":        probes,
+		"metrics": probes + common + "|GET /metrics",
+		"post":    probes + common + "|POST /v1/(entries|records|batch|batch/status)|(GET|DELETE) /v1/entries/{id}|GET /v1/members",
+		"read":    probes + "|GET /v1/.*|POST /v1/batch/status",
+	} {
+		for operation := range node.Service.ListOperations() {
+			// The unknown parameter ends every authorized request with status 400.
+			r := newRequest(operation+"?unknown", "")
+			r.Header.Set("Authorization", "Bearer "+token)
+			expected := http.StatusForbidden
+			if regexp.MustCompile("^(" + permitted + ")$").MatchString(operation) {
+				expected = http.StatusBadRequest
+			} else if token == "" {
+				expected = http.StatusUnauthorized
+			}
+			if code := serveRequest(t, node, r).Code; code != expected {
+				t.Errorf("%s with token %q: status is %d, expected %d", operation, token, code, expected)
+			}
 		}
 	}
 }
@@ -98,35 +121,51 @@ func TestConsoleNeedsSourceCheckButNoToken(t *testing.T) {
 	}
 }
 
-func TestConcurrencyLimits(t *testing.T) {
+func TestSaturatedClassesStarveNoOther(t *testing.T) {
 	node := startNode(t, newCluster(t), 0)
+	submission := client.Submission{Payload: []byte("x"), IsPublic: true}
+	id := must.Get(node.Client.Submit(t.Context(), submission)).ID
 	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	for range api.MaxStreamCount {
-		openStream(ctx, t, node, "")
-	}
-	if response := serveRequest(t, node, newRequest("GET /v1/events", "")); response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
-		t.Errorf("stream above the limit: response is %+v, expected 503 with Retry-After", response)
-	}
 	var handlers sync.WaitGroup
-	for range api.MaxRequestCount {
-		r := newRequest("POST /v1/entries", "")
+	defer handlers.Wait()
+	defer cancel()
+	const stalledUploadCount = 12
+	responses := make(chan *httptest.ResponseRecorder, api.MaxStreamCount+api.MaxLongPollCount+2+stalledUploadCount)
+	startRequest := func(r *http.Request) {
+		handlers.Go(func() {
+			response := httptest.NewRecorder()
+			node.Service.ServeHTTP(response, r.WithContext(ctx))
+			responses <- response
+		})
+	}
+	for line, limit := range map[string]int{"GET /v1/events": api.MaxStreamCount, "GET /v1/entries/" + id.String() + "?wait=10m": api.MaxLongPollCount} {
+		for range limit + 1 {
+			startRequest(newRequest(line, ""))
+		}
+	}
+	for range stalledUploadCount {
+		r := newRequest("POST /v1/batch", "")
 		var upload *io.PipeWriter
 		r.Body, upload = io.Pipe()
 		context.AfterFunc(ctx, func() { upload.CloseWithError(io.ErrUnexpectedEOF) })
-		handlers.Go(func() { node.Service.ServeHTTP(httptest.NewRecorder(), r) })
-		must.Get(upload.Write([]byte("partial body")))
+		startRequest(r)
+		must.Get(upload.Write([]byte(`{"items":[{"payload":"eA==","public":true}]}`)))
 	}
-	_, err := node.Client.GetStatus(t.Context())
-	requireStatusCode(t, err, http.StatusServiceUnavailable)
-	unauthenticated := newRequest("GET /v1/status", "")
-	unauthenticated.Header.Del("Authorization")
-	if code := serveRequest(t, node, unauthenticated).Code; code != http.StatusUnauthorized {
-		t.Errorf("status without a token is %d under load, expected 401", code)
+	for range 2 {
+		if response := <-responses; response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
+			t.Errorf("request above the limit: response is %+v, expected 503 with Retry-After", response)
+		}
+	}
+	must.Get(node.Client.Submit(ctx, submission))
+	must.Get(node.Client.SubmitBatch(ctx, []client.Submission{submission}))
+	for _, path := range []string{"/metrics", "/healthz", "/v1/health", "/v1/status", "/v1/inbox", "/v1/entries/" + id.String()} {
+		if code := serveRequest(t, node, newRequest("GET "+path, "")).Code; code != http.StatusOK {
+			t.Errorf("%s: status is %d, expected 200", path, code)
+		}
 	}
 	cancel()
 	handlers.Wait()
-	if status := must.Get(node.Client.GetStatus(t.Context())); status.QueuedCount != 0 {
-		t.Errorf("%d truncated bodies were queued", status.QueuedCount)
+	if count := must.Get(node.Client.GetStatus(t.Context())).QueuedCount; count != 3 {
+		t.Errorf("%d entries are queued, expected 3 and none from a truncated body", count)
 	}
 }

@@ -15,8 +15,6 @@ import (
 const (
 	// scanRetryInterval is the delay after a failed scan of the ledger.
 	scanRetryInterval = time.Second
-	// scanTimeout is how long a read waits for the inbox to reach the verified height.
-	scanTimeout = 2 * time.Second
 )
 
 // Run scans new blocks for the member's records until ctx is done, and then closes
@@ -67,44 +65,23 @@ func parseInboxCursor(query url.Values) (inbox.Cursor, error) {
 // GetInboxHeight returns the highest height that the inbox has durably scanned.
 func (s *Service) GetInboxHeight() uint64 { return s.inbox.GetDurableHeight() }
 
-func (s *Service) readInbox(w http.ResponseWriter, r *http.Request) error {
-	cursor, err := parseInboxCursor(r.URL.Query())
+func (s *Service) readInbox(r *request) error {
+	cursor, err := parseInboxCursor(r.query)
 	if err != nil {
 		return err
 	}
-	readPage := s.inbox.ReadPage
-	if r.URL.Query().Has("before") {
+	readPage, limit := s.inbox.ReadPage, r.parseLimit()
+	if r.query.Has("before") {
 		readPage = s.inbox.ReadPageBefore
 	}
-	limit, err := parseLimit(r)
-	if err != nil {
-		return err
-	}
-	wait, err := parseWait(r)
-	if err != nil {
-		return err
-	}
-	// Later blocks cannot change a full page of oldest-first records.
-	page, err := readPage(cursor, limit, maxPageSize)
-	if err == nil && !r.URL.Query().Has("before") && isPageFull(page, limit) {
-		return s.writeJSON(w, http.StatusOK, page)
-	}
-	staleErr := s.waitForInbox(r.Context())
-	err = s.waitUntil(r.Context(), wait, s.inbox.Changed, func() (bool, error) {
-		page, err = readPage(cursor, limit, maxPageSize)
-		return len(page.Records) > 0 || staleErr != nil && s.inbox.GetProgress().Err != nil, err
+	return s.serveRead(r, s.newInboxSource(), func() (answer, error) {
+		page, err := readPage(cursor, limit, maxPageSize)
+		if scanErr := s.inbox.GetProgress().Err; scanErr != nil {
+			err = newError(http.StatusServiceUnavailable, "inbox is stalled: %v", scanErr)
+		}
+		isFinal := !r.query.Has("before") && isPageFull(page, limit)
+		return answer{value: page, certainty: selectCertainty(isFinal, ifCurrent), isAwaited: len(page.Records) == 0}, err
 	})
-	if wait > 0 && len(page.Records) == 0 && staleErr != nil {
-		staleErr = s.waitForInbox(r.Context()) // The node may have caught up meanwhile.
-	}
-	switch {
-	case err != nil:
-		return err
-	case len(page.Records) == 0 && staleErr != nil:
-		// An empty page would claim that there are no further records.
-		return staleErr
-	}
-	return s.writeJSON(w, http.StatusOK, page)
 }
 
 func isPageFull(page client.InboxPage, limit int) bool {

@@ -3,7 +3,8 @@ package api
 import (
 	"net/http"
 	"runtime"
-	"strconv"
+
+	"meridian.example/meridian/internal/version"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -17,7 +18,7 @@ const metricPrefix = "meridian_member_"
 type metrics struct {
 	service  *Service
 	requests *prometheus.CounterVec
-	handler  http.Handler
+	registry *prometheus.Registry
 }
 
 func newMetrics(service *Service) *metrics {
@@ -25,12 +26,12 @@ func newMetrics(service *Service) *metrics {
 	m := &metrics{
 		service: service,
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: metricPrefix + "api_requests_total", Help: "Authenticated API requests.",
+			Name: metricPrefix + "api_requests_total", Help: "API requests.",
 		}, []string{"path", "code"}),
-		handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
+		registry: registry,
 	}
 	// The Go runtime collector is omitted because it stops the world on every scrape.
-	registry.MustRegister(m, m.requests, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(m, m.requests, version.NewCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -64,8 +65,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	emit(counter, "sent_rounds_total", "Rounds for which a submission was sent.", float64(health.SentRoundCount))
 	emit(counter, "upload_bytes_total", "Bytes of round frames sent.", float64(health.UploadBytes))
 	emit(counter, "download_bytes_total", "Bytes of round frames received.", float64(health.DownloadBytes))
-	for index, group := range health.Groups {
-		labels = prometheus.Labels{"group": strconv.Itoa(index)}
+	for _, group := range health.Groups {
+		labels = prometheus.Labels{"group": group.Name}
 		emit(gauge, "group_connected", "1 if a worker of the group is connected.", convertBool(group.IsConnected))
 		emit(gauge, "group_standby", "1 if a second worker of the group is connected.", convertBool(group.HasStandby))
 		emit(gauge, "group_misses", "Recent rounds in which the group lacked the submission.", float64(group.MissCount))
@@ -79,7 +80,4 @@ func convertBool(value bool) float64 {
 	return 0
 }
 
-func (s *Service) getMetrics(w http.ResponseWriter, r *http.Request) error {
-	s.metrics.handler.ServeHTTP(w, r)
-	return nil
-}
+func (s *Service) getMetrics(r *request) error { return r.WriteMetrics(s.metrics.registry) }

@@ -5,7 +5,7 @@ info:
   description: >-
     The local interface of one member node. Hashes, IDs and keys are hexadecimal, payloads are standard base64,
     and heights start at 1. Every error is JSON. Any operation can fail with 400 (malformed request, or unknown or
-    repeated parameter), 401 (token), 403 (remote peer, foreign Host or cross-origin request), 500 (disk failure)
+    repeated parameter), 401 (token), 403 (permission, remote peer, foreign Host or cross-origin request), 500 (disk failure)
     or 503 (temporary; repeat after Retry-After seconds).
 security:
   - token: []
@@ -17,6 +17,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/OrderingKey"
+        - $ref: "#/components/parameters/FirstSubmissionTime"
       requestBody:
         required: true
         content:
@@ -42,6 +43,7 @@ paths:
           schema: {$ref: "#/components/schemas/Recipients"}
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/OrderingKey"
+        - $ref: "#/components/parameters/FirstSubmissionTime"
       requestBody:
         required: true
         content:
@@ -74,6 +76,7 @@ paths:
       summary: Get many statuses, optionally waiting until all known IDs are saved.
       parameters:
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Stale"
       requestBody:
         required: true
         content:
@@ -95,6 +98,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: The status, also if the wait timed out.
@@ -107,6 +111,7 @@ paths:
       summary: Get a proof that an entry of any author is saved.
       parameters:
         - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Stale"
       responses: &receiptResponses
         "200":
           description: A receipt that `meridian verify` checks with the genesis file alone.
@@ -137,6 +142,7 @@ paths:
       summary: Get a receipt for every entry of a record that this member sent or received.
       parameters:
         - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: The receipts in record order.
@@ -160,6 +166,7 @@ paths:
         - {name: before, in: query, description: "In place of `after`: a cursor, or `end`, from which to read backwards.", schema: {type: string}}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: The next records, oldest first, or newest first with `before`. Only an empty page marks the end.
@@ -180,6 +187,9 @@ paths:
       parameters:
         - $ref: "#/components/parameters/From"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Readable"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: A page, which is shorter than `limit` if its blocks are large.
@@ -199,6 +209,8 @@ paths:
       summary: Get one verified block.
       parameters:
         - {name: height, in: path, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+        - $ref: "#/components/parameters/Readable"
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: The block.
@@ -216,6 +228,8 @@ paths:
           in: header
           description: The last height received. It overrides `from`.
           schema: {$ref: "#/components/schemas/Unsigned"}
+        - $ref: "#/components/parameters/Readable"
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: Server-sent events whose `id` is a height and whose `data` is a Block.
@@ -226,6 +240,8 @@ paths:
     get:
       operationId: getCheckpoint
       summary: Export the certified tip, from which a new node can start.
+      parameters:
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: The content of a checkpoint file.
@@ -236,6 +252,8 @@ paths:
     get:
       operationId: getStatus
       summary: Get the tip of the verified ledger and the length of the outbox.
+      parameters:
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: The status.
@@ -254,6 +272,8 @@ paths:
     get:
       operationId: listMembers
       summary: List the roster in order of admission.
+      parameters:
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: The members.
@@ -284,14 +304,45 @@ paths:
       responses:
         "200": {description: The metrics., content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: getLiveness
+      summary: Probe whether the process serves requests.
+      security: []
+      responses: &probeResponses
+        "200": {description: The probe succeeded., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Probe whether the node has the ledger's latest block; 503 if not.
+      security: []
+      responses: *probeResponses
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The content of the node's API token file.}
+    token: {type: http, scheme: bearer, description: The content of one of the node's token files.}
   parameters:
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
     From: {name: from, in: query, description: The first height., schema: {$ref: "#/components/schemas/Unsigned"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 100}}
     Wait: {name: wait, in: query, description: "How long to block, at most 10m.", schema: {type: string, example: 30s}}
+    Stale:
+      name: stale
+      in: query
+      description: Answer from the node's own copy even if that is behind the ledger, in place of 503.
+      schema: {type: boolean}
+    Readable:
+      name: readable
+      in: query
+      description: Omit the entries of 1,024 random-looking bytes, which are decoys or belong to sealed records.
+      schema: {type: boolean}
+    FirstSubmissionTime:
+      name: First-Submission-Time
+      in: header
+      description: >-
+        No later than the first request with this idempotency key. A node that has lost its outbox and lacks the blocks
+        since then answers 409, where it could otherwise save a duplicate.
+      schema: {$ref: "#/components/schemas/Time"}
     IdempotencyKey:
       name: Idempotency-Key
       in: header

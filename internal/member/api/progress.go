@@ -3,76 +3,70 @@ package api
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/ledger"
 )
 
-func (s *Service) getEntry(w http.ResponseWriter, r *http.Request) error {
-	id, err := parseID(r)
-	if err != nil {
-		return err
-	}
-	statuses, err := s.waitForStatuses(r, []ledger.Hash{id})
-	if err != nil {
-		return err
-	}
-	if statuses[0].State == client.StateUnknown {
-		return newError(http.StatusNotFound, "id %s is not in this node's outbox; GET /v1/entries/{id}/receipt finds any saved entry", id)
-	}
-	return s.writeJSON(w, http.StatusOK, statuses[0])
-}
-
-func (s *Service) getBatchStatus(w http.ResponseWriter, r *http.Request) error {
-	var request client.BatchStatusRequest
-	if err := s.readJSON(w, r, &request); err != nil {
-		return err
-	}
-	if len(request.IDs) > client.MaxBatchItemCount {
-		return newError(http.StatusRequestEntityTooLarge, "ids has %d elements, limit is %d", len(request.IDs), client.MaxBatchItemCount)
-	}
-	statuses, err := s.waitForStatuses(r, request.IDs)
-	if err != nil {
-		return err
-	}
-	return writeJSONList(s, w, http.StatusOK, "statuses", statuses)
-}
-
-// waitForStatuses returns the statuses of ids once none is pending, or when the
-// request's wait parameter has elapsed.
-func (s *Service) waitForStatuses(r *http.Request, ids []ledger.Hash) ([]client.EntryStatus, error) {
-	wait, err := parseWait(r)
-	if err != nil {
-		return nil, err
-	}
-	// While waiting, statuses holds the prefix of ids whose state is final.
-	statuses := make([]client.EntryStatus, 0, len(ids))
-	extendStatuses := func(includePending bool) (bool, error) {
-		for _, id := range ids[len(statuses):] {
-			status, err := s.findStatus(id)
-			isFinal := status.State == client.StateSaved || status.State == client.StateUnknown
-			if err != nil || (!isFinal && !includePending) {
-				return false, err
-			}
-			statuses = append(statuses, status)
+func (s *Service) getEntry(r *request) error {
+	id := r.parseID()
+	return s.serveRead(r, s.newProgressSource(), func() (answer, error) {
+		statuses, result, err := s.readStatuses([]ledger.Hash{id})
+		if err != nil {
+			return answer{}, err
+		} else if statuses[0].State == client.StateUnknown {
+			return answer{}, newError(http.StatusNotFound, "id %s is not in this node's outbox; GET /v1/entries/{id}/receipt finds any saved entry", id)
 		}
-		return true, nil
+		result.value = statuses[0]
+		return result, nil
+	})
+}
+
+func (s *Service) getBatchStatus(r *request) error {
+	var body client.BatchStatusRequest
+	if err := r.readJSON(&body); err != nil {
+		return err
 	}
-	if err := s.waitUntil(r.Context(), wait, s.options.Node.Changed, func() (bool, error) { return extendStatuses(false) }); err != nil {
-		return nil, err
+	if len(body.IDs) > client.MaxBatchItemCount {
+		return newError(http.StatusRequestEntityTooLarge, "ids has %d elements, limit is %d", len(body.IDs), client.MaxBatchItemCount)
 	}
-	_, err = extendStatuses(true)
-	return statuses, err
+	return s.serveRead(r, s.newProgressSource(), func() (answer, error) {
+		statuses, result, err := s.readStatuses(body.IDs)
+		result.value = newStatusList(statuses)
+		return result, err
+	})
+}
+
+// readStatuses also returns an answer that lacks only its value.
+func (s *Service) readStatuses(ids []ledger.Hash) ([]client.EntryStatus, answer, error) {
+	statuses := make([]client.EntryStatus, 0, len(ids))
+	for _, id := range gate.All(ids) {
+		status, err := s.findStatus(id)
+		if err != nil {
+			return nil, answer{}, err
+		}
+		statuses = append(statuses, status)
+	}
+	isAwaited := slices.ContainsFunc(statuses, func(status client.EntryStatus) bool { return status.State.IsPending() })
+	if slices.ContainsFunc(statuses, func(status client.EntryStatus) bool { return status.State == client.StateUnknown }) {
+		return statuses, answer{certainty: ifCurrent, isAwaited: isAwaited}, nil
+	}
+	return statuses, answer{certainty: selectCertainty(!isAwaited, unlessCatchingUp), isAwaited: isAwaited}, nil
 }
 
 // findStatus consults only the outbox. The ledger cannot replace it: the first entry
 // of a record may be saved while the others were lost with the outbox.
 func (s *Service) findStatus(id ledger.Hash) (client.EntryStatus, error) {
-	s.pause()
 	status, err := s.writer.GetStatus(id)
 	if errors.Is(err, writer.ErrNotFound) {
 		return client.EntryStatus{ID: id, State: client.StateUnknown}, nil
 	}
 	return convertStatus(status), err
+}
+
+func newStatusList(statuses []client.EntryStatus) longList[client.EntryStatus] {
+	return longList[client.EntryStatus]{"statuses", statuses}
 }

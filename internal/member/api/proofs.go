@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"net/http"
 
@@ -10,21 +9,12 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-func (s *Service) getReceipt(w http.ResponseWriter, r *http.Request) error {
-	id, err := parseID(r)
-	if err != nil {
-		return err
-	}
-	receipt, err := s.buildReceipt(id)
-	if code := client.GetStatusCode(err); code == http.StatusNotFound || code == http.StatusGone {
-		if err = s.waitForLedger(r.Context()); err == nil {
-			receipt, err = s.buildReceipt(id)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return s.writeJSON(w, http.StatusOK, receipt)
+func (s *Service) getReceipt(r *request) error {
+	id := r.parseID()
+	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
+		receipt, err := s.buildReceipt(id)
+		return answer{value: receipt, certainty: always}, err
+	})
 }
 
 // buildReceipt proves any entry of the retained ledger, whoever wrote it.
@@ -54,80 +44,71 @@ func (s *Service) buildReceipt(id ledger.Hash) (*ledger.Receipt, error) {
 	return ledger.NewReceipt(tip.LedgerID, s.store.GetTransitions(tip.Height), block, location.Index)
 }
 
-func (s *Service) proveAuthorship(w http.ResponseWriter, r *http.Request) error {
-	id, err := parseID(r)
-	if err != nil {
+func (s *Service) proveAuthorship(r *request) error {
+	id := r.parseID()
+	var body client.AuthorshipRequest
+	if err := r.readJSON(&body); err != nil {
 		return err
 	}
-	var request client.AuthorshipRequest
-	if err := s.readJSON(w, r, &request); err != nil {
-		return err
-	}
-	if size := len(request.Statement); size > client.MaxStatementSize {
+	if size := len(body.Statement); size > client.MaxStatementSize {
 		return newError(http.StatusRequestEntityTooLarge, "statement has %d bytes, limit is %d", size, client.MaxStatementSize)
 	}
+	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
+		receipt, err := s.buildAuthorshipProof(id, body.Statement)
+		return answer{value: receipt}, err
+	})
+}
+
+func (s *Service) buildAuthorshipProof(id ledger.Hash, statement string) (*ledger.Receipt, error) {
 	// The key is selected first, so that the receipt's transitions include its rotation.
 	configuration := s.store.Tip().Configuration
 	index, memberKey, err := s.findOwnMember(configuration)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	receipt, err := s.buildReceipt(id)
 	if err != nil {
-		return err
-	}
-	s.pause()
-	oneTimeKey, err := s.writer.GetOneTimeKey(id)
-	if errors.Is(err, writer.ErrNotFound) {
-		return newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s", id)
-	} else if err != nil {
-		return err
-	}
-	receipt.AddAuthorship(oneTimeKey, memberKey, configuration.Members[index].Name, request.Statement)
-	return s.writeJSON(w, http.StatusOK, receipt)
-}
-
-func (s *Service) listRecordReceipts(w http.ResponseWriter, r *http.Request) error {
-	id, err := parseID(r)
-	if err != nil {
-		return err
-	}
-	status, err := s.findStatus(id)
-	if status.State == client.StateUnknown {
-		status.EntryIDs, err = s.findReceivedEntryIDs(r.Context(), id)
-	}
-	if err != nil {
-		return err
-	}
-	if len(status.EntryIDs) == 0 {
-		return newError(http.StatusNotFound, "record %s is neither in this node's outbox nor in its inbox", id)
-	}
-	receipts := make([]*ledger.Receipt, len(status.EntryIDs))
-	for index, entryID := range status.EntryIDs {
-		if receipts[index], err = s.buildReceipt(entryID); err != nil {
-			return err
-		}
-	}
-	return writeJSONList(s, w, http.StatusOK, "receipts", receipts)
-}
-
-func (s *Service) findReceivedEntryIDs(ctx context.Context, id ledger.Hash) ([]ledger.Hash, error) {
-	if entryIDs, err := s.inbox.FindEntryIDs(id); err != nil || len(entryIDs) > 0 {
-		return entryIDs, err
-	}
-	if err := s.waitForInbox(ctx); err != nil {
 		return nil, err
 	}
-	return s.inbox.FindEntryIDs(id)
+	oneTimeKey, err := s.writer.GetOneTimeKey(id)
+	if errors.Is(err, writer.ErrNotFound) {
+		return nil, newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s", id)
+	} else if err != nil {
+		return nil, err
+	}
+	receipt.AddAuthorship(oneTimeKey, memberKey, configuration.Members[index].Name, statement)
+	return receipt, nil
 }
 
-func (s *Service) getCheckpoint(w http.ResponseWriter, _ *http.Request) error {
-	if s.store.Tip().Height == 0 {
-		return newError(http.StatusNotFound, "this node has not verified a block yet")
-	}
-	checkpoint, err := s.store.GetCheckpoint()
-	if err != nil {
-		return err
-	}
-	return s.writeJSON(w, http.StatusOK, checkpoint)
+func (s *Service) listRecordReceipts(r *request) error {
+	id := r.parseID()
+	return s.serveRead(r, s.newInboxSource(), func() (answer, error) {
+		status, err := s.findStatus(id)
+		if status.State == client.StateUnknown {
+			status.EntryIDs, err = s.inbox.FindEntryIDs(id)
+		}
+		if err != nil {
+			return answer{}, err
+		}
+		if len(status.EntryIDs) == 0 {
+			return answer{}, newError(http.StatusNotFound, "record %s is neither in this node's outbox nor in its inbox", id)
+		}
+		receipts := make([]*ledger.Receipt, len(status.EntryIDs))
+		for index, entryID := range status.EntryIDs {
+			if receipts[index], err = s.buildReceipt(entryID); err != nil {
+				return answer{}, err
+			}
+		}
+		return answer{value: longList[*ledger.Receipt]{"receipts", receipts}, certainty: always}, nil
+	})
+}
+
+func (s *Service) getCheckpoint(r *request) error {
+	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
+		if s.store.Tip().Height == 0 {
+			return answer{}, newError(http.StatusNotFound, "this node has not verified a block yet")
+		}
+		checkpoint, err := s.store.GetCheckpoint()
+		return answer{value: checkpoint}, err
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/ledger"
 )
@@ -48,7 +49,7 @@ func (s *Service) buildRecordRequest(submission client.Submission) (writer.Reque
 	if record.Seed, err = s.writer.DeriveSeed(request.Fingerprint, request.IdempotencyKey); err != nil {
 		return writer.Request{}, err
 	}
-	entries, err := seal.EncryptRecord(record, s.pause)
+	entries, err := seal.EncryptRecord(record, gate.Wait)
 	if err != nil {
 		return writer.Request{}, err
 	}

@@ -2,73 +2,89 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/ledger"
 )
 
-// maxJSONBodySize limits every JSON request except a batch submission.
-const maxJSONBodySize = 128 << 10
-
-// maxDiscardedSize is the largest oversized body that is read and discarded. A client
-// that reads only after sending would otherwise get a connection reset, not the 413.
-const maxDiscardedSize = 64 << 20
-
-// transferSliceSize is the number of bytes read or written between calls of pause.
-const transferSliceSize = 64 << 10
-
-type pausingReader struct {
-	input io.Reader
-	pause func()
+// request is an authorized and admitted request.
+type request struct {
+	*httpserver.Request
+	query url.Values
+	// parseErr is the first error of the parse methods, which treat empty text as absent.
+	parseErr error
 }
 
-func (r pausingReader) Read(buffer []byte) (int, error) {
-	defer r.pause()
-	return r.input.Read(buffer[:min(len(buffer), transferSliceSize)])
+func (r *request) checkValue(isValid bool, name, text, expected string) {
+	if !isValid && r.parseErr == nil {
+		r.parseErr = newError(http.StatusBadRequest, "%s is %.100q, expected %s", name, text, expected)
+	}
 }
 
-// readBody returns a request body of 1 to maxSize bytes.
-func (s *Service) readBody(w http.ResponseWriter, r *http.Request, maxSize int64) ([]byte, error) {
-	// A ResponseWriter without a connection supports no deadline, and needs none.
-	controller := http.NewResponseController(w)
-	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
-	if r.ContentLength > maxSize {
-		if r.ContentLength <= maxDiscardedSize && r.Header.Get("Expect") == "" {
-			_, _ = io.Copy(io.Discard, pausingReader{r.Body, s.pause})
-		}
-		return nil, newError(http.StatusRequestEntityTooLarge, "request body has %d bytes, limit is %d", r.ContentLength, maxSize)
+func (r *request) parseID() ledger.Hash {
+	id, err := ledger.ParseHash(r.PathValue("id"))
+	r.checkValue(err == nil, "id", r.PathValue("id"), "64 hexadecimal digits")
+	return id
+}
+
+func (r *request) parseHeight(name, text string) uint64 {
+	height, err := strconv.ParseUint(text, 10, 64)
+	r.checkValue(text == "" || err == nil, name, text, "a block height")
+	return height
+}
+
+func (r *request) parseTime(name, text string) time.Time {
+	// An unescaped plus sign in a query arrives as a space.
+	value, err := time.Parse(time.RFC3339, strings.ReplaceAll(strings.ToUpper(text), " ", "+"))
+	r.checkValue(text == "" || err == nil, name, text, "an RFC 3339 time such as 2026-03-01T08:00:00Z")
+	return value
+}
+
+func (r *request) parseBool(name string) bool {
+	text := r.query.Get(name)
+	r.checkValue(!r.query.Has(name) || text == "true" || text == "false", name, text, "true or false")
+	return text == "true"
+}
+
+func (r *request) parseLimit() int {
+	text := r.query.Get("limit")
+	if text == "" {
+		return client.MaxPageLength
 	}
-	body, err := io.ReadAll(pausingReader{io.LimitReader(r.Body, maxSize+1), s.pause})
-	switch {
-	case err != nil:
-		return nil, newError(http.StatusBadRequest, "read the request body: %v", err)
-	case int64(len(body)) > maxSize:
-		return nil, newError(http.StatusRequestEntityTooLarge, "request body exceeds the limit of %d bytes", maxSize)
-	case len(body) == 0:
-		return nil, newError(http.StatusBadRequest, "request body is empty, expected 1 to %d bytes", maxSize)
-	}
-	_ = controller.SetReadDeadline(time.Time{})
-	return body, nil
+	limit, err := strconv.Atoi(text)
+	r.checkValue(err == nil && limit >= 1 && limit <= client.MaxPageLength, "limit", text, "1 to "+strconv.Itoa(client.MaxPageLength))
+	return limit
+}
+
+func (r *request) parseWait() time.Duration {
+	text := r.query.Get("wait")
+	wait, err := time.ParseDuration(text)
+	r.checkValue(text == "" || err == nil && wait >= 0 && wait <= client.MaxWait, "wait", text, "a duration such as 30s, at most "+client.MaxWait.String())
+	return wait
 }
 
 // decodeBody passes a strict decoder of the request body to decode, which must
 // consume exactly one JSON value.
-func (s *Service) decodeBody(w http.ResponseWriter, r *http.Request, maxSize int64, decode func(*json.Decoder) error) error {
-	body, err := s.readBody(w, r, maxSize)
+func (r *request) decodeBody(maxSize int, decode func(*json.Decoder) error) error {
+	body, err := r.ReadBody(maxSize)
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(pausingReader{config.NewTextReader(bytes.NewReader(body)), s.pause})
+	decoder := json.NewDecoder(gate.WrapReader(config.NewTextReader(bytes.NewReader(body))))
 	decoder.DisallowUnknownFields()
-	if err := decode(decoder); client.GetStatusCode(err) != 0 {
+	err = decode(decoder)
+	if _, isRefusal := errors.AsType[*httpserver.Error](err); isRefusal {
 		return err
 	} else if err != nil {
 		return newError(http.StatusBadRequest, "request body is invalid: %.300s", err)
@@ -79,69 +95,6 @@ func (s *Service) decodeBody(w http.ResponseWriter, r *http.Request, maxSize int
 	return nil
 }
 
-func (s *Service) readJSON(w http.ResponseWriter, r *http.Request, target any) error {
-	return s.decodeBody(w, r, maxJSONBodySize, func(decoder *json.Decoder) error { return decoder.Decode(target) })
-}
-
-func parseID(r *http.Request) (ledger.Hash, error) {
-	id, err := ledger.ParseHash(r.PathValue("id"))
-	if err != nil {
-		return id, newError(http.StatusBadRequest, "id is %.100q, expected 64 hexadecimal digits", r.PathValue("id"))
-	}
-	return id, nil
-}
-
-// parseHeight returns defaultHeight if text is empty.
-func parseHeight(name, text string, defaultHeight uint64) (uint64, error) {
-	if text == "" {
-		return defaultHeight, nil
-	}
-	height, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return 0, newError(http.StatusBadRequest, "%s is %.100q, expected a block height", name, text)
-	}
-	return height, nil
-}
-
-func parseLimit(r *http.Request) (int, error) {
-	text := r.URL.Query().Get("limit")
-	if text == "" {
-		return client.MaxPageLength, nil
-	}
-	limit, err := strconv.Atoi(text)
-	if err != nil || limit < 1 || limit > client.MaxPageLength {
-		return 0, newError(http.StatusBadRequest, "limit is %.100q, expected 1 to %d", text, client.MaxPageLength)
-	}
-	return limit, nil
-}
-
-func parseWait(r *http.Request) (time.Duration, error) {
-	text := r.URL.Query().Get("wait")
-	if text == "" {
-		return 0, nil
-	}
-	wait, err := time.ParseDuration(text)
-	if err != nil || wait < 0 || wait > client.MaxWait {
-		return 0, newError(http.StatusBadRequest, "wait is %.100q, expected a duration such as 30s, at most %s", text, client.MaxWait)
-	}
-	return wait, nil
-}
-
-// waitUntil evaluates condition now and after every change, until it holds or fails,
-// timeout has elapsed or ctx is done. Only the error of condition is returned.
-func (s *Service) waitUntil(ctx context.Context, timeout time.Duration, getChanged func() <-chan struct{}, condition func() (bool, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for {
-		s.pause()
-		changed := getChanged()
-		if isMet, err := condition(); isMet || err != nil {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
+func (r *request) readJSON(target any) error {
+	return r.decodeBody(maxJSONBodySize, func(decoder *json.Decoder) error { return decoder.Decode(target) })
 }

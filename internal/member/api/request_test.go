@@ -20,7 +20,7 @@ func TestOpenAPIDocumentMatchesRoutes(t *testing.T) {
 	described := map[string][]string{}
 	for path, item := range document.Paths.Map() {
 		for method, operation := range item.Operations() {
-			var names []string
+			names := []string{}
 			for _, parameter := range operation.Parameters {
 				if parameter.Value.In == "query" {
 					names = append(names, parameter.Value.Name)
@@ -71,6 +71,9 @@ func TestInvalidRequestsQueueNothing(t *testing.T) {
 		{newBatch(`{"payload":"","public":true}`), 400, "items[1]: payload is empty"},
 		{newBatch(`{"payload":"?"}`), 400, "base64"},
 		{newBatch(`{"payload":"eA==","to":[]}`), 400, "0 recipients"},
+		{newBatch(`{"payload":"eA==","to":[` + strings.Repeat(`"",`, 1_000_000) + `""]}`), 400, "at most 8 names"},
+		{newRequest("POST /v1/entries", "x", "Idempotency-Key: a", "First-Submission-Time: yesterday"), 400, "RFC 3339"},
+		{newRequest("POST /v1/entries", "x", "First-Submission-Time: 2026-01-01T00:00:00Z"), 400, "needs an idempotency key"},
 		{newBatch(`{"payload":"eA==","to":null}`), 400, "0 recipients"},
 		{newBatch(`{"payload":"eA=="}`), 400, "0 recipients"},
 		{newBatch(`{"payload":"eA==","public":false}`), 400, "0 recipients"},

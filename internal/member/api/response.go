@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"time"
 
-	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/storage/store"
@@ -32,77 +31,61 @@ var statusCodes = []struct {
 }
 
 func newError(statusCode int, format string, arguments ...any) error {
-	return &client.Error{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
+	return httpserver.NewError(statusCode, format, arguments...)
 }
 
-func convertError(err error) *client.Error {
-	if refusal, ok := errors.AsType[*client.Error](err); ok {
+func convertError(err error) *httpserver.Error {
+	if refusal, ok := errors.AsType[*httpserver.Error](err); ok {
 		return refusal
 	}
 	for _, known := range statusCodes {
 		if errors.Is(err, known.err) {
-			return &client.Error{StatusCode: known.code, Message: err.Error()}
+			return &httpserver.Error{StatusCode: known.code, Message: err.Error()}
 		}
 	}
-	return &client.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
+	return &httpserver.Error{StatusCode: http.StatusInternalServerError, Message: err.Error()}
 }
 
-// writeError reports err to the client alone: a log record would show that the
-// member was active.
-func (s *Service) writeError(w http.ResponseWriter, r *http.Request, err error) {
+// writeError reports err to the client alone: a log line would show that the member
+// was active.
+func writeError(w http.ResponseWriter, err error) {
 	refusal := convertError(err)
-	if refusal.StatusCode == http.StatusTooManyRequests || refusal.StatusCode == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
+	if refusal.StatusCode == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	if r.ContentLength != 0 {
-		// net/http drains an unread request body before it sends the response.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout))
-	}
-	_ = s.writeJSON(w, refusal.StatusCode, refusal) // A client.Error always has an encoding.
+	httpserver.WriteError(w, refusal)
 }
 
-// writeJSON fails only if value has no encoding, and has then written nothing.
-func (s *Service) writeJSON(w http.ResponseWriter, statusCode int, value any) error {
-	s.pause()
-	body, err := json.Marshal(value)
-	if err != nil {
-		return fmt.Errorf("encode the response: %w", err)
-	}
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(statusCode)
-	s.writeBody(w, append(body, '\n'))
-	return nil
+// longList is a JSON object whose only field is an array that takes over a millisecond to encode.
+type longList[T any] struct {
+	field    string
+	elements []T
 }
 
-// writeJSONList is writeJSON for an object whose only field is a long array. It
-// encodes one element per slice of work.
-func writeJSONList[T any](s *Service, w http.ResponseWriter, statusCode int, field string, elements []T) error {
-	body := fmt.Appendf(nil, "{%q:[", field)
-	for index, element := range elements {
-		s.pause()
+func (l longList[T]) encodeJSON() ([]byte, error) {
+	body := fmt.Appendf(nil, "{%q:[", l.field)
+	for index, element := range gate.All(l.elements) {
 		encoded, err := json.Marshal(element)
 		if err != nil {
-			return fmt.Errorf("encode %s[%d]: %w", field, index, err)
+			return nil, fmt.Errorf("encode %s[%d]: %w", l.field, index, err)
 		}
 		if index > 0 {
 			body = append(body, ',')
 		}
 		body = append(body, encoded...)
 	}
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(statusCode)
-	s.writeBody(w, append(body, "]}\n"...))
-	return nil
+	return append(body, "]}\n"...), nil
 }
 
-// writeBody reports whether the connection accepted body within transferTimeout.
-func (s *Service) writeBody(w http.ResponseWriter, body []byte) bool {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
-	for slice := range slices.Chunk(body, transferSliceSize) {
-		s.pause()
-		if _, err := w.Write(slice); err != nil {
-			return false
-		}
+// writeValue is WriteJSON for a value that may be a longList.
+func (r *request) writeValue(statusCode int, value any) error {
+	list, isList := value.(interface{ encodeJSON() ([]byte, error) })
+	if !isList {
+		return r.WriteJSON(statusCode, value)
 	}
-	return true
+	body, err := list.encodeJSON()
+	if err != nil {
+		return err
+	}
+	return r.WriteResponse(statusCode, "application/json", body)
 }

@@ -7,32 +7,24 @@
 package api
 
 import (
+	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"path"
-	"strings"
 	"sync/atomic"
-	"time"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
-)
-
-// Limits of the server, in addition to those of package client.
-const (
-	maxRequestCount = 1024 // concurrent authenticated requests, without streams
-	maxStreamCount  = 64   // concurrent event streams
-	maxBatchCount   = 4    // batch bodies in memory; further batches wait
-	maxPageSize     = 256 << 10
-	// transferTimeout bounds reading a request body and each write of a response.
-	transferTimeout = 30 * time.Second
 )
 
 // Node is the member that a Service exposes.
@@ -49,59 +41,60 @@ type Options struct {
 	Node    Node
 	Genesis *ledger.Genesis
 	Keyring *config.Keyring
-	Token   string
+	// Tokens maps each bearer token to its rights.
+	Tokens map[string]Permission
 	// AllowRemote accepts peers and Host headers other than loopback. It is off by
 	// default because the timing of requests reveals the member's activity even under
 	// TLS; set it only on a network that is as trusted as the node.
 	AllowRemote bool
 	// Logger may be nil. It never receives an ID, key, name or payload of a request.
 	Logger *slog.Logger
-	// Pause, if not nil, is called before each slice of work. It blocks around the
-	// send instant, so that the load on the API does not change the timing of sends.
-	Pause func()
-	// Console, if not nil, serves every path outside /v1/ and /metrics without a token.
+	// TLS is nil for an unencrypted API.
+	TLS *tls.Config
+	// Console, if not nil, serves the paths that the API does not have, without a token.
 	// Its responses must be static.
 	Console http.Handler
 }
 
 // Service is the http.Handler of the member API. Run keeps its inbox current.
 type Service struct {
-	options     Options
-	store       *store.Store
-	writer      *writer.Writer
-	inbox       *inbox.Inbox
-	pause       func()
-	tokenDigest ledger.Hash
-	mux         *http.ServeMux
-	metrics     *metrics
+	options  Options
+	store    *store.Store
+	writer   *writer.Writer
+	inbox    *inbox.Inbox
+	grants   []grant
+	mux      *http.ServeMux
+	metrics  *metrics
+	limiters [classCount]*httpserver.Limiter
 	// openErr is nil once OpenInbox has succeeded. Until then no handler of mux runs.
 	openErr atomic.Pointer[error]
-	// The semaphores hold one element for each request in progress.
-	requestSemaphore, streamSemaphore, batchSemaphore chan struct{}
 }
 
-// New returns a service that answers with status 503 until OpenInbox has succeeded.
-func New(options Options) (*Service, error) {
-	if options.Token == "" || strings.ContainsFunc(options.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return nil, errors.New("API token must be one nonempty line of printable ASCII without spaces")
-	}
-	if options.Pause == nil {
-		options.Pause = func() {}
-	}
+// New returns the API of options.Node.
+func New(options Options) *Service {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Service{
-		options:          options,
-		store:            options.Node.Store(),
-		pause:            options.Pause,
-		tokenDigest:      hashToken(options.Token),
-		requestSemaphore: make(chan struct{}, maxRequestCount),
-		streamSemaphore:  make(chan struct{}, maxStreamCount),
-		batchSemaphore:   make(chan struct{}, maxBatchCount),
+	s := &Service{options: options, store: options.Node.Store()}
+	for token, permissions := range options.Tokens {
+		s.grants = append(s.grants, grant{hashToken(token), permissions})
 	}
+	for class, limits := range classLimits {
+		s.limiters[class] = httpserver.NewLimiter(limits)
+	}
+	s.metrics = newMetrics(s)
+	s.mux = s.buildMux()
 	s.ReportFailure(errors.New("its files are not open yet"))
-	return s, nil
+	return s
+}
+
+// GetServerOptions returns the options of the HTTP server for s.
+func (s *Service) GetServerOptions() httpserver.Options {
+	options := httpserver.Options{Handler: s, WrapListener: gate.WrapListener, TLS: s.options.TLS, Logger: s.options.Logger}
+	for _, limits := range classLimits {
+		options.RequestCount += limits.RequestCount
+	}
+	return options
 }
 
 // ReportFailure sets the cause in the responses that precede a successful OpenInbox.
@@ -112,43 +105,26 @@ func (s *Service) ReportFailure(cause error) {
 // OpenInbox needs the node's writer to be open, and may be repeated after an error. After
 // a success, call Run exactly once, and close directory after Run has returned.
 func (s *Service) OpenInbox(directory vfs.FS) (err error) {
-	s.inbox, err = inbox.Open(inbox.Options{FS: directory, Ledger: s.store, Genesis: s.options.Genesis, Keyring: s.options.Keyring, Pause: s.pause})
+	s.inbox, err = inbox.Open(inbox.Options{FS: directory, Ledger: s.store, Genesis: s.options.Genesis, Keyring: s.options.Keyring, Pause: gate.Wait})
 	if err != nil {
 		return fmt.Errorf("open the inbox: %w", err)
 	}
 	s.writer = s.options.Node.Writer()
-	s.metrics = newMetrics(s)
-	s.mux = s.buildMux()
 	s.openErr.Store(nil)
 	return nil
 }
 
-// ServeHTTP implements http.Handler. A response to a request without the token
-// depends on the request alone.
+// ServeHTTP implements http.Handler. A response to a request without a token does not
+// depend on the outbox or the inbox.
 func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setSecurityHeaders(w.Header())
 	if err := s.checkSource(r); err != nil {
-		s.writeError(w, r, err)
-		return
+		writeError(w, err)
+	} else if err := s.openErr.Load(); err != nil {
+		writeError(w, cmp.Or(s.checkToken(r, PermissionAll), *err))
+	} else if r.URL.Path != path.Clean("/"+r.URL.Path) {
+		s.serveOtherPath(w, r) // http.ServeMux would answer with a redirect in HTML.
+	} else {
+		s.mux.ServeHTTP(w, r)
 	}
-	if s.options.Console != nil && !strings.HasPrefix(r.URL.Path, "/v1/") && r.URL.Path != metricsPath {
-		s.pause()
-		s.options.Console.ServeHTTP(w, r)
-		return
-	}
-	if err := s.checkToken(r); err != nil {
-		w.Header().Set("WWW-Authenticate", "Bearer")
-		s.writeError(w, r, err)
-		return
-	}
-	if err := s.openErr.Load(); err != nil {
-		s.writeError(w, r, *err)
-		return
-	}
-	// http.ServeMux would answer with a redirect in HTML.
-	if r.URL.Path != path.Clean("/"+r.URL.Path) {
-		s.refuseUnknownPath(w, r)
-		return
-	}
-	s.mux.ServeHTTP(w, r)
 }

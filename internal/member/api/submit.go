@@ -1,68 +1,70 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/ledger"
 )
 
-func (s *Service) submitEntry(w http.ResponseWriter, r *http.Request) error {
-	return s.submitBody(w, r, nil)
+// maxRecipientListSize bounds the JSON array of an item's recipients.
+const maxRecipientListSize = 4096
+
+func (s *Service) submitEntry(r *request) error {
+	return s.submitBody(r, client.Submission{IsPublic: true})
 }
 
-func (s *Service) submitRecord(w http.ResponseWriter, r *http.Request) error {
-	names := r.URL.Query().Get("to")
+func (s *Service) submitRecord(r *request) error {
+	names := r.query.Get("to")
 	if names == "" {
 		return newError(http.StatusBadRequest, "parameter to is missing, expected 1 to %d member names separated by commas", client.MaxRecipientCount)
 	}
-	return s.submitBody(w, r, strings.Split(names, ","))
+	return s.submitBody(r, client.Submission{Recipients: strings.Split(names, ",")})
 }
 
-func getMaxPayloadSize(recipients []string) int {
-	if len(recipients) > 0 {
-		return client.MaxRecordSize
+func getMaxPayloadSize(submission client.Submission) int {
+	if submission.IsPublic {
+		return ledger.MaxPayloadSize
 	}
-	return ledger.MaxPayloadSize
+	return client.MaxRecordSize
 }
 
-// submitBody queues the request body, as a sealed record unless recipients is nil.
-func (s *Service) submitBody(w http.ResponseWriter, r *http.Request, recipients []string) error {
-	for _, name := range []string{"Idempotency-Key", "Ordering-Key"} {
+// submitBody completes submission with the request's headers and body, and queues it.
+func (s *Service) submitBody(r *request, submission client.Submission) (err error) {
+	for _, name := range []string{"Idempotency-Key", "Ordering-Key", "First-Submission-Time"} {
 		if count := len(r.Header.Values(name)); count > 1 {
 			return newError(http.StatusBadRequest, "header %s occurs %d times, expected at most once", name, count)
 		}
 	}
-	payload, err := s.readBody(w, r, int64(getMaxPayloadSize(recipients)))
+	submission.IdempotencyKey, submission.OrderingKey = r.Header.Get("Idempotency-Key"), r.Header.Get("Ordering-Key")
+	submission.FirstSubmissionTime = r.parseTime("header First-Submission-Time", r.Header.Get("First-Submission-Time"))
+	if err := cmp.Or(r.parseErr, submission.Validate()); err != nil {
+		return newError(http.StatusBadRequest, "%v", err)
+	}
+	submission.Payload, err = r.ReadBody(getMaxPayloadSize(submission))
 	if err != nil {
 		return err
 	}
-	request, err := s.buildRequest(client.Submission{
-		Payload: payload, Recipients: recipients, IsPublic: recipients == nil,
-		IdempotencyKey: r.Header.Get("Idempotency-Key"), OrderingKey: r.Header.Get("Ordering-Key"),
-	})
+	request, err := s.buildRequest(submission)
 	if err != nil {
 		return err
 	}
-	s.pause()
 	statuses, err := s.writer.Submit([]writer.Request{request})
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Location", "/v1/entries/"+statuses[0].ID.String())
-	return s.writeJSON(w, http.StatusAccepted, convertStatus(statuses[0]))
+	r.GetResponseHeader().Set("Location", "/v1/entries/"+statuses[0].ID.String())
+	return r.WriteJSON(http.StatusAccepted, convertStatus(statuses[0]))
 }
 
 func (s *Service) buildRequest(submission client.Submission) (writer.Request, error) {
-	s.pause()
-	if err := submission.Validate(); err != nil {
-		return writer.Request{}, newError(http.StatusBadRequest, "%v", err)
-	}
-	switch size, maxSize := len(submission.Payload), getMaxPayloadSize(submission.Recipients); {
+	switch size, maxSize := len(submission.Payload), getMaxPayloadSize(submission); {
 	case size == 0:
 		return writer.Request{}, newError(http.StatusBadRequest, "payload is empty, expected 1 to %d bytes", maxSize)
 	case size > maxSize:
@@ -73,11 +75,9 @@ func (s *Service) buildRequest(submission client.Submission) (writer.Request, er
 	return s.writer.NewEntryRequest(submission.Payload, submission.IdempotencyKey, submission.OrderingKey)
 }
 
-func (s *Service) submitBatch(w http.ResponseWriter, r *http.Request) error {
-	s.batchSemaphore <- struct{}{}
-	defer func() { <-s.batchSemaphore }()
+func (s *Service) submitBatch(r *request) error {
 	var items []client.Submission
-	err := s.decodeBody(w, r, client.MaxBatchBodySize, func(decoder *json.Decoder) (err error) {
+	err := r.decodeBody(client.MaxBatchBodySize, func(decoder *json.Decoder) (err error) {
 		items, err = decodeBatchItems(decoder)
 		return err
 	})
@@ -85,18 +85,28 @@ func (s *Service) submitBatch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	requests := make([]writer.Request, len(items))
-	for index, item := range items {
+	for index, item := range gate.All(items) {
 		if requests[index], err = s.buildRequest(item); err != nil {
 			refusal := convertError(err)
 			return newError(refusal.StatusCode, "items[%d]: %s", index, refusal.Message)
 		}
 	}
-	s.pause()
 	statuses, err := s.writer.Submit(requests)
 	if err != nil {
 		return err
 	}
-	return writeJSONList(s, w, http.StatusAccepted, "statuses", convertSlice(statuses, convertStatus))
+	return r.writeValue(http.StatusAccepted, newStatusList(convertSlice(statuses, convertStatus)))
+}
+
+// recipientList refuses a long array before decoding multiplies its size.
+type recipientList []string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *recipientList) UnmarshalJSON(text []byte) error {
+	if len(text) > maxRecipientListSize {
+		return fmt.Errorf("to has %d bytes, expected at most %d names", len(text), client.MaxRecipientCount)
+	}
+	return json.Unmarshal(text, (*[]string)(l))
 }
 
 // decodeBatchItems decodes a client.BatchRequest item by item, so that it can stop at
@@ -110,11 +120,16 @@ func decodeBatchItems(decoder *json.Decoder) ([]client.Submission, error) {
 		if len(items) == client.MaxBatchItemCount {
 			return nil, newError(http.StatusRequestEntityTooLarge, "items exceeds the limit of %d elements", client.MaxBatchItemCount)
 		}
-		var item client.Submission
-		if err := decoder.Decode(&item); err != nil {
+		var item struct {
+			client.Submission
+			To recipientList `json:"to"`
+		}
+		err := decoder.Decode(&item)
+		item.Recipients = item.To
+		if err := cmp.Or(err, item.Validate()); err != nil {
 			return nil, fmt.Errorf("items[%d]: %w", len(items), err)
 		}
-		items = append(items, item)
+		items = append(items, item.Submission)
 	}
 	if len(items) == 0 {
 		return nil, fmt.Errorf("items is empty, expected 1 to %d elements", client.MaxBatchItemCount)

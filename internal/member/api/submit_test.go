@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member"
-	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/api/apitest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -114,7 +114,8 @@ func TestBatchIsAllOrNothing(t *testing.T) {
 func TestRecordReachesOnlyItsRecipients(t *testing.T) {
 	ctx, cluster := t.Context(), newCluster(t)
 	var pauseCount atomic.Int64
-	port := startNode(t, cluster, 0, func(o *api.Options) { o.Pause = func() { pauseCount.Add(1) } })
+	defer gate.Register(func() { pauseCount.Add(1) })()
+	port := startNode(t, cluster, 0)
 	carrier, rival := startNode(t, cluster, 1), startNode(t, cluster, 3)
 	body := generateBytes(client.MaxRecordSize)
 	status := must.Get(port.Client.Submit(ctx, client.Submission{Payload: body, Recipients: []string{"member-1", "member-2"}}))

@@ -14,10 +14,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/version"
 	"meridian.example/meridian/ledger"
 )
 
@@ -26,11 +27,14 @@ const (
 	maxStatusAge = 5 * time.Second
 	// maxChangeFileSize bounds the JSON form of a change.
 	maxChangeFileSize = 8 * ledger.MaxChangeSize
+	// maxRequestCount bounds the concurrent requests of each operation.
+	maxRequestCount = 32
 )
 
 // Status is the response of GET /v1/status.
 type Status struct {
 	Height                uint64            `json:"height"`
+	KnownHeight           uint64            `json:"known_height"`
 	Round                 uint64            `json:"round"`
 	Hash                  ledger.Hash       `json:"hash"`
 	ConfigurationSequence uint64            `json:"configuration_sequence"`
@@ -38,6 +42,7 @@ type Status struct {
 	IsReady               bool              `json:"ready"`
 	IsAggregator          bool              `json:"aggregator"`
 	Alarms                []telemetry.Alarm `json:"alarms"`
+	Version               string            `json:"version"`
 }
 
 type endpoint struct {
@@ -45,32 +50,45 @@ type endpoint struct {
 	options server.Options
 }
 
-// NewHandler returns the endpoint of s, which was created with options.
-func NewHandler(s *server.Server, options server.Options) http.Handler {
+// NewEndpoint returns the endpoint of s, which was created with options. Every operation
+// has its own limits, so that none delays another.
+func NewEndpoint(s *server.Server, options server.Options) httpserver.Options {
 	e := &endpoint{server: s, options: options}
 	e.registerGauges(s.Recorder().Registry)
+	handlers := map[string]func(*httpserver.Request) error{
+		"GET /metrics":       func(request *httpserver.Request) error { return request.WriteMetrics(s.Recorder().Registry) },
+		"GET /healthz":       jsonHandler(e.getHealth).serveRequest,
+		"GET /readyz":        jsonHandler(e.getReadiness).serveRequest,
+		"GET /v1/status":     jsonHandler(e.getStatus).serveRequest,
+		"GET /v1/checkpoint": jsonHandler(e.getCheckpoint).serveRequest,
+		"POST /v1/changes":   jsonHandler(e.submitChange).serveRequest,
+	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Recorder().Registry, promhttp.HandlerOpts{}))
-	mux.Handle("GET /healthz", jsonHandler(e.getHealth))
-	mux.Handle("GET /readyz", jsonHandler(e.getReadiness))
-	mux.Handle("GET /v1/status", jsonHandler(e.getStatus))
-	mux.Handle("GET /v1/checkpoint", jsonHandler(e.getCheckpoint))
-	mux.Handle("POST /v1/changes", http.MaxBytesHandler(jsonHandler(e.submitChange), maxChangeFileSize))
-	return mux
+	for operation, handle := range handlers {
+		limiter := httpserver.NewLimiter(httpserver.Limits{
+			Name: "requests for " + operation, RequestCount: maxRequestCount, WorkerCount: 1, BufferSize: 2 * maxChangeFileSize,
+		})
+		mux.HandleFunc(operation, func(w http.ResponseWriter, r *http.Request) {
+			if err := limiter.ServeRequest(w, r, handle); err != nil {
+				httpserver.WriteError(w, err)
+			}
+		})
+	}
+	return httpserver.Options{Handler: mux, RequestCount: len(handlers) * maxRequestCount, Logger: options.Logger}
 }
 
 // jsonHandler returns a status code and a body. An error becomes {"error": TEXT}.
-type jsonHandler func(request *http.Request) (statusCode int, body any)
+type jsonHandler func(request *httpserver.Request) (statusCode int, body any)
 
-// ServeHTTP implements http.Handler.
-func (h jsonHandler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+func (h jsonHandler) serveRequest(request *httpserver.Request) error {
 	statusCode, body := h(request)
-	if err, ok := body.(error); ok {
-		body = map[string]string{"error": err.Error()}
+	switch body := body.(type) {
+	case *httpserver.Error:
+		return body
+	case error:
+		return httpserver.NewError(statusCode, "%v", body)
 	}
-	response.Header().Set("Content-Type", "application/json")
-	response.WriteHeader(statusCode)
-	_ = json.NewEncoder(response).Encode(body) // The client has gone if this fails.
+	return request.WriteJSON(statusCode, body)
 }
 
 func (e *endpoint) getStatusAge() time.Duration {
@@ -81,34 +99,31 @@ func (e *endpoint) isReady() bool {
 	return e.server.GetStatus().IsReady && e.getStatusAge() <= maxStatusAge
 }
 
-func (e *endpoint) getHealth(request *http.Request) (int, any) {
+func (e *endpoint) getHealth(request *httpserver.Request) (int, any) {
 	if age := e.getStatusAge(); age > maxStatusAge {
 		return http.StatusServiceUnavailable, fmt.Errorf("the server has been blocked for %v: check its disk", age.Round(time.Second))
 	}
 	return e.getStatus(request)
 }
 
-func (e *endpoint) getReadiness(request *http.Request) (int, any) {
-	switch status := e.server.GetStatus(); {
-	case status.Identity == nil:
-		return http.StatusServiceUnavailable, fmt.Errorf("configuration %d does not name this server", status.Tip.Configuration.Sequence)
-	case !status.IsReady:
-		return http.StatusServiceUnavailable, errors.New("the server is catching up, or does not reach a quorum of replicas with initialized data directories")
+func (e *endpoint) getReadiness(request *httpserver.Request) (int, any) {
+	if err := e.server.GetStatus().CheckReadiness(); err != nil {
+		return http.StatusServiceUnavailable, err
 	}
 	return e.getHealth(request)
 }
 
-func (e *endpoint) getStatus(*http.Request) (int, any) {
+func (e *endpoint) getStatus(*httpserver.Request) (int, any) {
 	status := e.server.GetStatus()
 	return http.StatusOK, Status{
-		Height: status.Tip.Height, Round: status.Tip.Round, Hash: status.Tip.Hash,
+		Height: status.Tip.Height, KnownHeight: status.KnownHeight, Round: status.Tip.Round, Hash: status.Tip.Hash,
 		ConfigurationSequence: status.Tip.Configuration.Sequence,
 		IsConfigured:          status.Identity != nil, IsReady: e.isReady(), IsAggregator: status.IsAggregator,
-		Alarms: e.server.Recorder().ListAlarms(),
+		Alarms: e.server.Recorder().ListAlarms(), Version: version.Get(),
 	}
 }
 
-func (e *endpoint) getCheckpoint(*http.Request) (int, any) {
+func (e *endpoint) getCheckpoint(*httpserver.Request) (int, any) {
 	if e.options.Storage == nil || e.server.GetStatus().Tip.Height == 0 {
 		return http.StatusNotFound, errors.New("this server stores no block")
 	}
@@ -119,9 +134,13 @@ func (e *endpoint) getCheckpoint(*http.Request) (int, any) {
 	return http.StatusOK, checkpoint
 }
 
-func (e *endpoint) submitChange(request *http.Request) (int, any) {
+func (e *endpoint) submitChange(request *httpserver.Request) (int, any) {
+	body, err := request.ReadBody(maxChangeFileSize)
+	if err != nil {
+		return http.StatusBadRequest, err
+	}
 	change := new(ledger.Change)
-	if err := json.NewDecoder(request.Body).Decode(change); err != nil {
+	if err := json.Unmarshal(body, change); err != nil {
 		return http.StatusBadRequest, fmt.Errorf("decode the change: %w", err)
 	}
 	if err := e.server.SubmitChange(change); err != nil {
@@ -138,12 +157,14 @@ func toGauge(condition bool) float64 {
 }
 
 func (e *endpoint) registerGauges(registry *prometheus.Registry) {
-	registry.MustRegister(replicaCollector{e.server}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(replicaCollector{e.server}, version.NewCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	addGauge := func(name, help string, read func(status *server.Status) float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(e.server.GetStatus()) }))
 	}
 	addGauge("meridian_height", "Certified height.",
 		func(s *server.Status) float64 { return float64(s.Tip.Height) })
+	addGauge("meridian_known_height", "Highest height that is known to be certified.",
+		func(s *server.Status) float64 { return float64(s.KnownHeight) })
 	addGauge("meridian_configuration_sequence", "Number of configuration changes in force.",
 		func(s *server.Status) float64 { return float64(s.Tip.Configuration.Sequence) })
 	addGauge("meridian_round_duration_seconds", "Length of a round.",

@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/api"
@@ -70,6 +71,9 @@ func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
 	name := genesis.Configuration.Members[index].Name
 	_, rotatedKeys := c.Chain.NewMember(name, 1)
 	n := &Node{InboxDisk: memfs.New(3), outboxDisk: memfs.New(1), changed: make(chan struct{}), health: member.Health{Name: name, IsWritable: true}}
+	for index, group := range genesis.Configuration.Groups {
+		n.health.Groups[index].Name = group.Name
+	}
 	n.store = must.Get(store.Open(memfs.New(2), store.Options{Genesis: genesis, IndexEntries: true, RetainBlocks: c.RetainBlocks}))
 	n.writer = must.Get(writer.Open(writer.Options{
 		FS: n.outboxDisk, Store: n.store, Mailbox: &writer.Mailbox{}, LedgerID: genesis.LedgerID(),
@@ -78,20 +82,22 @@ func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
 	for offset, block := range c.Chain.Blocks {
 		n.applyBlock(block, c.Chain.Tips[offset])
 	}
-	options := api.Options{Node: n, Genesis: genesis, Token: Token, Keyring: &config.Keyring{
+	options := api.Options{Node: n, Genesis: genesis, Tokens: map[string]api.Permission{Token: api.PermissionAll}, Keyring: &config.Keyring{
 		SigningKeys: []ed25519.PrivateKey{keys.SigningKey, rotatedKeys.SigningKey},
 		SealKeys:    []*ecdh.PrivateKey{keys.SealKey, rotatedKeys.SealKey},
 	}}
 	for _, modify := range modifiers {
 		modify(&options)
 	}
-	n.Service = must.Get(api.New(options))
+	n.Service = api.New(options)
 	must.Succeed(n.Service.OpenInbox(n.InboxDisk))
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- n.Service.Run(ctx) }()
 	n.stopInbox = func() error { cancel(); return <-result }
-	n.Server = httptest.NewServer(n.Service)
+	n.Server = httptest.NewUnstartedServer(nil)
+	n.Server.Config, n.Server.Listener = httpserver.New(n.Server.Listener, n.Service.GetServerOptions())
+	n.Server.Start()
 	n.Client = must.Get(client.New(n.Server.URL, Token))
 	c.nodes = append(c.nodes, n)
 	return n

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"time"
+
+	"meridian.example/meridian/ledger"
+)
+
+// Followers repeat short long polls. Unlike an event stream, those pass through proxies
+// that buffer responses or limit their duration.
+const (
+	followWait           = 5 * time.Second
+	followSilenceTimeout = 10 * time.Second
+	retryDelay           = 250 * time.Millisecond
+)
+
+// FollowBlocks yields every block from query.FromHeight on, once and in order; 0 starts
+// after the node's current height.
+//
+// Once the node has answered, it resumes by itself after a restart of the node, a silent
+// or broken connection, and any error of a proxy. The sequence ends with an error if the
+// first connection fails, the node refuses the request for good or ctx is done.
+func (c *Client) FollowBlocks(ctx context.Context, query BlockQuery) iter.Seq2[Block, error] {
+	return func(yield func(Block, error) bool) {
+		next, previousHash := query, ledger.Hash{}
+		followPages(ctx, *c, yield, func(c *Client, wait time.Duration) ([]Block, error) {
+			if next.FromHeight == 0 {
+				status, err := c.GetStatus(ctx)
+				if err == nil {
+					next.FromHeight = status.Height + 1
+				}
+				return nil, err
+			}
+			next.Wait = wait
+			page, err := c.ReadBlocks(ctx, next)
+			for index, block := range page.Blocks {
+				if block.Height != next.FromHeight || previousHash != (ledger.Hash{}) && block.PreviousHash != previousHash {
+					return page.Blocks[:index], fmt.Errorf("%w: block %d does not extend block %d", errOtherChain, block.Height, next.FromHeight-1)
+				}
+				next.FromHeight, previousHash = block.Height+1, block.Hash
+			}
+			return page.Blocks, err
+		})
+	}
+}
+
+var errOtherChain = errors.New("the node serves another chain than before")
+
+// StreamBlocks is [Client.FollowBlocks] for whole blocks.
+func (c *Client) StreamBlocks(ctx context.Context, fromHeight uint64) iter.Seq2[Block, error] {
+	return c.FollowBlocks(ctx, BlockQuery{FromHeight: fromHeight})
+}
+
+// FollowInbox yields every received record after query.After that matches query.Filter,
+// once and in order. It resumes and ends like [Client.FollowBlocks].
+func (c *Client) FollowInbox(ctx context.Context, query InboxQuery) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		next := query
+		followPages(ctx, *c, yield, func(c *Client, wait time.Duration) ([]Record, error) {
+			next.Wait = wait
+			page, err := c.ReadInbox(ctx, next)
+			if err == nil {
+				next.After = page.Cursor
+			}
+			return page.Records, err
+		})
+	}
+}
+
+// followPages yields the elements of successive calls of readPage.
+func followPages[T any](ctx context.Context, c Client, yield func(T, error) bool, readPage func(*Client, time.Duration) ([]T, error)) {
+	c.SilenceTimeout = min(c.SilenceTimeout, followSilenceTimeout)
+	for hasAnswered := false; ; {
+		elements, err := readPage(&c, min(followWait, c.SilenceTimeout))
+		for _, element := range elements {
+			if !yield(element, nil) {
+				return
+			}
+		}
+		refusal, isRefusal := errors.AsType[*Error](err)
+		isFromNode := isRefusal && !refusal.isForeign
+		hasAnswered = hasAnswered || err == nil || isFromNode
+		if err == nil {
+			continue
+		}
+		isPermanent := errors.Is(err, errOtherChain) || isFromNode && refusal.StatusCode < http.StatusInternalServerError &&
+			refusal.StatusCode != http.StatusTooManyRequests && refusal.StatusCode != http.StatusRequestTimeout
+		if hasAnswered && !isPermanent {
+			if c.OnRetry != nil && ctx.Err() == nil {
+				c.OnRetry(err)
+			}
+			if waitForRetry(ctx) {
+				continue
+			}
+			err = ctx.Err()
+		}
+		yield(*new(T), err)
+		return
+	}
+}
+
+// waitForRetry reports false if ctx ends within retryDelay.
+func waitForRetry(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryDelay):
+		return true
+	}
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// heartbeatInterval is the longest silence on an event stream.
+const heartbeatInterval = 15 * time.Second
+
+// streamEvents reads every block from the store, so a slow client needs no buffer and
+// misses nothing.
+func (s *Service) streamEvents(r *request) error {
+	from, lastID := r.query.Get("from"), r.Header.Get("Last-Event-ID")
+	sentHeight, isReadableOnly := max(r.parseHeight("from", from), 1)-1, r.parseBool("readable")
+	if lastID != "" {
+		sentHeight = r.parseHeight("header Last-Event-ID", lastID)
+	}
+	// A later error ends the stream, and is reported here when the client resumes.
+	_, err := s.readFresh(r, s.newProgressSource(), func() (_ answer, err error) {
+		if tipHeight := s.store.Tip().Height; from == "" && lastID == "" {
+			sentHeight = tipHeight
+			return answer{}, nil
+		} else if sentHeight < tipHeight {
+			_, err = s.readBlock(sentHeight + 1)
+		}
+		return answer{certainty: always}, err
+	})
+	if err != nil {
+		return err
+	}
+	r.GetResponseHeader().Set("Content-Type", "text/event-stream")
+	// nginx and similar proxies otherwise hold events back.
+	r.GetResponseHeader().Set("X-Accel-Buffering", "no")
+	s.writeEvents(r, sentHeight, isReadableOnly)
+	return nil
+}
+
+// writeEvents returns once the client has disconnected or a block is unreadable.
+func (s *Service) writeEvents(r *request, sentHeight uint64, isReadableOnly bool) {
+	var heartbeatTime time.Time
+	for err := error(nil); err == nil && r.Context().Err() == nil; {
+		changed := s.options.Node.Changed()
+		switch {
+		case sentHeight < s.store.Tip().Height:
+			sentHeight++
+			err = s.writeEvent(r, sentHeight, isReadableOnly)
+		case time.Now().Before(heartbeatTime):
+			r.Suspend(func() { r.waitForSignal(changed, time.Until(heartbeatTime)) })
+			continue
+		default:
+			_, err = r.Write([]byte(": heartbeat\n\n"))
+		}
+		heartbeatTime = time.Now().Add(heartbeatInterval)
+	}
+}
+
+func (s *Service) writeEvent(r *request, height uint64, isReadableOnly bool) error {
+	block, err := s.describeBlock(height, isReadableOnly)
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(block)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(r, "id: %d\ndata: %s\n\n", height, data)
+	return err
+}
