@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
@@ -50,7 +51,7 @@ type coalition struct {
 // newSmallParameters returns a table of 96 cells in which two entries collide with a
 // probability of 1 in 330,000.
 func newSmallParameters() ledger.Parameters {
-	parameters := ledger.DevelopmentParameters()
+	parameters := ledgertest.GetVectorParameters()
 	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 4, 24, 4, 12
 	return parameters
 }

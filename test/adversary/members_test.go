@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
@@ -59,7 +60,7 @@ func TestInvalidSubmissionsInEveryRoundDelayNoHonestEntry(t *testing.T) {
 const jammedCellCount, jammerCount, jammedEntryRate, jammedHonestCount = 36, 12, 8, 32
 
 func startJammedCluster(t *testing.T) (*lockstep.Cluster, []*dishonest.Host) {
-	parameters := ledger.DevelopmentParameters()
+	parameters := ledgertest.GetVectorParameters()
 	parameters.CellCount, parameters.RoundCapacity = jammedCellCount, 2*jammedEntryRate
 	return startDishonestMembers(t, lockstep.Options{MemberCount: jammedHonestCount + jammerCount, Parameters: parameters}, jammerCount, dishonest.SendGarbage)
 }

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -116,7 +117,7 @@ func recordFrame(t *testing.T, frame *lockstep.Frame, offset time.Duration, roun
 // recordTranscript runs rounds in which half of the members write one entry. In every
 // second round one random member uses its whole allowance instead.
 func recordTranscript(t *testing.T) (recorded transcript) {
-	parameters := ledger.DevelopmentParameters()
+	parameters := ledgertest.GetVectorParameters()
 	parameters.CellCount, parameters.RoundCapacity = transcriptGeometry.CellCount, 24
 	c := &coalition{t: t, Cluster: lockstep.Start(t, lockstep.Options{MemberCount: memberCount, Parameters: parameters})}
 	d, submissions := recordDisclosures(c), c.RecordSubmissions()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
@@ -55,7 +56,7 @@ func newShape(replicaCount, workerCount int) devnet.Shape {
 	// One member per server of a group gives every server a member to serve.
 	return devnet.Shape{
 		MemberCount: replicaCount + workerCount, ReplicaCount: replicaCount, WorkerCount: workerCount,
-		Parameters: ledger.DevelopmentParameters().WithRoundDuration(500 * time.Millisecond),
+		Parameters: ledgertest.GetVectorParameters().WithRoundDuration(500 * time.Millisecond),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
@@ -37,7 +38,7 @@ func findCollidingCell(c *lockstep.Cluster, round uint64, ciphertext []byte) dpf
 func TestForcedCollisionIsReportedAndSavedOnceOnRetry(t *testing.T) {
 	t.Parallel()
 	const author, collider = 0, 1
-	parameters := ledger.DevelopmentParameters()
+	parameters := ledgertest.GetVectorParameters()
 	parameters.CellCount = 16
 	c := lockstep.Start(t, lockstep.Options{MemberCount: 4, Parameters: parameters})
 	round, submissions := c.GetRound()+1, c.RecordSubmissions()
@@ -92,7 +93,7 @@ const honestMemberCount = 4
 func startDeviationTest(t *testing.T) *deviationTest {
 	// More than 256 cells enable every malformed case. With three projections two
 	// honest entries collide with a probability of 1 in 17 million.
-	parameters := ledger.DevelopmentParameters()
+	parameters := ledgertest.GetVectorParameters()
 	parameters.ProjectionCount, parameters.CellCount = 3, 260
 	d := &deviationTest{listedGroups: map[uint8]bool{}}
 	d.Cluster = lockstep.Start(t, lockstep.Options{

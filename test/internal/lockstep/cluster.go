@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/server"
@@ -34,7 +35,7 @@ import (
 // Options configures Start.
 type Options struct {
 	MemberCount int
-	// Parameters defaults to ledger.DevelopmentParameters.
+	// Parameters defaults to ledgertest.GetVectorParameters.
 	Parameters ledger.Parameters
 	// WrapMemberHost and WrapServerDirectory, if not nil, replace a node's environment.
 	WrapMemberHost      func(genesis *ledger.Genesis, index int, host node.Host) node.Host
@@ -90,7 +91,7 @@ type Member struct {
 func Start(t *testing.T, options Options) *Cluster {
 	t.Helper()
 	if options.Parameters == (ledger.Parameters{}) {
-		options.Parameters = ledger.DevelopmentParameters()
+		options.Parameters = ledgertest.GetVectorParameters()
 	}
 	c := &Cluster{t: t, options: options, Servers: map[ledger.ServerID]*Server{}}
 	c.idle.L = &c.mutex
