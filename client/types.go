@@ -168,6 +168,8 @@ type RecordPage struct {
 	Count *int `json:"count,omitempty"`
 	// ScannedHeight is the height up to which the node has searched for records.
 	ScannedHeight uint64 `json:"scanned_height"`
+	// MissedHeight, if not 0, is the first of some blocks that were pruned before that search.
+	MissedHeight uint64 `json:"missed_height,omitempty"`
 }
 
 // InboxPage is the result of [Client.ReadInbox].

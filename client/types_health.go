@@ -45,6 +45,8 @@ type Health struct {
 	Height     uint64 `json:"height"`
 	IsCaughtUp bool   `json:"is_caught_up"`
 	Version    string `json:"version"`
+	// BehindCause says why IsCaughtUp is false.
+	BehindCause string `json:"behind_cause,omitempty"`
 	// ParticipantCount is the size of the anonymity set of the latest block.
 	ParticipantCount int           `json:"participant_count"`
 	RosterSize       int           `json:"roster_size"`

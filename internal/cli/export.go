@@ -1,177 +1,141 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/csv"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/cli/display"
-	"meridian.example/meridian/internal/parallel"
 )
 
-// An export of entries fetches and encodes exportRangeCount ranges of
-// exportRangeLength blocks concurrently, since JSON coding dominates its time.
-const exportRangeCount, exportRangeLength = 8, 25
+// exportKind is one argument of the export command.
+type exportKind struct {
+	// readPage is nil for the ledger's entries.
+	readPage pageReader
+	// columns and flags are separated by spaces. A flag of another kind is refused.
+	columns, flags string
+}
 
-var exportFormats = []string{"jsonl", "csv"}
+const (
+	recordColumns     = "id height round author is_author_key_retired text base64 time"
+	recordExportFlags = "after query counterparty since until"
+)
+
+var exportKinds = map[string]exportKind{
+	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags},
+	"outbox":  {(*client.Client).ReadOutbox, recordColumns + " to state", recordExportFlags + " state"},
+	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction"},
+	"entries": {nil, "id height round index text base64 time", "from-height to-height all"},
+}
 
 type exportFlags struct {
-	format, after        string
+	format               string
+	listing              recordListing
 	fromHeight, toHeight uint64
-	isCSV                bool
-}
-
-// exportRow is one record or entry. Its CSV form is cells, the payload as text, and the
-// payload in base64.
-type exportRow struct {
-	jsonValue any
-	cells     []any
-	payload   []byte
-}
-
-// entryOutput is the JSON form of a ledger entry.
-type entryOutput struct {
-	client.Entry
-	Height uint64 `json:"height"`
-	Round  uint64 `json:"round"`
-	Index  int    `json:"index"`
-	// Text is the payload, if that is UTF-8.
-	Text string `json:"text,omitempty"`
+	includesAll          bool
+	// csvColumns is nil for JSON Lines.
+	csvColumns []string
 }
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "export [inbox|entries]",
-		Short: "Write the inbox or the ledger's entries as JSON Lines or CSV",
-		Long: `Write the received records (the default), or all entries of the retained blocks.
+		Use:   "export [inbox|outbox|records|entries]",
+		Short: "Write records or the ledger's entries as JSON Lines or CSV",
+		Long: `Write the received records (inbox, the default), the submissions (outbox), the saved
+records of both directions (records), or the readable entries of the retained blocks
+(entries). The exit code is 0 only if the output is complete.
 
 CSV is meant for spreadsheets: it starts with a byte order mark, escapes control
 characters, and puts an apostrophe before text that would become a formula, number
 or date. JSON Lines has the exact values.`,
 		Example: `  meridian export inbox -o inbox.csv
+  meridian export records --query TSTU0000001 -o container.csv
   meridian export entries --from-height 1000 --to-height 2000 > entries.jsonl`,
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"inbox", "entries"},
+		ValidArgs: slices.Sorted(maps.Keys(exportKinds)),
 	}
 	f, flags := new(exportFlags), command.Flags()
-	flags.StringVar(&f.format, "format", "", "`FORMAT`, jsonl or csv (default: csv if --output ends in .csv, else jsonl)")
-	flags.StringVar(&f.after, "after", "", "for inbox: start after the record with this `CURSOR`")
+	addChoiceFlag(command, &f.format, "format", "`FORMAT`, by default csv only if --output ends in .csv", "jsonl", "csv")
+	flags.StringVar(&f.listing.query.After, "after", "", "start after the record with this `CURSOR`")
 	flags.Uint64Var(&f.fromHeight, "from-height", 0, "for entries: first `HEIGHT` (default: the first retained)")
 	flags.Uint64Var(&f.toHeight, "to-height", 0, "for entries: last `HEIGHT` (default: the latest)")
+	flags.BoolVar(&f.includesAll, "all", false, "for entries: also those that look random, which are decoys or sealed")
+	addStateFlag(command, &f.listing.query.Filter)
+	addDirectionFlag(command, &f.listing.query.Filter)
 	outputPath := addOutputFileFlag(command)
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(exportFormats, cobra.ShellCompDirectiveNoFileComp)))
-	setMemberAction(command, func(s *memberSession, arguments []string) error {
-		isLedger := slices.Contains(arguments, "entries")
-		switch {
-		case f.format != "" && !slices.Contains(exportFormats, f.format):
-			return newInputError("--format is %q, expected jsonl or csv", f.format)
-		case isLedger && f.after != "":
-			return newInputError("--after applies to 'export inbox': use --from-height")
-		case !isLedger && (f.fromHeight != 0 || f.toHeight != 0):
-			return newInputError("--from-height and --to-height apply to 'export entries': use --after")
-		}
-		columns, writeRows := []string{"id", "height", "round", "author", "is_author_key_retired"}, f.writeInboxRows
-		if isLedger {
-			columns, writeRows = []string{"id", "height", "round", "index"}, f.writeEntryRows
-		}
-		f.isCSV = cmp.Or(f.format, strings.TrimPrefix(strings.ToLower(filepath.Ext(*outputPath)), ".")) == "csv"
-		return s.writeOutput(*outputPath, func(output io.Writer) error {
-			if f.isCSV {
-				// Without a byte order mark, spreadsheets assume a legacy encoding.
-				_, err := io.WriteString(output, "\ufeff")
-				if err = cmp.Or(err, writeCSVRow(output, append(columns, "text", "base64"))); err != nil {
-					return err
-				}
-			}
-			return writeRows(s, output)
-		})
-	})
+	addFilterFlags(command, setMemberAction(command, func(s *memberSession, arguments []string) error {
+		return f.writeExport(s, append(arguments, "inbox")[0], *outputPath)
+	}), &f.listing.query.Filter)
 	return command
 }
 
-func writeCSVRow(output io.Writer, cells []string) error {
+func (f *exportFlags) writeExport(s *memberSession, kindName, outputPath string) error {
+	kind := exportKinds[kindName]
+	for _, other := range exportKinds {
+		for name := range strings.FieldsSeq(other.flags) {
+			if s.command.Flags().Changed(name) && !slices.Contains(strings.Fields(kind.flags), name) {
+				return newInputError("--%s does not apply to 'export %s', which has --%s", name, kindName, strings.ReplaceAll(kind.flags, " ", ", --"))
+			}
+		}
+	}
+	f.listing.readPage = kind.readPage
+	err := s.writeOutput(outputPath, func(output io.Writer) error {
+		if cmp.Or(f.format, strings.TrimPrefix(strings.ToLower(filepath.Ext(outputPath)), ".")) == "csv" {
+			f.csvColumns = strings.Fields(kind.columns)
+			// Without a byte order mark, spreadsheets assume a legacy encoding.
+			if _, err := io.WriteString(output, "\ufeff"+strings.Join(f.csvColumns, ",")+"\r\n"); err != nil {
+				return err
+			}
+		}
+		if kind.readPage == nil {
+			return f.writeEntryRows(s, output)
+		}
+		_, err := f.listing.visitRecords(s, func(record client.Record) error { return f.writeRecordRow(output, newRecordOutput(record)) })
+		return err
+	})
+	return cmp.Or(err, f.listing.checkComplete())
+}
+
+func (f *exportFlags) writeRecordRow(output io.Writer, r recordOutput) error {
+	var audience string
+	if r.Direction == client.DirectionSent {
+		audience = describeAudience(r.Record)
+	}
+	return f.writeRow(output, r, r.ID, r.Height, r.Round, r.Author, r.IsAuthorKeyRetired, r.Text, r.Body, r.Time, audience, string(r.State), string(r.Direction))
+}
+
+// writeRow writes jsonValue, or as many of csvValues as there are columns.
+func (f *exportFlags) writeRow(output io.Writer, jsonValue any, csvValues ...any) error {
+	if f.csvColumns == nil {
+		return writeJSONLine(output, jsonValue)
+	}
+	cells := make([]string, len(f.csvColumns))
+	for index := range cells {
+		cells[index] = formatCell(csvValues[index])
+	}
 	table := csv.NewWriter(output)
 	table.UseCRLF = true
 	return table.WriteAll([][]string{cells})
 }
 
-func (f *exportFlags) writeRow(output io.Writer, row exportRow) error {
-	if f.isCSV {
-		return writeCSVRow(output, row.formatCells())
+func formatCell(value any) string {
+	switch value := value.(type) {
+	case string:
+		return display.EscapeCell(value)
+	case []byte:
+		return display.EscapeCell(base64.StdEncoding.EncodeToString(value))
+	case time.Time:
+		return formatLedgerTime(value)
 	}
-	return writeJSONLine(output, row.jsonValue)
-}
-
-func (r exportRow) formatCells() (cells []string) {
-	for _, value := range append(r.cells, display.DecodeText(r.payload), base64.StdEncoding.EncodeToString(r.payload)) {
-		if text, isText := value.(string); isText {
-			value = display.EscapeCell(text)
-		}
-		cells = append(cells, fmt.Sprint(value))
-	}
-	return cells
-}
-
-func (f *exportFlags) writeInboxRows(s *memberSession, output io.Writer) error {
-	return s.visitRecords(inboxSelection{after: f.after}, func(r client.Record) error {
-		return f.writeRow(output, exportRow{newRecordOutput(r), []any{r.ID, r.Height, r.Round, r.Author, r.IsAuthorKeyRetired}, r.Body})
-	})
-}
-
-func (f *exportFlags) writeEntryRows(s *memberSession, output io.Writer) error {
-	status, err := callNode(s, func() (client.Status, error) { return s.client.GetStatus(s.ctx) })
-	if err != nil {
-		return err
-	}
-	height, lastHeight := cmp.Or(f.fromHeight, status.FirstHeight, 1), cmp.Or(f.toHeight, status.Height)
-	if f.toHeight != 0 && height > f.toHeight {
-		return newInputError("--to-height is %d, expected at least the first height, %d", f.toHeight, height)
-	} else if highest := max(f.fromHeight, f.toHeight); highest > status.Height {
-		return &exitError{exitCodeNotFound, fmt.Errorf("height %d is above the verified height, %d", highest, status.Height)}
-	}
-	var buffers [exportRangeCount]bytes.Buffer
-	var failures [exportRangeCount]error
-	for ; height <= lastHeight; height += exportRangeCount * exportRangeLength {
-		parallel.ForEach(exportRangeCount, func(index int) {
-			first := height + uint64(index)*exportRangeLength
-			failures[index] = f.writeBlockRange(s, &buffers[index], first, min(first+exportRangeLength-1, lastHeight))
-		})
-		for index := range buffers {
-			if _, err := buffers[index].WriteTo(output); err != nil || failures[index] != nil {
-				return cmp.Or(err, failures[index])
-			}
-		}
-	}
-	return nil
-}
-
-func (f *exportFlags) writeBlockRange(s *memberSession, output io.Writer, height, lastHeight uint64) error {
-	for height <= lastHeight {
-		limit := int(min(lastHeight-height+1, client.MaxPageLength))
-		page, err := callNode(s, func() (client.BlockPage, error) { return s.client.ListBlocks(s.ctx, height, limit) })
-		if err != nil {
-			return err
-		} else if len(page.Blocks) == 0 {
-			return &exitError{exitCodeIncomplete, fmt.Errorf("the node no longer has height %d: run the command again once it has caught up", height)}
-		}
-		for _, block := range page.Blocks {
-			for index, entry := range block.Entries {
-				value := entryOutput{entry, block.Height, block.Round, index, display.DecodeText(entry.Payload)}
-				if err := f.writeRow(output, exportRow{value, []any{entry.ID, block.Height, block.Round, index}, entry.Payload}); err != nil {
-					return err
-				}
-			}
-		}
-		height = page.NextHeight
-	}
-	return nil
+	return fmt.Sprint(value)
 }

@@ -181,10 +181,10 @@ func TestExportCommand(parent *testing.T) {
 	rows, err := csv.NewReader(strings.NewReader(t.readFile("inbox.CSV"))).ReadAll()
 	t.requireSuccess(err)
 	expected := []string{"member-0", "false", `'=SUM(1,"2")\né`, "PVNVTSgxLCIyIikKw6k="}
-	if len(rows) != 2 || rows[0][0] != "\ufeffid" || rows[1][0] != id || !slices.Equal(rows[1][3:], expected) {
+	if len(rows) != 2 || rows[0][0] != "\ufeffid" || rows[1][0] != id || !slices.Equal(rows[1][3:7], expected) {
 		t.Errorf("rows are %q, expected one that ends with %q", rows, expected)
 	}
-	for flags, expectedCount := range map[string]int{"": 221, "--from-height 2 --to-height 103": 102} {
+	for flags, expectedCount := range map[string]int{"": 220, "--all": 221, "--from-height 2 --to-height 103": 102} {
 		entries := decodeOutputLines[entryOutput](t, t.runCommand("export entries %s", flags))
 		if !slices.IsSortedFunc(entries, func(a, b entryOutput) int { return int(a.Height) - int(b.Height) }) {
 			t.Errorf("export entries %s is not sorted by height", flags)

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"errors"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"net"
 	"net/http"
@@ -23,22 +26,25 @@ const (
 	configVariable    = "MERIDIAN_CONFIG"
 	urlVariable       = "MERIDIAN_URL"
 	tokenFileVariable = "MERIDIAN_TOKEN_FILE"
+	caFileVariable    = "MERIDIAN_CA_FILE"
 
-	maxTokenFileSize = 1024
-	// longPollDuration < responseTimeout, which detects a node that has stopped answering.
-	longPollDuration  = 20 * time.Second
-	responseTimeout   = time.Minute
-	completionTimeout = 2 * time.Second
+	maxCertificateFileSize = 4 << 20
+	completionTimeout      = 2 * time.Second
 )
 
 // nodeLocation is the flags that select a member node.
-type nodeLocation struct{ configPath, url, tokenPath string }
+type nodeLocation struct {
+	configPath, url, tokenPath, caPath string
+	// certificatePath is the node's own certificate, from its settings.
+	certificatePath string
+}
 
 func addNodeFlags(command *cobra.Command) *nodeLocation {
 	l := new(nodeLocation)
 	command.Flags().StringVar(&l.configPath, "config", "", "TOML settings `FILE` of the member node")
 	command.Flags().StringVar(&l.url, "url", "", "`URL` of the member node's API")
 	command.Flags().StringVar(&l.tokenPath, "token-file", "", "`FILE` with the API token")
+	command.Flags().StringVar(&l.caPath, "ca-file", "", "PEM `FILE` of the authorities for an https URL (default: $"+caFileVariable+", or the system's)")
 	command.MarkFlagsMutuallyExclusive("config", "url")
 	cobra.CheckErr(command.MarkFlagFilename("config", "toml"))
 	return l
@@ -56,7 +62,8 @@ func (l *nodeLocation) resolveDefaults() error {
 	case l.configPath != "" && l.url != "":
 		return fmt.Errorf("both %s and %s are set: unset one, or pass --config or --url", configVariable, urlVariable)
 	case l.url != "":
-		if l.tokenPath = cmp.Or(l.tokenPath, os.Getenv(tokenFileVariable)); l.tokenPath == "" {
+		l.tokenPath, l.caPath = cmp.Or(l.tokenPath, os.Getenv(tokenFileVariable)), cmp.Or(l.caPath, os.Getenv(caFileVariable))
+		if l.tokenPath == "" {
 			return fmt.Errorf("the node at %s needs a token: pass --token-file or set %s", l.url, tokenFileVariable)
 		}
 		return nil
@@ -69,7 +76,11 @@ func (l *nodeLocation) resolveDefaults() error {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "127.0.0.1"
 	}
-	l.url, l.tokenPath = "http://"+net.JoinHostPort(host, port), cmp.Or(l.tokenPath, settings.APITokenFile)
+	scheme := "http://"
+	if settings.APITLSCertificateFile != "" {
+		scheme, l.certificatePath = "https://", settings.APITLSCertificateFile
+	}
+	l.url, l.tokenPath = scheme+net.JoinHostPort(host, port), cmp.Or(l.tokenPath, settings.APITokenFile)
 	return err
 }
 
@@ -77,10 +88,7 @@ func (l *nodeLocation) newClient() (*client.Client, error) {
 	if err := l.resolveDefaults(); err != nil {
 		return nil, err
 	}
-	token, err := config.ReadTextFile(l.tokenPath, maxTokenFileSize)
-	if err == nil && len(strings.Fields(string(token))) != 1 {
-		err = errors.New(l.tokenPath + " must contain one line without spaces")
-	}
+	token, err := config.ReadToken(l.tokenPath)
 	if err != nil {
 		return nil, fmt.Errorf("read the API token: %w", err)
 	}
@@ -88,8 +96,42 @@ func (l *nodeLocation) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodeClient.HTTPClient.Transport = &http.Transport{ResponseHeaderTimeout: responseTimeout}
-	return nodeClient, nil
+	return nodeClient, l.configureTLS(nodeClient)
+}
+
+func (l *nodeLocation) configureTLS(nodeClient *client.Client) error {
+	path := cmp.Or(l.certificatePath, l.caPath)
+	if path == "" {
+		return nil
+	}
+	text, err := config.ReadTextFile(path, maxCertificateFileSize)
+	if err != nil {
+		return err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return fmt.Errorf("%s has no PEM certificate", path)
+	}
+	if l.certificatePath == "" {
+		nodeClient.SetRootCertificates(roots)
+		return nil
+	}
+	// The node's certificate need not name the address on which it listens, so exactly that
+	// certificate is required in place of a name.
+	leaf, remainder := pem.Decode(text)
+	for leaf.Type != "CERTIFICATE" {
+		leaf, remainder = pem.Decode(remainder)
+	}
+	nodeClient.HTTPClient.Transport = &http.Transport{TLSClientConfig: &tls.Config{
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !bytes.Equal(state.PeerCertificates[0].Raw, leaf.Bytes) {
+				return fmt.Errorf("the server's certificate differs from %s", path)
+			}
+			return nil
+		},
+	}}
+	return nil
 }
 
 // completeRecipients completes the last name of a comma-separated list.

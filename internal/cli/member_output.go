@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -22,10 +23,10 @@ const (
 	outputDirectoryMode = 0o700
 )
 
-// recordOutput is the JSON form of a received record.
+// recordOutput is the JSON form of a record.
 type recordOutput struct {
 	client.Record
-	// Text is the body, if that is UTF-8.
+	// Text is the result of display.DecodeText.
 	Text string `json:"text,omitempty"`
 }
 
@@ -51,7 +52,7 @@ func formatState(status client.EntryStatus) string {
 	if status.State == client.StateSaved {
 		return fmt.Sprintf("saved at height %d", status.Height)
 	}
-	return display.EscapeLine(string(status.State))
+	return display.EscapeLine(strings.TrimSuffix(string(status.State)+": "+status.Detail, ": "))
 }
 
 func addOutputFileFlag(command *cobra.Command) *string {

@@ -5,11 +5,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +27,11 @@ const (
 	exitCodeNotFound     = 4
 	exitCodeIncomplete   = 5
 	exitCodeAlarm        = 6
+	exitCodeRefused      = 7
 )
+
+// retryNoticeInterval is the shortest time between two notices about a busy node.
+const retryNoticeInterval = 10 * time.Second
 
 const memberCommandHelp = `
 
@@ -33,7 +39,8 @@ The node is selected by --config, or by --url and --token-file. Their defaults a
 MERIDIAN_CONFIG, MERIDIAN_URL and MERIDIAN_TOKEN_FILE.
 
 Exit codes: 0 success, 1 other failure, 2 invalid input, 3 node unreachable or token
-refused, 4 not found or pruned, 5 incomplete (run again), 6 active alarm.`
+refused, 4 not found or pruned, 5 incomplete (run again), 6 active alarm, 7 refused
+or never saved.`
 
 func newInputError(format string, arguments ...any) error {
 	return &exitError{exitCodeInvalidInput, fmt.Errorf(format, arguments...)}
@@ -44,9 +51,10 @@ type memberSession struct {
 	ctx     context.Context
 	command *cobra.Command
 	client  *client.Client
-	// reportedStatusCode is that of the last refusal that reportRetry printed.
-	reportedStatusCode int
-	reportMutex        sync.Mutex
+	isJSON  bool
+	// reportMutex guards retryNoticeTime.
+	retryNoticeTime time.Time
+	reportMutex     sync.Mutex
 }
 
 // setMemberAction adds the flags that select a node, and makes command run action.
@@ -79,7 +87,12 @@ func setMemberAction(command *cobra.Command, action func(s *memberSession, argum
 			ctx, cancel = context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("--timeout %v has elapsed", *timeout))
 			defer cancel()
 		}
-		return explainNodeError(ctx, location, action(&memberSession{ctx: ctx, command: command, client: nodeClient}, arguments))
+		s := &memberSession{ctx: ctx, command: command, client: nodeClient}
+		// These fail only for a command without the flag.
+		s.isJSON, _ = command.Flags().GetBool("json")
+		nodeClient.AllowsStaleReads, _ = command.Flags().GetBool("stale")
+		nodeClient.OnRetry = s.reportRetry
+		return explainNodeError(ctx, location, action(s, arguments))
 	}
 	return location
 }
@@ -98,13 +111,18 @@ func explainNodeError(ctx context.Context, location *nodeLocation, err error) er
 	case http.StatusUnauthorized:
 		return &exitError{exitCodeNoAccess, fmt.Errorf("the node at %s refused the token in %s: use the file that its api_token_file names", location.url, location.tokenPath)}
 	case http.StatusForbidden:
-		return &exitError{exitCodeNoAccess, fmt.Errorf("%w: run the command on the node's machine, with a loopback URL", err)}
+		return &exitError{exitCodeNoAccess, err}
+	case http.StatusConflict:
+		return &exitError{exitCodeRefused, err}
 	case http.StatusNotFound:
 		return &exitError{exitCodeNotFound, err}
 	case http.StatusGone:
 		return &exitError{exitCodeNotFound, fmt.Errorf("%w: use a node that retains the block", err)}
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		return &exitError{exitCodeIncomplete, fmt.Errorf("%w: run the command again later", err)}
+	}
+	if failure, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return &exitError{exitCodeNoAccess, fmt.Errorf("the node at %s is not trusted: %w\nPass its certificate authority as --ca-file", location.url, failure.Err)}
 	}
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return &exitError{exitCodeNoAccess, fmt.Errorf("no answer from the node at %s: %w\nCheck the address, and that 'meridian member' is running", location.url, failure.Err)}
@@ -120,8 +138,8 @@ func callNode[T any](s *memberSession, request func() (T, error)) (T, error) {
 func (s *memberSession) reportRetry(err error) {
 	s.reportMutex.Lock()
 	defer s.reportMutex.Unlock()
-	if code := client.GetStatusCode(err); code != s.reportedStatusCode {
-		s.reportedStatusCode = code
+	if time.Since(s.retryNoticeTime) >= retryNoticeInterval {
+		s.retryNoticeTime = time.Now()
 		s.printNotice("Waiting for the node: %v", err)
 	}
 }
@@ -133,7 +151,7 @@ func (s *memberSession) printNotice(format string, arguments ...any) {
 
 // printResult writes value as a line of JSON if --json is set, and otherwise text.
 func (s *memberSession) printResult(value any, text string) error {
-	if isJSON, _ := s.command.Flags().GetBool("json"); isJSON {
+	if s.isJSON {
 		return writeJSONLine(s.command.OutOrStdout(), value)
 	}
 	return printReport(s.command, text)

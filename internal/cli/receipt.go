@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,13 +23,13 @@ type receiptFlags struct {
 func newReceiptCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "receipt ID",
-		Short: "Write an offline proof that an entry is saved",
-		Long: `Write the JSON receipt of an entry, which 'meridian verify' checks with the genesis
-file alone. A receipt does not name the author unless you pass --prove-authorship;
-whoever obtains such a receipt learns the author, and that cannot be undone.
+		Short: "Write an offline proof that an entry or record is saved",
+		Long: `Write the JSON receipt of any entry, or of a whole record that this member sent or
+received. 'meridian verify' checks it with the genesis file alone and prints its time.
+It does not show a sealed record's content; 'meridian disclose' does.
 
-The ID of a sealed record is that of its first entry. --output-directory writes a
-receipt for each entry of a record that this member sent or received.`,
+A receipt does not name the author unless you pass --prove-authorship; whoever obtains
+such a receipt learns the author, and that cannot be undone.`,
 		Example: `  meridian receipt ID -o receipt.json
   meridian receipt ID --prove-authorship --statement 'claim 4711' -o proof.json`,
 		Args:              cobra.ExactArgs(1),
@@ -41,6 +42,7 @@ receipt for each entry of a record that this member sent or received.`,
 	flags.BoolVar(&f.shouldWait, "wait", false, "wait until this node's submission is saved")
 	command.MarkFlagsMutuallyExclusive("output", "output-directory")
 	cobra.CheckErr(command.MarkFlagDirname("output-directory"))
+	addStaleFlag(command)
 	setMemberAction(command, func(s *memberSession, arguments []string) error {
 		ids, err := parseEntryIDs(arguments)
 		switch {
@@ -57,7 +59,8 @@ receipt for each entry of a record that this member sent or received.`,
 			err = f.writeReceipts(s, ids[0])
 		}
 		if client.GetStatusCode(err) == http.StatusConflict {
-			return &exitError{exitCodeIncomplete, fmt.Errorf("%s is not saved yet: pass --wait to wait", ids[0])}
+			statuses, statusErr := s.fetchStatuses(ids, false)
+			return cmp.Or[error](statusErr, checkAbandoned(statuses), &exitError{exitCodeIncomplete, fmt.Errorf("%s is not saved yet: pass --wait to wait", ids[0])})
 		}
 		return err
 	})

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -63,15 +65,19 @@ func (s *memberSession) fetchStatuses(ids []ledger.Hash, shouldWait bool) (statu
 		statuses = append(statuses, current...)
 	}
 	if shouldWait && !slices.ContainsFunc(statuses, isUnknownStatus) {
-		s.runWithProgress("Saving", len(ids), func(sender batch.Sender) { err = sender.WaitUntilSaved(s.ctx, statuses) })
+		s.runWithProgress("Saving", len(ids), func(sender batch.Sender) { err = sender.WaitWhilePending(s.ctx, statuses) })
 	}
 	return statuses, err
+}
+
+func (s *memberSession) printEntryStatus(status client.EntryStatus) error {
+	return s.printResult(status, fmt.Sprintf("%s  %s\n", status.ID, formatState(status)))
 }
 
 func (s *memberSession) printEntryStatuses(ids []ledger.Hash, shouldWait bool) error {
 	statuses, err := s.fetchStatuses(ids, shouldWait)
 	for _, status := range statuses {
-		err = cmp.Or(err, s.printResult(status, fmt.Sprintf("%s  %s\n", status.ID, formatState(status))))
+		err = cmp.Or(err, s.printEntryStatus(status))
 	}
 	if err != nil {
 		return err
@@ -79,52 +85,85 @@ func (s *memberSession) printEntryStatuses(ids []ledger.Hash, shouldWait bool) e
 	if index := slices.IndexFunc(statuses, isUnknownStatus); index >= 0 {
 		return &exitError{exitCodeNotFound, fmt.Errorf("%s was not submitted to this node: 'meridian receipt ID' finds a saved entry of any author", statuses[index].ID)}
 	}
+	if err := checkAbandoned(statuses); err != nil {
+		return err
+	}
 	if unsavedCount := len(statuses) - countSaved(statuses); unsavedCount > 0 {
 		return &exitError{exitCodeIncomplete, fmt.Errorf("%d of %d not saved yet: pass --wait to wait", unsavedCount, len(statuses))}
 	}
 	return nil
 }
 
+// printNodeStatus prints the health even if the node cannot report its status.
 func (s *memberSession) printNodeStatus() error {
-	status, err := s.client.GetStatus(s.ctx)
-	if err != nil {
-		return err
-	}
 	health, err := s.client.GetHealth(s.ctx)
 	if err != nil {
 		return err
 	}
 	result := struct {
-		client.Status
+		*client.Status
 		Health client.Health `json:"health"`
-	}{status, health}
-	if err := s.printResult(result, formatNodeStatus(status, health)); err != nil || len(health.Alarms) == 0 {
-		return err
+	}{Health: health}
+	s.client.AllowsStaleReads = true // The output says whether the node is caught up.
+	status, statusErr := s.client.GetStatus(s.ctx)
+	if statusErr == nil {
+		result.Status = &status
 	}
-	return &exitError{exitCodeAlarm, fmt.Errorf("alarm %s is active: docs/members.md lists the remedies", health.Alarms[0].Kind)}
+	switch err := s.printResult(result, formatNodeStatus(result.Status, health)); {
+	case err != nil:
+		return err
+	case len(health.Alarms) > 0:
+		return &exitError{exitCodeAlarm, fmt.Errorf("alarm %s is active: docs/members.md lists the remedies", health.Alarms[0].Kind)}
+	case !health.IsCaughtUp:
+		return &exitError{exitCodeIncomplete, errors.New("the node has not caught up with the ledger yet")}
+	}
+	return statusErr
 }
 
-func formatNodeStatus(status client.Status, health client.Health) (text string) {
+func describeReadiness(health client.Health) string {
+	switch {
+	case health.Membership == client.MembershipPending:
+		return "pending: it receives records, and writes once the operators activate it"
+	case health.Membership != client.MembershipActive:
+		return string(health.Membership)
+	case !health.IsCaughtUp:
+		return health.BehindCause
+	case slices.ContainsFunc(health.Groups, func(group client.GroupHealth) bool { return group.IsPausingRounds }):
+		return "rounds are paused; submissions are queued"
+	case !health.IsWritable:
+		return "starting; submissions are queued"
+	}
+	return "ready"
+}
+
+func describeGroup(group client.GroupHealth) string {
+	text := "connected to " + group.Worker
+	if !group.IsConnected {
+		text = strings.TrimSuffix("disconnected: "+group.ConnectionError, ": ")
+	} else if !group.HasStandby {
+		text += ", no standby"
+	}
+	if group.IsPausingRounds {
+		text += "; has no quorum, which pauses rounds"
+	}
+	return text
+}
+
+// formatNodeStatus accepts a nil status.
+func formatNodeStatus(status *client.Status, health client.Health) (text string) {
 	addRow := func(label, format string, arguments ...any) {
 		text += display.EscapeLine(label) + ":\t" + display.EscapeLine(fmt.Sprintf(format, arguments...)) + "\n"
 	}
-	state := "ready"
-	if !health.IsWritable {
-		state = "catching up; submissions are queued"
+	addRow("Member", "%s (%s)", cmp.Or(health.Name, "not in the roster"), describeReadiness(health))
+	addRow("Version", "%s", health.Version)
+	if status != nil {
+		addRow("Ledger ID", "%s", status.LedgerID)
+		addRow("Verified", "height %d, round %d, %s; retained from height %d", status.Height, status.Round, formatLedgerTime(status.Time), status.FirstHeight)
+		addRow("Queued entries", "%d", status.QueuedCount)
 	}
-	addRow("Member", "%s (%s)", cmp.Or(health.Name, "not in the roster"), state)
-	addRow("Ledger ID", "%s", status.LedgerID)
-	addRow("Verified", "height %d, round %d; retained from height %d", status.Height, status.Round, status.FirstHeight)
-	addRow("Queued entries", "%d", status.QueuedCount)
 	addRow("Anonymity set", "%d of %d members", health.ParticipantCount, health.RosterSize)
 	for _, group := range health.Groups {
-		connection := "connected to " + group.Worker
-		if !group.IsConnected {
-			connection = "disconnected"
-		} else if !group.HasStandby {
-			connection += ", no standby"
-		}
-		addRow("Group "+group.Name, "%s; missed %d of %d rounds", connection, group.MissCount, len(health.Traffic))
+		addRow("Group "+group.Name, "%s; missed %d of %d rounds", describeGroup(group), group.MissCount, len(health.Traffic))
 	}
 	for _, alarm := range health.Alarms {
 		addRow("ALARM "+alarm.Kind, "%s", alarm.Message)
@@ -144,12 +183,15 @@ func newRosterCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	command.Flags().Bool("json", false, "print one JSON object per member")
+	addStaleFlag(command)
 	setMemberAction(command, func(s *memberSession, _ []string) error {
-		members, err := s.client.ListMembers(s.ctx)
+		members, err := callNode(s, func() ([]client.Member, error) { return s.client.ListMembers(s.ctx) })
 		for _, member := range members {
 			text := display.EscapeLine(member.Name)
 			if member.IsRevoked {
 				text += " (revoked)"
+			} else if member.IsPending {
+				text += " (pending)"
 			}
 			err = cmp.Or(err, s.printResult(member, text+"\n"))
 		}

@@ -1,27 +1,30 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/cli/batch"
 	"meridian.example/meridian/internal/cli/display"
 )
 
-// slowBatchLength is the length from which a batch with one ordering key gets a notice.
+// slowBatchLength is the length from which a public batch with one ordering key gets a notice.
 const slowBatchLength = 20
 
 type submitFlags struct {
 	batch.Options
+	format                  batch.Format
+	firstSubmissionTime     time.Time
 	isJSONLines, shouldWait bool
 }
 
@@ -34,30 +37,38 @@ type submitOutput struct {
 func newSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "submit [FILE...]",
-		Short: "Post files or JSON Lines batches as sealed records or entries",
-		Long: `Post each FILE, or standard input, as one record. A .jsonl or .ndjson file is a
-batch with one record per line. Without --to, every member can read what you post.
+		Short: "Post files as sealed records or public entries",
+		Long: `Post each FILE, or standard input, as one record, or --split it into many:
+
+  csv    each row, as a JSON object with the names of the header row
+  json   each element of an array, or each event of an EPCIS or DCSA document
+  jsonl  each line; the default for .jsonl and .ndjson files
 
 All input is validated before anything is posted. Running the same command again
-resumes it and posts nothing twice; to post equal input anew, pass a new --batch-id.
+resumes it, because the node recognizes the records that it has accepted. To post
+equal input anew, pass a new --batch-id.
 
-Records with one ordering key are saved in order, one per round. By default all
-records share a key, so use --ordering-field or --unordered for large batches.
-A fast batch shows in the entry counts, from which a dishonest server can find
-its author.`,
+A node that has lost its outbox finds earlier records in its blocks, and refuses input
+that may be older than those. --first-submitted states the age of the input.
+
+Records with one ordering key are saved in order. By default all share a key.`,
 		Example: `  meridian submit --to carrier,insurer --wait event.json
-  meridian submit --to carrier --ordering-field container discharge.jsonl
-  echo 'Berth 4 is closed' | meridian submit`,
+  meridian submit --to carrier --split csv --ordering-field container discharge.csv
+  echo 'Berth 4 is closed' | meridian submit --public`,
 		Args: cobra.ArbitraryArgs,
 	}
 	f, flags := new(submitFlags), command.Flags()
 	flags.StringSliceVar(&f.Recipients, "to", nil, "seal to the members with these comma-separated `NAMES`")
 	flags.BoolVar(&f.IsPublic, "public", false, "post unencrypted, for every member to read for ever")
 	command.MarkFlagsMutuallyExclusive("to", "public")
-	flags.BoolVar(&f.isJSONLines, "jsonl", false, "read one record per line (default: by file extension)")
+	addChoiceFlag(command, (*string)(&f.format), "split", "`FORMAT` by which each input is split into records", "csv", "json", "jsonl", "none")
+	flags.BoolVar(&f.isJSONLines, "jsonl", false, "the same as --split jsonl")
+	command.MarkFlagsMutuallyExclusive("split", "jsonl")
+	flags.Func("delimiter", "`CHARACTER` between CSV cells (default: the comma, semicolon, tab or | in the header)", f.setDelimiter)
+	flags.Var(timeFlag{value: &f.firstSubmissionTime}, "first-submitted", "earliest `TIME` at which this input can have been posted, or now (default: each file's modification time)")
 	flags.StringVar(&f.BatchID, "batch-id", "", "`NAME` under which each record is posted once (default: each file's content)")
 	flags.StringVar(&f.OrderingKey, "ordering-key", "", "ordering `KEY` of all records")
-	flags.StringVar(&f.OrderingField, "ordering-field", "", "`PATH` of the JSON field with each record's ordering key, such as epcList.0")
+	flags.StringVar(&f.OrderingField, "ordering-field", "", "`PATH` of the JSON field or CSV column with each record's ordering key, such as epcList.0")
 	flags.BoolVar(&f.IsUnordered, "unordered", false, "save the records in any order")
 	flags.BoolVar(&f.shouldWait, "wait", false, "wait until every record is saved")
 	flags.Bool("json", false, "print one JSON object per record")
@@ -67,9 +78,21 @@ its author.`,
 	return command
 }
 
+func (f *submitFlags) setDelimiter(text string) error {
+	characters := []rune(strings.ReplaceAll(text, `\t`, "\t"))
+	if len(characters) != 1 {
+		return errors.New("expected one character")
+	}
+	f.Delimiter = characters[0]
+	return nil
+}
+
 func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 	if !f.IsPublic && !s.command.Flags().Changed("to") {
 		return newInputError("no audience: pass --to NAMES to seal the records, or --public to let every member read them for ever")
+	}
+	if f.Delimiter != 0 && f.format != batch.FormatCSV {
+		return newInputError("--delimiter needs --split csv")
 	}
 	if !f.IsPublic {
 		if err := f.checkRecipients(s); err != nil {
@@ -81,8 +104,8 @@ func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 		return err
 	}
 	totalCount := len(builder.Submissions)
-	if totalCount >= slowBatchLength && f.OrderingField == "" && !f.IsUnordered {
-		s.printNotice("All %d records share one ordering key, so one is saved per round. --ordering-field and --unordered are faster.", totalCount)
+	if f.IsPublic && totalCount >= slowBatchLength && f.OrderingField == "" && !f.IsUnordered {
+		s.printNotice("All %d entries share one ordering key, so one is saved per round. --ordering-field and --unordered are faster.", totalCount)
 	}
 	var statuses []client.EntryStatus
 	s.runWithProgress("Queueing", totalCount, func(sender batch.Sender) { statuses, err = sender.QueueSubmissions(s.ctx, builder.Submissions) })
@@ -90,25 +113,53 @@ func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 		s.printNotice("%d of %d already saved by an earlier run. To post equal input again, pass a new --batch-id.", repeatedCount, totalCount)
 	}
 	if err == nil && f.shouldWait {
-		s.runWithProgress("Saving", totalCount, func(sender batch.Sender) { err = sender.WaitUntilSaved(s.ctx, statuses) })
+		s.runWithProgress("Saving", totalCount, func(sender batch.Sender) { err = sender.WaitWhilePending(s.ctx, statuses) })
 	}
+	return f.reportStatuses(s, builder.Sources, statuses, err)
+}
+
+// reportStatuses prints the outcome of a run that ended with err, and returns the command's error.
+func (f *submitFlags) reportStatuses(s *memberSession, sources []string, statuses []client.EntryStatus, err error) error {
 	for index, status := range statuses {
-		source := builder.Sources[index]
-		if err := s.printResult(submitOutput{status, source}, fmt.Sprintf("%s  %s  %s\n", status.ID, formatState(status), display.EscapeLine(source))); err != nil {
+		state := formatState(client.EntryStatus{State: status.State, Height: status.Height})
+		if err := s.printResult(submitOutput{status, sources[index]}, fmt.Sprintf("%s  %s  %s\n", status.ID, state, display.EscapeLine(sources[index]))); err != nil {
 			return err
 		}
 	}
 	if len(statuses) > 0 {
 		audience := "readable by every member"
-		if f.Recipients != nil {
+		if !f.IsPublic {
 			audience = "sealed to " + strings.Join(f.Recipients, ", ")
 		}
-		s.printNotice("%d of %d accepted by the node, %d saved; %s.", len(statuses), totalCount, countSaved(statuses), audience)
+		s.printNotice("%d of %d accepted by the node, %d saved; %s.", len(statuses), len(sources), countSaved(statuses), audience)
 	}
-	if err != nil {
-		s.printNotice("Run the same command again to resume; nothing is posted twice.")
+	if index := slices.IndexFunc(statuses, isBlockedStatus); index >= 0 {
+		s.printNotice("%s is %s.", sources[index], formatState(statuses[index]))
+	}
+	switch code := client.GetStatusCode(err); {
+	case err == nil:
+		return checkAbandoned(statuses)
+	case code == http.StatusConflict:
+		s.printNotice("If this input was never posted before, pass --first-submitted now.")
+	case code == 0 || code >= http.StatusInternalServerError || code == http.StatusRequestTimeout:
+		s.printNotice("Run the same command again to resume.")
 	}
 	return err
+}
+
+// isBlockedStatus reports whether a submission waits for more than its turn.
+func isBlockedStatus(status client.EntryStatus) bool {
+	return status.State.IsPending() && slices.Contains([]string{"paused", "not_active", "scanning", "held"}, status.Reason)
+}
+
+// checkAbandoned fails if the node has stopped trying to save one of statuses.
+func checkAbandoned(statuses []client.EntryStatus) error {
+	for _, status := range statuses {
+		if !status.State.IsPending() && status.State != client.StateSaved {
+			return &exitError{exitCodeRefused, fmt.Errorf("%s is %s; 'meridian submit' posts it again only with a new --batch-id", status.ID, formatState(status))}
+		}
+	}
+	return nil
 }
 
 func countSaved(statuses []client.EntryStatus) (count int) {
@@ -149,7 +200,11 @@ func (f *submitFlags) readInputs(s *memberSession, paths []string) (*batch.Build
 		}
 		paths = []string{"-"}
 	}
-	builder, result := batch.NewBuilder(f.Options), make(chan error, 1)
+	builder, err := batch.NewBuilder(f.Options)
+	if err != nil {
+		return nil, newInputError("%w", err)
+	}
+	result := make(chan error, 1)
 	go func() {
 		defer close(result)
 		for _, path := range paths {
@@ -168,44 +223,27 @@ func (f *submitFlags) readInputs(s *memberSession, paths []string) (*batch.Build
 }
 
 func (f *submitFlags) readInput(command *cobra.Command, builder *batch.Builder, path string) error {
-	name, input := "stdin", command.InOrStdin()
+	input := batch.Input{Name: "stdin", Reader: command.InOrStdin(), Format: f.selectFormat(command, path), FirstSubmissionTime: f.firstSubmissionTime}
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		name, input = path, file
+		input.Name, input.Reader = path, file
 	}
+	if file, isFile := input.Reader.(*os.File); isFile && input.FirstSubmissionTime.IsZero() {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.ModTime().Before(time.Now()) {
+			input.FirstSubmissionTime = info.ModTime()
+		}
+	}
+	return builder.AddInput(input)
+}
+
+func (f *submitFlags) selectFormat(command *cobra.Command, path string) batch.Format {
 	hasExtension := slices.Contains([]string{".jsonl", ".ndjson"}, strings.ToLower(filepath.Ext(path)))
-	if f.isJSONLines || (hasExtension && !command.Flags().Changed("jsonl")) {
-		return builder.AddLines(name, input)
+	if f.isJSONLines || hasExtension && !command.Flags().Changed("jsonl") {
+		return cmp.Or(f.format, batch.FormatJSONLines)
 	}
-	return builder.AddDocument(name, input)
-}
-
-func isTerminal(stream any) bool {
-	file, isFile := stream.(*os.File)
-	return isFile && term.IsTerminal(int(file.Fd()))
-}
-
-// runWithProgress calls run with a sender that draws a progress bar if standard error
-// is a terminal. A failure to draw does not affect the submissions.
-func (s *memberSession) runWithProgress(description string, totalCount int, run func(batch.Sender)) {
-	output := s.command.ErrOrStderr()
-	if !isTerminal(output) {
-		output = io.Discard
-	}
-	bar := progressbar.NewOptions(totalCount, progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description),
-		progressbar.OptionSetWidth(24), progressbar.OptionShowCount(), progressbar.OptionSetRenderBlankState(true), progressbar.OptionClearOnFinish())
-	run(batch.Sender{
-		Client:     s.client,
-		OnProgress: func(completedCount int) { _ = bar.Set(completedCount) },
-		OnRetry: func(err error) {
-			_ = bar.Clear()
-			s.reportRetry(err)
-			_ = bar.RenderBlank()
-		},
-	})
-	_ = bar.Clear()
+	return cmp.Or(f.format, batch.FormatDocument)
 }

@@ -54,7 +54,7 @@ func TestReadTextKeepsBytesAndEnforcesLimit(t *testing.T) {
 }
 
 func TestKeyringFormat(t *testing.T) {
-	const vectorPath = "testdata/keyring.json"
+	vectorPath := testutil.WriteTemporaryFile(t, testutil.ReadFile(t, "testdata/keyring.json"))
 	keyring, err := LoadKeyring(vectorPath)
 	testutil.RequireSuccess(t, err)
 	if keyring.SigningKeys[0].Seed()[0] != 0x11 || keyring.SealKeys[0].Bytes()[0] != 0x22 || keyring.EntrySecret[0] != 0x33 {
@@ -168,4 +168,16 @@ func TestFanoutIsPacedByDefaultExceptOnLoopback(t *testing.T) {
 	testutil.RequireEqual(t, "default", (&ServerSettings{ListenAddress: ":7000"}).GetFanoutRate(), 275e6)
 	testutil.RequireEqual(t, "loopback", (&ServerSettings{ListenAddress: "127.0.0.1:7000"}).GetFanoutRate(), 0)
 	testutil.RequireEqual(t, "setting", (&ServerSettings{ListenAddress: "127.0.0.1:7000", FanoutMbitPerSecond: 8}).GetFanoutRate(), 1e6)
+}
+
+func TestReadToken(t *testing.T) {
+	path := testutil.WriteTemporaryFile(t, "\ufeffsecret\r\n")
+	if token, err := ReadToken(path); token != "secret" || err != nil {
+		t.Errorf("token is %q with error %v", token, err)
+	}
+	checkInvalidEdits(t, path, ReadToken, []invalidEdit{{"secret", "", "nonempty"}, {"secret", "two words", "without spaces"}})
+	testutil.RequireSuccess(t, os.Chmod(path, 0o644))
+	if _, err := ReadToken(path); err == nil || !strings.Contains(err.Error(), "every user") {
+		t.Errorf("error for mode 0644 is %v", err)
+	}
 }

@@ -47,7 +47,7 @@ func ReadFile(t testing.TB, path string) string {
 func WriteTemporaryFile(t testing.TB, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "file")
-	RequireSuccess(t, os.WriteFile(path, []byte(content), 0o644))
+	RequireSuccess(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 

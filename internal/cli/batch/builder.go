@@ -5,18 +5,16 @@
 package batch
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
-
-	"github.com/tidwall/gjson"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
@@ -27,8 +25,6 @@ import (
 const (
 	maxSubmissionCount = 1_000_000
 	maxTotalSize       = 256 << 20
-	// maxLineSize leaves room for white space around the largest record.
-	maxLineSize = 2 * client.MaxRecordSize
 )
 
 // Options apply to all inputs of a Builder. At most one of OrderingKey,
@@ -46,84 +42,122 @@ type Options struct {
 	OrderingField string
 	// IsUnordered gives each submission its own ordering key.
 	IsUnordered bool
+	// Delimiter separates CSV cells. If it is 0, the header row determines it.
+	Delimiter rune
+}
+
+// Format is the way in which an input is split into submissions.
+type Format string
+
+// The formats of an input.
+const (
+	// FormatDocument is one submission, byte for byte.
+	FormatDocument  Format = "none"
+	FormatJSONLines Format = "jsonl"
+	FormatJSON      Format = "json"
+	FormatCSV       Format = "csv"
+)
+
+// recordConsumer receives a record, and its position as a unit such as "line" and a number from 1.
+type recordConsumer func(unit string, number int, payload []byte) error
+
+var splitters = map[Format]func(text []byte, options Options, yield recordConsumer) error{
+	FormatJSONLines: splitLines, FormatJSON: splitJSON, FormatCSV: splitCSV,
+}
+
+// Input is one file or stream.
+type Input struct {
+	Name   string
+	Reader io.Reader
+	Format Format
+	// FirstSubmissionTime is as in client.Submission.
+	FirstSubmissionTime time.Time
 }
 
 // Builder validates inputs and collects their submissions. Discard it after an error.
 type Builder struct {
 	Submissions []client.Submission
-	// Sources[i] is the origin of Submissions[i], as NAME or NAME:LINE.
+	// Sources[i] is the origin of Submissions[i], as NAME, NAME:LINE or NAME:ELEMENT.
 	Sources []string
 
-	options   Options
-	totalSize int
+	options              Options
+	escapedOrderingField string
+	totalSize            int
 	// occurrenceCounts distinguishes submissions with equal batch and payload.
 	occurrenceCounts map[ledger.Hash]uint64
 }
 
 // NewBuilder returns an empty Builder.
-func NewBuilder(options Options) *Builder {
-	options.Recipients = slices.Clone(options.Recipients)
-	slices.Sort(options.Recipients)
-	options.Recipients = slices.Compact(options.Recipients)
-	return &Builder{options: options, occurrenceCounts: map[ledger.Hash]uint64{}}
+func NewBuilder(options Options) (b *Builder, err error) {
+	options.Recipients = slices.Compact(slices.Sorted(slices.Values(options.Recipients)))
+	b = &Builder{options: options, occurrenceCounts: map[ledger.Hash]uint64{}}
+	if options.OrderingField != "" {
+		b.escapedOrderingField, err = escapeFieldPath(options.OrderingField)
+	}
+	return b, err
 }
 
-// AddDocument adds all of input, byte for byte, as one submission.
-func (b *Builder) AddDocument(name string, input io.Reader) error {
-	payload, err := io.ReadAll(io.LimitReader(input, client.MaxRecordSize+1))
-	if err == nil {
-		err = b.addPayload(name, payload)
+// AddInput adds the submissions of input.
+func (b *Builder) AddInput(input Input) error {
+	firstIndex := len(b.Submissions)
+	if input.Format == FormatDocument {
+		if err := b.addDocument(input); err != nil {
+			return fmt.Errorf("%s: %w", input.Name, err)
+		}
+	} else if err := b.addRecords(input); err != nil {
+		return fmt.Errorf("%s, %w", input.Name, err)
 	}
+	if len(b.Submissions) == firstIndex {
+		return fmt.Errorf("%s: input has no records", input.Name)
+	}
+	b.assignKeys(b.Submissions[firstIndex:], input.FirstSubmissionTime)
+	return nil
+}
+
+func (b *Builder) addDocument(input Input) error {
+	payload, err := io.ReadAll(io.LimitReader(input.Reader, client.MaxRecordSize+1))
 	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
+		return err
+	} else if len(payload) > client.MaxRecordSize {
+		return fmt.Errorf("%w: --split csv, json or jsonl posts each row, event or line as a record", b.checkSize(len(payload)))
 	}
-	b.assignKeys(b.Submissions[len(b.Submissions)-1:])
-	return nil
-}
-
-// AddLines adds one submission for each nonblank line of the JSON Lines text in input.
-// A payload is the line in UTF-8, without surrounding white space.
-func (b *Builder) AddLines(name string, input io.Reader) error {
-	firstIndex, lineNumber := len(b.Submissions), 1
-	lines := bufio.NewScanner(config.NewTextReader(input))
-	lines.Buffer(nil, maxLineSize)
-	for ; lines.Scan(); lineNumber++ {
-		// Concatenated files have byte order marks on later lines too.
-		line := bytes.TrimSpace(bytes.TrimLeft(lines.Bytes(), "\ufeff"))
-		if len(line) == 0 {
-			continue
-		}
-		err := validateJSON(line)
-		if err != nil {
-			err = fmt.Errorf("%w; expected one complete JSON value per line, ended by LF or CRLF", err)
-		} else {
-			err = b.addPayload(fmt.Sprintf("%s:%d", name, lineNumber), bytes.Clone(line))
+	var text []byte
+	if b.options.OrderingField != "" {
+		text, err = readText(bytes.NewReader(payload))
+		if err == nil {
+			_, err = validateJSON(text)
 		}
 		if err != nil {
-			return fmt.Errorf("%s, line %d: %w", name, lineNumber, err)
+			return fmt.Errorf("read ordering field %q of a file without --split: %w", b.options.OrderingField, err)
 		}
 	}
-	switch err := lines.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return fmt.Errorf("%s, line %d: %w", name, lineNumber, b.checkSize(maxLineSize))
-	case err != nil:
-		return fmt.Errorf("%s: %w", name, err)
-	case len(b.Submissions) == firstIndex:
-		return fmt.Errorf("%s: input has no records", name)
-	}
-	b.assignKeys(b.Submissions[firstIndex:])
-	return nil
+	return b.addPayload(input.Name, payload, text)
 }
 
-func validateJSON(text []byte) error {
-	if !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0 {
-		return errors.New("text has a NUL byte or is not UTF-8: save the file as UTF-8")
+func (b *Builder) addRecords(input Input) error {
+	text, err := readText(input.Reader)
+	if err != nil || len(bytes.TrimSpace(text)) == 0 {
+		return err
 	}
-	err := json.Unmarshal(text, new(json.RawMessage))
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("invalid JSON at byte %d: %w", syntax.Offset, err)
+	return splitters[input.Format](text, b.options, func(unit string, number int, payload []byte) error {
+		if err := b.addPayload(fmt.Sprintf("%s:%d", input.Name, number), payload, payload); err != nil {
+			return fmt.Errorf("%s %d: %w", unit, number, err)
+		}
+		return nil
+	})
+}
+
+// readText returns input as UTF-8 without a byte order mark.
+func readText(input io.Reader) ([]byte, error) {
+	text, err := config.ReadText(input, maxTotalSize)
+	lineNumber := 0
+	for line := range bytes.Lines(text) {
+		lineNumber++
+		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+			return nil, fmt.Errorf("line %d: text has a NUL byte or is not UTF-8: save the file as UTF-8", lineNumber)
+		}
 	}
-	return err
+	return text, err
 }
 
 func (b *Builder) checkSize(size int) error {
@@ -131,53 +165,33 @@ func (b *Builder) checkSize(size int) error {
 	case size == 0:
 		return errors.New("input is empty")
 	case size > client.MaxRecordSize:
-		return fmt.Errorf("size exceeds %d bytes, the limit of a sealed record: split it into several records", client.MaxRecordSize)
-	case size > ledger.MaxPayloadSize && b.options.Recipients == nil:
-		return fmt.Errorf("size is %d bytes, and the limit of an unencrypted entry is %d: seal up to %d bytes with --to", size, ledger.MaxPayloadSize, client.MaxRecordSize)
+		return fmt.Errorf("size exceeds %d bytes, the limit of a sealed record", client.MaxRecordSize)
+	case size > ledger.MaxPayloadSize && b.options.IsPublic:
+		return fmt.Errorf("size is %d bytes, and the limit of a public entry is %d: pass --split, or seal up to %d bytes with --to", size, ledger.MaxPayloadSize, client.MaxRecordSize)
 	case len(b.Submissions) == maxSubmissionCount || b.totalSize+size > maxTotalSize:
 		return fmt.Errorf("input exceeds %d records or %d MiB: submit it in parts", maxSubmissionCount, maxTotalSize>>20)
 	}
 	return nil
 }
 
-func (b *Builder) addPayload(source string, payload []byte) (err error) {
+// addPayload reads the ordering field from text, which is payload as UTF-8.
+func (b *Builder) addPayload(source string, payload, text []byte) (err error) {
 	if err := b.checkSize(len(payload)); err != nil {
 		return err
 	}
 	submission := client.Submission{Payload: payload, Recipients: b.options.Recipients, IsPublic: b.options.IsPublic, OrderingKey: b.options.OrderingKey}
 	if b.options.OrderingField != "" {
-		if submission.OrderingKey, err = readOrderingField(payload, b.options.OrderingField); err != nil {
-			return err
-		}
+		submission.OrderingKey, err = readOrderingField(text, b.options.OrderingField, b.escapedOrderingField)
 	}
 	b.Submissions, b.Sources = append(b.Submissions, submission), append(b.Sources, source)
 	b.totalSize += len(payload)
-	return submission.ValidateKeys()
-}
-
-func readOrderingField(payload []byte, path string) (string, error) {
-	text, err := io.ReadAll(config.NewTextReader(bytes.NewReader(payload)))
-	if err == nil {
-		err = validateJSON(text)
-	}
-	if err != nil {
-		return "", fmt.Errorf("read ordering field %q: %w", path, err)
-	}
-	switch value := gjson.GetBytes(text, path); {
-	case value.Type == gjson.String:
-		return value.Str, nil
-	case value.Type == gjson.Number:
-		return value.Raw, nil
-	case value.Exists():
-		return "", fmt.Errorf("ordering field %q is %.40s, expected a string or a number", path, value.Raw)
-	}
-	return "", fmt.Errorf("ordering field %q is missing", path)
+	return cmp.Or(err, submission.ValidateKeys())
 }
 
 // assignKeys sets the idempotency keys of the submissions of one input. A key depends
 // on the batch, the recipients, the payload and the number of equal submissions before
 // it, and not on the input's name, line numbers or text encoding.
-func (b *Builder) assignKeys(submissions []client.Submission) {
+func (b *Builder) assignKeys(submissions []client.Submission, firstSubmissionTime time.Time) {
 	batchHash := ledger.ComputeHash("batch/id", []byte(b.options.BatchID))
 	if b.options.BatchID == "" {
 		for _, submission := range submissions {
@@ -191,6 +205,7 @@ func (b *Builder) assignKeys(submissions []client.Submission) {
 		occurrence := binary.BigEndian.AppendUint64(nil, b.occurrenceCounts[itemHash])
 		b.occurrenceCounts[itemHash]++
 		submission.IdempotencyKey = ledger.ComputeHash("batch/idempotency-key", itemHash[:], occurrence).String()
+		submission.FirstSubmissionTime = firstSubmissionTime
 		if b.options.IsUnordered {
 			submission.OrderingKey = submission.IdempotencyKey
 		}

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"reflect"
 	"strings"
@@ -18,10 +19,16 @@ const sampleLines = `{"ids":["A"],"port":"Göteborg"}
 {"ids":["A"],"port":"Göteborg"}
 `
 
+func buildSubmissions(options Options, format Format, text string) ([]client.Submission, error) {
+	builder, err := NewBuilder(options)
+	if err == nil {
+		err = builder.AddInput(Input{Name: "input", Reader: strings.NewReader(text), Format: format})
+	}
+	return builder.Submissions, err
+}
+
 func buildLines(options Options, text string) []client.Submission {
-	builder := NewBuilder(options)
-	err := builder.AddLines("input", strings.NewReader(text))
-	return must.Get(builder.Submissions, err)
+	return must.Get(buildSubmissions(options, FormatJSONLines, text))
 }
 
 // The vector pins the idempotency keys: with other keys, a batch that is resumed after
@@ -77,23 +84,39 @@ func TestInvalidLinesAreNamed(t *testing.T) {
 		strings.Repeat("1", 1025):    "seal up to 65536 bytes with --to",
 		strings.Repeat("1", 200_000): "exceeds 65536 bytes",
 	} {
-		err := NewBuilder(Options{OrderingField: "id"}).AddLines("input", strings.NewReader("{\"id\": 1}\r\n\r\n"+line))
+		_, err := buildSubmissions(Options{IsPublic: true, OrderingField: "id"}, FormatJSONLines, "{\"id\": 1}\r\n\r\n"+line)
 		if err == nil || !strings.HasPrefix(err.Error(), "input, line 3: ") || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.20q: error is %v, expected line 3 and %q", line, err, expected)
 		}
 	}
 }
 
-func FuzzAddLines(f *testing.F) {
-	f.Add(sampleLines, "ids.0")
-	f.Add("\xff\xfe1\x00\n\x00", "")
-	f.Fuzz(func(t *testing.T, text, field string) {
-		builder := NewBuilder(Options{OrderingField: field})
-		if builder.AddLines("input", strings.NewReader(text)) != nil {
+func TestOrderingFieldIsLiteral(t *testing.T) {
+	const record = `{"oks":"wrong","ok?":"1","a":{"b":"2"},"a.b":"3","*":"4","@id":"5","a|b":"6","#":"7","list":["8"],"[a]":"9","!":"10"}`
+	for index, path := range []string{"ok?", "a.b", `a\.b`, "*", "@id", "a|b", "#", "list.0", "[a]", "!"} {
+		if key := buildLines(Options{OrderingField: path}, record)[0].OrderingKey; key != fmt.Sprint(index+1) {
+			t.Errorf("ordering key for %s is %q, expected %d", path, key, index+1)
+		}
+	}
+	for _, path := range []string{"o?s", "list.#", "@this.oks", "..0.oks", `oks\`} {
+		if _, err := buildSubmissions(Options{OrderingField: path}, FormatJSONLines, record); err == nil {
+			t.Errorf("ordering field %s is accepted", path)
+		}
+	}
+}
+
+func FuzzAddInput(f *testing.F) {
+	f.Add(uint8(0), sampleLines, "ids.0")
+	f.Add(uint8(0), "\xff\xfe1\x00\n\x00", "")
+	f.Add(uint8(1), `{"@context":"a","events":[{},{"@context":["b"],"c":1}]}`, "")
+	f.Add(uint8(2), "a;b\n1;\"2\n\"\n", "a")
+	f.Fuzz(func(t *testing.T, formatIndex uint8, text, field string) {
+		submissions, err := buildSubmissions(Options{OrderingField: field}, []Format{FormatJSONLines, FormatJSON, FormatCSV}[formatIndex%3], text)
+		if err != nil {
 			return
 		}
 		isUsed := map[string]bool{"": true}
-		for _, submission := range builder.Submissions {
+		for _, submission := range submissions {
 			if !json.Valid(submission.Payload) || submission.ValidateKeys() != nil || isUsed[submission.IdempotencyKey] {
 				t.Errorf("submission %+v is invalid or repeats an idempotency key", submission)
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -14,28 +15,34 @@ import (
 )
 
 const (
-	// maxChunkLength is the largest number of submissions in one request. The node
-	// seals a whole request before it can refuse it, so this is below the API's limit.
-	maxChunkLength = 256
-	// maxItemOverhead bounds the JSON of a submission's keys, recipients and field names.
-	maxItemOverhead = 4096
+	// maxItemOverhead bounds the JSON of a submission's field names and time, and
+	// maxEscapeLength that of one byte of a key or name.
+	maxItemOverhead, maxEscapeLength = 192, 6
 
-	initialRetryDelay = 100 * time.Millisecond
-	maxRetryDelay     = 2 * time.Second
-	pollInterval      = time.Second
+	// maxUnavailableDuration is how long status 503 is retried while its message shows no progress.
+	maxUnavailableDuration = 30 * time.Second
+	initialRetryDelay      = 100 * time.Millisecond
+	maxRetryDelay          = 2 * time.Second
+	pollInterval           = time.Second
 )
 
-// RetryWhileBusy repeats request with exponential backoff while the node answers 429
-// or 503, until ctx ends. It passes each such refusal to onRetry.
+// RetryWhileBusy repeats request with exponential backoff while the node answers 429, or
+// 503 with progress, until ctx ends. It passes each such refusal to onRetry.
 func RetryWhileBusy[T any](ctx context.Context, onRetry func(error), request func() (T, error)) (T, error) {
 	delays := backoff.NewExponentialBackOff()
 	delays.InitialInterval, delays.MaxInterval = initialRetryDelay, maxRetryDelay
+	var lastMessage string
+	var progressTime time.Time
 	return backoff.Retry(ctx, func() (T, error) {
 		result, err := request()
-		if code := client.GetStatusCode(err); code != http.StatusTooManyRequests && code != http.StatusServiceUnavailable {
-			err = backoff.Permanent(err)
+		if err != nil && err.Error() != lastMessage {
+			lastMessage, progressTime = err.Error(), time.Now()
 		}
-		return result, err
+		code := client.GetStatusCode(err)
+		if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable && time.Since(progressTime) < maxUnavailableDuration {
+			return result, err
+		}
+		return result, backoff.Permanent(err)
 	}, backoff.WithBackOff(delays), backoff.WithMaxElapsedTime(0), backoff.WithNotify(func(err error, _ time.Duration) { onRetry(err) }))
 }
 
@@ -52,7 +59,7 @@ type Sender struct {
 // the statuses of the prefix that the node has acknowledged.
 func (s Sender) QueueSubmissions(ctx context.Context, submissions []client.Submission) ([]client.EntryStatus, error) {
 	var statuses []client.EntryStatus
-	for chunkLength := maxChunkLength; len(statuses) < len(submissions); chunkLength = min(2*chunkLength, maxChunkLength) {
+	for chunkLength := client.MaxBatchItemCount; len(statuses) < len(submissions); chunkLength = min(2*chunkLength, client.MaxBatchItemCount) {
 		accepted, err := RetryWhileBusy(ctx, s.OnRetry, func() ([]client.EntryStatus, error) {
 			for {
 				chunk := selectChunk(submissions[len(statuses):], chunkLength)
@@ -78,7 +85,8 @@ func (s Sender) QueueSubmissions(ctx context.Context, submissions []client.Submi
 func selectChunk(submissions []client.Submission, maxLength int) []client.Submission {
 	size := 0
 	for index, submission := range submissions {
-		size += base64.StdEncoding.EncodedLen(len(submission.Payload)) + maxItemOverhead
+		size += base64.StdEncoding.EncodedLen(len(submission.Payload)) + maxItemOverhead +
+			maxEscapeLength*len(submission.IdempotencyKey+submission.OrderingKey+strings.Join(submission.Recipients, ","))
 		if index == maxLength || size > client.MaxBatchBodySize {
 			return submissions[:max(index, 1)]
 		}
@@ -93,13 +101,13 @@ func checkResponse(statuses []client.EntryStatus, expectedCount int, err error) 
 	return err
 }
 
-// WaitUntilSaved updates statuses in place until all of them are saved.
-func (s Sender) WaitUntilSaved(ctx context.Context, statuses []client.EntryStatus) error {
-	// window holds the indices of the unsaved statuses below nextIndex.
+// WaitWhilePending updates statuses in place until none is pending.
+func (s Sender) WaitWhilePending(ctx context.Context, statuses []client.EntryStatus) error {
+	// window holds the indices of the pending statuses below nextIndex.
 	var window []int
 	for nextIndex := 0; ; {
 		for ; nextIndex < len(statuses) && len(window) < client.MaxBatchItemCount; nextIndex++ {
-			if statuses[nextIndex].State != client.StateSaved {
+			if statuses[nextIndex].State.IsPending() {
 				window = append(window, nextIndex)
 			}
 		}
@@ -114,15 +122,15 @@ func (s Sender) WaitUntilSaved(ctx context.Context, statuses []client.EntryStatu
 		if err := checkResponse(current, len(ids), err); err != nil {
 			return err
 		}
-		var unsaved []int
+		var pending []int
 		for offset, status := range current {
 			statuses[window[offset]] = status
 			if status.State == client.StateUnknown {
 				return fmt.Errorf("id %s is no longer in the node's outbox", status.ID)
-			} else if status.State != client.StateSaved {
-				unsaved = append(unsaved, window[offset])
+			} else if status.State.IsPending() {
+				pending = append(pending, window[offset])
 			}
 		}
-		window = unsaved
+		window = pending
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/api/apitest"
@@ -37,15 +39,15 @@ func TestResumeAfterUnavailableNodeAndLostResponse(t *testing.T) {
 		}
 		return response, err
 	})
-	text := strings.Repeat("{}\n", 600)
+	text := strings.Repeat("{}\n", 1100)
 	first, err := sender.QueueSubmissions(t.Context(), buildLines(Options{IsPublic: true}, text))
-	if err == nil || len(first) != maxChunkLength {
-		t.Fatalf("first run has %d statuses and error %v, expected %d and an error", len(first), err, maxChunkLength)
+	if err == nil || len(first) != client.MaxBatchItemCount {
+		t.Fatalf("first run has %d statuses and error %v, expected %d and an error", len(first), err, client.MaxBatchItemCount)
 	}
 	second := must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{IsPublic: true}, text)))
 	entries := node.ListQueuedEntries()
-	if len(entries) != 600 {
-		t.Fatalf("outbox has %d entries, expected 600", len(entries))
+	if len(entries) != 1100 {
+		t.Fatalf("outbox has %d entries, expected 1100", len(entries))
 	}
 	for index, entry := range entries {
 		if entry.ID() != second[index].ID {
@@ -71,7 +73,7 @@ func TestBatchLargerThanTheOutbox(t *testing.T) {
 			cluster.SaveQueuedEntries()
 		}
 	}
-	if err := sender.WaitUntilSaved(t.Context(), statuses); err != nil || retryCount != 1 || completedCount != totalCount {
+	if err := sender.WaitWhilePending(t.Context(), statuses); err != nil || retryCount != 1 || completedCount != totalCount {
 		t.Errorf("error is %v after %d retries and %d saved, expected 1 and %d", err, retryCount, completedCount, totalCount)
 	}
 }
@@ -87,7 +89,7 @@ func TestLargeRecordsAreSplitAcrossRequests(t *testing.T) {
 
 func TestWaitFailsOnUnknownID(t *testing.T) {
 	_, _, sender := startSender(t)
-	if err := sender.WaitUntilSaved(t.Context(), make([]client.EntryStatus, 1)); err == nil || !strings.Contains(err.Error(), "no longer") {
+	if err := sender.WaitWhilePending(t.Context(), []client.EntryStatus{{State: client.StateQueued}}); err == nil || !strings.Contains(err.Error(), "no longer") {
 		t.Errorf("error is %v, expected one about the outbox", err)
 	}
 }
@@ -99,4 +101,18 @@ func TestRetryEndsWithItsContext(t *testing.T) {
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
+}
+
+func TestRetryEndsWhenTheNodeMakesNoProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const progressDuration = 5 * time.Minute
+		startTime := time.Now()
+		_, err := RetryWhileBusy(t.Context(), func(error) {}, func() (int, error) {
+			return 0, &client.Error{StatusCode: http.StatusServiceUnavailable, Message: min(time.Since(startTime), progressDuration).String()}
+		})
+		delay := time.Since(startTime) - progressDuration - maxUnavailableDuration
+		if client.GetStatusCode(err) != http.StatusServiceUnavailable || delay < 0 || delay > 3*maxRetryDelay {
+			t.Errorf("error is %v, %v after the expected time", err, delay)
+		}
+	})
 }

@@ -13,25 +13,37 @@ import (
 	"unicode/utf8"
 )
 
-// isUnsafe reports whether r can move the cursor, start an escape sequence or
-// reorder the surrounding text.
+// isUnsafe reports whether r can move the cursor, start an escape sequence or override
+// the direction of text. The directional marks act like one letter and are safe; numbers
+// and punctuation in right-to-left text need them to appear in order.
 func isUnsafe(r rune) bool {
-	return unicode.IsControl(r) || (r > unicode.MaxLatin1 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp))
+	if r <= unicode.MaxLatin1 {
+		return unicode.IsControl(r)
+	}
+	return unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp) && r != '\u200e' && r != '\u200f' && r != '\u061c'
+}
+
+// escapeRunes puts Go escape sequences in place of invalid UTF-8 and of the selected characters.
+func escapeRunes(text string, isSelected func(rune) bool) string {
+	if utf8.ValidString(text) && !strings.ContainsFunc(text, isSelected) {
+		return text
+	}
+	var escaped strings.Builder
+	for text != "" {
+		r, size := utf8.DecodeRuneInString(text)
+		if isSelected(r) || r == utf8.RuneError && size == 1 {
+			escaped.WriteString(strings.Trim(strconv.QuoteToASCII(text[:size]), `"`))
+		} else {
+			escaped.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return escaped.String()
 }
 
 // EscapeLine returns text as one line, with Go escape sequences in place of control
-// characters and U+FFFD in place of invalid UTF-8.
-func EscapeLine(text string) string {
-	var line strings.Builder
-	for _, r := range text {
-		if isUnsafe(r) {
-			line.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
-		} else {
-			line.WriteRune(r)
-		}
-	}
-	return line.String()
-}
+// characters and invalid UTF-8.
+func EscapeLine(text string) string { return escapeRunes(text, isUnsafe) }
 
 // EscapeLines is EscapeLine for text that keeps its line breaks. Every line of the
 // result starts with indent and ends with a line feed. A tab becomes four spaces.
@@ -44,12 +56,18 @@ func EscapeLines(text, indent string) string {
 	return result.String()
 }
 
-// DecodeText returns payload as a string, or "" if it is not UTF-8.
+// DecodeText returns payload as text, with an escape sequence such as \xfc for each byte
+// that is not UTF-8. It returns "" for binary data, which has both such a byte and a
+// control character that no text format uses.
 func DecodeText(payload []byte) string {
-	if !utf8.Valid(payload) {
+	if utf8.Valid(payload) {
+		return string(payload)
+	}
+	// 0x1a ends DOS files, and 0x1c to 0x1f are separators of EDIFACT.
+	if slices.ContainsFunc(payload, func(b byte) bool { return b < '\t' || b > '\r' && b < 0x1a }) {
 		return ""
 	}
-	return string(payload)
+	return escapeRunes(string(payload), func(rune) bool { return false })
 }
 
 // EncodeJSON returns value as one line of JSON. Unlike encoding/json it also escapes

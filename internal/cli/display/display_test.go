@@ -10,8 +10,25 @@ import (
 
 func TestEscapeLines(t *testing.T) {
 	actual := EscapeLines("Göteborg\r\n\t\x1b[2J\r\u009b\u202e\x9b\n", "> ")
-	if expected := "> Göteborg\n>     \\x1b[2J\\r\\u009b\\u202e\ufffd\n"; actual != expected {
+	if expected := "> Göteborg\n>     \\x1b[2J\\r\\u009b\\u202e\\x9b\n"; actual != expected {
 		t.Errorf("result is %q, expected %q", actual, expected)
+	}
+}
+
+func TestDecodeText(t *testing.T) {
+	for payload, expected := range map[string]string{
+		"NAD+CN+M\xfcller\x1d'\r\n": "NAD+CN+M\\xfcller\x1d'\r\n", "Müller \ufffd\x00": "Müller \ufffd\x00", "\x89PNG\x00": "",
+	} {
+		if actual := DecodeText([]byte(payload)); actual != expected {
+			t.Errorf("DecodeText(%q) is %q, expected %q", payload, actual, expected)
+		}
+	}
+}
+
+func TestRightToLeftTextIsUnchanged(t *testing.T) {
+	const text = "حاوية \u200eTSTU-1\u200f، \u061c2026-03-01 می\u200cرود"
+	if line, cell := EscapeLine(text), EscapeCell(text); line != text || cell != text {
+		t.Errorf("line is %q and cell is %q, expected %q", line, cell, text)
 	}
 }
 

@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"strconv"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -45,9 +43,9 @@ func (c replicaCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	configuration, self := status.Tip.Configuration, status.Identity.Self
 	for index, group := range configuration.Groups {
-		if label := strconv.Itoa(index); configuration.IsReplica(self) || index == int(self.Group) {
-			output <- prometheus.MustNewConstMetric(replicasDescription, prometheus.GaugeValue, float64(len(group.Replicas)), label)
-			output <- prometheus.MustNewConstMetric(liveReplicasDescription, prometheus.GaugeValue, float64(status.LiveReplicaCounts[index]), label)
+		if configuration.IsReplica(self) || index == int(self.Group) {
+			output <- prometheus.MustNewConstMetric(replicasDescription, prometheus.GaugeValue, float64(len(group.Replicas)), group.Name)
+			output <- prometheus.MustNewConstMetric(liveReplicasDescription, prometheus.GaugeValue, float64(status.LiveReplicaCounts[index]), group.Name)
 		}
 	}
 }

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/meridian/client"
+)
+
+func newDiscloseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "disclose [ID]",
+		Short: "Write an offline proof of the author, time and content of records",
+		Long: `Write one file that proves the author, ledger time and exact body of a sealed record
+that this member sent or received. Without an ID it covers all sealed records that
+'meridian search' lists with the same flags. 'meridian verify' checks it with the
+genesis file alone.
+
+Whoever obtains the file can read those records and prove their authors to others.
+It reveals no long-term key and no other record.`,
+		Example: `  meridian disclose ID -o record.json
+  meridian disclose --query TSTU0000001 --since 2026-03-01 -o claim.json`,
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	var filter client.RecordFilter
+	outputPath := addOutputFileFlag(command)
+	addDirectionFlag(command, &filter)
+	addFilterFlags(command, setMemberAction(command, func(s *memberSession, arguments []string) error {
+		// An unset shell variable must not widen a disclosure.
+		for name, value := range map[string]string{"query": filter.Text, "counterparty": filter.Counterparty} {
+			if command.Flags().Changed(name) && value == "" {
+				return newInputError("--%s is empty, which would match every record", name)
+			}
+		}
+		ids, err := parseEntryIDs(arguments)
+		if err != nil {
+			return err
+		} else if hasFilter := filter != (client.RecordFilter{}); hasFilter == (len(ids) > 0) {
+			return newInputError("expected either an ID, or flags such as --query that select records")
+		}
+		return s.writeOutput(*outputPath, func(output io.Writer) error {
+			// A refusal precedes all output, so a repetition writes nothing twice.
+			_, err := callNode(s, func() (any, error) {
+				if len(ids) > 0 {
+					return nil, s.client.DiscloseRecord(s.ctx, output, ids[0])
+				}
+				return nil, s.client.DiscloseRecords(s.ctx, output, filter)
+			})
+			return err
+		})
+	}), &filter)
+	return command
+}
