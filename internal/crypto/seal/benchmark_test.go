@@ -4,43 +4,57 @@ import (
 	"crypto/ecdh"
 	"fmt"
 	"testing"
-	"time"
 
-	"meridian.example/meridian/client"
+	"github.com/cloudflare/circl/dh/x25519"
+
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
+// BenchmarkTrialDecryption scans a block of 128 foreign entries.
 func BenchmarkTrialDecryption(b *testing.B) {
-	entry := must.Get(EncryptRecord(newRequest([]byte("x"), 9), skipPause))[0].Entry
+	entries := ledgertest.NewEntries("decoy", 128, ledger.MaxPayloadSize)
+	measureScan := func(name string, scan func()) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				scan()
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(entries)), "us/entry")
+		})
+	}
+	measureScan("x25519-only", func() {
+		for _, entry := range entries {
+			x25519.Shared(new(x25519.Key), &x25519.Key{1: 1}, (*x25519.Key)(&entry.PublicKey))
+		}
+	})
 	var keys []*ecdh.PrivateKey
 	for _, member := range fixture.Members[:3] {
 		keys = append(keys, member.SealKey)
-		b.Run(fmt.Sprintf("keys=%d", len(keys)), func(b *testing.B) {
+		measureScan(fmt.Sprintf("keys=%d", len(keys)), func() { OpenEntries(ledger.Hash{1}, keys, entries) })
+	}
+	measureScan("author", func() { OpenOwnEntries(ledger.Hash{1}, [][32]byte{{1}}, entries) })
+}
+
+func BenchmarkEncryptRecord(b *testing.B) {
+	for name, request := range map[string]testRequest{
+		"text=2KiB/recipients=2":    newRequest(generateDocument(2<<10), 1, 2),
+		"text=64KiB/recipients=2":   newRequest(generateDocument(MaxRecordSize), 1, 2),
+		"random=64KiB/recipients=8": newRequest(generateBytes(1, MaxRecordSize), 1, 2, 3, 4, 5, 6, 7, 8),
+	} {
+		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				if _, ok := OpenEntry(ledger.Hash{1}, keys, entry); ok {
-					b.Fatal("opened another member's entry")
-				}
+				must.Get(request.encrypt())
 			}
 		})
 	}
 }
 
-// BenchmarkEncryptRecord also reports the mean of each call's longest slice of work.
-func BenchmarkEncryptRecord(b *testing.B) {
-	for name, request := range map[string]Request{
-		"text=2KiB/recipients=2":    newRequest(generateDocument(2<<10), 1, 2),
-		"text=64KiB/recipients=2":   newRequest(generateDocument(client.MaxRecordSize), 1, 2),
-		"random=64KiB/recipients=8": newRequest(generateBytes(1, client.MaxRecordSize), 1, 2, 3, 4, 5, 6, 7, 8),
-	} {
-		b.Run(name, func(b *testing.B) {
-			var total time.Duration
-			for b.Loop() {
-				longest, previous := time.Duration(0), time.Now()
-				must.Get(EncryptRecord(request, func() { longest, previous = max(longest, time.Since(previous)), time.Now() }))
-				total += longest
-			}
-			b.ReportMetric(float64(total.Microseconds())/float64(b.N), "us/longest-slice")
-		})
+func BenchmarkEncrypt2000Events(b *testing.B) {
+	drafts := generateDrafts(0, 2000)
+	for b.Loop() {
+		packs := encryptAll(newRequest(nil, 1, 2).Parties, drafts)
+		b.ReportMetric(float64(countPackEntries(packs)), "entries")
 	}
 }

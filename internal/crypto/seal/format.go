@@ -1,18 +1,25 @@
-// Package seal converts a record into ledger entries that only its recipients can
+// Package seal converts records into ledger entries that only their recipients can
 // read, and back. docs/records.md specifies the format.
 //
-// [EncryptRecord] compresses, signs, splits and encrypts a record. A recipient calls
-// [OpenEntry] on every entry of the ledger, joins the resulting fragments by their
-// links, and passes a complete chain to [AssembleRecord]. The package performs no I/O
-// and draws no randomness: every key derives from the seed of the request.
+// [Parties.EncryptRecord] and [Parties.EncryptPack] compress, sign, split and encrypt a
+// message: one record, or a pack of them. A recipient calls [OpenEntries] on every block,
+// joins the resulting fragments by their links, and passes a complete chain to
+// [AssembleMessage]. The package performs no I/O and draws no randomness: every key
+// derives from the caller's seeds.
 package seal
 
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 
-	"meridian.example/meridian/client"
 	"meridian.example/meridian/ledger"
+)
+
+// Limits of a record. Package client publishes the same values.
+const (
+	MaxRecordSize     = 65536
+	MaxRecipientCount = 8
 )
 
 // The layout of an entry:
@@ -28,9 +35,9 @@ import (
 const (
 	formatVersion = 1
 
-	slotCount     = client.MaxRecipientCount
-	entryKeySize  = 16
-	slotsSize     = slotCount * entryKeySize
+	slotCount     = MaxRecipientCount
+	entryKeySize  = slotsSize / slotCount
+	slotsSize     = ledger.SealSlotsSize
 	macOffset     = ledger.MaxPayloadSize - sha256.Size
 	plaintextSize = macOffset - slotsSize
 
@@ -50,16 +57,11 @@ const (
 )
 
 // MaxEntryCount is the number of entries of the largest incompressible record.
-const MaxEntryCount = 1 + (client.MaxRecordSize-lastDataSize+dataSize-1)/dataSize
+const MaxEntryCount = 1 + (MaxRecordSize-lastDataSize+dataSize-1)/dataSize
 
 // countEntries returns the number of entries for an encoded body of length bytes.
 func countEntries(length int) int {
 	return 1 + (length-lastDataSize+dataSize-1)/dataSize
-}
-
-// computeBinding commits to an entry's ledger, one-time key and recipients.
-func computeBinding(ledgerID ledger.Hash, oneTimeKey ledger.PublicKey, slots []byte) ledger.Hash {
-	return ledger.ComputeHash("seal/binding", ledgerID[:], oneTimeKey[:], slots)
 }
 
 // computeSignedDigest returns the digest that the author signs. bindings is the
@@ -67,4 +69,29 @@ func computeBinding(ledgerID ledger.Hash, oneTimeKey ledger.PublicKey, slots []b
 // the signature.
 func computeSignedDigest(bindings, stream []byte) ledger.Hash {
 	return ledger.ComputeHash("seal/signature", bindings, stream)
+}
+
+// RequestTag is equal for all repetitions of one request, and otherwise pseudorandom.
+type RequestTag [requestTagSize]byte
+
+// ComputeRequestTag returns the tag of the request with seed.
+func ComputeRequestTag(seed [32]byte) RequestTag {
+	mac := computeMAC(seed[:], "seal/request-tag")
+	return RequestTag(mac[:])
+}
+
+// ComputeRequestID is equal for records that one author sealed with one tag and body,
+// even if keys, packing or the compressor, and therefore all entries, differed.
+func ComputeRequestID(author uint32, tag RequestTag, body []byte) ledger.Hash {
+	return ledger.ComputeHash("seal/request-id", append(binary.BigEndian.AppendUint32(nil, author), tag[:]...), body)
+}
+
+// ComputePackedID returns the ID that a record has in any pack.
+func ComputePackedID(ledgerID ledger.Hash, author uint32, tag RequestTag, body []byte) ledger.Hash {
+	return ledger.ComputePackedID(computeLeaf(ledgerID, ComputeRequestID(author, tag, body)))
+}
+
+// computeLeaf returns a packed record's Merkle leaf. The request tag is its salt.
+func computeLeaf(ledgerID, requestID ledger.Hash) ledger.Hash {
+	return ledger.ComputeHash("seal/pack-leaf", ledgerID[:], requestID[:])
 }

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"testing"
 
-	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/must"
 )
 
 func FuzzOpenEntry(f *testing.F) {
-	original := must.Get(EncryptRecord(newRequest([]byte("gate in"), 1), skipPause))[0]
+	original := must.Get(newRequest([]byte("gate in"), 1).encrypt())[0]
 	f.Add(original.PublicKey[:], original.Payload)
 	f.Fuzz(func(t *testing.T, key, payload []byte) {
 		var entry Entry
@@ -25,7 +24,7 @@ func FuzzOpenEntry(f *testing.F) {
 // behind the MAC.
 func FuzzAssembleRecord(f *testing.F) {
 	for _, size := range []int{10, 3000} {
-		f.Add(openEntries(1, must.Get(EncryptRecord(newRequest(generateDocument(size), 1), skipPause)))[0].Plaintext[:])
+		f.Add(openEntries(1, must.Get(newRequest(generateDocument(size), 1).encrypt()))[0].Plaintext[:])
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		fragments := openEntries(2, encryptPlaintext(t, func(recordTag []byte) []byte {
@@ -34,7 +33,7 @@ func FuzzAssembleRecord(f *testing.F) {
 			copy(plaintext[recordTagOffset:], recordTag)
 			return plaintext
 		}))
-		if record, err := AssembleRecord(fragments); err == nil && (len(record.Body) > client.MaxRecordSize || isAuthentic(fragments)) {
+		if record, err := assembleRecord(fragments); err == nil && (len(record.Body) > MaxRecordSize || isAuthentic(fragments)) {
 			t.Fatalf("accepted a forged or oversized record of %d bytes", len(record.Body))
 		}
 	})
@@ -47,9 +46,24 @@ func FuzzRoundTrip(f *testing.F) {
 		if validateBodySize(len(body)) != nil {
 			t.Skip()
 		}
-		record, err := AssembleRecord(openEntries(1, must.Get(EncryptRecord(newRequest(body, 1), skipPause))))
+		record, err := assembleRecord(openEntries(1, must.Get(newRequest(body, 1).encrypt())))
 		if err != nil || !bytes.Equal(record.Body, body) {
 			t.Fatalf("body of %d bytes is not restored: %v", len(body), err)
+		}
+	})
+}
+
+func FuzzParseContents(f *testing.F) {
+	contents, _ := fitContents(generateDrafts(0, 3))
+	f.Add(contents)
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		records, _ := parseContents(contents, 4096)
+		size := 0
+		for _, record := range records {
+			size += len(record.Body)
+			if len(record.Body) == 0 || size > 4096 {
+				t.Fatalf("accepted a body of %d bytes, %d in total", len(record.Body), size)
+			}
 		}
 	})
 }

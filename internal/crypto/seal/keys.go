@@ -1,15 +1,14 @@
 package seal
 
 import (
-	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
+	"slices"
 
+	"filippo.io/edwards25519/field"
 	"github.com/cloudflare/circl/dh/x25519" // Faster than crypto/ecdh; see journal/seal.md.
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"golang.org/x/crypto/chacha20"
 
 	"meridian.example/meridian/internal/must"
@@ -33,19 +32,45 @@ func computeCiphertextDigest(binding ledger.Hash, ciphertext []byte) ledger.Hash
 	return ledger.ComputeHash("seal/mac", binding[:], ciphertext)
 }
 
-// applyKeystream encrypts or decrypts text in place. The nonce is zero because an
-// entry key encrypts exactly one plaintext.
-func applyKeystream(entryKey []byte, binding ledger.Hash, text []byte) {
-	key := computeMAC(entryKey, "seal/cipher-key", binding[:])
+// layer holds the labels of one of the two layers of encryption. The entry layer covers
+// each entry's plaintext. Inside it, the pack layer covers the records of a pack, so that
+// the entry keys can be disclosed without them.
+type layer struct{ authorLabel, masksLabel, cipherLabel string }
+
+var (
+	entryLayer = layer{"seal/author-entry-key", "seal/slot-masks", "seal/cipher-key"}
+	packLayer  = layer{"seal/author-pack-key", "seal/pack-slot-masks", "seal/pack-cipher-key"}
+)
+
+// Key is an entry key or a pack key.
+type Key [entryKeySize]byte
+
+// deriveAuthorKey returns the key that the holder of authorSecret uses for oneTimeKey.
+func (l layer) deriveAuthorKey(authorSecret [32]byte, ledgerID ledger.Hash, oneTimeKey ledger.PublicKey) Key {
+	mac := computeMAC(authorSecret[:], l.authorLabel, ledgerID[:], oneTimeKey[:])
+	return Key(mac[:])
+}
+
+// applyKeystream encrypts or decrypts text in place. The nonce is zero because a key
+// encrypts exactly one plaintext.
+func (l layer) applyKeystream(key Key, binding ledger.Hash, text []byte) {
+	cipherKey := computeMAC(key[:], l.cipherLabel, binding[:])
 	var nonce [chacha20.NonceSize]byte
-	must.Get(chacha20.NewUnauthenticatedCipher(key[:], nonce[:])).XORKeyStream(text, text)
+	must.Get(chacha20.NewUnauthenticatedCipher(cipherKey[:], nonce[:])).XORKeyStream(text, text)
+}
+
+// agreement is a Diffie-Hellman exchange between an entry and one recipient.
+type agreement struct {
+	ledgerID              ledger.Hash
+	oneTimeKey, recipient ledger.PublicKey
+	sharedSecret          x25519.Key
 }
 
 // deriveSlotMasks returns one mask for each slot. The masks differ, so two members
 // that registered the same seal key do not produce equal slots.
-func deriveSlotMasks(sharedSecret []byte, ledgerID ledger.Hash, oneTimeKey, recipient ledger.PublicKey) []byte {
-	info := ledger.ComputeHash("seal/slot-masks", ledgerID[:], oneTimeKey[:], recipient[:])
-	return must.Get(hkdf.Key(sha256.New, sharedSecret, nil, string(info[:]), slotsSize))
+func (l layer) deriveSlotMasks(a *agreement) []byte {
+	info := ledger.ComputeHash(l.masksLabel, a.ledgerID[:], a.oneTimeKey[:], a.recipient[:])
+	return must.Get(hkdf.Key(sha256.New, a.sharedSecret[:], nil, string(info[:]), slotsSize))
 }
 
 func getSlot(slots []byte, index int) []byte {
@@ -61,19 +86,26 @@ func convertPrivateKey(seed [32]byte) *x25519.Key {
 	return (*x25519.Key)(digest[:x25519.Size])
 }
 
-// decodeOneTimeKey returns the curve point of an Ed25519 public key.
-func decodeOneTimeKey(key ledger.PublicKey) (*curve.EdwardsPoint, error) {
-	return curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&key))
-}
-
-// computeSharedSecret returns X25519 of key and the Montgomery form of point, and false
-// if point has small order. It multiplies in Edwards form, in constant time, which uses
-// vector instructions and saves an inversion. The clamped scalar is not reduced, so it
-// still clears the cofactor.
-func computeSharedSecret(key *ecdh.PrivateKey, point *curve.EdwardsPoint) (secret curve.MontgomeryPoint, isValid bool) {
-	clamped := key.Bytes()
-	clamped[0], clamped[31] = clamped[0]&248, clamped[31]&127|64 // RFC 7748, section 5
-	product := curve.NewEdwardsPoint().Mul(point, must.Get(scalar.NewFromBits(clamped)))
-	secret.SetEdwards(product)
-	return secret, !product.IsIdentity()
+// convertPublicKeys returns the X25519 form (1+y)/(1-y) of each entry's one-time key, with
+// one inversion for all. It computes no square root: a y that is not on the curve gives a
+// point of the twist, on which X25519 is safe. The identity gives zero.
+func convertPublicKeys(entries []ledger.Entry) []x25519.Key {
+	one := new(field.Element).One()
+	fractions := make([]struct{ numerator, denominator field.Element }, len(entries))
+	product := new(field.Element).One() // of the denominators so far
+	for index := range entries {
+		y, fraction := must.Get(new(field.Element).SetBytes(entries[index].PublicKey[:])), &fractions[index]
+		if y.Equal(one) == 1 {
+			y.Negate(one) // This also gives zero, without a zero denominator.
+		}
+		fraction.numerator.Multiply(fraction.numerator.Add(one, y), product)
+		product.Multiply(product, fraction.denominator.Subtract(one, y))
+	}
+	inverse := new(field.Element).Invert(product)
+	keys := make([]x25519.Key, len(entries))
+	for index, fraction := range slices.Backward(fractions) {
+		keys[index] = x25519.Key(new(field.Element).Multiply(&fraction.numerator, inverse).Bytes())
+		inverse.Multiply(inverse, &fraction.denominator)
+	}
+	return keys
 }

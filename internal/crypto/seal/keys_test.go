@@ -2,40 +2,28 @@ package seal
 
 import (
 	"bytes"
-	"crypto/ecdh"
 	"testing"
 
 	"filippo.io/edwards25519"
-	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
-// Seven of eight random points are outside the subgroup of prime order.
-func TestSharedSecretMatchesX25519(t *testing.T) {
-	var encodings [][]byte
-	for _, point := range curve.EIGHT_TORSION {
-		encodings = append(encodings, must.Get(point.MarshalBinary()))
-	}
+// Points of small order and invalid encodings must not disturb the other keys of the block.
+func TestConvertPublicKeysMatchesLibrary(t *testing.T) {
+	encoded := must.Get(ledger.ParseHash("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"))
+	torsionGenerator, point := must.Get(new(edwards25519.Point).SetBytes(encoded[:])), edwards25519.NewIdentityPoint()
+	var entries []ledger.Entry
 	for index := range byte(200) {
-		encoded := ledger.ComputeHash("test/point", []byte{index})
-		encodings = append(encodings, encoded[:])
+		entries = append(entries,
+			ledger.Entry{PublicKey: ledger.PublicKey(ledger.ComputeHash("test/point", []byte{index}))},
+			ledger.Entry{PublicKey: ledger.PublicKey(point.Add(point, torsionGenerator).Bytes())})
 	}
-	for _, encoded := range encodings {
-		point, err := decodeOneTimeKey(ledger.PublicKey(encoded))
-		expectedPoint, expectedErr := new(edwards25519.Point).SetBytes(encoded)
-		if (err == nil) != (expectedErr == nil) {
-			t.Fatalf("point %x: error is %v, expected %v", encoded, err, expectedErr)
-		}
-		if err != nil {
-			continue
-		}
-		seed := ledger.ComputeHash("test/key", encoded)
-		key := must.Get(ecdh.X25519().NewPrivateKey(seed[:]))
-		expected, expectedErr := key.ECDH(must.Get(ecdh.X25519().NewPublicKey(expectedPoint.BytesMontgomery())))
-		if secret, isValid := computeSharedSecret(key, point); isValid != (expectedErr == nil) || isValid && !bytes.Equal(secret[:], expected) {
-			t.Errorf("point %x: got %x, %t, expected %x, %v", encoded, secret, isValid, expected, expectedErr)
+	for index, actual := range convertPublicKeys(entries) {
+		expected, err := new(edwards25519.Point).SetBytes(entries[index].PublicKey[:])
+		if err == nil && !bytes.Equal(actual[:], expected.BytesMontgomery()) {
+			t.Errorf("key %s converts to %x, expected %x", entries[index].PublicKey, actual, expected.BytesMontgomery())
 		}
 	}
 }

@@ -1,157 +1,144 @@
 package seal
 
 import (
-	"bytes"
 	"crypto/ecdh"
-	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/subtle"
-	"errors"
 	"fmt"
-	"slices"
 
-	"golang.org/x/crypto/cryptobyte"
+	"github.com/cloudflare/circl/dh/x25519"
 
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/ledger"
 )
 
-// Fragment is a decrypted entry. Anybody can have written it: only the signature of
-// a complete chain of fragments identifies an author.
-type Fragment struct {
-	_ struct{} `cbor:",toarray"`
-	// ID is the ID of the entry.
-	ID ledger.Hash
-	// Binding commits to the entry's ledger, one-time key and slots.
-	Binding   ledger.Hash
-	Plaintext [plaintextSize]byte
+// trial holds the hashes of an entry that all attempts to decrypt it share.
+type trial struct {
+	ledgerID        ledger.Hash
+	entry           ledger.Entry
+	binding, digest ledger.Hash
 }
 
-// OpenEntry decrypts entry if it is sealed to one of keys. It costs one X25519
-// operation for each key.
-func OpenEntry(ledgerID ledger.Hash, keys []*ecdh.PrivateKey, entry ledger.Entry) (*Fragment, bool) {
-	if len(entry.Payload) != ledger.MaxPayloadSize || len(keys) == 0 {
-		return nil, false
+// newTrial returns false if entry is too short to be sealed.
+func newTrial(ledgerID ledger.Hash, entry ledger.Entry) (trial, bool) {
+	if len(entry.Payload) != ledger.MaxPayloadSize {
+		return trial{}, false
 	}
-	ephemeralKey, err := decodeOneTimeKey(entry.PublicKey)
-	if err != nil {
-		return nil, false
+	binding := ledger.ComputeSealBinding(ledgerID, entry.PublicKey, entry.Payload[:slotsSize])
+	return trial{ledgerID, entry, binding, computeCiphertextDigest(binding, entry.Payload[slotsSize:macOffset])}, true
+}
+
+// tryKey returns the fragment, without a pack key, or nil if key is not the entry's key.
+func (t *trial) tryKey(key Key) *Fragment {
+	// Unlike Poly1305 and GHASH, HMAC commits to its key: all recipients and verifiers that
+	// accept an entry obtain the same plaintext.
+	if mac := authenticateDigest(key[:], t.digest); !hmac.Equal(mac[:], t.entry.Payload[macOffset:]) {
+		return nil
 	}
-	slots, ciphertext := entry.Payload[:slotsSize], entry.Payload[slotsSize:macOffset]
-	binding := computeBinding(ledgerID, entry.PublicKey, slots)
-	digest := computeCiphertextDigest(binding, ciphertext)
-	for _, key := range keys {
-		sharedSecret, isValid := computeSharedSecret(key, ephemeralKey)
-		if !isValid {
-			return nil, false // The one-time key has small order.
+	fragment := &Fragment{ID: t.entry.ID(), Binding: t.binding, Plaintext: Plaintext(t.entry.Payload[slotsSize:]), Keys: Keys{Entry: key}}
+	entryLayer.applyKeystream(key, t.binding, fragment.Plaintext[:])
+	if !fragment.hasValidHeader() {
+		return nil
+	}
+	return fragment
+}
+
+// trySlots returns the fragment, or nil if no slot is for recipient. privateKey and
+// publicKey are the two halves of the exchange, from either side.
+func (t *trial) trySlots(recipient ledger.PublicKey, privateKey, publicKey *x25519.Key) *Fragment {
+	exchange := agreement{ledgerID: t.ledgerID, oneTimeKey: t.entry.PublicKey, recipient: recipient}
+	if !x25519.Shared(&exchange.sharedSecret, privateKey, publicKey) {
+		return nil // publicKey has small order.
+	}
+	candidates := entryLayer.deriveSlotMasks(&exchange)
+	subtle.XORBytes(candidates, candidates, t.entry.Payload)
+	for slot := range slotCount {
+		fragment := t.tryKey(Key(getSlot(candidates, slot)))
+		if fragment == nil {
+			continue
 		}
-		entryKeys := deriveSlotMasks(sharedSecret[:], ledgerID, entry.PublicKey, ledger.PublicKey(key.PublicKey().Bytes()))
-		subtle.XORBytes(entryKeys, entryKeys, slots)
-		for entryKey := range slices.Chunk(entryKeys, entryKeySize) {
-			// Unlike Poly1305 and GHASH, HMAC commits to its key: all recipients that
-			// accept an entry obtain the same plaintext.
-			if mac := authenticateDigest(entryKey, digest); !hmac.Equal(mac[:], entry.Payload[macOffset:]) {
-				continue
-			}
-			fragment := &Fragment{ID: entry.ID(), Binding: binding, Plaintext: [plaintextSize]byte(ciphertext)}
-			applyKeystream(entryKey, binding, fragment.Plaintext[:])
-			if fragment.hasValidHeader() {
-				return fragment, true
-			}
+		if fragment.IsFirst() {
+			subtle.XORBytes(fragment.Keys.Pack[:], getSlot(packLayer.deriveSlotMasks(&exchange), slot), getSlot(fragment.getData()[packSlotsOffset:], slot))
 		}
+		return fragment
 	}
-	return nil, false
-}
-
-// hasValidHeader also ties the record tag to the first entry, so that a sender cannot
-// make a recipient traverse one long chain from many first entries.
-func (f *Fragment) hasValidHeader() bool {
-	index, count := int(f.Plaintext[indexOffset]), int(f.Plaintext[countOffset])
-	return f.Plaintext[versionOffset] == formatVersion && index < count && count <= MaxEntryCount &&
-		(index > 0 || bytes.Equal(f.Plaintext[recordTagOffset:headerSize], f.Binding[:recordTagSize]))
-}
-
-// IsFirst reports whether the fragment begins a record.
-func (f *Fragment) IsFirst() bool { return f.Plaintext[indexOffset] == 0 }
-
-// IsLast reports whether the fragment ends a record.
-func (f *Fragment) IsLast() bool { return f.Plaintext[indexOffset]+1 == f.Plaintext[countOffset] }
-
-// ComputeLink returns the value by which the preceding fragment refers to f.
-func (f *Fragment) ComputeLink() ledger.Hash {
-	return ledger.ComputeHash("seal/link", f.Plaintext[:headerSize], f.ID[:])
-}
-
-// ComputeNextLink returns the link of the following fragment. f must not be the last.
-func (f *Fragment) ComputeNextLink() ledger.Hash {
-	next := Fragment{ID: ledger.Hash(f.Plaintext[headerSize:dataOffset]), Plaintext: f.Plaintext}
-	next.Plaintext[indexOffset]++
-	return next.ComputeLink()
-}
-
-// Record is an assembled record. It is authentic only if IsSignedBy accepts a key of
-// the member that Author designates.
-type Record struct {
-	// EntryIDs lists the record's entries; the first is the ID of the record.
-	EntryIDs []ledger.Hash
-	// Author is the claimed index of the author in the roster.
-	Author uint32
-	Body   []byte
-	// RequestID is equal for records that one author sealed from one seed and body,
-	// even if a key or the compressor, and therefore every entry, differed.
-	RequestID ledger.Hash
-
-	digest    ledger.Hash
-	signature ledger.Signature
-}
-
-// IsSignedBy reports whether key signed the record's author, body, one-time keys and
-// slots.
-func (r *Record) IsSignedBy(key ledger.PublicKey) bool {
-	return key.Verify(r.digest, r.signature)
-}
-
-// AssembleRecord decodes a complete chain of fragments, given in record order.
-func AssembleRecord(fragments []*Fragment) (*Record, error) {
-	if len(fragments) == 0 || !fragments[0].IsFirst() || !fragments[len(fragments)-1].IsLast() {
-		return nil, errors.New("fragments lack the first or the last entry of the record")
-	}
-	record := &Record{}
-	var bindings []byte
-	stream := make([]byte, 0, len(fragments)*plaintextSize)
-	for index, fragment := range fragments {
-		offset := headerSize
-		if index+1 < len(fragments) {
-			if offset = dataOffset; fragment.ComputeNextLink() != fragments[index+1].ComputeLink() {
-				return nil, fmt.Errorf("fragment %d does not refer to fragment %d", index, index+1)
-			}
-		}
-		stream = append(stream, fragment.Plaintext[offset:]...)
-		bindings = append(bindings, fragment.Binding[:]...)
-		record.EntryIDs = append(record.EntryIDs, fragment.ID)
-	}
-	record.digest = computeSignedDigest(bindings, stream[:len(stream)-ed25519.SignatureSize])
-	if err := record.decodeStream(stream); err != nil {
-		return nil, err
-	}
-	return record, nil
-}
-
-func (r *Record) decodeStream(stream []byte) (err error) {
-	data, trailer := stream[:len(stream)-trailerSize], stream[len(stream)-trailerSize:]
-	var encoding uint8
-	var length uint32
-	fields := cryptobyte.String(trailer)
-	isComplete := fields.ReadUint32(&r.Author) && fields.Skip(requestTagSize) && fields.ReadUint8(&encoding) &&
-		fields.ReadUint24(&length) && fields.CopyBytes(r.signature[:])
-	if !isComplete || countEntries(int(length)) != len(r.EntryIDs) {
-		return fmt.Errorf("record length %d does not match its %d entries", length, len(r.EntryIDs))
-	}
-	if slices.ContainsFunc(data[length:], func(value byte) bool { return value != 0 }) {
-		return errors.New("record padding is not zero")
-	}
-	if r.Body, err = decodeBody(encoding, data[:length]); err != nil {
-		return err
-	}
-	r.RequestID = ledger.ComputeHash("seal/request-id", trailer[:4+requestTagSize], r.Body)
 	return nil
+}
+
+// OpenEntries returns the fragment of each entry that is sealed to one of keys, and nil for
+// the others. It costs one X25519 operation for each entry and key.
+func OpenEntries(ledgerID ledger.Hash, keys []*ecdh.PrivateKey, entries []ledger.Entry) []*Fragment {
+	fragments := make([]*Fragment, len(entries))
+	for index, oneTimeKey := range gate.All(convertPublicKeys(entries)) {
+		attempt, canBeSealed := newTrial(ledgerID, entries[index])
+		for _, key := range keys {
+			if canBeSealed && fragments[index] == nil {
+				fragments[index] = attempt.trySlots(ledger.PublicKey(key.PublicKey().Bytes()), (*x25519.Key)(key.Bytes()), &oneTimeKey)
+			}
+		}
+	}
+	return fragments
+}
+
+// OpenOwnEntries returns the fragment of each entry whose Parties.AuthorSecret is one of
+// secrets, and nil for the others. It only computes hashes.
+func OpenOwnEntries(ledgerID ledger.Hash, secrets [][32]byte, entries []ledger.Entry) []*Fragment {
+	fragments := make([]*Fragment, len(entries))
+	for index, entry := range gate.All(entries) {
+		attempt, canBeSealed := newTrial(ledgerID, entry)
+		if !canBeSealed {
+			continue
+		}
+		for _, secret := range secrets {
+			if fragment := attempt.tryKey(entryLayer.deriveAuthorKey(secret, ledgerID, entry.PublicKey)); fragment != nil {
+				fragment.Keys.Pack = packLayer.deriveAuthorKey(secret, ledgerID, entry.PublicKey)
+				fragments[index] = fragment
+			}
+		}
+	}
+	return fragments
+}
+
+// OpenWithKeys returns the fragment of entry, or nil if keys.Entry is not its key.
+func OpenWithKeys(ledgerID ledger.Hash, entry ledger.Entry, keys Keys) (fragment *Fragment) {
+	if attempt, canBeSealed := newTrial(ledgerID, entry); canBeSealed {
+		fragment = attempt.tryKey(keys.Entry)
+	}
+	if fragment != nil {
+		fragment.Keys = keys
+	}
+	return fragment
+}
+
+// OpenWithKeySeed decrypts an entry as its author, from entry.KeySeed. It returns nil if
+// the entry is not sealed to recipient.
+func OpenWithKeySeed(ledgerID ledger.Hash, entry Entry, recipient ledger.PublicKey) *Fragment {
+	attempt, canBeSealed := newTrial(ledgerID, entry.Entry)
+	if !canBeSealed {
+		return nil
+	}
+	return attempt.trySlots(recipient, convertPrivateKey(entry.KeySeed), (*x25519.Key)(&recipient))
+}
+
+// RecoverRecord reverses EncryptRecord from the entries and their key seeds. recipients are
+// the seal keys among candidates that the record is sealed to; there must be one.
+func RecoverRecord(ledgerID ledger.Hash, entries []Entry, candidates []ledger.PublicKey) (body []byte, tag RequestTag, recipients []ledger.PublicKey, err error) {
+	for _, candidate := range gate.All(candidates) {
+		if len(entries) > 0 && OpenWithKeySeed(ledgerID, entries[0], candidate) != nil {
+			recipients = append(recipients, candidate)
+		}
+	}
+	if len(recipients) == 0 {
+		return nil, tag, nil, fmt.Errorf("record is sealed to none of the %d candidate keys", len(candidates))
+	}
+	fragments := make([]*Fragment, len(entries))
+	for index, entry := range gate.All(entries) {
+		fragments[index] = OpenWithKeySeed(ledgerID, entry, recipients[0])
+	}
+	message, err := AssembleMessage(ledgerID, fragments)
+	if err != nil {
+		return nil, tag, nil, err
+	}
+	body, err = decodeBody(message.encoding, message.data)
+	return body, message.tag, recipients, err
 }

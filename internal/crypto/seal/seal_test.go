@@ -11,18 +11,61 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
 var fixture = ledgertest.New(ledgertest.Options{MemberCount: 10})
 
-func skipPause() {}
+type testRequest struct {
+	Parties
+	Draft
+}
+
+func (r testRequest) encrypt() ([]Entry, error) { return r.EncryptRecord(r.Draft) }
+
+func buildStream(r testRequest, encoding uint8, data []byte) []byte {
+	return r.buildStream(r.getTag(), encoding, data)
+}
+
+func sealStream(r testRequest, stream []byte) []Entry {
+	return must.Get(r.prepareMessage(r.Seed, stream)).encryptEntries(r.AuthorKey)
+}
+
+func decodeRecords(fragments []*Fragment) ([]Record, *ledger.PackTree, error) {
+	message, err := AssembleMessage(ledger.Hash{1}, fragments)
+	if err != nil {
+		return nil, nil, err
+	}
+	return message.DecodeRecords()
+}
+
+func assembleRecord(fragments []*Fragment) (Record, error) {
+	records, _, err := decodeRecords(fragments)
+	if err != nil {
+		return Record{}, err
+	}
+	return records[0], nil
+}
+
+func listLedgerEntries(entries []Entry) (converted []ledger.Entry) {
+	for _, entry := range entries {
+		converted = append(converted, entry.Entry)
+	}
+	return converted
+}
+
+func removeUnopened(fragments []*Fragment) []*Fragment {
+	return slices.DeleteFunc(fragments, func(fragment *Fragment) bool { return fragment == nil })
+}
+
+func TestLimitsEqualThoseOfClient(t *testing.T) {
+	if actual, expected := [2]int{MaxRecordSize, MaxRecipientCount}, [2]int{client.MaxRecordSize, client.MaxRecipientCount}; actual != expected {
+		t.Errorf("limits are %v, expected %v", actual, expected)
+	}
+}
 
 func generateBytes(seed byte, size int) []byte {
 	data := make([]byte, size)
@@ -44,8 +87,8 @@ func getSealKey(member int) ledger.PublicKey {
 }
 
 // newRequest returns a request of member 0.
-func newRequest(body []byte, recipients ...int) Request {
-	request := Request{LedgerID: ledger.Hash{1}, AuthorKey: fixture.Members[0].SigningKey, Seed: [32]byte{2}, Body: body}
+func newRequest(body []byte, recipients ...int) testRequest {
+	request := testRequest{Parties{LedgerID: ledger.Hash{1}, AuthorKey: fixture.Members[0].SigningKey, AuthorSecret: [32]byte{3}}, Draft{Seed: [32]byte{2}, Body: body}}
 	for _, member := range recipients {
 		request.Recipients = append(request.Recipients, getSealKey(member))
 	}
@@ -53,19 +96,14 @@ func newRequest(body []byte, recipients ...int) Request {
 }
 
 // openEntries returns the fragments that member can decrypt.
-func openEntries(member int, entries []Entry) (fragments []*Fragment) {
-	for _, entry := range entries {
-		if fragment, ok := OpenEntry(ledger.Hash{1}, []*ecdh.PrivateKey{fixture.Members[member].SealKey}, entry.Entry); ok {
-			fragments = append(fragments, fragment)
-		}
-	}
-	return fragments
+func openEntries(member int, entries []Entry) []*Fragment {
+	return removeUnopened(OpenEntries(ledger.Hash{1}, []*ecdh.PrivateKey{fixture.Members[member].SealKey}, listLedgerEntries(entries)))
 }
 
 // isAuthentic reports whether fragments are a record that member 0 signed.
 func isAuthentic(fragments []*Fragment) bool {
-	record, err := AssembleRecord(fragments)
-	return err == nil && record.Author == 0 && record.IsSignedBy(ledger.GetPublicKey(fixture.Members[0].SigningKey))
+	message, err := AssembleMessage(ledger.Hash{1}, fragments)
+	return err == nil && message.Author == 0 && message.IsSignedBy(ledger.GetPublicKey(fixture.Members[0].SigningKey))
 }
 
 func TestRoundTrip(t *testing.T) {
@@ -78,18 +116,18 @@ func TestRoundTrip(t *testing.T) {
 		{generateBytes(2, 766), 2},
 		{generateBytes(3, 765+821), 2},
 		{generateBytes(4, 765+821+1), 3},
-		{generateBytes(5, client.MaxRecordSize), outbox.MaxDraftCount},
+		{generateBytes(5, MaxRecordSize), 80},
 		{generateDocument(3000), 1},
-		{make([]byte, client.MaxRecordSize), 1},
+		{make([]byte, MaxRecordSize), 1},
 	} {
-		entries := must.Get(EncryptRecord(newRequest(test.body, 1, 2, 3, 4, 5, 6, 7, 8), skipPause))
+		entries := must.Get(newRequest(test.body, 1, 2, 3, 4, 5, 6, 7, 8).encrypt())
 		if len(entries) != test.entryCount {
 			t.Fatalf("%d bytes: %d entries, expected %d", len(test.body), len(entries), test.entryCount)
 		}
 		for recipient := 1; recipient <= 8; recipient++ {
 			fragments := openEntries(recipient, entries)
-			record, err := AssembleRecord(fragments)
-			if err != nil || !bytes.Equal(record.Body, test.body) || record.EntryIDs[0] != entries[0].ID() || !isAuthentic(fragments) {
+			record, err := assembleRecord(fragments)
+			if err != nil || !bytes.Equal(record.Body, test.body) || record.ID != entries[0].ID() || !isAuthentic(fragments) {
 				t.Fatalf("%d bytes: recipient %d does not obtain the authentic record: %v", len(test.body), recipient, err)
 			}
 		}
@@ -102,14 +140,14 @@ func TestRoundTrip(t *testing.T) {
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	smallOrder := newRequest([]byte("x"), 1)
 	smallOrder.Recipients[0] = ledger.PublicKey{}
-	for expected, request := range map[string]Request{
+	for expected, request := range map[string]testRequest{
 		"0 bytes":      newRequest(nil, 1),
-		"65537 bytes":  newRequest(make([]byte, client.MaxRecordSize+1), 1),
+		"65537 bytes":  newRequest(make([]byte, MaxRecordSize+1), 1),
 		"0 recipients": newRequest([]byte("x")),
 		"9 recipients": newRequest([]byte("x"), 1, 2, 3, 4, 5, 6, 7, 8, 9),
 		"seal key":     smallOrder,
 	} {
-		if _, err := EncryptRecord(request, skipPause); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := request.encrypt(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
 	}
@@ -117,28 +155,38 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 
 func TestEqualSeedReusesKeysOnlyForEqualInput(t *testing.T) {
 	body := generateDocument(2000)
-	original := must.Get(EncryptRecord(newRequest(body, 1, 2), skipPause))
-	if repeated := must.Get(EncryptRecord(newRequest(body, 1, 2), skipPause)); !reflect.DeepEqual(original, repeated) {
+	original := must.Get(newRequest(body, 1, 2).encrypt())
+	if repeated := must.Get(newRequest(body, 1, 2).encrypt()); !reflect.DeepEqual(original, repeated) {
 		t.Fatal("a repeated request gives other entries")
 	}
-	sealModified := func(modify func(*Request)) []Entry {
+	sealModified := func(modify func(*testRequest)) []Entry {
 		request := newRequest(body, 1, 2)
 		modify(&request)
-		return must.Get(EncryptRecord(request, skipPause))
+		return must.Get(request.encrypt())
 	}
 	variants := map[string][]Entry{
 		"original":      original,
-		"recipient key": sealModified(func(r *Request) { r.Recipients[1] = getSealKey(3) }),
-		"author key":    sealModified(func(r *Request) { r.AuthorKey = fixture.Members[4].SigningKey }),
-		"author":        sealModified(func(r *Request) { r.Author = 4 }),
-		"ledger":        sealModified(func(r *Request) { r.LedgerID[0]++ }),
-		"body":          sealModified(func(r *Request) { r.Body = body[1:] }),
-		"compressor":    must.Get(sealStream(newRequest(body, 1, 2), buildStream(newRequest(body), encodingIdentity, body), skipPause)),
+		"recipient key": sealModified(func(r *testRequest) { r.Recipients[1] = getSealKey(3) }),
+		"author key":    sealModified(func(r *testRequest) { r.AuthorKey = fixture.Members[4].SigningKey }),
+		"author":        sealModified(func(r *testRequest) { r.Author = 4 }),
+		"ledger":        sealModified(func(r *testRequest) { r.LedgerID[0]++ }),
+		"body":          sealModified(func(r *testRequest) { r.Body = body[1:] }),
+		"author secret": sealModified(func(r *testRequest) { r.AuthorSecret[0]++ }),
+		"nonce":         sealModified(func(r *testRequest) { r.Nonce[0]++ }),
+		"seed with tag": sealModified(func(r *testRequest) { r.Tag, r.Seed = r.getTag(), [32]byte{9} }),
+		"compressor":    sealStream(newRequest(body, 1, 2), buildStream(newRequest(body), encodingIdentity, body)),
+	}
+	getEntryKey := func(name string, entry Entry) []byte {
+		ledgerID := ledger.Hash{1}
+		if name == "ledger" {
+			ledgerID[0]++
+		}
+		return OpenWithKeySeed(ledgerID, entry, getSealKey(1)).Keys.Entry[:]
 	}
 	owners := map[string]string{}
 	for name, entries := range variants {
 		for _, entry := range entries {
-			for _, key := range []string{string(entry.KeySeed[:]), string(entry.entryKey[:])} {
+			for _, key := range []string{string(entry.KeySeed[:]), string(getEntryKey(name, entry))} {
 				if other, isUsed := owners[key]; isUsed {
 					t.Errorf("variants %q and %q share a key", name, other)
 				}
@@ -147,9 +195,9 @@ func TestEqualSeedReusesKeysOnlyForEqualInput(t *testing.T) {
 		}
 	}
 	getRequestID := func(name string) ledger.Hash {
-		return must.Get(AssembleRecord(openEntries(1, variants[name]))).RequestID
+		return must.Get(assembleRecord(openEntries(1, variants[name]))).RequestID
 	}
-	for name, expected := range map[string]bool{"recipient key": true, "author key": true, "compressor": true, "author": false, "body": false} {
+	for name, expected := range map[string]bool{"recipient key": true, "author key": true, "compressor": true, "author secret": true, "nonce": true, "seed with tag": true, "author": false, "body": false} {
 		if isEqual := getRequestID(name) == getRequestID("original"); isEqual != expected {
 			t.Errorf("variant %q has the original's request ID: %t, expected %t", name, isEqual, expected)
 		}
@@ -185,9 +233,12 @@ func TestPayloadsHaveNoBiasOrRepetition(t *testing.T) {
 		// Two slots for one key must differ too.
 		request := newRequest(generateBytes(1, 1600), 1, 1)
 		request.Seed = [32]byte{byte(index), byte(index >> 8)}
-		for _, entry := range must.Get(EncryptRecord(request, skipPause)) {
+		// Equal records in another pack must not repeat the commitment.
+		request.Nonce = request.Seed
+		pack := must.Get(request.EncryptPack(generateDrafts(0, 1+index%2*9)))
+		for _, entry := range append(must.Get(request.encrypt()), pack.Entries...) {
 			payloads = append(payloads, entry.Payload)
-			withCurvePoints = append(withCurvePoints, slices.Concat(curve.NewMontgomeryPoint().SetEdwards(must.Get(decodeOneTimeKey(entry.PublicKey)))[:], entry.Payload[32:]))
+			withCurvePoints = append(withCurvePoints, slices.Concat(convertPublicKeys([]ledger.Entry{entry.Entry})[0][:], entry.Payload[32:]))
 		}
 	}
 	if finding := findDistinguisher(payloads); finding != "" {
@@ -199,7 +250,7 @@ func TestPayloadsHaveNoBiasOrRepetition(t *testing.T) {
 }
 
 func TestAlteredOrRepostedEntryDoesNotOpen(t *testing.T) {
-	entries := must.Get(EncryptRecord(newRequest([]byte("gate out"), 1), skipPause))
+	entries := must.Get(newRequest([]byte("gate out"), 1).encrypt())
 	for offset := range entries[0].Payload {
 		entries[0].Payload[offset] ^= 1 << (offset % 8)
 		if len(openEntries(1, entries)) > 0 {
@@ -207,7 +258,7 @@ func TestAlteredOrRepostedEntryDoesNotOpen(t *testing.T) {
 		}
 		entries[0].Payload[offset] ^= 1 << (offset % 8)
 	}
-	if _, ok := OpenEntry(ledger.Hash{9}, []*ecdh.PrivateKey{fixture.Members[1].SealKey}, entries[0].Entry); ok {
+	if OpenEntries(ledger.Hash{9}, []*ecdh.PrivateKey{fixture.Members[1].SealKey}, listLedgerEntries(entries))[0] != nil {
 		t.Error("entry opens on another ledger")
 	}
 	// The negated key has the same Montgomery form.
@@ -222,7 +273,7 @@ func TestAlteredOrRepostedEntryDoesNotOpen(t *testing.T) {
 
 // A co-recipient knows every plaintext, so these tests grant it any fragment it likes.
 func TestCoRecipientCannotAlterOrRetargetRecord(t *testing.T) {
-	fragments := openEntries(1, must.Get(EncryptRecord(newRequest(generateBytes(1, 1000), 1, 2), skipPause)))
+	fragments := openEntries(1, must.Get(newRequest(generateBytes(1, 1000), 1, 2).encrypt()))
 	for index, fragment := range fragments {
 		for field, data := range map[string][]byte{"binding": fragment.Binding[:], "plaintext": fragment.Plaintext[:]} {
 			for offset := range data {
@@ -240,17 +291,16 @@ func TestCoRecipientCannotAlterOrRetargetRecord(t *testing.T) {
 
 // encryptPlaintext returns an entry for member 2 with the plaintext that build returns.
 func encryptPlaintext(t testing.TB, build func(recordTag []byte) []byte) []Entry {
-	var entry Entry
-	if err := entry.generateKeys(newRequest(nil, 2), [32]byte{7}, skipPause); err != nil {
+	var entry preparedEntry
+	if err := entry.generateKeys(newRequest(nil, 2).Parties, [32]byte{7}); err != nil {
 		t.Fatal(err)
 	}
-	entry.encryptPlaintext(build(entry.binding[:recordTagSize]))
-	return []Entry{entry}
+	return []Entry{entry.encryptPlaintext(build(entry.binding[:recordTagSize]))}
 }
 
 func TestCoRecipientCannotSubstituteEntry(t *testing.T) {
 	for _, size := range []int{100, 2000} {
-		fragments := openEntries(1, must.Get(EncryptRecord(newRequest(generateBytes(1, size), 1, 2), skipPause)))
+		fragments := openEntries(1, must.Get(newRequest(generateBytes(1, size), 1, 2).encrypt()))
 		for index, fragment := range fragments {
 			substitutes := openEntries(2, encryptPlaintext(t, func(recordTag []byte) []byte {
 				plaintext := fragment.Plaintext
@@ -272,24 +322,52 @@ func TestCoRecipientCannotSubstituteEntry(t *testing.T) {
 func TestMalformedStreamsAreRefused(t *testing.T) {
 	request := newRequest(nil, 1)
 	compress := func(size int) []byte {
-		_, encoded, err := encodeBody(make([]byte, size), skipPause)
-		return must.Get(encoded, err)
+		_, encoded := encodeBody(make([]byte, size))
+		return encoded
 	}
 	nonzeroPadding := buildStream(request, encodingIdentity, []byte("x"))
 	nonzeroPadding[5] = 1
 	for expected, stream := range map[string][]byte{
-		"65537 bytes":    buildStream(request, encodingDeflate, compress(16<<20)),
-		"65540 bytes":    buildStream(request, encodingIdentity, make([]byte, 65540)),
-		"0 bytes":        buildStream(request, encodingIdentity, nil),
-		"1 bytes follow": buildStream(request, encodingDeflate, append(compress(2000), 0)),
-		"unexpected EOF": buildStream(request, encodingDeflate, compress(2000)[:10]),
-		"encoding 2":     buildStream(request, 2, []byte("x")),
-		"padding":        nonzeroPadding,
-		"its 2 entries":  slices.Concat(make([]byte, dataSize), buildStream(request, encodingIdentity, []byte{0})),
+		"exceeds 65536":    buildStream(request, encodingDeflate, compress(16<<20)),
+		"65540 bytes":      buildStream(request, encodingIdentity, make([]byte, 65540)),
+		"0 bytes":          buildStream(request, encodingIdentity, nil),
+		"1 bytes follow":   buildStream(request, encodingDeflate, append(compress(2000), 0)),
+		"unexpected EOF":   buildStream(request, encodingDeflate, compress(2000)[:10]),
+		"pack has 1 bytes": buildStream(request, encodingPack, []byte("x")),
+		"encoding 3":       buildStream(request, 3, []byte("x")),
+		"padding":          nonzeroPadding,
+		"its 2 entries":    slices.Concat(make([]byte, dataSize), buildStream(request, encodingIdentity, []byte{0})),
 	} {
-		_, err := AssembleRecord(openEntries(1, must.Get(sealStream(request, stream, skipPause))))
+		_, err := assembleRecord(openEntries(1, sealStream(request, stream)))
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
+	}
+}
+
+func TestAuthorOpensOwnEntries(t *testing.T) {
+	request := newRequest(generateBytes(1, 2000), 1)
+	for _, entries := range [][]Entry{must.Get(request.encrypt()), must.Get(request.EncryptPack(generateDrafts(0, 50))).Entries} {
+		expected, _, _ := decodeRecords(openEntries(1, entries))
+		actual, _, err := decodeRecords(OpenOwnEntries(request.LedgerID, [][32]byte{{8}, request.AuthorSecret, {9}}, listLedgerEntries(entries)))
+		if err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("author obtains %d records, expected the recipient's %d: %v", len(actual), len(expected), err)
+		}
+		if opened := removeUnopened(OpenOwnEntries(request.LedgerID, [][32]byte{{}, request.Seed}, listLedgerEntries(entries))); len(opened) > 0 {
+			t.Errorf("another secret opens %d entries", len(opened))
+		}
+	}
+}
+
+func TestRecoverRecord(t *testing.T) {
+	request := newRequest(generateBytes(1, 2000), 2, 4)
+	entries := must.Get(request.encrypt())
+	candidates := newRequest(nil, 1, 2, 3, 4).Recipients
+	body, tag, recipients, err := RecoverRecord(request.LedgerID, entries, candidates)
+	if err != nil || !bytes.Equal(body, request.Body) || tag != ComputeRequestTag(request.Seed) || !slices.Equal(recipients, request.Recipients) {
+		t.Errorf("recovered %d bytes for %v, expected 2000 for %v: %v", len(body), recipients, request.Recipients, err)
+	}
+	if _, _, _, err := RecoverRecord(request.LedgerID, entries, candidates[:1]); err == nil {
+		t.Error("recovered a record without a recipient's key")
 	}
 }

@@ -28,11 +28,11 @@ type vector struct {
 }
 
 func (v vector) sealEntries() (entries []ledger.Entry) {
-	request := Request{LedgerID: v.LedgerID, Author: v.Author, AuthorKey: ed25519.NewKeyFromSeed(v.AuthorKeySeed[:]), Seed: v.Seed, Body: v.Body}
+	request := testRequest{Parties{LedgerID: v.LedgerID, Author: v.Author, AuthorKey: ed25519.NewKeyFromSeed(v.AuthorKeySeed[:])}, Draft{Seed: v.Seed, Body: v.Body}}
 	for _, secret := range v.RecipientSecrets {
 		request.Recipients = append(request.Recipients, ledger.PublicKey(must.Get(ecdh.X25519().NewPrivateKey(secret[:])).PublicKey().Bytes()))
 	}
-	for _, entry := range must.Get(EncryptRecord(request, skipPause)) {
+	for _, entry := range must.Get(request.encrypt()) {
 		entries = append(entries, entry.Entry)
 	}
 	return entries
@@ -65,17 +65,47 @@ func TestVectors(t *testing.T) {
 			t.Errorf("vector %d: sealing gives other entries", index)
 		}
 		for _, secret := range v.RecipientSecrets {
-			var fragments []*Fragment
-			for _, entry := range v.Entries {
-				if fragment, ok := OpenEntry(v.LedgerID, []*ecdh.PrivateKey{must.Get(ecdh.X25519().NewPrivateKey(secret[:]))}, entry); ok {
-					fragments = append(fragments, fragment)
-				}
-			}
-			record, err := AssembleRecord(fragments)
-			if err != nil || !bytes.Equal(record.Body, v.Body) || record.Author != v.Author ||
-				!record.IsSignedBy(ledger.GetPublicKey(ed25519.NewKeyFromSeed(v.AuthorKeySeed[:]))) {
+			fragments := OpenEntries(v.LedgerID, []*ecdh.PrivateKey{must.Get(ecdh.X25519().NewPrivateKey(secret[:]))}, v.Entries)
+			message := must.Get(AssembleMessage(v.LedgerID, fragments))
+			record, err := assembleRecord(fragments)
+			if err != nil || !bytes.Equal(record.Body, v.Body) || message.Author != v.Author ||
+				!message.IsSignedBy(ledger.GetPublicKey(ed25519.NewKeyFromSeed(v.AuthorKeySeed[:]))) {
 				t.Errorf("vector %d does not open: %v", index, err)
 			}
+		}
+	}
+}
+
+// packVector pins decryption only, because the compressor's output may change.
+type packVector struct {
+	LedgerID        ledger.Hash    `json:"ledger_id"`
+	AuthorSecret    ledger.Hash    `json:"author_secret"`
+	RecipientSecret ledger.Hash    `json:"recipient_private_key"`
+	IDs             []ledger.Hash  `json:"ids"`
+	Bodies          [][]byte       `json:"bodies"`
+	Entries         []ledger.Entry `json:"entries"`
+}
+
+func TestPackVector(t *testing.T) {
+	const path = "testdata/pack.json"
+	if testutil.ShouldUpdate() {
+		request, bodies := newRequest(nil, 1, 2), [][]byte{[]byte("gate in"), generateBytes(1, 700), []byte("gate out")}
+		pack := must.Get(request.EncryptPack(newDrafts(bodies...)))
+		v := packVector{request.LedgerID, request.AuthorSecret, ledger.Hash(fixture.Members[1].SealKey.Bytes()), pack.IDs, bodies, listLedgerEntries(pack.Entries)}
+		testutil.RequireSuccess(t, os.WriteFile(path, append(must.Get(json.MarshalIndent(v, "", "  ")), '\n'), 0o644))
+	}
+	var v packVector
+	testutil.RequireSuccess(t, json.Unmarshal(must.Get(os.ReadFile(path)), &v))
+	for _, fragments := range [][]*Fragment{
+		OpenEntries(v.LedgerID, []*ecdh.PrivateKey{must.Get(ecdh.X25519().NewPrivateKey(v.RecipientSecret[:]))}, v.Entries),
+		OpenOwnEntries(v.LedgerID, [][32]byte{v.AuthorSecret}, v.Entries),
+	} {
+		records, _, err := decodeRecords(fragments)
+		testutil.RequireSuccess(t, err)
+		testutil.RequireEqual(t, "record count", len(records), 3)
+		for index, record := range records {
+			testutil.RequireEqual(t, "ID", record.ID, v.IDs[index])
+			testutil.RequireEqual(t, "body", string(record.Body), string(v.Bodies[index]))
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (a assembler) extendChain(chain []pointer, last seal.Fragment) error {
 }
 
 // deliverRecord appends record to the inbox if it is authentic and new.
-func (a assembler) deliverRecord(record *seal.Record, chain []pointer) error {
+func (a assembler) deliverRecord(record *seal.AssembledRecord, chain []pointer) error {
 	author, isKeyRetired, isAuthentic := a.roster.authenticateRecord(record)
 	if !isAuthentic {
 		return nil

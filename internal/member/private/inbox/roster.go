@@ -82,7 +82,7 @@ func (r *roster) checkSealKey(latest *ledger.Configuration) error {
 
 // authenticateRecord reports whether a present or former key of the claimed author
 // signed record.
-func (r *roster) authenticateRecord(record *seal.Record) (name string, isKeyRetired, ok bool) {
+func (r *roster) authenticateRecord(record *seal.AssembledRecord) (name string, isKeyRetired, ok bool) {
 	if uint64(record.Author) >= uint64(len(r.configuration.Members)) {
 		return "", false, false
 	}
