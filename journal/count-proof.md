@@ -14,6 +14,7 @@ project used then ([curve-library.md](curve-library.md)). Figures here are from 
 | Share the whole vector commitment B among the groups | 3 products instead of 4 to verify, but about 32 instead of 21 to prove (counted, not built) | rejected |
 | 64-bit weights and 128-bit challenges | a quarter fewer additions (counted) | rejected: not worth the margin |
 | Bucket method (Pippenger), us a proof, against the library's | 32 proofs: 35 against 29. 64: 29 against 30. 256: 22 against 33. 1,024: 18 against 47 | built and deleted |
+| Precompute the proof before the count is known | about 0.4 ms less of a member's wait, and the same processor time (counted) | rejected: nonces could no longer depend on the count, which protects a restored snapshot |
 | Field arithmetic on eight vector lanes | perhaps several times faster; `archsimd` has no 52-bit multiplication | not tried: a primitive of our own |
 
 The bucket method wins only on chunks so long that a worker would wait for them, and then spend longer on bisection.

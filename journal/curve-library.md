@@ -28,6 +28,7 @@ faster, and we give that up. circl stays for X25519 alone. `internal/crypto/curv
 | | voi | now |
 | --- | --- | --- |
 | One signature of a certificate, warm cache, us | 26 | 26 |
+| `ExtendSummary`, which verifies a whole certificate, us | 251, 206, 188 | 174, 181, 255 |
 | Any other signature, us | 30 | 50 |
 | Key agreement of a trial decryption, us | 35, 35, 35 | 45, 45, 45 (circl); 65, 66, 67 in Edwards form |
 | `Encrypt`, us | 120, 91, 88 | 119, 118, 113 |
