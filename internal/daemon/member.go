@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -97,33 +98,35 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 	m.Member, err = member.OpenPublicHalf(member.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keyring: options.Keyring, Directory: directory,
 		RetainBlocks: options.RetainBlocks, MaxQueuedEntries: options.MaxQueuedEntries, BootstrapAddresses: options.BootstrapAddresses,
-		GetInboxHeight: options.GetInboxHeight, Host: host, Random: rand.Reader, Logger: options.Logger, Pause: m.Pause,
+		GetInboxHeight: options.GetInboxHeight, Host: host, Random: rand.Reader, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), directory.Close())
+	}
+	unregisterGate := func() {}
+	if !options.DisableShaping {
+		unregisterGate = gate.Register(m.Pause)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	m.tasks, m.ctx = errgroup.WithContext(ctx)
 	m.close = sync.OnceValue(func() error {
 		cancel()
+		unregisterGate()
 		err := m.tasks.Wait()
 		return errors.Join(err, m.Member.Close(), directory.Close())
 	})
 	m.tasks.Go(func() error { return m.runPublicHalf(!options.DisableShaping) })
 	m.startLoop(m.RunLedgerLoop)
+	m.startLoop(m.RunWriterLoop)
 	return m, nil
 }
 
-// startPrivateHalf opens the outbox and starts the writer, unless it has done so before.
+// startPrivateHalf opens the outbox, unless it has done so before.
 func (m *Member) startPrivateHalf() error {
 	if m.Writer() != nil {
 		return nil
 	}
-	if err := m.OpenPrivateHalf(); err != nil {
-		return err
-	}
-	m.startLoop(m.RunWriterLoop)
-	return nil
+	return m.OpenPrivateHalf()
 }
 
 // runPublicHalf sends the frames of each Tick flushDelay after the Tick was due,

@@ -2,18 +2,21 @@ package member
 
 import (
 	"context"
+	"time"
 
-	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/member/public"
 )
 
-func sendSignal(channel chan<- struct{}) {
+// reportPollInterval is how often WaitUntilCaughtUp looks for a report that brought no block.
+const reportPollInterval = 50 * time.Millisecond
+
+func (m *Member) signalWork() {
 	select {
-	case channel <- struct{}{}:
+	case m.work <- struct{}{}:
 	default:
 	}
 }
-
-func (m *Member) signalWork() { sendSignal(m.work) }
 
 // Work returns a channel that receives a value when Process has work.
 func (m *Member) Work() <-chan struct{} { return m.work }
@@ -21,7 +24,7 @@ func (m *Member) Work() <-chan struct{} { return m.work }
 // Process does one step of both loops. It returns a failure to store or scan blocks,
 // which it has logged, and after which the member must keep running.
 func (m *Member) Process() error {
-	err := m.processLedger()
+	err := m.ProcessLedger()
 	m.processWriter()
 	return err
 }
@@ -29,56 +32,52 @@ func (m *Member) Process() error {
 // RunLedgerLoop does all writes to the ledger copy until ctx ends. It never waits for
 // the private half, and may start before that is open.
 func (m *Member) RunLedgerLoop(ctx context.Context) {
-	for m.waitForSignal(ctx, m.chain.storageWork) {
-		_ = m.processLedger() // Tick schedules the retry.
+	for waitForSignal(ctx, m.LedgerWork()) {
+		_ = m.ProcessLedger() // Tick schedules the retry.
+		m.announceChange()
 	}
 }
 
 // RunWriterLoop shows the writer each change of the public state until ctx ends. It
 // may wait for the outbox's disk, but not for RunLedgerLoop.
 func (m *Member) RunWriterLoop(ctx context.Context) {
-	for m.waitForSignal(ctx, m.work) {
+	for waitForSignal(ctx, m.work) {
 		m.processWriter()
 	}
 }
 
 // waitForSignal returns false if ctx ends before channel receives a value.
-func (m *Member) waitForSignal(ctx context.Context, channel <-chan struct{}) bool {
+func waitForSignal(ctx context.Context, channel <-chan struct{}) bool {
 	select {
 	case <-ctx.Done():
 		return false
 	case <-channel:
 	}
-	if m.options.Pause != nil {
-		m.options.Pause()
-	}
+	gate.Wait()
 	return true
-}
-
-func (m *Member) processWriter() {
-	m.writerMutex.Lock()
-	defer m.writerMutex.Unlock()
-	m.advanceWriter(m.buildView())
-	m.announceChange()
-	m.links.logAlarms()
-	m.syncCursor()
 }
 
 func (m *Member) announceChange() { close(*m.changed.Swap(new(make(chan struct{})))) }
 
-// advanceWriter turns a failure into an alarm. Only a member with queued entries can
-// fail here, so an exit would show that it has some.
-func (m *Member) advanceWriter(view writer.View) {
-	if err := m.writer.Advance(view); err == nil {
-		m.outboxAlarm.Store(nil)
-	} else if m.outboxAlarm.Swap(&Alarm{AlarmOutbox, err.Error()}) == nil {
-		m.options.Logger.Error("alarm", "kind", AlarmOutbox, "detail", err.Error())
-	}
-}
+// CheckCaughtUp fails with mailbox.ErrBehind unless the groups have confirmed within the last
+// few rounds that the store has every block.
+func (m *Member) CheckCaughtUp() error { return m.Node.CheckCaughtUp(public.ReadBarrier{}) }
 
-func (m *Member) buildView() writer.View {
-	chain, links := m.chain.writerState.Load(), m.links.state.Load()
-	view := writer.View{Tip: chain.tip, Summaries: chain.summaries, NextRound: m.sender.nextRound.Load(), AcceptedRounds: links.acceptedRounds}
-	view.Admission, view.BarrierRound = chain.getAdmission(view.NextRound), links.barrierRound
-	return view
+// WaitUntilCaughtUp returns once the store has every block that any member had at the time
+// of the call. That takes at most about a round, also while the ledger is paused. If ctx
+// ends first, the error matches mailbox.ErrBehind.
+func (m *Member) WaitUntilCaughtUp(ctx context.Context) error {
+	barrier := m.NewReadBarrier()
+	for {
+		changed := m.Changed()
+		if err := m.Node.CheckCaughtUp(barrier); err == nil || ctx.Err() != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(reportPollInterval):
+		}
+		gate.Wait()
+	}
 }

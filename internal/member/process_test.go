@@ -10,17 +10,17 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/membertest"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/node/nodetest"
-	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
+
+const retainedCount = 64
 
 // outboxHang blocks the outbox's calls of one operation, from startHeight of the ledger copy on.
 type outboxHang struct {
@@ -30,12 +30,13 @@ type outboxHang struct {
 }
 
 // recordTraffic runs both loops of a member and returns its dials and frames with their times.
-func recordTraffic(t *testing.T, chain *ledgertest.Chain, hang outboxHang) (events []string) {
-	host, disk := &nodetest.Host{StartTime: chain.Genesis.Configuration.StartTime}, memfs.New(1)
-	m := must.Get(OpenPublicHalf(Options{
-		Genesis: chain.Genesis, Keyring: &config.Keyring{SigningKeys: []ed25519.PrivateKey{chain.Members[0].SigningKey}},
-		Directory: disk, RetainBlocks: maxIncompleteCount, Host: host, Random: rand.NewChaCha8([32]byte{}), Logger: slog.New(slog.DiscardHandler),
-	}))
+func recordTraffic(t *testing.T, hang outboxHang) []string {
+	servers, disk := membertest.NewServers(t), memfs.New(1)
+	options := newOptions(servers, disk)
+	options.RetainBlocks = retainedCount
+	m := must.Get(OpenPublicHalf(options))
+	// The writer gets its own generator, so that its draws do not move the send instants.
+	m.options.Random = rand.NewChaCha8([32]byte{1})
 	var isBlocked atomic.Bool
 	disk.SetInjector(func(call memfs.Call) memfs.Fault {
 		if strings.HasPrefix(call.Path, "outbox/") && call.Operation == hang.operation && m.Store().Tip().Height >= hang.startHeight {
@@ -48,66 +49,23 @@ func recordTraffic(t *testing.T, chain *ledgertest.Chain, hang outboxHang) (even
 	go func() {
 		must.Succeed(m.OpenPrivateHalf())
 		if hang.hasRequest {
-			must.Get(m.Writer().Submit([]writer.Request{must.Get(m.Writer().NewEntryRequest([]byte("payload"), "", ""))}))
+			submitEntry(m)
 		}
 		m.RunWriterLoop(t.Context())
 	}()
 	synctest.Wait()
-	// The writer keeps the first generator, so its draws do not move the send instants.
-	m.options.Random = rand.NewChaCha8([32]byte{1})
-
-	for dialCount, height := 0, uint64(0); height < chain.Tip.Height; {
-		delay := must.Get(m.Tick())
-		if round := chain.Genesis.Configuration.RoundAt(host.WallTime()); height+1 < round {
-			testutil.RequireSuccess(t, m.chain.addBlock(chain.Blocks[height]))
-			height++
-		}
-		for index, connection := range host.Dialed {
-			if index == dialCount {
-				dialCount++
-				events = append(events, fmt.Sprint(host.Elapsed, " dial ", connection.Endpoint.Address))
-				sendWelcomes(connection, host.WallTime().UnixNano())
-			}
-			for _, frame := range connection.Sent {
-				events = append(events, fmt.Sprintf("%v %d %d %d %x", host.Elapsed, index, frame.Kind, frame.Size(), frame.Prefix))
-			}
-			acceptSubmissions(t, connection, host.WallTime().UnixNano(), height)
-		}
+	for servers.Ledger.Tip.Height < 2*retainedCount {
+		servers.RunTick(m.Tick)
 		synctest.Wait()
-		host.Elapsed += max(delay, time.Microsecond)
 	}
 	testutil.RequireEqual(t, "the outbox is blocked", isBlocked.Load(), hang.operation != "")
 	testutil.RequireEqual(t, "IsWritable", m.GetHealth().IsWritable, true)
-	return append(events, fmt.Sprint("stored height ", m.Store().Tip().Height))
-}
-
-func sendWelcomes(connection *nodetest.Connection, now int64) {
-	for _, isConfirmed := range []bool{false, true} {
-		// A catch-up connection refuses the frame.
-		_ = connection.DeliverFrame(protocol.KindWelcome, protocol.EncodeHeader(protocol.Welcome{SendTime: now, IsConfirmed: isConfirmed}))
-	}
-}
-
-func acceptSubmissions(t *testing.T, connection *nodetest.Connection, now int64, height uint64) {
-	const emptyBodySize = 4
-	for _, frame := range connection.Sent {
-		if frame.Kind == protocol.KindSubmission {
-			header, _, err := protocol.DecodeHeader[protocol.SubmissionHeader](frame.Prefix)
-			testutil.RequireSuccess(t, err)
-			report := protocol.Report{Round: header.Round, SubmissionRound: header.Round, Outcome: protocol.OutcomeAccepted, Height: height, ArrivalTime: now, SendTime: now}
-			testutil.RequireSuccess(t, connection.DeliverFrame(protocol.KindSummary, append(protocol.EncodeHeader(report), make([]byte, emptyBodySize)...)))
-		}
-	}
-	connection.Sent = nil
+	return append(servers.Trace, fmt.Sprint("stored height ", m.Store().Tip().Height))
 }
 
 func TestBlockedOutboxDiskDoesNotChangeTraffic(t *testing.T) {
-	chain := ledgertest.New(ledgertest.Options{}).NewChain()
-	for range 2 * maxIncompleteCount {
-		chain.AppendBlock()
-	}
 	var expected []string
-	synctest.Test(t, func(t *testing.T) { expected = recordTraffic(t, chain, outboxHang{}) })
+	synctest.Test(t, func(t *testing.T) { expected = recordTraffic(t, outboxHang{}) })
 	for _, hang := range []outboxHang{
 		{operation: memfs.OperationOpen},
 		{operation: memfs.OperationSync},
@@ -117,9 +75,49 @@ func TestBlockedOutboxDiskDoesNotChangeTraffic(t *testing.T) {
 		{operation: memfs.OperationSync, startHeight: 10, hasRequest: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			if actual := recordTraffic(t, chain, hang); !slices.Equal(actual, expected) {
+			if actual := recordTraffic(t, hang); !slices.Equal(actual, expected) {
 				t.Errorf("the %d events with %+v differ from the %d of an idle member", len(actual), hang, len(expected))
 			}
 		})
 	}
+}
+
+func newOptions(servers *membertest.Servers, disk *memfs.FS) Options {
+	return Options{
+		Genesis: servers.Ledger.Genesis, Keyring: &config.Keyring{SigningKeys: []ed25519.PrivateKey{servers.Ledger.Members[0].SigningKey}},
+		Directory: disk, Host: servers.Host, Random: rand.NewChaCha8([32]byte{}), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func submitEntry(m *Member) ledger.Hash {
+	return must.Get(m.Writer().Submit([]writer.Request{must.Get(m.Writer().NewEntryRequest([]byte("payload"), "", ""))}))[0].ID
+}
+
+// runUntilHeight calls runWork after every Tick until the ledger has height.
+func runUntilHeight(m *Member, servers *membertest.Servers, height uint64, runWork func()) {
+	for servers.Ledger.Tip.Height < height {
+		servers.RunTick(m.Tick)
+		runWork()
+	}
+}
+
+func TestEntriesAreSentWhileTheLedgerDiskHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers, disk := membertest.NewServers(t), memfs.New(1)
+		m := must.Get(Open(newOptions(servers, disk)))
+		runUntilHeight(m, servers, 10, func() { must.Succeed(m.Process()) })
+		disk.SetInjector(func(call memfs.Call) memfs.Fault {
+			if call.Operation == memfs.OperationSync && strings.HasPrefix(call.Path, "ledger/") {
+				<-t.Context().Done()
+			}
+			return memfs.FaultNone
+		})
+		go m.RunLedgerLoop(t.Context())
+		servers.Ledger.AppendChange(&ledger.Change{Revoke: []string{"member-3"}})
+		runUntilHeight(m, servers, 100, func() { synctest.Wait(); m.processWriter() })
+		id := submitEntry(m)
+		runUntilHeight(m, servers, 105, m.processWriter)
+		testutil.RequireEqual(t, "stored height", m.Store().Tip().Height, 11)
+		testutil.RequireEqual(t, "the entry was attempted", must.Get(m.Writer().GetStatus(id)).Attempts > 0, true)
+	})
 }

@@ -20,10 +20,10 @@ var wireEdits = []testutil.Edit{
 		var sourceAddress = net.ParseIP(os.Getenv("`+sourceAddressVariable+`"))`),
 
 	// The planted leak delays a submission that carries a cell. The phase delays all.
-	testutil.ReplaceSource("internal/member/send.go", "points, err := table.PlacePoints(", `prepared.sendTime += sendPhase
+	testutil.ReplaceSource("internal/member/public/send.go", "points, err := table.PlacePoints(", `prepared.sendTime += sendPhase
 		if plantedDelay > 0 && len(cells) > 0 && cells[0] != (dpf.Cell{}) { prepared.sendTime += plantedDelay }
 		$0`),
-	testutil.AddSource("internal/member/injected.go", `package member; import ("os"; "time")
+	testutil.AddSource("internal/member/public/injected.go", `package public; import ("os"; "time")
 		var plantedDelay, _ = time.ParseDuration(os.Getenv("`+plantedDelayVariable+`"))
 		var sendPhase, _ = time.ParseDuration(os.Getenv("`+sendPhaseVariable+`"))`),
 }

@@ -56,7 +56,7 @@ type subject struct {
 func (s *subject) postBatch(ctx context.Context) error {
 	items := make([]client.Submission, s.batchSize)
 	for index := range items {
-		items[index] = client.Submission{Payload: make([]byte, 600), OrderingKey: rand.Text()}
+		items[index] = client.Submission{Payload: make([]byte, 600), OrderingKey: rand.Text(), IsPublic: index%10 != 9}
 		rand.Read(items[index].Payload)
 		if index%10 == 9 {
 			items[index].Recipients = []string{s.Name}

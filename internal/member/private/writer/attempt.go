@@ -6,10 +6,8 @@ import (
 	"io"
 	"slices"
 
-	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/envelope"
-	"meridian.example/meridian/internal/crypto/table"
-	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/ledger"
 )
 
@@ -21,28 +19,19 @@ type roundPlan struct {
 	writeDraws []uint32
 	decoyCount int
 	// offer is nil or was published; prepared lists its cells, decoys last.
-	offer    *offer
+	offer    *mailbox.Offer
 	prepared []preparedCell
 }
 
 // preparedCell is an encrypted attempt. The entry of a decoy is nil.
 type preparedCell struct {
 	entry *entry
-	cell  *dpf.Cell
+	cell  *[envelope.CiphertextSize]byte
 }
 
 // canAttempt reports whether cells may be offered for view.NextRound.
 func (w *Writer) canAttempt() bool {
-	v := &w.view
-	isBarrierPassed := v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound
-	return isBarrierPassed && IsInAttemptWindow(v.Tip, v.NextRound) && v.NextRound > v.Tip.Round && !w.mailbox.isClosed(v.NextRound)
-}
-
-// IsInAttemptWindow reports whether tip is recent enough for an attempt in round. The next
-// process derives its barrier from this limit. Also, only the next block tells a pause of
-// the ledger from an outage of this member, whose backlog must be paced.
-func IsInAttemptWindow(tip ledger.Tip, round uint64) bool {
-	return round <= tip.Round+protocol.GetAttemptWindow(tip.Configuration.Parameters.RoundDuration)
+	return w.view.AllowsAttempts() && !w.mailbox.IsClosed(w.view.NextRound)
 }
 
 // fillMailbox makes the mailbox hold the cells that the view allows.
@@ -59,7 +48,7 @@ func (w *Writer) fillMailbox() error {
 			w.plan.decoyCount = w.drawDecoyCount()
 		}
 	}
-	if w.plan.offer != nil && w.plan.offer.configurationHash != configuration.Hash() {
+	if w.plan.offer != nil && w.plan.offer.GetConfigurationHash() != configuration.Hash() {
 		w.withdrawOffer()
 	}
 	prepared, err := w.prepareCells(w.selectEntries())
@@ -142,7 +131,7 @@ func (w *Writer) getDraft(source *entry) (Draft, error) {
 	return Draft{KeySeed: [32]byte(random), Payload: random[ed25519.SeedSize:]}, err
 }
 
-func (w *Writer) encryptEntry(source *entry) (*dpf.Cell, error) {
+func (w *Writer) encryptEntry(source *entry) (*[envelope.CiphertextSize]byte, error) {
 	draft, err := w.getDraft(source)
 	if err != nil {
 		return nil, err
@@ -154,9 +143,7 @@ func (w *Writer) encryptEntry(source *entry) (*dpf.Cell, error) {
 	if err != nil {
 		return nil, err
 	}
-	geometry := table.NewGeometry(configuration.Parameters)
-	cell := table.EncodeCell(table.Context{Geometry: geometry, LedgerID: w.ledgerID, Round: w.plan.round}, ciphertext)
-	return &cell, nil
+	return (*[envelope.CiphertextSize]byte)(ciphertext), nil
 }
 
 // publishCells atomically replaces the offer, and moves entries between the ready
@@ -166,15 +153,15 @@ func (w *Writer) publishCells(prepared []preparedCell) {
 	if slices.Equal(prepared, w.plan.prepared) {
 		return
 	}
-	var next *offer
+	var next *mailbox.Offer
 	if len(prepared) > 0 {
-		next = &offer{round: w.plan.round, configurationHash: w.view.Tip.Configuration.Hash()}
+		var ciphertexts [][]byte
 		for _, added := range prepared {
-			next.cells = append(next.cells, added.cell)
+			ciphertexts = append(ciphertexts, added.cell[:])
 		}
-		next.takenCount.Store(int32(len(prepared)))
+		next = mailbox.NewOffer(w.plan.round, w.view.Tip.Configuration.Hash(), ciphertexts)
 	}
-	if !w.mailbox.replaceOffer(w.plan.offer, next) {
+	if !w.mailbox.ReplaceOffer(w.plan.offer, next) {
 		w.collectTakenOffer()
 		return
 	}
@@ -193,8 +180,8 @@ func (w *Writer) withdrawOffer() {
 
 // collectTakenOffer records the attempts of an offer that Take has removed.
 func (w *Writer) collectTakenOffer() {
-	if published := w.plan.offer; published != nil && w.mailbox.slot.Load() != published {
-		w.finishOffer(int(published.takenCount.Load()))
+	if published := w.plan.offer; published != nil && !w.mailbox.HasOffer(published) {
+		w.finishOffer(published.GetTakenCount())
 	}
 }
 

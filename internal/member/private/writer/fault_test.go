@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
@@ -149,9 +149,8 @@ func TestTakeYieldsZerosUnlessOfferMatches(t *testing.T) {
 		}
 		h.view.NextRound = test.offeredRound
 		h.advanceWriter()
-		cells := []dpf.Cell{{1}}
-		h.writer.mailbox.Take(test.takenRound, test.configurationHash, cells)
-		if isSent := cells[0] != zeroCell; isSent != test.isSent {
+		count := h.writer.mailbox.Take(test.takenRound, test.configurationHash, 1, new(mailbox.Ciphertexts))
+		if isSent := count > 0; isSent != test.isSent {
 			t.Errorf("%s: isSent = %t", test.name, isSent)
 		}
 	}

@@ -5,10 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/envelope"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -99,27 +98,18 @@ func (h *harness) submitEntry(payload, orderingKey string) ledger.Hash {
 
 // sendRound takes the next round's cells and decrypts them as the servers would.
 func (h *harness) sendRound() (entries []ledger.Entry) {
-	cells := make([]dpf.Cell, h.view.Admission.Allowance)
-	h.writer.mailbox.Take(h.view.NextRound, h.chain.Tip.Configuration.Hash(), cells)
-	for _, cell := range cells {
-		if cell != zeroCell {
-			entries = append(entries, h.decryptCell(cell))
-		}
+	var ciphertexts mailbox.Ciphertexts
+	for index := range h.writer.mailbox.Take(h.view.NextRound, h.chain.Tip.Configuration.Hash(), int(h.view.Admission.Allowance), &ciphertexts) {
+		entries = append(entries, h.decryptAttempt(ciphertexts[index][:]))
 	}
 	h.view.NextRound++
 	h.advanceWriter()
 	return entries
 }
 
-func (h *harness) decryptCell(cell dpf.Cell) ledger.Entry {
+func (h *harness) decryptAttempt(ciphertext []byte) ledger.Entry {
 	tip, round := h.chain.Tip, h.view.NextRound
-	geometry := table.NewGeometry(tip.Configuration.Parameters)
-	sum := make([]byte, geometry.TableSize())
-	for projection := range geometry.ProjectionCount {
-		copy(sum[(projection*geometry.CellCount+table.GetCellIndex(geometry, &cell, projection))*dpf.CellSize:], cell[:])
-	}
-	decoded := table.Decode(table.Context{Geometry: geometry, LedgerID: tip.LedgerID, Round: round}, sum)
-	batch, err := envelope.NewBatch(envelope.Context{LedgerID: tip.LedgerID, Round: round, Key: tip.Configuration.JointKey()}, decoded.Ciphertexts)
+	batch, err := envelope.NewBatch(envelope.Context{LedgerID: tip.LedgerID, Round: round, Key: tip.Configuration.JointKey()}, [][]byte{ciphertext})
 	h.requireSuccess(err)
 	for group, key := range h.chain.GroupKeys {
 		_, err := batch.CreateShares(group, key)

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"testing"
 
-	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/pacing"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/store"
@@ -188,7 +188,7 @@ func (r *historyRunner) runStep(step historyStep, skipsRestart bool) {
 	for _, offered := range r.writer.plan.prepared {
 		entries = append(entries, r.entries[offered.entry.id])
 	}
-	r.writer.mailbox.Take(round, r.chain.Tip.Configuration.Hash(), make([]dpf.Cell, r.view.Admission.Allowance))
+	r.writer.mailbox.Take(round, r.chain.Tip.Configuration.Hash(), 8, new(mailbox.Ciphertexts))
 	r.view.NextRound++
 	switch step.kind {
 	case roundVoid:

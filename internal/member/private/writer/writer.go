@@ -45,24 +45,6 @@ type Options struct {
 	Pause func()
 }
 
-// View is the public state that the public half has verified.
-type View struct {
-	// Tip is verified by summaries, and may be ahead of the store.
-	Tip ledger.Tip
-	// Summaries holds, in order, every height above the store's up to Tip.
-	Summaries []*ledger.Summary
-	// NextRound is the round of the next Take; 0 means that nothing is sent.
-	NextRound uint64
-	// Admission applies to NextRound.
-	Admission ledger.Admission
-	// BarrierRound bounds the rounds in which a previous process of this member
-	// can have sent. No attempt is made while it is 0 or above Tip.Round.
-	BarrierRound uint64
-	// AcceptedRounds lists the recent rounds in which the groups reported this
-	// member's share accepted. A long run of blocks without one is an outage.
-	AcceptedRounds []uint64
-}
-
 // Writer is safe for concurrent use. It starts no goroutine.
 type Writer struct {
 	store    *store.Store

@@ -1,4 +1,4 @@
-package member
+package public
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/catchup"
+	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
@@ -20,17 +21,24 @@ const maxIncompleteCount = 64
 // chain verifies summaries and blocks in memory. Its public state never waits for the
 // disk, whose latency and free space depend on the outbox. storage.go writes the blocks.
 type chain struct {
-	store       *store.Store
-	repairer    *catchup.Repairer
-	onChange    func()
-	storageWork chan struct{}
-	state       atomic.Pointer[chainState]
-	writerState atomic.Pointer[writerState]
+	store        *store.Store
+	repairer     *catchup.Repairer
+	witness      *witness.Monitor
+	uploader     witness.Uploader
+	onChange     func()
+	retainBlocks uint64
+	storageWork  chan struct{}
+	state        atomic.Pointer[chainState]
+	writerState  atomic.Pointer[writerState]
+	// storeTip is the tip of the store, whose own methods share locks with the private half.
+	storeTip atomic.Pointer[ledger.Tip]
+	// isScanDue asks ProcessLedger, which clears it, to scan stored blocks.
+	isScanDue atomic.Bool
 	// refetchHeight is the first block that the queue has dropped and now has room for, or 0.
 	refetchHeight atomic.Uint64
 	// repairResponse is nil unless a catch-up response waits for repairBlocks.
 	repairResponse atomic.Pointer[protocol.BlockResponse]
-	// storageErr is nil unless the latest processLedger has failed.
+	// storageErr is nil unless the latest ProcessLedger has failed.
 	storageErr atomic.Pointer[error]
 
 	// mutex guards the fields below it, and is never held during I/O.
@@ -57,6 +65,9 @@ type chainState struct {
 	blockHeight      uint64
 	schedule         admission.Schedule
 	participantCount int
+	identity         *identity
+	strideShift      uint8
+	tables           tableHistory
 }
 
 // writerState is the immutable part of the chain that has no gap above the store. It
@@ -67,18 +78,27 @@ type writerState struct {
 	summaries []*ledger.Summary
 }
 
-func newChain(blocks *store.Store, onChange func()) *chain {
+func newChain(blocks *store.Store, monitor *witness.Monitor, options Options, onChange func()) *chain {
 	tip := blocks.Tip()
 	c := &chain{
-		store: blocks, repairer: catchup.NewRepairer(blocks), onChange: onChange,
+		store: blocks, witness: monitor, repairer: catchup.NewRepairer(blocks), onChange: onChange, retainBlocks: options.RetainBlocks,
 		storageWork: make(chan struct{}, 1), queue: writeQueue{maxSize: maxQueueSize, tip: tip},
 	}
-	c.state.Store(&chainState{tip: tip, blockHeight: tip.Height, schedule: admission.NewSchedule(tip.Configuration.Parameters)})
+	c.storeTip.Store(&tip)
+	c.state.Store(&chainState{
+		tip: tip, blockHeight: tip.Height, schedule: admission.NewSchedule(tip.Configuration.Parameters),
+		identity: loadIdentity(options.Keys, options.Genesis, blocks.GetTransitions(tip.Height), tip.Configuration),
+	})
 	c.writerState.Store(&writerState{chainState: c.getState()})
 	return c
 }
 
 func (c *chain) getState() *chainState { return c.state.Load() }
+
+func (c *chain) getStoreHeight() uint64 { return c.storeTip.Load().Height }
+
+// getEpoch returns mailbox.View.Epoch.
+func (s *chainState) getEpoch() uint64 { return s.tip.Configuration.StartRound }
 
 // getAdmission returns the limits for round. A member whose chain is too old to
 // know the allowance declares one write, which is always within it.
@@ -95,12 +115,14 @@ func (s *chainState) getAdmission(round uint64) ledger.Admission {
 func (s *chainState) extend(next verifiedBlock) *chainState {
 	extended, header := *s, &next.summary.Header
 	extended.tip, extended.schedule, extended.participantCount = next.tip, s.schedule.Append(header), int(header.ParticipantCount)
+	extended.identity, extended.strideShift = s.identity.applyConfiguration(next.tip.Configuration), header.StrideShift
+	extended.tables.addTable(header.Table)
 	return &extended
 }
 
 // extendWriterState adds next if it is the successor. The caller holds the mutex.
 func (c *chain) extendWriterState(next verifiedBlock) {
-	state, storeHeight := c.writerState.Load(), c.store.Tip().Height
+	state, storeHeight := c.writerState.Load(), c.getStoreHeight()
 	if next.tip.Height != state.tip.Height+1 {
 		return
 	}
@@ -115,6 +137,7 @@ func (c *chain) extendWriterState(next verifiedBlock) {
 // addSummary extends the tip if encoded is the valid summary of the next height.
 // It returns ledger.ErrChangeRequired if only the whole block can do that.
 func (c *chain) addSummary(height uint64, encoded []byte) error {
+	c.witness.CheckSummary(encoded)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := c.getState()
@@ -131,7 +154,7 @@ func (c *chain) addSummary(height uint64, encoded []byte) error {
 	}
 	next := verifiedBlock{tip: tip, summary: summary}
 	c.incomplete = append(c.incomplete, next)
-	c.state.Store(state.extend(next))
+	c.state.Store(c.advanceTip(state, next))
 	if c.queue.tip.Height == state.blockHeight {
 		c.extendWriterState(next)
 	}
@@ -152,6 +175,7 @@ func (c *chain) addEntries(height uint64, entries []ledger.Entry) error {
 
 // addBlock verifies block if it is the next one whose entries are missing or were dropped.
 func (c *chain) addBlock(block *ledger.Block) error {
+	c.witness.CheckHeader(witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, err := c.acceptBlock(block, nil)
@@ -199,7 +223,7 @@ func (c *chain) acceptBlock(block *ledger.Block, frame []byte) (isQueued bool, e
 		return false, err
 	}
 	if height > state.tip.Height {
-		state = state.extend(next)
+		state = c.advanceTip(state, next)
 	}
 	published := *state
 	published.blockHeight, next.frame = max(state.blockHeight, height), frame
@@ -237,7 +261,7 @@ func (c *chain) applyResponse(response *protocol.BlockResponse) error {
 	return response.ForEachBlock(c.addBlock)
 }
 
-// signalStorage schedules processLedger, also in an environment that calls it through Process.
+// signalStorage schedules ProcessLedger, also in an environment that calls it through Process.
 func (c *chain) signalStorage() {
 	sendSignal(c.storageWork)
 	c.onChange()

@@ -1,4 +1,4 @@
-package member
+package public
 
 import (
 	"cmp"
@@ -17,6 +17,8 @@ const (
 	// time doubles with each further miss, up to maxMissLevel.
 	minAvoidRounds = 4
 	maxMissLevel   = 10
+	// alarmMissLevel is the miss level of one worker that raises an alarm.
+	alarmMissLevel = 2
 	// disconnectMissLevel is the level from which an avoided worker is not even
 	// kept as the standby.
 	disconnectMissLevel = 3
@@ -37,7 +39,9 @@ type workerRecord struct {
 	connection *connection
 	// failureCount is the number of connections that ended since the last welcome.
 	failureCount int
-	redialTime   time.Duration
+	// failure is the cause of the latest of them.
+	failure    string
+	redialTime time.Duration
 	// extraAvoidRounds varies with the member, so that the members who left an
 	// overloaded worker together do not return together.
 	extraAvoidRounds int

@@ -1,14 +1,10 @@
-package member
+package public
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
-	"log/slog"
 	"reflect"
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/node/nodetest"
@@ -21,18 +17,16 @@ import (
 // deliverToNewMember runs a member until it submits and catches up, sends it a frame on
 // every open connection, checks that it stores only blocks of chain, and returns its height.
 func deliverToNewMember(t *testing.T, chain *ledgertest.Chain, kind node.Kind, body []byte) uint64 {
-	host := &nodetest.Host{StartTime: chain.Genesis.Configuration.StartTime}
-	m, err := Open(Options{
-		Genesis: chain.Genesis, Keyring: &config.Keyring{SigningKeys: []ed25519.PrivateKey{chain.Members[0].SigningKey}, EntrySecret: chain.Members[0].EntrySecret},
-		Directory: memfs.New(1), Host: host, Random: rand.Reader, Logger: slog.New(slog.DiscardHandler),
-	})
+	options := newOptions(chain, memfs.New(1))
+	host := options.Host.(*nodetest.Host)
+	n, err := Open(options)
 	testutil.RequireSuccess(t, err)
-	defer m.Close()
-	for welcomedCount := 0; chain.Genesis.Configuration.RoundAt(host.WallTime()) <= protocoltest.Round || !m.fetcher.IsActive(); {
+	defer n.Close()
+	for welcomedCount := 0; chain.Genesis.Configuration.RoundAt(host.WallTime()) <= protocoltest.Round || !n.fetcher.IsActive(); {
 		if host.Elapsed > time.Minute {
 			t.Fatalf("the member has no catch-up connection after %v", host.Elapsed)
 		}
-		delay, err := m.Tick()
+		delay, err := n.Tick()
 		testutil.RequireSuccess(t, err)
 		for ; welcomedCount < len(host.Dialed); welcomedCount++ {
 			welcome := protocol.Welcome{SendTime: host.WallTime().UnixNano(), Height: chain.Tip.Height}
@@ -45,10 +39,10 @@ func deliverToNewMember(t *testing.T, chain *ledgertest.Chain, kind node.Kind, b
 			_ = connection.DeliverFrame(kind, body) // An invalid frame only closes the connection.
 		}
 	}
-	testutil.RequireSuccess(t, m.Process())
-	height := m.Store().Tip().Height
+	testutil.RequireSuccess(t, n.ProcessLedger())
+	height := n.Store().Tip().Height
 	for _, expected := range chain.Blocks[:height] {
-		actual, err := m.Store().ReadBlock(expected.Header.Height)
+		actual, err := n.Store().ReadBlock(expected.Header.Height)
 		testutil.RequireSuccess(t, err)
 		if actual.Header != expected.Header || !reflect.DeepEqual(actual.Entries, expected.Entries) {
 			t.Errorf("the member stores the block %+v, expected %+v", actual, expected)

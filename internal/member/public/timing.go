@@ -1,7 +1,6 @@
-package member
+package public
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,40 +20,42 @@ type timing struct {
 
 // recordWelcome adds a welcome of group. The first ones of all three set the clock
 // to their median, however far off the machine's clock is.
-func (l *links) recordWelcome(group uint8, bounds clock.Bounds) {
-	t := &l.timing
+func (t *timing) recordWelcome(ledgerClock *clock.Clock, group uint8, bounds clock.Bounds) {
 	t.bounds[group], t.hasReported[group] = bounds, true
 	if !t.isSynchronized && !slices.Contains(t.hasReported[:], false) {
 		t.isSynchronized = true
-		l.clock.Adjust(clock.ComputeMedian(l.listCorrections()))
+		ledgerClock.Adjust(clock.ComputeMedian(t.listCorrections(ledgerClock)))
 	}
 }
 
-func (l *links) listCorrections() []time.Duration {
+// listCorrections returns the correction that each group asks for, or nil before all have reported.
+func (t *timing) listCorrections(ledgerClock *clock.Clock) []time.Duration {
+	if !t.isSynchronized {
+		return nil
+	}
 	corrections := make([]time.Duration, ledger.GroupCount)
-	for group, bounds := range l.timing.bounds {
-		corrections[group] = l.clock.GetCorrection(bounds)
+	for group, bounds := range t.bounds {
+		corrections[group] = ledgerClock.GetCorrection(bounds)
 	}
 	return corrections
+}
+
+// isClockConfirmed reports whether ledger time is not noticeably behind the groups' median.
+func (t *timing) isClockConfirmed(ledgerClock *clock.Clock) bool {
+	return t.isSynchronized && clock.ComputeMedian(t.listCorrections(ledgerClock)) <= pauseMargin
 }
 
 // correctClock runs once per round. It applies in full the correction that all
 // three groups ask for, and moves on toward their median by at most 5% of a round.
 // It returns the sum of both.
-func (l *links) correctClock() time.Duration {
-	if !l.timing.isSynchronized {
+func (t *timing) correctClock(ledgerClock *clock.Clock, roundDuration time.Duration) time.Duration {
+	corrections := t.listCorrections(ledgerClock)
+	if corrections == nil {
 		return 0
 	}
-	corrections := l.listCorrections()
 	median := clock.ComputeMedian(corrections)
 	unanimous := max(slices.Min(corrections), 0) + min(slices.Max(corrections), 0)
-	applied := unanimous + clock.LimitCorrection(median-unanimous, l.getRoundDuration()/20)
-	l.clock.Adjust(applied)
-	for group, correction := range l.listCorrections() {
-		if correction.Abs() > l.getRoundDuration()/4 {
-			l.raiseAlarm(AlarmClock, fmt.Sprintf("the time of group %s differs from this node's ledger time by %v",
-				l.configuration.Groups[group].Name, correction.Round(time.Millisecond)))
-		}
-	}
+	applied := unanimous + clock.LimitCorrection(median-unanimous, roundDuration/20)
+	ledgerClock.Adjust(applied)
 	return applied
 }

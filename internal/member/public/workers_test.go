@@ -1,8 +1,6 @@
-package member
+package public
 
 import (
-	"crypto/ed25519"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -116,19 +114,18 @@ func TestAcceptanceExcusesOneUnansweredSubmission(t *testing.T) {
 func TestHalfOpenStandbyEndsTheOtherIdleConnections(t *testing.T) {
 	const now = time.Minute
 	for answerTime, expected := range map[time.Duration]bool{0: true, now - time.Second: false} {
-		l := &links{
-			host: &nodetest.Host{Elapsed: now}, logger: slog.New(slog.DiscardHandler), key: make([]byte, ed25519.PrivateKeySize),
-			configuration: &ledger.Configuration{Parameters: ledger.DevelopmentParameters()},
-		}
+		s := newFixture(t)
+		l := s.links
+		s.Host.Elapsed = now
 		failed, active, standby := newReadyWorker(), newReadyWorker(), newReadyWorker()
-		l.workers = [ledger.GroupCount][]*workerRecord{{failed}, {active, standby}}
-		for _, w := range slices.Concat(l.workers[:]...) {
+		l.pool.workers = [ledger.GroupCount][]*workerRecord{{failed}, {active, standby}}
+		for _, w := range slices.Concat(l.pool.workers[:]...) {
 			w.connection.Connection, w.connection.links, w.connection.worker = new(nodetest.Connection), l, w
 		}
 		failed.connection.answerTime, active.connection.answerTime = answerTime, now
 		failed.connection.sendSubmission(node.Frame{}, 1, now)
 		failed.connection.HandleClose(nil)
-		if l.closeSuspectStandbys(); !active.isReady() || standby.isReady() == expected {
+		if l.pool.closeSuspectStandbys(now); !active.isReady() || standby.isReady() == expected {
 			t.Errorf("after a failure %v past the last answer, isReady is %t for the active worker and %t for the standby", now-answerTime, active.isReady(), standby.isReady())
 		}
 	}

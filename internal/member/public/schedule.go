@@ -1,10 +1,11 @@
-package member
+package public
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
@@ -20,21 +21,16 @@ const (
 	// maxRewindRounds is the largest backward step of ledger time that a member waits out.
 	// It exceeds the step from which workers erase their later rounds.
 	maxRewindRounds = 8
-	// catchUpInterval is the grid on which consecutive catch-up requests leave.
-	catchUpInterval = 50 * time.Millisecond
 )
 
 // sender is the schedule of the public half. Only Tick writes to it.
 type sender struct {
-	mailbox *writer.Mailbox
-	seed    uint64
+	seed, incarnation uint64
 	// nextRound is the round that the writer should prepare, or 0.
 	nextRound atomic.Uint64
-	// isScanDue asks processLedger, which clears it, to scan stored blocks.
-	isScanDue atomic.Bool
 	// lastRound is the latest round with shares, and takenRound is the highest one taken from
-	// the mailbox, since startRound, the StartRound of the latest configuration, last changed.
-	lastRound, takenRound, startRound uint64
+	// the mailbox, both in epoch.
+	lastRound, takenRound, epoch uint64
 	// hasClockStepped is true from a large correction until the next submission.
 	hasClockStepped bool
 	// checkedRound is the latest round whose preparation time has been seen.
@@ -51,14 +47,17 @@ func getPrepareLead(configuration *ledger.Configuration) time.Duration {
 
 // Tick does the public half's work that is due and returns the delay until the
 // next call. Calls are sequential. An error means that randomness is unavailable.
-func (m *Member) Tick() (time.Duration, error) {
-	s, host, state := m.sender, m.options.Host, m.chain.getState()
+func (n *Node) Tick() (time.Duration, error) {
+	s, host, state := n.sender, n.options.Host, n.chain.getState()
+	if s.epoch != state.getEpoch() {
+		n.renumberRounds(state.getEpoch())
+	}
 	configuration := state.tip.Configuration
-	ledgerTime, prepareLead := m.clock.Now(), getPrepareLead(configuration)
+	ledgerTime, prepareLead := n.clock.Now(), getPrepareLead(configuration)
 	wakeTime := host.Now() + protocol.GetDelayUntilPhase(configuration, ledgerTime, -prepareLead)
 	if round := configuration.RoundAt(ledgerTime.Add(prepareLead)); round != s.checkedRound {
 		s.checkedRound = round
-		if err := m.beginRound(state, round, ledgerTime); err != nil {
+		if err := n.beginRound(state, round, ledgerTime); err != nil {
 			return 0, err
 		}
 	}
@@ -66,63 +65,64 @@ func (m *Member) Tick() (time.Duration, error) {
 		if delay := s.prepared.sendTime - host.Now(); delay > 0 {
 			return delay, nil
 		}
-		m.links.sendShares(s.prepared.header, s.prepared.shares)
+		n.links.sendShares(s.prepared.header, s.prepared.shares)
 		s.nextRound.Store(s.prepared.header.Round + 1)
 		s.prepared = nil
-		m.signalWork()
+		n.publishView()
 	}
 	if s.maintenanceTime == 0 {
-		m.scheduleMaintenance(configuration, s.startTime+startDelay)
+		n.scheduleMaintenance(configuration, s.startTime+startDelay)
 	}
 	needsBlocks := false
 	if host.Now() >= s.maintenanceTime {
-		if correction := m.links.maintain(state); correction.Abs() > configuration.Parameters.RoundDuration/10 {
+		if correction := n.links.maintain(state); correction.Abs() > configuration.Parameters.RoundDuration/10 {
 			s.hasClockStepped = true
 		}
-		needsBlocks, s.catchUpTime = m.links.takeCatchUpSignal(state), 0
-		m.requestPrivateWork()
-		m.scheduleMaintenance(configuration, host.Now()+configuration.Parameters.RoundDuration/2)
+		needsBlocks, s.catchUpTime = n.links.takeCatchUpSignal(state), 0
+		n.chain.scheduleStorageWork(s.checkedRound + s.seed)
+		n.scheduleMaintenance(configuration, host.Now()+configuration.Parameters.RoundDuration/2)
 		// The clock may have moved, so the next call computes the phase again.
 		wakeTime = 0
 	}
 	if now := host.Now(); now >= s.catchUpTime && now >= s.startTime+startDelay {
-		m.pollCatchUp(state, needsBlocks)
+		n.pollCatchUp(state, needsBlocks)
 	}
 	return max(0, min(wakeTime, s.maintenanceTime, max(s.catchUpTime, s.startTime+startDelay))-host.Now()), nil
 }
 
-// requestPrivateWork hands over all periodic work that can block on a disk, logging included.
-func (m *Member) requestPrivateWork() {
-	if m.links.hasUnloggedAlarm() {
-		m.signalWork()
-	}
-	if (m.sender.checkedRound+m.sender.seed)%scanRoundInterval == 0 {
-		m.sender.isScanDue.Store(true)
-	}
-	if m.sender.isScanDue.Load() || m.chain.storageErr.Load() != nil {
-		m.chain.signalStorage()
-	}
+// renumberRounds starts an epoch. The previous round duration may have numbered the present
+// far higher, and no share of its configuration can be used any more.
+func (n *Node) renumberRounds(epoch uint64) {
+	n.sender.lastRound, n.sender.takenRound, n.sender.epoch = 0, 0, epoch
+	n.options.Mailbox.ReopenRounds()
+}
+
+// beginRound reports whether the member can submit as self, and whether it may send shares
+// instead of a probe. A process starts with a probe, so that the workers have heard any older
+// process with the same key before this one competes with it.
+func (l *links) beginRound(self *identity) (canSubmit, canSendShares bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pool.configure(self)
+	return self.key != nil && slices.Contains(l.timing.hasReported[:], true),
+		l.timing.isSynchronized && self.membership == mailbox.MembershipActive && l.history.totals.sentRoundCount > 0 && !l.duplicate.isStandingDown()
 }
 
 // beginRound prepares the submission for round unless it is too late for it.
-func (m *Member) beginRound(state *chainState, round uint64, now time.Time) error {
-	s, configuration := m.sender, state.tip.Configuration
-	memberIndex, canSubmit, isSynchronized := m.links.beginRound(configuration)
+func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error {
+	s, configuration := n.sender, state.tip.Configuration
+	canSubmit, canSendShares := n.links.beginRound(state.identity)
 	if !canSubmit {
 		s.nextRound.Store(0)
+		n.publishView()
 		return nil
-	}
-	if s.startRound != configuration.StartRound {
-		// The round duration has changed. The previous one may have numbered the
-		// present far higher, and no share of its configuration can be used any more.
-		s.lastRound, s.takenRound, s.startRound = 0, 0, configuration.StartRound
 	}
 	if round == 0 || now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline {
 		return nil
 	}
 	var err error
-	s.sendWindowEnd = m.options.Host.Now() + configuration.RoundStart(round).Sub(m.clock.Now()) + configuration.Parameters.SendWindow
-	s.prepared, err = m.prepareRound(state, round, memberIndex, isSynchronized && s.claimRound(round))
+	s.sendWindowEnd = n.options.Host.Now() + configuration.RoundStart(round).Sub(n.clock.Now()) + configuration.Parameters.SendWindow
+	s.prepared, err = n.prepareRound(state, round, canSendShares && s.claimRound(round))
 	return err
 }
 
@@ -150,41 +150,15 @@ func (s *sender) getMaintenancePhase(configuration *ledger.Configuration) time.D
 
 // scheduleMaintenance selects the member's first maintenance instant after the
 // monotonic time earliest.
-func (m *Member) scheduleMaintenance(configuration *ledger.Configuration, earliest time.Duration) {
-	ledgerTime := m.clock.Now().Add(earliest - m.options.Host.Now())
-	m.sender.maintenanceTime = earliest + protocol.GetDelayUntilPhase(configuration, ledgerTime, m.sender.getMaintenancePhase(configuration))
-}
-
-// pollCatchUp starts, continues or ends the transfer of missing blocks.
-func (m *Member) pollCatchUp(state *chainState, needsBlocks bool) {
-	m.fetcher.Poll(state.tip.Configuration, m.selectRequest(state, needsBlocks))
-	if m.sender.catchUpTime = m.sender.maintenanceTime; m.fetcher.IsActive() {
-		m.sender.catchUpTime = m.options.Host.Now().Truncate(catchUpInterval) + catchUpInterval
-	}
-}
-
-// selectRequest returns the request for new, dropped or damaged blocks, or nil. Of the
-// first two the shorter range goes first, so that neither transfer starves the other.
-func (m *Member) selectRequest(state *chainState, needsBlocks bool) *protocol.BlockRequest {
-	c, newCount := m.chain, max(m.fetcher.GetSourceHeight(), state.blockHeight)-state.blockHeight
-	var request *protocol.BlockRequest
-	if height := c.refetchHeight.Load(); height != 0 {
-		if request = (&protocol.BlockRequest{FromHeight: height}); height+newCount > state.blockHeight {
-			return request
-		}
-	} else if c.repairResponse.Load() == nil && c.storageErr.Load() == nil {
-		request = c.repairer.GetRequest()
-	}
-	if needsBlocks || newCount > 0 || request == nil && m.fetcher.NeedsRetry(state.tip.Configuration) {
-		return &protocol.BlockRequest{FromHeight: state.blockHeight + 1}
-	}
-	return request
+func (n *Node) scheduleMaintenance(configuration *ledger.Configuration, earliest time.Duration) {
+	ledgerTime := n.clock.Now().Add(earliest - n.options.Host.Now())
+	n.sender.maintenanceTime = earliest + protocol.GetDelayUntilPhase(configuration, ledgerTime, n.sender.getMaintenancePhase(configuration))
 }
 
 // GetPauseDuration returns how long work that depends on the outbox must wait now, so
 // that it delays neither the send path nor maintenance, which dials and closes.
-func (m *Member) GetPauseDuration() time.Duration {
-	return m.sender.getPauseDuration(m.chain.getState().tip.Configuration, m.clock.Now())
+func (n *Node) GetPauseDuration() time.Duration {
+	return n.sender.getPauseDuration(n.chain.getState().tip.Configuration, n.clock.Now())
 }
 
 func (s *sender) getPauseDuration(configuration *ledger.Configuration, now time.Time) (pause time.Duration) {
@@ -203,14 +177,14 @@ func (s *sender) getPauseDuration(configuration *ledger.Configuration, now time.
 
 // HasPreparedRound reports whether a submission waits for its send instant. Only the
 // caller of Tick may call it.
-func (m *Member) HasPreparedRound() bool { return m.sender.prepared != nil }
+func (n *Node) HasPreparedRound() bool { return n.sender.prepared != nil }
 
 // GetSendWindowEnd returns the monotonic time at which the send window of the latest
 // prepared round ends. Only the caller of Tick may call it.
-func (m *Member) GetSendWindowEnd() time.Duration { return m.sender.sendWindowEnd }
+func (n *Node) GetSendWindowEnd() time.Duration { return n.sender.sendWindowEnd }
 
 // GetReplyDelay returns the least time from a submission to its round's frames.
-func (m *Member) GetReplyDelay() time.Duration {
-	parameters := m.chain.getState().tip.Configuration.Parameters
+func (n *Node) GetReplyDelay() time.Duration {
+	parameters := n.chain.getState().tip.Configuration.Parameters
 	return parameters.ReleaseOffset - parameters.SendWindow - pauseMargin
 }

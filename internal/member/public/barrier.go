@@ -1,4 +1,4 @@
-package member
+package public
 
 import (
 	"slices"
@@ -52,12 +52,4 @@ func computeBarrierRound(tip ledger.Tip, height uint64) uint64 {
 		round = max(round, min(blockRound, changeRound)+protocol.GetAttemptWindow(ledger.MinRoundDuration))
 	}
 	return round
-}
-
-func (l *links) updateBarrier() {
-	previousRound := l.barrier.round
-	if l.barrier.updateRound(l.chain.getState().tip); l.barrier.round != previousRound {
-		l.publishState()
-		l.chain.onChange()
-	}
 }

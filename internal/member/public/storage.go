@@ -1,4 +1,4 @@
-package member
+package public
 
 import (
 	"errors"
@@ -14,6 +14,10 @@ const (
 	maxQueueSize = 32 << 20
 	// blockOverhead and entryOverhead estimate the memory beyond the payloads.
 	blockOverhead, entryOverhead = 2048, 128
+	// scanRoundInterval and scanBlockCount are the rate of the scan for damaged blocks.
+	// The scan completes a cycle only if it is faster than the chain, one block a round.
+	scanRoundInterval = 16
+	scanBlockCount    = 4 * scanRoundInterval
 )
 
 // syncSemaphore bounds the concurrent ledger syncs of a process with many members. All
@@ -71,7 +75,7 @@ func (c *chain) advanceQueue() (next verifiedBlock, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	q := &c.queue
-	if len(q.blocks) > 0 && q.blocks[0].tip.Height <= c.store.Tip().Height {
+	if len(q.blocks) > 0 && q.blocks[0].tip.Height <= c.getStoreHeight() {
 		q.size -= q.blocks[0].estimateSize()
 		node.ReleaseBuffer(q.blocks[0].frame)
 		q.blocks[0], q.blocks = verifiedBlock{}, q.blocks[1:]
@@ -88,7 +92,8 @@ func (c *chain) flush() (firstErr error) {
 	for next, isFound := c.advanceQueue(); isFound; next, isFound = c.advanceQueue() {
 		err := c.store.AppendWithIDs(next.block, next.summary.EntryIDs, next.tip)
 		// A failure in a derived file follows the write of the block.
-		isStored := c.store.Tip().Height == next.tip.Height
+		c.storeTip.Store(new(c.store.Tip()))
+		isStored := c.getStoreHeight() == next.tip.Height
 		if isStored && next.block.Change != nil {
 			// A member that loses this block cannot take part until it has caught up. If
 			// that happens to half the members at once, the ledger pauses.
@@ -120,32 +125,53 @@ func (c *chain) repairBlocks() error {
 	return response.ForEachBlock(c.repairer.RepairBlock)
 }
 
-// processLedger stores, repairs and scans blocks. It logs a failure, and the next call
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// scheduleStorageWork runs once per round, and hands the periodic disk work to ProcessLedger.
+func (c *chain) scheduleStorageWork(roundCounter uint64) {
+	if roundCounter%scanRoundInterval == 0 {
+		c.isScanDue.Store(true)
+	}
+	hasUpload := c.uploader.AdvanceRound(c.getState().tip.Height, c.retainBlocks)
+	if hasUpload || c.witness.GetFork() != nil || c.isScanDue.Load() || c.storageErr.Load() != nil {
+		c.signalStorage()
+	}
+}
+
+// LedgerWork returns a channel that receives a value when ProcessLedger has work.
+func (n *Node) LedgerWork() <-chan struct{} { return n.chain.storageWork }
+
+// ProcessLedger stores, repairs and scans blocks. It logs a failure, and the next call
 // tries again: the outbox can fill the disk, so an exit would show its activity. The result
 // omits the errors of repairs, which a replica's response can cause.
-func (m *Member) processLedger() error {
-	m.ledgerMutex.Lock()
-	defer m.ledgerMutex.Unlock()
-	flushErr, repairErr := m.chain.flush(), m.chain.repairBlocks()
-	m.announceChange()
-	diskErr := errors.Join(flushErr, m.scanBlocks())
+func (n *Node) ProcessLedger() error {
+	n.ledgerMutex.Lock()
+	defer n.ledgerMutex.Unlock()
+	flushErr, repairErr := n.chain.flush(), n.chain.repairBlocks()
+	n.chain.uploader.ReadBlocks(n.chain.store.ReadEncoded)
+	diskErr := errors.Join(flushErr, n.chain.witness.SaveFork(n.options.ForkDirectory), n.chain.scanBlocks())
 	if err := errors.Join(diskErr, repairErr); err == nil {
-		m.chain.storageErr.Store(nil)
-	} else if m.chain.storageErr.Swap(new(err)) == nil {
-		m.options.Logger.Error("an operation on the ledger copy failed; cover traffic continues", "error", err)
+		n.chain.storageErr.Store(nil)
+	} else if n.chain.storageErr.Swap(new(err)) == nil {
+		n.options.Logger.Error("an operation on the ledger copy failed; cover traffic continues", "error", err)
 	}
 	return diskErr
 }
 
-func (m *Member) scanBlocks() error {
-	if !m.sender.isScanDue.Swap(false) {
+func (c *chain) scanBlocks() error {
+	if !c.isScanDue.Swap(false) {
 		return nil
 	}
 	blockCount := uint64(scanBlockCount)
-	if retained := m.options.RetainBlocks; retained > 0 {
+	if c.retainBlocks > 0 {
 		// A short ledger copy is pruned before a repair would be of use.
-		blockCount = min(blockCount, 1+retained/scanRoundInterval)
+		blockCount = min(blockCount, 1+c.retainBlocks/scanRoundInterval)
 	}
-	_, err := m.chain.repairer.ScanBlocks(int(blockCount))
+	_, err := c.repairer.ScanBlocks(int(blockCount))
 	return err
 }

@@ -1,4 +1,4 @@
-package member
+package public
 
 import (
 	"bytes"

@@ -1,14 +1,14 @@
-package member
+package public
 
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/ledger"
 )
 
@@ -23,6 +23,11 @@ type connection struct {
 	isWelcomed, isConfirmed bool
 	// unansweredCount is the number of submissions since the latest report.
 	unansweredCount int
+	dialTime        instant
+	// confirmedHeight is the height in the second welcome. The worker itself may be below it.
+	confirmedHeight uint64
+	// workerHeight is the height in the first welcome or the latest report.
+	workerHeight uint64
 	// waitTime is when the dial or the oldest unanswered submission left.
 	waitTime time.Duration
 	// answerTime is when the first welcome or the latest report arrived.
@@ -55,17 +60,13 @@ func (c *connection) countOverdueAnswers() int {
 	return c.unansweredCount
 }
 
-// isIdleAt reports whether c is ready and has had no answer in the two rounds before instant.
-func (c *connection) isIdleAt(instant time.Duration) bool {
-	return c.isWelcomed && instant-c.answerTime > 2*c.links.getRoundDuration()
-}
-
 func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Duration) {
-	if c.unansweredCount++; c.unansweredCount == 1 {
+	c.unansweredCount++
+	if c.unansweredCount == 1 {
 		c.waitTime = now
 	}
 	c.sentRound, c.sendTime, c.isAccepted = round, now, false
-	c.Send(frame)
+	c.Send(append(c.links.chain.witness.GetEvidence(c.workerHeight), frame)...)
 }
 
 // GetFrameLimit implements node.Handler. The limits hold for every configuration,
@@ -80,6 +81,10 @@ func (c *connection) GetFrameLimit(kind node.Kind) int {
 		return protocol.GetPayloadBodySize(ledger.MaxRoundCapacity)
 	case protocol.KindKeys:
 		return protocol.GetKeysBodySize(ledger.MaxRoundCapacity)
+	case witness.KindFork:
+		return witness.MaxEvidenceSize
+	case witness.KindQuery:
+		return witness.MaxQuerySize
 	}
 	return -1
 }
@@ -87,7 +92,7 @@ func (c *connection) GetFrameLimit(kind node.Kind) int {
 // HandleFrame implements node.Handler.
 func (c *connection) HandleFrame(kind node.Kind, body []byte) error {
 	l := c.links
-	l.countDownload(node.FrameHeaderSize + len(body))
+	frameSize := node.FrameHeaderSize + len(body)
 	var err error
 	switch kind {
 	case protocol.KindWelcome:
@@ -98,17 +103,24 @@ func (c *connection) HandleFrame(kind node.Kind, body []byte) error {
 		err = c.handleBatch(body)
 	case protocol.KindKeys:
 		err = c.handleKeys(body)
+	case witness.KindFork:
+		_, err = l.chain.witness.HandleEvidence(kind, body)
+	case witness.KindQuery:
+		err = l.chain.uploader.HandleQuery(c, c.group, body)
 	default:
 		err, body = l.chain.addPayload(body), nil
 		l.expireClaim(c.changeHeight)
 	}
 	node.ReleaseBuffer(body)
-	if c.lastKind = kind; err != nil {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		c.worker.recordMiss(l.host.Now(), l.getRoundDuration())
-		l.raiseAlarm(AlarmInvalidFrame, c.worker.server.Name+" sent an invalid frame: "+err.Error())
+	c.lastKind = kind
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.history.countDownload(frameSize)
+	if err != nil {
+		c.worker.recordMiss(l.host.Now(), l.pool.getRoundDuration())
+		l.monitor.recordEvent(AlarmInvalidFrame, "%s sent an invalid frame: %v", c.worker.server.Name, err)
 	}
+	l.publishState()
 	return err
 }
 
@@ -123,19 +135,20 @@ func (c *connection) handleWelcome(body []byte) error {
 	if c.isConfirmed || welcome.IsConfirmed != c.isWelcomed {
 		return fmt.Errorf("unexpected welcome frame with IsConfirmed = %t: expected one with false and then one with true", welcome.IsConfirmed)
 	}
-	if l.health.reportedHeights[c.group] = welcome.Height; welcome.IsConfirmed {
-		c.isConfirmed = true
+	l.claim.recordHeight(welcome.Height, l.chain.getState(), l.host.Now())
+	if welcome.IsConfirmed {
+		c.isConfirmed, c.confirmedHeight = true, welcome.Height
 		l.barrier.recordHeight(c.group, welcome.Height)
-		l.updateBarrier()
-		l.recordClaim(welcome.Height)
+		l.barrier.updateRound(l.chain.getState().tip)
+		l.reports[c.group].addBound(heightBound{welcome.Height, c.dialTime}, l.chain.getStoreHeight())
 		return nil
 	}
-	if !slices.ContainsFunc(l.workers[c.group], (*workerRecord).isReady) {
-		l.fetcher.ResetBackoff()
+	if !l.pool.isReachable(c.group) {
+		l.onReconnect()
 	}
+	c.workerHeight = welcome.Height
 	c.isWelcomed, c.answerTime, c.worker.failureCount = true, l.host.Now(), 0
-	l.recordWelcome(c.group, clock.NewBounds(welcome.SendTime, l.host.Now()).Narrow(welcome.SendTime, c.waitTime))
-	l.recordClaim(welcome.Height)
+	l.timing.recordWelcome(l.clock, c.group, clock.NewBounds(welcome.SendTime, l.host.Now()).Narrow(welcome.SendTime, c.waitTime))
 	return nil
 }
 
@@ -171,17 +184,49 @@ func (c *connection) applyReport(report protocol.Report) error {
 	if report.Round != 0 || report.SubmissionRound == c.sentRound {
 		c.unansweredCount, c.answerTime = 0, l.host.Now()
 	}
-	if l.history[len(l.history)-1].workers[c.group] == c.worker {
+	if l.history.isActive(c) {
 		bounds := clock.NewBounds(report.SendTime, l.host.Now())
 		if report.SubmissionRound == c.sentRound {
 			bounds = bounds.Narrow(report.ArrivalTime, c.sendTime)
 		}
 		l.timing.bounds[c.group] = bounds
 	}
-	l.recordOutcome(c, report.Round, report.Outcome)
-	l.recordClaim(report.Height)
-	l.health.reportedHeights[c.group], l.health.reportTimes[c.group] = report.Height, report.SendTime
+	c.workerHeight = report.Height
+	c.recordOutcome(report)
+	c.recordLedgerState(report)
+	l.claim.recordHeight(report.Height, l.chain.getState(), l.host.Now())
 	return nil
+}
+
+// recordOutcome applies what report says about the member's submission.
+func (c *connection) recordOutcome(report protocol.Report) {
+	l, state := c.links, c.links.chain.getState()
+	if report.IsDuplicate {
+		// The outcome is that of the other process.
+		l.duplicate.recordReport(c.group, state)
+		return
+	}
+	for _, w := range l.history.recordOutcome(c, report.Round, report.Outcome, state.tip.Configuration.Sequence) {
+		w.recordMiss(l.host.Now(), l.pool.getRoundDuration())
+		if w.missLevel >= alarmMissLevel {
+			l.monitor.recordEvent(AlarmExcluded, "submissions through %s were repeatedly not accepted, last in round %d", w.server.Name, report.Round)
+		}
+	}
+}
+
+// recordLedgerState applies what report says about the ledger's height and quorums.
+func (c *connection) recordLedgerState(report protocol.Report) {
+	l := c.links
+	index, isFound := l.history.findSubmission(c, report.SubmissionRound)
+	if !isFound || report.Round == 0 {
+		return
+	}
+	sendTime, state := l.history.submissions[index].sendTime, &l.reports[c.group]
+	holdDuration := min(max(time.Duration(report.SendTime-report.ArrivalTime), 0), l.host.Now()-sendTime.monotonic, l.pool.getRoundDuration())
+	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
+	if c.isConfirmed && report.PausedGroups&(1<<c.group) == 0 {
+		state.addBound(heightBound{max(report.Height, c.confirmedHeight), state.time}, l.chain.getStoreHeight())
+	}
 }
 
 // IsInputDue implements node.InputPredictor.
@@ -191,11 +236,9 @@ func (c *connection) IsInputDue() bool {
 
 // HandleClose implements node.Handler.
 func (c *connection) HandleClose(cause error) {
-	c.links.logger.Debug("worker connection closed", "worker", c.worker.server.Name, "cause", cause)
-	c.links.mutex.Lock()
-	defer c.links.mutex.Unlock()
-	if c.worker.connection == c {
-		c.links.hasLostIdleConnection = c.links.hasLostIdleConnection || c.unansweredCount > 0 && c.isIdleAt(c.waitTime)
-		c.links.recordFailure(c.worker)
-	}
+	l := c.links
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pool.recordClose(c, l.host.Now(), cause)
+	l.publishState()
 }

@@ -1,0 +1,157 @@
+// Package membertest plays all servers of one member on a simulated clock.
+package membertest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/node/nodetest"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// Group is the behavior of one group's servers. The zero value is honest and reachable.
+type Group struct {
+	// IsSilent drops all frames, and DialErr refuses new connections.
+	IsSilent bool
+	DialErr  error
+	// EditReport, if not nil, changes each report.
+	EditReport func(*protocol.Report)
+}
+
+// Servers certifies a block for each round in which the member submits.
+type Servers struct {
+	Host   *nodetest.Host
+	Ledger *ledgertest.Chain
+	Groups [ledger.GroupCount]Group
+	// PausedGroups, unless 0, stops the certification of blocks.
+	PausedGroups uint8
+	// BuildBlock returns the uncertified block of a round.
+	BuildBlock func(tip ledger.Tip, round uint64) *ledger.Block
+	// WithheldHeight is a block that reaches the member only by catch-up.
+	WithheldHeight uint64
+	// MaxResponseLength bounds the blocks of a catch-up response.
+	MaxResponseLength int
+	// Trace lists the member's dials and frames with their times.
+	Trace []string
+	// Headers lists the headers of the submissions.
+	Headers []protocol.SubmissionHeader
+
+	t         testing.TB
+	dialCount int
+}
+
+// NewServers returns the servers of a new ledger.
+func NewServers(t testing.TB) *Servers {
+	chain := ledgertest.New(ledgertest.Options{}).NewChain()
+	return &Servers{
+		t: t, Ledger: chain, Host: &nodetest.Host{StartTime: chain.Genesis.Configuration.StartTime}, MaxResponseLength: 512,
+		BuildBlock: func(tip ledger.Tip, round uint64) *ledger.Block { return BuildBlock(tip, round, nil) },
+	}
+}
+
+// BuildBlock returns a block with two entries. change may be nil.
+func BuildBlock(tip ledger.Tip, round uint64, change *ledger.Change) *ledger.Block {
+	return ledgertest.BuildBlock(tip, round, ledgertest.NewEntries(fmt.Sprint("round ", round), 2, 100), change)
+}
+
+// RunTick calls the member's tick, answers what it sent, and advances the clock to its next one.
+func (s *Servers) RunTick(tick func() (time.Duration, error)) {
+	delay := must.Get(tick())
+	for index, connection := range s.Host.Dialed {
+		group := s.findGroup(connection.Endpoint.Address)
+		if index == s.dialCount {
+			s.dialCount++
+			s.Trace = append(s.Trace, fmt.Sprint(s.Host.Elapsed, " dial ", connection.Endpoint.Address))
+			s.answerDial(connection, group)
+		}
+		for _, frame := range connection.Sent {
+			s.Trace = append(s.Trace, fmt.Sprintf("%v %d %d %x %d", s.Host.Elapsed, index, frame.Kind, frame.Prefix, frame.Size()))
+			switch {
+			case group.IsSilent || connection.IsClosed:
+			case frame.Kind == protocol.KindBlockRequest:
+				s.answerBlockRequest(connection, frame)
+			case frame.Kind == protocol.KindSubmission:
+				s.answerSubmission(connection, group, frame)
+			}
+		}
+		connection.Sent = nil
+	}
+	s.Host.Elapsed += max(delay, time.Microsecond)
+}
+
+func (s *Servers) findGroup(address string) Group {
+	configuration := s.Ledger.Tip.Configuration
+	for _, id := range configuration.ListReplicas() {
+		if server, _ := configuration.GetServer(id); server.Address == address {
+			return s.Groups[id.Group]
+		}
+	}
+	return Group{}
+}
+
+func (s *Servers) deliverFrame(connection *nodetest.Connection, kind node.Kind, body []byte) {
+	testutil.RequireSuccess(s.t, connection.DeliverFrame(kind, body))
+}
+
+func (s *Servers) answerDial(connection *nodetest.Connection, group Group) {
+	if group.DialErr != nil {
+		connection.Close()
+		connection.Handler.HandleClose(group.DialErr)
+	} else if !group.IsSilent {
+		for _, isConfirmed := range []bool{false, true} {
+			welcome := protocol.Welcome{SendTime: s.Host.WallTime().UnixNano(), Height: s.Ledger.Tip.Height, IsConfirmed: isConfirmed}
+			s.deliverFrame(connection, protocol.KindWelcome, protocol.EncodeHeader(welcome))
+		}
+	}
+}
+
+func (s *Servers) answerBlockRequest(connection *nodetest.Connection, frame node.Frame) {
+	var request protocol.BlockRequest
+	testutil.RequireSuccess(s.t, codec.Unmarshal(frame.Body, &request))
+	s.Trace = append(s.Trace, fmt.Sprintf("%+v", request))
+	response := protocol.BlockResponse{Height: s.Ledger.Tip.Height}
+	blocks := s.Ledger.Blocks[min(request.FromHeight-1, response.Height):]
+	for _, block := range blocks[:min(len(blocks), s.MaxResponseLength)] {
+		response.Blocks = append(response.Blocks, must.Get(block.MarshalBinary()))
+	}
+	s.deliverFrame(connection, protocol.KindBlockResponse, codec.Marshal(&response))
+}
+
+func (s *Servers) answerSubmission(connection *nodetest.Connection, group Group, frame node.Frame) {
+	header, _, err := protocol.DecodeHeader[protocol.SubmissionHeader](frame.Prefix)
+	testutil.RequireSuccess(s.t, err)
+	s.Headers = append(s.Headers, header)
+	now := s.Host.WallTime().UnixNano()
+	report := protocol.Report{SendTime: now, ArrivalTime: now, SubmissionRound: header.Round, Round: header.Round, PausedGroups: s.PausedGroups}
+	var summary, payload []byte
+	if s.PausedGroups == 0 {
+		block := s.CertifyRound(header.Round)
+		report.Outcome, summary = protocol.OutcomeAccepted, must.Get(block.Summarize().MarshalBinary())
+		if block.Header.Height != s.WithheldHeight {
+			payload = must.Get(block.MarshalBinary())
+		}
+	}
+	report.Height = s.Ledger.Tip.Height
+	if group.EditReport != nil {
+		group.EditReport(&report)
+	}
+	s.deliverFrame(connection, protocol.KindSummary, append(protocol.EncodeHeader(report), protocol.PadBody(summary, 4+len(summary))...))
+	if header.NeedsPayload {
+		s.deliverFrame(connection, protocol.KindPayload, protocol.PadBody(payload, 4+len(payload)))
+	}
+}
+
+// CertifyRound appends the block of round, unless the tip's round is as high. It returns the last block.
+func (s *Servers) CertifyRound(round uint64) *ledger.Block {
+	if tip := s.Ledger.Tip; round > tip.Round {
+		s.Ledger.CommitBlock(s.BuildBlock(tip, round))
+	}
+	return s.Ledger.Blocks[s.Ledger.Tip.Height-1]
+}

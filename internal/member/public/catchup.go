@@ -1,0 +1,84 @@
+package public
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/ledger"
+)
+
+// catchUpInterval is the grid on which consecutive catch-up requests leave.
+const catchUpInterval = 50 * time.Millisecond
+
+// heightClaim is a height above the member's blocks that a worker has claimed since time.
+type heightClaim struct {
+	height uint64
+	time   time.Duration
+}
+
+func (c *heightClaim) recordHeight(height uint64, state *chainState, now time.Duration) {
+	if height > state.blockHeight && c.height <= state.blockHeight {
+		*c = heightClaim{height, now}
+	}
+}
+
+// expireClaim ends the wait for the block at height if its payload frame did not hold it.
+func (l *links) expireClaim(height uint64) {
+	if height > l.chain.getState().blockHeight {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.claim = heightClaim{height, l.host.Now() - l.pool.getRoundDuration()}
+	}
+}
+
+// takeCatchUpSignal reports whether the member should ask a replica for blocks:
+// because a claimed block has not arrived, or because a group is unreachable and
+// the configuration may have changed.
+func (l *links) takeCatchUpSignal(state *chainState) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, roundDuration := l.host.Now(), l.pool.getRoundDuration()
+	if l.claim.height > state.blockHeight && now-l.claim.time > roundDuration*2/3 {
+		l.claim = heightClaim{}
+		if state.tip.Height > state.blockHeight {
+			l.payload.recordMiss(now, roundDuration)
+		}
+		return true
+	}
+	// All groups refuse a member that has missed its own admission or key rotation.
+	roundCount := l.monitor.disconnectedRounds
+	return l.pool.identity.key == nil || roundCount > alarmRounds || roundCount > 0 && !l.pool.identity.isNewestKey || roundCount > 1 && l.pool.hasOnlyFailures()
+}
+
+func (l *links) listResponsiveReplicas() []ledger.Server {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.pool.listResponsiveReplicas(l.host.Now())
+}
+
+// pollCatchUp starts, continues or ends the transfer of missing blocks.
+func (n *Node) pollCatchUp(state *chainState, needsBlocks bool) {
+	n.fetcher.Poll(state.tip.Configuration, n.selectRequest(state, needsBlocks))
+	n.sender.catchUpTime = n.sender.maintenanceTime
+	if n.fetcher.IsActive() {
+		n.sender.catchUpTime = n.options.Host.Now().Truncate(catchUpInterval) + catchUpInterval
+	}
+}
+
+// selectRequest returns the request for new, dropped or damaged blocks, or nil. Of the
+// first two the shorter range goes first, so that neither transfer starves the other.
+func (n *Node) selectRequest(state *chainState, needsBlocks bool) *protocol.BlockRequest {
+	c, newCount := n.chain, max(n.fetcher.GetSourceHeight(), state.blockHeight)-state.blockHeight
+	var request *protocol.BlockRequest
+	if height := c.refetchHeight.Load(); height != 0 {
+		if request = (&protocol.BlockRequest{FromHeight: height}); height+newCount > state.blockHeight {
+			return request
+		}
+	} else if c.repairResponse.Load() == nil && c.storageErr.Load() == nil {
+		request = c.repairer.GetRequest()
+	}
+	if needsBlocks || newCount > 0 || request == nil && n.fetcher.NeedsRetry(state.tip.Configuration) {
+		return &protocol.BlockRequest{FromHeight: state.blockHeight + 1}
+	}
+	return request
+}

@@ -1,0 +1,174 @@
+package public
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// A height bound is valid for boundLifetimeRounds used rounds plus boundLifetimeMargin.
+	// That covers the wait for the next report, and one failover.
+	boundLifetimeRounds = 3
+	boundLifetimeMargin = 2 * time.Second
+	// boundCount is the number of bounds kept per group. The store lags the newest ones.
+	boundCount = 4
+	allGroups  = 1<<ledger.GroupCount - 1
+)
+
+// instant is a reading of both local clocks. The monotonic one stops while the machine is
+// suspended, and the wall clock can be set back, so an age is the larger of both differences.
+type instant struct{ monotonic, wall time.Duration }
+
+func readInstant(clock node.Clock) instant {
+	return instant{clock.Now(), time.Duration(clock.WallTime().UnixNano())}
+}
+
+func (i instant) add(delay time.Duration) instant {
+	return instant{i.monotonic + delay, i.wall + delay}
+}
+
+// isWithin reports whether i is set, and at most maxAge before now.
+func (i instant) isWithin(maxAge time.Duration, now instant) bool {
+	return i != instant{} && max(now.monotonic-i.monotonic, now.wall-i.wall) <= maxAge
+}
+
+// heightBound is a group's statement that no block above height was certified before time.
+// The time derives from when the member asked, so an answer that waited in a socket is old.
+type heightBound struct {
+	height uint64
+	time   instant
+}
+
+// groupReport is what one group has recently said about the ledger.
+type groupReport struct {
+	// bounds are newest first. Only a worker that hears a quorum of its group states one.
+	bounds [boundCount]heightBound
+	// pausedGroups is from the latest report, which was made at time.
+	pausedGroups uint8
+	time         instant
+}
+
+type groupReports [ledger.GroupCount]groupReport
+
+// addBound keeps the newest bound that storeHeight satisfies, however many follow it.
+func (r *groupReport) addBound(bound heightBound, storeHeight uint64) {
+	if bound.time.monotonic < r.bounds[0].time.monotonic {
+		return
+	}
+	shifted := r.bounds[:]
+	if last := boundCount - 1; slices.IndexFunc(shifted, func(b heightBound) bool { return b.time != instant{} && b.height <= storeHeight }) == last {
+		shifted = shifted[:last]
+	}
+	copy(shifted[1:], shifted)
+	shifted[0] = bound
+}
+
+// ReadBarrier is the instant from which a reader expects to see every saved block.
+// The zero value accepts a delay of a few rounds.
+type ReadBarrier struct{ time time.Duration }
+
+// isConfirmed reports whether a chain of height had every block at minTime or later, and at
+// most lifetime before now. Two groups must say so, so that one can neither cause nor prevent
+// it. One suffices if the others have no quorum by its report, and state no bound themselves.
+func (r *groupReports) isConfirmed(height uint64, minTime, lifetime time.Duration, now instant) bool {
+	var stating, confirming, paused uint8
+	for group := range r {
+		for _, bound := range r[group].bounds {
+			if !bound.time.isWithin(lifetime, now) {
+				continue
+			}
+			stating |= 1 << group
+			if bound.height <= height && bound.time.monotonic >= minTime {
+				confirming, paused = confirming|1<<group, r[group].pausedGroups
+			}
+		}
+	}
+	return bits.OnesCount8(confirming) > 1 || confirming == stating && confirming|paused == allGroups
+}
+
+// getClaimedHeight returns the highest height among the groups' newest bounds.
+func (r *groupReports) getClaimedHeight() (height uint64) {
+	for group := range r {
+		height = max(height, r[group].bounds[0].height)
+	}
+	return height
+}
+
+// getPausedGroups returns the groups that lack a quorum by at least half of the recent reports.
+func (r *groupReports) getPausedGroups(lifetime time.Duration, now instant) (paused uint8) {
+	for group := range ledger.GroupCount {
+		reportCount, voteCount := 0, 0
+		for reporter := range r {
+			if r[reporter].time.isWithin(lifetime, now) {
+				reportCount++
+				voteCount += int(r[reporter].pausedGroups >> group & 1)
+			}
+		}
+		if voteCount > 0 && 2*voteCount >= reportCount {
+			paused |= 1 << group
+		}
+	}
+	return paused
+}
+
+func (s *chainState) getBoundLifetime() time.Duration {
+	return boundLifetimeRounds*s.tip.Configuration.Parameters.RoundDuration<<s.strideShift + boundLifetimeMargin
+}
+
+// GetCurrentTip returns the verified tip. The error matches mailbox.ErrBehind unless the
+// groups have confirmed within the last few rounds that no later block exists, which they
+// also do while the ledger is paused.
+func (n *Node) GetCurrentTip() (ledger.Tip, error) {
+	state := n.chain.getState()
+	return state.tip, n.checkHeight(state, state.tip.Height, 0)
+}
+
+// NewReadBarrier returns the barrier of a read that starts now.
+func (n *Node) NewReadBarrier() ReadBarrier {
+	return ReadBarrier{time: n.options.Host.Now()}
+}
+
+// CheckCaughtUp is GetCurrentTip for the store. It also fails unless the store has every
+// block that was released before barrier.
+func (n *Node) CheckCaughtUp(barrier ReadBarrier) error {
+	state, storeTip := n.chain.getState(), n.chain.storeTip.Load()
+	// The round is computed now, because the clock may have been corrected since the barrier.
+	if barrier.time != 0 && n.links.state.Load().isClockConfirmed && storeTip.Round >= n.getReleasedRound(state, n.options.Host.Now()-barrier.time) {
+		barrier.time = 0
+	}
+	return n.checkHeight(state, storeTip.Height, barrier.time)
+}
+
+// getReleasedRound returns the latest round whose block another member can have had age ago.
+func (n *Node) getReleasedRound(state *chainState, age time.Duration) uint64 {
+	return state.tip.Configuration.RoundAt(n.clock.Now().Add(-age - n.GetReplyDelay()))
+}
+
+func (n *Node) checkHeight(state *chainState, height uint64, minTime time.Duration) error {
+	if fork := n.chain.witness.GetFork(); fork != nil {
+		return fmt.Errorf("%w: %s", mailbox.ErrBehind, fork)
+	}
+	links := n.links.state.Load()
+	if links.reports.isConfirmed(height, minTime, state.getBoundLifetime(), readInstant(n.options.Host)) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", mailbox.ErrBehind, links.describeLag(state, height))
+}
+
+func (s *linkState) describeLag(state *chainState, height uint64) string {
+	if state.identity.key == nil {
+		return state.identity.getAlarm().Message
+	}
+	if claimedHeight := max(state.tip.Height, s.reports.getClaimedHeight()); claimedHeight > height {
+		return fmt.Sprintf("it is at height %d of %d", height, claimedHeight)
+	}
+	causes := []string{fmt.Sprintf("too few groups have recently confirmed that height %d is the latest", height)}
+	return strings.Join(append(causes, describeUnreachableGroups(s.groups)...), "; ")
+}

@@ -1,0 +1,89 @@
+package public
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/ledger"
+)
+
+// links serializes the events of the send loop and of the connections to workers, and
+// passes them to its components. Nothing that holds its mutex does I/O or verifies a
+// signature, and the private half never takes it.
+type links struct {
+	host  node.Host
+	clock *clock.Clock
+	chain *chain
+	// onChange follows a change of the view's fields or of the number of alarms.
+	// onReconnect follows the first welcome of a group that was unreachable.
+	onChange, onReconnect func()
+	state                 atomic.Pointer[linkState]
+
+	mutex     sync.Mutex
+	pool      workerPool
+	timing    timing
+	barrier   barrier
+	history   submissionHistory
+	payload   payloadSelector
+	claim     heightClaim
+	reports   groupReports
+	duplicate duplicateDetector
+	monitor   monitor
+}
+
+// linkState is an immutable snapshot of links.
+type linkState struct {
+	// barrierRound is 0 while it is unknown.
+	barrierRound   uint64
+	acceptedRounds []uint64
+	reports        groupReports
+	groups         [ledger.GroupCount]GroupHealth
+	traffic        trafficTotals
+	alarms         []Alarm
+	isDuplicate    bool
+	// isClockConfirmed is false while a correction of ledger time is pending.
+	isClockConfirmed bool
+}
+
+// publishState ends every event that changes the snapshot. The caller holds the mutex.
+func (l *links) publishState() {
+	state := &linkState{
+		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), reports: l.reports,
+		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
+		isClockConfirmed: l.timing.isClockConfirmed(l.clock),
+	}
+	for group := range uint8(ledger.GroupCount) {
+		health := l.pool.getGroupHealth(group, l.host.Now())
+		health.MissCount, health.IsPaused = l.history.countMisses(group), l.monitor.pausedGroups&(1<<group) != 0
+		state.groups[group] = health
+	}
+	previous := l.state.Swap(state)
+	if previous == nil || previous.barrierRound != state.barrierRound || previous.isDuplicate != state.isDuplicate ||
+		len(previous.alarms) != len(state.alarms) || !slices.Equal(previous.acceptedRounds, state.acceptedRounds) {
+		l.onChange()
+	}
+}
+
+// maintain runs once per round, away from the send instant. It corrects the
+// clock, replaces connections, and raises alarms. It returns the correction.
+func (l *links) maintain(state *chainState) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pool.configure(state.identity)
+	correction := l.timing.correctClock(l.clock, l.pool.getRoundDuration())
+	l.barrier.updateRound(l.chain.getState().tip)
+	l.pool.replaceConnections(l.host.Now(), l.dialWorker)
+	l.checkHealth(state)
+	l.publishState()
+	return correction
+}
+
+func (l *links) dialWorker(w *workerRecord, group uint8) *connection {
+	c := &connection{links: l, worker: w, group: group, dialTime: readInstant(l.host), waitTime: l.host.Now()}
+	c.Connection = l.host.Dial(node.Endpoint{Address: w.server.Address, LocalKey: l.pool.identity.key, RemoteKey: w.server.PublicKey, IsPeriodic: true}, c)
+	return c
+}

@@ -1,0 +1,131 @@
+// Package public is the half of a member that decides everything that the network can
+// observe: it keeps connections to workers (links.go), follows the chain (chain.go) and
+// sends one submission per round (schedule.go, send.go).
+//
+// It imports nothing of the private half, and shares no lock with it. It takes each
+// round's ciphertexts from the mailbox, and publishes its state as immutable snapshots.
+// Only ProcessLedger (storage.go) uses the disk and the store's locks.
+package public
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol/catchup"
+	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+// Options are the dependencies of a Node. No function among them may block.
+type Options struct {
+	Genesis *ledger.Genesis
+	// Checkpoint, if set, is where an empty ledger copy starts.
+	Checkpoint *ledger.Checkpoint
+	// Keys are the member's signing keys, newest last.
+	Keys []ed25519.PrivateKey
+	// Directory holds the ledger copy, and ForkDirectory the evidence of forks.
+	Directory, ForkDirectory vfs.FS
+	RetainBlocks             uint64
+	// GetPruneLimit is as in store.Options.
+	GetPruneLimit      func() uint64
+	BootstrapAddresses []string
+	Mailbox            *mailbox.Mailbox
+	// OnChange follows each new view in Mailbox, and announces work for ProcessLedger.
+	OnChange func()
+	Host     node.Host
+	Random   io.Reader
+	Logger   *slog.Logger
+}
+
+// Node is the public half of a member. It is passive, and safe for concurrent use.
+type Node struct {
+	options Options
+	clock   *clock.Clock
+	chain   *chain
+	links   *links
+	sender  *sender
+	fetcher *catchup.Fetcher
+	// viewMutex keeps an older view from replacing a newer one.
+	viewMutex sync.Mutex
+	// ledgerMutex serializes ProcessLedger and Close.
+	ledgerMutex sync.Mutex
+}
+
+// Open loads the ledger copy.
+func Open(options Options) (*Node, error) {
+	if len(options.Keys) == 0 {
+		return nil, errors.New("key_file holds no signing key")
+	}
+	// The seed is public. It spreads the members' dials over time and replicas.
+	publicKey := ledger.GetPublicKey(options.Keys[0])
+	seed := binary.BigEndian.Uint64(publicKey[:])
+	n := &Node{options: options, clock: clock.New(options.Host), sender: &sender{seed: seed, startTime: options.Host.Now()}}
+	if err := binary.Read(options.Random, binary.BigEndian, &n.sender.incarnation); err != nil {
+		return nil, fmt.Errorf("draw the incarnation: %w", err)
+	}
+	blocks, err := store.Open(options.Directory, store.Options{
+		Genesis: options.Genesis, Checkpoint: options.Checkpoint, IndexEntries: true, HasPrivateReads: true, AllowsRetries: true,
+		RetainBlocks: options.RetainBlocks, SegmentPhase: seed, GetPruneLimit: options.GetPruneLimit,
+	})
+	if err != nil {
+		return nil, err
+	}
+	monitor, err := openWitness(blocks, options.ForkDirectory)
+	if err != nil {
+		return nil, errors.Join(err, blocks.Close())
+	}
+	n.chain = newChain(blocks, monitor, options, n.publishView)
+	n.links = &links{host: options.Host, clock: n.clock, chain: n.chain, onChange: n.publishView}
+	n.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
+		Host: options.Host, Logger: options.Logger, Keys: options.Keys,
+		BootstrapAddresses: options.BootstrapAddresses, Seed: seed, Apply: n.chain.applyResponse,
+		ListResponsive: n.links.listResponsiveReplicas,
+		CanHedge:       func() bool { return !n.chain.getState().identity.isNewestKey },
+	})
+	n.links.onReconnect = n.fetcher.ResetBackoff
+	n.links.pool.configure(n.chain.getState().identity)
+	n.links.publishState()
+	return n, nil
+}
+
+// publishView takes no lock of the chain or the links, whose methods call it.
+func (n *Node) publishView() {
+	n.viewMutex.Lock()
+	defer n.viewMutex.Unlock()
+	chain, links, nextRound := n.chain.writerState.Load(), n.links.state.Load(), n.sender.nextRound.Load()
+	if !n.canWrite(chain.chainState, links) {
+		nextRound = 0
+	}
+	n.options.Mailbox.PublishView(mailbox.View{
+		Tip: chain.tip, Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
+		NextRound: nextRound, Admission: chain.getAdmission(nextRound), BarrierRound: links.barrierRound, AcceptedRounds: links.acceptedRounds,
+	})
+	n.options.OnChange()
+}
+
+// canWrite reports whether the node sends attempts once it has passed its barrier.
+func (n *Node) canWrite(chain *chainState, links *linkState) bool {
+	return chain.identity.membership == mailbox.MembershipActive && !links.isDuplicate && n.chain.witness.GetFork() == nil
+}
+
+// Store returns the verified ledger copy.
+func (n *Node) Store() *store.Store { return n.chain.store }
+
+// Close closes the ledger copy. The caller has ended the node's connections.
+func (n *Node) Close() error {
+	n.ledgerMutex.Lock()
+	defer n.ledgerMutex.Unlock()
+	return n.chain.store.Close()
+}
+
+// GetSeed returns a public number that spreads the periodic work of members over time.
+func (n *Node) GetSeed() uint64 { return n.sender.seed }

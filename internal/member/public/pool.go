@@ -1,0 +1,189 @@
+package public
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/ledger"
+)
+
+// connectionTimeout is the least time after which a connection is closed if it
+// has no welcome, or no answer to a submission.
+const connectionTimeout = 2500 * time.Millisecond
+
+// workerPool keeps an active and a standby connection to each group.
+type workerPool struct {
+	identity *identity
+	// workers[g] are the workers of group g in order of preference.
+	workers [ledger.GroupCount][]*workerRecord
+	// standbyDialTimes[g] is when a lost connection to group g is replaced.
+	standbyDialTimes [ledger.GroupCount]time.Duration
+	// hasLostIdleConnection is true from the failure of a standby at its first use until maintenance.
+	hasLostIdleConnection bool
+}
+
+func (p *workerPool) getRoundDuration() time.Duration {
+	return p.identity.configuration.Parameters.RoundDuration
+}
+
+// configure adopts next. Connections whose keys and address are unchanged stay open.
+func (p *workerPool) configure(next *identity) {
+	if next == p.identity {
+		return
+	}
+	hasSameKey := p.identity != nil && next.key.Equal(p.identity.key)
+	p.identity = next
+	for group, previous := range p.workers {
+		p.workers[group] = nil
+		servers := next.configuration.ListServers(uint8(group))
+		for _, index := range orderServers(next.index, &next.configuration.Groups[group]) {
+			server, _ := next.configuration.GetServer(servers[index])
+			if known := slices.IndexFunc(previous, func(w *workerRecord) bool { return w.server == server }); known >= 0 && hasSameKey {
+				p.workers[group] = append(p.workers[group], previous[known])
+			} else if next.key != nil {
+				p.workers[group] = append(p.workers[group], &workerRecord{server: server, extraAvoidRounds: int(ledger.GetPublicKey(next.key)[0] % minAvoidRounds)})
+			}
+		}
+		closeOthers(previous, p.workers[group])
+	}
+}
+
+// closeOthers ends the connections of the workers that are not in kept.
+func closeOthers(workers, kept []*workerRecord) {
+	for _, w := range workers {
+		if w.connection != nil && !slices.Contains(kept, w) {
+			w.connection.Close()
+			w.connection = nil
+		}
+	}
+}
+
+// closeSuspectStandbys ends all idle connections once one has turned out to be half-open.
+// They probably share its cause, and each would otherwise cost a round at its first use.
+func (p *workerPool) closeSuspectStandbys(now time.Duration) {
+	if !p.hasLostIdleConnection {
+		return
+	}
+	p.hasLostIdleConnection = false
+	for _, workers := range p.workers {
+		closeOthers(workers, slices.DeleteFunc(slices.Clone(workers), func(w *workerRecord) bool {
+			return w.isReady() && w.connection.unansweredCount == 0 && p.isIdleAt(w.connection, now)
+		}))
+	}
+}
+
+// isIdleAt reports whether c is ready and has had no answer in the two rounds before instant.
+func (p *workerPool) isIdleAt(c *connection, instant time.Duration) bool {
+	return c.isWelcomed && instant-c.answerTime > 2*p.getRoundDuration()
+}
+
+// closeIfSilent ends the connection of w if a welcome or a report is overdue.
+func (p *workerPool) closeIfSilent(w *workerRecord, now time.Duration) {
+	c, timeout := w.connection, max(connectionTimeout, 2*p.getRoundDuration())
+	if c == nil || c.isWelcomed && c.unansweredCount == 0 || now-c.waitTime <= timeout {
+		return
+	}
+	c.Close()
+	request := "the connection attempt"
+	if c.isWelcomed {
+		request = "a submission"
+	}
+	p.recordFailure(w, now, fmt.Errorf("no answer to %s within %v", request, timeout))
+}
+
+// replaceConnections closes the connections that are silent or not needed, and dials the missing ones.
+func (p *workerPool) replaceConnections(now time.Duration, dial func(w *workerRecord, group uint8) *connection) {
+	p.closeSuspectStandbys(now)
+	for group, workers := range p.workers {
+		for _, w := range workers {
+			p.closeIfSilent(w, now)
+		}
+		selected := selectConnected(workers, now)
+		// A working connection is given up only once its replacement is ready.
+		if !slices.ContainsFunc(selected, func(w *workerRecord) bool { return w.failureCount == 0 && !w.isReady() }) {
+			closeOthers(workers, selected)
+		}
+		isStandbyDeferred := now < p.standbyDialTimes[group] && hasHealthyConnection(workers, now)
+		for _, w := range selected {
+			if w.connection == nil && (!isStandbyDeferred || w.failureCount > 0) {
+				w.connection = dial(w, uint8(group))
+			}
+		}
+	}
+}
+
+// recordClose notes the end of a connection, unless the pool itself has closed it.
+func (p *workerPool) recordClose(c *connection, now time.Duration, cause error) {
+	if c.worker.connection == c {
+		p.hasLostIdleConnection = p.hasLostIdleConnection || c.unansweredCount > 0 && p.isIdleAt(c, c.waitTime)
+		p.recordFailure(c.worker, now, cause)
+	}
+}
+
+func (p *workerPool) recordFailure(w *workerRecord, now time.Duration, cause error) {
+	if c := w.connection; c.isWelcomed {
+		delayRounds := ledger.GetPublicKey(p.identity.key)[1+c.group] % standbySpreadRounds
+		p.standbyDialTimes[c.group] = now + p.getRoundDuration()*time.Duration(delayRounds)
+	}
+	w.redialTime = now + p.getRoundDuration()*time.Duration(min(w.failureCount, maxRedialRounds))
+	w.connection, w.failure = nil, fmt.Sprintf("%s (%s): %v", w.server.Name, w.server.Address, cause)
+	w.failureCount++
+}
+
+// selectActiveWorkers returns the worker of each group that gets the next submission, or nil.
+func (p *workerPool) selectActiveWorkers(now time.Duration) (active [ledger.GroupCount]*workerRecord) {
+	for group, workers := range p.workers {
+		active[group] = selectActive(workers, now)
+	}
+	return active
+}
+
+func (p *workerPool) isReachable(group uint8) bool {
+	return slices.ContainsFunc(p.workers[group], (*workerRecord).isReady)
+}
+
+// hasOnlyFailures reports whether every group has a failed connection and no ready one.
+func (p *workerPool) hasOnlyFailures() bool {
+	for group := range uint8(ledger.GroupCount) {
+		if p.isReachable(group) || p.describeFailures(group) == "" {
+			return false
+		}
+	}
+	return true
+}
+
+// describeFailures returns the cause for each worker of group whose latest connection has failed.
+func (p *workerPool) describeFailures(group uint8) string {
+	var failures []string
+	for _, w := range p.workers[group] {
+		if w.failureCount > 0 && len(failures) < maxConnectionsPerGroup {
+			failures = append(failures, w.failure)
+		}
+	}
+	return strings.Join(failures, "; ")
+}
+
+func (p *workerPool) getGroupHealth(group uint8, now time.Duration) GroupHealth {
+	health := GroupHealth{Name: p.identity.configuration.Groups[group].Name, Failure: p.describeFailures(group)}
+	if active := selectActive(p.workers[group], now); active != nil {
+		health.Worker, health.IsConnected = active.server.Name, true
+		health.HasStandby = slices.ContainsFunc(p.workers[group], func(w *workerRecord) bool { return w != active && w.isReady() })
+	}
+	return health
+}
+
+// listResponsiveReplicas returns the connected replicas that have answered every
+// submission whose round has ended.
+func (p *workerPool) listResponsiveReplicas(now time.Duration) (replicas []ledger.Server) {
+	for group, workers := range p.workers {
+		for _, w := range workers {
+			if c := w.connection; w.isReady() && (c.unansweredCount == 0 || now-c.waitTime < p.getRoundDuration()) &&
+				slices.Contains(p.identity.configuration.Groups[group].Replicas, w.server) {
+				replicas = append(replicas, w.server)
+			}
+		}
+	}
+	return replicas
+}
