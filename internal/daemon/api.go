@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/version"
 
@@ -76,7 +75,6 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	if err != nil {
 		return err
 	}
-	defer gate.Register(m.Pause)()
 	service := api.New(api.Options{
 		Node: m, Genesis: options.Genesis, Keyring: options.Keyring,
 		Tokens: tokens, TLS: tlsConfig, AllowRemote: settings.AllowRemoteAPI, Logger: logger, Console: console.NewHandler(),
@@ -124,7 +122,6 @@ func (m *Member) retryOpen(service *api.Service, err error, logger *slog.Logger)
 			return false
 		case <-time.After(openRetryInterval):
 		}
-		m.Pause()
 	}
 	return true
 }

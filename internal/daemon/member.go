@@ -105,7 +105,7 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 	}
 	unregisterGate := func() {}
 	if !options.DisableShaping {
-		unregisterGate = gate.Register(m.Pause)
+		unregisterGate = gate.Register(m.waitForIdleInterval)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	m.tasks, m.ctx = errgroup.WithContext(ctx)
@@ -158,8 +158,8 @@ func (m *Member) startLoop(runLoop func(context.Context)) {
 	})
 }
 
-// Pause blocks while the send path, maintenance or a dial runs.
-func (m *Member) Pause() {
+// waitForIdleInterval blocks while the send path, maintenance or a dial runs.
+func (m *Member) waitForIdleInterval() {
 	m.host.WaitForDials()
 	time.Sleep(m.GetPauseDuration())
 	m.gate.wait()

@@ -61,7 +61,7 @@ func getSourceAddress(member int) netip.Addr {
 }
 
 func newParameters(sendWindow time.Duration, hasSmallTable bool) ledger.Parameters {
-	parameters := ledger.DevelopmentParameters().WithRoundDuration(roundDuration)
+	parameters := ledger.DefaultParameters().WithRosterSize(8).WithRoundDuration(roundDuration)
 	parameters.SendWindow, parameters.SubmissionDeadline = sendWindow, roundDuration*4/5
 	if hasSmallTable {
 		parameters.CellCount, parameters.RoundCapacity = 16, 24

@@ -179,7 +179,7 @@ func (s frameSizes) countRegularRounds(samples []leakcheck.Sample) (count int) {
 }
 
 func TestSizeCheck(t *testing.T) {
-	parameters := ledger.DevelopmentParameters()
+	parameters := ledger.DefaultParameters().WithRosterSize(8)
 	s := computeFrameSizes(parameters)
 	// Uploads have negative sizes.
 	submission, delivery := -s.submission, s.summary+s.payload+s.keys

@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	defaultSendWindow = ledger.DevelopmentParameters().SendWindow
+	defaultSendWindow = ledger.DefaultParameters().WithRosterSize(8).SendWindow
 	faultCycle        = []fault{noFault, noFault, failoverFault, noFault, pauseFault}
 )
 
