@@ -78,6 +78,7 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	c.tips = append(c.tips, tip)
 	if block.Change != nil {
 		c.configurations = append(c.configurations, tip.Configuration)
+		s.scheduleForgeries(previous)
 	}
 	s.votes.checkBlock(block)
 	c.checkEntries(block)

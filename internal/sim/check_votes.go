@@ -21,6 +21,8 @@ type voteChecker struct {
 	// candidates holds the proposed candidates by value hash.
 	candidates map[ledger.Hash]*protocol.Candidate
 	decisions  map[uint64]*decision
+	// highestHeight is that of any vote.
+	highestHeight uint64
 }
 
 // voteKey identifies something that a replica may sign only once.
@@ -105,6 +107,7 @@ func newVoteChecker(s *simulation) voteChecker {
 
 func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) {
 	s, height := c.sim, message.Height
+	c.highestHeight = max(c.highestHeight, height)
 	// The sender may have stored the previous block in this step.
 	p.inspect(func() { s.chain.checkProcess(p) })
 	sender := protocol.FindIdentity(s.chain.tips[height-1], p.keyring.SigningKeys).Self

@@ -20,6 +20,9 @@ type faultSchedule struct {
 	// isTimeUnreliable is true once replicas of two groups have been starting with
 	// wrong clocks at the same time, after which ledger time can step back.
 	isTimeUnreliable bool
+	// rollbackHeight is 0, or the height from which a quorum of replicas was rolled back.
+	rollbackHeight uint64
+	hasForgery     bool
 }
 
 // faultKind is a fault of one machine with one of roles. inject starts the fault,
@@ -64,6 +67,7 @@ var faultKinds = []faultKind{
 	{"empty disk", storageRoles, injectEmptyDisk},
 	{"old disk", storageRoles, injectOldDisk},
 	{"empty disks in a group", replicaRoles, injectEmptyGroupDisks},
+	{"rollback of a quorum", replicaRoles, injectRollback},
 	{"torn tail", storageRoles, injectTornTail},
 	{"flipped bit", storageRoles, injectFlippedBit},
 }

@@ -91,10 +91,11 @@ func injectFullDisk(m *machine, endTime time.Duration) bool {
 }
 
 // permitDataLoss reports whether m may lose synced data now, and if so records
-// the loss. Consensus is safe only while some group has no such replica.
+// the loss. Consensus is safe only while some group has no such replica. After a
+// rollback of a quorum, the disks of members are needed too.
 func (m *machine) permitDataLoss() bool {
-	if m.role != RoleReplica {
-		return true
+	if isRolledBack := m.sim.isRolledBack(); isRolledBack || m.role != RoleReplica {
+		return !isRolledBack
 	}
 	var isAffected [ledger.GroupCount]bool
 	for _, other := range m.sim.machines {
@@ -106,8 +107,14 @@ func (m *machine) permitDataLoss() bool {
 	if !slices.Contains(isAffected[:], false) {
 		return false
 	}
-	m.restoreHeight, m.synced = m.sim.chain.getTip().Height+2, position{}
+	m.recordDataLoss()
 	return true
+}
+
+func (m *machine) recordDataLoss() {
+	if m.role == RoleReplica {
+		m.restoreHeight, m.synced = m.sim.chain.getTip().Height+2, position{}
+	}
 }
 
 // replaceDisk restarts m on a copy of restored. Its client then repeats the
@@ -116,12 +123,16 @@ func (m *machine) replaceDisk(restored *backup, endTime time.Duration) bool {
 	if restored == nil || !m.permitDataLoss() {
 		return false
 	}
-	m.killProcess(endTime)
+	m.restoreBackup(restored, endTime)
+	return true
+}
+
+func (m *machine) restoreBackup(restored *backup, startTime time.Duration) {
+	m.killProcess(startTime)
 	m.disk, m.client.acknowledgedCount = restored.disk.Clone(), restored.acknowledgedCount
 	m.disk.SetCapacity(memfs.Unlimited)
 	m.disk.LosePower()
 	m.hasLostVotes = m.hasLostDisk()
-	return true
 }
 
 func injectEmptyDisk(m *machine, endTime time.Duration) bool {

@@ -39,5 +39,8 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	if name == "log/alarm/"+string(telemetry.AlarmInvalidMessage) || name == "log/alarm/"+member.AlarmInvalidFrame {
 		h.machine.sim.reportViolation(PropertyNoFalseAlarm, "%s rejected the message of an honest node: %v", h.machine.name, attributes)
 	}
+	if name == "log/alarm/"+string(telemetry.AlarmFork) && !h.machine.sim.faults.hasForgery {
+		h.machine.sim.reportViolation(PropertyNoFalseAlarm, "%s reports a fork: %v", h.machine.name, attributes)
+	}
 	return nil
 }

@@ -84,7 +84,7 @@ func (s *simulation) runOperator() {
 		o.change = nil
 	}
 	switch {
-	case o.isSuspended:
+	case o.isSuspended || s.isRolledBack():
 	case o.change != nil:
 		s.submitChange()
 	case s.now < s.faults.endTime && len(s.machines) < maxMachineCount && s.drawBool(o.changeProbability):

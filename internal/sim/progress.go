@@ -25,6 +25,12 @@ const (
 func (s *simulation) checkProgress(stopped []*machine) {
 	s.countEventIf(s.faults.isTimeUnreliable, "progress/wrong clocks in two groups")
 	s.operator.isSuspended = true
+	s.waitUntil(PropertyRestoration, 100*time.Millisecond, func() error {
+		if s.isRolledBack() {
+			return fmt.Errorf("some replica is not ready at height %d", s.faults.rollbackHeight)
+		}
+		return nil
+	})
 	s.checkResumption(stopped)
 	s.operator.isSuspended = false
 	s.startMachines(stopped)
@@ -42,7 +48,7 @@ func (s *simulation) checkProgress(stopped []*machine) {
 // stopMinority, in some runs, cuts the power of one replica in each group, so
 // that rounds must resume without it.
 func (s *simulation) stopMinority() (stopped []*machine) {
-	if !s.isConfigurationSettled() || !s.drawBool(0.3) {
+	if !s.isConfigurationSettled() || s.isRolledBack() || !s.drawBool(0.3) {
 		return nil
 	}
 	s.countEvent("progress/one replica per group stays down")

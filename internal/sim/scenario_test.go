@@ -95,10 +95,9 @@ func TestIdleMemberRepeatsNoRoundInWhichItCouldAttempt(t *testing.T) {
 
 // stopReplicas cuts the power of the replica with index in each group.
 func (s *simulation) stopReplicas(index int) (stopped []*machine) {
-	for group := range uint8(ledger.GroupCount) {
-		m := s.listByGroup(group, RoleReplica)[index]
+	stopped = s.listByIndex(index)
+	for _, m := range stopped {
 		m.cutPower(never)
-		stopped = append(stopped, m)
 	}
 	return stopped
 }
@@ -182,7 +181,8 @@ func TestInitializedNewReplicaIsAWitness(t *testing.T) {
 }
 
 // Replicas 0 and 1 of each group certify blocks while replica 2 is down. Then replica 0 loses
-// its disk, replica 1 stops and replica 2 starts, so a quorum runs without those blocks.
+// its disk, replica 1 stops and replica 2 starts, so a quorum runs without those blocks. The
+// members lose them too, or they would be witnesses.
 func TestQuorumWaitsForHiddenBlocks(t *testing.T) {
 	runScenarioWithWaits(t, 1, func(s *simulation) []*machine {
 		s.runUntil(3 * time.Second)
@@ -193,6 +193,7 @@ func TestQuorumWaitsForHiddenBlocks(t *testing.T) {
 			m.eraseDisk()
 			outdated = append(outdated, m)
 		}
+		injectEach(s.listByRole(RoleMember), s.now, injectEmptyDisk)
 		s.startMachines(outdated)
 		return s.stopReplicas(1)
 	})

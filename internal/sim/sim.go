@@ -64,6 +64,8 @@ const (
 	PropertyNoFalseAlarm Property = "no false alarm"
 	PropertyResumption   Property = "resumption"
 	PropertyProgress     Property = "convergence"
+	PropertyRestoration  Property = "restoration"
+	PropertyDetection    Property = "fork detection"
 	PropertyRepair       Property = "repair"
 )
 

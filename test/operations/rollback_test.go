@@ -1,0 +1,156 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
+)
+
+func listReplicasWithNumber(number string) (names []string) {
+	for _, group := range groupNames {
+		names = append(names, group+"-"+number)
+	}
+	return names
+}
+
+// takeSnapshots copies data directories as a hypervisor does, with the consensus state.
+func (d *deployment) takeSnapshots(names ...string) {
+	d.controlNodes((*devnet.Process).Pause, names...)
+	for _, name := range names {
+		d.requireSuccess(exec.CommandContext(d.Context(), "cp", "-a", d.getPath(name+"/data"), d.getPath(name+"/snapshot")).Run())
+	}
+	d.controlNodes((*devnet.Process).Resume, names...)
+}
+
+func (d *deployment) restoreSnapshots(names ...string) {
+	d.destroyDisks(names...)
+	for _, name := range names {
+		d.requireSuccess(os.Rename(d.getPath(name+"/snapshot"), d.getPath(name+"/data")))
+	}
+}
+
+// waitForAlarm waits until every named node has an alarm of kind, or until none has.
+func (d *deployment) waitForAlarm(kind string, isExpected bool, names ...string) {
+	d.Helper()
+	for _, name := range names {
+		path := "/v1/status"
+		if d.nodes[name].client != nil {
+			path = "/v1/health"
+		}
+		d.waitUntil(func() error {
+			text, err := d.nodes[name].fetchText(path)
+			if err == nil && strings.Contains(text, `"kind":"`+kind+`"`) != isExpected {
+				return fmt.Errorf("%s of %s is %s, expected the alarm %s: %t", path, name, text, kind, isExpected)
+			}
+			return err
+		})
+	}
+}
+
+// expectSameChain calls injectFault after saving an entry, and requires a later entry on the same chain.
+func (d *deployment) expectSameChain(name string, injectFault func()) {
+	d.Helper()
+	saved := d.getBlock(d.saveEntry("carrier", "before "+name).Height)
+	injectFault()
+	d.saveEntry("carrier", "after "+name)
+	testutil.RequireEqual(d, "hash of the saved block", d.getBlock(saved.Height).Hash, saved.Hash)
+}
+
+func TestRolledBackReplicasLoseNothing(t *testing.T) {
+	t.Parallel()
+	d, replicas := startDeployment(t), listReplicaNames(groupNames...)
+	d.startLoad(observerName, "customs")
+
+	frozen, rolledBack, killed := listReplicasWithNumber("1"), listReplicasWithNumber("2"), listReplicasWithNumber("3")
+	d.takeSnapshots(rolledBack...)
+	d.killNodes(killed...)
+	d.expectSameChain("the rollback of one replica per group", func() {
+		d.restoreSnapshots(rolledBack...)
+		// No member protects a block that a replica freezes with before its release.
+		d.waitForRounds(2)
+		d.controlNodes((*devnet.Process).Pause, frozen...)
+		d.startNodes(slices.Concat(rolledBack, killed)...)
+	})
+	d.controlNodes((*devnet.Process).Resume, frozen...)
+	d.waitForAllNodes()
+
+	d.takeSnapshots(replicas...)
+	for _, name := range replicas {
+		d.runCommand("store backup --genesis genesis.json %[1]s/data %[1]s/backup", name)
+	}
+	d.expectSameChain("the rollback of all replicas", func() {
+		d.stopNodes(replicas...)
+		d.restoreSnapshots(replicas...)
+		d.startNodes(replicas...)
+	})
+	d.expectSameChain("the restore of all backups", func() {
+		d.stopNodes(replicas...)
+		d.destroyDisks(replicas...)
+		for _, name := range replicas {
+			d.runCommand("store restore --genesis genesis.json %[1]s/backup %[1]s/data", name)
+		}
+		d.startNodes(replicas...)
+	})
+	d.waitForAllNodes()
+	testutil.RequireEqual(t, "has raised missing_blocks", d.sumSeries(`meridian_alarms_total{group="unknown",kind="missing_blocks"}`, replicas) > 0, true)
+	d.checkLedger()
+}
+
+func TestChangeIsSavedWithoutEnoughParticipants(t *testing.T) {
+	t.Parallel()
+	d, replicas, offline := startDeployment(t), listReplicaNames(groupNames...), foundingMemberNames[2:]
+	d.killNodes(offline...)
+	d.waitForAlarm("too_few_participants", true, replicas...)
+	d.applyChange("--revoke " + offline[0] + " --revoke " + offline[1])
+	d.waitForAlarm("too_few_participants", false, replicas...)
+	d.saveEntry("carrier", "after the revocation")
+}
+
+// The only node that is not rolled back is offline until its heights have other blocks.
+func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
+	t.Parallel()
+	d, replicas, witness := startDeployment(t), listReplicaNames(groupNames...), foundingMemberNames[4]
+	others, all := slices.Concat(replicas, foundingMemberNames[:4]), slices.Concat(replicas, foundingMemberNames)
+	d.takeSnapshots(others...)
+	lost := d.saveEntry(witness, "on the abandoned branch")
+	d.stopNodes(witness)
+	d.waitForBlocks(1)
+	height := d.getHeight()
+	d.restoreSnapshots(others...)
+	d.startNodes(others...)
+	d.waitForHeight(height + 1)
+	d.startNodes(witness)
+	d.waitForAlarm("fork", true, all...)
+	_, err := d.nodes[witness].client.GetEntry(d.Context(), lost.ID, 0)
+	testutil.RequireEqual(t, "status of the entry's request", client.GetStatusCode(err), http.StatusServiceUnavailable)
+
+	d.stopNodes(all...)
+	d.startNodes("east-1")
+	d.waitForAlarm("fork", true, "east-1")
+	_, err = d.nodes["east-1"].fetchText("/readyz")
+	testutil.RequireErrorContains(t, err, "has the certified hashes")
+	d.stopNodes("east-1")
+
+	for _, name := range replicas {
+		paths, err := filepath.Glob(d.getPath(name + "/data/fork-*.json"))
+		d.requireSuccess(err)
+		testutil.RequireEqual(t, "evidence file count of "+name, len(paths), 1)
+		d.requireSuccess(os.Rename(paths[0], paths[0]+".accepted"))
+	}
+	d.runCommand("key rotate east-1/node.key")
+	d.runCommand("key rotate east-2/node.key")
+	d.startNodes(all...)
+	d.saveChange("--update east-1/node.pub --update east-2/node.pub")
+	d.waitForAlarm("fork", false, others...)
+	d.waitForAlarm("fork", true, witness)
+	d.saveEntry("carrier", "after the fork")
+}
