@@ -18,7 +18,7 @@ func TestClockHasAFloorAfterAChangeOfRoundDuration(t *testing.T) {
 	storage := must.Get(replica.OpenStorage(memfs.New(1), chain.Genesis))
 	for index, duration := range []time.Duration{ledger.MinRoundDuration, ledger.MaxRoundDuration, time.Second} {
 		previous := chain.Tip.Configuration
-		chain.AppendChange(&ledger.Change{Parameters: new(ledger.DevelopmentParameters().WithRoundDuration(duration))})
+		chain.AppendChange(&ledger.Change{Parameters: new(ledger.DefaultParameters().WithRoundDuration(duration))})
 		testutil.RequireSuccess(t, storage.Blocks.Append(chain.Blocks[index], chain.Tip))
 		s := &Server{options: Options{Genesis: chain.Genesis, Storage: storage}, tip: chain.Tip}
 		testutil.RequireEqual(t, "floor minus the start of the tip's round", s.getClockFloor().Sub(previous.RoundStart(chain.Tip.Round)), 0)

@@ -29,7 +29,7 @@ func runScenarioWithWaits(t *testing.T, expectedWaitCount int, injectFaults func
 			options.Log = os.Stdout
 		}
 		result := runSchedule(options, func(s *simulation) {
-			s.buildCluster(ledgertest.Options{Seed: seed, ReplicaCount: 3, MemberCount: 3, Parameters: s.drawTable(ledger.DevelopmentParameters())})
+			s.buildCluster(ledgertest.Options{Seed: seed, ReplicaCount: 3, MemberCount: 3, Parameters: s.drawTable(ledger.DefaultParameters())})
 			s.scheduleRequests()
 			stopped := injectFaults(s)
 			for _, m := range s.listByRole(RoleMember) {

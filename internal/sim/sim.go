@@ -106,7 +106,7 @@ func Run(options Options) Result {
 			ReplicaCount: drawItem(s, []int{3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 5}),
 			WorkerCount:  drawItem(s, []int{0, 0, 1}),
 			MemberCount:  3 + s.random.IntN(3),
-			Parameters:   s.drawTable(ledger.DevelopmentParameters()),
+			Parameters:   s.drawTable(ledger.DefaultParameters()),
 		})
 		s.scheduleFaults()
 		s.scheduleRequests()
@@ -156,10 +156,10 @@ func (s *simulation) buildCluster(size ledgertest.Options) {
 	}
 }
 
-// drawTable returns parameters with a table so small that entries collide.
+// drawTable returns parameters with nearly the smallest valid table, in which entries collide.
 func (s *simulation) drawTable(parameters ledger.Parameters) ledger.Parameters {
-	parameters.ProjectionCount, parameters.CellCount = 1+s.random.IntN(2), 4+s.random.IntN(3)
-	parameters.WriteCount, parameters.RoundCapacity = 1+s.random.IntN(2), 2+s.random.IntN(4)
+	parameters.ProjectionCount, parameters.CellCount = 2, 8+s.random.IntN(3)
+	parameters.WriteCount, parameters.RoundCapacity = 1+s.random.IntN(4), 10
 	return parameters
 }
 

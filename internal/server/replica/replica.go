@@ -190,7 +190,7 @@ func (r *Replica) HasChange() bool { return r.change != nil }
 
 // AddChange holds a configuration change until a block includes it.
 func (r *Replica) AddChange(change *ledger.Change) error {
-	if _, err := r.tip.Configuration.Apply(change, r.tip.Round+1); err != nil {
+	if err := r.tip.Configuration.CheckNewChange(change); err != nil {
 		return err
 	}
 	r.change = change
