@@ -16,7 +16,7 @@ const (
 	// An honest member sends at most one a round.
 	evidencePerRound, evidenceBurst = 4, 32
 	// maxReadyLag is the number of certified blocks that a ready server may lack.
-	maxReadyLag = 3
+	maxReadyLag = 2
 )
 
 // evidenceState is what the server has concluded from the certificates of witnesses.

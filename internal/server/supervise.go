@@ -107,8 +107,13 @@ func (s *Server) updateReadiness() {
 	if !isInRounds || isQuorumLost {
 		s.supervision.stallTime = now
 	}
-	s.worker.SetPausedGroups(s.detector.GetGroupsWithoutQuorum())
 	isCurrent := s.evidence.fork == nil && !s.restoration.isActive && s.getKnownHeight() <= s.tip.Height+maxReadyLag
+	pausedGroups := s.detector.GetGroupsWithoutQuorum()
+	if !isCurrent {
+		// Members would otherwise take this server's height for the ledger's.
+		pausedGroups |= 1 << s.identity.Self.Group
+	}
+	s.worker.SetPausedGroups(pausedGroups)
 	s.isReady = isInRounds && isCurrent && (s.replica == nil || s.replica.HasIntactState())
 	if s.isReady != wasReady {
 		s.recorder.Logger.Info("readiness changed", "ready", s.isReady, "height", s.tip.Height)

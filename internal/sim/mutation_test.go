@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -19,6 +20,13 @@ type mutation struct {
 	property     Property
 	unsyncedRole Role
 	edits        []testutil.Edit
+	// scenario is the test that exposes the bug, or empty for TestSeeds.
+	scenario string
+}
+
+func (m mutation) withScenario(name string) mutation {
+	m.scenario = name
+	return m
 }
 
 func newMutation(name string, property Property, edits ...testutil.Edit) mutation {
@@ -37,11 +45,44 @@ var defaultMutations = []mutation{
 }
 
 var otherMutations = []mutation{
+	newMutation("members are no witnesses", PropertySingleVote, testutil.ReplaceSource(
+		"internal/protocol/witness/monitor.go", "peerHeight >= view.tip.Height", "true",
+	), testutil.ReplaceSource(
+		"internal/server/server.go", "s.worker.Tick()", "s.worker.SetWitnessedHeight(1e9); $0",
+	), testutil.ReplaceSource(
+		"internal/server/replica/proposal.go", "candidate.WitnessedHeight > tip.Height", "false",
+	)),
+	newMutation("member sends no proof", PropertySingleVote, testutil.ReplaceSource(
+		"internal/protocol/witness/monitor.go", "peerHeight >= view.tip.Height", "true",
+	)).withScenario("TestSingleWitnessProtectsItsBlocks"),
+	newMutation("replica votes below a witness", PropertySingleVote, testutil.ReplaceSource(
+		"internal/server/replica/replica.go", " && !r.isSuspended", "",
+	), testutil.ReplaceSource(
+		"internal/server/replica/proposal.go", "candidate.WitnessedHeight > tip.Height", "false",
+	)),
+	newMutation("aggregator endorses a change at once", PropertySingleVote, testutil.ReplaceSource(
+		"internal/server/change.go", "delay := witnessRounds", "delay := 0",
+	)).withScenario("TestChangeWithoutATableWaitsForWitnesses"),
+	newMutation("member uploads nothing", PropertyRestoration, testutil.ReplaceSource(
+		"internal/protocol/witness/frames.go", "Window = 100_000", "Window = 0",
+	)),
+	newMutation("restored replicas wait for an initialized one", PropertyRestoration, testutil.ReplaceSource(
+		"internal/protocol/consensus/recovery.go", "o.Height > 1 &&", "false &&",
+	)),
+	newMutation("retired keys prove a fork", PropertyResumption, testutil.ReplaceSource(
+		"internal/protocol/witness/monitor.go", "previous != nil &&", "false &&",
+	)),
+	newMutation("retired keys prove a height", PropertyProgress, testutil.ReplaceSource(
+		"internal/protocol/witness/monitor.go", "!view.canVerifyLater(&witnessed.Header)", "witnessed.Header.Height <= view.tip.Height",
+	)),
+	newMutation("node forgets a fork", PropertyDetection, testutil.ReplaceSource(
+		"internal/protocol/witness/fork.go", "\tm.selectFork()\n", "",
+	)).withScenario("TestForkStopsAllNodesAcrossRestarts"),
 	newMutation("member ignores the start-up barrier", PropertyRetry, testutil.ReplaceSource(
-		"internal/member/private/writer/attempt.go", " && v.Tip.Round >= v.BarrierRound", "",
+		"internal/member/mailbox/view.go", " && v.Tip.Round >= v.BarrierRound", "",
 	)),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
-		"internal/member/private/writer/attempt.go", "tip.Round+protocol", "tip.Round+1e6*protocol",
+		"internal/member/mailbox/view.go", "v.Tip.Round+protocol", "v.Tip.Round+1e6*protocol",
 	)),
 	newMutation("aggregator ignores min_participants", PropertySum, testutil.ReplaceSource(
 		"internal/server/aggregator/aggregator.go", "isVoid := r.audit.acceptedCount < a.Configuration.MinParticipants()", "isVoid := r.audit.acceptedCount < 1",
@@ -77,17 +118,17 @@ var otherMutations = []mutation{
 		"internal/server/aggregator/aggregator.go", "list.ConfigurationSequence != a.Configuration.Sequence", "false",
 	)),
 	newMutation("member scans slower than the chain grows", PropertyRepair, testutil.ReplaceSource(
-		"internal/member/member.go", "4 * scanRoundInterval", "scanRoundInterval / 2",
+		"internal/member/public/storage.go", "4 * scanRoundInterval", "scanRoundInterval / 2",
 	)),
 	newMutation("replica recovers a lock as a decision", PropertyDecryption, testutil.ReplaceSource(
 		"internal/protocol/consensus/recovery.go", "\treturn state, true\n",
 		"if l := state.Lock; l != nil { state.Decision = &Decision{Value: l.Value, View: l.View, Precommits: l.Prevotes} }; return state, true\n",
 	)),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
-		"internal/member/schedule.go", " || round <= s.lastRound", "",
+		"internal/member/public/schedule.go", " || round <= s.lastRound", "",
 	)),
 	newMutation("member ignores renumbered rounds", PropertyTraffic, testutil.ReplaceSource(
-		"internal/member/schedule.go", "s.lastRound, s.takenRound, s.startRound = 0, 0,", "_, s.startRound = 0,",
+		"internal/member/public/schedule.go", "n.sender.lastRound, n.sender.takenRound, n.sender.epoch = 0, 0,", "_, n.sender.epoch = 0,",
 	)),
 }
 
@@ -100,7 +141,8 @@ func TestMutationIsDetected(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			binaryPath := filepath.Join(t.TempDir(), "sim.test")
 			buildBinary(t, binaryPath, m.edits...)
-			output, _ := runBinary(t, binaryPath, "-sim.count=2000", "-sim.until="+string(m.property), "-sim.unsynced="+string(m.unsyncedRole))
+			output, _ := runBinary(t, binaryPath, "-test.run=^"+cmp.Or(m.scenario, "TestSeeds")+"$",
+				"-sim.count=2000", "-sim.until="+string(m.property), "-sim.unsynced="+string(m.unsyncedRole))
 			violation := regexp.MustCompile(fmt.Sprintf(`seed \d+: property %q.*`, m.property)).FindString(output)
 			if violation == "" {
 				t.Fatalf("no seed violated the property %q:\n%s", m.property, output)
