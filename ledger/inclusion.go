@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/meridian/internal/must"
@@ -30,6 +33,16 @@ type IncludedEntry struct {
 // GetLastHeader returns the header of the block that completed the entries. Its height
 // and time are those of the record that they hold.
 func (i *Inclusion) GetLastHeader() *CertifiedHeader { return &i.Headers[len(i.Headers)-1] }
+
+// GetLastEntry returns the entry that was saved last.
+func (i *Inclusion) GetLastEntry() IncludedEntry {
+	return slices.MaxFunc(i.Entries, IncludedEntry.ComparePosition)
+}
+
+// ComparePosition orders entries as the ledger does.
+func (e IncludedEntry) ComparePosition(other IncludedEntry) int {
+	return cmp.Or(cmp.Compare(e.Height, other.Height), cmp.Compare(e.Index, other.Index))
+}
 
 // ProveEntries returns the entries at indexes with their audit paths.
 func (b *Block) ProveEntries(indexes []int) ([]IncludedEntry, error) {

@@ -1,28 +1,31 @@
 package ledger
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"reflect"
+	"slices"
 )
 
-// Receipt proves to a holder of the genesis file that an entry is saved.
-// Without Authorship it says nothing about the author, and any member can
-// produce it.
+// recordReceiptVersion is the version of a receipt with a Record.
+const recordReceiptVersion = 2
+
+// Receipt proves to a holder of the genesis file that an entry, or a whole sealed
+// record, is saved. Without Authorship it says nothing about the author, and any member
+// can produce it.
 type Receipt struct {
 	Version  int  `json:"version"`
 	LedgerID Hash `json:"ledger_id"`
-	EntryID  Hash `json:"id"`
+	// EntryID is the ID of Entry, or of the packed record that Record proves.
+	EntryID Hash `json:"id"`
+	// Entry is the first entry of Record, if there is one.
 	Entry
-	// Index is the entry's index in its block, and Proof its RFC 6962 audit path.
-	Index int    `json:"index"`
-	Proof []Hash `json:"proof"`
-	// Checkpoint proves the header of the entry's block.
-	Checkpoint Checkpoint  `json:"checkpoint"`
-	Authorship *Authorship `json:"authorship,omitempty"`
+	// Index, Proof (an RFC 6962 audit path) and Checkpoint locate the entry, or the entry
+	// that completed Record.
+	Index      int        `json:"index"`
+	Proof      []Hash     `json:"proof"`
+	Checkpoint Checkpoint `json:"checkpoint"`
+	// Record is set for a packed record and for a record of several entries.
+	Record     *RecordProof `json:"record,omitempty"`
+	Authorship *Authorship  `json:"authorship,omitempty"`
 
 	// laterTransitions follow the entry's block. AddAuthorship may need them.
 	laterTransitions []*Block
@@ -35,28 +38,43 @@ func NewReceipt(ledgerID Hash, transitions []*Block, block *Block, index int) (*
 	if index < 0 || index >= len(block.Entries) {
 		return nil, fmt.Errorf("index %d is out of range: block %d has %d entries", index, block.Header.Height, len(block.Entries))
 	}
-	ids := computeEntryIDs(block.Entries)
-	proof, err := proveInclusion(ids, index)
+	entries, err := block.ProveEntries([]int{index})
 	if err != nil {
 		return nil, err
 	}
-	entry := block.Entries[index]
-	entry.Payload = append([]byte{}, entry.Payload...)
+	isBlock := func(transition *Block) bool { return transition.Header.Height == block.Header.Height }
+	if block.Change != nil && !slices.ContainsFunc(transitions, isBlock) {
+		transitions = append(slices.Clip(transitions), block)
+	}
+	return NewRecordReceipt(ledgerID, transitions, Inclusion{[]CertifiedHeader{{block.Header, block.Certificate}}, entries}, nil), nil
+}
+
+// NewRecordReceipt is NewReceipt for all entries of a record, in the record's order.
+// pack is nil unless the record is packed.
+func NewRecordReceipt(ledgerID Hash, transitions []*Block, inclusion Inclusion, pack *PackProof) *Receipt {
+	first, last, header := inclusion.Entries[0].Entry, inclusion.GetLastEntry(), inclusion.GetLastHeader()
+	first.Payload = append([]byte{}, first.Payload...)
 	r := &Receipt{
-		Version: FormatVersion, LedgerID: ledgerID, EntryID: ids[index], Entry: entry, Index: index, Proof: proof,
-		Checkpoint: Checkpoint{Header: block.Header, Certificate: block.Certificate},
+		Version: FormatVersion, LedgerID: ledgerID, EntryID: first.ID(), Entry: first, Index: last.Index, Proof: last.Proof,
+		Checkpoint: Checkpoint{Header: header.Header, Certificate: header.Certificate},
+	}
+	if pack != nil {
+		r.EntryID = ComputePackedID(pack.Leaf)
+	} else {
+		inclusion.Entries = slices.Clone(inclusion.Entries)
+		slices.SortFunc(inclusion.Entries[1:], IncludedEntry.ComparePosition)
+	}
+	if pack != nil || len(inclusion.Entries) > 1 {
+		r.Version, r.Record = recordReceiptVersion, &RecordProof{EntryCount: len(inclusion.Entries), Inclusion: inclusion, Pack: pack}
 	}
 	for _, transition := range transitions {
-		if height := transition.Header.Height; height < block.Header.Height {
+		if transition.Header.Height <= last.Height {
 			r.Checkpoint.Transitions = append(r.Checkpoint.Transitions, transition.StripEntries())
-		} else if height > block.Header.Height {
+		} else {
 			r.laterTransitions = append(r.laterTransitions, transition.StripEntries())
 		}
 	}
-	if block.Change != nil {
-		r.Checkpoint.Transitions = append(r.Checkpoint.Transitions, block.StripEntries())
-	}
-	return r, nil
+	return r
 }
 
 // ParseReceipt decodes a receipt without verifying it.
@@ -70,18 +88,17 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 
 // Verify checks every field of the receipt against genesis.
 func (r *Receipt) Verify(genesis *Genesis) error {
-	if err := checkVersion(r.Version, FormatVersion); err != nil {
+	if err := checkVersion(r.Version, recordReceiptVersion); err != nil {
 		return err
+	}
+	if (r.Version == recordReceiptVersion) != (r.Record != nil) {
+		return fmt.Errorf("receipt has version %d, but exactly those of version %d have a record", r.Version, recordReceiptVersion)
 	}
 	if id := genesis.LedgerID(); r.LedgerID != id {
 		return fmt.Errorf("receipt has ledger_id %s, but the genesis has ledger ID %s", r.LedgerID, id)
 	}
-	if id := r.ID(); r.EntryID != id {
-		return fmt.Errorf("receipt has id %s, but its public_key and payload hash to %s", r.EntryID, id)
-	}
-	header := &r.Checkpoint.Header
-	if verifyInclusion(header, r.EntryID, r.Index, r.Proof) != nil {
-		return fmt.Errorf("proof does not show entry %s at index %d of block %d", r.EntryID, r.Index, header.Height)
+	if err := r.verifyEntries(genesis); err != nil {
+		return err
 	}
 	tip, configuration, err := r.Checkpoint.verifyHeader(genesis)
 	if err != nil || r.Authorship == nil {
@@ -93,34 +110,33 @@ func (r *Receipt) Verify(genesis *Genesis) error {
 	return nil
 }
 
-// UnmarshalJSON implements [json.Unmarshaler]. Whitespace and field order are
-// free. Any other deviation from the receipt's own encoding is an error, such
-// as an omitted zero or nonzero padding bits in base64.
-func (r *Receipt) UnmarshalJSON(data []byte) error {
-	type receiptJSON Receipt
-	var form receiptJSON
-	if err := decodeDocument("receipt", data, &form, &form.Version, FormatVersion); err != nil {
-		return err
+func (r *Receipt) verifyEntries(genesis *Genesis) error {
+	if id := r.ID(); r.EntryID != id && (r.Record == nil || r.Record.Pack == nil) {
+		return fmt.Errorf("receipt has id %s, but its public_key and payload hash to %s", r.EntryID, id)
 	}
-	canonical, err := json.Marshal(form)
-	if err != nil {
-		return err
+	locatedID := r.EntryID
+	if r.Record != nil {
+		if err := r.verifyRecord(genesis); err != nil {
+			return fmt.Errorf("record: %w", err)
+		}
+		locatedID = r.Record.GetLastEntry().ID()
 	}
-	actual, actualErr := decodeTree(data)
-	expected, expectedErr := decodeTree(canonical)
-	if err := cmp.Or(actualErr, expectedErr); err != nil {
-		return err
+	if header := &r.Checkpoint.Header; verifyInclusion(header, locatedID, r.Index, r.Proof) != nil {
+		return fmt.Errorf("proof does not show entry %s at index %d of block %d", locatedID, r.Index, header.Height)
 	}
-	if !reflect.DeepEqual(actual, expected) {
-		return errors.New("decode receipt: a field is missing or is not in its canonical form")
-	}
-	*r = Receipt(form)
 	return nil
 }
 
-func decodeTree(data []byte) (tree any, err error) {
-	input := json.NewDecoder(bytes.NewReader(data))
-	input.UseNumber()
-	err = input.Decode(&tree)
-	return tree, err
+// UnmarshalJSON implements [json.Unmarshaler] as [DecodeCanonicalJSON] does.
+func (r *Receipt) UnmarshalJSON(data []byte) error {
+	type receiptJSON Receipt
+	var form receiptJSON
+	if err := decodeDocument("receipt", data, &form, &form.Version, recordReceiptVersion); err != nil {
+		return err
+	}
+	if err := checkCanonicalJSON(data, form); err != nil {
+		return fmt.Errorf("decode receipt: %w", err)
+	}
+	*r = Receipt(form)
+	return nil
 }

@@ -47,9 +47,12 @@ func (f *Fragment) ComputeLink() ledger.Hash {
 	return ledger.ComputeHash("seal/link", f.Plaintext[:headerSize], f.ID[:])
 }
 
+// GetNextID returns the ID of the following entry. f must not be the last.
+func (f *Fragment) GetNextID() ledger.Hash { return ledger.Hash(f.Plaintext[headerSize:dataOffset]) }
+
 // ComputeNextLink returns the link of the following fragment. f must not be the last.
 func (f *Fragment) ComputeNextLink() ledger.Hash {
-	next := Fragment{ID: ledger.Hash(f.Plaintext[headerSize:dataOffset]), Plaintext: f.Plaintext}
+	next := Fragment{ID: f.GetNextID(), Plaintext: f.Plaintext}
 	next.Plaintext[indexOffset]++
 	return next.ComputeLink()
 }

@@ -1,10 +1,10 @@
 package seal
 
 import (
-	"crypto/hkdf"
-	"crypto/hmac"
+	"bytes"
 	"crypto/sha256"
 	"crypto/sha512"
+	"crypto/subtle"
 	"slices"
 
 	"filippo.io/edwards25519/field"
@@ -20,11 +20,21 @@ func computeMAC(key []byte, label string, parts ...[]byte) [32]byte {
 	return authenticateDigest(key, ledger.ComputeHash(label, parts...))
 }
 
-func authenticateDigest(key []byte, digest ledger.Hash) [32]byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(digest[:])
-	return [32]byte(mac.Sum(nil))
+func authenticateDigest(key []byte, digest ledger.Hash) [32]byte { return computeHMAC(key, digest[:]) }
+
+// computeHMAC is HMAC-SHA-256 for a key of at most 64 bytes. A trial decryption needs 13 of
+// them, for which crypto/hmac would allocate 6 KB.
+func computeHMAC(key, message []byte) [32]byte {
+	hashWithPad := func(pad, data []byte) [32]byte {
+		input := append(make([]byte, 0, 3*sha256.BlockSize), pad...)
+		subtle.XORBytes(input, input[:len(key):len(pad)], key)
+		return sha256.Sum256(append(input, data...))
+	}
+	inner := hashWithPad(innerPad, message)
+	return hashWithPad(outerPad, inner[:])
 }
+
+var innerPad, outerPad = bytes.Repeat([]byte{0x36}, sha256.BlockSize), bytes.Repeat([]byte{0x5c}, sha256.BlockSize)
 
 // computeCiphertextDigest returns the input of an entry's MAC. It does not depend on
 // the entry key, so trial decryption hashes a payload once for all slots.
@@ -70,7 +80,14 @@ type agreement struct {
 // that registered the same seal key do not produce equal slots.
 func (l layer) deriveSlotMasks(a *agreement) []byte {
 	info := ledger.ComputeHash(l.masksLabel, a.ledgerID[:], a.oneTimeKey[:], a.recipient[:])
-	return must.Get(hkdf.Key(sha256.New, a.sharedSecret[:], nil, string(info[:]), slotsSize))
+	// HKDF-SHA-256 without a salt (RFC 5869).
+	key, masks := computeHMAC(nil, a.sharedSecret[:]), make([]byte, 0, slotsSize)
+	for counter := byte(1); len(masks) < slotsSize; counter++ {
+		input := append(make([]byte, 0, 2*sha256.Size+1), masks[max(0, len(masks)-sha256.Size):]...)
+		block := computeHMAC(key[:], append(append(input, info[:]...), counter))
+		masks = append(masks, block[:]...)
+	}
+	return masks
 }
 
 func getSlot(slots []byte, index int) []byte {

@@ -2,6 +2,9 @@ package seal
 
 import (
 	"bytes"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -24,6 +27,23 @@ func TestConvertPublicKeysMatchesLibrary(t *testing.T) {
 		expected, err := new(edwards25519.Point).SetBytes(entries[index].PublicKey[:])
 		if err == nil && !bytes.Equal(actual[:], expected.BytesMontgomery()) {
 			t.Errorf("key %s converts to %x, expected %x", entries[index].PublicKey, actual, expected.BytesMontgomery())
+		}
+	}
+}
+
+func TestHMACAndHKDFMatchLibrary(t *testing.T) {
+	for seed := range byte(200) {
+		key, message := generateBytes(seed, int(seed)%65), generateBytes(seed+1, int(seed))
+		mac := hmac.New(sha256.New, key)
+		mac.Write(message)
+		if actual := computeHMAC(key, message); !bytes.Equal(actual[:], mac.Sum(nil)) {
+			t.Fatalf("HMAC of %x under %x is %x, expected %x", message, key, actual, mac.Sum(nil))
+		}
+		exchange := agreement{sharedSecret: [32]byte(generateBytes(seed, 32))}
+		info := ledger.ComputeHash(packLayer.masksLabel, exchange.ledgerID[:], exchange.oneTimeKey[:], exchange.recipient[:])
+		expected := must.Get(hkdf.Key(sha256.New, exchange.sharedSecret[:], nil, string(info[:]), slotsSize))
+		if actual := packLayer.deriveSlotMasks(&exchange); !bytes.Equal(actual, expected) {
+			t.Fatalf("masks are %x, expected %x", actual, expected)
 		}
 	}
 }

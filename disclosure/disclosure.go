@@ -1,0 +1,63 @@
+// Package disclosure proves the author, time and body of sealed records to a third party
+// who holds only the ledger's genesis file. docs/records.md specifies the format.
+//
+// A member's node writes the file, and the third party checks it:
+//
+//	checkpoint, err := disclosure.Verify(genesis, file, func(record disclosure.Record) error {
+//		fmt.Println(record.Author, record.Time, len(record.Body))
+//		return nil
+//	})
+//
+// To exclude forgeries by retired server keys, pass the result of
+// [ledger.Genesis.WithTrustedCheckpoint].
+package disclosure
+
+import (
+	"regexp"
+	"time"
+
+	"meridian.example/meridian/ledger"
+)
+
+// FormatVersion is the value of a file's field "disclosure".
+const FormatVersion = 1
+
+// Record is what a disclosure proves about one record.
+type Record struct {
+	ID ledger.Hash `json:"id"`
+	// Author is the name of the member that signed the record.
+	Author string `json:"author"`
+	// IsAuthorKeyRetired reports that the signing key had been rotated out or revoked when the
+	// record was saved: it was queued during the change, or somebody else holds the old key.
+	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
+	// Height, Round and Time are those of the block that completed the record.
+	Height uint64    `json:"height"`
+	Round  uint64    `json:"round"`
+	Time   time.Time `json:"time"`
+	Body   []byte    `json:"body"`
+}
+
+// Message is the evidence for a single record, or for some records of one pack.
+type Message struct {
+	Records []Claim `json:"records"`
+	// Inclusion lists all entries, in the order in which they were sealed.
+	ledger.Inclusion
+	// Keys[i] is the 16-byte key of Entries[i]. The keys of a pack do not decrypt its records.
+	Keys [][]byte `json:"keys"`
+	// Transitions are the blocks with a change up to the last header that no earlier message
+	// of the file lists.
+	Transitions []*ledger.Block `json:"transitions,omitempty"`
+}
+
+// Claim is an unverified Record. Its further fields are set only for a packed record.
+type Claim struct {
+	Record
+	// RequestTag is the 16-byte salt of Pack.Leaf.
+	RequestTag []byte            `json:"request_tag,omitempty"`
+	Pack       *ledger.PackProof `json:"pack,omitempty"`
+}
+
+var versionField = regexp.MustCompile(`[{,]\s*"disclosure"\s*:`)
+
+// IsDisclosure tells a disclosure from the ledger's other documents by the start of the file.
+func IsDisclosure(prefix []byte) bool { return versionField.Match(prefix[:min(len(prefix), 4096)]) }

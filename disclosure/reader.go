@@ -1,0 +1,116 @@
+package disclosure
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"meridian.example/meridian/ledger"
+)
+
+// Verify reads a disclosure file and calls visit for each record, in ledger order. It holds
+// one message in memory at a time. Every visited record is proved, but the file is complete
+// and unaltered only if the error is nil. The checkpoint is that of the last record's block,
+// or nil after an error.
+//
+// Whitespace is free, and so is the order of fields inside a message. The four top-level
+// fields must be in alphabetical order, as [Writer] leaves them.
+func Verify(genesis *ledger.Genesis, input io.Reader, visit func(Record) error) (*ledger.Checkpoint, error) {
+	r, v := newReader(input), newVerifier(genesis)
+	if err := r.readPreamble(v.ledgerID); err != nil {
+		return nil, err
+	}
+	recordCount := 0
+	for index := 0; r.decoder.More(); index++ {
+		message, err := r.readMessage()
+		if err == nil {
+			err = v.verifyMessage(message)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("disclosure's messages[%d]: %w", index, err)
+		}
+		for _, claim := range message.Records {
+			if err := visit(claim.Record); err != nil {
+				return nil, err
+			}
+		}
+		recordCount += len(message.Records)
+	}
+	if err := r.readEnd(recordCount); err != nil {
+		return nil, err
+	}
+	return &v.checkpoint, nil
+}
+
+// reader parses the top level of a file.
+type reader struct {
+	decoder *json.Decoder
+	// limit bounds what decoder buffers for one message.
+	limit *io.LimitedReader
+}
+
+func newReader(input io.Reader) reader {
+	limit := &io.LimitedReader{R: input, N: ledger.MaxDocumentSize}
+	r := reader{json.NewDecoder(limit), limit}
+	r.decoder.UseNumber()
+	return r
+}
+
+func (r reader) readPreamble(ledgerID ledger.Hash) error {
+	if err := r.expectTokens("format version", json.Delim('{'), "disclosure", json.Number(strconv.Itoa(FormatVersion))); err != nil {
+		return err
+	}
+	if err := r.expectTokens("ledger_id", "ledger_id", ledgerID.String()); err != nil {
+		return err
+	}
+	return r.expectTokens("messages", "messages", json.Delim('['))
+}
+
+func (r reader) readMessage() (*Message, error) {
+	r.limit.N = ledger.MaxDocumentSize
+	var data json.RawMessage
+	if err := r.decoder.Decode(&data); err != nil {
+		return nil, r.explainError(err)
+	}
+	message := new(Message)
+	return message, ledger.DecodeCanonicalJSON(data, message)
+}
+
+func (r reader) readEnd(recordCount int) error {
+	if err := r.expectTokens("record_count", json.Delim(']'), "record_count", json.Number(strconv.Itoa(recordCount)), json.Delim('}')); err != nil {
+		return err
+	}
+	offset := r.decoder.InputOffset()
+	if _, err := r.decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.Join(fmt.Errorf("disclosure does not end at offset %d", offset), err)
+	}
+	if recordCount == 0 {
+		return ErrEmpty
+	}
+	return nil
+}
+
+func (r reader) expectTokens(subject string, tokens ...json.Token) error {
+	for _, expected := range tokens {
+		actual, err := r.decoder.Token()
+		if err != nil {
+			return fmt.Errorf("read the disclosure's %s: %w", subject, r.explainError(err))
+		}
+		if actual != expected {
+			return fmt.Errorf("disclosure's %s: found %.80q, expected %q", subject, fmt.Sprint(actual), expected)
+		}
+	}
+	return nil
+}
+
+func (r reader) explainError(err error) error {
+	if r.limit.N == 0 {
+		return fmt.Errorf("a value exceeds %d bytes", ledger.MaxDocumentSize)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the file is truncated")
+	}
+	return err
+}

@@ -1,0 +1,143 @@
+package disclosure
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/ledger"
+)
+
+// verifier checks the messages of one file, in order.
+type verifier struct {
+	genesis  *ledger.Genesis
+	ledgerID ledger.Hash
+	history  *ledger.History
+	// checkpoint and lastEntry locate the latest message.
+	checkpoint ledger.Checkpoint
+	lastEntry  ledger.IncludedEntry
+}
+
+func newVerifier(genesis *ledger.Genesis) *verifier {
+	return &verifier{genesis: genesis, ledgerID: genesis.LedgerID(), history: ledger.NewHistory(genesis)}
+}
+
+func (v *verifier) verifyMessage(m *Message) error {
+	if count := len(m.Entries); count > seal.MaxEntryCount || len(m.Keys) != count || len(m.Records) == 0 {
+		return fmt.Errorf("it has %d entries, %d keys and %d records, expected at most %d entries, a key for each, and a record",
+			count, len(m.Keys), len(m.Records), seal.MaxEntryCount)
+	}
+	if len(m.Headers) == 0 {
+		return errors.New("it has no headers")
+	}
+	if err := v.verifyPosition(m); err != nil {
+		return err
+	}
+	fragments := make([]*seal.Fragment, len(m.Entries))
+	for index, key := range m.Keys {
+		if len(key) == len(seal.Key{}) {
+			fragments[index] = seal.OpenWithKeys(v.ledgerID, m.Entries[index].Entry, seal.Keys{Entry: seal.Key(key)})
+		}
+	}
+	sealed, err := seal.AssembleMessage(v.ledgerID, fragments)
+	if err != nil {
+		return err
+	}
+	if err := v.verifyAuthorAndTime(m, sealed); err != nil {
+		return err
+	}
+	if sealed.IsPack() {
+		return v.verifyPackedRecords(m, sealed.Author)
+	}
+	return verifySingleRecord(m, sealed)
+}
+
+// verifyPosition checks that the entries are saved, and leaves history at the
+// configuration that certified the last of them.
+func (v *verifier) verifyPosition(m *Message) error {
+	header := m.GetLastHeader()
+	v.checkpoint = ledger.Checkpoint{Transitions: append(v.checkpoint.Transitions, m.Transitions...), Header: header.Header, Certificate: header.Certificate}
+	if err := v.applyTransitions(); err != nil {
+		return err
+	}
+	if err := v.history.VerifyInclusion(&m.Inclusion); err != nil {
+		return err
+	}
+	entry := m.GetLastEntry()
+	if entry.ComparePosition(v.lastEntry) <= 0 {
+		return errors.New("it is repeated or out of ledger order")
+	}
+	v.lastEntry = entry
+	return nil
+}
+
+// applyTransitions advances history to the configuration that certified the checkpoint.
+func (v *verifier) applyTransitions() error {
+	header := &v.checkpoint.Header
+	unapplied := v.checkpoint.Transitions[v.history.GetConfiguration().Sequence:]
+	if header.HasChange() {
+		// The block's own change is the last transition, and takes effect after its entries.
+		if _, err := v.checkpoint.Verify(v.genesis); err != nil {
+			return err
+		}
+		unapplied = unapplied[:max(0, len(unapplied)-1)]
+	}
+	if err := v.history.ApplyTransitions(unapplied...); err != nil {
+		return err
+	}
+	if header.ConfigurationHash != v.history.GetConfiguration().Hash() {
+		return fmt.Errorf("its transitions do not lead to the configuration of block %d", header.Height)
+	}
+	return nil
+}
+
+func (v *verifier) verifyAuthorAndTime(m *Message, sealed *seal.Message) error {
+	author, isKeyRetired, isSigned := v.history.FindSigner(sealed.Author, sealed.IsSignedBy)
+	if !isSigned {
+		return fmt.Errorf("no key of the member with index %d signed it", sealed.Author)
+	}
+	header, instant := &v.checkpoint.Header, v.checkpoint.GetTime(v.genesis).Format(time.RFC3339Nano)
+	for _, claim := range m.Records {
+		switch claimedInstant := claim.Time.Format(time.RFC3339Nano); {
+		case claim.Author != author || claim.IsAuthorKeyRetired != isKeyRetired:
+			return fmt.Errorf("record %s has author %.80q and is_author_key_retired %t, but the signature gives %q and %t",
+				claim.ID, claim.Author, claim.IsAuthorKeyRetired, author, isKeyRetired)
+		case claim.Height != header.Height || claim.Round != header.Round || claimedInstant != instant:
+			return fmt.Errorf("record %s has height %d, round %d and time %s, but its block has %d, %d and %s",
+				claim.ID, claim.Height, claim.Round, claimedInstant, header.Height, header.Round, instant)
+		}
+	}
+	return nil
+}
+
+func verifySingleRecord(m *Message, sealed *seal.Message) error {
+	records, _, err := sealed.DecodeRecords()
+	switch claim := m.Records[0]; {
+	case err != nil:
+		return err
+	case len(m.Records) > 1 || claim.Pack != nil || claim.RequestTag != nil:
+		return errors.New("its entries hold a single record, not a pack")
+	case claim.ID != records[0].ID || !bytes.Equal(claim.Body, records[0].Body):
+		return fmt.Errorf("id or body of record %s differs from what its entries hold", claim.ID)
+	}
+	return nil
+}
+
+func (v *verifier) verifyPackedRecords(m *Message, author uint32) error {
+	for index, claim := range m.Records {
+		switch {
+		case claim.Pack == nil || len(claim.RequestTag) != len(seal.RequestTag{}):
+			return fmt.Errorf("packed record %s lacks a valid pack or request_tag", claim.ID)
+		case index > 0 && claim.Pack.Index <= m.Records[index-1].Pack.Index:
+			return fmt.Errorf("record %s is repeated or out of order", claim.ID)
+		case claim.ID != ledger.ComputePackedID(claim.Pack.Leaf) || claim.ID != seal.ComputePackedID(v.ledgerID, author, seal.RequestTag(claim.RequestTag), claim.Body):
+			return fmt.Errorf("id or body of record %s differs from what its leaf commits to", claim.ID)
+		}
+		if err := claim.Pack.Verify(v.ledgerID, m.Entries); err != nil {
+			return fmt.Errorf("record %s: %w", claim.ID, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"sort"
+	"time"
+
+	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+// The catalog has one row for each record, in ledger order. A row is the fields of
+// catalogRow and a checksum that also covers the row's index.
+const (
+	rowChecksumOffset = 40
+	rowSize           = rowChecksumOffset + crc32.Size
+	rowsPerRead       = 128
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// catalogRow holds what a search needs to know of a record, except for its text.
+type catalogRow struct {
+	cursor          Cursor
+	recordOffset    int64
+	unixNanoseconds int64
+	authorHash      uint64
+}
+
+func hashAuthor(name string) uint64 {
+	hash := ledger.ComputeHash("archive/author", []byte(name))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+func (r catalogRow) getTime() time.Time { return time.Unix(0, r.unixNanoseconds) }
+
+func computeRowChecksum(index int, data []byte) uint32 {
+	return crc32.Update(uint32(index), castagnoliTable, data[:rowChecksumOffset])
+}
+
+// appendRow appends row index, which describes the record at recordOffset.
+func appendRow(buffer []byte, index int, stored *storedRecord, recordOffset int64) []byte {
+	start := len(buffer)
+	for _, field := range [...]uint64{
+		stored.Cursor.Height, uint64(stored.Cursor.Index)<<32 | uint64(stored.Cursor.PackIndex),
+		uint64(recordOffset), uint64(stored.UnixNanoseconds), hashAuthor(stored.Author),
+	} {
+		buffer = binary.BigEndian.AppendUint64(buffer, field)
+	}
+	return binary.BigEndian.AppendUint32(buffer, computeRowChecksum(index, buffer[start:]))
+}
+
+// catalogReader reads the first rowCount rows. It is not safe for concurrent use.
+type catalogReader struct {
+	file     vfs.File
+	rowCount int
+	// buffered holds the rows from firstIndex on.
+	buffer     [rowsPerRead * rowSize]byte
+	buffered   []byte
+	firstIndex int
+}
+
+func (c *catalogReader) readRow(index int) (catalogRow, error) {
+	if index < c.firstIndex || (index-c.firstIndex)*rowSize >= len(c.buffered) {
+		c.firstIndex, c.buffered = index-index%rowsPerRead, nil
+		data := c.buffer[:min(rowsPerRead, c.rowCount-c.firstIndex)*rowSize]
+		if err := record.ReadFullAt(c.file, data, int64(c.firstIndex)*rowSize); err != nil {
+			return catalogRow{}, classifyIndexError(err)
+		}
+		c.buffered = data
+	}
+	data, order := c.buffered[(index-c.firstIndex)*rowSize:], binary.BigEndian
+	if order.Uint32(data[rowChecksumOffset:]) != computeRowChecksum(index, data) {
+		return catalogRow{}, fmt.Errorf("%w: checksum mismatch in row %d of the catalog", errIndexDamaged, index)
+	}
+	return catalogRow{
+		cursor:       Cursor{order.Uint64(data), order.Uint32(data[8:]), order.Uint32(data[12:])},
+		recordOffset: int64(order.Uint64(data[16:])), unixNanoseconds: int64(order.Uint64(data[24:])), authorHash: order.Uint64(data[32:]),
+	}, nil
+}
+
+// findFirstRow returns the lowest index from start to end whose row satisfies the monotonic
+// predicate, or end.
+func (c *catalogReader) findFirstRow(start, end int, predicate func(catalogRow) bool) (index int, err error) {
+	index = start + sort.Search(end-start, func(distance int) bool {
+		var row catalogRow
+		if err == nil {
+			row, err = c.readRow(start + distance)
+		}
+		return predicate(row)
+	})
+	return index, err
+}

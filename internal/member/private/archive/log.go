@@ -1,0 +1,203 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+// The sequence number of a frame of the log is its offset.
+var logFormat = record.Format{Kind: 'A', Version: FormatVersion, MaxPayloadSize: 2 * seal.MaxRecordSize}
+
+// item is the payload of a frame. Exactly one field is set. Items refer to earlier items by
+// their offsets.
+type item struct {
+	// Header is the binary encoding of a ledger.Checkpoint without transitions.
+	Header  []byte         `cbor:"1,keyasint,omitempty"`
+	Entry   *storedEntry   `cbor:"2,keyasint,omitempty"`
+	Waiter  *storedWaiter  `cbor:"3,keyasint,omitempty"`
+	Message *storedMessage `cbor:"4,keyasint,omitempty"`
+	Record  *storedRecord  `cbor:"5,keyasint,omitempty"`
+	Alias   *storedAlias   `cbor:"6,keyasint,omitempty"`
+}
+
+// storedEntry is a public or sealed entry with its audit path.
+type storedEntry struct {
+	_  struct{} `cbor:",toarray"`
+	ID ledger.Hash
+	// Link is the value of Fragment.ComputeLink, or zero for a public entry.
+	Link              ledger.Hash
+	PublicKey         ledger.PublicKey
+	Payload           []byte
+	Location          storedLocation
+	Proof             []ledger.Hash
+	HeaderOffset      int64
+	EntryKey, PackKey seal.Key
+	// Unproved replaces the fields from PublicKey on if the block was not available.
+	Unproved *storedFragment
+}
+
+type storedLocation struct {
+	_             struct{} `cbor:",toarray"`
+	Height, Round uint64
+	Index         int
+}
+
+type storedFragment struct {
+	_         struct{} `cbor:",toarray"`
+	Binding   ledger.Hash
+	Plaintext seal.Plaintext
+}
+
+// storedWaiter lists the chains of entries that lack the successor Link. A second chain
+// requires a collision of the 64-bit record tag.
+type storedWaiter struct {
+	_      struct{} `cbor:",toarray"`
+	Link   ledger.Hash
+	Chains [][]int64
+}
+
+// storedMessage lists the entries of a single record, a pack or a public entry.
+type storedMessage struct {
+	_            struct{} `cbor:",toarray"`
+	EntryOffsets []int64
+	EntryIDs     []ledger.Hash
+	Locations    []storedLocation
+}
+
+type storedRecord struct {
+	_                                      struct{} `cbor:",toarray"`
+	ID, RequestID                          ledger.Hash
+	Author                                 string
+	Cursor                                 Cursor
+	Round                                  uint64
+	UnixNanoseconds                        int64
+	IsPublic, IsPacked, IsAuthorKeyRetired bool
+	MessageOffset                          int64
+	Body                                   []byte
+}
+
+// storedAlias is the ID of a repetition, which was not archived again.
+type storedAlias struct {
+	_            struct{} `cbor:",toarray"`
+	ID           ledger.Hash
+	RecordOffset int64
+}
+
+func computeEntryKey(id ledger.Hash) ledger.Hash { return ledger.ComputeHash("archive/entry", id[:]) }
+
+func computeWaiterKey(link ledger.Hash) ledger.Hash {
+	return ledger.ComputeHash("archive/waiter", link[:])
+}
+
+// listKeys returns the hashes by which the item is found. Their labels differ, so they share
+// one key space.
+func (i *item) listKeys() []ledger.Hash {
+	switch {
+	case i.Entry != nil && i.Entry.Link != ledger.Hash{}:
+		return []ledger.Hash{computeEntryKey(i.Entry.ID)}
+	case i.Waiter != nil:
+		return []ledger.Hash{computeWaiterKey(i.Waiter.Link)}
+	case i.Record != nil:
+		return []ledger.Hash{i.Record.ID, i.Record.RequestID}
+	case i.Alias != nil:
+		return []ledger.Hash{i.Alias.ID}
+	}
+	return nil
+}
+
+// itemLog is the append-only file from which everything else is derived.
+type itemLog struct{ vfs.File }
+
+// readItem returns the item at offset and the offset of the next.
+func (l itemLog) readItem(offset int64) (*item, int64, error) {
+	frame, err := logFormat.ReadAt(l, offset, nil)
+	if err != nil && !errors.Is(err, record.ErrCorrupt) {
+		return nil, 0, err
+	}
+	decoded := new(item)
+	if err != nil || frame.Sequence != uint64(offset) || codec.Unmarshal(frame.Payload, decoded) != nil {
+		return nil, 0, fmt.Errorf("%w: its log has no intact frame at offset %d", ErrDamaged, offset)
+	}
+	return decoded, frame.End(), nil
+}
+
+// writeItem returns the offset of the next item.
+func (l itemLog) writeItem(offset int64, value item) (int64, error) {
+	size, err := l.WriteAt(logFormat.Append(nil, uint64(offset), codec.Marshal(value)), offset)
+	return offset + int64(size), err
+}
+
+// readField returns the field that selectField picks from the item at offset.
+func readField[T any](l itemLog, offset int64, selectField func(*item) *T) (*T, error) {
+	decoded, _, err := l.readItem(offset)
+	if err != nil {
+		return nil, err
+	}
+	field := selectField(decoded)
+	if field == nil {
+		return nil, fmt.Errorf("%w: its log has no %T at offset %d", ErrDamaged, field, offset)
+	}
+	return field, nil
+}
+
+func (l itemLog) readEntry(offset int64) (*storedEntry, error) {
+	return readField(l, offset, func(i *item) *storedEntry { return i.Entry })
+}
+
+func (l itemLog) readMessage(offset int64) (*storedMessage, error) {
+	return readField(l, offset, func(i *item) *storedMessage { return i.Message })
+}
+
+func (l itemLog) readRecord(offset int64) (*storedRecord, error) {
+	return readField(l, offset, func(i *item) *storedRecord { return i.Record })
+}
+
+func (l itemLog) readHeader(offset int64) (*ledger.CertifiedHeader, error) {
+	return readField(l, offset, func(i *item) *ledger.CertifiedHeader {
+		var checkpoint ledger.Checkpoint
+		if checkpoint.UnmarshalBinary(i.Header) != nil {
+			return nil
+		}
+		return &ledger.CertifiedHeader{Header: checkpoint.Header, Certificate: checkpoint.Certificate}
+	})
+}
+
+func (l itemLog) readEntries(offsets []int64) (entries []*storedEntry, err error) {
+	entries = make([]*storedEntry, len(offsets))
+	for index, offset := range offsets {
+		entries[index], err = l.readEntry(offset)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// assembleMessage decrypts and joins the entries of a complete chain.
+func assembleMessage(ledgerID ledger.Hash, entries []*storedEntry) (*seal.Message, error) {
+	fragments := make([]*seal.Fragment, len(entries))
+	for index, entry := range entries {
+		fragments[index] = entry.openFragment(ledgerID)
+	}
+	return seal.AssembleMessage(ledgerID, fragments)
+}
+
+func (e *storedEntry) openFragment(ledgerID ledger.Hash) *seal.Fragment {
+	if e.Unproved != nil {
+		return &seal.Fragment{ID: e.ID, Binding: e.Unproved.Binding, Plaintext: e.Unproved.Plaintext}
+	}
+	return seal.OpenWithKeys(ledgerID, e.getIncludedEntry().Entry, seal.Keys{Entry: e.EntryKey, Pack: e.PackKey})
+}
+
+func (e *storedEntry) getIncludedEntry() ledger.IncludedEntry {
+	return ledger.IncludedEntry{
+		Entry:  ledger.Entry{PublicKey: e.PublicKey, Payload: e.Payload},
+		Height: e.Location.Height, Index: e.Location.Index, Proof: append([]ledger.Hash{}, e.Proof...),
+	}
+}

@@ -1,0 +1,156 @@
+package archive
+
+import (
+	"context"
+	"iter"
+	"math"
+	"time"
+
+	"meridian.example/meridian/internal/member/private/archive/textindex"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
+)
+
+// Record is a saved record, or a public entry that this member sent.
+type Record struct {
+	ID ledger.Hash
+	// RequestID is seal.ComputeRequestID, or ID for a public entry.
+	RequestID ledger.Hash
+	Author    string
+	Body      []byte
+	// Cursor, Round and Time are those of the block that completed the record.
+	Cursor Cursor
+	Round  uint64
+	Time   time.Time
+
+	IsSent, IsPublic, IsPacked, IsAuthorKeyRetired bool
+
+	// EntryIDs and Locations are those of the whole pack for a packed record. Records share them,
+	// so the caller must not modify them. The location of an entry without a proof is zero.
+	EntryIDs  []ledger.Hash
+	Locations []store.Location
+}
+
+// Query selects records. A zero field selects all.
+type Query struct {
+	// Text is a substring of the body, as Matcher defines it.
+	Text   string
+	Author string
+	// Since and Until are inclusive.
+	Since, Until time.Time
+	// Cursor is the position after which the results start, in their order.
+	Cursor       Cursor
+	IsDescending bool
+}
+
+// Page is a part of the results of a query.
+type Page struct {
+	Records []Record
+	// Cursor is that of the last record, or of the query if there is none.
+	Cursor  Cursor
+	HasMore bool
+	// ScannedHeight is the last block whose records were considered.
+	ScannedHeight uint64
+}
+
+// Matcher decides whether a body contains the text of a query.
+type Matcher = textindex.Matcher
+
+// NewMatcher returns the matcher that Query.Text denotes.
+func NewMatcher(text string) *Matcher { return textindex.NewMatcher(text) }
+
+// Reader reads one archive, or several as one. It is safe for concurrent use.
+type Reader struct{ archives []*Archive }
+
+// Merge returns the timeline of archives. A record that several of them hold appears once, from
+// the first. Searches end at the lowest scanned height, so that a cursor skips nothing.
+func Merge(archives ...*Archive) Reader { return Reader{archives} }
+
+// GetRecord returns the record whose ID or RequestID is id, or that id repeated.
+func (r Reader) GetRecord(id ledger.Hash) (Record, error) {
+	source, stored, err := r.findRecord(id)
+	if err != nil {
+		return Record{}, err
+	}
+	record, err := (&recordConverter{source: source}).convertRecord(stored)
+	return record, source.checkResult(err)
+}
+
+// findRecord reports a failure of one archive only if no other has the record.
+func (r Reader) findRecord(id ledger.Hash) (*snapshot, *storedRecord, error) {
+	result := ErrNotFound
+	for _, a := range r.archives {
+		source := a.current.Load()
+		stored, err := source.findRecord(id)
+		if err := source.checkResult(err); err != nil {
+			result = err
+		} else if stored != nil {
+			return source, stored, nil
+		}
+	}
+	return nil, nil, result
+}
+
+func (r Reader) startSearch(query Query) *mergedSearch {
+	merged := &mergedSearch{height: math.MaxUint64, isDescending: query.IsDescending}
+	for _, a := range r.archives {
+		source := a.current.Load()
+		merged.searches, merged.height = append(merged.searches, newSearch(source, query)), min(merged.height, source.state.Coverage.Height)
+	}
+	return merged
+}
+
+// Search returns the results of query, as of the start of each iteration. An error ends the sequence.
+func (r Reader) Search(ctx context.Context, query Query) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for match, err := range r.startSearch(query).findMatches(ctx) {
+			var record Record
+			if err == nil {
+				record, err = match.readRecord()
+			}
+			if !yield(record, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// ReadPage returns the first maxCount results. The page ends early once its bodies total
+// maxSize bytes, and before a record that is unreadable, which the next page reports.
+func (r Reader) ReadPage(ctx context.Context, query Query, maxCount, maxSize int) (Page, error) {
+	merged := r.startSearch(query)
+	page, size := Page{Records: []Record{}, Cursor: query.Cursor, ScannedHeight: merged.height}, 0
+	for match, err := range merged.findMatches(ctx) {
+		var record Record
+		page.HasMore = len(page.Records) >= maxCount || size >= maxSize
+		if err == nil && !page.HasMore {
+			record, err = match.readRecord()
+		}
+		if err != nil && len(page.Records) == 0 {
+			return Page{}, err
+		}
+		if err != nil || page.HasMore {
+			page.HasMore = true
+			break
+		}
+		page.Records, page.Cursor, size = append(page.Records, record), record.Cursor, size+len(record.Body)
+	}
+	return page, nil
+}
+
+// CountRecords returns the number of results of query without its cursor.
+func (r Reader) CountRecords(ctx context.Context, query Query) (count int, err error) {
+	query.Cursor = Cursor{}
+	merged := r.startSearch(query)
+	if only := merged.searches[0]; len(merged.searches) == 1 && query.Text == "" && query.Author == "" {
+		err := only.source.checkResult(only.narrowRange(merged.height))
+		return only.end - only.start, err
+	}
+	for _, err := range merged.findMatches(ctx) {
+		if err != nil {
+			return 0, err
+		}
+		count++
+	}
+	return count, nil
+}

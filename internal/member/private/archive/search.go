@@ -1,0 +1,173 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"meridian.example/meridian/internal/member/private/archive/textindex"
+)
+
+// search walks the catalog of one archive in the order of a query.
+type search struct {
+	source     *snapshot
+	query      Query
+	authorHash uint64
+	matcher    *Matcher
+	catalog    catalogReader
+	converter  recordConverter
+
+	// The rows from start to end, exclusive, are not yet examined.
+	start, end int
+	// candidates covers the rows from segmentStart to segmentEnd, exclusive. It is nil for the
+	// rows after the last segment.
+	candidates               *textindex.Candidates
+	segmentStart, segmentEnd int
+
+	// row is the current result if hasMatch. stored is its record, or nil if that is not read yet.
+	hasMatch bool
+	row      catalogRow
+	stored   *storedRecord
+}
+
+func newSearch(source *snapshot, query Query) *search {
+	return &search{
+		source: source, query: query, authorHash: hashAuthor(query.Author), matcher: NewMatcher(query.Text), end: source.extent.RecordCount,
+		catalog: catalogReader{file: source.archive.index.catalog, rowCount: source.extent.RecordCount}, converter: recordConverter{source: source},
+	}
+}
+
+// narrowRange excludes the rows above height, and those outside the query's times and cursor.
+func (s *search) narrowRange(height uint64) (err error) {
+	q, hasCursor := s.query, s.query.Cursor != Cursor{}
+	s.end, err = s.catalog.findFirstRow(s.start, s.end, func(row catalogRow) bool {
+		return row.cursor.Height > height || !q.Until.IsZero() && row.getTime().After(q.Until) ||
+			hasCursor && q.IsDescending && row.cursor.Compare(q.Cursor) >= 0
+	})
+	if err != nil {
+		return err
+	}
+	s.start, err = s.catalog.findFirstRow(s.start, s.end, func(row catalogRow) bool {
+		return !row.getTime().Before(q.Since) && (q.IsDescending || row.cursor.Compare(q.Cursor) > 0)
+	})
+	return err
+}
+
+// findNextMatch sets hasMatch and row.
+func (s *search) findNextMatch(ctx context.Context) (err error) {
+	s.hasMatch = false
+	for s.start < s.end && !s.hasMatch && err == nil {
+		index := s.start
+		if s.query.IsDescending {
+			s.end--
+			index = s.end
+		} else {
+			s.start++
+		}
+		if index%rowsPerRead == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		s.hasMatch, err = s.testRow(index)
+	}
+	return err
+}
+
+// testRow applies the filters in the order of their cost.
+func (s *search) testRow(index int) (isMatch bool, err error) {
+	if s.query.Text != "" {
+		if err := s.loadCandidates(index); err != nil || s.candidates != nil && !s.candidates.Contains(index-s.segmentStart) {
+			return false, err
+		}
+	}
+	s.stored = nil
+	s.row, err = s.catalog.readRow(index)
+	if err != nil || s.query.Author != "" && s.row.authorHash != s.authorHash {
+		return false, err
+	}
+	if s.query.Text == "" {
+		return true, nil
+	}
+	s.stored, err = s.source.log.readRecord(s.row.recordOffset)
+	return err == nil && s.matcher.Matches(s.stored.Body), s.addCursor(err)
+}
+
+func (s *search) loadCandidates(index int) (err error) {
+	if index >= s.segmentStart && index < s.segmentEnd {
+		return nil
+	}
+	extent := &s.source.extent
+	segment, _ := slices.BinarySearch(extent.SegmentEnds, index+1)
+	s.candidates, s.segmentStart, s.segmentEnd = nil, extent.getSegmentStart(segment), extent.RecordCount
+	if segment < len(extent.SegmentEnds) {
+		s.segmentEnd = extent.SegmentEnds[segment]
+		s.candidates, err = textindex.Segment{File: s.source.archive.index.text, Index: segment}.FindCandidates(s.matcher)
+	}
+	return classifyIndexError(err)
+}
+
+// readRecord returns the current result.
+func (s *search) readRecord() (record Record, err error) {
+	if s.stored == nil {
+		s.stored, err = s.source.log.readRecord(s.row.recordOffset)
+	}
+	if err == nil {
+		record, err = s.converter.convertRecord(s.stored)
+	}
+	return record, s.source.checkResult(s.addCursor(err))
+}
+
+// addCursor names the current row in err, so that a client can continue after it.
+func (s *search) addCursor(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("read the record with cursor %s: %w", s.row.cursor, err)
+}
+
+// mergedSearch interleaves the results of several archives up to height.
+type mergedSearch struct {
+	searches     []*search
+	height       uint64
+	isDescending bool
+}
+
+// findMatches yields, for each result, the search that is positioned at it. It can be used once.
+func (m *mergedSearch) findMatches(ctx context.Context) iter.Seq2[*search, error] {
+	return func(yield func(*search, error) bool) {
+		for _, s := range m.searches {
+			if err := s.source.checkResult(s.narrowRange(m.height)); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+		// Every search starts at the zero cursor.
+		for previous := (Cursor{}); ; {
+			next, err := m.advancePast(ctx, previous)
+			if next == nil && err == nil || !yield(next, err) || err != nil {
+				return
+			}
+			previous = next.row.cursor
+		}
+	}
+}
+
+// advancePast advances the searches that are at previous, and returns the first one with the
+// next result, if any.
+func (m *mergedSearch) advancePast(ctx context.Context, previous Cursor) (next *search, err error) {
+	precedingOrder := -1
+	if m.isDescending {
+		precedingOrder = 1
+	}
+	for _, s := range m.searches {
+		if s.row.cursor == previous {
+			if err := s.source.checkResult(s.findNextMatch(ctx)); err != nil {
+				return nil, err
+			}
+		}
+		if s.hasMatch && (next == nil || s.row.cursor.Compare(next.row.cursor) == precedingOrder) {
+			next = s
+		}
+	}
+	return next, nil
+}

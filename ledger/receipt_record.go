@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// RecordProof shows that all entries of a sealed record are saved. A pack commits to its
+// entries. That the further entries of an unpacked record belong to the first is encrypted,
+// so only a disclosure proves it.
+type RecordProof struct {
+	EntryCount int `json:"entry_count"`
+	// Inclusion lists the entries of a pack in the pack's order. Otherwise the first entry is
+	// followed by the others in ledger order.
+	Inclusion
+	Pack *PackProof `json:"pack,omitempty"`
+}
+
+func (r *Receipt) verifyRecord(genesis *Genesis) error {
+	history, record := NewHistory(genesis), r.Record
+	if err := history.ApplyTransitions(r.Checkpoint.Transitions...); err != nil {
+		return err
+	}
+	if err := history.VerifyInclusion(&record.Inclusion); err != nil {
+		return err
+	}
+	switch {
+	case record.EntryCount != len(record.Entries):
+		return fmt.Errorf("entry_count is %d, but %d entries are listed", record.EntryCount, len(record.Entries))
+	case record.Entries[0].ID() != r.ID():
+		return errors.New("the first entry differs from the receipt's public_key and payload")
+	case record.GetLastHeader().Header.Hash() != r.Checkpoint.Header.Hash():
+		return errors.New("the last header differs from the checkpoint's")
+	case record.Pack == nil && !slices.IsSortedFunc(record.Entries[1:], IncludedEntry.ComparePosition):
+		return errors.New("the entries after the first are not in ledger order")
+	case record.Pack == nil:
+		return nil
+	case r.Authorship != nil:
+		// Whoever has seen the leaf can commit to it in entries of their own.
+		return errors.New("only a disclosure can prove the author of a packed record")
+	case ComputePackedID(record.Pack.Leaf) != r.EntryID:
+		return fmt.Errorf("the leaf has ID %s, expected %s", ComputePackedID(record.Pack.Leaf), r.EntryID)
+	}
+	return record.Pack.Verify(r.LedgerID, record.Entries)
+}
