@@ -16,6 +16,9 @@ const (
 	replayBlockCount = 16
 	// maxIndexDamageCount ends a lookup on a disk that damages every rebuilt index.
 	maxIndexDamageCount = 64
+	// Up to this RetainBlocks, only FindEntry extends the index. Reading so few blocks
+	// on demand costs less than creating and removing index files continuously.
+	maxOnDemandBlockCount = 8
 )
 
 // Location is the position of an entry in the chain.
@@ -67,6 +70,7 @@ func (s *Store) searchIndex(id ledger.Hash, tipHeight uint64) (uint64, bool, err
 	if err := s.getWriteError(); errors.Is(err, ErrReadOnly) {
 		return 0, false, err
 	}
+	s.index.Prune(s.FirstHeight() - 1)
 	previousCursor := s.index.GetCursor()
 	switch err := s.replayBlocks(tipHeight); {
 	case err != nil:
@@ -87,7 +91,8 @@ func (s *Store) openIndex() error {
 	if err != nil {
 		return err
 	}
-	s.index, err = hashindex.Open(directory, hashindex.Options{FirstCursor: s.firstHeight - 1, MaxMergeSpan: s.options.RetainBlocks})
+	// The span bounds the obsolete entries and the output of a merge to a quarter of the index each.
+	s.index, err = hashindex.Open(directory, hashindex.Options{FirstCursor: s.firstHeight - 1, MaxMergeSpan: (s.options.RetainBlocks + 3) / 4})
 	if err != nil {
 		return err
 	}
@@ -95,11 +100,12 @@ func (s *Store) openIndex() error {
 }
 
 // indexAppendedBlock indexes the new tip, or does one replay step if the index lags.
+// It never waits for a lookup: the next append or lookup indexes the block instead.
 func (s *Store) indexAppendedBlock(block *ledger.Block, entryIDs []ledger.Hash) error {
-	if s.index == nil {
+	isOnDemand := s.options.RetainBlocks > 0 && s.options.RetainBlocks <= maxOnDemandBlockCount
+	if s.index == nil || isOnDemand || !s.indexMutex.TryLock() {
 		return nil
 	}
-	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	s.index.Prune(s.firstHeight - 1)
 	if s.index.GetCursor()+1 == block.Header.Height {
@@ -138,7 +144,7 @@ func (s *Store) indexBlock(block *ledger.Block, entryIDs []ledger.Hash) error {
 		entryIDs = block.Summarize().EntryIDs
 	}
 	// This capacity keeps the entries of a default-sized block on the stack.
-	entries := make([]hashindex.Entry, 0, 80)
+	entries := make([]hashindex.Entry, 0, 160)
 	for index, id := range entryIDs {
 		entries = append(entries, hashindex.Entry{Key: id, Value: block.Header.Height<<entryIndexBitCount | uint64(index)})
 	}

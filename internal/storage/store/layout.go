@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -65,6 +66,16 @@ func parseHeight(text string) uint64 {
 		return 0
 	}
 	return height
+}
+
+// CheckLedger refuses a directory that has files of another ledger or layout version.
+func CheckLedger(directory vfs.FS, genesis *ledger.Genesis) error {
+	s := Store{options: Options{Genesis: genesis}, prefix: formatPrefix(genesis.LedgerID())}
+	names, err := directory.List()
+	for _, name := range names {
+		err = cmp.Or(err, s.checkPrefix(name))
+	}
+	return err
 }
 
 // checkPrefix refuses the file of another ledger or layout version.

@@ -1,9 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 )
 
@@ -18,5 +23,45 @@ func TestPrivateReadDoesNotReportDamage(t *testing.T) {
 		heights, err := s.Scrub(2)
 		testutil.RequireSuccess(t, err)
 		testutil.RequireEqual(t, "damaged heights", fmt.Sprint(heights), expectedHeights)
+	}
+}
+
+// A read of each kind of file blocks until the ledger loop's calls have returned.
+func TestWritesDoNotWaitForReaders(t *testing.T) {
+	t.Parallel()
+	options := Options{IndexEntries: true, HasPrivateReads: true}
+	intact := createDisk(t, options, 180)
+	damaged := intact.Clone()
+	testutil.RequireSuccess(t, damaged.FlipBit(listPaths(damaged, ".run")[0], 0))
+	for _, original := range []*memfs.FS{intact, damaged} {
+		for _, suffix := range []string{".run", blocksSuffix, offsetsSuffix} {
+			disk := original.Clone()
+			s := openStore(t, disk, options)
+			var hasBlocked atomic.Bool
+			disk.SetInjector(func(call memfs.Call) memfs.Fault {
+				if call.Operation == memfs.OperationRead && strings.HasSuffix(call.Path, suffix) && !hasBlocked.Swap(true) {
+					requireWritesReturn(t, s)
+				}
+				return memfs.FaultNone
+			})
+			for range 2 {
+				testutil.RequireEqual(t, "damaged block count", checkAnswers(t, s), 0)
+			}
+			testutil.RequireEqual(t, "height", s.Tip().Height, 181)
+		}
+	}
+}
+
+func requireWritesReturn(t *testing.T, s *Store) {
+	result := make(chan error, 1)
+	go func() {
+		_, err := s.Scrub(200)
+		result <- errors.Join(err, appendNextBlock(s), s.Sync(), s.Repair(getChain().Blocks[9]))
+	}()
+	select {
+	case err := <-result:
+		testutil.RequireSuccess(t, err)
+	case <-time.After(30 * time.Second):
+		t.Fatal("Scrub, Append, Sync or Repair waits for a reader")
 	}
 }

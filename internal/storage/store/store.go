@@ -91,6 +91,7 @@ type Store struct {
 	firstMarker, syncedMarker marker
 	obsoleteNames             []string
 
+	// indexMutex is held by FindEntry during I/O, so appends only try to lock it.
 	indexMutex sync.Mutex
 	index      *hashindex.Index
 

@@ -1,12 +1,14 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -20,6 +22,9 @@ type osDirectory struct {
 	isReadOnly bool
 	lock       *flock.Flock
 	parent     *osDirectory
+	// anchor is the lock file, whose open descriptor prevents the reuse of its inode
+	// number, or else the directory itself. It is zero if isReadOnly.
+	anchor anchor
 	// isLinked is set once the directory's own name is durable.
 	isLinked atomic.Bool
 }
@@ -44,7 +49,11 @@ func OpenDirectory(path string) (FS, error) {
 	if !isLocked {
 		return nil, fmt.Errorf("%s: %w", path, ErrLocked)
 	}
-	return &osDirectory{path: path, lock: lock, parent: parent}, nil
+	anchor, err := newAnchor(lock.Path())
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &osDirectory{path: path, lock: lock, parent: parent, anchor: anchor}, nil
 }
 
 // findMissingParent returns the chain of the ancestors of path that do not exist yet.
@@ -94,7 +103,7 @@ func (d *osDirectory) resolvePath(name string, isModification bool) (string, err
 	if isModification && d.isReadOnly {
 		return "", fmt.Errorf("%s is open read-only: %w", d.path, fs.ErrPermission)
 	}
-	return filepath.Join(d.path, name), nil
+	return filepath.Join(d.path, name), d.checkAncestors()
 }
 
 func (d *osDirectory) Open(name string) (File, error) {
@@ -117,7 +126,7 @@ func (d *osDirectory) openFile(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return osFile{file, d}, nil
 }
 
 func (d *osDirectory) Remove(name string) error {
@@ -139,7 +148,7 @@ func (d *osDirectory) Rename(oldName, newName string) error {
 
 func (d *osDirectory) List() ([]string, error) {
 	entries, err := os.ReadDir(d.path)
-	if err != nil {
+	if err := cmp.Or(d.checkAncestors(), err); err != nil {
 		return nil, err
 	}
 	names := make([]string, 0, len(entries))
@@ -152,6 +161,11 @@ func (d *osDirectory) List() ([]string, error) {
 }
 
 func (d *osDirectory) Sync() error {
+	err := d.syncNames()
+	return cmp.Or(d.checkAncestors(), err)
+}
+
+func (d *osDirectory) syncNames() error {
 	for current := d; current != nil; current = current.parent {
 		if current.isLinked.Load() {
 			continue
@@ -176,7 +190,11 @@ func (d *osDirectory) Sub(name string) (FS, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	return &osDirectory{path: path, parent: d}, nil
+	anchor, err := newAnchor(path)
+	if err != nil {
+		return nil, err
+	}
+	return &osDirectory{path: path, parent: d, anchor: anchor}, nil
 }
 
 func (d *osDirectory) Close() error {
@@ -194,7 +212,25 @@ func syncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	directory *osDirectory
+}
+
+func (f osFile) Sync() error {
+	if err := f.syncData(); err != nil {
+		return err
+	}
+	return cmp.Or(f.directory.checkAncestors(), f.checkAttached())
+}
+
+func (f osFile) CountLinks() (int, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return int(info.Sys().(*syscall.Stat_t).Nlink), nil
+}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

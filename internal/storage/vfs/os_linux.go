@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Sync calls fdatasync, which needs no file system journal commit after an
+// syncData calls fdatasync, which needs no file system journal commit after an
 // overwrite. Other platforms use (*os.File).Sync.
-func (f osFile) Sync() error {
+func (f osFile) syncData() error {
 	return f.runSystemCall("fdatasync", syscall.Fdatasync)
 }
 

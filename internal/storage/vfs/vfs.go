@@ -15,6 +15,10 @@ import (
 // ErrLocked reports that another process or FS holds the directory's lock.
 var ErrLocked = errors.New("directory is locked by another process")
 
+// ErrDetached reports that an open directory or file is no longer at its path, so that a
+// restart would not find what is written to it. It does not match fs.ErrNotExist.
+var ErrDetached = errors.New("was deleted, moved or replaced while in use: restore the data directory and restart the node")
+
 // FS is one directory. Names are single path elements. Its methods are safe
 // for concurrent use. Errors about a missing file match fs.ErrNotExist.
 type FS interface {
@@ -45,11 +49,14 @@ type File interface {
 	io.Closer
 	// Size returns the length of the file in bytes.
 	Size() (int64, error)
+	// CountLinks returns the number of the file's hard links.
+	CountLinks() (int, error)
 	// Truncate sets the length of the file, extending it with zeros if necessary.
 	Truncate(size int64) error
 	// Sync makes the contents and the size durable (fdatasync), but not the name.
 	// After a failure, reads can return data that no later Sync makes durable, even in
 	// another process. If that data extended the file, overwriting it does not help.
+	// The error matches ErrDetached if the file has left its directory.
 	Sync() error
 	// DiscardCache ends both effects of a failed Sync: it drops the cached pages that
 	// await no writeback. It does nothing outside Linux.
@@ -141,10 +148,12 @@ func RemoveIncrementally(directory FS, name string) (isRemoved bool, err error) 
 	}
 	defer file.Close()
 	size, err := file.Size()
-	if err != nil {
+	linkCount, linkErr := file.CountLinks()
+	if err := errors.Join(err, linkErr); err != nil {
 		return false, err
 	}
-	if size > removalStepSize {
+	// Truncation would also shorten the backups that share the file.
+	if size > removalStepSize && linkCount == 1 {
 		return false, file.Truncate(size - removalStepSize)
 	}
 	err = directory.Remove(name)

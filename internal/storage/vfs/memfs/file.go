@@ -195,3 +195,6 @@ func (f *file) Close() error {
 	f.disk.openFileCount--
 	return nil
 }
+
+// CountLinks implements vfs.File.
+func (f *file) CountLinks() (int, error) { return 1, nil }
