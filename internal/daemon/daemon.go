@@ -11,7 +11,7 @@ import (
 )
 
 // runTicks calls tick after each delay that it returns, until it fails or ctx ends.
-func runTicks(ctx context.Context, tick func() (time.Duration, error)) error {
+func runTicks(ctx context.Context, requests <-chan struct{}, tick func() (time.Duration, error)) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -19,6 +19,7 @@ func runTicks(ctx context.Context, tick func() (time.Duration, error)) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+		case <-requests:
 		}
 		delay, err := tick()
 		if err != nil {

@@ -136,13 +136,13 @@ func (m *Member) runPublicHalf(isShaped bool) error {
 	defer m.host.Close()
 	defer m.gate.release()
 	var dueTime time.Duration
-	return runTicks(m.ctx, func() (time.Duration, error) {
+	return runTicks(m.ctx, nil, func() (time.Duration, error) {
 		m.host.SetReplyDelay(m.GetReplyDelay())
 		delay, err := m.Tick()
 		sendTime := dueTime + flushDelay
 		dueTime = m.host.Now() + delay
-		m.host.Flush(sendTime, m.GetSendWindowEnd()+flushDelay)
-		if isShaped && m.HasPreparedRound() && delay <= maxGateDuration {
+		m.host.Flush(sendTime, m.GetSendWindowEnd()+flushDelay, m.HasSubmitted())
+		if isShaped && m.HasPreparedParts() && delay <= maxGateDuration {
 			m.gate.acquire()
 		} else {
 			m.gate.release()

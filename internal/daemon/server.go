@@ -78,7 +78,13 @@ func RunServer(ctx context.Context, settings *config.ServerSettings) (err error)
 func serve(ctx context.Context, settings *config.ServerSettings, options server.Options) error {
 	host := transport.NewHost()
 	defer host.Close()
-	options.Host = host
+	tickRequests := make(chan struct{}, 1)
+	options.Host, options.RequestTick = host, func() {
+		select {
+		case tickRequests <- struct{}{}:
+		default:
+		}
+	}
 	node, err := server.New(options)
 	if err != nil {
 		return err
@@ -109,7 +115,7 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 	}
 	options.Logger.Info("server started", "listen_address", settings.ListenAddress, "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
-	tasks.Go(func() error { return runTicks(ctx, node.Tick) })
+	tasks.Go(func() error { return runTicks(ctx, tickRequests, node.Tick) })
 	tasks.Go(func() error {
 		eraseRetiredKeys(ctx, settings.KeyFiles, func() *ledger.Configuration { return node.GetStatus().Tip.Configuration }, options.Logger)
 		return nil

@@ -43,6 +43,12 @@ type Connection interface {
 	Close()
 }
 
+// SendQueue is optionally implemented by a Connection.
+type SendQueue interface {
+	// IsAcknowledged reports whether the peer's kernel has acknowledged every frame.
+	IsAcknowledged() bool
+}
+
 // Handler receives the events of one connection. Calls for one connection are
 // sequential. Calls for different connections may be concurrent.
 type Handler interface {

@@ -28,6 +28,8 @@ type AuditList struct {
 	Worker uint8
 	// WitnessedHeight is the highest verified tip of a listed member.
 	WitnessedHeight uint64
+	// StrideShift is the stride that the worker asks for, as in ledger.Header.
+	StrideShift uint8
 	// PendingMembers are connected and await their activation. They are only displayed.
 	PendingMembers []uint32
 	// Items are encoded AuditItem values in strictly increasing member order.
@@ -62,7 +64,7 @@ func (l *AuditList) GetItem(index int) AuditItem {
 func (l *AuditList) ComputeHash(ledgerID ledger.Hash, configuration *ledger.Configuration, aggregator ledger.ServerID) ledger.Hash {
 	configurationHash := configuration.Hash()
 	position := binary.BigEndian.AppendUint64([]byte{aggregator.Group, aggregator.Index, l.Worker}, l.Round)
-	position = binary.BigEndian.AppendUint64(position, l.WitnessedHeight)
+	position = append(binary.BigEndian.AppendUint64(position, l.WitnessedHeight), l.StrideShift)
 	for _, member := range l.PendingMembers {
 		position = binary.BigEndian.AppendUint32(position, member)
 	}
@@ -79,10 +81,13 @@ func (l *AuditList) Verify(ledgerID ledger.Hash, configuration *ledger.Configura
 	if len(l.Items)%AuditItemSize != 0 {
 		return fmt.Errorf("audit list of %s has %d bytes of items, expected a multiple of %d", worker.Name, len(l.Items), AuditItemSize)
 	}
+	if l.StrideShift > ledger.MaxStrideShift {
+		return fmt.Errorf("audit list of %s has StrideShift %d, expected at most %d", worker.Name, l.StrideShift, ledger.MaxStrideShift)
+	}
 	previousMember := int64(-1)
 	for index := range l.CountItems() {
 		member := int64(l.GetItem(index).Member)
-		if member <= previousMember || member >= int64(len(configuration.Members)) || configuration.Members[member].Revoked {
+		if member <= previousMember || member >= int64(len(configuration.Members)) || !configuration.Members[member].IsActive() {
 			return fmt.Errorf("audit list of %s has member %d, which is out of order or not in the roster", worker.Name, member)
 		}
 		previousMember = member

@@ -10,7 +10,9 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/protocol/protocoltest"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -70,17 +72,28 @@ func FuzzDecodeHeader(f *testing.F) {
 	})
 }
 
-func FuzzUnpadBody(f *testing.F) {
-	addSeeds(f)
-	f.Fuzz(func(t *testing.T, body []byte) {
-		const lengthSize = 4
-		if content, err := protocol.UnpadBody(body); err == nil && !bytes.HasPrefix(body, protocol.PadBody(content, lengthSize+len(content))) {
-			t.Errorf("body %x does not start with the length and bytes of its content %x", body, content)
+func FuzzDelivery(f *testing.F) {
+	chain := protocoltest.NewChain()
+	validAnnouncement, validStripe := protocoltest.EncodeDelivery(chain.Blocks[0], delivery.Stripe{Count: 1})
+	f.Add(validAnnouncement, validStripe)
+	f.Fuzz(func(t *testing.T, encoded, stripe []byte) {
+		var assembler delivery.Assembler
+		announcement, err := delivery.DecodeAnnouncement(encoded)
+		if err != nil || assembler.AddStripe(0, append(node.AcquireBuffer(len(stripe))[:0], stripe...)) != nil {
+			return
 		}
+		assembler.AddAnnouncement(0, announcement)
+		assembler.AssembleBlock(1, func(block *ledger.Block) error {
+			_, err := chain.Genesis.Tip().Extend(block)
+			if err == nil && !reflect.DeepEqual(block.Entries, chain.Blocks[0].Entries) {
+				t.Errorf("a block with the uncertified entries %v verifies", block.Entries)
+			}
+			return err
+		})
 	})
 }
 
-func FuzzDecryptBatch(f *testing.F) {
+func FuzzDecryptEntries(f *testing.F) {
 	key := bytes.Repeat([]byte{1}, envelope.CipherKeySize)
 	for _, size := range []int{0, envelope.EncryptedEntrySize - 1, envelope.EncryptedEntrySize, envelope.EncryptedEntrySize + 1} {
 		for _, keys := range [][]byte{nil, key[1:], key, make([]byte, envelope.CipherKeySize)} {
@@ -88,7 +101,7 @@ func FuzzDecryptBatch(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, encrypted, keys []byte) {
-		entries, err := protocol.DecryptBatch(encrypted, keys)
+		entries, err := delivery.DecryptEntries(encrypted, keys)
 		if err == nil && len(encrypted)*envelope.CipherKeySize != len(keys)*envelope.EncryptedEntrySize {
 			t.Errorf("%d bytes of entries decrypt with %d bytes of keys", len(encrypted), len(keys))
 		}

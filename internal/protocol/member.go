@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/ledger"
 )
 
@@ -45,15 +45,15 @@ type Welcome struct {
 // a share. A worker answers it like any submission for another configuration.
 const ProbeSequence = ^uint64(0)
 
-// SubmissionHeader precedes the DPF share in a submission frame.
+// SubmissionHeader precedes each part of a share. Only a late part has Stripe, ResendHeight and Height.
 type SubmissionHeader struct {
 	Round uint64
 	// ConfigurationSequence identifies the configuration that the share is for.
 	ConfigurationSequence uint64
-	// NeedsPayload asks this worker for the round's payload frame.
-	NeedsPayload bool
+	// Stripe is the part of each block that this worker should send.
+	Stripe delivery.Stripe
 	// ResendHeight is 0, or the first block that the member lacks when it starts to
-	// take payload frames from this connection.
+	// take stripes from this connection.
 	ResendHeight uint64
 	// Height is the member's verified tip. The member takes no part in a round of
 	// servers that lack it.
@@ -82,13 +82,15 @@ type Report struct {
 	// IsDuplicate means that the latest submission was ignored, because another process
 	// with the member's key submitted here before it and still does.
 	IsDuplicate bool
+	// StrideShift is the stride that the worker asks for. It applies while no block arrives.
+	StrideShift uint8
 }
 
 // The encoded sizes of the fixed-layout headers.
 const (
 	WelcomeSize          = 17
-	SubmissionHeaderSize = 41
-	ReportSize           = 43
+	SubmissionHeaderSize = 42
+	ReportSize           = 44
 )
 
 // FixedHeader is a header that is encoded as its big-endian fields in order.
@@ -108,45 +110,4 @@ func DecodeHeader[T FixedHeader](frame []byte) (header T, rest []byte, err error
 		return header, nil, fmt.Errorf("decode %T from %d bytes: %w", header, len(frame), err)
 	}
 	return header, frame[size:], nil
-}
-
-const lengthSize = 4
-
-// GetSummaryBodySize returns the size of a summary frame after its report.
-func GetSummaryBodySize(roundCapacity int) int {
-	return lengthSize + ledger.MaxSummarySize(roundCapacity)
-}
-
-// GetPayloadBodySize returns the size of a payload frame.
-func GetPayloadBodySize(roundCapacity int) int {
-	return lengthSize + ledger.MaxBlockSize(roundCapacity)
-}
-
-// GetKeysBodySize returns the size of a keys frame.
-func GetKeysBodySize(roundCapacity int) int {
-	return lengthSize + roundCapacity*envelope.CipherKeySize
-}
-
-// PadBody returns size bytes: the length of content, content, and zeros. Content
-// that is empty or does not fit gives a filler body. Only a block with a large
-// configuration change does not fit, and members fetch it by catch-up.
-func PadBody(content []byte, size int) []byte {
-	body := make([]byte, size)
-	if lengthSize+len(content) <= size {
-		binary.BigEndian.PutUint32(body, uint32(len(content)))
-		copy(body[lengthSize:], content)
-	}
-	return body
-}
-
-// UnpadBody returns the content of a padded body, which is empty for a filler.
-func UnpadBody(body []byte) ([]byte, error) {
-	if len(body) < lengthSize {
-		return nil, fmt.Errorf("padded body has %d bytes, expected at least %d", len(body), lengthSize)
-	}
-	length, content := binary.BigEndian.Uint32(body), body[lengthSize:]
-	if uint64(length) > uint64(len(content)) {
-		return nil, fmt.Errorf("padded body declares %d bytes of content and holds %d", length, len(content))
-	}
-	return content[:length], nil
 }

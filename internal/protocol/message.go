@@ -12,8 +12,12 @@ type Message struct {
 	AuditList       *AuditList               `cbor:"2,keyasint,omitzero"`
 	AuditBundle     *AuditBundle             `cbor:"3,keyasint,omitzero"`
 	Verdict         *Verdict                 `cbor:"4,keyasint,omitzero"`
-	WorkerTable     *Table                   `cbor:"5,keyasint,omitzero"`
-	GroupSum        *Table                   `cbor:"6,keyasint,omitzero"`
+	CountSum        *CountSum                `cbor:"20,keyasint,omitzero"`
+	PaddingStep     *PaddingStep             `cbor:"21,keyasint,omitzero"`
+	Selection       *Selection               `cbor:"22,keyasint,omitzero"`
+	WorkerTable     *WorkerTable             `cbor:"5,keyasint,omitzero"`
+	SumCommitment   *SumCommitment           `cbor:"23,keyasint,omitzero"`
+	GroupSum        *GroupSum                `cbor:"6,keyasint,omitzero"`
 	Endorsement     *Endorsement             `cbor:"7,keyasint,omitzero"`
 	Height          *HeightMessage           `cbor:"8,keyasint,omitzero"`
 	RecoveryRequest *RecoveryRequest         `cbor:"9,keyasint,omitzero"`
@@ -21,9 +25,9 @@ type Message struct {
 	Change          *ledger.Change           `cbor:"11,keyasint,omitzero"`
 	// Block is a certified block for a stand-alone worker.
 	Block *ledger.Block `cbor:"12,keyasint,omitzero"`
-	// Batch and BatchKeys go from a replica to the workers that it supplies.
-	Batch     *Batch     `cbor:"13,keyasint,omitzero"`
-	BatchKeys *BatchKeys `cbor:"14,keyasint,omitzero"`
+	// EncryptedEntries and EntryKeys go from a replica to the workers that it supplies.
+	EncryptedEntries *EncryptedEntries `cbor:"13,keyasint,omitzero"`
+	EntryKeys        *EntryKeys        `cbor:"14,keyasint,omitzero"`
 }
 
 // SendFunc queues message for each of the recipients, which may include the

@@ -11,25 +11,25 @@ import (
 const (
 	// KindWelcome is a [Welcome] from a worker to a member.
 	KindWelcome node.Kind = iota + 1
-	// KindSubmission is a [SubmissionHeader] and a DPF share from a member.
-	KindSubmission
-	// KindSummary is a [Report] and a padded ledger.Summary from a worker.
+	// KindLatePart is a [SubmissionHeader] and the part of a share that carries a member's writes.
+	KindLatePart
+	// KindSummary is a [Report] and a delivery.Announcement, unless the round has no block, from a worker.
 	KindSummary
-	// KindPayload is a padded ledger.Block from a worker.
-	KindPayload
+	// KindStripe is a stripe of a delivery.Content from a worker.
+	KindStripe
 	// KindBlockRequest is a [BlockRequest] from any node to a replica.
 	KindBlockRequest
 	// KindBlockResponse is a [BlockResponse] from a replica.
 	KindBlockResponse
 	// KindServerMessage is a [Message] between two servers.
 	KindServerMessage
-	// KindBatch is the padded Entries of a [Batch] from a worker. It has the size of
-	// a payload frame, and replaces that frame.
-	KindBatch
-	// KindKeys is the padded Keys for the connection's latest batch frame. It is empty
-	// after a payload frame, so that a round has the same size with either.
-	KindKeys
+	// KindEarlyPart is a [SubmissionHeader] and the part of a share that depends on no entry.
+	// It precedes the late part on the same connection, usually by most of a round.
+	KindEarlyPart
 )
 
 // MaxServerFrameSize bounds a frame from one authenticated server to another.
 const MaxServerFrameSize = 64 << 20
+
+// IsSharePart reports whether kind is that of an early or a late part.
+func IsSharePart(kind node.Kind) bool { return kind == KindEarlyPart || kind == KindLatePart }

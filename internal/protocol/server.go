@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
 )
@@ -49,7 +48,6 @@ type Candidate struct {
 	_                struct{} `cbor:",toarray"`
 	Round            uint64
 	ParticipantCount uint32
-	Load             admission.Load
 	// Aggregators and Workers are the indices, per group, of the aggregator and
 	// of the workers whose lists it included. They let a group check its own
 	// aggregator against what the other two groups signed.
@@ -64,10 +62,6 @@ type Candidate struct {
 	Table       ledger.TableState
 	StrideShift uint8
 }
-
-// IsSaturated reports whether the round's table had no empty cell, which is what
-// a corrupted sum looks like.
-func (c *Candidate) IsSaturated() bool { return c.Load.EmptyCellCount == 0 }
 
 // ComputeCandidateHash returns the digest that aggregators sign for an encoded
 // Candidate.

@@ -45,7 +45,13 @@ func GetExpiredRound(configuration *ledger.Configuration, now time.Time) uint64 
 	return configuration.RoundAt(now.Add(-4 * max(configuration.Parameters.RoundDuration, time.Second)))
 }
 
-// GetAttemptWindow returns the number of rounds after its latest block for which a
+// GetAttemptWindowEnd returns the last round for which a member may send attempts if its
+// latest block has blockRound. The window always reaches the next round of the longest stride.
+func GetAttemptWindowEnd(roundDuration time.Duration, blockRound uint64) uint64 {
+	return max(blockRound+GetAttemptWindow(roundDuration), (blockRound>>ledger.MaxStrideShift+1)<<ledger.MaxStrideShift)
+}
+
+// GetAttemptWindow returns the least number of rounds after its latest block for which a
 // member may send attempts: three rounds, or two seconds if that is more. The start-up
 // barrier relies on the value that earlier processes used, so it must never decrease
 // from one release to the next.

@@ -53,7 +53,7 @@ func (s *Server) applyConfiguration() {
 	s.elector = liveness.NewElector(s.detector)
 	if s.options.Storage != nil {
 		s.aggregator = aggregator.New(aggregator.Options{
-			Identity: s.identity, Clock: s.clock, Recorder: s.recorder, Send: s.send,
+			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
 			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady,
 		})
 	}

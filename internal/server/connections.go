@@ -135,7 +135,7 @@ func (in *inbound) isMember() bool { return in.session != nil }
 // GetFrameLimit implements node.Handler.
 func (in *inbound) GetFrameLimit(kind node.Kind) int {
 	switch {
-	case kind == protocol.KindSubmission && in.session != nil:
+	case protocol.IsSharePart(kind) && in.session != nil:
 		return in.getSubmissionLimit()
 	case kind == witness.KindProof || kind == witness.KindFork:
 		return witness.MaxEvidenceSize
@@ -152,7 +152,7 @@ func (in *inbound) GetFrameLimit(kind node.Kind) int {
 // getSubmissionLimit keeps the connections of members whose shares are those of a
 // configuration that the server has lost, and is fetching from them.
 func (in *inbound) getSubmissionLimit() int {
-	limit := in.session.GetSubmissionLimit()
+	limit := in.session.GetFrameLimit()
 	if in.server.GetStatus().IsRestoring {
 		return max(limit, witness.UploadSize)
 	}
@@ -161,8 +161,8 @@ func (in *inbound) getSubmissionLimit() int {
 
 // HandleFrame implements node.Handler.
 func (in *inbound) HandleFrame(kind node.Kind, body []byte) error {
-	if kind == protocol.KindSubmission {
-		return in.session.HandleSubmission(body)
+	if protocol.IsSharePart(kind) {
+		return in.session.HandleFrame(kind, body)
 	}
 	defer node.ReleaseBuffer(body)
 	switch kind {

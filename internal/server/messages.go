@@ -91,17 +91,21 @@ func (s *Server) routeMessage(sender ledger.ServerID, key ledger.PublicKey, m *p
 	case m.Verdict != nil && isOwnReplica:
 		s.checkParticipation(m.Verdict)
 		return s.worker.HandleVerdict(sender, m.Verdict)
+	case m.Selection != nil:
+		return s.worker.HandleSelection(sender, m.Selection)
 	case m.Block != nil:
 		return s.addBlock(m.Block)
-	case m.Batch != nil && isOwnReplica:
-		s.worker.HandleBatch(m.Batch)
-	case m.BatchKeys != nil && isOwnReplica:
-		s.worker.HandleBatchKeys(m.BatchKeys)
+	case m.EncryptedEntries != nil && isOwnReplica:
+		s.worker.HandleEncryptedEntries(m.EncryptedEntries)
+	case m.EntryKeys != nil && isOwnReplica:
+		s.worker.HandleEntryKeys(m.EntryKeys)
 
 	case s.aggregator == nil:
 		// The remaining messages are for replicas.
 	case m.AuditList != nil:
 		return s.aggregator.HandleList(m.AuditList)
+	case m.CountSum != nil:
+		s.aggregator.HandleCountSum(sender, m.CountSum)
 	case m.WorkerTable != nil:
 		return s.aggregator.HandleWorkerTable(sender, m.WorkerTable)
 
@@ -110,6 +114,10 @@ func (s *Server) routeMessage(sender ledger.ServerID, key ledger.PublicKey, m *p
 	case m.AuditBundle != nil:
 		s.recorder.RecordArrival(telemetry.StageCollect, sender.Group, s.tip.Configuration, m.AuditBundle.Round)
 		return s.aggregator.HandleBundle(sender, m.AuditBundle)
+	case m.PaddingStep != nil:
+		return s.aggregator.HandlePaddingStep(sender, m.PaddingStep)
+	case m.SumCommitment != nil:
+		s.aggregator.HandleSumCommitment(sender, m.SumCommitment)
 	case m.GroupSum != nil:
 		return s.aggregator.HandleGroupSum(sender, m.GroupSum)
 	case m.Endorsement != nil:

@@ -46,8 +46,9 @@ type Options struct {
 	Host               node.Host
 	Random             io.Reader
 	Logger             *slog.Logger
-	// FanoutRate is as in worker.Options.
-	FanoutRate float64
+	// FanoutRate and RequestTick are as in worker.Options.
+	FanoutRate  float64
+	RequestTick func()
 }
 
 // Status is a snapshot of a server.
@@ -139,7 +140,7 @@ func New(options Options) (*Server, error) {
 	s.detector = liveness.NewDetector(options.Host, s.clock, incarnation)
 	s.worker = worker.New(worker.Options{
 		Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send,
-		GetAggregator: s.detector.GetAggregator, FanoutRate: options.FanoutRate,
+		GetAggregator: s.detector.GetAggregator, FanoutRate: options.FanoutRate, RequestTick: options.RequestTick,
 	})
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: s.recorder.Logger, Keys: options.Keyring.SigningKeys,
@@ -228,6 +229,17 @@ func (s *Server) Close() {
 
 // GetStatus returns the latest snapshot. It never blocks.
 func (s *Server) GetStatus() *Status { return s.status.Load() }
+
+// GetPresence describes the latest round that this server audited as its group's aggregator
+// under configuration, the one in force.
+func (s *Server) GetPresence() (presence aggregator.Presence, configuration *ledger.Configuration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.aggregator != nil {
+		presence = s.aggregator.GetPresence()
+	}
+	return presence, s.tip.Configuration
+}
 
 // Recorder returns the server's metrics and alarms.
 func (s *Server) Recorder() *telemetry.Recorder { return s.recorder }

@@ -186,9 +186,11 @@ func (s *Server) endRound(round uint64) error {
 	if s.replica == nil {
 		return nil
 	}
-	s.recordVoidRounds(round)
 	s.endorseChange(round)
-	s.elector.EndRound(round)
+	if s.worker.IsRoundUsed(round) {
+		s.recordVoidRounds(round)
+		s.elector.EndRound(round)
+	}
 	damagedCount, err := s.repairer.ScanBlocks(scanBlocksPerRound)
 	if damagedCount > 0 {
 		s.recorder.RaiseAlarm(telemetry.AlarmDamagedStore, group, fmt.Sprintf("%d stored blocks are damaged and are being fetched again: check the disk", damagedCount))

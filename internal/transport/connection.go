@@ -83,6 +83,14 @@ func (c *connection) Send(frames ...node.Frame) {
 	}
 }
 
+// IsAcknowledged implements node.SendQueue.
+func (c *connection) IsAcknowledged() bool {
+	c.mutex.Lock()
+	socket, isWritten := c.socket, c.frameCount == 0
+	c.mutex.Unlock()
+	return isWritten && socket != nil && !socket.hasUnacknowledgedBytes()
+}
+
 // Close implements node.Connection.
 func (c *connection) Close() { c.cancel(ErrClosed) }
 

@@ -51,3 +51,10 @@ func (s *socket) restoreReceiveOptions() {
 	_ = setOption(s.raw, "TCP_WINDOW_CLAMP", unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, windowClamp)
 	_ = setOption(s.raw, "TCP_QUICKACK", unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
 }
+
+// hasUnacknowledgedBytes returns false for a closed socket.
+func (s *socket) hasUnacknowledgedBytes() bool {
+	byteCount := 0
+	_ = s.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	return byteCount > 0
+}

@@ -13,3 +13,5 @@ func (*socket) maximizeReceiveBuffer() error { return nil }
 func (*socket) raiseLowWaterMark() error { return nil }
 
 func (*socket) restoreReceiveOptions() {}
+
+func (s *socket) hasUnacknowledgedBytes() bool { return false }

@@ -82,8 +82,9 @@ func (h *ShapedHost) addPending(c *connection) {
 
 // Flush encrypts the queued frames of periodic connections and then writes them in
 // random order: the first at the monotonic time sendTime, and the others at random
-// times up to about endTime. It never waits for a peer. Calls must not overlap.
-func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
+// times up to about endTime. expectsReply says whether the peers answer these frames.
+// Flush never waits for a peer. Calls must not overlap.
+func (h *ShapedHost) Flush(sendTime, endTime time.Duration, expectsReply bool) {
 	h.pendingMutex.Lock()
 	connections := h.pending
 	h.pending = nil
@@ -99,7 +100,9 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration) {
 	h.flushRandom.Shuffle(len(sockets), func(i, j int) { sockets[i], sockets[j] = sockets[j], sockets[i] })
 	for index, s := range sockets {
 		s.restoreReceiveOptions()
-		s.polling.expectReply(h.Now() + h.getReplyDelay())
+		if expectsReply {
+			s.polling.expectReply(h.Now() + h.getReplyDelay())
+		}
 		h.waitUntil(sendTime)
 		s.writeAvailable()
 		// After a late write the next gap is random too.

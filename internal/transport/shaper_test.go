@@ -44,7 +44,7 @@ func TestShapedHostSendsOnlyInFlush(t *testing.T) {
 			t.Fatal("Send started the writer before Flush")
 		}
 		sendTime := host.Now() + 5*time.Millisecond
-		if host.Flush(sendTime, sendTime); host.Now() < sendTime {
+		if host.Flush(sendTime, sendTime, true); host.Now() < sendTime {
 			t.Fatal("Flush returned before sendTime")
 		}
 		if !bytes.Equal(receiveValue(t, bodies), body) {
@@ -80,7 +80,7 @@ func TestFlushDoesNotReadSystemRandomness(t *testing.T) {
 	for range 2 {
 		reader.byteCount.Store(0)
 		c.Send(node.Frame{Body: []byte("echo")})
-		host.Flush(0, 0)
+		host.Flush(0, 0, true)
 		receiveValue(t, bodies)
 	}
 	if count := reader.byteCount.Load(); count != 0 {

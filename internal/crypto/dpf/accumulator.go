@@ -3,34 +3,23 @@ package dpf
 import (
 	"crypto/subtle"
 	"fmt"
+	"slices"
 )
-
-// Submission is one member's share as one group received it, with the results of
-// that group's part of the audit.
-type Submission struct {
-	Context Context
-	// Share is untrusted. The accumulator neither modifies nor retains it.
-	Share []byte
-	// Allowance is the highest point count that the share may declare.
-	Allowance int
-
-	// Digest and Tag are the inputs of CheckAudit. Both are zero if Err is set.
-	Digest [32]byte
-	Tag    [16]byte
-	// Err reports a failed local check. The table is then unchanged.
-	Err error
-}
 
 // Accumulator holds the XOR of the expansions of one group's shares. It is not
 // safe for concurrent use: use one per goroutine and drain all into one table.
+// The operations on one share may go to different accumulators of its geometry.
 type Accumulator struct {
 	geometry    Geometry
 	kernel      kernel
 	table       []byte
 	auditVector []byte
-	corrections *correctionTable
-	expansion   expansion
 	tagHasher   tagHasher
+	expansion   expansion
+	// An expansion uses pass.table as its correction table.
+	pass *correctionPass
+	// These buffers have the size of one projection.
+	unusedHashes, zeroControls, decoyPairs, decoyControls []byte
 }
 
 // NewAccumulator returns an accumulator with a zero table. It panics if g is invalid.
@@ -39,76 +28,109 @@ func NewAccumulator(g Geometry) *Accumulator {
 		panic(err)
 	}
 	return &Accumulator{
-		geometry:    g,
-		kernel:      supportedKernels[0],
-		table:       make([]byte, g.TableSize()),
-		auditVector: make([]byte, g.countCells()*blockSize),
-		corrections: new(correctionTable),
-		tagHasher:   tagHasher{zeroVector: make([]byte, g.countCells()*blockSize)},
+		geometry:      g,
+		kernel:        supportedKernels[0],
+		table:         make([]byte, g.TableSize()),
+		pass:          new(correctionPass),
+		unusedHashes:  make([]byte, g.CellCount*blockSize),
+		decoyPairs:    make([]byte, g.CellCount*pairSize),
+		decoyControls: make([]byte, g.CellCount),
+		zeroControls:  make([]byte, g.CellCount),
 	}
 }
 
-// Add runs the local checks on each submission and sets its Digest, Tag and Err.
-// It XORs the expansion of each share that passes into the table.
-func (a *Accumulator) Add(batch []*Submission) {
-	for _, submission := range batch {
-		share, err := parseShare(a.geometry, submission)
-		submission.Digest, submission.Tag, submission.Err = [hashSize]byte{}, [blockSize]byte{}, err
-		if err != nil {
-			continue
-		}
-		challenge := computeChallenge(&submission.Context, &share)
-		a.expandShare(&submission.Context, &share, &challenge)
-		submission.Digest = computeDigest(&submission.Context, &share, &challenge)
-		submission.Tag = a.tagHasher.computeTag(&submission.Digest, a.auditVector)
-	}
-}
-
-// Remove reverses Add for submissions whose Context, Share and Allowance are
-// unchanged since. They may have been added to any accumulator that drains into
-// the same table. Remove skips a share that fails the local checks, as Add does,
-// and does not modify the submissions.
-func (a *Accumulator) Remove(batch []*Submission) {
-	var unusedChallenge [hashSize]byte // The table does not depend on the challenge.
-	for _, submission := range batch {
-		if share, err := parseShare(a.geometry, submission); err == nil {
-			a.expandShare(&submission.Context, &share, &unusedChallenge)
+// AddEarly XORs the early part of the write of s into the table. It returns the
+// tag of the write and all decoys of s, which is an input of CheckAudit.
+func (a *Accumulator) AddEarly(s *Share) (tag [16]byte) {
+	g := a.geometry
+	vectorSize := len(s.challenges) * g.countCells() * blockSize
+	a.auditVector = slices.Grow(a.auditVector[:0], vectorSize)[:vectorSize]
+	for number := range s.challenges {
+		f := s.getFunction(number)
+		for projection := range g.ProjectionCount {
+			hashes := getElement(a.auditVector, number*g.ProjectionCount+projection, g.CellCount*blockSize)
+			for cellIndex := range g.CellCount {
+				computeAuditInput(&s.challenges[number], projection, cellIndex).store(hashes[cellIndex*blockSize:])
+			}
+			if number == 0 {
+				a.expandWrite(&f, projection, hashes)
+			} else {
+				a.runExpansion(expansion{pairs: f.getPairs(0, projection), hashes: hashes})
+			}
+			auditWords, _ := f.getAuditWords(projection)
+			addAuditWords(hashes, auditWords, f.getControls(0, projection))
 		}
 	}
+	return a.tagHasher.computeTag(&s.earlyDigest, a.auditVector)
 }
 
-// Drain XORs the accumulated table into table and erases the accumulator, which
-// can then be reused. It panics unless table has Geometry.TableSize() bytes.
+// RemoveEarly reverses AddEarly.
+func (a *Accumulator) RemoveEarly(s *Share) {
+	for projection := range a.geometry.ProjectionCount {
+		a.expandWrite(&s.write, projection, a.unusedHashes)
+	}
+}
+
+// AddLate XORs the late parts of shares into the table. It is fastest for many shares
+// in one call, and panics if one has no late part.
+func (a *Accumulator) AddLate(shares []*Share) {
+	pass := a.pass
+	pass.cells = a.table
+	for chunk := range slices.Chunk(shares, passShareCount) {
+		pass.parts = pass.parts[:0]
+		for _, s := range chunk {
+			if s.lateWords == nil {
+				panic(fmt.Sprintf("dpf: share of member %d has no late part", s.write.context.Member))
+			}
+			pass.parts = append(pass.parts, latePart{words: s.lateWords, controls: s.write.getAllControls(0)})
+		}
+		a.kernel.correct(pass)
+		clear(pass.parts)
+	}
+}
+
+// Drain XORs the accumulated table into table and erases the accumulator. It panics
+// unless table has Geometry.TableSize() bytes.
 func (a *Accumulator) Drain(table []byte) {
 	if len(table) != len(a.table) {
 		panic(fmt.Sprintf("dpf: table size is %d, expected %d", len(table), len(a.table)))
 	}
 	subtle.XORBytes(table, table, a.table)
-	clear(a.table)
-	clear(a.auditVector)
-	clear(a.corrections[:])
+	a.Erase()
 }
 
-// expandShare XORs a checked share into the table and computes its audit vector.
-func (a *Accumulator) expandShare(c *Context, share *shareView, challenge *[hashSize]byte) {
-	g, pointCount := a.geometry, share.getPointCount()
-	for projection := range g.ProjectionCount {
-		view := share.getProjection(projection)
-		hashes := getElement(a.auditVector, projection, g.CellCount*blockSize)
-		for cellIndex := range g.CellCount {
-			computeAuditInput(challenge, projection, cellIndex).store(hashes[cellIndex*blockSize:])
-		}
-		a.corrections.setWords(view.correctionWords[:pointCount*CellSize])
-		a.expansion = expansion{
-			pairs:       view.pairs,
-			hashes:      hashes,
-			cells:       getElement(a.table, projection, g.CellCount*CellSize),
-			controls:    view.controls,
-			corrections: a.corrections,
-			counter:     computeCounter(g, c, projection),
-		}
-		a.kernel.expand(&a.expansion)
-		addAuditWords(hashes, view.auditWords[:pointCount*blockSize], view.controls)
+// Erase overwrites the table and all working memory. The accumulator can then be reused.
+func (a *Accumulator) Erase() {
+	for _, buffer := range [...][]byte{a.table, a.auditVector[:cap(a.auditVector)], a.unusedHashes, a.decoyPairs, a.decoyControls} {
+		clear(buffer)
 	}
+	clear(a.pass.matrices)
+	clear(a.pass.table[:])
+	clear(a.pass.tileControls)
+}
+
+func (a *Accumulator) expandWrite(f *function, projection int, hashes []byte) {
+	words, _ := f.getCorrectionWords(projection)
+	controls := f.getControls(0, projection)
+	if words == nil {
+		controls = a.zeroControls
+	}
+	a.expandProjection(f, projection, words, expansion{pairs: f.getPairs(0, projection), hashes: hashes, controls: controls})
+}
+
+// expandProjection runs e, which has its pairs, hashes and controls, on one
+// projection of the table.
+func (a *Accumulator) expandProjection(f *function, projection int, correctionWords []byte, e expansion) {
+	e.cells = getElement(a.table, projection, a.geometry.CellCount*CellSize)
+	e.counter = f.computeCounter(projection)
+	e.corrections = &a.pass.table
+	e.corrections.setWords(correctionWords)
+	a.runExpansion(e)
+}
+
+// runExpansion passes e through a field, because the kernel's argument escapes.
+func (a *Accumulator) runExpansion(e expansion) {
+	a.expansion = e
+	a.kernel.expand(&a.expansion)
 	a.expansion = expansion{}
 }

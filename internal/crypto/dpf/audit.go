@@ -82,12 +82,15 @@ type tagHasher struct {
 // is GHASH plus terms that depend only on the key, the nonce and the length. Those
 // cancel, which leaves a function that is linear in vector.
 func (h *tagHasher) computeTag(digest *[hashSize]byte, vector []byte) (tag [blockSize]byte) {
+	if len(h.zeroVector) < len(vector) {
+		h.zeroVector = make([]byte, len(vector))
+	}
 	gcm, err := cipher.NewGCM(newCipher(digest[:]))
 	if err != nil {
 		panic(err)
 	}
 	subtle.XORBytes(tag[:],
 		gcm.Seal(h.mac[:0], h.nonce[:], nil, vector),
-		gcm.Seal(h.zeroedMAC[:0], h.nonce[:], nil, h.zeroVector))
+		gcm.Seal(h.zeroedMAC[:0], h.nonce[:], nil, h.zeroVector[:len(vector)]))
 	return tag
 }

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/dpf/dpftest"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // coldShareBytes is the total size of the shares that BenchmarkAdd cycles through.
 // It exceeds the last-level cache, so each share is read from main memory.
 const coldShareBytes = 128 << 20
-
-var benchmarkGeometries = []dpf.Geometry{defaultGeometry, largeGeometry, plainGeometry}
 
 // runTimed times each call of operation. It reports the 1st percentile and the
 // median too, because other tenants of a shared core distort the mean.
@@ -30,41 +30,65 @@ func runTimed(b *testing.B, operation func()) {
 	b.ReportMetric(float64(durations[len(durations)/2]), "p50-ns")
 }
 
+// BenchmarkAdd times each step of a group's work on a default submission.
 func BenchmarkAdd(b *testing.B) {
-	for _, g := range benchmarkGeometries {
-		for _, kernel := range dpf.ListKernels() {
-			b.Run(formatGeometry(g)+"/"+kernel.GetName(), func(b *testing.B) {
-				random := newRandom(1)
-				points := createRandomPoints(g, g.PointCount, random)
-				var submissions []*dpf.Submission
-				for len(submissions)*g.ShareSize() < coldShareBytes {
-					for _, share := range generateShares(b, g, points, random) {
-						submissions = append(submissions, newSubmission(share, g.PointCount))
-					}
+	const lateShareCount = 32
+	g, random := defaultGeometry, newRandom(1)
+	points, statement := dpftest.GeneratePoints(g, g.PointCount, random), newStatement(g, 0, 0)
+	submissions := make([]dpftest.Parts, coldShareBytes/(g.GetEarlySize(0)+g.GetLateSize())/lateShareCount*lateShareCount)
+	shares := make([]*dpf.Share, len(submissions))
+	for index := range submissions {
+		submissions[index] = generateParts(b, g, points, nil, random)
+		shares[index], _ = parseShare(b, statement, submissions[index])
+	}
+	runStep := func(name string, stride int, step func(index int) error) {
+		b.Run(name, func(b *testing.B) {
+			index := 0
+			runTimed(b, func() {
+				if err := step(index); err != nil {
+					b.Fatal(err)
 				}
-				accumulator, index := kernel.NewAccumulator(g), 0
-				runTimed(b, func() {
-					accumulator.Add(submissions[index : index+1])
-					if err := submissions[index].Err; err != nil {
-						b.Fatal(err)
-					}
-					index = (index + 1) % len(submissions)
-				})
+				index = (index + stride) % len(shares)
+			})
+		})
+	}
+	runStep("ParseShare", 1, func(index int) error {
+		_, err := dpf.ParseShare(statement, submissions[index].Early[0])
+		return err
+	})
+	runStep("AttachLate", 1, func(index int) error {
+		_, err := shares[index].AttachLate(submissions[index].Late[0])
+		return err
+	})
+	supplier, _ := parseShare(b, newStatement(g, 0, 1), generateParts(b, g, points, points[:1], random))
+	for _, kernel := range dpf.ListKernels() {
+		accumulator := kernel.NewAccumulator(g)
+		runStep("AddEarly/"+kernel.GetName(), 1, func(index int) error {
+			accumulator.AddEarly(shares[index])
+			return nil
+		})
+		runStep(fmt.Sprintf("AddLate-%d/%s", lateShareCount, kernel.GetName()), lateShareCount, func(index int) error {
+			accumulator.AddLate(shares[index:][:lateShareCount])
+			return nil
+		})
+		for _, keyBits := range [][2]int{{0, 0}, {1, 1}} {
+			runStep(fmt.Sprintf("AddDecoy-%d%d/%s", keyBits[0], keyBits[1], kernel.GetName()), 1, func(int) error {
+				accumulator.AddDecoy(supplier, 0, keyBits)
+				return nil
 			})
 		}
 	}
 }
 
 func BenchmarkGenerate(b *testing.B) {
-	for _, g := range benchmarkGeometries {
+	g, random := defaultGeometry, newRandom(1)
+	points := dpftest.GeneratePoints(g, g.PointCount, random)
+	for decoyCount := range 2 {
 		for _, kernel := range dpf.ListKernels() {
-			b.Run(formatGeometry(g)+"/"+kernel.GetName(), func(b *testing.B) {
-				random := newRandom(1)
-				points, shares := createRandomPoints(g, g.PointCount, random), allocateShares(g)
+			b.Run(fmt.Sprintf("decoys=%d/%s", decoyCount, kernel.GetName()), func(b *testing.B) {
+				slots, parts := listSlots(points), dpf.NewParts(g, decoyCount)
 				runTimed(b, func() {
-					if err := kernel.Generate(g, testContext, points, random, shares); err != nil {
-						b.Fatal(err)
-					}
+					testutil.RequireSuccess(b, kernel.Generate(g, testContext, slots, points[:decoyCount], random, parts))
 				})
 			})
 		}

@@ -2,14 +2,22 @@
 // multi-point function that is private against any two parties, and its
 // non-interactive audit. docs/dpf.md is the specification.
 //
-// A member calls [Generate] and sends one share to each group. Each group passes
-// its share to [Accumulator.Add] and publishes the resulting digest and tag. If
-// [CheckAudit] accepts them, the XOR of the three groups' tables has changed in
-// at most the declared number of cells per projection. Otherwise each group calls
-// [Accumulator.Remove].
+// A share has an early part, which does not depend on the written values, and a
+// late part. A member calls [Generate] and, once it knows the values, [AddValue].
+// Each group calls [ParseShare] and [Accumulator.AddEarly], which gives its tag,
+// then [Share.AttachLate], which gives its digest. If [CheckAudit] accepts the
+// three digests and tags, each group calls [Accumulator.AddLate], and the XOR of
+// their tables has changed in at most the declared number of cells per
+// projection. Otherwise each group calls [Accumulator.RemoveEarly].
+//
+// An early part can also carry decoys: one-point functions of which each group
+// gets two keys. They reach the table only through [Accumulator.AddDecoy].
 package dpf
 
-import "fmt"
+import (
+	"encoding/binary"
+	"fmt"
+)
 
 const (
 	// CellSize is the size of a table cell in bytes.
@@ -17,7 +25,7 @@ const (
 	// GroupCount is the number of shares of one submission.
 	GroupCount = 3
 	// MaxProjectionCount is the upper limit of Geometry.ProjectionCount.
-	MaxProjectionCount = 16
+	MaxProjectionCount = 4
 	// MaxCellCount is the upper limit of Geometry.CellCount.
 	MaxCellCount = 1 << 16
 	// MaxPointCount is the upper limit of Geometry.PointCount: the control bits
@@ -71,8 +79,33 @@ type Context struct {
 	Member                      uint32
 }
 
-// Point is one write: Value is XORed into cell Index of a projection.
+// Slot is one cell index per projection. Elements beyond Geometry.ProjectionCount are zero.
+type Slot [MaxProjectionCount]uint16
+
+// SlotSize is the size of an encoded Slot in bytes.
+const SlotSize = 2 * MaxProjectionCount
+
+// Append appends the big-endian encoding of s to buffer.
+func (s Slot) Append(buffer []byte) []byte {
+	for _, index := range s {
+		buffer = binary.BigEndian.AppendUint16(buffer, index)
+	}
+	return buffer
+}
+
+// ContainsSlot reports whether slot is in the table. It takes the same branches for
+// every slot that is.
+func (g Geometry) ContainsSlot(slot Slot) bool {
+	for projection, index := range slot {
+		if int(index) >= g.CellCount || projection >= g.ProjectionCount && index != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Point is one write: Value is XORed into every cell of Slot.
 type Point struct {
-	Index int
+	Slot  Slot
 	Value Cell
 }

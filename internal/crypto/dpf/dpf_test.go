@@ -4,53 +4,64 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/dpf/dpftest"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // checkAgainstReference compares every kernel's results for one share with the oracle's.
-func checkAgainstReference(t *testing.T, g dpf.Geometry, share []byte) {
+func checkAgainstReference(t *testing.T, s dpf.Statement, parts dpftest.Parts) {
 	t.Helper()
-	table, digest, tag := dpftest.Evaluate(g, testContext, share)
+	expected := dpftest.Evaluate(s, parts.Early[s.Group], parts.Late[s.Group])
+	share, digest := parseShare(t, s, parts)
 	for _, kernel := range dpf.ListKernels() {
-		accumulator, submission := kernel.NewAccumulator(g), newSubmission(share, g.PointCount)
-		accumulator.Add([]*dpf.Submission{submission})
-		if submission.Err != nil || submission.Digest != digest || submission.Tag != tag {
-			t.Fatalf("%s: error %v, digest %x, tag %x; expected digest %x, tag %x",
-				kernel.GetName(), submission.Err, submission.Digest, submission.Tag, digest, tag)
+		accumulator := kernel.NewAccumulator(s.Geometry)
+		if tag := accumulator.AddEarly(share); digest != expected.Digest || tag != expected.Tag {
+			t.Fatalf("%s: digest %x, tag %x; expected digest %x, tag %x", kernel.GetName(), digest, tag, expected.Digest, expected.Tag)
 		}
-		if !bytes.Equal(drainTable(g, accumulator), table) {
+		accumulator.AddLate([]*dpf.Share{share})
+		if !bytes.Equal(drainTable(s.Geometry, accumulator), expected.Table) {
 			t.Fatalf("%s: table differs from the reference", kernel.GetName())
+		}
+		for index, tables := range expected.DecoyTables {
+			for position, table := range tables {
+				accumulator.AddDecoy(share, index, [2]int{1 - position, position})
+				if !bytes.Equal(drainTable(s.Geometry, accumulator), table) {
+					t.Fatalf("%s: key %d of decoy %d differs from the reference", kernel.GetName(), position, index)
+				}
+			}
 		}
 	}
 }
 
 // checkRoundTrip generates one submission with every kernel, audits it and reconstructs it.
-func checkRoundTrip(t *testing.T, g dpf.Geometry, points [][]dpf.Point, seed byte) {
+func checkRoundTrip(t *testing.T, g dpf.Geometry, pointCount, decoyCount int, seed byte) {
 	t.Helper()
-	shares := generateShares(t, g, points, newRandom(seed))
+	all := dpftest.GeneratePoints(g, pointCount+decoyCount, newRandom(seed))
+	points, decoys := all[:pointCount], all[pointCount:]
+	expected := dpf.NewParts(g, decoyCount)
+	testutil.RequireSuccess(t, dpf.Generate(g, testContext, listSlots(points), decoys, newRandom(seed), expected))
 	for _, kernel := range dpf.ListKernels() {
-		actual := allocateShares(g)
-		if err := kernel.Generate(g, testContext, points, newRandom(seed), actual); err != nil {
-			t.Fatal(err)
-		}
-		if !slices.EqualFunc(actual[:], shares[:], bytes.Equal) {
+		actual := allocateParts(g, decoyCount)
+		testutil.RequireSuccess(t, kernel.Generate(g, testContext, listSlots(points), decoys, newRandom(seed), actual))
+		if !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("%s and %s generate different shares", kernel.GetName(), dpf.KernelName())
 		}
 	}
-	checkAgainstReference(t, g, shares[seed%dpf.GroupCount])
+	parts, statement := generateParts(t, g, points, decoys, newRandom(seed)), newStatement(g, int(seed%dpf.GroupCount), decoyCount)
+	checkAgainstReference(t, statement, parts)
 	accumulator := dpf.NewAccumulator(g)
-	if _, isAccepted := auditShares(accumulator, shares, len(points[0])); !isAccepted {
-		t.Fatalf("the audit rejected a valid submission of %d points", len(points[0]))
-	}
+	requireAccepted(t, accumulator, statement, parts)
 	if !bytes.Equal(drainTable(g, accumulator), buildExpectedTable(g, points)) {
-		t.Fatalf("the shares of %d points do not reconstruct them", len(points[0]))
+		t.Fatalf("the shares of %d points do not reconstruct them", pointCount)
 	}
 }
 
+// In the small geometries, most points share a cell with others.
 func TestRoundTrip(t *testing.T) {
 	geometries := []dpf.Geometry{defaultGeometry, largeGeometry, plainGeometry,
 		{ProjectionCount: 1, CellCount: 256, PointCount: 4},
@@ -63,9 +74,8 @@ func TestRoundTrip(t *testing.T) {
 	for index, g := range geometries {
 		t.Run(formatGeometry(g), func(t *testing.T) {
 			t.Parallel()
-			random := newRandom(byte(index))
 			for pointCount := 1; pointCount <= g.PointCount; pointCount++ {
-				checkRoundTrip(t, g, createRandomPoints(g, pointCount, random), byte(random.Uint64()))
+				checkRoundTrip(t, g, pointCount, (pointCount-1)%3, byte(index*dpf.MaxPointCount+pointCount))
 			}
 		})
 	}
@@ -74,80 +84,98 @@ func TestRoundTrip(t *testing.T) {
 func TestEveryCellIsWritable(t *testing.T) {
 	g := dpf.Geometry{ProjectionCount: 1, CellCount: 259, PointCount: 1}
 	random, accumulator := newRandom(1), dpf.NewAccumulator(g)
-	points := createRandomPoints(g, g.CellCount, random)
-	for _, point := range points[0] {
-		if _, isAccepted := auditShares(accumulator, generateShares(t, g, [][]dpf.Point{{point}}, random), 1); !isAccepted {
-			t.Fatalf("the audit rejected a write to cell %d", point.Index)
-		}
+	points := dpftest.GeneratePoints(g, g.CellCount, random)
+	for index := range points {
+		points[index].Slot = dpf.Slot{uint16(index)}
+		requireAccepted(t, accumulator, newStatement(g, 0, 0), generateParts(t, g, points[index:][:1], nil, random))
 	}
 	if !bytes.Equal(drainTable(g, accumulator), buildExpectedTable(g, points)) {
 		t.Error("the table is not the sum of the writes")
 	}
 }
 
-func TestRemoveOnAnotherAccumulator(t *testing.T) {
-	g, random := defaultGeometry, newRandom(2)
-	var batch []*dpf.Submission
-	for _, pointCount := range []int{8, 1, 5, 4} {
-		share := generateShares(t, g, createRandomPoints(g, pointCount, random), random)[0]
-		batch = append(batch, newSubmission(share, g.PointCount))
+func TestDecoyIsAddedIfItsBitSharesXORToOne(t *testing.T) {
+	g, random := smallGeometry, newRandom(11)
+	decoys, accumulator := dpftest.GeneratePoints(g, 2, random), dpf.NewAccumulator(g)
+	shares := requireAccepted(t, accumulator, newStatement(g, 0, 2), generateParts(t, g, make([]dpf.Point, 1), decoys, random))
+	for encodedBits := range 1 << dpf.GroupCount {
+		bits := [...]int{encodedBits & 1, encodedBits >> 1 & 1, encodedBits >> 2}
+		for group, share := range shares {
+			accumulator.AddDecoy(share, 1, [2]int{bits[group] ^ bits[(group+1)%dpf.GroupCount], bits[group]})
+		}
+		if selected := decoys[1:][:bits[0]^bits[1]^bits[2]]; !bytes.Equal(drainTable(g, accumulator), buildExpectedTable(g, selected)) {
+			t.Errorf("bit shares %v: the table does not hold exactly %d decoys", bits, len(selected))
+		}
 	}
-	batch = append(batch, newSubmission(batch[0].Share, 7), newSubmission(nil, 8))
-	first, second := dpf.NewAccumulator(g), dpf.NewAccumulator(g)
-	first.Add(batch)
-	before := *batch[1]
-	second.Remove(batch[1:])
-	if batch[1].Digest != before.Digest || batch[1].Tag != before.Tag {
-		t.Error("Remove modified a submission")
+}
+
+func TestOperationsOnDifferentAccumulators(t *testing.T) {
+	// The late parts need several passes, and the cells several tiles.
+	const acceptedCount = 25
+	g, random := dpf.Geometry{ProjectionCount: 3, CellCount: 13, PointCount: 8}, newRandom(2)
+	var shares []*dpf.Share
+	var acceptedPoints []dpf.Point
+	for index := range acceptedCount + 2 {
+		points := dpftest.GeneratePoints(g, 1+index%g.PointCount, random)
+		shares = append(shares, requireAccepted(t, dpf.NewAccumulator(g), newStatement(g, 0, 0), generateParts(t, g, points, nil, random))...)
+		if index < acceptedCount {
+			acceptedPoints = append(acceptedPoints, points...)
+		}
 	}
-	if expected, _, _ := dpftest.Evaluate(g, testContext, batch[0].Share); !bytes.Equal(drainTable(g, first, second), expected) {
-		t.Error("the table is not that of the one remaining share")
-	}
-	if !isZero(drainTable(g, first)) {
-		t.Error("Drain did not erase the accumulator")
+	for _, kernel := range dpf.ListKernels() {
+		first, second := kernel.NewAccumulator(g), kernel.NewAccumulator(g)
+		for _, share := range shares {
+			first.AddEarly(share)
+		}
+		second.AddLate(shares[:acceptedCount*dpf.GroupCount])
+		for _, share := range shares[acceptedCount*dpf.GroupCount:] {
+			second.RemoveEarly(share)
+		}
+		if !bytes.Equal(drainTable(g, first, second), buildExpectedTable(g, acceptedPoints)) {
+			t.Errorf("%s: the table is not that of the accepted submissions", kernel.GetName())
+		}
+		if !isZero(drainTable(g, first)) {
+			t.Errorf("%s: Drain did not erase the accumulator", kernel.GetName())
+		}
 	}
 }
 
 func TestMalformedSubmissionsAreRejected(t *testing.T) {
-	for _, test := range []struct {
-		geometry  dpf.Geometry
-		allowance int
-	}{{defaultGeometry, 8}, {defaultGeometry, 1}, {largeGeometry, 5}, {dpf.Geometry{ProjectionCount: 1, CellCount: 3, PointCount: 1}, 1}} {
-		cases := dpftest.ListCases(test.geometry, test.allowance)
+	for _, s := range []dpf.Statement{
+		{Geometry: defaultGeometry, Allowance: 8, DecoyCount: 1},
+		{Geometry: defaultGeometry, Allowance: 1},
+		{Geometry: largeGeometry, Allowance: 5, DecoyCount: 2},
+		{Geometry: dpf.Geometry{ProjectionCount: 1, CellCount: 3, PointCount: 1}, Allowance: 1, DecoyCount: 3},
+	} {
+		cases := dpftest.ListCases(s)
 		if len(cases) == 0 {
-			t.Fatalf("no cases for %+v", test)
+			t.Fatalf("no cases for %+v", s)
 		}
 		for _, malformed := range cases {
-			t.Run(formatGeometry(test.geometry)+"/"+malformed.Name, func(t *testing.T) {
-				checkRejection(t, test.geometry, test.allowance, malformed)
-			})
+			t.Run(formatGeometry(s.Geometry)+"/"+malformed.Name, func(t *testing.T) { checkRejection(t, s, malformed) })
 		}
 	}
 }
 
-func checkRejection(t *testing.T, g dpf.Geometry, allowance int, malformed dpftest.Case) {
-	shares, err := malformed.Build(g, testContext, allowance, newRandom(3))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if size := len(shares[0]); (size != g.ShareSize()) != malformed.HasWrongSize {
-		t.Errorf("share size is %d, but HasWrongSize is %t", size, malformed.HasWrongSize)
-	}
+func checkRejection(t *testing.T, s dpf.Statement, malformed dpftest.Case) {
+	g := s.Geometry
+	parts, err := malformed.Build(s, newRandom(3))
+	testutil.RequireSuccess(t, err)
+	hasWrongSize := len(parts.Early[0]) != g.GetEarlySize(s.DecoyCount) || len(parts.Late[0]) != g.GetLateSize()
+	testutil.RequireEqual(t, "HasWrongSize", malformed.HasWrongSize, hasWrongSize)
 	accumulator := dpf.NewAccumulator(g)
-	batch, isAccepted := auditShares(accumulator, shares, allowance)
+	shares, isAccepted, localErr := auditParts(accumulator, s, parts)
 	if isAccepted {
 		t.Error("the audit accepted the submission")
-	}
-	var localErr error
-	for _, submission := range batch {
-		localErr = errors.Join(localErr, submission.Err)
 	}
 	if !errors.Is(localErr, malformed.LocalErr) {
 		t.Errorf("local error is %v, expected %v", localErr, malformed.LocalErr)
 	}
-	accumulator.Remove(batch)
+	for _, share := range shares {
+		accumulator.RemoveEarly(share)
+	}
 	if !isZero(drainTable(g, accumulator)) {
-		t.Error("the table is not zero after Remove")
+		t.Error("the table is not zero after RemoveEarly")
 	}
 }
 
@@ -169,33 +197,25 @@ func TestCheckAudit(t *testing.T) {
 	}
 }
 
-func TestFailedLocalCheckLeavesNoTag(t *testing.T) {
-	g, random := smallGeometry, newRandom(4)
-	batch, _ := auditShares(dpf.NewAccumulator(g), generateShares(t, g, createRandomPoints(g, 2, random), random), 2)
-	batch[0].Allowance = 1
-	accumulator := dpf.NewAccumulator(g)
-	accumulator.Add(batch[:1])
-	if s := batch[0]; s.Err == nil || !isZero(s.Digest[:]) || !isZero(s.Tag[:]) || !isZero(drainTable(g, accumulator)) {
-		t.Errorf("error %v, digest %x, tag %x; expected an error, zero results and a zero table", s.Err, s.Digest, s.Tag)
-	}
-}
-
 func TestEveryByteIsAuthenticated(t *testing.T) {
 	g, random := smallGeometry, newRandom(5)
 	accumulator := dpf.NewAccumulator(g)
-	for pointCount := 1; pointCount <= g.PointCount; pointCount++ {
-		shares := generateShares(t, g, createRandomPoints(g, pointCount, random), random)
-		for offset := range g.ShareSize() {
-			// The bit is flipped in one, two and then all three shares.
-			bit := byte(1) << (random.Uint64() % 8)
-			for group := range shares {
-				shares[group][offset] ^= bit
-				if _, isAccepted := auditShares(accumulator, shares, g.PointCount); isAccepted {
-					t.Fatalf("accepted with bit %#x of byte %d flipped in shares 0 to %d", bit, offset, group)
+	for decoyCount := range 2 {
+		parts := generateParts(t, g, dpftest.GeneratePoints(g, 1+decoyCount, random), dpftest.GeneratePoints(g, decoyCount, random), random)
+		// Equal changes to all three late parts are a valid write of another value.
+		for _, encodings := range [][][]byte{parts.Early[:], parts.Late[:2]} {
+			for offset := range encodings[0] {
+				// The bit is flipped in one, two and then all of encodings.
+				bit := byte(1) << (random.Uint64() % 8)
+				for group, part := range encodings {
+					part[offset] ^= bit
+					if _, isAccepted, _ := auditParts(accumulator, newStatement(g, 0, decoyCount), parts); isAccepted {
+						t.Fatalf("accepted with bit %#x of byte %d of %d flipped for groups 0 to %d", bit, offset, len(part), group)
+					}
 				}
-			}
-			for group := range shares {
-				shares[group][offset] ^= bit
+				for _, part := range encodings {
+					part[offset] ^= bit
+				}
 			}
 		}
 	}
@@ -227,30 +247,32 @@ func TestRankMatchesSubsetEnumeration(t *testing.T) {
 
 func FuzzAdd(f *testing.F) {
 	g, random := smallGeometry, newRandom(7)
-	f.Add(generateShares(f, g, createRandomPoints(g, 2, random), random)[0])
-	for _, malformed := range dpftest.ListCases(g, g.PointCount) {
-		shares, err := malformed.Build(g, testContext, g.PointCount, random)
-		if err != nil {
-			f.Fatal(err)
-		}
-		f.Add(shares[1])
+	s := newStatement(g, 0, 1)
+	valid := generateParts(f, g, dpftest.GeneratePoints(g, 2, random), dpftest.GeneratePoints(g, 1, random), random)
+	f.Add(valid.Early[0], valid.Late[0])
+	for _, malformed := range dpftest.ListCases(s) {
+		parts, err := malformed.Build(s, random)
+		testutil.RequireSuccess(f, err)
+		f.Add(parts.Early[0], parts.Late[0])
 	}
-	f.Fuzz(func(t *testing.T, share []byte) {
-		accumulator, submission := dpf.NewAccumulator(g), newSubmission(share, g.PointCount)
-		accumulator.Add([]*dpf.Submission{submission})
-		if submission.Err == nil {
-			checkAgainstReference(t, g, share)
-		} else if !isZero(drainTable(g, accumulator)) || !isZero(submission.Tag[:]) {
-			t.Errorf("table or tag is not zero after %v", submission.Err)
+	f.Fuzz(func(t *testing.T, early, late []byte) {
+		share, err := dpf.ParseShare(s, early)
+		if err != nil {
+			return
+		}
+		if digest, err := share.AttachLate(late); err == nil {
+			checkAgainstReference(t, s, dpftest.Parts{Early: [dpf.GroupCount][]byte{early}, Late: [dpf.GroupCount][]byte{late}})
+		} else if !isZero(digest[:]) {
+			t.Errorf("digest is not zero after %v", err)
 		}
 	})
 }
 
 func FuzzRoundTrip(f *testing.F) {
-	f.Add(byte(1), uint16(180), byte(7), byte(7), byte(0))
-	f.Fuzz(func(t *testing.T, projectionCount byte, cellCount uint16, maxPointCount, pointCount, seed byte) {
+	f.Add(byte(1), uint16(180), byte(7), byte(7), byte(1), byte(0))
+	f.Fuzz(func(t *testing.T, projectionCount byte, cellCount uint16, maxPointCount, pointCount, decoyCount, seed byte) {
 		g := dpf.Geometry{ProjectionCount: 1 + int(projectionCount%4), CellCount: 1 + int(cellCount%520)}
 		g.PointCount = 1 + int(maxPointCount)%min(g.CellCount, dpf.MaxPointCount)
-		checkRoundTrip(t, g, createRandomPoints(g, 1+int(pointCount)%g.PointCount, newRandom(seed)), seed)
+		checkRoundTrip(t, g, 1+int(pointCount)%g.PointCount, int(decoyCount%3), seed)
 	})
 }

@@ -27,8 +27,8 @@ func (k kernel) NewAccumulator(g Geometry) *Accumulator {
 	return accumulator
 }
 
-func (k kernel) Generate(g Geometry, c Context, points [][]Point, random io.Reader, shares [GroupCount][]byte) error {
-	return generateShares(k, g, &c, points, random, shares)
+func (k kernel) Generate(g Geometry, c Context, slots []Slot, decoys []Point, random io.Reader, parts Parts) error {
+	return generateParts(k, g, &c, slots, decoys, random, parts)
 }
 
 // PrepareExpansion returns a function that expands cellCount cells with random control bytes.

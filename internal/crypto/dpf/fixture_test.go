@@ -2,24 +2,26 @@ package dpf_test
 
 import (
 	"bytes"
+	"crypto/subtle"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/dpf/dpftest"
+	"meridian.example/meridian/internal/testutil"
 )
 
 var (
-	defaultGeometry = dpf.Geometry{ProjectionCount: 2, CellCount: 181, PointCount: 8}
+	defaultGeometry = dpf.Geometry{ProjectionCount: 2, CellCount: 256, PointCount: 8}
 	largeGeometry   = dpf.Geometry{ProjectionCount: 3, CellCount: 384, PointCount: 8}
 	plainGeometry   = dpf.Geometry{ProjectionCount: 1, CellCount: 32000, PointCount: 1}
 	smallGeometry   = dpf.Geometry{ProjectionCount: 2, CellCount: 5, PointCount: 2}
 
 	testContext = dpf.Context{LedgerID: [32]byte{1, 31: 2}, ConfigurationHash: [32]byte{3, 31: 4}, Round: 1<<40 + 5, Member: 5999}
 )
-
-type shareSet = [dpf.GroupCount][]byte
 
 func formatGeometry(g dpf.Geometry) string {
 	return fmt.Sprintf("%dx%d-W%d", g.ProjectionCount, g.CellCount, g.PointCount)
@@ -29,37 +31,40 @@ func newRandom(seed byte) *rand.ChaCha8 {
 	return rand.NewChaCha8([32]byte{seed})
 }
 
-func createRandomPoints(g dpf.Geometry, pointCount int, random *rand.ChaCha8) [][]dpf.Point {
-	points := make([][]dpf.Point, g.ProjectionCount)
-	for projection := range points {
-		for _, index := range rand.New(random).Perm(g.CellCount)[:pointCount] {
-			point := dpf.Point{Index: index}
-			_, _ = random.Read(point.Value[:]) // ChaCha8.Read never fails.
-			points[projection] = append(points[projection], point)
-		}
-	}
-	return points
+func newStatement(g dpf.Geometry, group, decoyCount int) dpf.Statement {
+	return dpf.Statement{Geometry: g, Context: testContext, Group: group, Allowance: g.PointCount, DecoyCount: decoyCount}
 }
 
-// allocateShares returns nonzero buffers, to expose bytes that Generate does not overwrite.
-func allocateShares(g dpf.Geometry) (shares shareSet) {
-	for group := range shares {
-		shares[group] = bytes.Repeat([]byte{0xa5}, g.ShareSize())
+// allocateParts returns nonzero buffers, to expose bytes that Generate does not overwrite.
+func allocateParts(g dpf.Geometry, decoyCount int) dpf.Parts {
+	parts := dpf.Parts{Late: bytes.Repeat([]byte{0xa5}, g.GetLateSize())}
+	for group := range parts.Early {
+		parts.Early[group] = bytes.Repeat([]byte{0xa5}, g.GetEarlySize(decoyCount))
 	}
-	return shares
+	return parts
 }
 
-func generateShares(tb testing.TB, g dpf.Geometry, points [][]dpf.Point, random io.Reader) shareSet {
+func listSlots(points []dpf.Point) (slots []dpf.Slot) {
+	for index := range points {
+		slots = append(slots, points[index].Slot)
+	}
+	return slots
+}
+
+func generateParts(tb testing.TB, g dpf.Geometry, points, decoys []dpf.Point, random io.Reader) dpftest.Parts {
 	tb.Helper()
-	shares := allocateShares(g)
-	if err := dpf.Generate(g, testContext, points, random, shares); err != nil {
-		tb.Fatal(err)
-	}
-	return shares
+	parts, err := dpftest.GenerateParts(g, testContext, points, decoys, random)
+	testutil.RequireSuccess(tb, err)
+	return parts
 }
 
-func newSubmission(share []byte, allowance int) *dpf.Submission {
-	return &dpf.Submission{Context: testContext, Share: share, Allowance: allowance}
+func parseShare(tb testing.TB, s dpf.Statement, parts dpftest.Parts) (share *dpf.Share, digest [32]byte) {
+	tb.Helper()
+	share, err := dpf.ParseShare(s, parts.Early[s.Group])
+	testutil.RequireSuccess(tb, err)
+	digest, err = share.AttachLate(parts.Late[s.Group])
+	testutil.RequireSuccess(tb, err)
+	return share, digest
 }
 
 func drainTable(g dpf.Geometry, accumulators ...*dpf.Accumulator) []byte {
@@ -70,25 +75,39 @@ func drainTable(g dpf.Geometry, accumulators ...*dpf.Accumulator) []byte {
 	return table
 }
 
-// auditShares adds all three shares to accumulator and returns the audit's verdict.
-func auditShares(accumulator *dpf.Accumulator, shares shareSet, allowance int) (batch []*dpf.Submission, isAccepted bool) {
-	for _, share := range shares {
-		batch = append(batch, newSubmission(share, allowance))
-	}
-	accumulator.Add(batch)
+// auditParts runs the audit of all three groups. It adds the early parts that pass the
+// local checks to accumulator, and returns their shares.
+func auditParts(accumulator *dpf.Accumulator, s dpf.Statement, parts dpftest.Parts) (shares []*dpf.Share, isAccepted bool, localErr error) {
 	var digests [dpf.GroupCount][32]byte
 	var tags [dpf.GroupCount][16]byte
-	for group, submission := range batch {
-		digests[group], tags[group] = submission.Digest, submission.Tag
+	for group := range dpf.GroupCount {
+		s.Group = group
+		share, err := dpf.ParseShare(s, parts.Early[group])
+		if err == nil {
+			shares, tags[group] = append(shares, share), accumulator.AddEarly(share)
+			digests[group], err = share.AttachLate(parts.Late[group])
+		}
+		localErr = errors.Join(localErr, err)
 	}
-	return batch, dpf.CheckAudit(digests, tags)
+	return shares, dpf.CheckAudit(digests, tags), localErr
 }
 
-func buildExpectedTable(g dpf.Geometry, points [][]dpf.Point) []byte {
+func requireAccepted(t *testing.T, accumulator *dpf.Accumulator, s dpf.Statement, parts dpftest.Parts) []*dpf.Share {
+	t.Helper()
+	shares, isAccepted, err := auditParts(accumulator, s, parts)
+	if !isAccepted {
+		t.Fatalf("the audit rejected a valid submission; local error: %v", err)
+	}
+	accumulator.AddLate(shares)
+	return shares
+}
+
+func buildExpectedTable(g dpf.Geometry, points []dpf.Point) []byte {
 	table := make([]byte, g.TableSize())
-	for projection := range points {
-		for _, point := range points[projection] {
-			copy(table[(projection*g.CellCount+point.Index)*dpf.CellSize:], point.Value[:])
+	for _, point := range points {
+		for projection := range g.ProjectionCount {
+			cell := table[(projection*g.CellCount+int(point.Slot[projection]))*dpf.CellSize:]
+			subtle.XORBytes(cell, cell, point.Value[:])
 		}
 	}
 	return table

@@ -9,27 +9,39 @@ import (
 	"sync"
 )
 
-// No branch, loop bound or memory index in this file may depend on a valid
-// Point's Index or Value, or on random data.
+// No branch, loop bound or memory index in this file may depend on a valid slot,
+// on a value, or on random data.
 
-const (
-	// A cell's random record holds the seeds a, b, c and d, the control bytes of
-	// groups 0 and 1, and a byte whose bit g orders the pair of group g.
-	quadrupleSize = 4 * blockSize
-	controlOffset = quadrupleSize
-	orderOffset   = controlOffset + 2
-	recordSize    = orderOffset + 1
-)
+// Parts holds the encoded shares of one submission.
+type Parts struct {
+	// Early[g] is the early part of group g.
+	Early [GroupCount][]byte
+	// Late is the late part of all groups.
+	Late []byte
+}
+
+// NewParts allocates the output of Generate for decoyCount decoys.
+func NewParts(g Geometry, decoyCount int) Parts {
+	parts := Parts{Late: make([]byte, g.GetLateSize())}
+	for group := range parts.Early {
+		parts.Early[group] = make([]byte, g.GetEarlySize(decoyCount))
+	}
+	return parts
+}
 
 // generator holds the working memory of Generate. It is all zero between calls.
 type generator struct {
 	// Two consecutive pairs, hence two keystreams and two hashes, belong to each point.
-	keystreams  [2 * MaxPointCount * CellSize]byte
-	hashes      [2 * MaxPointCount * blockSize]byte
-	targetSeeds [MaxProjectionCount][MaxPointCount * quadrupleSize]byte
-	masterKey   [32]byte
-	records     []byte
-	expansion   expansion
+	keystreams [2 * MaxPointCount * CellSize]byte
+	hashes     [2 * MaxPointCount * blockSize]byte
+	// pointSeeds holds the seeds of its cell for a cell's first point, and fresh
+	// seeds for every later point.
+	pointSeeds [MaxProjectionCount][MaxPointCount * quadrupleSize]byte
+	targets    [MaxProjectionCount][MaxPointCount]int
+	seed, key  [32]byte
+	randomness []byte
+	kernel     kernel
+	expansion  expansion
 }
 
 var (
@@ -41,113 +53,103 @@ var (
 	zeroCounter     [blockSize]byte
 )
 
-// Generate overwrites shares, three disjoint buffers of g.ShareSize() bytes, with
-// a submission that XORs each of points[p] into projection p. Every projection
-// needs the same number of points, from 1 to g.PointCount, with distinct indices.
-// That number is public; any two shares reveal nothing else about the points.
+// Generate overwrites parts, disjoint buffers of the sizes that NewParts allocates,
+// with a submission that writes zero to each of slots and carries decoys. The number
+// of slots, from 1 to g.PointCount, is public, and slots may share cells. Any two
+// shares reveal nothing else about the write, and one reveals nothing about a decoy.
 //
 // Generate reads 32 bytes from random, which must be cryptographically secure.
-// Its branches and memory accesses are independent of the indices and values. It
-// is safe for concurrent use, and leaves shares unchanged if it returns an error.
-func Generate(g Geometry, c Context, points [][]Point, random io.Reader, shares [GroupCount][]byte) error {
-	return generateShares(supportedKernels[0], g, &c, points, random, shares)
+// Its branches and memory accesses are independent of the slots and values. It
+// is safe for concurrent use, and leaves parts unchanged if it returns an error.
+func Generate(g Geometry, c Context, slots []Slot, decoys []Point, random io.Reader, parts Parts) error {
+	return generateParts(supportedKernels[0], g, &c, slots, decoys, random, parts)
 }
 
-func generateShares(k kernel, g Geometry, c *Context, points [][]Point, random io.Reader, shares [GroupCount][]byte) error {
-	if err := g.Validate(); err != nil {
+// AddValue makes late write value to the slot at index point if isUsed is 1, and
+// rewrites late unchanged if isUsed is 0, in constant time.
+//
+// A late part is a one-time pad. It is secret until its values are final, and only
+// one version of it may ever be sent: the XOR of two is the XOR of their values.
+func AddValue(late []byte, point int, value *Cell, isUsed int) {
+	xorMasked(getElement(late[hashSize:], point, CellSize), value[:], -uint64(isUsed))
+}
+
+func generateParts(k kernel, g Geometry, c *Context, slots []Slot, decoys []Point, random io.Reader, parts Parts) error {
+	if err := validateArguments(g, slots, decoys, parts); err != nil {
 		return err
-	}
-	if err := validatePoints(g, points); err != nil {
-		return err
-	}
-	var views [GroupCount]shareView
-	for group, share := range shares {
-		if len(share) != g.ShareSize() {
-			return fmt.Errorf("dpf: shares[%d] has %d bytes, expected %d", group, len(share), g.ShareSize())
-		}
-		views[group] = splitShare(g, share)
 	}
 	state := generatorPool.Get().(*generator)
 	defer releaseGenerator(state)
-	if _, err := io.ReadFull(random, state.masterKey[:]); err != nil {
-		return fmt.Errorf("dpf: read %d bytes from random: %w", len(state.masterKey), err)
+	if _, err := io.ReadFull(random, state.seed[:]); err != nil {
+		return fmt.Errorf("dpf: read %d bytes from random: %w", len(state.seed), err)
 	}
-	// Binding the context keeps the seeds of two rounds independent even if random
-	// repeats its output, as it can after a virtual machine snapshot is restored.
-	state.masterKey = computeHash(generatorLabel, g, c, state.masterKey[:])
-	stream := cipher.NewCTR(newCipher(state.masterKey[:]), zeroCounter[:])
-	state.records = slices.Grow(state.records, g.CellCount*recordSize)[:g.CellCount*recordSize]
+	state.kernel = k
+	state.randomness = slices.Grow(state.randomness, g.CellCount*cellRandomnessSize)[:g.CellCount*cellRandomnessSize]
 
-	// The fields common to all groups are built in share 0 and copied at the end.
-	common := &views[0]
-	clear(common.auditWords)
-	clear(common.correctionWords)
-	for projection, targets := range points {
-		fillRandom(stream, state.records)
-		state.distributeSeeds(&views, projection, targets)
-		state.gatherTargetSeeds(projection, targets)
-		state.writeCorrectionWords(k, c, common, projection, targets)
+	clear(parts.Late)
+	for _, early := range parts.Early {
+		early[versionOffset], early[pointCountOffset] = formatVersion, byte(len(slots))
 	}
-	for group := range views {
-		view := &views[group]
-		copy(view.header, []byte{versionOffset: formatVersion, groupOffset: byte(group), pointCountOffset: byte(len(points[0]))})
-		fillRandom(stream, view.salt)
-		commitment := computeCommitment(c, view)
-		copy(getElement(common.commitments, group, hashSize), commitment[:])
+	var digest [hashSize]byte
+	for number := range 1 + len(decoys) {
+		var views [GroupCount]function
+		for group, early := range parts.Early {
+			views[group] = locateFunction(g, c, early, number)
+		}
+		// The fields common to all groups are built in view 0 and copied at the end.
+		common := &views[0]
+		clear(common.auditWords)
+		clear(common.correctionWords)
+		if number == 0 {
+			state.generateWrite(&views, slots, parts.Late[hashSize:][:len(slots)*CellSize])
+		} else {
+			state.generateDecoy(&views, &decoys[number-1])
+		}
+		challenge := common.computeChallenge()
+		for projection := range g.ProjectionCount {
+			state.writeAuditWords(common, projection, &challenge)
+		}
+		digest = common.extendDigest(&digest, &challenge)
+		for group := 1; group < GroupCount; group++ {
+			copy(views[group].commitments, common.commitments)
+			copy(views[group].auditWords, common.auditWords)
+			copy(views[group].correctionWords, common.correctionWords)
+		}
 	}
-	challenge := computeChallenge(c, common)
-	for projection, targets := range points {
-		state.writeAuditWords(k, &challenge, common, projection, targets)
-	}
-	for group := 1; group < GroupCount; group++ {
-		copy(views[group].commitments, common.commitments)
-		copy(views[group].auditWords, common.auditWords)
-		copy(views[group].correctionWords, common.correctionWords)
-	}
+	copy(parts.Late, digest[:])
 	return nil
 }
 
 func releaseGenerator(state *generator) {
-	records := state.records
-	clear(records)
+	randomness := state.randomness
+	clear(randomness)
 	*state = generator{}
-	state.records = records[:0]
+	state.randomness = randomness[:0]
 	generatorPool.Put(state)
 }
 
-// validatePoints checks the shape and the indices of points. Its errors omit the
+// validateArguments checks the arguments of Generate. Its errors omit the cell
 // indices, which are secret.
-func validatePoints(g Geometry, points [][]Point) error {
-	if len(points) != g.ProjectionCount {
-		return fmt.Errorf("dpf: points has %d projections, expected %d", len(points), g.ProjectionCount)
+func validateArguments(g Geometry, slots []Slot, decoys []Point, parts Parts) error {
+	if err := g.Validate(); err != nil {
+		return err
 	}
-	pointCount := len(points[0])
-	if pointCount < 1 || pointCount > g.PointCount {
-		return fmt.Errorf("dpf: points[0] has %d points, expected 1 to %d", pointCount, g.PointCount)
+	if len(slots) < 1 || len(slots) > g.PointCount {
+		return fmt.Errorf("dpf: slots has %d elements, expected 1 to %d", len(slots), g.PointCount)
 	}
-	for projection, targets := range points {
-		if len(targets) != pointCount {
-			return fmt.Errorf("dpf: points[%d] has %d points, expected %d as in points[0]", projection, len(targets), pointCount)
+	if slices.ContainsFunc(slots, func(slot Slot) bool { return !g.ContainsSlot(slot) }) ||
+		slices.ContainsFunc(decoys, func(decoy Point) bool { return !g.ContainsSlot(decoy.Slot) }) {
+		return fmt.Errorf("dpf: a slot is outside the table of %d projections and %d cells", g.ProjectionCount, g.CellCount)
+	}
+	for group, early := range parts.Early {
+		if expected := g.GetEarlySize(len(decoys)); len(early) != expected {
+			return fmt.Errorf("dpf: parts.Early[%d] has %d bytes, expected %d", group, len(early), expected)
 		}
-		var violations uint64
-		for point := range targets {
-			index := targets[point].Index
-			violations |= uint64(index|(g.CellCount-1-index)) >> 63
-			for previous := range point {
-				violations |= computeEqualityMask(index, targets[previous].Index)
-			}
-		}
-		if violations != 0 {
-			return fmt.Errorf("dpf: points[%d] needs distinct indices from 0 to %d", projection, g.CellCount-1)
-		}
+	}
+	if len(parts.Late) != g.GetLateSize() {
+		return fmt.Errorf("dpf: parts.Late has %d bytes, expected %d", len(parts.Late), g.GetLateSize())
 	}
 	return nil
-}
-
-// computeEqualityMask returns all ones if x equals y and zero otherwise. Both
-// must be non-negative.
-func computeEqualityMask(x, y int) uint64 {
-	return uint64((int64(x^y) - 1) >> 63)
 }
 
 func fillRandom(stream cipher.Stream, buffer []byte) {
@@ -155,97 +157,90 @@ func fillRandom(stream cipher.Stream, buffer []byte) {
 	stream.XORKeyStream(buffer, buffer)
 }
 
-// distributeSeeds writes each group's pairs and control bytes for one projection.
-// Groups 0 and 1 get {a, d} and {b, d} in every cell. Group 2 gets {c, d} in a
-// target cell, and {a, b}, which cancels the other two pairs, elsewhere.
-func (s *generator) distributeSeeds(shares *[GroupCount]shareView, projection int, targets []Point) {
-	first, second, third := shares[0].getProjection(projection), shares[1].getProjection(projection), shares[2].getProjection(projection)
-	declaredBits := byte(1<<len(targets) - 1)
-	for cellIndex := range first.controls {
-		var targetMask, targetBits uint64
-		for point := len(targets) - 1; point >= 0; point-- {
-			mask := computeEqualityMask(cellIndex, targets[point].Index)
-			targetMask |= mask
-			targetBits = targetBits<<1 | mask&1
+// generateWrite writes the keys and correction words of a write of zeros. The masks
+// of projection 0 go to lateWords, and each other projection gets its difference to them.
+func (s *generator) generateWrite(views *[GroupCount]function, slots []Slot, lateWords []byte) {
+	common := &views[0]
+	s.generateKeys(views, slots, nil)
+	s.computeMasks(common, 0, lateWords)
+	for projection := 1; projection < common.geometry.ProjectionCount; projection++ {
+		words, _ := common.getCorrectionWords(projection)
+		s.computeMasks(common, projection, words)
+		subtle.XORBytes(words, words, lateWords)
+	}
+}
+
+// generateDecoy writes the keys and correction words of a decoy, and gives each
+// group a copy of the next group's key.
+func (s *generator) generateDecoy(views *[GroupCount]function, decoy *Point) {
+	common := &views[0]
+	s.generateKeys(views, []Slot{decoy.Slot}, decoy.Value[:])
+	for projection := range common.geometry.ProjectionCount {
+		word, _ := common.getCorrectionWords(projection)
+		s.computeMasks(common, projection, word)
+		subtle.XORBytes(word, word, decoy.Value[:])
+	}
+	for group := range views {
+		copy(views[group].getKey(1), views[(group+1)%GroupCount].getKey(0))
+	}
+}
+
+// generateKeys writes each group's own key and the commitments, and sets targets and
+// pointSeeds. The randomness depends on the domain, slots and value, so two different
+// functions have independent seeds even if the caller's random source repeats.
+func (s *generator) generateKeys(views *[GroupCount]function, slots []Slot, value []byte) {
+	common := &views[0]
+	encodedSlots := make([]byte, 0, MaxPointCount*SlotSize)
+	for _, slot := range slots {
+		encodedSlots = slot.Append(encodedSlots)
+	}
+	s.key = common.computeHash(generatorLabel, s.seed[:], encodedSlots, value)
+	stream := cipher.NewCTR(newCipher(s.key[:]), zeroCounter[:])
+
+	for projection := range common.geometry.ProjectionCount {
+		targets, pointSeeds := s.targets[projection][:len(slots)], s.pointSeeds[projection][:len(slots)*quadrupleSize]
+		for point := range slots {
+			targets[point] = int(slots[point][projection])
 		}
-		record := (*[recordSize]byte)(s.records[cellIndex*recordSize:])
-		first.controls[cellIndex] = record[controlOffset] & declaredBits
-		second.controls[cellIndex] = record[controlOffset+1] & declaredBits
-		third.controls[cellIndex] = first.controls[cellIndex] ^ second.controls[cellIndex] ^ byte(targetBits)
-
-		a, b := loadBlock(record[:]), loadBlock(record[blockSize:])
-		c, d := loadBlock(record[2*blockSize:]), loadBlock(record[3*blockSize:])
-		order, offset := record[orderOffset], cellIndex*pairSize
-		storePair(first.pairs[offset:], a, d, order)
-		storePair(second.pairs[offset:], b, d, order>>1)
-		storePair(third.pairs[offset:], a.xor(a.xor(c).and(targetMask)), b.xor(b.xor(d).and(targetMask)), order>>2)
-	}
-}
-
-// storePair stores x and y, swapped if the least significant bit of order is set.
-func storePair(destination []byte, x, y block, order byte) {
-	pair := (*[pairSize]byte)(destination)
-	difference := x.xor(y).and(-uint64(order & 1))
-	x.xor(difference).store(pair[:])
-	y.xor(difference).store(pair[blockSize:])
-}
-
-// gatherTargetSeeds copies the four seeds of each target cell to targetSeeds. It
-// reads every record for every point.
-func (s *generator) gatherTargetSeeds(projection int, targets []Point) {
-	for point := range targets {
-		quadruple := getElement(s.targetSeeds[projection][:], point, quadrupleSize)
-		for offset := 0; offset < quadrupleSize; offset += pairSize {
-			x, y := selectPair(s.records[offset:], targets[point].Index)
-			storePair(quadruple[offset:], x, y, 0)
+		fillRandom(stream, s.randomness)
+		fillRandom(stream, pointSeeds)
+		distributeSeeds(views, projection, s.randomness, targets)
+		for point, target := range targets {
+			gatherSeeds(getElement(pointSeeds, point, quadrupleSize), s.randomness, target, computeFirstMask(targets, point))
 		}
 	}
-}
-
-// selectPair returns the two seeds at offset targetIndex*recordSize of records.
-func selectPair(records []byte, targetIndex int) (x, y block) {
-	targetOffset := targetIndex * recordSize
-	for offset := 0; offset+pairSize <= len(records); offset += recordSize {
-		pair := (*[pairSize]byte)(records[offset : offset+pairSize : offset+pairSize])
-		mask := computeEqualityMask(offset, targetOffset)
-		x = x.xor(loadBlock(pair[:]).and(mask))
-		y = y.xor(loadBlock(pair[blockSize:]).and(mask))
+	for group := range views {
+		key := views[group].getKey(0)
+		fillRandom(stream, key[:saltSize])
+		commitment := common.computeCommitment(group, key)
+		copy(getElement(common.commitments, group, hashSize), commitment[:])
 	}
-	return x, y
 }
 
-// writeCorrectionWords masks each value with the keystreams of its cell's seeds.
-func (s *generator) writeCorrectionWords(k kernel, c *Context, share *shareView, projection int, targets []Point) {
-	pairCount := 2 * len(targets)
+// computeMasks overwrites words with the correction words of a write of zeros.
+func (s *generator) computeMasks(f *function, projection int, words []byte) {
+	pairCount := 2 * f.pointCount
 	s.expansion = expansion{
-		pairs:       s.targetSeeds[projection][:pairCount*pairSize],
+		pairs:       s.pointSeeds[projection][:pairCount*pairSize],
 		hashes:      s.hashes[:pairCount*blockSize],
 		cells:       s.keystreams[:pairCount*CellSize],
 		controls:    zeroControls[:pairCount],
 		corrections: &zeroCorrections,
-		counter:     computeCounter(share.geometry, c, projection),
+		counter:     f.computeCounter(projection),
 	}
 	clear(s.expansion.cells)
-	k.expand(&s.expansion)
-	words := share.getProjection(projection).correctionWords
-	for point := range targets {
-		word, keystreams := getElement(words, point, CellSize), getElement(s.keystreams[:], point, 2*CellSize)
-		subtle.XORBytes(word, keystreams[:CellSize], keystreams[CellSize:])
-		subtle.XORBytes(word, word, targets[point].Value[:])
-	}
+	s.kernel.expand(&s.expansion)
+	combineMasks(words, s.keystreams[:], s.targets[projection][:f.pointCount])
 }
 
-// writeAuditWords hashes the seeds of each target cell under challenge.
-func (s *generator) writeAuditWords(k kernel, challenge *[hashSize]byte, share *shareView, projection int, targets []Point) {
-	pairCount := 2 * len(targets)
+// writeAuditWords hashes the seeds of each point under challenge.
+func (s *generator) writeAuditWords(f *function, projection int, challenge *[hashSize]byte) {
+	pairCount, targets := 2*f.pointCount, s.targets[projection][:f.pointCount]
 	for pair := range pairCount {
-		computeAuditInput(challenge, projection, targets[pair/2].Index).store(s.hashes[pair*blockSize:])
+		computeAuditInput(challenge, projection, targets[pair/2]).store(s.hashes[pair*blockSize:])
 	}
-	s.expansion = expansion{pairs: s.targetSeeds[projection][:pairCount*pairSize], hashes: s.hashes[:pairCount*blockSize]}
-	k.expand(&s.expansion)
-	words := share.getProjection(projection).auditWords
-	for point := range targets {
-		hashes := getElement(s.hashes[:], point, 2*blockSize)
-		subtle.XORBytes(getElement(words, point, blockSize), hashes[:blockSize], hashes[blockSize:])
-	}
+	s.expansion = expansion{pairs: s.pointSeeds[projection][:pairCount*pairSize], hashes: s.hashes[:pairCount*blockSize]}
+	s.kernel.expand(&s.expansion)
+	words, _ := f.getAuditWords(projection)
+	combineMasks(words, s.hashes[:], targets)
 }

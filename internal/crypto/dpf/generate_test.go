@@ -5,19 +5,20 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"math"
+	"math/big"
+	"reflect"
 	"slices"
-	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/testutil"
 )
 
-// getCellKey returns the seeds and the control byte of a cell in a one-projection share.
+// getCellKey returns the seeds and the control byte of a cell in an early part without decoys.
 func getCellKey(g dpf.Geometry, share []byte, cellIndex int) (seeds [][16]byte, control byte) {
-	pair := share[len(share)-33*g.CellCount+32*cellIndex:]
-	return [][16]byte{[16]byte(pair), [16]byte(pair[16:])}, share[len(share)-g.CellCount+cellIndex]
+	cellCount := g.ProjectionCount * g.CellCount
+	pair := share[len(share)-33*cellCount+32*cellIndex:]
+	return [][16]byte{[16]byte(pair), [16]byte(pair[16:])}, share[len(share)-cellCount+cellIndex]
 }
 
 // In every cell, any two groups must see exactly one common seed, and its positions
@@ -26,12 +27,12 @@ func TestViewOfTwoGroupsIsIndependentOfTargets(t *testing.T) {
 	const sampleCount, outcomeCount = 6400, 64
 	// With 63 degrees of freedom, the statistic exceeds 140 with probability 1e-7.
 	const maxChiSquared = 140
-	g, random := dpf.Geometry{ProjectionCount: 1, CellCount: 3, PointCount: 2}, newRandom(8)
-	var histograms [dpf.GroupCount][3][outcomeCount]float64
+	g, random := dpf.Geometry{ProjectionCount: 2, CellCount: 3, PointCount: 2}, newRandom(8)
+	var histograms [dpf.GroupCount][6][outcomeCount]float64
 	for range sampleCount {
-		shares := generateShares(t, g, [][]dpf.Point{{{Index: 2}, {Index: 0, Value: dpf.Cell{1}}}}, random)
+		shares := generateParts(t, g, []dpf.Point{{Slot: dpf.Slot{2, 1}}, {Slot: dpf.Slot{0, 1}}}, nil, random).Early
 		for group := range shares {
-			for cellIndex := range g.CellCount {
+			for cellIndex := range g.ProjectionCount * g.CellCount {
 				seeds, control := getCellKey(g, shares[group], cellIndex)
 				otherSeeds, otherControl := getCellKey(g, shares[(group+1)%dpf.GroupCount], cellIndex)
 				var matches []byte
@@ -61,103 +62,141 @@ func TestViewOfTwoGroupsIsIndependentOfTargets(t *testing.T) {
 	}
 }
 
-// No 16 bytes may repeat between cells, projections or rounds, even for zero values
-// and a random source that repeats. The groups' salts must differ too.
+// A reused or omitted pad makes a subset of the words XOR to zero, and so reveals the
+// XOR of their values, or that their points share a cell.
+func TestWordsOfPointsInOneCellAreIndependent(t *testing.T) {
+	g := dpf.Geometry{ProjectionCount: 2, CellCount: 8, PointCount: 8}
+	points := make([]dpf.Point, g.PointCount)
+	for index := range points {
+		points[index].Slot = dpf.Slot{0, uint16(index % 3)}
+	}
+	parts := generateParts(t, g, points, nil, newRandom(12))
+	const wordsOffset = 2 + 3*32
+	words := slices.Concat(parts.Early[0][wordsOffset:][:g.PointCount*(2*16+dpf.CellSize)], parts.Late[0][32:])
+	auditWords, correctionWords := words[:2*g.PointCount*16], words[2*g.PointCount*16:]
+	var basis []*big.Int
+	for _, word := range slices.AppendSeq(slices.Collect(slices.Chunk(auditWords, 16)), slices.Chunk(correctionWords, dpf.CellSize)) {
+		vector := new(big.Int).SetBytes(word[:16])
+		for _, element := range basis {
+			if vector.Bit(element.BitLen()-1) == 1 {
+				vector.Xor(vector, element)
+			}
+		}
+		if vector.Sign() == 0 {
+			t.Fatalf("word %d is the XOR of earlier words", len(basis))
+		}
+		basis = append(basis, vector)
+	}
+	testutil.RequireEqual(t, "word count", len(basis), 4*g.PointCount)
+}
+
+// No 16 bytes may repeat between different submissions, or between the functions of one,
+// even for zero values and a random source that repeats.
 func TestRandomnessIsNeverReused(t *testing.T) {
-	g, shares := smallGeometry, allocateShares(smallGeometry)
-	points := slices.Repeat([][]dpf.Point{{{Index: 0}, {Index: 1}}}, g.ProjectionCount)
+	g := smallGeometry
+	keySize := 32 + 33*g.ProjectionCount*g.CellCount
 	type window struct {
 		group int
 		data  [16]byte
 	}
 	windows, salts := map[window]bool{}, map[[32]byte]bool{}
-	for round := range uint64(2) {
-		if err := dpf.Generate(g, dpf.Context{Round: round}, points, newRandom(9), shares); err != nil {
-			t.Fatal(err)
-		}
-		for group, share := range shares {
-			salts[[32]byte(share[len(share)-33*g.ProjectionCount*g.CellCount-32:])] = true
-			for offset := range len(share) - 15 {
-				key := window{group, [16]byte(share[offset:])}
+	submissions := []struct {
+		context dpf.Context
+		slots   []dpf.Slot
+		decoys  []dpf.Point
+	}{
+		{dpf.Context{}, []dpf.Slot{{}, {}}, make([]dpf.Point, 2)},
+		{dpf.Context{Round: 1}, []dpf.Slot{{}, {}}, make([]dpf.Point, 2)},
+		{dpf.Context{}, []dpf.Slot{{}, {0, 1}}, []dpf.Point{{Slot: dpf.Slot{1}}, {Value: dpf.Cell{1}}}},
+	}
+	for index, s := range submissions {
+		parts := dpf.NewParts(g, len(s.decoys))
+		testutil.RequireSuccess(t, dpf.Generate(g, s.context, s.slots, s.decoys, newRandom(9), parts))
+		for group, early := range parts.Early {
+			salts[[32]byte(early[g.GetEarlySize(0)-keySize:])] = true
+			// A decoy's second key is omitted: it has one seed per cell in common with the first.
+			data := slices.Concat(early[:g.GetEarlySize(1)-keySize], early[g.GetEarlySize(1):len(early)-keySize], parts.Late)
+			for offset := range len(data) - 15 {
+				key := window{group, [16]byte(data[offset:])}
 				if windows[key] {
-					t.Fatalf("round %d, share %d: the 16 bytes at offset %d occurred before", round, group, offset)
+					t.Fatalf("submission %d, group %d: the 16 bytes at offset %d occurred before", index, group, offset)
 				}
 				windows[key] = true
 			}
 		}
 	}
-	if len(salts) != 2*dpf.GroupCount {
-		t.Errorf("%d distinct salts, expected %d", len(salts), 2*dpf.GroupCount)
-	}
+	testutil.RequireEqual(t, "distinct salts", len(salts), len(submissions)*dpf.GroupCount)
 }
 
 func TestGenerateRejectsInvalidArguments(t *testing.T) {
 	type arguments struct {
 		geometry dpf.Geometry
-		points   [][]dpf.Point
+		slots    []dpf.Slot
+		decoys   []dpf.Point
 		random   io.Reader
-		shares   shareSet
+		parts    dpf.Parts
 	}
 	for _, test := range []struct {
 		expected string
 		edit     func(*arguments)
 	}{
 		{"ProjectionCount is 0", func(a *arguments) { a.geometry.ProjectionCount = 0 }},
-		{"ProjectionCount is 17", func(a *arguments) { a.geometry.ProjectionCount = 17 }},
+		{"ProjectionCount is 5", func(a *arguments) { a.geometry.ProjectionCount = 5 }},
 		{"CellCount is -1", func(a *arguments) { a.geometry.CellCount = -1 }},
 		{"CellCount is 65537", func(a *arguments) { a.geometry.CellCount = 65537 }},
 		{"PointCount is 6", func(a *arguments) { a.geometry.PointCount = 6 }},
 		{"PointCount is 9", func(a *arguments) { a.geometry.CellCount, a.geometry.PointCount = 20, 9 }},
-		{"has 1 projections", func(a *arguments) { a.points = a.points[:1] }},
-		{"points[0] has 0 points", func(a *arguments) { a.points[0] = nil }},
-		{"points[0] has 3 points", func(a *arguments) { a.points[0] = make([]dpf.Point, 3) }},
-		{"points[1] has 1 points", func(a *arguments) { a.points[1] = a.points[1][:1] }},
-		{"distinct indices", func(a *arguments) { a.points[1][1].Index = a.points[1][0].Index }},
-		{"distinct indices", func(a *arguments) { a.points[1][1].Index = a.geometry.CellCount }},
-		{"distinct indices", func(a *arguments) { a.points[0][0].Index = -1 }},
-		{"distinct indices", func(a *arguments) { a.points[0][0].Index = math.MaxInt }},
-		{"shares[2] has 7 bytes", func(a *arguments) { a.shares[2] = a.shares[2][:7] }},
+		{"slots has 0 elements", func(a *arguments) { a.slots = nil }},
+		{"slots has 3 elements", func(a *arguments) { a.slots = make([]dpf.Slot, 3) }},
+		{"outside the table", func(a *arguments) { a.slots[1][1] = 5 }},
+		{"outside the table", func(a *arguments) { a.slots[0][2] = 1 }},
+		{"outside the table", func(a *arguments) { a.decoys[0].Slot[0] = 5 }},
+		{"parts.Early[2] has 7 bytes", func(a *arguments) { a.parts.Early[2] = a.parts.Early[2][:7] }},
+		{"parts.Late has 0 bytes", func(a *arguments) { a.parts.Late = nil }},
 		{"unexpected EOF", func(a *arguments) { a.random = io.LimitReader(a.random, 31) }},
 	} {
-		g, random := smallGeometry, newRandom(10)
-		a := arguments{g, createRandomPoints(g, 2, random), random, allocateShares(g)}
+		parts := allocateParts(smallGeometry, 1)
+		a := arguments{smallGeometry, make([]dpf.Slot, 2), make([]dpf.Point, 1), newRandom(10), parts}
 		test.edit(&a)
-		if err := dpf.Generate(a.geometry, testContext, a.points, a.random, a.shares); err == nil || !strings.Contains(err.Error(), test.expected) {
-			t.Errorf("error is %v, expected %q", err, test.expected)
-		}
-		if !bytes.Equal(a.shares[0], allocateShares(g)[0]) {
-			t.Errorf("%s: Generate modified shares[0]", test.expected)
+		testutil.RequireErrorContains(t, dpf.Generate(a.geometry, testContext, a.slots, a.decoys, a.random, a.parts), test.expected)
+		if !reflect.DeepEqual(parts, allocateParts(smallGeometry, 1)) {
+			t.Errorf("%s: Generate modified parts", test.expected)
 		}
 	}
 }
 
 const vectorHeader = `# Inputs: ledger ID 01 00..00 02, configuration hash 03 00..00 04, round 2^40+5, member 5999,
-# 32 random bytes of 0x2a. Point l of projection p has index (N-1-l+p) mod N, and each byte
-# of its value is 16p+l+1. Shares and tables are given by their SHA-256 hashes.
+# 32 random bytes of 0x2a. The w points and then the d decoys are numbered l = 0, 1, ... Each has
+# index (N-1-floor(l/2)+p*l) mod N in projection p, and every byte of its value is l+1. Parts and
+# tables are given by their SHA-256 hashes. A table holds the write and each decoy's first key.
 `
 
 func TestVectors(t *testing.T) {
 	actual := []byte(vectorHeader)
 	for _, test := range []struct {
-		geometry   dpf.Geometry
-		pointCount int
-	}{{smallGeometry, 2}, {defaultGeometry, 8}, {defaultGeometry, 1}, {largeGeometry, 5}} {
+		geometry               dpf.Geometry
+		pointCount, decoyCount int
+	}{{smallGeometry, 2, 2}, {defaultGeometry, 8, 0}, {defaultGeometry, 1, 1}, {largeGeometry, 5, 0}} {
 		g := test.geometry
-		points := make([][]dpf.Point, g.ProjectionCount)
-		for projection := range points {
-			for point := range test.pointCount {
-				points[projection] = append(points[projection], dpf.Point{
-					Index: (g.CellCount - 1 - point + projection) % g.CellCount,
-					Value: dpf.Cell(bytes.Repeat([]byte{byte(16*projection + point + 1)}, dpf.CellSize)),
-				})
+		points := make([]dpf.Point, test.pointCount+test.decoyCount)
+		for point := range points {
+			points[point].Value = dpf.Cell(bytes.Repeat([]byte{byte(point + 1)}, dpf.CellSize))
+			for projection := range g.ProjectionCount {
+				points[point].Slot[projection] = uint16((g.CellCount - 1 - point/2 + projection*point) % g.CellCount)
 			}
 		}
-		for group, share := range generateShares(t, g, points, bytes.NewReader(bytes.Repeat([]byte{0x2a}, 32))) {
-			accumulator, submission := dpf.NewAccumulator(g), newSubmission(share, g.PointCount)
-			accumulator.Add([]*dpf.Submission{submission})
-			actual = fmt.Appendf(actual, "\ngeometry %s, w %d, group %d\nsize   %d\nshare  %x\ntable  %x\ndigest %x\ntag    %x\n",
-				formatGeometry(g), test.pointCount, group, len(share),
-				sha256.Sum256(share), sha256.Sum256(drainTable(g, accumulator)), submission.Digest, submission.Tag)
+		parts := generateParts(t, g, points[:test.pointCount], points[test.pointCount:], bytes.NewReader(bytes.Repeat([]byte{0x2a}, 32)))
+		for group, early := range parts.Early {
+			share, digest := parseShare(t, newStatement(g, group, test.decoyCount), parts)
+			accumulator := dpf.NewAccumulator(g)
+			tag := accumulator.AddEarly(share)
+			accumulator.AddLate([]*dpf.Share{share})
+			for index := range test.decoyCount {
+				accumulator.AddDecoy(share, index, [2]int{1, 0})
+			}
+			actual = fmt.Appendf(actual, "\ngeometry %s, w %d, d %d, group %d\nsizes  %d %d\nearly  %x\nlate   %x\ntable  %x\ndigest %x\ntag    %x\n",
+				formatGeometry(g), test.pointCount, test.decoyCount, group, len(early), len(parts.Late[group]),
+				sha256.Sum256(early), sha256.Sum256(parts.Late[group]), sha256.Sum256(drainTable(g, accumulator)), digest, tag)
 		}
 	}
 	testutil.CheckGoldenFile(t, "testdata/vectors.txt", actual)

@@ -3,7 +3,6 @@ package dpf
 import (
 	"bytes"
 	"crypto/cipher"
-	"crypto/subtle"
 	"slices"
 )
 
@@ -24,14 +23,16 @@ type expansion struct {
 	scratch     [blockSize]byte // for arguments that would escape to the heap
 }
 
-// kernel is one implementation of expansion. All kernels give identical results.
+// kernel is one implementation of expansion and of correctionPass. All kernels
+// give identical results.
 type kernel struct {
-	name   string
-	expand func(*expansion)
+	name    string
+	expand  func(*expansion)
+	correct func(*correctionPass)
 }
 
 var (
-	portableKernel = kernel{"portable", expandPortable}
+	portableKernel = kernel{"portable", expandPortable, correctPortable}
 	// supportedKernels lists the kernels of this build and CPU, fastest first.
 	supportedKernels = append(removeIncorrectKernels(listVectorKernels()), portableKernel)
 )
@@ -58,6 +59,9 @@ func expandFixedInput(k kernel) []byte {
 		fillRandom(stream, input)
 	}
 	k.expand(e)
+	pass := &correctionPass{cells: e.cells, parts: []latePart{{words: make([]byte, MaxPointCount*CellSize), controls: []byte{0x5a, 0xc3, 0x27}}}}
+	fillRandom(stream, pass.parts[0].words)
+	k.correct(pass)
 	return slices.Concat(e.hashes, e.cells)
 }
 
@@ -65,27 +69,4 @@ func expandFixedInput(k kernel) []byte {
 // "avx2-vaes" or "portable". The first two need a build with GOEXPERIMENT=simd.
 func KernelName() string {
 	return supportedKernels[0].name
-}
-
-const nibbleBitCount = 4
-
-// correctionTable holds, for each nibble of a control byte, the XOR of every
-// subset of its four correction words (the method of four Russians). The entries
-// for the empty subsets are always zero.
-type correctionTable [2][1 << nibbleBitCount]Cell
-
-// setWords computes the entries for all subsets of words. Other entries keep
-// their values; a share that passed the local checks does not select them.
-func (t *correctionTable) setWords(words []byte) {
-	for point := range len(words) / CellSize {
-		sums, bit := &t[point/nibbleBitCount], 1<<(point%nibbleBitCount)
-		for subset := range bit {
-			subtle.XORBytes(sums[bit+subset][:], sums[subset][:], getElement(words, point, CellSize))
-		}
-	}
-}
-
-// getSums returns two cells whose XOR is that of the words that control selects.
-func (t *correctionTable) getSums(control byte) (low, high *Cell) {
-	return &t[0][control%(1<<nibbleBitCount)], &t[1][control>>nibbleBitCount]
 }

@@ -112,3 +112,20 @@ func expandStripe256(keys [][8]uint32, counters archsimd.Uint32x8, cell, low, hi
 func (s states256) encryptRound(key archsimd.Uint32x8) states256 {
 	return states256{s.a.AESEncryptOneRound(key), s.b.AESEncryptOneRound(key), s.c.AESEncryptOneRound(key), s.d.AESEncryptOneRound(key)}
 }
+
+// correctAVX2 implements correctionPass with 256-bit vectors.
+func correctAVX2(pass *correctionPass) { pass.applyParts(xorCells256) }
+
+func xorCells256(cell, low, high *Cell) {
+	xorVector := func(offset int) {
+		archsimd.LoadUint8x32Slice(cell[offset:]).
+			Xor(archsimd.LoadUint8x32Slice(low[offset:])).
+			Xor(archsimd.LoadUint8x32Slice(high[offset:])).
+			StoreSlice(cell[offset:])
+	}
+	for offset := 0; offset <= CellSize-64; offset += 64 {
+		xorVector(offset)
+		xorVector(offset + 32)
+	}
+	archsimd.ClearAVXUpperBits()
+}

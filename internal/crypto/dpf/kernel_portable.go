@@ -21,7 +21,14 @@ func expandPortable(e *expansion) {
 		cipher.NewCTR(first, e.counter[:]).XORKeyStream(cell, cell)
 		cipher.NewCTR(second, e.counter[:]).XORKeyStream(cell, cell)
 		low, high := e.corrections.getSums(e.controls[index])
-		subtle.XORBytes(cell, cell, low[:])
-		subtle.XORBytes(cell, cell, high[:])
+		xorCellsPortable((*Cell)(cell), low, high)
 	}
+}
+
+// correctPortable implements correctionPass with the standard library's XOR.
+func correctPortable(pass *correctionPass) { pass.applyParts(xorCellsPortable) }
+
+func xorCellsPortable(cell, low, high *Cell) {
+	subtle.XORBytes(cell[:], cell[:], low[:])
+	subtle.XORBytes(cell[:], cell[:], high[:])
 }

@@ -29,7 +29,8 @@ func TestAVX2KernelHasNoEVEXInstruction(t *testing.T) {
 	}
 	evexPattern := regexp.MustCompile(`:\t62 .*`) // 0x62 is the EVEX prefix.
 	callPattern := regexp.MustCompile(`\tcall.*<((?:meridian|simd)[^+>]*)>`)
-	symbols, hasVAES := []string{"meridian.example/meridian/internal/crypto/dpf.expandAVX2"}, false
+	const prefix = "meridian.example/meridian/internal/crypto/dpf."
+	symbols, hasVAES := []string{prefix + "expandAVX2", prefix + "xorCells256"}, false
 	for index := 0; index < len(symbols); index++ {
 		output, err := exec.Command("objdump", "--insn-width=15", "--disassemble="+symbols[index], binary).Output()
 		if err != nil {

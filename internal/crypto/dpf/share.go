@@ -6,22 +6,9 @@ import (
 	"fmt"
 )
 
-const (
-	formatVersion = 1
-
-	versionOffset    = 0
-	groupOffset      = 1
-	pointCountOffset = 2
-	headerSize       = 3
-
-	hashSize = 32
-	saltSize = 32
-	pairSize = 2 * blockSize
-)
-
-// The local checks report these errors, wrapped, in [Submission.Err].
+// The local checks report these errors, wrapped.
 var (
-	// ErrFormat reports a wrong share size, format version or group index.
+	// ErrFormat reports a wrong size or format version.
 	ErrFormat = errors.New("dpf: invalid share format")
 	// ErrPointCount reports a declared point count of zero or above the allowance.
 	ErrPointCount = errors.New("dpf: invalid point count")
@@ -29,107 +16,124 @@ var (
 	ErrPadding = errors.New("dpf: undeclared point is not zero")
 	// ErrRank reports linearly dependent audit words.
 	ErrRank = errors.New("dpf: audit words are linearly dependent")
-	// ErrCommitment reports a share that was altered or belongs to another context.
-	ErrCommitment = errors.New("dpf: share does not match its commitment")
+	// ErrCommitment reports a key that was altered, or belongs to another group or context.
+	ErrCommitment = errors.New("dpf: key does not match its commitment")
+	// ErrCommonSeed reports a cell in which a decoy's two keys have no common seed.
+	ErrCommonSeed = errors.New("dpf: decoy keys have no common seed")
+	// ErrEarlyDigest reports a late part that belongs to another early part.
+	ErrEarlyDigest = errors.New("dpf: late part names another early part")
 )
 
-// ShareSize returns the size of one group's share in bytes. It does not depend
-// on the number of points that the share declares.
-func (g Geometry) ShareSize() int {
-	return headerSize + GroupCount*hashSize + g.ProjectionCount*g.PointCount*(blockSize+CellSize) +
-		saltSize + g.countCells()*(pairSize+1)
+// Statement is what a group knows about a share before it reads it.
+type Statement struct {
+	Geometry Geometry
+	Context  Context
+	// Group is the index of the receiving group.
+	Group int
+	// Allowance is the highest point count that the share may declare.
+	Allowance int
+	// DecoyCount is the exact number of decoys that the share must carry.
+	DecoyCount int
 }
 
-// shareView holds the fields of an encoded share as subslices of it.
-type shareView struct {
-	geometry        Geometry
-	header          []byte
-	commitments     []byte
-	auditWords      []byte
-	correctionWords []byte
-	salt            []byte
-	pairs           []byte
-	controls        []byte
+// Share is one group's share of a submission. Its early part has passed the local
+// checks. It aliases the encoded parts, which must not change while it is in use.
+type Share struct {
+	early []byte
+	write function
+	// challenges has one element for the write and one for each decoy.
+	challenges  [][hashSize]byte
+	earlyDigest [hashSize]byte
+	// lateWords is nil until AttachLate succeeds.
+	lateWords []byte
 }
 
-// projectionView holds the parts of a share that belong to one projection.
-type projectionView struct {
-	auditWords, correctionWords, pairs, controls []byte
-}
-
-// splitShare locates the fields of share, which must have g.ShareSize() bytes.
-func splitShare(g Geometry, share []byte) shareView {
-	takeField := func(size int) []byte {
-		field := share[:size:size]
-		share = share[size:]
-		return field
+// ParseShare runs every local check on an untrusted early part.
+func ParseShare(s Statement, early []byte) (*Share, error) {
+	g := s.Geometry
+	if expected := g.GetEarlySize(s.DecoyCount); len(early) != expected {
+		return nil, fmt.Errorf("%w: early part has %d bytes, expected %d", ErrFormat, len(early), expected)
 	}
-	return shareView{
-		geometry:        g,
-		header:          takeField(headerSize),
-		commitments:     takeField(GroupCount * hashSize),
-		auditWords:      takeField(g.ProjectionCount * g.PointCount * blockSize),
-		correctionWords: takeField(g.ProjectionCount * g.PointCount * CellSize),
-		salt:            takeField(saltSize),
-		pairs:           takeField(g.countCells() * pairSize),
-		controls:        takeField(g.countCells()),
+	if version := early[versionOffset]; version != formatVersion {
+		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrFormat, version, formatVersion)
 	}
-}
-
-func (s *shareView) getPointCount() int {
-	return int(s.header[pointCountOffset])
-}
-
-func (s *shareView) getProjection(projection int) projectionView {
-	g := s.geometry
-	return projectionView{
-		auditWords:      getElement(s.auditWords, projection, g.PointCount*blockSize),
-		correctionWords: getElement(s.correctionWords, projection, g.PointCount*CellSize),
-		pairs:           getElement(s.pairs, projection, g.CellCount*pairSize),
-		controls:        getElement(s.controls, projection, g.CellCount),
+	pointCount := int(early[pointCountOffset])
+	if limit := min(s.Allowance, g.PointCount); pointCount < 1 || pointCount > limit {
+		return nil, fmt.Errorf("%w: %d declared, expected 1 to %d", ErrPointCount, pointCount, limit)
 	}
-}
-
-// parseShare runs every local check on an untrusted submission.
-func parseShare(g Geometry, submission *Submission) (shareView, error) {
-	if len(submission.Share) != g.ShareSize() {
-		return shareView{}, fmt.Errorf("%w: size is %d, expected %d", ErrFormat, len(submission.Share), g.ShareSize())
-	}
-	share := splitShare(g, submission.Share)
-	if version := share.header[versionOffset]; version != formatVersion {
-		return shareView{}, fmt.Errorf("%w: version is %d, expected %d", ErrFormat, version, formatVersion)
-	}
-	group := int(share.header[groupOffset])
-	if group >= GroupCount {
-		return shareView{}, fmt.Errorf("%w: group is %d, expected 0 to %d", ErrFormat, group, GroupCount-1)
-	}
-	pointCount := share.getPointCount()
-	if limit := min(submission.Allowance, g.PointCount); pointCount < 1 || pointCount > limit {
-		return shareView{}, fmt.Errorf("%w: %d declared, expected 1 to %d", ErrPointCount, pointCount, limit)
-	}
-	for projection := range g.ProjectionCount {
-		if err := checkProjection(share.getProjection(projection), pointCount); err != nil {
-			return shareView{}, fmt.Errorf("%w: projection %d, point count %d", err, projection, pointCount)
+	share := &Share{early: early, write: locateFunction(g, &s.Context, early, 0), challenges: make([][hashSize]byte, 1+s.DecoyCount)}
+	for number := range share.challenges {
+		f := share.getFunction(number)
+		if err := checkFunction(&f, s.Group); err != nil {
+			return nil, fmt.Errorf("%w, function %d, round %d, member %d", err, number, s.Context.Round, s.Context.Member)
 		}
-	}
-	c := &submission.Context
-	if computeCommitment(c, &share) != [hashSize]byte(getElement(share.commitments, group, hashSize)) {
-		return shareView{}, fmt.Errorf("%w: group %d, round %d, member %d", ErrCommitment, group, c.Round, c.Member)
+		share.challenges[number] = f.computeChallenge()
+		share.earlyDigest = f.extendDigest(&share.earlyDigest, &share.challenges[number])
 	}
 	return share, nil
 }
 
-// checkProjection verifies that a projection uses exactly pointCount points.
-func checkProjection(p projectionView, pointCount int) error {
-	var usedBits byte
-	for _, control := range p.controls {
-		usedBits |= control
+// AttachLate runs the local checks on an untrusted late part. If they pass, it adds
+// the part to s and returns the digest of both parts, which is an input of CheckAudit.
+func (s *Share) AttachLate(late []byte) (digest [32]byte, err error) {
+	if expected := s.write.geometry.GetLateSize(); len(late) != expected {
+		return digest, fmt.Errorf("%w: late part has %d bytes, expected %d", ErrFormat, len(late), expected)
 	}
-	if usedBits>>pointCount != 0 || !isZero(p.auditWords[pointCount*blockSize:]) || !isZero(p.correctionWords[pointCount*CellSize:]) {
-		return ErrPadding
+	if [hashSize]byte(late) != s.earlyDigest {
+		return digest, ErrEarlyDigest
 	}
-	if !hasFullRank(p.auditWords[:pointCount*blockSize]) {
-		return ErrRank
+	words, padding := s.write.splitWords(late[hashSize:], 0, CellSize)
+	if !isZero(padding) {
+		return digest, fmt.Errorf("%w: late part, point count %d", ErrPadding, s.write.pointCount)
+	}
+	s.lateWords = words
+	return ComputeDigest(s.write.geometry, s.write.context, s.write.pointCount, late), nil
+}
+
+// ComputeDigest returns the digest that [Share.AttachLate] returns for a valid late
+// part of pointCount declared points.
+func ComputeDigest(g Geometry, c Context, pointCount int, late []byte) [32]byte {
+	write := domain{geometry: g, context: c, pointCount: pointCount}
+	return write.computeHash(lateLabel, late[:hashSize+pointCount*CellSize])
+}
+
+// GetPointCount returns the number of points that s declares.
+func (s *Share) GetPointCount() int { return s.write.pointCount }
+
+// GetDecoyCount returns the number of decoys that s carries.
+func (s *Share) GetDecoyCount() int { return len(s.challenges) - 1 }
+
+func (s *Share) getFunction(number int) function {
+	return locateFunction(s.write.geometry, &s.write.context, s.early, number)
+}
+
+// checkFunction verifies that f uses exactly its declared points, and that its keys
+// are the committed ones for group.
+func checkFunction(f *function, group int) error {
+	for projection := range f.geometry.ProjectionCount {
+		auditWords, auditPadding := f.getAuditWords(projection)
+		if _, padding := f.getCorrectionWords(projection); !isZero(auditPadding) || !isZero(padding) {
+			return fmt.Errorf("%w: words of projection %d", ErrPadding, projection)
+		}
+		if !hasFullRank(auditWords) {
+			return fmt.Errorf("%w: projection %d", ErrRank, projection)
+		}
+	}
+	for position := range f.keyCount {
+		keyIndex := (group + position) % GroupCount
+		var usedBits byte
+		for _, control := range f.getAllControls(position) {
+			usedBits |= control
+		}
+		if usedBits>>f.pointCount != 0 {
+			return fmt.Errorf("%w: control bits of key %d", ErrPadding, keyIndex)
+		}
+		if f.computeCommitment(keyIndex, f.getKey(position)) != [hashSize]byte(getElement(f.commitments, keyIndex, hashSize)) {
+			return fmt.Errorf("%w: key %d", ErrCommitment, keyIndex)
+		}
+	}
+	if f.layout == decoyLayout {
+		return checkCommonSeeds(f)
 	}
 	return nil
 }

@@ -8,20 +8,32 @@ import (
 
 // Each label ends in a zero byte, so that none is a prefix of another.
 const (
-	generatorLabel  = "meridian/v1/dpf/generator\x00"
-	counterLabel    = "meridian/v1/dpf/counter\x00"
-	commitmentLabel = "meridian/v1/dpf/commitment\x00"
-	challengeLabel  = "meridian/v1/dpf/challenge\x00"
-	digestLabel     = "meridian/v1/dpf/digest\x00"
+	generatorLabel  = "meridian/v2/dpf/generator\x00"
+	counterLabel    = "meridian/v2/dpf/counter\x00"
+	commitmentLabel = "meridian/v2/dpf/commitment\x00"
+	challengeLabel  = "meridian/v2/dpf/challenge\x00"
+	earlyLabel      = "meridian/v2/dpf/early\x00"
+	lateLabel       = "meridian/v2/dpf/late\x00"
 )
 
-// computeHash returns BLAKE3 of label, g, c and parts. The label and the
-// geometry determine the size of every part, so the encoding is injective.
-func computeHash(label string, g Geometry, c *Context, parts ...[]byte) (sum [hashSize]byte) {
+// domain separates the hashes of one point function from those of all others.
+type domain struct {
+	geometry Geometry
+	context  Context
+	// number is 0 for a member's write, and i+1 for its decoy i.
+	number int
+	// pointCount is the declared number of points.
+	pointCount int
+}
+
+// computeHash returns BLAKE3 of label, d and parts. The label and d determine the
+// size of every part but the last, so the encoding is injective.
+func (d *domain) computeHash(label string, parts ...[]byte) (sum [hashSize]byte) {
+	g, c := d.geometry, &d.context
 	prefix := append(make([]byte, 0, 128), label...)
-	prefix = binary.BigEndian.AppendUint32(prefix, uint32(g.ProjectionCount))
-	prefix = binary.BigEndian.AppendUint32(prefix, uint32(g.CellCount))
-	prefix = binary.BigEndian.AppendUint32(prefix, uint32(g.PointCount))
+	for _, value := range [...]int{g.ProjectionCount, g.CellCount, g.PointCount, d.number, d.pointCount} {
+		prefix = binary.BigEndian.AppendUint32(prefix, uint32(value))
+	}
 	prefix = append(prefix, c.LedgerID[:]...)
 	prefix = append(prefix, c.ConfigurationHash[:]...)
 	prefix = binary.BigEndian.AppendUint64(prefix, c.Round)
@@ -37,23 +49,23 @@ func computeHash(label string, g Geometry, c *Context, parts ...[]byte) (sum [ha
 
 // computeCounter returns the initial AES-CTR counter block of a projection. Its
 // last byte is zero, so only that byte varies within a cell.
-func computeCounter(g Geometry, c *Context, projection int) (counter [blockSize]byte) {
-	sum := computeHash(counterLabel, g, c, []byte{byte(projection)})
+func (d *domain) computeCounter(projection int) (counter [blockSize]byte) {
+	sum := d.computeHash(counterLabel, []byte{byte(projection)})
 	copy(counter[:blockSize-1], sum[:])
 	return counter
 }
 
-// computeCommitment binds the fields that differ between the groups.
-func computeCommitment(c *Context, s *shareView) [hashSize]byte {
-	return computeHash(commitmentLabel, s.geometry, c, s.header, s.salt, s.pairs, s.controls)
+// computeCommitment binds one of a function's three keys.
+func (d *domain) computeCommitment(keyIndex int, key []byte) [hashSize]byte {
+	return d.computeHash(commitmentLabel, []byte{byte(keyIndex)}, key)
 }
 
-// computeChallenge binds everything that determines the three groups' tables.
-func computeChallenge(c *Context, s *shareView) [hashSize]byte {
-	return computeHash(challengeLabel, s.geometry, c, s.header[pointCountOffset:], s.commitments, s.correctionWords)
+// computeChallenge binds the three keys and the early correction words.
+func (f *function) computeChallenge() [hashSize]byte {
+	return f.computeHash(challengeLabel, f.commitments, f.correctionWords)
 }
 
-// computeDigest binds the whole submission.
-func computeDigest(c *Context, s *shareView, challenge *[hashSize]byte) [hashSize]byte {
-	return computeHash(digestLabel, s.geometry, c, challenge[:], s.auditWords)
+// extendDigest binds f and, through previous, the functions that precede it.
+func (f *function) extendDigest(previous, challenge *[hashSize]byte) [hashSize]byte {
+	return f.computeHash(earlyLabel, previous[:], challenge[:], f.auditWords)
 }

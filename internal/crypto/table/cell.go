@@ -2,7 +2,7 @@
 //
 // The table is a grid of CellCount^ProjectionCount slots, of which servers hold
 // only the projections: an entry is XORed into one cell of each. A member calls
-// EncodeCell and PlacePoints to obtain the input of dpf.Generate. An aggregator
+// GenerateSlot and EncodeCell to obtain the inputs of package dpf. An aggregator
 // calls Decode on the combined table. docs/table.md is the specification.
 package table
 
@@ -10,23 +10,24 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
+	"math/rand/v2"
 
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/ledger"
 )
 
-// Cell: version, ciphertext length, zero-padded ciphertext, checksum.
+// Cell: version, ciphertext length, zero-padded ciphertext, slot, checksum.
 const (
-	formatVersion    = 1
+	formatVersion    = 2
 	lengthOffset     = 1
 	ciphertextOffset = lengthOffset + 2
+	slotOffset       = checksumOffset - dpf.SlotSize
 	checksumOffset   = dpf.CellSize - checksumSize
-	// The checksum has one word per projection, which selects the cell index.
-	checksumSize  = ledger.MaxProjectionCount * indexWordSize
-	indexWordSize = 4
+	checksumSize     = 16
 
 	// MaxCiphertextSize is the capacity of a cell in bytes.
-	MaxCiphertextSize = checksumOffset - ciphertextOffset
+	MaxCiphertextSize = slotOffset - ciphertextOffset
 )
 
 type checksum = [checksumSize]byte
@@ -46,30 +47,41 @@ type Context struct {
 	Round    uint64
 }
 
-// EncodeCell returns the cell value that carries ciphertext. Its slot is a
-// pseudorandom function of c and ciphertext. It panics if ciphertext is longer
-// than MaxCiphertextSize, which the output of envelope.Encrypt never is.
-func EncodeCell(c Context, ciphertext []byte) dpf.Cell {
+// GenerateSlot returns a uniformly random slot of g, in constant time.
+//
+// A member's slots must be independent, even if they then share cells: if one
+// member's entries avoided each other, the collision rate would reveal how skewed
+// authorship is.
+func GenerateSlot(g dpf.Geometry, source rand.Source) (slot dpf.Slot) {
+	for projection := range g.ProjectionCount {
+		// This multiplies because the duration of a division can depend on its operands.
+		index, _ := bits.Mul64(source.Uint64(), uint64(g.CellCount))
+		slot[projection] = uint16(index)
+	}
+	return slot
+}
+
+// EncodeCell returns the cell value that carries ciphertext in slot. It panics if
+// ciphertext is longer than MaxCiphertextSize, which the output of envelope.Encrypt
+// never is. Its duration depends only on len(ciphertext).
+func EncodeCell(c Context, slot dpf.Slot, ciphertext []byte) dpf.Cell {
 	if len(ciphertext) > MaxCiphertextSize {
 		panic(fmt.Sprintf("table: ciphertext has %d bytes, expected at most %d", len(ciphertext), MaxCiphertextSize))
 	}
 	cell := dpf.Cell{formatVersion}
 	binary.BigEndian.PutUint16(cell[lengthOffset:], uint16(len(ciphertext)))
 	copy(cell[ciphertextOffset:], ciphertext)
+	slot.Append(cell[:slotOffset])
 	*getChecksum(&cell) = computeChecksum(c, &cell)
 	return cell
 }
 
-// GetCellIndex returns the index, within projection, of the cell to which value
-// belongs. It runs in constant time.
-func GetCellIndex(g dpf.Geometry, value *dpf.Cell, projection int) int {
-	return reduceWord(getChecksum(value)[projection*indexWordSize:], g.CellCount)
-}
-
-// reduceWord maps a big-endian 32-bit word to [0, limit). It multiplies because
-// the duration of a division can depend on its operands.
-func reduceWord(word []byte, limit int) int {
-	return int(uint64(binary.BigEndian.Uint32(word)) * uint64(limit) >> 32)
+// GetSlot returns the slot that value names.
+func GetSlot(value *dpf.Cell) (slot dpf.Slot) {
+	for projection := range slot {
+		slot[projection] = binary.BigEndian.Uint16(value[slotOffset+2*projection:])
+	}
+	return slot
 }
 
 func getChecksum(value *dpf.Cell) *checksum { return (*checksum)(value[checksumOffset:]) }
@@ -87,14 +99,8 @@ func getCiphertextEnd(value *dpf.Cell) int {
 // isValidValue reports whether value is an output of EncodeCell for c.
 func isValidValue(c Context, value *dpf.Cell) bool {
 	end := getCiphertextEnd(value)
-	return value[0] == formatVersion && end <= checksumOffset &&
-		bytes.Equal(value[end:checksumOffset], zeroCell[end:checksumOffset]) &&
+	return value[0] == formatVersion && end <= slotOffset &&
+		bytes.Equal(value[end:slotOffset], zeroCell[end:slotOffset]) &&
+		c.Geometry.ContainsSlot(GetSlot(value)) &&
 		*getChecksum(value) == computeChecksum(c, value)
-}
-
-func validateGeometry(g dpf.Geometry) error {
-	if g.ProjectionCount > ledger.MaxProjectionCount {
-		return fmt.Errorf("table: ProjectionCount is %d, expected 1 to %d", g.ProjectionCount, ledger.MaxProjectionCount)
-	}
-	return g.Validate()
 }

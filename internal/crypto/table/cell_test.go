@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 
@@ -45,20 +44,20 @@ func (f *fixture) generateBytes(size int) []byte {
 
 // generateValue returns a valid value whose slot starts with slotPrefix.
 func (f *fixture) generateValue(slotPrefix ...int) *dpf.Cell {
-	for {
-		value := EncodeCell(f.Context, f.generateBytes(envelope.CiphertextSize))
-		if slices.Equal(getSlot(f.Geometry, &value)[:len(slotPrefix)], slotPrefix) {
-			return &value
-		}
+	slot := GenerateSlot(f.Geometry, f.source)
+	for projection, index := range slotPrefix {
+		slot[projection] = uint16(index)
 	}
+	value := EncodeCell(f.Context, slot, f.generateBytes(envelope.CiphertextSize))
+	return &value
 }
 
-func getSlot(g dpf.Geometry, value *dpf.Cell) []int {
-	slot := make([]int, g.ProjectionCount)
-	for projection := range slot {
-		slot[projection] = GetCellIndex(g, value, projection)
+func listIndices(g dpf.Geometry, value *dpf.Cell) []int {
+	indices := make([]int, g.ProjectionCount)
+	for projection := range indices {
+		indices[projection] = int(GetSlot(value)[projection])
 	}
-	return slot
+	return indices
 }
 
 func getCiphertext(value *dpf.Cell) []byte { return value[ciphertextOffset:getCiphertextEnd(value)] }
@@ -69,7 +68,7 @@ func (f *fixture) addPoint(projection, index int, value *dpf.Cell) {
 
 // addEntry writes value to all of its cells, as an honest member does.
 func (f *fixture) addEntry(value *dpf.Cell) *dpf.Cell {
-	for projection, index := range getSlot(f.Geometry, value) {
+	for projection, index := range listIndices(f.Geometry, value) {
 		f.addPoint(projection, index, value)
 	}
 	return value
@@ -78,12 +77,12 @@ func (f *fixture) addEntry(value *dpf.Cell) *dpf.Cell {
 // TestVectors pins the cell format and the slot. Byte strings in the file are base64.
 func TestVectors(t *testing.T) {
 	var vectors []struct {
-		LedgerID   []byte `json:"ledger_id"`
-		Round      uint64 `json:"round"`
-		CellCount  int    `json:"cell_count"`
-		Ciphertext []byte `json:"ciphertext"`
-		Cell       []byte `json:"cell"`
-		Slot       []int  `json:"slot"`
+		LedgerID   []byte   `json:"ledger_id"`
+		Round      uint64   `json:"round"`
+		CellCount  int      `json:"cell_count"`
+		Ciphertext []byte   `json:"ciphertext"`
+		Cell       []byte   `json:"cell"`
+		Slot       dpf.Slot `json:"slot"`
 	}
 	data, err := os.ReadFile("testdata/cells.json")
 	if err == nil {
@@ -95,8 +94,8 @@ func TestVectors(t *testing.T) {
 	for index, vector := range vectors {
 		f := newFixture(newTestGeometry(len(vector.Slot), vector.CellCount), 0)
 		f.LedgerID, f.Round = [32]byte(vector.LedgerID), vector.Round
-		value := EncodeCell(f.Context, vector.Ciphertext)
-		if slot := getSlot(f.Geometry, &value); !bytes.Equal(value[:], vector.Cell) || !slices.Equal(slot, vector.Slot) {
+		value := EncodeCell(f.Context, vector.Slot, vector.Ciphertext)
+		if slot := GetSlot(&value); !bytes.Equal(value[:], vector.Cell) || slot != vector.Slot {
 			t.Errorf("vector %d: got slot %v and cell %x, expected %v and %x", index, slot, value, vector.Slot, vector.Cell)
 		}
 		f.addEntry(&value)
@@ -107,7 +106,7 @@ func TestVectors(t *testing.T) {
 func TestSizeMismatchesPanic(t *testing.T) {
 	c := Context{Geometry: defaultGeometry}
 	for expected, call := range map[string]func(){
-		"ciphertext has 1262 bytes": func() { EncodeCell(c, make([]byte, MaxCiphertextSize+1)) },
+		"ciphertext has 1254 bytes": func() { EncodeCell(c, dpf.Slot{}, make([]byte, MaxCiphertextSize+1)) },
 		"table has 1280 bytes":      func() { Decode(c, make([]byte, dpf.CellSize)) },
 		"ProjectionCount is 5":      func() { Decode(Context{Geometry: newTestGeometry(5, 8)}, nil) },
 	} {
@@ -119,5 +118,23 @@ func TestSizeMismatchesPanic(t *testing.T) {
 			}()
 			call()
 		})
+	}
+}
+
+// The two slots of one member must be jointly uniform, so they collide as those of two members do.
+func TestSlotsAreUniformAndIndependent(t *testing.T) {
+	// With 80 degrees of freedom, the statistic exceeds 165 with probability 1e-7.
+	const outcomeCount, expectedCount, maxChiSquared = 81, 200, 165
+	f := newFixture(newTestGeometry(2, 3), 0)
+	histogram := map[[2]dpf.Slot]float64{}
+	for range outcomeCount * expectedCount {
+		histogram[[2]dpf.Slot{GenerateSlot(f.Geometry, f.source), GenerateSlot(f.Geometry, f.source)}]++
+	}
+	chiSquared := 0.0
+	for _, count := range histogram {
+		chiSquared += (count - expectedCount) * (count - expectedCount) / expectedCount
+	}
+	if len(histogram) != outcomeCount || chiSquared > maxChiSquared {
+		t.Errorf("%d outcomes with chi-squared %.0f, expected %d with at most %d", len(histogram), chiSquared, outcomeCount, maxChiSquared)
 	}
 }

@@ -51,7 +51,7 @@ type decoder struct {
 // cell, so subtractions are tentative. A value that is missing from one of its
 // resolved cells is left out of the result.
 func Decode(c Context, table []byte) Result {
-	if err := validateGeometry(c.Geometry); err != nil {
+	if err := c.Geometry.Validate(); err != nil {
 		panic(err)
 	}
 	if len(table) != c.Geometry.TableSize() {
@@ -83,13 +83,23 @@ func Decode(c Context, table []byte) Result {
 			result.UndecodedCellCount++
 		}
 	}
+	result.Ciphertexts = d.listCiphertexts()
+	return result
+}
+
+// listCiphertexts returns the ciphertexts of the complete values. One that was written
+// to several slots is listed once.
+func (d *decoder) listCiphertexts() (ciphertexts [][]byte) {
+	isListed := make(map[string]bool, len(d.values))
 	for _, value := range d.values {
-		if !d.isPartial(value) {
-			end := getCiphertextEnd(&value.cell)
-			result.Ciphertexts = append(result.Ciphertexts, value.cell[ciphertextOffset:end:end])
+		end := getCiphertextEnd(&value.cell)
+		ciphertext := value.cell[ciphertextOffset:end:end]
+		if !d.isPartial(value) && !isListed[string(ciphertext)] {
+			isListed[string(ciphertext)] = true
+			ciphertexts = append(ciphertexts, ciphertext)
 		}
 	}
-	return result
+	return ciphertexts
 }
 
 func (d *decoder) getCell(tableIndex int) *dpf.Cell {
@@ -97,7 +107,7 @@ func (d *decoder) getCell(tableIndex int) *dpf.Cell {
 }
 
 func (d *decoder) getTableIndex(value *dpf.Cell, projection int) int {
-	return projection*d.context.Geometry.CellCount + GetCellIndex(d.context.Geometry, value, projection)
+	return projection*d.context.Geometry.CellCount + int(GetSlot(value)[projection])
 }
 
 // tryResolve resolves a cell if it holds exactly one valid value that belongs there.

@@ -38,12 +38,12 @@ type occupancyModel map[[2]int]int
 // peelEntries adds entries, then removes and returns each that is alone in a cell.
 func (m occupancyModel) peelEntries(g dpf.Geometry, entries []*dpf.Cell) (peeled []*dpf.Cell) {
 	addToCells := func(entry *dpf.Cell, increment int) {
-		for projection, index := range getSlot(g, entry) {
+		for projection, index := range listIndices(g, entry) {
 			m[[2]int{projection, index}] += increment
 		}
 	}
 	tryPeel := func(entry *dpf.Cell) bool {
-		for projection, index := range getSlot(g, entry) {
+		for projection, index := range listIndices(g, entry) {
 			if m[[2]int{projection, index}] == 1 {
 				addToCells(entry, -1)
 				peeled = append(peeled, entry)
@@ -81,8 +81,8 @@ func (f *fixture) addDishonestWrite(model occupancyModel, kind, projectionMask i
 		case 2:
 			value = f.generateValue()
 		}
-		index := GetCellIndex(f.Geometry, value, projection)
-		if kind == 3 {
+		index := int(GetSlot(value)[projection])
+		if kind == 0 || kind == 3 {
 			index = f.random.IntN(f.Geometry.CellCount)
 		}
 		if projectionMask>>projection&1 == 1 {
@@ -168,6 +168,32 @@ func TestEntriesInOneSlotCollide(t *testing.T) {
 	assertCiphertexts(t, Decode(f.Context, f.table), other)
 }
 
+func TestCiphertextInTwoSlotsIsListedOnce(t *testing.T) {
+	f := newFixture(newTestGeometry(2, 8), 0)
+	original := f.addEntry(f.generateValue(1, 2))
+	duplicate := EncodeCell(f.Context, dpf.Slot{3, 4}, getCiphertext(original))
+	f.addEntry(&duplicate)
+	assertCiphertexts(t, Decode(f.Context, f.table), original)
+}
+
+func TestDecodeRejectsInvalidSlots(t *testing.T) {
+	f := newFixture(newTestGeometry(2, 8), 0)
+	changedSlot := *f.generateValue(0, 1)
+	changedSlot[slotOffset+3] = 0
+	for name, value := range map[string]dpf.Cell{
+		"index equal to the cell count":   EncodeCell(f.Context, dpf.Slot{0, 8}, nil),
+		"index in an absent projection":   EncodeCell(f.Context, dpf.Slot{0, 0, 1}, nil),
+		"slot changed after the checksum": changedSlot,
+	} {
+		clear(f.table)
+		f.addPoint(0, 0, &value)
+		f.addPoint(1, 0, &value)
+		if result := Decode(f.Context, f.table); !reflect.DeepEqual(result, Result{EmptyCellCount: 14, UndecodedCellCount: 2}) {
+			t.Errorf("%s: result is %+v, expected two undecoded cells", name, result)
+		}
+	}
+}
+
 func TestDecodeRejectsInvalidValues(t *testing.T) {
 	// In a table of one cell every value is at its own index.
 	c := Context{Geometry: newTestGeometry(1, 1)}
@@ -176,9 +202,9 @@ func TestDecodeRejectsInvalidValues(t *testing.T) {
 		"other ledger":     func(author *Context, _ *dpf.Cell) { author.LedgerID[0]++ },
 		"other version":    func(_ *Context, value *dpf.Cell) { value[0]++ },
 		"excessive length": func(_ *Context, value *dpf.Cell) { value[lengthOffset] = 0xff },
-		"nonzero padding":  func(_ *Context, value *dpf.Cell) { value[checksumOffset-1] = 1 },
+		"nonzero padding":  func(_ *Context, value *dpf.Cell) { value[slotOffset-1] = 1 },
 	} {
-		author, value := c, EncodeCell(c, []byte("ciphertext"))
+		author, value := c, EncodeCell(c, dpf.Slot{}, []byte("ciphertext"))
 		modify(&author, &value)
 		*getChecksum(&value) = computeChecksum(author, &value)
 		if result := Decode(c, value[:]); !reflect.DeepEqual(result, Result{UndecodedCellCount: 1}) {
@@ -227,7 +253,7 @@ func (f *fixture) measureDecode(b *testing.B) {
 
 // BenchmarkDecode includes one copy of the table.
 func BenchmarkDecode(b *testing.B) {
-	for _, c := range [][3]int{{2, 181, 40}, {2, 181, 160}, {3, 64, 40}, {3, 128, 40}, {3, 384, 800}, {1, 32000, 40}} {
+	for _, c := range [][3]int{{2, 256, 128}, {2, 256, 160}, {3, 64, 40}, {3, 128, 40}, {3, 384, 800}, {1, 32000, 40}} {
 		f := newFixture(newTestGeometry(c[0], c[1]), 0)
 		f.addRandomEntries(c[2])
 		b.Run(fmt.Sprintf("%dx%d/entries=%d", c[0], c[1], c[2]), f.measureDecode)
@@ -237,12 +263,8 @@ func BenchmarkDecode(b *testing.B) {
 	f := newFixture(defaultGeometry, 0)
 	f.addPoint(1, 0, f.generateValue(0, 0))
 	f.addPoint(1, 0, &dpf.Cell{ciphertextOffset: 1})
-	for isWritten := map[int]bool{}; len(isWritten) < f.Geometry.CellCount; {
-		value := f.generateValue()
-		if slot := getSlot(f.Geometry, value); slot[1] == 0 && !isWritten[slot[0]] {
-			isWritten[slot[0]] = true
-			f.addPoint(0, slot[0], value)
-		}
+	for index := range f.Geometry.CellCount {
+		f.addPoint(0, index, f.generateValue(index, 0))
 	}
 	b.Run("backtracking", f.measureDecode)
 }

@@ -75,5 +75,5 @@ func (v *View) AllowsAttempts() bool {
 // IsInAttemptWindow reports whether Tip is recent enough for an attempt in round. The
 // next process derives its barrier from this limit.
 func (v *View) IsInAttemptWindow(round uint64) bool {
-	return round <= v.Tip.Round+protocol.GetAttemptWindow(v.Tip.Configuration.Parameters.RoundDuration)
+	return round <= protocol.GetAttemptWindowEnd(v.Tip.Configuration.Parameters.RoundDuration, v.Tip.Round)
 }

@@ -12,6 +12,8 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/protocoltest"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -77,7 +79,7 @@ func (s *Servers) RunTick(tick func() (time.Duration, error)) {
 			case group.IsSilent || connection.IsClosed:
 			case frame.Kind == protocol.KindBlockRequest:
 				s.answerBlockRequest(connection, frame)
-			case frame.Kind == protocol.KindSubmission:
+			case frame.Kind == protocol.KindLatePart:
 				s.answerSubmission(connection, group, frame)
 			}
 		}
@@ -130,21 +132,22 @@ func (s *Servers) answerSubmission(connection *nodetest.Connection, group Group,
 	s.Headers = append(s.Headers, header)
 	now := s.Host.WallTime().UnixNano()
 	report := protocol.Report{SendTime: now, ArrivalTime: now, SubmissionRound: header.Round, Round: header.Round, PausedGroups: s.PausedGroups}
-	var summary, payload []byte
+	var announcement, stripe []byte
 	if s.PausedGroups == 0 {
 		block := s.CertifyRound(header.Round)
-		report.Outcome, summary = protocol.OutcomeAccepted, must.Get(block.Summarize().MarshalBinary())
-		if block.Header.Height != s.WithheldHeight {
-			payload = must.Get(block.MarshalBinary())
+		report.Outcome = protocol.OutcomeAccepted
+		announcement, stripe = protocoltest.EncodeDelivery(block, header.Stripe)
+		if block.Header.Height == s.WithheldHeight {
+			announcement, stripe = protocoltest.EncodeDelivery(block, delivery.Stripe{})
 		}
 	}
 	report.Height = s.Ledger.Tip.Height
 	if group.EditReport != nil {
 		group.EditReport(&report)
 	}
-	s.deliverFrame(connection, protocol.KindSummary, append(protocol.EncodeHeader(report), protocol.PadBody(summary, 4+len(summary))...))
-	if header.NeedsPayload {
-		s.deliverFrame(connection, protocol.KindPayload, protocol.PadBody(payload, 4+len(payload)))
+	s.deliverFrame(connection, protocol.KindSummary, append(protocol.EncodeHeader(report), announcement...))
+	if stripe != nil {
+		s.deliverFrame(connection, protocol.KindStripe, stripe)
 	}
 }
 

@@ -46,7 +46,7 @@ func computeBarrierRound(tip ledger.Tip, height uint64) uint64 {
 	}
 	// Block rounds increase, so this is at least the round of the block at height.
 	blockRound := tip.Round - (tip.Height - height)
-	round := blockRound + protocol.GetAttemptWindow(tip.Configuration.Parameters.RoundDuration)
+	round := protocol.GetAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, blockRound)
 	if changeRound := tip.Configuration.StartRound - 1; changeRound > 0 {
 		// Before changeRound, a shorter round duration may have given a longer window.
 		round = max(round, min(blockRound, changeRound)+protocol.GetAttemptWindow(ledger.MinRoundDuration))

@@ -10,6 +10,9 @@ import (
 // catchUpInterval is the grid on which consecutive catch-up requests leave.
 const catchUpInterval = 50 * time.Millisecond
 
+// stripeTimeoutRounds is how long a member waits for the stripe of an announced block.
+const stripeTimeoutRounds = 1 << ledger.MaxStrideShift
+
 // heightClaim is a height above the member's blocks that a worker has claimed since time.
 type heightClaim struct {
 	height uint64
@@ -22,15 +25,6 @@ func (c *heightClaim) recordHeight(height uint64, state *chainState, now time.Du
 	}
 }
 
-// expireClaim ends the wait for the block at height if its payload frame did not hold it.
-func (l *links) expireClaim(height uint64) {
-	if height > l.chain.getState().blockHeight {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.claim = heightClaim{height, l.host.Now() - l.pool.getRoundDuration()}
-	}
-}
-
 // takeCatchUpSignal reports whether the member should ask a replica for blocks:
 // because a claimed block has not arrived, or because a group is unreachable and
 // the configuration may have changed.
@@ -38,10 +32,15 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, roundDuration := l.host.Now(), l.pool.getRoundDuration()
-	if l.claim.height > state.blockHeight && now-l.claim.time > roundDuration*2/3 {
+	timeout, isAnnounced := roundDuration*2/3, l.announcedHeight.Load() > state.blockHeight
+	if isAnnounced {
+		// The stripe is queued at a busy link, which a second copy would only load further.
+		timeout = stripeTimeoutRounds * roundDuration
+	}
+	if l.claim.height > state.blockHeight && now-l.claim.time > timeout {
 		l.claim = heightClaim{}
-		if state.tip.Height > state.blockHeight {
-			l.payload.recordMiss(now, roundDuration)
+		if isAnnounced {
+			l.stripes.recordMiss(now, roundDuration)
 		}
 		return true
 	}

@@ -9,11 +9,12 @@ import (
 )
 
 func TestOnlyWithheldEntriesChangeThePayloadGroup(t *testing.T) {
-	for summaryHeight, expected := range map[uint64]int{1: 0, 2: 1} {
+	for announcedHeight, expected := range map[uint64]int{1: 0, 2: 1} {
 		s := newFixture(t)
 		l := s.links
-		s.Host.Elapsed, l.claim.height = time.Second, 2
-		testutil.RequireEqual(t, "catch-up signal", l.takeCatchUpSignal(&chainState{tip: ledger.Tip{Height: summaryHeight}, blockHeight: 1}), true)
-		testutil.RequireEqual(t, "payloadShift", l.payload.shift, expected)
+		s.Host.Elapsed, l.claim.height = (stripeTimeoutRounds+1)*time.Second, 2
+		l.announcedHeight.Store(announcedHeight)
+		testutil.RequireEqual(t, "catch-up signal", l.takeCatchUpSignal(&chainState{tip: ledger.Tip{Height: 1}, blockHeight: 1}), true)
+		testutil.RequireEqual(t, "source shift", l.stripes.shift, expected)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/catchup"
@@ -103,7 +102,8 @@ func (s *chainState) getEpoch() uint64 { return s.tip.Configuration.StartRound }
 // getAdmission returns the limits for round. A member whose chain is too old to
 // know the allowance declares one write, which is always within it.
 func (s *chainState) getAdmission(round uint64) ledger.Admission {
-	limits, isKnown := s.schedule.Get(round)
+	inForce, isKnown := s.schedule.GetLimits(round, 0)
+	limits := inForce.GetAdmission()
 	if !isKnown {
 		limits.Allowance = 1
 	}
@@ -162,45 +162,12 @@ func (c *chain) addSummary(height uint64, encoded []byte) error {
 	return nil
 }
 
-// addEntries is addBlock for a height whose summary is verified. It ignores other heights.
-func (c *chain) addEntries(height uint64, entries []ledger.Entry) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.incomplete) == 0 || c.incomplete[0].tip.Height != height {
-		return nil
-	}
-	_, err := c.acceptBlock(&ledger.Block{Header: c.incomplete[0].summary.Header, Entries: entries}, nil)
-	return err
-}
-
 // addBlock verifies block if it is the next one whose entries are missing or were dropped.
 func (c *chain) addBlock(block *ledger.Block) error {
 	c.witness.CheckHeader(witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, err := c.acceptBlock(block, nil)
-	return err
-}
-
-// addPayload is addBlock for the body of a payload frame, of which it takes ownership.
-func (c *chain) addPayload(frame []byte) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	block, isQueued := new(ledger.Block), false
-	decode, sharedFrame := block.UnmarshalBinaryNoCopy, frame
-	if len(c.queue.blocks) > 0 {
-		// The disk is behind, and padding would fill the queue.
-		decode, sharedFrame = block.UnmarshalBinary, nil
-	}
-	encoded, err := protocol.UnpadBody(frame)
-	if len(encoded) > 0 {
-		if err = decode(encoded); err == nil {
-			isQueued, err = c.acceptBlock(block, sharedFrame)
-		}
-	}
-	if !isQueued || sharedFrame == nil {
-		node.ReleaseBuffer(frame)
-	}
 	return err
 }
 

@@ -1,11 +1,14 @@
 package public
 
 import (
+	"slices"
 	"testing"
 
-	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/protocoltest"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -25,16 +28,21 @@ func TestRoundThatAChangeVoidsBlamesNoWorker(t *testing.T) {
 	}
 }
 
-func TestChangeWithoutPayloadStartsCatchUpAtOnce(t *testing.T) {
-	s := newFixture(t)
-	blocks := s.Ledger
-	blocks.AppendChange(&ledger.Change{Parameters: new(blocks.Tip.Configuration.Parameters.WithRoundDuration(ledger.MaxRoundDuration))})
-	c, summary := newSubmittedConnection(s), must.Get(blocks.Blocks[0].Summarize().MarshalBinary())
-	peer, state := &nodetest.Connection{Handler: c}, c.links.chain.getState()
-	testutil.RequireSuccess(t, peer.DeliverFrame(protocol.KindSummary, append(protocol.EncodeHeader(protocol.Report{Height: 1}), protocol.PadBody(summary, 4+len(summary))...)))
-	testutil.RequireEqual(t, "catch-up signal before the payload frame", c.links.takeCatchUpSignal(state), false)
-	testutil.RequireSuccess(t, peer.DeliverFrame(protocol.KindPayload, protocol.PadBody(nil, 100)))
-	testutil.RequireEqual(t, "catch-up signal after an empty payload frame", c.links.takeCatchUpSignal(state), true)
+func TestChangeArrivesInStripesInAnyOrder(t *testing.T) {
+	for _, isStripeFirst := range []bool{false, true} {
+		s := newFixture(t)
+		s.Ledger.AppendChange(&ledger.Change{Parameters: new(s.Ledger.Tip.Configuration.Parameters.WithRoundDuration(ledger.MaxRoundDuration))})
+		announcement, stripe := protocoltest.EncodeDelivery(s.Ledger.Blocks[0], delivery.Stripe{Count: 1})
+		peer := &nodetest.Connection{Handler: newSubmittedConnection(s)}
+		frames := []node.Frame{{Kind: protocol.KindSummary, Body: append(protocol.EncodeHeader(protocol.Report{Height: 1}), announcement...)}, {Kind: protocol.KindStripe, Body: stripe}}
+		if isStripeFirst {
+			slices.Reverse(frames)
+		}
+		for index, frame := range frames {
+			testutil.RequireSuccess(t, peer.DeliverFrame(frame.Kind, frame.Body))
+			testutil.RequireEqual(t, "configuration sequence", s.links.chain.getState().tip.Configuration.Sequence, uint64(index))
+		}
+	}
 }
 
 // A removed server can still accept the old key, so not every group refuses the member.

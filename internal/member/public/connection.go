@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/ledger"
 )
@@ -35,26 +36,24 @@ type connection struct {
 	// sentRound is the latest submitted round, and sendTime is when it left.
 	sentRound uint64
 	sendTime  time.Duration
+	// answerDeadline is when the report for sentRound is overdue.
+	answerDeadline time.Duration
 	// isAccepted is true once any group has reported the acceptance of sentRound.
 	isAccepted bool
 
 	// Only the calls of node.Handler use the fields below, without the mutex.
-	// batch is the content of the latest batch frame until its keys arrive, or else nil.
-	batch []byte
-	// lastKind is the kind of the latest frame, and summaryHeight is the height in the
-	// latest summary frame.
-	lastKind      node.Kind
-	summaryHeight uint64
-	// isBlockLate is true if that frame was the filler of a round that passed its audit.
+	// isAwaitingKeys is true from a stripe that precedes its announcement until the next summary frame.
+	isAwaitingKeys bool
+	// announcedHeight is the latest block of which the worker sends a stripe.
+	announcedHeight uint64
+	// isBlockLate is true if the latest summary frame was the filler of a round that passed its audit.
 	isBlockLate bool
-	// changeHeight is the height of the latest verified summary of a block with a change.
-	changeHeight uint64
 }
 
-// countOverdueAnswers is like unansweredCount, but excuses one submission that is known
+// countOverdueAnswers is like unansweredCount, but excuses one submission that is recent or known
 // to be accepted. The worker was alive at that audit, and its frames are probably queued.
-func (c *connection) countOverdueAnswers() int {
-	if c.unansweredCount == 1 && c.isAccepted {
+func (c *connection) countOverdueAnswers(now time.Duration) int {
+	if c.unansweredCount == 1 && (c.isAccepted || now < c.answerDeadline) {
 		return 0
 	}
 	return c.unansweredCount
@@ -76,11 +75,9 @@ func (c *connection) GetFrameLimit(kind node.Kind) int {
 	case protocol.KindWelcome:
 		return protocol.WelcomeSize
 	case protocol.KindSummary:
-		return protocol.ReportSize + protocol.GetSummaryBodySize(ledger.MaxRoundCapacity)
-	case protocol.KindPayload, protocol.KindBatch:
-		return protocol.GetPayloadBodySize(ledger.MaxRoundCapacity)
-	case protocol.KindKeys:
-		return protocol.GetKeysBodySize(ledger.MaxRoundCapacity)
+		return protocol.ReportSize + delivery.GetAnnouncementSize(ledger.MaxRoundCapacity)
+	case protocol.KindStripe:
+		return delivery.GetMaxStripeSize()
 	case witness.KindFork:
 		return witness.MaxEvidenceSize
 	case witness.KindQuery:
@@ -99,26 +96,19 @@ func (c *connection) HandleFrame(kind node.Kind, body []byte) error {
 		err = c.handleWelcome(body)
 	case protocol.KindSummary:
 		err = c.handleSummary(body)
-	case protocol.KindBatch:
-		err = c.handleBatch(body)
-	case protocol.KindKeys:
-		err = c.handleKeys(body)
 	case witness.KindFork:
 		_, err = l.chain.witness.HandleEvidence(kind, body)
 	case witness.KindQuery:
 		err = l.chain.uploader.HandleQuery(c, c.group, body)
 	default:
-		err, body = l.chain.addPayload(body), nil
-		l.expireClaim(c.changeHeight)
+		err, body = c.handleStripe(body), nil
 	}
 	node.ReleaseBuffer(body)
-	c.lastKind = kind
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.history.countDownload(frameSize)
 	if err != nil {
-		c.worker.recordMiss(l.host.Now(), l.pool.getRoundDuration())
-		l.monitor.recordEvent(AlarmInvalidFrame, "%s sent an invalid frame: %v", c.worker.server.Name, err)
+		c.recordInvalidFrame(err)
 	}
 	l.publishState()
 	return err
@@ -153,22 +143,19 @@ func (c *connection) handleWelcome(body []byte) error {
 }
 
 func (c *connection) handleSummary(body []byte) error {
-	report, padded, err := protocol.DecodeHeader[protocol.Report](body)
+	report, announcement, err := protocol.DecodeHeader[protocol.Report](body)
 	if err != nil {
 		return err
 	}
 	if err := c.applyReport(report); err != nil {
 		return err
 	}
-	encoded, err := protocol.UnpadBody(padded)
-	c.summaryHeight, c.isBlockLate = report.Height, len(encoded) == 0 && report.Outcome == protocol.OutcomeAccepted
-	if len(encoded) == 0 {
-		return err
+	c.isAwaitingKeys = false
+	c.isBlockLate = len(announcement) == 0 && report.Outcome == protocol.OutcomeAccepted
+	if len(announcement) == 0 {
+		return nil
 	}
-	if err = c.links.chain.addSummary(report.Height, encoded); errors.Is(err, ledger.ErrChangeRequired) {
-		c.changeHeight, err = report.Height, nil
-	}
-	return err
+	return c.handleAnnouncement(announcement)
 }
 
 func (c *connection) applyReport(report protocol.Report) error {
@@ -181,6 +168,11 @@ func (c *connection) applyReport(report protocol.Report) error {
 	if report.Outcome > protocol.OutcomeAccepted {
 		return fmt.Errorf("the outcome of round %d is %d, expected at most %d", report.Round, report.Outcome, protocol.OutcomeAccepted)
 	}
+	if report.StrideShift > ledger.MaxStrideShift {
+		return fmt.Errorf("the requested stride shift is %d, expected at most %d", report.StrideShift, ledger.MaxStrideShift)
+	}
+	l.requestedShifts[c.group] = report.StrideShift
+	l.history.recordArrival(c, report)
 	if report.Round != 0 || report.SubmissionRound == c.sentRound {
 		c.unansweredCount, c.answerTime = 0, l.host.Now()
 	}
@@ -231,7 +223,7 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 
 // IsInputDue implements node.InputPredictor.
 func (c *connection) IsInputDue() bool {
-	return c.lastKind == protocol.KindBatch || c.lastKind == protocol.KindSummary && c.isBlockLate
+	return c.announcedHeight > c.links.chain.getState().blockHeight || c.isAwaitingKeys || c.isBlockLate
 }
 
 // HandleClose implements node.Handler.

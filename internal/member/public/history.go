@@ -3,6 +3,7 @@ package public
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
@@ -19,6 +20,10 @@ const (
 type submission struct {
 	RoundTraffic
 	sendTime instant
+	// windowTime is the ledger time at which the send window opened. The last reported late
+	// part arrived arrivalDelay after that.
+	windowTime   time.Time
+	arrivalDelay time.Duration
 	// workers[g] got the share for group g, if any worker did.
 	workers [ledger.GroupCount]*workerRecord
 	// sequence is the header's ConfigurationSequence.
@@ -63,6 +68,13 @@ func (h *submissionHistory) findRound(round uint64) (index int, isFound bool) {
 func (h *submissionHistory) findSubmission(c *connection, round uint64) (index int, isFound bool) {
 	index, isFound = h.findRound(round)
 	return index, isFound && h.submissions[index].workers[c.group] == c.worker
+}
+
+func (h *submissionHistory) recordArrival(c *connection, report protocol.Report) {
+	if index, isFound := h.findSubmission(c, report.SubmissionRound); isFound {
+		sent := &h.submissions[index]
+		sent.arrivalDelay = max(sent.arrivalDelay, time.Unix(0, report.ArrivalTime).Sub(sent.windowTime), 1)
+	}
 }
 
 // listLatest returns the last count submissions, or all if there are fewer.

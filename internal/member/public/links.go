@@ -22,17 +22,22 @@ type links struct {
 	// onReconnect follows the first welcome of a group that was unreachable.
 	onChange, onReconnect func()
 	state                 atomic.Pointer[linkState]
+	receiver              receiver
+	// announcedHeight is the latest height whose announcement came while it was the next one.
+	announcedHeight atomic.Uint64
 
 	mutex     sync.Mutex
 	pool      workerPool
 	timing    timing
 	barrier   barrier
 	history   submissionHistory
-	payload   payloadSelector
+	stripes   stripeSelector
 	claim     heightClaim
 	reports   groupReports
 	duplicate duplicateDetector
 	monitor   monitor
+	// requestedShifts[g] is the StrideShift of the latest report of group g.
+	requestedShifts [ledger.GroupCount]uint8
 }
 
 // linkState is an immutable snapshot of links.
@@ -45,6 +50,7 @@ type linkState struct {
 	traffic        trafficTotals
 	alarms         []Alarm
 	isDuplicate    bool
+	requestedShift uint8
 	// isClockConfirmed is false while a correction of ledger time is pending.
 	isClockConfirmed bool
 }
@@ -54,7 +60,7 @@ func (l *links) publishState() {
 	state := &linkState{
 		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), reports: l.reports,
 		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
-		isClockConfirmed: l.timing.isClockConfirmed(l.clock),
+		isClockConfirmed: l.timing.isClockConfirmed(l.clock), requestedShift: slices.Max(l.requestedShifts[:]),
 	}
 	for group := range uint8(ledger.GroupCount) {
 		health := l.pool.getGroupHealth(group, l.host.Now())

@@ -87,7 +87,7 @@ func Open(options Options) (*Node, error) {
 	n.links = &links{host: options.Host, clock: n.clock, chain: n.chain, onChange: n.publishView}
 	n.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: options.Logger, Keys: options.Keys,
-		BootstrapAddresses: options.BootstrapAddresses, Seed: seed, Apply: n.chain.applyResponse,
+		BootstrapAddresses: options.BootstrapAddresses, Seed: seed, Apply: n.links.applyResponse,
 		ListResponsive: n.links.listResponsiveReplicas,
 		CanHedge:       func() bool { return !n.chain.getState().identity.isNewestKey },
 	})

@@ -1,11 +1,9 @@
 package public
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
@@ -35,9 +33,18 @@ type sender struct {
 	hasClockStepped bool
 	// checkedRound is the latest round whose preparation time has been seen.
 	checkedRound uint64
-	prepared     *preparedRound
-	// The times are monotonic. maintenanceTime is 0 before the first Tick.
-	startTime, maintenanceTime, catchUpTime, sendWindowEnd time.Duration
+	// earlyRound is the next used round, or 0 once its early parts are prepared.
+	earlyRound uint64
+	// shares is nil between a submission and the preparation of the next one.
+	shares *roundShares
+	// lead is the result of computeSendLead, and earlyTime is the ledger time, in Unix
+	// nanoseconds, at which the latest early parts leave.
+	lead, earlyTime atomic.Int64
+	// hasSubmitted is true if the latest Tick has sent late parts.
+	hasSubmitted bool
+	// The times are monotonic. maintenanceTime is 0 before the first Tick, and sendTime is 0
+	// unless parts of shares wait for it.
+	startTime, maintenanceTime, catchUpTime, sendTime, sendWindowEnd time.Duration
 }
 
 // getPrepareLead returns how long before a round's start its shares are generated.
@@ -53,22 +60,9 @@ func (n *Node) Tick() (time.Duration, error) {
 		n.renumberRounds(state.getEpoch())
 	}
 	configuration := state.tip.Configuration
-	ledgerTime, prepareLead := n.clock.Now(), getPrepareLead(configuration)
-	wakeTime := host.Now() + protocol.GetDelayUntilPhase(configuration, ledgerTime, -prepareLead)
-	if round := configuration.RoundAt(ledgerTime.Add(prepareLead)); round != s.checkedRound {
-		s.checkedRound = round
-		if err := n.beginRound(state, round, ledgerTime); err != nil {
-			return 0, err
-		}
-	}
-	if s.prepared != nil {
-		if delay := s.prepared.sendTime - host.Now(); delay > 0 {
-			return delay, nil
-		}
-		n.links.sendShares(s.prepared.header, s.prepared.shares)
-		s.nextRound.Store(s.prepared.header.Round + 1)
-		s.prepared = nil
-		n.publishView()
+	wakeTime, err := n.advanceSubmission(state)
+	if err != nil || s.sendTime != 0 {
+		return max(0, wakeTime-host.Now()), err
 	}
 	if s.maintenanceTime == 0 {
 		n.scheduleMaintenance(configuration, s.startTime+startDelay)
@@ -94,53 +88,8 @@ func (n *Node) Tick() (time.Duration, error) {
 // far higher, and no share of its configuration can be used any more.
 func (n *Node) renumberRounds(epoch uint64) {
 	n.sender.lastRound, n.sender.takenRound, n.sender.epoch = 0, 0, epoch
+	n.sender.earlyRound = 0
 	n.options.Mailbox.ReopenRounds()
-}
-
-// beginRound reports whether the member can submit as self, and whether it may send shares
-// instead of a probe. A process starts with a probe, so that the workers have heard any older
-// process with the same key before this one competes with it.
-func (l *links) beginRound(self *identity) (canSubmit, canSendShares bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.pool.configure(self)
-	return self.key != nil && slices.Contains(l.timing.hasReported[:], true),
-		l.timing.isSynchronized && self.membership == mailbox.MembershipActive && l.history.totals.sentRoundCount > 0 && !l.duplicate.isStandingDown()
-}
-
-// beginRound prepares the submission for round unless it is too late for it.
-func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error {
-	s, configuration := n.sender, state.tip.Configuration
-	canSubmit, canSendShares := n.links.beginRound(state.identity)
-	if !canSubmit {
-		s.nextRound.Store(0)
-		n.publishView()
-		return nil
-	}
-	if round == 0 || now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline {
-		return nil
-	}
-	var err error
-	s.sendWindowEnd = n.options.Host.Now() + configuration.RoundStart(round).Sub(n.clock.Now()) + configuration.Parameters.SendWindow
-	s.prepared, err = n.prepareRound(state, round, canSendShares && s.claimRound(round))
-	return err
-}
-
-// claimRound reports whether the submission for round holds shares. After a long backward
-// step of the clock, that includes rounds whose earlier shares were beyond the attempt window,
-// and so publicly zeros. It excludes rounds that the mailbox has closed or that the writer has
-// not prepared: their shares would be known to be zeros while those of other members are not.
-func (s *sender) claimRound(round uint64) bool {
-	isUnprepared := s.hasClockStepped && round != s.nextRound.Load()
-	s.hasClockStepped = false
-	if round+maxRewindRounds < s.lastRound {
-		s.lastRound = s.takenRound
-	}
-	if isUnprepared || round <= s.lastRound {
-		return false
-	}
-	s.lastRound = round
-	return true
 }
 
 // getMaintenancePhase spreads the members' maintenance over 60% to 90% of a round.
@@ -162,29 +111,37 @@ func (n *Node) GetPauseDuration() time.Duration {
 }
 
 func (s *sender) getPauseDuration(configuration *ledger.Configuration, now time.Time) (pause time.Duration) {
-	lead, maintenancePhase := getPrepareLead(configuration), s.getMaintenancePhase(configuration)
-	// In a short round the first interval can end within the second.
-	for _, interval := range [...]struct{ start, end time.Duration }{
-		{maintenancePhase - lead, maintenancePhase + pauseMargin},
-		{-lead - pauseMargin, configuration.Parameters.SendWindow + pauseMargin},
-	} {
-		if remaining := protocol.GetDelayUntilPhase(configuration, now.Add(pause), interval.end); remaining <= interval.end-interval.start {
-			pause += remaining
+	prepareLead, maintenancePhase := getPrepareLead(configuration), s.getMaintenancePhase(configuration)
+	sendDuration := prepareLead + configuration.Parameters.SendWindow + 2*pauseMargin
+	// In a short round one interval can end within another, in any order.
+	for range 3 {
+		instant := now.Add(pause)
+		for _, interval := range [...]struct{ remaining, duration time.Duration }{
+			{protocol.GetDelayUntilPhase(configuration, instant, maintenancePhase+pauseMargin), prepareLead + pauseMargin},
+			{protocol.GetDelayUntilPhase(configuration, instant, configuration.Parameters.SendWindow+pauseMargin-s.getLead()), sendDuration},
+			{s.getEarlyTime().Sub(instant) + configuration.Parameters.SendWindow + pauseMargin, sendDuration},
+		} {
+			if interval.remaining > 0 && interval.remaining <= interval.duration {
+				pause += interval.remaining
+				break
+			}
 		}
 	}
 	return pause
 }
 
-// HasPreparedRound reports whether a submission waits for its send instant. Only the
-// caller of Tick may call it.
-func (n *Node) HasPreparedRound() bool { return n.sender.prepared != nil }
+// HasPreparedParts reports whether parts of a submission wait for their send instant. Only
+// the caller of Tick may call it, and the methods below.
+func (n *Node) HasPreparedParts() bool { return n.sender.sendTime != 0 }
 
-// GetSendWindowEnd returns the monotonic time at which the send window of the latest
-// prepared round ends. Only the caller of Tick may call it.
+// GetSendWindowEnd returns the monotonic time at which the latest send window ends.
 func (n *Node) GetSendWindowEnd() time.Duration { return n.sender.sendWindowEnd }
+
+// HasSubmitted reports whether the latest Tick sent late parts, which workers answer.
+func (n *Node) HasSubmitted() bool { return n.sender.hasSubmitted }
 
 // GetReplyDelay returns the least time from a submission to its round's frames.
 func (n *Node) GetReplyDelay() time.Duration {
 	parameters := n.chain.getState().tip.Configuration.Parameters
-	return parameters.ReleaseOffset - parameters.SendWindow - pauseMargin
+	return n.sender.getLead() + parameters.ReleaseOffset - parameters.SendWindow - pauseMargin
 }

@@ -1,121 +1,152 @@
 package public
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"sync"
 	"time"
 
-	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	shares "meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
-// preparedRound is a submission that waits for its send instant.
-type preparedRound struct {
+// roundShares is the submission for one round, from its early part to its late part.
+type roundShares struct {
 	header protocol.SubmissionHeader
-	shares [ledger.GroupCount][]byte
-	// sendTime is monotonic.
-	sendTime time.Duration
+	// prepared is nil in a probe, whose parts are zeros.
+	prepared *shares.Prepared
+	// wallLead was the wall time minus the monotonic time when the early parts were made.
+	wallLead time.Duration
+	// lateParts are nil until the round's attempts are taken.
+	earlyParts, lateParts [ledger.GroupCount][]byte
+	// earlyConnections[g] has been sent earlyParts[g].
+	earlyConnections [ledger.GroupCount]*connection
+	uploadBytes      int
 }
 
-// roundBuffer holds one round's attempts between the mailbox and the shares.
-type roundBuffer struct {
-	ciphertexts mailbox.Ciphertexts
-	cells       [ledger.MaxWriteCount]dpf.Cell
+func (r *roundShares) erase() {
+	if r != nil && r.prepared != nil {
+		r.prepared.Erase()
+	}
 }
 
-var roundBufferPool = sync.Pool{New: func() any { return new(roundBuffer) }}
-
-// encodeCells returns allowance cells, of which the first count hold ciphertexts and the
-// others zeros. Its work does not depend on count.
-func (b *roundBuffer) encodeCells(context table.Context, allowance, count int) []dpf.Cell {
-	for index := range allowance {
-		cell := table.EncodeCell(context, b.ciphertexts[index][:])
-		subtle.ConstantTimeCopy(subtle.ConstantTimeLessOrEq(index+1, count), b.cells[index][:], cell[:])
+// prepareShares makes n.sender.shares hold the early parts for round. It keeps those that
+// it has made before, unless the machine may have been restored from a snapshot since: two
+// late parts for one early part would reveal the writes.
+func (n *Node) prepareShares(state *chainState, round uint64, isProbe bool) error {
+	configuration, now := state.tip.Configuration, readInstant(n.options.Host)
+	header := protocol.SubmissionHeader{Round: round, ConfigurationSequence: configuration.Sequence, Incarnation: n.sender.incarnation}
+	if isProbe {
+		header.ConfigurationSequence = protocol.ProbeSequence
 	}
-	return b.cells[:allowance]
-}
-
-func (b *roundBuffer) release() {
-	*b = roundBuffer{}
-	roundBufferPool.Put(b)
-}
-
-// prepareRound takes the round's ciphertexts from the mailbox and splits them into
-// shares. It is the only code of the public half that sees them, and its work does not
-// depend on them. If hasShares is false, the result is a probe, which has zeros instead.
-func (n *Node) prepareRound(state *chainState, round uint64, hasShares bool) (*preparedRound, error) {
-	configuration, random := state.tip.Configuration, n.options.Random
-	var fraction uint32
-	if err := binary.Read(random, binary.BigEndian, &fraction); err != nil {
-		return nil, fmt.Errorf("draw the send instant of round %d: %w", round, err)
+	previous, wallLead := n.sender.shares, now.wall-now.monotonic
+	if previous != nil && previous.header == header && (wallLead-previous.wallLead).Abs() < configuration.Parameters.RoundDuration/4 {
+		return nil
 	}
-	sendOffset := time.Duration(float64(configuration.Parameters.SendWindow) * float64(fraction) / (1 << 32))
-	prepared := &preparedRound{
-		header:   protocol.SubmissionHeader{Round: round, ConfigurationSequence: configuration.Sequence, Height: state.tip.Height, Incarnation: n.sender.incarnation},
-		sendTime: n.options.Host.Now() + configuration.RoundStart(round).Sub(n.clock.Now()) + sendOffset,
-	}
-	geometry := table.NewGeometry(configuration.Parameters)
-	for group := range prepared.shares {
-		prepared.shares[group] = node.AcquireBuffer(geometry.ShareSize())
-	}
-	if !hasShares {
+	previous.erase()
+	next, member := &roundShares{header: header, wallLead: wallLead}, state.identity.index
+	n.sender.shares = next
+	context := shares.Round{LedgerID: state.tip.LedgerID, Configuration: configuration, Number: round}
+	if isProbe {
 		// Workers answer a probe, so the member still gets time reports and notices a dead connection.
-		prepared.header.ConfigurationSequence = protocol.ProbeSequence
-		return prepared, nil
+		next.earlyParts = newZeroParts(shares.GetEarlySize(configuration.Parameters, shares.CountDecoys(context, member)))
+		return nil
 	}
+	entropy := ledger.ComputeHash("share-entropy", state.identity.key.Seed(), binary.BigEndian.AppendUint64(nil, uint64(now.wall)), state.tip.Hash[:])
+	var err error
+	next.prepared, err = shares.Prepare(context, member, int(state.getAdmission(round).Allowance), entropy[:], n.options.Random)
+	if err != nil {
+		return fmt.Errorf("generate the early parts of round %d: %w", round, err)
+	}
+	next.earlyParts = next.prepared.GetEarlyParts()
+	return nil
+}
 
-	buffer := roundBufferPool.Get().(*roundBuffer)
-	defer buffer.release()
-	allowance, count := int(state.getAdmission(round).Allowance), 0
+func newZeroParts(size int) [ledger.GroupCount][]byte {
+	zeros := make([]byte, size)
+	return [ledger.GroupCount][]byte{zeros, zeros, zeros}
+}
+
+var ciphertextPool = sync.Pool{New: func() any { return new(mailbox.Ciphertexts) }}
+
+// finishShares takes the round's ciphertexts from the mailbox and makes the late parts. It
+// is the only code of the public half that sees them, and its work does not depend on them.
+func (n *Node) finishShares(state *chainState) (err error) {
+	r, configuration := n.sender.shares, state.tip.Configuration
+	r.header.Height = state.tip.Height
+	if r.prepared == nil {
+		r.lateParts = newZeroParts(shares.GetLateSize(configuration.Parameters))
+		return nil
+	}
+	ciphertexts, count := ciphertextPool.Get().(*mailbox.Ciphertexts), 0
+	defer ciphertextPool.Put(ciphertexts)
+	defer clear(ciphertexts[:])
 	// A round beyond the attempt window has no attempts. Take would close all earlier
 	// rounds, to which ledger time can return.
-	if (&mailbox.View{Tip: state.tip}).IsInAttemptWindow(round) {
-		count = n.options.Mailbox.Take(round, configuration.Hash(), allowance, &buffer.ciphertexts)
-		n.sender.takenRound = round
+	if (&mailbox.View{Tip: state.tip}).IsInAttemptWindow(r.header.Round) {
+		count = n.options.Mailbox.Take(r.header.Round, configuration.Hash(), r.prepared.GetAllowance(), ciphertexts)
+		n.sender.takenRound = r.header.Round
 	}
-	cells := buffer.encodeCells(table.Context{Geometry: geometry, LedgerID: state.tip.LedgerID, Round: round}, allowance, count)
-
-	points, err := table.PlacePoints(geometry, cells, random)
+	r.lateParts, err = r.prepared.Finish(ciphertexts, count)
 	if err != nil {
-		return nil, fmt.Errorf("place the points of round %d: %w", round, err)
+		return fmt.Errorf("generate the late parts of round %d: %w", r.header.Round, err)
 	}
-	defer table.ReleasePoints(points)
-	context := dpf.Context{LedgerID: state.tip.LedgerID, ConfigurationHash: configuration.Hash(), Round: round, Member: state.identity.index}
-	if err := dpf.Generate(geometry, context, points, random, prepared.shares); err != nil {
-		return nil, fmt.Errorf("generate the shares of round %d: %w", round, err)
-	}
-	return prepared, nil
+	return nil
 }
 
-// sendShares sends each group its share and takes ownership of the buffers.
-func (l *links) sendShares(header protocol.SubmissionHeader, shares [ledger.GroupCount][]byte) {
+func (r *roundShares) newFrame(kind node.Kind, header protocol.SubmissionHeader, part []byte) node.Frame {
+	frame := node.Frame{Kind: kind, Prefix: protocol.EncodeHeader(header), Body: node.AcquireBuffer(len(part)), IsPooled: true}
+	copy(frame.Body, part)
+	r.uploadBytes += frame.Size()
+	return frame
+}
+
+// sendEarlyPart sends c its early part, unless it has that. After a failover the new worker
+// gets the same bytes as the old one.
+func (r *roundShares) sendEarlyPart(c *connection) {
+	if r.earlyConnections[c.group] != c {
+		r.earlyConnections[c.group] = c
+		c.Send(r.newFrame(protocol.KindEarlyPart, r.header, r.earlyParts[c.group]))
+	}
+}
+
+func (l *links) sendEarlyParts(r *roundShares) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now := l.host.Now()
+	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
+		if w != nil {
+			r.sendEarlyPart(w.connection)
+		}
+	}
+}
+
+// sendLateParts completes the submission r, whose send window opened lead before its round.
+func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, header, configuration := l.host.Now(), r.header, l.pool.identity.configuration
 	sent := submission{
-		RoundTraffic: RoundTraffic{Round: header.Round}, sendTime: readInstant(l.host),
+		RoundTraffic: RoundTraffic{Round: header.Round}, sendTime: readInstant(l.host), windowTime: configuration.RoundStart(header.Round).Add(-lead),
 		workers: l.pool.selectActiveWorkers(now), sequence: header.ConfigurationSequence,
 	}
-	payloadGroup := l.payload.selectGroup(&l.pool, sent.workers, now)
+	stripes := l.stripes.selectStripes(&l.pool, sent.workers, lead, now)
 	for group, w := range sent.workers {
 		if w == nil {
-			node.ReleaseBuffer(shares[group])
 			continue
 		}
-		header.NeedsPayload, header.ResendHeight = group == payloadGroup, 0
-		if header.NeedsPayload && w.connection != l.payload.connection {
-			l.payload.connection, header.ResendHeight = w.connection, l.chain.getState().blockHeight+1
+		c := w.connection
+		header.Stripe, header.ResendHeight = stripes[group], 0
+		if l.stripes.replaceSource(c, header.Stripe) {
+			header.ResendHeight = l.chain.getState().blockHeight + 1
 		}
-		frame := node.Frame{Kind: protocol.KindSubmission, Prefix: protocol.EncodeHeader(header), Body: shares[group], IsPooled: true}
-		sent.UploadBytes += frame.Size()
-		w.connection.sendSubmission(frame, header.Round, now)
+		r.sendEarlyPart(c)
+		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, r.lateParts[group]), header.Round, now)
+		c.answerDeadline = now + 2*lead + protocol.GetReportDeadline(configuration.Parameters)
 	}
+	sent.UploadBytes = r.uploadBytes
 	l.history.addSubmission(sent)
 	l.publishState()
 }

@@ -101,7 +101,7 @@ func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 	var best *workerRecord
 	for _, w := range workers {
 		if w.isReady() && (best == nil || cmp.Or(
-			cmp.Compare(w.connection.countOverdueAnswers(), best.connection.countOverdueAnswers()),
+			cmp.Compare(w.connection.countOverdueAnswers(now), best.connection.countOverdueAnswers(now)),
 			cmp.Compare(max(w.avoidUntil, now), max(best.avoidUntil, now))) < 0) {
 			best = w
 		}

@@ -39,7 +39,7 @@ type Drain struct {
 	Height, Round uint64
 	AdmittedRate  float64
 	// EntryCounts are those of the latest blocks, indexed by height.
-	EntryCounts [HistoryLength]uint32
+	EntryCounts [4]uint32
 	// ResumeRound is the round of the first block after the latest pause.
 	ResumeRound uint64
 	// The entries of HeldRounds paused rounds are not released yet. Speed is that of the latest release.
@@ -70,7 +70,7 @@ func (d Drain) Append(h *ledger.Header, p ledger.Parameters) Drain {
 		d.releaseRounds(d.Speed * growth)
 	}
 	d.Height, d.Round, d.AdmittedRate = h.Height, h.Round, admittedRate
-	d.EntryCounts[h.Height%HistoryLength] = h.EntryCount
+	d.EntryCounts[h.Height%4] = h.EntryCount
 	return d
 }
 

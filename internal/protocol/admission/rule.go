@@ -1,110 +1,45 @@
 package admission
 
-import (
-	"math/bits"
+import "meridian.example/meridian/ledger"
 
-	"meridian.example/meridian/ledger"
-)
-
-// one is 1.0 in the fixed-point format of rates and densities. A rate is the
-// expected number of writes per round of a member with a backlog: allowance
-// times probability. A density is a number of writes per cell of one projection.
-const one = ledger.ProbabilityOne
-
-// Tuning values. journal/admission.md has the measurements behind them.
 const (
-	// maxUndecodedDensity bounds the garbage that an allowance above 1 admits.
-	maxUndecodedDensity = one
-	// maxOversubscription bounds the decoded ciphertexts of a round, as a
-	// multiple of RoundCapacity. Aggregators verify the proof of each.
-	maxOversubscription = 3
+	// minRate is 0.01 writes per member and round.
+	minRate = ledger.ProbabilityOne / 100
+	// minPauseRounds is the number of consecutive void rounds that lowers the rate. A
+	// failover voids fewer, and its backlog fits in the table.
+	minPauseRounds = 3
 )
 
-// densityLimits is indexed by ProjectionCount. Up to lowLoss, peeling recovers
-// most entries. Near peak, it recovers the largest number of them.
-var densityLimits = [ledger.MaxProjectionCount + 1]struct{ lowLoss, peak uint64 }{
-	1: {lowLoss: one * 50 / 100, peak: one * 100 / 100},
-	2: {lowLoss: one * 120 / 100, peak: one * 150 / 100},
-	3: {lowLoss: one * 200 / 100, peak: one * 210 / 100},
-	4: {lowLoss: one * 240 / 100, peak: one * 250 / 100},
+func getMaxRate(p ledger.Parameters) uint32 { return uint32(p.WriteCount) * ledger.ProbabilityOne }
+
+// ClassifyTable returns the state of an opened table, of which decodedCount attempts
+// have a valid proof and undecodedCellCount cells remain after peeling.
+func ClassifyTable(p ledger.Parameters, decodedCount, undecodedCellCount int) ledger.TableState {
+	switch {
+	case 6*undecodedCellCount > p.ProjectionCount*p.CellCount || decodedCount > p.RoundCapacity:
+		return ledger.TableDamaged
+	case 8*(decodedCount+2*undecodedCellCount) < 7*p.GetAttemptCount():
+		// An undecoded cell holds at least two attempts, which are not missing.
+		return ledger.TableShort
+	}
+	return ledger.TableDecoded
 }
 
-// Load describes one round's table. Cell counts cover all projections.
-type Load struct {
-	// EmptyCellCount is the number of zero cells before peeling.
-	EmptyCellCount int
-	// UndecodedCellCount is the number of cells that peeling did not resolve.
-	UndecodedCellCount int
-	// DecodedCount is the number of ciphertexts with a valid proof, before the
-	// batch is truncated to RoundCapacity.
-	DecodedCount int
-}
-
-// ComputeNext returns the parameters for the header of the block of round. p must
-// be valid, and s must end with the preceding block's header and contain the
-// last HistoryLength headers, or all if there are fewer. Any load gives an
-// allowance from 1 to p.WriteCount and a nonzero probability.
-//
-// The rule scales the rate that was in force by limit/measurement. It lowers
-// the allowance first and the probability only at allowance 1, because the
-// audit enforces the allowance while jammers ignore the probability.
-func (s Schedule) ComputeNext(p ledger.Parameters, round uint64, load Load) ledger.Admission {
-	inForce := getUnthrottled(p)
-	if deciding, isFound := s.findDecidingRecord(round); isFound {
-		inForce.Allowance = min(inForce.Allowance, deciding.admission.Allowance)
-		inForce.Probability = min(inForce.Probability, deciding.admission.Probability)
+// ComputeRate returns the rate for the header that follows s, whose round had a table in
+// state. It uses only integers, so every architecture computes the same header.
+func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.TableState) uint32 {
+	inForce, _ := s.GetLimits(round, 0)
+	rate, isAfterPause := s.initial.Rate, false
+	if newest := s.decisions[0]; s.count > 0 {
+		rate, isAfterPause = newest.Rate, (round-newest.round)>>inForce.StrideShift > minPauseRounds
 	}
-	limits, capacity := densityLimits[p.ProjectionCount], uint64(p.RoundCapacity)
-	cellCount := p.ProjectionCount * p.CellCount
-	density := estimateDensity(load.EmptyCellCount, cellCount)
-	undecodedDensity := estimateDensity(cellCount-max(load.UndecodedCellCount, 0), cellCount)
-	decodedCount := uint64(max(load.DecodedCount, 0))
-	if s.isStale(round) && density > limits.lowLoss {
-		// After void rounds members declare one write, so that rate caused the overload.
-		inForce.Allowance = 1
+	switch {
+	case state == ledger.TableOverflowed:
+		rate = min(rate, inForce.Rate/2)
+	case state == ledger.TableDamaged || isAfterPause:
+		rate = min(rate, max(ledger.ProbabilityOne, inForce.Rate/2))
+	case state != ledger.TableAbsent:
+		rate += rate / 16
 	}
-	rate := max(uint64(inForce.Allowance)*uint64(inForce.Probability), 1)
-	scaleRate := func(limit, measurement uint64) uint64 { return rate * limit / max(measurement, 1) }
-
-	allowance := min(
-		uint64(p.WriteCount),
-		scaleRate(limits.lowLoss, density)/one,
-		scaleRate(maxUndecodedDensity, undecodedDensity)/one,
-		(scaleRate(capacity, decodedCount)+one-1)/one, // rounded up, so the batch stays full
-	)
-	if allowance > 1 {
-		return ledger.Admission{Allowance: uint8(allowance), Probability: one}
-	}
-	maxDecodedCount := maxOversubscription * capacity
-	probability := min(scaleRate(limits.peak, density), scaleRate(maxDecodedCount, decodedCount))
-	if participantCount := uint64(s.records[0].participantCount); participantCount > 0 {
-		// At this probability all participants together stay within both limits.
-		// A lower one could only be a reaction to garbage.
-		probability = max(probability, min(limits.peak*uint64(p.CellCount), maxDecodedCount*one)/participantCount)
-	}
-	return ledger.Admission{Allowance: 1, Probability: uint32(min(max(probability, 1), one))}
-}
-
-// estimateDensity returns ln(cellCount/emptyCount), the density at which
-// emptyCount of cellCount cells are expected to receive no write. An emptyCount
-// of zero counts as one half.
-func estimateDensity(emptyCount, cellCount int) uint64 {
-	const ln2 = 45426 // in units of 1/one
-	doubledEmptyCount := max(2*uint64(min(max(emptyCount, 0), cellCount)), 1)
-	return (computeLog2(2*uint64(cellCount)) - computeLog2(doubledEmptyCount)) * ln2 / one
-}
-
-// computeLog2 returns the fixed-point binary logarithm of a value in [1, 2^31).
-// Each squaring of the mantissa yields one fractional bit.
-func computeLog2(value uint64) uint64 {
-	const mantissaBits = 30
-	exponent := bits.Len64(value) - 1
-	logarithm, mantissa := uint64(exponent)*one, value<<(mantissaBits-exponent)
-	for bit := uint64(one / 2); bit > 0; bit /= 2 {
-		mantissa = mantissa * mantissa >> mantissaBits
-		if mantissa >= 2<<mantissaBits {
-			logarithm, mantissa = logarithm+bit, mantissa/2
-		}
-	}
-	return logarithm
+	return min(max(rate, minRate), getMaxRate(p))
 }

@@ -1,86 +1,93 @@
-// Package admission keeps the load on the table within what it can decode.
+// Package admission keeps the number of real attempts within a table's fixed count,
+// without anybody knowing that number.
 //
-// Every block header carries a write allowance and a write probability, which
-// replicas derive from the round's table with Schedule.ComputeNext. Members and
-// workers look up the values in force with Schedule.Get. The rule uses only
-// integers, so every architecture computes the same header. After a pause of the
-// ledger, a Drain spreads the members' backlogs. docs/table.md is the specification.
+// Every block header carries a write rate and a stride. Replicas derive the rate with
+// Schedule.ComputeRate, and members and workers look up the limits in force with
+// Schedule.GetLimits. docs/protocol.md is the specification.
 package admission
 
 import "meridian.example/meridian/ledger"
 
 const (
-	// Lag is the delay in rounds: the parameters of a block of round b are in
-	// force from round b+Lag until those of a later block are.
-	Lag = 2
+	// Lag is the number of used rounds from a block until its limits are in force.
+	// Members build the early part of a share during the round before its own.
+	Lag = 3
 	// HistoryLength is the number of headers that a Schedule retains.
-	HistoryLength = 4
+	HistoryLength = 8
 )
 
-// record is the part of a header that admission depends on.
-type record struct {
-	height, round    uint64
-	participantCount uint32
-	admission        ledger.Admission
+// Limits are the public rules for one round.
+type Limits struct {
+	// Rate is the number of writes per member, in units of 1/ledger.ProbabilityOne.
+	Rate uint32
+	// StrideShift is the base-2 logarithm of the distance between two used rounds.
+	StrideShift uint8
 }
 
-// Schedule maps rounds to admission parameters. It is an immutable value;
-// create it with NewSchedule.
+// GetAdmission returns the allowance and the probability that follow from the rate.
+func (l Limits) GetAdmission() ledger.Admission { return ledger.NewAdmission(l.Rate) }
+
+// IsUsed reports whether members submit in round. The rounds of a longer stride are
+// among those of a shorter one, so members that disagree still meet.
+func (l Limits) IsUsed(round uint64) bool { return round%(1<<l.StrideShift) == 0 }
+
+// decision is the part of a header that admission depends on.
+type decision struct {
+	Limits
+	height, round uint64
+	// firstRound is the round from which Limits are in force.
+	firstRound uint64
+}
+
+// Schedule maps rounds to their limits. It is an immutable value; create it with NewSchedule.
 type Schedule struct {
-	// initial is in force until the parameters of the first block are.
-	initial ledger.Admission
-	// records[:recordCount] have consecutive heights, newest first.
-	records     [HistoryLength]record
-	recordCount int
+	// initial is in force until the limits of the first block are.
+	initial Limits
+	// decisions[:count] have consecutive heights, newest first.
+	decisions [HistoryLength]decision
+	count     int
 }
 
 // NewSchedule returns a schedule without headers.
 func NewSchedule(p ledger.Parameters) Schedule {
-	return Schedule{initial: getUnthrottled(p)}
-}
-
-func getUnthrottled(p ledger.Parameters) ledger.Admission {
-	return ledger.Admission{Allowance: uint8(p.WriteCount), Probability: ledger.ProbabilityOne}
+	return Schedule{initial: Limits{Rate: getMaxRate(p)}}
 }
 
 // Append returns s extended by the certified header h. If h does not directly
 // follow the last appended header, the result retains only h.
 func (s Schedule) Append(h *ledger.Header) Schedule {
-	next := Schedule{initial: s.initial, recordCount: 1}
-	next.records[0] = record{height: h.Height, round: h.Round, participantCount: h.ParticipantCount, admission: h.Admission}
-	if h.Height == s.records[0].height+1 {
-		next.recordCount += copy(next.records[1:], s.records[:s.recordCount])
+	next, firstRound := Schedule{initial: s.initial, count: 1}, h.Round+Lag<<h.StrideShift
+	if previous := s.decisions[0]; h.Height == previous.height+1 {
+		next.count += copy(next.decisions[1:], s.decisions[:s.count])
+		// The previous stride sets the lag, so that a node knows the lag of a block that it lacks.
+		firstRound = max(previous.firstRound+1, h.Round+Lag<<previous.StrideShift)
 	}
+	next.decisions[0] = decision{Limits{h.GetRate(), h.StrideShift}, h.Height, h.Round, firstRound}
 	return next
 }
 
-// Get returns the parameters in force in round according to the appended
-// headers. isKnown is false if a header that s lacks, newer or older, could
-// decide them. A member then declares one write, which every allowance permits.
-func (s Schedule) Get(round uint64) (a ledger.Admission, isKnown bool) {
-	if s.recordCount == 0 {
-		return s.initial, round <= Lag
+// GetLimits returns the limits in force in round according to the appended headers.
+// isKnown is false if a header that s lacks, newer or older, could decide them. A
+// member then declares one write, which every allowance permits. The stride is then
+// at least that of requestedShift, so that it can grow when overload prevents all blocks.
+func (s *Schedule) GetLimits(round uint64, requestedShift uint8) (limits Limits, isKnown bool) {
+	limits, isKnown = s.getCertifiedLimits(round)
+	if !isKnown {
+		limits.StrideShift = max(limits.StrideShift, requestedShift)
 	}
-	if deciding, isFound := s.findDecidingRecord(round); isFound {
-		return deciding.admission, !s.isStale(round)
-	}
-	if oldest := s.records[s.recordCount-1]; oldest.height > 1 {
-		return oldest.admission, false
-	}
-	return s.initial, true
+	return limits, isKnown
 }
 
-// findDecidingRecord returns the newest record that is in force in round.
-func (s Schedule) findDecidingRecord(round uint64) (deciding record, isFound bool) {
-	for _, candidate := range s.records[:s.recordCount] {
-		if round >= Lag && candidate.round <= round-Lag {
-			return candidate, true
+func (s *Schedule) getCertifiedLimits(round uint64) (limits Limits, isKnown bool) {
+	newest := s.decisions[0]
+	isCurrent := round <= newest.round+Lag<<newest.StrideShift
+	for _, d := range s.decisions[:s.count] {
+		if d.firstRound <= round {
+			return d.Limits, isCurrent
 		}
 	}
-	return record{}, false
-}
-
-// isStale reports whether a block after the newest record could be in force in round.
-func (s Schedule) isStale(round uint64) bool {
-	return round > Lag && s.records[0].round < round-Lag
+	if s.count > 0 && s.decisions[s.count-1].height > 1 {
+		return s.decisions[s.count-1].Limits, false
+	}
+	return s.initial, isCurrent
 }

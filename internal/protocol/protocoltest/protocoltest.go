@@ -7,8 +7,10 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/consensus"
+	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/padding"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -52,24 +54,32 @@ func SignProposal(fixture *ledgertest.Fixture, candidate []byte) (*protocol.Prop
 	return proposal, hash
 }
 
+// EncodeDelivery returns the announcement of block and its stripe, which is nil for the zero Stripe.
+func EncodeDelivery(block *ledger.Block, stripe delivery.Stripe) (encodedAnnouncement, encodedStripe []byte) {
+	announcement := delivery.Announcement{Block: ledger.Summary{Header: block.Header, Certificate: block.Certificate}}
+	if stripe.Count > 0 {
+		content := delivery.NewContent(ledger.Parameters{}, block.Header.Round, must.Get(block.MarshalBinary()))
+		announcement.ContentID, encodedStripe = content.ID, content.EncodeStripe(stripe)
+	}
+	return announcement.Encode(0), encodedStripe
+}
+
 // ListSamples returns a frame of every kind and a server message for every field of
 // protocol.Message. chain is a result of NewChain. Shares, tables and padding are
 // shortened.
 func ListSamples(chain *ledgertest.Chain) []Sample {
-	const paddingSize = 8
-	encodePadded := func(content []byte) []byte { return protocol.PadBody(content, len(content)+paddingSize) }
+	stripe := delivery.Stripe{Count: 2, Index: 2}
+	announcement, parity := EncodeDelivery(chain.Blocks[0], stripe)
 	blocks := [][]byte{must.Get(chain.Blocks[0].MarshalBinary()), must.Get(chain.Blocks[1].MarshalBinary())}
 	sendTime := chain.Genesis.Configuration.RoundStart(Round).UnixNano()
 	report := protocol.Report{SendTime: sendTime, Height: 1, ArrivalTime: sendTime - 1, SubmissionRound: Round, Round: Round - 1, Outcome: protocol.OutcomeAccepted}
-	submission := protocol.SubmissionHeader{Round: Round, ConfigurationSequence: 2, NeedsPayload: true, ResendHeight: 3}
+	header := protocol.SubmissionHeader{Round: Round, ConfigurationSequence: 2, Stripe: stripe, ResendHeight: 3}
 	return append([]Sample{
 		{"Welcome", protocol.KindWelcome, protocol.EncodeHeader(protocol.Welcome{SendTime: sendTime, Height: 2, IsConfirmed: true})},
-		{"Submission", protocol.KindSubmission, append(protocol.EncodeHeader(submission), "share"...)},
-		{"Summary", protocol.KindSummary, append(protocol.EncodeHeader(report), encodePadded(must.Get(chain.Blocks[0].Summarize().MarshalBinary()))...)},
-		{"Payload", protocol.KindPayload, encodePadded(blocks[0])},
-		{"Filler", protocol.KindPayload, encodePadded(nil)},
-		{"Batch", protocol.KindBatch, encodePadded([]byte("entries"))},
-		{"Keys", protocol.KindKeys, encodePadded([]byte("keys"))},
+		{"EarlyPart", protocol.KindEarlyPart, append(protocol.EncodeHeader(header), "early"...)},
+		{"LatePart", protocol.KindLatePart, append(protocol.EncodeHeader(header), "late"...)},
+		{"Summary", protocol.KindSummary, append(protocol.EncodeHeader(report), announcement...)},
+		{"Stripe", protocol.KindStripe, parity},
 		{"BlockRequest", protocol.KindBlockRequest, codec.Marshal(&protocol.BlockRequest{FromHeight: 1, AllowsCheckpoint: true})},
 		{"BlockResponse", protocol.KindBlockResponse, codec.Marshal(&protocol.BlockResponse{Height: 2, Blocks: blocks})},
 		{"CheckpointResponse", protocol.KindBlockResponse, codec.Marshal(&protocol.BlockResponse{Height: 2, Checkpoint: chain.GetCheckpoint(2)})},
@@ -81,9 +91,10 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 		return Sample{name, protocol.KindServerMessage, codec.Marshal(&message)}
 	}
 	list := SignAuditList(chain.Fixture, ledger.ServerID{Group: 1, Index: 1}, protocol.AuditItem{Member: 2, Digest: [32]byte{4}, Tag: [16]byte{5}})
-	table := &protocol.Table{Round: Round, AcceptedHash: ledger.Hash{6}, Cells: []byte("cells")}
+	table := &protocol.WorkerTable{Round: Round, AcceptedHash: ledger.Hash{6}, Cells: []byte("cells")}
+	sum := &protocol.GroupSum{Round: Round, Transcript: ledger.Hash{7}, Salt: [32]byte{8}, Cells: table.Cells}
 	proposal, hash := SignProposal(chain.Fixture, codec.Marshal(&protocol.Candidate{
-		Round: Round, ParticipantCount: 4, Load: admission.Load{EmptyCellCount: 7, UndecodedCellCount: 8, DecodedCount: 1},
+		Round: Round, ParticipantCount: 4, Table: ledger.TableShort, StrideShift: 1, WitnessedHeight: 2,
 		Workers: [ledger.GroupCount][]uint8{{0}, {0, 1}, {0, 1, 2}}, Ciphertexts: [][]byte{[]byte("ciphertext")},
 	}))
 	proposal.Change = chain.Blocks[1].Change
@@ -95,8 +106,12 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 		newSample("AuditList", protocol.Message{AuditList: list}),
 		newSample("AuditBundle", protocol.Message{AuditBundle: &protocol.AuditBundle{Round: Round, Lists: []protocol.AuditList{*list}}}),
 		newSample("Verdict", protocol.Message{Verdict: &protocol.Verdict{Round: Round, IsVoid: true, AcceptedHash: table.AcceptedHash, Outcomes: []byte{byte(protocol.OutcomeMismatch)}}}),
+		newSample("CountSum", protocol.Message{CountSum: &protocol.CountSum{Round: Round, AcceptedHash: table.AcceptedHash}}),
+		newSample("PaddingStep", protocol.Message{PaddingStep: &protocol.PaddingStep{Round: Round, Committee: protocol.Committee{0, 1, 2}, Message: padding.Message{Body: []byte("step")}}}),
+		newSample("Selection", protocol.Message{Selection: &protocol.Selection{Round: Round, AcceptedHash: table.AcceptedHash, Terms: []submission.DecoyTerm{{Member: 2, Index: 1, AddsOwnKey: true}}}}),
 		newSample("WorkerTable", protocol.Message{WorkerTable: table}),
-		newSample("GroupSum", protocol.Message{GroupSum: table}),
+		newSample("SumCommitment", protocol.Message{SumCommitment: new(sum.ComputeCommitment(1))}),
+		newSample("GroupSum", protocol.Message{GroupSum: sum}),
 		newSample("Endorsement", protocol.Message{Endorsement: &protocol.Endorsement{Round: Round, Hash: hash, Signature: proposal.Signatures[0], Candidate: proposal.Candidate}}),
 		newSample("Height", protocol.Message{Height: &protocol.HeightMessage{
 			Height: 1, Consensus: &consensus.Message{Height: 1, Proposal: &consensus.Value{Data: codec.Marshal(proposal)}},
@@ -106,7 +121,7 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 		newSample("RecoveryReply", protocol.Message{RecoveryReply: &consensus.RecoveryReply{Nonce: [16]byte{10}, IsInitialized: true, Height: 1}}),
 		newSample("Change", protocol.Message{Change: proposal.Change}),
 		newSample("Block", protocol.Message{Block: chain.Blocks[0]}),
-		newSample("WorkerBatch", protocol.Message{Batch: &protocol.Batch{Round: Round, Entries: []byte("entries")}}),
-		newSample("BatchKeys", protocol.Message{BatchKeys: &protocol.BatchKeys{Round: Round, Keys: []byte("keys")}}),
+		newSample("EncryptedEntries", protocol.Message{EncryptedEntries: &protocol.EncryptedEntries{Round: Round, Entries: []byte("entries")}}),
+		newSample("EntryKeys", protocol.Message{EntryKeys: &protocol.EntryKeys{Round: Round, Keys: []byte("keys")}}),
 	}
 }

@@ -2,10 +2,12 @@ package aggregator
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -15,6 +17,10 @@ type auditResult struct {
 	// them. Honest members' digests are random, so no author can predict it.
 	acceptedHash  ledger.Hash
 	acceptedCount int
+	// members has an element for each member of the roster.
+	members []acceptance
+	// decoys are the accepted decoys in member order, without their selection bits.
+	decoys []submission.DecoyTerm
 	// outcomes[g][l][i] is the Outcome of item i of list l of group g.
 	outcomes [ledger.GroupCount][][]byte
 	// listedCounts[g] is the number of distinct members in the lists of group g.
@@ -22,6 +28,12 @@ type auditResult struct {
 	// blameCounts[g][h] is the number of members listed by group g whose outcome
 	// blames group h.
 	blameCounts [ledger.GroupCount][ledger.GroupCount]int
+}
+
+// acceptance says whether a member's submission was accepted, and which worker of each group holds it.
+type acceptance struct {
+	isAccepted bool
+	workers    [ledger.GroupCount]uint8
 }
 
 // listing is one item of one list.
@@ -77,28 +89,30 @@ func findSubmission(listings [ledger.GroupCount][]listing) ([ledger.GroupCount]l
 
 // computeAudit derives the accepted set from verified bundles.
 func computeAudit(bundles [ledger.GroupCount]*protocol.AuditBundle, memberCount int) *auditResult {
-	result := &auditResult{}
+	result := &auditResult{members: make([]acceptance, memberCount)}
 	var byMember [ledger.GroupCount][][]listing
 	for group, bundle := range bundles {
 		byMember[group], result.outcomes[group] = indexBundle(bundle, memberCount)
 	}
 	acceptedSet := sha256.New()
-	var record []byte
+	var encoded []byte
 	for member := range memberCount {
 		listings := [ledger.GroupCount][]listing{byMember[0][member], byMember[1][member], byMember[2][member]}
-		submission, isAccepted := findSubmission(listings)
-		if isAccepted {
-			result.acceptedCount++
-			record = append(record[:0], submission[0].Digest[:]...)
-			for group, accepted := range submission {
-				*accepted.outcome = byte(protocol.OutcomeAccepted)
-				result.listedCounts[group]++
-				record = append(record, accepted.worker)
-			}
-			acceptedSet.Write(record)
-		} else {
+		passing, isAccepted := findSubmission(listings)
+		if !isAccepted {
 			result.rejectMember(listings)
+			continue
 		}
+		accepted := &result.members[member]
+		accepted.isAccepted = true
+		result.acceptedCount++
+		for group, item := range passing {
+			*item.outcome, accepted.workers[group] = byte(protocol.OutcomeAccepted), item.worker
+			result.listedCounts[group]++
+		}
+		encoded = append(binary.BigEndian.AppendUint32(encoded[:0], uint32(member)), passing[0].Digest[:]...)
+		encoded = append(encoded, accepted.workers[:]...)
+		acceptedSet.Write(encoded)
 	}
 	result.acceptedHash = ledger.ComputeHash("accepted-set", acceptedSet.Sum(nil))
 	return result
@@ -125,6 +139,16 @@ func (r *auditResult) rejectMember(listings [ledger.GroupCount][]listing) {
 		for other := range uint8(ledger.GroupCount) {
 			if outcome.IsBlamed(other) {
 				r.blameCounts[group][other]++
+			}
+		}
+	}
+}
+
+func (r *auditResult) listDecoys(suppliers []submission.Supplier) {
+	for _, supplier := range suppliers {
+		if r.members[supplier.Member].isAccepted {
+			for index := range supplier.DecoyCount {
+				r.decoys = append(r.decoys, submission.DecoyTerm{Member: supplier.Member, Index: index})
 			}
 		}
 	}

@@ -2,11 +2,8 @@ package aggregator
 
 import (
 	"bytes"
-	"crypto/subtle"
-	"fmt"
 	"slices"
 
-	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/parallel"
@@ -16,50 +13,31 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// sendEndorsement signs the round's candidate once all three sums are known.
-func (a *Aggregator) sendEndorsement(r *round) {
-	if len(r.missingTables) > 0 || len(r.missingSums) > 0 {
-		return
-	}
-	subtle.XORBytes(r.otherSums, r.otherSums, r.sum)
-	candidate := codec.Marshal(a.buildCandidate(r, r.otherSums))
-
-	hash := protocol.ComputeCandidateHash(a.LedgerID, a.Configuration, candidate)
-	signature := ledger.Sign(a.Key, hash)
-	for group := range uint8(ledger.GroupCount) {
-		endorsement := &protocol.Endorsement{Round: r.number, Hash: hash, Signature: signature}
-		if group == a.Self.Group {
-			endorsement.Candidate = candidate
-		}
-		a.Send(&protocol.Message{Endorsement: endorsement}, a.ListGroupReplicas(group)...)
-	}
-	r.eraseSums()
-	a.Recorder.RecordStage(telemetry.StageCombine, a.Configuration, r.number)
-}
-
-func (a *Aggregator) buildCandidate(r *round, cells []byte) *protocol.Candidate {
+// decodeAttempts returns the state of the combined table of r, and its ordered attempts.
+func (a *Aggregator) decodeAttempts(r *round, cells []byte) (ledger.TableState, [][]byte) {
 	parameters := a.Configuration.Parameters
 	decoded := table.Decode(table.Context{Geometry: table.NewGeometry(parameters), LedgerID: a.LedgerID, Round: r.number}, cells)
 	encryption := envelope.Context{LedgerID: a.LedgerID, Round: r.number, Key: a.Configuration.JointKey()}
-	batch := orderCiphertexts(encryption, r.audit.acceptedHash, decoded.Ciphertexts)
+	ciphertexts := orderCiphertexts(encryption, r.audit.acceptedHash, decoded.Ciphertexts)
+	return admission.ClassifyTable(parameters, len(ciphertexts), decoded.UndecodedCellCount), ciphertexts[:min(len(ciphertexts), parameters.RoundCapacity)]
+}
+
+// sendEndorsement signs the candidate of r for all replicas.
+func (a *Aggregator) sendEndorsement(r *round, state ledger.TableState, ciphertexts [][]byte) {
 	candidate := &protocol.Candidate{
-		Round:            r.number,
-		ParticipantCount: uint32(r.audit.acceptedCount),
-		Load:             admission.Load{EmptyCellCount: decoded.EmptyCellCount, UndecodedCellCount: decoded.UndecodedCellCount, DecodedCount: len(batch)},
-		Ciphertexts:      batch[:min(len(batch), parameters.RoundCapacity)],
+		Round: r.number, ParticipantCount: uint32(r.audit.acceptedCount), Table: state, Aggregators: r.committee, Ciphertexts: ciphertexts,
 	}
-	for group, aggregator := range r.aggregators {
-		candidate.Aggregators[group] = aggregator.Index
-		for _, list := range r.bundles[aggregator].Lists {
+	for group, index := range r.committee {
+		for _, list := range r.bundles[ledger.ServerID{Group: uint8(group), Index: index}].Lists {
 			candidate.Workers[group] = append(candidate.Workers[group], list.Worker)
 			candidate.WitnessedHeight = max(candidate.WitnessedHeight, list.WitnessedHeight)
+			candidate.StrideShift = max(candidate.StrideShift, list.StrideShift)
 		}
 	}
-	if candidate.IsSaturated() {
-		a.Recorder.RaiseAlarm(telemetry.AlarmSaturatedTable, telemetry.UnknownGroup, fmt.Sprintf(
-			"the table of round %d has no empty cell: members overload or jam it, or a server corrupted its sum", r.number))
-	}
-	return candidate
+	a.EndorseCandidate(candidate, a.Send)
+	r.isEndorsed = true
+	a.Recorder.RecordStage(telemetry.StageCombine, a.Configuration, r.number)
+	a.checkTableState(r.number, state)
 }
 
 // orderCiphertexts returns the ciphertexts that have a valid proof, sorted by

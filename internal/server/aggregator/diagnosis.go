@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"meridian.example/meridian/internal/server/telemetry"
@@ -16,7 +17,7 @@ func (a *Aggregator) checkExclusion(r *round) {
 	if excludedCount <= max(2, listedCount/20) {
 		return
 	}
-	for _, other := range a.listOtherAggregators(r) {
+	for _, other := range a.listPeers(r.committee) {
 		if blameCount := r.audit.blameCounts[a.Self.Group][other.Group]; 2*blameCount >= excludedCount {
 			a.Recorder.RaiseAlarm(telemetry.AlarmExclusion, other.Group, fmt.Sprintf(
 				"in round %d, %d of the %d members that this group listed were missing at group %s or failed the audit",
@@ -30,7 +31,7 @@ func (a *Aggregator) checkExclusion(r *round) {
 func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, group uint8) {
 	r := a.rounds[number]
 	switch {
-	case r == nil || r.aggregators == nil:
+	case r == nil || r.bundles[a.Self] == nil:
 		for group := range uint8(ledger.GroupCount) {
 			if _, isElected := a.GetAggregator(group); !isElected {
 				return telemetry.VoidMissingBundle, group
@@ -38,18 +39,59 @@ func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, 
 		}
 		return telemetry.VoidMissingLists, a.Self.Group
 	case r.audit == nil:
-		return telemetry.VoidMissingBundle, uint8(slices.IndexFunc(r.aggregators, func(id ledger.ServerID) bool { return r.bundles[id] == nil }))
-	case r.audit.acceptedCount < a.Configuration.MinParticipants():
-		counts := r.audit.listedCounts[:]
-		if required := a.Configuration.MinParticipants(); slices.Max(counts) < required || slices.Min(counts) >= required {
-			return telemetry.VoidTooFewParticipants, telemetry.UnknownGroup
+		peers := a.listPeers(r.committee)
+		if r.bundles[peers[0]] == nil {
+			return telemetry.VoidMissingBundle, peers[0].Group
 		}
-		return telemetry.VoidTooFewParticipants, uint8(slices.Index(counts, slices.Min(counts)))
-	case len(r.missingTables) > 0:
-		return telemetry.VoidMissingTable, a.Self.Group
-	case len(r.missingSums) > 0:
-		return telemetry.VoidMissingSum, r.missingSums[0].Group
-	default:
+		return telemetry.VoidMissingBundle, peers[1].Group
+	case r.failure != "":
+		return r.failure, r.suspect
+	case r.isEndorsed:
 		return telemetry.VoidNotOrdered, telemetry.UnknownGroup
+	case len(r.missingCounts) > 0 || r.sums != nil && len(r.sums.missingTables) > 0:
+		return telemetry.VoidMissingTable, a.Self.Group
+	case r.sums == nil:
+		return telemetry.VoidMissingSelection, telemetry.UnknownGroup
+	}
+	// A group that has committed is waiting for the one that has not.
+	index := slices.IndexFunc(r.sums.missingSums, func(peer ledger.ServerID) bool { return !r.hasCommitted(peer) })
+	return telemetry.VoidMissingSum, r.sums.missingSums[max(index, 0)].Group
+}
+
+// findShortGroup returns the group that listed the fewest members, if only some groups
+// listed fewer than requiredCount.
+func (r *auditResult) findShortGroup(requiredCount int) uint8 {
+	counts := r.listedCounts[:]
+	if slices.Max(counts) < requiredCount || slices.Min(counts) >= requiredCount {
+		return telemetry.UnknownGroup
+	}
+	return uint8(slices.Index(counts, slices.Min(counts)))
+}
+
+// alarmTableCount is the number of tables in one abnormal state, of the last 16, that raises its alarm.
+const alarmTableCount = 4
+
+var tableAlarms = [...]struct {
+	state       ledger.TableState
+	kind        telemetry.AlarmKind
+	description string
+}{
+	{ledger.TableOverflowed, telemetry.AlarmOverflowedTables, "overflowed: members post more than a table holds, or claim to"},
+	{ledger.TableDamaged, telemetry.AlarmDamagedTables, "were damaged: members jam them, or a server corrupts its sum"},
+	{ledger.TableShort, telemetry.AlarmShortTables, "held too few attempts: members claim more than they write, or supply empty decoys"},
+}
+
+// checkTableState raises an alarm if state, that of round number, is abnormal and persists.
+func (a *Aggregator) checkTableState(number uint64, state ledger.TableState) {
+	for index, alarm := range tableAlarms {
+		history := &a.tableHistories[index]
+		*history <<= 1
+		if state != alarm.state {
+			continue
+		}
+		*history |= 1
+		if count := bits.OnesCount16(*history); count >= alarmTableCount {
+			a.Recorder.RaiseAlarm(alarm.kind, telemetry.UnknownGroup, fmt.Sprintf("%d of the 16 tables up to round %d %s", count, number, alarm.description))
+		}
 	}
 }

@@ -36,7 +36,7 @@ func (d *Detector) GetAggregator(group uint8) (aggregator ledger.ServerID, isFou
 
 // Elector decides which replicas of its group one replica trusts to aggregate. It
 // demotes an aggregator that is reachable but produces no blocks, omits a ready
-// worker, or signs saturated tables. A needless demotion costs nothing.
+// worker, or signs damaged tables. A needless demotion costs nothing.
 type Elector struct {
 	detector *Detector
 	// demoted has bit i set if replica i is demoted.
@@ -134,7 +134,7 @@ func (e *Elector) CheckCandidate(candidate *protocol.Candidate) (omitted []ledge
 		}
 	}
 	e.candidateRound, e.aggregators = candidate.Round, candidate.Aggregators
-	if (len(omitted) > 0 || candidate.IsSaturated()) && e.recordFault(candidate.Round) {
+	if (len(omitted) > 0 || candidate.Table == ledger.TableDamaged) && e.recordFault(candidate.Round) {
 		return omitted
 	}
 	return nil

@@ -103,7 +103,7 @@ func (r *Replica) offerCandidate(h *height) {
 		data := codec.Marshal(&proposal)
 		if verified, err := verifyProposal(r.tip, data); err == nil {
 			h.hasCandidate = true
-			r.sendToWorkers(&protocol.Message{Batch: protocol.NewBatch(&verified.candidate)})
+			r.sendToWorkers(&protocol.Message{EncryptedEntries: protocol.NewEncryptedEntries(&verified.candidate)})
 			h.instance.SetCandidate(r.Host.Now(), data)
 			return
 		}

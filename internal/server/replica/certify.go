@@ -71,9 +71,9 @@ func (r *Replica) collectShares(h *height) bool {
 }
 
 // buildBlock decrypts the decided batch. Every replica gets the same block.
-func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.BatchKeys) {
+func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.EntryKeys) {
 	block, candidate := &ledger.Block{Change: h.decided.Change}, &h.decided.candidate
-	keys := &protocol.BatchKeys{Round: candidate.Round, Keys: make([]byte, len(candidate.Ciphertexts)*envelope.CipherKeySize)}
+	keys := &protocol.EntryKeys{Round: candidate.Round, Keys: make([]byte, len(candidate.Ciphertexts)*envelope.CipherKeySize)}
 	var ids []ledger.Hash
 	isIncluded := map[ledger.Hash]bool{}
 	for _, plaintext := range h.batch.Decrypt() {
@@ -109,19 +109,19 @@ func (r *Replica) setAdmission(header *ledger.Header, decided *decodedProposal) 
 		header.IsVersion1, header.Admission = true, decided.version1.ComputeAdmission(parameters, r.history.headers)
 		return
 	}
-	header.Admission = r.history.schedule.ComputeNext(parameters, header.Round, decided.candidate.Load)
+	header.SetRate(r.history.schedule.ComputeRate(parameters, header.Round, header.Table))
 }
 
 // signBlock syncs the block to disk and then sends this replica's signature.
 func (r *Replica) signBlock(h *height) {
 	block := r.findSavedBlock()
 	if block == nil {
-		var keys *protocol.BatchKeys
+		var keys *protocol.EntryKeys
 		block, keys = r.buildBlock(h)
 		if !r.checkStorage(r.Storage.saveState(r.Storage.state.Consensus, block)) {
 			return
 		}
-		r.sendToWorkers(&protocol.Message{BatchKeys: keys})
+		r.sendToWorkers(&protocol.Message{EntryKeys: keys})
 	}
 	signature := ledger.Sign(r.identity.Key, block.Header.Hash())
 	h.block, h.signatures[r.identity.Self] = block, signature

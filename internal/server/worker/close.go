@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// lateMemberRounds is how many rounds stay open until the deadline after a late share.
+// lateMemberRounds is how many rounds stay open until the deadline after an overdue share.
 const lateMemberRounds = 8
 
 // closeDueRound ends collection for the current round if it is due. The round's list
@@ -17,19 +17,25 @@ func (w *Worker) closeDueRound(now time.Time) {
 	number := w.identity.Configuration.RoundAt(now)
 	w.mutex.Lock()
 	if number > w.closedRound && w.isRoundDue(number, now) {
-		w.closedRound, w.unlistedRound = number, number
-		w.getRound(number)
+		w.closedRound = number
+		if w.rounds[number] != nil || w.IsRoundUsed(number) {
+			w.listRound = number
+			w.getRound(number)
+		}
 	}
-	r := w.rounds[w.unlistedRound]
+	r := w.rounds[w.listRound]
 	w.mutex.Unlock()
-	if r != nil && r.collection != nil && !r.collection.hasBacklog() {
-		w.sendAuditList(w.unlistedRound, r)
-		w.unlistedRound = 0
+	if r == nil || r.collection == nil {
+		return
 	}
+	if r.listSignatures == nil && !r.hasBacklog() {
+		w.buildAuditList(w.listRound, r)
+	}
+	w.sendAuditList(r)
 }
 
-// isRoundDue reports whether round number can close at now: once no further
-// share is expected, or after its deadline once shares have stopped arriving.
+// isRoundDue reports whether round number can close at now: once every early part has its
+// late part, or after the deadline once parts have stopped arriving.
 func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	parameters := w.identity.Configuration.Parameters
 	elapsed := now.Sub(w.identity.Configuration.RoundStart(number))
@@ -39,12 +45,10 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	case elapsed >= parameters.SubmissionDeadline:
 		// A worker that is still reading a backlog would exclude members that sent in time.
 		// While over 2% of them are missing, a short gap is more likely a stall than the end.
-		if r != nil && 50*w.sessionCounts[number-1] > len(r.outcomes) {
+		if r != nil && 50*(len(r.members)-r.arrivedCount) > r.arrivedCount {
 			return now.Sub(r.arrivalTime) >= 2*parameters.ReleaseInterval
 		}
 		return r == nil || now.Sub(r.arrivalTime) >= parameters.ReleaseInterval/2
-	case w.sessionCounts[number-1] > 0:
-		return false
 	case w.lateRound != 0 && number-w.lateRound <= lateMemberRounds:
 		// A member changes workers after a miss, so a slow one would be new to its
 		// worker, and too late, in every round.
@@ -52,40 +56,59 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	case r == nil:
 		return elapsed >= max(parameters.SendWindow, parameters.SubmissionDeadline/2)
 	default:
-		// Members that fail over arrive unannounced, so allow them time to appear.
-		return elapsed >= parameters.SendWindow+parameters.ReleaseInterval && now.Sub(r.newMemberTime) >= parameters.ReleaseInterval
+		// Members that fail over send both parts together, so allow them time to appear.
+		return r.arrivedCount >= len(r.members) && elapsed >= parameters.SendWindow+parameters.ReleaseInterval &&
+			now.Sub(r.earlyPartTime) >= parameters.ReleaseInterval
 	}
 }
 
-// sendAuditList signs the list of r, the closed round number, for the aggregator.
-func (w *Worker) sendAuditList(number uint64, r *round) {
-	identity := w.identity
-	for _, submission := range r.collection.close() {
-		if r.heights[submission.Context.Member] <= max(w.height, w.witnessedHeight) {
-			r.listed = append(r.listed, submission)
-		} else {
-			r.unlisted = append(r.unlisted, submission)
+// buildAuditList lists the valid submissions of r, the closed round number. A member whose
+// chain is ahead of this server must not help to extend an older one.
+func (w *Worker) buildAuditList(number uint64, r *round) {
+	configuration := w.identity.Configuration
+	r.items, r.listSignatures = r.collection.Close(), map[ledger.ServerID]ledger.Signature{}
+	w.updateStride(number, r)
+	r.list = &protocol.AuditList{
+		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, StrideShift: w.load.requestedShift,
+		PendingMembers: w.listPendingMembers(number), Items: make([]byte, 0, len(r.items)*protocol.AuditItemSize),
+	}
+	for _, item := range r.items {
+		if state := r.members[item.Member]; state.height <= max(w.height, w.witnessedHeight) {
+			state.isListed = true
+			r.members[item.Member] = state
+			r.list.AppendItem(protocol.AuditItem(item))
+			r.list.WitnessedHeight = max(r.list.WitnessedHeight, state.height)
 		}
 	}
-	list := &protocol.AuditList{
-		Round: number, ConfigurationSequence: identity.Configuration.Sequence, Worker: identity.Self.Index,
-		Items: make([]byte, 0, len(r.listed)*protocol.AuditItemSize),
-	}
-	for _, submission := range r.listed {
-		list.AppendItem(protocol.AuditItem{Member: submission.Context.Member, Digest: submission.Digest, Tag: submission.Tag})
-		r.outcomes[submission.Context.Member] = protocol.OutcomeUnknown
-		list.WitnessedHeight = max(list.WitnessedHeight, r.heights[submission.Context.Member])
-	}
-	w.options.Recorder.CountShares(telemetry.ShareMalformed, len(r.outcomes)-len(r.listed))
-	w.options.Recorder.RecordStage(telemetry.StageCollect, identity.Configuration, number)
+	w.options.Recorder.CountShares(telemetry.ShareMalformed, max(0, r.arrivedCount-len(r.items)))
+	w.options.Recorder.RecordStage(telemetry.StageCollect, configuration, number)
+}
 
-	aggregator, ok := w.options.GetAggregator(identity.Self.Group)
-	if !ok {
-		r.eraseShares()
+// listPendingMembers returns the members that await activation and have sent a recent probe.
+func (w *Worker) listPendingMembers(number uint64) (members []uint32) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, session := range w.sessions {
+		if session.arrivalRound+1<<ledger.MaxStrideShift >= number && session.arrivalRound != 0 && !w.identity.Configuration.Members[session.member].IsActive() {
+			members = append(members, session.member)
+		}
+	}
+	return members
+}
+
+// sendAuditList signs the list of r for the elected aggregator, unless that has it or the
+// verdict is in. A round therefore survives the failure of an aggregator before its audit.
+func (w *Worker) sendAuditList(r *round) {
+	if r.list == nil {
 		return
 	}
-	r.aggregator = &aggregator
+	identity := w.identity
+	aggregator, isElected := w.options.GetAggregator(identity.Self.Group)
+	if _, hasList := r.listSignatures[aggregator]; hasList || !isElected {
+		return
+	}
+	list := *r.list
 	list.Signature = ledger.Sign(identity.Key, list.ComputeHash(identity.LedgerID, identity.Configuration, aggregator))
-	r.listSignature = list.Signature
-	w.options.Send(&protocol.Message{AuditList: list}, aggregator)
+	r.listSignatures[aggregator] = list.Signature
+	w.options.Send(&protocol.Message{AuditList: &list}, aggregator)
 }

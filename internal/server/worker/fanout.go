@@ -1,69 +1,51 @@
 package worker
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
 
-// maxQueuedBlockCount bounds the blocks that one release sends. Members fetch
-// older ones by catch-up.
-const maxQueuedBlockCount = 3
+// maxHeldCount bounds the candidates, the unreleased blocks and the released blocks that a
+// worker holds, each. Members fetch older blocks by catch-up.
+const maxHeldCount = 4
+
+func appendBounded[T any](held []T, added T) []T {
+	return append(slices.Delete(held, 0, max(0, len(held)+1-maxHeldCount)), added)
+}
 
 // fanout is the state of the frames that go down to members.
 type fanout struct {
-	queue []delivery
-	pacer pacer
-	// batches are oldest first. batchRound is the highest round with a batch or a released block.
-	batches    []*earlyBatch
-	batchRound uint64
-	// retained are the latest released blocks, oldest first.
-	retained []delivery
+	// contents are oldest first. contentRound is the highest round with a content or a block.
+	contents     []*earlyContent
+	contentRound uint64
+	// queue awaits release, and retained has been released. Both are oldest first.
+	queue, retained []*certifiedBlock
+	stripes         stripeQueue
 	// reportedRound is the highest round whose outcome members have been sent.
 	reportedRound uint64
-	// hasSentLateBlock is true if a block has been sent since that report.
-	hasSentLateBlock bool
-	// summedRound is the latest round whose audit succeeded.
-	summedRound uint64
 	// lateAudits finished after their round's report and before the next one.
 	lateAudits []lateAudit
 }
 
-// delivery is the frames of one block or filler that all members share.
-type delivery struct {
+// certifiedBlock holds the frames of one block that all members share.
+type certifiedBlock struct {
 	round, height uint64
 	releaseTime   time.Time
-	// block is nil in a filler.
-	block   *ledger.Block
-	summary []byte
-	// payload is a payload frame and an empty keys frame.
-	payload []node.Frame
+	content       *delivery.Content
+	// announcement has the keys, and shortAnnouncement does not.
+	announcement, shortAnnouncement []byte
 }
 
-func (w *Worker) newDelivery(round uint64, summary, block []byte) delivery {
-	capacity := w.identity.Configuration.Parameters.RoundCapacity
-	return delivery{
-		round:   round,
-		height:  w.height,
-		summary: protocol.PadBody(summary, protocol.GetSummaryBodySize(capacity)),
-		payload: []node.Frame{{Kind: protocol.KindPayload, Body: protocol.PadBody(block, protocol.GetPayloadBodySize(capacity))}, w.newKeysFrame(nil)},
-	}
-}
-
-func (w *Worker) newKeysFrame(keys []byte) node.Frame {
-	return node.Frame{Kind: protocol.KindKeys, Body: protocol.PadBody(keys, protocol.GetKeysBodySize(w.identity.Configuration.Parameters.RoundCapacity))}
-}
-
-// computeReleaseTime returns the first release instant of round at or after now.
-// Releasing on this grid hides how long the round's entries took to process.
-func computeReleaseTime(configuration *ledger.Configuration, round uint64, now time.Time) time.Time {
-	interval := configuration.Parameters.ReleaseInterval
-	first := configuration.RoundStart(round).Add(configuration.Parameters.ReleaseOffset)
-	return first.Add((max(now.Sub(first), 0) + interval - 1).Truncate(interval))
+// getReleaseTime returns the instant before which no frame of round's block leaves.
+func (w *Worker) getReleaseTime(round uint64) time.Time {
+	return w.identity.Configuration.RoundStart(round).Add(w.identity.Configuration.Parameters.ReleaseOffset)
 }
 
 // AddBlock queues the next certified block for the members. It precedes the call
@@ -72,87 +54,70 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	if w.identity == nil {
 		return
 	}
+	header, parameters := &block.Header, w.identity.Configuration.Parameters
 	w.mutex.Lock()
-	w.height, w.schedule = block.Header.Height, w.schedule.Append(&block.Header)
+	w.height, w.schedule = header.Height, w.schedule.Append(header)
 	w.mutex.Unlock()
-	w.queueBlock(block)
+
+	next := &certifiedBlock{round: header.Round, height: header.Height, releaseTime: w.getReleaseTime(header.Round)}
+	announcement := delivery.Announcement{Block: ledger.Summary{Header: *header, Certificate: block.Certificate}}
+	next.shortAnnouncement = announcement.Encode(0)
+	if early := w.fanout.takeContent(block); early != nil {
+		next.content, announcement.IsEncrypted, announcement.Keys = early.content, true, early.keys.Keys
+	} else {
+		next.content = delivery.NewContent(parameters, header.Round, must.Get(block.MarshalBinary()))
+	}
+	announcement.ContentID = next.content.ID
+	next.announcement = announcement.Encode(parameters.GetAttemptCount())
+	w.fanout.queue = appendBounded(w.fanout.queue, next)
+	w.releaseNow()
 }
 
-func (w *Worker) queueBlock(block *ledger.Block) {
-	next := w.newDelivery(block.Header.Round, must.Get(block.Summarize().MarshalBinary()), must.Get(block.MarshalBinary()))
-	next.block, next.releaseTime = block, computeReleaseTime(w.identity.Configuration, next.round, w.options.Clock.Now())
-	w.fanout.queue = append(w.fanout.queue, next)
-	w.fanout.queue = w.fanout.queue[max(0, len(w.fanout.queue)-maxQueuedBlockCount):]
-	w.fanout.matchBatches()
+// releaseNow is releaseFrames between two calls of Tick.
+func (w *Worker) releaseNow() {
+	w.releaseFrames(w.options.Clock.Now())
+	if w.fanout.stripes.isActive() && w.options.RequestTick != nil {
+		w.options.RequestTick()
+	}
 }
 
-// HasQueuedBlocks reports whether a block has yet to be sent to some member.
-func (w *Worker) HasQueuedBlocks() bool {
-	return w.identity != nil && len(w.fanout.queue)+len(w.fanout.pacer.pending) > 0
-}
+// HasQueuedBlocks reports whether a block has yet to be released.
+func (w *Worker) HasQueuedBlocks() bool { return w.identity != nil && len(w.fanout.queue) > 0 }
 
-// releaseFrames sends the blocks that are due, and filler frames for a round that
-// has no block at its report deadline.
+// releaseFrames sends the blocks and stripes that are due, and reports alone for a round
+// that has no block at its report deadline.
 func (w *Worker) releaseFrames(now time.Time) {
-	for len(w.fanout.queue) > 0 && !now.Before(w.fanout.queue[0].releaseTime) {
-		w.sendDelivery(w.fanout.queue[0])
-		w.options.Recorder.RecordStage(telemetry.StageRelease, w.identity.Configuration, w.fanout.queue[0].round)
-		w.fanout.retainDelivery(w.fanout.queue[0])
-		w.fanout.queue = w.fanout.queue[1:]
+	f := &w.fanout
+	for len(f.queue) > 0 && !now.Before(f.queue[0].releaseTime) {
+		block := f.queue[0]
+		w.sendSummaries(block)
+		w.options.Recorder.RecordStage(telemetry.StageRelease, w.identity.Configuration, block.round)
+		f.queue, f.retained = slices.Delete(f.queue, 0, 1), appendBounded(f.retained, block)
 	}
-	if round := protocol.GetOverdueRound(w.identity.Configuration, now); round > w.fanout.reportedRound {
-		filler := w.newDelivery(round, nil, nil)
-		if w.fanout.hasSentLateBlock || w.fanout.summedRound == round {
-			// A late block was or will be this round's payload frame. A second one
-			// would double the traffic of a ledger that is already late.
-			filler.payload = nil
-		}
-		w.sendDelivery(filler)
+	if round := protocol.GetOverdueRound(w.identity.Configuration, now); round > f.reportedRound {
+		w.sendSummaries(&certifiedBlock{round: round, height: w.height})
 	}
-	w.fanout.pacer.sendDueFrames(w.options.Clock)
-	w.scheduleBatch(now)
+	w.sendEarlyContents(now)
+	f.stripes.sendDueStripes(w.options.Host.Now())
 }
 
-// sendDelivery starts to send d. A member that has the block's batch gets its keys
-// instead of the payload.
-func (w *Worker) sendDelivery(d delivery) {
-	isReport := d.round > w.fanout.reportedRound
-	w.fanout.reportedRound, w.fanout.hasSentLateBlock = max(w.fanout.reportedRound, d.round), !isReport
-	var batch *earlyBatch
-	var keys []node.Frame
-	if d.block != nil {
-		batch = w.fanout.takeBatch(d.block)
-	}
-	if batch != nil {
-		keys = []node.Frame{w.newKeysFrame(batch.keys.Keys)}
-	}
-	var summaries, payloads []memberFrames
-	w.visitRecipients(d.round, func(session *Session) {
-		next := memberFrames{session: session, summary: d.summary}
-		next.report = protocol.Report{
-			Height: d.height, ArrivalTime: session.arrivalTime.UnixNano(), SubmissionRound: session.header.Round,
-			PausedGroups: w.pausedGroups, IsDuplicate: session.isDuplicate,
-		}
-		summaries = append(summaries, session.takeResends(w.fanout.retained, next.report)...)
+// sendSummaries sends the summary frames of block, and queues the stripes that have not
+// been queued before. A block without content stands for a round that has none.
+func (w *Worker) sendSummaries(block *certifiedBlock) {
+	isReport := block.round > w.fanout.reportedRound
+	w.fanout.reportedRound = max(w.fanout.reportedRound, block.round)
+	w.visitRecipients(block.round, func(session *Session) {
+		session.resendBlocks()
+		report := session.newReport(block.height)
 		if isReport {
-			next.report.Round, next.report.Outcome = w.selectOutcome(d.round, session.member)
+			report.Round, report.Outcome = w.selectOutcome(block.round, session.member)
 			session.isUnanswered = false
 		}
-		switch {
-		case batch != nil && session.batch == batch:
-			next.shared, session.batch = keys, nil
-		case session.header.NeedsPayload && d.payload != nil:
-			next.shared = d.payload
-			payloads = append(payloads, next)
-			return
-		}
-		summaries = append(summaries, next)
+		session.sendSummary(report, block)
 	})
 	if isReport {
 		w.fanout.lateAudits = nil
 	}
-	// The short frames go first, because a member needs a summary before its next submission.
-	w.startPacer(append(summaries, payloads...))
 }
 
 // visitRecipients calls visit, with the mutex held, for every member that submitted here
@@ -168,11 +133,50 @@ func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
 	}
 }
 
-// startPacer interrupts any batch, and sends the first of frames.
-func (w *Worker) startPacer(frames []memberFrames) {
-	for _, batch := range w.fanout.batches {
-		batch.isScheduled = false
+func (s *Session) newReport(height uint64) protocol.Report {
+	w := s.worker
+	return protocol.Report{
+		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
+		PausedGroups: w.pausedGroups, IsDuplicate: s.isDuplicate, StrideShift: w.load.requestedShift,
 	}
-	w.fanout.pacer.start(w.options.Clock, frames, w.identity.Configuration.Parameters.RoundDuration/2)
-	w.fanout.pacer.sendDueFrames(w.options.Clock)
+}
+
+func (s *Session) sendSummary(report protocol.Report, block *certifiedBlock) {
+	body := block.shortAnnouncement
+	if s.header.Stripe.Count > 0 && block.content != nil {
+		body = block.announcement
+		s.queueStripe(block.content, block.round)
+	}
+	s.connection.Send(node.Frame{Kind: protocol.KindSummary, Prefix: protocol.EncodeHeader(report), Body: body})
+}
+
+// resendBlocks answers the ResendHeight of the session's latest submission, so that
+// the members of a failed worker need no catch-up connection. A session gets each
+// block this way at most once, and none if it lacks a block that is no longer retained.
+func (s *Session) resendBlocks() {
+	fromHeight, retained := s.header.ResendHeight, s.worker.fanout.retained
+	s.header.ResendHeight = 0
+	if fromHeight == 0 || len(retained) == 0 || fromHeight < retained[0].height {
+		return
+	}
+	for _, block := range retained {
+		if block.height >= fromHeight && block.height > s.resentHeight {
+			s.resentHeight = block.height
+			s.sendSummary(s.newReport(block.height), block)
+		}
+	}
+}
+
+// queueStripe queues the session's stripe of content, unless it has done so before.
+func (s *Session) queueStripe(content *delivery.Content, round uint64) {
+	queued := queuedStripe{content.ID, s.header.Stripe}
+	if queued.stripe.Count > 0 && !slices.Contains(s.queuedStripes, queued) {
+		s.queuedStripes = appendBounded(s.queuedStripes, queued)
+		s.worker.fanout.stripes.addStripe(pendingStripe{connection: s.connection, path: &s.path, content: content, round: round, body: content.EncodeStripe(queued.stripe)})
+	}
+}
+
+type queuedStripe struct {
+	contentID delivery.ContentID
+	stripe    delivery.Stripe
 }

@@ -5,8 +5,8 @@ import (
 )
 
 type lateAudit struct {
-	round    uint64
-	outcomes map[uint32]protocol.Outcome
+	round   uint64
+	members map[uint32]memberState
 }
 
 // selectOutcome returns the round and outcome for the report that is due in round
@@ -15,7 +15,7 @@ type lateAudit struct {
 func (w *Worker) selectOutcome(number uint64, member uint32) (uint64, protocol.Outcome) {
 	outcome := w.getOutcome(number, member)
 	for _, audit := range w.fanout.lateAudits {
-		late := audit.outcomes[member]
+		late := audit.members[member].outcome
 		if late&protocol.OutcomeMismatch != 0 || late == protocol.OutcomeAccepted && outcome == protocol.OutcomeUnknown {
 			number, outcome = audit.round, late
 		}
@@ -25,8 +25,8 @@ func (w *Worker) selectOutcome(number uint64, member uint32) (uint64, protocol.O
 
 func (w *Worker) getOutcome(number uint64, member uint32) protocol.Outcome {
 	if r := w.rounds[number]; r != nil {
-		if outcome, ok := r.outcomes[member]; ok {
-			return outcome
+		if state := r.members[member]; state.isListed {
+			return state.outcome
 		}
 	}
 	return protocol.BlameGroup(w.identity.Self.Group)

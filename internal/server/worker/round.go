@@ -1,12 +1,10 @@
 package worker
 
 import (
-	"fmt"
 	"time"
 
-	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -14,42 +12,58 @@ import (
 // mutex, only until the round is closed.
 type round struct {
 	// collection is nil once the shares are erased.
-	collection *collection
-	// outcomes has a key for every member whose share arrived in time.
-	outcomes map[uint32]protocol.Outcome
-	// heights has the verified tips of the same members.
-	heights map[uint32]uint64
-	// newMemberTime is the latest arrival of a member that did not submit here in
-	// the previous round.
-	newMemberTime time.Time
-	// arrivalTime is the latest arrival of any member.
-	arrivalTime time.Time
+	collection *submission.Collection
+	// hasBacklog is collection.HasBacklog.
+	hasBacklog func() bool
+	// members has a key for every member whose early part arrived in time, of which
+	// arrivedCount have added their late part.
+	members      map[uint32]memberState
+	arrivedCount int
+	// earlyPartTime is the latest arrival of an early part, and arrivalTime that of any part.
+	earlyPartTime, arrivalTime time.Time
 
-	// aggregator is the only server whose verdict can obtain the table. It is
-	// nil before the list is sent and after the verdict.
-	aggregator *ledger.ServerID
-	// listed are the submissions of the audit list, in its order.
-	listed        []*dpf.Submission
-	listSignature ledger.Signature
-	// unlisted are the valid submissions of members that are ahead of this server.
-	unlisted []*dpf.Submission
+	// items are the valid submissions, and list is the unsigned list of those whose members
+	// are not ahead of this server. list is nil before the close and after the verdict.
+	items []submission.Item
+	list  *protocol.AuditList
+	// listSignatures has the aggregators that got the list. The first verdict of one counts.
+	listSignatures map[ledger.ServerID]ledger.Signature
+	// aggregator sent that verdict, and only it can obtain the table. It is nil before
+	// the verdict and after the selection.
+	aggregator   *ledger.ServerID
+	acceptedHash ledger.Hash
+}
+
+type memberState struct {
+	// height is the member's verified tip at its late part.
+	height                uint64
+	hasLatePart, isListed bool
+	// outcome is valid if isListed is true.
+	outcome protocol.Outcome
 }
 
 func (r *round) eraseShares() {
 	if r.collection != nil {
-		r.collection.erase()
+		r.collection.Erase()
 	}
-	r.collection, r.aggregator, r.listed, r.unlisted = nil, nil, nil, nil
+	r.collection, r.items, r.list, r.aggregator = nil, nil, nil, nil
 }
 
 func (w *Worker) getRound(number uint64) *round {
 	r := w.rounds[number]
 	if r == nil {
-		memberCount := w.sessionCounts[number-1]
-		r = &round{collection: &collection{pool: w.pool}, outcomes: make(map[uint32]protocol.Outcome, memberCount), heights: make(map[uint32]uint64, memberCount)}
+		collection := w.collector.NewCollection(submission.Round{LedgerID: w.identity.LedgerID, Configuration: w.identity.Configuration, Number: number})
+		r = &round{collection: collection, hasBacklog: collection.HasBacklog, members: make(map[uint32]memberState, len(w.submitters))}
 		w.rounds[number] = r
 	}
 	return r
+}
+
+// findRound returns the state of round number, or nil.
+func (w *Worker) findRound(number uint64) *round {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.rounds[number]
 }
 
 // reopenRounds erases all state of the rounds above current, as a restart would.
@@ -63,52 +77,11 @@ func (w *Worker) reopenRounds(current uint64) {
 		}
 	}
 	for _, session := range w.sessions {
-		session.setArrivalRound(min(session.arrivalRound, current))
+		session.arrivalRound = min(session.arrivalRound, current)
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
-	w.unlistedRound, w.fanout.batches, w.fanout.batchRound = 0, nil, 0
-}
-
-// HandleVerdict removes the shares that were not accepted and hands the table to
-// the aggregator that received the round's audit list. It does so at most once a round.
-func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict) error {
-	w.mutex.Lock()
-	r := w.rounds[verdict.Round]
-	w.mutex.Unlock()
-	if r == nil || r.aggregator == nil || *r.aggregator != sender || r.listSignature != verdict.ListSignature {
-		return nil
-	}
-	if len(verdict.Outcomes) != len(r.listed) {
-		return fmt.Errorf("verdict for round %d has %d outcomes, expected %d", verdict.Round, len(verdict.Outcomes), len(r.listed))
-	}
-	for _, outcome := range verdict.Outcomes {
-		if protocol.Outcome(outcome) > protocol.OutcomeAccepted {
-			return fmt.Errorf("verdict for round %d has outcome %d, expected at most %d", verdict.Round, outcome, protocol.OutcomeAccepted)
-		}
-	}
-	r.aggregator = nil
-	var excluded []*dpf.Submission
-	for index, submission := range r.listed {
-		outcome := protocol.Outcome(verdict.Outcomes[index])
-		r.outcomes[submission.Context.Member] = outcome
-		if outcome != protocol.OutcomeAccepted {
-			excluded = append(excluded, submission)
-		}
-	}
-	if verdict.Round <= w.fanout.reportedRound {
-		w.fanout.lateAudits = append(w.fanout.lateAudits, lateAudit{verdict.Round, r.outcomes})
-	}
-	w.options.Recorder.CountShares(telemetry.ShareAccepted, len(r.listed)-len(excluded))
-	w.options.Recorder.CountShares(telemetry.ShareExcluded, len(excluded))
-	if !verdict.IsVoid {
-		w.fanout.summedRound = verdict.Round
-	}
-	if !verdict.IsVoid && len(excluded) < len(r.listed) {
-		excluded = append(excluded, r.unlisted...)
-		cells := r.collection.takeTable(excluded)
-		w.options.Send(&protocol.Message{WorkerTable: &protocol.Table{Round: verdict.Round, AcceptedHash: verdict.AcceptedHash, Cells: cells}}, sender)
-	}
-	return nil
+	w.listRound, w.lateRound, w.load = 0, 0, strideRequest{}
+	w.fanout.contents, w.fanout.contentRound, w.fanout.stripes.round = nil, 0, 0
 }
 
 // eraseRounds erases the shares of rounds that are finished and reported, which
@@ -123,7 +96,8 @@ func (w *Worker) eraseRounds(now time.Time) {
 		if number <= expiredRound {
 			delete(w.rounds, number)
 		}
-		if r.collection != nil && (number <= expiredRound || number <= overdueRound && r.aggregator == nil && !r.collection.hasBacklog()) {
+		isAwaited := r.list != nil || r.aggregator != nil || number == w.listRound && r.listSignatures == nil
+		if r.collection != nil && (number <= expiredRound || number <= overdueRound && !isAwaited) {
 			finished = append(finished, r)
 		}
 	}

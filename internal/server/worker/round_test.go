@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -92,16 +92,19 @@ func TestStallAfterTheDeadlineKeepsAnIncompleteRoundOpen(t *testing.T) {
 	deadline, interval := configuration.RoundStart(5).Add(configuration.Parameters.SubmissionDeadline), configuration.Parameters.ReleaseInterval
 	w := New(Options{})
 	w.identity = protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0])
+	w.collector = submission.NewCollector(0)
 	r := w.getRound(5)
 	for member := range uint32(100) {
-		r.outcomes[member], r.arrivalTime = protocol.OutcomeUnknown, deadline
+		r.members[member], r.arrivalTime, r.arrivedCount = memberState{hasLatePart: true}, deadline, 100
 	}
 	for _, test := range []struct {
 		missingCount int
 		gap          time.Duration
 		expected     bool
 	}{{2, interval / 4, false}, {2, interval, true}, {3, interval, false}, {3, 2 * interval, true}} {
-		w.sessionCounts[4] = test.missingCount
+		for member := range uint32(test.missingCount) {
+			r.members[100+member] = memberState{}
+		}
 		if actual := w.isRoundDue(5, deadline.Add(test.gap)); actual != test.expected {
 			t.Errorf("with %d members missing and a gap of %v the round is due: %t, expected %t", test.missingCount, test.gap, actual, test.expected)
 		}
@@ -123,11 +126,11 @@ func TestTickDoesNotWaitForABacklog(t *testing.T) {
 	ledgerClock, listCount := clock.New(constantClock{fixture.Genesis.Configuration.StartTime}), 0
 	w := startWorker(fixture, ledgerClock, func(*protocol.Message, ...ledger.ServerID) { listCount++ })
 	ledgerClock.Adjust(1700 * time.Millisecond)
-	backlogged := w.getRound(w.identity.Configuration.RoundAt(ledgerClock.Now())).collection
-	backlogged.submissions = make([]*dpf.Submission, chunkSize)
+	backlogged := w.getRound(w.identity.Configuration.RoundAt(ledgerClock.Now()))
+	backlogged.hasBacklog = func() bool { return true }
 	w.Tick()
 	testutil.RequireEqual(t, "lists during the backlog", listCount, 0)
-	backlogged.submissions = nil
+	backlogged.hasBacklog = backlogged.collection.HasBacklog
 	w.Tick()
 	w.Tick()
 	testutil.RequireEqual(t, "lists after the backlog", listCount, 1)

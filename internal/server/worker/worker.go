@@ -3,25 +3,26 @@
 // A worker keeps nothing on disk. A round passes through these steps, of which only the
 // first is concurrent:
 //
-//  1. Admit the members' shares (session.go), and check and sum them (collection.go).
+//  1. Admit the parts of members' shares (admit.go), which package submission checks and sums.
 //  2. Close the round and send its signed audit list to the aggregator (close.go).
-//  3. On the verdict, hand over the sum of the accepted shares, once (round.go).
-//  4. While the candidate is ordered, send members its encrypted entries (batch.go).
-//  5. Once the block is certified, send members its summary and keys (fanout.go), with
+//  3. Hand over the accepted count shares, and then the padded table, each once (verdict.go).
+//  4. While the candidate is ordered, send members its encrypted entries (content.go).
+//  5. Once the block is certified, send members its header and keys (fanout.go), with
 //     the outcome of their submission (outcome.go).
 //
-// The frames of steps 4 and 5 have fixed sizes and leave at a limited rate (pacer.go).
+// Entries leave at the rate of the link (stripes.go, link.go). A worker that cannot keep
+// up asks for fewer rounds (stride.go).
 package worker
 
 import (
 	"sync"
 	"time"
 
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -40,8 +41,10 @@ type Options struct {
 	Send     protocol.SendFunc
 	// GetAggregator returns the current aggregator of a group.
 	GetAggregator func(group uint8) (ledger.ServerID, bool)
-	// FanoutRate is the pace of frames to members in bytes per second, or 0 for no limit.
+	// FanoutRate is the first estimate of the link's rate in bytes per second, or 0 for no pacing.
 	FanoutRate float64
+	// RequestTick, unless nil, asks for an earlier call of Tick than GetTickDelay did.
+	RequestTick func()
 }
 
 // Worker serves members. The caller serializes calls of its methods. The methods
@@ -49,6 +52,7 @@ type Options struct {
 type Worker struct {
 	options Options
 	fanout  fanout
+	load    strideRequest
 	// witnessedHeight and pausedGroups are the arguments of their setters.
 	witnessedHeight uint64
 	pausedGroups    uint8
@@ -57,34 +61,34 @@ type Worker struct {
 	// identity, height and closedRound without it, since only they write them.
 	mutex sync.Mutex
 	// identity is nil while the worker does not serve.
-	identity *protocol.Identity
-	height   uint64
-	schedule admission.Schedule
-	pool     *accumulatorPool
-	// maxShareSize covers every configuration since the start, so that a share
+	identity  *protocol.Identity
+	height    uint64
+	schedule  admission.Schedule
+	collector *submission.Collector
+	// maxPartSize covers every configuration since the start, so that a share
 	// sent just before a change does not close its connection.
-	maxShareSize int
-	sessions     []*Session
+	maxPartSize int
+	sessions    []*Session
 	// submitters has, for each member, the session of its latest share.
 	submitters map[uint32]*Session
 	// unconfirmedSessions await their second welcome, oldest first.
 	unconfirmedSessions []*Session
-	// sessionCounts[r] is the number of sessions whose arrivalRound is r.
-	sessionCounts map[uint64]int
-	rounds        map[uint64]*round
+	rounds              map[uint64]*round
 	// No share for a round up to closedRound is accepted. Only reopenRounds lowers it.
 	closedRound uint64
-	// unlistedRound is 0, or the closed round whose audit list has yet to be sent.
-	unlistedRound uint64
+	// listRound is 0, or the latest round that was closed in time for an audit list.
+	listRound uint64
 	// lateRound is the latest round for which a share arrived after the close.
 	lateRound uint64
+	// lateCount is the number of such shares since the latest audit list.
+	lateCount int
 }
 
 // New returns a worker that serves nobody until Configure is called.
 func New(options Options) *Worker {
 	return &Worker{
-		options: options, fanout: fanout{pacer: pacer{rate: options.FanoutRate}},
-		submitters: map[uint32]*Session{}, sessionCounts: map[uint64]int{}, rounds: map[uint64]*round{},
+		options: options, fanout: fanout{stripes: stripeQueue{link: linkEstimate{rate: options.FanoutRate}}},
+		submitters: map[uint32]*Session{}, rounds: map[uint64]*round{},
 	}
 }
 
@@ -108,7 +112,7 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 		}
 	}
 	previous := w.identity
-	w.identity, w.height, w.fanout.batches = identity, height, nil
+	w.identity, w.height, w.fanout.contents = identity, height, nil
 	if identity == nil {
 		for _, session := range w.sessions {
 			session.connection.Close()
@@ -116,8 +120,11 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 		return
 	}
 	parameters := identity.Configuration.Parameters
-	w.pool = newAccumulatorPool(table.NewGeometry(parameters))
-	w.maxShareSize = max(w.maxShareSize, w.pool.geometry.ShareSize())
+	earlySize := submission.GetEarlySize(parameters, submission.GetMaxDecoyCount(identity.Configuration))
+	w.maxPartSize = max(w.maxPartSize, earlySize, submission.GetLateSize(parameters))
+	if previous == nil || previous.Self.Group != identity.Self.Group {
+		w.collector = submission.NewCollector(identity.Self.Group)
+	}
 	if previous != nil && previous.Configuration.StartRound != identity.Configuration.StartRound {
 		w.reopenRounds(identity.Configuration.RoundAt(w.options.Clock.Now()))
 	}
@@ -155,12 +162,12 @@ func (w *Worker) GetTickDelay(maxDelay time.Duration) time.Duration {
 	configuration, now := w.identity.Configuration, w.options.Clock.Now()
 	parameters, number := configuration.Parameters, configuration.RoundAt(now)
 	delay := min(maxDelay,
-		computeReleaseTime(configuration, number, now.Add(1)).Sub(now),
+		protocol.GetDelayUntilPhase(configuration, now, parameters.ReleaseOffset),
 		protocol.GetDelayUntilPhase(configuration, now, protocol.GetReportDeadline(parameters)))
-	if len(w.fanout.pacer.pending) > 0 {
-		delay = min(delay, pacingInterval)
+	if w.fanout.stripes.isActive() {
+		delay = min(delay, burstInterval)
 	}
-	if number > w.closedRound || number == w.unlistedRound {
+	if r := w.findRound(number); number > w.closedRound || number == w.listRound && r != nil && r.listSignatures == nil {
 		earliestClose := configuration.RoundStart(number).Add(min(parameters.SendWindow+parameters.ReleaseInterval, parameters.SubmissionDeadline))
 		delay = min(delay, max(earliestClose.Sub(now), closeCheckInterval))
 	}

@@ -11,22 +11,24 @@ import (
 
 var testGeometry = dpf.Geometry{ProjectionCount: 2, CellCount: 260, PointCount: 3}
 
-const testAllowance = 2
+var testStatement = dpf.Statement{Geometry: testGeometry, Allowance: 2, DecoyCount: 2}
 
-func buildCase(t *testing.T, c Case) [dpf.GroupCount][]byte {
+func buildCase(t *testing.T, c Case) Parts {
 	t.Helper()
-	shares, err := c.Build(testGeometry, dpf.Context{}, testAllowance, rand.NewChaCha8([32]byte{}))
+	parts, err := c.Build(testStatement, rand.NewChaCha8([32]byte{}))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return shares
+	return parts
 }
 
 // If updateProof were wrong, every case would be rejected for that reason alone.
 func TestUpdateProofPreservesValidSubmission(t *testing.T) {
 	keepDraft := func(*draft) {}
-	if !reflect.DeepEqual(buildCase(t, Case{corrupt: keepDraft}), buildCase(t, Case{corrupt: withUpdatedProof(keepDraft)})) {
-		t.Error("updateProof changed a valid submission")
+	for _, isDecoy := range []bool{false, true} {
+		if !reflect.DeepEqual(buildCase(t, Case{corrupt: keepDraft}), buildCase(t, Case{isDecoy: isDecoy, corrupt: withUpdatedProof(keepDraft)})) {
+			t.Errorf("updateProof changed a valid submission; isDecoy is %t", isDecoy)
+		}
 	}
 }
 
@@ -36,10 +38,11 @@ func TestRankCasesDefeatEveryOtherCheck(t *testing.T) {
 		tableSum := make([]byte, testGeometry.TableSize())
 		var digests [dpf.GroupCount][32]byte
 		var tags [dpf.GroupCount][16]byte
-		for group, encoded := range buildCase(t, c) {
-			var table []byte
-			table, digests[group], tags[group] = Evaluate(testGeometry, dpf.Context{}, encoded)
-			xorInto(tableSum, table)
+		parts := buildCase(t, c)
+		for group := range dpf.GroupCount {
+			result := Evaluate(testStatement, parts.Early[group], parts.Late[group])
+			digests[group], tags[group] = result.Digest, result.Tag
+			xorInto(tableSum, result.Table)
 		}
 		changedCount := 0
 		for cell := range slices.Chunk(tableSum, dpf.CellSize) {
@@ -55,14 +58,14 @@ func TestRankCasesDefeatEveryOtherCheck(t *testing.T) {
 
 func TestListCases(t *testing.T) {
 	names := map[string]bool{}
-	for _, c := range ListCases(testGeometry, testAllowance) {
+	for _, c := range ListCases(testStatement) {
 		names[c.Name] = true
 	}
-	if expected := len(localCases) + len(auditCases); len(names) != expected {
+	if expected := len(listAllCases()); len(names) != expected {
 		t.Errorf("%d distinct names, expected %d", len(names), expected)
 	}
 	c, _ := FindCase("point-count-above-allowance")
-	if _, err := c.Build(testGeometry, dpf.Context{}, testGeometry.PointCount, rand.NewChaCha8([32]byte{})); err == nil {
+	if _, err := c.Build(dpf.Statement{Geometry: testGeometry, Allowance: testGeometry.PointCount}, rand.NewChaCha8([32]byte{})); err == nil {
 		t.Error("Build succeeded for an allowance that cannot be exceeded")
 	}
 }

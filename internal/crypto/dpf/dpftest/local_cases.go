@@ -1,37 +1,60 @@
 package dpftest
 
-import "meridian.example/meridian/internal/crypto/dpf"
+import (
+	"slices"
 
-// localCases fail a local check in at least one group.
-var localCases = []Case{
-	{Name: "empty-share", LocalErr: dpf.ErrFormat, HasWrongSize: true, corrupt: func(d *draft) { d.size = 0 }},
-	{Name: "truncated-share", LocalErr: dpf.ErrFormat, HasWrongSize: true, corrupt: func(d *draft) { d.size-- }},
-	{Name: "oversized-share", LocalErr: dpf.ErrFormat, HasWrongSize: true, corrupt: func(d *draft) { d.size++ }},
-	{Name: "unknown-version", LocalErr: dpf.ErrFormat, corrupt: withUpdatedProof(func(d *draft) { d.shares[0].version[0]++ })},
-	{Name: "unknown-group", LocalErr: dpf.ErrFormat, corrupt: withUpdatedProof(func(d *draft) { d.shares[2].group[0]++ })},
+	"meridian.example/meridian/internal/crypto/dpf"
+)
 
-	{Name: "zero-point-count", LocalErr: dpf.ErrPointCount, corrupt: func(d *draft) { declarePointCount(d, 0) }},
-	{Name: "point-count-above-geometry", LocalErr: dpf.ErrPointCount, corrupt: func(d *draft) { declarePointCount(d, d.geometry.PointCount+1) }},
-	{
-		Name: "point-count-above-allowance", LocalErr: dpf.ErrPointCount,
-		isApplicable: func(g dpf.Geometry, allowance int) bool { return allowance < g.PointCount },
-		corrupt:      func(d *draft) { d.generateShares(int(d.shares[0].pointCount[0]) + 1) },
-	},
-
-	{Name: "undeclared-points", LocalErr: dpf.ErrPadding, isApplicable: hasSeveralPoints, corrupt: func(d *draft) {
-		d.generateShares(d.geometry.PointCount)
-		declarePointCount(d, 1)
-	}},
-	newPaddingCase("undeclared-control-bit", func(p projection) { p.controls[len(p.controls)-1] |= 2 }),
-	newPaddingCase("undeclared-audit-word", func(p projection) { p.auditWords[1][0] = 1 }),
-	newPaddingCase("undeclared-correction-word", func(p projection) { p.correctionWords[len(p.correctionWords)-1][dpf.CellSize-1] = 1 }),
-
+// localFunctionCases apply to a write and to a decoy. They fail a local check in at least one group.
+var localFunctionCases = []Case{
 	// Point 0 has no seeds of its own, so its audit word is zero and the tags cancel,
 	// yet its correction word is added to every cell. Only the rank check detects this.
 	{Name: "zero-audit-word", LocalErr: dpf.ErrRank, corrupt: withUpdatedProof(func(d *draft) {
 		d.copyCell(firstTargetCell, freeCell)
 		flipAllControls(d, 0b1)
 	})},
+	{Name: "seed-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: flipSeedBit},
+	{Name: "control-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.getLastProjection(2).controls[freeCell] ^= 1 }},
+	{Name: "salt-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.getFunction(0).keys[0].salt[0] ^= 1 }},
+}
+
+// localCases are like localFunctionCases, for one kind of function or for a whole share.
+var localCases = []Case{
+	newSizeCase("empty-early-part", func(d *draft) { d.earlySize = 0 }),
+	newSizeCase("truncated-early-part", func(d *draft) { d.earlySize-- }),
+	newSizeCase("oversized-early-part", func(d *draft) { d.earlySize++ }),
+	newSizeCase("empty-late-part", func(d *draft) { d.lateSize = 0 }),
+	newSizeCase("truncated-late-part", func(d *draft) { d.lateSize-- }),
+	newSizeCase("oversized-late-part", func(d *draft) { d.lateSize++ }),
+	newSizeCase("unscheduled-decoy", func(d *draft) { changeDecoyCount(d, 1) }),
+	{Name: "decoy-omitted", LocalErr: dpf.ErrFormat, HasWrongSize: true, isDecoy: true, corrupt: func(d *draft) { changeDecoyCount(d, -1) }},
+	{Name: "unknown-version", LocalErr: dpf.ErrFormat, corrupt: func(d *draft) { d.shares[0].version++ }},
+
+	{Name: "zero-point-count", LocalErr: dpf.ErrPointCount, corrupt: func(d *draft) { declarePointCount(d, 0) }},
+	{Name: "point-count-above-geometry", LocalErr: dpf.ErrPointCount, corrupt: func(d *draft) { declarePointCount(d, d.Geometry.PointCount+1) }},
+	{
+		Name: "point-count-above-allowance", LocalErr: dpf.ErrPointCount,
+		isApplicable: func(s dpf.Statement) bool { return s.Allowance < s.Geometry.PointCount },
+		corrupt:      func(d *draft) { d.generateShares(d.Allowance + 1) },
+	},
+
+	{Name: "undeclared-points", LocalErr: dpf.ErrPadding, isApplicable: hasSeveralPoints, corrupt: func(d *draft) {
+		d.generateShares(d.Geometry.PointCount)
+		declarePointCount(d, 1)
+	}},
+	newPaddingCase("undeclared-control-bit", func(p projection) { p.controls[len(p.controls)-1] |= 2 }),
+	newPaddingCase("undeclared-audit-word", func(p projection) { p.auditWords[1][0] = 1 }),
+	{
+		Name: "undeclared-correction-word", LocalErr: dpf.ErrPadding,
+		isApplicable: func(s dpf.Statement) bool { return hasSeveralPoints(s) && hasEarlyWords(s) },
+		corrupt:      editPadding(func(p projection) { p.correctionWords[len(p.correctionWords)-1][dpf.CellSize-1] = 1 }),
+	},
+	{Name: "undeclared-late-word", LocalErr: dpf.ErrPadding, isApplicable: hasSeveralPoints, corrupt: func(d *draft) {
+		d.generateShares(1)
+		d.shares[0].lateWords[1][0] = 1
+	}},
+
 	// Point 0 has the audit word of point 1, so control bits 0b11 cancel in the tags.
 	{Name: "dependent-audit-words", LocalErr: dpf.ErrRank, isApplicable: requireAllowance(2), corrupt: func(d *draft) {
 		d.copyCell(firstTargetCell, freeCell)
@@ -40,38 +63,81 @@ var localCases = []Case{
 		d.editLastProjections(func(p projection) { p.auditWords[0] = p.auditWords[1] })
 	}},
 
-	{Name: "seed-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { flipSeedBit(d, freeCell) }},
-	{Name: "control-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.getLastProjection(2).controls[freeCell] ^= 1 }},
-	{Name: "salt-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.shares[0].salt[0] ^= 1 }},
+	{Name: "one-share-for-two-groups", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.shares[1] = d.shares[0] }},
+	{Name: "one-share-for-all-groups", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.shares[1], d.shares[2] = d.shares[0], d.shares[0] }},
+	// The keys would still XOR to one point, but not be a replicated sharing of it.
+	{Name: "decoy-keys-swapped", LocalErr: dpf.ErrCommitment, isDecoy: true, corrupt: func(d *draft) {
+		for group := range d.shares {
+			slices.Reverse(d.getFunction(group).keys)
+		}
+	}},
+	{Name: "decoy-second-key-changed", LocalErr: dpf.ErrCommitment, isDecoy: true, corrupt: func(d *draft) {
+		d.getFunction(2).keys[1].pairs[0][freeCell][0][0] ^= 1
+	}},
+	{Name: "decoy-unmatched-seed", LocalErr: dpf.ErrCommonSeed, isDecoy: true, corrupt: withUpdatedProof(flipSeedBit)},
+	{Name: "decoy-undeclared-control-bit", LocalErr: dpf.ErrPadding, isDecoy: true, corrupt: withUpdatedProof(func(d *draft) { flipAllControls(d, 0b10) })},
+	{
+		Name: "decoy-repeated", LocalErr: dpf.ErrCommitment,
+		isApplicable: func(s dpf.Statement) bool { return s.DecoyCount > 1 },
+		corrupt: func(d *draft) {
+			for _, s := range d.shares {
+				s.functions[2] = s.functions[1]
+			}
+		},
+	},
 	newContextCase("other-ledger", func(c *dpf.Context) { c.LedgerID[0]++ }),
 	newContextCase("other-configuration", func(c *dpf.Context) { c.ConfigurationHash[0]++ }),
 	newContextCase("other-round", func(c *dpf.Context) { c.Round-- }),
 	newContextCase("other-member", func(c *dpf.Context) { c.Member++ }),
+
+	{Name: "late-part-of-another-early-part", LocalErr: dpf.ErrEarlyDigest, corrupt: func(d *draft) {
+		previous := d.shares[0]
+		d.generateShares(d.Allowance)
+		d.keepsEarlyDigest = true
+		for _, s := range d.shares {
+			s.earlyDigest, s.lateWords = previous.earlyDigest, previous.lateWords
+		}
+	}},
 }
 
-func hasSeveralPoints(g dpf.Geometry, _ int) bool {
-	return g.PointCount > 1
+func hasSeveralPoints(s dpf.Statement) bool {
+	return s.Geometry.PointCount > 1
 }
 
-// newPaddingCase returns a case that declares one point and applies edit to the others.
+func newSizeCase(name string, corrupt func(*draft)) Case {
+	return Case{Name: name, LocalErr: dpf.ErrFormat, HasWrongSize: true, corrupt: corrupt}
+}
+
+// changeDecoyCount replaces the shares by a valid submission with difference more decoys.
+func changeDecoyCount(d *draft, difference int) {
+	d.DecoyCount += difference
+	d.earlySize = d.Geometry.GetEarlySize(d.DecoyCount)
+	d.generateShares(d.Allowance)
+}
+
 func newPaddingCase(name string, edit func(projection)) Case {
-	return Case{Name: name, LocalErr: dpf.ErrPadding, isApplicable: hasSeveralPoints, corrupt: withUpdatedProof(func(d *draft) {
+	return Case{Name: name, LocalErr: dpf.ErrPadding, isApplicable: hasSeveralPoints, corrupt: editPadding(edit)}
+}
+
+// editPadding returns a corruption that declares one point and applies edit to the others.
+func editPadding(edit func(projection)) func(*draft) {
+	return withUpdatedProof(func(d *draft) {
 		d.generateShares(1)
 		d.editLastProjections(edit)
-	})}
+	})
 }
 
 // newContextCase returns a case that replays a valid submission of another context.
 func newContextCase(name string, edit func(*dpf.Context)) Case {
 	return Case{Name: name, LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) {
-		edit(&d.context)
+		edit(&d.Context)
 		d.generateShares(1)
 	}}
 }
 
 func declarePointCount(d *draft, pointCount int) {
 	for _, s := range d.shares {
-		s.pointCount[0] = byte(pointCount)
+		s.pointCount = byte(pointCount)
 	}
 	d.updateCommitments()
 }
@@ -83,6 +149,6 @@ func flipAllControls(d *draft, bits byte) {
 	}
 }
 
-func flipSeedBit(d *draft, cellIndex int) {
-	d.getLastProjection(1).pairs[cellIndex][0][0] ^= 1
+func flipSeedBit(d *draft) {
+	d.getLastProjection(1).pairs[freeCell][0][0] ^= 1
 }

@@ -12,151 +12,120 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 )
 
-// This file transcribes docs/dpf.md directly. It shares no logic with package dpf,
-// so that it can serve as its test oracle.
+// This file and encoding.go transcribe docs/dpf.md directly. They share no logic with
+// package dpf, so that they can serve as its test oracle.
 
 type word = [16]byte
 
-type share struct {
-	version, group, pointCount [1]byte
-	commitments                [dpf.GroupCount][32]byte
-	salt                       [32]byte
-	projections                []projection
+// Evaluation is what one group computes from its share.
+type Evaluation struct {
+	// Table is the expansion of both parts of the write.
+	Table []byte
+	// DecoyTables holds the expansions of the two keys of each decoy.
+	DecoyTables [][2][]byte
+	Digest      [32]byte
+	Tag         [16]byte
 }
 
-type projection struct {
-	auditWords      []word
-	correctionWords []dpf.Cell
-	pairs           [][2]word
-	controls        []byte
-}
-
-// scheme holds the public parameters of one submission.
-type scheme struct {
-	geometry dpf.Geometry
-	context  dpf.Context
-}
-
-// Evaluate returns the table, digest and tag of a share, computed without any
-// optimization. It runs no local checks; encoded must have g.ShareSize() bytes.
-func Evaluate(g dpf.Geometry, c dpf.Context, encoded []byte) (table []byte, digest [32]byte, tag [16]byte) {
-	s := scheme{g, c}
-	decoded := s.decodeShare(encoded)
-	challenge := s.computeChallenge(decoded)
-	digestParts := [][]byte{challenge[:]}
+// Evaluate evaluates a share without any optimization. It runs no local checks;
+// early and late must have the correct sizes.
+func Evaluate(s dpf.Statement, early, late []byte) (result Evaluation) {
+	decoded := decodeShare(s, early, late)
 	var auditVector []word
-	for index, p := range decoded.projections {
-		counter := s.computeHash("counter", []byte{byte(index)})
+	for number, f := range decoded.functions {
+		d := decoded.getDomain(number)
+		if number == 0 {
+			result.Table = d.expandKey(f, f.keys[0], decoded.lateWords)
+		} else {
+			result.DecoyTables = append(result.DecoyTables, [2][]byte{d.expandKey(f, f.keys[0], nil), d.expandKey(f, f.keys[1], nil)})
+		}
+		auditVector = append(auditVector, d.computeAuditVector(f)...)
+	}
+	earlyDigest := decoded.computeEarlyDigest()
+	result.Digest = decoded.getDomain(0).computeHash("late", earlyDigest[:], slices.Concat(listCells(decoded.lateWords[:decoded.pointCount])...))
+	result.Tag = computeTag(earlyDigest, auditVector)
+	return result
+}
+
+// domain holds the public inputs of every hash of one function.
+type domain struct {
+	ProjectionCount, CellCount, PointCapacity, Number, PointCount uint32
+	Context                                                       dpf.Context
+}
+
+func (s *share) getDomain(number int) domain {
+	g, pointCount := s.statement.Geometry, uint32(1)
+	if number == 0 {
+		pointCount = uint32(s.pointCount)
+	}
+	return domain{uint32(g.ProjectionCount), uint32(g.CellCount), uint32(g.PointCount), uint32(number), pointCount, s.statement.Context}
+}
+
+func (s *share) computeEarlyDigest() (digest [32]byte) {
+	for number, f := range s.functions {
+		d := s.getDomain(number)
+		challenge := d.computeChallenge(f)
+		digest = d.computeHash("early", digest[:], challenge[:], encodeValue(slices.Concat(f.auditWords...)))
+	}
+	return digest
+}
+
+func (d domain) computeHash(name string, parts ...[]byte) [32]byte {
+	return blake3.Sum256(slices.Concat([]byte("meridian/v2/dpf/"+name+"\x00"), encodeValue(d), slices.Concat(parts...)))
+}
+
+func (d domain) computeCommitment(keyIndex int, k *key) [32]byte {
+	return d.computeHash("commitment", []byte{byte(keyIndex)}, slices.Concat(k.listFields()...))
+}
+
+func (d domain) computeChallenge(f *function) [32]byte {
+	return d.computeHash("challenge", encodeValue(f.commitments), slices.Concat(listCells(f.correctionWords...)...))
+}
+
+func (d domain) expandKey(f *function, k *key, lateWords []dpf.Cell) (table []byte) {
+	for projection, pairs := range k.pairs {
+		counter := d.computeHash("counter", []byte{byte(projection)})
 		counter[15] = 0
-		for cellIndex, pair := range p.pairs {
+		for cellIndex, pair := range pairs {
 			var cell dpf.Cell
 			for _, seed := range pair {
 				cipher.NewCTR(createCipher(seed[:]), counter[:16]).XORKeyStream(cell[:], cell[:])
 			}
-			element := hashPair(challenge, index, cellIndex, pair)
-			for point := range g.PointCount {
-				if p.controls[cellIndex]>>point&1 != 0 {
-					xorInto(cell[:], p.correctionWords[point][:])
-					xorInto(element[:], p.auditWords[point][:])
+			for _, words := range [][]dpf.Cell{f.correctionWords[projection], lateWords} {
+				for point := range words {
+					if k.controls[projection][cellIndex]>>point&1 != 0 {
+						xorInto(cell[:], words[point][:])
+					}
 				}
 			}
-			table, auditVector = append(table, cell[:]...), append(auditVector, element)
-		}
-		digestParts = append(digestParts, p.listAuditWords()...)
-	}
-	digest = s.computeHash("digest", digestParts...)
-	return table, digest, computeTag(digest, auditVector)
-}
-
-func (p projection) listAuditWords() (fields [][]byte) {
-	for point := range p.auditWords {
-		fields = append(fields, p.auditWords[point][:])
-	}
-	return fields
-}
-
-func (p projection) listCorrectionWords() (fields [][]byte) {
-	for point := range p.correctionWords {
-		fields = append(fields, p.correctionWords[point][:])
-	}
-	return fields
-}
-
-func (p projection) listSeeds() (fields [][]byte) {
-	for cellIndex := range p.pairs {
-		fields = append(fields, p.pairs[cellIndex][0][:], p.pairs[cellIndex][1][:])
-	}
-	return fields
-}
-
-func (p projection) listControls() [][]byte {
-	return [][]byte{p.controls}
-}
-
-// appendFields appends each kind of field for all projections in turn.
-func (s *share) appendFields(fields [][]byte, kinds ...func(projection) [][]byte) [][]byte {
-	for _, listFields := range kinds {
-		for _, p := range s.projections {
-			fields = append(fields, listFields(p)...)
+			table = append(table, cell[:]...)
 		}
 	}
-	return fields
+	return table
 }
 
-func (s *share) listHeader() [][]byte {
-	return [][]byte{s.version[:], s.group[:], s.pointCount[:]}
-}
-
-func (s *share) appendCommitments(fields [][]byte) [][]byte {
-	return append(fields, s.commitments[0][:], s.commitments[1][:], s.commitments[2][:])
-}
-
-func (s *share) appendPrivateFields(fields [][]byte) [][]byte {
-	return s.appendFields(append(fields, s.salt[:]), projection.listSeeds, projection.listControls)
-}
-
-// listFields returns the storage of every field in encoding order.
-func (s *share) listFields() [][]byte {
-	fields := s.appendCommitments(s.listHeader())
-	return s.appendPrivateFields(s.appendFields(fields, projection.listAuditWords, projection.listCorrectionWords))
-}
-
-func (s scheme) decodeShare(encoded []byte) *share {
-	decoded := &share{}
-	for range s.geometry.ProjectionCount {
-		decoded.projections = append(decoded.projections, projection{
-			auditWords:      make([]word, s.geometry.PointCount),
-			correctionWords: make([]dpf.Cell, s.geometry.PointCount),
-			pairs:           make([][2]word, s.geometry.CellCount),
-			controls:        make([]byte, s.geometry.CellCount),
-		})
+func (d domain) computeAuditVector(f *function) (vector []word) {
+	challenge, k := d.computeChallenge(f), f.keys[0]
+	for projection, pairs := range k.pairs {
+		for cellIndex, pair := range pairs {
+			element := hashPair(challenge, projection, cellIndex, pair)
+			for point, auditWord := range f.auditWords[projection] {
+				if k.controls[projection][cellIndex]>>point&1 != 0 {
+					xorInto(element[:], auditWord[:])
+				}
+			}
+			vector = append(vector, element)
+		}
 	}
-	for _, field := range decoded.listFields() {
-		copy(field, encoded)
-		encoded = encoded[len(field):]
-	}
-	return decoded
+	return vector
 }
 
-func (s scheme) computeHash(name string, parts ...[]byte) [32]byte {
-	g := s.geometry
-	input, err := binary.Append([]byte("meridian/v1/dpf/"+name+"\x00"), binary.BigEndian, struct {
-		Dimensions [3]uint32
-		Context    dpf.Context
-	}{[3]uint32{uint32(g.ProjectionCount), uint32(g.CellCount), uint32(g.PointCount)}, s.context})
+func encodeValue(value any) []byte {
+	encoded, err := binary.Append(nil, binary.BigEndian, value)
 	if err != nil {
 		panic(err)
 	}
-	return blake3.Sum256(append(input, slices.Concat(parts...)...))
-}
-
-func (s scheme) computeCommitment(decoded *share) [32]byte {
-	return s.computeHash("commitment", decoded.appendPrivateFields(decoded.listHeader())...)
-}
-
-func (s scheme) computeChallenge(decoded *share) [32]byte {
-	parts := decoded.appendCommitments([][]byte{decoded.pointCount[:]})
-	return s.computeHash("challenge", decoded.appendFields(parts, projection.listCorrectionWords)...)
+	return encoded
 }
 
 // hashPair returns the XOR of the audit hashes of two seeds.

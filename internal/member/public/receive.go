@@ -1,0 +1,89 @@
+package public
+
+import (
+	"errors"
+	"sync"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/witness"
+	"meridian.example/meridian/ledger"
+)
+
+// receiver turns announcements and stripes into verified blocks.
+type receiver struct {
+	mutex     sync.Mutex
+	assembler delivery.Assembler
+}
+
+// handleAnnouncement handles the part of a summary frame that follows its report.
+func (c *connection) handleAnnouncement(encoded []byte) error {
+	announcement, err := delivery.DecodeAnnouncement(encoded)
+	if err != nil {
+		return err
+	}
+	l, header := c.links, announcement.Block.Header
+	l.chain.witness.CheckHeader(witness.CertifiedHeader{Header: header, Certificate: announcement.Block.Certificate})
+	if announcement.ContentID == (delivery.ContentID{}) {
+		return nil
+	}
+	c.announcedHeight = header.Height
+	if header.Height == l.chain.getState().blockHeight+1 {
+		l.announcedHeight.Store(header.Height)
+	}
+	return l.assembleBlocks(func(assembler *delivery.Assembler) error {
+		assembler.AddAnnouncement(c.group, announcement)
+		return nil
+	})
+}
+
+// handleStripe takes ownership of frame.
+func (c *connection) handleStripe(frame []byte) error {
+	c.isAwaitingKeys = c.announcedHeight <= c.links.chain.getState().blockHeight
+	return c.links.assembleBlocks(func(assembler *delivery.Assembler) error { return assembler.AddStripe(c.group, frame) })
+}
+
+// applyResponse adds the result of catch-up, and then the blocks that were waiting for it.
+func (l *links) applyResponse(response *protocol.BlockResponse) error {
+	return errors.Join(l.chain.applyResponse(response), l.assembleBlocks(func(*delivery.Assembler) error { return nil }))
+}
+
+// assembleBlocks calls addFrame, and then adds every block that is complete to the chain.
+func (l *links) assembleBlocks(addFrame func(*delivery.Assembler) error) error {
+	l.receiver.mutex.Lock()
+	defer l.receiver.mutex.Unlock()
+	if err := addFrame(&l.receiver.assembler); err != nil {
+		return err
+	}
+	for isAccepted := true; isAccepted; {
+		var errs [ledger.GroupCount]error
+		isAccepted, errs = l.receiver.assembler.AssembleBlock(l.chain.getState().blockHeight+1, l.chain.addBlock)
+		if errs != [ledger.GroupCount]error{} {
+			l.recordInvalidBlocks(errs)
+		}
+	}
+	return nil
+}
+
+// recordInvalidBlocks leaves the source of each group g whose block failed with errs[g].
+func (l *links) recordInvalidBlocks(errs [ledger.GroupCount]error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.announcedHeight.Store(0)
+	l.stripes.recordMiss(l.host.Now(), l.pool.getRoundDuration())
+	for group, err := range errs {
+		switch c := l.stripes.sources[group].connection; {
+		case errors.Is(err, delivery.ErrInconsistentStripes):
+			l.monitor.recordEvent(AlarmInvalidFrame, "%v", err)
+		case err != nil && c != nil:
+			c.recordInvalidFrame(err)
+			c.Close()
+		}
+	}
+	l.publishState()
+}
+
+func (c *connection) recordInvalidFrame(err error) {
+	c.worker.recordMiss(c.links.host.Now(), c.links.pool.getRoundDuration())
+	c.links.monitor.recordEvent(AlarmInvalidFrame, "%s sent an invalid frame: %v", c.worker.server.Name, err)
+}

@@ -1,0 +1,93 @@
+package delivery
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/ledger"
+)
+
+// Announcement is a certified header, and what turns a content into its block.
+type Announcement struct {
+	// Block has neither entries nor a change.
+	Block     ledger.Summary
+	ContentID ContentID
+	// IsEncrypted is false if the content is the encoded block.
+	IsEncrypted bool
+	// Keys has one cipher key for each encrypted entry. It is zero if the block drops the entry.
+	// A member that takes no stripe from the worker gets none.
+	Keys []byte
+}
+
+type announcementHeader struct {
+	ContentID           ContentID
+	IsEncrypted         bool
+	BlockSize, KeysSize uint32
+}
+
+const announcementHeaderSize = 25
+
+// GetAnnouncementSize returns the size of an encoded Announcement that is padded to keyCount keys.
+func GetAnnouncementSize(keyCount int) int {
+	return announcementHeaderSize + ledger.MaxSummarySize(0) + keyCount*envelope.CipherKeySize
+}
+
+// Encode returns the encoding of a, padded to at least keyCount keys.
+func (a *Announcement) Encode(keyCount int) []byte {
+	block := must.Get(a.Block.MarshalBinary())
+	encoded := make([]byte, GetAnnouncementSize(max(keyCount, len(a.Keys)/envelope.CipherKeySize)))
+	must.Get(binary.Encode(encoded, binary.BigEndian, announcementHeader{a.ContentID, a.IsEncrypted, uint32(len(block)), uint32(len(a.Keys))}))
+	copy(encoded[announcementHeaderSize:], block)
+	copy(encoded[announcementHeaderSize+len(block):], a.Keys)
+	return encoded
+}
+
+// DecodeAnnouncement decodes an untrusted announcement. The result shares no memory with encoded.
+func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
+	var header announcementHeader
+	if _, err := binary.Decode(encoded, binary.BigEndian, &header); err != nil {
+		return nil, fmt.Errorf("decode an announcement of %d bytes: %w", len(encoded), err)
+	}
+	body := encoded[announcementHeaderSize:]
+	if uint64(header.BlockSize)+uint64(header.KeysSize) > uint64(len(body)) {
+		return nil, fmt.Errorf("announcement declares %d and %d bytes, and holds %d", header.BlockSize, header.KeysSize, len(body))
+	}
+	a := &Announcement{ContentID: header.ContentID, IsEncrypted: header.IsEncrypted, Keys: bytes.Clone(body[header.BlockSize:][:header.KeysSize])}
+	return a, a.Block.UnmarshalBinary(body[:header.BlockSize])
+}
+
+// openContent returns the block of a. The caller must verify it.
+func (a *Announcement) openContent(content []byte) (block *ledger.Block, err error) {
+	block = &ledger.Block{}
+	if a.IsEncrypted {
+		block.Entries, err = DecryptEntries(content, a.Keys)
+	} else {
+		err = block.UnmarshalBinary(content)
+	}
+	block.Header, block.Certificate = a.Block.Header, a.Block.Certificate
+	return block, err
+}
+
+// DecryptEntries applies the Keys of an Announcement to encrypted entries. The caller must
+// check the result against a certified header.
+func DecryptEntries(encrypted, keys []byte) ([]ledger.Entry, error) {
+	count := len(keys) / envelope.CipherKeySize
+	if len(keys) != count*envelope.CipherKeySize || len(encrypted) != count*envelope.EncryptedEntrySize {
+		return nil, fmt.Errorf("content has %d bytes of entries and %d bytes of keys, expected %d and %d for each entry",
+			len(encrypted), len(keys), envelope.EncryptedEntrySize, envelope.CipherKeySize)
+	}
+	entries := make([]ledger.Entry, 0, count)
+	for index := range count {
+		if key := [envelope.CipherKeySize]byte(keys[index*envelope.CipherKeySize:]); key != [envelope.CipherKeySize]byte{} {
+			publicKey, payload := envelope.DecryptEntry(key, (*[envelope.EncryptedEntrySize]byte)(encrypted[index*envelope.EncryptedEntrySize:]))
+			if payload == nil {
+				return nil, fmt.Errorf("key %d does not decrypt its entry", index)
+			}
+			entries = append(entries, ledger.Entry{PublicKey: publicKey, Payload: payload})
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,139 @@
+package delivery
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// MaxPendingCount bounds the stripes, and the announcements, that an Assembler holds per group.
+	MaxPendingCount = 8
+	// maxPendingSize bounds the bytes of a group's stripes, other than its latest two.
+	maxPendingSize = 2 << 20
+)
+
+// ErrInconsistentStripes means that stripes of several groups do not yield the announced
+// block. It does not show which group is at fault.
+var ErrInconsistentStripes = errors.New("the stripes of several groups do not yield the announced block")
+
+// Assembler joins the announcements and stripes that a member has received. Each group has
+// its own bounded queues, so it cannot displace the others' frames. The zero value is empty.
+type Assembler struct {
+	stripes       [ledger.GroupCount][]receivedStripe
+	announcements [ledger.GroupCount][]*Announcement
+}
+
+type receivedStripe struct {
+	stripeHeader
+	// frame is a node buffer.
+	frame []byte
+}
+
+// AddStripe takes ownership of frame, the body of a stripe frame from group.
+func (a *Assembler) AddStripe(group uint8, frame []byte) error {
+	received := receivedStripe{frame: frame}
+	_, err := binary.Decode(frame, binary.BigEndian, &received.stripeHeader)
+	stripe := received.Stripe
+	if err != nil || !stripe.IsValid() || stripe.Count == 0 || int(received.ContentSize) > int(stripe.Count)*(len(frame)-stripeHeaderSize) {
+		node.ReleaseBuffer(frame)
+		return fmt.Errorf("a frame of %d bytes is not stripe %d of %d of a content of %d bytes", len(frame), stripe.Index, stripe.Count, received.ContentSize)
+	}
+	queue, size := append(a.stripes[group], received), 0 //nolint:gocritic // The result is stored below.
+	for _, pending := range queue {
+		size += len(pending.frame)
+	}
+	for len(queue) > MaxPendingCount || len(queue) > 2 && size > maxPendingSize {
+		size -= len(queue[0].frame)
+		node.ReleaseBuffer(queue[0].frame)
+		queue = slices.Delete(queue, 0, 1)
+	}
+	a.stripes[group] = queue
+	return nil
+}
+
+// AddAnnouncement adds an announcement of a group from which the member takes a stripe.
+func (a *Assembler) AddAnnouncement(group uint8, announcement *Announcement) {
+	excessCount := max(0, len(a.announcements[group])+1-MaxPendingCount)
+	a.announcements[group] = append(slices.Delete(a.announcements[group], 0, excessCount), announcement)
+}
+
+// AssembleBlock passes the block of height to accept, which must verify it, if its frames
+// are complete. It reports whether accept has succeeded. An announcement that fails is dropped.
+// errs[g] is then its error, which wraps ErrInconsistentStripes unless group g is at fault.
+func (a *Assembler) AssembleBlock(height uint64, accept func(*ledger.Block) error) (isAccepted bool, errs [ledger.GroupCount]error) {
+	a.dropBelow(height)
+	for group := range uint8(ledger.GroupCount) {
+		index := slices.IndexFunc(a.announcements[group], func(announcement *Announcement) bool { return announcement.Block.Header.Height == height })
+		if index < 0 {
+			continue
+		}
+		announcement := a.announcements[group][index]
+		padded, header := a.joinContent(group, announcement.ContentID)
+		if padded == nil {
+			continue
+		}
+		block, err := announcement.openContent(padded[:header.ContentSize])
+		node.ReleaseBuffer(padded)
+		if err == nil {
+			err = accept(block)
+		}
+		if err == nil {
+			a.dropBelow(height + 1)
+			return true, errs
+		}
+		if header.Stripe.Count > 1 {
+			err = errors.Join(ErrInconsistentStripes, err)
+		}
+		a.announcements[group], errs[group] = slices.Delete(a.announcements[group], index, index+1), err
+	}
+	return false, errs
+}
+
+// joinContent returns the padded content id in a node buffer, or nil if stripes are missing.
+// The latest stripe of group decides which stripes of other groups fit.
+func (a *Assembler) joinContent(group uint8, id ContentID) ([]byte, stripeHeader) {
+	var own receivedStripe
+	for _, received := range a.stripes[group] {
+		if received.ContentID == id {
+			own = received
+		}
+	}
+	if own.frame == nil {
+		return nil, own.stripeHeader
+	}
+	stripes, missingCount := make([][]byte, own.Stripe.Count+1), own.Stripe.Count-1
+	stripes[own.Stripe.Index] = own.frame[stripeHeaderSize:]
+	for _, other := range slices.Concat(a.stripes[(group+1)%ledger.GroupCount], a.stripes[(group+2)%ledger.GroupCount]) {
+		if missingCount > 0 && other.ContentID == id && other.Stripe.Count == own.Stripe.Count && len(other.frame) == len(own.frame) && stripes[other.Stripe.Index] == nil {
+			stripes[other.Stripe.Index] = other.frame[stripeHeaderSize:]
+			missingCount--
+		}
+	}
+	if missingCount > 0 {
+		return nil, own.stripeHeader
+	}
+	return joinStripes(stripes, len(own.frame)-stripeHeaderSize), own.stripeHeader
+}
+
+// dropBelow erases the announcements of lower heights, and their groups' stripes.
+func (a *Assembler) dropBelow(height uint64) {
+	for group := range a.announcements {
+		a.announcements[group] = slices.DeleteFunc(a.announcements[group], func(announcement *Announcement) bool {
+			if announcement.Block.Header.Height >= height {
+				return false
+			}
+			a.stripes[group] = slices.DeleteFunc(a.stripes[group], func(received receivedStripe) bool {
+				if received.ContentID == announcement.ContentID {
+					node.ReleaseBuffer(received.frame)
+				}
+				return received.ContentID == announcement.ContentID
+			})
+			return true
+		})
+	}
+}

@@ -1,0 +1,257 @@
+package submission
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"meridian.example/meridian/internal/crypto/count"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/ledger"
+)
+
+// proofChunkSize is the number of count proofs that are verified together.
+const proofChunkSize = 64
+
+// AddEarly and AddLate report these errors, possibly wrapped. The collection is then unchanged.
+var (
+	// ErrClosed reports a part that came after Close or Erase.
+	ErrClosed = errors.New("submission: collection is closed")
+	// ErrDuplicate reports that the collection already has that part of the member.
+	ErrDuplicate = errors.New("submission: duplicate part")
+	// ErrNoEarlyPart reports a late part whose early part the collection does not have.
+	ErrNoEarlyPart = errors.New("submission: late part without its early part")
+	// ErrMalformed reports a part that failed a local check.
+	ErrMalformed = errors.New("submission: malformed part")
+)
+
+// Collection holds the submissions that one worker receives in one round, and their sum.
+//
+// AddEarly and AddLate do their work on the calling goroutine. Close, SumCounts,
+// ApplyVerdict and TakeTable follow, in that order. All methods are safe for
+// concurrent use. The owner must call Erase.
+type Collection struct {
+	collector *Collector
+	round     Round
+	geometry  dpf.Geometry
+	schedule  schedule
+
+	// stepMutex serializes the methods from Close on, and protects step and listed.
+	// Those methods use the other fields without mutex, after stopAdding.
+	stepMutex sync.Mutex
+	step      step
+	// listed parallels the result of Close.
+	listed []*memberParts
+
+	mutex sync.Mutex
+	// callEnded is broadcast at the end of every counted call. accumulatorFreed is
+	// signaled when idle grows, and broadcast when isClosed is set.
+	callEnded, accumulatorFreed sync.Cond
+	isClosed                    bool
+	// callCount is the number of calls of AddEarly and AddLate that are working.
+	callCount int
+	members   map[uint32]*memberParts
+	// unverified has fewer than proofChunkSize elements.
+	unverified []*memberParts
+	// len(idle) <= accumulatorCount <= collector.threadCount.
+	idle             []*dpf.Accumulator
+	accumulatorCount int
+}
+
+// memberParts is what one member has sent.
+type memberParts struct {
+	item Item
+	// isBusy is set while a call of AddEarly or AddLate owns the other fields.
+	isBusy bool
+	// share is set once its early part is in the sum, and claim once its late part is attached.
+	share                    *dpf.Share
+	claim                    *count.Claim
+	earlyFrame, lateFrame    []byte
+	isProofValid, isAccepted bool
+}
+
+// NewCollection returns an empty collection for round.
+func (c *Collector) NewCollection(round Round) *Collection {
+	collection := &Collection{
+		collector: c, round: round, geometry: round.GetGeometry(), schedule: newSchedule(round),
+		members: map[uint32]*memberParts{},
+	}
+	collection.callEnded.L, collection.accumulatorFreed.L = &collection.mutex, &collection.mutex
+	return collection
+}
+
+// AddEarly checks, audits and expands member's early part, which may declare up to
+// allowance writes. It takes ownership of frame, even if it fails. frame is the
+// result of node.AcquireBuffer that holds part, or nil if part is not pooled.
+func (c *Collection) AddEarly(member uint32, allowance int, part, frame []byte) (err error) {
+	defer releaseOnError(frame, &err)
+	parts, err := c.beginCall(member, false)
+	if err != nil {
+		return err
+	}
+	defer c.endCall(parts)
+	share, err := dpf.ParseShare(dpf.Statement{
+		Geometry: c.geometry, Context: c.round.GetShareContext(member), Group: int(c.collector.group),
+		Allowance: allowance, DecoyCount: c.schedule.countDecoys(member),
+	}, part)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	accumulator := c.borrowAccumulator()
+	if accumulator == nil {
+		return ErrClosed
+	}
+	defer c.returnAccumulator(accumulator)
+	parts.item.Tag = accumulator.AddEarly(share)
+	parts.share, parts.earlyFrame = share, frame
+	return nil
+}
+
+// AddLate checks member's late part, and takes ownership of frame as AddEarly does.
+// Count proofs are verified in chunks, so an invalid one causes no error here: Close
+// omits its member.
+func (c *Collection) AddLate(member uint32, part, frame []byte) (err error) {
+	defer releaseOnError(frame, &err)
+	parts, err := c.beginCall(member, true)
+	if err != nil {
+		return err
+	}
+	defer c.endCall(parts)
+	if err := c.attachLate(parts, part); errors.Is(err, dpf.ErrEarlyDigest) {
+		return fmt.Errorf("%w: %w", ErrNoEarlyPart, err)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	parts.lateFrame = frame
+	if chunk := c.queueProof(parts); chunk != nil {
+		c.verifyProofs(chunk)
+	}
+	return nil
+}
+
+// HasBacklog reports whether every thread of the collection is working on a part.
+func (c *Collection) HasBacklog() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.callCount >= c.collector.threadCount
+}
+
+func releaseOnError(frame []byte, err *error) {
+	if *err != nil {
+		node.ReleaseBuffer(frame)
+	}
+}
+
+// beginCall waits for any other call for member, and then reserves its parts until endCall.
+func (c *Collection) beginCall(member uint32, isLate bool) (*memberParts, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	parts := c.members[member]
+	for ; parts != nil && parts.isBusy; parts = c.members[member] {
+		c.callEnded.Wait()
+	}
+	switch {
+	case c.isClosed:
+		return nil, ErrClosed
+	case parts == nil && isLate:
+		return nil, ErrNoEarlyPart
+	case parts == nil:
+		parts = &memberParts{item: Item{Member: member}}
+		c.members[member] = parts
+	case !isLate || parts.claim != nil:
+		return nil, ErrDuplicate
+	}
+	parts.isBusy = true
+	c.callCount++
+	return parts, nil
+}
+
+func (c *Collection) endCall(parts *memberParts) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if parts.share == nil {
+		delete(c.members, parts.item.Member)
+	}
+	parts.isBusy = false
+	c.callCount--
+	c.callEnded.Broadcast()
+}
+
+// stopAdding refuses further parts, and waits for the calls that are working.
+func (c *Collection) stopAdding() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	c.accumulatorFreed.Broadcast()
+	for c.callCount > 0 {
+		c.callEnded.Wait()
+	}
+}
+
+// borrowAccumulator waits for an idle accumulator. It returns nil once c is closed.
+func (c *Collection) borrowAccumulator() *dpf.Accumulator {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for !c.isClosed {
+		c.reserveAccumulators(1)
+		if len(c.idle) > 0 {
+			return popLast(&c.idle)
+		}
+		c.accumulatorFreed.Wait()
+	}
+	return nil
+}
+
+func (c *Collection) returnAccumulator(accumulator *dpf.Accumulator) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.idle = append(c.idle, accumulator)
+	c.accumulatorFreed.Signal()
+}
+
+// reserveAccumulators adds accumulators until idleCount are idle or the limit is reached.
+func (c *Collection) reserveAccumulators(idleCount int) {
+	for ; len(c.idle) < idleCount && c.accumulatorCount < c.collector.threadCount; c.accumulatorCount++ {
+		c.idle = append(c.idle, c.collector.acquireAccumulator(c.geometry))
+	}
+}
+
+func (c *Collection) attachLate(parts *memberParts, part []byte) error {
+	if expected := GetLateSize(c.round.Configuration.Parameters); len(part) != expected {
+		return fmt.Errorf("%w: late part has %d bytes, expected %d", dpf.ErrFormat, len(part), expected)
+	}
+	write, proof, countShare := splitLatePart(part)
+	digest, err := parts.share.AttachLate(write)
+	if err != nil {
+		return err
+	}
+	statement := count.Statement{Context: digest[:], Allowance: parts.share.GetPointCount(), Group: c.collector.group, Member: parts.item.Member}
+	claim, err := count.NewClaim(statement, proof, countShare)
+	if err != nil {
+		return err
+	}
+	parts.claim, parts.item.Digest = claim, ledger.ComputeHash("submission/digest", digest[:], proof[:])
+	return nil
+}
+
+// queueProof returns a full chunk of unverified proofs if parts completes one, else nil.
+func (c *Collection) queueProof(parts *memberParts) (chunk []*memberParts) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unverified = append(c.unverified, parts)
+	if len(c.unverified) == proofChunkSize {
+		chunk, c.unverified = c.unverified, nil
+	}
+	return chunk
+}
+
+func (c *Collection) verifyProofs(chunk []*memberParts) {
+	claims := make([]*count.Claim, len(chunk))
+	for index, parts := range chunk {
+		claims[index] = parts.claim
+	}
+	for index, isValid := range c.collector.verifier.Verify(claims) {
+		chunk[index].isProofValid = isValid
+	}
+}

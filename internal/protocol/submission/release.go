@@ -1,0 +1,238 @@
+package submission
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/crypto/count"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/parallel"
+)
+
+// Each of these amounts of work takes about 0.2 ms, which justifies another thread.
+const (
+	minExpansionsPerThread = 4
+	minProofsPerThread     = 8
+	minLatePartsPerThread  = 32
+	minClaimsPerThread     = 256
+)
+
+// ErrPhase reports a call of SumCounts or TakeTable that is repeated or out of order.
+var ErrPhase = errors.New("submission: step of the collection is repeated or out of order")
+
+// step is the last step that a collection has completed. It only increases, so a
+// collection releases one count sum and one table, both for one accepted set.
+type step int
+
+const (
+	stepNone step = iota
+	stepClosed
+	stepSummed
+	stepApplied
+	stepFinished
+)
+
+// Item is one group's audit message for a submission whose parts and count proof
+// passed its local checks. dpf.CheckAudit compares the three groups' items.
+type Item struct {
+	Member uint32
+	// Digest covers both parts, with the decoys and the count proof.
+	Digest [32]byte
+	// Tag covers the write and all decoys.
+	Tag [16]byte
+}
+
+// DecoyTerm is a group's share of the decision whether to add one decoy to the table.
+type DecoyTerm struct {
+	Member uint32
+	// Index is less than CountDecoys of Member.
+	Index int
+	// AddsOwnKey and AddsNextKey select keys g and g+1 in group g. They are secret.
+	AddsOwnKey, AddsNextKey bool
+}
+
+// Close refuses further parts, and returns the items in member order. Every later
+// call returns nil.
+func (c *Collection) Close() []Item {
+	c.stepMutex.Lock()
+	defer c.stepMutex.Unlock()
+	if c.step != stepNone {
+		return nil
+	}
+	c.step = stepClosed
+	c.stopAdding()
+	chunks := splitWork(c.unverified, c.collector.threadCount, minProofsPerThread)
+	parallel.ForEach(len(chunks), func(index int) { c.verifyProofs(chunks[index]) })
+	c.unverified = nil
+
+	for _, parts := range c.members {
+		if parts.isProofValid {
+			c.listed = append(c.listed, parts)
+		}
+	}
+	slices.SortFunc(c.listed, func(a, b *memberParts) int { return cmp.Compare(a.item.Member, b.item.Member) })
+	items := make([]Item, len(c.listed))
+	for index, parts := range c.listed {
+		items[index] = parts.item
+	}
+	return items
+}
+
+// SumCounts fixes the accepted set, and returns the sum of its count shares. isAccepted
+// has one element for each item of Close. It succeeds at most once.
+func (c *Collection) SumCounts(isAccepted []bool) (sum count.Sum, err error) {
+	c.stepMutex.Lock()
+	defer c.stepMutex.Unlock()
+	if c.step != stepClosed {
+		return sum, ErrPhase
+	}
+	if len(isAccepted) != len(c.listed) {
+		return sum, fmt.Errorf("submission: isAccepted has %d elements, expected %d", len(isAccepted), len(c.listed))
+	}
+	c.step = stepSummed
+	claims := make([]*count.Claim, 0, len(c.listed))
+	for index, parts := range c.listed {
+		parts.isAccepted = isAccepted[index]
+		if parts.isAccepted {
+			claims = append(claims, parts.claim)
+		}
+	}
+	chunks := splitWork(claims, c.collector.threadCount, minClaimsPerThread)
+	partialSums := make([]count.Sum, len(chunks))
+	defer clear(partialSums)
+	parallel.ForEach(len(chunks), func(index int) {
+		for _, claim := range chunks[index] {
+			partialSums[index].Add(claim)
+		}
+	})
+	for index := range partialSums {
+		sum.Merge(&partialSums[index])
+	}
+	return sum, nil
+}
+
+// ApplyVerdict adds the late parts of the accepted set to the sum, and removes every
+// other early part. It does nothing except between SumCounts and TakeTable, which
+// otherwise does this work itself. Call it while the groups select the decoys.
+func (c *Collection) ApplyVerdict() {
+	c.stepMutex.Lock()
+	defer c.stepMutex.Unlock()
+	c.completeWrites()
+}
+
+func (c *Collection) completeWrites() {
+	if c.step != stepSummed {
+		return
+	}
+	c.step = stepApplied
+	var accepted, rejected []*dpf.Share
+	for _, parts := range c.members {
+		if parts.isAccepted {
+			accepted = append(accepted, parts.share)
+		} else {
+			rejected = append(rejected, parts.share)
+		}
+	}
+	accumulateInParallel(c, accepted, minLatePartsPerThread, (*dpf.Accumulator).AddLate)
+	accumulateInParallel(c, rejected, minExpansionsPerThread, func(accumulator *dpf.Accumulator, shares []*dpf.Share) {
+		for _, share := range shares {
+			accumulator.RemoveEarly(share)
+		}
+	})
+}
+
+// TakeTable returns the sum of the accepted writes and of the decoy keys that terms
+// select. terms must name distinct decoys of accepted members. It succeeds at most
+// once, and its branches and memory accesses do not depend on which keys are selected.
+func (c *Collection) TakeTable(terms []DecoyTerm) ([]byte, error) {
+	c.stepMutex.Lock()
+	defer c.stepMutex.Unlock()
+	c.completeWrites()
+	if c.step != stepApplied {
+		return nil, ErrPhase
+	}
+	if err := c.validateTerms(terms); err != nil {
+		return nil, err
+	}
+	c.step = stepFinished
+	accumulateInParallel(c, terms, minExpansionsPerThread, func(accumulator *dpf.Accumulator, terms []DecoyTerm) {
+		for _, term := range terms {
+			accumulator.AddDecoy(c.members[term.Member].share, term.Index, [2]int{convertToBit(term.AddsOwnKey), convertToBit(term.AddsNextKey)})
+		}
+	})
+	cells := make([]byte, c.geometry.TableSize())
+	c.releaseAccumulators(func(accumulator *dpf.Accumulator) { accumulator.Drain(cells) })
+	return cells, nil
+}
+
+// validateTerms names no member in its errors, because the use of a decoy is never logged.
+func (c *Collection) validateTerms(terms []DecoyTerm) error {
+	isNamed := make(map[DecoyTerm]bool, len(terms))
+	for _, term := range terms {
+		parts, decoy := c.members[term.Member], DecoyTerm{Member: term.Member, Index: term.Index}
+		if parts == nil || !parts.isAccepted || term.Index < 0 || term.Index >= parts.share.GetDecoyCount() {
+			return errors.New("submission: terms names a decoy that is not in the accepted set")
+		}
+		if isNamed[decoy] {
+			return errors.New("submission: terms names a decoy twice")
+		}
+		isNamed[decoy] = true
+	}
+	return nil
+}
+
+// Erase closes c, and overwrites its parts and what is left of their sum. It is idempotent.
+func (c *Collection) Erase() {
+	c.stepMutex.Lock()
+	defer c.stepMutex.Unlock()
+	c.step = stepFinished
+	c.stopAdding()
+	c.releaseAccumulators((*dpf.Accumulator).Erase)
+
+	c.mutex.Lock()
+	members := c.members
+	c.members, c.unverified, c.listed = nil, nil, nil
+	c.mutex.Unlock()
+	for _, parts := range members {
+		node.ReleaseBuffer(parts.earlyFrame)
+		node.ReleaseBuffer(parts.lateFrame)
+		if parts.claim != nil {
+			*parts.claim = count.Claim{}
+		}
+	}
+}
+
+// releaseAccumulators calls erase on each accumulator, and returns it to the collector.
+func (c *Collection) releaseAccumulators(erase func(*dpf.Accumulator)) {
+	for _, accumulator := range c.idle {
+		erase(accumulator)
+		c.collector.releaseAccumulator(c.geometry, accumulator)
+	}
+	c.idle, c.accumulatorCount = nil, 0
+}
+
+// accumulateInParallel calls operation on disjoint chunks of work, each with its own accumulator.
+func accumulateInParallel[T any](c *Collection, work []T, minChunkSize int, operation func(*dpf.Accumulator, []T)) {
+	chunks := splitWork(work, c.collector.threadCount, minChunkSize)
+	c.reserveAccumulators(len(chunks))
+	parallel.ForEach(len(chunks), func(index int) { operation(c.idle[index], chunks[index]) })
+}
+
+// splitWork returns at most threadCount chunks. All but the last have at least minChunkSize elements.
+func splitWork[T any](work []T, threadCount, minChunkSize int) [][]T {
+	return slices.Collect(slices.Chunk(work, max(minChunkSize, (len(work)+threadCount-1)/threadCount)))
+}
+
+// convertToBit compiles to a zero extension. It is not inlined, so that no caller's
+// optimization turns it into a branch.
+//
+//go:noinline
+func convertToBit(value bool) (bit int) {
+	if value {
+		bit = 1
+	}
+	return bit
+}

@@ -1,0 +1,113 @@
+package aggregator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/submission"
+	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/ledger"
+)
+
+// isForOtherConfiguration reports whether the signer of list is a change behind or
+// ahead of this replica, which is no reason for an alarm.
+func (a *Aggregator) isForOtherConfiguration(list protocol.AuditList) bool {
+	return list.ConfigurationSequence != a.Configuration.Sequence
+}
+
+// HandleList adds the audit list of a worker of this group.
+func (a *Aggregator) HandleList(list *protocol.AuditList) error {
+	r := a.getRound(list.Round)
+	if r == nil || r.bundles[a.Self] != nil || a.isForOtherConfiguration(*list) {
+		return nil
+	}
+	if err := list.Verify(a.LedgerID, a.Configuration, a.Self); err != nil {
+		return err
+	}
+	r.lists[list.Worker] = *list
+	a.exchangeBundles(r)
+	return nil
+}
+
+// HandleBundle adds the bundle of sender, a replica of another group.
+func (a *Aggregator) HandleBundle(sender ledger.ServerID, bundle *protocol.AuditBundle) error {
+	r := a.getRound(bundle.Round)
+	if r == nil || r.bundles[sender] != nil || sender.Group == a.Self.Group || slices.ContainsFunc(bundle.Lists, a.isForOtherConfiguration) {
+		return nil
+	}
+	if err := bundle.Verify(a.LedgerID, a.Configuration, sender); err != nil {
+		return err
+	}
+	r.bundles[sender] = bundle
+	a.exchangeBundles(r)
+	return nil
+}
+
+// hasEnoughLists reports whether every ready worker has sent its list, or the
+// missing ones are overdue and the round can succeed without them.
+func (a *Aggregator) hasEnoughLists(r *round) bool {
+	itemCount, isComplete := 0, true
+	for _, worker := range a.Configuration.ListServers(a.Self.Group) {
+		list, ok := r.lists[worker.Index]
+		itemCount += list.CountItems()
+		isComplete = isComplete && (ok || !a.IsReady(worker))
+	}
+	parameters := a.Configuration.Parameters
+	deadline := a.Configuration.RoundStart(r.number).Add(parameters.SubmissionDeadline + parameters.RoundDuration/4)
+	return len(r.lists) > 0 && isComplete || itemCount >= a.Configuration.MinParticipants() && a.Clock.Now().After(deadline)
+}
+
+// exchangeBundles sends the group's bundle to the elected aggregators, and ends the audit
+// once theirs are here. Until then an aggregator can be replaced without voiding the round:
+// no share has left a worker.
+func (a *Aggregator) exchangeBundles(r *round) {
+	if r.audit != nil || r.bundles[a.Self] == nil && !a.hasEnoughLists(r) {
+		return
+	}
+	committee, isMember := a.getCommittee()
+	if !isMember {
+		return
+	}
+	r.committee = committee
+	if r.bundles[a.Self] == nil {
+		lists := slices.SortedFunc(maps.Values(r.lists), func(a, b protocol.AuditList) int { return cmp.Compare(a.Worker, b.Worker) })
+		r.bundles[a.Self] = &protocol.AuditBundle{Round: r.number, Lists: lists}
+	}
+	a.getSession(r, committee)
+	recipients := slices.DeleteFunc(a.listPeers(committee), func(peer ledger.ServerID) bool { return slices.Contains(r.bundleRecipients, peer) })
+	r.bundleRecipients = append(r.bundleRecipients, recipients...)
+	a.Send(&protocol.Message{AuditBundle: r.bundles[a.Self]}, recipients...)
+
+	var bundles [ledger.GroupCount]*protocol.AuditBundle
+	for group, index := range committee {
+		bundles[group] = r.bundles[ledger.ServerID{Group: uint8(group), Index: index}]
+	}
+	if !slices.Contains(bundles[:], nil) {
+		a.sendVerdicts(r, bundles)
+	}
+}
+
+func (a *Aggregator) sendVerdicts(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
+	r.audit = computeAudit(bundles, len(a.Configuration.Members))
+	r.audit.listDecoys(submission.ListSuppliers(submission.Round{LedgerID: a.LedgerID, Configuration: a.Configuration, Number: r.number}))
+	switch {
+	case r.audit.acceptedCount < a.Configuration.MinParticipants():
+		a.voidRound(r, telemetry.VoidTooFewParticipants, r.audit.findShortGroup(a.Configuration.MinParticipants()))
+	case len(r.audit.decoys) < 2*a.Configuration.Parameters.GetAttemptCount():
+		a.voidRound(r, telemetry.VoidTooFewDecoys, telemetry.UnknownGroup)
+	}
+	isVoid := r.failure != ""
+	for index, list := range bundles[a.Self.Group].Lists {
+		worker, outcomes := ledger.ServerID{Group: a.Self.Group, Index: list.Worker}, r.audit.outcomes[a.Self.Group][index]
+		a.Send(&protocol.Message{Verdict: &protocol.Verdict{Round: r.number, ListSignature: list.Signature, IsVoid: isVoid, AcceptedHash: r.audit.acceptedHash, Outcomes: outcomes}}, worker)
+		if !isVoid && slices.Contains(outcomes, byte(protocol.OutcomeAccepted)) {
+			r.holders = append(r.holders, worker)
+		}
+	}
+	r.missingCounts = slices.Clone(r.holders)
+	a.Recorder.RecordStage(telemetry.StageAudit, a.Configuration, r.number)
+	a.checkExclusion(r)
+	a.recordPresence(r, bundles)
+}

@@ -1,0 +1,105 @@
+package worker
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/node"
+)
+
+const (
+	// minLinkRate and maxLinkRate are 40 Mbit/s and 40 Gbit/s, in bytes per second.
+	minLinkRate, maxLinkRate = 5e6, 5e9
+	// queueTolerance is the delay, beyond one retransmission, that a stripe may have.
+	queueTolerance = 25 * time.Millisecond
+	// The link is congested if congestedCount of the last 32 stripes were overdue. That many
+	// slow paths have a common cause.
+	congestedCount = 24
+	// rateCut applies at each congestion, and a gain after each round without one.
+	rateCut, cautiousGain, fastGain = 0.85, 1.01, 1.1
+	// cautiousRounds is the number of rounds after a congestion in which cautiousGain applies.
+	cautiousRounds = 12
+)
+
+// pathEstimate is what one connection's stripes have shown.
+type pathEstimate struct {
+	// delay is about the least recent time from a stripe's departure to its acknowledgment, or 0.
+	delay time.Duration
+}
+
+type stripeDelivery struct {
+	connection node.SendQueue
+	path       *pathEstimate
+	sendTime   time.Duration
+}
+
+// linkEstimate tracks the rate at which the worker's link carries stripes without a queue.
+// It uses only TCP acknowledgments, whose timing a member does not control.
+type linkEstimate struct {
+	// rate is in bytes per second. It is 0, and stays so, if there is no link to protect.
+	rate     float64
+	inFlight []stripeDelivery
+	// overdueHistory has bit i set if the stripe i samples ago was overdue. It counts only
+	// stripes that left after cutTime, the monotonic time of the latest cut.
+	overdueHistory uint32
+	cutTime        time.Duration
+	// cautiousCount is the number of rounds until fastGain applies again.
+	cautiousCount int
+}
+
+func (l *linkEstimate) getDuration(byteCount int) time.Duration {
+	if l.rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(byteCount) / l.rate * float64(time.Second))
+}
+
+func (l *linkEstimate) addDelivery(connection node.Connection, path *pathEstimate, now time.Duration) {
+	if queue, isMeasurable := connection.(node.SendQueue); isMeasurable && l.rate > 0 {
+		l.inFlight = append(l.inFlight, stripeDelivery{queue, path, now})
+	}
+}
+
+// checkDeliveries samples each stripe in flight once it is acknowledged or overdue.
+func (l *linkEstimate) checkDeliveries(now time.Duration) {
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(d stripeDelivery) bool {
+		age, usualDelay := now-d.sendTime, cmp.Or(d.path.delay, time.Second)
+		switch {
+		case age < d.path.delay/2:
+			return false
+		case d.connection.IsAcknowledged():
+			d.path.delay = min(usualDelay, age)
+			l.addSample(d.sendTime, 0, now)
+		case age > 2*usualDelay+queueTolerance:
+			// The path may have become longer.
+			d.path.delay = min(usualDelay+usualDelay/8, time.Second)
+			l.addSample(d.sendTime, 1, now)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func (l *linkEstimate) addSample(sendTime time.Duration, overdueBit uint32, now time.Duration) {
+	if sendTime < l.cutTime {
+		return
+	}
+	l.overdueHistory = l.overdueHistory<<1 | overdueBit
+	if bits.OnesCount32(l.overdueHistory) >= congestedCount {
+		l.rate, l.overdueHistory, l.cutTime, l.cautiousCount = max(l.rate*rateCut, minLinkRate), 0, now, cautiousRounds
+	}
+}
+
+// raiseRate probes for more capacity, unless a round of byteCount bytes is too short to test it.
+func (l *linkEstimate) raiseRate(byteCount int) {
+	gain := fastGain
+	if l.cautiousCount > 0 {
+		l.cautiousCount, gain = l.cautiousCount-1, cautiousGain
+	}
+	if l.getDuration(byteCount) > 2*queueTolerance {
+		l.rate = min(l.rate*gain, maxLinkRate)
+	}
+}

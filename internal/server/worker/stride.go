@@ -1,0 +1,91 @@
+package worker
+
+import (
+	"fmt"
+
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// minOverloadCount is the least number of late or lagging members that shows overload.
+	minOverloadCount = 16
+	// calmRounds is the number of rounds without overload before a shorter stride is tried.
+	calmRounds = 16
+)
+
+// roundLoad is what a worker has observed between two audit lists. All of it is public.
+type roundLoad struct {
+	// memberCount includes lateCount members whose late part missed its round.
+	memberCount, lateCount int
+	// meanLag is the mean number of blocks by which the others were behind the worker.
+	meanLag float64
+	// linkShare is the time that a round's stripes take, in round durations.
+	linkShare float64
+}
+
+// strideRequest decides which stride a worker asks for. Members cannot shed cover traffic,
+// so under overload all of them use only every second or fourth round.
+type strideRequest struct {
+	requestedShift uint8
+	// overloadRound is the latest round with overload, and overloadCount the length of that run.
+	overloadRound uint64
+	overloadCount int
+	// settledRound is the first round that shows the effect of the latest longer stride.
+	settledRound uint64
+	previousLag  float64
+}
+
+// addRound updates the request with the load of round, in which shiftInForce applies.
+func (s *strideRequest) addRound(round uint64, shiftInForce uint8, load roundLoad) {
+	shift := max(shiftInForce, s.requestedShift)
+	stride := float64(int(1) << shift)
+	isLate := load.lateCount >= max(minOverloadCount, load.memberCount/4)
+	isFallingBehind := load.memberCount >= minOverloadCount && load.meanLag > max(1.5, s.previousLag+0.1)
+	s.previousLag = load.meanLag
+	if !isLate && !isFallingBehind && load.linkShare <= stride {
+		s.overloadCount = 0
+		if s.requestedShift > 0 && round >= s.overloadRound+calmRounds && load.linkShare < 0.95*float64(int(1)<<(s.requestedShift-1)) {
+			s.requestedShift--
+		}
+		return
+	}
+	s.overloadRound = round
+	if round >= s.settledRound {
+		s.overloadCount++
+	}
+	if s.overloadCount >= 2 {
+		s.requestedShift = min(shift+1, ledger.MaxStrideShift)
+		s.overloadCount, s.settledRound = 0, round+(admission.Lag+2)<<s.requestedShift
+	}
+}
+
+// IsRoundUsed reports whether this worker expects members to submit in round number.
+func (w *Worker) IsRoundUsed(number uint64) bool {
+	limits, _ := w.schedule.GetLimits(number, w.load.requestedShift)
+	return limits.IsUsed(number)
+}
+
+// updateStride adds the load of r, the closed round number, to the stride request.
+func (w *Worker) updateStride(number uint64, r *round) {
+	w.mutex.Lock()
+	load := roundLoad{memberCount: r.arrivedCount + w.lateCount, lateCount: w.lateCount}
+	w.lateCount = 0
+	w.mutex.Unlock()
+	for _, state := range r.members {
+		if state.hasLatePart && state.height < w.height {
+			load.meanLag += float64(min(w.height-state.height, maxHeldCount)) / float64(len(r.members))
+		}
+	}
+	if w.fanout.stripes.round+calmRounds > number {
+		load.linkShare = w.fanout.stripes.getRoundDuration().Seconds() / w.identity.Configuration.Parameters.RoundDuration.Seconds()
+	}
+	limits, _ := w.schedule.GetLimits(number, 0)
+	w.load.addRound(number, limits.StrideShift, load)
+	if w.load.requestedShift > 0 {
+		w.options.Recorder.RaiseAlarm(telemetry.AlarmLongerRounds, w.identity.Self.Group, fmt.Sprintf(
+			"this server is short of bandwidth or processor time, and asks for one round in %d: its link carries about %.0f Mbit/s, and %d of %d members were late",
+			1<<w.load.requestedShift, w.fanout.stripes.link.rate*8e-6, load.lateCount, load.memberCount))
+	}
+}

@@ -1,0 +1,92 @@
+package worker
+
+import (
+	"fmt"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/ledger"
+)
+
+// HandleVerdict fixes the round's accepted set and sends the sum of its count shares to an
+// aggregator that received the round's audit list. It does so at most once a round.
+func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict) error {
+	r := w.findRound(verdict.Round)
+	if r == nil || r.list == nil {
+		return nil
+	}
+	if signature, hasList := r.listSignatures[sender]; !hasList || signature != verdict.ListSignature {
+		return nil
+	}
+	if err := checkOutcomes(verdict, r.list.CountItems()); err != nil {
+		return err
+	}
+	isAccepted, acceptedCount := r.applyOutcomes(verdict.Outcomes)
+	r.items, r.list = nil, nil
+	if verdict.Round <= w.fanout.reportedRound {
+		w.fanout.lateAudits = append(w.fanout.lateAudits, lateAudit{verdict.Round, r.members})
+	}
+	w.options.Recorder.CountShares(telemetry.ShareAccepted, acceptedCount)
+	w.options.Recorder.CountShares(telemetry.ShareExcluded, len(verdict.Outcomes)-acceptedCount)
+	if verdict.IsVoid || acceptedCount == 0 {
+		return nil
+	}
+	sum, err := r.collection.SumCounts(isAccepted)
+	if err != nil {
+		return fmt.Errorf("sum the counts of round %d: %w", verdict.Round, err)
+	}
+	r.aggregator, r.acceptedHash = &sender, verdict.AcceptedHash
+	w.options.Send(&protocol.Message{CountSum: &protocol.CountSum{Round: verdict.Round, AcceptedHash: verdict.AcceptedHash, Sum: sum}}, sender)
+	r.collection.ApplyVerdict()
+	return nil
+}
+
+func checkOutcomes(verdict *protocol.Verdict, itemCount int) error {
+	if len(verdict.Outcomes) != itemCount {
+		return fmt.Errorf("verdict for round %d has %d outcomes, expected %d", verdict.Round, len(verdict.Outcomes), itemCount)
+	}
+	for _, outcome := range verdict.Outcomes {
+		if protocol.Outcome(outcome) > protocol.OutcomeAccepted {
+			return fmt.Errorf("verdict for round %d has outcome %d, expected at most %d", verdict.Round, outcome, protocol.OutcomeAccepted)
+		}
+	}
+	return nil
+}
+
+// applyOutcomes stores the outcomes of the listed members. isAccepted parallels r.items.
+func (r *round) applyOutcomes(outcomes []byte) (isAccepted []bool, acceptedCount int) {
+	isAccepted = make([]bool, len(r.items))
+	for index, item := range r.items {
+		state := r.members[item.Member]
+		if !state.isListed {
+			continue
+		}
+		state.outcome, outcomes = protocol.Outcome(outcomes[0]), outcomes[1:]
+		r.members[item.Member] = state
+		if state.outcome == protocol.OutcomeAccepted {
+			isAccepted[index] = true
+			acceptedCount++
+		}
+	}
+	return isAccepted, acceptedCount
+}
+
+// HandleSelection adds the selected decoy keys and hands the table to the aggregator that
+// got the count shares. It does so at most once a round.
+func (w *Worker) HandleSelection(sender ledger.ServerID, selection *protocol.Selection) error {
+	defer clear(selection.Terms)
+	r := w.findRound(selection.Round)
+	if r == nil || r.aggregator == nil || *r.aggregator != sender || r.acceptedHash != selection.AcceptedHash {
+		return nil
+	}
+	r.aggregator = nil
+	if selection.IsVoid {
+		return nil
+	}
+	cells, err := r.collection.TakeTable(selection.Terms)
+	if err != nil {
+		return fmt.Errorf("selection for round %d: %w", selection.Round, err)
+	}
+	w.options.Send(&protocol.Message{WorkerTable: &protocol.WorkerTable{Round: selection.Round, AcceptedHash: r.acceptedHash, Cells: cells}}, sender)
+	return nil
+}
