@@ -2,14 +2,9 @@ package member
 
 import (
 	"context"
-	"time"
 
 	"meridian.example/meridian/internal/gate"
-	"meridian.example/meridian/internal/member/public"
 )
-
-// reportPollInterval is how often WaitUntilCaughtUp looks for a report that brought no block.
-const reportPollInterval = 50 * time.Millisecond
 
 func (m *Member) signalWork() {
 	select {
@@ -58,26 +53,3 @@ func waitForSignal(ctx context.Context, channel <-chan struct{}) bool {
 }
 
 func (m *Member) announceChange() { close(*m.changed.Swap(new(make(chan struct{})))) }
-
-// CheckCaughtUp fails with mailbox.ErrBehind unless the groups have confirmed within the last
-// few rounds that the store has every block.
-func (m *Member) CheckCaughtUp() error { return m.Node.CheckCaughtUp(public.ReadBarrier{}) }
-
-// WaitUntilCaughtUp returns once the store has every block that any member had at the time
-// of the call. That takes at most about a round, also while the ledger is paused. If ctx
-// ends first, the error matches mailbox.ErrBehind.
-func (m *Member) WaitUntilCaughtUp(ctx context.Context) error {
-	barrier := m.NewReadBarrier()
-	for {
-		changed := m.Changed()
-		if err := m.Node.CheckCaughtUp(barrier); err == nil || ctx.Err() != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		case <-time.After(reportPollInterval):
-		}
-		gate.Wait()
-	}
-}

@@ -71,6 +71,13 @@ type InputPredictor interface {
 	IsInputDue() bool
 }
 
+// TrustReporter is optionally implemented by the Handler of an accepted connection.
+type TrustReporter interface {
+	// IsTrusted reports whether progress relies on the peer anyway. The listener then
+	// exempts it from the bound on the memory that all other peers share.
+	IsTrusted() bool
+}
+
 // Endpoint describes an outgoing connection.
 type Endpoint struct {
 	Address string

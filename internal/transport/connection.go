@@ -36,6 +36,9 @@ type connection struct {
 	// shaper is nil unless the connection is a periodic one of a ShapedHost.
 	shaper  *ShapedHost
 	writers *writerPool
+	// budget is nil unless a Listener has accepted an untrusted peer. The reader sets it under mutex.
+	budget        *byteBudget
+	input, output reservation
 
 	mutex     sync.Mutex
 	socket    *socket
@@ -48,6 +51,8 @@ type connection struct {
 	// The writer owns these fields. batch is empty between two batches.
 	batch          []node.Frame
 	batchByteCount int
+	// pooledByteCount covers queue, and batchPooledByteCount covers batch. mutex guards both.
+	pooledByteCount, batchPooledByteCount int
 	// remainingKeyBytes is the wire size that remains until the key limit.
 	remainingKeyBytes int64
 }
@@ -55,8 +60,14 @@ type connection struct {
 func newConnection(parent context.Context, writers *writerPool) *connection {
 	c := &connection{writers: writers, remainingKeyBytes: minKeyLimit + newSecureRandom().Int64N(keyLimitRange)}
 	c.ctx, c.cancel = context.WithCancelCause(parent)
-	c.runWriter = c.drainQueue
+	c.runWriter, c.input.connection, c.output.connection = c.drainQueue, c, c
 	return c
+}
+
+func (c *connection) setBudget(budget *byteBudget) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.budget = budget
 }
 
 // Send implements node.Connection.
@@ -72,6 +83,10 @@ func (c *connection) Send(frames ...node.Frame) {
 	for _, frame := range frames {
 		c.byteCount += frame.Size()
 		c.maxFrameSize = max(c.maxFrameSize, frame.Size())
+		if frame.IsPooled {
+			c.pooledByteCount += len(frame.Body)
+			c.budget.addBytes(&c.output, len(frame.Body))
+		}
 	}
 	switch bodySize := c.maxFrameSize - node.FrameHeaderSize; {
 	case bodySize > MaxFrameSize:
@@ -126,13 +141,17 @@ func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.C
 
 // receiveFrames passes frames to handler until an error occurs.
 func (c *connection) receiveFrames(handler node.Handler) error {
-	reader := &frameReader{source: c.stream, getLimit: handler.GetFrameLimit, expectBody: c.socket.expectBody}
+	reader := &frameReader{source: c.stream, getLimit: handler.GetFrameLimit, expectBody: func(size int) {
+		c.budget.addBytes(&c.input, size)
+		c.socket.expectBody(size)
+	}}
 	for c.ctx.Err() == nil {
 		kind, body, err := reader.readFrame()
 		if err != nil {
 			return err
 		}
 		c.socket.endFrame()
+		c.budget.releaseBytes(&c.input)
 		if err := handler.HandleFrame(kind, body); err != nil {
 			return err
 		}
@@ -151,6 +170,8 @@ func (c *connection) finish(cause error) error {
 	c.queue = nil
 	c.mutex.Unlock()
 	c.writer.Wait()
+	c.budget.releaseBytes(&c.input)
+	c.budget.releaseBytes(&c.output)
 	return context.Cause(c.ctx)
 }
 
@@ -233,6 +254,7 @@ func (c *connection) stopWriter() {
 // takeBatch moves the queue to batch. It requires mutex.
 func (c *connection) takeBatch() {
 	c.batch, c.queue, c.batchByteCount = c.queue, c.batch, c.byteCount
+	c.batchPooledByteCount, c.pooledByteCount = c.pooledByteCount, 0
 }
 
 // releaseBatch requires mutex.
@@ -240,7 +262,8 @@ func (c *connection) releaseBatch() {
 	c.frameCount -= len(c.batch)
 	c.byteCount -= c.batchByteCount
 	clear(c.batch)
-	c.batch, c.batchByteCount = c.batch[:0], 0
+	c.budget.addBytes(&c.output, -c.batchPooledByteCount)
+	c.batch, c.batchByteCount, c.batchPooledByteCount = c.batch[:0], 0, 0
 }
 
 // encryptBatch passes batch to the socket, and releases its bodies while they are in

@@ -84,7 +84,7 @@ func (h *Host) startConnection(c *connection, handler node.Handler, connect func
 		if err == nil {
 			err = c.receiveFrames(handler)
 		}
-		handler.HandleClose(c.finish(err))
+		handler.HandleClose(explainCause(c.finish(err)))
 	}()
 }
 

@@ -3,7 +3,9 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +27,11 @@ type Listener struct {
 	certificates certificateCache
 	writers      writerPool
 	registry     *registry
+	budget       byteBudget
 	goroutines   sync.WaitGroup
 
-	failedHandshakeCount, failedAcceptCount atomic.Uint64
+	failedHandshakeCount, failedAcceptCount, versionMismatchCount atomic.Uint64
+	handshakeFailure                                              atomic.Pointer[string]
 }
 
 // Statistics describes the connections of a Listener.
@@ -37,6 +41,12 @@ type Statistics struct {
 	ConnectionCount, HandshakeCount int
 	// FailedHandshakeCount and FailedAcceptCount are totals since Listen.
 	FailedHandshakeCount, FailedAcceptCount uint64
+	// VersionMismatchCount is the part of FailedHandshakeCount with ErrVersionMismatch.
+	VersionMismatchCount uint64
+	// HandshakeFailure is the peer's address and the cause of the latest failed handshake.
+	HandshakeFailure string
+	// BufferedBytes is at most MaxBufferedBytes.
+	BufferedBytes int
 }
 
 // Listen binds the TCP address and passes authenticated connections to acceptor
@@ -57,6 +67,8 @@ func Listen(address string, acceptor node.Acceptor) (*Listener, error) {
 
 func startListener(tcp net.Listener, acceptor node.Acceptor, limits connectionLimits) *Listener {
 	l := &Listener{tcp: tcp, acceptor: acceptor, config: newTLSConfig(acceptor.IsAuthorized), registry: newRegistry(limits)}
+	l.budget.maxSize = limits.maxBufferedBytes
+	l.handshakeFailure.Store(new(string))
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return l.certificates.getCertificate(acceptor.GetLocalKey())
@@ -71,7 +83,11 @@ func (l *Listener) Address() string { return l.tcp.Addr().String() }
 // GetStatistics returns the current connection counts.
 func (l *Listener) GetStatistics() Statistics {
 	connectionCount, handshakeCount := l.registry.getCounts()
-	return Statistics{connectionCount, handshakeCount, l.failedHandshakeCount.Load(), l.failedAcceptCount.Load()}
+	return Statistics{
+		ConnectionCount: connectionCount, HandshakeCount: handshakeCount, BufferedBytes: l.budget.getSize(),
+		FailedHandshakeCount: l.failedHandshakeCount.Load(), FailedAcceptCount: l.failedAcceptCount.Load(),
+		VersionMismatchCount: l.versionMismatchCount.Load(), HandshakeFailure: *l.handshakeFailure.Load(),
+	}
 }
 
 // Close releases the address, ends all accepted connections and waits for their
@@ -119,16 +135,29 @@ func (l *Listener) serveConnection(tcp *net.TCPConn, incoming *registration) {
 	c := incoming.connection
 	handler, err := l.authenticate(tcp, incoming)
 	if err != nil {
+		l.handshakeFailure.Store(new(fmt.Sprintf("%s: %v", tcp.RemoteAddr(), explainCause(err))))
 		l.failedHandshakeCount.Add(1)
 		_ = c.finish(err) // No handler exists that could receive the cause.
 		return
+	}
+	if peer, ok := handler.(node.TrustReporter); !ok || !peer.IsTrusted() {
+		c.setBudget(&l.budget)
 	}
 	handler.HandleClose(c.finish(c.receiveFrames(handler)))
 }
 
 func (l *Listener) authenticate(tcp *net.TCPConn, incoming *registration) (node.Handler, error) {
 	c := incoming.connection
-	if err := c.establish(tcp, tls.Server, l.config); err != nil {
+	config, isOtherVersion := l.config.Clone(), false
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		isOtherVersion = len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] != applicationProtocol && strings.HasPrefix(hello.SupportedProtos[0], "meridian/")
+		return l.config, nil
+	}
+	if err := c.establish(tcp, tls.Server, config); err != nil {
+		if isOtherVersion {
+			l.versionMismatchCount.Add(1)
+			err = fmt.Errorf("%w (%w)", ErrVersionMismatch, err)
+		}
 		return nil, err
 	}
 	key, err := getPeerKey(c.stream.ConnectionState())

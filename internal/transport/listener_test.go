@@ -55,6 +55,7 @@ func TestInvalidClientsNeverReachAccept(t *testing.T) {
 }
 
 func startLimitedServer(t *testing.T, tcp net.Listener, limits connectionLimits) *Listener {
+	limits.maxBufferedBytes = MaxBufferedBytes
 	server := startListener(tcp, newEchoAcceptor(), limits)
 	t.Cleanup(func() { server.Close() })
 	return server

@@ -19,7 +19,7 @@ const (
 var errHandshakeEvicted = errors.New("handshake evicted by a newer connection")
 
 type connectionLimits struct {
-	maxConnections, maxHandshakes int
+	maxConnections, maxHandshakes, maxBufferedBytes int
 	// gracePeriod is the age below which a handshake is never evicted. Without it,
 	// the connections of a large burst would evict each other.
 	gracePeriod time.Duration
@@ -33,7 +33,7 @@ func getDescriptorLimit() (int, error) {
 
 func computeLimits(descriptorLimit int) connectionLimits {
 	maxConnections := descriptorLimit - min(descriptorLimit/4, maxReservedDescriptors)
-	return connectionLimits{maxConnections: maxConnections, maxHandshakes: MaxHandshakes, gracePeriod: 2 * time.Second}
+	return connectionLimits{maxConnections: maxConnections, maxHandshakes: MaxHandshakes, maxBufferedBytes: MaxBufferedBytes, gracePeriod: 2 * time.Second}
 }
 
 // registration is the registry's record of one incoming connection.
