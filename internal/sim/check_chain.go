@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
@@ -17,6 +18,8 @@ type chainChecker struct {
 	tips []ledger.Tip
 	// configurations is indexed by sequence number.
 	configurations []*ledger.Configuration
+	// changeContents[i] is the content of the block that ends configuration i.
+	changeContents []*delivery.Content
 	// requests holds every request that was passed to a member, by entry ID.
 	requests map[ledger.Hash]*request
 }
@@ -78,6 +81,7 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	c.tips = append(c.tips, tip)
 	if block.Change != nil {
 		c.configurations = append(c.configurations, tip.Configuration)
+		c.changeContents = append(c.changeContents, delivery.NewContent(previous.Configuration.Parameters, tip.Round, must.Get(block.MarshalBinary())))
 		s.scheduleForgeries(previous)
 	}
 	s.votes.checkBlock(block)
@@ -89,6 +93,7 @@ func (c *chainChecker) checkEntries(block *ledger.Block) {
 	for index, entry := range block.Entries {
 		location := store.Location{Height: block.Header.Height, Round: block.Header.Round, Index: index}
 		switch r := c.requests[entry.ID()]; {
+		case r == nil && isDecoy(entry):
 		case r == nil || r.payload != string(entry.Payload):
 			c.sim.reportViolation(PropertyEntries, "no client submitted the entry at %+v", location)
 		case r.location.Height != 0:

@@ -7,10 +7,12 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/submission"
+	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/ledger"
 )
 
@@ -28,15 +30,24 @@ func (s *simulation) observeFrame(c *socket, kind node.Kind, body []byte) {
 		s.logf("%s > %s: kind %d, %d bytes", sender.name, c.remote.name, kind, len(body))
 	}
 	switch kind {
-	case protocol.KindSubmission:
-		s.rounds.checkSubmission(c.owner, c.remote.group, body)
+	case protocol.KindEarlyPart:
+		s.rounds.checkPart(c.owner, c.remote.group, kind, body)
+		s.interruptStep(c, "early part")
+	case protocol.KindLatePart:
+		s.rounds.checkPart(c.owner, c.remote.group, kind, body)
+		s.interruptStep(c, "late part")
 	case protocol.KindSummary:
-		s.checkPaddedSize(sender, len(body)-protocol.ReportSize, protocol.GetSummaryBodySize)
-	case protocol.KindKeys:
-		s.checkPaddedSize(sender, len(body), protocol.GetKeysBodySize)
-		s.countEventIf(len(must.Get(protocol.UnpadBody(body))) > 0, "fan-out/batch keys")
-	case protocol.KindPayload, protocol.KindBatch:
-		s.checkPaddedSize(sender, len(body), protocol.GetPayloadBodySize)
+		announcement := body[protocol.ReportSize:]
+		s.checkSize(c.owner, kind, len(announcement), func(configuration *ledger.Configuration) []int {
+			return []int{0, delivery.GetAnnouncementSize(0), delivery.GetAnnouncementSize(configuration.Parameters.GetAttemptCount())}
+		})
+		s.countEventIf(len(announcement) > 0 && len(must.Get(delivery.DecodeAnnouncement(announcement)).Keys) > 0, "fan-out/entry keys")
+	case protocol.KindStripe:
+		s.checkSize(c.owner, kind, len(body), s.chain.listStripeSizes)
+	case witness.KindUpload:
+		s.countEvent("witness/upload by a " + string(sender.role))
+	case witness.KindProof:
+		s.countEvent("witness/proof by a " + string(sender.role))
 	case protocol.KindBlockResponse:
 		var response protocol.BlockResponse
 		must.Succeed(codec.Unmarshal(body, &response))
@@ -49,10 +60,24 @@ func (s *simulation) observeFrame(c *socket, kind node.Kind, body []byte) {
 	}
 }
 
-func (s *simulation) checkPaddedSize(sender *machine, size int, getSize func(roundCapacity int) int) {
-	if !slices.ContainsFunc(s.chain.configurations, func(c *ledger.Configuration) bool { return size == getSize(c.Parameters.RoundCapacity) }) {
-		s.reportViolation(PropertyTraffic, "%s sent a member a body of %d bytes, which is the size under no configuration", sender.name, size)
+// checkSize checks that listSizes permits size, that of a frame of kind, under some configuration.
+func (s *simulation) checkSize(sender *process, kind node.Kind, size int, listSizes func(*ledger.Configuration) []int) {
+	// The sender may have stored a change in this step.
+	sender.inspect(func() { s.chain.checkProcess(sender) })
+	if !slices.ContainsFunc(s.chain.configurations, func(c *ledger.Configuration) bool { return slices.Contains(listSizes(c), size) }) {
+		s.reportViolation(PropertyTraffic, "%s sent a frame of kind %d with %d bytes, which is the size under no configuration", sender.machine.name, kind, size)
 	}
+}
+
+// listStripeSizes returns the padded sizes, and those for the block that ends configuration.
+func (c *chainChecker) listStripeSizes(configuration *ledger.Configuration) (sizes []int) {
+	for count := uint8(1); count <= delivery.MaxStripeCount; count++ {
+		sizes = append(sizes, delivery.GetStripeSize(configuration.Parameters, count))
+		if configuration.Sequence < uint64(len(c.changeContents)) {
+			sizes = append(sizes, len(c.changeContents[configuration.Sequence].EncodeStripe(delivery.Stripe{Count: count})))
+		}
+	}
+	return sizes
 }
 
 // checkRoundOrder checks the configuration and round of a share that p sends to group.
@@ -79,23 +104,32 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 	case isLower:
 		s.countEvent("round/lower number after a step of ledger time")
 	}
-	if p.sentRounds[group] = round; round <= p.windowEnds[group] {
+	p.sentRounds[group] = round
+	if round <= p.windowEnds[group] {
 		p.writableRounds[group] = round
 	}
-	p.windowEnds[group] = p.getTip().Round + protocol.GetAttemptWindow(configuration.Parameters.RoundDuration)
+	p.windowEnds[group] = protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, p.getTip().Round)
 }
 
-// checkProbe checks a submission of p that has padding instead of a share.
-func (s *simulation) checkProbe(p *process, round uint64, padding []byte) {
+// checkProbe checks a part of p that has padding instead of a share.
+func (s *simulation) checkProbe(p *process, kind node.Kind, round uint64, padding []byte) {
 	s.countEvent("round/probe")
 	if !s.faults.hasClockFault && p.startRound != 0 {
 		s.reportViolation(PropertyTraffic, "%s sent a probe for round %d after its first share and without a clock fault", p.machine.name, round)
 	}
-	if !slices.ContainsFunc(s.chain.configurations[p.sentSequence:], func(c *ledger.Configuration) bool {
-		return bytes.Equal(padding, make([]byte, table.NewGeometry(c.Parameters).ShareSize()))
-	}) {
-		s.reportViolation(PropertyTraffic, "the %d bytes of the probe of %s for round %d are not zeros of a share's size", len(padding), p.machine.name, round)
+	if bytes.Count(padding, []byte{0}) != len(padding) {
+		s.reportViolation(PropertyTraffic, "the probe of %s for round %d is not all zeros", p.machine.name, round)
 	}
+	s.checkSize(p, kind, len(padding), func(c *ledger.Configuration) []int {
+		member, _ := c.FindMemberByName(p.machine.name)
+		switch {
+		case c.Sequence < p.sentSequence:
+			return nil
+		case kind == protocol.KindLatePart:
+			return []int{submission.GetLateSize(c.Parameters)}
+		}
+		return []int{submission.GetEarlySize(c.Parameters, submission.CountDecoys(submission.Round{LedgerID: s.chain.getTip().LedgerID, Configuration: c, Number: round}, member))}
+	})
 }
 
 // observeMessage checks a server message once for all of its recipients.
@@ -113,6 +147,8 @@ func (s *simulation) observeMessage(c *socket, body []byte) {
 	switch {
 	case message.AuditBundle != nil:
 		s.rounds.recordBundle(p.machine.group, message.AuditBundle)
+	case message.SumCommitment != nil:
+		s.rounds.getExchange(message.SumCommitment.Round, message.SumCommitment.Transcript).commitments[p.machine.group] = message.SumCommitment.Hash
 	case message.GroupSum != nil:
 		s.rounds.checkSum(p.machine, message.GroupSum)
 	case message.Height != nil:
@@ -121,5 +157,6 @@ func (s *simulation) observeMessage(c *socket, body []byte) {
 	case message.RecoveryReply != nil:
 		s.votes.checkRecoveryReply(p, message.RecoveryReply)
 	}
+	s.interruptStep(c, getStepName(&message))
 	s.advanceTrigger(p.machine)
 }

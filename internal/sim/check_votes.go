@@ -141,7 +141,7 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 	if decided := c.decisions[height]; decided == nil {
 		s.reportViolation(PropertyDecryption, "%s sent decryption shares for the undecided height %d", p.machine.name, height)
 	} else if err := decided.batch.AddShares(int(sender.Group), message.Shares); err != nil {
-		s.reportViolation(PropertyDecryption, "the decryption shares of %s are not for the batch of height %d: %v", p.machine.name, height, err)
+		s.reportViolation(PropertyDecryption, "the decryption shares of %s are not for the attempts of height %d: %v", p.machine.name, height, err)
 	}
 }
 
@@ -161,7 +161,7 @@ func (c *voteChecker) recordProposal(height uint64, m *consensus.Message) {
 		c.sim.countEvent("round/change without a table")
 		return
 	}
-	c.sim.rounds.checkCandidate(c.sim.chain.tips[height-1].Configuration, candidate)
+	c.sim.rounds.checkCandidate(candidate)
 }
 
 // recordVote reports whether vote, which may be nil, is the first one for key.
@@ -198,14 +198,15 @@ func (c *voteChecker) checkDecision(key voteKey, valueHash ledger.Hash) {
 	c.decisions[key.Height] = &decision{valueHash, candidate, must.Get(envelope.NewBatch(encryption, candidate.Ciphertexts))}
 }
 
-// checkBlock checks that a certified block has exactly the entries of the decided batch.
+// checkBlock checks that a certified block has exactly the entries of the decided attempts.
 func (c *voteChecker) checkBlock(block *ledger.Block) {
 	decided := c.decisions[block.Header.Height]
 	if decided == nil || decided.candidate.Round != block.Header.Round {
 		c.sim.reportViolation(PropertyAgreement, "block %d has round %d, which was not decided", block.Header.Height, block.Header.Round)
-	} else if !slices.EqualFunc(decided.candidate.Ciphertexts, block.Entries, func(ciphertext []byte, entry ledger.Entry) bool {
-		return c.sim.rounds.entryIDs[string(ciphertext)] == entry.ID()
-	}) {
-		c.sim.reportViolation(PropertyTable, "the %d entries of block %d differ from its batch of %d", len(block.Entries), block.Header.Height, len(decided.candidate.Ciphertexts))
+		return
+	}
+	expected := c.sim.decryptAttempts(c.sim.chain.tips[block.Header.Height-1].Configuration, block.Header.Round, decided.candidate.Ciphertexts...)
+	if !slices.EqualFunc(expected, block.Entries, func(a, b ledger.Entry) bool { return a.ID() == b.ID() }) {
+		c.sim.reportViolation(PropertyTable, "the %d entries of block %d differ from its %d attempts", len(block.Entries), block.Header.Height, len(decided.candidate.Ciphertexts))
 	}
 }

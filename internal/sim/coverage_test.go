@@ -12,7 +12,7 @@ const rareSeedCount = 3000
 // enough that a range of the respective size does not miss it by chance.
 var (
 	commonEvents = []string{
-		"catch-up/checkpoint", "catch-up/member", "catch-up/replica", "catch-up/worker", "fan-out/batch keys",
+		"catch-up/checkpoint", "catch-up/member", "catch-up/replica", "catch-up/worker", "fan-out/entry keys",
 		"chain/entry", "chain/skipped round", "client/request failed", "client/saved request repeated",
 		"consensus/decision after a view change", "consensus/decision sent", "consensus/lock sent", "consensus/lost disk reported",
 		"disk/error/read", "disk/error/write", "disk/error/sync", "disk/hang/sync", "disk/power loss/write", "disk/power loss/sync",
@@ -20,13 +20,14 @@ var (
 		"log/round is void/no_quorum", "log/round is void/missing_lists", "log/round is void/missing_bundle",
 		"log/round is void/too_few_participants", "log/round is void/not_ordered",
 		"network/send queue overflow", "network/unauthorized key", "network/unpinned catch-up",
-		"progress/one replica per group stays down", "round/batch above capacity", "round/collision", "round/retry",
+		"progress/one replica per group stays down", "round/collision", "round/retry", "round/decoy of a member", "round/early part sent again",
+		"round/table overflowed", "witness/forged evidence", "witness/rollback of certified blocks", "witness/upload by a member",
 	}
 	rareEvents = []string{
 		"disk/flipped bit in an outbox", "disk/power loss/create", "disk/power loss/sync directory",
 		"log/alarm/damaged_store", "log/round is void/missing_sum", "log/round is void/missing_table",
 		"progress/wait for a repair", "round/lower number after a change", "round/two aggregators in one group",
-		"round/lower number after a step of ledger time", "round/probe",
+		"round/lower number after a step of ledger time", "round/probe", "round/change without a table", "round/longer stride", "witness/upload by a worker",
 	}
 )
 
@@ -40,6 +41,9 @@ func checkCoverage(t *testing.T, coverage map[string]int) {
 	}
 	for _, kind := range changeKinds {
 		expected = append(expected, "change/"+kind.name)
+	}
+	for _, step := range stepNames {
+		expected = append(expected, "failover/"+step)
 	}
 	if coverage["seeds"] >= rareSeedCount {
 		expected = append(expected, rare...)

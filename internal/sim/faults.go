@@ -16,7 +16,9 @@ type faultSchedule struct {
 	triggerCount int
 	// interruptionCount is the number of pending interruptions of ordering.
 	interruptionCount int
-	hasClockFault     bool
+	// armedSteps has one step name for each pending failover.
+	armedSteps    []string
+	hasClockFault bool
 	// isTimeUnreliable is true once replicas of two groups have been starting with
 	// wrong clocks at the same time, after which ledger time can step back.
 	isTimeUnreliable bool
@@ -47,6 +49,7 @@ var faultKinds = []faultKind{
 	{"outage of a group", replicaRoles, injectGroupOutage},
 	{"outage of all", storageRoles, injectRoleOutage},
 	{"interrupted ordering", replicaRoles, injectInterruptions},
+	{"failover in a step", serverRoles, injectStepFailover},
 	{"clock jump", allRoles, injectClockJump},
 	{"start with a wrong clock", allRoles, injectWrongClock},
 	{"wrong clocks in a group", replicaRoles, injectWrongGroupClocks},

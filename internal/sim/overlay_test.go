@@ -7,15 +7,21 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
-// listMemoizingEdits returns the edits that verify each distinct signature, key
-// and proof once per process.
+// listMemoizingEdits returns the edits that verify each distinct signature, key and proof,
+// and decrypt each round, once per process.
 func listMemoizingEdits(t *testing.T) []testutil.Edit {
+	const curve, envelope = "internal/crypto/curve/", "internal/crypto/envelope/"
 	return []testutil.Edit{
-		testutil.ReplaceSource("ledger/key.go", ") Verify(", ") computeVerification("),
-		testutil.ReplaceSource("ledger/key.go", ") ValidateSigningKey(", ") computeValidation("),
-		testutil.AddSource("ledger/memoized.go", testutil.ReadFile(t, "testdata/ledger/memoized.go")),
-		testutil.ReplaceSource("internal/crypto/envelope/proof.go", ") verifyProof(", ") computeVerification("),
-		testutil.AddSource("internal/crypto/envelope/memoized.go", testutil.ReadFile(t, "testdata/envelope/memoized.go")),
+		testutil.ReplaceSource(curve+"signature.go", "func NewVerifyingKey(", "func computeVerifyingKey("),
+		testutil.ReplaceSource(curve+"signature.go", ":= NewVerifyingKey(", ":= computeVerifyingKey("),
+		testutil.ReplaceSource(curve+"signature.go", "func NewExpandedKey(", "func computeExpandedKey("),
+		testutil.ReplaceSource(curve+"signature.go", ") Verify(", ") computeVerification("),
+		testutil.AddSource(curve+"memoized.go", testutil.ReadFile(t, "testdata/curve/memoized.go")),
+		testutil.ReplaceSource(envelope+"envelope.go", "func decodeVerifiedEphemeral(", "func computeEphemeral("),
+		testutil.ReplaceSource(envelope+"batch.go", ") CreateShares(", ") computeShares("),
+		testutil.ReplaceSource(envelope+"batch.go", ") decodeVerifiedShares(", ") computeVerifiedShares("),
+		testutil.ReplaceSource(envelope+"batch.go", ") Decrypt(", ") computePlaintexts("),
+		testutil.AddSource(envelope+"memoized.go", testutil.ReadFile(t, "testdata/envelope/memoized.go")),
 	}
 }
 

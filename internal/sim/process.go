@@ -59,6 +59,8 @@ type process struct {
 	releasedHeight uint64
 	// lastMessage is the latest server message that was checked.
 	lastMessage []byte
+	// submission is the latest one of which a member has sent a part.
+	submission *sentSubmission
 	// sentRounds[g] is the latest round that a member has submitted to group g
 	// under the configurations whose StartRound is startRound.
 	startRound uint64

@@ -57,6 +57,7 @@ const (
 	PropertyEntries      Property = "entries"
 	PropertyRetry        Property = "retry"
 	PropertyTable        Property = "whole table"
+	PropertyPadding      Property = "padding"
 	PropertySum          Property = "sum"
 	PropertyDecryption   Property = "decryption"
 	PropertyTraffic      Property = "constant traffic"

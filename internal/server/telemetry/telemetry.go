@@ -72,7 +72,6 @@ type AlarmKind string
 const (
 	AlarmExclusion          AlarmKind = "exclusion"
 	AlarmOmittedWorker      AlarmKind = "omitted_worker"
-	AlarmSaturatedTable     AlarmKind = "saturated_table"
 	AlarmInvalidMessage     AlarmKind = "invalid_message"
 	AlarmClockSkew          AlarmKind = "clock_skew"
 	AlarmDamagedStore       AlarmKind = "damaged_store"
@@ -88,7 +87,7 @@ const (
 )
 
 var alarmKinds = []AlarmKind{
-	AlarmExclusion, AlarmOmittedWorker, AlarmSaturatedTable, AlarmInvalidMessage, AlarmClockSkew, AlarmDamagedStore, AlarmMissingKey,
+	AlarmExclusion, AlarmOmittedWorker, AlarmInvalidMessage, AlarmClockSkew, AlarmDamagedStore, AlarmMissingKey,
 	AlarmFork, AlarmMissingBlocks, AlarmTooFewParticipants, AlarmFailedPadding, AlarmOverflowedTables, AlarmDamagedTables, AlarmShortTables, AlarmLongerRounds,
 }
 

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"errors"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/crypto/count"
+	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/submission"
+	"meridian.example/meridian/ledger"
+)
+
+// sentSubmission is the parts that one process has sent for one round.
+type sentSubmission struct {
+	round  submission.Round
+	member uint32
+	// sendTime is that of the late parts.
+	sendTime time.Duration
+	// earlyParts[g] and shares[g] are nil if group g got no early part.
+	earlyParts [ledger.GroupCount][]byte
+	shares     [ledger.GroupCount]*dpf.Share
+	// writes[g] is the table of the write's share, or nil if group g got no late part.
+	writes      [ledger.GroupCount][]byte
+	countShares [ledger.GroupCount]count.Sum
+	// attemptCount is set once all groups have their late parts.
+	attemptCount int
+	isSummed     [ledger.GroupCount]bool
+}
+
+func (s *sentSubmission) getAuthor() string { return s.round.Configuration.Members[s.member].Name }
+
+// checkPart checks an early or late part that p sends to a worker of group.
+func (c *roundChecker) checkPart(p *process, group uint8, kind node.Kind, frame []byte) {
+	s := c.sim
+	header, part, err := protocol.DecodeHeader[protocol.SubmissionHeader](frame)
+	must.Succeed(err)
+	if header.ConfigurationSequence == protocol.ProbeSequence {
+		s.checkProbe(p, kind, header.Round, part)
+		return
+	}
+	round := submission.Round{LedgerID: s.chain.getTip().LedgerID, Configuration: s.chain.configurations[header.ConfigurationSequence], Number: header.Round}
+	if kind == protocol.KindEarlyPart {
+		err = c.addEarlyPart(p, group, round, part)
+	} else {
+		s.checkRoundOrder(p, group, round.Configuration, header.Round)
+		err = c.addLatePart(p, group, round, part)
+	}
+	if err != nil {
+		s.reportViolation(PropertyTraffic, "%s sent group %d an invalid part of %d bytes for round %d: %v", p.machine.name, group, len(part), header.Round, err)
+	}
+}
+
+func (c *roundChecker) addEarlyPart(p *process, group uint8, round submission.Round, part []byte) (err error) {
+	sent := p.submission
+	if sent != nil && bytes.Equal(sent.earlyParts[group], part) {
+		c.sim.countEvent("round/early part sent again")
+		return nil
+	}
+	if sent == nil || sent.round != round || sent.sendTime != 0 && sent.sendTime != c.sim.now {
+		sent = &sentSubmission{round: round}
+		sent.member, _ = round.Configuration.FindMemberByName(p.machine.name)
+	}
+	p.submission, sent.earlyParts[group] = sent, part
+	sent.shares[group], err = dpf.ParseShare(dpf.Statement{
+		Geometry: round.GetGeometry(), Context: round.GetShareContext(sent.member), Group: int(group),
+		Allowance: round.Configuration.Parameters.WriteCount, DecoyCount: submission.CountDecoys(round, sent.member),
+	}, part)
+	return err
+}
+
+func (c *roundChecker) addLatePart(p *process, group uint8, round submission.Round, part []byte) error {
+	sent := p.submission
+	if sent == nil || sent.round != round || sent.shares[group] == nil || sent.writes[group] != nil || len(part) != submission.GetLateSize(round.Configuration.Parameters) {
+		return errors.New("the late part has the wrong size, or is not the first one of an early part")
+	}
+	share, proofOffset := sent.shares[group], len(part)-count.ProofSize-count.ShareSize
+	digest, err := share.AttachLate(part[:proofOffset])
+	if err != nil {
+		return err
+	}
+	proof := (*count.Proof)(part[proofOffset:])
+	claim, err := count.NewClaim(count.Statement{Context: digest[:], Allowance: share.GetPointCount(), Group: group}, proof, (*count.Share)(part[proofOffset+count.ProofSize:]))
+	if err != nil {
+		return err
+	}
+	sent.countShares[group].Add(claim)
+	sent.sendTime, sent.writes[group] = c.sim.now, c.buildTable(round, func(accumulator *dpf.Accumulator) {
+		accumulator.RemoveEarly(share) // This is AddEarly without the audit.
+		accumulator.AddLate([]*dpf.Share{share})
+	})
+	c.getRound(round.Number).submissions[ledger.ComputeHash("submission/digest", digest[:], proof[:])] = sent
+	if !slices.ContainsFunc(sent.writes[:], func(cells []byte) bool { return cells == nil }) {
+		return c.checkWrite(p, sent)
+	}
+	return nil
+}
+
+// checkWrite checks the attempts and the count of a submission that all groups got.
+func (c *roundChecker) checkWrite(p *process, sent *sentSubmission) (err error) {
+	decoded := table.Decode(sent.round.GetTableContext(), sumTables(sent.writes[:]...))
+	sent.attemptCount, err = count.Reconstruct(sent.countShares)
+	// Attempts that stay undecoded have collided with each other, and cannot be saved.
+	if hiddenCount := sent.attemptCount - len(decoded.Ciphertexts); hiddenCount < 0 || (hiddenCount > 0) != (decoded.UndecodedCellCount > 0) {
+		c.sim.reportViolation(PropertyPadding, "%s claims %d attempts in round %d, and wrote %d", p.machine.name, sent.attemptCount, sent.round.Number, len(decoded.Ciphertexts))
+	}
+	for _, ciphertext := range decoded.Ciphertexts {
+		c.checkAttempt(p, sent.round.Configuration, sent.round.Number, ciphertext)
+	}
+	return err
+}
+
+func sumTables(tables ...[]byte) []byte {
+	sum := make([]byte, len(tables[0]))
+	for _, cells := range tables {
+		subtle.XORBytes(sum, sum, cells)
+	}
+	return sum
+}
+
+// decryptAttempts returns the entries of ciphertexts, with the keys of all groups.
+func (s *simulation) decryptAttempts(configuration *ledger.Configuration, round uint64, ciphertexts ...[]byte) (entries []ledger.Entry) {
+	batch := must.Get(envelope.NewBatch(envelope.Context{LedgerID: s.chain.getTip().LedgerID, Round: round, Key: configuration.JointKey()}, ciphertexts))
+	for group, keys := range s.operator.groupKeys {
+		keyring := config.Keyring{GroupKeys: keys}
+		must.Get(batch.CreateShares(group, keyring.FindGroupKey(configuration.Groups[group].EncryptionKey)))
+	}
+	for _, plaintext := range batch.Decrypt() {
+		entries = append(entries, ledger.Entry{PublicKey: plaintext.PublicKey, Payload: plaintext.Payload})
+	}
+	return entries
+}
+
+// isDecoy reports whether entry has the size of a decoy, and not the text of a request.
+func isDecoy(entry ledger.Entry) bool {
+	return len(entry.Payload) == ledger.MaxPayloadSize && !utf8.Valid(entry.Payload)
+}
+
+func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configuration, round uint64, ciphertext []byte) {
+	s, tip := c.sim, c.sim.chain.getTip()
+	entry := s.decryptAttempts(configuration, round, ciphertext)[0]
+	r := s.chain.requests[entry.ID()]
+	switch {
+	case r == nil && isDecoy(entry):
+		s.countEvent("round/decoy of a member")
+		return
+	case r == nil:
+		s.reportViolation(PropertyEntries, "round %d has an attempt that no client submitted", round)
+		return
+	case r.location.Height != 0:
+		s.reportViolation(PropertyRetry, "request %s was sent for round %d after it was saved at %+v", r.name, round, r.location)
+	case round > protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, tip.Round):
+		s.reportViolation(PropertyRetry, "request %s was sent for round %d, beyond the attempt window of the chain's round %d", r.name, round, tip.Round)
+	case p.startTip.Height > 0 && tip.Round < protocol.GetAttemptWindowEnd(p.startTip.Configuration.Parameters.RoundDuration, p.startTip.Round):
+		s.reportViolation(PropertyRetry, "request %s was sent at the chain's round %d, within the attempt window of round %d, at which its process started", r.name, tip.Round, p.startTip.Round)
+	case r.attemptRound > tip.Round:
+		// This holds across configurations too: a ciphertext names only its round and the joint key.
+		s.reportViolation(PropertyRetry, "request %s was sent for round %d while its attempt of round %d is above the chain's round %d", r.name, round, r.attemptRound, tip.Round)
+	}
+	s.logf("attempt of %s for round %d", r.name, round)
+	s.countEventIf(r.attemptRound != 0, "round/retry")
+	r.attemptRound, p.attemptRound = round, round
+}
