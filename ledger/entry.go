@@ -70,27 +70,6 @@ func computeTreeHash[T any](leaves []T, getID func(T) Hash) tlog.Hash {
 	return tlog.NodeHash(computeTreeHash(leaves[:split], getID), computeTreeHash(leaves[split:], getID))
 }
 
-// proveInclusion returns the RFC 6962 audit path of ids[index].
-func proveInclusion(ids []Hash, index int) ([]Hash, error) {
-	var stored []tlog.Hash
-	reader := tlog.HashReaderFunc(func(indices []int64) ([]tlog.Hash, error) {
-		hashes := make([]tlog.Hash, len(indices))
-		for position, storedIndex := range indices {
-			hashes[position] = stored[storedIndex]
-		}
-		return hashes, nil
-	})
-	for position, id := range ids {
-		hashes, err := tlog.StoredHashes(int64(position), id[:], reader)
-		if err != nil {
-			return nil, err
-		}
-		stored = append(stored, hashes...)
-	}
-	proof, err := tlog.ProveRecord(int64(len(ids)), int64(index), reader)
-	return convertHashes[Hash](proof), err
-}
-
 func verifyInclusion(header *Header, id Hash, index int, proof []Hash) error {
 	return tlog.CheckRecord(convertHashes[tlog.Hash](proof),
 		int64(header.EntryCount), tlog.Hash(header.EntriesRoot), int64(index), tlog.RecordHash(id[:]))

@@ -16,13 +16,12 @@ type Keys struct {
 // Fragment is a decrypted entry. Anybody can have written it: only the signature of
 // a complete chain of fragments identifies an author.
 type Fragment struct {
-	_ struct{} `cbor:",toarray"`
 	// ID is the ID of the entry.
 	ID ledger.Hash
 	// Binding commits to the entry's ledger, one-time key and slots.
 	Binding   ledger.Hash
 	Plaintext Plaintext
-	Keys      Keys `cbor:"-"`
+	Keys      Keys
 }
 
 // Plaintext is the decrypted part of a payload.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -86,11 +85,11 @@ func (e *evidence) buildClaim(record Record) (claim disclosure.Claim, err error)
 // listTransitions returns all known transitions. It fails if the ledger copy was replaced and
 // does not yet have those that the message needs.
 func (e *evidence) listTransitions() ([]*ledger.Block, error) {
-	header := &e.inclusion.GetLastHeader().Header
-	if height := e.options.Ledger.Tip().Height; height < header.Height {
+	header, height := &e.inclusion.GetLastHeader().Header, e.options.Ledger.Tip().Height
+	if height < header.Height {
 		return nil, fmt.Errorf("%w: the ledger copy has reached height %d, but the proof needs %d", ErrDamaged, height, header.Height)
 	}
-	return e.options.Ledger.GetTransitions(math.MaxUint64), nil
+	return e.options.Ledger.GetTransitions(height), nil
 }
 
 func (e *evidence) buildReceipt(inclusion ledger.Inclusion, pack *ledger.PackProof) (*ledger.Receipt, error) {

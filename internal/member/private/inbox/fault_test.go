@@ -1,10 +1,15 @@
-package inbox
+package inbox_test
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -12,12 +17,12 @@ import (
 
 func TestEveryFileSystemCallMayFail(t *testing.T) {
 	l, initial := newTestLedger(t), memfs.New(1)
-	first, split := l.saveRecord(0, 10), l.sealRecord(2, 1000)
-	l.chain.AppendBlock(split.entries[0])
+	first, split := l.saveRecords(0, 10), l.sealRecords(2, 500, 500)
+	l.AppendBlock(split.Entries[0])
 	testutil.RequireSuccess(t, l.openInbox(initial).Close())
 	// With the earlier blocks pruned, no rebuild can hide a loss.
-	l.firstHeight = l.chain.AppendBlock(split.entries[1]).Header.Height
-	last := l.saveRecord(3, 10)
+	l.PrunedHeight = l.AppendBlock(split.Entries[1]).Header.Height - 1
+	last := l.saveRecords(3, 10)
 
 	for _, fault := range []memfs.Fault{memfs.FaultLost, memfs.FaultApplied, memfs.FaultWriteback} {
 		for skipCount, isInjected := 0, true; isInjected; skipCount++ {
@@ -25,9 +30,9 @@ func TestEveryFileSystemCallMayFail(t *testing.T) {
 			callLimit := disk.GetUsage().CallCount + skipCount
 			disk.FailCall(skipCount, fault)
 			var visibleCount uint64
-			b, err := Open(l.getOptions(disk))
+			b, err := inbox.OpenReceived(l.GetOptions(ownIndex, disk))
 			if err == nil {
-				_ = scanAllBlocks(b)
+				_ = inboxtest.ScanAllBlocks(b)
 				visibleCount = b.GetProgress().RecordCount
 			}
 			isInjected = disk.GetUsage().CallCount > callLimit
@@ -36,16 +41,16 @@ func TestEveryFileSystemCallMayFail(t *testing.T) {
 			checkPowerLoss := func() {
 				crashed := disk.Clone()
 				crashed.LosePower()
-				recovered, err := Open(l.getOptions(crashed))
+				recovered, err := inbox.OpenReceived(l.GetOptions(ownIndex, crashed))
 				testutil.RequireSuccess(t, err)
 				if count := recovered.GetProgress().RecordCount; count < visibleCount {
 					t.Fatalf("fault %d at call %d: %d records are durable, but %d were visible", fault, skipCount, count, visibleCount)
 				}
-				testutil.RequireSuccess(t, scanAllBlocks(recovered))
+				testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(recovered))
 				requireRecords(t, recovered, first, split, last)
 			}
 			if checkPowerLoss(); b != nil {
-				testutil.RequireSuccess(t, scanAllBlocks(b))
+				testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 				visibleCount = uint64(len(requireRecords(t, b, first, split, last)))
 				checkPowerLoss()
 			}
@@ -55,16 +60,16 @@ func TestEveryFileSystemCallMayFail(t *testing.T) {
 
 func TestFlippedBitCausesRebuild(t *testing.T) {
 	l := newTestLedger(t)
-	sent := []sentRecord{l.saveRecord(0, 10), l.saveRecord(2, 3000), l.saveRecord(3, 10)}
+	sent := []inboxtest.Message{l.saveRecords(0, 10), l.saveRecords(2, 3000), l.saveRecords(3, 10)}
 	detectedCount := 0
 	for seed := range uint64(100) {
 		disk := memfs.New(seed)
 		testutil.RequireSuccess(t, l.openInbox(disk).Close())
 		disk.FlipRandomBit()
 		b := l.openInbox(disk)
-		if _, err := readAllRecords(b); errors.Is(err, ErrDamaged) {
+		if _, err := readAllRecords(t, b); errors.Is(err, archive.ErrDamaged) {
 			detectedCount++
-			testutil.RequireSuccess(t, scanAllBlocks(b))
+			testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 		}
 		requireRecords(t, b, sent...)
 	}
@@ -75,20 +80,37 @@ func TestFlippedBitCausesRebuild(t *testing.T) {
 
 func TestDamagedInboxIsKeptIfLedgerIsPruned(t *testing.T) {
 	l, disk := newTestLedger(t), memfs.New(1)
-	l.saveRecord(0, 10)
-	intact := l.saveRecord(0, 10)
+	damaged := l.saveRecords(0, 10)
+	intact := l.saveRecords(0, 10)
 	b := l.openInbox(disk)
-	l.firstHeight = 3
-	testutil.RequireSuccess(t, disk.FlipBit(trieFileName, 8*500))
-	if _, err := readAllRecords(b); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "cursor 1-0") {
+	l.PrunedHeight = 2
+	testutil.RequireSuccess(t, disk.FlipBit("log", 8*int64(bytes.Index(must.Get(vfs.ReadFile(disk, "log")), damaged.Bodies[0]))))
+	if _, err := readAllRecords(t, b); !errors.Is(err, archive.ErrDamaged) || !strings.Contains(err.Error(), "cursor 1-0") {
 		t.Fatalf("error is %v, expected damage at cursor 1-0", err)
 	}
-	testutil.RequireSuccess(t, scanAllBlocks(b))
-	if page, err := b.ReadPage(Cursor{Height: 1}, 10, 1000); err != nil || len(page.Records) != 1 || page.Records[0].ID != intact.entries[0].ID() {
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	if page, err := b.ReadPage(t.Context(), archive.Query{Cursor: archive.Cursor{Height: 1}}, 10, 1000); err != nil || len(page.Records) != 1 || page.Records[0].ID != intact.Entries[0].ID() {
 		t.Fatalf("page after the damaged record is %v, %v", page, err)
 	}
-	testutil.RequireSuccess(t, errors.Join(b.Close(), vfs.WriteFile(disk, stateFileName, nil)))
-	if _, err := Open(l.getOptions(disk)); !errors.Is(err, ErrDamaged) {
+	testutil.RequireSuccess(t, errors.Join(b.Close(), vfs.WriteFile(disk, archive.CommitFileName, nil)))
+	if _, err := inbox.OpenReceived(l.GetOptions(ownIndex, disk)); !errors.Is(err, archive.ErrDamaged) {
 		t.Errorf("error without a state is %v, expected ErrDamaged", err)
 	}
+}
+
+func TestDamagedInboxIsKeptIfOldKeyIsLost(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	damaged, intact := l.saveRecords(0, 10), l.saveRecords(0, 10)
+	l.RotateKeys(ownIndex, 1)
+	testutil.RequireSuccess(t, l.openInbox(disk).Close())
+	l.Keyrings[ownIndex].SealKeys = l.Keyrings[ownIndex].SealKeys[1:]
+	testutil.RequireSuccess(t, disk.FlipBit("log", 8*int64(bytes.Index(must.Get(vfs.ReadFile(disk, "log")), damaged.Bodies[0]))))
+	b := l.openInbox(disk)
+	if _, err := b.GetRecord(damaged.IDs[0]); !errors.Is(err, archive.ErrDamaged) {
+		t.Fatalf("error is %v, expected ErrDamaged", err)
+	}
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	testutil.RequireEqual(t, "body", string(must.Get(b.GetRecord(intact.IDs[0])).Body), string(intact.Bodies[0]))
+	testutil.RequireEqual(t, "alarm", b.ListAlarms()[0].Kind, "inbox_damaged")
+	testutil.RequireErrorContains(t, archive.CheckLog(disk), "no intact frame")
 }

@@ -1,145 +1,68 @@
-package inbox
+package inbox_test
 
 import (
 	"bytes"
-	"crypto/ecdh"
-	"fmt"
-	"math/rand/v2"
 	"testing"
 
-	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/crypto/seal"
-	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/ledger"
 )
 
-// ownIndex is the member whose inbox is tested.
+// ownIndex is the member whose archives are tested.
 const ownIndex = 1
 
-// testLedger is a chain of which the blocks below firstHeight are pruned.
 type testLedger struct {
-	t           testing.TB
-	chain       *ledgertest.Chain
-	firstHeight uint64
-	keyring     config.Keyring
-	random      *rand.ChaCha8
+	*inboxtest.Ledger
+	t testing.TB
 }
 
-type sentRecord struct {
-	author  uint32
-	body    []byte
-	entries []ledger.Entry
-}
+func newTestLedger(t testing.TB) testLedger { return testLedger{inboxtest.NewLedger(), t} }
 
-func newTestLedger(t testing.TB) *testLedger {
-	chain := ledgertest.New(ledgertest.Options{}).NewChain()
-	keyring := config.Keyring{SealKeys: []*ecdh.PrivateKey{chain.Members[ownIndex].SealKey}}
-	return &testLedger{t, chain, 1, keyring, rand.NewChaCha8([32]byte{})}
-}
-
-func (l *testLedger) Tip() ledger.Tip     { return l.chain.Tip }
-func (l *testLedger) FirstHeight() uint64 { return l.firstHeight }
-
-func (l *testLedger) GetTransitions(height uint64) []*ledger.Block {
-	return l.chain.GetTransitions(height)
-}
-
-func (l *testLedger) ReadBlock(height uint64) (*ledger.Block, error) {
-	if height < l.firstHeight {
-		return nil, store.ErrPruned
+// sealRecords seals random bodies of sizes to ownIndex.
+func (l testLedger) sealRecords(author uint32, sizes ...int) inboxtest.Message {
+	var bodies [][]byte
+	for _, size := range sizes {
+		bodies = append(bodies, l.GenerateBytes(size))
 	}
-	return l.chain.Blocks[height-1], nil
+	return l.SealMessage(author, ownIndex, bodies...)
 }
 
-// newRequest returns a request with a random body, under the keys now in force.
-func (l *testLedger) newRequest(author uint32, recipient, size int) seal.Request {
-	members := l.chain.Tip.Configuration.Members
-	request := seal.Request{
-		LedgerID: l.chain.Tip.LedgerID, Author: author, AuthorKey: l.chain.GetSigningKey(members[author].PublicKey),
-		Recipients: []ledger.PublicKey{members[recipient].SealKey}, Body: make([]byte, size),
-	}
-	_, _ = l.random.Read(request.Body)
-	_, _ = l.random.Read(request.Seed[:])
-	return request
+func (l testLedger) saveRecords(author uint32, sizes ...int) inboxtest.Message {
+	message := l.sealRecords(author, sizes...)
+	l.AppendBlock(message.Entries...)
+	return message
 }
 
-func (l *testLedger) sealRequest(request seal.Request) sentRecord {
-	entries, err := seal.EncryptRecord(request, func() {})
-	testutil.RequireSuccess(l.t, err)
-	sent := sentRecord{author: request.Author, body: request.Body}
-	for _, entry := range entries {
-		sent.entries = append(sent.entries, entry.Entry)
-	}
-	return sent
-}
-
-func (l *testLedger) sealRecord(author uint32, size int) sentRecord {
-	return l.sealRequest(l.newRequest(author, ownIndex, size))
-}
-
-func (l *testLedger) saveRecord(author uint32, size int) sentRecord {
-	sent := l.sealRecord(author, size)
-	l.chain.AppendBlock(sent.entries...)
-	return sent
-}
-
-// rotateKeys replaces the keys of a member and returns its new seal key.
-func (l *testLedger) rotateKeys(index, rotationCount int) *ecdh.PrivateKey {
-	member, keys := l.chain.NewMember(fmt.Sprintf("member-%d", index), rotationCount)
-	l.chain.AppendChange(&ledger.Change{Rotate: []ledger.Member{member}})
-	return keys.SealKey
-}
-
-func (l *testLedger) getOptions(disk vfs.FS) Options {
-	return Options{FS: disk, Ledger: l, Genesis: l.chain.Genesis, Keyring: &l.keyring, Pause: func() {}}
-}
-
-// openInbox returns an inbox that has scanned the whole chain.
-func (l *testLedger) openInbox(disk vfs.FS) *Inbox {
+func (l testLedger) openInbox(disk vfs.FS) *inbox.Scanner {
 	l.t.Helper()
-	b, err := Open(l.getOptions(disk))
-	testutil.RequireSuccess(l.t, err)
-	testutil.RequireSuccess(l.t, scanAllBlocks(b))
-	return b
+	return l.ScanReceived(l.t, ownIndex, disk)
 }
 
-func scanAllBlocks(b *Inbox) (err error) {
-	for hasMore := true; hasMore; {
-		hasMore, err = b.ScanBlocks()
-	}
-	return err
-}
-
-func readAllRecords(b *Inbox) (records []client.Record, err error) {
-	for after := (Cursor{}); ; {
-		page, err := b.ReadPage(after, 3, 4000)
-		if err != nil || len(page.Records) == 0 {
-			return records, err
-		}
+func readAllRecords(t testing.TB, b *inbox.Scanner) (records []archive.Record, err error) {
+	for page := (archive.Page{HasMore: true}); page.HasMore; {
+		page, err = b.ReadPage(t.Context(), archive.Query{Cursor: page.Cursor}, 3, 4000)
 		records = append(records, page.Records...)
-		if after, err = ParseCursor(page.Cursor); err != nil {
-			return nil, err
-		}
 	}
+	return records, err
 }
 
-// requireRecords checks that the inbox holds exactly the expected records, in order.
-func requireRecords(t testing.TB, b *Inbox, expected ...sentRecord) []client.Record {
+// requireRecords checks that the archive holds exactly the records of messages, in order.
+func requireRecords(t testing.TB, b *inbox.Scanner, messages ...inboxtest.Message) []archive.Record {
 	t.Helper()
-	records, err := readAllRecords(b)
+	records, err := readAllRecords(t, b)
 	testutil.RequireSuccess(t, err)
-	if len(records) != len(expected) {
-		t.Fatalf("inbox has %d records, expected %d", len(records), len(expected))
-	}
-	for index, record := range records {
-		sent := expected[index]
-		if record.ID != sent.entries[0].ID() || record.Author != fmt.Sprintf("member-%d", sent.author) || !bytes.Equal(record.Body, sent.body) {
-			t.Fatalf("record %d (%s by %s) differs from the sent record", index, record.ID, record.Author)
+	count := 0
+	for _, message := range messages {
+		for index, id := range message.IDs {
+			if count == len(records) || records[count].ID != id || records[count].Author != message.Author || !bytes.Equal(records[count].Body, message.Bodies[index]) {
+				t.Fatalf("record %d of %d is not %s by %s", count, len(records), id, message.Author)
+			}
+			count++
 		}
 	}
+	testutil.RequireEqual(t, "record count", len(records), count)
 	return records
 }

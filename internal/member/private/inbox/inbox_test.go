@@ -1,13 +1,20 @@
-package inbox
+package inbox_test
 
 import (
+	"errors"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -16,42 +23,45 @@ import (
 
 func TestShuffledEntriesArriveOnceInCompletionOrder(t *testing.T) {
 	l, disk := newTestLedger(t), memfs.New(1)
-	random := rand.New(l.random)
-	sent := []sentRecord{l.sealRecord(0, 64<<10)}
+	random := rand.New(l.Random)
+	sent := []inboxtest.Message{l.sealRecords(0, 64<<10)}
 	for range 40 {
-		sent = append(sent, l.sealRecord(random.Uint32N(4), 1+random.IntN(4000)))
+		sent = append(sent, l.sealRecords(random.Uint32N(4), 1+random.IntN(4000)))
 	}
-	entries := slices.Concat(ledgertest.NewEntries("raw", 10, 1024), l.sealRequest(l.newRequest(0, 2, 3000)).entries)
+	for range 5 {
+		sent = append(sent, l.sealRecords(random.Uint32N(4), 1+random.IntN(4000), 1, 1+random.IntN(400)))
+	}
+	entries := slices.Concat(ledgertest.NewEntries("raw", 10, 1024), l.SealMessage(0, 2, l.GenerateBytes(3000)).Entries)
 	for _, record := range sent {
-		entries = slices.Concat(entries, record.entries, record.entries[:1])
+		entries = slices.Concat(entries, record.Entries, record.Entries[:1])
 	}
 	random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 	firstPositions := map[ledger.PublicKey]int{}
 	for position, entry := range slices.Backward(entries) {
 		firstPositions[entry.PublicKey] = position
 	}
-	findCompletion := func(record sentRecord) (position int) {
-		for _, entry := range record.entries {
+	findCompletion := func(record inboxtest.Message) (position int) {
+		for _, entry := range record.Entries {
 			position = max(position, firstPositions[entry.PublicKey])
 		}
 		return position
 	}
-	slices.SortFunc(sent, func(a, b sentRecord) int { return findCompletion(a) - findCompletion(b) })
+	slices.SortFunc(sent, func(a, b inboxtest.Message) int { return findCompletion(a) - findCompletion(b) })
 
 	// The node retains one block and restarts after each.
 	for block := range slices.Chunk(entries, 7) {
-		l.firstHeight = l.chain.AppendBlock(block...).Header.Height
+		l.PrunedHeight = l.AppendBlock(block...).Header.Height - 1
 		testutil.RequireSuccess(t, l.openInbox(disk).Close())
 		disk.LosePower()
 	}
 	b := l.openInbox(disk)
 	records := requireRecords(t, b, sent...)
 	for _, record := range records {
-		if ids, err := b.FindEntryIDs(record.ID); err != nil || !slices.Equal(ids, record.EntryIDs) {
-			t.Fatalf("FindEntryIDs(%s) = %v, %v", record.ID, ids, err)
+		if found, err := b.GetRecord(record.ID); err != nil || !reflect.DeepEqual(found, record) {
+			t.Fatalf("GetRecord(%s) has cursor %s, expected %s: %v", record.ID, found.Cursor, record.Cursor, err)
 		}
 	}
-	l.firstHeight = 1
+	l.PrunedHeight = 0
 	if rebuilt := requireRecords(t, l.openInbox(memfs.New(2)), sent...); !reflect.DeepEqual(rebuilt, records) {
 		t.Error("the rebuilt inbox has other cursors or fields")
 	}
@@ -59,13 +69,14 @@ func TestShuffledEntriesArriveOnceInCompletionOrder(t *testing.T) {
 
 func TestRecordsSurviveRotationAndRevocation(t *testing.T) {
 	l := newTestLedger(t)
-	before, queued, queuedByRevoked := l.saveRecord(0, 10), l.sealRecord(0, 1000), l.sealRecord(2, 10)
-	l.chain.AppendBlock(queued.entries[1])
-	l.rotateKeys(0, 1)
-	l.keyring.SealKeys = append(l.keyring.SealKeys, l.rotateKeys(ownIndex, 1), l.rotateKeys(ownIndex, 2))
-	after := l.saveRecord(0, 10)
-	l.chain.AppendChange(&ledger.Change{Revoke: []string{"member-1", "member-2"}})
-	l.chain.AppendBlock(queued.entries[0], queuedByRevoked.entries[0])
+	before, queued, queuedByRevoked := l.saveRecords(0, 10), l.sealRecords(0, 1000), l.sealRecords(2, 10)
+	l.AppendBlock(queued.Entries[1])
+	l.RotateKeys(0, 1)
+	l.RotateKeys(ownIndex, 1)
+	l.RotateKeys(ownIndex, 2)
+	after := l.saveRecords(0, 10)
+	l.AppendChange(&ledger.Change{Revoke: []string{"member-1", "member-2"}})
+	l.AppendBlock(queued.Entries[0], queuedByRevoked.Entries[0])
 
 	for index, record := range requireRecords(t, l.openInbox(memfs.New(1)), before, after, queued, queuedByRevoked) {
 		if expected := index >= 2; record.IsAuthorKeyRetired != expected {
@@ -73,55 +84,134 @@ func TestRecordsSurviveRotationAndRevocation(t *testing.T) {
 		}
 	}
 	// A node that joins from a checkpoint learns the old keys from the transitions.
-	l.firstHeight = l.chain.Tip.Height
+	l.PrunedHeight = l.Tip().Height - 1
 	requireRecords(t, l.openInbox(memfs.New(2)), queuedByRevoked)
 }
 
 func TestScanWaitsForMissingSealKey(t *testing.T) {
 	l, disk := newTestLedger(t), memfs.New(1)
 	b := l.openInbox(disk)
-	before := l.saveRecord(0, 10)
-	rotatedKey := l.rotateKeys(ownIndex, 1)
-	after := l.saveRecord(0, 10)
-	if err := scanAllBlocks(b); err == nil || !strings.Contains(err.Error(), "lacks seal key") || b.GetProgress().Err == nil {
+	before := l.saveRecords(0, 10)
+	l.RotateKeys(ownIndex, 1)
+	keyring := l.Keyrings[ownIndex]
+	keyring.SealKeys = keyring.SealKeys[:1]
+	after := l.saveRecords(0, 10)
+	if err := inboxtest.ScanAllBlocks(b); err == nil || !strings.Contains(err.Error(), "lacks seal key") || b.GetProgress().Err == nil {
 		t.Fatalf("error is %v, expected a missing seal key", err)
 	}
 	requireRecords(t, b, before)
 	testutil.RequireSuccess(t, b.Close())
 
-	l.keyring.SealKeys = append(l.keyring.SealKeys, rotatedKey)
+	keyring.SealKeys = keyring.SealKeys[:2]
 	requireRecords(t, l.openInbox(disk.Clone()), before, after)
 
 	// If the key is lost, the next rotation ends the wait.
-	l.keyring.SealKeys[1] = l.rotateKeys(ownIndex, 2)
-	latest := l.saveRecord(0, 10)
+	keyring.SealKeys = keyring.SealKeys[:1]
+	l.RotateKeys(ownIndex, 2)
+	latest := l.saveRecords(0, 10)
 	requireRecords(t, l.openInbox(disk), before, latest)
 }
 
 func TestResealedRequestArrivesOnce(t *testing.T) {
-	l := newTestLedger(t)
-	request := l.newRequest(0, ownIndex, 10)
-	original := l.sealRequest(request)
-	l.keyring.SealKeys = append(l.keyring.SealKeys, l.rotateKeys(ownIndex, 1))
-	request.Recipients[0] = l.chain.Tip.Configuration.Members[ownIndex].SealKey
-	resealed := l.sealRequest(request)
-	request.Seed[0]++
-	distinct := l.sealRequest(request)
-	l.chain.AppendBlock(slices.Concat(original.entries, resealed.entries, distinct.entries)...)
-	requireRecords(t, l.openInbox(memfs.New(1)), original, distinct)
+	l, disk := newTestLedger(t), memfs.New(1)
+	drafts := l.NewDrafts([]byte("gate in"), []byte("gate in"), []byte("gate out"))
+	saveDrafts := func(drafts ...seal.Draft) inboxtest.Message {
+		message := inboxtest.SealDrafts(l.GetParties(0, ownIndex), drafts...)
+		l.AppendBlock(message.Entries...)
+		testutil.RequireSuccess(t, l.openInbox(disk).Close())
+		l.PrunedHeight = l.Tip().Height
+		return message
+	}
+	original := saveDrafts(drafts[0])
+	l.RotateKeys(ownIndex, 1)
+	resealed := saveDrafts(drafts[0])
+	l.RotateKeys(0, 1)
+	pack := saveDrafts(drafts[0], drafts[1], drafts[2], drafts[2])
+	l.RotateKeys(0, 2)
+	saveDrafts(drafts[2], drafts[1])
+	saveDrafts(drafts[1])
+
+	pack.IDs, pack.Bodies = pack.IDs[1:3], pack.Bodies[1:3]
+	b := l.openInbox(disk)
+	requireRecords(t, b, original, pack)
+	if record, err := b.GetRecord(resealed.IDs[0]); err != nil || record.ID != original.IDs[0] {
+		t.Errorf("the repetition's ID gives record %s, expected %s: %v", record.ID, original.IDs[0], err)
+	}
 }
 
 func TestFalseAuthorIsIgnored(t *testing.T) {
 	l := newTestLedger(t)
-	genuine := l.newRequest(0, ownIndex, 10)
+	drafts := l.NewDrafts([]byte("gate in"), []byte("gate out"))
 	for _, claimedAuthor := range []uint32{0, 4, 1<<32 - 1} {
-		forged := genuine
-		forged.Author, forged.AuthorKey = claimedAuthor, l.chain.Members[2].SigningKey
-		l.chain.AppendBlock(l.sealRequest(forged).entries...)
+		forged := l.GetParties(2, ownIndex)
+		forged.Author = claimedAuthor
+		l.AppendBlock(inboxtest.SealDrafts(forged, drafts[0]).Entries[0], inboxtest.SealDrafts(forged, drafts...).Entries[0])
 	}
-	sent := l.sealRequest(genuine)
-	l.chain.AppendBlock(sent.entries...)
-	requireRecords(t, l.openInbox(memfs.New(1)), sent)
+	// A co-recipient knows the request tags, but they neither suppress nor identify another author's records.
+	copied, sent := inboxtest.SealDrafts(l.GetParties(2, ownIndex), drafts...), inboxtest.SealDrafts(l.GetParties(0, ownIndex), drafts...)
+	l.AppendBlock(copied.Entries[0], sent.Entries[0])
+	requireRecords(t, l.openInbox(memfs.New(1)), copied, sent)
+	if copied.IDs[0] == sent.IDs[0] {
+		t.Error("records of two authors have one ID")
+	}
+}
+
+func TestSentRecordsReturnAfterLostDisk(t *testing.T) {
+	l := newTestLedger(t)
+	stolen := l.GetParties(2, 3)
+	stolen.AuthorSecret = l.Keyrings[ownIndex].EntrySecret
+	single := l.SaveMessage(ownIndex, 2, l.GenerateBytes(2000))
+	l.saveRecords(0, 10)
+	l.RotateKeys(ownIndex, 1)
+	l.AppendBlock(inboxtest.SealDrafts(stolen, l.NewDrafts([]byte("forged"))...).Entries...)
+	pack := l.SaveMessage(ownIndex, 3, l.GenerateBytes(2000), []byte("gate out"))
+	requireRecords(t, l.ScanSent(t, ownIndex, memfs.New(1)), single, pack)
+}
+
+func TestOutboxSuppliesPublicEntriesAndRecordsWithoutAuthorSecret(t *testing.T) {
+	l, known := newTestLedger(t), map[ledger.Hash]archive.OwnEntry{}
+	public := ledgertest.NewEntry("notice")
+	known[public.ID()] = archive.OwnEntry{IsPublic: true}
+	expected := inboxtest.Message{Author: "member-1", IDs: []ledger.Hash{public.ID()}, Bodies: [][]byte{public.Payload}}
+	entries := []ledger.Entry{ledgertest.NewEntry("foreign"), public, public}
+	for _, recipient := range []int{3, 0, 3} {
+		parties, draft := l.GetParties(ownIndex, recipient), l.NewDrafts(l.GenerateBytes(1000))[0]
+		parties.AuthorSecret = [32]byte{}
+		sealed := must.Get(parties.EncryptRecord(draft))
+		expected.IDs, expected.Bodies = append(expected.IDs, sealed[0].ID()), append(expected.Bodies, draft.Body)
+		for _, entry := range sealed {
+			entries, known[entry.ID()] = append(entries, entry.Entry), archive.OwnEntry{KeySeed: entry.KeySeed}
+		}
+	}
+	l.RotateKeys(3, 1)
+	l.AppendBlock(entries...)
+	options := l.GetOptions(ownIndex, memfs.New(1))
+	options.FindOwnEntries = func(block *ledger.Block) (found []archive.OwnEntry, _ error) {
+		for index, entry := range block.Entries {
+			if own, isKnown := known[entry.ID()]; isKnown {
+				own.Index = index
+				found = append(found, own)
+			}
+		}
+		return found, nil
+	}
+	sent := inboxtest.OpenAndScan(t, inbox.OpenSent, options)
+	l.PrunedHeight = l.Tip().Height
+	for index, record := range requireRecords(t, sent, expected) {
+		testutil.RequireEqual(t, "IsPublic", record.IsPublic, index == 0)
+		testutil.RequireSuccess(t, must.Get(sent.GetReceipt(record.ID)).Verify(l.Genesis))
+	}
+	testutil.RequireEqual(t, "error", sent.DiscloseRecord(io.Discard, public.ID()), archive.ErrPublic)
+}
+
+func TestLedgerThatStartsAtAdmissionIsNoGap(t *testing.T) {
+	l := newTestLedger(t)
+	b := l.openInbox(memfs.New(1))
+	l.PrunedHeight = l.AppendBlock().Header.Height
+	sent := l.saveRecords(0, 10)
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	requireRecords(t, b, sent)
+	testutil.RequireEqual(t, "progress", b.GetProgress(), archive.Progress{Height: 2, RecordCount: 1, SkippedHeight: 1})
 }
 
 func TestIncompleteRecordsUseNoMemoryAndEvictNothing(t *testing.T) {
@@ -131,14 +221,19 @@ func TestIncompleteRecordsUseNoMemoryAndEvictNothing(t *testing.T) {
 	defer disk.Close()
 	b := l.openInbox(disk)
 	defer b.Close()
-	honest := l.sealRecord(0, 1000)
-	l.chain.AppendBlock(honest.entries[0])
-	for index := range 30 {
-		l.chain.AppendBlock(slices.Delete(l.sealRecord(2, 64<<10).entries, index, index+1)...)
+	// The key index allocates its buffer of fixed size during the first 1,024 insertions.
+	for index := range 14 {
+		l.AppendBlock(slices.Delete(l.sealRecords(3, 64<<10).Entries, 79-index, 80-index)...)
 	}
-	l.chain.AppendBlock(honest.entries[1])
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	honest := l.sealRecords(0, 1000)
+	l.AppendBlock(honest.Entries[0])
+	for index := range 30 {
+		l.AppendBlock(slices.Delete(l.sealRecords(2, 64<<10).Entries, index, index+1)...)
+	}
+	l.AppendBlock(honest.Entries[1])
 	initialSize := testutil.MeasureHeapSize()
-	testutil.RequireSuccess(t, scanAllBlocks(b))
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 	if growth := testutil.MeasureHeapSize() - initialSize; growth > 32<<10 {
 		t.Errorf("2,370 fragments of incomplete records occupy %d bytes of memory", growth)
 	}
@@ -147,16 +242,16 @@ func TestIncompleteRecordsUseNoMemoryAndEvictNothing(t *testing.T) {
 
 func TestPrunedBlocksAreReportedAndRecovered(t *testing.T) {
 	l := newTestLedger(t)
-	first := l.saveRecord(0, 10)
+	first := l.saveRecords(0, 10)
 	b := l.openInbox(memfs.New(1))
-	missed, last := l.saveRecord(0, 10), l.saveRecord(0, 10)
-	l.firstHeight = 3
-	testutil.RequireSuccess(t, scanAllBlocks(b))
+	missed, last := l.saveRecords(0, 10), l.saveRecords(0, 10)
+	l.PrunedHeight = 2
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 	if requireRecords(t, b, first, last); b.GetProgress().MissedHeight != 2 {
 		t.Errorf("MissedHeight is %d, expected 2", b.GetProgress().MissedHeight)
 	}
-	l.firstHeight = 1
-	testutil.RequireSuccess(t, scanAllBlocks(b))
+	l.PrunedHeight = 0
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 	if requireRecords(t, b, first, missed, last); b.GetProgress().MissedHeight != 0 {
 		t.Errorf("MissedHeight is %d after the rebuild, expected 0", b.GetProgress().MissedHeight)
 	}
@@ -165,33 +260,22 @@ func TestPrunedBlocksAreReportedAndRecovered(t *testing.T) {
 func TestOtherLedgerIsRefused(t *testing.T) {
 	l, disk := newTestLedger(t), memfs.New(1)
 	testutil.RequireSuccess(t, l.openInbox(disk).Close())
-	l.chain = ledgertest.New(ledgertest.Options{Seed: 1}).NewChain()
-	if _, err := Open(l.getOptions(disk)); err == nil || !strings.Contains(err.Error(), "belongs to ledger") || disk.GetUsage().OpenFileCount > 0 {
+	l.Chain = ledgertest.New(ledgertest.Options{Seed: 1}).NewChain()
+	if _, err := inbox.OpenReceived(l.GetOptions(ownIndex, disk)); err == nil || !strings.Contains(err.Error(), "belongs to ledger") || disk.GetUsage().OpenFileCount > 0 {
 		t.Errorf("error is %v with %d open files, expected a refusal with none", err, disk.GetUsage().OpenFileCount)
 	}
 }
 
-// BenchmarkScanBlock scans blocks of 40 entries on a real disk.
-func BenchmarkScanBlock(b *testing.B) {
-	for name, recipient := range map[string]int{"foreign": 2, "own": ownIndex} {
-		b.Run(name, func(b *testing.B) {
-			l := newTestLedger(b)
-			disk, err := vfs.OpenDirectory(b.TempDir())
-			testutil.RequireSuccess(b, err)
-			defer disk.Close()
-			box := l.openInbox(disk)
-			defer box.Close()
-			for b.Loop() {
-				b.StopTimer()
-				var entries []ledger.Entry
-				for range 40 {
-					entries = append(entries, l.sealRequest(l.newRequest(0, recipient, 700)).entries...)
-				}
-				l.chain.AppendBlock(entries...)
-				b.StartTimer()
-				testutil.RequireSuccess(b, scanAllBlocks(box))
-			}
-			b.ReportMetric(float64(box.saved.Trie.End)/float64(40*b.N), "disk-bytes/entry")
-		})
+// BenchmarkCatchUp scans 256 blocks of 128 foreign entries into both archives, on a real disk.
+func BenchmarkCatchUp(b *testing.B) {
+	l, entries := newTestLedger(b), ledgertest.NewEntries("decoy", 128, ledger.MaxPayloadSize)
+	for range 256 {
+		l.AppendBlock(entries...)
 	}
+	for b.Loop() {
+		disk := must.Get(vfs.OpenDirectory(b.TempDir()))
+		received, sent := l.openInbox(must.Get(disk.Sub("inbox"))), l.ScanSent(b, ownIndex, must.Get(disk.Sub("sent")))
+		testutil.RequireSuccess(b, errors.Join(received.Close(), sent.Close(), disk.Close()))
+	}
+	b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)*86400/256, "s/day")
 }

@@ -2,109 +2,137 @@ package inbox
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
-	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/ledger"
 )
 
-const (
-	// maxScanCost bounds one ScanBlocks; each block and each entry costs 1.
-	maxScanCost = 4096
-	// maxUnsavedBlockCount bounds how many blocks without a fragment for this member are
-	// scanned again after a crash.
-	maxUnsavedBlockCount = 32
-)
-
-// ScanBlocks trial-decrypts the entries of the next blocks, and reports whether further
-// blocks are ready. A record becomes visible only once it is durable. After an error
-// the call can be repeated.
-func (b *Inbox) ScanBlocks() (hasMore bool, err error) {
-	next, err := b.advanceState()
+// ScanBlocks archives the member's records of the next blocks, and reports whether more work
+// is ready. After an error the call can be repeated.
+func (s *Scanner) ScanBlocks() (hasMore bool, err error) {
+	hasMore, err = s.advanceArchive()
 	if err != nil {
-		b.roster, next = nil, b.current.Load().state
-		err = b.recordDamage(err)
-	} else if b.roster != nil {
-		err = b.roster.checkSealKey(b.options.Ledger.Tip().Configuration)
+		s.roster, err = nil, s.explainDamage(err)
+	} else if s.roster != nil {
+		err = s.roster.checkSealKey(s.options.Ledger.Tip().Configuration)
 	}
-	if current := b.current.Load(); next != current.state || err != nil || current.err != nil {
-		b.publishState(next, err)
-	}
-	return err == nil && next.Height < b.options.Ledger.Tip().Height, err
+	s.SetScanError(err)
+	return hasMore && err == nil, err
 }
 
-// recordDamage schedules a rebuild if err is ErrDamaged, and returns what to report.
-func (b *Inbox) recordDamage(err error) error {
-	if !errors.Is(err, ErrDamaged) {
+func (s *Scanner) advanceArchive() (hasMore bool, err error) {
+	if s.importer != nil {
+		return s.advanceImport()
+	}
+	if coverage := s.GetCoverage(); (s.GetDamage() != nil || coverage.MissedHeight > 0) && s.canRebuild(coverage) {
+		s.roster = nil
+		if err := s.Reset(); err != nil {
+			return false, err
+		}
+	}
+	isCommitted, err := s.Update(s.scanNextBlocks)
+	return !isCommitted || s.GetCoverage().Height < s.options.Ledger.Tip().Height, err
+}
+
+// canRebuild reports whether a new scan would find everything that coverage holds.
+func (s *Scanner) canRebuild(coverage archive.Coverage) bool {
+	height := s.options.Ledger.Tip().Height
+	if s.options.Ledger.FirstHeight() > max(coverage.FirstHeight, 1) || height < coverage.Height {
+		return false
+	}
+	latest, err := loadRoster(s.options, height)
+	return err == nil && latest.hasEveryOwnKey()
+}
+
+// skipPrunedBlocks moves coverage to the first block of the ledger copy.
+func (s *Scanner) skipPrunedBlocks(coverage *archive.Coverage) {
+	firstHeight := max(s.options.Ledger.FirstHeight(), 1)
+	switch {
+	case coverage.Height < max(coverage.FirstHeight, 1) && coverage.FirstHeight != firstHeight:
+		coverage.FirstHeight = firstHeight // Nothing is scanned yet.
+	case coverage.Height+1 < firstHeight:
+		coverage.MissedHeight, coverage.LastMissedHeight = cmp.Or(coverage.MissedHeight, coverage.Height+1), firstHeight-1
+	default:
+		return
+	}
+	coverage.Height, s.roster = firstHeight-1, nil
+}
+
+func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
+	s.skipPrunedBlocks(&transaction.Coverage)
+	tip, height := s.options.Ledger.Tip(), transaction.Coverage.Height
+	if height >= tip.Height {
+		return nil
+	}
+	if s.roster == nil {
+		s.roster, err = loadRoster(s.options, height)
+	}
+	if err != nil || s.roster.checkSealKey(tip.Configuration) != nil {
 		return err
 	}
-	if b.options.Ledger.FirstHeight() > b.current.Load().FirstHeight {
-		return b.explainDamage(err)
+	blocks, err := s.openBlocks(height+1, tip.Height)
+	if err != nil {
+		return err
 	}
-	b.isDamaged.Store(true)
-	return fmt.Errorf("%w; it is being rebuilt from the ledger", err)
-}
-
-// prepareFiles empties the inbox if the ledger copy can rebuild a better one.
-func (b *Inbox) prepareFiles() error {
-	current, firstHeight := b.current.Load().state, max(b.options.Ledger.FirstHeight(), 1)
-	isDefective := b.isDamaged.Load() || current.MissedHeight > 0
-	if isDefective && firstHeight <= current.FirstHeight && b.options.Ledger.Tip().Height >= current.Height {
-		return b.resetFiles()
-	}
-	if b.isSaveUncertain {
-		// The failed save may have committed the bytes that are about to be overwritten.
-		return b.saveState(current)
+	s.ownName = s.findOwnName(tip.Configuration)
+	timeline := ledger.NewTimeline(s.options.Genesis, s.options.Ledger.GetTransitions(height))
+	for _, block := range blocks {
+		if err := s.archiveBlock(transaction, block, timeline); err != nil {
+			return fmt.Errorf("scan block %d: %w", block.Header.Height, err)
+		}
+		transaction.Coverage.Height++
+		if transaction.IsFull() {
+			break
+		}
 	}
 	return nil
 }
 
-// advanceState returns the state after the next blocks, with its records durable.
-func (b *Inbox) advanceState() (state, error) {
-	if err := b.prepareFiles(); err != nil {
-		return state{}, err
+func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBlock, timeline ledger.Timeline) error {
+	entries, err := block.proveOwnEntries()
+	if err != nil {
+		return err
 	}
-	next, tip := b.current.Load().state, b.options.Ledger.Tip()
-	if firstHeight := max(b.options.Ledger.FirstHeight(), 1); next.FirstHeight == 0 {
-		next.FirstHeight, next.Height = firstHeight, firstHeight-1
-	} else if firstHeight > next.Height+1 {
-		next.MissedHeight = cmp.Or(next.MissedHeight, next.Height+1)
-		next.Height, b.roster = firstHeight-1, nil
-	}
-	var err error
-	if b.roster == nil && next.Height < tip.Height {
-		if b.roster, err = loadRoster(b.options, next.Height); err != nil {
-			return state{}, err
+	for _, entry := range entries {
+		arrival := archive.Arrival{
+			Cursor: archive.Cursor{Height: entry.Height, Index: uint32(entry.Index)},
+			Round:  block.Header.Round, Time: timeline.GetTime(block.Header.Round),
 		}
-	}
-	for cost := 0; next.Height < tip.Height && cost < maxScanCost && b.roster.checkSealKey(tip.Configuration) == nil; {
-		entryCount, err := b.scanNextBlock(&next)
+		if block.fragments[entry.Index] != nil {
+			err = s.archiveFragment(transaction, block, entry, arrival)
+		} else {
+			arrival.Author = s.ownName
+			err = transaction.AddPublicEntry(block.Block, entry, arrival)
+		}
 		if err != nil {
-			return state{}, fmt.Errorf("scan block %d: %w", next.Height, err)
+			return err
 		}
-		cost += 1 + entryCount
 	}
-	if next.Trie != b.saved.Trie || next.Height >= b.saved.Height+maxUnsavedBlockCount {
-		err = b.saveState(next)
-	}
-	return next, err
+	return s.roster.applyBlock(block.Block)
 }
 
-func (b *Inbox) scanNextBlock(next *state) (entryCount int, err error) {
-	b.options.Pause()
-	next.Height++
-	block, err := b.options.Ledger.ReadBlock(next.Height)
-	if err != nil {
-		return 0, err
-	}
-	for index, entry := range block.Entries {
-		b.options.Pause()
-		if fragment, ok := seal.OpenEntry(next.LedgerID, b.roster.sealKeys, entry); ok {
-			arrival := assembler{view: b.newView(next), roster: b.roster, round: block.Header.Round, position: Cursor{next.Height, uint32(index)}}
-			if err := arrival.addFragment(fragment); err != nil {
-				return 0, err
-			}
+func (s *Scanner) archiveFragment(transaction *archive.Transaction, block *openedBlock, entry ledger.IncludedEntry, arrival archive.Arrival) error {
+	chains, err := transaction.AddFragment(block.Block, entry, block.fragments[entry.Index])
+	for _, chain := range chains {
+		// A member that has stolen a retired entry secret cannot add its own records to the sent ones.
+		if author, isKeyRetired, isSigned := s.roster.FindSigner(chain.Author, chain.IsSignedBy); isSigned && (!s.isSent || author == s.ownName) {
+			arrival.Author, arrival.IsAuthorKeyRetired = author, isKeyRetired
+			return transaction.AddRecords(chain, arrival)
 		}
 	}
-	return len(block.Entries), b.roster.applyBlock(block)
+	return err
+}
+
+// findOwnName uses the latest configuration, since a replaced key file matches no earlier one.
+func (s *Scanner) findOwnName(latest *ledger.Configuration) string {
+	if len(s.roster.ownKeys) > 0 {
+		return latest.Members[s.roster.ownIndex].Name
+	}
+	for _, key := range s.options.Keyring.SealKeys {
+		if index := findSealKey(latest, key); index >= 0 {
+			return latest.Members[index].Name
+		}
+	}
+	return ""
 }

@@ -1,0 +1,31 @@
+package archive
+
+import (
+	"fmt"
+
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
+)
+
+// CheckLog verifies the checksum of every committed frame of the archive in directory. It
+// modifies nothing, so the archive may be open. Without an archive the error matches fs.ErrNotExist.
+func CheckLog(directory vfs.FS) error {
+	data, err := store.ReadStateFile(directory, CommitFileName)
+	if err != nil {
+		return err
+	}
+	var committed state
+	if codec.Unmarshal(data, &committed) != nil || committed.Version != FormatVersion {
+		return fmt.Errorf("%w: its file %q is not in format version %d", ErrDamaged, CommitFileName, FormatVersion)
+	}
+	file, err := directory.Open(logFileName)
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrDamaged, err.Error())
+	}
+	defer file.Close()
+	for offset := int64(0); offset < committed.LogSize && err == nil; {
+		_, offset, err = itemLog{file}.readItem(offset)
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package inbox
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// maxScanCost bounds the blocks in memory; each block and each entry costs 1.
+	maxScanCost = 2048
+	// maxParallelBlockCount bounds the cores that a scan uses while it catches up.
+	maxParallelBlockCount = 4
+)
+
+// openedBlock is a block and the member's entries in it.
+type openedBlock struct {
+	*ledger.Block
+	// fragments[i] is nil unless entry i is decrypted.
+	fragments     []*seal.Fragment
+	publicIndexes []int
+}
+
+func (b *openedBlock) proveOwnEntries() ([]ledger.IncludedEntry, error) {
+	var indexes []int
+	for index, fragment := range b.fragments {
+		if fragment != nil || slices.Contains(b.publicIndexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return nil, nil
+	}
+	return b.ProveEntries(indexes)
+}
+
+// readBlocks returns at least one block from firstHeight on, all of one configuration.
+func (s *Scanner) readBlocks(firstHeight, lastHeight uint64) (blocks []*openedBlock, err error) {
+	for height, cost := firstHeight, 0; height <= lastHeight && cost < maxScanCost; height++ {
+		block, err := s.options.Ledger.ReadBlock(height)
+		if err != nil && height == firstHeight {
+			return nil, fmt.Errorf("scan block %d: %w", height, err)
+		}
+		if err != nil {
+			break // The next scan starts with this block and reports it.
+		}
+		blocks, cost = append(blocks, &openedBlock{Block: block}), cost+1+len(block.Entries)
+		if block.Change != nil {
+			break
+		}
+	}
+	return blocks, nil
+}
+
+// openBlocks trial-decrypts the result of readBlocks.
+func (s *Scanner) openBlocks(firstHeight, lastHeight uint64) ([]*openedBlock, error) {
+	blocks, err := s.readBlocks(firstHeight, lastHeight)
+	if err != nil {
+		return nil, err
+	}
+	ledgerID, keyring := s.options.Ledger.Tip().LedgerID, s.options.Keyring
+	secrets := append([][32]byte{keyring.EntrySecret}, keyring.RetiredEntrySecrets...)
+	var tasks errgroup.Group
+	tasks.SetLimit(maxParallelBlockCount)
+	for _, block := range blocks {
+		tasks.Go(func() error {
+			if s.isSent {
+				block.fragments = seal.OpenOwnEntries(ledgerID, secrets, block.Entries)
+			} else {
+				block.fragments = seal.OpenEntries(ledgerID, s.roster.ownKeys, block.Entries)
+			}
+			return nil
+		})
+	}
+	if err := tasks.Wait(); err != nil || !s.isSent || s.options.FindOwnEntries == nil {
+		return blocks, err
+	}
+	for _, block := range blocks {
+		if err := s.addOutboxEntries(ledgerID, block); err != nil {
+			return nil, fmt.Errorf("find the outbox's entries in block %d: %w", block.Header.Height, err)
+		}
+	}
+	return blocks, nil
+}
+
+func (s *Scanner) addOutboxEntries(ledgerID ledger.Hash, block *openedBlock) error {
+	entries, err := s.options.FindOwnEntries(block.Block)
+	for _, own := range entries {
+		if own.IsPublic {
+			block.publicIndexes = append(block.publicIndexes, own.Index)
+		} else if block.fragments[own.Index] == nil {
+			block.fragments[own.Index] = s.openWithKeySeed(ledgerID, seal.Entry{Entry: block.Entries[own.Index], KeySeed: own.KeySeed})
+		}
+	}
+	return err
+}
+
+// openWithKeySeed tries the seal keys of all members, because the outbox does not know the
+// recipients of a record that was sealed without an author secret.
+func (s *Scanner) openWithKeySeed(ledgerID ledger.Hash, entry seal.Entry) (fragment *seal.Fragment) {
+	tryKeys := func(keys []ledger.PublicKey) bool {
+		for _, key := range gate.All(keys) {
+			fragment = seal.OpenWithKeySeed(ledgerID, entry, key)
+			if fragment != nil {
+				s.recentRecipients = slices.Insert(slices.DeleteFunc(s.recentRecipients, func(other ledger.PublicKey) bool { return other == key }), 0, key)
+				return true
+			}
+		}
+		return false
+	}
+	isOpened := tryKeys(s.recentRecipients)
+	for index := 0; !isOpened && index < len(s.roster.GetConfiguration().Members); index++ {
+		isOpened = tryKeys(s.roster.listSealKeys(index))
+	}
+	return fragment
+}
