@@ -123,7 +123,7 @@ inline check_property(property, result, condition) {
   assert(result)
 }
 
-/* A decided batch is on the disk of an honest replica. */
+/* A decided candidate is on the disk of an honest replica. */
 inline check_durability() {
   durability = !is_decided[0] && !is_decided[1];
   for (scan_index : 0 .. REPLICA_COUNT - 1) {
@@ -444,7 +444,7 @@ end:
 
 /*
  * Every run is finite. When no step is left, every replica has finished its query
- * and holds any decided batch, and that batch can be decrypted.
+ * and holds any decided candidate, and that candidate can be decrypted.
  */
 active proctype check_completion() {
   timeout;

@@ -9,7 +9,7 @@ import (
 )
 
 // witnessRounds is the number of rounds, and the least number of seconds, in which every
-// running member replaces a dead connection and presents its tip.
+// running member replaces a dead connection and presents its tip. A longer stride adds its unused rounds.
 const witnessRounds = 5
 
 // SubmitChange verifies a signed configuration change and hands it to all
@@ -31,11 +31,12 @@ func (s *Server) SubmitChange(change *ledger.Change) error {
 // block, an aggregator signs a candidate without a table. No participant vouches for that
 // candidate's height, so the aggregator first serves members for witnessRounds.
 func (s *Server) endorseChange(round uint64) {
-	delay := witnessRounds * max(s.tip.Configuration.Parameters.RoundDuration, time.Second)
+	shift := s.getStrideShift(round)
+	delay := (witnessRounds - 1 + 1<<shift) * max(s.tip.Configuration.Parameters.RoundDuration, time.Second)
 	if !s.replica.HasChange() || !s.isAggregator() || s.isSuspended() || s.options.Host.Now()-s.supervision.stallTime < delay {
 		return
 	}
-	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent}
+	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent, StrideShift: s.replica.GetStrideShift()}
 	for group := range uint8(ledger.GroupCount) {
 		aggregator, isElected := s.detector.GetAggregator(group)
 		if !isElected {
@@ -44,4 +45,13 @@ func (s *Server) endorseChange(round uint64) {
 		candidate.Aggregators[group] = aggregator.Index
 	}
 	s.identity.EndorseCandidate(candidate, s.send)
+}
+
+// getStrideShift returns the stride that this server's members use after round.
+func (s *Server) getStrideShift(round uint64) (shift uint8) {
+	alignedRound := (round>>ledger.MaxStrideShift + 1) << ledger.MaxStrideShift
+	for !s.worker.IsRoundUsed(alignedRound + 1<<shift) {
+		shift++
+	}
+	return shift
 }

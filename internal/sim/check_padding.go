@@ -51,9 +51,10 @@ func (c *roundChecker) decomposeSum(group uint8, message *protocol.GroupSum) *gr
 				decoys = append(decoys, func(a *dpf.Accumulator, keyBits [2]int) { a.AddDecoy(sent.shares[group], index, keyBits) })
 			}
 		}
-		keys := basis{}
+		keys, cells := basis{}, make([]byte, len(message.Cells))
 		for index := range 2 * len(decoys) {
-			key := keys.reduceTable(c.buildTable(round, func(a *dpf.Accumulator) { decoys[index/2](a, [2]int{1 - index%2, index % 2}) }))
+			c.fillTable(cells, round, func(a *dpf.Accumulator) { decoys[index/2](a, [2]int{1 - index%2, index % 2}) })
+			key := keys.reduceTable(cells)
 			key.terms.SetBit(&key.terms, index, 1)
 			keys[key.fingerprint.BitLen()] = key
 			delete(keys, 0)

@@ -69,14 +69,19 @@ func (c *roundChecker) getExchange(round uint64, transcript ledger.Hash) *sumExc
 
 // buildTable returns what accumulate adds to an empty table of round.
 func (c *roundChecker) buildTable(round submission.Round, accumulate func(*dpf.Accumulator)) []byte {
+	cells := make([]byte, round.GetGeometry().TableSize())
+	c.fillTable(cells, round, accumulate)
+	return cells
+}
+
+func (c *roundChecker) fillTable(cells []byte, round submission.Round, accumulate func(*dpf.Accumulator)) {
 	geometry := round.GetGeometry()
 	if c.accumulators[geometry] == nil {
 		c.accumulators[geometry] = dpf.NewAccumulator(geometry)
 	}
-	cells := make([]byte, geometry.TableSize())
+	clear(cells)
 	accumulate(c.accumulators[geometry])
 	c.accumulators[geometry].Drain(cells)
-	return cells
 }
 
 func (c *roundChecker) recordBundle(group uint8, bundle *protocol.AuditBundle) {

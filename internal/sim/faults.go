@@ -18,6 +18,7 @@ type faultSchedule struct {
 	interruptionCount int
 	// armedSteps has one step name for each pending failover.
 	armedSteps    []string
+	hasSlowLinks  bool
 	hasClockFault bool
 	// isTimeUnreliable is true once replicas of two groups have been starting with
 	// wrong clocks at the same time, after which ledger time can step back.
@@ -58,6 +59,7 @@ var faultKinds = []faultKind{
 	{"partition", replicaRoles, injectPartition},
 	{"one-way partition", allRoles, injectOneWayPartition},
 	{"slow group", replicaRoles, injectSlowGroup},
+	{"slow links in a group", replicaRoles, injectSlowLinks},
 	{"connection stall", allRoles, injectStall},
 	{"connection reset", allRoles, injectReset},
 	{"peer that does not read", allRoles, injectReadStop},
@@ -80,7 +82,12 @@ func (s *simulation) scheduleFaults() {
 	if s.drawBool(0.03) {
 		s.faults.endTime *= 4
 	}
-	for range 1 + s.random.IntN(8) {
+	// A short range of seeds thus has every kind.
+	s.faults.enabled = []faultKind{faultKinds[s.options.Seed%uint64(len(faultKinds))]}
+	s.scheduleAt(s.drawDuration(0, s.faults.endTime/2), func() {
+		s.faults.armedSteps = append(s.faults.armedSteps, stepNames[s.options.Seed%uint64(len(stepNames))])
+	})
+	for range s.random.IntN(8) {
 		s.faults.enabled = append(s.faults.enabled, drawItem(s, faultKinds))
 	}
 	if s.drawBool(0.2) {
@@ -261,6 +268,14 @@ func injectOneWayPartition(m *machine, endTime time.Duration) bool {
 func injectSlowGroup(m *machine, endTime time.Duration) bool {
 	s := m.sim
 	return s.network.separateMachines(newMachineSet(s.listByGroup(m.group, serverRoles...)...), s.drawDuration(50*time.Millisecond, 700*time.Millisecond), endTime)
+}
+
+func injectSlowLinks(m *machine, endTime time.Duration) bool {
+	m.sim.faults.hasSlowLinks = true
+	return injectEach(m.sim.listByGroup(m.group, serverRoles...), endTime, func(other *machine, endTime time.Duration) bool {
+		other.hasSlowLink = true
+		return injectKill(other, endTime)
+	})
 }
 
 // affectSockets applies action to a random half of the open connections of m.

@@ -16,7 +16,8 @@ import (
 )
 
 // fanoutRate is low enough that a delivery to a few members overlaps the next one.
-const fanoutRate = 200e3
+// slowFanoutRate causes a longer stride until the worker has raised its estimate.
+const fanoutRate, slowFanoutRate = 200e3, 2e3
 
 const (
 	// maxWakeDelay is the scheduling latency of a process.
@@ -46,6 +47,7 @@ type process struct {
 	// privateResumeTime is resumeTime for the private half of a member alone.
 	privateResumeTime time.Duration
 	isWorkScheduled   bool
+	tickCount         int
 	// isDead can become true during a step, whose remainder then has no effect.
 	isDead bool
 	// hasDiskError is true once a disk call may have failed, which permits an exit.
@@ -123,7 +125,10 @@ func (p *process) openNode() (err error) {
 		return err
 	}
 	options := server.Options{Genesis: genesis, Keyring: &p.keyring, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger}
-	if m.index%2 == 0 {
+	options.RequestTick = func() { p.scheduleTick(0) }
+	if m.hasSlowLink {
+		options.FanoutRate, m.hasSlowLink = slowFanoutRate, false
+	} else if m.index%2 == 0 {
 		options.FanoutRate = fanoutRate
 	}
 	if m.role == RoleReplica {
@@ -188,8 +193,20 @@ func (p *process) tick() (err error) {
 		delay, err = p.server.Tick()
 		p.hasWrongStartClock = p.hasWrongStartClock && !p.server.GetStatus().IsReady
 	}
-	p.scheduleStep(delay, p.tick)
+	p.scheduleTick(delay)
 	return err
+}
+
+// scheduleTick makes the next tick take place after delay, unless an earlier one is pending.
+func (p *process) scheduleTick(delay time.Duration) {
+	count := p.tickCount
+	p.scheduleStep(delay, func() error {
+		if p.tickCount != count {
+			return nil
+		}
+		p.tickCount++
+		return p.tick()
+	})
 }
 
 func (p *process) inspect(check func()) {

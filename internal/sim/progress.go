@@ -83,7 +83,11 @@ func (s *simulation) checkResumption(stopped []*machine) {
 		return
 	}
 	roundDuration := max(time.Second, start.Configuration.Parameters.RoundDuration, s.chain.getTip().Configuration.Parameters.RoundDuration)
-	if s.result.ResumeDelay = (s.now - startTime) / (roundDuration / time.Second); s.result.ResumeDelay > resumeTimeout {
+	if s.faults.hasSlowLinks {
+		roundDuration <<= ledger.MaxStrideShift
+	}
+	s.result.ResumeDelay = (s.now - startTime) / (roundDuration / time.Second)
+	if s.result.ResumeDelay > resumeTimeout {
 		s.reportViolation(PropertyResumption, "rounds of at most %v resumed after %v", roundDuration, s.now-startTime)
 	}
 }

@@ -16,7 +16,7 @@ func (r *Replica) releaseShares(h *height) {
 	decided, err := decodeProposal(r.tip, h.decision.Value.Data)
 	if err == nil {
 		encryption := envelope.Context{LedgerID: r.tip.LedgerID, Round: decided.candidate.Round, Key: configuration.JointKey()}
-		h.batch, err = envelope.NewBatch(encryption, decided.candidate.Ciphertexts)
+		h.attempts, err = envelope.NewBatch(encryption, decided.candidate.Ciphertexts)
 	}
 	if err != nil {
 		panic(fmt.Sprintf("a quorum of every group decided an invalid proposal at height %d: %v", r.tip.Height+1, err))
@@ -29,7 +29,7 @@ func (r *Replica) releaseShares(h *height) {
 		r.Recorder.RaiseAlarm(telemetry.AlarmMissingKey, group, "key_files lacks the group's current encryption key: add it and restart this replica")
 		return
 	}
-	h.ownShares, err = h.batch.CreateShares(int(group), key)
+	h.ownShares, err = h.attempts.CreateShares(int(group), key)
 	if err != nil {
 		panic(fmt.Sprintf("create the decryption shares of height %d: %v", r.tip.Height+1, err))
 	}
@@ -42,7 +42,7 @@ func (r *Replica) sendCertification(h *height, message *protocol.HeightMessage) 
 }
 
 func (r *Replica) resendCertification(h *height) {
-	if h.batch == nil || r.Host.Now() < h.nextResendTime {
+	if h.attempts == nil || r.Host.Now() < h.nextResendTime {
 		return
 	}
 	message := &protocol.HeightMessage{Shares: h.ownShares}
@@ -57,26 +57,26 @@ func (r *Replica) resendCertification(h *height) {
 func (r *Replica) collectShares(h *height) bool {
 	for _, sender := range r.tip.Configuration.ListReplicas() {
 		shares, ok := h.unverifiedShares[sender]
-		if !ok || h.batch.HasShares(int(sender.Group)) {
+		if !ok || h.attempts.HasShares(int(sender.Group)) {
 			continue
 		}
-		if err := h.batch.AddShares(int(sender.Group), shares); err != nil {
+		if err := h.attempts.AddShares(int(sender.Group), shares); err != nil {
 			r.Recorder.RaiseAlarm(telemetry.AlarmInvalidMessage, sender.Group, fmt.Sprintf("replica %d at height %d: %v", sender.Index, r.tip.Height+1, err))
 		} else {
 			r.Recorder.RecordArrival(telemetry.StageOrder, sender.Group, r.tip.Configuration, h.decided.candidate.Round)
 		}
 	}
 	clear(h.unverifiedShares)
-	return h.batch.HasShares(0) && h.batch.HasShares(1) && h.batch.HasShares(2)
+	return h.attempts.HasShares(0) && h.attempts.HasShares(1) && h.attempts.HasShares(2)
 }
 
-// buildBlock decrypts the decided batch. Every replica gets the same block.
+// buildBlock decrypts the decided attempts. Every replica gets the same block.
 func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.EntryKeys) {
 	block, candidate := &ledger.Block{Change: h.decided.Change}, &h.decided.candidate
 	keys := &protocol.EntryKeys{Round: candidate.Round, Keys: make([]byte, len(candidate.Ciphertexts)*envelope.CipherKeySize)}
 	var ids []ledger.Hash
 	isIncluded := map[ledger.Hash]bool{}
-	for _, plaintext := range h.batch.Decrypt() {
+	for _, plaintext := range h.attempts.Decrypt() {
 		entry := ledger.Entry{PublicKey: plaintext.PublicKey, Payload: plaintext.Payload}
 		id := entry.ID()
 		if _, isRecent := r.history.entryIDs[id]; !isRecent && !isIncluded[id] {

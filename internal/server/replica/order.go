@@ -20,7 +20,7 @@ type height struct {
 	// decision is on disk.
 	decision *consensus.Decision
 	decided  *decodedProposal
-	batch    *envelope.Batch
+	attempts *envelope.Batch
 	// ownShares are this group's decryption shares.
 	ownShares []byte
 	// block is on disk and signed by this replica.
@@ -82,7 +82,7 @@ func (r *Replica) advanceHeight() bool {
 		return r.collectSignatures(h)
 	case !r.isVoting() || h.decision == nil:
 		return false
-	case h.batch == nil:
+	case h.attempts == nil:
 		r.releaseShares(h)
 	case r.findSavedBlock() != nil || r.collectShares(h):
 		r.signBlock(h)

@@ -1,9 +1,9 @@
 // Package replica turns signed candidates into certified blocks.
 //
 // After start-up recovery (recovery.go), each height passes through three steps:
-// order a candidate (candidates.go, order.go), decrypt its batch, and certify the
+// order a candidate (candidates.go, order.go), decrypt its attempts, and certify the
 // block (certify.go). The next height starts when the block is stored, so nothing
-// later is ever certified before a decided batch.
+// later is ever certified before a decided candidate.
 package replica
 
 import (
@@ -183,6 +183,14 @@ func (r *Replica) CommitBlock(block *ledger.Block, tip ledger.Tip) bool {
 		r.candidates, r.change, r.earlyMessages = candidatePool{}, nil, nil
 	}
 	return true
+}
+
+// GetStrideShift returns that of the tip's header, or 0 if it is not loaded yet.
+func (r *Replica) GetStrideShift() uint8 {
+	if r.history == nil || len(r.history.headers) == 0 {
+		return 0
+	}
+	return r.history.headers[len(r.history.headers)-1].StrideShift
 }
 
 // HasChange reports whether a configuration change awaits ordering.
