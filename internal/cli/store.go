@@ -107,7 +107,7 @@ func newStoreInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := daemon.InitializeReplica(settings.DataDirectory, genesis); err != nil {
+		if err := daemon.InitializeReplica(settings, genesis); err != nil {
 			return fmt.Errorf("initialize %s: %w", settings.DataDirectory, err)
 		}
 		return printReport(command, fmt.Sprintf("Initialized %s for ledger %s\n", settings.DataDirectory, genesis.LedgerID()))

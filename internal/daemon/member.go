@@ -36,6 +36,8 @@ type MemberOptions struct {
 	BootstrapAddresses []string
 	// GetInboxHeight is as in member.Options.
 	GetInboxHeight func() uint64
+	// WrapDirectory, if not nil, returns the directory to use in place of the open data directory.
+	WrapDirectory func(vfs.FS) vfs.FS
 	// Logger may be nil.
 	Logger *slog.Logger
 	// DisableShaping is for processes that run many members and hide nothing. It saves
@@ -86,7 +88,7 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	directory, err := vfs.OpenDirectory(options.DataDirectory)
+	directory, err := openMemberDirectory(options)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ import (
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/server/replica"
-	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/internal/version"
 	"meridian.example/meridian/ledger"
@@ -29,8 +29,8 @@ const (
 )
 
 // useStorage opens a replica's data directory for the duration of action.
-func useStorage(dataDirectory string, genesis *ledger.Genesis, action func(*replica.Storage) error) error {
-	directory, err := vfs.OpenDirectory(dataDirectory)
+func useStorage(dataDirectory string, genesis *ledger.Genesis, keyring *config.Keyring, action func(*replica.Storage) error) error {
+	directory, err := datadir.Open(dataDirectory, newOwner(datadir.RoleReplica, genesis, keyring))
 	if err != nil {
 		return err
 	}
@@ -43,8 +43,12 @@ func useStorage(dataDirectory string, genesis *ledger.Genesis, action func(*repl
 
 // InitializeReplica creates the data directory of a replica that has never run. A
 // replica treats any other empty directory as a lost disk.
-func InitializeReplica(dataDirectory string, genesis *ledger.Genesis) error {
-	return useStorage(dataDirectory, genesis, (*replica.Storage).Initialize)
+func InitializeReplica(settings *config.ServerSettings, genesis *ledger.Genesis) error {
+	keyring, err := config.LoadKeyring(settings.KeyFiles...)
+	if err != nil {
+		return err
+	}
+	return useStorage(settings.DataDirectory, genesis, keyring, (*replica.Storage).Initialize)
 }
 
 // RunServer runs a replica or a stand-alone worker until ctx ends or it fails.
@@ -69,7 +73,7 @@ func RunServer(ctx context.Context, settings *config.ServerSettings) (err error)
 	if settings.DataDirectory == "" {
 		return serve(ctx, settings, options)
 	}
-	return useStorage(settings.DataDirectory, options.Genesis, func(storage *replica.Storage) error {
+	return useStorage(settings.DataDirectory, options.Genesis, options.Keyring, func(storage *replica.Storage) error {
 		options.Storage = storage
 		return serve(ctx, settings, options)
 	})

@@ -74,9 +74,9 @@ func reportPercentiles(b *testing.B, durations []time.Duration) {
 	}
 }
 
-// BenchmarkFourMillionEntries needs 4.6 GB in the temporary directory.
+// BenchmarkFourMillionEntries needs 4.7 GB in the temporary directory.
 func BenchmarkFourMillionEntries(b *testing.B) {
-	const blockCount, entryCount = 100_000, 40
+	const blockCount, entryCount = 32_000, 128
 	directory, options := openTemporaryDirectory(b), Options{IndexEntries: true}
 	generator := newBlockGenerator(getChain().Genesis.Tip(), entryCount, ledger.MaxPayloadSize)
 	durations := make([]time.Duration, blockCount)
@@ -149,7 +149,7 @@ func BenchmarkOpenAfterChanges(b *testing.B) {
 // BenchmarkThousandStores appends one block to each of 1,000 stores per iteration.
 func BenchmarkThousandStores(b *testing.B) {
 	root, stores := openTemporaryDirectory(b), make([]*Store, 1000)
-	generator := newBlockGenerator(getChain().Genesis.Tip(), 40, ledger.MaxPayloadSize)
+	generator := newBlockGenerator(getChain().Genesis.Tip(), 128, ledger.MaxPayloadSize)
 	initialHeapSize := testutil.MeasureHeapSize()
 	for index := range stores {
 		directory, err := root.Sub(fmt.Sprint(index))
@@ -169,7 +169,7 @@ func BenchmarkThousandStores(b *testing.B) {
 func BenchmarkAppendAndSync(b *testing.B) {
 	s := openStore(b, openTemporaryDirectory(b), Options{})
 	defer s.Close()
-	generator := newBlockGenerator(s.Tip(), 40, ledger.MaxPayloadSize)
+	generator := newBlockGenerator(s.Tip(), 128, ledger.MaxPayloadSize)
 	measureLatency(b, func() error { return errors.Join(s.Append(generator.generateBlock()), s.Sync()) })
 }
 

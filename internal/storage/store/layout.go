@@ -59,6 +59,18 @@ func (s *Store) parseSegmentName(name, suffix string) (g segment, isValid bool) 
 	return g, g.first > 0 && g.last-g.first < maxSegmentSpan && s.getSegmentName(g, suffix) == name
 }
 
+// IsSegmentName reports whether the named file of a store holds blocks, one per write.
+func IsSegmentName(name string) bool { return strings.HasSuffix(name, blocksSuffix) }
+
+// DecodeBlockHeader returns the header of the block in one frame of a segment.
+func DecodeBlockHeader(frame []byte) (header ledger.Header, err error) {
+	if len(frame) < record.HeaderSize+ledger.HeaderSize {
+		return header, record.ErrTruncated
+	}
+	err = header.UnmarshalBinary(frame[record.HeaderSize:][:ledger.HeaderSize])
+	return header, err
+}
+
 // parseHeight returns 0 for invalid text.
 func parseHeight(text string) uint64 {
 	height, err := strconv.ParseUint(text, 10, 64-entryIndexBitCount)

@@ -20,6 +20,9 @@ const maxTokenFileSize = 4096
 type Options struct {
 	// Shape applies only to a new cluster.
 	Shape
+	// MemberDiskSize, unless 0, is the number of bytes for the ledger copies of all API
+	// members of a new cluster together.
+	MemberDiskSize int64
 	// Executable is the meridian program. The default is the running program.
 	Executable string
 	// AdvertiseAddress, if not nil, returns the address under which a server of a
@@ -117,6 +120,9 @@ func (c *Cluster) createLayout(directory string, options Options) error {
 		}
 	}
 	c.Layout, err = CreateLayout(directory, options.Shape, addresses)
+	if err == nil && options.MemberDiskSize > 0 {
+		c.MemberRetainBlocks = options.ComputeRetainBlocks(options.MemberDiskSize)
+	}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -88,6 +89,13 @@ func TestDevCommand(t *testing.T) {
 
 	if cli.Run([]string{"dev", "--dir", directory, "--replicas", "5"}) == 0 {
 		t.Error("dev accepted a flag that contradicts the existing cluster")
+	}
+	limited := exec.CommandContext(t.Context(), os.Args[0], "dev", "--dir", directory, "--max-disk-gb", "0.0001")
+	if err := os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 100_000), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if output, err := limited.CombinedOutput(); err == nil || !strings.Contains(string(output), "above the limit of 0.0001 GB") {
+		t.Errorf("dev printed %q with error %v, expected a refusal that names the disk limit", output, err)
 	}
 	dev, replicas = startDev(t, directory)
 	if runtime.GOOS == "linux" {

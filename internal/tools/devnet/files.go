@@ -92,7 +92,7 @@ func (l *Layout) PrepareServer(id ledger.ServerID, files NodeFiles, isNewLedger 
 	if l.Genesis.Configuration.IsReplica(id) {
 		settings.DataDirectory = files.DataDirectory
 		if isNewLedger && !FileExists(files.DataDirectory) {
-			if err := daemon.InitializeReplica(files.DataDirectory, l.Genesis); err != nil {
+			if err := daemon.InitializeReplica(settings, l.Genesis); err != nil {
 				return err
 			}
 		}
@@ -114,6 +114,6 @@ func (l *Layout) PrepareMember(index int, files NodeFiles) error {
 	}
 	return config.SaveSettings(files.SettingsFile, &config.MemberSettings{
 		Genesis: l.GetGenesisPath(), KeyFile: files.KeyFile, DataDirectory: files.DataDirectory,
-		APIAddress: l.Addresses.MemberAPIs[index], APITokenFile: files.APITokenFile,
+		APIAddress: l.Addresses.MemberAPIs[index], APITokenFile: files.APITokenFile, RetainBlocks: l.MemberRetainBlocks,
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/daemon"
+	"meridian.example/meridian/internal/storage/vfs"
 )
 
 const (
@@ -59,8 +60,8 @@ type SwarmOptions struct {
 // SwarmRetainBlocks is a retention that keeps the disk use of a swarm small.
 const SwarmRetainBlocks = 8
 
-// Swarm runs many members in the calling process. They share the parsed genesis,
-// and each has its own keys, sockets and directory.
+// Swarm runs many members in the calling process. They share the parsed genesis
+// and a segmentPool, and each has its own keys, sockets and directory.
 type Swarm struct {
 	// Members[i] has the roster index First+i.
 	Members   []*daemon.Member
@@ -84,16 +85,24 @@ func (l *Layout) StartSwarm(options SwarmOptions) (*Swarm, error) {
 	}
 	s := &Swarm{make([]*daemon.Member, options.Count), options.DataDirectory}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	err := s.forEachMember(func(offset int) error {
+	pool, err := createSegmentPool(filepath.Join(s.directory, "segments"))
+	if err != nil {
+		return nil, err
+	}
+	err = s.forEachMember(func(offset int) error {
 		index := options.First + offset
 		keyring, err := l.DeriveMemberKeyring(index)
 		if err != nil {
 			return err
 		}
-		s.Members[offset], err = daemon.StartMember(daemon.MemberOptions{
+		member := daemon.MemberOptions{
 			Genesis: l.Genesis, Keyring: keyring, DataDirectory: filepath.Join(s.directory, getMemberName(index)),
 			RetainBlocks: options.GetRetainBlocks(index), Logger: logger.With("member", index), DisableShaping: options.Count > 1,
-		})
+		}
+		if options.Count > 1 && member.RetainBlocks == SwarmRetainBlocks {
+			member.WrapDirectory = func(directory vfs.FS) vfs.FS { return pooledDirectory{directory, pool, member.DataDirectory} }
+		}
+		s.Members[offset], err = daemon.StartMember(member)
 		return err
 	})
 	if err != nil {

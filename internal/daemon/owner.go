@@ -1,0 +1,26 @@
+package daemon
+
+import (
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+func newOwner(role datadir.Role, genesis *ledger.Genesis, keyring *config.Keyring) datadir.Owner {
+	owner := datadir.Owner{Genesis: genesis, Role: role}
+	for _, key := range keyring.SigningKeys {
+		owner.Keys = append(owner.Keys, ledger.GetPublicKey(key))
+	}
+	return owner
+}
+
+// openMemberDirectory opens the data directory unless it belongs to another node.
+func openMemberDirectory(options MemberOptions) (vfs.FS, error) {
+	owner := newOwner(datadir.RoleMember, options.Genesis, options.Keyring)
+	directory, err := datadir.Open(options.DataDirectory, owner)
+	if err == nil && options.WrapDirectory != nil {
+		directory = options.WrapDirectory(directory)
+	}
+	return directory, err
+}
