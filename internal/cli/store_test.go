@@ -19,7 +19,7 @@ func TestStoreCommands(parent *testing.T) {
 		Genesis: "own.json", KeyFiles: []string{"server.key"}, DataDirectory: "data", ListenAddress: "127.0.0.1:7400",
 	}))
 	t.expectFailure("store check --genesis own.json .", "not a data directory")
-	t.runCommand("key generate replica server.key --name replica --address 127.0.0.1:7400")
+	t.runCommand("key generate replica server.key --name replica --group east --address 127.0.0.1:7400")
 	t.runCommand("store init --config server.toml")
 	t.expectFailure("store init --config server.toml", "already initialized")
 

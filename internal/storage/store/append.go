@@ -99,10 +99,7 @@ func (s *Store) openActiveFile(height uint64) (err error) {
 		if err := s.closeActiveFile(); err != nil {
 			return err
 		}
-		span := uint64(maxSegmentSpan)
-		if s.options.RetainBlocks > 0 {
-			span = min(max(s.options.RetainBlocks/4, minSegmentSpan), maxSegmentSpan)
-		}
+		span := s.getSegmentSpan()
 		if len(s.segments) == 0 {
 			span -= s.options.SegmentPhase % minSegmentSpan
 		}
@@ -148,24 +145,6 @@ func (s *Store) maintainFiles(block *ledger.Block, entryIDs []ledger.Hash) error
 		}
 	}
 	return s.indexAppendedBlock(block, entryIDs)
-}
-
-// pruneSegments schedules the removal of the segments outside RetainBlocks.
-func (s *Store) pruneSegments() error {
-	for s.options.RetainBlocks > 0 && len(s.segments) > 1 && s.tip.Height-s.segments[0].last >= s.options.RetainBlocks {
-		oldest := s.segments[0]
-		if s.options.GetPruneLimit != nil && oldest.last > s.options.GetPruneLimit() {
-			break
-		}
-		s.obsoleteNames = append(s.obsoleteNames, s.getSegmentName(oldest, blocksSuffix))
-		if oldest.hasOffsetsFile() {
-			s.obsoleteNames = append(s.obsoleteNames, s.getSegmentName(oldest, offsetsSuffix))
-		}
-		s.mutex.Lock()
-		s.segments, s.firstHeight = s.segments[1:], oldest.last+1
-		s.mutex.Unlock()
-	}
-	return s.firstMarker.storeHeight(s.directory, s.firstHeight)
 }
 
 // Sync makes all blocks durable, including those that an earlier process

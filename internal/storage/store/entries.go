@@ -92,7 +92,7 @@ func (s *Store) openIndex() error {
 		return err
 	}
 	// The span bounds the obsolete entries and the output of a merge to a quarter of the index each.
-	s.index, err = hashindex.Open(directory, hashindex.Options{FirstCursor: s.firstHeight - 1, MaxMergeSpan: (s.options.RetainBlocks + 3) / 4})
+	s.index, err = hashindex.Open(directory, hashindex.Options{FirstCursor: s.firstHeight - 1, MaxMergeSpan: (s.GetRetainBlocks() + 3) / 4})
 	if err != nil {
 		return err
 	}

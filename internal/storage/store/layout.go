@@ -16,7 +16,7 @@ import (
 
 const (
 	layoutVersion = "1"
-	// A segment spans a quarter of RetainBlocks, within these limits.
+	// These bound the number of blocks of a segment.
 	minSegmentSpan = 8
 	maxSegmentSpan = 16384
 

@@ -56,7 +56,7 @@ func (s *Store) prepareWrites(names []string) error {
 			return err
 		}
 	}
-	err := s.restoreTransitionsFiles()
+	err := cmp.Or(s.applySizeLimit(names), s.restoreTransitionsFiles())
 	if err == nil {
 		err = cmp.Or(s.pruneSegments(), s.updateSnapshot())
 	}

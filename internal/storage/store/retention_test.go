@@ -1,10 +1,13 @@
 package store
 
 import (
+	"encoding/binary"
 	"testing"
 
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
 func TestPruningWaitsForReaders(t *testing.T) {
@@ -20,5 +23,68 @@ func TestPruningWaitsForReaders(t *testing.T) {
 		testutil.RequireSuccess(t, appendNextBlock(s))
 		testutil.RequireEqual(t, "first height", s.FirstHeight(), step.expectedFirstHeight)
 		testutil.RequireEqual(t, "damaged block count", checkAnswers(t, s), 0)
+	}
+}
+
+func TestSizeLimitHoldsAcrossCapacityChanges(t *testing.T) {
+	t.Parallel()
+	const maxSize = 4_000_000
+	chain, disk := ledgertest.New(ledgertest.Options{}).NewChain(), memfs.New(1)
+	options := Options{Genesis: chain.Genesis, IndexEntries: true, SizeLimit: SizeLimit{maxSize, true}}
+	entries := ledgertest.NewEntries("full", 80, ledger.MaxPayloadSize)
+	for _, capacity := range []int{20, 80, 20} {
+		s, parameters := openStore(t, disk, options), chain.Tip.Configuration.Parameters
+		parameters.RoundCapacity = capacity
+		block := chain.AppendChange(&ledger.Change{Parameters: &parameters})
+		testutil.RequireSuccess(t, s.Append(block, chain.Tip))
+		for range 4000 / capacity {
+			for _, entry := range entries {
+				binary.BigEndian.PutUint64(entry.Payload, chain.Tip.Height)
+			}
+			block = chain.AppendBlock(entries[:capacity]...)
+			testutil.RequireSuccess(t, s.Append(block, chain.Tip))
+			if size := disk.GetUsage().ByteCount; size > maxSize {
+				t.Fatalf("the store has %d bytes at height %d, expected at most %d", size, chain.Tip.Height, maxSize)
+			}
+		}
+		if size := disk.GetUsage().ByteCount; size < maxSize*2/3 || chain.Tip.Height+1-s.FirstHeight() < s.GetRetainBlocks() {
+			t.Fatalf("the store has only %d bytes from height %d to %d", size, s.FirstHeight(), chain.Tip.Height)
+		}
+		testutil.RequireSuccess(t, s.Close())
+	}
+}
+
+func TestDefaultSizeLimitKeepsAnExistingFullCopy(t *testing.T) {
+	disk := createDisk(t, Options{RetainBlocks: 32}, 30)
+	for _, step := range []struct{ isDefault, isPruned bool }{{true, false}, {false, true}, {true, true}} {
+		s := openStore(t, disk, Options{SizeLimit: SizeLimit{1, step.isDefault}})
+		appendBlocks(t, s, s.Tip().Height+40)
+		testutil.RequireEqual(t, "isPruned", s.FirstHeight() > 1, step.isPruned)
+		testutil.RequireEqual(t, "hasWindow", s.GetRetainBlocks() > 0, step.isPruned)
+		disk = memfs.New(1)
+		testutil.RequireSuccess(t, s.CopyFiles(t.Context(), disk))
+	}
+}
+
+func TestSkipToSurvivesEachFault(t *testing.T) {
+	checkpoint, options := getChain().GetCheckpoint(85), Options{IndexEntries: true, AllowsRetries: true}
+	for callIndex, hasFailed := 0, true; hasFailed; callIndex++ {
+		disk := memfs.New(1)
+		s := openStore(t, disk, options)
+		disk.FailCall(callIndex, memfs.FaultApplied)
+		err := s.SkipTo(checkpoint)
+		disk.SetInjector(nil)
+		if err != nil {
+			testutil.RequireSuccess(t, s.SkipTo(checkpoint))
+		}
+		hasFailed = err != nil || callIndex < 40 // A failed read only causes a rewrite.
+		appendBlocks(t, s, 90)
+		testutil.RequireEqual(t, "damaged block count", checkAnswers(t, s), 0)
+		testutil.RequireSuccess(t, s.Sync())
+		disk.LosePower()
+		s = openStore(t, disk, options)
+		testutil.RequireEqual(t, "heights", [2]uint64{s.FirstHeight(), s.Tip().Height}, [2]uint64{86, 90})
+		testutil.RequireEqual(t, "damaged block count after the power loss", checkAnswers(t, s), 0)
+		testutil.RequireErrorContains(t, s.SkipTo(checkpoint), "expected 0")
 	}
 }

@@ -56,11 +56,13 @@ type Options struct {
 	// RetainBlocks, unless 0, is the number of recent blocks to keep. Older ones are
 	// deleted one segment at a time.
 	RetainBlocks uint64
+	// SizeLimit is an alternative to RetainBlocks.
+	SizeLimit SizeLimit
 	// SegmentPhase shortens the first segment, so that stores that share a file
 	// system and start together create and delete files at different heights.
 	SegmentPhase uint64
 	// GetPruneLimit, if not nil, returns the highest height that no reader needs any
-	// more, even after a crash. Later blocks are kept whatever RetainBlocks is. Open
+	// more, even after a crash. Later blocks are kept whatever the retention is. Open
 	// and Append call it, so it must not block.
 	GetPruneLimit func() uint64
 }
@@ -72,6 +74,8 @@ type Store struct {
 	options   Options
 	// prefix starts every file name. It holds the layout version and the ledger ID.
 	prefix string
+	// maxSize is Options.SizeLimit.MaxSize if that applies to this directory, and else 0.
+	maxSize int64
 
 	verifierMutex sync.Mutex
 	verifier      blockVerifier

@@ -60,9 +60,11 @@ func (s *Store) readTransitionsFiles() (candidates []*ledger.Block, err error) {
 }
 
 // restoreTransitionsFiles rewrites each file that differs from s.transitions.
-func (s *Store) restoreTransitionsFiles() (err error) {
+func (s *Store) restoreTransitionsFiles() error { return s.writeTransitionsFiles(s.transitions) }
+
+func (s *Store) writeTransitionsFiles(transitions []*ledger.Block) (err error) {
 	var expected []byte
-	for _, transition := range s.transitions {
+	for _, transition := range transitions {
 		if expected, err = appendBlockRecord(expected, transitionFormat, transition); err != nil {
 			return err
 		}

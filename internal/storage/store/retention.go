@@ -1,0 +1,114 @@
+package store
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// maxIndexSizePerEntry covers an entry's 41 bytes, its copy in a merge, and obsolete entries.
+	maxIndexSizePerEntry = 128
+	// windowSegmentCount is the number of segments into which a SizeLimit is divided.
+	windowSegmentCount = 16
+)
+
+// SizeLimit bounds the bytes of the blocks and the entry index. It assumes that every block is
+// full, so the retained heights depend only on the chain's parameters. The zero value is no limit.
+type SizeLimit struct {
+	MaxSize int64
+	// IsDefault means that the owner has not asked for pruning. The limit then applies only to a
+	// store that was created with one, or once opened with one that is not a default.
+	IsDefault bool
+}
+
+// getWindowName returns the empty file that permits pruning by a default SizeLimit.
+func (s *Store) getWindowName() string { return s.prefix + "window" }
+
+// applySizeLimit sets maxSize. names are the files of the directory.
+func (s *Store) applySizeLimit(names []string) error {
+	limit, hasWindow := s.options.SizeLimit, slices.Contains(names, s.getWindowName())
+	if limit.MaxSize == 0 || limit.IsDefault && !hasWindow && len(s.segments) > 0 {
+		return nil
+	}
+	s.maxSize = limit.MaxSize
+	if hasWindow {
+		return nil
+	}
+	return vfs.WriteFile(s.directory, s.getWindowName(), nil)
+}
+
+// countFittingBlocks returns how many blocks up to the tip fit maxSize, or 0 without a limit.
+// Heights below 1 count with the parameters of the genesis.
+func (s *Store) countFittingBlocks() uint64 {
+	if s.maxSize == 0 {
+		return 0
+	}
+	s.mutex.Lock()
+	tipHeight, transitions := s.tip.Height, s.transitions
+	s.mutex.Unlock()
+	remainingSize, height, parameters := uint64(s.maxSize), tipHeight, &s.options.Genesis.Configuration.Parameters
+	for _, transition := range slices.Backward(transitions) {
+		changed := transition.Change.Parameters
+		if changed == nil {
+			continue
+		}
+		size := (height - transition.Header.Height) * getMaxStoredSize(changed)
+		if size > remainingSize {
+			parameters = changed
+			break
+		}
+		remainingSize, height = remainingSize-size, transition.Header.Height
+	}
+	return max(tipHeight-height+remainingSize/getMaxStoredSize(parameters), 2*minSegmentSpan)
+}
+
+func getMaxStoredSize(parameters *ledger.Parameters) uint64 {
+	return uint64(ledger.MaxBlockSize(parameters.RoundCapacity) + parameters.RoundCapacity*maxIndexSizePerEntry)
+}
+
+// GetRetainBlocks returns the number of recent blocks that the store keeps, or 0 if it keeps
+// all. It does no I/O, and depends only on the options, the directory's origin and the chain.
+func (s *Store) GetRetainBlocks() uint64 {
+	if count := s.countFittingBlocks(); count > 0 {
+		return count - clampSegmentSpan(count/windowSegmentCount)
+	}
+	return s.options.RetainBlocks
+}
+
+func clampSegmentSpan(span uint64) uint64 { return min(max(span, minSegmentSpan), maxSegmentSpan) }
+
+// getSegmentSpan returns the number of blocks of a new segment.
+func (s *Store) getSegmentSpan() uint64 {
+	switch {
+	case s.maxSize > 0:
+		return clampSegmentSpan(min(s.countFittingBlocks(), uint64(s.maxSize)/getMaxStoredSize(&s.tip.Configuration.Parameters)) / windowSegmentCount)
+	case s.options.RetainBlocks > 0:
+		return clampSegmentSpan(s.options.RetainBlocks / 4)
+	}
+	return maxSegmentSpan
+}
+
+func (s *Store) isPrunable(oldest segment) bool {
+	isExpired := s.options.RetainBlocks > 0 && s.tip.Height-oldest.last >= s.options.RetainBlocks
+	if s.maxSize > 0 {
+		isExpired = s.tip.Height+1-oldest.first >= s.countFittingBlocks()
+	}
+	return isExpired && (s.options.GetPruneLimit == nil || oldest.last <= s.options.GetPruneLimit())
+}
+
+// pruneSegments schedules the removal of the segments outside RetainBlocks or SizeLimit.
+func (s *Store) pruneSegments() error {
+	for len(s.segments) > 1 && s.isPrunable(s.segments[0]) {
+		oldest := s.segments[0]
+		s.obsoleteNames = append(s.obsoleteNames, s.getSegmentName(oldest, blocksSuffix))
+		if oldest.hasOffsetsFile() {
+			s.obsoleteNames = append(s.obsoleteNames, s.getSegmentName(oldest, offsetsSuffix))
+		}
+		s.mutex.Lock()
+		s.segments, s.firstHeight = s.segments[1:], oldest.last+1
+		s.mutex.Unlock()
+	}
+	return s.firstMarker.storeHeight(s.directory, s.firstHeight)
+}
