@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -80,4 +81,17 @@ func TestLimitsApplyToNewChangesOnly(t *testing.T) {
 	testutil.RequireSuccess(t, err)
 	correction := chain.SignChange(tip.Configuration, &ledger.Change{Parameters: new(parameters.WithRosterSize(4))})
 	testutil.RequireSuccess(t, tip.Configuration.CheckNewChange(correction))
+}
+
+func TestUploadBoundMatchesTheEncoding(t *testing.T) {
+	const maxSlack = ledger.GroupCount * 512
+	for _, size := range []ledgerSize{
+		{2, 0, 2, 32, 20, time.Second}, {6000, 0, 2, 256, 160, time.Second}, {200, 0, 1, 2048, 40, time.Second}, {99, 0, 4, 512, 640, time.Minute},
+	} {
+		c := size.buildConfiguration()
+		actual := int64(ledger.GroupCount * (submission.GetEarlySize(c.Parameters, submission.GetMaxDecoyCount(c)) + submission.GetLateSize(c.Parameters)))
+		if bound := c.GetMaxUploadSize(); bound < actual || bound > actual+maxSlack {
+			t.Errorf("%+v: upload has %d bytes, but its bound is %d", size, actual, bound)
+		}
+	}
 }

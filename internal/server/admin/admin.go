@@ -1,8 +1,8 @@
 // Package admin is a server's HTTP endpoint for its operator: metrics, health,
 // readiness, status, checkpoints and configuration changes.
 //
-// It needs no credentials. It shows nothing about any one member, and a change
-// is authorized by the three operators' signatures in it.
+// It needs no credentials. Of a member it shows only whether it is connected, and a
+// change is authorized by the three operators' signatures in it.
 package admin
 
 import (
@@ -61,6 +61,7 @@ func NewEndpoint(s *server.Server, options server.Options) httpserver.Options {
 		"GET /readyz":        jsonHandler(e.getReadiness).serveRequest,
 		"GET /v1/status":     jsonHandler(e.getStatus).serveRequest,
 		"GET /v1/checkpoint": jsonHandler(e.getCheckpoint).serveRequest,
+		"GET /v1/presence":   jsonHandler(e.getPresence).serveRequest,
 		"POST /v1/changes":   jsonHandler(e.submitChange).serveRequest,
 	}
 	mux := http.NewServeMux()
@@ -169,7 +170,7 @@ func (e *endpoint) registerGauges(registry *prometheus.Registry) {
 		func(s *server.Status) float64 { return float64(s.Tip.Configuration.Sequence) })
 	addGauge("meridian_round_duration_seconds", "Length of a round.",
 		func(s *server.Status) float64 { return s.Tip.Configuration.Parameters.RoundDuration.Seconds() })
-	addGauge("meridian_roster_size", "Members that are not revoked.",
+	addGauge("meridian_roster_size", "Active members.",
 		func(s *server.Status) float64 { return float64(s.Tip.Configuration.CountActiveMembers()) })
 	addGauge("meridian_ready", "1 if the server takes part in rounds.",
 		func(*server.Status) float64 { return toGauge(e.isReady()) })

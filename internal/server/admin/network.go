@@ -19,6 +19,10 @@ func RegisterListenerMetrics(registry *prometheus.Registry, listener *transport.
 		func() float64 { return float64(listener.GetStatistics().FailedHandshakeCount) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "meridian_failed_accepts_total", Help: "Failed accept calls."},
 		func() float64 { return float64(listener.GetStatistics().FailedAcceptCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "meridian_version_mismatches_total", Help: "Incoming connections of another protocol version."},
+		func() float64 { return float64(listener.GetStatistics().VersionMismatchCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "meridian_buffered_bytes", Help: "Bytes buffered for incoming connections."},
+		func() float64 { return float64(listener.GetStatistics().BufferedBytes) })
 }
 
 var (

@@ -1,5 +1,14 @@
 package admin
 
+import (
+	"errors"
+	"net/http"
+
+	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/ledger"
+)
+
 // Presence is the response of GET /v1/presence. A member sends in every round whether or
 // not it writes, so this shows nothing about its entries.
 type Presence struct {
@@ -9,4 +18,28 @@ type Presence struct {
 	Absent []string `json:"absent"`
 	// ConnectedPending names the pending members that are connected.
 	ConnectedPending []string `json:"connected_pending"`
+}
+
+func (e *endpoint) getPresence(*httpserver.Request) (int, any) {
+	status := e.server.GetStatus()
+	if !status.IsAggregator {
+		return http.StatusConflict, errors.New("this server is not its group's aggregator: ask the replica whose /v1/status has aggregator set to true")
+	}
+	presence, configuration := e.server.GetPresence()
+	now := e.options.Host.WallTime().Add(status.ClockOffset)
+	if presence.Round == 0 || presence.Round+1<<ledger.MaxStrideShift <= protocol.GetExpiredRound(configuration, now) {
+		return http.StatusServiceUnavailable, errors.New("this server has audited no recent round under the current configuration")
+	}
+	return http.StatusOK, Presence{
+		Round: presence.Round, ConfigurationSequence: configuration.Sequence,
+		Absent: listNames(configuration, presence.AbsentMembers), ConnectedPending: listNames(configuration, presence.ConnectedPendingMembers),
+	}
+}
+
+func listNames(configuration *ledger.Configuration, members []uint32) []string {
+	names := make([]string, len(members))
+	for index, member := range members {
+		names[index] = configuration.Members[member].Name
+	}
+	return names
 }

@@ -1,0 +1,56 @@
+package operations
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/server/admin"
+)
+
+func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	var names, flags []string
+	for index := range 8 {
+		name := fmt.Sprint("new-", index)
+		d.createMember(name)
+		names, flags = append(names, name), append(flags, "--add "+name)
+	}
+	d.applyChange(strings.Join(flags, " "))
+	connected := names[:6]
+	d.startNodes(connected...)
+	d.killNodes("terminal")
+	d.waitUntil(func() error {
+		text, err := d.nodes["north-1"].fetchText("/v1/presence")
+		if err != nil {
+			return err
+		}
+		var presence admin.Presence
+		d.decodeJSON(text, &presence)
+		if !slices.Equal(presence.ConnectedPending, connected) || !slices.Equal(presence.Absent, []string{"terminal"}) {
+			return fmt.Errorf("presence is %+v, expected terminal to be absent and %v to be connected", presence, connected)
+		}
+		return nil
+	})
+	d.expectExitCode(1, "configuration absent %s", d.getAdminFlags("north"))
+	d.saveEntry(observerName, "to a pending member", "new-0")
+	d.expectInbox("new-0", "port: to a pending member")
+	queued := d.submitEntry("new-0", "queued while pending")
+	d.waitForBlocks(4)
+	d.waitForParticipants(4)
+	if slices.Contains(d.listPayloads(), "queued while pending") {
+		t.Error("the ledger has an entry of a pending member")
+	}
+
+	d.applyChange("--activate-connected --admin " + d.nodes["north-1"].httpAddress)
+	d.waitUntil(func() error {
+		_, err := d.nodes[observerName].fetchText("/v1/entries/" + queued.ID.String() + "/receipt")
+		return err
+	})
+	if output := d.runCommand("configuration show --json %s", d.getAdminFlags("east")); !strings.Contains(output, `"active_member_count":11`) {
+		t.Errorf("configuration is %s, expected 11 active members", output)
+	}
+	d.checkLedger()
+}
