@@ -22,6 +22,23 @@ These are computed from the encodings. The upload limit admits the former defaul
 upgraded ledger can save a change that leaves its table alone. The limits keep frames and memory bounded. They cannot know the
 operators' links, so a block without a table can still save a correction.
 
+Each boundary ran for 10 s under `meridian bench --rate 1` on one shared 32-core machine, and saved every entry:
+
+| Boundary | Members | Table, capacity | Upload per member and round | Void rounds |
+| --- | --- | --- | --- | --- |
+| Smallest roster | 2 | 2 x 32, 20 | 908 KB | 0 |
+| Smallest tables | 12 | 2 x 8 and 4 x 4, 10 | 104 and 84 KB | 0 |
+| Upload | 5 | 2 x 256, 160 | 14.1 MB | 0 |
+| Two cells an attempt | 200 | 1 x 256, 160 | 235 KB | 0 |
+| Largest table | 200 | 1 x 2,048, 40 | 564 KB | 0 |
+| Expanded keys | 200 | 2 x 819, 160 | 1.3 MB | 0 |
+| Largest capacity, 5 s rounds | 200 | 2 x 1,023, 640 | 5.6 MB | 0 |
+| Earliest and latest schedules | 12 | 2 x 64, 40 | 525 KB | 0 |
+| Attempts a second, 100 ms rounds | 200 | 2 x 64, 64 | 131 KB | 70 |
+
+The machine's load average rose from 6 to 212 during these runs. The limits on members and on a server's input were not run.
+In the simulator 8% of the smallest tables count as damaged, so the defaults have four cells an attempt.
+
 One default table for all rosters would make each of 12 members upload 6.0 MB a round. A table computed from the member count
 would change with every admission. Four sizes keep every default roster under 10 Mbit/s.
 

@@ -29,12 +29,19 @@ func addTipFlags(command *cobra.Command) *tipSource {
 	return s
 }
 
-// addCurrentTipFlags is addTipFlags for a command that must not mistake the genesis
-// for the current configuration.
-func addCurrentTipFlags(command *cobra.Command) *tipSource {
-	s := addTipFlags(command)
+// setChainAction makes command run action on the chain of --admin or --checkpoint. It requires
+// one of them, so that the genesis is never mistaken for the current configuration.
+func setChainAction(command *cobra.Command, action func(chain verifiedChain, arguments []string) error) *cobra.Command {
+	source := addTipFlags(command)
 	command.MarkFlagsOneRequired("admin", "checkpoint")
-	return s
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		chain, err := source.loadChain(command.Context())
+		if err != nil {
+			return err
+		}
+		return action(chain, arguments)
+	}
+	return command
 }
 
 // addAdminFlags adds --genesis and a required --admin.

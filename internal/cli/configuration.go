@@ -23,12 +23,8 @@ func newConfigurationShowCommand() *cobra.Command {
 		Short: "Print the parameters, servers and members in force, with their fingerprints",
 		Args:  cobra.NoArgs,
 	}
-	source, printResult := addCurrentTipFlags(command), addReportFormatFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		chain, err := source.loadChain(command.Context())
-		if err != nil {
-			return err
-		}
+	printResult := addReportFormatFlag(command)
+	return setChainAction(command, func(chain verifiedChain, _ []string) error {
 		tip, c := chain.tip, chain.tip.Configuration
 		listings := ceremony.ListConfiguration(c)
 		text := fmt.Sprintf("Ledger ID:\t%s\nName:\t%s\nLatest block:\theight %d, %s\nConfiguration:\t%d, hash %s\n",
@@ -37,8 +33,7 @@ func newConfigurationShowCommand() *cobra.Command {
 			"ledger_id": tip.LedgerID, "name": chain.genesis.Name, "height": tip.Height, "time": tip.GetTime(), "sequence": c.Sequence, "hash": c.Hash(),
 			"active_member_count": c.CountActiveMembers(), "min_participant_count": c.MinParticipants(), "parameters": c.Parameters, "identities": listings,
 		}, text+formatConfiguration(c)+"\n"+formatListings(" ", listings))
-	}
-	return command
+	})
 }
 
 func newConfigurationHistoryCommand() *cobra.Command {
@@ -47,12 +42,8 @@ func newConfigurationHistoryCommand() *cobra.Command {
 		Short: "Print every saved change, oldest first",
 		Args:  cobra.NoArgs,
 	}
-	source, printResult := addCurrentTipFlags(command), addReportFormatFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		chain, err := source.loadChain(command.Context())
-		if err != nil {
-			return err
-		}
+	printResult := addReportFormatFlag(command)
+	return setChainAction(command, func(chain verifiedChain, _ []string) error {
 		history, err := ceremony.ListHistory(chain.genesis, chain.checkpoint.Transitions)
 		if err != nil {
 			return err
@@ -63,8 +54,7 @@ func newConfigurationHistoryCommand() *cobra.Command {
 			fmt.Fprintf(&text, "\nSaved at:\theight %d, %s\n%s", change.Height, change.Time.Format(time.RFC3339), formatEffect(&change.Effect))
 		}
 		return printResult(map[string]any{"height": chain.tip.Height, "changes": history}, text.String())
-	}
-	return command
+	})
 }
 
 func newConfigurationAbsentCommand() *cobra.Command {

@@ -44,19 +44,13 @@ func newKeyPruneCommand() *cobra.Command {
 		Long:  "Erase the keys that a saved change has replaced. A running server does this to its own\nkey files. Use this command for operator keys and for every other copy, such as backups.",
 		Args:  cobra.ExactArgs(1),
 	}
-	source := addCurrentTipFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		chain, err := source.loadChain(command.Context())
-		if err != nil {
-			return err
-		}
+	return setChainAction(command, func(chain verifiedChain, arguments []string) error {
 		count, err := config.EraseRetiredKeys(arguments[0], chain.tip.Configuration)
 		if err != nil {
 			return err
 		}
 		return printReport(command, fmt.Sprintf("Configuration:\t%d\nErased keys:\t%d\n", chain.tip.Configuration.Sequence, count))
-	}
-	return command
+	})
 }
 
 func newSubjectCommand(name, description string, run func(string, ceremony.Subject) (ceremony.Identity, error)) *cobra.Command {
