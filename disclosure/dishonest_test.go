@@ -1,0 +1,122 @@
+package disclosure_test
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/disclosure"
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func parseMessages(file []byte) []disclosure.Message {
+	var parsed struct {
+		Messages []disclosure.Message `json:"messages"`
+	}
+	must.Succeed(json.Unmarshal(file, &parsed))
+	return parsed.Messages
+}
+
+func formatFile(s *scenario, messages []disclosure.Message) []byte {
+	count := 0
+	for _, message := range messages {
+		count += len(message.Records)
+	}
+	return must.Get(json.Marshal(map[string]any{"disclosure": 1, "ledger_id": s.Tip().LedgerID, "messages": append([]disclosure.Message{}, messages...), "record_count": count}))
+}
+
+// backdateMessage keeps only the first entry, and consistently claims its block.
+func (s *scenario) backdateMessage(m *disclosure.Message) {
+	m.Entries, m.Keys, m.Headers, m.Transitions = m.Entries[:1], m.Keys[:1], m.Headers[:1], m.Transitions[:1]
+	m.Records[0].Height, m.Records[0].Round, m.Records[0].Time, m.Records[0].IsAuthorKeyRetired = 1, 1, s.Genesis.Configuration.StartTime, false
+}
+
+// replacePackedBody recomputes every value that the author does not need the ledger for.
+func (s *scenario) replacePackedBody(t *testing.T, m *disclosure.Message) *disclosure.Message {
+	fork, drafts := inboxtest.NewLedger(), slices.Clone(s.packDrafts)
+	drafts[0].Body = []byte("seal missing")
+	pack := inboxtest.SealDrafts(fork.GetParties(0, 1), drafts...)
+	fork.AppendBlock(pack.Entries...)
+	forged := &parseMessages(discloseRecord(fork.ScanSent(t, 0, memfs.New(1)).Reader, pack.IDs[0]))[0]
+	m.Records[0].ID, m.Records[0].Body, m.Records[0].Pack = pack.IDs[0], drafts[0].Body, forged.Records[0].Pack
+	return forged
+}
+
+func TestConsistentForgeriesAreRefused(t *testing.T) {
+	const single, packed = 0, 1
+	s := newScenario(t)
+	for name, test := range map[string]struct {
+		recordIndex   int
+		forge         func(*disclosure.Message)
+		expectedError string
+	}{
+		"record dated by its first entry": {single, s.backdateMessage, "last entry of the record is missing"},
+		"pack dated by its commitment":    {packed, s.backdateMessage, "last entry of the record is missing"},
+		"other body with its own tree":    {packed, func(m *disclosure.Message) { s.replacePackedBody(t, m) }, "do not commit"},
+		"other body sealed but not saved": {packed, func(m *disclosure.Message) {
+			forged := s.replacePackedBody(t, m)
+			m.Keys, m.Entries[0].Entry, m.Entries[1].Entry = forged.Keys, forged.Entries[0].Entry, forged.Entries[1].Entry
+		}, "proof does not show entry"},
+		"other body under the saved root": {packed, func(m *disclosure.Message) {
+			saved := m.Records[0].Pack
+			saved.Leaf = s.replacePackedBody(t, m).Records[0].Pack.Leaf
+			m.Records[0].Pack = saved
+		}, "proof does not show leaf"},
+		"neighbor's body":   {packed, func(m *disclosure.Message) { m.Records[0].Body = s.expected[2].Body }, "differs from what its leaf"},
+		"other member":      {single, func(m *disclosure.Message) { m.Records[0].Author = "member-2" }, `the signature gives "member-0"`},
+		"earlier time":      {packed, func(m *disclosure.Message) { m.Records[0].Time = s.expected[0].Time }, "but its block has"},
+		"second record":     {single, func(m *disclosure.Message) { m.Records = append(m.Records, m.Records[0]) }, "single record"},
+		"rotation withheld": {packed, func(m *disclosure.Message) { m.Transitions, m.Records[0].IsAuthorKeyRetired = m.Transitions[:1], false }, "do not lead to"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			messages := parseMessages(discloseRecord(s.sent, s.expected[test.recordIndex].ID))
+			test.forge(&messages[0])
+			_, err := verifyFile(s.Genesis, formatFile(s, messages))
+			testutil.RequireErrorContains(t, err, test.expectedError)
+		})
+	}
+}
+
+// includeBlock returns the inclusion of the entries of block at indexes.
+func includeBlock(block *ledger.Block, indexes ...int) ledger.Inclusion {
+	return ledger.Inclusion{Headers: []ledger.CertifiedHeader{{Header: block.Header, Certificate: block.Certificate}}, Entries: must.Get(block.ProveEntries(indexes))}
+}
+
+func TestRecipientCannotFrameAuthor(t *testing.T) {
+	s := &scenario{Ledger: inboxtest.NewLedger()}
+	parties := s.GetParties(1, 1)
+	parties.Author = 0
+	forged := inboxtest.SealDrafts(parties, s.NewDrafts([]byte("we dropped it"))...)
+	key := seal.OpenEntries(s.Tip().LedgerID, s.Keyrings[1].SealKeys, forged.Entries)[0].Keys.Entry
+	claim := disclosure.Record{ID: forged.IDs[0], Author: "member-0", Height: 1, Round: 1, Time: s.Genesis.Configuration.StartTime, Body: forged.Bodies[0]}
+	message := disclosure.Message{Records: []disclosure.Claim{{Record: claim}}, Inclusion: includeBlock(s.AppendBlock(forged.Entries...), 0), Keys: [][]byte{key[:]}}
+	_, err := verifyFile(s.Genesis, formatFile(s, []disclosure.Message{message}))
+	testutil.RequireErrorContains(t, err, "no key of the member with index 0 signed it")
+}
+
+func TestOnlyAuthorCanAddAuthorshipToRecordReceipt(t *testing.T) {
+	l := inboxtest.NewLedger()
+	single := must.Get(l.GetParties(0, 1).EncryptRecord(l.NewDrafts(l.GenerateBytes(800))[0]))
+	pack := must.Get(l.GetParties(0, 1).EncryptPack(l.NewDrafts([]byte("x"))))
+	block := l.AppendBlock(single[0].Entry, single[1].Entry, pack.Entries[0].Entry, ledgertest.NewEntry("rival"))
+	sent := l.ScanSent(t, 0, memfs.New(1))
+
+	receipt := must.Get(sent.GetReceipt(single[0].ID()))
+	receipt.AddAuthorship(ed25519.NewKeyFromSeed(single[0].KeySeed[:]), l.Members[0].SigningKey, "member-0", "")
+	testutil.RequireSuccess(t, receipt.Verify(l.Genesis))
+
+	receipt = ledger.NewRecordReceipt(l.Tip().LedgerID, nil, includeBlock(block, 0, 3), nil)
+	receipt.AddAuthorship(ledgertest.DeriveEntryKey("rival"), l.Members[2].SigningKey, "member-2", "")
+	testutil.RequireErrorContains(t, receipt.Verify(l.Genesis), "entry_signature is invalid")
+
+	receipt = must.Get(sent.GetReceipt(pack.IDs[0]))
+	receipt.AddAuthorship(ed25519.NewKeyFromSeed(pack.Entries[0].KeySeed[:]), l.Members[0].SigningKey, "member-0", "")
+	testutil.RequireErrorContains(t, receipt.Verify(l.Genesis), "only a disclosure")
+}

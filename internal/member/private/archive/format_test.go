@@ -1,0 +1,45 @@
+package archive_test
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// The log has an item of every kind. No record is compressed, so it does not depend on the Go release.
+func TestFormatVersion2(t *testing.T) {
+	l, disk := inboxtest.NewLedger(), memfs.New(1)
+	parties, drafts := l.GetParties(0, ownIndex), l.NewDrafts(l.GenerateBytes(800))
+	for range 2 {
+		parties.Nonce[0]++
+		l.AppendBlock(inboxtest.SealDrafts(parties, drafts...).Entries...)
+	}
+	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, disk).Close())
+	for _, name := range []string{archive.CommitFileName, "log"} {
+		testutil.CheckGoldenFile(t, filepath.Join("testdata", "v2", name), must.Get(vfs.ReadFile(disk, name)))
+	}
+}
+
+func TestEveryArchivedEntryHasReceipt(t *testing.T) {
+	l := inboxtest.NewLedger()
+	message := l.SealMessage(0, ownIndex, l.GenerateBytes(800))
+	l.AppendBlock(message.Entries[1])
+	l.AppendBlock(message.Entries[0])
+	received := l.ScanReceived(t, ownIndex, memfs.New(1))
+	actual := append(must.Get(received.ListEntryReceipts(message.IDs[0])), must.Get(received.GetReceipt(message.Entries[1].ID())))
+	expected := []*ledger.Receipt{l.GetReceipt(2, 0), l.GetReceipt(1, 0), l.GetReceipt(1, 0)}
+	testutil.RequireEqual(t, "receipts", string(must.Get(json.Marshal(actual))), string(must.Get(json.Marshal(expected))))
+
+	// A ledger copy that is being fetched again may lack transitions.
+	l.Chain.Tip = l.Tips[0]
+	_, err := received.GetReceipt(message.IDs[0])
+	testutil.RequireErrorContains(t, err, "the proof needs 2")
+}
