@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +28,7 @@ type generator struct {
 	options
 	signers    []ledger.ServerID
 	signerKeys []ed25519.PrivateKey
-	record     seal.Request
+	parties    seal.Parties
 }
 
 func newGenerator(layout *devnet.Layout, o options) (*generator, error) {
@@ -38,8 +37,8 @@ func newGenerator(layout *devnet.Layout, o options) (*generator, error) {
 		return nil, err
 	}
 	configuration := layout.Genesis.Configuration
-	g := &generator{options: o, record: seal.Request{
-		LedgerID: layout.Genesis.LedgerID(), Author: 1, AuthorKey: author.SigningKeys[0],
+	g := &generator{options: o, parties: seal.Parties{
+		LedgerID: layout.Genesis.LedgerID(), Author: 1, AuthorKey: author.SigningKeys[0], AuthorSecret: author.EntrySecret,
 		Recipients: []ledger.PublicKey{configuration.Members[0].SealKey},
 	}}
 	for _, id := range slices.SortedFunc(slices.Values(configuration.ListReplicas()), ledger.ServerID.Compare) {
@@ -89,6 +88,9 @@ func (g *generator) appendBatch(blocks *store.Store, firstBlockIndex int) error 
 	}
 	for _, entries := range batch {
 		tip := blocks.Tip()
+		if capacity := tip.Configuration.Parameters.RoundCapacity; len(entries) > capacity {
+			return fmt.Errorf("a block needs %d entries, but holds %d: raise --blocks", len(entries), capacity)
+		}
 		block := ledgertest.BuildBlock(tip, tip.Round+1, entries, nil)
 		tip.Height, tip.Round, tip.Hash = block.Header.Height, block.Header.Round, block.Header.Hash()
 		for index, id := range g.signers {
@@ -109,14 +111,11 @@ func (g *generator) buildEntries(blockIndex int) (entries []ledger.Entry, err er
 			entries = append(entries, ledgertest.NewEntry(fmt.Sprintf("%-*s", ledger.MaxPayloadSize, body)))
 			continue
 		}
-		request := g.record
-		request.Body = []byte(body)
-		rand.Read(request.Seed[:])
-		sealed, err := seal.EncryptRecord(request, func() {})
+		sealed, err := g.parties.EncryptRecord(newDraft([]byte(body)))
 		if err != nil {
 			return nil, err
 		}
 		entries = append(entries, sealed[0].Entry)
 	}
-	return entries, nil
+	return g.appendEvents(entries, blockIndex)
 }

@@ -14,12 +14,14 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/ledger"
 )
 
 type options struct {
 	directory              string
 	shape                  devnet.Shape
 	blockCount, entryCount int
+	eventCount, packSize   int
 }
 
 func main() {
@@ -29,6 +31,8 @@ func main() {
 	flag.IntVar(&o.shape.SwarmMemberCount, "swarm-members", 0, "further members, which start without blocks")
 	flag.IntVar(&o.blockCount, "blocks", 86_400, "number of blocks")
 	flag.IntVar(&o.entryCount, "entries", 400_000, "number of 1,024-byte entries")
+	flag.IntVar(&o.eventCount, "events", 0, "number of further records, DCSA events that member-1 seals to member-0")
+	flag.IntVar(&o.packSize, "pack-size", 100, "largest number of events in a pack; 1 seals each alone")
 	flag.Parse()
 	if err := generateCluster(o); err != nil {
 		fmt.Fprintln(os.Stderr, "largeledger:", err)
@@ -43,6 +47,8 @@ func generateCluster(o options) (err error) {
 	if err := errors.Join(
 		devnet.CheckRange("--members", o.shape.MemberCount, 2, 100),
 		devnet.CheckRange("--blocks", o.blockCount, 1, 100_000_000),
+		devnet.CheckRange("--events", o.eventCount, 0, 1_000_000_000),
+		devnet.CheckRange("--pack-size", o.packSize, 1, ledger.MaxPackRecordCount),
 		devnet.CheckRange("--entries", o.entryCount, 0, o.blockCount*o.shape.Parameters.RoundCapacity),
 	); err != nil {
 		return err
@@ -65,7 +71,10 @@ func generateCluster(o options) (err error) {
 	for _, server := range cluster.Servers {
 		err = errors.Join(err, cloneLedger(source, getLedgerPath(server.NodeFiles), false))
 	}
-	return err
+	if err != nil || o.eventCount == 0 {
+		return err
+	}
+	return fillArchives(cluster.Layout, o.directory)
 }
 
 func getLedgerPath(files devnet.NodeFiles) string {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestGeneratedLedgerIsValid(t *testing.T) {
-	o := options{directory: filepath.Join(t.TempDir(), "cluster"), shape: devnet.DefaultShape(), blockCount: 70, entryCount: 333}
+	o := options{directory: filepath.Join(t.TempDir(), "cluster"), shape: devnet.DefaultShape(), blockCount: 70, entryCount: 333, packSize: 1}
 	if err := generateCluster(o); err != nil {
 		t.Fatal(err)
 	}
