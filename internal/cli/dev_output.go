@@ -11,15 +11,13 @@ import (
 // maxPrintedEntryCount bounds the entries that dev prints per block.
 const maxPrintedEntryCount = 5
 
-// formatDevBlock returns a line for block, and one for each of its first entries that are
-// text. Sealed entries and decoys are indistinguishable, and are only counted.
+// formatDevBlock returns a line for block, which has only its readable entries, and for the first of those.
 func formatDevBlock(block client.Block) string {
-	var lines []string
-	for _, entry := range block.Entries {
-		if text := display.DecodeText(entry.Payload); text != "" {
-			lines = append(lines, fmt.Sprintf("  %.12s  %.100s\n", entry.ID, display.EscapeLine(strings.TrimSpace(text))))
-		}
+	var text strings.Builder
+	fmt.Fprintf(&text, "round %d saved: height %d, entries %d (%d readable), participants %d, hash %.12s\n",
+		block.Round, block.Height, block.EntryCount, len(block.Entries), block.ParticipantCount, block.Hash)
+	for _, entry := range block.Entries[:min(len(block.Entries), maxPrintedEntryCount)] {
+		fmt.Fprintf(&text, "  %.12s  %.100s\n", entry.ID, display.EscapeLine(strings.TrimSpace(describePayload(entry.Payload))))
 	}
-	return fmt.Sprintf("round %d saved: height %d, entries %d (%d readable), participants %d, hash %.12s\n%s", block.Round, block.Height,
-		len(block.Entries), len(lines), block.ParticipantCount, block.Hash, strings.Join(lines[:min(len(lines), maxPrintedEntryCount)], ""))
+	return text.String()
 }

@@ -8,8 +8,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-func TestDevPrintsOnlyReadableEntries(t *testing.T) {
-	block := client.Block{Entries: []client.Entry{{Payload: []byte("\xff\x01decoy")}, {Payload: []byte("Container\x1b discharged\n")}}}
+func TestDevPrintsReadableEntries(t *testing.T) {
+	block := client.Block{EntryCount: 2, Entries: []client.Entry{{Payload: []byte("Container\x1b discharged\n")}}}
 	testutil.RequireEqual(t, "output", formatDevBlock(block),
 		"round 0 saved: height 0, entries 2 (1 readable), participants 0, hash 000000000000\n  000000000000  Container\\x1b discharged\n")
 }

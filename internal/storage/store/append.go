@@ -68,6 +68,12 @@ func (s *Store) writeBlock(block *ledger.Block, tip ledger.Tip, frame []byte) er
 	if err := s.openActiveFile(tip.Height); err != nil {
 		return err
 	}
+	if !block.Header.IsVersion1 && !s.hasHeaderVersionFile {
+		if err := vfs.WriteFile(s.directory, s.getHeaderVersionName(), nil); err != nil {
+			return err
+		}
+		s.hasHeaderVersionFile, s.hasUnsyncedMetadata = true, true
+	}
 	transitions, transitionsSize := s.transitions, s.transitionsSize
 	if block.Change != nil {
 		transition, err := s.appendTransition(block)

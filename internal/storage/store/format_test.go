@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/storage/record"
@@ -89,4 +90,12 @@ func FuzzStateFile(f *testing.F) {
 		_, data = openState(t, disk)
 		testutil.RequireEqual(t, "value", string(data), "next")
 	})
+}
+
+func TestVersion2HeadersChangeTheFilePrefixes(t *testing.T) {
+	for height, expectedCount := range map[uint64]int{66: 0, 67: 1} {
+		backup := memfs.New(1)
+		testutil.RequireSuccess(t, openStore(t, createDisk(t, Options{}, height), Options{}).CopyFiles(t.Context(), backup))
+		testutil.RequireEqual(t, "count of names that the first release refuses", strings.Count(fmt.Sprint(backup.ListPaths()), " v2-"), expectedCount)
+	}
 }

@@ -49,6 +49,12 @@ func formatPrefix(ledgerID ledger.Hash) string {
 	return fmt.Sprintf("v%s-%x-", layoutVersion, ledgerID[:8])
 }
 
+// getHeaderVersionName returns the empty file that precedes the first block header of version 2.
+// Its prefix makes the first release refuse the directory, instead of dropping those blocks as torn.
+func (s *Store) getHeaderVersionName() string {
+	return "v2" + strings.TrimPrefix(s.prefix, "v"+layoutVersion) + "headers"
+}
+
 func (s *Store) getSegmentName(g segment, suffix string) string {
 	return fmt.Sprintf("%s%012d-%012d%s", s.prefix, g.first, g.last, suffix)
 }
@@ -92,7 +98,7 @@ func CheckLedger(directory vfs.FS, genesis *ledger.Genesis) error {
 
 // checkPrefix refuses the file of another ledger or layout version.
 func (s *Store) checkPrefix(name string) error {
-	if strings.HasPrefix(name, s.prefix) {
+	if strings.HasPrefix(name, s.prefix) || name == s.getHeaderVersionName() {
 		return nil
 	}
 	switch match := prefixPattern.FindStringSubmatch(name); {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"syscall"
 
 	"meridian.example/meridian/internal/storage/vfs"
@@ -36,6 +37,7 @@ func OpenReadOnly(directory vfs.FS, genesis *ledger.Genesis) (*Store, error) {
 // prepareWrites makes the files, whose names are given, match the recovered state.
 func (s *Store) prepareWrites(names []string) error {
 	s.writeErr, s.hasUnsyncedMetadata, s.rollbackSize = nil, true, s.activeSize
+	s.hasHeaderVersionFile = slices.Contains(names, s.getHeaderVersionName())
 	if err := s.removeUnusedFiles(names); err != nil {
 		return err
 	}

@@ -94,6 +94,7 @@ type Store struct {
 	hasUnsyncedMetadata       bool
 	firstMarker, syncedMarker marker
 	obsoleteNames             []string
+	hasHeaderVersionFile      bool
 
 	// indexMutex is held by FindEntry during I/O, so appends only try to lock it.
 	indexMutex sync.Mutex

@@ -45,8 +45,17 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return nil
 }
 
-// WatchBlocks passes each block from the current height on to handleBlock until
-// ctx ends. It reads from any member that answers; the cluster must have one.
+func (m *Member) readBlock(ctx context.Context, height uint64) (client.Block, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for block, err := range m.Client.FollowBlocks(ctx, client.BlockQuery{FromHeight: height, IsReadableOnly: true}) {
+		return block, err
+	}
+	return client.Block{}, context.DeadlineExceeded
+}
+
+// WatchBlocks passes each block from the current height on, with its readable entries, to
+// handleBlock until ctx ends. It reads from any member that answers; the cluster must have one.
 func (c *Cluster) WatchBlocks(ctx context.Context, handleBlock func(client.Block)) {
 	var nextHeight uint64
 	for index := 0; SleepUntil(ctx, time.Now().Add(2*pollInterval)) == nil; index++ {
@@ -55,13 +64,12 @@ func (c *Cluster) WatchBlocks(ctx context.Context, handleBlock func(client.Block
 		if err != nil {
 			continue
 		}
-		if nextHeight == 0 {
+		// After a slow call of handleBlock, the members may have pruned nextHeight.
+		if nextHeight == 0 || nextHeight+minMemberRetainBlocks < height {
 			nextHeight = max(height, 1)
 		}
 		for ; nextHeight <= height; nextHeight++ {
-			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-			block, err := member.Client.GetBlock(requestContext, nextHeight)
-			cancel()
+			block, err := member.readBlock(ctx, nextHeight)
 			if err != nil {
 				break
 			}
