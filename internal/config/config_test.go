@@ -132,7 +132,7 @@ func TestMemberSettings(t *testing.T) {
 	checkSettings(t, "testdata/member.toml", LoadMemberSettings, &MemberSettings{
 		Genesis: directory + "/genesis.json", KeyFile: directory + "/member.key", DataDirectory: directory + "/data",
 		APITokenFile: directory + "/api.token", APIAddress: "192.0.2.1:7400", AllowRemoteAPI: true, Checkpoint: directory + "/checkpoint.json",
-		RetainBlocks: 86400, MaxQueuedEntries: 500, BootstrapAddresses: []string{"north-2.example:7000"}, LogLevel: "warn",
+		RetainBlocks: new(uint64(86400)), MaxQueuedEntries: 500, BootstrapAddresses: []string{"north-2.example:7000"}, LogLevel: "warn",
 	})
 	checkInvalidEdits(t, "testdata/member.toml", LoadMemberSettings, []invalidEdit{
 		{"allow_remote_api", "#", "not a loopback address"},

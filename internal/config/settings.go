@@ -75,8 +75,10 @@ type MemberSettings struct {
 	// AllowRemoteAPI permits an APIAddress other than loopback. API traffic
 	// shows when the member writes.
 	AllowRemoteAPI bool `toml:"allow_remote_api,omitempty"`
-	// RetainBlocks is the number of recent blocks to keep; 0 keeps all.
-	RetainBlocks uint64 `toml:"retain_blocks,omitempty"`
+	// RetainGigabytes bounds the ledger copy; 0 selects the default.
+	RetainGigabytes uint32 `toml:"retain_gb,omitempty"`
+	// RetainBlocks, if set, is instead the number of recent blocks to keep; 0 keeps all from the genesis.
+	RetainBlocks *uint64 `toml:"retain_blocks,omitempty"`
 	// MaxQueuedEntries bounds the outbox; 0 selects the default.
 	MaxQueuedEntries int `toml:"max_queued_entries,omitempty"`
 	// BootstrapAddresses is as in ServerSettings.
@@ -117,6 +119,7 @@ func LoadMemberSettings(path string) (*MemberSettings, error) {
 		v.checkAddresses("api_address", s.APIAddress)
 		v.checkSetting(s.AllowRemoteAPI || IsLoopback(s.APIAddress),
 			"api_address %q is not a loopback address, and API traffic shows when this member writes: set allow_remote_api = true only on a private network", s.APIAddress)
+		v.checkSetting(s.RetainBlocks == nil || s.RetainGigabytes == 0, "retain_blocks and retain_gb must not be set together")
 		v.checkSetting(s.MaxQueuedEntries >= 0, "max_queued_entries is %d, expected at least 0", s.MaxQueuedEntries)
 		v.checkAddresses("bootstrap_addresses", s.BootstrapAddresses...)
 		v.checkLogLevel(s.LogLevel)

@@ -23,9 +23,9 @@ const openRetryInterval = time.Second
 
 func loadMemberOptions(settings *config.MemberSettings) (options MemberOptions, err error) {
 	options = MemberOptions{
-		DataDirectory: settings.DataDirectory, RetainBlocks: settings.RetainBlocks,
-		MaxQueuedEntries: settings.MaxQueuedEntries, BootstrapAddresses: settings.BootstrapAddresses,
+		DataDirectory: settings.DataDirectory, MaxQueuedEntries: settings.MaxQueuedEntries, BootstrapAddresses: settings.BootstrapAddresses,
 	}
+	options.setRetention(settings)
 	options.Genesis, err = config.LoadTrustedGenesis(settings.Genesis, cmp.Or(settings.TrustedCheckpoint, settings.Checkpoint))
 	if err != nil {
 		return options, err

@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/ledger"
@@ -32,6 +33,7 @@ type MemberOptions struct {
 	Keyring            *config.Keyring
 	DataDirectory      string
 	RetainBlocks       uint64
+	SizeLimit          store.SizeLimit
 	MaxQueuedEntries   int
 	BootstrapAddresses []string
 	// GetInboxHeight is as in member.Options.
@@ -99,12 +101,14 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 	}
 	m.Member, err = member.OpenPublicHalf(member.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keyring: options.Keyring, Directory: directory,
-		RetainBlocks: options.RetainBlocks, MaxQueuedEntries: options.MaxQueuedEntries, BootstrapAddresses: options.BootstrapAddresses,
+		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit,
+		MaxQueuedEntries: options.MaxQueuedEntries, BootstrapAddresses: options.BootstrapAddresses,
 		GetInboxHeight: options.GetInboxHeight, Host: host, Random: rand.Reader, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), directory.Close())
 	}
+	warnOfUnboundedCopy(options, m.Store())
 	unregisterGate := func() {}
 	if !options.DisableShaping {
 		unregisterGate = gate.Register(m.waitForIdleInterval)

@@ -20,6 +20,7 @@ import (
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -31,8 +32,10 @@ type Options struct {
 	Checkpoint *ledger.Checkpoint
 	Keyring    *config.Keyring
 	// Directory is the data directory. The caller closes it after Close.
-	Directory    vfs.FS
+	Directory vfs.FS
+	// RetainBlocks and SizeLimit are as in store.Options. Without either, the member keeps the whole chain.
 	RetainBlocks uint64
+	SizeLimit    store.SizeLimit
 	// GetInboxHeight is nil without an inbox. It returns, without blocking, the
 	// height that the inbox has durably scanned. No later block is pruned.
 	GetInboxHeight     func() uint64
@@ -80,7 +83,7 @@ func OpenPublicHalf(options Options) (*Member, error) {
 	m.changed.Store(new(make(chan struct{})))
 	m.Node, err = public.Open(public.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keys: options.Keyring.SigningKeys, Directory: ledgerDirectory, ForkDirectory: options.Directory,
-		RetainBlocks: options.RetainBlocks, GetPruneLimit: m.getPruneLimit, BootstrapAddresses: options.BootstrapAddresses,
+		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, GetPruneLimit: m.getPruneLimit, BootstrapAddresses: options.BootstrapAddresses,
 		Mailbox: &m.mailbox, OnChange: m.signalWork, Host: options.Host, Random: options.Random, Logger: options.Logger,
 	})
 	if err != nil {

@@ -34,6 +34,7 @@ type Options struct {
 	Keys []ed25519.PrivateKey
 	// Directory holds the ledger copy, and ForkDirectory the evidence of forks.
 	Directory, ForkDirectory vfs.FS
+	SizeLimit                store.SizeLimit
 	RetainBlocks             uint64
 	// GetPruneLimit is as in store.Options.
 	GetPruneLimit      func() uint64
@@ -74,7 +75,7 @@ func Open(options Options) (*Node, error) {
 	}
 	blocks, err := store.Open(options.Directory, store.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, IndexEntries: true, HasPrivateReads: true, AllowsRetries: true,
-		RetainBlocks: options.RetainBlocks, SegmentPhase: seed, GetPruneLimit: options.GetPruneLimit,
+		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, SegmentPhase: seed, GetPruneLimit: options.GetPruneLimit,
 	})
 	if err != nil {
 		return nil, err

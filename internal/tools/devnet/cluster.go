@@ -121,7 +121,7 @@ func (c *Cluster) createLayout(directory string, options Options) error {
 	}
 	c.Layout, err = CreateLayout(directory, options.Shape, addresses)
 	if err == nil && options.MemberDiskSize > 0 {
-		c.MemberRetainBlocks = options.ComputeRetainBlocks(options.MemberDiskSize)
+		c.MemberRetainBlocks = new(options.ComputeRetainBlocks(options.MemberDiskSize))
 	}
 	return err
 }

@@ -101,8 +101,8 @@ type Addresses struct {
 type Layout struct {
 	Directory string          `json:"-"` // absolute
 	Genesis   *ledger.Genesis `json:"-"`
-	// MemberRetainBlocks, unless 0, is the retain_blocks that PrepareMember writes.
-	MemberRetainBlocks uint64 `json:"-"`
+	// MemberRetainBlocks, unless nil, is the retain_blocks that PrepareMember writes.
+	MemberRetainBlocks *uint64 `json:"-"`
 
 	Version   int         `json:"version"`
 	Seed      ledger.Hash `json:"seed"`
