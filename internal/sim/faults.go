@@ -51,6 +51,7 @@ var faultKinds = []faultKind{
 	{"outage of all", storageRoles, injectRoleOutage},
 	{"interrupted ordering", replicaRoles, injectInterruptions},
 	{"failover in a step", serverRoles, injectStepFailover},
+	{"burst of requests", []Role{RoleMember}, injectBurst},
 	{"clock jump", allRoles, injectClockJump},
 	{"start with a wrong clock", allRoles, injectWrongClock},
 	{"wrong clocks in a group", replicaRoles, injectWrongGroupClocks},
@@ -203,6 +204,18 @@ func (s *simulation) interruptOrdering(sender *machine) {
 			}
 		}
 	})
+}
+
+// injectBurst gives all members enough independent requests to overflow a table.
+func injectBurst(m *machine, _ time.Duration) bool {
+	for _, member := range m.sim.listByRole(RoleMember) {
+		for range min(4, max(0, 8-len(member.client.requests))) {
+			member.createRequest()
+			r := member.client.requests[len(member.client.requests)-1]
+			r.orderingKey, r.predecessor = r.name, nil
+		}
+	}
+	return true
 }
 
 func injectClockJump(m *machine, _ time.Duration) bool {

@@ -105,12 +105,18 @@ func injectRollback(m *machine, _ time.Duration) bool {
 	if s.drawBool(0.3) {
 		taken.removeVotes()
 	}
-	s.scheduleAt(s.drawDuration(s.now, s.faults.endTime), func() {
-		if s.canRollBack(taken.height) {
+	var tryRollback func()
+	tryRollback = func() {
+		switch {
+		case s.now >= s.faults.endTime:
+		case taken.height < s.chain.getTip().Height && s.canRollBack(taken.height):
 			s.restoreSnapshot(taken, s.drawFaultEnd())
 			injectEach(silent, s.faults.endTime, injectPause)
+		default:
+			s.scheduleAfter(backupInterval, tryRollback)
 		}
-	})
+	}
+	s.scheduleAt(s.drawDuration(s.now, s.faults.endTime), tryRollback)
 	return true
 }
 

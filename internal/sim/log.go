@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/server/telemetry"
 )
 
@@ -39,8 +40,8 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	if name == "log/alarm/"+string(telemetry.AlarmInvalidMessage) || name == "log/alarm/"+member.AlarmInvalidFrame {
 		h.machine.sim.reportViolation(PropertyNoFalseAlarm, "%s rejected the message of an honest node: %v", h.machine.name, attributes)
 	}
-	if name == "log/alarm/"+string(telemetry.AlarmFork) && !h.machine.sim.faults.hasForgery {
-		h.machine.sim.reportViolation(PropertyNoFalseAlarm, "%s reports a fork: %v", h.machine.name, attributes)
+	if name == "log/alarm/"+string(telemetry.AlarmFork) && !h.machine.sim.faults.hasForgery || name == "log/alarm/"+public.AlarmDuplicateKey {
+		h.machine.sim.reportViolation(PropertyNoFalseAlarm, "%s raised a false alarm: %v", h.machine.name, attributes)
 	}
 	return nil
 }

@@ -82,27 +82,38 @@ var otherMutations = []mutation{
 		"internal/member/mailbox/view.go", " && v.Tip.Round >= v.BarrierRound", "",
 	)),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
-		"internal/member/mailbox/view.go", "v.Tip.Round+protocol", "v.Tip.Round+1e6*protocol",
+		"internal/member/mailbox/view.go", "protocol.GetAttemptWindowEnd(", "1e6+$0",
 	)),
 	newMutation("aggregator ignores min_participants", PropertySum, testutil.ReplaceSource(
-		"internal/server/aggregator/aggregator.go", "isVoid := r.audit.acceptedCount < a.Configuration.MinParticipants()", "isVoid := r.audit.acceptedCount < 1",
+		"internal/server/aggregator/bundle.go", "acceptedCount < a.Configuration.MinParticipants()", "acceptedCount < 1",
 	)),
 	newMutation("aggregator sends a partial sum", PropertyTable, testutil.ReplaceSource(
-		"internal/server/aggregator/sum.go", "isAdded && len(r.missingTables) == 0", "isAdded",
+		"internal/server/aggregator/sum.go", "removeServer(&e.missingTables, sender)", "e.missingTables = nil",
 	)),
 	newMutation("worker keeps excluded shares", PropertyTable, testutil.ReplaceSource(
-		"internal/server/worker/round.go", "takeTable(excluded)", "takeTable(nil)",
+		"internal/protocol/submission/release.go", "accumulator.RemoveEarly(share)", "_ = share",
+	)),
+	newMutation("aggregator reveals its sum first", PropertySum, testutil.ReplaceSource(
+		"internal/server/aggregator/sum.go", " || !r.hasCommitted(peers[1])", "",
+	)),
+	newMutation("aggregator opens an overflowed table", PropertyPadding, testutil.ReplaceSource(
+		"internal/server/aggregator/padding.go", "if result.IsOverflow {", "if false {",
+	)),
+	newMutation("aggregator selects no decoy", PropertyPadding, testutil.ReplaceSource(
+		"internal/server/aggregator/padding.go", "range result.Decoys", "range result.Decoys[:0]",
+	)),
+	newMutation("member claims no attempt", PropertyPadding, testutil.ReplaceSource(
+		"internal/protocol/submission/prepare.go", "count.Prove(digest[:], usedCount,", "count.Prove(digest[:], 0,",
 	)),
 	newMutation("replica decides on prevotes", PropertyDecryption, testutil.ReplaceSource(
 		"internal/protocol/consensus/rules.go", "precommits.findQuorum(&i.options, kindPrecommit,", "prevotes.findQuorum(&i.options, kindPrevote,",
 	)),
 	newMutation("replica releases shares on a lock", PropertyDecryption, testutil.ReplaceSource(
 		"internal/server/replica/order.go", "if output.Decision != nil {",
-		"if l := h.instance.GetState().Lock; l != nil && h.batch == nil { r.releaseShares(h, &consensus.Decision{Value: l.Value}) }; if output.Decision != nil {",
+		"if l := h.instance.GetState().Lock; l != nil { h.decision = &consensus.Decision{Value: l.Value} }; $0",
 	)),
 	newMutation("replica releases shares before it saves the decision", PropertyDurability, testutil.ReplaceSource(
-		"internal/server/replica/order.go", "output := h.instance.TakeOutput()",
-		"output := h.instance.TakeOutput(); if output.Decision != nil && len(output.Messages) == 0 { r.releaseShares(h, output.Decision); output.Decision = nil }",
+		"internal/server/replica/order.go", "if output.State != nil &&", "$0 output.Decision == nil &&",
 	)),
 	newMutation("replica skips the fsync of a decision", PropertyDurability, testutil.ReplaceSource(
 		"internal/server/replica/storage.go", "next := durableState{", "s.stateFile.SkipsSync = state.Decision != nil && block == nil; next := durableState{",
@@ -112,7 +123,7 @@ var otherMutations = []mutation{
 		"internal/storage/store/statefile.go", "return writeDurably(f.file,", "if f.SkipsSync { _, err := f.file.WriteAt(f.frame, getSlotOffset(slot)); return err }; return writeDurably(f.file,",
 	)),
 	newMutation("worker omits padding", PropertyTraffic, testutil.ReplaceSource(
-		"internal/server/worker/fanout.go", "protocol.GetPayloadBodySize(capacity)", "4+len(block)",
+		"internal/protocol/delivery/content.go", "max(len(data), getPaddedContentSize(parameters))", "len(data)",
 	)),
 	newMutation("aggregator ignores a list's configuration", PropertyNoFalseAlarm, testutil.ReplaceSource(
 		"internal/server/aggregator/aggregator.go", "list.ConfigurationSequence != a.Configuration.Sequence", "false",
