@@ -52,7 +52,7 @@ var otherMutations = []mutation{
 	), testutil.ReplaceSource(
 		"internal/server/replica/proposal.go", "candidate.WitnessedHeight > tip.Height", "false",
 	)),
-	newMutation("member sends no proof", PropertySingleVote, testutil.ReplaceSource(
+	newMutation("member sends no proof", PropertyAgreement, testutil.ReplaceSource(
 		"internal/protocol/witness/monitor.go", "peerHeight >= view.tip.Height", "true",
 	)).withScenario("TestSingleWitnessProtectsItsBlocks"),
 	newMutation("replica votes below a witness", PropertySingleVote, testutil.ReplaceSource(
@@ -60,8 +60,8 @@ var otherMutations = []mutation{
 	), testutil.ReplaceSource(
 		"internal/server/replica/proposal.go", "candidate.WitnessedHeight > tip.Height", "false",
 	)),
-	newMutation("aggregator endorses a change at once", PropertySingleVote, testutil.ReplaceSource(
-		"internal/server/change.go", "delay := witnessRounds", "delay := 0",
+	newMutation("aggregator endorses a change at once", PropertyAgreement, testutil.ReplaceSource(
+		"internal/server/change.go", "delay := ", "delay := 0 * ",
 	)).withScenario("TestChangeWithoutATableWaitsForWitnesses"),
 	newMutation("member uploads nothing", PropertyRestoration, testutil.ReplaceSource(
 		"internal/protocol/witness/frames.go", "Window = 100_000", "Window = 0",
@@ -103,7 +103,7 @@ var otherMutations = []mutation{
 		"internal/server/aggregator/padding.go", "range result.Decoys", "range result.Decoys[:0]",
 	)),
 	newMutation("member claims no attempt", PropertyPadding, testutil.ReplaceSource(
-		"internal/protocol/submission/prepare.go", "count.Prove(digest[:], usedCount,", "count.Prove(digest[:], 0,",
+		"internal/protocol/submission/prepared.go", "count.Prove(digest[:], usedCount,", "count.Prove(digest[:], 0,",
 	)),
 	newMutation("replica decides on prevotes", PropertyDecryption, testutil.ReplaceSource(
 		"internal/protocol/consensus/rules.go", "precommits.findQuorum(&i.options, kindPrecommit,", "prevotes.findQuorum(&i.options, kindPrevote,",
@@ -126,7 +126,7 @@ var otherMutations = []mutation{
 		"internal/protocol/delivery/content.go", "max(len(data), getPaddedContentSize(parameters))", "len(data)",
 	)),
 	newMutation("aggregator ignores a list's configuration", PropertyNoFalseAlarm, testutil.ReplaceSource(
-		"internal/server/aggregator/aggregator.go", "list.ConfigurationSequence != a.Configuration.Sequence", "false",
+		"internal/server/aggregator/bundle.go", "list.ConfigurationSequence != a.Configuration.Sequence", "false",
 	)),
 	newMutation("member scans slower than the chain grows", PropertyRepair, testutil.ReplaceSource(
 		"internal/member/public/storage.go", "4 * scanRoundInterval", "scanRoundInterval / 2",
@@ -136,7 +136,7 @@ var otherMutations = []mutation{
 		"if l := state.Lock; l != nil { state.Decision = &Decision{Value: l.Value, View: l.View, Precommits: l.Prevotes} }; return state, true\n",
 	)),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
-		"internal/member/public/schedule.go", " || round <= s.lastRound", "",
+		"internal/member/public/submit.go", " && round > s.getLastRound(round)", "",
 	)),
 	newMutation("member ignores renumbered rounds", PropertyTraffic, testutil.ReplaceSource(
 		"internal/member/public/schedule.go", "n.sender.lastRound, n.sender.takenRound, n.sender.epoch = 0, 0,", "_, n.sender.epoch = 0,",
