@@ -131,9 +131,10 @@ func TestSharesAreCombinedDuringRecovery(t *testing.T) {
 			m.killProcess(s.now)
 		}
 		stopped, start := s.stopReplicas(2), s.chain.getTip()
+		nextRound := start.Configuration.RoundAt(s.listByRole(RoleMember)[0].process.WallTime()) + 1
 		// Recovery waits 1.5 s for the stopped replicas, and the next round begins after 0.7 s.
 		s.runUntil(s.now + resumeTimeout)
-		testutil.RequireEqual(t, "round of the next block", s.chain.tips[start.Height+1].Round, start.Round+1)
+		testutil.RequireEqual(t, "round of the next block", s.chain.tips[start.Height+1].Round, nextRound)
 		return stopped
 	})
 }
