@@ -36,7 +36,8 @@ Each boundary ran for 10 s under `meridian bench --rate 1` on one shared 32-core
 | Earliest and latest schedules | 12 | 2 x 64, 40 | 525 KB | 0 |
 | Attempts a second, 100 ms rounds | 200 | 2 x 64, 64 | 131 KB | 70 |
 
-The machine's load average rose from 6 to 212 during these runs. The limits on members and on a server's input were not run.
+The machine's load average rose from 6 to 212 during these runs. The last had 32 void rounds at a load of 90 and 15 at 27,
+and none with 40 members. The limits on members and on a server's input were not run.
 In the simulator 8% of the smallest tables count as damaged, so the defaults have four cells an attempt.
 
 One default table for all rosters would make each of 12 members upload 6.0 MB a round. A table computed from the member count

@@ -18,7 +18,7 @@ const (
 	MaxRoundCapacity   = 4096
 )
 
-// Parameters are the schedule of a round, the geometry of its table and the use of decoys.
+// Parameters are the schedule of a round and the geometry of its table.
 type Parameters struct {
 	RoundDuration time.Duration
 	// SendWindow bounds the random instant of a round at which a member sends.
@@ -37,8 +37,7 @@ type Parameters struct {
 	WriteCount      int // per member and round
 	RoundCapacity   int // entries per block
 
-	// MinDecoyRosterSize is the number of active members from which members post decoys.
-	// Without decoys, entry counts reveal much more about a member that is cut off.
+	// MinDecoyRosterSize has no effect. The hashes of earlier releases cover it.
 	MinDecoyRosterSize int
 }
 
@@ -64,15 +63,6 @@ func (p Parameters) WithRosterSize(memberCount int) Parameters {
 			p.CellCount, p.RoundCapacity = 2*p.CellCount, 2*p.RoundCapacity
 		}
 	}
-	return p
-}
-
-// DevelopmentParameters returns DefaultParameters without decoys below 1,000 members, so
-// that a small ledger has only the entries of its clients. Use it where nothing is secret.
-// journal/count-leak.md has the cost in anonymity.
-func DevelopmentParameters() Parameters {
-	p := DefaultParameters()
-	p.CellCount, p.RoundCapacity, p.MinDecoyRosterSize = 181, 80, 1000
 	return p
 }
 

@@ -77,11 +77,6 @@ func (c *Configuration) CountActiveMembers() int { return len(c.ListActiveMember
 // of the active members.
 func (c *Configuration) MinParticipants() int { return c.CountActiveMembers()/2 + 1 }
 
-// HasDecoys reports whether members post decoy entries.
-func (c *Configuration) HasDecoys() bool {
-	return c.CountActiveMembers() >= c.Parameters.MinDecoyRosterSize
-}
-
 // memberOverhead is the encoded size of a member without its name.
 const memberOverhead = countSize + 2*len(PublicKey{}) + 1
 
