@@ -2,7 +2,6 @@ package worker
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -14,9 +13,9 @@ const (
 	minLinkRate, maxLinkRate = 5e6, 5e9
 	// queueTolerance is the delay, beyond one retransmission, that a stripe may have.
 	queueTolerance = 25 * time.Millisecond
-	// The link is congested if congestedCount of the last 32 stripes were overdue. That many
-	// slow paths have a common cause.
-	congestedCount = 24
+	// The link is congested if congestedCount of cohortSize consecutive stripes are overdue.
+	// That many slow paths have a common cause.
+	cohortSize, congestedCount = 48, 36
 	// rateCut applies at each congestion, and a gain after each round without one.
 	rateCut, cautiousGain, fastGain = 0.85, 1.01, 1.1
 	// cautiousRounds is the number of rounds after a congestion in which cautiousGain applies.
@@ -29,9 +28,12 @@ type pathEstimate struct {
 	delay time.Duration
 }
 
+type stripeCohort struct{ size, overdueCount int }
+
 type stripeDelivery struct {
 	connection node.SendQueue
 	path       *pathEstimate
+	cohort     *stripeCohort
 	sendTime   time.Duration
 }
 
@@ -41,10 +43,10 @@ type linkEstimate struct {
 	// rate is in bytes per second. It is 0, and stays so, if there is no link to protect.
 	rate     float64
 	inFlight []stripeDelivery
-	// overdueHistory has bit i set if the stripe i samples ago was overdue. It counts only
-	// stripes that left after cutTime, the monotonic time of the latest cut.
-	overdueHistory uint32
-	cutTime        time.Duration
+	// cohort takes the next stripe, unless it is nil.
+	cohort *stripeCohort
+	// resumeTime is the monotonic time at which the queue of the latest congestion has drained.
+	resumeTime time.Duration
 	// cautiousCount is the number of rounds until fastGain applies again.
 	cautiousCount int
 }
@@ -57,9 +59,15 @@ func (l *linkEstimate) getDuration(byteCount int) time.Duration {
 }
 
 func (l *linkEstimate) addDelivery(connection node.Connection, path *pathEstimate, now time.Duration) {
-	if queue, isMeasurable := connection.(node.SendQueue); isMeasurable && l.rate > 0 {
-		l.inFlight = append(l.inFlight, stripeDelivery{queue, path, now})
+	queue, isMeasurable := connection.(node.SendQueue)
+	if !isMeasurable || l.rate == 0 {
+		return
 	}
+	if l.cohort == nil || l.cohort.size == cohortSize {
+		l.cohort = &stripeCohort{}
+	}
+	l.cohort.size++
+	l.inFlight = append(l.inFlight, stripeDelivery{queue, path, l.cohort, now})
 }
 
 // checkDeliveries samples each stripe in flight once it is acknowledged or overdue.
@@ -71,11 +79,10 @@ func (l *linkEstimate) checkDeliveries(now time.Duration) {
 			return false
 		case d.connection.IsAcknowledged():
 			d.path.delay = min(usualDelay, age)
-			l.addSample(d.sendTime, 0, now)
 		case age > 2*usualDelay+queueTolerance:
 			// The path may have become longer.
 			d.path.delay = min(usualDelay+usualDelay/8, time.Second)
-			l.addSample(d.sendTime, 1, now)
+			l.recordOverdue(d, now)
 		default:
 			return false
 		}
@@ -83,13 +90,10 @@ func (l *linkEstimate) checkDeliveries(now time.Duration) {
 	})
 }
 
-func (l *linkEstimate) addSample(sendTime time.Duration, overdueBit uint32, now time.Duration) {
-	if sendTime < l.cutTime {
-		return
-	}
-	l.overdueHistory = l.overdueHistory<<1 | overdueBit
-	if bits.OnesCount32(l.overdueHistory) >= congestedCount {
-		l.rate, l.overdueHistory, l.cutTime, l.cautiousCount = max(l.rate*rateCut, minLinkRate), 0, now, cautiousRounds
+func (l *linkEstimate) recordOverdue(d stripeDelivery, now time.Duration) {
+	d.cohort.overdueCount++
+	if d.cohort.overdueCount == congestedCount && d.sendTime >= l.resumeTime {
+		l.rate, l.resumeTime, l.cohort, l.cautiousCount = max(l.rate*rateCut, minLinkRate), now+2*queueTolerance, nil, cautiousRounds
 	}
 }
 

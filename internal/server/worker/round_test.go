@@ -22,7 +22,7 @@ func (c constantClock) WallTime() time.Time { return c.wallTime }
 
 func startWorker(fixture *ledgertest.Fixture, ledgerClock *clock.Clock, send protocol.SendFunc) *Worker {
 	w := New(Options{
-		Clock: ledgerClock, Recorder: telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock), Send: send,
+		Host: constantClock{}, Clock: ledgerClock, Recorder: telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock), Send: send,
 		GetAggregator: func(uint8) (ledger.ServerID, bool) { return ledger.ServerID{}, true },
 	})
 	w.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]), 0)

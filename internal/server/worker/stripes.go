@@ -64,7 +64,7 @@ func (q *stripeQueue) getRoundDuration() time.Duration { return q.link.getDurati
 // sendDueStripes sends the stripes that are due within burstInterval of the monotonic time now.
 func (q *stripeQueue) sendDueStripes(now time.Duration) {
 	q.link.checkDeliveries(now)
-	q.nextTime = max(q.nextTime, now-maxBurstDuration)
+	q.nextTime = max(q.nextTime, now-maxBurstDuration, q.link.resumeTime)
 	for len(q.pending) > 0 && q.nextTime <= now+burstInterval {
 		next := q.pending[0]
 		q.pending[0], q.pending = pendingStripe{}, q.pending[1:]

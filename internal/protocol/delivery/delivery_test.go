@@ -1,0 +1,77 @@
+package delivery_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/protocoltest"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func addFrames(t *testing.T, assembler *delivery.Assembler, group uint8, block *ledger.Block, stripe delivery.Stripe, corruption byte) {
+	announcement, encoded := protocoltest.EncodeDelivery(block, stripe)
+	frame := append(node.AcquireBuffer(len(encoded))[:0], encoded...)
+	frame[len(frame)-100] ^= corruption
+	testutil.RequireSuccess(t, assembler.AddStripe(group, frame))
+	assembler.AddAnnouncement(group, must.Get(delivery.DecodeAnnouncement(announcement)))
+}
+
+func newChain(blockCount int) (*ledgertest.Chain, func(*ledger.Block) error) {
+	chain := ledgertest.New(ledgertest.Options{}).NewChain()
+	for index := range blockCount {
+		chain.AppendBlock(ledgertest.NewEntries(fmt.Sprint("block ", index), 7, 1001)...)
+	}
+	return chain, func(block *ledger.Block) error {
+		_, err := chain.Genesis.Tip().Extend(block)
+		return err
+	}
+}
+
+func TestAnyTwoOfThreeStripesYieldTheBlock(t *testing.T) {
+	chain, verify := newChain(1)
+	for first := range uint8(3) {
+		for step := range uint8(2) {
+			var assembler delivery.Assembler
+			for index, group := range []uint8{first, (first + 1 + step) % 3} {
+				addFrames(t, &assembler, group, chain.Blocks[0], delivery.Stripe{Count: 2, Index: group}, 0)
+				isAccepted, errs := assembler.AssembleBlock(1, verify)
+				testutil.RequireSuccess(t, errors.Join(errs[:]...))
+				testutil.RequireEqual(t, "block is accepted", isAccepted, index == 1)
+			}
+		}
+	}
+}
+
+func TestOnlyAWholeContentIdentifiesItsCorruptSource(t *testing.T) {
+	chain, verify := newChain(1)
+	for count := uint8(1); count <= 2; count++ {
+		var assembler delivery.Assembler
+		for group := range count {
+			addFrames(t, &assembler, group, chain.Blocks[0], delivery.Stripe{Count: count, Index: group}, 1)
+		}
+		isAccepted, errs := assembler.AssembleBlock(1, verify)
+		if isAccepted || errs[0] == nil || errors.Is(errs[0], delivery.ErrInconsistentStripes) != (count > 1) {
+			t.Errorf("%d corrupt stripes give acceptance %t and the error %v", count, isAccepted, errs[0])
+		}
+	}
+}
+
+func TestOneGroupCannotDisplaceAnother(t *testing.T) {
+	chain, verify := newChain(3 * delivery.MaxPendingCount)
+	var assembler delivery.Assembler
+	addFrames(t, &assembler, 2, chain.Blocks[0], delivery.Stripe{Count: 1}, 0)
+	for _, block := range slices.Backward(chain.Blocks) {
+		addFrames(t, &assembler, 0, block, delivery.Stripe{Count: 1}, 1)
+	}
+	isAccepted, errs := assembler.AssembleBlock(1, verify)
+	if !isAccepted || errs[0] == nil || errs[2] != nil {
+		t.Errorf("acceptance is %t and the errors are %v, expected true and one for group 0", isAccepted, errs)
+	}
+}
