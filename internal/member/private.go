@@ -1,24 +1,27 @@
 package member
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/member/private/writer"
 )
 
-// cursorSyncInterval is the number of stored blocks between two syncs of the
-// outbox's scan cursor. Only a member that prunes needs them.
-const cursorSyncInterval = 32
+// releaseInterval is the number of stored blocks between two calls of ReleaseBlocks, each
+// of which syncs the outbox. Only a member that prunes needs them.
+const releaseInterval = 32
 
 // privateHalf is the state of the writer's loop.
 type privateHalf struct {
 	writer atomic.Pointer[writer.Writer]
-	// outboxHeight is at most the outbox's durable scan cursor.
+	// archives is nil for a member that keeps no records.
+	archives atomic.Pointer[archiveSlots]
+	// outboxHeight is the latest result of ReleaseBlocks.
 	outboxHeight atomic.Uint64
-	// mutex serializes processWriter and closePrivateHalf, and guards syncPeriod.
+	// mutex serializes processWriter and closePrivateHalf, and guards releasePeriod.
 	mutex      sync.Mutex
-	syncPeriod uint64
+	releasePeriod uint64
 }
 
 // OpenPrivateHalf loads the outbox. A failure raises AlarmOutbox, and the call may be repeated.
@@ -36,10 +39,14 @@ func (m *Member) openWriter() (*writer.Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return writer.Open(writer.Options{
-		FS: outboxDirectory, Store: m.Store(), Mailbox: &m.mailbox, LedgerID: o.Genesis.LedgerID(),
-		Secret: o.Keyring.EntrySecret, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
-	})
+	options := writer.Options{
+		FS: outboxDirectory, Store: m.Store(), Mailbox: &m.mailbox, Genesis: o.Genesis, Keyring: o.Keyring,
+		GetCurrentTip: m.GetCurrentTip, Now: o.Host.WallTime, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
+	}
+	if m.private.archives.Load() != nil {
+		options.GetArchive = m.getSentArchive
+	}
+	return writer.Open(options)
 }
 
 // Writer returns the private half, or nil before it is open.
@@ -54,29 +61,27 @@ func (m *Member) processWriter() {
 	if w := m.Writer(); w != nil {
 		m.ReportFailure(AlarmOutbox, w.Advance(m.mailbox.GetView()))
 		m.announceChange()
-		m.syncCursor(w)
+		m.releaseBlocks(w)
 	}
 }
 
-// getPruneLimit returns the highest height that both the outbox and the inbox have
-// durably scanned. The ledger loop calls it, so it takes no lock of the private half.
+// getPruneLimit returns the highest height that neither the outbox nor an archive needs.
+// The ledger loop calls it, so it takes no lock of the private half.
 func (m *Member) getPruneLimit() uint64 {
-	limit := m.private.outboxHeight.Load()
-	if m.options.GetInboxHeight != nil {
-		limit = min(limit, m.options.GetInboxHeight())
-	}
-	return limit
+	return min(m.private.outboxHeight.Load(), m.getArchivedHeight())
 }
 
-// syncCursor raises outboxHeight if a sync is due. A failure only delays pruning:
-// it depends on the outbox, so it must not stop the member.
-func (m *Member) syncCursor(w *writer.Writer) {
-	period := (m.Store().Tip().Height + m.GetSeed()) / cursorSyncInterval
-	if m.options.RetainBlocks == 0 || period == m.private.syncPeriod {
+// releaseBlocks raises outboxHeight to the blocks that leave the retained window before
+// the next call. A failure only delays pruning: it depends on the outbox, so it must not
+// stop the member.
+func (m *Member) releaseBlocks(w *writer.Writer) {
+	nextHeight, retainedCount := m.Store().Tip().Height+releaseInterval, m.options.RetainBlocks
+	period := (nextHeight + m.GetSeed()) / releaseInterval
+	if retainedCount == 0 || nextHeight <= retainedCount || period == m.private.releasePeriod {
 		return
 	}
-	m.private.syncPeriod = period
-	if height, err := w.SyncCursor(); err != nil {
+	m.private.releasePeriod = period
+	if height, err := w.ReleaseBlocks(nextHeight - retainedCount); err != nil {
 		m.options.Logger.Warn("pruning is suspended until the outbox can be synced", "error", err)
 	} else {
 		m.private.outboxHeight.Store(height)
@@ -87,7 +92,7 @@ func (m *Member) closePrivateHalf() error {
 	m.private.mutex.Lock()
 	defer m.private.mutex.Unlock()
 	if w := m.Writer(); w != nil {
-		return w.Close()
+		return errors.Join(w.Close(), m.closeArchives())
 	}
-	return nil
+	return m.closeArchives()
 }

@@ -90,7 +90,7 @@ func newOptions(servers *membertest.Servers, disk *memfs.FS) Options {
 }
 
 func submitEntry(m *Member) ledger.Hash {
-	return must.Get(m.Writer().Submit([]writer.Request{must.Get(m.Writer().NewEntryRequest([]byte("payload"), "", ""))}))[0].ID
+	return must.Get(m.Writer().Submit([]writer.Submission{{IsPublic: true, Body: []byte("payload")}}))[0].ID
 }
 
 // runUntilHeight calls runWork after every Tick until the ledger has height.

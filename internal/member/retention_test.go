@@ -17,7 +17,7 @@ func TestCatchUpPrunesOnlyWhatTheOutboxHasScanned(t *testing.T) {
 	m := must.Get(Open(options))
 	submitEntry(m)
 	for _, isScanned := range []bool{false, true} {
-		runUntilHeight(m, servers, servers.Ledger.Tip.Height+2*cursorSyncInterval, func() {
+		runUntilHeight(m, servers, servers.Ledger.Tip.Height+2*releaseInterval, func() {
 			testutil.RequireSuccess(t, errors.Join(m.ProcessLedger(), m.Store().Sync()))
 			if isScanned {
 				m.processWriter()

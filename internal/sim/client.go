@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"strings"
 	"time"
@@ -67,15 +66,13 @@ func (m *machine) createRequest() {
 func (m *machine) submitRequests() error {
 	s, p := m.sim, m.process
 	for _, r := range m.client.requests[m.client.acknowledgedCount:] {
-		created := must.Get(p.member.Writer().NewEntryRequest([]byte(r.payload), r.name, r.orderingKey))
-		key := ed25519.NewKeyFromSeed(created.Drafts[0].KeySeed[:])
-		id := ledger.Entry{PublicKey: ledger.GetPublicKey(key), Payload: []byte(r.payload)}.ID()
+		id := p.member.Writer().ComputePublicID([]byte(r.payload), r.name)
 		if r.id != (ledger.Hash{}) && r.id != id {
 			s.reportViolation(PropertyEntries, "repeated request %s has ID %s, expected %s", r.name, id, r.id)
 		}
 		r.id, s.chain.requests[id] = id, r
 		s.countEventIf(r.location.Height > 0, "client/saved request repeated")
-		statuses, err := p.member.Writer().Submit([]writer.Request{created})
+		statuses, err := p.member.Writer().Submit([]writer.Submission{{IsPublic: true, Body: []byte(r.payload), IdempotencyKey: r.name, OrderingKey: r.orderingKey}})
 		s.logf("%s: submit %s: error %v", m.name, r.name, err)
 		if err != nil && !p.hasDiskError {
 			return err

@@ -73,11 +73,9 @@ func (g *loadGenerator) runAuthor(ctx context.Context, member *daemon.Member, qu
 
 func (g *loadGenerator) submitEntry(outbox *writer.Writer, record *submission) error {
 	orderingKey := strconv.Itoa(g.workload.arrivals[record.Index].orderingKey)
-	request, err := outbox.NewEntryRequest(g.workload.generatePayload(record.Index), strconv.Itoa(record.Index), orderingKey)
-	if err != nil {
-		return err
-	}
-	statuses, err := outbox.Submit([]writer.Request{request})
+	statuses, err := outbox.Submit([]writer.Submission{{
+		IsPublic: true, Body: g.workload.generatePayload(record.Index), IdempotencyKey: strconv.Itoa(record.Index), OrderingKey: orderingKey,
+	}})
 	if err == nil {
 		record.ID = statuses[0].ID
 	}

@@ -3,46 +3,59 @@ package outbox
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"maps"
 
 	"meridian.example/meridian/ledger"
 )
 
-// batch is one call of Append.
-type batch struct {
-	requests []*storedRequest
-	records  []Record
-	err      error
-	isDone   bool // guarded by Outbox.mutex
+// change is one atomic call of Append, Replace or Cancel.
+type change struct {
+	removal      uint64
+	cancellation *storedCancellation
+	added        []*Request
+	extents      []extent // of added, once written
+	err          error
+	isDone       bool // guarded by Outbox.mutex
 }
 
-// Append makes all requests durable, or none, and returns their records. A
-// repeated request returns the record of the original. Calls that arrive during
-// one fsync share the next. After a disk error the requests are not queued,
-// although they reappear after a restart if the disk also refused their removal.
-func (o *Outbox) Append(requests []Request) ([]Record, error) {
-	own := &batch{requests: make([]*storedRequest, len(requests))}
-	for index := range requests {
-		o.options.Pause()
-		if err := requests[index].Validate(); err != nil {
-			return nil, err
-		}
-		own.requests[index] = requests[index].toStored()
+// Append makes all requests durable, or none, and assigns their numbers. Without requests
+// it makes durable what earlier reads have returned. Calls that arrive during one fsync
+// share the next. After a disk error the requests are not queued, although they reappear
+// after a restart if the disk also refused their removal.
+func (o *Outbox) Append(requests []*Request) error {
+	return o.commitChange(&change{added: requests})
+}
+
+// Replace durably replaces a request by others, which must hold the same submissions.
+func (o *Outbox) Replace(number uint64, replacements []*Request) error {
+	return o.commitChange(&change{removal: number, added: replacements})
+}
+
+// Cancel durably cancels a submission of a pending request, and adds tombstone unless
+// MaxQueuedEntries of them are pending. After a disk error the cancellation can take
+// effect at a restart, until RepairLog has succeeded.
+func (o *Outbox) Cancel(number uint64, index uint16, tombstone *Request) error {
+	own := &change{cancellation: &storedCancellation{Number: number, Index: index}}
+	o.mutex.Lock()
+	if o.live.tombstoneCount < o.options.MaxQueuedEntries {
+		own.added = []*Request{tombstone}
 	}
-	// The first waiter that gets to write commits the batches of all waiters.
+	o.mutex.Unlock()
+	return o.commitChange(own)
+}
+
+func (o *Outbox) commitChange(own *change) error {
+	// The first waiter that gets to write commits the changes of all waiters.
 	if group := o.beginWrite(own); group != nil {
 		o.commitGroup(group)
 		o.endWrite(group)
 	}
-	if own.err != nil {
-		return nil, own.err
-	}
-	return own.records, nil
+	return own.err
 }
 
-// beginWrite waits until it can set isWriting. Given a batch, it returns all
-// waiting batches, or nil without setting isWriting if own has been committed.
-func (o *Outbox) beginWrite(own *batch) (group []*batch) {
+// beginWrite waits until it can set isWriting. Given a change, it returns all
+// waiting changes, or nil without setting isWriting if own has been committed.
+func (o *Outbox) beginWrite(own *change) (group []*change) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if own != nil {
@@ -61,7 +74,7 @@ func (o *Outbox) beginWrite(own *batch) (group []*batch) {
 	return group
 }
 
-func (o *Outbox) endWrite(group []*batch) {
+func (o *Outbox) endWrite(group []*change) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, done := range group {
@@ -71,165 +84,137 @@ func (o *Outbox) endWrite(group []*batch) {
 	o.writeDone.Broadcast()
 }
 
-// transaction collects the new requests of a group of batches.
+// transaction collects the accepted changes of a group.
 type transaction struct {
-	requests   []*storedRequest
-	byKey      map[ledger.Hash]*storedRequest
-	entryCount int
+	changes     []*change
+	keys        map[ledger.Hash]bool
+	queuedCount int
 }
 
-func (o *Outbox) commitGroup(group []*batch) {
-	t := &transaction{byKey: map[ledger.Hash]*storedRequest{}}
+func (o *Outbox) commitGroup(group []*change) {
+	o.mutex.Lock()
+	t := &transaction{keys: map[ledger.Hash]bool{}, queuedCount: o.live.queuedCount}
+	o.mutex.Unlock()
 	for _, next := range group {
-		requestCount, entryCount := len(t.requests), t.entryCount
-		if next.err = o.stageBatch(t, next); next.err == nil {
-			continue
-		}
-		for _, refused := range t.requests[requestCount:] {
-			for _, key := range refused.listKeys() {
-				delete(t.byKey, key)
-			}
-		}
-		t.requests, t.entryCount = t.requests[:requestCount], entryCount
+		next.err = o.stageChange(t, next)
 	}
-
-	accepted := slices.DeleteFunc(slices.Clone(group), func(b *batch) bool { return b.err != nil })
-	if len(accepted) > 0 {
-		err := o.commitRequests(t.requests)
-		for _, next := range accepted {
+	if len(t.changes) > 0 {
+		err := o.commitChanges(t.changes, false)
+		for _, next := range t.changes {
 			next.err = err
 		}
 	}
 }
 
-// stageBatch adds the batch's new requests to t and fills its records.
-func (o *Outbox) stageBatch(t *transaction, b *batch) error {
-	queuedCount, previousCount := o.GetPendingCount(), t.entryCount
-	for _, added := range b.requests {
-		o.options.Pause()
-		original, err := o.findOriginal(t, added)
-		if errors.Is(err, ErrNotFound) {
-			original, err = added, nil
-			t.requests = append(t.requests, added)
-			for _, key := range added.listKeys() {
-				t.byKey[key] = added
-			}
-			if t.entryCount += len(added.Entries); queuedCount+t.entryCount > o.options.MaxQueuedEntries {
-				err = fmt.Errorf("%w: %d entries are queued, and the new ones would exceed max_queued_entries = %d",
-					ErrFull, queuedCount+previousCount, o.options.MaxQueuedEntries)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		b.records = append(b.records, original.Progress.toRecord(original.listEntryIDs()))
+// stageChange adds c to t, unless it has a known submission or exceeds the limit.
+func (o *Outbox) stageChange(t *transaction, c *change) error {
+	if c.removal != 0 || c.cancellation != nil {
+		t.changes = append(t.changes, c)
+		return nil
 	}
+	keys, queuedCount := map[ledger.Hash]bool{}, t.queuedCount
+	for _, added := range c.added {
+		queuedCount += max(len(added.Entries), len(added.Submissions))
+		for _, submission := range added.Submissions {
+			// Without an idempotency key the ID is random. With one, it differs between keys.
+			key := submission.IdempotencyKey
+			if key == (ledger.Hash{}) {
+				continue
+			}
+			_, err := o.FindItem(key)
+			if err == nil || keys[key] || t.keys[key] {
+				return ErrDuplicate
+			}
+			if !errors.Is(err, ErrNotFound) {
+				return err
+			}
+			keys[key] = true
+		}
+	}
+	if len(c.added) > 0 && queuedCount > o.options.MaxQueuedEntries {
+		return fmt.Errorf("%w: %d entries are queued, and the new ones would exceed max_queued_entries = %d",
+			ErrFull, t.queuedCount, o.options.MaxQueuedEntries)
+	}
+	maps.Copy(t.keys, keys)
+	t.changes, t.queuedCount = append(t.changes, c), queuedCount
 	return nil
 }
 
-// findOriginal returns the request that added repeats, ErrConflict or ErrNotFound.
-func (o *Outbox) findOriginal(t *transaction, added *storedRequest) (*storedRequest, error) {
-	for _, key := range slices.Backward(added.listKeys()) {
-		original, isStaged := t.byKey[key]
-		if !isStaged {
-			var err error
-			if original, err = o.findRequest(key); errors.Is(err, ErrNotFound) {
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-		}
-		if key != added.IdempotencyKey && !slices.Equal(original.listKeys(), added.listKeys()) {
-			return nil, fmt.Errorf("%w: both contain the entry %s", ErrConflict, key)
-		}
-		if original.Fingerprint != added.Fingerprint {
-			return nil, fmt.Errorf("%w: the idempotency key was used with another body", ErrConflict)
-		}
-		return original, nil
-	}
-	ids := added.listEntryIDs()
-	for index, id := range ids {
-		if slices.Contains(ids[:index], id) {
-			return nil, fmt.Errorf("%w: it contains the entry %s twice", ErrInvalidRequest, id)
-		}
-	}
-	return nil, ErrNotFound
-}
-
-// commitRequests makes the requests and all progress durable, then publishes them.
-func (o *Outbox) commitRequests(requests []*storedRequest) error {
+// commitChanges makes the changes and all progress durable, then publishes them.
+func (o *Outbox) commitChanges(changes []*change, includesIdleCursor bool) error {
 	if o.isClosed {
 		return ErrClosed
 	}
 	if err := o.compactIfDue(); err != nil {
 		return err
 	}
-	start := o.logSize
-	offsets, err := o.writeTransaction(requests)
+	start, startCounters := o.logSize, o.counters
+	err := o.writeTransaction(changes, includesIdleCursor)
 	if err == nil && o.syncedSize < o.logSize {
 		err = o.log.Sync()
 	}
 	if err != nil {
+		o.counters = startCounters
 		o.discardTail(start)
 		return fmt.Errorf("write the outbox log: %w", err)
 	}
-	o.syncedSize, o.hasUnsyncedProgress = o.logSize, false
+	o.syncedSize = o.logSize
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for index, added := range requests {
-		o.addRequest(added, offsets[index])
+	o.lastSequence = o.counters.Sequence
+	for _, c := range changes {
+		o.garbageSize += o.live.removeRequest(c.removal)
+		if c.cancellation != nil {
+			o.live.cancelSubmission(c.cancellation)
+		}
+		for index, added := range c.added {
+			o.live.addRequest(added, c.extents[index])
+		}
 	}
 	return nil
 }
 
-// writeTransaction appends the requests and the changed progress, without an
-// fsync, and returns the offsets of the requests.
-func (o *Outbox) writeTransaction(requests []*storedRequest) ([]int64, error) {
-	o.mutex.Lock()
-	isEmpty := len(requests) == 0 && !o.hasUnloggedProgress() && !o.hasUnloggedPresence()
-	o.hasUnsyncedProgress = o.hasUnsyncedProgress || o.hasUnloggedProgress()
-	cursor := o.cursor
-	updates := make([]storedUpdate, len(o.dirty))
-	for index, r := range o.dirty {
-		updates[index] = storedUpdate{ID: r.keys[0], Progress: r.progress.clone()}
-		r.isDirty = false
-	}
-	o.dirty = nil
-	o.mutex.Unlock()
-	if isEmpty {
-		return nil, nil
+// writeTransaction appends the changes and the changed progress, without an fsync.
+func (o *Outbox) writeTransaction(changes []*change, includesIdleCursor bool) error {
+	writer := frameWriter{file: o.log, end: o.logSize}
+	for _, c := range changes {
+		if c.removal != 0 || c.cancellation != nil {
+			writer.writeFrame(content{Removal: c.removal, Cancellation: c.cancellation})
+		}
+		o.counters.assignNumbers(c.added...)
+		for _, added := range c.added {
+			c.extents = append(c.extents, writer.writeRequest(added))
+		}
 	}
 
-	writer := frameWriter{file: o.log, end: o.logSize}
-	offsets := make([]int64, len(requests))
-	for index, added := range requests {
-		o.options.Pause()
-		offsets[index] = writer.writeItem(item{Request: added})
+	o.mutex.Lock()
+	if writer.end == o.logSize && !o.hasUnloggedProgress(includesIdleCursor) {
+		o.mutex.Unlock()
+		return nil
 	}
+	cursor := o.cursor
+	updates := make([]storedUpdate, len(o.live.dirty))
+	for index, r := range o.live.dirty {
+		updates[index], r.isDirty = storedUpdate{Number: r.number, Progress: r.progress.clone()}, false
+	}
+	o.live.dirty, o.isCursorDirty = nil, false
+	o.mutex.Unlock()
+
 	garbageStart := writer.end
 	for index := range updates {
-		writer.writeItem(item{Update: &updates[index]})
+		writer.writeFrame(content{Update: &updates[index]})
 	}
-	writer.writeItem(newCommitItem(o.syncedSize, cursor))
-	o.logSize, o.loggedCursor = writer.end, cursor
+	writer.writeFrame(content{Commit: &storedCommit{SyncedSize: o.syncedSize, Counters: o.counters, Cursor: cursor}})
+	o.logSize = writer.end
 	o.garbageSize += writer.end - garbageStart
-	return offsets, writer.flush()
+	return writer.flush()
 }
 
-func newCommitItem(syncedSize int64, cursor Cursor) item {
-	return item{Commit: &storedCommit{SyncedSize: syncedSize, Cursor: cursor}}
-}
-
-// hasUnloggedProgress ignores the cursor of an idle outbox, whose height protects nothing.
-func (o *Outbox) hasUnloggedProgress() bool {
-	return len(o.dirty) > 0 || o.pendingCount > 0 && o.cursor != o.loggedCursor
-}
-
-// hasUnloggedPresence reports whether the member has taken part in a block since the
-// logged cursor. Every other change of an idle cursor follows from the chain.
-func (o *Outbox) hasUnloggedPresence() bool {
-	return o.cursor.Pacing.PresentRound != o.loggedCursor.Pacing.PresentRound
+// hasUnloggedProgress ignores, unless includesIdleCursor is set, the cursor of an outbox
+// without pending entries: an older one only lengthens the next gap.
+func (o *Outbox) hasUnloggedProgress(includesIdleCursor bool) bool {
+	return len(o.live.dirty) > 0 || o.isCursorDirty && (includesIdleCursor || o.live.pendingCount > 0)
 }
 
 // discardTail handles a failed write or fsync. The kernel may have dropped dirty
@@ -237,53 +222,61 @@ func (o *Outbox) hasUnloggedPresence() bool {
 // writing again.
 func (o *Outbox) discardTail(size int64) {
 	o.logSize, o.isReadOnly = size, true
-	_ = o.log.Truncate(getFileSize(size)) // if this fails, the rewrite removes the refused requests
+	_ = o.log.Truncate(getFileSize(size)) // if this fails, the rewrite removes the refused changes
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.needsRewrite = true
+	o.needsRewrite, o.hasFailedWrite = true, true
 }
 
 // FlushProgress writes the changed progress and cursor without an fsync, unless another
 // write is running. Their loss is safe: progress can be recovered from the chain, and an
-// older cursor lengthens the pacing. A failure is left for the next Append or Sync to
-// report. Neither call need occur, so the log is also created and compacted here.
+// older cursor lengthens the hold. A failure is left for the next commit or Sync to
+// report. Neither call need occur, so the log is also compacted here.
 func (o *Outbox) FlushProgress() {
 	o.mutex.Lock()
-	canWrite := !o.isWriting && !o.isClosed && (o.hasUnloggedProgress() || o.hasUnloggedPresence())
-	// A read-only log takes no progress, so only a rewrite can empty dirty.
-	isIdle := canWrite && o.pendingCount == 0 && (len(o.dirty) == 0 || o.isReadOnly)
+	canWrite := !o.isWriting && !o.isClosed && o.hasUnloggedProgress(false)
+	isIdle := o.live.pendingCount == 0
 	o.isWriting = o.isWriting || canWrite
 	o.mutex.Unlock()
 	if !canWrite {
 		return
 	}
 	defer o.endWrite(nil)
-	if !isIdle && o.hasExcessGarbage() && o.compactLog() != nil {
+	// A read-only log takes no progress, and is cheap to rewrite once nothing is pending.
+	if (o.hasExcessGarbage() || isIdle && o.isReadOnly) && o.compactLog() != nil {
 		// A rewrite copies every pending entry, so the next attempt waits for as much garbage.
 		o.garbageSize = 0
 	}
-	if isIdle && o.compactIfDue() != nil || o.isReadOnly {
-		return
-	}
-	start := o.logSize
-	if _, err := o.writeTransaction(nil); err != nil {
+	if start := o.logSize; !o.isReadOnly && o.writeTransaction(nil, false) != nil {
 		o.discardTail(start)
 	}
 }
 
-// Sync makes all progress durable. It does no I/O if there is none.
+// RepairLog makes sure that no refused change can take effect at a restart. It does no I/O
+// unless a write has failed.
+func (o *Outbox) RepairLog() error {
+	o.mutex.Lock()
+	hasFailed := o.hasFailedWrite
+	o.mutex.Unlock()
+	if !hasFailed {
+		return nil
+	}
+	return o.Sync()
+}
+
+// Sync makes all progress and the cursor durable. It does no I/O if they are.
 func (o *Outbox) Sync() error {
 	o.beginWrite(nil)
 	defer o.endWrite(nil)
-	return o.syncProgress()
+	return o.syncProgress(true)
 }
 
-func (o *Outbox) syncProgress() error {
+func (o *Outbox) syncProgress(includesIdleCursor bool) error {
 	o.mutex.Lock()
-	isNeeded := o.hasUnloggedProgress() || o.isReadOnly || o.hasUnsyncedProgress
+	isNeeded := o.hasUnloggedProgress(includesIdleCursor) || o.isReadOnly || o.syncedSize < o.logSize
 	o.mutex.Unlock()
 	if !isNeeded {
 		return nil
 	}
-	return o.commitRequests(nil)
+	return o.commitChanges(nil, includesIdleCursor)
 }

@@ -11,21 +11,21 @@ import (
 const (
 	temporaryLogFileName = logFileName + ".tmp"
 
-	// The log is compacted once it has minCompletedCount completed requests, and
-	// half as many as pending entries; or minGarbageSize bytes of progress, and more
-	// than of requests. The work per request is therefore constant on average.
-	minCompletedCount = 256
-	minGarbageSize    = 1 << 20
+	// The log is compacted once it has minFinishedCount finished submissions, and half as
+	// many as queued ones; or minGarbageSize bytes of garbage, and more than of requests.
+	// The work per submission is therefore constant on average.
+	minFinishedCount = 256
+	minGarbageSize   = 1 << 20
 
-	// snapshotTransactionSize bounds the requests that a replay of a snapshot buffers.
-	snapshotTransactionSize = 256
+	// snapshotTransactionSize bounds the bytes that a replay of a snapshot buffers.
+	snapshotTransactionSize = 256 << 10
 )
 
 func (o *Outbox) hasExcessGarbage() bool { return o.garbageSize >= max(minGarbageSize, o.logSize/2) }
 
 func (o *Outbox) compactIfDue() error {
 	o.mutex.Lock()
-	isDue := o.needsRewrite || o.completedCount >= max(minCompletedCount, o.pendingCount/2) || o.hasExcessGarbage()
+	isDue := o.needsRewrite || o.live.finishedCount-o.deferredCount >= max(minFinishedCount, o.live.queuedCount/2) || o.hasExcessGarbage()
 	o.mutex.Unlock()
 	if !isDue {
 		return nil
@@ -38,23 +38,26 @@ func (o *Outbox) compactIfDue() error {
 
 // snapshot is a new log that has not yet replaced the current one.
 type snapshot struct {
-	cursor              Cursor
-	retained, completed []*liveRequest
-	offsets             []int64 // of retained
-	size, historySize   int64
+	cursor Cursor
+	// requests lists the log's requests, and finished those that may leave it.
+	requests, finished []*liveRequest
+	// isMoved holds those that were written to the history, and extents the others.
+	isMoved           map[*liveRequest]bool
+	extents           []extent
+	size, historySize int64
+	deferredCount     int
 }
 
-// compactLog moves the completed requests to the history and the others to a new
+// compactLog moves the finished requests to the history and the others to a new
 // log. The rename commits both, since the log's header holds the history's size.
 func (o *Outbox) compactLog() error {
 	s := o.planSnapshot()
-	var err error
-	s.historySize, err = o.history.appendRequests(len(s.completed), func(index int) (*storedRequest, error) {
-		o.options.Pause()
-		return o.readLiveRequest(s.completed[index].keys[0])
-	})
-	if err != nil {
-		return err
+	if len(s.finished) > 0 {
+		size, err := o.history.appendRequests(func(writer *frameWriter) error { return o.writeFinishedRequests(writer, s) })
+		if err != nil {
+			return err
+		}
+		s.historySize = size
 	}
 	directory := o.options.FS
 	// A leftover file is removed, not reused: after a failed rename it is the open log.
@@ -74,10 +77,14 @@ func (o *Outbox) compactLog() error {
 	// A rename that reports an error may still take effect. Both logs hold every
 	// acknowledged request, so adopt the new one, whose history prefix must stay
 	// immutable from now on, and append to it only once its name is durable.
-	if err = directory.Rename(temporaryLogFileName, logFileName); err == nil {
+	err = directory.Rename(temporaryLogFileName, logFileName)
+	if err == nil {
 		err = directory.Sync()
 	}
 	o.adoptSnapshot(file, s, err != nil)
+	if err == nil {
+		removeVersion1Files(directory)
+	}
 	return err
 }
 
@@ -86,39 +93,81 @@ func (o *Outbox) compactLog() error {
 func (o *Outbox) planSnapshot() *snapshot {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	s := &snapshot{cursor: o.cursor}
-	for _, r := range o.requests {
-		if r.progress.countPending() > 0 {
-			s.retained = append(s.retained, r)
-		} else {
-			s.completed = append(s.completed, r)
+	o.live.deleteRemovedRequests()
+	s := &snapshot{cursor: o.cursor, requests: slices.Clone(o.live.requests), isMoved: map[*liveRequest]bool{}, historySize: o.history.size.Load()}
+	for _, r := range s.requests {
+		if r.countPendingEntries() == 0 {
+			s.finished = append(s.finished, r)
 		}
 	}
 	return s
 }
 
-func (o *Outbox) writeSnapshot(file vfs.File, s *snapshot) error {
-	header := &storedHeader{LedgerID: o.options.LedgerID, HistorySize: s.historySize}
-	writer := frameWriter{file: file}
-	writer.writeItem(item{Header: header})
-	for _, r := range s.retained {
-		o.options.Pause()
-		stored, err := o.readLiveRequest(r.keys[0])
+// writeFinishedRequests drops payloads, and the bodies that the archive has. The archive
+// trails the chain, so a certified request that it lacks stays in the log for one rewrite.
+func (o *Outbox) writeFinishedRequests(writer *frameWriter, s *snapshot) error {
+	for _, r := range s.finished {
+		if len(r.sequences) == 0 {
+			s.isMoved[r] = true // a tombstone is of no further use
+			continue
+		}
+		request, err := o.ReadRequest(r.number)
 		if err != nil {
 			return err
 		}
-		s.offsets = append(s.offsets, writer.writeItem(item{Request: stored}))
-		if len(s.offsets)%snapshotTransactionSize == 0 {
-			writer.writeItem(newCommitItem(0, s.cursor))
+		first, isArchived := Item{request.Submissions[0], request}, false
+		if o.options.IsArchived != nil && first.GetOutcome() == OutcomeCertified {
+			isArchived = o.options.IsArchived(first.RecordID)
+			if !isArchived && !r.isDeferred {
+				r.isDeferred = true
+				s.deferredCount += len(r.sequences)
+				continue
+			}
+		}
+		if isArchived || request.Kind != KindMigrated { // whose payloads are its only body
+			request.removePayloads(isArchived)
+		}
+		writer.writeRequest(request)
+		s.isMoved[r] = true
+	}
+	return nil
+}
+
+func (r *Request) removePayloads(removesBodies bool) {
+	for index := range r.Entries {
+		r.Entries[index].Payload = nil
+	}
+	for index := 0; removesBodies && index < len(r.Submissions); index++ {
+		r.Submissions[index].Body = nil
+	}
+}
+
+func (o *Outbox) writeSnapshot(file vfs.File, s *snapshot) error {
+	header := &storedHeader{LedgerID: o.options.LedgerID, HistorySize: s.historySize}
+	commit := content{Commit: &storedCommit{Counters: o.counters, Cursor: s.cursor}}
+	writer, transactionStart := frameWriter{file: file}, int64(0)
+	writer.writeFrame(content{Header: header})
+	for _, r := range s.requests {
+		if s.isMoved[r] {
+			continue
+		}
+		request, err := o.ReadRequest(r.number)
+		if err != nil {
+			return err
+		}
+		s.extents = append(s.extents, writer.writeRequest(request))
+		if writer.end-transactionStart >= snapshotTransactionSize {
+			writer.writeFrame(commit)
+			transactionStart = writer.end
 		}
 	}
-	writer.writeItem(newCommitItem(0, s.cursor))
+	writer.writeFrame(commit)
 	if err := writer.flush(); err != nil {
 		return err
 	}
 	s.size, writer.end = writer.end, 0
 	binary.BigEndian.PutUint64(header.SnapshotSize[:], uint64(s.size))
-	writer.writeItem(item{Header: header})
+	writer.writeFrame(content{Header: header})
 	if err := writer.flush(); err != nil {
 		return err
 	}
@@ -129,21 +178,20 @@ func (o *Outbox) adoptSnapshot(file vfs.File, s *snapshot, isNameUncertain bool)
 	if previous := o.log; previous != nil {
 		defer previous.Close()
 	}
-	o.logSize, o.syncedSize, o.garbageSize, o.loggedCursor = s.size, s.size, 0, s.cursor
-	o.isReadOnly, o.hasUnsyncedProgress = isNameUncertain, false
-	o.history.setSize(s.historySize)
+	o.logSize, o.syncedSize, o.garbageSize = s.size, s.size, 0
+	o.isReadOnly, o.deferredCount = isNameUncertain, s.deferredCount
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.log, o.requests, o.needsRewrite = file, s.retained, isNameUncertain
-	for index, r := range s.retained {
-		r.offset = s.offsets[index]
-	}
-	for _, r := range s.completed {
-		for _, key := range r.keys {
-			delete(o.byKey, key)
+	o.history.size.Store(s.historySize)
+	o.hasFailedWrite = o.hasFailedWrite && isNameUncertain
+	o.log, o.reader, o.cached, o.needsRewrite = file, newFrameReader(file, logFileName), nil, isNameUncertain
+	for _, r := range s.requests {
+		if s.isMoved[r] {
+			o.live.removeRequest(r.number)
+		} else {
+			r.extent, s.extents = s.extents[0], s.extents[1:]
 		}
 	}
-	o.completedCount -= len(s.completed)
-	o.dirty = slices.DeleteFunc(o.dirty, func(r *liveRequest) bool { return o.byKey[r.keys[0]] == nil })
+	o.live.deleteRemovedRequests()
 }

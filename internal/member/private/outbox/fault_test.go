@@ -11,15 +11,15 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
-const workloadBatchCount = 6
+const workloadChangeCount = 6
 
 // runWorkload appends pairs of requests, completes the older ones and compacts the
 // log. It ignores errors, and adds each acknowledged request to acknowledged at once.
 func runWorkload(disk *memfs.FS, acknowledged *[]int) {
 	o, err := Open(Options{FS: disk, LedgerID: testLedgerID})
-	for start := 0; start < 2*workloadBatchCount && err == nil; start += 2 {
+	for start := 0; start < 2*workloadChangeCount && err == nil; start += 2 {
 		o.needsRewrite = o.needsRewrite || start == 4
-		if _, err := o.Append(newRequests(start, start+2)); err == nil {
+		if err := o.Append(newRequests(start, start+2)); err == nil {
 			*acknowledged = append(*acknowledged, start, start+1)
 		}
 		completeRange(o, max(0, start-2), start)
@@ -37,10 +37,10 @@ func expectRecovery(t *testing.T, disk *memfs.FS, acknowledged []int) {
 	disk.LosePower()
 	o := openOutbox(t, disk)
 	expectRequests(t, o, acknowledged...)
-	for start := 0; start < 2*workloadBatchCount; start += 2 {
-		_, firstErr := o.FindRecord(getEntryID(start))
-		if _, secondErr := o.FindRecord(getEntryID(start + 1)); !errors.Is(firstErr, secondErr) {
-			t.Fatalf("the batch from request %d is partial: %v, %v", start, firstErr, secondErr)
+	for start := 0; start < 2*workloadChangeCount; start += 2 {
+		_, firstErr := o.FindItem(getEntryID(start))
+		if _, secondErr := o.FindItem(getEntryID(start + 1)); !errors.Is(firstErr, secondErr) {
+			t.Fatalf("the change from request %d is partial: %v, %v", start, firstErr, secondErr)
 		}
 	}
 	appendRange(t, o, 100, 101)
@@ -56,7 +56,7 @@ func TestPowerLossBeforeEveryCall(t *testing.T) {
 			return memfs.FaultNone
 		})
 		runWorkload(disk, &acknowledged)
-		if len(acknowledged) != 2*workloadBatchCount {
+		if len(acknowledged) != 2*workloadChangeCount {
 			t.Fatalf("only requests %v were acknowledged", acknowledged)
 		}
 	}
@@ -95,7 +95,7 @@ func TestFullDiskRefusesAndRecovers(t *testing.T) {
 		appendRange(t, o, 0, 2)
 		disk.SetCapacity(disk.GetUsage().ByteCount + spareSize)
 		for range 2 {
-			if _, err := o.Append(newRequests(2, 5)); !errors.Is(err, syscall.ENOSPC) {
+			if err := o.Append(newRequests(2, 5)); !errors.Is(err, syscall.ENOSPC) {
 				t.Fatalf("Append with %d spare bytes: %v", spareSize, err)
 			}
 		}
@@ -165,7 +165,7 @@ func TestFullDiskAtPageBoundary(t *testing.T) {
 		disk := original.Clone()
 		o := openOutbox(t, disk)
 		disk.SetCapacity(capacity)
-		if _, err := o.Append(newRequests(count, count+2)); !errors.Is(err, syscall.ENOSPC) {
+		if err := o.Append(newRequests(count, count+2)); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("Append with capacity %d: %v", capacity, err)
 		}
 		expectPendingCount(t, disk.Clone(), count)
@@ -222,7 +222,7 @@ func TestLossOfBothCopiesIsReported(t *testing.T) {
 		}
 		data := readFile(t, disk, logFileName)
 		for copyIndex := range copyCount {
-			clear(data[getFileOffset(copyIndex, o.requests[0].offset):][:100])
+			clear(data[getFileOffset(copyIndex, o.live.requests[0].offset):][:100])
 		}
 		testutil.RequireSuccess(t, vfs.WriteFile(disk, logFileName, data))
 		if _, err := Open(Options{FS: disk, LedgerID: testLedgerID}); !errors.Is(err, ErrDamaged) {

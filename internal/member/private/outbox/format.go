@@ -2,26 +2,30 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/storage/record"
-	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
 // FormatVersion is the version of the log and history files.
-const FormatVersion = 1
+const FormatVersion = 2
 
-// item is the payload of a frame. Exactly one field is set. The log is a header
-// and a series of transactions: requests and updates, ended by a commit. The
-// history holds only requests, without payloads.
-type item struct {
-	Header  *storedHeader  `cbor:"1,keyasint,omitempty"`
-	Request *storedRequest `cbor:"2,keyasint,omitempty"`
-	Update  *storedUpdate  `cbor:"3,keyasint,omitempty"`
-	Commit  *storedCommit  `cbor:"4,keyasint,omitempty"`
+// content is the payload of a frame. Exactly one field is set. The log is a header and a
+// series of transactions, each ended by a commit. The history holds only requests. In
+// both, the submissions of a request follow it.
+type content struct {
+	Header       *storedHeader       `cbor:"1,keyasint,omitempty"`
+	Request      *Request            `cbor:"2,keyasint,omitempty"`
+	Update       *storedUpdate       `cbor:"3,keyasint,omitempty"`
+	Commit       *storedCommit       `cbor:"4,keyasint,omitempty"`
+	Submission   *Submission         `cbor:"5,keyasint,omitempty"`
+	Cancellation *storedCancellation `cbor:"6,keyasint,omitempty"`
+	// Removal is the number of a request that the following requests replace.
+	Removal uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 type storedHeader struct {
@@ -33,39 +37,19 @@ type storedHeader struct {
 	SnapshotSize [8]byte
 }
 
-type storedRequest struct {
-	_              struct{} `cbor:",toarray"`
-	IdempotencyKey [32]byte // zero if absent
-	OrderingKey    [32]byte
-	Fingerprint    [32]byte
-	Entries        []storedEntry
-	Progress       progress
-}
-
-type storedEntry struct {
-	_       struct{} `cbor:",toarray"`
-	ID      [32]byte
-	KeySeed [32]byte
-	Payload []byte
-}
-
-type progress struct {
-	_                    struct{} `cbor:",toarray"`
-	Attempts, Collisions uint32
-	Locations            []storedLocation // one per entry
-}
-
-type storedLocation struct {
-	_             struct{} `cbor:",toarray"`
-	Height, Round uint64
-	Index         uint32
-}
-
-// storedUpdate replaces the progress of the request that has the entry ID.
+// storedUpdate replaces the progress of a request.
 type storedUpdate struct {
 	_        struct{} `cbor:",toarray"`
-	ID       [32]byte
-	Progress progress
+	Number   uint64
+	Progress Progress
+	// entryID names the request in format version 1.
+	entryID ledger.Hash
+}
+
+type storedCancellation struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+	Index  uint16
 }
 
 type storedCommit struct {
@@ -73,79 +57,98 @@ type storedCommit struct {
 	// SyncedSize is the length of the log that was durable when this was written.
 	// It tells damage from a torn tail.
 	SyncedSize int64
+	Counters   counters
 	Cursor     Cursor
 }
 
-// decodeItem accepts only the canonical encoding of a well-formed item.
-func decodeItem(data []byte) (*item, error) {
-	decoded := new(item)
-	if err := codec.Unmarshal(data, decoded); err != nil {
-		return nil, fmt.Errorf("%w: %w", record.ErrCorrupt, err)
-	}
-	if !decoded.isWellFormed() || !bytes.Equal(codec.Marshal(decoded), data) {
-		return nil, fmt.Errorf("%w: malformed outbox item", record.ErrCorrupt)
-	}
-	return decoded, nil
+// counters holds the latest Request.Number and Submission.Sequence.
+type counters struct {
+	_                struct{} `cbor:",toarray"`
+	Number, Sequence uint64
 }
 
-func (i *item) isWellFormed() bool {
-	switch *i {
-	case item{}:
-		return false
-	case item{Header: i.Header}:
-		return i.Header.HistorySize >= 0
-	case item{Request: i.Request}:
-		count := len(i.Request.Entries)
-		return count >= 1 && count <= MaxDraftCount && len(i.Request.Progress.Locations) == count
-	case item{Update: i.Update}, item{Commit: i.Commit}:
-		return true
-	}
-	return false
-}
-
-func (r *storedRequest) listEntryIDs() []ledger.Hash {
-	ids := make([]ledger.Hash, len(r.Entries))
-	for index, entry := range r.Entries {
-		ids[index] = entry.ID
-	}
-	return ids
-}
-
-// listKeys returns the hashes that identify the request: its entry IDs, then its
-// idempotency key if it has one. Their labels differ, so they share one key space.
-func (r *storedRequest) listKeys() []ledger.Hash {
-	if r.IdempotencyKey == [32]byte{} {
-		return r.listEntryIDs()
-	}
-	return append(r.listEntryIDs(), r.IdempotencyKey)
-}
-
-func (r *storedRequest) removePayloads() {
-	for index := range r.Entries {
-		r.Entries[index].Payload = nil
-	}
-}
-
-func (p *progress) clone() progress {
-	return progress{Attempts: p.Attempts, Collisions: p.Collisions, Locations: slices.Clone(p.Locations)}
-}
-
-func (p *progress) countPending() int {
-	count := 0
-	for _, location := range p.Locations {
-		if location.Height == 0 {
-			count++
+// assignNumbers fills the fields of new requests that the outbox owns.
+func (c *counters) assignNumbers(requests ...*Request) {
+	var unnumbered []*Submission
+	for _, added := range requests {
+		c.Number++
+		added.Number, added.Order, added.SubmissionCount = c.Number, cmp.Or(added.Order, c.Number), len(added.Submissions)
+		if added.Progress.Locations == nil {
+			added.Progress.Locations = make([]Location, len(added.Entries))
+		}
+		for index := range added.Submissions {
+			submission := &added.Submissions[index]
+			submission.Index = uint16(index)
+			if submission.Sequence == 0 {
+				unnumbered = append(unnumbered, submission)
+			}
 		}
 	}
-	return count
+	slices.SortStableFunc(unnumbered, func(a, b *Submission) int { return cmp.Compare(a.Position, b.Position) })
+	for _, submission := range unnumbered {
+		c.Sequence++
+		submission.Sequence = c.Sequence
+	}
 }
 
-// toRecord copies the progress and the entry IDs at the start of keys.
-func (p *progress) toRecord(keys []ledger.Hash) Record {
-	result := Record{Attempts: int(p.Attempts), Collisions: int(p.Collisions)}
-	for index, location := range p.Locations {
-		result.EntryIDs = append(result.EntryIDs, keys[index])
-		result.Locations = append(result.Locations, store.Location{Height: location.Height, Round: location.Round, Index: int(location.Index)})
+// decodeCanonical accepts only the canonical encoding of the value that target points to.
+func decodeCanonical(data []byte, target any) error {
+	if err := codec.Unmarshal(data, target); err != nil {
+		return fmt.Errorf("%w: %w", record.ErrCorrupt, err)
 	}
-	return result
+	if !bytes.Equal(codec.Marshal(target), data) {
+		return fmt.Errorf("%w: an outbox frame is not canonical", record.ErrCorrupt)
+	}
+	return nil
+}
+
+func decodeContent(data []byte) (*content, error) {
+	decoded := new(content)
+	if err := decodeCanonical(data, decoded); err != nil {
+		return nil, err
+	}
+	return decoded, decoded.validate()
+}
+
+func (c *content) validate() error {
+	isValid := false
+	switch *c {
+	case content{}:
+	case content{Header: c.Header}:
+		isValid = c.Header.HistorySize >= 0
+	case content{Request: c.Request}:
+		r := c.Request
+		isValid = len(r.Entries) <= MaxEntryCount && len(r.Progress.Locations) == len(r.Entries) &&
+			len(r.Cancelled) <= r.SubmissionCount && r.SubmissionCount <= MaxSubmissionCount && slices.IsSorted(r.Cancelled)
+	case content{Update: c.Update}, content{Commit: c.Commit}, content{Submission: c.Submission},
+		content{Cancellation: c.Cancellation}, content{Removal: c.Removal}:
+		isValid = true
+	}
+	if !isValid {
+		return fmt.Errorf("%w: malformed outbox frame", record.ErrCorrupt)
+	}
+	return nil
+}
+
+// listKeys returns the hashes by which r.Submissions[index] is found: its IDs, its
+// idempotency key and, for the first, the IDs of the entries whose seeds are known. Their
+// labels differ, so they share one key space.
+func (r *Request) listKeys(index int) []ledger.Hash {
+	submission := &r.Submissions[index]
+	keys := []ledger.Hash{submission.ID}
+	if submission.RecordID != submission.ID {
+		keys = append(keys, submission.RecordID)
+	}
+	if submission.IdempotencyKey != (ledger.Hash{}) {
+		keys = append(keys, submission.IdempotencyKey)
+	}
+	if index > 0 {
+		return keys
+	}
+	for _, entry := range r.Entries {
+		if entry.KeySeed != [32]byte{} && entry.ID != submission.RecordID {
+			keys = append(keys, entry.ID)
+		}
+	}
+	return keys
 }

@@ -3,26 +3,31 @@ package outbox
 import (
 	"errors"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/member/private/pacing"
-	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/storage/record"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
 var sampleCursor = Cursor{
-	Height: 2,
-	Pacing: pacing.State{
-		Height: 90, Round: 160, PresentRound: 159, MissedCount: 1,
-		Stall:    pacing.Stall{StartRound: 120, EndRound: 155, ReleasedCount: 3, MissedRounds: 1.5},
-		Recovery: pacing.Recovery{StartRound: 5, EndRound: 500}, OutageEndRound: 80, ReleasedCount: 7,
-	},
-	Drain:   admission.Drain{Height: 89, Round: 158, AdmittedRate: 65536, EntryCounts: [4]uint32{70, 71, 72, 73}, ResumeRound: 154, HeldRounds: 30.1, Speed: 0.5},
-	Backlog: admission.Backlog{ResumeRound: 154, EntryCount: 40, InitialRounds: 33, RoundingOffset: 0.25},
+	Height:   2,
+	Hold:     newHoldState(),
+	Coverage: Coverage{Gaps: []Gap{{FirstHeight: 1, LastHeight: 2, LastTime: 3, KeyFileID: 4}}, ReleasedHeight: 5, IndexedHeight: 6, IndexedTime: 7, PrunedHorizon: 8, KeyHorizon: 9},
+}
+
+// newHoldState returns a state with a debt and an outage.
+func newHoldState() hold.State {
+	rule := hold.NewRule(nil, hold.State{})
+	rule.AddEntries(hold.Arrival{Round: 1, Count: 1})
+	rule.ObserveHeader(&ledger.Header{Height: 1, Round: 20}, hold.ParticipationAccepted)
+	rule.ObserveHeader(&ledger.Header{Height: 2, Round: 30, StrideShift: 1}, hold.ParticipationMissed)
+	return rule.GetState()
 }
 
 func readFile(t testing.TB, disk *memfs.FS, name string) []byte {
@@ -48,16 +53,16 @@ func createSampleDisk(t testing.TB) *memfs.FS {
 func expectSample(t *testing.T, o *Outbox) {
 	t.Helper()
 	expectRequests(t, o, 0, 1, 2)
-	if pending := o.TakePending(); len(pending) != 1 || pending[0].EntryIDs[0] != getEntryID(2) || o.GetCursor() != sampleCursor {
+	if pending := o.TakePending(); len(pending) != 1 || pending[0].EntryIDs[0] != getEntryID(2) || !reflect.DeepEqual(o.GetCursor(), sampleCursor) {
 		t.Fatalf("pending requests are %v at cursor %+v", pending, o.GetCursor())
 	}
 }
 
-func TestFormatVersion1(t *testing.T) {
+func TestFormatVersion2(t *testing.T) {
 	written, restored := createSampleDisk(t), memfs.New(1)
 	for _, name := range []string{logFileName, historyFileName} {
 		content := readFile(t, written, name)
-		testutil.CheckGoldenFile(t, filepath.Join("testdata", "v1", name), content)
+		testutil.CheckGoldenFile(t, filepath.Join("testdata", "v2", name), content)
 		testutil.RequireSuccess(t, vfs.WriteFile(restored, name, content))
 	}
 	expectSample(t, openOutbox(t, restored))
@@ -68,7 +73,7 @@ func TestOpenRefusesForeignOrIncompleteDirectory(t *testing.T) {
 	if _, err := Open(Options{FS: disk}); err == nil {
 		t.Error("Open accepts the outbox of another ledger")
 	}
-	options, newerFormat := Options{FS: disk, LedgerID: testLedgerID}, recordFormat
+	options, newerFormat := Options{FS: disk, LedgerID: testLedgerID}, frameFormat
 	newerFormat.Version++
 	testutil.RequireSuccess(t, vfs.WriteFile(disk, logFileName, newerFormat.Append(nil, 0, nil)))
 	if _, err := Open(options); !errors.Is(err, record.ErrVersion) {
@@ -87,7 +92,7 @@ func checkLog(t *testing.T, disk *memfs.FS) {
 		return
 	}
 	for _, pending := range o.TakePending() {
-		if _, err := o.ReadDraft(pending.EntryIDs[0]); err != nil {
+		if _, err := o.ReadRequest(pending.Number); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -96,6 +101,7 @@ func checkLog(t *testing.T, disk *memfs.FS) {
 func FuzzLog(f *testing.F) {
 	sample := createSampleDisk(f)
 	f.Add(readFile(f, sample, logFileName))
+	f.Add(readFile(f, loadVersion1Disk(f), logFileName))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		disk := sample.Clone()
 		testutil.RequireSuccess(t, vfs.WriteFile(disk, logFileName, data))
@@ -103,22 +109,22 @@ func FuzzLog(f *testing.F) {
 	})
 }
 
-// FuzzItem passes the checksums, which FuzzLog's mutations rarely do.
-func FuzzItem(f *testing.F) {
+// FuzzContent passes the checksums, which FuzzLog's mutations rarely do.
+func FuzzContent(f *testing.F) {
 	sample := createSampleDisk(f)
-	f.Add(codec.Marshal(item{Request: new(newRequest(2)).toStored()}))
-	f.Add(codec.Marshal(item{Update: &storedUpdate{ID: getEntryID(2), Progress: progress{Locations: make([]storedLocation, 1)}}}))
+	f.Add(codec.Marshal(content{Cancellation: &storedCancellation{Number: 3}}))
+	f.Add(codec.Marshal(content{Update: &storedUpdate{Number: 3, Progress: Progress{Locations: make([]Location, 1)}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := decodeItem(data)
-		if err != nil || len(data) > recordFormat.MaxPayloadSize {
+		decoded, err := decodeContent(data)
+		if err != nil || len(data) > frameFormat.MaxPayloadSize {
 			return
 		}
 		disk := sample.Clone()
 		file, err := disk.Open(logFileName)
 		testutil.RequireSuccess(t, err)
 		writer := frameWriter{file: file, end: getContentSize(int64(len(readFile(t, disk, logFileName))))}
-		writer.writeItem(*decoded)
-		writer.writeItem(newCommitItem(0, sampleCursor))
+		writer.writeFrame(*decoded)
+		writer.writeFrame(content{Commit: &storedCommit{Cursor: sampleCursor}})
 		testutil.RequireSuccess(t, writer.flush())
 		checkLog(t, disk)
 	})

@@ -3,37 +3,50 @@ package outbox
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/storage/record"
 )
 
-// A frame stores one item as the same record in both copies of a file (mirror.go).
-// The sequence number of the record is the frame's offset.
-var recordFormat = record.Format{Kind: 'O', Version: FormatVersion, MaxPayloadSize: 128 << 10}
+// A frame is stored identically in both copies of a file (mirror.go). Its sequence
+// number is its offset.
+var frameFormat = record.Format{Kind: 'O', Version: FormatVersion, MaxPayloadSize: 128 << 10}
 
 const writeBufferSize = 64 << 10
 
 // frame is a decoded frame.
 type frame struct {
-	*item
+	*content
 	offset, end int64
 	// isDegraded means that one of the copies is damaged.
 	isDegraded bool
 }
 
+// frameReader reads one file of one format version.
+type frameReader struct {
+	file     io.ReaderAt
+	fileName string
+	format   record.Format
+	decode   func([]byte) (*content, error)
+}
+
+func newFrameReader(file io.ReaderAt, fileName string) frameReader {
+	return frameReader{file: file, fileName: fileName, format: frameFormat, decode: decodeContent}
+}
+
 // readFrame returns record.ErrCorrupt if no intact copy starts at offset, or if the
 // file ends inside the frame.
-func readFrame(file io.ReaderAt, offset int64) (frame, error) {
-	first, firstErr := readRecordCopy(file, 0, offset)
-	intact, err := readRecordCopy(file, 1, offset)
+func (r frameReader) readFrame(offset int64) (frame, error) {
+	first, firstErr := r.readCopy(0, offset)
+	intact, err := r.readCopy(1, offset)
 	isDegraded := firstErr != nil || err != nil || !bytes.Equal(first.Payload, intact.Payload)
 	switch {
 	case err == nil:
 	case firstErr == nil:
 		var lastByte [1]byte
-		if err := record.ReadFullAt(file, lastByte[:], getFileSize(first.End())-1); errors.Is(err, record.ErrTruncated) {
+		if err := record.ReadFullAt(r.file, lastByte[:], getFileSize(first.End())-1); errors.Is(err, record.ErrTruncated) {
 			return frame{}, err
 		}
 		intact = first
@@ -42,16 +55,56 @@ func readFrame(file io.ReaderAt, offset int64) (frame, error) {
 	default:
 		return frame{}, err
 	}
-	decoded, err := decodeItem(intact.Payload)
-	return frame{item: decoded, offset: offset, end: intact.End(), isDegraded: isDegraded}, err
+	decoded, err := r.decode(intact.Payload)
+	return frame{content: decoded, offset: offset, end: intact.End(), isDegraded: isDegraded}, err
 }
 
-func readRecordCopy(file io.ReaderAt, copyIndex int, offset int64) (record.Record, error) {
-	found, err := recordFormat.ReadAt(copyReader{file, copyIndex}, offset, nil)
+func (r frameReader) readCopy(copyIndex int, offset int64) (record.Record, error) {
+	found, err := r.format.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
 	if err == nil && found.Sequence != uint64(offset) {
 		err = record.ErrCorrupt
 	}
 	return found, err
+}
+
+func isHeader(c *content) bool     { return c.Header != nil }
+func isRequest(c *content) bool    { return c.Request != nil }
+func isSubmission(c *content) bool { return c.Submission != nil }
+
+// readDurableFrame reads a frame that is known to be acknowledged and to satisfy isExpected.
+func (r frameReader) readDurableFrame(offset int64, isExpected func(*content) bool) (frame, error) {
+	read, err := r.readFrame(offset)
+	if errors.Is(err, record.ErrCorrupt) || err == nil && !isExpected(read.content) {
+		err = ErrDamaged
+	}
+	if err != nil {
+		return frame{}, fmt.Errorf("read outbox file %q at offset %d: %w", r.fileName, offset, err)
+	}
+	return read, nil
+}
+
+// extent locates the frames of a request in a file.
+type extent struct {
+	offset, end       int64
+	submissionOffsets []int64
+}
+
+// readRequest reads an acknowledged request with its submissions.
+func (r frameReader) readRequest(offset int64) (*Request, extent, error) {
+	read, err := r.readDurableFrame(offset, isRequest)
+	if err != nil {
+		return nil, extent{}, err
+	}
+	request, span := read.Request, extent{offset: offset, end: read.end}
+	for len(request.Submissions) < request.SubmissionCount {
+		read, err := r.readDurableFrame(span.end, isSubmission)
+		if err != nil {
+			return nil, extent{}, err
+		}
+		request.Submissions = append(request.Submissions, *read.Submission)
+		span.submissionOffsets, span.end = append(span.submissionOffsets, read.offset), read.end
+	}
+	return request, span, nil
 }
 
 // frameWriter appends frames through a bounded buffer. flush reports the first error.
@@ -63,15 +116,24 @@ type frameWriter struct {
 	err    error
 }
 
-// writeItem returns the offset of the new frame.
-func (w *frameWriter) writeItem(added item) int64 {
-	encoded := recordFormat.Append(nil, uint64(w.end), codec.Marshal(&added))
-	offset := w.end
-	w.buffer, w.end = append(w.buffer, encoded...), offset+int64(len(encoded))
+func (w *frameWriter) writeFrame(added content) {
+	size := len(w.buffer)
+	w.buffer = frameFormat.Append(w.buffer, uint64(w.end), codec.Marshal(&added))
+	w.end += int64(len(w.buffer) - size)
 	if len(w.buffer) >= writeBufferSize {
 		w.err = w.flush()
 	}
-	return offset
+}
+
+func (w *frameWriter) writeRequest(request *Request) extent {
+	span := extent{offset: w.end, submissionOffsets: make([]int64, len(request.Submissions))}
+	w.writeFrame(content{Request: request})
+	for index, submission := range request.Submissions {
+		span.submissionOffsets[index], submission.Distance = w.end, w.end-span.offset
+		w.writeFrame(content{Submission: &submission})
+	}
+	span.end = w.end
+	return span
 }
 
 func (w *frameWriter) flush() error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/storage/hashindex"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -12,35 +13,23 @@ import (
 )
 
 const (
-	historyFileName    = "history"
-	indexDirectoryName = "index"
+	historyFileName    = "finished"
+	indexDirectoryName = "finished-index"
 )
 
-// history is the append-only file of completed requests, and a rebuildable index
-// from their keys to their offsets. It holds no descriptor between calls.
+// history is the append-only file of finished requests, and a rebuildable index of it
+// (index.go). It holds no descriptor between calls.
 type history struct {
 	directory vfs.FS
-
-	mutex sync.Mutex
 	// size is the length that the log's header has committed. Later bytes are left
 	// from an interrupted compaction.
-	size  int64
+	size atomic.Int64
+
+	mutex sync.Mutex
 	index *hashindex.Index // nil until first used
-}
-
-func (h *history) setSize(size int64) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.size = size
-}
-
-// checkAbsent returns ErrDamaged if there is a history, which implies a lost log.
-func (h *history) checkAbsent() error {
-	file, err := h.directory.Open(historyFileName)
-	if err != nil {
-		return vfs.IgnoreNotExist(err)
-	}
-	return errors.Join(fmt.Errorf("file %q is missing: %w", logFileName, ErrDamaged), file.Close())
+	// cached is the request that was last read, at cachedOffset.
+	cached       *Request
+	cachedOffset int64
 }
 
 // openIndex opens the index, and discards whatever it covers beyond size.
@@ -54,7 +43,7 @@ func (h *history) openIndex() error {
 	}
 	index, err := hashindex.Open(directory, hashindex.Options{})
 	if err == nil {
-		err = index.Truncate(uint64(h.size))
+		err = index.Truncate(uint64(h.size.Load()))
 	}
 	if err == nil {
 		h.index = index
@@ -62,98 +51,91 @@ func (h *history) openIndex() error {
 	return err
 }
 
-// appendRequests durably writes count requests after the committed prefix, and
-// returns the size to commit.
-func (h *history) appendRequests(count int, readRequest func(index int) (*storedRequest, error)) (int64, error) {
-	var err error
+// appendRequests durably stores, after the committed prefix, the requests that write
+// produces, and returns the size to commit.
+func (h *history) appendRequests(write func(*frameWriter) error) (int64, error) {
 	h.mutex.Lock()
-	size := h.size
-	if count > 0 {
-		err = h.openIndex() // stale entries must be gone before their offsets are reused
-	}
+	err := h.openIndex() // stale entries must be gone before their offsets are reused
 	h.mutex.Unlock()
-	if count == 0 || err != nil {
-		return size, err
+	if err != nil {
+		return 0, err
 	}
-
 	file, err := h.directory.OpenOrCreate(historyFileName)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
+	writer := frameWriter{file: file, end: h.size.Load()}
 	// Overwriting what a failed fsync left would not make it durable.
-	if err := file.Truncate(getFileSize(size)); err != nil {
+	if err := file.Truncate(getFileSize(writer.end)); err != nil {
 		return 0, err
 	}
-	writer := frameWriter{file: file, end: size}
-	for index := range count {
-		stored, err := readRequest(index)
-		if err != nil {
-			return 0, err
-		}
-		stored.removePayloads()
-		writer.writeItem(item{Request: stored})
+	if err := write(&writer); err != nil {
+		return 0, err
 	}
 	return writer.end, cmp.Or(writer.flush(), file.Sync(), h.directory.Sync())
 }
 
-// findRequest returns the request that has key, or ErrNotFound.
-func (h *history) findRequest(key ledger.Hash) (*storedRequest, error) {
-	// Each repetition follows the discovery and removal of a damaged index file.
+// findValue returns the value of key in the index, or 0. No stored value is 0.
+func (h *history) findValue(key ledger.Hash) (uint64, error) {
+	// Each rebuild follows the discovery and removal of a damaged index file.
 	const maxRebuildCount = 8
+	for rebuildCount := 0; ; {
+		value, isComplete, err := h.searchIndex(key)
+		switch {
+		case errors.Is(err, hashindex.ErrCorrupt) && rebuildCount < maxRebuildCount:
+			rebuildCount++
+		case err != nil:
+			return 0, fmt.Errorf("search the outbox history: %w", err)
+		case isComplete:
+			return value, nil
+		}
+	}
+}
+
+// searchIndex looks key up if the index is complete, and otherwise extends the index.
+func (h *history) searchIndex(key ledger.Hash) (value uint64, isComplete bool, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.size == 0 {
-		return nil, ErrNotFound
+	size := h.size.Load()
+	if size == 0 {
+		return 0, true, nil
 	}
-	for rebuildCount := 0; ; rebuildCount++ {
-		if err := h.updateIndex(); err != nil {
-			return nil, fmt.Errorf("index the outbox history: %w", err)
-		}
-		offset, isFound, err := h.index.Find(key)
-		switch {
-		case isFound:
-			return h.readRequest(int64(offset))
-		case err == nil:
-			return nil, ErrNotFound
-		case !errors.Is(err, hashindex.ErrCorrupt) || rebuildCount == maxRebuildCount:
-			return nil, fmt.Errorf("search the outbox history: %w", err)
-		}
+	if err := h.openIndex(); err != nil {
+		return 0, false, err
 	}
+	if h.index.GetCursor() < uint64(size) {
+		return 0, false, h.extendIndex(size)
+	}
+	value, _, err = h.index.Find(key)
+	return value, true, err
 }
 
-func (h *history) readRequest(offset int64) (*storedRequest, error) {
-	file, err := h.directory.Open(historyFileName)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	read, err := readRequestFrame(file, historyFileName, offset)
-	return read.Request, err
-}
-
-// updateIndex indexes the committed requests after the index's cursor.
-func (h *history) updateIndex() error {
-	if err := h.openIndex(); err != nil || h.index.GetCursor() == uint64(h.size) {
-		return err
+// findItem returns the submission that has key, or ErrNotFound.
+func (h *history) findItem(key ledger.Hash) (Item, error) {
+	offset, err := h.findValue(key)
+	if err != nil || offset == 0 {
+		return Item{}, cmp.Or(err, ErrNotFound)
 	}
 	file, err := h.directory.Open(historyFileName)
 	if err != nil {
-		return err
+		return Item{}, err
 	}
 	defer file.Close()
-	for offset := h.index.GetCursor(); offset < uint64(h.size); offset = h.index.GetCursor() {
-		read, err := readRequestFrame(file, historyFileName, int64(offset))
+	reader := newFrameReader(file, historyFileName)
+	read, err := reader.readDurableFrame(int64(offset), isSubmission)
+	if err != nil {
+		return Item{}, err
+	}
+
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if requestOffset := read.offset - read.Submission.Distance; h.cached == nil || h.cachedOffset != requestOffset {
+		requestFrame, err := reader.readDurableFrame(requestOffset, isRequest)
 		if err != nil {
-			return err
+			return Item{}, err
 		}
-		var entries []hashindex.Entry
-		for _, key := range read.Request.listKeys() {
-			entries = append(entries, hashindex.Entry{Key: key, Value: offset})
-		}
-		if err := h.index.Add(entries, uint64(read.end)); err != nil {
-			return err
-		}
+		h.cached, h.cachedOffset = requestFrame.Request, requestOffset
 	}
-	return nil
+	return Item{Submission: *read.Submission, Request: h.cached}, nil
 }

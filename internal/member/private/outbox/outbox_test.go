@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -8,7 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -16,46 +18,51 @@ import (
 
 var testLedgerID = ledger.Hash{7}
 
-func openOutbox(t testing.TB, disk *memfs.FS) *Outbox {
+func openOutbox(t testing.TB, disk vfs.FS) *Outbox {
 	t.Helper()
 	opened, err := Open(Options{FS: disk, LedgerID: testLedgerID})
 	testutil.RequireSuccess(t, err)
 	return opened
 }
 
-func newRequest(number int) Request {
-	text := fmt.Sprint("request ", number)
-	fingerprint := ledger.ComputeHash("test", []byte(text))
-	return Request{IdempotencyKey: text, Fingerprint: fingerprint, Drafts: []Draft{{KeySeed: fingerprint, Payload: []byte(text)}}}
+func getEntryID(number int) ledger.Hash { return computeNumberKey("test-entry", uint64(number)) }
+
+func newRequest(number int) *Request {
+	id, body := getEntryID(number), fmt.Append(nil, "request ", number)
+	return &Request{
+		Entries:     []Entry{{ID: id, KeySeed: id, Payload: body}},
+		Submissions: []Submission{{ID: id, RecordID: id, IdempotencyKey: ledger.ComputeHash("test-key", body), Body: body}},
+	}
 }
 
-func newRequests(start, end int) (requests []Request) {
+func newRequests(start, end int) (requests []*Request) {
 	for number := start; number < end; number++ {
 		requests = append(requests, newRequest(number))
 	}
 	return requests
 }
 
-var entryIDs = map[int]ledger.Hash{}
-
-func getEntryID(number int) ledger.Hash {
-	if _, isCached := entryIDs[number]; !isCached {
-		entryIDs[number] = new(newRequest(number)).toStored().Entries[0].ID
+// newPack returns one request with one entry, and the submissions of newRequests.
+func newPack(start, end int) *Request {
+	pack := &Request{Kind: KindPack, Entries: []Entry{{ID: getEntryID(-end), KeySeed: [32]byte{1}}}}
+	for _, single := range newRequests(start, end) {
+		pack.Submissions = append(pack.Submissions, single.Submissions...)
 	}
-	return entryIDs[number]
+	return pack
 }
 
-func appendRange(t testing.TB, o *Outbox, start, end int) []Record {
+func appendRange(t testing.TB, o *Outbox, start, end int) {
 	t.Helper()
-	records, err := o.Append(newRequests(start, end))
-	testutil.RequireSuccess(t, err)
-	return records
+	testutil.RequireSuccess(t, o.Append(newRequests(start, end)))
 }
 
 func completeRange(o *Outbox, start, end int) {
 	for number := start; number < end; number++ {
-		o.CountAttempt(getEntryID(number))
-		o.SetLocation(getEntryID(number), store.Location{Height: uint64(number + 1), Round: 9, Index: 2})
+		if found, isFound := o.live.findSubmission(getEntryID(number)); isFound {
+			o.UpdateProgress(found.request.number, func(p *Progress) {
+				p.Attempts, p.Locations[0] = p.Attempts+1, Location{Height: uint64(number + 1), Round: 9, Index: 2}
+			})
+		}
 	}
 	o.SetCursor(Cursor{Height: uint64(end)})
 	o.FlushProgress()
@@ -66,59 +73,50 @@ func completeRange(o *Outbox, start, end int) {
 func expectRequests(t *testing.T, o *Outbox, numbers ...int) {
 	t.Helper()
 	for _, number := range numbers {
-		found, err := o.FindRecord(getEntryID(number))
+		found, err := o.FindItem(getEntryID(number))
 		testutil.RequireSuccess(t, err)
-		draft, err := o.ReadDraft(getEntryID(number))
-		testutil.RequireSuccess(t, err)
-		expected, height := newRequest(number).Drafts[0], found.Locations[0].Height
-		isComplete := height == uint64(number+1) && draft.KeySeed == expected.KeySeed
-		isPending := height == 0 && reflect.DeepEqual(draft, expected) && o.GetCursor().Height <= uint64(number)
-		if !isComplete && !isPending {
-			t.Fatalf("request %d has height %d and payload %q at cursor %d", number, height, draft.Payload, o.GetCursor().Height)
+		expected, entry, height := newRequest(number).Entries[0], found.Request.Entries[0], found.Request.Progress.Locations[0].Height
+		isComplete := height == uint64(number+1) && entry.KeySeed == expected.KeySeed
+		isPending := height == 0 && reflect.DeepEqual(entry, expected) && o.GetCursor().Height <= uint64(number)
+		if !isComplete && !isPending || !bytes.Equal(found.Body, expected.Payload) {
+			t.Fatalf("request %d has height %d, body %q and payload %q at cursor %d", number, height, found.Body, entry.Payload, o.GetCursor().Height)
 		}
 	}
 }
 
-func TestRefusedBatchLeavesNothing(t *testing.T) {
-	o, err := Open(Options{FS: memfs.New(1), MaxQueuedEntries: 4})
-	testutil.RequireSuccess(t, err)
+func TestRefusedChangeLeavesNothing(t *testing.T) {
+	o := must.Get(Open(Options{FS: memfs.New(1), MaxQueuedEntries: 4}))
 	appendRange(t, o, 0, 1)
-	draft := newRequest(9).Drafts[0]
 	for name, test := range map[string]struct {
-		requests []Request
+		requests []*Request
 		expected error
 	}{
-		"no entry":        {[]Request{{}}, ErrInvalidRequest},
-		"81 entries":      {[]Request{{Drafts: make([]Draft, 81)}}, ErrInvalidRequest},
-		"empty payload":   {[]Request{{Drafts: []Draft{{}}}}, ErrInvalidRequest},
-		"large payload":   {[]Request{{Drafts: []Draft{{Payload: make([]byte, 1025)}}}}, ErrInvalidRequest},
-		"duplicate entry": {[]Request{{Drafts: []Draft{draft, draft}}}, ErrInvalidRequest},
-		"stored key":      {[]Request{{IdempotencyKey: "request 0", Drafts: []Draft{draft}}}, ErrConflict},
-		"key in batch":    {[]Request{{IdempotencyKey: "request 1", Drafts: []Draft{draft}}}, ErrConflict},
-		"stored entry":    {[]Request{{Drafts: newRequest(0).Drafts}}, ErrConflict},
-		"over the limit":  {newRequests(2, 5), ErrFull},
+		"stored key":          {newRequests(0, 1), ErrDuplicate},
+		"key in the change":   {newRequests(1, 2), ErrDuplicate},
+		"over the limit":      {newRequests(2, 5), ErrFull},
+		"pack over the limit": {[]*Request{newPack(2, 5)}, ErrFull},
 	} {
-		if _, err := o.Append(append(newRequests(1, 2), test.requests...)); !errors.Is(err, test.expected) || o.GetPendingCount() != 1 {
+		if err := o.Append(append(newRequests(1, 2), test.requests...)); !errors.Is(err, test.expected) || o.GetPendingCount() != 1 {
 			t.Errorf("%s: error %v with %d entries pending, expected %v with 1", name, err, o.GetPendingCount(), test.expected)
 		}
 	}
-	appendRange(t, o, 0, 4)
-	appendRange(t, o, 0, 4) // a repetition needs no space
+	appendRange(t, o, 1, 4)
+	testutil.RequireSuccess(t, o.Append(nil)) // a repetition needs no space
 	testutil.RequireSuccess(t, o.Close())
-	if _, err := o.Append(newRequests(0, 1)); !errors.Is(err, ErrClosed) {
+	if err := o.Append(newRequests(9, 10)); !errors.Is(err, ErrClosed) {
 		t.Errorf("Append after Close: %v", err)
 	}
 }
 
 func TestHistoryLeavesMemoryAndKeepsIdempotency(t *testing.T) {
-	const requestCount, batchSize = 3000, 100
+	const requestCount, stepSize = 3000, 100
 	disk := memfs.New(1)
 	o := openOutbox(t, disk)
-	for start := 0; start < requestCount; start += batchSize {
-		appendRange(t, o, start, start+batchSize)
-		completeRange(o, start, start+batchSize)
-		if len(o.requests) > minCompletedCount+batchSize {
-			t.Fatalf("%d requests are in memory", len(o.requests))
+	for start := 0; start < requestCount; start += stepSize {
+		appendRange(t, o, start, start+stepSize)
+		completeRange(o, start, start+stepSize)
+		if len(o.live.requests) > minFinishedCount+stepSize {
+			t.Fatalf("%d requests are in memory", len(o.live.requests))
 		}
 	}
 	testutil.RequireSuccess(t, o.Close())
@@ -128,17 +126,31 @@ func TestHistoryLeavesMemoryAndKeepsIdempotency(t *testing.T) {
 	}
 
 	o = openOutbox(t, disk)
-	for number, found := range appendRange(t, o, 0, requestCount) {
+	for number, repeated := range newRequests(0, requestCount) {
+		found := must.Get(o.FindItem(repeated.Submissions[0].IdempotencyKey)).Request.Progress
 		if found.Locations[0].Height != uint64(number+1) || found.Attempts != 1 {
-			t.Fatalf("the repetition of request %d returns %+v", number, found)
+			t.Fatalf("the idempotency key of request %d returns %+v", number, found)
 		}
 	}
 	before := disk.GetUsage()
 	o.SetCursor(Cursor{Height: 1 << 20})
 	o.FlushProgress()
-	testutil.RequireSuccess(t, o.Sync())
 	if after := disk.GetUsage(); after != before || after.OpenFileCount != 1 {
 		t.Errorf("an idle outbox changed its usage from %+v to %+v", before, after)
+	}
+}
+
+func TestHistoryDropsOnlyArchivedBodies(t *testing.T) {
+	archived := map[ledger.Hash]bool{getEntryID(0): true}
+	o := must.Get(Open(Options{FS: memfs.New(1), IsArchived: func(id ledger.Hash) bool { return archived[id] }}))
+	appendRange(t, o, 0, 3)
+	completeRange(o, 0, 3)
+	testutil.RequireSuccess(t, o.compactLog())
+	archived[getEntryID(1)] = true // the archive trails the chain
+	testutil.RequireSuccess(t, o.compactLog())
+	testutil.RequireEqual(t, "requests in the log", len(o.live.requests), 0)
+	for number, expected := range []string{"", "", "request 2"} {
+		testutil.RequireEqual(t, "body", string(must.Get(o.FindItem(getEntryID(number))).Body), expected)
 	}
 }
 
@@ -156,14 +168,18 @@ func TestConcurrentAppendsShareOneFsync(t *testing.T) {
 			return memfs.FaultNone
 		})
 		var callers sync.WaitGroup
-		for number := 1; number <= 20; number++ {
-			callers.Go(func() { appendRange(t, o, number, number+2) })
+		for index := 2; index < 42; index++ {
+			callers.Go(func() {
+				if err := o.Append(newRequests(index/2, index/2+1)); err != nil && !errors.Is(err, ErrDuplicate) {
+					t.Error(err)
+				}
+			})
 		}
 		synctest.Wait()
 		close(release)
 		callers.Wait()
-		if syncCount != 2 || o.GetPendingCount() != 22 {
-			t.Errorf("%d fsyncs and %d entries, expected 2 and 22", syncCount, o.GetPendingCount())
+		if syncCount != 2 || o.GetPendingCount() != 21 {
+			t.Errorf("%d fsyncs and %d entries, expected 2 and 21", syncCount, o.GetPendingCount())
 		}
 	})
 }

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 
@@ -16,7 +16,7 @@ import (
 func (o *Outbox) replayLog() error {
 	file, err := o.options.FS.Open(logFileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return o.history.checkAbsent()
+		return errors.Join(o.checkAbsent(historyFileName), o.checkAbsent(version1HistoryFileName))
 	}
 	if err != nil {
 		return err
@@ -33,72 +33,107 @@ func (o *Outbox) replayLog() error {
 	contentSize := getContentSize(fileSize)
 	var transaction []frame
 	for offset := o.logSize; offset < contentSize; {
-		o.options.Pause()
-		read, err := readFrame(file, offset)
+		read, err := o.reader.readFrame(offset)
 		if errors.Is(err, record.ErrCorrupt) {
 			break
 		}
 		if err != nil {
 			return err
 		}
-		if read.Request == nil {
+		switch {
+		case read.Request != nil:
+			read.Request.removePayloads(true)
+		case read.Submission != nil:
+			read.Submission.Body = nil
+		default:
 			o.garbageSize += read.end - offset
 		}
-		offset = read.end
+		offset, transaction = read.end, append(transaction, read)
 		o.needsRewrite = o.needsRewrite || read.isDegraded
 		if read.Commit != nil {
-			if err := o.applyTransaction(transaction, read.Commit); err != nil {
+			if err := o.applyTransaction(transaction); err != nil {
 				return err
 			}
 			o.logSize, transaction = offset, transaction[:0]
-			continue
 		}
-		if read.Request != nil {
-			read.Request.removePayloads()
-		}
-		transaction = append(transaction, read)
 	}
-	// An interrupted or discarded write can leave records in the first copy alone.
-	_, err = recordFormat.ReadHeaderAt(copyReader{file, 0}, o.logSize)
+	// An interrupted or discarded write can leave frames in the first copy alone.
+	_, err = o.reader.format.ReadHeaderAt(copyReader{file, 0}, o.logSize)
 	o.isReadOnly = getFileSize(o.logSize) != fileSize || err == nil
 	o.needsRewrite = o.needsRewrite || o.isReadOnly
 	return o.checkTail(contentSize)
 }
 
+// checkAbsent returns ErrDamaged if there is a history, which implies a lost log.
+func (o *Outbox) checkAbsent(historyName string) error {
+	file, err := o.options.FS.Open(historyName)
+	if err != nil {
+		return vfs.IgnoreNotExist(err)
+	}
+	return errors.Join(fmt.Errorf("file %q is missing: %w", logFileName, ErrDamaged), file.Close())
+}
+
 func (o *Outbox) readHeader() error {
-	read, err := readFrame(o.log, 0)
-	if errors.Is(err, record.ErrCorrupt) || err == nil && read.Header == nil {
-		err = ErrDamaged
+	o.reader = newFrameReader(o.log, logFileName)
+	read, err := o.reader.readDurableFrame(0, isHeader)
+	if errors.Is(err, record.ErrVersion) {
+		older := o.newVersion1Reader(o.log, logFileName)
+		if olderHeader, olderErr := older.readDurableFrame(0, isHeader); !errors.Is(olderErr, record.ErrVersion) {
+			o.reader, read, err = older, olderHeader, olderErr
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("read the header of file %q: %w", logFileName, err)
+		return err
 	}
 	if id := ledger.Hash(read.Header.LedgerID); id != o.options.LedgerID {
 		return fmt.Errorf("the outbox belongs to ledger %s, expected %s; use another data directory", id, o.options.LedgerID)
 	}
-	o.history.setSize(read.Header.HistorySize)
+	o.history.size.Store(read.Header.HistorySize)
 	o.logSize, o.syncedSize = read.end, int64(binary.BigEndian.Uint64(read.Header.SnapshotSize[:]))
 	o.needsRewrite = read.isDegraded
 	return nil
 }
 
-func (o *Outbox) applyTransaction(frames []frame, commit *storedCommit) error {
-	for _, applied := range frames {
-		if applied.Request != nil {
-			if slices.ContainsFunc(applied.Request.listKeys(), func(key ledger.Hash) bool { return o.byKey[key] != nil }) {
-				return fmt.Errorf("file %q repeats a request at offset %d: %w", logFileName, applied.offset, ErrDamaged)
-			}
-			o.addRequest(applied.Request, applied.offset)
+// applyTransaction applies frames, of which the last is a commit.
+func (o *Outbox) applyTransaction(frames []frame) error {
+	for index, applied := range frames {
+		if o.reader.format == version1Format {
+			o.numberVersion1Frame(applied.content)
 		}
-		if update := applied.Update; update != nil {
-			if r := o.byKey[update.ID]; r != nil && len(r.progress.Locations) == len(update.Progress.Locations) {
-				o.countRequest(r, -1)
-				r.progress = update.Progress
-				o.countRequest(r, 1)
+		switch {
+		case applied.Request != nil:
+			if err := o.applyRequest(frames[index:]); err != nil {
+				return err
 			}
+		case applied.Update != nil:
+			o.live.updateRequest(applied.Update.Number, func(r *liveRequest) {
+				if len(r.progress.Locations) == len(applied.Update.Progress.Locations) {
+					r.progress = applied.Update.Progress
+				}
+			})
+		case applied.Cancellation != nil:
+			o.live.cancelSubmission(applied.Cancellation)
+		case applied.Removal != 0:
+			o.garbageSize += o.live.removeRequest(applied.Removal)
+		case applied.Commit != nil:
+			o.counters, o.lastSequence, o.cursor = applied.Commit.Counters, applied.Commit.Counters.Sequence, applied.Commit.Cursor
 		}
 	}
-	o.cursor, o.loggedCursor = commit.Cursor, commit.Cursor
+	return nil
+}
+
+// applyRequest adds the request in frames[0], whose submissions follow it.
+func (o *Outbox) applyRequest(frames []frame) error {
+	request, span := frames[0].Request, extent{offset: frames[0].offset, end: frames[0].end}
+	for index := 1; frames[index].Submission != nil; index++ {
+		request.Submissions = append(request.Submissions, *frames[index].Submission)
+		span.submissionOffsets, span.end = append(span.submissionOffsets, frames[index].offset), frames[index].end
+	}
+	earlier := o.live.requests
+	if len(request.Submissions) != request.SubmissionCount || len(earlier) > 0 && earlier[len(earlier)-1].number >= request.Number {
+		return fmt.Errorf("file %q has an incomplete or repeated request at offset %d: %w", logFileName, span.offset, ErrDamaged)
+	}
+	o.live.addRequest(request, span)
 	return nil
 }
 
@@ -107,8 +142,8 @@ func (o *Outbox) applyTransaction(frames []frame, commit *storedCommit) error {
 func (o *Outbox) checkTail(contentSize int64) error {
 	durableSize := o.syncedSize
 	for copyIndex := range copyCount {
-		_, err := recordFormat.Scan(copyReader{o.log, copyIndex}, o.logSize+1, contentSize, func(found record.Record) error {
-			decoded, err := decodeItem(found.Payload)
+		_, err := o.reader.format.Scan(copyReader{o.log, copyIndex}, o.logSize+1, contentSize, func(found record.Record) error {
+			decoded, err := o.reader.decode(found.Payload)
 			// Bytes inside a user's payload do not know their own offset.
 			if err == nil && decoded.Commit != nil && found.Sequence == uint64(found.Offset) {
 				durableSize = max(durableSize, decoded.Commit.SyncedSize)

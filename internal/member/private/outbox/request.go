@@ -1,26 +1,25 @@
 package outbox
 
 import (
-	"crypto/ed25519"
+	"cmp"
 	"errors"
-	"fmt"
+	"slices"
 
-	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
-// MaxDraftCount is the largest number of entries in one request.
-const MaxDraftCount = 80
+// The limits of one request.
+const (
+	MaxEntryCount      = 80
+	MaxSubmissionCount = 1024
+)
 
 var (
-	// ErrInvalidRequest reports a request outside the limits. Do not retry it.
-	ErrInvalidRequest = errors.New("invalid request")
-	// ErrConflict reports an idempotency key or entry that belongs to a different
-	// request (HTTP 409). Do not retry it.
-	ErrConflict = errors.New("request conflicts with an earlier request")
+	// ErrDuplicate reports a submission whose ID or idempotency key the outbox already has.
+	ErrDuplicate = errors.New("the outbox has a submission with the same ID or idempotency key")
 	// ErrFull reports that MaxQueuedEntries is reached (HTTP 429). Retry later.
 	ErrFull = errors.New("outbox is full")
-	// ErrNotFound reports an entry that was not submitted to this outbox (HTTP 404).
+	// ErrNotFound reports an ID that was not submitted to this outbox (HTTP 404).
 	ErrNotFound = errors.New("entry is not in this member's outbox")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("outbox is closed")
@@ -28,64 +27,221 @@ var (
 	ErrDamaged = errors.New("outbox is damaged beyond repair; restore its directory from a backup of any age, or move it away")
 )
 
-// Draft is one entry before encryption.
-type Draft struct {
-	// KeySeed is the seed of the entry's one-time Ed25519 key.
+// Kind tells what the entries of a request contain.
+type Kind uint8
+
+// The kinds of requests.
+const (
+	KindPublic Kind = iota // one submission's body as one entry
+	KindRecord             // one sealed submission
+	KindPack               // submissions that are sealed together
+	// KindMigrated is one submission from format version 1, which stored neither
+	// recipients nor plaintext. While it is pending, it is a sealed record.
+	KindMigrated
+	// KindTombstone is one entry without a submission. It records a cancellation on the ledger.
+	KindTombstone
+)
+
+// Outcome is the stored state of a submission.
+type Outcome uint8
+
+// The outcomes. OutcomeAny occurs only in a Filter.
+const (
+	OutcomeAny Outcome = iota
+	OutcomePending
+	OutcomeCertified
+	OutcomeCancelled
+	OutcomeFailed
+	OutcomeUnverifiable
+)
+
+// Request is a list of entries that may be sent in parallel, and the submissions that
+// are saved once all of them are.
+type Request struct {
+	_ struct{} `cbor:",toarray"`
+	// Number identifies the request. Order is the Number of the request that it replaces,
+	// transitively, or else its own. The outbox assigns both.
+	Number, Order uint64
+	Kind          Kind
+	IsBatch       bool
+	// Recipients holds sorted member names.
+	Recipients []string
+	// KeysHash covers the public keys with which the entries were sealed.
+	KeysHash ledger.Hash
+	// Round is the first round after the submission, and SubmittedAt its Unix time in milliseconds.
+	Round       uint64
+	SubmittedAt int64
+	// Entries is empty if Failure is set or every submission is cancelled.
+	Entries         []Entry
+	SubmissionCount int
+	// Cancelled holds indexes of submissions in ascending order. Entries that contain a
+	// cancelled submission are never sent.
+	Cancelled []uint16
+	Failure   *Failure
+	Progress  Progress
+
+	// Submissions are stored as the following frames.
+	Submissions []Submission `cbor:"-"`
+	// Checks is passed to TakePending, and not stored.
+	Checks Checks `cbor:"-"`
+}
+
+// Checks holds what the process that added a request knew about it.
+type Checks struct {
+	// IsNew means that no earlier process can have sent one of the submissions.
+	IsNew bool
+	// IsUnique means that no submission is saved through other entries, or cancelled by a tombstone.
+	IsUnique bool
+	// NextSequence is 1 more than the latest configuration for which KeysHash is right, or 0.
+	NextSequence uint64
+}
+
+// Entry is one ledger entry before encryption.
+type Entry struct {
+	_  struct{} `cbor:",toarray"`
+	ID ledger.Hash
+	// KeySeed is the seed of the one-time Ed25519 key. It is zero for an entry that was
+	// found in the ledger after the loss of its request.
 	KeySeed [32]byte
+	// Payload is absent from the history, unless it is all that remains of a body.
 	Payload []byte
 }
 
-// Request is a list of entries that may be sent in parallel. The next request
-// with the same OrderingKey, which may be empty, waits for all of them.
-type Request struct {
-	IdempotencyKey, OrderingKey string
-	// Fingerprint is a hash of the caller's input. A known IdempotencyKey is a
-	// repetition if the Fingerprint is equal, and a conflict otherwise.
+// Submission is one document that a client has submitted.
+type Submission struct {
+	_ struct{} `cbor:",toarray"`
+	// Sequence numbers the submissions from 1. The outbox assigns it if it is 0.
+	Sequence uint64
+	// ID was returned to the client. RecordID is the ID in the ledger.
+	ID, RecordID ledger.Hash
+	// IdempotencyKey and OrderingKey are hashes. IdempotencyKey is zero if there is none.
+	IdempotencyKey, OrderingKey ledger.Hash
+	// Fingerprint is a hash of the body and the recipients.
 	Fingerprint ledger.Hash
-	Drafts      []Draft
+	// Seeds holds the seed of a sealed submission, or those of a public one under each of
+	// the member's entry secrets.
+	Seeds [][32]byte
+	// RequestTag replaces the tag that the seed gives, for a migrated record that is sealed again.
+	RequestTag []byte
+	// Body is absent from the history if the archive has it.
+	Body []byte
+	// Index is the position in the request, and Distance the number of bytes from the
+	// start of its frame. The outbox sets both.
+	Index    uint16
+	Distance int64
+
+	// Position orders the new submissions of one Append. It is not stored.
+	Position int `cbor:"-"`
 }
 
-// Validate returns ErrInvalidRequest if a count or size is out of range.
-func (r *Request) Validate() error {
-	if count := len(r.Drafts); count < 1 || count > MaxDraftCount {
-		return fmt.Errorf("%w: it has %d entries, expected 1 to %d", ErrInvalidRequest, count, MaxDraftCount)
+// Failure tells why the submissions of a request are not sent.
+type Failure struct {
+	_              struct{} `cbor:",toarray"`
+	Outcome        Outcome
+	Reason, Detail string
+}
+
+// Progress is the part of a request that can be recovered from the chain.
+type Progress struct {
+	_                    struct{} `cbor:",toarray"`
+	Attempts, Collisions uint32
+	// Locations[i] is zero until entry i is seen in the chain.
+	Locations []Location
+	// Time is the ledger time of the latest location, in Unix milliseconds.
+	Time int64
+	// MayBeSaved means that a block which the member cannot read may hold the submissions.
+	// NeedsNewEntries means that it may hold these very entries.
+	MayBeSaved, NeedsNewEntries bool
+}
+
+// Location is the position of an entry in the chain.
+type Location struct {
+	_             struct{} `cbor:",toarray"`
+	Height, Round uint64
+	Index         int
+}
+
+// GetLastLocation returns the location of the latest certified entry.
+func (p *Progress) GetLastLocation() Location {
+	if len(p.Locations) == 0 {
+		return Location{}
 	}
-	for _, draft := range r.Drafts {
-		if size := len(draft.Payload); size < 1 || size > ledger.MaxPayloadSize {
-			return fmt.Errorf("%w: payload size is %d bytes, expected 1 to %d", ErrInvalidRequest, size, ledger.MaxPayloadSize)
+	return slices.MaxFunc(p.Locations, func(a, b Location) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Index, b.Index))
+	})
+}
+
+func (p *Progress) clone() Progress {
+	cloned := *p
+	cloned.Locations = slices.Clone(p.Locations)
+	return cloned
+}
+
+func (p *Progress) countPending() int {
+	count := 0
+	for _, location := range p.Locations {
+		if location.Height == 0 {
+			count++
 		}
 	}
-	return nil
+	return count
 }
 
-// toStored derives the entry IDs, and replaces both keys by their hashes.
-func (r *Request) toStored() *storedRequest {
-	stored := &storedRequest{
-		OrderingKey: ledger.ComputeHash("ordering-key", []byte(r.OrderingKey)),
-		Fingerprint: r.Fingerprint,
+// ListEntryIDs returns the IDs of r.Entries.
+func (r *Request) ListEntryIDs() []ledger.Hash {
+	ids := make([]ledger.Hash, len(r.Entries))
+	for index, entry := range r.Entries {
+		ids[index] = entry.ID
 	}
-	if r.IdempotencyKey != "" {
-		stored.IdempotencyKey = ledger.ComputeHash("idempotency-key", []byte(r.IdempotencyKey))
-	}
-	for _, draft := range r.Drafts {
-		entry := ledger.Entry{PublicKey: ledger.GetPublicKey(ed25519.NewKeyFromSeed(draft.KeySeed[:])), Payload: draft.Payload}
-		stored.Entries = append(stored.Entries, storedEntry{ID: entry.ID(), KeySeed: draft.KeySeed, Payload: draft.Payload})
-	}
-	stored.Progress.Locations = make([]storedLocation, len(r.Drafts))
-	return stored
+	return ids
 }
 
-// Record is a snapshot of a request's progress.
-type Record struct {
-	EntryIDs []ledger.Hash
-	// Locations[i] is zero until entry i is seen in the chain.
-	Locations            []store.Location
-	Attempts, Collisions int
+// Item is a snapshot of a submission and its request, whose Submissions is not filled.
+// The caller must not modify the request's slices.
+type Item struct {
+	Submission
+	Request *Request
 }
 
-// Pending lists the entries of a durable request that have no location.
+// GetOutcome returns the state of the submission.
+func (i *Item) GetOutcome() Outcome {
+	return computeOutcome(i.Index, i.Request.Cancelled, i.Request.Failure, &i.Request.Progress)
+}
+
+// hasBody reports whether the outbox has the body, possibly as the payloads of a migrated record.
+func (i *Item) hasBody() bool {
+	return i.Body != nil || len(i.Request.Entries) > 0 && i.Request.Entries[0].Payload != nil
+}
+
+// GetTime returns, in Unix milliseconds, the ledger time of a certified submission, or
+// else the time at which it was submitted.
+func (i *Item) GetTime() int64 {
+	if i.GetOutcome() == OutcomeCertified {
+		return i.Request.Progress.Time
+	}
+	return i.Request.SubmittedAt
+}
+
+func computeOutcome(index uint16, cancelled []uint16, failure *Failure, progress *Progress) Outcome {
+	switch _, isCancelled := slices.BinarySearch(cancelled, index); {
+	case isCancelled:
+		return OutcomeCancelled
+	case failure != nil:
+		return failure.Outcome
+	case progress.countPending() == 0:
+		return OutcomeCertified
+	}
+	return OutcomePending
+}
+
+// Pending describes a durable request that is not finished.
 type Pending struct {
-	// OrderingKey is the hash of the request's ordering key.
-	OrderingKey ledger.Hash
-	EntryIDs    []ledger.Hash
+	Number, Order, Round uint64
+	Kind                 Kind
+	IsBatch              bool
+	Checks               Checks
+	// OrderingKeys holds the first 8 bytes of each distinct ordering key.
+	OrderingKeys []uint64
+	// EntryIDs has zeros for the entries that have a location.
+	EntryIDs []ledger.Hash
 }

@@ -8,51 +8,50 @@ import (
 
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
+
+// minSharedWriteCount is the number of writes from which one is reserved for batches, so
+// that a stream of single submissions cannot stop them.
+const minSharedWriteCount = 4
 
 // roundPlan is the state of the next round to be sent. Its random draws are made
 // once: repeating them at every call would raise the probability of a write.
 type roundPlan struct {
-	round uint64
+	round, epoch uint64
 	// Write i is usable if writeDraws[i] < Admission.Probability.
 	writeDraws []uint32
 	decoyCount int
-	// offer is nil or was published; prepared lists its cells, decoys last.
+	// offer is nil or was published; prepared lists its attempts, decoys last.
 	offer    *mailbox.Offer
-	prepared []preparedCell
+	prepared []preparedAttempt
+	// height is that of the view's tip when offer was published.
+	height uint64
 }
 
-// preparedCell is an encrypted attempt. The entry of a decoy is nil.
-type preparedCell struct {
-	entry *entry
-	cell  *[envelope.CiphertextSize]byte
+type preparedAttempt struct {
+	entry      entry
+	ciphertext []byte
 }
 
-// canAttempt reports whether cells may be offered for view.NextRound.
-func (w *Writer) canAttempt() bool {
-	return w.view.AllowsAttempts() && !w.mailbox.IsClosed(w.view.NextRound)
-}
-
-// fillMailbox makes the mailbox hold the cells that the view allows.
+// fillMailbox makes the mailbox hold the attempts that the view allows.
 func (w *Writer) fillMailbox() error {
-	if !w.canAttempt() {
+	round := w.view.NextRound
+	if !w.view.AllowsAttempts() || w.options.Mailbox.IsClosed(round) {
 		w.withdrawOffer()
 		return nil
 	}
-	configuration := w.view.Tip.Configuration
-	if w.plan.round != w.view.NextRound {
+	w.rule.StartRound(round)
+	if w.plan.round != round || w.plan.epoch != w.view.Epoch {
 		w.withdrawOffer()
-		w.plan = roundPlan{round: w.view.NextRound, writeDraws: w.plan.writeDraws[:0]}
-		if w.decoys != nil {
-			w.plan.decoyCount = w.drawDecoyCount()
-		}
+		w.plan = roundPlan{round: round, epoch: w.view.Epoch, writeDraws: w.plan.writeDraws[:0], decoyCount: w.takeDecoys(round)}
 	}
-	if w.plan.offer != nil && w.plan.offer.GetConfigurationHash() != configuration.Hash() {
+	if w.plan.offer != nil && w.plan.offer.GetConfigurationHash() != w.view.Tip.Configuration.Hash() {
 		w.withdrawOffer()
 	}
-	prepared, err := w.prepareCells(w.selectEntries())
-	w.publishCells(prepared) // empty after an error
+	prepared, err := w.prepareAttempts(w.selectEntries())
+	w.publishAttempts(prepared) // empty after an error
 	return err
 }
 
@@ -71,132 +70,114 @@ func (w *Writer) countUsableWrites() int {
 	return count
 }
 
-// selectEntries returns the oldest offered or ready entries that the round can
-// carry, followed by one nil per decoy. It leaves the queue unchanged.
-func (w *Writer) selectEntries() []*entry {
-	if w.view.Tip.Configuration.HasDecoys() {
-		w.backlog.IncludeClientBacklog(w.drain, len(w.queue.entries), w.view.BarrierRound)
-	}
-	releasedCount := w.backlog.GetLimit(w.drain, len(w.queue.entries), w.generator)
-	if releasedCount == 0 && w.plan.decoyCount == 0 {
+// selectEntries returns the entries and decoys that the round can carry, by priority and
+// then by age. It leaves the queue unchanged.
+func (w *Writer) selectEntries() []entry {
+	if len(w.queue.requests) == 0 && w.plan.decoyCount == 0 {
 		return nil
 	}
 	writeCount := w.countUsableWrites()
-	limit := min(writeCount, releasedCount, w.pacer.GetLimit(w.plan.round, len(w.queue.entries)))
-
-	selected := w.queue.listOldestReady(limit)
-	for _, offered := range w.plan.prepared {
-		if offered.entry != nil && !offered.entry.isCertified {
-			selected = append(selected, offered.entry)
-		}
+	batchEntries := w.listSendable(priorityBatch, writeCount)
+	singleLimit := writeCount
+	if len(batchEntries) > 0 && writeCount >= minSharedWriteCount {
+		singleLimit--
 	}
-	slices.SortFunc(selected, compareAge)
-	selected = selected[:min(limit, len(selected))]
-
 	// Decoys use only spare writes. They continue under a lowered allowance, which a
 	// few jamming members can cause.
-	return append(selected, make([]*entry, min(w.plan.decoyCount, writeCount-len(selected)))...)
+	selected := slices.Concat(w.listSendable(prioritySingle, singleLimit), batchEntries, w.listSendable(priorityTombstone, 1), make([]entry, w.plan.decoyCount))
+	return selected[:min(writeCount, len(selected))]
 }
 
-// prepareCells encrypts the selected entries that are not in the current offer.
-func (w *Writer) prepareCells(selected []*entry) ([]preparedCell, error) {
+// listSendable returns at most maxCount unsent entries of the eligible requests of one priority.
+func (w *Writer) listSendable(level priority, maxCount int) (entries []entry) {
+	for _, r := range w.queue.eligible[level] {
+		if len(entries) == maxCount {
+			break
+		}
+		if !w.isScanned(r) || !w.isVerified(r) {
+			continue
+		}
+		limit := min(maxCount, len(entries)+w.queue.countReleased(r))
+		for index := 0; index < len(r.states) && len(entries) < limit; index++ {
+			if r.states[index] == entryUnsent {
+				entries = append(entries, entry{r, index})
+			}
+		}
+	}
+	return entries
+}
+
+// prepareAttempts encrypts the selected entries that are not in the current offer.
+func (w *Writer) prepareAttempts(selected []entry) ([]preparedAttempt, error) {
 	reusable := slices.Clone(w.plan.prepared)
-	prepared := make([]preparedCell, 0, len(selected))
+	prepared := make([]preparedAttempt, 0, len(selected))
 	for _, next := range selected {
-		if index := findCell(reusable, next); index >= 0 {
+		if index := slices.IndexFunc(reusable, func(p preparedAttempt) bool { return p.entry == next }); index >= 0 {
 			prepared = append(prepared, reusable[index])
 			reusable = slices.Delete(reusable, index, index+1)
 			continue
 		}
-		cell, err := w.encryptEntry(next)
+		ciphertext, err := w.encryptEntry(next)
 		if err != nil {
 			return nil, fmt.Errorf("prepare an attempt for round %d: %w", w.plan.round, err)
 		}
-		prepared = append(prepared, preparedCell{entry: next, cell: cell})
+		prepared = append(prepared, preparedAttempt{next, ciphertext})
 	}
 	return prepared, nil
 }
 
-func findCell(cells []preparedCell, target *entry) int {
-	return slices.IndexFunc(cells, func(cell preparedCell) bool { return cell.entry == target })
-}
-
-// getDraft reads an entry from the outbox, or creates a decoy if source is nil.
-func (w *Writer) getDraft(source *entry) (Draft, error) {
-	if source != nil {
-		return w.outbox.ReadDraft(source.id)
+// readEntry reads an entry from the outbox, or creates a decoy.
+func (w *Writer) readEntry(source entry) (outbox.Entry, error) {
+	if source.request != nil {
+		return w.outbox.ReadEntry(source.request.number, source.index)
 	}
-	random := make([]byte, ed25519.SeedSize+ledger.MaxPayloadSize)
-	_, err := io.ReadFull(w.random, random)
-	return Draft{KeySeed: [32]byte(random), Payload: random[ed25519.SeedSize:]}, err
+	random := make([]byte, randomEntrySize)
+	_, err := io.ReadFull(w.keys, random)
+	return outbox.Entry{KeySeed: [32]byte(random), Payload: random[ed25519.SeedSize:]}, err
 }
 
-func (w *Writer) encryptEntry(source *entry) (*[envelope.CiphertextSize]byte, error) {
-	draft, err := w.getDraft(source)
+func (w *Writer) encryptEntry(source entry) ([]byte, error) {
+	plain, err := w.readEntry(source)
 	if err != nil {
 		return nil, err
 	}
-	configuration := w.view.Tip.Configuration
-	ciphertext, err := envelope.Encrypt(
-		envelope.Context{LedgerID: w.ledgerID, Round: w.plan.round, Key: configuration.JointKey()},
-		ed25519.NewKeyFromSeed(draft.KeySeed[:]), draft.Payload, w.random)
-	if err != nil {
-		return nil, err
-	}
-	return (*[envelope.CiphertextSize]byte)(ciphertext), nil
+	context := envelope.Context{LedgerID: w.keys.ledgerID, Round: w.plan.round, Key: w.view.Tip.Configuration.JointKey()}
+	return envelope.Encrypt(context, ed25519.NewKeyFromSeed(plain.KeySeed[:]), plain.Payload, w.keys)
 }
 
-// publishCells atomically replaces the offer, and moves entries between the ready
-// and offered states to match. If Take has removed the previous offer, it records
-// those attempts instead.
-func (w *Writer) publishCells(prepared []preparedCell) {
-	if slices.Equal(prepared, w.plan.prepared) {
+// publishAttempts atomically replaces the offer. If Take has removed the previous offer,
+// it records those attempts instead.
+func (w *Writer) publishAttempts(prepared []preparedAttempt) {
+	if slices.EqualFunc(prepared, w.plan.prepared, func(a, b preparedAttempt) bool { return a.entry == b.entry }) {
 		return
 	}
 	var next *mailbox.Offer
 	if len(prepared) > 0 {
-		var ciphertexts [][]byte
-		for _, added := range prepared {
-			ciphertexts = append(ciphertexts, added.cell[:])
+		ciphertexts := make([][]byte, len(prepared))
+		for index, added := range prepared {
+			ciphertexts[index] = added.ciphertext
 		}
 		next = mailbox.NewOffer(w.plan.round, w.view.Tip.Configuration.Hash(), ciphertexts)
 	}
-	if !w.mailbox.ReplaceOffer(w.plan.offer, next) {
+	if !w.options.Mailbox.ReplaceOffer(w.plan.offer, next) {
 		w.collectTakenOffer()
 		return
 	}
-	w.finishOffer(0)
-	for _, added := range prepared {
-		if added.entry != nil {
-			w.queue.removeReady(added.entry)
-		}
-	}
-	w.plan.offer, w.plan.prepared = next, prepared
+	w.plan.offer, w.plan.prepared, w.plan.height = next, prepared, w.view.Tip.Height
 }
 
-func (w *Writer) withdrawOffer() {
-	w.publishCells(nil)
-}
+func (w *Writer) withdrawOffer() { w.publishAttempts(nil) }
 
-// collectTakenOffer records the attempts of an offer that Take has removed.
+// collectTakenOffer puts in flight the entries of an offer that Take has removed.
 func (w *Writer) collectTakenOffer() {
-	if published := w.plan.offer; published != nil && !w.mailbox.HasOffer(published) {
-		w.finishOffer(published.GetTakenCount())
+	if w.plan.offer == nil || w.options.Mailbox.HasOffer(w.plan.offer) {
+		return
 	}
-}
-
-// finishOffer puts the first takenCount offered entries in flight, and makes the
-// others ready again. The offer must have left the mailbox.
-func (w *Writer) finishOffer(takenCount int) {
-	for index, offered := range w.plan.prepared {
-		switch {
-		case offered.entry == nil:
-		case index < takenCount:
-			offered.entry.isAttempted = true
-			w.inFlight = append(w.inFlight, attempt{entry: offered.entry, round: w.plan.round})
-			w.outbox.CountAttempt(offered.entry.id)
-		default:
-			w.queue.pushReady(offered.entry)
+	for _, taken := range w.plan.prepared[:w.plan.offer.GetTakenCount()] {
+		if r := taken.entry.request; r != nil {
+			w.queue.setState(taken.entry, entryInFlight)
+			w.inFlight = append(w.inFlight, attempt{entry: taken.entry, round: w.plan.round, height: w.plan.height})
+			w.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.Attempts++ })
 		}
 	}
 	w.plan.offer, w.plan.prepared = nil, nil

@@ -1,18 +1,14 @@
 package writer
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
-
-// ErrLedgerPruned means that the store lacks blocks that may contain pending
-// entries. Sending them could duplicate them, so the operator must act.
-var ErrLedgerPruned = errors.New("the ledger copy does not reach back to the outbox's scan cursor")
 
 // acceptanceTimeoutRounds is how long a failed attempt waits for the report that
 // its share was accepted, which can arrive after the block's first summary.
@@ -20,90 +16,106 @@ const acceptanceTimeoutRounds = 16
 
 // attempt is an entry that the send loop took for a round.
 type attempt struct {
-	entry *entry
+	entry
 	round uint64
+	// No block up to height holds the attempt.
+	height uint64
 }
 
 // followChain scans the blocks above scannedHeight, and queues the new requests.
 // Its work is proportional to the new blocks and requests.
 func (w *Writer) followChain() error {
+	w.takePendingRequests()
+	w.skipPrunedBlocks()
+	if err := w.queueRequests(); err != nil {
+		return err
+	}
 	if err := w.scanBlocks(); err != nil {
 		return err
 	}
-	if len(w.unchecked) > 0 {
-		if err := w.checkRetention(w.outbox.GetCursor().Height); err != nil {
-			return err
-		}
-	}
-	w.unchecked = append(w.unchecked, w.outbox.TakePending()...)
-	if len(w.unchecked) > 0 {
-		err := w.queueUncheckedRequests()
-		for _, summary := range w.view.Summaries {
-			w.markCertifiedEntries(summary)
-		}
-		if err != nil {
-			return err
-		}
+	if w.view.Membership == mailbox.MembershipRevoked && w.scannedHeight >= w.view.Tip.Height {
+		w.endAttempts(func(*attempt) bool { return true })
 	}
 	w.countCollisions()
-	w.removeStoredHeights()
 	return nil
 }
 
-func (w *Writer) setCursor(height uint64) {
-	w.outbox.SetCursor(outbox.Cursor{Height: height, Pacing: w.pacer.GetState(), Drain: w.drain, Backlog: w.backlog})
-}
-
-// SyncCursor makes the scan cursor durable and returns its height. The outbox never
-// needs a block up to that height again.
-func (w *Writer) SyncCursor() (uint64, error) {
-	height := w.outbox.GetCursor().Height
-	return height, w.outbox.Sync()
-}
-
-// checkRetention fails unless the store holds every block above cursorHeight.
-func (w *Writer) checkRetention(cursorHeight uint64) error {
-	if first := w.store.FirstHeight(); first > cursorHeight+1 {
-		return fmt.Errorf("%w: it starts at height %d, but %d pending entries may be saved from height %d on; "+
-			"refetch the ledger: stop the member, delete its ledger directory (keep the outbox directory), "+
-			"set retain_blocks = 0, remove any checkpoint above height %d, and start the member again",
-			ErrLedgerPruned, first, w.outbox.GetPendingCount(), cursorHeight+1, cursorHeight)
+func (w *Writer) takePendingRequests() {
+	for _, pending := range w.outbox.TakePending() {
+		w.unqueued = append(w.unqueued, w.queue.newRequest(pending))
 	}
+}
+
+// queueRequests looks up the entries of the new requests in the store, and queues them in order.
+func (w *Writer) queueRequests() error {
+	if len(w.unqueued) == 0 {
+		return nil
+	}
+	// The lookups cover the store, and the scan repeats the blocks above it.
+	storeHeight := w.store.Tip().Height
+	if len(w.queue.requests) == 0 {
+		w.scannedHeight = storeHeight
+	}
+	w.scannedHeight, w.recentHeight = min(w.scannedHeight, storeHeight), min(w.recentHeight, storeHeight)
+	for ; len(w.unqueued) > 0; w.unqueued = w.unqueued[1:] {
+		r := w.unqueued[0]
+		locations := make([]store.Location, len(r.entryIDs))
+		for index, id := range r.entryIDs {
+			location, isFound, err := w.findEntry(id)
+			if err != nil {
+				return err
+			}
+			if isFound {
+				locations[index] = location
+			}
+		}
+		w.queue.addRequest(r)
+		if !w.isVerified(r) {
+			w.unverified = append(w.unverified, r)
+		}
+		for index, location := range locations {
+			if location.Height > 0 {
+				w.markCertified(entry{r, index}, location)
+			}
+		}
+	}
+	w.unqueued = nil
 	return nil
 }
 
+// scanBlocks reads the consecutive blocks above scannedHeight and then, if the view has a
+// gap, the summaries beyond it.
 func (w *Writer) scanBlocks() error {
-	lastHeight := max(w.view.Tip.Height, w.store.Tip().Height)
-	for w.scannedHeight < lastHeight && len(w.queue.entries) > 0 {
-		// A store that is being refetched may prune blocks below the cursor.
-		height := max(w.scannedHeight+1, w.store.FirstHeight())
-		if err := w.checkRetention(max(w.scannedHeight, w.outbox.GetCursor().Height)); err != nil {
-			return err
+	storeHeight := w.store.Tip().Height
+	lastHeight := max(w.view.Tip.Height, storeHeight)
+	if w.view.HasGap(max(storeHeight, w.scannedHeight)) {
+		lastHeight = storeHeight
+	}
+	for w.scannedHeight < lastHeight && len(w.queue.requests) > 0 {
+		w.skipPrunedBlocks()
+		height := max(w.scannedHeight+1, min(w.store.FirstHeight(), w.coverage.ReleasedHeight+1))
+		if height > lastHeight {
+			break
 		}
 		summary, err := w.getSummary(height)
 		if err != nil {
 			return err
 		}
-		w.markCertifiedEntries(summary)
-		w.resolveAttempts(summary.Header.Round)
 		w.scannedHeight = height
+		w.scanSummary(summary)
 	}
 	w.scannedHeight = max(w.scannedHeight, lastHeight)
-	return nil
-}
-
-// findViewSummary returns nil if the view has no summary of height.
-func (w *Writer) findViewSummary(height uint64) *ledger.Summary {
-	if summaries := w.view.Summaries; len(summaries) > 0 {
-		if first := summaries[0].Header.Height; height >= first && height-first < uint64(len(summaries)) {
-			return summaries[height-first]
+	for _, summary := range w.view.Summaries {
+		if summary.Header.Height > max(w.scannedHeight, w.recentHeight) && len(w.queue.requests) > 0 {
+			w.scanSummary(summary)
 		}
 	}
+	w.recentHeight = max(w.scannedHeight, w.view.Tip.Height)
 	return nil
 }
 
 func (w *Writer) getSummary(height uint64) (*ledger.Summary, error) {
-	if summary := w.findViewSummary(height); summary != nil {
+	if summary := w.view.FindSummary(height); summary != nil {
 		return summary, nil
 	}
 	block, err := w.store.ReadBlock(height)
@@ -113,52 +125,59 @@ func (w *Writer) getSummary(height uint64) (*ledger.Summary, error) {
 	return block.Summarize(), nil
 }
 
-// queueUncheckedRequests queues, in order, the entries that the store lacks.
-func (w *Writer) queueUncheckedRequests() error {
-	for ; len(w.unchecked) > 0; w.unchecked = w.unchecked[1:] {
-		absent := outbox.Pending{OrderingKey: w.unchecked[0].OrderingKey}
-		for _, id := range w.unchecked[0].EntryIDs {
-			location, isFound, err := w.store.FindEntry(id)
-			if err != nil {
-				return fmt.Errorf("look up a pending entry in the ledger: %w", err)
-			}
-			if isFound {
-				w.outbox.SetLocation(id, location)
-				w.addRelease(release{round: location.Round})
-			} else {
-				absent.EntryIDs = append(absent.EntryIDs, id)
-			}
-		}
-		if len(absent.EntryIDs) > 0 {
-			w.queue.addRequest(absent)
-		}
-	}
-	w.unchecked = nil
-	return nil
-}
-
-func (w *Writer) markCertifiedEntries(summary *ledger.Summary) {
+// scanSummary marks the block's entries, and ends the attempts up to its round if no block
+// in between is unscanned. Block rounds increase, so no later block can contain them.
+func (w *Writer) scanSummary(summary *ledger.Summary) {
 	header := &summary.Header
 	for index, id := range summary.EntryIDs {
-		if certified := w.queue.entries[id]; certified != nil {
-			w.queue.removeEntry(certified)
-			w.outbox.SetLocation(id, store.Location{Height: header.Height, Round: header.Round, Index: index})
-			w.unstoredHeights = append(w.unstoredHeights, header.Height)
-			w.addRelease(release{round: header.Round, isAttempted: certified.isAttempted})
+		if r := w.queue.entries[id]; r != nil {
+			w.markCertified(entry{r, slices.Index(r.entryIDs, id)}, store.Location{Height: header.Height, Round: header.Round, Index: index})
 		}
+	}
+	w.endAttempts(func(sent *attempt) bool {
+		if sent.height+1 == header.Height || w.scannedHeight == header.Height {
+			sent.height = max(sent.height, header.Height)
+		}
+		isEnded := sent.height >= header.Height && sent.round <= header.Round
+		if isEnded && sent.round == header.Round && sent.request.states[sent.index] != entryCertified {
+			w.failed = append(w.failed, *sent)
+		}
+		return isEnded
+	})
+}
+
+// endAttempts makes the uncertified entries of the ended attempts eligible for a retry.
+func (w *Writer) endAttempts(isEnded func(*attempt) bool) {
+	remaining := w.inFlight[:0]
+	for _, sent := range w.inFlight {
+		if isEnded(&sent) {
+			w.queue.setState(sent.entry, entryUnsent)
+		} else {
+			remaining = append(remaining, sent)
+		}
+	}
+	w.inFlight = remaining
+}
+
+func (w *Writer) markCertified(certified entry, location store.Location) {
+	blockTime := w.view.Tip.GetTime()
+	if configuration := w.view.Tip.Configuration; location.Height < w.view.Tip.Height && location.Round >= configuration.StartRound {
+		blockTime = configuration.RoundStart(location.Round)
+	} else if location.Height != w.view.Tip.Height {
+		blockTime = w.getTimeline().GetTime(location.Round)
+	}
+	w.outbox.UpdateProgress(certified.request.number, func(p *outbox.Progress) {
+		p.Locations[certified.index], p.Time = toStoredLocation(location), max(p.Time, blockTime.UnixMilli())
+	})
+	w.queue.setState(certified, entryCertified)
+	if certified.request.kind != outbox.KindTombstone {
+		w.unstoredHeights = append(w.unstoredHeights, location.Height)
+		w.counters.countSavedEntry(location.Round)
 	}
 }
 
-// resolveAttempts ends the attempts up to blockRound, the round of the block
-// just scanned. Block rounds increase, so no later block can contain them.
-func (w *Writer) resolveAttempts(blockRound uint64) {
-	for ; len(w.inFlight) > 0 && w.inFlight[0].round <= blockRound; w.inFlight = w.inFlight[1:] {
-		ended := w.inFlight[0]
-		w.queue.pushReady(ended.entry)
-		if !ended.entry.isCertified && ended.round == blockRound {
-			w.failed = append(w.failed, ended)
-		}
-	}
+func toStoredLocation(location store.Location) outbox.Location {
+	return outbox.Location{Height: location.Height, Round: location.Round, Index: location.Index}
 }
 
 // countCollisions counts the attempts whose share was accepted and whose block
@@ -166,14 +185,9 @@ func (w *Writer) resolveAttempts(blockRound uint64) {
 func (w *Writer) countCollisions() {
 	w.failed = slices.DeleteFunc(w.failed, func(failed attempt) bool {
 		if slices.Contains(w.view.AcceptedRounds, failed.round) {
-			w.outbox.CountCollision(failed.entry.id)
+			w.outbox.UpdateProgress(failed.request.number, func(p *outbox.Progress) { p.Collisions++ })
 			return true
 		}
 		return failed.round+acceptanceTimeoutRounds < w.view.Tip.Round
 	})
-}
-
-func (w *Writer) removeStoredHeights() {
-	storeHeight := w.store.Tip().Height
-	w.unstoredHeights = slices.DeleteFunc(w.unstoredHeights, func(height uint64) bool { return height <= storeHeight })
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -20,7 +19,7 @@ import (
 func TestRandomFaultsKeepOrderAndUniqueness(t *testing.T) {
 	for seed := range uint64(10) {
 		generator, disk := rand.New(rand.NewPCG(seed, 0)), memfs.New(seed)
-		h := newHarnessOn(t, disk, ledgertest.Options{})
+		h := newHarnessOn(t, disk, nil)
 		var submitted, saved [3][]string
 		var undecided [][]ledger.Entry
 		for step := 0; step < 60 || h.writer.GetQueuedCount() > 0 && step < 1000; step++ {
@@ -149,7 +148,7 @@ func TestTakeYieldsZerosUnlessOfferMatches(t *testing.T) {
 		}
 		h.view.NextRound = test.offeredRound
 		h.advanceWriter()
-		count := h.writer.mailbox.Take(test.takenRound, test.configurationHash, 1, new(mailbox.Ciphertexts))
+		count := h.writer.options.Mailbox.Take(test.takenRound, test.configurationHash, 1, new(mailbox.Ciphertexts))
 		if isSent := count > 0; isSent != test.isSent {
 			t.Errorf("%s: isSent = %t", test.name, isSent)
 		}
@@ -170,26 +169,4 @@ func TestSavedIsNotRetractedBeforeFirstAdvance(t *testing.T) {
 	h.disk = diskWithoutProgress
 	h.requireSuccess(h.openWriter())
 	h.expectStatus(id, StateSaved, 0, 0)
-}
-
-// The outbox's scan cursor tells the length of an outage in which the ledger copy was lost.
-func TestOutageWithLostLedgerCopyIsPaced(t *testing.T) {
-	for missedBlockCount, isPaced := range map[int]bool{5: false, 60: true} {
-		h := newHarness(t)
-		h.runRounds(40)
-		h.submitEntry("earlier", "")
-		h.certifyRound(h.sendRound()...)
-		for range missedBlockCount {
-			h.chain.AppendBlock()
-		}
-		h.view.NextRound = h.chain.Tip.Round + 1
-		h.replaceStore(nil)
-		h.requireSuccess(h.openWriter())
-		h.advanceWriter()
-		h.submitUnorderedEntries(80)
-		h.runRounds(15)
-		if count := h.writer.GetQueuedCount(); (count > 0) != isPaced {
-			t.Errorf("after %d missed blocks and 15 rounds, %d of 80 entries are queued, expected pacing = %t", missedBlockCount, count, isPaced)
-		}
-	}
 }

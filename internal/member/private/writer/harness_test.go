@@ -1,13 +1,22 @@
 package writer
 
 import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -15,33 +24,52 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// harness plays the public half and the servers around one Writer.
+// harness plays the public half and the servers around the Writer of member-0.
 type harness struct {
 	t         testing.TB
 	chain     *ledgertest.Chain
+	keyring   *config.Keyring
 	disk      vfs.FS
 	random    *rand.ChaCha8
 	store     *store.Store
 	storeDisk *memfs.FS
 	writer    *Writer
+	// sent is nil unless sentDisk is set.
+	sent     *inbox.Scanner
+	sentDisk *memfs.FS
 	// view's Tip and Summaries are filled by advanceWriter.
-	view View
-	// isStorePaused makes new blocks reach the writer as summaries only.
+	view mailbox.View
+	now  atomic.Pointer[time.Time]
+	// isStorePaused makes new blocks reach the writer as summaries only, and those up to
+	// gapHeight not at all.
 	isStorePaused bool
+	gapHeight     uint64
+	isBehind      bool
+	// retainBlocks applies from the next replaceStore.
+	retainBlocks, pruneLimit uint64
 }
 
-func newHarness(t testing.TB) *harness {
-	return newHarnessOn(t, memfs.New(1), ledgertest.Options{})
-}
+func newHarness(t testing.TB) *harness { return newHarnessOn(t, memfs.New(1), nil) }
 
-func newHarnessOn(t testing.TB, disk vfs.FS, options ledgertest.Options) *harness {
-	h := &harness{t: t, chain: ledgertest.New(options).NewChain(), disk: disk, random: rand.NewChaCha8([32]byte{})}
-	h.view = View{NextRound: 2, BarrierRound: 1, Admission: ledger.Admission{Allowance: 8, Probability: ledger.ProbabilityOne}}
+// newArchiveHarness returns a harness whose member has an archive of sent records.
+func newArchiveHarness(t testing.TB) *harness { return newHarnessOn(t, memfs.New(1), memfs.New(1)) }
+
+func newHarnessOn(t testing.TB, disk vfs.FS, sentDisk *memfs.FS) *harness {
+	h := &harness{t: t, chain: ledgertest.New(ledgertest.Options{}).NewChain(), disk: disk, sentDisk: sentDisk, random: rand.NewChaCha8([32]byte{})}
+	h.keyring = newKeyring(h.chain.Members[0])
+	h.view = mailbox.View{
+		NextRound: 2, BarrierRound: 1, AcceptedRounds: []uint64{1}, Membership: mailbox.MembershipActive,
+		Admission: ledger.Admission{Allowance: 8, Probability: ledger.ProbabilityOne},
+	}
 	h.chain.AppendBlock()
 	h.replaceStore(nil)
 	h.requireSuccess(h.openWriter())
 	h.advanceWriter()
 	return h
+}
+
+func newKeyring(keys ledgertest.MemberKeys) *config.Keyring {
+	return &config.Keyring{SigningKeys: []ed25519.PrivateKey{keys.SigningKey}, SealKeys: []*ecdh.PrivateKey{keys.SealKey}, EntrySecret: keys.EntrySecret}
 }
 
 func (h *harness) requireSuccess(err error) {
@@ -51,75 +79,144 @@ func (h *harness) requireSuccess(err error) {
 
 // replaceStore starts an empty store. The writer must be reopened afterwards.
 func (h *harness) replaceStore(checkpoint *ledger.Checkpoint) {
-	var err error
-	h.storeDisk = memfs.New(1)
-	h.store, err = store.Open(h.storeDisk, store.Options{Genesis: h.chain.Genesis, Checkpoint: checkpoint, IndexEntries: true})
-	h.requireSuccess(err)
+	h.storeDisk, h.pruneLimit = memfs.New(1), 0
+	h.store = must.Get(store.Open(h.storeDisk, store.Options{
+		Genesis: h.chain.Genesis, Checkpoint: checkpoint, IndexEntries: true,
+		RetainBlocks: h.retainBlocks, GetPruneLimit: func() uint64 { return h.pruneLimit },
+	}))
 }
 
-// openWriter abandons the current writer, as a killed process does.
+func (h *harness) getTime() time.Time { return *h.now.Load() }
+
+func (h *harness) updateTime() {
+	h.now.Store(new(h.chain.Tip.Configuration.RoundStart(h.view.NextRound - 1)))
+}
+
+// openWriter abandons the current writer, as a killed process does. The new one sends no decoys.
 func (h *harness) openWriter() (err error) {
-	h.writer, err = Open(Options{
-		FS: h.disk, Store: h.store, Mailbox: new(Mailbox), LedgerID: h.chain.Tip.LedgerID, Secret: [32]byte{1}, Random: h.random,
-	})
+	h.updateTime()
+	options := Options{
+		FS: h.disk, Store: h.store, Mailbox: new(mailbox.Mailbox), Genesis: h.chain.Genesis, Keyring: h.keyring, Random: h.random, Now: h.getTime,
+		GetCurrentTip: func() (ledger.Tip, error) {
+			if h.isBehind {
+				return ledger.Tip{}, mailbox.ErrBehind
+			}
+			return h.chain.Tip, nil
+		},
+	}
+	if h.sentDisk != nil {
+		h.sent = must.Get(inbox.OpenSent(inbox.Options{
+			FS: h.sentDisk, Ledger: h.store, Genesis: h.chain.Genesis, Keyring: h.keyring, Logger: slog.New(slog.DiscardHandler),
+			FindOwnEntries: func(block *ledger.Block) ([]archive.OwnEntry, error) { return h.writer.FindOwnEntries(block) },
+		}))
+		options.GetArchive = func() *archive.Archive { return h.sent.Archive }
+	}
+	h.writer, err = Open(options)
+	if err == nil {
+		h.writer.decoys = nil
+	}
 	return err
 }
 
+// restartMember opens a new writer on disk, and runs rounds until it has passed its barrier.
+func (h *harness) restartMember(disk vfs.FS) {
+	h.t.Helper()
+	h.disk, h.view.BarrierRound = disk, h.view.NextRound
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	h.certifyRound(h.expectRound()...)
+}
+
+// loseDerivedData empties the ledger copy and the archive. The writer must be reopened afterwards.
+func (h *harness) loseDerivedData(checkpoint *ledger.Checkpoint) {
+	h.replaceStore(checkpoint)
+	if h.sentDisk != nil {
+		h.sentDisk = memfs.New(1)
+	}
+}
+
+func (h *harness) backUpOutbox() *memfs.FS { return h.disk.(*memfs.FS).Clone() }
+
 func (h *harness) advanceWriter() {
 	h.t.Helper()
+	h.updateTime()
 	h.view.Tip, h.view.Summaries = h.chain.Tip, nil
 	for index := h.store.Tip().Height; index < h.chain.Tip.Height; index++ {
-		if block := h.chain.Blocks[index]; h.isStorePaused {
-			h.view.Summaries = append(h.view.Summaries, block.Summarize())
-		} else {
+		switch block := h.chain.Blocks[index]; {
+		case !h.isStorePaused:
 			h.requireSuccess(h.store.Append(block, h.chain.Tips[index]))
+		case index >= h.gapHeight:
+			h.view.Summaries = append(h.view.Summaries, block.Summarize())
 		}
 	}
+	if h.sent != nil {
+		scanAllBlocks(h.sent)
+	}
 	h.requireSuccess(h.writer.Advance(h.view))
+	if h.retainBlocks > 0 {
+		h.pruneLimit = must.Get(h.writer.ReleaseBlocks(h.store.Tip().Height))
+		h.requireSuccess(h.store.Sync())
+	}
 }
 
-func (h *harness) newRequest(payload, orderingKey string) Request {
-	created, err := h.writer.NewEntryRequest([]byte(payload), payload, orderingKey)
-	h.requireSuccess(err)
-	return created
+func scanAllBlocks(scanner *inbox.Scanner) {
+	for hasMore := true; hasMore; {
+		hasMore = must.Get(scanner.ScanBlocks())
+	}
 }
 
-func (h *harness) submitRequests(requests ...Request) ledger.Hash {
+// newPublic and newRecord use the body as the idempotency key.
+func newPublic(body, orderingKey string) Submission {
+	return Submission{IsPublic: true, Body: []byte(body), IdempotencyKey: body, OrderingKey: orderingKey}
+}
+
+func newRecord(body string, recipients ...string) Submission {
+	return Submission{Recipients: recipients, Body: []byte(body), IdempotencyKey: body}
+}
+
+// newIncompressibleRecord returns a record for member-1 of about size/800 entries.
+func newIncompressibleRecord(seed byte, size int) Submission {
+	body := make([]byte, size)
+	must.Get(rand.NewChaCha8([32]byte{seed}).Read(body))
+	return newRecord(string(body), "member-1")
+}
+
+func (h *harness) submitAll(submissions ...Submission) (ids []ledger.Hash) {
 	h.t.Helper()
-	statuses, err := h.writer.Submit(requests)
+	statuses, err := h.writer.Submit(submissions)
 	h.requireSuccess(err)
-	return statuses[0].ID
+	for _, status := range statuses {
+		ids = append(ids, status.ID)
+	}
+	return ids
 }
 
 func (h *harness) submitEntry(payload, orderingKey string) ledger.Hash {
 	h.t.Helper()
-	return h.submitRequests(h.newRequest(payload, orderingKey))
+	return h.submitAll(newPublic(payload, orderingKey))[0]
 }
 
-// sendRound takes the next round's cells and decrypts them as the servers would.
+// sendRound takes the next round's attempts and decrypts them as the servers would.
 func (h *harness) sendRound() (entries []ledger.Entry) {
-	var ciphertexts mailbox.Ciphertexts
-	for index := range h.writer.mailbox.Take(h.view.NextRound, h.chain.Tip.Configuration.Hash(), int(h.view.Admission.Allowance), &ciphertexts) {
-		entries = append(entries, h.decryptAttempt(ciphertexts[index][:]))
+	var taken mailbox.Ciphertexts
+	var ciphertexts [][]byte
+	tip := h.chain.Tip
+	for index := range h.writer.options.Mailbox.Take(h.view.NextRound, tip.Configuration.Hash(), int(h.view.Admission.Allowance), &taken) {
+		ciphertexts = append(ciphertexts, taken[index][:])
+	}
+	if len(ciphertexts) > 0 {
+		attempts := must.Get(envelope.NewBatch(envelope.Context{LedgerID: tip.LedgerID, Round: h.view.NextRound, Key: tip.Configuration.JointKey()}, ciphertexts))
+		for group, key := range h.chain.GroupKeys {
+			must.Get(attempts.CreateShares(group, key))
+		}
+		for _, plaintext := range attempts.Decrypt() {
+			entries = append(entries, ledger.Entry{PublicKey: plaintext.PublicKey, Payload: plaintext.Payload})
+		}
+		testutil.RequireEqual(h.t, "valid attempts", len(entries), len(ciphertexts))
 	}
 	h.view.NextRound++
 	h.advanceWriter()
 	return entries
-}
-
-func (h *harness) decryptAttempt(ciphertext []byte) ledger.Entry {
-	tip, round := h.chain.Tip, h.view.NextRound
-	batch, err := envelope.NewBatch(envelope.Context{LedgerID: tip.LedgerID, Round: round, Key: tip.Configuration.JointKey()}, [][]byte{ciphertext})
-	h.requireSuccess(err)
-	for group, key := range h.chain.GroupKeys {
-		_, err := batch.CreateShares(group, key)
-		h.requireSuccess(err)
-	}
-	plaintexts := batch.Decrypt()
-	if len(plaintexts) != 1 {
-		h.t.Fatalf("a cell of round %d holds %d valid entries, expected 1", round, len(plaintexts))
-	}
-	return ledger.Entry{PublicKey: plaintexts[0].PublicKey, Payload: plaintexts[0].Payload}
 }
 
 // expectRound sends a round and requires exactly these payloads, in order.
@@ -131,7 +228,7 @@ func (h *harness) expectRound(expected ...string) []ledger.Entry {
 		payloads = append(payloads, string(sent.Payload))
 	}
 	if !slices.Equal(payloads, expected) {
-		h.t.Fatalf("round %d carries %q, expected %q", h.view.NextRound-1, payloads, expected)
+		h.t.Fatalf("round %d carries %.20q, expected %q", h.view.NextRound-1, payloads, expected)
 	}
 	return entries
 }
@@ -143,10 +240,40 @@ func (h *harness) appendBlock(round uint64, entries ...ledger.Entry) {
 // certifyRound certifies the last sent round, with the member's share accepted.
 func (h *harness) certifyRound(entries ...ledger.Entry) {
 	h.t.Helper()
+	h.certifyChange(nil, entries...)
+}
+
+func (h *harness) certifyChange(change *ledger.Change, entries ...ledger.Entry) {
+	h.t.Helper()
+	if change != nil {
+		change = h.chain.SignChange(h.chain.Tip.Configuration, change)
+	}
 	round := h.view.NextRound - 1
-	h.appendBlock(round, entries...)
-	h.view.AcceptedRounds = []uint64{round}
+	h.chain.CommitBlock(ledgertest.BuildBlock(h.chain.Tip, round, entries, change))
+	h.view.AcceptedRounds = append(h.view.AcceptedRounds, round)
 	h.advanceWriter()
+}
+
+// runRounds certifies count rounds, and returns the number of entries in them.
+func (h *harness) runRounds(count int) (entryCount int) {
+	for range count {
+		entries := h.sendRound()
+		h.certifyRound(entries...)
+		entryCount += len(entries)
+	}
+	return entryCount
+}
+
+// drainQueue certifies rounds until nothing is queued, and returns their number.
+func (h *harness) drainQueue() (roundCount int) {
+	h.t.Helper()
+	for ; h.writer.GetQueuedCount() > 0; roundCount++ {
+		if roundCount == 1000 {
+			h.t.Fatalf("%d entries are still queued", h.writer.GetQueuedCount())
+		}
+		h.runRounds(1)
+	}
+	return roundCount
 }
 
 func (h *harness) expectStatus(id ledger.Hash, state State, attempts, collisions int) Status {
@@ -158,4 +285,45 @@ func (h *harness) expectStatus(id ledger.Hash, state State, attempts, collisions
 			status.State, status.Attempts, status.Collisions, state, attempts, collisions)
 	}
 	return status
+}
+
+func (h *harness) expectState(id ledger.Hash, state State, reason Reason) Item {
+	h.t.Helper()
+	item, err := h.writer.GetItem(id)
+	h.requireSuccess(err)
+	if item.State != state || item.Reason != reason || (item.Detail == "") != (reason == "") {
+		h.t.Fatalf("state is %s with reason %q and detail %q, expected %s and %q", item.State, item.Reason, item.Detail, state, reason)
+	}
+	return item
+}
+
+// expectInbox requires that no entry is in the chain twice, and that a member with keys
+// receives exactly the bodies of expected, in order.
+func (h *harness) expectInbox(keys ledgertest.MemberKeys, expected ...Submission) []archive.Record {
+	h.t.Helper()
+	return h.expectInboxOf(newKeyring(keys), expected...)
+}
+
+func (h *harness) expectInboxOf(keyring *config.Keyring, expected ...Submission) (records []archive.Record) {
+	h.t.Helper()
+	blocks, isSaved := must.Get(store.Open(memfs.New(1), store.Options{Genesis: h.chain.Genesis})), map[ledger.Hash]bool{}
+	for index, block := range h.chain.Blocks {
+		h.requireSuccess(blocks.Append(block, h.chain.Tips[index]))
+		for _, id := range block.Summarize().EntryIDs {
+			if isSaved[id] {
+				h.t.Fatalf("block %d repeats entry %s", block.Header.Height, id)
+			}
+			isSaved[id] = true
+		}
+	}
+	received := must.Get(inbox.OpenReceived(inbox.Options{FS: memfs.New(1), Ledger: blocks, Genesis: h.chain.Genesis, Keyring: keyring, Logger: slog.New(slog.DiscardHandler)}))
+	scanAllBlocks(received)
+	for record, err := range received.Search(h.t.Context(), archive.Query{}) {
+		h.requireSuccess(err)
+		records = append(records, record)
+	}
+	if !slices.EqualFunc(records, expected, func(r archive.Record, s Submission) bool { return slices.Equal(r.Body, s.Body) }) {
+		h.t.Fatalf("the inbox has %d records, which differ from the expected %d", len(records), len(expected))
+	}
+	return records
 }

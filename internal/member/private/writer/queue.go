@@ -2,148 +2,210 @@ package writer
 
 import (
 	"cmp"
-	"container/heap"
+	"maps"
+	"slices"
 
+	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
 
-// entry is an entry that has not been seen in the chain. It is in one of four
-// states: blocked by an earlier request of its ordering key, ready, offered in
-// the mailbox, or in flight.
-type entry struct {
-	id          ledger.Hash
-	sequence    uint64 // submission order
-	request     *request
-	heapIndex   int32 // -1 unless the entry is ready
-	isAttempted bool  // by this process
-	isCertified bool
-}
+// priority orders requests that have different ordering keys; the lowest goes first.
+type priority uint8
 
-// request is a node in the list of one ordering key's requests.
+const (
+	prioritySingle priority = iota
+	priorityBatch
+	priorityTombstone
+	priorityCount
+)
+
+// The hold rule's queues that belong to no ordering key.
+const (
+	decoyQueue     hold.QueueID = 0
+	tombstoneQueue hold.QueueID = 1
+)
+
+type entryState uint8
+
+const (
+	entryUnsent entryState = iota // possibly offered in the mailbox
+	entryInFlight
+	entryCertified
+)
+
+// request is the memory of an outbox.Request that has uncertified entries.
 type request struct {
-	orderingKey    ledger.Hash
-	entries        []entry
-	remainingCount int // entries that are not certified
-	next           *request
+	number, order uint64
+	checks        outbox.Checks
+	orderingKeys  []uint64
+	entryIDs      []ledger.Hash
+	states        []entryState
+	// blockedCount counts the ordering keys that have an earlier request.
+	blockedCount, remainingCount, inFlightCount int16
+	kind                                        outbox.Kind
+	priority                                    priority
+	isRemoved                                   bool
 }
 
-// requestList holds one ordering key's requests. head.remainingCount > 0.
-type requestList struct{ head, tail *request }
+// entry names one entry of a request. The zero value is a decoy.
+type entry struct {
+	request *request
+	index   int
+}
 
-// queue decides which entry is sent next: the oldest one whose request is the
-// first of its ordering key. Operations take amortized logarithmic time.
+func compareOrder(a, b *request) int {
+	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.number, b.number))
+}
+
+func comparePriority(a, b *request) int {
+	return cmp.Or(cmp.Compare(a.priority, b.priority), compareOrder(a, b))
+}
+
+// requestList is sorted by compareOrder. Changes at either end take amortized constant time.
+type requestList []*request
+
+func (l requestList) insertRequest(r *request) requestList {
+	index, _ := slices.BinarySearchFunc(l, r, compareOrder)
+	return slices.Insert(l, index, r)
+}
+
+func (l requestList) deleteRequest(r *request) requestList {
+	switch index, isFound := slices.BinarySearchFunc(l, r, compareOrder); {
+	case !isFound:
+		return l
+	case len(l) == 1:
+		return nil
+	case index < len(l)/2:
+		copy(l[1:], l[:index])
+		l[0] = nil
+		return l[1:]
+	default:
+		return slices.Delete(l, index, index+1)
+	}
+}
+
+// queue holds the uncertified requests, and keeps the hold rule's counts equal to theirs.
+// A request is eligible if it is the first of each of its ordering keys.
 type queue struct {
-	entries      map[ledger.Hash]*entry
-	lists        map[ledger.Hash]requestList
-	ready        entryHeap
-	nextSequence uint64
+	rule     *hold.Rule
+	requests map[uint64]*request // by number
+	entries  map[ledger.Hash]*request
+	lists    map[uint64]requestList // by ordering key
+	eligible [priorityCount]requestList
 }
 
-func newQueue() *queue {
-	return &queue{entries: map[ledger.Hash]*entry{}, lists: map[ledger.Hash]requestList{}}
+func newQueue(rule *hold.Rule) *queue {
+	return &queue{rule: rule, requests: map[uint64]*request{}, entries: map[ledger.Hash]*request{}, lists: map[uint64]requestList{}}
 }
 
-func (q *queue) addRequest(pending outbox.Pending) {
-	count := len(pending.EntryIDs)
-	added := &request{orderingKey: pending.OrderingKey, entries: make([]entry, count), remainingCount: count}
-	for index, id := range pending.EntryIDs {
-		added.entries[index] = entry{id: id, sequence: q.nextSequence, request: added, heapIndex: -1}
-		q.entries[id] = &added.entries[index]
-		q.nextSequence++
+// newRequest registers the entries of pending with the hold rule, which must know them
+// before it sees another block. addRequest follows once they are looked up in the store.
+func (q *queue) newRequest(pending outbox.Pending) *request {
+	r := &request{
+		number: pending.Number, order: pending.Order, checks: pending.Checks, kind: pending.Kind,
+		orderingKeys: pending.OrderingKeys, entryIDs: pending.EntryIDs, states: make([]entryState, len(pending.EntryIDs)),
 	}
-	list, exists := q.lists[added.orderingKey]
-	if exists {
-		list.tail.next = added
+	if pending.Kind == outbox.KindTombstone {
+		r.priority, r.orderingKeys = priorityTombstone, []uint64{uint64(tombstoneQueue)}
+	} else if pending.IsBatch {
+		r.priority = priorityBatch
+	}
+	for index, id := range r.entryIDs {
+		if id == (ledger.Hash{}) {
+			r.states[index] = entryCertified
+		} else {
+			r.remainingCount++
+		}
+	}
+	q.rule.AddEntries(hold.Arrival{Queue: r.getHoldQueue(), Round: pending.Round, Count: int(r.remainingCount), IsBatch: r.priority != prioritySingle})
+	return r
+}
+
+func (r *request) getHoldQueue() hold.QueueID { return hold.QueueID(r.orderingKeys[0]) }
+
+func (q *queue) addRequest(r *request) {
+	q.requests[r.number] = r
+	for index, id := range r.entryIDs {
+		if r.states[index] != entryCertified {
+			q.entries[id] = r
+		}
+	}
+	r.blockedCount = int16(len(r.orderingKeys))
+	for _, key := range r.orderingKeys {
+		list := q.lists[key].insertRequest(r)
+		q.lists[key] = list
+		if list[0] != r {
+			continue
+		}
+		q.addBlockedCount(r, -1)
+		if len(list) > 1 { // r replaces an earlier request
+			q.addBlockedCount(list[1], 1)
+		}
+	}
+}
+
+func (q *queue) addBlockedCount(r *request, count int16) {
+	r.blockedCount += count
+	if list := &q.eligible[r.priority]; r.blockedCount == 0 {
+		*list = list.insertRequest(r)
 	} else {
-		list.head = added
-		q.releaseRequest(added)
+		*list = list.deleteRequest(r)
 	}
-	list.tail = added
-	q.lists[added.orderingKey] = list
 }
 
-// removeEntry drops a certified entry in any state, and releases the next
-// request of its ordering key if that is now the first.
-func (q *queue) removeEntry(certified *entry) {
-	certified.isCertified = true
-	delete(q.entries, certified.id)
-	q.removeReady(certified)
-	certified.request.remainingCount--
+// setState moves an entry that is not certified to state.
+func (q *queue) setState(e entry, state entryState) {
+	r := e.request
+	switch r.states[e.index] {
+	case entryCertified:
+		return
+	case entryInFlight:
+		r.inFlightCount--
+	}
+	r.states[e.index] = state
+	switch state {
+	case entryInFlight:
+		r.inFlightCount++
+	case entryCertified:
+		r.remainingCount--
+		delete(q.entries, r.entryIDs[e.index])
+		q.rule.RemoveEntries(r.getHoldQueue(), 1)
+		if r.remainingCount == 0 {
+			q.removeRequest(r)
+		}
+	}
+}
 
-	key := certified.request.orderingKey
-	list := q.lists[key]
-	if list.head.remainingCount > 0 {
+// removeRequest drops a request that was added, and releases its ordering keys.
+func (q *queue) removeRequest(r *request) {
+	if r.isRemoved {
 		return
 	}
-	for list.head != nil && list.head.remainingCount == 0 {
-		list.head = list.head.next
+	r.isRemoved = true
+	delete(q.requests, r.number)
+	for _, id := range r.entryIDs {
+		delete(q.entries, id)
 	}
-	if list.head == nil {
-		delete(q.lists, key)
-		return
-	}
-	q.lists[key] = list
-	q.releaseRequest(list.head)
-}
-
-func (q *queue) releaseRequest(first *request) {
-	for index := range first.entries {
-		q.pushReady(&first.entries[index])
-	}
-}
-
-// pushReady makes an entry eligible for an attempt, unless it is certified.
-func (q *queue) pushReady(eligible *entry) {
-	if !eligible.isCertified {
-		heap.Push(&q.ready, eligible)
+	q.rule.RemoveEntries(r.getHoldQueue(), int(r.remainingCount))
+	q.addBlockedCount(r, 1)
+	for _, key := range r.orderingKeys {
+		wasFirst := q.lists[key][0] == r
+		list := q.lists[key].deleteRequest(r)
+		q.lists[key] = list
+		if len(list) == 0 {
+			delete(q.lists, key)
+		} else if wasFirst {
+			q.addBlockedCount(list[0], -1)
+		}
 	}
 }
 
-func (q *queue) removeReady(target *entry) {
-	if target.heapIndex >= 0 {
-		heap.Remove(&q.ready, int(target.heapIndex))
-	}
+// countReleased returns how many more entries of an eligible request the hold rule allows.
+func (q *queue) countReleased(r *request) int {
+	return q.rule.CountReady(r.getHoldQueue()) - int(r.inFlightCount)
 }
 
-// listOldestReady returns at most maxCount ready entries, which stay ready.
-func (q *queue) listOldestReady(maxCount int) []*entry {
-	oldest := make([]*entry, min(maxCount, len(q.ready)))
-	for index := range oldest {
-		oldest[index] = heap.Pop(&q.ready).(*entry)
-	}
-	for _, popped := range oldest {
-		heap.Push(&q.ready, popped)
-	}
-	return oldest
-}
-
-func compareAge(a, b *entry) int {
-	return cmp.Compare(a.sequence, b.sequence)
-}
-
-// entryHeap implements heap.Interface, ordered by sequence.
-type entryHeap []*entry
-
-func (h entryHeap) Len() int           { return len(h) }
-func (h entryHeap) Less(i, j int) bool { return h[i].sequence < h[j].sequence }
-
-func (h entryHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = int32(i), int32(j)
-}
-
-func (h *entryHeap) Push(value any) {
-	added := value.(*entry)
-	added.heapIndex = int32(len(*h))
-	*h = append(*h, added)
-}
-
-func (h *entryHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	removed := (*h)[lastIndex]
-	(*h)[lastIndex] = nil
-	*h = (*h)[:lastIndex]
-	removed.heapIndex = -1
-	return removed
+func (q *queue) listRequests() []*request {
+	return slices.SortedFunc(maps.Values(q.requests), comparePriority)
 }

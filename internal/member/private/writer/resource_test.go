@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"testing"
 
-	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/vfs"
 )
@@ -17,14 +16,14 @@ func newDiskHarness(t testing.TB, entryCount int) *harness {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := newHarnessOn(t, directory, ledgertest.Options{})
+	h := newHarnessOn(t, directory, nil)
 	t.Cleanup(func() { h.requireSuccess(errors.Join(h.writer.Close(), directory.Close())) })
-	var requests []Request
+	var submissions []Submission
 	for index := range entryCount {
-		requests = append(requests, h.newRequest(fmt.Sprintf("%1024d", index), fmt.Sprint(index)))
-		if len(requests) == 500 || index == entryCount-1 {
-			h.submitRequests(requests...)
-			requests = nil
+		submissions = append(submissions, newPublic(fmt.Sprintf("%1024d", index), fmt.Sprint(index)))
+		if len(submissions) == 500 || index == entryCount-1 {
+			h.submitAll(submissions...)
+			submissions = nil
 		}
 	}
 	return h
@@ -46,7 +45,7 @@ func TestFullOutboxHasBoundedMemory(t *testing.T) {
 	if byteCount > maxByteCount {
 		t.Errorf("expected at most %d bytes", maxByteCount)
 	}
-	if _, err := h.writer.Submit([]Request{h.newRequest("excess", "")}); !errors.Is(err, ErrFull) {
+	if _, err := h.writer.Submit([]Submission{newPublic("excess", "")}); !errors.Is(err, ErrFull) {
 		t.Errorf("Submit to a full outbox: %v", err)
 	}
 }

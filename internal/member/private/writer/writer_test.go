@@ -71,13 +71,16 @@ func TestEarlierBlockDoesNotEndAttempt(t *testing.T) {
 func TestSummaryReleasesOrderingKey(t *testing.T) {
 	h := newHarness(t)
 	h.isStorePaused = true
-	record := h.newRequest("a1", "")
-	record.Drafts = append(record.Drafts, h.newRequest("a2", "").Drafts...)
-	h.submitRequests(record, h.newRequest("b", ""), h.newRequest("x", "key"), h.newRequest("c", ""), h.newRequest("y", "key"))
-
-	sent := h.expectRound("a1", "a2", "x")
+	h.submitAll(newIncompressibleRecord(0, 1000))
+	for _, submission := range []Submission{newPublic("b", ""), newPublic("x", "key"), newPublic("c", ""), newPublic("y", "key")} {
+		h.submitAll(submission)
+	}
+	sent := h.sendRound()
+	if len(sent) != 3 || string(sent[2].Payload) != "x" {
+		t.Fatalf("the first round has %d entries, expected two of the record and x", len(sent))
+	}
 	h.certifyRound(sent[0], sent[2])
-	h.certifyRound(h.expectRound("a2", "y")...)
+	h.certifyRound(h.expectRound(string(sent[1].Payload), "y")...)
 	h.certifyRound(h.expectRound("b")...)
 	h.expectRound("c")
 }
@@ -168,19 +171,14 @@ func TestSavedEntryIsNeverResentAfterDiskLoss(t *testing.T) {
 	}
 }
 
-func TestStoreMustReachBackToCursor(t *testing.T) {
+func TestStoreThatStartsAtTheCursorSuffices(t *testing.T) {
 	h := newHarness(t)
 	h.submitEntry("a", "")
-	oldDisk := h.disk.(*memfs.FS).Clone()
 	h.expectRound("a")
 	h.certifyRound()
-
 	h.replaceStore(h.chain.GetCheckpoint(2))
-	h.requireSuccess(h.openWriter()) // the current cursor is at the checkpoint
-	h.disk = oldDisk
-	if err := h.openWriter(); !errors.Is(err, ErrLedgerPruned) || !strings.Contains(err.Error(), "refetch the ledger") {
-		t.Fatalf("Open with an old outbox: %v", err)
-	}
+	h.restartMember(h.disk)
+	h.expectRound("a")
 }
 
 func TestNoAttemptBeyondAttemptWindow(t *testing.T) {
@@ -192,112 +190,18 @@ func TestNoAttemptBeyondAttemptWindow(t *testing.T) {
 	h.submitEntry("d", "d")
 	h.expectRound()
 	h.certifyRound()
-	h.expectRound("a", "b", "c", "d")
-}
-
-// countDrainRounds queues a backlog during roundCount rounds without any summary,
-// and returns the number of rounds until it is saved.
-func countDrainRounds(t *testing.T, backlogCount, roundCount int, isLedgerPaused bool) int {
-	h := newHarness(t)
-	h.certifyRound(h.sendRound()...)
-	for round := range roundCount {
-		for index := round * backlogCount / roundCount; index < (round+1)*backlogCount/roundCount; index++ {
-			h.submitEntry(fmt.Sprint(index), fmt.Sprint(index))
-		}
-		h.sendRound()
-	}
-	for !isLedgerPaused && h.chain.Tip.Round+1 < h.view.NextRound {
-		h.chain.AppendBlock()
-	}
-	drainRounds := 0
-	for ; h.writer.GetQueuedCount() > 0 && drainRounds < 1000; drainRounds++ {
-		h.certifyRound(h.sendRound()...)
-		if drainRounds == 2 { // pacing must survive a restart
-			h.requireSuccess(h.openWriter())
-			h.advanceWriter()
-		}
-	}
-	return drainRounds
-}
-
-func TestOnlyOwnLongOutageIsPaced(t *testing.T) {
-	for _, test := range []struct {
-		name                     string
-		backlogCount, roundCount int
-		isLedgerPaused           bool
-		minRounds, maxRounds     int
-	}{
-		{"ledger pause", 80, 60, true, 10, 11},
-		{"failover", 80, 20, false, 10, 11},
-		{"outage with a few entries", 3, 60, false, 1, 10},
-		{"outage with a backlog", 80, 60, false, 40, 185},
-	} {
-		if count := countDrainRounds(t, test.backlogCount, test.roundCount, test.isLedgerPaused); count < test.minRounds || count > test.maxRounds {
-			t.Errorf("%s: drained in %d rounds, expected %d to %d", test.name, count, test.minRounds, test.maxRounds)
-		}
-	}
-}
-
-// sendFirstDecoys skips to the first round for which an idle writer has cells, if any.
-func (h *harness) sendFirstDecoys() []ledger.Entry {
-	for h.writer.plan.offer == nil && h.view.NextRound < 200000 {
-		h.view.Tip.Round = h.view.NextRound
-		h.view.NextRound++
-		h.requireSuccess(h.writer.Advance(h.view))
-	}
-	return h.sendRound()
-}
-
-// decoyRosterSize is the smallest roster of a fixture with decoys.
-var decoyRosterSize = ledger.DevelopmentParameters().MinDecoyRosterSize
-
-func TestLoweredAllowanceDoesNotStopDecoys(t *testing.T) {
-	h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: decoyRosterSize})
-	h.view.Admission.Allowance = 1
-	if decoys := h.sendFirstDecoys(); len(decoys) != 1 {
-		t.Errorf("the round has %d decoys, expected 1", len(decoys))
-	}
-}
-
-func TestOnlyLargeDevelopmentLedgerHasDecoys(t *testing.T) {
-	var blockCallCounts []int
-	for _, memberCount := range []int{12, decoyRosterSize} {
-		disk := memfs.New(1)
-		h := newHarnessOn(t, disk, ledgertest.Options{MemberCount: memberCount})
-		callCount := disk.GetUsage().CallCount
-		decoys := h.sendFirstDecoys()
-		if (len(decoys) > 0) != (memberCount > 12) || len(decoys) > 0 && len(decoys[0].Payload) != ledger.MaxPayloadSize {
-			t.Errorf("%d members: unexpected decoys %v", memberCount, decoys)
-		}
-		if usage := disk.GetUsage(); usage.CallCount != callCount || usage.OpenFileCount != 0 {
-			t.Errorf("%d members: an idle writer used the disk before its first block: %+v", memberCount, usage)
-		}
-		h.certifyRound(decoys...)
-		h.runRounds(5)
-		blockCallCounts = append(blockCallCounts, disk.GetUsage().CallCount-callCount)
-		callCount = disk.GetUsage().CallCount
-		h.runRounds(5)
-		testutil.RequireEqual(t, "disk calls for two copies of 5 cursors", disk.GetUsage().CallCount-callCount, 10)
-		testutil.RequireEqual(t, "open files", disk.GetUsage().OpenFileCount, 1)
-	}
-	testutil.RequireEqual(t, "disk calls with decoys", blockCallCounts[1], blockCallCounts[0])
-}
-
-func TestSmallLedgerHasDecoysByDefault(t *testing.T) {
-	h := newHarnessOn(t, memfs.New(1), ledgertest.Options{MemberCount: 12, Parameters: ledger.DefaultParameters()})
-	if decoys := h.sendFirstDecoys(); len(decoys) == 0 {
-		t.Error("the writer sent no decoy")
-	}
+	testutil.RequireEqual(t, "entries after the next block", h.runRounds(5), 4)
 }
 
 func TestSeedDerivation(t *testing.T) {
 	h := newHarness(t)
+	h.keyring.EntrySecret = [32]byte{1}
+	h.restartMember(h.disk)
 	const expectedID = "2db98bed91f572f3ba6ab96b19049678193e0bb8335fc0aab610848786f5bd39"
-	if id := h.submitEntry("a", ""); id.String() != expectedID {
-		t.Errorf("ID = %s, expected %s", id, expectedID)
-	}
-	first, _ := h.writer.DeriveSeed(ledger.Hash{}, "")
-	if second, _ := h.writer.DeriveSeed(ledger.Hash{}, ""); first == second {
-		t.Error("two seeds without an idempotency key are equal")
+	testutil.RequireEqual(t, "ID", h.submitEntry("a", "").String(), expectedID)
+	testutil.RequireEqual(t, "computed ID", h.writer.ComputePublicID([]byte("a"), "a").String(), expectedID)
+	withoutKey := Submission{IsPublic: true, Body: []byte("a")}
+	if ids := h.submitAll(withoutKey, withoutKey); ids[0] == ids[1] {
+		t.Error("two submissions without an idempotency key have one ID")
 	}
 }

@@ -93,11 +93,6 @@ func (r *Report) checkOutbox(root vfs.FS, genesis *ledger.Genesis) error {
 	if err != nil {
 		return err
 	}
-	opened, err := outbox.Open(outbox.Options{FS: directory, LedgerID: genesis.LedgerID()})
-	if err != nil {
-		return err
-	}
-	r.QueuedEntryCount = opened.GetPendingCount()
-	_ = opened.Close() // It cannot remove a torn tail from a read-only directory.
-	return nil
+	r.QueuedEntryCount, err = outbox.CheckLog(directory, genesis.LedgerID())
+	return err
 }

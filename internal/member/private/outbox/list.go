@@ -1,0 +1,244 @@
+package outbox
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+)
+
+// Filter selects submissions. A zero field selects all.
+type Filter struct {
+	Outcome   Outcome
+	Recipient string
+	// Since and Until bound Item.GetTime, inclusively.
+	Since, Until *int64
+	// HasBody selects the submissions in the log, and those whose body the history keeps.
+	HasBody bool
+	// Refine, if not nil, replaces the comparison with Outcome, which then only selects the
+	// groups of the history. It must not call the outbox.
+	Refine func(Outcome, *Progress) bool
+}
+
+func (f *Filter) getTag() tag {
+	if f.HasBody {
+		return tag{hasBody: true}
+	}
+	return tag{outcome: f.Outcome, recipient: f.Recipient}
+}
+
+func (f *Filter) overlapsTimes(first, last int64) bool {
+	return (f.Since == nil || *f.Since <= last) && (f.Until == nil || first <= *f.Until)
+}
+
+func (f *Filter) matchesFields(outcome Outcome, progress *Progress, recipients []string, time int64) bool {
+	isSelected := f.Outcome == OutcomeAny || f.Outcome == outcome
+	if f.Refine != nil {
+		isSelected = f.Refine(outcome, progress)
+	}
+	return isSelected && (f.Recipient == "" || slices.Contains(recipients, f.Recipient)) && f.overlapsTimes(time, time)
+}
+
+// Matches reports whether f, without HasBody, selects item.
+func (f *Filter) Matches(item *Item) bool {
+	return f.matchesFields(item.GetOutcome(), &item.Request.Progress, item.Request.Recipients, item.GetTime())
+}
+
+func (r reference) getSequence() uint64 { return r.request.sequences[r.index] }
+
+// listLive returns the selected submissions of the log in ascending order.
+func (o *Outbox) listLive(f *Filter) (selected []reference) {
+	o.mutex.Lock()
+	for _, r := range o.live.requests {
+		for index := 0; index < len(r.sequences) && !r.isRemoved; index++ {
+			outcome, time := computeOutcome(uint16(index), r.cancelled, r.failure, &r.progress), r.submittedAt
+			if outcome == OutcomeCertified {
+				time = r.progress.Time
+			}
+			if f.matchesFields(outcome, &r.progress, r.recipients, time) {
+				selected = append(selected, reference{r, index})
+			}
+		}
+	}
+	o.mutex.Unlock()
+	slices.SortFunc(selected, func(a, b reference) int { return cmp.Compare(a.getSequence(), b.getSequence()) })
+	return selected
+}
+
+// rereadItem reads a submission that listLive returned, wherever it has moved since.
+func (o *Outbox) rereadItem(listed reference) (Item, error) {
+	item, err := o.readLiveItem(func() (reference, bool) {
+		if !listed.request.isRemoved {
+			return listed, true
+		}
+		for _, r := range slices.Backward(o.live.requests) {
+			if index, isFound := slices.BinarySearch(r.sequences, listed.getSequence()); isFound && !r.isRemoved {
+				return reference{r, index}, true
+			}
+		}
+		return reference{}, false
+	})
+	if errors.Is(err, ErrNotFound) {
+		return o.history.findItem(computeSequenceKey(listed.getSequence()))
+	}
+	return item, err
+}
+
+// errStopped ends a walk whose consumer needs no more items.
+var errStopped = errors.New("iteration stopped")
+
+// ListItems yields the selected submissions in the order of their sequences, starting
+// after the sequence cursor, or at either end if cursor is 0. An error is the last value.
+func (o *Outbox) ListItems(f Filter, cursor uint64, isDescending bool) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		walk := historyWalk{history: o.history, filter: &f, cursor: cursor, isDescending: isDescending}
+		// The log is listed first, so a compaction can repeat a submission but not hide it.
+		live := o.listLive(&f)
+		if isDescending {
+			slices.Reverse(live)
+		}
+		yieldItem := func(item Item) error {
+			if !walk.isAfter(item.Sequence, cursor) {
+				return nil
+			}
+			cursor = item.Sequence
+			if f.Matches(&item) && !yield(item, nil) {
+				return errStopped
+			}
+			return nil
+		}
+		// yieldLiveItems stops before the sequence end, unless that is 0.
+		yieldLiveItems := func(end uint64) (err error) {
+			for ; err == nil && len(live) > 0 && (end == 0 || walk.isAfter(end, live[0].getSequence())); live = live[1:] {
+				if walk.isAfter(live[0].getSequence(), cursor) {
+					item, readErr := o.rereadItem(live[0])
+					if readErr != nil {
+						return readErr
+					}
+					err = yieldItem(item)
+				}
+			}
+			return err
+		}
+		walk.visitItem = func(item Item) error {
+			if err := yieldLiveItems(item.Sequence); err != nil {
+				return err
+			}
+			return yieldItem(item)
+		}
+		err := walk.visitAll(o.getLastSequence())
+		if err == nil {
+			err = yieldLiveItems(0)
+		}
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(Item{}, err)
+		}
+	}
+}
+
+// CountItems returns the number of submissions that f selects. HasBody must be false.
+func (o *Outbox) CountItems(f Filter) (int, error) {
+	return o.countConsistently(func() (int, error) {
+		count := len(o.listLive(&f))
+		walk := historyWalk{history: o.history, filter: &f, groupTotal: &count, visitItem: func(Item) error {
+			count++
+			return nil
+		}}
+		err := walk.visitAll(o.getLastSequence())
+		return count, err
+	})
+}
+
+func (o *Outbox) getLastSequence() uint64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.lastSequence
+}
+
+// historyWalk visits the submissions of the history that filter selects.
+type historyWalk struct {
+	history      *history
+	filter       *Filter
+	cursor       uint64
+	isDescending bool
+	visitItem    func(Item) error
+	// groupTotal, if not nil, gains the size of each group that is selected as a whole,
+	// whose items are then not visited.
+	groupTotal *int
+}
+
+// isAfter reports whether sequence follows cursor in the walk's direction.
+func (w *historyWalk) isAfter(sequence, cursor uint64) bool {
+	if w.isDescending {
+		return cursor == 0 || sequence < cursor
+	}
+	return sequence > cursor
+}
+
+func (w *historyWalk) visitAll(lastSequence uint64) error {
+	return w.visitGroups(topLevel, 0, lastSequence>>(topLevel*groupBits)+1, math.MaxUint64)
+}
+
+// visitGroups visits those of count consecutive groups whose number, modulo 64, is a bit
+// of mask. A group of level 0 is one sequence.
+func (w *historyWalk) visitGroups(level uint8, firstNumber, count, mask uint64) error {
+	for step := range count {
+		number := firstNumber + step
+		furthestSequence := (number+1)<<(level*groupBits) - 1
+		if w.isDescending {
+			number = firstNumber + count - 1 - step
+			furthestSequence = number << (level * groupBits)
+		}
+		if mask>>(number%(1<<groupBits))&1 == 0 || !w.isAfter(furthestSequence, w.cursor) {
+			continue
+		}
+		if err := w.visitGroup(group{w.filter.getTag(), level, number}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *historyWalk) visitGroup(g group) error {
+	if g.level == 0 {
+		return w.visitSequence(g.number)
+	}
+	countKey, timesKey, childrenKey := g.computeKeys()
+	times, err := w.history.findValue(timesKey)
+	first, last := timeRange(times).getBounds()
+	if err != nil || times == 0 || !w.filter.overlapsTimes(first, last) {
+		return err
+	}
+	if w.groupTotal != nil && w.filter.overlapsTimes(first, first) && w.filter.overlapsTimes(last, last) {
+		count, err := w.history.findValue(countKey)
+		*w.groupTotal += int(count)
+		return err
+	}
+	children, err := w.history.findValue(childrenKey)
+	if err != nil {
+		return err
+	}
+	return w.visitGroups(g.level-1, g.number<<groupBits, 1<<groupBits, children)
+}
+
+func (w *historyWalk) visitSequence(sequence uint64) error {
+	item, err := w.history.findItem(computeSequenceKey(sequence))
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err != nil || !w.filter.Matches(&item) || w.filter.HasBody && !item.hasBody() {
+		return err
+	}
+	return w.visitItem(item)
+}
+
+// countConsistently repeats count until no compaction has moved a request meanwhile.
+func (o *Outbox) countConsistently(count func() (int, error)) (int, error) {
+	for {
+		size := o.history.size.Load()
+		if total, err := count(); err != nil || size == o.history.size.Load() {
+			return total, err
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package outbox
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// loadVersion1Disk returns files that the release of format version 1 wrote: request 0 is
+// in the history, 1 is completed in the log, and 2 is pending.
+func loadVersion1Disk(t testing.TB) *memfs.FS {
+	disk := memfs.New(1)
+	for _, name := range []string{logFileName, version1HistoryFileName} {
+		testutil.RequireSuccess(t, vfs.ReplaceFile(disk, name, []byte(testutil.ReadFile(t, filepath.Join("testdata", "v1", name)))))
+	}
+	return disk
+}
+
+func expectMigratedSample(t *testing.T, disk *memfs.FS) {
+	t.Helper()
+	o := expectPendingCount(t, disk, 1)
+	for number, expectedHeight := range []uint64{1, 2, 0} {
+		item, err := o.FindItem(ledger.ComputeHash("idempotency-key", fmt.Append(nil, "request ", number)))
+		testutil.RequireSuccess(t, err)
+		testutil.RequireEqual(t, "height", item.Request.Progress.Locations[0].Height, expectedHeight)
+		testutil.RequireEqual(t, "sequence", item.Sequence, uint64(number+1))
+		testutil.RequireEqual(t, "key seed", item.Request.Entries[0].KeySeed, item.Fingerprint)
+	}
+	testutil.RequireEqual(t, "payload", string(must.Get(o.ReadEntry(o.TakePending()[0].Number, 0)).Payload), "request 2")
+	if cursor := o.GetCursor(); cursor.Height != 2 || cursor.Hold.Height != 90 || cursor.Hold.Round != 160 {
+		t.Fatalf("the cursor is %+v, expected height 2, and the hold rule at height 90 and round 160", cursor)
+	}
+	appendRange(t, o, 7, 8)
+	if sequences := listSequences(t, o, Filter{}, 0, false, 10); !slices.Equal(sequences, []uint64{1, 2, 3, 4}) {
+		t.Fatalf("the sequences are %v, expected 1 to 4", sequences)
+	}
+	if slices.Contains(disk.ListPaths(), version1HistoryFileName) {
+		t.Fatal("the history of version 1 still exists")
+	}
+}
+
+func TestMigrationSurvivesEveryFault(t *testing.T) {
+	migrateOutbox := func(disk *memfs.FS) { _, _ = Open(Options{FS: disk, LedgerID: testLedgerID}) }
+	failEveryCall(loadVersion1Disk(t), migrateOutbox, func(disk *memfs.FS) { expectMigratedSample(t, disk) })
+
+	disk := loadVersion1Disk(t)
+	disk.SetInjector(func(memfs.Call) memfs.Fault {
+		interrupted := disk.Clone()
+		interrupted.LosePower()
+		expectMigratedSample(t, interrupted)
+		return memfs.FaultNone
+	})
+	migrateOutbox(disk)
+}
+
+func TestCheckLogDoesNotMigrate(t *testing.T) {
+	disk := loadVersion1Disk(t)
+	before := readFile(t, disk, logFileName)
+	testutil.RequireEqual(t, "pending entries", must.Get(CheckLog(disk, testLedgerID)), 1)
+	if !slices.Equal(before, readFile(t, disk, logFileName)) || len(disk.ListPaths()) != 2 {
+		t.Error("CheckLog modified the directory")
+	}
+}

@@ -1,0 +1,175 @@
+package writer
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+var historyCount = flag.Uint64("history-count", 12, "number of random histories in TestRandomHistoriesDeliverEachRecordOnce")
+
+func (h *harness) expectNotCancellable(id ledger.Hash, text string) {
+	h.t.Helper()
+	_, err := h.writer.Cancel(id)
+	testutil.RequireErrorContains(h.t, err, text)
+	testutil.RequireEqual(h.t, "match of ErrNotCancellable", errors.Is(err, ErrNotCancellable), true)
+}
+
+func TestCancelNeedsProofThatNothingIsSaved(t *testing.T) {
+	h := newHarness(t)
+	id := h.submitEntry("collides", "")
+	h.expectRound("collides")
+	h.expectNotCancellable(id, "outcome is not known")
+	h.view.BarrierRound = 2
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	h.expectNotCancellable(id, "earlier process")
+	h.certifyRound()
+	for range 2 {
+		testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(id)).State, StateCancelled)
+	}
+	h.expectState(h.submitEntry("collides", ""), StateCancelled, "")
+	testutil.RequireEqual(t, "queued entries", h.writer.GetQueuedCount(), 0)
+
+	id = h.submitAll(newIncompressibleRecord(0, 10000))[0]
+	h.runRounds(1)
+	h.expectNotCancellable(id, "8 of the 13 entries")
+	testutil.RequireEqual(t, "rounds after the refusal", h.drainQueue(), 1)
+	h.expectNotCancellable(id, "in block 4")
+}
+
+func TestCancellationSurvivesPowerLossAndARestoredBackup(t *testing.T) {
+	h := newArchiveHarness(t)
+	ids := h.submitAll(mixedBatch...)
+	backup := h.backUpOutbox()
+	cancelledIndexes := []int{0, 1, 3}
+	for _, index := range cancelledIndexes {
+		must.Get(h.writer.Cancel(ids[index]))
+	}
+	h.disk.(*memfs.FS).LosePower()
+	for _, disk := range []*memfs.FS{h.disk.(*memfs.FS), backup} {
+		h.restartMember(disk)
+		h.runRounds(10)
+		for _, index := range cancelledIndexes {
+			testutil.RequireEqual(t, "body", string(h.expectState(ids[index], StateCancelled, "").Body), string(mixedBatch[index].Body))
+		}
+		h.expectInbox(h.chain.Members[2])
+		testutil.RequireEqual(t, "ID after repacking", h.expectInbox(h.chain.Members[1], mixedBatch[2], mixedBatch[4])[1].ID, ids[4])
+		h.expectState(ids[4], StateSaved, "")
+	}
+}
+
+func TestFailedCancellationNeverHidesASavedEntry(t *testing.T) {
+	h := newHarness(t)
+	id, disk := h.submitEntry("a", ""), h.disk.(*memfs.FS)
+	disk.SetInjector(func(call memfs.Call) memfs.Fault {
+		switch call.Operation {
+		case memfs.OperationSync:
+			return memfs.FaultApplied
+		case memfs.OperationTruncate:
+			return memfs.FaultLost
+		}
+		return memfs.FaultNone
+	})
+	if _, err := h.writer.Cancel(id); err == nil || h.writer.Advance(h.view) == nil || len(h.writer.plan.prepared) > 0 {
+		t.Fatalf("Cancel returns %v and %d attempts are offered, expected errors and none", err, len(h.writer.plan.prepared))
+	}
+	disk.SetInjector(nil)
+	h.advanceWriter()
+	afterRepair := h.backUpOutbox()
+	h.certifyRound(h.expectRound("a")...)
+	afterRepair.LosePower()
+	h.restartMember(afterRepair)
+	h.expectState(id, StateSaved, "")
+}
+
+func TestCancelAndTakeExcludeEachOther(t *testing.T) {
+	h := newHarness(t)
+	h.view.Admission.Allowance = 1
+	for index := range 100 {
+		id := h.submitEntry(fmt.Sprint(index), "")
+		var cancelErr error
+		var canceller sync.WaitGroup
+		isStarted := make(chan struct{})
+		canceller.Go(func() {
+			close(isStarted)
+			_, cancelErr = h.writer.Cancel(id)
+		})
+		<-isStarted
+		for range index { // varies which call comes first
+			new(mailbox.Mailbox).Take(1, ledger.Hash{}, 1, new(mailbox.Ciphertexts))
+		}
+		sent := h.sendRound()
+		canceller.Wait()
+		if isSent := len(sent) > 0 && sent[0].ID() == id; isSent == (cancelErr == nil) {
+			t.Fatalf("entry %d: isSent = %t, and Cancel returns %v", index, isSent, cancelErr)
+		}
+		h.certifyRound(sent...)
+	}
+}
+
+// TestRandomHistoriesDeliverEachRecordOnce mixes packs, cancellations, collisions, void
+// rounds, rotations of the recipient, power losses and restored backups.
+func TestRandomHistoriesDeliverEachRecordOnce(t *testing.T) {
+	for seed := range *historyCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomHistory(newHarnessOn(t, memfs.New(seed), memfs.New(seed)), rand.New(rand.NewPCG(seed, 0)))
+		})
+	}
+}
+
+func runRandomHistory(h *harness, generator *rand.Rand) {
+	var expected []Submission
+	recipientKeys, backup := newKeyring(h.chain.Members[1]), h.backUpOutbox()
+	for step := range 40 {
+		var change *ledger.Change
+		switch generator.IntN(10) {
+		case 0, 1, 2, 3:
+			count := 1 + generator.IntN(4)
+			for index := range count {
+				expected = append(expected, newIncompressibleRecord(byte(4*step+index), 20+generator.IntN(1500)))
+			}
+			h.submitAll(expected[len(expected)-count:]...)
+		case 4, 5:
+			if index := len(expected) - 1 - generator.IntN(4); index >= 0 {
+				if _, err := h.writer.Cancel(h.submitAll(expected[index])[0]); err == nil {
+					expected, backup = slices.Delete(expected, index, index+1), h.backUpOutbox()
+				}
+			}
+		case 6:
+			member, keys := h.chain.NewMember("member-1", step+1)
+			change = &ledger.Change{Rotate: []ledger.Member{member}}
+			recipientKeys.SigningKeys, recipientKeys.SealKeys = append(recipientKeys.SigningKeys, keys.SigningKey), append(recipientKeys.SealKeys, keys.SealKey)
+		case 7:
+			h.disk.(*memfs.FS).LosePower()
+			h.restartMember(h.disk)
+		case 8:
+			h.loseDerivedData(nil)
+			h.isStorePaused = generator.IntN(2) == 0
+			h.restartMember(backup.Clone())
+			h.submitAll(expected...)
+			h.isStorePaused = false
+		case 9:
+			h.sendRound()
+		}
+		h.certifyChange(change, slices.DeleteFunc(h.sendRound(), func(ledger.Entry) bool { return generator.IntN(4) == 0 })...)
+	}
+	h.drainQueue()
+	ids := h.submitAll(expected...)
+	for index, record := range h.expectInboxOf(recipientKeys, expected...) {
+		if status := h.expectState(ids[index], StateSaved, ""); status.RecordID != record.ID || status.Location.Height != record.Cursor.Height {
+			h.t.Fatalf("record %d has ID %s at height %d, and the status %+v", index, record.ID, record.Cursor.Height, status.Status)
+		}
+	}
+}

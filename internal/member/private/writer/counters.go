@@ -1,0 +1,63 @@
+package writer
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+const (
+	// countedRoundCount is the number of recent rounds that GetSavedEntryCount knows.
+	countedRoundCount = 256
+	entryCountBits    = 16
+)
+
+// counters holds the numbers for health and metrics, which must not wait for a disk.
+type counters struct {
+	queued atomic.Pointer[queuedEntries]
+	failed atomic.Int64
+	// saved[round%countedRoundCount] is round<<entryCountBits plus the round's count.
+	saved [countedRoundCount]atomic.Uint64
+}
+
+type queuedEntries struct {
+	pendingCount    int
+	unstoredHeights []uint64
+}
+
+func (w *Writer) publishQueuedCount() {
+	storeHeight := w.store.Tip().Height
+	w.unstoredHeights = slices.DeleteFunc(w.unstoredHeights, func(height uint64) bool { return height <= storeHeight })
+	w.counters.queued.Store(&queuedEntries{w.outbox.GetPendingCount(), slices.Clone(w.unstoredHeights)})
+}
+
+// countSavedEntry has one caller at a time.
+func (c *counters) countSavedEntry(round uint64) {
+	slot := &c.saved[round%countedRoundCount]
+	if value := max(slot.Load(), round<<entryCountBits); value>>entryCountBits == round {
+		slot.Store(value + 1)
+	}
+}
+
+// GetQueuedCount returns the number of entries that have not reached the store.
+func (w *Writer) GetQueuedCount() int {
+	queued, storeHeight := w.counters.queued.Load(), w.store.Tip().Height
+	count := queued.pendingCount
+	for _, height := range queued.unstoredHeights {
+		if height > storeHeight {
+			count++
+		}
+	}
+	return count
+}
+
+// GetFailedCount returns the number of submissions that have become failed or unverifiable since Open.
+func (w *Writer) GetFailedCount() int { return int(w.counters.failed.Load()) }
+
+// GetSavedEntryCount returns the number of entries of submissions that this process has
+// seen certified in a recent round.
+func (w *Writer) GetSavedEntryCount(round uint64) int {
+	if value := w.counters.saved[round%countedRoundCount].Load(); value>>entryCountBits == round {
+		return int(value % (1 << entryCountBits))
+	}
+	return 0
+}

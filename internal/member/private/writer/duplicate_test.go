@@ -1,0 +1,224 @@
+package writer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// mixedBatch becomes a public entry, a single record and a pack.
+var mixedBatch = []Submission{newPublic("public", ""), newRecord("single", "member-2"), newRecord("a", "member-1"), newRecord("b", "member-1"), newRecord("c", "member-1")}
+
+func (h *harness) saveAll(submissions ...Submission) []ledger.Hash {
+	ids := h.submitAll(submissions...)
+	h.drainQueue()
+	return ids
+}
+
+// expectRepetition requires that submissions are saved under ids without any new entry.
+func (h *harness) expectRepetition(ids []ledger.Hash, submissions ...Submission) {
+	h.t.Helper()
+	if repeatedIDs := h.submitAll(submissions...); !slices.Equal(repeatedIDs, ids) {
+		h.t.Fatalf("the repetition has the IDs %v, expected %v", repeatedIDs, ids)
+	}
+	testutil.RequireEqual(h.t, "entries after the repetition", h.runRounds(3), 0)
+	for _, id := range ids {
+		h.expectState(id, StateSaved, "")
+	}
+}
+
+// pruneBlocks runs rounds until the store has pruned all earlier blocks.
+func (h *harness) pruneBlocks() {
+	for height := h.chain.Tip.Height; h.store.FirstHeight() <= height; {
+		h.runRounds(1)
+	}
+}
+
+func stateTime(submission Submission, firstSubmittedAt time.Time) Submission {
+	submission.FirstSubmittedAt = firstSubmittedAt
+	return submission
+}
+
+func TestRepetitionAfterALostDiskAndARecipientRotation(t *testing.T) {
+	h := newArchiveHarness(t)
+	ids := h.saveAll(mixedBatch...)
+	first, _ := h.chain.NewMember("member-1", 1)
+	second, _ := h.chain.NewMember("member-2", 1)
+	h.certifyChange(&ledger.Change{Rotate: []ledger.Member{first, second}}, h.sendRound()...)
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(2))
+	h.expectRepetition(ids[3:4], mixedBatch[3]) // packed before, alone now
+	h.expectRepetition(ids, mixedBatch...)
+}
+
+func TestRepetitionAfterARestoreWithShortRetention(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.saveAll(newPublic("before the backup", ""))
+	backup := h.backUpOutbox()
+	ids := h.saveAll(mixedBatch...)
+	h.retainBlocks = 4
+	h.loseDerivedData(nil)
+	h.restartMember(backup)
+	h.pruneBlocks()
+	backup.LosePower()
+	h.restartMember(backup)
+	withoutIndex := h.backUpOutbox()
+	h.expectRepetition(ids, mixedBatch...)
+	h.saveAll(newPublic("new", ""))
+
+	index := must.Get(withoutIndex.Sub(prunedDirectoryName))
+	for _, name := range must.Get(index.List()) {
+		h.requireSuccess(index.Remove(name))
+	}
+	h.restartMember(withoutIndex)
+	h.expectRefusal(ErrUnverifiable, "pruned", mixedBatch[0])
+}
+
+func TestRepetitionBeyondTheWindow(t *testing.T) {
+	h := newArchiveHarness(t)
+	firstTime := h.getTime()
+	h.saveAll(mixedBatch...)
+	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	h.restartMember(memfs.New(2))
+	h.expectRefusal(ErrUnverifiable, "pruned", mixedBatch[0])
+
+	h.view.NextRound += 3 * 86400
+	h.runRounds(2)
+	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(mixedBatch[0], firstTime))
+	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(mixedBatch[1], firstTime))
+	h.saveAll(stateTime(newPublic("recent", ""), h.getTime().Add(-time.Hour)), newPublic("without a time", ""))
+	// expectInbox also requires that the second sealing shares no entry with the first.
+	h.saveAll(mixedBatch[1:]...)
+	h.expectInbox(h.chain.Members[2], mixedBatch[1])
+	h.expectInbox(h.chain.Members[1], mixedBatch[2:]...)
+}
+
+func TestIntactOutboxKnowsSubmissionsBeyondTheWindow(t *testing.T) {
+	h := newHarness(t)
+	firstTime := h.getTime()
+	ids := h.saveAll(mixedBatch[0])
+	h.retainBlocks = 4
+	h.loseDerivedData(nil)
+	h.restartMember(h.disk)
+	h.pruneBlocks()
+	h.view.NextRound += 3 * 86400
+	h.pruneBlocks()
+	testutil.RequireEqual(t, "gaps after their expiry", len(h.writer.coverage.Gaps), 0)
+	h.expectRepetition(ids, stateTime(mixedBatch[0], firstTime))
+	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(newPublic("from the gap", ""), firstTime))
+	h.saveAll(newPublic("new", ""))
+}
+
+func TestReplacedKeyFileRefusesWhatItCannotRecognize(t *testing.T) {
+	h := newArchiveHarness(t)
+	knownIDs := h.saveAll(newRecord("before the backup", "member-1"))
+	backup := h.backUpOutbox()
+	h.saveAll(mixedBatch...)
+	h.sent = nil // the member is stopped during the change
+	member, keys := h.chain.NewMember("member-0", 1)
+	h.certifyChange(&ledger.Change{Rotate: []ledger.Member{member}}, h.sendRound()...)
+	h.keyring = newKeyring(keys)
+	h.keyring.EntrySecret = [32]byte{9}
+	h.loseDerivedData(nil)
+	h.restartMember(backup)
+	for _, repeated := range mixedBatch {
+		h.expectRefusal(ErrUnverifiable, "entry secret", repeated)
+	}
+	h.expectRepetition(knownIDs, newRecord("before the backup", "member-1"))
+	h.saveAll(stateTime(newRecord("new", "member-1"), h.getTime()), Submission{IsPublic: true, Body: []byte("without a key")})
+}
+
+func TestRotatedEntrySecretKeepsIdempotencyAndHidesLaterEntries(t *testing.T) {
+	h := newArchiveHarness(t)
+	ids := h.saveAll(mixedBatch...)
+	h.sent = nil // the member is stopped during the change
+	member, keys := h.chain.NewMember("member-0", 1)
+	keys.EntrySecret = [32]byte{9}
+	h.certifyChange(&ledger.Change{Rotate: []ledger.Member{member}}, h.sendRound()...)
+	h.requireSuccess(h.keyring.Rotate(newKeyring(keys)))
+	h.restartMember(h.disk)
+	h.expectRepetition(ids, mixedBatch...)
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(2))
+	h.expectRepetition(ids, mixedBatch...)
+	must.Get(h.writer.GetOneTimeKey(ids[0]))
+	laterIDs := h.saveAll(newPublic("later", ""), newRecord("later record", "member-1"))
+
+	h.keyring.EntrySecret, h.keyring.RetiredEntrySecrets = h.chain.Members[0].EntrySecret, nil
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(3))
+	if h.writer.ComputePublicID([]byte("later"), "later") == laterIDs[0] || h.writer.isArchived(laterIDs[1]) || !h.writer.isArchived(ids[1]) {
+		t.Error("the retired secret must identify exactly the entries from before the rotation")
+	}
+}
+
+func TestOldOutboxOnAPrunedLedgerRepeatsNoEntry(t *testing.T) {
+	for _, isArchiveLost := range []bool{false, true} {
+		h := newArchiveHarness(t)
+		ids := h.submitAll(mixedBatch...)
+		backup := h.backUpOutbox()
+		h.runRounds(2)
+		h.requireSuccess(h.sent.Close())
+		h.replaceStore(h.chain.GetCheckpoint(h.chain.Tip.Height))
+		if isArchiveLost {
+			h.sentDisk = memfs.New(2)
+		}
+		h.restartMember(backup)
+		if _, err := h.writer.Cancel(ids[1]); !errors.Is(err, ErrNotCancellable) {
+			t.Errorf("Cancel of a record in a pruned block returns %v", err)
+		}
+		h.drainQueue()
+		h.expectInbox(h.chain.Members[2], mixedBatch[1])
+		h.expectInbox(h.chain.Members[1], mixedBatch[2:]...)
+		if isArchiveLost {
+			testutil.RequireEqual(t, "body", string(h.expectState(ids[0], StateUnverifiable, ReasonLedgerPruned).Body), "public")
+		} else {
+			h.expectState(ids[0], StateSaved, "")
+		}
+	}
+}
+
+func TestOnlyNewSubmissionsAreSentBeforeTheGapIsScanned(t *testing.T) {
+	h := newArchiveHarness(t)
+	restoredID := h.submitEntry("restored", "1")
+	backup := h.backUpOutbox()
+	ids := h.saveAll(mixedBatch...)
+	h.loseDerivedData(nil)
+	h.isStorePaused, h.gapHeight = true, h.chain.Tip.Height
+	h.restartMember(backup)
+
+	h.submitAll(mixedBatch[:4]...) // another pack than before
+	unknownID := h.submitEntry("with a key", "2")
+	h.submitAll(Submission{IsPublic: true, Body: []byte("without a key"), OrderingKey: "3"})
+	h.submitAll(stateTime(newPublic("with a time", "4"), h.getTime()))
+	h.certifyRound(h.expectRound("without a key", "with a time")[0])
+	h.certifyRound(h.expectRound("with a time")...)
+	h.expectState(unknownID, StateQueued, ReasonScanning)
+	if _, err := h.writer.Cancel(restoredID); !errors.Is(err, ErrNotCancellable) {
+		t.Errorf("Cancel before the scan returns %v", err)
+	}
+
+	h.isStorePaused = false
+	h.advanceWriter()
+	h.certifyRound(h.expectRound("with a key")...)
+	h.expectRepetition(ids, mixedBatch...)
+	h.expectState(restoredID, StateSaved, "")
+}
+
+func TestAttemptInAGapWaitsForTheScan(t *testing.T) {
+	h := newHarness(t)
+	h.submitAll(newPublic("a", "a"), newPublic("b", "b"))
+	sent := h.sendRound()
+	h.isStorePaused, h.gapHeight = true, h.chain.Tip.Height+1
+	h.certifyRound(sent[0])
+	testutil.RequireEqual(t, "entries beyond the gap", h.runRounds(3), 0)
+	h.isStorePaused = false
+	h.advanceWriter()
+	h.expectRound("b")
+}

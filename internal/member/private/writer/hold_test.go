@@ -1,0 +1,123 @@
+package writer
+
+import (
+	"fmt"
+	"testing"
+
+	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// submitUnorderedEntries submits count entries one by one, each with its own ordering key.
+func (h *harness) submitUnorderedEntries(label string, count int) (ids []ledger.Hash) {
+	for index := range count {
+		ids = append(ids, h.submitEntry(fmt.Sprint(label, index), fmt.Sprint(label, index)))
+	}
+	return ids
+}
+
+// skipRounds lets rounds pass without this member. They have blocks unless isVoid is set.
+func (h *harness) skipRounds(count int, isVoid bool) {
+	for range count {
+		if !isVoid {
+			h.appendBlock(h.view.NextRound)
+		}
+		h.view.NextRound++
+	}
+	h.advanceWriter()
+}
+
+func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
+	for _, isVoid := range []bool{false, true} {
+		h := newHarness(t)
+		h.submitUnorderedEntries("backlog", 60)
+		h.skipRounds(60, isVoid)
+		h.runRounds(1)
+		h.restartMember(h.disk)
+		newIDs := h.submitUnorderedEntries("new", 20)
+		h.runRounds(4)
+		for _, id := range newIDs {
+			h.expectState(id, StateSaved, "")
+		}
+		h.runRounds(44)
+		if queuedCount, roundCount := h.writer.GetQueuedCount(), 50+h.drainQueue(); queuedCount < 20 || queuedCount > 40 || roundCount > 105 {
+			t.Errorf("isVoid %t: %d entries remain after 50 rounds and none after %d, expected about 30 and 100", isVoid, queuedCount, roundCount)
+		}
+	}
+}
+
+func TestSubmissionWhileDisconnectedIsDatedByTheClock(t *testing.T) {
+	h := newHarness(t)
+	h.view.NextRound += 598
+	h.updateTime()
+	h.submitUnorderedEntries("new", 20)
+	h.view.NextRound -= 598
+	h.skipRounds(600, false)
+	if roundCount := h.drainQueue(); roundCount > 7 {
+		t.Errorf("entries from the end of the outage took %d rounds, expected at most 7", roundCount)
+	}
+}
+
+func TestFailoverDelaysNoEntry(t *testing.T) {
+	for _, isVoid := range []bool{false, true} {
+		h := newHarness(t)
+		h.submitUnorderedEntries("entry", 16)
+		h.skipRounds(1, isVoid)
+		testutil.RequireEqual(t, "rounds", h.drainQueue(), 2)
+	}
+}
+
+func TestIdleWriterSendsDecoysWithoutUsingTheDisk(t *testing.T) {
+	const roundCount = 200
+	h := newHarness(t)
+	h.writer.decoys, h.view.Admission.Allowance = hold.NewDecoySource(h.writer.generator), 1
+	before := h.disk.(*memfs.FS).GetUsage()
+	if count := h.runRounds(roundCount); count < roundCount/20 {
+		t.Errorf("%d decoys in %d rounds of a small roster", count, roundCount)
+	}
+	testutil.RequireEqual(t, "disk usage", h.disk.(*memfs.FS).GetUsage(), before)
+	testutil.RequireEqual(t, "open files", before.OpenFileCount, 0)
+	for _, block := range h.chain.Blocks {
+		for _, decoy := range block.Entries {
+			testutil.RequireEqual(t, "size of a decoy", len(decoy.Payload), ledger.MaxPayloadSize)
+		}
+	}
+}
+
+func TestDecoysQueueDuringPauses(t *testing.T) {
+	h := newHarness(t)
+	h.writer.decoys = hold.NewDecoySource(h.writer.generator)
+	h.skipRounds(2000, true)
+	h.runRounds(1)
+	h.writer.decoys = nil
+	h.runRounds(1)
+	// A member of 4 sends 0.28 decoys a round, and a backlog drains at 0.6 times that.
+	if count := h.runRounds(200); count < 15 || count > 80 {
+		t.Errorf("%d decoys of the pause in 200 rounds, expected about 40", count)
+	}
+}
+
+func TestStatusNamesTheReasonForWaiting(t *testing.T) {
+	h := newHarness(t)
+	h.view.Admission.Allowance = 1
+	h.advanceWriter()
+	first, second, other := h.submitEntry("first", ""), h.submitEntry("second", ""), h.submitEntry("other", "other")
+	h.expectState(first, StateQueued, ReasonNextRound)
+	h.expectState(second, StateQueued, ReasonOrderingKey)
+	h.expectState(other, StateQueued, ReasonBacklog)
+	sent := h.sendRound()
+	h.expectState(first, StateSubmitted, ReasonInFlight)
+	h.isStorePaused = true
+	h.certifyRound(sent...)
+	h.expectState(first, StateSubmitted, ReasonStoring)
+	h.skipRounds(2000, true)
+	h.expectState(h.submitAll(newRecord("during the pause", "member-1"))[0], StateQueued, ReasonPaused)
+	h.runRounds(1)
+	h.expectState(other, StateQueued, ReasonHeld)
+	h.view.BarrierRound = 0
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	h.expectState(other, StateQueued, ReasonStarting)
+}

@@ -1,0 +1,131 @@
+package writer
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/ledger"
+)
+
+// keySource derives one-time keys from the member's entry secrets, and is the writer's
+// source of random bytes. It is safe for concurrent use.
+type keySource struct {
+	ledgerID ledger.Hash
+	// secrets holds the retired secrets, oldest first, and then the current one.
+	secrets [][32]byte
+
+	mutex  sync.Mutex
+	random io.Reader
+}
+
+func newKeySource(ledgerID ledger.Hash, keyring *config.Keyring, random io.Reader) *keySource {
+	return &keySource{ledgerID: ledgerID, secrets: append(slices.Clone(keyring.RetiredEntrySecrets), keyring.EntrySecret), random: random}
+}
+
+// Read implements io.Reader.
+func (k *keySource) Read(buffer []byte) (int, error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.random.Read(buffer)
+}
+
+func (k *keySource) drawNonce() (nonce [32]byte, err error) {
+	if _, err := io.ReadFull(k, nonce[:]); err != nil {
+		return nonce, fmt.Errorf("read random nonce: %w", err)
+	}
+	return nonce, nil
+}
+
+// getKeyFileID returns a value that a rotation keeps, and a newly generated key file changes.
+func (k *keySource) getKeyFileID() uint64 {
+	hash := ledger.ComputeHash("key-file-id", k.secrets[0][:])
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// deriveSeeds returns a submission's seed under each secret, or one random seed if
+// idempotencyKey is empty.
+//
+// A public entry uses the last, so that a retired secret cannot identify it. A sealed
+// record uses the first, so that its recipients recognize a repetition after any rotation;
+// its entries depend on the current secret too.
+func (k *keySource) deriveSeeds(fingerprint ledger.Hash, idempotencyKey string) ([][32]byte, error) {
+	secrets, nonce := k.secrets, []byte(nil)
+	if idempotencyKey == "" {
+		drawn, err := k.drawNonce()
+		if err != nil {
+			return nil, err
+		}
+		secrets, nonce = secrets[len(secrets)-1:], drawn[:]
+	}
+	input := ledger.ComputeHash("one-time-key", k.ledgerID[:], fingerprint[:], []byte(idempotencyKey), nonce)
+	seeds := make([][32]byte, len(secrets))
+	for index, secret := range secrets {
+		mac := hmac.New(sha256.New, secret[:])
+		mac.Write(input[:])
+		mac.Sum(seeds[index][:0])
+	}
+	return seeds, nil
+}
+
+// randomEntrySize is the size of the seed and the payload of a decoy or a tombstone.
+const randomEntrySize = ed25519.SeedSize + ledger.MaxPayloadSize
+
+// deriveTombstones returns, under each secret, the entry that records the cancellation of
+// the submission id. Without the secret it cannot be told from a decoy.
+func (k *keySource) deriveTombstones(id ledger.Hash) []outbox.Entry {
+	info := ledger.ComputeHash("tombstone", k.ledgerID[:], id[:])
+	tombstones := make([]outbox.Entry, len(k.secrets))
+	for index, secret := range k.secrets {
+		material := must.Get(hkdf.Expand(sha256.New, secret[:], string(info[:]), randomEntrySize))
+		tombstones[index] = newEntry([32]byte(material), material[ed25519.SeedSize:])
+	}
+	return tombstones
+}
+
+func derivePublicKey(seed [32]byte) ledger.PublicKey {
+	return ledger.GetPublicKey(ed25519.NewKeyFromSeed(seed[:]))
+}
+
+func newEntry(seed [32]byte, payload []byte) outbox.Entry {
+	entry := ledger.Entry{PublicKey: derivePublicKey(seed), Payload: payload}
+	return outbox.Entry{ID: entry.ID(), KeySeed: seed, Payload: payload}
+}
+
+// ComputePublicID returns the ID that a new public submission gets. idempotencyKey must not be empty.
+func (w *Writer) ComputePublicID(body []byte, idempotencyKey string) ledger.Hash {
+	seeds := must.Get(w.keys.deriveSeeds(outbox.ComputePublicFingerprint(body), idempotencyKey))
+	return newEntry(seeds[len(seeds)-1], body).ID
+}
+
+// GetOneTimeKey returns the private key of an entry, or ErrNotFound.
+func (w *Writer) GetOneTimeKey(entryID ledger.Hash) (ed25519.PrivateKey, error) {
+	item, err := w.outbox.FindItem(entryID)
+	if err != nil {
+		return nil, err
+	}
+	seed := findKeySeed(item.Request, entryID)
+	if seed == [32]byte{} {
+		return nil, ErrNotFound
+	}
+	return ed25519.NewKeyFromSeed(seed[:]), nil
+}
+
+// findKeySeed returns zeros unless stored has the seed of the entry.
+func findKeySeed(stored *outbox.Request, entryID ledger.Hash) [32]byte {
+	for _, entry := range stored.Entries {
+		if entry.ID == entryID {
+			return entry.KeySeed
+		}
+	}
+	return [32]byte{}
+}

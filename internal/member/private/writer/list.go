@@ -1,0 +1,227 @@
+package writer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/ledger"
+)
+
+// maxPageSize is the number of bytes of bodies after which a page ends.
+const maxPageSize = 1 << 20
+
+// Item is a submission with its status. Body is nil if only the archive had it, and that
+// was lost after its blocks were pruned.
+type Item struct {
+	Status
+	Body []byte
+	// Cursor continues a list after this item, in either direction. Only ListItems sets it.
+	Cursor string
+}
+
+// Filter selects submissions. A zero field selects all.
+type Filter struct {
+	State State
+	// Query is text that the body contains, by the rule of archive.Matcher.
+	Query, Recipient string
+	// Since and Until bound Status.Time, inclusively.
+	Since, Until time.Time
+	// Cursor is that of the previous page of the same filter.
+	Cursor       string
+	IsDescending bool
+	// Limit is the length of a page; 0 selects client.MaxPageLength.
+	Limit int
+}
+
+// Page is a part of the result of a Filter, in the order of submission. With a Query, the
+// saved submissions are in the order of the ledger.
+type Page struct {
+	Items   []Item
+	Cursor  string
+	HasMore bool
+}
+
+// listCursor is a position in the outbox and, for a Query, one in the archive.
+type listCursor struct {
+	sequence uint64
+	archived archive.Cursor
+}
+
+func (c listCursor) String() string {
+	text := strconv.FormatUint(c.sequence, 10)
+	if c.archived != (archive.Cursor{}) {
+		text += "." + c.archived.String()
+	}
+	return text
+}
+
+// formatCursor joins the positions from which a list continues in its own and in the opposite direction.
+func (s *selection) formatCursor(forward, backward listCursor) string {
+	switch {
+	case forward == backward:
+		return forward.String()
+	case s.IsDescending:
+		return backward.String() + "_" + forward.String()
+	}
+	return forward.String() + "_" + backward.String()
+}
+
+func parseListCursor(text string, isDescending bool) (cursor listCursor, err error) {
+	position, descendingPosition, hasBoth := strings.Cut(cmp.Or(text, "0"), "_")
+	if hasBoth && isDescending {
+		position = descendingPosition
+	}
+	sequence, archived, hasArchived := strings.Cut(position, ".")
+	cursor.sequence, err = strconv.ParseUint(sequence, 10, 64)
+	if err == nil && hasArchived {
+		cursor.archived, err = archive.ParseCursor(archived)
+	}
+	if err != nil {
+		return cursor, fmt.Errorf("%w: cursor is %.100q, expected the cursor of an earlier page", ErrInvalidRequest, text)
+	}
+	return cursor, nil
+}
+
+// listedItem is an Item and its position.
+type listedItem struct {
+	Item
+	cursor listCursor
+}
+
+// selection is a valid Filter.
+type selection struct {
+	Filter
+	stored outbox.Filter
+	cursor listCursor
+}
+
+func newSelection(f Filter) (s *selection, err error) {
+	outcome, isKnown := outcomeOfState[f.State]
+	if !isKnown {
+		return nil, fmt.Errorf("%w: state is %.100q, expected queued, submitted, saved, cancelled, failed or unverifiable", ErrInvalidRequest, f.State)
+	}
+	s = &selection{Filter: f, stored: outbox.Filter{Outcome: outcome, Recipient: f.Recipient}}
+	if !f.Since.IsZero() {
+		s.stored.Since = new(f.Since.UnixMilli())
+	}
+	if !f.Until.IsZero() {
+		s.stored.Until = new(f.Until.UnixMilli())
+	}
+	s.cursor, err = parseListCursor(f.Cursor, f.IsDescending)
+	return s, err
+}
+
+// GetItem is GetStatus with the body.
+func (w *Writer) GetItem(id ledger.Hash) (Item, error) {
+	stored, err := w.findItem(id)
+	if err != nil {
+		return Item{}, err
+	}
+	return w.buildItem(&stored, w.buildStatus(&stored))
+}
+
+func (w *Writer) buildItem(stored *outbox.Item, status Status) (item Item, err error) {
+	item = Item{Status: status, Body: stored.Body}
+	switch entries := stored.Request.Entries; {
+	case item.Body != nil || len(entries) == 0:
+	case entries[0].Payload != nil:
+		item.Body, err = w.readMigratedBody(stored.Request)
+	default:
+		record, err := w.findArchivedRecord(stored.RecordID)
+		if err != nil && !errors.Is(err, archive.ErrNotFound) {
+			return Item{}, err
+		}
+		item.Body, item.IsPublic = record.Body, item.IsPublic || record.IsPublic
+	}
+	return item, err
+}
+
+// ListItems returns one page of the submissions that f selects.
+func (w *Writer) ListItems(ctx context.Context, f Filter) (Page, error) {
+	s, err := newSelection(f)
+	if err != nil {
+		return Page{}, err
+	}
+	page, size := Page{Cursor: cmp.Or(f.Cursor, "0")}, 0
+	for listed, err := range w.selectItems(ctx, s) {
+		if err != nil {
+			return Page{}, err
+		}
+		if len(page.Items) >= cmp.Or(f.Limit, client.MaxPageLength) || size >= maxPageSize {
+			page.HasMore = true
+			break
+		}
+		page.Items, page.Cursor, size = append(page.Items, listed.Item), listed.Cursor, size+len(listed.Body)
+	}
+	return page, nil
+}
+
+// CountItems returns the number of submissions that f selects, whatever its cursor.
+func (w *Writer) CountItems(ctx context.Context, f Filter) (count int, err error) {
+	f.Cursor = ""
+	s, err := newSelection(f)
+	if err != nil {
+		return 0, err
+	}
+	w.locateLoadedRequests()
+	if f.Query != "" {
+		return w.countMatches(ctx, s)
+	}
+	s.stored.Refine = w.getStateTest(f.State)
+	return w.outbox.CountItems(s.stored)
+}
+
+// getStateTest returns the outbox.Filter.Refine for the states that depend on more than the outcome.
+func (w *Writer) getStateTest(state State) func(outbox.Outcome, *outbox.Progress) bool {
+	if state == "" {
+		return nil
+	}
+	storeHeight := w.store.Tip().Height
+	return func(outcome outbox.Outcome, progress *outbox.Progress) bool {
+		return computeState(outcome, progress, storeHeight) == state
+	}
+}
+
+func (w *Writer) selectItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
+	w.locateLoadedRequests()
+	if s.Query != "" {
+		return w.searchItems(ctx, s)
+	}
+	return w.listStoredItems(ctx, s, func(*outbox.Item) bool { return true })
+}
+
+// listStoredItems yields the submissions of the outbox that s.stored and isIncluded select.
+func (w *Writer) listStoredItems(ctx context.Context, s *selection, isIncluded func(*outbox.Item) bool) iter.Seq2[listedItem, error] {
+	filter, matcher := s.stored, archive.NewMatcher(s.Query)
+	filter.Refine, filter.HasBody = w.getStateTest(s.State), s.Query != ""
+	return func(yield func(listedItem, error) bool) {
+		for stored, err := range w.outbox.ListItems(filter, s.cursor.sequence, s.IsDescending) {
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				yield(listedItem{}, err)
+				return
+			}
+			status := w.buildStatus(&stored)
+			if s.State != "" && s.State != status.State || !isIncluded(&stored) {
+				continue
+			}
+			item, err := w.buildItem(&stored, status)
+			if err == nil && s.Query != "" && !matcher.Matches(item.Body) {
+				continue
+			}
+			cursor := listCursor{sequence: stored.Sequence}
+			item.Cursor = cursor.String()
+			if !yield(listedItem{item, cursor}, err) || err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func (h *harness) listAllPages(f Filter) (items []Item) {
+	for hasMore := true; hasMore; {
+		page := must.Get(h.writer.ListItems(h.t.Context(), f))
+		items, f.Cursor, hasMore = append(items, page.Items...), page.Cursor, page.HasMore
+	}
+	return items
+}
+
+func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
+	h := newArchiveHarness(t)
+	var ids []ledger.Hash
+	var bodies []string
+	for step := range 6 {
+		var submissions []Submission
+		for index := range 10 {
+			body := fmt.Sprintf("event %d/%d of MSKU%07d", step, index, index%3)
+			submissions, bodies = append(submissions, newRecord(body, fmt.Sprint("member-", 1+index/5))), append(bodies, body)
+		}
+		submissions[9] = newPublic(bodies[len(bodies)-1], "")
+		ids = append(ids, h.submitAll(submissions...)...)
+		must.Get(h.writer.Cancel(ids[len(ids)-3]))
+		if step < 5 {
+			h.drainQueue()
+		}
+		if step < 3 {
+			h.restartMember(h.disk) // the next submission compacts the log
+		}
+	}
+	h.advanceWriter()
+	h.sendRound()
+	testutil.RequireEqual(t, "size of an archived body in the outbox", len(must.Get(h.writer.outbox.FindItem(ids[0])).Body), 0)
+	var all []Item
+	for index, id := range ids {
+		all = append(all, must.Get(h.writer.GetItem(id)))
+		testutil.RequireEqual(t, "body", string(all[index].Body), bodies[index])
+	}
+	for _, f := range []Filter{
+		{}, {State: StateSaved}, {State: StateQueued}, {State: StateSubmitted}, {State: StateCancelled},
+		{Recipient: "member-2"}, {Since: all[15].Time, Until: all[35].Time},
+	} {
+		for variant := range 4 {
+			f.Limit, f.IsDescending, f.Query = 7, variant%2 == 1, []string{"", "msku0000001"}[variant/2]
+			expected := slices.DeleteFunc(slices.Clone(all), func(item Item) bool {
+				return f.State != "" && item.State != f.State || f.Recipient != "" && !slices.Contains(item.Recipients, f.Recipient) ||
+					item.Time.Before(f.Since) || !f.Until.IsZero() && item.Time.After(f.Until) || !strings.Contains(string(item.Body), strings.ToUpper(f.Query))
+			})
+			if f.IsDescending {
+				slices.Reverse(expected)
+			}
+			actual := h.listAllPages(f)
+			if len(expected) == 0 || !slices.EqualFunc(actual, expected, func(a, b Item) bool { return fmt.Sprint(a) == fmt.Sprint(b) }) {
+				t.Fatalf("filter %+v lists %d items, which differ from the expected %d", f, len(actual), len(expected))
+			}
+			for index, item := range actual {
+				backward := f
+				backward.Cursor, backward.IsDescending, backward.Limit = item.Cursor, !f.IsDescending, 0
+				testutil.RequireEqual(t, "items before a cursor", len(h.listAllPages(backward)), index)
+			}
+			testutil.RequireEqual(t, fmt.Sprintf("count of %+v", f), must.Get(h.writer.CountItems(t.Context(), f)), len(expected))
+		}
+	}
+}
+
+func TestInvalidFilterIsRefused(t *testing.T) {
+	h := newHarness(t)
+	for _, f := range []Filter{{State: "lost"}, {Cursor: "x"}, {Cursor: "1.x"}, {Cursor: "-1"}} {
+		if _, err := h.writer.ListItems(t.Context(), f); !errors.Is(err, ErrInvalidRequest) {
+			t.Errorf("filter %+v: error is %v, expected ErrInvalidRequest", f, err)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package writer
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/ledger"
+)
+
+// Format version 1 stored a queued record only as sealed entries. Their seeds decrypt
+// them, given the seal key of a recipient, at one X25519 operation per candidate key.
+
+// convertMigratedRecord turns stored into a record with recipients and a body, if it is
+// sealed to a retired key or needs new entries.
+func (v *verification) convertMigratedRecord() error {
+	stored, configuration := v.stored, v.view.Tip.Configuration
+	names := v.listSealKeyOwners(configuration)
+	var retiredKeys []ledger.PublicKey
+	for key, name := range names {
+		if index, isMember := configuration.FindMemberByName(name); !isMember || configuration.Members[index].SealKey != key {
+			retiredKeys = append(retiredKeys, key)
+		}
+	}
+	entries := listSealedEntries(stored)
+	_, _, retiredRecipients, _ := seal.RecoverRecord(v.keys.ledgerID, entries, retiredKeys) // fails if there is none
+	if len(retiredRecipients) == 0 && !stored.Progress.NeedsNewEntries {
+		return nil
+	}
+	body, tag, recipients, err := seal.RecoverRecord(v.keys.ledgerID, entries, slices.Collect(maps.Keys(names)))
+	if err != nil {
+		return fmt.Errorf("decrypt a migrated record: %w", err)
+	}
+	for _, key := range recipients {
+		stored.Recipients = append(stored.Recipients, names[key])
+	}
+	slices.Sort(stored.Recipients)
+	seed, err := v.keys.drawNonce()
+	submission := &stored.Submissions[0]
+	stored.Kind, submission.Body, submission.RequestTag, submission.Seeds = outbox.KindRecord, body, tag[:], [][32]byte{seed}
+	return err
+}
+
+// readMigratedBody decrypts a migrated record whose entries still have their payloads.
+func (w *Writer) readMigratedBody(stored *outbox.Request) ([]byte, error) {
+	entries := listSealedEntries(stored)
+	if recent := w.recentRecipients.Load(); recent != nil {
+		if body, _, _, err := seal.RecoverRecord(w.keys.ledgerID, entries, *recent); err == nil {
+			return body, nil
+		}
+	}
+	candidates := slices.Collect(maps.Keys(w.listSealKeyOwners(w.store.Tip().Configuration)))
+	body, _, recipients, err := seal.RecoverRecord(w.keys.ledgerID, entries, candidates)
+	if err != nil {
+		return nil, fmt.Errorf("decrypt a migrated record: %w", err)
+	}
+	w.recentRecipients.Store(&recipients)
+	return body, nil
+}
+
+func listSealedEntries(stored *outbox.Request) []seal.Entry {
+	entries := make([]seal.Entry, len(stored.Entries))
+	for index, entry := range stored.Entries {
+		entries[index] = seal.Entry{Entry: ledger.Entry{PublicKey: derivePublicKey(entry.KeySeed), Payload: entry.Payload}, KeySeed: entry.KeySeed}
+	}
+	return entries
+}

@@ -1,0 +1,201 @@
+package writer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/storage/hashindex"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	prunedDirectoryName = "pruned-index"
+	// maxIndexedBlockCount bounds the blocks that one ReleaseBlocks reads.
+	maxIndexedBlockCount = 1024
+	// prunedMergeSpan bounds the heights of one index file, so that expired ones can be deleted.
+	prunedMergeSpan = 1 << 15
+)
+
+// ReleaseBlocks prepares for the pruning of the blocks up to height. It returns a height,
+// possibly a lower one, up to which the outbox never needs a block again.
+func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
+	coverage := w.getCoverage()
+	height = min(height, w.outbox.GetCursor().Height, w.store.Tip().Height)
+	expiryTime := w.options.Now().Add(-defaultRequestAge).UnixMilli()
+	for _, gap := range coverage.Gaps {
+		first := max(gap.FirstHeight, coverage.ReleasedHeight+1)
+		if last := min(height, getLastHeight(gap)); first <= last {
+			preservedHeight, err := w.preserveGap(&coverage, first, last, expiryTime)
+			if err != nil {
+				return 0, fmt.Errorf("keep the entry IDs of blocks %d to %d: %w", first, last, err)
+			}
+			if preservedHeight < last {
+				height = preservedHeight
+			}
+		}
+	}
+	coverage.ReleasedHeight = max(coverage.ReleasedHeight, height)
+	expiredCount := w.expireGaps(&coverage, expiryTime)
+	if err := w.applyRelease(&coverage, expiredCount); err != nil {
+		return 0, err
+	}
+	err := w.outbox.Sync()
+	if err == nil && expiredCount > 0 {
+		w.pruned.removeUpTo(coverage.Gaps[expiredCount-1].LastHeight)
+	}
+	return coverage.ReleasedHeight, err
+}
+
+// preserveGap indexes blocks from first to at most last, and returns the height that it has
+// reached. If they have expired, it raises the horizon instead.
+func (w *Writer) preserveGap(coverage *outbox.Coverage, first, last uint64, expiryTime int64) (uint64, error) {
+	timeline := w.getTimeline()
+	block, err := w.store.ReadBlock(last)
+	if err != nil {
+		return 0, err
+	}
+	if lastTime := timeline.GetTime(block.Header.Round).UnixMilli(); lastTime < expiryTime {
+		coverage.PrunedHorizon = max(coverage.PrunedHorizon, lastTime)
+		return last, nil
+	}
+	last = min(last, first+maxIndexedBlockCount-1)
+	for height := first; height <= last; height++ {
+		if block, err = w.store.ReadBlock(height); err != nil {
+			return 0, err
+		}
+		if err := w.pruned.addBlock(block); err != nil {
+			return 0, err
+		}
+	}
+	coverage.IndexedHeight, coverage.IndexedTime = last, timeline.GetTime(block.Header.Round).UnixMilli()
+	return last, w.pruned.useIndex((*hashindex.Index).Sync)
+}
+
+// expireGaps raises the horizons above the leading gaps that are released and older than
+// expiryTime, and returns their number.
+func (w *Writer) expireGaps(coverage *outbox.Coverage, expiryTime int64) (count int) {
+	for _, gap := range coverage.Gaps {
+		if getLastHeight(gap) > coverage.ReleasedHeight || gap.LastTime >= expiryTime {
+			break
+		}
+		coverage.PrunedHorizon = max(coverage.PrunedHorizon, gap.LastTime)
+		coverage.KeyHorizon = max(coverage.KeyHorizon, w.getKeyHorizon(&outbox.Coverage{Gaps: []outbox.Gap{gap}}, true))
+		count++
+	}
+	return count
+}
+
+// applyRelease adopts coverage once every request that was accepted under the earlier
+// horizon has been looked up in the store.
+func (w *Writer) applyRelease(coverage *outbox.Coverage, expiredCount int) error {
+	if coverage.PrunedHorizon > w.getCoverage().PrunedHorizon {
+		w.horizonMutex.Lock()
+		defer w.horizonMutex.Unlock()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	next := *coverage
+	next.Gaps, next.PrunedHorizon = w.coverage.Gaps[expiredCount:], max(next.PrunedHorizon, w.coverage.PrunedHorizon)
+	w.coverage = next
+	return w.updateState()
+}
+
+// findEntry returns the location of an entry in the store or in a pruned gap.
+func (w *Writer) findEntry(id ledger.Hash) (store.Location, bool, error) {
+	location, isFound, err := w.store.FindEntry(id)
+	if err == nil && !isFound && w.store.FirstHeight() > 1 {
+		location, isFound, err = w.pruned.findEntry(id)
+	}
+	if err != nil {
+		return location, false, fmt.Errorf("look up an entry in the ledger: %w", err)
+	}
+	return location, isFound, nil
+}
+
+// prunedIndex maps the entry IDs of pruned gaps to their locations. Its cursor is a height.
+type prunedIndex struct {
+	parent vfs.FS
+	mutex  sync.Mutex
+	index  *hashindex.Index // nil until first used
+	// isDamaged means that a part of the index was lost while this process used it.
+	isDamaged bool
+}
+
+// indexBits is the width of the entry's index in a value, below its height.
+const indexBits = 16
+
+func computeRoundKey(height uint64) ledger.Hash {
+	return ledger.ComputeHash("pruned-round", binary.BigEndian.AppendUint64(nil, height))
+}
+
+func (p *prunedIndex) useIndex(use func(*hashindex.Index) error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.index == nil {
+		directory, err := p.parent.Sub(prunedDirectoryName)
+		if err != nil {
+			return err
+		}
+		opened, err := hashindex.Open(directory, hashindex.Options{MaxMergeSpan: prunedMergeSpan})
+		if err != nil {
+			return err
+		}
+		p.index = opened
+	}
+	height := p.index.GetCursor()
+	err := use(p.index)
+	p.isDamaged = p.isDamaged || p.index.GetCursor() < height
+	return err
+}
+
+// getHeight returns the height up to which the index is complete.
+func (p *prunedIndex) getHeight() (height uint64) {
+	_ = p.useIndex(func(index *hashindex.Index) error { // an index that does not open covers nothing
+		if !p.isDamaged {
+			height = index.GetCursor()
+		}
+		return nil
+	})
+	return height
+}
+
+func (p *prunedIndex) addBlock(block *ledger.Block) error {
+	height := block.Header.Height
+	entries := []hashindex.Entry{{Key: computeRoundKey(height), Value: block.Header.Round}}
+	for index, entry := range block.Entries {
+		entries = append(entries, hashindex.Entry{Key: entry.ID(), Value: height<<indexBits | uint64(index)})
+	}
+	return p.useIndex(func(index *hashindex.Index) error {
+		if height <= index.GetCursor() {
+			return nil // an interrupted release has added it
+		}
+		return index.Add(entries, height)
+	})
+}
+
+func (p *prunedIndex) removeUpTo(height uint64) {
+	_ = p.useIndex(func(index *hashindex.Index) error { // a failure only keeps the files
+		index.Prune(min(height, index.GetCursor()))
+		return nil
+	})
+}
+
+func (p *prunedIndex) findEntry(id ledger.Hash) (location store.Location, isFound bool, err error) {
+	err = p.useIndex(func(index *hashindex.Index) error {
+		value, hasValue, err := index.Find(id)
+		if hasValue {
+			location = store.Location{Height: value >> indexBits, Index: int(value % (1 << indexBits))}
+			location.Round, isFound, err = index.Find(computeRoundKey(location.Height))
+		}
+		return err
+	})
+	if errors.Is(err, hashindex.ErrCorrupt) {
+		return location, false, nil // getHeight reports the loss, which raises the horizon
+	}
+	return location, isFound, err
+}

@@ -1,0 +1,83 @@
+package writer
+
+import (
+	"crypto/ecdh"
+	"math"
+	"slices"
+
+	"meridian.example/meridian/ledger"
+)
+
+// rosterTrace is what the stored configurations tell about this member.
+type rosterTrace struct {
+	// sequence is that of the store's configuration.
+	sequence uint64
+	// isFound means that one of them has a signing key of the key file.
+	isFound bool
+	index   uint32
+	// admissionHeight is the block that admitted the member, or 0 for the genesis.
+	admissionHeight uint64
+	// Up to the block at lostKeyHeight and lostKeyRound the member may have used another key
+	// file, whose entry secret this one lacks. Both are 0 if it never did.
+	lostKeyHeight, lostKeyRound uint64
+}
+
+func (w *Writer) listTransitions() []*ledger.Block { return w.store.GetTransitions(math.MaxUint64) }
+
+// visitMemberKeys calls visit, in order, for each admission and rotation that the store
+// knows. header is zero for the genesis.
+func (w *Writer) visitMemberKeys(visit func(member *ledger.Member, header *ledger.Header, isAdmission bool)) {
+	visitAll := func(members []ledger.Member, header *ledger.Header, isAdmission bool) {
+		for index := range members {
+			visit(&members[index], header, isAdmission)
+		}
+	}
+	visitAll(w.options.Genesis.Configuration.Members, &ledger.Header{}, true)
+	for _, block := range w.listTransitions() {
+		visitAll(block.Change.Admit, &block.Header, true)
+		visitAll(block.Change.Rotate, &block.Header, false)
+	}
+}
+
+func (w *Writer) traceRoster() *rosterTrace {
+	trace := &rosterTrace{sequence: w.store.Tip().Configuration.Sequence}
+	if cached := w.trace.Load(); cached != nil && cached.sequence == trace.sequence {
+		return cached
+	}
+	keyring, name := w.options.Keyring, ""
+	w.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) {
+		if keyring.FindSigningKey(member.PublicKey) != nil {
+			name, trace.isFound = member.Name, true
+		}
+	})
+	// A rotation keeps every seal key, so a missing one shows that the key file was replaced.
+	memberCount, isKeyLost := uint32(0), false
+	w.visitMemberKeys(func(member *ledger.Member, header *ledger.Header, isAdmission bool) {
+		if isAdmission {
+			memberCount++
+		}
+		if member.Name != name {
+			return
+		}
+		if isAdmission {
+			trace.index, trace.admissionHeight = memberCount-1, header.Height
+		}
+		if isKeyLost {
+			trace.lostKeyHeight, trace.lostKeyRound = header.Height, header.Round
+		}
+		isKeyLost = keyring.FindSigningKey(member.PublicKey) == nil &&
+			!slices.ContainsFunc(keyring.SealKeys, func(key *ecdh.PrivateKey) bool { return ledger.PublicKey(key.PublicKey().Bytes()) == member.SealKey })
+	})
+	w.trace.Store(trace)
+	return trace
+}
+
+// listSealKeyOwners returns the name for every seal key of latest and of the stored configurations.
+func (w *Writer) listSealKeyOwners(latest *ledger.Configuration) map[ledger.PublicKey]string {
+	names := map[ledger.PublicKey]string{}
+	w.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) { names[member.SealKey] = member.Name })
+	for _, member := range latest.Members {
+		names[member.SealKey] = member.Name
+	}
+	return names
+}

@@ -1,0 +1,134 @@
+package writer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/ledger"
+)
+
+// parties holds the keys of a record's author and recipients in one configuration.
+type parties struct {
+	seal.Parties
+	// refusal is not nil if a recipient is unknown or revoked.
+	refusal error
+	// revokedName is that recipient's name if it is revoked.
+	revokedName string
+}
+
+// findParties fails if configuration has none of this member's signing keys.
+func (w *Writer) findParties(configuration *ledger.Configuration, recipients []string) (parties, error) {
+	found := parties{Parties: seal.Parties{LedgerID: w.keys.ledgerID, AuthorSecret: w.options.Keyring.EntrySecret}}
+	for _, key := range w.options.Keyring.SigningKeys {
+		if index, isMember := configuration.FindMember(ledger.GetPublicKey(key)); isMember {
+			found.Author, found.AuthorKey = index, key
+		}
+	}
+	if found.AuthorKey == nil {
+		return found, fmt.Errorf("%w: configuration %d has no member with one of its signing keys", mailbox.ErrBehind, configuration.Sequence)
+	}
+	for _, name := range recipients {
+		index, isMember := configuration.FindMemberByName(name)
+		switch {
+		case isMember:
+			found.Recipients = append(found.Recipients, configuration.Members[index].SealKey)
+		case slices.ContainsFunc(configuration.Members, func(member ledger.Member) bool { return member.Name == name }):
+			found.refusal, found.revokedName = fmt.Errorf("%w: recipient %q is revoked", ErrInvalidRequest, name), name
+		default:
+			found.refusal = fmt.Errorf("%w: recipient %.100q is not a member; GET /v1/members lists all names", ErrInvalidRequest, name)
+		}
+	}
+	return found, nil
+}
+
+// computeKeysHash returns the value of outbox.Request.KeysHash.
+func (p *parties) computeKeysHash() ledger.Hash {
+	authorKey := ledger.GetPublicKey(p.AuthorKey)
+	inputs := [][]byte{authorKey[:]}
+	for _, key := range p.Recipients {
+		inputs = append(inputs, key[:])
+	}
+	return ledger.ComputeHash("sealing-keys", inputs...)
+}
+
+// noncePolicy tells when entries get fresh randomness. Without it a repeated submission
+// has the same entries and ID, which is safe only where the member would find them.
+type noncePolicy uint8
+
+const (
+	nonceNever noncePolicy = iota
+	// nonceIfDivisible applies to requests of several entries. The archive knows only
+	// complete records, so some of their entries can be saved unnoticed.
+	nonceIfDivisible
+	nonceAlways
+)
+
+// sealSubmissions seals template.Submissions into as many requests as they need.
+func (w *Writer) sealSubmissions(template *outbox.Request, p parties, policy noncePolicy) (requests []*outbox.Request, err error) {
+	if policy == nonceAlways || policy == nonceIfDivisible && template.Kind == outbox.KindPack {
+		policy = nonceAlways
+		p.Nonce, err = w.keys.drawNonce()
+		if err != nil {
+			return nil, err
+		}
+	}
+	drafts := make([]seal.Draft, len(template.Submissions))
+	for index := range template.Submissions {
+		drafts[index] = getSealDraft(&template.Submissions[index])
+	}
+	for start := 0; start < len(drafts); {
+		pack, err := encryptDrafts(p.Parties, template.Kind, drafts[start:min(len(drafts), start+outbox.MaxSubmissionCount)])
+		if err != nil {
+			return nil, fmt.Errorf("seal a record: %w", err)
+		}
+		if policy == nonceIfDivisible && len(pack.Entries) > 1 {
+			return w.sealSubmissions(template, p, nonceAlways)
+		}
+		entries := make([]outbox.Entry, len(pack.Entries))
+		for index, entry := range pack.Entries {
+			entries[index] = outbox.Entry{ID: entry.ID(), KeySeed: entry.KeySeed, Payload: entry.Payload}
+		}
+		sealed := deriveRequest(template, entries, template.Submissions[start:start+len(pack.IDs)], pack.IDs...)
+		sealed.KeysHash = p.computeKeysHash()
+		requests, start = append(requests, sealed), start+len(pack.IDs)
+	}
+	return requests, nil
+}
+
+func encryptDrafts(p seal.Parties, kind outbox.Kind, drafts []seal.Draft) (seal.Pack, error) {
+	if kind == outbox.KindPack {
+		return p.EncryptPack(drafts)
+	}
+	entries, err := p.EncryptRecord(drafts[0])
+	if err != nil {
+		return seal.Pack{}, err
+	}
+	return seal.Pack{Entries: entries, IDs: []ledger.Hash{entries[0].ID()}}, nil
+}
+
+func getSealDraft(submission *outbox.Submission) seal.Draft {
+	converted := seal.Draft{Seed: submission.Seeds[0], Body: submission.Body, Tag: seal.ComputeRequestTag(submission.Seeds[0])}
+	copy(converted.Tag[:], submission.RequestTag)
+	return converted
+}
+
+// deriveRequest returns a copy of template with other entries and submissions. recordIDs,
+// if given, are the IDs of the submissions in those entries.
+func deriveRequest(template *outbox.Request, entries []outbox.Entry, submissions []outbox.Submission, recordIDs ...ledger.Hash) *outbox.Request {
+	derived := *template
+	derived.Entries, derived.Submissions, derived.Cancelled = entries, slices.Clone(submissions), nil
+	derived.Progress.Locations, derived.Progress.Time, derived.Progress.NeedsNewEntries = nil, 0, false
+	for index, id := range recordIDs {
+		assignRecordID(&derived.Submissions[index], id)
+	}
+	return &derived
+}
+
+// assignRecordID keeps an ID that the client has been given.
+func assignRecordID(submission *outbox.Submission, id ledger.Hash) {
+	submission.ID, submission.RecordID = cmp.Or(submission.ID, id), id
+}

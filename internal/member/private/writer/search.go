@@ -1,0 +1,133 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/storage/store"
+)
+
+// A search has two sources: the archive's index for what it has scanned, and the bodies
+// that the outbox still holds for the rest.
+
+// getSearchedArchive returns nil and 0 if s can select nothing from the archive.
+func (w *Writer) getSearchedArchive(s *selection) (sent *archive.Archive, scannedHeight uint64) {
+	sent = w.getArchive()
+	if sent == nil || s.State != "" && s.State != StateSaved {
+		return nil, 0
+	}
+	return sent, sent.GetProgress().Height
+}
+
+func (w *Writer) searchOutbox(ctx context.Context, s *selection, archivedHeight uint64) iter.Seq2[listedItem, error] {
+	var lastNumber uint64
+	var isArchived bool
+	return w.listStoredItems(ctx, s, func(stored *outbox.Item) bool {
+		if stored.GetOutcome() != outbox.OutcomeCertified || stored.Request.Progress.GetLastLocation().Height > archivedHeight {
+			return true
+		}
+		if stored.Request.Number != lastNumber { // a pack is archived as a whole
+			lastNumber, isArchived = stored.Request.Number, w.isArchived(stored.RecordID)
+		}
+		return !isArchived
+	})
+}
+
+// searchArchive yields the matching records up to archivedHeight. cursor.sequence is 0 for
+// one that the outbox lacks.
+func (w *Writer) searchArchive(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
+	return func(yield func(listedItem, error) bool) {
+		if sent == nil {
+			return
+		}
+		for record, err := range sent.Search(ctx, s.getArchiveQuery()) {
+			var listed listedItem
+			if err == nil {
+				listed, err = w.describeRecord(&record)
+			}
+			if err == nil && (record.Cursor.Height > archivedHeight || s.Recipient != "" && !slices.Contains(listed.Recipients, s.Recipient)) {
+				continue
+			}
+			if !yield(listed, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *selection) getArchiveQuery() archive.Query {
+	return archive.Query{Text: s.Query, Since: s.Since, Until: s.Until, Cursor: s.cursor.archived, IsDescending: s.IsDescending}
+}
+
+func (w *Writer) describeRecord(record *archive.Record) (listedItem, error) {
+	listed := listedItem{Item: Item{Body: record.Body}, cursor: listCursor{archived: record.Cursor}}
+	switch stored, err := w.outbox.FindItem(record.ID); {
+	case err == nil:
+		listed.Status, listed.cursor.sequence = w.buildStatus(&stored), stored.Sequence
+	case errors.Is(err, ErrNotFound):
+		listed.Status = Status{ID: record.ID, RecordID: record.ID, EntryIDs: record.EntryIDs}
+	default:
+		return listed, err
+	}
+	listed.State, listed.Reason, listed.Detail, listed.IsPublic, listed.Time = StateSaved, "", "", record.IsPublic, record.Time
+	listed.Location = store.Location{Height: record.Cursor.Height, Round: record.Round, Index: int(record.Cursor.Index)}
+	return listed, nil
+}
+
+// searchItems merges both sources by sequence.
+func (w *Writer) searchItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
+	sent, archivedHeight := w.getSearchedArchive(s)
+	return func(yield func(listedItem, error) bool) {
+		pullStored, stop := iter.Pull2(w.searchOutbox(ctx, s, archivedHeight))
+		defer stop()
+		cursor := s.cursor
+		stored, storedErr, hasStored := pullStored()
+		yieldStoredWhile := func(nextArchived archive.Cursor, isEarlier func() bool) bool {
+			for ; hasStored && (storedErr != nil || isEarlier()); stored, storedErr, hasStored = pullStored() {
+				cursor.sequence = stored.cursor.sequence
+				stored.Cursor = s.formatCursor(cursor, listCursor{cursor.sequence, nextArchived})
+				if !yield(stored, storedErr) {
+					return false
+				}
+			}
+			return true
+		}
+		for archived, err := range w.searchArchive(ctx, s, sent, archivedHeight) {
+			if !yieldStoredWhile(archived.cursor.archived, func() bool { return (stored.cursor.sequence < archived.cursor.sequence) != s.IsDescending }) {
+				return
+			}
+			cursor.archived = archived.cursor.archived
+			archived.Cursor = s.formatCursor(cursor, listCursor{stored.cursor.sequence, cursor.archived})
+			if !yield(archived, err) {
+				return
+			}
+		}
+		yieldStoredWhile(archive.Cursor{}, func() bool { return true })
+	}
+}
+
+func (w *Writer) countMatches(ctx context.Context, s *selection) (count int, err error) {
+	items := w.searchItems(ctx, s)
+	// The archive can count by itself, unless the outbox must supply the recipients.
+	if sent, _ := w.getSearchedArchive(s); sent != nil && s.Recipient == "" {
+		before := sent.GetProgress()
+		archivedCount, err := sent.CountRecords(ctx, s.getArchiveQuery())
+		if err != nil {
+			return 0, err
+		}
+		if sent.GetProgress().RecordCount == before.RecordCount {
+			count, items = archivedCount, w.searchOutbox(ctx, s, before.Height)
+		}
+	}
+	for _, err := range items {
+		if err != nil {
+			return 0, err
+		}
+		count++
+	}
+	return count, nil
+}

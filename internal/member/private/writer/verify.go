@@ -1,0 +1,223 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/ledger"
+)
+
+// maxVerifiedCount bounds the submissions that one Advance verifies, except for one pack.
+const maxVerifiedCount = 256
+
+// isVerified reports whether the entries of r are right for the view.
+func (w *Writer) isVerified(r *request) bool {
+	return r.checks.IsUnique && r.checks.NextSequence > w.view.Tip.Configuration.Sequence && w.view.Membership != mailbox.MembershipRevoked
+}
+
+// isScanned reports whether the scan has passed every block in which an earlier process
+// can have saved an entry of r.
+func (w *Writer) isScanned(r *request) bool {
+	return r.checks.IsNew || w.barrierHeight > 0 && w.scannedHeight >= w.barrierHeight
+}
+
+// invalidateRequest keeps r from being sent until it is verified again.
+func (w *Writer) invalidateRequest(r *request) {
+	if w.isVerified(r) {
+		w.unverified = append(w.unverified, r)
+	}
+	r.checks.NextSequence = 0
+}
+
+// verifyRequests replaces the requests whose entries must not be sent: because they are
+// saved in another form, hold a cancelled submission or are sealed to retired keys.
+func (w *Writer) verifyRequests() error {
+	w.mutex.Lock()
+	isDue := len(w.unverified) > 0 && w.barrierHeight > 0
+	w.mutex.Unlock()
+	// A running Cancel waits for an fsync. The next Advance does the work.
+	if !isDue || !w.changeMutex.TryLock() {
+		return nil
+	}
+	defer w.changeMutex.Unlock()
+	defer w.refreshState()
+	view, candidates := w.listVerifiable(w.getScanState())
+	for count := 0; count < maxVerifiedCount && len(candidates) > 0; candidates = candidates[1:] {
+		r := candidates[0].request
+		stored, err := w.outbox.ReadRequest(r.number)
+		if err != nil {
+			return err
+		}
+		count += max(1, len(stored.Submissions))
+		v := verification{Writer: w, view: &view, stored: stored, wasUnique: candidates[0].isUnique}
+		if err := v.verifyRequest(); err != nil {
+			return fmt.Errorf("verify a queued request: %w", err)
+		}
+		w.mutex.Lock()
+		r.checks.IsUnique, r.checks.NextSequence = true, stored.Checks.NextSequence
+		if !w.outbox.IsPending(r.number) {
+			w.queue.removeRequest(r)
+		}
+		w.mutex.Unlock()
+	}
+	return nil
+}
+
+type candidate struct {
+	request  *request
+	isUnique bool
+}
+
+// listVerifiable returns the most urgent unverified requests whose state is known: they
+// have no attempt in flight, and no unscanned block can hold them.
+func (w *Writer) listVerifiable(scan scanState) (view mailbox.View, candidates []candidate) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unverified = slices.DeleteFunc(w.unverified, func(r *request) bool { return r.isRemoved || w.isVerified(r) })
+	slices.SortFunc(w.unverified, comparePriority)
+	w.unverified = slices.Compact(w.unverified)
+	hasKey := w.view.Membership != mailbox.MembershipKeyReplaced && w.view.Membership != mailbox.MembershipUnknown
+	for _, r := range w.unverified {
+		isKnown := r.inFlightCount == 0 && w.isScanned(r) && (r.checks.IsUnique || scan.isCompleteFor(r.kind))
+		if hasKey && isKnown && len(candidates) < maxVerifiedCount {
+			candidates = append(candidates, candidate{r, r.checks.IsUnique})
+		}
+	}
+	return w.view, candidates
+}
+
+// verification moves submissions out of stored into replacements. If any has moved, or the
+// keys have changed, the others are sealed again.
+type verification struct {
+	*Writer
+	view         *mailbox.View
+	stored       *outbox.Request
+	wasUnique    bool
+	replacements []*outbox.Request
+	failedCount  int
+}
+
+func (v *verification) verifyRequest() error {
+	v.stored.Checks = outbox.Checks{IsNew: true, IsUnique: true, NextSequence: v.view.Tip.Configuration.Sequence + 1}
+	if v.stored.Kind == outbox.KindPublic || v.stored.Kind == outbox.KindTombstone {
+		v.stored.Checks.NextSequence = math.MaxUint64
+	}
+	if err := v.buildReplacements(); err != nil {
+		return err
+	}
+	isObsoleteTombstone := v.stored.Kind == outbox.KindTombstone && (v.stored.Progress.MayBeSaved || v.view.Membership == mailbox.MembershipRevoked)
+	if len(v.replacements) == 0 && !isObsoleteTombstone {
+		return v.outbox.RepairLog() // a failed cancellation must not take effect after a send
+	}
+	if stored := v.stored; stored.Kind == outbox.KindMigrated { // the replacement has no entries to decrypt
+		body, err := v.readMigratedBody(stored)
+		if err != nil {
+			return err
+		}
+		v.replacements[0].Submissions[0].Body = body
+	}
+	if err := v.outbox.Replace(v.stored.Number, v.replacements); err != nil {
+		return err
+	}
+	v.counters.failed.Add(int64(v.failedCount))
+	return nil
+}
+
+func (v *verification) buildReplacements() error {
+	stored := v.stored
+	if err := v.extractCancelled(); err != nil || len(stored.Submissions) == 0 {
+		return err
+	}
+	if stored.Kind == outbox.KindMigrated {
+		if err := v.convertMigratedRecord(); err != nil {
+			return err
+		}
+	}
+	if !v.wasUnique && stored.Kind != outbox.KindMigrated {
+		saved, err := v.extractSaved(stored, v.traceRoster().index)
+		if err != nil {
+			return err
+		}
+		v.replacements = append(v.replacements, saved...)
+	}
+	switch {
+	case len(stored.Submissions) == 0:
+	case v.view.Membership == mailbox.MembershipRevoked:
+		v.failSubmissions(ReasonAuthorRevoked, "this member was revoked before the submission was sent")
+	case stored.Kind == outbox.KindPublic && stored.Progress.NeedsNewEntries:
+		v.failSubmissions(ReasonLedgerPruned, "the entry is not sent again")
+	case stored.Kind == outbox.KindRecord || stored.Kind == outbox.KindPack:
+		return v.resealSubmissions()
+	}
+	return nil
+}
+
+// extractCancelled moves the submissions that were cancelled, by this outbox or by a later
+// state of it that a restored backup has replaced.
+func (v *verification) extractCancelled() error {
+	cancelled := deriveRequest(v.stored, nil, nil)
+	var remaining []outbox.Submission
+	for _, submission := range v.stored.Submissions {
+		_, isCancelled := slices.BinarySearch(v.stored.Cancelled, submission.Index)
+		if !isCancelled && !v.wasUnique && v.stored.Number <= v.loadedNumber {
+			var err error
+			if isCancelled, err = v.hasTombstone(submission.ID); err != nil {
+				return err
+			}
+		}
+		if isCancelled {
+			cancelled.Cancelled = append(cancelled.Cancelled, uint16(len(cancelled.Submissions)))
+			cancelled.Submissions = append(cancelled.Submissions, submission)
+		} else {
+			remaining = append(remaining, submission)
+		}
+	}
+	if len(cancelled.Submissions) > 0 {
+		v.stored.Submissions, v.replacements = remaining, append(v.replacements, cancelled)
+	}
+	return nil
+}
+
+func (w *Writer) hasTombstone(id ledger.Hash) (bool, error) {
+	for _, tombstone := range w.keys.deriveTombstones(id) {
+		if _, isFound, err := w.findEntry(tombstone.ID); isFound || err != nil {
+			return isFound, err
+		}
+	}
+	return false, nil
+}
+
+// resealSubmissions seals the remaining submissions again, unless their entries are still right.
+// Entries that are already saved stay an incomplete record, which no inbox delivers.
+func (v *verification) resealSubmissions() error {
+	p, err := v.findParties(v.view.Tip.Configuration, v.stored.Recipients)
+	if p.revokedName != "" {
+		v.failSubmissions(ReasonRecipientRevoked, fmt.Sprintf("recipient %q was revoked before the record was sent", p.revokedName))
+		return nil
+	}
+	if err := errors.Join(err, p.refusal); err != nil {
+		return err
+	}
+	if len(v.replacements) == 0 && !v.stored.Progress.NeedsNewEntries && p.computeKeysHash() == v.stored.KeysHash {
+		return nil
+	}
+	sealed, err := v.sealSubmissions(v.stored, p, nonceAlways)
+	v.replacements = append(v.replacements, sealed...)
+	return err
+}
+
+// failSubmissions ends the remaining submissions. Their bodies stay readable.
+func (v *verification) failSubmissions(reason Reason, detail string) {
+	failed := deriveRequest(v.stored, nil, v.stored.Submissions)
+	failed.Failure = &outbox.Failure{Outcome: outbox.OutcomeFailed, Reason: string(reason), Detail: detail}
+	if failed.Progress.MayBeSaved {
+		failed.Failure.Outcome, failed.Failure.Detail = outbox.OutcomeUnverifiable, prunedDetail+"; "+detail
+	}
+	v.replacements, v.failedCount = append(v.replacements, failed), len(failed.Submissions)
+}
+
+const prunedDetail = "the outbox is older than the first block of the ledger copy, so a pruned block may hold the submission"
