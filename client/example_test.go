@@ -1,99 +1,71 @@
 package client_test
 
+// These examples post to the node that MERIDIAN_URL and MERIDIAN_TOKEN_FILE select, which
+// must be member-0 of a development cluster.
+
 import (
 	"context"
 	"fmt"
+	"log"
+	"os"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/member/api/apitest"
 )
 
-// Submit an entry, wait until it is saved, and verify its receipt offline.
-func Example() {
-	cluster := apitest.NewCluster() // In-process nodes; an application connects to its own.
-	defer cluster.Close()
-	ctx := context.Background()
-
-	node, err := client.New(cluster.StartNode(0).Server.URL, apitest.Token)
+func connectToNode() *client.Client {
+	token, err := os.ReadFile(os.Getenv("MERIDIAN_TOKEN_FILE"))
 	if err != nil {
-		panic(err)
+		log.Fatal(err)
 	}
-	defer node.Close()
+	node, err := client.New(os.Getenv("MERIDIAN_URL"), string(token))
+	if err != nil {
+		log.Fatal(err)
+	}
+	return node
+}
+
+// Seal a record to another member, and wait until it is saved.
+func Example() {
+	ctx, node := context.Background(), connectToNode()
 	status, err := node.Submit(ctx, client.Submission{
 		Payload:        []byte("TSTU0000001 gate in"),
-		IsPublic:       true,
-		IdempotencyKey: "gate-event-1",
+		Recipients:     []string{"member-1"},
+		IdempotencyKey: "gate-event-1", // A repetition after any failure is saved once.
 		OrderingKey:    "TSTU0000001",
 	})
 	if err != nil {
-		panic(err)
+		log.Fatal(err)
 	}
-	cluster.SaveQueuedEntries() // The next round does this in a real ledger.
-	if status, err = node.WaitUntilSaved(ctx, status.ID); err != nil {
-		panic(err)
-	}
-	receipt, err := node.GetReceipt(ctx, status.ID)
+	status, err = node.WaitUntilSaved(ctx, status.ID)
 	if err != nil {
-		panic(err)
+		log.Fatal(err)
 	}
-	fmt.Println(status.State, "at height", status.Height)
-	fmt.Println("receipt is valid:", receipt.Verify(cluster.Chain.Genesis) == nil)
-	// Output:
-	// saved at height 1
-	// receipt is valid: true
+	fmt.Println(status.State)
+	// Output: saved
 }
 
-// Seal a batch of records to one member, which reads them page by page.
-func ExampleClient_ReadInbox() {
-	cluster := apitest.NewCluster()
-	defer cluster.Close()
-	ctx, port, carrier := context.Background(), cluster.StartNode(0).Client, cluster.StartNode(1).Client
-
-	_, err := port.SubmitBatch(ctx, []client.Submission{
-		{Payload: []byte("discharged"), Recipients: []string{"member-1"}, OrderingKey: "TSTU0000001"},
-		{Payload: []byte("gate out"), Recipients: []string{"member-1"}, OrderingKey: "TSTU0000001"},
-	})
+// Submit a batch to the node's own member, and receive the records of one container.
+func Example_followInbox() {
+	ctx, node := context.Background(), connectToNode()
+	var batch []client.Submission
+	for _, event := range []string{"TSTU0000002 discharged", "TSTU0000003 discharged", "TSTU0000002 gate out"} {
+		batch = append(batch, client.Submission{Payload: []byte(event), Recipients: []string{"member-0"}, IdempotencyKey: event})
+	}
+	statuses, err := node.SubmitBatch(ctx, batch)
 	if err != nil {
-		panic(err)
+		log.Fatal(err)
 	}
-	cluster.SaveQueuedEntries()
-	var cursor string // Store it with the processed records, to resume after a restart.
-	for {
-		page, err := carrier.ReadInbox(ctx, client.InboxQuery{After: cursor})
+	// To resume after a restart, store each record's Cursor and pass the last one as After.
+	for record, err := range node.FollowInbox(ctx, client.InboxQuery{Filter: client.RecordFilter{Text: "tstu0000002"}}) {
 		if err != nil {
-			panic(err)
+			log.Fatal(err)
 		}
-		if len(page.Records) == 0 {
-			break
-		}
-		for _, record := range page.Records {
-			fmt.Printf("%s: %s\n", record.Author, record.Body)
-		}
-		cursor = page.Cursor
-	}
-	// Output:
-	// member-0: discharged
-	// member-0: gate out
-}
-
-// Follow the ledger from its first block.
-func ExampleClient_StreamBlocks() {
-	cluster := apitest.NewCluster()
-	defer cluster.Close()
-	cluster.Chain.AppendBlock()
-	cluster.Chain.AppendBlock()
-	node := cluster.StartNode(0).Client
-
-	for block, err := range node.StreamBlocks(context.Background(), 1) {
-		if err != nil {
-			panic(err)
-		}
-		fmt.Println("block", block.Height, "has", len(block.Certificate), "signatures")
-		if block.Height == 2 {
+		fmt.Printf("%s: %s\n", record.Author, record.Body)
+		if record.ID == statuses[2].ID {
 			break
 		}
 	}
 	// Output:
-	// block 1 has 6 signatures
-	// block 2 has 6 signatures
+	// member-0: TSTU0000002 discharged
+	// member-0: TSTU0000002 gate out
 }

@@ -92,7 +92,7 @@ func (l *nodeLocation) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the API token: %w", err)
 	}
-	nodeClient, err := client.New(l.url, string(token))
+	nodeClient, err := client.New(l.url, token)
 	if err != nil {
 		return nil, err
 	}

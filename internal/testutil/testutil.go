@@ -43,7 +43,7 @@ func ReadFile(t testing.TB, path string) string {
 	return string(data)
 }
 
-// WriteTemporaryFile returns the path of a new file with content and mode 0644.
+// WriteTemporaryFile returns the path of a new file with content and mode 0600.
 func WriteTemporaryFile(t testing.TB, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "file")
