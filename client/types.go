@@ -88,7 +88,8 @@ type EntryStatus struct {
 	// Reason is a code for why the submission waits or has failed, and Detail a sentence.
 	Reason string `json:"reason,omitempty"`
 	Detail string `json:"detail,omitempty"`
-	// EntryIDs lists the entries that hold the submission.
+	// EntryIDs lists the entries that hold the submission. In a list of statuses or
+	// records, it is empty for a record that is packed with others.
 	EntryIDs   []ledger.Hash `json:"entry_ids,omitempty"`
 	Attempts   int           `json:"attempts"`
 	Collisions int           `json:"collisions"`
@@ -143,7 +144,7 @@ type Record struct {
 	// before that block: either the record was queued during the change, or somebody
 	// else holds the old key.
 	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
-	// Cursor resumes reading the inbox after this record.
+	// Cursor resumes reading after this record, in the list that returned it.
 	Cursor string `json:"cursor,omitempty"`
 
 	// The remaining fields are set only for DirectionSent. Recipients is empty, and

@@ -14,7 +14,8 @@ type Status struct {
 	Hash   ledger.Hash `json:"hash"`
 	// IsCaughtUp is false if the ledger may have blocks above Height.
 	IsCaughtUp bool `json:"is_caught_up"`
-	// QueuedCount is the number of entries in the outbox that are not yet saved.
+	// QueuedCount is the number of entries in the outbox that are not yet saved. A stale
+	// read gives -1 while the outbox is not open.
 	QueuedCount int `json:"queued_count"`
 	// FirstHeight is the lowest height that the node retains.
 	FirstHeight uint64      `json:"first_height"`
@@ -31,7 +32,9 @@ const (
 	MembershipActive  Membership = "active"
 	MembershipPending Membership = "pending"
 	MembershipRevoked Membership = "revoked"
-	MembershipAbsent  Membership = "absent"
+	// MembershipKeyReplaced means that the node lacks its member's current key.
+	MembershipKeyReplaced Membership = "key_replaced"
+	MembershipUnknown     Membership = "unknown"
 )
 
 // Health describes the node's participation in rounds. A running node always reports it.
@@ -39,10 +42,13 @@ type Health struct {
 	// Name is the name of the node's member.
 	Name       string     `json:"name"`
 	Membership Membership `json:"membership"`
+	// Permissions are those of the request's token: "metrics", "post" and "read".
+	Permissions []string `json:"permissions"`
 	// Round is the current round by ledger time.
 	Round uint64 `json:"round"`
-	// Height, IsCaughtUp and Version are as in [Status].
-	Height     uint64 `json:"height"`
+	// Height is the highest verified height. The node may still be fetching earlier blocks.
+	Height uint64 `json:"height"`
+	// IsCaughtUp and Version are as in [Status].
 	IsCaughtUp bool   `json:"is_caught_up"`
 	Version    string `json:"version"`
 	// BehindCause says why IsCaughtUp is false.
@@ -89,6 +95,7 @@ type RoundTraffic struct {
 	UploadBytes   int    `json:"upload_bytes"`
 	DownloadBytes int    `json:"download_bytes"`
 	IsAccepted    bool   `json:"is_accepted"`
-	// SavedEntryCount is the number of the member's own entries in the round's block.
+	// SavedEntryCount is the number of the member's own entries in the round's block. It
+	// is 0 for a token without the permission "read".
 	SavedEntryCount int `json:"saved_entry_count"`
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,10 +30,8 @@ It reveals no long-term key and no other record.`,
 	addDirectionFlag(command, &filter)
 	addFilterFlags(command, setMemberAction(command, func(s *memberSession, arguments []string) error {
 		// An unset shell variable must not widen a disclosure.
-		for name, value := range map[string]string{"query": filter.Text, "counterparty": filter.Counterparty} {
-			if command.Flags().Changed(name) && value == "" {
-				return newInputError("--%s is empty, which would match every record", name)
-			}
+		if command.Flags().Changed("query") && strings.TrimSpace(filter.Text) == "" {
+			return newInputError("--query is empty, which would match every record")
 		}
 		ids, err := parseEntryIDs(arguments)
 		if err != nil {

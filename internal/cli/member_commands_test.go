@@ -104,6 +104,11 @@ func TestInvalidInputPostsNothing(parent *testing.T) {
 		"submit --public --jsonl=false invalid.jsonl":     "with --to",
 		"submit --public":                                 "stdin: input is empty",
 		"submit valid.jsonl":                              "no audience",
+		"search --since 01/02/2026":                       "such as 2026-03-01",
+		"search --counterparty nobody":                    "meridian roster",
+		"disclose":                                        "either an ID",
+		"disclose --query= --since 2026-01-01":            "--query is empty",
+		"export entries --query a":                        "does not apply",
 		"status abc":                                      "64 lowercase hexadecimal digits",
 		"status --unknown":                                "unknown flag",
 		"inbox --after x":                                 "cursor",
@@ -132,7 +137,7 @@ func TestNodeSelectionAndStatus(parent *testing.T) {
 	t.expectExitCode(exitCodeNoAccess, "status", "refused the token in wrong.token")
 	t.Setenv(urlVariable, "")
 	t.expectExitCode(exitCodeInvalidInput, "status", "pass --config")
-	t.node.SetHealth(member.Health{Alarms: []member.Alarm{{Kind: "clock", Message: "offset\x1b"}}})
+	t.node.EditHealth(func(h *member.Health) { h.Alarms = []member.Alarm{{Kind: "clock", Message: "offset\x1b"}} })
 	t.expectText(t.expectExitCode(exitCodeAlarm, "status --config member.toml", "clock"), `ALARM clock: offset\x1b`)
 	t.node.Server.Close()
 	t.expectExitCode(exitCodeNoAccess, "status --config member.toml", "'meridian member' is running")

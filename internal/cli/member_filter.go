@@ -82,3 +82,28 @@ func addChoiceFlag(command *cobra.Command, value *string, name, usage string, ch
 func addStaleFlag(command *cobra.Command) {
 	command.Flags().Bool("stale", false, "use the node's copy even if it is behind the ledger")
 }
+
+// checkMemberNames refuses a misspelled name in the value of a flag. Names are never
+// removed, so only an unknown one needs the current roster.
+func (s *memberSession) checkMemberNames(flagName string, names ...string) error {
+	nodeClient, unknownNames := *s.client, slices.Clone(names)
+	for _, allowsStale := range []bool{true, s.client.AllowsStaleReads} {
+		nodeClient.AllowsStaleReads = allowsStale
+		members, err := callNode(s, func() ([]client.Member, error) { return nodeClient.ListMembers(s.ctx) })
+		unknownNames = slices.DeleteFunc(unknownNames, func(name string) bool {
+			return slices.ContainsFunc(members, func(member client.Member) bool { return member.Name == name })
+		})
+		if err != nil || len(unknownNames) == 0 {
+			return err
+		}
+	}
+	return newInputError("--%s names %.100q, which is not a member: 'meridian roster' lists all names", flagName, unknownNames[0])
+}
+
+// checkCounterparty applies checkMemberNames to the flag of addFilterFlags, if that is set.
+func (s *memberSession) checkCounterparty() error {
+	if flag := s.command.Flag("counterparty"); flag != nil && flag.Changed {
+		return s.checkMemberNames(flag.Name, flag.Value.String())
+	}
+	return nil
+}

@@ -92,7 +92,10 @@ func setMemberAction(command *cobra.Command, action func(s *memberSession, argum
 		s.isJSON, _ = command.Flags().GetBool("json")
 		nodeClient.AllowsStaleReads, _ = command.Flags().GetBool("stale")
 		nodeClient.OnRetry = s.reportRetry
-		return explainNodeError(ctx, location, action(s, arguments))
+		if err = s.checkCounterparty(); err == nil {
+			err = action(s, arguments)
+		}
+		return explainNodeError(ctx, location, err)
 	}
 	return location
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -59,8 +58,7 @@ such a receipt learns the author, and that cannot be undone.`,
 			err = f.writeReceipts(s, ids[0])
 		}
 		if client.GetStatusCode(err) == http.StatusConflict {
-			statuses, statusErr := s.fetchStatuses(ids, false)
-			return cmp.Or[error](statusErr, checkAbandoned(statuses), &exitError{exitCodeIncomplete, fmt.Errorf("%s is not saved yet: pass --wait to wait", ids[0])})
+			return s.explainMissingProof(ids[0], err)
 		}
 		return err
 	})
@@ -105,4 +103,13 @@ func (f *receiptFlags) writeReceipts(s *memberSession, id ledger.Hash) error {
 		fmt.Fprintln(s.command.OutOrStdout(), display.EscapeLine(path))
 	}
 	return nil
+}
+
+// explainMissingProof tells the causes of a refusal with status 409 apart.
+func (s *memberSession) explainMissingProof(id ledger.Hash, refusal error) error {
+	status, err := s.client.GetEntry(s.ctx, id, 0)
+	if err == nil && status.State.IsPending() {
+		return &exitError{exitCodeIncomplete, fmt.Errorf("%s is not saved yet: pass --wait to wait", id)}
+	}
+	return refusal
 }

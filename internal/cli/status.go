@@ -124,10 +124,10 @@ func describeReadiness(health client.Health) string {
 	switch {
 	case health.Membership == client.MembershipPending:
 		return "pending: it receives records, and writes once the operators activate it"
-	case health.Membership != client.MembershipActive:
-		return string(health.Membership)
 	case !health.IsCaughtUp:
 		return health.BehindCause
+	case health.Membership != client.MembershipActive:
+		return string(health.Membership)
 	case slices.ContainsFunc(health.Groups, func(group client.GroupHealth) bool { return group.IsPausingRounds }):
 		return "rounds are paused; submissions are queued"
 	case !health.IsWritable:
@@ -159,6 +159,8 @@ func formatNodeStatus(status *client.Status, health client.Health) (text string)
 	if status != nil {
 		addRow("Ledger ID", "%s", status.LedgerID)
 		addRow("Verified", "height %d, round %d, %s; retained from height %d", status.Height, status.Round, formatLedgerTime(status.Time), status.FirstHeight)
+	}
+	if status != nil && status.QueuedCount >= 0 {
 		addRow("Queued entries", "%d", status.QueuedCount)
 	}
 	addRow("Anonymity set", "%d of %d members", health.ParticipantCount, health.RosterSize)

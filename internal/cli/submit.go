@@ -178,18 +178,10 @@ func (f *submitFlags) checkRecipients(s *memberSession) error {
 	if count := len(f.Recipients); count == 0 || count > client.MaxRecipientCount {
 		return newInputError("--to has %d names, expected 1 to %d", count, client.MaxRecipientCount)
 	}
-	members, err := callNode(s, func() ([]client.Member, error) { return s.client.ListMembers(s.ctx) })
-	if err != nil {
-		return err
+	for index, name := range f.Recipients {
+		f.Recipients[index] = strings.TrimSpace(name)
 	}
-	for index := range f.Recipients {
-		name := strings.TrimSpace(f.Recipients[index])
-		if !slices.ContainsFunc(members, func(member client.Member) bool { return member.Name == name }) {
-			return newInputError("--to names %.100q, which is not a member: 'meridian roster' lists all names", name)
-		}
-		f.Recipients[index] = name
-	}
-	return nil
+	return s.checkMemberNames("to", f.Recipients...)
 }
 
 // readInputs reads in a goroutine, because a signal does not interrupt a read of a pipe.

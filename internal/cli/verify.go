@@ -1,72 +1,109 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/internal/cli/display"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
 )
 
+// proofPrefixSize is the number of bytes that tell a disclosure from a receipt.
+const proofPrefixSize = 4096
+
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "verify --genesis FILE RECEIPT",
-		Short: "Check a receipt offline",
-		Long:  "Check a receipt against the genesis file alone. RECEIPT is a file, or - for standard input.\nThe exit code is 0 only if the receipt is valid.",
-		Args:  cobra.ExactArgs(1),
+		Use:   "verify --genesis FILE PROOF",
+		Short: "Check a receipt or a disclosure offline",
+		Long: `Check a proof against the genesis file alone. PROOF is a file, or - for standard input.
+For a disclosure, print the author, ledger time and body of each record; with --json,
+as one object per line. The exit code is 0 only if the whole proof is valid.`,
+		Args: cobra.ExactArgs(1),
 	}
-	loadGenesis, printResult := addTrustFlags(command), addReportFormatFlag(command)
+	loadGenesis := addTrustFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print the result as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		var receipt *ledger.Receipt
 		genesis, err := loadGenesis()
 		if err == nil {
-			receipt, err = loadVerifiedReceipt(command, genesis, arguments[0])
+			err = proofVerifier{command, genesis, *isJSON}.verifyFile(arguments[0])
 		}
-		if err != nil {
-			return errors.Join(err, printResult(map[string]any{"valid": false, "error": err.Error()}, ""))
+		if err != nil && *isJSON {
+			return errors.Join(err, writeJSONLine(command.OutOrStdout(), map[string]any{"valid": false, "error": err.Error()}))
 		}
-		header, savedTime, certification := receipt.Checkpoint.Header, receipt.GetTime(genesis), receipt.Checkpoint.GetCertification(genesis)
-		result := map[string]any{
-			"valid": true, "ledger_id": receipt.LedgerID, "id": receipt.EntryID, "payload": receipt.Payload,
-			"height": header.Height, "round": header.Round, "index": receipt.Index, "hash": header.Hash(),
-			"time": savedTime, "configuration": certification,
-		}
-		text := fmt.Sprintf("The receipt is valid.\nLedger ID:\t%s\nEntry ID:\t%s\nSaved at:\theight %d, round %d, index %d\nPayload:\t%d bytes\n",
-			receipt.LedgerID, receipt.EntryID, header.Height, header.Round, receipt.Index, len(receipt.Payload))
-		text += "Time:\t" + savedTime.Format(time.RFC3339Nano) + "\n" + formatCertification(certification)
-		if a := receipt.Authorship; a != nil {
-			result["author"] = a.MemberName
-			if result["statement"], err = display.EncodeJSON(a.Statement); err != nil {
-				return err
-			}
-			text += fmt.Sprintf("Author:\t%s\nStatement:\t%q\n", a.MemberName, a.Statement)
-		}
-		return printResult(result, text)
+		return err
 	}
 	return command
 }
 
-func loadVerifiedReceipt(command *cobra.Command, genesis *ledger.Genesis, receiptPath string) (*ledger.Receipt, error) {
-	var err error
-	var text []byte
-	if receiptPath == "-" {
-		text, err = config.ReadText(command.InOrStdin(), ledger.MaxDocumentSize)
-	} else {
-		text, err = config.ReadTextFile(receiptPath, ledger.MaxDocumentSize)
+type proofVerifier struct {
+	command *cobra.Command
+	genesis *ledger.Genesis
+	isJSON  bool
+}
+
+func (v proofVerifier) verifyFile(path string) error {
+	input := v.command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		input = file
 	}
+	text := bufio.NewReaderSize(config.NewTextReader(input), proofPrefixSize)
+	prefix, err := text.Peek(proofPrefixSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	} else if disclosure.IsDisclosure(prefix) {
+		return v.verifyDisclosure(text)
+	}
+	return v.verifyReceipt(text)
+}
+
+func (v proofVerifier) verifyReceipt(input io.Reader) error {
+	text, err := config.ReadText(input, ledger.MaxDocumentSize)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	receipt, err := ledger.ParseReceipt(text)
 	if err == nil {
-		err = receipt.Verify(genesis)
+		err = receipt.Verify(v.genesis)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("invalid receipt: %w", err)
+		return fmt.Errorf("invalid receipt: %w", err)
 	}
-	return receipt, nil
+	return v.printReceipt(receipt)
+}
+
+func (v proofVerifier) printReceipt(receipt *ledger.Receipt) error {
+	header, savedTime, certification := receipt.Checkpoint.Header, receipt.GetTime(v.genesis), receipt.Checkpoint.GetCertification(v.genesis)
+	result := map[string]any{
+		"valid": true, "ledger_id": receipt.LedgerID, "id": receipt.EntryID, "payload": receipt.Payload,
+		"height": header.Height, "round": header.Round, "index": receipt.Index, "hash": header.Hash(),
+		"time": savedTime, "configuration": certification,
+	}
+	text := fmt.Sprintf("The receipt is valid.\nLedger ID:\t%s\nID:\t%s\nSaved at:\theight %d, round %d, index %d\nTime:\t%s\nPayload:\t%s\n%s",
+		receipt.LedgerID, receipt.EntryID, header.Height, header.Round, receipt.Index, savedTime.Format(time.RFC3339Nano),
+		display.EscapeLine(describePayload(receipt.Payload)), formatCertification(certification))
+	if receipt.Record != nil {
+		result["entry_count"] = receipt.Record.EntryCount
+		text += fmt.Sprintf("Entries:\t%d\n", receipt.Record.EntryCount)
+	}
+	if a := receipt.Authorship; a != nil {
+		result["author"], result["statement"] = a.MemberName, a.Statement
+		text += fmt.Sprintf("Author:\t%s\nStatement:\t%q\n", a.MemberName, a.Statement)
+	}
+	if v.isJSON {
+		return writeJSONLine(v.command.OutOrStdout(), result)
+	}
+	return printReport(v.command, text)
 }

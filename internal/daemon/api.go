@@ -5,20 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/httpserver"
-	"meridian.example/meridian/internal/version"
-
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/console"
+	"meridian.example/meridian/internal/version"
 )
 
-// openRetryInterval is the delay after a failure to open the outbox or the inbox.
+// openRetryInterval is the delay after a failure to open the outbox.
 const openRetryInterval = time.Second
 
 func loadMemberOptions(settings *config.MemberSettings) (options MemberOptions, err error) {
@@ -63,14 +60,6 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 		return fmt.Errorf("api_address: %w", err)
 	}
 	defer listener.Close()
-	// Nothing is pruned until the inbox is open.
-	var openedService atomic.Pointer[api.Service]
-	options.GetInboxHeight = func() uint64 {
-		if service := openedService.Load(); service != nil {
-			return service.GetInboxHeight()
-		}
-		return 0
-	}
 	m, err := startPublicHalf(options)
 	if err != nil {
 		return err
@@ -79,17 +68,9 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 		Node: m, Genesis: options.Genesis, Keyring: options.Keyring,
 		Tokens: tokens, TLS: tlsConfig, AllowRemote: settings.AllowRemoteAPI, Logger: logger, Console: console.NewHandler(),
 	})
-	// Connections wait in the listener's backlog during the first attempt.
-	openErr := m.openPrivateFiles(service)
-	m.tasks.Go(func() error {
-		if !m.retryOpen(service, openErr, options.Logger) {
-			return nil
-		}
-		openedService.Store(service)
-		options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
-			"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
-		return service.Run(m.ctx)
-	})
+	logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
+		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
+	m.startLoop(m.openPrivateStores)
 	m.tasks.Go(func() error { return httpserver.Serve(m.ctx, listener, service.GetServerOptions()) })
 	select {
 	case <-ctx.Done():
@@ -98,30 +79,17 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	return m.Close()
 }
 
-func (m *Member) openPrivateFiles(service *api.Service) error {
-	if err := m.startPrivateHalf(); err != nil {
-		return err
-	}
-	inboxDirectory, err := m.directory.Sub("inbox")
-	if err != nil {
-		return err
-	}
-	return service.OpenInbox(inboxDirectory)
-}
-
-// retryOpen repeats openPrivateFiles, whose first result is err, and returns false if the
-// member stops first. An exit would show that the member has written or received records.
-func (m *Member) retryOpen(service *api.Service, err error, logger *slog.Logger) bool {
-	if err != nil {
-		logger.Error("the outbox or the inbox cannot be opened; the node retries and sends cover traffic", "error", err)
-	}
-	for ; err != nil; err = m.openPrivateFiles(service) {
-		service.ReportFailure(err)
+// openPrivateStores retries until ctx ends, and each failure raises an alarm. An exit would
+// show that the member has written or received records.
+func (m *Member) openPrivateStores(ctx context.Context) {
+	m.OpenArchives()
+	err := m.OpenPrivateHalf()
+	m.startLoop(m.RunArchiveLoops)
+	for ; err != nil; err = m.OpenPrivateHalf() {
 		select {
-		case <-m.Done():
-			return false
+		case <-ctx.Done():
+			return
 		case <-time.After(openRetryInterval):
 		}
 	}
-	return true
 }

@@ -1,10 +1,12 @@
 package httpserver
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -71,4 +73,37 @@ func (r *Request) WriteMetrics(gatherer prometheus.Gatherer) error {
 		}
 	}
 	return r.WriteResponse(http.StatusOK, string(expfmt.NewFormat(expfmt.TypeTextPlain)), body.Bytes())
+}
+
+// WriteStream is WriteResponse for a body that write produces in parts. If write fails after
+// some have been sent, it aborts the connection, so that the client sees the truncation.
+func (r *Request) WriteStream(statusCode int, contentType string, write func(io.Writer) error) error {
+	body := &streamedBody{request: r, statusCode: statusCode, contentType: contentType}
+	buffer := bufio.NewWriterSize(body, sliceSize)
+	err := write(buffer)
+	if err == nil {
+		err = buffer.Flush()
+	}
+	if err != nil && body.hasHeader {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// streamedBody writes the header with the first part.
+type streamedBody struct {
+	request     *Request
+	statusCode  int
+	contentType string
+	hasHeader   bool
+}
+
+// Write implements io.Writer.
+func (b *streamedBody) Write(data []byte) (int, error) {
+	if !b.hasHeader {
+		b.hasHeader = true
+		b.request.response.Header().Set("Content-Type", b.contentType)
+		b.request.response.WriteHeader(b.statusCode)
+	}
+	return b.request.Write(data)
 }

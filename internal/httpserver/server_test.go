@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -66,6 +68,11 @@ func (s *testServer) handleRequest(r *Request) error {
 		}
 	case "/download":
 		return r.WriteResponse(http.StatusOK, "application/octet-stream", make([]byte, 16*testBodySize))
+	case "/stream":
+		return r.WriteStream(http.StatusOK, "application/octet-stream", func(output io.Writer) error {
+			_, err := output.Write(make([]byte, must.Get(strconv.Atoi(r.URL.RawQuery))))
+			return cmp.Or(err, NewError(http.StatusGone, "the next part is missing"))
+		})
 	case "/poll":
 		s.pollCount.Add(1)
 		r.Suspend(func() { <-s.release })
@@ -173,4 +180,15 @@ func TestRefusalReachesAClientThatIsStillSending(t *testing.T) {
 	s.expectStatus(c, http.StatusRequestEntityTooLarge)
 	must.Get(io.WriteString(c, "GET / HTTP/1.1\r\nHost: test\r\n\r\n"))
 	s.expectStatus(c, http.StatusOK)
+}
+
+func TestFailedStreamIsNeverComplete(t *testing.T) {
+	s := startServer(t, 2)
+	s.expectStatus(s.sendRequest("/stream?1", 0, 0), http.StatusGone)
+	response, err := http.ReadResponse(bufio.NewReader(s.sendRequest("/stream?100000", 0, 0)), nil)
+	must.Succeed(err)
+	defer response.Body.Close()
+	if _, err := io.Copy(io.Discard, response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("reading the body ends with %v, expected %v", err, io.ErrUnexpectedEOF)
+	}
 }

@@ -20,7 +20,7 @@ type privateHalf struct {
 	// outboxHeight is the latest result of ReleaseBlocks.
 	outboxHeight atomic.Uint64
 	// mutex serializes processWriter and closePrivateHalf, and guards releasePeriod.
-	mutex      sync.Mutex
+	mutex         sync.Mutex
 	releasePeriod uint64
 }
 

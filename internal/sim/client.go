@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/member/private/writer"
-	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )

@@ -20,8 +20,8 @@ func TestUnopenableFilesKeepCoverTraffic(t *testing.T) {
 		d.startNodes(name)
 		d.waitForParticipants(len(foundingMemberNames))
 		d.waitUntil(func() error {
-			if _, err := d.nodes[name].fetchText("/v1/status"); err == nil || !strings.Contains(err.Error(), directory) {
-				return fmt.Errorf("GET /v1/status of %s must name the %s in its error: %w", name, directory, err)
+			if _, err := d.nodes[name].fetchText("/v1/" + directory); err == nil || !strings.Contains(err.Error(), directory) {
+				return fmt.Errorf("GET /v1/%s of %s must name it in its error: %w", directory, name, err)
 			}
 			return nil
 		})

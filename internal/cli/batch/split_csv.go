@@ -22,6 +22,8 @@ var (
 	// firstRowPattern matches the first nonblank row, whose quoted cells may span lines.
 	firstRowPattern   = regexp.MustCompile(`(?:"[^"]*"|[^"\n])*(?:"[^"]*"|[^"\s])(?:"[^"]*"|[^\n])*`)
 	quotedTextPattern = regexp.MustCompile(`"[^"]*"`)
+	// valuePattern matches a container number or a date.
+	valuePattern = regexp.MustCompile(`^([A-Z]{4} ?\d{6}|\d+[-./]\d+[-./]\d+)`)
 )
 
 // splitCSV yields each row as a JSON object that maps the names in the header row to
@@ -59,6 +61,10 @@ func splitCSV(text []byte, options Options, yield recordConsumer) error {
 }
 
 func newCSVReader(text []byte, delimiter rune) (*csv.Reader, error) {
+	// "CSV (Macintosh)" ends rows with CR alone.
+	if index := bytes.IndexAny(text, "\r\n"); index >= 0 && text[index] == '\r' && !bytes.HasPrefix(text[index:], []byte("\r\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
 	if match := separatorLinePattern.FindSubmatch(text); match != nil {
 		text, delimiter = text[len(match[0]):], cmp.Or(delimiter, rune(match[1][0]))
 	}
@@ -96,8 +102,8 @@ func countUsedCells(cells []string) int {
 func checkHeader(names []string, lineNumber int) error {
 	isUsed := map[string]bool{"": true}
 	for index, name := range names {
-		if strings.Contains(name, "\r") {
-			return fmt.Errorf("line %d ends with CR alone: save the file with LF or CRLF line endings", lineNumber)
+		if valuePattern.MatchString(name) {
+			return fmt.Errorf("line %d: column %d of the header is the value %.100q: add a header row", lineNumber, index+1, name)
 		} else if isUsed[name] {
 			return fmt.Errorf("line %d: column %d of the header is named %.100q, expected a nonempty and unique name", lineNumber, index+1, name)
 		}

@@ -23,7 +23,7 @@ func TestCSVAsSpreadsheetsSaveIt(t *testing.T) {
 	for _, delimiter := range csvDelimiters {
 		for _, variant := range []string{
 			text, "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"), "sep=~\r\n" + text, "\n~\n" + text + "~~\n\n",
-			strings.NewReplacer("note", "note~~", "=2~", "=2~~~").Replace(text),
+			strings.ReplaceAll(text, "\n", "\r"), strings.NewReplacer("note", "note~~", "=2~", "=2~~~").Replace(text),
 			strings.NewReplacer("container", `"container"`, "007~", " 007 ~", "=2", "\ufeffcontainer~note\n=2").Replace(text),
 		} {
 			expectRecords(t, Options{}, FormatCSV, strings.ReplaceAll(variant, "~", string(delimiter)), expected)
@@ -44,15 +44,15 @@ func TestJSONListsAreSplit(t *testing.T) {
 func TestUnsplittableInputNamesTheCause(t *testing.T) {
 	for format, errorsByText := range map[Format]map[string]string{
 		FormatCSV: {
-			"Discharge list\na;b\n1;2":  "remove titles",
-			"Discharge list,\na,b\n1,2": `line 2: the row has 2 cells and the header "Discharge list" has 1`,
-			"id;weight, t\nA;1,5":       "pass --delimiter",
-			"a,b\n1,2\nTotal":           "line 3: the row has 1 cells",
-			"a,a\n1,2":                  "column 2 of the header",
-			"a,b\r1,2":                  "CR alone",
-			"a,b\n1,M\xfcller":          "line 2: text has a NUL byte or is not UTF-8",
-			"a,b\n1,\"2":                "line 2",
-			"a,b\n":                     "no records",
+			"Discharge list\na;b\n1;2":        "remove titles",
+			"Discharge list,\na,b\n1,2":       `line 2: the row has 2 cells and the header "Discharge list" has 1`,
+			"id;weight, t\nA;1,5":             "pass --delimiter",
+			"a,b\n1,2\nTotal":                 "line 3: the row has 1 cells",
+			"a,a\n1,2":                        "column 2 of the header",
+			"TSTU0000001,in\nTSTU0000002,out": "add a header row",
+			"a,b\n1,M\xfcller":                "line 2: text has a NUL byte or is not UTF-8",
+			"a,b\n1,\"2":                      "line 2",
+			"a,b\n":                           "no records",
 		},
 		FormatJSON: {
 			"[\n1,\n]":      "line 3: invalid JSON",

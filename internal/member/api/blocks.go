@@ -58,8 +58,7 @@ func (s *Service) describeBlock(height uint64, isReadableOnly bool) (client.Bloc
 func (s *Service) getBlock(r *request) error {
 	height, isReadableOnly := r.parseHeight("height", r.PathValue("height")), r.parseBool("readable")
 	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
-		block, err := s.describeBlock(height, isReadableOnly)
-		return answer{value: block, certainty: always}, err
+		return newFinalAnswer(s.describeBlock(height, isReadableOnly))
 	})
 }
 
@@ -91,6 +90,6 @@ func (s *Service) listBlocks(r *request) error {
 			return answer{value: client.BlockPage{Blocks: blocks, NextHeight: tipHeight + 1}}, nil
 		}
 		page := client.BlockPage{Blocks: blocks, NextHeight: fromHeight + uint64(len(blocks))}
-		return answer{value: page, certainty: selectCertainty(isFull(), ifCurrent), isAwaited: len(blocks) == 0}, nil
+		return newPageAnswer(page, len(blocks), isFull())
 	})
 }

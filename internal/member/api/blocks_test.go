@@ -92,10 +92,13 @@ func TestPrunedBlocksAreGone(t *testing.T) {
 	cluster.RetainBlocks = 1
 	node := startNode(t, cluster, 0)
 	id := must.Get(node.Client.Submit(t.Context(), client.Submission{Payload: []byte("x"), IsPublic: true})).ID
-	for cluster.SaveQueuedEntries(); node.Store().FirstHeight() == 1; {
+	cluster.SaveQueuedEntries()
+	must.Get(node.Client.ReadTimeline(t.Context(), client.RecordQuery{})) // It waits for the scans.
+	for node.Store().FirstHeight() == 1 {
 		cluster.PublishBlock(cluster.Chain.AppendBlock())
 	}
-	for _, target := range []string{"/v1/blocks/1", "/v1/blocks?from=1", "/v1/events?from=1", "/v1/entries/" + id.String() + "/receipt"} {
+	must.Succeed(must.Get(node.Client.GetReceipt(t.Context(), id)).Verify(cluster.Chain.Genesis))
+	for _, target := range []string{"/v1/blocks/1", "/v1/blocks?from=1", "/v1/events?from=1"} {
 		if response := serveRequest(t, node, newRequest("GET "+target, "")); response.Code != http.StatusGone {
 			t.Errorf("%s: response is %d %s, expected 410", target, response.Code, response.Body)
 		}
@@ -106,13 +109,11 @@ func TestNodeDescription(t *testing.T) {
 	ctx, cluster := t.Context(), newCluster(t)
 	cluster.Chain.AppendChange(&ledger.Change{Revoke: []string{"member-2"}})
 	node := startNode(t, cluster, 0)
-	node.SetHealth(member.Health{
-		Name: "member-0", ParticipantCount: 9, ClockOffset: -1500 * time.Millisecond,
-		Groups:  [3]member.GroupHealth{{Name: "a"}, {Name: "b", IsConnected: true}, {Name: "c"}},
-		Alarms:  []member.Alarm{{Kind: member.AlarmClock, Message: "skew"}},
-		Traffic: []member.RoundTraffic{{Round: 4, UploadBytes: 100}},
+	node.EditHealth(func(h *member.Health) {
+		h.ParticipantCount, h.ClockOffset, h.Groups[1] = 9, -1500*time.Millisecond, member.GroupHealth{Name: "b", IsConnected: true, IsPaused: true}
+		h.Alarms, h.Traffic = []member.Alarm{{Kind: "clock", Message: "skew"}}, []member.RoundTraffic{{Round: 4, UploadBytes: 100}}
 	})
-	if h := must.Get(node.Client.GetHealth(ctx)); h.ClockOffsetSeconds != -1.5 || !h.Groups[1].IsConnected || h.Alarms[0].Message != "skew" || h.Traffic[0].UploadBytes != 100 {
+	if h := must.Get(node.Client.GetHealth(ctx)); h.ClockOffsetSeconds != -1.5 || !h.Groups[1].IsPausingRounds || h.Alarms[0].Message != "skew" || h.Traffic[0].UploadBytes != 100 {
 		t.Errorf("health is %+v", h)
 	}
 	if members := must.Get(node.Client.ListMembers(ctx)); len(members) != 12 || members[2] != (client.Member{Name: "member-2", IsRevoked: true}) {
@@ -123,9 +124,22 @@ func TestNodeDescription(t *testing.T) {
 		t.Errorf("status is %+v, and the checkpoint has hash %s", status, tip.Hash)
 	}
 	metrics := serveRequest(t, node, newRequest("GET /metrics", "")).Body.String()
-	for _, sample := range []string{"height 1", "participants 9", "alarms 1", `group_connected{group="b"} 1`, `api_requests_total{code="200",path="/v1/status"} 1`} {
+	for _, sample := range []string{"height 1", "caught_up 1", "participants 9", "alarms 1", `group_connected{group="b"} 1`, `api_requests_total{code="200",path="/v1/status"} 1`} {
 		if !strings.Contains(metrics, "\nmeridian_member_"+sample+"\n") {
 			t.Errorf("metrics lack %s", sample)
 		}
+	}
+}
+
+func TestOnlyRandomLookingEntriesAreOmitted(t *testing.T) {
+	cluster := newCluster(t)
+	entries := ledgertest.NewEntries("a", 4, 1)
+	for index, payload := range [][]byte{generateBytes(1024), generateBytes(1023), make([]byte, 1024), []byte(strings.Repeat("é", 512))} {
+		entries[index].Payload = payload
+	}
+	cluster.Chain.AppendBlock(entries...)
+	block := must.Get(startNode(t, cluster, 0).Client.ReadBlocks(t.Context(), client.BlockQuery{IsReadableOnly: true})).Blocks[0]
+	if block.EntryCount != 4 || len(block.Entries) != 3 || block.Entries[0].Index != 1 {
+		t.Errorf("block has %d of %d entries, expected the last 3 of 4", len(block.Entries), block.EntryCount)
 	}
 }

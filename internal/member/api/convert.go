@@ -1,10 +1,11 @@
 package api
 
 import (
+	"cmp"
+
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/writer"
-	"meridian.example/meridian/internal/version"
+	"meridian.example/meridian/ledger"
 )
 
 // convertSlice never returns nil, which JSON would encode as null.
@@ -17,25 +18,38 @@ func convertSlice[From, To any](elements []From, convert func(From) To) []To {
 }
 
 func convertStatus(status writer.Status) client.EntryStatus {
-	return client.EntryStatus{
-		ID: status.ID, State: client.State(status.State), EntryIDs: status.EntryIDs,
-		Attempts: status.Attempts, Collisions: status.Collisions,
+	converted := client.EntryStatus{
+		ID: status.ID, State: client.State(status.State), Reason: string(status.Reason), Detail: status.Detail,
+		EntryIDs: status.EntryIDs, Attempts: status.Attempts, Collisions: status.Collisions,
 		Height: status.Location.Height, Round: status.Location.Round, Index: status.Location.Index,
+	}
+	if status.RecordID != status.ID {
+		converted.RecordID = status.RecordID
+	}
+	if status.State == writer.StateSaved {
+		converted.Time = status.Time.UTC()
+	}
+	return converted
+}
+
+func convertItem(item writer.Item, author string) client.Record {
+	status := convertStatus(item.Status)
+	return client.Record{
+		ID: item.ID, RecordID: status.RecordID, Direction: client.DirectionSent, State: status.State, Reason: status.Reason, Detail: status.Detail,
+		Cursor: item.Cursor, Author: author, Recipients: append([]string{}, item.Recipients...), IsPublic: item.IsPublic,
+		Body: append([]byte{}, item.Body...), EntryIDs: append([]ledger.Hash{}, item.EntryIDs...),
+		Height: status.Height, Round: status.Round, Time: item.Time.UTC(), SubmissionTime: item.SubmittedAt.UTC(),
 	}
 }
 
-func convertHealth(health member.Health) client.Health {
-	return client.Health{
-		Name: health.Name, Round: health.Round, ParticipantCount: health.ParticipantCount, RosterSize: health.RosterSize,
-		IsCaughtUp: !health.IsCatchingUp, Version: version.Get(),
-		ClockOffsetSeconds: health.ClockOffset.Seconds(), IsWritable: health.IsWritable,
-		SentRoundCount: health.SentRoundCount, UploadBytes: health.UploadBytes, DownloadBytes: health.DownloadBytes,
-		Groups: convertSlice(health.Groups[:], func(group member.GroupHealth) client.GroupHealth {
-			return client.GroupHealth{Name: group.Name, Worker: group.Worker, IsConnected: group.IsConnected, HasStandby: group.HasStandby, MissCount: group.MissCount}
-		}),
-		Alarms: convertSlice(health.Alarms, func(alarm member.Alarm) client.Alarm { return client.Alarm(alarm) }),
-		Traffic: convertSlice(health.Traffic, func(traffic member.RoundTraffic) client.RoundTraffic {
-			return client.RoundTraffic{Round: traffic.Round, UploadBytes: traffic.UploadBytes, DownloadBytes: traffic.DownloadBytes, IsAccepted: traffic.IsAccepted}
-		}),
+func isPacked(recordID ledger.Hash, entryIDs []ledger.Hash) bool {
+	return len(entryIDs) > 0 && entryIDs[0] != recordID
+}
+
+// omitPackEntries is for lists, in which the IDs of a pack would be most of each record's size.
+func omitPackEntries(record client.Record) client.Record {
+	if isPacked(cmp.Or(record.RecordID, record.ID), record.EntryIDs) {
+		record.EntryIDs = []ledger.Hash{}
 	}
+	return record
 }

@@ -18,14 +18,14 @@ func (s *Service) streamEvents(r *request) error {
 		sentHeight = r.parseHeight("header Last-Event-ID", lastID)
 	}
 	// A later error ends the stream, and is reported here when the client resumes.
-	_, err := s.readFresh(r, s.newProgressSource(), func() (_ answer, err error) {
+	_, err := s.readFresh(r, source{s.checkCaughtUp, s.node.Changed}, func() (_ answer, err error) {
 		if tipHeight := s.store.Tip().Height; from == "" && lastID == "" {
 			sentHeight = tipHeight
 			return answer{}, nil
 		} else if sentHeight < tipHeight {
 			_, err = s.readBlock(sentHeight + 1)
 		}
-		return answer{certainty: always}, err
+		return newFinalAnswer(nil, err)
 	})
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func (s *Service) streamEvents(r *request) error {
 func (s *Service) writeEvents(r *request, sentHeight uint64, isReadableOnly bool) {
 	var heartbeatTime time.Time
 	for err := error(nil); err == nil && r.Context().Err() == nil; {
-		changed := s.options.Node.Changed()
+		changed := s.node.Changed()
 		switch {
 		case sentHeight < s.store.Tip().Height:
 			sentHeight++

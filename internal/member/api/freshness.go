@@ -4,11 +4,14 @@ package api
 // the node fell behind.
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/public"
 )
 
 const (
@@ -16,8 +19,14 @@ const (
 	catchUpTimeout = 3 * time.Second
 	// The node can catch up without a change of its store, so that is polled, with a delay
 	// that grows with the request's age.
-	minPollInterval, maxPollInterval = 5 * time.Millisecond, 250 * time.Millisecond
+	minPollInterval, maxPollInterval = 2 * time.Millisecond, 250 * time.Millisecond
 )
+
+// cutOffAlarms are the alarms during which a node that is behind cannot expect to catch up.
+var cutOffAlarms = []string{
+	public.AlarmDisconnected, public.AlarmNoBlocks, public.AlarmPaused, public.AlarmNotInRoster,
+	public.AlarmRevoked, public.AlarmDuplicateKey, public.AlarmStorage, public.AlarmFork,
+}
 
 // source is the part of the node's state from which a read is answered.
 type source struct {
@@ -27,33 +36,40 @@ type source struct {
 	getChanged func() <-chan struct{}
 }
 
-// certainty tells when an answer is right.
-type certainty int
+// validity tells when an answer is right.
+type validity int
 
 const (
-	// ifCurrent is right only if the source is current. So is every error with status 404,
-	// 409 or 410.
-	ifCurrent certainty = iota
-	// always cannot be changed by a later block.
-	always
-	// unlessCatchingUp describes the node's own progress. A node that cannot reach the
-	// ledger gives it too, since its alarms and the answer itself say so.
-	unlessCatchingUp
+	// validIfCurrent is right only if the source is current. So is every error with
+	// status 404, 409 or 410.
+	validIfCurrent validity = iota
+	// validUnlessCatchingUp describes the node's own progress. A node that is cut off
+	// gives it too, so that submissions can be watched during an outage.
+	validUnlessCatchingUp
+	// validUnlessForked cannot be changed by a later block.
+	validUnlessForked
+	validityCount
 )
 
 // answer is the result of one read of a source.
 type answer struct {
-	value     any
-	certainty certainty
+	value    any
+	validity validity
 	// isAwaited means that a request with the parameter wait is not satisfied yet.
 	isAwaited bool
 }
 
-func selectCertainty(isFinal bool, otherwise certainty) certainty {
+func newFinalAnswer(value any, err error) (answer, error) {
+	return answer{value: value, validity: validUnlessForked}, err
+}
+
+// newPageAnswer returns the answer for a page of length elements. Later blocks cannot
+// change an ascending page that is full.
+func newPageAnswer(page any, length int, isFinal bool) (answer, error) {
 	if isFinal {
-		return always
+		return newFinalAnswer(page, nil)
 	}
-	return otherwise
+	return answer{value: page, isAwaited: length == 0}, nil
 }
 
 // serveRead is readFresh followed by the JSON response.
@@ -67,46 +83,50 @@ func (s *Service) serveRead(r *request, from source, read func() (answer, error)
 
 // readFresh repeats read until its answer is right, and no longer awaited.
 func (s *Service) readFresh(r *request, from source, read func() (answer, error)) (any, error) {
-	startTime, wait := time.Now(), r.parseWait()
-	if r.parseBool("stale") {
-		from.checkCurrent = func() error { return nil }
-	}
+	waitDeadline, allowsStale := time.Now().Add(r.parseWait()), r.parseBool("stale")
 	if r.parseErr != nil {
 		return nil, r.parseErr
 	}
+	checks := [validityCount]func() error{from.checkCurrent, s.checkNotCatchingUp, s.checkNotForked}
 	for {
-		// The check precedes the read, since a source only advances.
-		changed, behindErr := from.getChanged(), from.checkCurrent()
+		// The checks precede the read, since a source only advances.
+		changed := from.getChanged()
+		var failures [validityCount]error
+		for index, check := range checks {
+			failures[index] = check()
+		}
 		result, err := read()
 		if err != nil && !slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusGone}, convertError(err).StatusCode) {
 			return nil, err
 		} else if err != nil {
 			result = answer{}
 		}
-		if remaining := wait - time.Since(startTime); result.isAwaited && remaining > 0 && r.Context().Err() == nil {
-			r.Suspend(func() { r.waitForSignal(changed, remaining) })
+		if result.isAwaited && time.Now().Before(waitDeadline) && r.Context().Err() == nil {
+			r.Suspend(func() { r.waitForSignal(changed, time.Until(waitDeadline)) })
 			continue
 		}
-		if behindErr == nil || result.certainty == always || result.certainty == unlessCatchingUp && s.isCutOff() {
+		required := result.validity
+		if allowsStale || failures[required] == nil {
 			return result.value, err
 		}
-		if err := s.waitUntilCurrent(r, from, startTime); err != nil && (result.certainty != unlessCatchingUp || !s.isCutOff()) {
+		if err := s.waitForCheck(r, checks[required]); err != nil {
 			return nil, err
 		}
+		checks[required] = s.checkNotForked
 	}
 }
 
-// waitUntilCurrent fails with status 503 if the node is cut off, or is too slow to catch up.
-func (s *Service) waitUntilCurrent(r *request, from source, startTime time.Time) (err error) {
-	health := s.options.Node.GetHealth()
-	timeout := catchUpTimeout + 2*s.store.Tip().Configuration.Parameters.RoundDuration
-	_ = health
+// waitForCheck returns once check succeeds. It fails with status 503 if the node is cut
+// off, or too slow to catch up.
+func (s *Service) waitForCheck(r *request, check func() error) (err error) {
+	timeout := catchUpTimeout + 2*s.store.Tip().Configuration.Parameters.RoundDuration<<s.node.GetHealth().StrideShift
+	startTime := time.Now()
 	r.Suspend(func() {
-		for err = from.checkCurrent(); err != nil && time.Since(startTime) < timeout && r.Context().Err() == nil && !s.isCutOff(); err = from.checkCurrent() {
-			r.waitForSignal(from.getChanged(), min(minPollInterval+time.Since(startTime)/4, maxPollInterval))
+		for err = check(); err != nil && time.Since(startTime) < timeout && r.Context().Err() == nil && !s.isCutOff(); err = check() {
+			r.waitForSignal(s.node.Changed(), min(minPollInterval+time.Since(startTime)/4, maxPollInterval))
 		}
 	})
-	if err != nil {
+	if err != nil && check() != nil {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}
 	return nil
@@ -120,51 +140,69 @@ func (r *request) waitForSignal(signal <-chan struct{}, timeout time.Duration) {
 	}
 }
 
-// isCutOff reports whether an alarm says that the node cannot catch up.
-func (s *Service) isCutOff() bool {
-	health := s.options.Node.GetHealth()
-	return health.IsCatchingUp && slices.ContainsFunc(health.Alarms, func(alarm member.Alarm) bool {
-		return slices.Contains([]string{member.AlarmDisconnected, member.AlarmNoBlocks, member.AlarmNotInRoster, member.AlarmStorage}, alarm.Kind)
-	})
-}
+// checkCaughtUp tolerates a delay of a few rounds.
+func (s *Service) checkCaughtUp() error { return s.node.CheckCaughtUp(public.ReadBarrier{}) }
 
-// newLedgerSource returns the source for the stored blocks.
-func (s *Service) newLedgerSource() source {
-	node := s.options.Node
-	releasedRound, startTime := node.GetHealth().ReleasedRound, time.Now()
-	return source{getChanged: node.Changed, checkCurrent: func() error {
-		tip := s.store.Tip()
-		if tip.Round < releasedRound && time.Since(startTime) < tip.Configuration.Parameters.RoundDuration {
-			return newError(http.StatusServiceUnavailable, "round %d is not verified yet", releasedRound)
+// checkAlarms fails if the node is behind and has an alarm of one of kinds.
+func (s *Service) checkAlarms(kinds ...string) error {
+	if s.checkCaughtUp() == nil {
+		return nil
+	}
+	for _, alarm := range s.node.GetHealth().Alarms {
+		if slices.Contains(kinds, alarm.Kind) {
+			return errors.New(alarm.Message)
 		}
-		return s.checkCaughtUp()
-	}}
-}
-
-// newProgressSource returns the source for the node's own progress, which may trail the
-// ledger by a few rounds.
-func (s *Service) newProgressSource() source {
-	return source{getChanged: s.options.Node.Changed, checkCurrent: s.checkCaughtUp}
-}
-
-func (s *Service) checkCaughtUp() error {
-	tip := s.store.Tip()
-	if health := s.options.Node.GetHealth(); health.IsCatchingUp {
-		return newError(http.StatusServiceUnavailable, "the node is catching up and has verified round %d of %d", tip.Round, health.Round)
 	}
 	return nil
 }
 
-// newInboxSource returns the source for the received records.
-func (s *Service) newInboxSource() source {
+func (s *Service) isCutOff() bool        { return s.checkAlarms(cutOffAlarms...) != nil }
+func (s *Service) checkNotForked() error { return s.checkAlarms(public.AlarmFork) }
+
+func (s *Service) checkNotCatchingUp() error {
+	if s.isCutOff() {
+		return s.checkNotForked()
+	}
+	return s.checkCaughtUp()
+}
+
+// newLedgerSource returns the source for the stored blocks.
+func (s *Service) newLedgerSource() source {
+	barrier := s.node.NewReadBarrier()
+	return source{func() error { return s.node.CheckCaughtUp(barrier) }, s.node.Changed}
+}
+
+// newRecordSource returns the source for the outbox and the archives among components.
+func (s *Service) newRecordSource(components component) source {
 	blocks := s.newLedgerSource()
-	return source{getChanged: s.inbox.Changed, checkCurrent: func() error {
-		if err := blocks.checkCurrent(); err != nil {
+	from := source{getChanged: s.node.Changed, checkCurrent: func() error {
+		if err := blocks.checkCurrent(); err != nil && !s.hasFinalBlock() {
 			return err
 		}
-		if progress, height := s.inbox.GetProgress(), s.store.Tip().Height; progress.Height < height {
-			return newError(http.StatusServiceUnavailable, "inbox has scanned the ledger up to height %d of %d", progress.Height, height)
-		}
-		return nil
+		return s.checkScanned(components)
 	}}
+	if components == componentReceived {
+		from.getChanged = s.node.Received().Changed
+	}
+	return from
+}
+
+// hasFinalBlock reports whether the store has the block that revoked the member, which
+// gets no later one.
+func (s *Service) hasFinalBlock() bool {
+	health := s.node.GetHealth()
+	return health.Membership == mailbox.MembershipRevoked && health.TipHeight == s.store.Tip().Height
+}
+
+func (s *Service) checkScanned(components component) error {
+	if err := s.checkOpen(components); err != nil {
+		return err
+	}
+	height := s.store.Tip().Height
+	for _, scanner := range s.listScanners(components) {
+		if progress := scanner.GetProgress(); progress.Height < height {
+			return errors.Join(fmt.Errorf("the node has scanned its blocks for records up to height %d of %d", progress.Height, height), progress.Err)
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -10,87 +11,94 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
-// absenceRequests can claim that the record or entry ID does not exist.
-var absenceRequests = []string{"GET /v1/inbox", "GET /v1/inbox?before=end", "GET /v1/entries/ID/receipt", "GET /v1/records/ID/receipts"}
+// newValidRequest returns a well-formed request for an operation, about id and height 1.
+func newValidRequest(operation string, id ledger.Hash) *http.Request {
+	replace := strings.NewReplacer("{id}", id.String(), "{height}", "1").Replace
+	body, isJSON := map[string]string{
+		"POST /v1/batch":                   `{"items":[{"payload":"eA==","to":["member-1"]}]}`,
+		"POST /v1/batch/status":            `{"ids":["{id}"]}`,
+		"POST /v1/entries/{id}/authorship": "{}",
+	}[operation]
+	line := replace(operation) + map[string]string{"POST /v1/records": "?to=member-1", "GET /v1/disclosure": "?query=gate"}[operation]
+	if isJSON {
+		return newRequest(line, replace(body), "Content-Type: application/json")
+	}
+	return newRequest(line, "x", "Content-Type: application/octet-stream")
+}
 
-func TestCatchingUpNodeClaimsNoAbsence(t *testing.T) {
-	cluster := newCluster(t)
-	node := startNode(t, cluster, 0)
+func TestNodeThatIsBehindGivesNoWrongAnswer(t *testing.T) {
+	const monitoring = "GET /(healthz|metrics|v1/health)"
+	const independent = monitoring + "|GET /v1/openapi.yaml|POST /v1/entries"
+	node := startNode(t, newCluster(t), 0)
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
-	checkRequests := func(health member.Health, expectsRefusal bool) {
-		t.Helper()
-		node.SetHealth(health)
-		for _, line := range absenceRequests {
-			request := newRequest(strings.Replace(line, "ID", ledger.Hash{}.String(), 1), "")
-			if expectsRefusal {
+	for alarmKind, answered := range map[string]string{
+		public.AlarmClock:        independent,
+		public.AlarmDisconnected: independent + "|GET /v1/(status|outbox)",
+		public.AlarmFork:         monitoring,
+	} {
+		node.EditHealth(func(h *member.Health) {
+			h.IsCatchingUp, h.Alarms = true, []member.Alarm{{Kind: alarmKind, Message: "cause"}}
+		})
+		for operation := range node.Service.ListOperations() {
+			request, isAnswered := newValidRequest(operation, ledger.Hash{1}), regexp.MustCompile("^("+answered+")$").MatchString(operation)
+			if !isAnswered {
 				request = request.WithContext(expired)
 			}
-			if code := serveRequest(t, node, request).Code; (code == http.StatusServiceUnavailable) != expectsRefusal {
-				t.Errorf("%s: status is %d, expectsRefusal is %t", line, code, expectsRefusal)
+			response := serveRequest(t, node, request)
+			if isAnswered && response.Code >= http.StatusBadRequest || !isAnswered && response.Code != http.StatusServiceUnavailable {
+				t.Errorf("%s with alarm %s: response is %d %s", operation, alarmKind, response.Code, response.Body)
 			}
 		}
 	}
-	cluster.PublishBlock(cluster.Chain.AppendBlock())
-	checkRequests(member.Health{}, false)
-	checkRequests(member.Health{IsCatchingUp: true}, true)
 }
 
-func TestReadWaitsForReleasedBlock(t *testing.T) {
-	for _, line := range absenceRequests {
-		cluster := newCluster(t)
-		author, recipient := startNode(t, cluster, 0), startNode(t, cluster, 1)
-		id := must.Get(author.Client.Submit(t.Context(), client.Submission{Payload: []byte("a"), Recipients: []string{"member-1"}})).ID.String()
-		block := cluster.Chain.AppendBlock(author.ListQueuedEntries()...)
-		recipient.SetHealth(member.Health{IsWritable: true, ReleasedRound: block.Header.Round})
-		var delivery sync.WaitGroup
-		delivery.Go(func() {
-			time.Sleep(20 * time.Millisecond)
-			cluster.PublishBlock(block)
-		})
-		response := serveRequest(t, recipient, newRequest(strings.Replace(line, "ID", id, 1), ""))
-		delivery.Wait()
-		if response.Code != http.StatusOK || !strings.Contains(response.Body.String(), id) {
-			t.Errorf("%s: response is %d %s, expected record %s", line, response.Code, response.Body, id)
-		}
-	}
+func submitRecord(t *testing.T, node *apitest.Node, body string, recipients ...string) ledger.Hash {
+	return must.Get(node.Client.Submit(t.Context(), client.Submission{Payload: []byte(body), Recipients: recipients})).ID
 }
 
-func TestOutdatedRosterSealsNoRecord(t *testing.T) {
-	const roundAfterAnHour = 3600
-	node := startNode(t, newCluster(t), 0)
-	for _, scenario := range []struct {
-		health   member.Health
-		expected int
-	}{
-		{member.Health{Round: roundAfterAnHour}, http.StatusServiceUnavailable},
-		{member.Health{Round: roundAfterAnHour, IsWritable: true, MayLackBlocks: true}, http.StatusServiceUnavailable},
-		{member.Health{Round: roundAfterAnHour, IsWritable: true}, http.StatusAccepted},
-		{member.Health{Round: 1, IsWritable: true, MayLackBlocks: true}, http.StatusAccepted},
-		{member.Health{Round: 1, IsWritable: true, MayLackBlocks: true, SuspendedDuration: time.Hour}, http.StatusServiceUnavailable},
-	} {
-		node.SetHealth(scenario.health)
-		request := newRequest("POST /v1/records?to=member-1", "a")
-		request.Header.Set("Content-Type", "application/octet-stream")
-		if code := serveRequest(t, node, request).Code; code != scenario.expected {
-			t.Errorf("status is %d with health %+v, expected %d", code, scenario.health, scenario.expected)
-		}
-	}
-}
-
-func TestRecordIsSealedWithAVerifiedRosterThatIsNotStoredYet(t *testing.T) {
+func TestCutOffNodeAnswersWhatItKnows(t *testing.T) {
 	cluster := newCluster(t)
 	node := startNode(t, cluster, 0)
-	base := node.Store().Tip().Configuration
-	change := cluster.Chain.SignChange(base, &ledger.Change{Revoke: []string{"member-1"}})
-	node.SetHealth(member.Health{IsWritable: true, MayLackBlocks: true, Configuration: must.Get(base.Apply(change, 1))})
-	request := newRequest("POST /v1/records?to=member-1", "a")
-	request.Header.Set("Content-Type", "application/octet-stream")
-	if response := serveRequest(t, node, request); !strings.Contains(response.Body.String(), "revoked") {
-		t.Errorf("status is %d with body %s, expected an error about the revoked recipient", response.Code, response.Body)
+	savedID := submitRecord(t, node, "gate in", "member-0").String()
+	cluster.SaveQueuedEntries()
+	must.Get(node.Client.ReadTimeline(t.Context(), client.RecordQuery{}))
+	queuedID := submitRecord(t, node, "gate out", "member-0").String()
+	node.EditHealth(func(h *member.Health) {
+		h.IsCatchingUp, h.Alarms = true, []member.Alarm{{Kind: public.AlarmDisconnected}}
+	})
+	for target, expected := range map[string]int{
+		"/v1/entries/" + queuedID: 200, "/v1/records/" + savedID + "/disclosure": 200, "/v1/entries/" + savedID + "/receipt": 200,
+		"/v1/blocks/1": 200, "/v1/blocks/2": 503, "/v1/blocks/2?stale=true": 404, "/v1/blocks?from=1": 503,
+		"/v1/inbox?limit=1": 200, "/v1/inbox?limit=2": 503, "/v1/inbox?limit=1&count=true": 503, "/v1/inbox?limit=1&before=end": 503, "/v1/inbox?stale=true": 200,
+	} {
+		if response := serveRequest(t, node, newRequest("GET "+target, "")); response.Code != expected {
+			t.Errorf("%s: response is %d %s, expected %d", target, response.Code, response.Body, expected)
+		}
 	}
+}
+
+func TestReadsWaitForABlockThatOthersHave(t *testing.T) {
+	cluster := newCluster(t)
+	author, recipient := startNode(t, cluster, 0), startNode(t, cluster, 1)
+	id := submitRecord(t, author, "gate in", "member-1")
+	recipient.EditHealth(func(h *member.Health) { h.TipHeight = 1 })
+	var reads sync.WaitGroup
+	for _, path := range strings.Fields("inbox inbox?before=end records records/{id} records/{id}/receipts entries/{id}/receipt blocks blocks/1") {
+		reads.Go(func() {
+			response := serveRequest(t, recipient, newValidRequest("GET /v1/"+path, id))
+			if response.Code != http.StatusOK || !strings.Contains(response.Body.String(), id.String()) {
+				t.Errorf("%s: response is %d %s, expected record %s", path, response.Code, response.Body, id)
+			}
+		})
+	}
+	time.Sleep(20 * time.Millisecond)
+	cluster.SaveQueuedEntries()
+	reads.Wait()
 }

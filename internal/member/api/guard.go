@@ -73,18 +73,25 @@ type grant struct {
 	permissions Permission
 }
 
-// checkToken requires one of permissions, unless that is empty. It compares digests in
+// findPermissions returns the rights of the request's token. It compares digests in
 // constant time, which also hides the tokens' lengths.
-func (s *Service) checkToken(r *http.Request, permissions Permission) error {
+func (s *Service) findPermissions(r *http.Request) (granted Permission) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return 0
+	}
 	digest := hashToken(strings.TrimSpace(token))
-	var granted Permission
 	for _, grant := range s.grants {
 		granted |= grant.permissions * Permission(subtle.ConstantTimeCompare(digest[:], grant.digest[:]))
 	}
-	switch {
+	return granted
+}
+
+// checkToken requires one of permissions, unless that is empty.
+func (s *Service) checkToken(r *http.Request, permissions Permission) error {
+	switch granted := s.findPermissions(r); {
 	case permissions == 0:
-	case granted == 0 || !strings.EqualFold(scheme, "Bearer"):
+	case granted == 0:
 		return newError(http.StatusUnauthorized, "header Authorization must be Bearer TOKEN, with the content of one of the node's token files")
 	case granted&permissions == 0:
 		return newError(http.StatusForbidden, "the token does not permit %s %s; that of api_token_file permits everything", r.Method, r.Pattern)

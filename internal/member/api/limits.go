@@ -26,6 +26,7 @@ const (
 	classSearch
 	classLongPoll
 	classProof
+	classBulkProof
 	classStream
 	classStatus
 	classHealth
@@ -42,7 +43,8 @@ var classLimits = [classCount]httpserver.Limits{
 	classRead:        {Name: "reads", RequestCount: 256, WorkerCount: 4, BufferSize: 4 << 20},
 	classSearch:      {Name: "searches", RequestCount: 64, WorkerCount: 4, BufferSize: 4 << 20},
 	classLongPoll:    {Name: "long polls", RequestCount: 1024, WorkerCount: 4, BufferSize: 4 << 20},
-	classProof:       {Name: "requests for proofs", RequestCount: 16, WorkerCount: 2, BufferSize: 4 << 20},
+	classProof:       {Name: "requests for proofs", RequestCount: 64, WorkerCount: 2, BufferSize: 4 << 20},
+	classBulkProof:   {Name: "disclosures of searches", RequestCount: 4, WorkerCount: 1, BufferSize: 4 << 20},
 	classStream:      {Name: "event streams", RequestCount: 64, WorkerCount: 2, BufferSize: 4 << 20},
 	classStatus:      {Name: "status requests", RequestCount: 64, WorkerCount: 2, BufferSize: 1 << 20},
 	classHealth:      {Name: "health requests", RequestCount: 32, WorkerCount: 2, BufferSize: 1 << 20},

@@ -4,11 +4,11 @@ import (
 	"net/http"
 	"runtime"
 
-	"meridian.example/meridian/internal/version"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"meridian.example/meridian/internal/version"
 )
 
 const metricPrefix = "meridian_member_"
@@ -50,21 +50,28 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	emit := func(kind prometheus.ValueType, name, help string, value float64) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), kind, value)
 	}
-	health, progress := m.service.collectHealth(), m.service.inbox.GetProgress()
-	emit(gauge, "height", "Height of the latest verified block.", float64(m.service.store.Tip().Height))
+	health := m.service.collectHealth()
+	emit(gauge, "height", "Height of the latest verified block.", float64(health.Height))
 	emit(gauge, "round", "Current round by ledger time.", float64(health.Round))
-	emit(gauge, "queued_entries", "Entries in the outbox that are not yet saved.", float64(m.service.writer.GetQueuedCount()))
+	emit(gauge, "caught_up", "1 if the node has the ledger's latest block.", convertBool(health.IsCaughtUp))
 	emit(gauge, "participants", "Size of the anonymity set of the latest block.", float64(health.ParticipantCount))
 	emit(gauge, "roster_size", "Members that are not revoked.", float64(health.RosterSize))
 	emit(gauge, "clock_offset_seconds", "Ledger time minus the machine's clock.", health.ClockOffsetSeconds)
 	emit(gauge, "writable", "1 once the node has caught up after its start.", convertBool(health.IsWritable))
 	emit(gauge, "alarms", "Active alarms; GET /v1/health describes them.", float64(len(health.Alarms)))
-	emit(gauge, "inbox_height", "Height up to which the inbox has scanned the ledger.", float64(progress.Height))
-	emit(gauge, "inbox_records", "Records in the inbox.", float64(progress.RecordCount))
 	emit(gauge, "goroutines", "Goroutines of the process.", float64(runtime.NumGoroutine()))
 	emit(counter, "sent_rounds_total", "Rounds for which a submission was sent.", float64(health.SentRoundCount))
 	emit(counter, "upload_bytes_total", "Bytes of round frames sent.", float64(health.UploadBytes))
 	emit(counter, "download_bytes_total", "Bytes of round frames received.", float64(health.DownloadBytes))
+	if outbox := m.service.node.Writer(); outbox != nil {
+		emit(gauge, "queued_entries", "Entries in the outbox that are not yet saved.", float64(outbox.GetQueuedCount()))
+		emit(counter, "failed_submissions_total", "Submissions that became failed or unverifiable.", float64(outbox.GetFailedCount()))
+	}
+	if inbox := m.service.node.Received(); inbox != nil {
+		progress := inbox.GetProgress()
+		emit(gauge, "inbox_height", "Height up to which the inbox has scanned the ledger.", float64(progress.Height))
+		emit(gauge, "inbox_records", "Records in the inbox.", float64(progress.RecordCount))
+	}
 	for _, group := range health.Groups {
 		labels = prometheus.Labels{"group": group.Name}
 		emit(gauge, "group_connected", "1 if a worker of the group is connected.", convertBool(group.IsConnected))

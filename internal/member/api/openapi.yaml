@@ -32,6 +32,35 @@ paths:
         "429": {$ref: "#/components/responses/OutboxFull"}
         default: {$ref: "#/components/responses/Error"}
   /v1/records:
+    get:
+      operationId: readTimeline
+      summary: Read or search the received records and the saved submissions together, in ledger order.
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Before"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Count"
+        - $ref: "#/components/parameters/Direction"
+        - $ref: "#/components/parameters/Counterparty"
+        - $ref: "#/components/parameters/Query"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/Stale"
+      responses: &recordResponses
+        "200":
+          description: The next records, oldest first, or newest first with `before`. Only an empty page marks the end.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, cursor, scanned_height]
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  cursor: {type: string}
+                  count: {$ref: "#/components/schemas/Unsigned"}
+                  scanned_height: {$ref: "#/components/schemas/Unsigned"}
+                  missed_height: {type: integer, description: The first of some blocks that were pruned before the scan.}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: submitRecord
       summary: Seal a record to named members and queue its entries.
@@ -73,7 +102,7 @@ paths:
   /v1/batch/status:
     post:
       operationId: getBatchStatus
-      summary: Get many statuses, optionally waiting until all known IDs are saved.
+      summary: Get many statuses, optionally waiting while any is pending.
       parameters:
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/Stale"
@@ -94,7 +123,7 @@ paths:
   /v1/entries/{id}:
     get:
       operationId: getEntry
-      summary: Get the status of an entry or record of this node, optionally waiting until it is saved.
+      summary: Get the status of an entry or record of this node, optionally waiting while it is pending.
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
@@ -105,10 +134,22 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/EntryStatus"}}}
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelEntry
+      summary: Cancel a submission.
+      parameters:
+        - $ref: "#/components/parameters/ID"
+      responses:
+        "200":
+          description: The submission will never be saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EntryStatus"}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/NotCancellable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/entries/{id}/receipt:
     get:
       operationId: getReceipt
-      summary: Get a proof that an entry of any author is saved.
+      summary: Get a proof that an entry of any author, or a whole record of this member, is saved.
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Stale"
@@ -157,29 +198,78 @@ paths:
         "409": {$ref: "#/components/responses/NotSaved"}
         "410": {$ref: "#/components/responses/Pruned"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/records/{id}:
+    get:
+      operationId: getRecord
+      summary: Get one submission or received record.
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Stale"
+      responses:
+        "200": {description: The record., content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/records/{id}/disclosure:
+    get:
+      operationId: discloseRecord
+      summary: Get a proof of the author, time and body of a sealed record that this member sent or received.
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Stale"
+      responses: &disclosureResponses
+        "200":
+          description: >-
+            A disclosure that `meridian verify` checks with the genesis file alone. Whoever obtains it can read its
+            records. A failure after the first bytes aborts the connection.
+          content: {application/json: {schema: {type: object}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/NotSaved"}
+        "410": {$ref: "#/components/responses/Pruned"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disclosure:
+    get:
+      operationId: discloseRecords
+      summary: Get one disclosure of all sealed records that GET /v1/records finds. At least one filter is required.
+      parameters:
+        - $ref: "#/components/parameters/Direction"
+        - $ref: "#/components/parameters/Counterparty"
+        - $ref: "#/components/parameters/Query"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/Stale"
+      responses: *disclosureResponses
   /v1/inbox:
     get:
       operationId: readInbox
-      summary: Read the records sealed to this member, optionally waiting for one.
+      summary: Read or search the records sealed to this member in ledger order, optionally waiting for one.
       parameters:
-        - {name: after, in: query, description: The cursor of a page or record., schema: {type: string}}
-        - {name: before, in: query, description: "In place of `after`: a cursor, or `end`, from which to read backwards.", schema: {type: string}}
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Before"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Count"
         - $ref: "#/components/parameters/Wait"
+        - {name: author, in: query, description: A member's name., schema: {type: string}}
+        - $ref: "#/components/parameters/Query"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
         - $ref: "#/components/parameters/Stale"
-      responses:
-        "200":
-          description: The next records, oldest first, or newest first with `before`. Only an empty page marks the end.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [records, cursor, scanned_height]
-                properties:
-                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
-                  cursor: {type: string}
-                  scanned_height: {$ref: "#/components/schemas/Unsigned"}
-        default: {$ref: "#/components/responses/Error"}
+      responses: *recordResponses
+  /v1/outbox:
+    get:
+      operationId: readOutbox
+      summary: Read or search this member's submissions in submission order.
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Before"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Count"
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/State"}}
+        - {name: to, in: query, description: The name of one recipient., schema: {type: string}}
+        - $ref: "#/components/parameters/Query"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/Stale"
+      responses: *recordResponses
   /v1/blocks:
     get:
       operationId: listBlocks
@@ -326,6 +416,14 @@ components:
     From: {name: from, in: query, description: The first height., schema: {$ref: "#/components/schemas/Unsigned"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 100}}
     Wait: {name: wait, in: query, description: "How long to block, at most 10m.", schema: {type: string, example: 30s}}
+    After: {name: after, in: query, description: The cursor of a page or record., schema: {type: string}}
+    Before: {name: before, in: query, description: "In place of `after`: a cursor, or `end`, from which to read backwards.", schema: {type: string}}
+    Count: {name: count, in: query, description: Also count the matches on all pages., schema: {type: boolean}}
+    Query: {name: query, in: query, description: "Text that occurs in the body, in any case.", schema: {type: string, maxLength: 256}}
+    Since: {name: since, in: query, description: "The earliest `time`, inclusive.", schema: {$ref: "#/components/schemas/Time"}}
+    Until: {name: until, in: query, description: "The latest `time`, inclusive.", schema: {$ref: "#/components/schemas/Time"}}
+    Direction: {name: direction, in: query, schema: &direction {type: string, enum: [sent, received]}}
+    Counterparty: {name: counterparty, in: query, description: "The author of a received record, or a recipient of a sent one.", schema: {type: string}}
     Stale:
       name: stale
       in: query
@@ -360,8 +458,9 @@ components:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string, minLength: 1}}}
     NotFound: {description: The node does not know the ID or height., content: *errorContent}
-    KeyConflict: {description: The idempotency key was used with other content., content: *errorContent}
-    NotSaved: {description: The entry is not saved yet., content: *errorContent}
+    KeyConflict: {description: "The idempotency key was used with other content, or the node cannot know whether the request is saved.", content: *errorContent}
+    NotCancellable: {description: "The submission is saved, or may be.", content: *errorContent}
+    NotSaved: {description: "The submission is not saved, or is public and has no disclosure.", content: *errorContent}
     Pruned: {description: The block is below the first height that the node retains., content: *errorContent}
     TooLarge: {description: The request exceeds a limit., content: *errorContent}
     OutboxFull: {description: The outbox is full; nothing was queued., content: *errorContent}
@@ -428,8 +527,8 @@ components:
       required: [id, direction, state, author, body, entry_ids, height, round, is_author_key_retired]
       properties:
         id: {$ref: "#/components/schemas/Hash"}
-        direction: {type: string}
-        state: {type: string}
+        direction: *direction
+        state: {$ref: "#/components/schemas/State"}
         author: {type: string}
         body: {$ref: "#/components/schemas/Bytes"}
         entry_ids: {$ref: "#/components/schemas/Hashes"}
@@ -439,7 +538,7 @@ components:
         is_author_key_retired:
           type: boolean
           description: The signing key was rotated out or revoked before the block that completed the record.
-        cursor: {type: string, description: Resumes reading the inbox after this record.}
+        cursor: {type: string, description: Resumes the list that returned this record.}
         to:
           type: array
           items: {type: string}
@@ -493,6 +592,7 @@ components:
         index: {$ref: "#/components/schemas/Unsigned"}
         proof: {$ref: "#/components/schemas/Hashes"}
         checkpoint: {$ref: "#/components/schemas/Checkpoint"}
+        record: {type: object, description: All entries of a long or packed record.}
         authorship:
           type: object
           additionalProperties: true
@@ -511,7 +611,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         hash: {$ref: "#/components/schemas/Hash"}
         is_caught_up: &isCaughtUp {type: boolean, description: False if the ledger may have blocks above the height.}
-        queued_count: {$ref: "#/components/schemas/Unsigned"}
+        queued_count: {type: integer, description: "With `stale`, -1 while the outbox is not open."}
         first_height: {$ref: "#/components/schemas/Unsigned"}
         ledger_id: {$ref: "#/components/schemas/Hash"}
         version: {type: string}
@@ -521,7 +621,9 @@ components:
         clock_offset_seconds, is_writable, traffic, sent_round_count, upload_bytes, download_bytes]
       properties:
         name: {type: string}
-        membership: {type: string}
+        membership: {type: string, enum: [active, pending, revoked, key_replaced, unknown]}
+        permissions: {type: array, items: {type: string, enum: [metrics, post, read]}, description: Those of the request's token.}
+        behind_cause: {type: string}
         round: {$ref: "#/components/schemas/Unsigned"}
         height: {$ref: "#/components/schemas/Unsigned"}
         is_caught_up: *isCaughtUp

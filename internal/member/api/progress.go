@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"net/http"
-	"slices"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/gate"
@@ -11,17 +10,42 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// stateUnknown is the state that findStatus gives to an ID that the outbox lacks.
+const stateUnknown = writer.State(client.StateUnknown)
+
+// findStatus consults only the outbox. The ledger cannot replace it: the first entry
+// of a record may be saved while the others were lost with the outbox.
+func (s *Service) findStatus(id ledger.Hash) (writer.Status, error) {
+	status, err := s.node.Writer().GetStatus(id)
+	if errors.Is(err, writer.ErrNotFound) {
+		return writer.Status{ID: id, RecordID: id, State: stateUnknown}, nil
+	}
+	return status, err
+}
+
+// newProgressAnswer returns an answer about statuses that lacks only its value.
+func newProgressAnswer(statuses ...writer.Status) answer {
+	result := answer{validity: validUnlessForked}
+	for _, status := range statuses {
+		if status.State == stateUnknown {
+			result.validity = validIfCurrent
+		} else if !status.State.IsFinal() {
+			result.validity, result.isAwaited = min(result.validity, validUnlessCatchingUp), true
+		}
+	}
+	return result
+}
+
 func (s *Service) getEntry(r *request) error {
 	id := r.parseID()
-	return s.serveRead(r, s.newProgressSource(), func() (answer, error) {
-		statuses, result, err := s.readStatuses([]ledger.Hash{id})
-		if err != nil {
-			return answer{}, err
-		} else if statuses[0].State == client.StateUnknown {
+	return s.serveRead(r, s.newRecordSource(componentOutbox|componentSent), func() (answer, error) {
+		status, err := s.findStatus(id)
+		if status.State == stateUnknown {
 			return answer{}, newError(http.StatusNotFound, "id %s is not in this node's outbox; GET /v1/entries/{id}/receipt finds any saved entry", id)
 		}
-		result.value = statuses[0]
-		return result, nil
+		result := newProgressAnswer(status)
+		result.value = convertStatus(status)
+		return result, err
 	})
 }
 
@@ -33,40 +57,27 @@ func (s *Service) getBatchStatus(r *request) error {
 	if len(body.IDs) > client.MaxBatchItemCount {
 		return newError(http.StatusRequestEntityTooLarge, "ids has %d elements, limit is %d", len(body.IDs), client.MaxBatchItemCount)
 	}
-	return s.serveRead(r, s.newProgressSource(), func() (answer, error) {
-		statuses, result, err := s.readStatuses(body.IDs)
+	return s.serveRead(r, s.newRecordSource(componentOutbox|componentSent), func() (answer, error) {
+		var statuses []writer.Status
+		for _, id := range gate.All(body.IDs) {
+			status, err := s.findStatus(id)
+			if err != nil {
+				return answer{}, err
+			}
+			statuses = append(statuses, status)
+		}
+		result := newProgressAnswer(statuses...)
 		result.value = newStatusList(statuses)
-		return result, err
+		return result, nil
 	})
 }
 
-// readStatuses also returns an answer that lacks only its value.
-func (s *Service) readStatuses(ids []ledger.Hash) ([]client.EntryStatus, answer, error) {
-	statuses := make([]client.EntryStatus, 0, len(ids))
-	for _, id := range gate.All(ids) {
-		status, err := s.findStatus(id)
-		if err != nil {
-			return nil, answer{}, err
+func newStatusList(statuses []writer.Status) jsonStream {
+	return newListStream("statuses", convertSlice(statuses, func(status writer.Status) client.EntryStatus {
+		converted := convertStatus(status)
+		if isPacked(status.RecordID, status.EntryIDs) {
+			converted.EntryIDs = nil
 		}
-		statuses = append(statuses, status)
-	}
-	isAwaited := slices.ContainsFunc(statuses, func(status client.EntryStatus) bool { return status.State.IsPending() })
-	if slices.ContainsFunc(statuses, func(status client.EntryStatus) bool { return status.State == client.StateUnknown }) {
-		return statuses, answer{certainty: ifCurrent, isAwaited: isAwaited}, nil
-	}
-	return statuses, answer{certainty: selectCertainty(!isAwaited, unlessCatchingUp), isAwaited: isAwaited}, nil
-}
-
-// findStatus consults only the outbox. The ledger cannot replace it: the first entry
-// of a record may be saved while the others were lost with the outbox.
-func (s *Service) findStatus(id ledger.Hash) (client.EntryStatus, error) {
-	status, err := s.writer.GetStatus(id)
-	if errors.Is(err, writer.ErrNotFound) {
-		return client.EntryStatus{ID: id, State: client.StateUnknown}, nil
-	}
-	return convertStatus(status), err
-}
-
-func newStatusList(statuses []client.EntryStatus) longList[client.EntryStatus] {
-	return longList[client.EntryStatus]{"statuses", statuses}
+		return converted
+	}))
 }

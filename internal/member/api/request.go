@@ -2,11 +2,14 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -72,6 +75,41 @@ func (r *request) parseWait() time.Duration {
 	wait, err := time.ParseDuration(text)
 	r.checkValue(text == "" || err == nil && wait >= 0 && wait <= client.MaxWait, "wait", text, "a duration such as 30s, at most "+client.MaxWait.String())
 	return wait
+}
+
+func parseChoice[T ~string](r *request, name string, choices ...T) T {
+	text := r.query.Get(name)
+	r.checkValue(text == "" || slices.Contains(choices, T(text)), name, text, fmt.Sprintf("one of %q", choices))
+	return T(text)
+}
+
+func (r *request) parseFilter(counterpartyName string) client.RecordFilter {
+	filter := client.RecordFilter{
+		Text: r.query.Get("query"), Counterparty: r.query.Get(counterpartyName),
+		Since: r.parseTime("since", r.query.Get("since")), Until: r.parseTime("until", r.query.Get("until")),
+		Direction: parseChoice(r, "direction", client.DirectionSent, client.DirectionReceived),
+		State: parseChoice(r, "state", client.StateQueued, client.StateSubmitted, client.StateSaved,
+			client.StateCancelled, client.StateFailed, client.StateUnverifiable),
+	}
+	r.checkValue(len(filter.Text) <= client.MaxSearchTextSize, "query", filter.Text, fmt.Sprintf("at most %d bytes", client.MaxSearchTextSize))
+	return filter
+}
+
+func (r *request) parseRecordQuery(counterpartyName string) client.RecordQuery {
+	r.checkValue(!r.query.Has("after") || !r.query.Has("before"), "before", r.query.Get("before"), "at most one of after and before")
+	r.checkValue(!r.query.Has("before") || r.query.Get("before") != "", "before", "", "a cursor or "+client.InboxEnd)
+	return client.RecordQuery{
+		Filter: r.parseFilter(counterpartyName), After: r.query.Get("after"), Before: r.query.Get("before"),
+		Limit: r.parseLimit(), ShouldCount: r.parseBool("count"),
+	}
+}
+
+// selectCursor returns the cursor from which query reads, which is empty at either end.
+func selectCursor(query client.RecordQuery) string {
+	if query.Before == client.InboxEnd {
+		return ""
+	}
+	return cmp.Or(query.After, query.Before)
 }
 
 // decodeBody passes a strict decoder of the request body to decode, which must

@@ -68,7 +68,7 @@ func TestInvalidRequestsQueueNothing(t *testing.T) {
 		{newRequest("POST /v1/records?to=member-1,nobody", "x"), 400, "nobody"},
 		{newRequest("POST /v1/records?to=a,b,c,d,e,f,g,h,i", "x"), 400, "9 recipients"},
 		{newRequest("POST /v1/records?to=member-1", strings.Repeat("x", 65537)), 413, "65537 bytes"},
-		{newBatch(`{"payload":"","public":true}`), 400, "items[1]: payload is empty"},
+		{newBatch(`{"payload":"","public":true}`), 400, "items[1]: invalid request: payload is empty"},
 		{newBatch(`{"payload":"?"}`), 400, "base64"},
 		{newBatch(`{"payload":"eA==","to":[]}`), 400, "0 recipients"},
 		{newBatch(`{"payload":"eA==","to":[` + strings.Repeat(`"",`, 1_000_000) + `""]}`), 400, "at most 8 names"},
@@ -102,6 +102,14 @@ func TestInvalidRequestsQueueNothing(t *testing.T) {
 		{newRequest("GET /v1/blocks?limit=101", ""), 400, "limit"},
 		{newRequest("GET /v1/events?from=x", ""), 400, "from"},
 		{newRequest("GET /v1/inbox?after=x", ""), 400, "cursor"},
+		{newRequest("GET /v1/outbox?before=x", ""), 400, "cursor"},
+		{newRequest("GET /v1/inbox?before=end&after=1-0", ""), 400, "at most one"},
+		{newRequest("GET /v1/inbox?since=2026-03-01", ""), 400, "RFC 3339"},
+		{newRequest("GET /v1/outbox?state=lost", ""), 400, "cancelled"},
+		{newRequest("GET /v1/records?query="+strings.Repeat("x", 257), ""), 400, "256 bytes"},
+		{newRequest("GET /v1/disclosure?query=", ""), 400, "every record"},
+		{newRequest("GET /v1/records/"+id, ""), 404, id},
+		{newRequest("DELETE /v1/entries/"+id, ""), 404, ""},
 		{newRequest("GET /v1/checkpoint", ""), 404, "not verified"},
 	} {
 		if response := serveRequest(t, node, test.request); response.Code != test.code || !strings.Contains(response.Body.String(), test.message) {

@@ -1,14 +1,16 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 
-	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/httpserver"
-	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/storage/store"
 )
@@ -19,14 +21,23 @@ var statusCodes = []struct {
 	code int
 }{
 	{writer.ErrInvalidRequest, http.StatusBadRequest},
-	{writer.ErrConflict, http.StatusConflict},
-	{writer.ErrFull, http.StatusTooManyRequests},
+	{writer.ErrRevoked, http.StatusForbidden},
 	{writer.ErrNotFound, http.StatusNotFound},
-	{writer.ErrClosed, http.StatusServiceUnavailable},
+	{archive.ErrNotFound, http.StatusNotFound},
 	{store.ErrNotFound, http.StatusNotFound},
+	{writer.ErrConflict, http.StatusConflict},
+	{writer.ErrNotCancellable, http.StatusConflict},
+	{writer.ErrUnverifiable, http.StatusConflict},
+	{archive.ErrPublic, http.StatusConflict},
+	{archive.ErrNoProof, http.StatusGone},
 	{store.ErrPruned, http.StatusGone},
+	{writer.ErrTooLarge, http.StatusRequestEntityTooLarge},
+	{writer.ErrFull, http.StatusTooManyRequests},
+	{mailbox.ErrBehind, http.StatusServiceUnavailable},
+	{writer.ErrClosed, http.StatusServiceUnavailable},
+	{context.Canceled, http.StatusServiceUnavailable},
 	// The node repairs damage in the background.
-	{inbox.ErrDamaged, http.StatusServiceUnavailable},
+	{archive.ErrDamaged, http.StatusServiceUnavailable},
 	{store.ErrCorrupt, http.StatusServiceUnavailable},
 }
 
@@ -56,36 +67,30 @@ func writeError(w http.ResponseWriter, err error) {
 	httpserver.WriteError(w, refusal)
 }
 
-// longList is a JSON object whose only field is an array that takes over a millisecond to encode.
-type longList[T any] struct {
-	field    string
-	elements []T
-}
+// jsonStream writes a JSON value that can be too large to encode in one step.
+type jsonStream func(output io.Writer) error
 
-func (l longList[T]) encodeJSON() ([]byte, error) {
-	body := fmt.Appendf(nil, "{%q:[", l.field)
-	for index, element := range gate.All(l.elements) {
-		encoded, err := json.Marshal(element)
-		if err != nil {
-			return nil, fmt.Errorf("encode %s[%d]: %w", l.field, index, err)
+// newListStream returns an object whose only field is an array.
+func newListStream[T any](field string, elements []T) jsonStream {
+	return func(output io.Writer) error {
+		_, err := fmt.Fprintf(output, "{%q:[", field)
+		for index := 0; index < len(elements) && err == nil; index++ {
+			var encoded []byte
+			if encoded, err = json.Marshal(elements[index]); err == nil {
+				_, err = fmt.Fprintf(output, "%.*s%s", min(index, 1), ",", encoded)
+			}
 		}
-		if index > 0 {
-			body = append(body, ',')
+		if err == nil {
+			_, err = io.WriteString(output, "]}\n")
 		}
-		body = append(body, encoded...)
-	}
-	return append(body, "]}\n"...), nil
-}
-
-// writeValue is WriteJSON for a value that may be a longList.
-func (r *request) writeValue(statusCode int, value any) error {
-	list, isList := value.(interface{ encodeJSON() ([]byte, error) })
-	if !isList {
-		return r.WriteJSON(statusCode, value)
-	}
-	body, err := list.encodeJSON()
-	if err != nil {
 		return err
 	}
-	return r.WriteResponse(statusCode, "application/json", body)
+}
+
+// writeValue is WriteJSON for a value that may be a jsonStream.
+func (r *request) writeValue(statusCode int, value any) error {
+	if stream, isStream := value.(jsonStream); isStream {
+		return r.WriteStream(statusCode, "application/json", stream)
+	}
+	return r.WriteJSON(statusCode, value)
 }

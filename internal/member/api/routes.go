@@ -20,6 +20,8 @@ type route struct {
 	// permissions are alternatives. An operation without any needs no token.
 	permissions Permission
 	class       requestClass
+	// components must be open.
+	components component
 	// parameters names the query parameters, separated by spaces.
 	parameters string
 }
@@ -28,28 +30,40 @@ func (s *Service) listRoutes() []route {
 	const (
 		get, post            = http.MethodGet, http.MethodPost
 		read, write, monitor = PermissionRead, PermissionPost, PermissionMetrics
+		outbox, all          = componentOutbox, componentsAll
+		paging, filter       = "after before limit count ", " query since until stale"
 	)
 	return []route{
-		{post, "/v1/entries", s.submitEntry, write, classSubmission, ""},
-		{post, "/v1/records", s.submitRecord, write, classSubmission, "to"},
-		{post, "/v1/batch", s.submitBatch, write, classBatch, ""},
-		{get, "/v1/entries/{id}", s.getEntry, read | write, classRead, "wait stale"},
-		{post, "/v1/batch/status", s.getBatchStatus, read | write, classBatchStatus, "wait stale"},
-		{get, "/v1/inbox", s.readInbox, read, classRead, "after before limit wait stale"},
-		{get, "/v1/entries/{id}/receipt", s.getReceipt, read, classProof, "stale"},
-		{get, "/v1/records/{id}/receipts", s.listRecordReceipts, read, classProof, "stale"},
-		{post, "/v1/entries/{id}/authorship", s.proveAuthorship, permissionSign, classProof, ""},
-		{get, "/v1/checkpoint", s.getCheckpoint, read, classProof, "stale"},
-		{get, "/v1/blocks", s.listBlocks, read, classRead, "from limit readable wait stale"},
-		{get, "/v1/blocks/{height}", s.getBlock, read, classRead, "readable stale"},
-		{get, "/v1/events", s.streamEvents, read, classStream, "from readable stale"},
-		{get, "/v1/members", s.listMembers, read | write, classRead, "stale"},
-		{get, "/v1/status", s.getStatus, read | write | monitor, classStatus, "stale"},
-		{get, "/v1/health", s.getHealth, read | write | monitor, classHealth, ""},
-		{get, "/v1/openapi.yaml", s.getOpenAPIDocument, read | write | monitor, classRead, ""},
-		{get, "/metrics", s.getMetrics, monitor, classMetrics, ""},
-		{get, "/healthz", s.getLiveness, 0, classProbe, ""},
-		{get, "/readyz", s.getReadiness, 0, classProbe, ""},
+		{post, "/v1/entries", s.submitEntry, write, classSubmission, outbox, ""},
+		{post, "/v1/records", s.submitRecord, write, classSubmission, outbox, "to"},
+		{post, "/v1/batch", s.submitBatch, write, classBatch, outbox, ""},
+		{http.MethodDelete, "/v1/entries/{id}", s.cancelEntry, write, classSubmission, outbox, ""},
+		{get, "/v1/entries/{id}", s.getEntry, read | write, classRead, outbox, "wait stale"},
+		{post, "/v1/batch/status", s.getBatchStatus, read | write, classBatchStatus, outbox, "wait stale"},
+
+		{get, "/v1/inbox", s.readInbox, read, classRead, componentReceived, paging + "wait author" + filter},
+		{get, "/v1/outbox", s.readOutbox, read, classRead, outbox | componentSent, paging + "state to" + filter},
+		{get, "/v1/records", s.readTimeline, read, classRead, all, paging + "direction counterparty" + filter},
+		{get, "/v1/records/{id}", s.getRecord, read, classRead, all, "stale"},
+
+		{get, "/v1/records/{id}/disclosure", s.discloseRecord, read, classProof, all, "stale"},
+		{get, "/v1/disclosure", s.discloseRecords, read, classBulkProof, all, "direction counterparty" + filter},
+		{get, "/v1/entries/{id}/receipt", s.getReceipt, read, classProof, all, "stale"},
+		{get, "/v1/records/{id}/receipts", s.listRecordReceipts, read, classProof, all, "stale"},
+		{post, "/v1/entries/{id}/authorship", s.proveAuthorship, permissionSign, classProof, all, ""},
+		{get, "/v1/checkpoint", s.getCheckpoint, read, classProof, 0, "stale"},
+
+		{get, "/v1/blocks", s.listBlocks, read, classRead, 0, "from limit readable wait stale"},
+		{get, "/v1/blocks/{height}", s.getBlock, read, classRead, 0, "readable stale"},
+		{get, "/v1/events", s.streamEvents, read, classStream, 0, "from readable stale"},
+		{get, "/v1/members", s.listMembers, read | write, classRead, 0, "stale"},
+
+		{get, "/v1/status", s.getStatus, read | write | monitor, classStatus, 0, "stale"},
+		{get, "/v1/health", s.getHealth, read | write | monitor, classHealth, 0, ""},
+		{get, "/v1/openapi.yaml", s.getOpenAPIDocument, read | write | monitor, classRead, 0, ""},
+		{get, "/metrics", s.getMetrics, monitor, classMetrics, 0, ""},
+		{get, "/healthz", s.getLiveness, 0, classProbe, 0, ""},
+		{get, "/readyz", s.getReadiness, 0, classProbe, 0, ""},
 	}
 }
 
@@ -101,8 +115,15 @@ func (s *Service) serveRoute(routes []route, w http.ResponseWriter, r *http.Requ
 	if err != nil {
 		return err
 	}
+	if err := s.checkNotForked(); err != nil && !slices.Contains([]requestClass{classHealth, classMetrics, classProbe}, route.class) {
+		return newError(http.StatusServiceUnavailable, "%v", err)
+	}
 	return s.limiters[selectClass(route.class, query)].ServeRequest(w, r, func(admitted *httpserver.Request) error {
-		return route.handle(&request{Request: admitted, query: query})
+		r := &request{Request: admitted, query: query}
+		if err := s.waitUntilOpen(r, route.components); err != nil {
+			return err
+		}
+		return route.handle(r)
 	})
 }
 

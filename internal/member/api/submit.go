@@ -3,12 +3,13 @@ package api
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/ledger"
 )
@@ -51,11 +52,7 @@ func (s *Service) submitBody(r *request, submission client.Submission) (err erro
 	if err != nil {
 		return err
 	}
-	request, err := s.buildRequest(submission)
-	if err != nil {
-		return err
-	}
-	statuses, err := s.writer.Submit([]writer.Request{request})
+	statuses, err := s.queueSubmissions(r, submission)
 	if err != nil {
 		return err
 	}
@@ -63,16 +60,19 @@ func (s *Service) submitBody(r *request, submission client.Submission) (err erro
 	return r.WriteJSON(http.StatusAccepted, convertStatus(statuses[0]))
 }
 
-func (s *Service) buildRequest(submission client.Submission) (writer.Request, error) {
-	switch size, maxSize := len(submission.Payload), getMaxPayloadSize(submission); {
-	case size == 0:
-		return writer.Request{}, newError(http.StatusBadRequest, "payload is empty, expected 1 to %d bytes", maxSize)
-	case size > maxSize:
-		return writer.Request{}, newError(http.StatusRequestEntityTooLarge, "payload has %d bytes, limit is %d", size, maxSize)
-	case !submission.IsPublic:
-		return s.buildRecordRequest(submission)
+// queueSubmissions gives a node that has just started the time to learn the current roster.
+func (s *Service) queueSubmissions(r *request, items ...client.Submission) ([]writer.Status, error) {
+	submissions := convertSlice(items, func(item client.Submission) writer.Submission {
+		return writer.Submission{
+			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload,
+			IdempotencyKey: item.IdempotencyKey, OrderingKey: item.OrderingKey, FirstSubmittedAt: item.FirstSubmissionTime,
+		}
+	})
+	statuses, err := s.node.Writer().Submit(submissions)
+	if errors.Is(err, mailbox.ErrBehind) && s.waitForCheck(r, s.checkRoster) == nil {
+		return s.node.Writer().Submit(submissions)
 	}
-	return s.writer.NewEntryRequest(submission.Payload, submission.IdempotencyKey, submission.OrderingKey)
+	return statuses, err
 }
 
 func (s *Service) submitBatch(r *request) error {
@@ -84,18 +84,13 @@ func (s *Service) submitBatch(r *request) error {
 	if err != nil {
 		return err
 	}
-	requests := make([]writer.Request, len(items))
-	for index, item := range gate.All(items) {
-		if requests[index], err = s.buildRequest(item); err != nil {
-			refusal := convertError(err)
-			return newError(refusal.StatusCode, "items[%d]: %s", index, refusal.Message)
-		}
-	}
-	statuses, err := s.writer.Submit(requests)
-	if err != nil {
+	statuses, err := s.queueSubmissions(r, items...)
+	if failure, isItem := errors.AsType[*writer.ItemError](err); isItem {
+		return fmt.Errorf("items[%d]: %w", failure.Index, err)
+	} else if err != nil {
 		return err
 	}
-	return r.writeValue(http.StatusAccepted, newStatusList(convertSlice(statuses, convertStatus)))
+	return r.writeValue(http.StatusAccepted, newStatusList(statuses))
 }
 
 // recipientList refuses a long array before decoding multiplies its size.

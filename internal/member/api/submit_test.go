@@ -13,7 +13,6 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/api/apitest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -176,14 +175,6 @@ func TestRepeatedRecordKeepsItsID(t *testing.T) {
 	checkRepetition("revoked recipient", node)
 	_, err = submitTo(node, "b", "member-2")
 	requireStatusCode(t, err, http.StatusBadRequest)
-}
-
-func TestRecordIsNotSealedWithStaleRoster(t *testing.T) {
-	node := startNode(t, newCluster(t), 0)
-	node.SetHealth(member.Health{Round: 86400})
-	_, err := node.Client.Submit(t.Context(), client.Submission{Payload: []byte("x"), Recipients: []string{"member-1"}})
-	requireStatusCode(t, err, http.StatusServiceUnavailable)
-	must.Get(node.Client.Submit(t.Context(), client.Submission{Payload: []byte("x"), IsPublic: true}))
 }
 
 func TestInboxFailureRaisesAlarmAndRecovers(t *testing.T) {

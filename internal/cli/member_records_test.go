@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/internal/testutil"
+)
+
+func TestCargoClaim(parent *testing.T) {
+	t := newMemberTest(parent)
+	const message = "EQD+CN+TSTU0000001'NAD+CN+M\xfcller'"
+	t.submitText("container;event\r\nTSTU0000001;discharged\r\nTSTU0000002;unrelated\r\n", "--to member-1 --split csv --ordering-field container")
+	t.cluster.SaveQueuedEntries()
+	status, err := t.cluster.StartNode(2).Client.Submit(t.Context(), client.Submission{Payload: []byte(message), Recipients: []string{"member-0"}})
+	t.requireSuccess(err)
+	t.cluster.SaveQueuedEntries()
+	savedTime := t.cluster.Chain.Tip.GetTime()
+	date := savedTime.Format(time.DateOnly)
+	t.expectText(t.runCommand("search tstu0000001"), "To member-1", `"event":"discharged"`, "From member-2, "+savedTime.Format(time.RFC3339))
+	for _, line := range []string{"inbox", "search müller", "export", "export records --format csv", "show " + status.ID.String(), "search --newest-first --limit 1"} {
+		t.expectText(t.runCommand("%s", line), `\xfcller`, date)
+	}
+	testutil.RequireEqual(t, "exact body", t.runCommand("show -o - %s", status.ID), message)
+	for line, expected := range map[string]string{
+		"search --until " + date: "3\n", "search --since 2999-01-01": "0\n", "search --direction sent": "2\n", "outbox --query unrelated": "1\n", "inbox --counterparty member-1": "0\n",
+	} {
+		testutil.RequireEqual(t, line, t.runCommand("%s --count", line), expected)
+	}
+
+	t.runCommand("disclose --query TSTU0000001 -o claim.json")
+	t.expectText(t.runCommand("verify --genesis genesis.json claim.json"), "Records: 2", "From member-0", `M\xfcller`)
+	t.standardInput = "\ufeff" + strings.ReplaceAll(t.readFile("claim.json"), "\n", "\r\n")
+	records := decodeOutputLines[client.Record](t, t.runCommand("verify --genesis genesis.json --json -"))
+	if len(records) != 2 || records[1].Author != "member-2" || string(records[1].Body) != message || !records[1].Time.Equal(savedTime) {
+		t.Errorf("disclosed records are %+v", records)
+	}
+	t.standardInput = strings.TrimRight(t.readFile("claim.json"), "}\n")
+	if output := t.expectFailure("verify --genesis genesis.json --json -", "invalid disclosure"); strings.Contains(output, "author") {
+		t.Errorf("a truncated disclosure printed %s", output)
+	}
+}
+
+func TestCancelCommand(parent *testing.T) {
+	t := newMemberTest(parent)
+	savedID := t.submitText("first", "--to member-1")
+	t.cluster.SaveQueuedEntries()
+	id := t.submitText("second", "--to member-1")
+	t.expectText(t.runCommand("outbox --state queued"), id, "To member-1", "queued: ", "second")
+	t.expectText(t.expectExitCode(exitCodeRefused, "cancel "+savedID+" "+id, savedID+" is not cancelled"), id+" cancelled")
+	for _, line := range []string{"status --wait " + id, "receipt " + id, "submit --to member-1"} {
+		t.expectExitCode(exitCodeRefused, line, "is cancelled")
+	}
+}
+
+func TestNoCommandSucceedsWithTruncatedOutput(parent *testing.T) {
+	t := newMemberTest(parent)
+	t.submitText("gate in", "--to member-0")
+	t.cluster.SaveQueuedEntries()
+	t.runCommand("search")
+	t.node.EditHealth(func(h *member.Health) {
+		h.IsCatchingUp, h.Alarms = true, []member.Alarm{{Kind: public.AlarmDisconnected}}
+	})
+	for _, line := range []string{"export inbox", "export records", "export entries", "inbox", "search --count", "roster", "disclose --query gate"} {
+		t.expectExitCode(exitCodeIncomplete, line+" --timeout 50ms", "has elapsed")
+		t.runCommand("%s --stale", line)
+	}
+}

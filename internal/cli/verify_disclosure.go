@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"math"
+	"os"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/disclosure"
+	"meridian.example/meridian/internal/cli/display"
+	"meridian.example/meridian/ledger"
+)
+
+// disclosedOutput is the JSON form of a verified record.
+type disclosedOutput struct {
+	IsValid bool `json:"valid"`
+	disclosure.Record
+	// Text is the result of display.DecodeText.
+	Text          string               `json:"text,omitempty"`
+	LedgerID      ledger.Hash          `json:"ledger_id"`
+	Configuration ledger.Certification `json:"configuration"`
+}
+
+// verifyDisclosure prints no record until the whole input is verified. Since that can exceed
+// the memory, the records wait in a temporary file without a name.
+func (v proofVerifier) verifyDisclosure(input io.Reader) error {
+	file, err := os.CreateTemp("", "meridian-verify-")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return err
+	}
+	buffer, recordCount := bufio.NewWriter(file), 0
+	encoder := gob.NewEncoder(buffer)
+	checkpoint, err := disclosure.Verify(v.genesis, input, func(record disclosure.Record) error {
+		recordCount++
+		return encoder.Encode(&record)
+	})
+	if flushErr := buffer.Flush(); flushErr != nil {
+		return flushErr
+	} else if err != nil {
+		return fmt.Errorf("invalid disclosure: %w", err)
+	}
+	return v.printDisclosure(gob.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)), recordCount, checkpoint.GetCertification(v.genesis))
+}
+
+func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, certification ledger.Certification) (err error) {
+	ledgerID := v.genesis.LedgerID()
+	if !v.isJSON {
+		err = printReport(v.command, fmt.Sprintf("The disclosure is valid.\nLedger ID:\t%s\nRecords:\t%d\n%s\n", ledgerID, recordCount, formatCertification(certification)))
+	}
+	output := bufio.NewWriter(v.command.OutOrStdout())
+	for index := 0; index < recordCount && err == nil; index++ {
+		var r disclosure.Record
+		switch err = records.Decode(&r); {
+		case err != nil:
+		case v.isJSON:
+			err = writeJSONLine(output, disclosedOutput{true, r, display.DecodeText(r.Body), ledgerID, certification})
+		default:
+			heading := client.Record{ID: r.ID, State: client.StateSaved, Author: r.Author, IsAuthorKeyRetired: r.IsAuthorKeyRetired, Height: r.Height, Time: r.Time}
+			_, err = output.WriteString(formatRecord(heading, describePayload(r.Body)))
+		}
+	}
+	return cmp.Or(err, output.Flush())
+}

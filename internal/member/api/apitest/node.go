@@ -1,0 +1,184 @@
+package apitest
+
+import (
+	"context"
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net/http/httptest"
+	"sync"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/api"
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/ledger"
+)
+
+// Node is one running member. It implements api.Node.
+type Node struct {
+	InboxDisk *memfs.FS
+	Service   *api.Service
+	Server    *httptest.Server
+	Client    *client.Client
+
+	store          *store.Store
+	writer         *writer.Writer
+	received, sent *inbox.Scanner
+	outboxDisk     *memfs.FS
+	scans          sync.WaitGroup
+	stopScans      context.CancelFunc
+
+	mutex   sync.Mutex
+	changed chan struct{}
+	health  member.Health
+}
+
+// StartNode starts the member with the given roster index on an empty disk, with all
+// blocks so far. Its keyring also holds the keys of the member's first rotation.
+func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
+	genesis, keys := c.Chain.Genesis, c.Chain.Members[index]
+	n := &Node{InboxDisk: memfs.New(3), outboxDisk: memfs.New(1), changed: make(chan struct{})}
+	n.health = member.Health{Name: genesis.Configuration.Members[index].Name, Membership: mailbox.MembershipActive, IsWritable: true}
+	for index, group := range genesis.Configuration.Groups {
+		n.health.Groups[index].Name = group.Name
+	}
+	_, rotatedKeys := c.Chain.NewMember(n.health.Name, 1)
+	options := api.Options{Node: n, Genesis: genesis, Tokens: map[string]api.Permission{Token: api.PermissionAll}, Keyring: &config.Keyring{
+		SigningKeys: []ed25519.PrivateKey{keys.SigningKey, rotatedKeys.SigningKey},
+		SealKeys:    []*ecdh.PrivateKey{keys.SealKey, rotatedKeys.SealKey}, EntrySecret: keys.EntrySecret,
+	}}
+	for _, modify := range modifiers {
+		modify(&options)
+	}
+	n.store = must.Get(store.Open(memfs.New(2), store.Options{Genesis: genesis, Checkpoint: c.Checkpoint, IndexEntries: true, RetainBlocks: c.RetainBlocks}))
+	n.startPrivateHalf(genesis, options.Keyring)
+	for height := n.store.Tip().Height; height < c.Chain.Tip.Height; height++ {
+		n.applyBlock(c.Chain.Blocks[height], c.Chain.Tips[height])
+	}
+	n.Service, n.Server = api.New(options), httptest.NewUnstartedServer(nil)
+	n.Server.Config, n.Server.Listener = httpserver.New(n.Server.Listener, n.Service.GetServerOptions())
+	n.Server.Start()
+	n.Client = must.Get(client.New(n.Server.URL, Token))
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring) {
+	options := inbox.Options{FS: n.InboxDisk, Ledger: n.store, Genesis: genesis, Keyring: keyring, Logger: slog.New(slog.DiscardHandler)}
+	n.received = must.Get(inbox.OpenReceived(options))
+	options.FS = memfs.New(4)
+	options.FindOwnEntries = func(block *ledger.Block) ([]archive.OwnEntry, error) { return n.writer.FindOwnEntries(block) }
+	n.sent = must.Get(inbox.OpenSent(options))
+	n.writer = must.Get(writer.Open(writer.Options{
+		FS: n.outboxDisk, Store: n.store, Mailbox: new(mailbox.Mailbox), Genesis: genesis, Keyring: keyring, MaxQueuedEntries: MaxQueuedEntries,
+		GetCurrentTip: n.GetCurrentTip, GetArchive: func() *archive.Archive { return n.sent.Archive }, Now: time.Now,
+	}))
+	ctx, cancel := context.WithCancel(context.Background())
+	n.stopScans = cancel
+	for _, scanner := range []*inbox.Scanner{n.received, n.sent} {
+		n.scans.Go(func() { scanner.Run(ctx, n.Changed) })
+	}
+}
+
+func (n *Node) close() {
+	n.Client.Close()
+	n.Server.CloseClientConnections()
+	n.Server.Close()
+	n.stopScans()
+	n.scans.Wait()
+	must.Succeed(errors.Join(n.writer.Close(), n.received.Close(), n.sent.Close(), n.store.Close()))
+}
+
+// ListQueuedEntries returns the unsaved entries on the outbox's disk, in submission order.
+func (n *Node) ListQueuedEntries() (entries []ledger.Entry) {
+	snapshot := must.Get(outbox.Open(outbox.Options{FS: n.outboxDisk.Clone(), LedgerID: n.store.Tip().LedgerID}))
+	for _, request := range snapshot.TakePending() {
+		for index, id := range request.EntryIDs {
+			// The outbox logs saved entries late.
+			if _, isSaved, _ := n.store.FindEntry(id); isSaved || id == (ledger.Hash{}) {
+				continue
+			}
+			draft := must.Get(snapshot.ReadEntry(request.Number, index))
+			entries = append(entries, ledger.Entry{PublicKey: ledger.GetPublicKey(ed25519.NewKeyFromSeed(draft.KeySeed[:])), Payload: draft.Payload})
+		}
+	}
+	must.Succeed(snapshot.Close())
+	return entries
+}
+
+func (n *Node) applyBlock(block *ledger.Block, tip ledger.Tip) {
+	must.Succeed(n.store.Append(block, tip))
+	must.Succeed(n.writer.Advance(mailbox.View{Tip: tip, BarrierRound: 1}))
+	n.EditHealth(func(health *member.Health) { health.TipHeight = tip.Height })
+}
+
+// EditHealth modifies the result of GetHealth, and announces a change. The node is behind if
+// IsCatchingUp is set, and its store alone if TipHeight exceeds that.
+func (n *Node) EditHealth(edit func(*member.Health)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	edit(&n.health)
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+// GetHealth implements api.Node.
+func (n *Node) GetHealth() member.Health {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.health
+}
+
+// Changed implements api.Node.
+func (n *Node) Changed() <-chan struct{} {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.changed
+}
+
+// GetCurrentTip implements api.Node.
+func (n *Node) GetCurrentTip() (ledger.Tip, error) {
+	if n.GetHealth().IsCatchingUp {
+		return n.store.Tip(), mailbox.ErrBehind
+	}
+	return n.store.Tip(), nil
+}
+
+// CheckCaughtUp implements api.Node.
+func (n *Node) CheckCaughtUp(public.ReadBarrier) error {
+	if health := n.GetHealth(); health.IsCatchingUp || health.TipHeight > n.store.Tip().Height {
+		return mailbox.ErrBehind
+	}
+	return nil
+}
+
+// NewReadBarrier implements api.Node.
+func (n *Node) NewReadBarrier() public.ReadBarrier { return public.ReadBarrier{} }
+
+// GetFailure implements api.Node.
+func (n *Node) GetFailure(string) error { return nil }
+
+// Writer implements api.Node.
+func (n *Node) Writer() *writer.Writer { return n.writer }
+
+// Received implements api.Node.
+func (n *Node) Received() *inbox.Scanner { return n.received }
+
+// Sent implements api.Node.
+func (n *Node) Sent() *inbox.Scanner { return n.sent }
+
+// Store implements api.Node.
+func (n *Node) Store() *store.Store { return n.store }
