@@ -49,7 +49,9 @@ func recordTraffic(t *testing.T, hang outboxHang) []string {
 	go func() {
 		must.Succeed(m.OpenPrivateHalf())
 		if hang.hasRequest {
+			// The outbox caches one request, so only the retries of two read the disk.
 			submitEntry(m)
+			must.Get(m.Writer().Submit([]writer.Submission{{IsPublic: true, Body: []byte("other"), OrderingKey: "other"}}))
 		}
 		m.RunWriterLoop(t.Context())
 	}()

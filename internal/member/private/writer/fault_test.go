@@ -33,6 +33,7 @@ func TestRandomFaultsKeepOrderAndUniqueness(t *testing.T) {
 				if generator.IntN(5) > 0 {
 					entries := slices.DeleteFunc(undecided[0], func(ledger.Entry) bool { return generator.IntN(5) == 0 })
 					h.appendBlock(h.view.NextRound-uint64(len(undecided)), entries...)
+					h.view.AcceptedRounds = append(h.view.AcceptedRounds, h.chain.Tip.Round)
 				}
 			}
 			if generator.IntN(8) == 0 {

@@ -25,7 +25,7 @@ func (w *Writer) observeHeaders() {
 		}
 		// The report of an accepted share can follow the block, but not the next one.
 		participation := hold.ParticipationMissed
-		if slices.Contains(w.view.AcceptedRounds, header.Round) {
+		if slices.Contains(w.view.AcceptedRounds, header.Round) || w.GetSavedEntryCount(header.Round) > 0 {
 			participation = hold.ParticipationAccepted
 		} else if height == tipHeight {
 			participation = hold.ParticipationUnknown

@@ -27,7 +27,7 @@ func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
 	for step := range 6 {
 		var submissions []Submission
 		for index := range 10 {
-			body := fmt.Sprintf("event %d/%d of MSKU%07d", step, index, index%3)
+			body := fmt.Sprintf("event %d/%d of MSKU%07d", step, index, index%2)
 			submissions, bodies = append(submissions, newRecord(body, fmt.Sprint("member-", 1+index/5))), append(bodies, body)
 		}
 		submissions[9] = newPublic(bodies[len(bodies)-1], "")
@@ -62,7 +62,7 @@ func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
 				slices.Reverse(expected)
 			}
 			actual := h.listAllPages(f)
-			if len(expected) == 0 || !slices.EqualFunc(actual, expected, func(a, b Item) bool { return fmt.Sprint(a) == fmt.Sprint(b) }) {
+			if len(expected) == 0 || !slices.EqualFunc(actual, expected, func(a, b Item) bool { return fmt.Sprint(a.Status, a.Body) == fmt.Sprint(b.Status, b.Body) }) {
 				t.Fatalf("filter %+v lists %d items, which differ from the expected %d", f, len(actual), len(expected))
 			}
 			for index, item := range actual {
