@@ -123,6 +123,9 @@ type Submission struct {
 	Seeds [][32]byte
 	// RequestTag replaces the tag that the seed gives, for a migrated record that is sealed again.
 	RequestTag []byte
+	// UncheckedTime, unless 0, is the Unix millisecond from which the submission may have been
+	// saved with another key file. The ledger copy did not tell that when it was accepted.
+	UncheckedTime int64
 	// Body is absent from the history if the archive has it.
 	Body []byte
 	// Index is the position in the request, and Distance the number of bytes from the

@@ -23,6 +23,8 @@ func (w *Writer) Cancel(id ledger.Hash) (Status, error) {
 		err = w.outbox.Append(nil) // what an earlier process wrote may not be durable
 	case outbox.OutcomeCertified:
 		err = fmt.Errorf("%w: it is in block %d", ErrNotCancellable, item.Request.Progress.GetLastLocation().Height)
+	case outbox.OutcomeUnverifiable:
+		err = fmt.Errorf("%w: %s", ErrNotCancellable, item.Request.Failure.Detail)
 	default:
 		err = w.cancelPending(&item)
 	}

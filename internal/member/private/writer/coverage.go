@@ -59,7 +59,8 @@ func (w *Writer) skipPrunedBlocks() {
 	if prunedHeight <= w.coverage.ReleasedHeight {
 		return
 	}
-	firstHeight := max(w.coverage.ReleasedHeight, w.traceRoster().admissionHeight) + 1
+	trace := w.traceRoster()
+	firstHeight := max(w.coverage.ReleasedHeight, trace.admissionHeight) + 1
 	w.coverage.ReleasedHeight = prunedHeight
 	if prunedHeight < firstHeight {
 		return
@@ -69,7 +70,8 @@ func (w *Writer) skipPrunedBlocks() {
 		prunedRound = block.Header.Round
 	}
 	for _, gap := range w.coverage.Gaps {
-		if gap.FirstHeight <= prunedHeight && firstHeight <= getLastHeight(gap) {
+		// A key that the store does not name was not in use in the pruned blocks.
+		if trace.isFound && gap.FirstHeight <= prunedHeight && firstHeight <= getLastHeight(gap) {
 			prunedTime := w.getTimeline().GetTime(prunedRound).UnixMilli()
 			w.coverage.PrunedHorizon = max(w.coverage.PrunedHorizon, min(prunedTime, getLastTime(gap)))
 		}
@@ -120,35 +122,43 @@ func (w *Writer) getKeyHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
 	return horizon
 }
 
+// checkHorizon fails if a submission from firstTime on can have been saved up to horizon.
+func checkHorizon(firstTime, horizon int64, cause string) error {
+	if horizon == 0 || firstTime > horizon {
+		return nil
+	}
+	return fmt.Errorf("%w: its outbox may lack submissions up to %s, and %s; if the request is newer, state the time of its first submission",
+		ErrUnverifiable, time.UnixMilli(horizon).UTC().Format(time.RFC3339), cause)
+}
+
+func (w *Writer) checkKeyHorizon(firstTime int64, isSealed bool) error {
+	coverage := w.getCoverage()
+	return checkHorizon(firstTime, w.getKeyHorizon(&coverage, isSealed), "its key file lacks the entry secret of that time")
+}
+
 // checkCoverage refuses a submission that the outbox lacks if it may be saved where the
-// member cannot find it.
-func (in *intake) checkCoverage(d *draft) error {
+// member cannot find it. If the store does not name the member's key yet, it leaves a part
+// of the check to the verification.
+func (in *intake) checkCoverage(submission *outbox.Submission) error {
+	d := &in.drafts[submission.Position]
 	if in.isKnownNew(d) {
 		return nil
 	}
-	if !in.traceRoster().isFound {
-		return fmt.Errorf("%w: its ledger copy does not name its key yet, so it cannot tell whether the idempotency key was used", mailbox.ErrBehind)
-	}
 	isSealed, isTimeStated := d.recipients != nil, !d.firstSubmittedAt.IsZero() && d.firstSubmittedAt.Before(in.now.Add(clientClockTolerance))
-	firstTime := in.now.Add(-defaultRequestAge)
+	firstTime := in.now.Add(-defaultRequestAge).UnixMilli()
 	if isTimeStated {
-		firstTime = d.firstSubmittedAt.Add(-clientClockTolerance)
+		firstTime = d.firstSubmittedAt.Add(-clientClockTolerance).UnixMilli()
 	}
-	checkHorizon := func(horizon int64, cause string) error {
-		if horizon == 0 || firstTime.UnixMilli() > horizon {
-			return nil
-		}
-		return fmt.Errorf("%w: its outbox may lack submissions up to %s, and %s; if the request is newer, state the time of its first submission",
-			ErrUnverifiable, time.UnixMilli(horizon).UTC().Format(time.RFC3339), cause)
-	}
-	coverage := in.getCoverage()
-	if err := checkHorizon(in.getKeyHorizon(&coverage, isSealed), "its key file lacks the entry secret of that time"); err != nil {
+	if !in.traceRoster().isFound {
+		submission.UncheckedTime = max(firstTime, 1)
+	} else if err := in.checkKeyHorizon(firstTime, isSealed); err != nil {
 		return err
 	}
 	if isSealed && !isTimeStated {
 		return nil // its recipients drop a repetition
 	}
-	return checkHorizon(in.getPrunedHorizon(&coverage, isSealed), "the blocks of that time are pruned")
+	coverage := in.getCoverage()
+	return checkHorizon(firstTime, in.getPrunedHorizon(&coverage, isSealed), "the blocks of that time are pruned")
 }
 
 func (in *intake) getNoncePolicy(template *outbox.Request) noncePolicy {

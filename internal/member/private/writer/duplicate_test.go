@@ -126,6 +126,15 @@ func TestReplacedKeyFileRefusesWhatItCannotRecognize(t *testing.T) {
 	h.keyring = newKeyring(keys)
 	h.keyring.EntrySecret = [32]byte{9}
 	h.loseDerivedData(nil)
+	h.isStorePaused = true // so it accepts the batch before it knows of the replacement
+	h.restartMember(backup.Clone())
+	ids := h.submitAll(mixedBatch...)
+	h.isStorePaused = false
+	testutil.RequireEqual(t, "entries after the repetition", h.runRounds(3), 0)
+	for _, id := range ids {
+		h.expectState(id, StateUnverifiable, ReasonKeyFileReplaced)
+		h.expectNotCancellable(id, "entry secret")
+	}
 	h.restartMember(backup)
 	for _, repeated := range mixedBatch {
 		h.expectRefusal(ErrUnverifiable, "entry secret", repeated)

@@ -50,6 +50,7 @@ const (
 	ReasonRecipientRevoked Reason = "recipient_revoked"
 	ReasonAuthorRevoked    Reason = "author_revoked"
 	ReasonLedgerPruned     Reason = "ledger_pruned"
+	ReasonKeyFileReplaced  Reason = "key_file_replaced"
 )
 
 var waitingDetails = map[Reason]string{

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
@@ -150,18 +152,23 @@ func (in *intake) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	if err != nil {
 		return nil, &ItemError{first.Position, err}
 	}
-	requests, err := in.extractSaved(template, parties.Author)
-	if err != nil || len(template.Submissions) == 0 {
-		return requests, err
-	}
-	for _, submission := range template.Submissions {
-		if err := errors.Join(parties.refusal, in.checkCoverage(&in.drafts[submission.Position])); err != nil {
-			return nil, &ItemError{submission.Position, err}
-		}
-	}
 	// The scan of the chain finds a public entry that can have had no other ID.
 	hasOneID := template.Kind == outbox.KindPublic && len(first.Seeds) == 1
 	template.Checks.IsUnique = template.Checks.IsNew || hasOneID || in.scan.isCompleteFor(template.Kind)
+	requests, err := in.extractSaved(template, parties.Author)
+	if errors.Is(err, store.ErrCorrupt) { // the verification repeats the lookup after the repair
+		template.Checks.IsUnique, err = false, nil
+	}
+	if err != nil || len(template.Submissions) == 0 {
+		return requests, err
+	}
+	for index := range template.Submissions {
+		submission := &template.Submissions[index]
+		if err := cmp.Or(parties.refusal, in.checkCoverage(submission)); err != nil {
+			return nil, &ItemError{submission.Position, err}
+		}
+		template.Checks.IsUnique = template.Checks.IsUnique && submission.UncheckedTime == 0
+	}
 	if template.Kind == outbox.KindPublic {
 		entry := newEntry(first.Seeds[len(first.Seeds)-1], first.Body)
 		return append(requests, deriveRequest(template, []outbox.Entry{entry}, template.Submissions, entry.ID)), nil

@@ -144,6 +144,7 @@ func (v *verification) buildReplacements() error {
 		}
 		v.replacements = append(v.replacements, saved...)
 	}
+	v.extractUnverifiable()
 	switch {
 	case len(stored.Submissions) == 0:
 	case v.view.Membership == mailbox.MembershipRevoked:
@@ -182,6 +183,21 @@ func (v *verification) extractCancelled() error {
 	return nil
 }
 
+// extractUnverifiable moves the submissions that Submit would have refused, had it known
+// that the key file was replaced.
+func (v *verification) extractUnverifiable() {
+	v.stored.Submissions = slices.DeleteFunc(v.stored.Submissions, func(submission outbox.Submission) bool {
+		if submission.UncheckedTime == 0 {
+			return false
+		}
+		err := v.checkKeyHorizon(submission.UncheckedTime, v.stored.Kind != outbox.KindPublic)
+		if err != nil {
+			v.addFailure([]outbox.Submission{submission}, outbox.OutcomeUnverifiable, ReasonKeyFileReplaced, err.Error())
+		}
+		return err != nil
+	})
+}
+
 func (w *Writer) hasTombstone(id ledger.Hash) (bool, error) {
 	for _, tombstone := range w.keys.deriveTombstones(id) {
 		if _, isFound, err := w.findEntry(tombstone.ID); isFound || err != nil {
@@ -212,12 +228,17 @@ func (v *verification) resealSubmissions() error {
 
 // failSubmissions ends the remaining submissions. Their bodies stay readable.
 func (v *verification) failSubmissions(reason Reason, detail string) {
-	failed := deriveRequest(v.stored, nil, v.stored.Submissions)
-	failed.Failure = &outbox.Failure{Outcome: outbox.OutcomeFailed, Reason: string(reason), Detail: detail}
-	if failed.Progress.MayBeSaved {
-		failed.Failure.Outcome, failed.Failure.Detail = outbox.OutcomeUnverifiable, prunedDetail+"; "+detail
+	outcome := outbox.OutcomeFailed
+	if v.stored.Progress.MayBeSaved {
+		outcome, detail = outbox.OutcomeUnverifiable, prunedDetail+"; "+detail
 	}
-	v.replacements, v.failedCount = append(v.replacements, failed), len(failed.Submissions)
+	v.addFailure(v.stored.Submissions, outcome, reason, detail)
+}
+
+func (v *verification) addFailure(submissions []outbox.Submission, outcome outbox.Outcome, reason Reason, detail string) {
+	failed := deriveRequest(v.stored, nil, submissions)
+	failed.Failure = &outbox.Failure{Outcome: outcome, Reason: string(reason), Detail: detail}
+	v.replacements, v.failedCount = append(v.replacements, failed), v.failedCount+len(submissions)
 }
 
 const prunedDetail = "the outbox is older than the first block of the ledger copy, so a pruned block may hold the submission"
