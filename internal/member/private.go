@@ -75,7 +75,7 @@ func (m *Member) getPruneLimit() uint64 {
 // the next call. A failure only delays pruning: it depends on the outbox, so it must not
 // stop the member.
 func (m *Member) releaseBlocks(w *writer.Writer) {
-	nextHeight, retainedCount := m.Store().Tip().Height+releaseInterval, m.options.RetainBlocks
+	nextHeight, retainedCount := m.Store().Tip().Height+releaseInterval, m.Store().GetRetainBlocks()
 	period := (nextHeight + m.GetSeed()) / releaseInterval
 	if retainedCount == 0 || nextHeight <= retainedCount || period == m.private.releasePeriod {
 		return

@@ -92,7 +92,7 @@ func (m *loadModel) sendAttempts(rate float64) (load int) {
 		if member == nil || m.round > m.tip.Round+attemptWindow {
 			continue
 		}
-		member.rule.StartRound(m.round)
+		member.rule.StartRound(m.round, rosterSize)
 		writeCount := int(rate)
 		if writeCount == 0 && m.generator.Float64() < rate {
 			writeCount = 1

@@ -10,6 +10,7 @@
 package hold
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -29,6 +30,9 @@ const (
 // QueueID names a list of entries that are sent in order. The rule releases a number of
 // them, and the caller sends the oldest.
 type QueueID uint64
+
+// DecoyQueue is the queue of the member's own decoys.
+const DecoyQueue QueueID = 0
 
 // Arrival describes entries that were submitted together.
 type Arrival struct {
@@ -56,12 +60,14 @@ type Rule struct {
 	// unapplied is the outage, if any, whose entries the next StartRound holds.
 	unapplied    outage
 	startedRound uint64
+	// extraCredit, in [0, 1), accumulates the member's share of extraReleaseRate.
+	extraCredit float64
 }
 
 // NewRule returns a rule without entries. state is zero or a result of GetState, in which
 // case the caller adds the queued entries again before any other call.
 func NewRule(generator *rand.Rand, state State) *Rule {
-	return &Rule{generator: generator, state: state, queues: map[QueueID][]cohort{}}
+	return &Rule{generator: generator, state: state, queues: map[QueueID][]cohort{}, extraCredit: generator.Float64()}
 }
 
 // GetState returns the durable state. Later calls do not change the result.
@@ -115,8 +121,11 @@ func (r *Rule) ObserveHeader(header *ledger.Header, participation Participation)
 		return true
 	}
 	gapCause := causeVoid
-	if header.Height > r.state.Height+1 || r.state.Height == 0 {
+	if header.Height > r.state.Height+1 {
 		gapCause = causeMissed
+	}
+	if header.Height == 1 { // the time before the first block is no outage
+		r.state.Round = header.Round - 1
 	}
 	if stride := uint64(1) << header.StrideShift; header.Round >= r.state.Round+2*stride {
 		r.countBadRounds(header.Round-stride, header.StrideShift, gapCause)
@@ -165,7 +174,7 @@ func (r *Rule) listIndebtedRounds() []uint64 {
 // StartRound holds and releases entries for round. Call it before reading CountReady for
 // a round in which the member can send attempts, and again after each later ObserveHeader.
 // A repeated call releases nothing more.
-func (r *Rule) StartRound(round uint64) {
+func (r *Rule) StartRound(round uint64, rosterSize int) {
 	isRepeated := round == r.startedRound
 	if isRepeated && r.unapplied.RoundCount == 0 {
 		return
@@ -185,6 +194,34 @@ func (r *Rule) StartRound(round uint64) {
 		}
 	}
 	r.startedRound, r.unapplied = round, outage{}
+	if !isRepeated {
+		r.releaseExtraEntry(rosterSize)
+	}
+}
+
+// extraReleaseRate is the number of held entries that the whole roster releases per round
+// whatever their debt. It equals the rate of the members' decoys. On a small roster, a few
+// entries therefore do not wait as long as their outage.
+const extraReleaseRate = meanActiveSources * maxDecoyRate / 2
+
+func (r *Rule) releaseExtraEntry(rosterSize int) {
+	r.extraCredit += min(1, extraReleaseRate/float64(rosterSize))
+	if r.extraCredit < 1 {
+		return
+	}
+	r.extraCredit--
+	var oldest *cohort
+	for _, queue := range slices.Sorted(maps.Keys(r.queues)) {
+		for index := range r.queues[queue] {
+			c := &r.queues[queue][index]
+			if queue != DecoyQueue && c.heldCount > 0 && (oldest == nil || c.round < oldest.round) {
+				oldest = c
+			}
+		}
+	}
+	if oldest != nil {
+		oldest.heldCount, oldest.readyCount = oldest.heldCount-1, oldest.readyCount+1
+	}
 }
 
 // resumeSpreadRounds spreads the entries that were submitted after a pause had ended, but

@@ -15,10 +15,11 @@ type driver struct {
 	*Rule
 	height, round uint64
 	strideShift   uint8
+	rosterSize    int
 }
 
 func newDriver() *driver {
-	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1}
+	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, rosterSize: rosterSize}
 	d.observeBlocks(10, ledger.TableDecoded, ParticipationAccepted)
 	return d
 }
@@ -37,7 +38,7 @@ func (d *driver) submitEntries(queue QueueID, count int) {
 
 // countRoundsUntilReady returns the number of good rounds before queue has count ready entries.
 func (d *driver) countRoundsUntilReady(queue QueueID, count int) (roundCount int) {
-	for d.StartRound(d.round); d.CountReady(queue) < count; d.StartRound(d.round) {
+	for d.StartRound(d.round, d.rosterSize); d.CountReady(queue) < count; d.StartRound(d.round, d.rosterSize) {
 		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
 		roundCount++
 	}
@@ -83,6 +84,23 @@ func TestOldOutageDoesNotDelayNewEntries(t *testing.T) {
 	requireWithin(t, "released backlog", d.CountReady(1), 0, 3)
 }
 
+func TestSmallRosterReleasesFewEntriesEarly(t *testing.T) {
+	d := newDriver()
+	d.rosterSize = 12
+	d.submitEntries(DecoyQueue, 100)
+	d.submitEntries(1, 5)
+	d.observeBlocks(2000, ledger.TableDecoded, ParticipationMissed)
+	requireWithin(t, "rounds for 5 entries", d.countRoundsUntilReady(1, 5), 19, 24)
+}
+
+func TestTimeBeforeTheFirstBlockIsNoOutage(t *testing.T) {
+	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, rosterSize: rosterSize}
+	d.submitEntries(1, 5)
+	d.round = 86400
+	d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+	testutil.RequireEqual(t, "delay", d.countRoundsUntilReady(1, 5), 0)
+}
+
 func TestOnlyIsolatedFailoverAddsNoDelay(t *testing.T) {
 	for name, runOutage := range map[string]func(*driver){
 		"void":   func(d *driver) { d.round++ },
@@ -109,7 +127,7 @@ func TestRepeatedCallsReleaseNothingMore(t *testing.T) {
 	header := &ledger.Header{Height: d.height + 1, Round: d.round + 60}
 	for range 50 {
 		testutil.RequireEqual(t, "ObserveHeader", d.ObserveHeader(header, ParticipationUnknown), false)
-		d.StartRound(header.Round + 1)
+		d.StartRound(header.Round+1, rosterSize)
 		testutil.RequireEqual(t, "ready entries", d.CountReady(1), 10)
 	}
 }
@@ -134,7 +152,7 @@ func TestRemovalTakesReadyEntriesFirst(t *testing.T) {
 	d.submitEntries(1, 3)
 	d.observeBlocks(2000, ledger.TableDecoded, ParticipationMissed)
 	d.submitEntries(1, 2)
-	d.StartRound(d.round)
+	d.StartRound(d.round, d.rosterSize)
 	d.RemoveEntries(1, 1)
 	testutil.RequireEqual(t, "ready entries", d.CountReady(1), 1)
 	d.RemoveEntries(1, 4)

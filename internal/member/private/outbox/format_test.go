@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"errors"
+	"math/rand/v2"
 	"path/filepath"
 	"reflect"
 	"testing"
@@ -23,7 +24,7 @@ var sampleCursor = Cursor{
 
 // newHoldState returns a state with a debt and an outage.
 func newHoldState() hold.State {
-	rule := hold.NewRule(nil, hold.State{})
+	rule := hold.NewRule(rand.New(rand.NewPCG(1, 0)), hold.State{})
 	rule.AddEntries(hold.Arrival{Round: 1, Count: 1})
 	rule.ObserveHeader(&ledger.Header{Height: 1, Round: 20}, hold.ParticipationAccepted)
 	rule.ObserveHeader(&ledger.Header{Height: 2, Round: 30, StrideShift: 1}, hold.ParticipationMissed)

@@ -42,7 +42,7 @@ func (w *Writer) fillMailbox() error {
 		w.withdrawOffer()
 		return nil
 	}
-	w.rule.StartRound(round)
+	w.rule.StartRound(round, w.view.Tip.Configuration.CountActiveMembers())
 	if w.plan.round != round || w.plan.epoch != w.view.Epoch {
 		w.withdrawOffer()
 		w.plan = roundPlan{round: round, epoch: w.view.Epoch, writeDraws: w.plan.writeDraws[:0], decoyCount: w.takeDecoys(round)}

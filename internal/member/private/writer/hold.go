@@ -64,7 +64,7 @@ func (w *Writer) queueDecoysOfVoidRounds(header *ledger.Header) {
 
 func (w *Writer) queueDecoys(round uint64) {
 	if w.decoys != nil {
-		w.rule.AddEntries(hold.Arrival{Queue: decoyQueue, Round: round, Count: w.decoys.DrawCount(w.view.Tip.Configuration.CountActiveMembers())})
+		w.rule.AddEntries(hold.Arrival{Queue: hold.DecoyQueue, Round: round, Count: w.decoys.DrawCount(w.view.Tip.Configuration.CountActiveMembers())})
 	}
 }
 
@@ -72,7 +72,7 @@ func (w *Writer) queueDecoys(round uint64) {
 // that finds no spare write is dropped.
 func (w *Writer) takeDecoys(round uint64) int {
 	w.queueDecoys(round)
-	count := w.rule.CountReady(decoyQueue)
-	w.rule.RemoveEntries(decoyQueue, count)
+	count := w.rule.CountReady(hold.DecoyQueue)
+	w.rule.RemoveEntries(hold.DecoyQueue, count)
 	return count
 }

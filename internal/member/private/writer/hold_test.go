@@ -32,18 +32,18 @@ func (h *harness) skipRounds(count int, isVoid bool) {
 func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
 	for _, isVoid := range []bool{false, true} {
 		h := newHarness(t)
-		h.submitUnorderedEntries("backlog", 60)
+		h.submitUnorderedEntries("backlog", 400)
 		h.skipRounds(60, isVoid)
 		h.runRounds(1)
 		h.restartMember(h.disk)
 		newIDs := h.submitUnorderedEntries("new", 20)
-		h.runRounds(4)
+		h.runRounds(8)
 		for _, id := range newIDs {
 			h.expectState(id, StateSaved, "")
 		}
 		h.runRounds(44)
-		if queuedCount, roundCount := h.writer.GetQueuedCount(), 50+h.drainQueue(); queuedCount < 20 || queuedCount > 40 || roundCount > 105 {
-			t.Errorf("isVoid %t: %d entries remain after 50 rounds and none after %d, expected about 30 and 100", isVoid, queuedCount, roundCount)
+		if queuedCount, roundCount := h.writer.GetQueuedCount(), 50+h.drainQueue(); queuedCount < 150 || queuedCount > 220 || roundCount > 105 {
+			t.Errorf("isVoid %t: %d entries remain after 50 rounds and none after %d, expected about 180 and 100", isVoid, queuedCount, roundCount)
 		}
 	}
 }

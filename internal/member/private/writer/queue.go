@@ -20,11 +20,8 @@ const (
 	priorityCount
 )
 
-// The hold rule's queues that belong to no ordering key.
-const (
-	decoyQueue     hold.QueueID = 0
-	tombstoneQueue hold.QueueID = 1
-)
+// tombstoneOrderingKey makes tombstones leave one at a time.
+const tombstoneOrderingKey = 1
 
 type entryState uint8
 
@@ -107,7 +104,7 @@ func (q *queue) newRequest(pending outbox.Pending) *request {
 		orderingKeys: pending.OrderingKeys, entryIDs: pending.EntryIDs, states: make([]entryState, len(pending.EntryIDs)),
 	}
 	if pending.Kind == outbox.KindTombstone {
-		r.priority, r.orderingKeys = priorityTombstone, []uint64{uint64(tombstoneQueue)}
+		r.priority, r.orderingKeys = priorityTombstone, []uint64{tombstoneOrderingKey}
 	} else if pending.IsBatch {
 		r.priority = priorityBatch
 	}
