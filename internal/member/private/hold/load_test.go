@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -12,7 +13,6 @@ const (
 	rosterSize   = 6000
 	attemptCount = 128
 	peakRate     = 42.5 // entries and members' decoys per round
-	admissionLag = 3
 )
 
 // queueMember is a member whose entries all have their own ordering key.
@@ -32,7 +32,7 @@ type loadModel struct {
 	idle      *Rule
 	tip       ledger.Header
 	round     uint64
-	rates     []float64 // the admission rate after each round
+	schedule  admission.Schedule
 	nextQueue QueueID
 
 	maxLoad, overflowCount, savedCount int
@@ -41,7 +41,7 @@ type loadModel struct {
 
 func newLoadModel(seed uint64) *loadModel {
 	generator := rand.New(rand.NewPCG(seed, 0))
-	m := &loadModel{generator: generator, members: make([]*queueMember, rosterSize), idle: NewRule(generator, State{}), rates: []float64{8, 8, 8}}
+	m := &loadModel{generator: generator, members: make([]*queueMember, rosterSize), idle: NewRule(generator, State{}), schedule: admission.NewSchedule(ledger.DefaultParameters())}
 	sum := 0.0
 	for rank := range rosterSize {
 		sum += 1 / float64(rank+1)
@@ -57,18 +57,11 @@ func (m *loadModel) runRounds(roundCount int, arrivalRate float64, isVoid bool) 
 		for range computePoissonQuantile(arrivalRate, m.generator.Float64()) {
 			m.submitEntry()
 		}
-		rate, rateInForce := m.rates[len(m.rates)-1], m.rates[len(m.rates)-admissionLag]
-		load := m.sendAttempts(rateInForce)
-		switch {
-		case isVoid:
-		case load > attemptCount:
-			rate = max(0.01, min(rate, rateInForce/2))
-		case m.tip.Round+1 < m.round:
-			rate = min(rate, max(1, rateInForce/2))
-		default:
-			rate = min(8, rate*17/16)
+		limits, isKnown := m.schedule.GetLimits(m.round, 0)
+		if !isKnown {
+			limits.Rate = min(limits.Rate, ledger.RateOne)
 		}
-		m.rates = append(m.rates, rate)
+		load := m.sendAttempts(float64(limits.Rate) / ledger.RateOne)
 		if !isVoid {
 			m.certifyRound(load)
 		}
@@ -113,6 +106,8 @@ func (m *loadModel) certifyRound(load int) {
 		m.tip.Table = ledger.TableOverflowed
 		m.overflowCount++
 	}
+	m.tip.SetRate(m.schedule.ComputeRate(ledger.DefaultParameters(), m.round, m.tip.Table))
+	m.schedule = m.schedule.Append(&m.tip)
 	isAfterVoid := m.idle.GetState().Round+1 < m.round
 	m.idle.ObserveHeader(&m.tip, ParticipationAccepted)
 	for index, member := range m.members {
@@ -175,9 +170,10 @@ func TestRepeatedVoidRoundsCauseNoOverflow(t *testing.T) {
 	}
 }
 
-func TestGoodputUnderTenfoldOverload(t *testing.T) {
-	const roundCount = 100
+func TestSustainedGoodputUnderTenfoldOverload(t *testing.T) {
+	const roundCount = 50
 	m := newLoadModel(1)
+	m.runRounds(roundCount, 400, false) // admission needs five halvings to find its rate
 	m.savedCount = 0
 	m.runRounds(roundCount, 400, false)
 	t.Logf("%d entries a round, %d overflows", m.savedCount/roundCount, m.overflowCount)
