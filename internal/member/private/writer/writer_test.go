@@ -126,7 +126,7 @@ func TestOfferIsEncryptedAgainForAnotherRoundOrConfiguration(t *testing.T) {
 	id := h.submitEntry("a", "")
 	h.view.NextRound = 5
 	h.advanceWriter()
-	parameters := ledger.DevelopmentParameters()
+	parameters := ledgertest.GetVectorParameters()
 	parameters.CellCount = 200
 	h.chain.AppendChange(&ledger.Change{Parameters: &parameters})
 	h.advanceWriter()
