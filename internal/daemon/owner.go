@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/member/private/ownership"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -18,6 +19,7 @@ func newOwner(role datadir.Role, genesis *ledger.Genesis, keyring *config.Keyrin
 // openMemberDirectory opens the data directory unless it belongs to another node.
 func openMemberDirectory(options MemberOptions) (vfs.FS, error) {
 	owner := newOwner(datadir.RoleMember, options.Genesis, options.Keyring)
+	owner.CheckContents = (&ownership.Checker{Genesis: options.Genesis, Keyring: options.Keyring}).CheckContents
 	directory, err := datadir.Open(options.DataDirectory, owner)
 	if err == nil && options.WrapDirectory != nil {
 		directory = options.WrapDirectory(directory)

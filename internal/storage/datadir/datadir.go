@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -171,7 +172,7 @@ func (d *boundDirectory) checkContents(name string) error {
 	if err != nil {
 		return err
 	}
-	return d.owner.CheckContents(name, directory, blocks)
+	return d.owner.CheckContents(name, gate.WrapFS(directory), blocks)
 }
 
 // bindRoot writes the markers of the root and of the ledger copy, unless that has another owner.
@@ -193,7 +194,7 @@ func (d *boundDirectory) openBlocks() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return store.OpenReadOnly(directory, d.owner.Genesis)
+	return store.OpenReadOnly(gate.WrapFS(directory), d.owner.Genesis)
 }
 
 // checkMarkers returns nil if directory has no marker or is the owner's.
