@@ -11,7 +11,6 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/member"
-	"meridian.example/meridian/internal/member/private/pacing"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -151,7 +150,7 @@ func TestFalseConfirmedHeightRaisesAlarm(t *testing.T) {
 	c.RunUntil(10, "the suspect raises an alarm", func() bool { return c.Members[suspect].HasAlarm(member.AlarmExcluded) })
 }
 
-// A member paces its entries after a long run of rounds that it does not count as
+// A member holds its entries after rounds that it does not count as
 // accepted. An undefined outcome bit blames no group, so it must be refused.
 func TestUndefinedOutcomeDoesNotImitateOutage(t *testing.T) {
 	t.Parallel()
@@ -165,10 +164,12 @@ func TestUndefinedOutcomeDoesNotImitateOutage(t *testing.T) {
 			worker = &frame.From
 		}
 		if frame.From == *worker {
-			frame.Body[protocol.ReportSize-1] |= byte(protocol.OutcomeAccepted << 1)
+			report, _, _ := protocol.DecodeHeader[protocol.Report](frame.Body)
+			report.Outcome |= protocol.OutcomeAccepted << 1
+			copy(frame.Body, protocol.EncodeHeader(report))
 		}
 	})
-	c.RunRounds(pacing.MinOutageBlocks + 5)
+	c.RunRounds(35)
 	entries := c.SubmitEntries(suspect, 2*c.Configuration.Parameters.WriteCount)
 	c.RunRounds(4)
 	if slices.ContainsFunc(entries, func(entry lockstep.Entry) bool { return c.GetStatus(entry).Attempts == 0 }) {

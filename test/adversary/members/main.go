@@ -34,16 +34,39 @@ import (
 // layoutTimeout is how long the command waits for the benchmark to write its layout.
 const layoutTimeout = time.Minute
 
-var strategies = map[string]dishonest.Strategy{"mixture": dishonest.SendMixture, "jam": dishonest.SendGarbage, "honest": dishonest.SendHonestly}
+// mode is a strategy and the reports that show its effect.
+type mode struct {
+	strategy               dishonest.Strategy
+	isAccepted, isRejected bool
+}
+
+var modes = map[string]mode{
+	"honest":         {strategy: dishonest.SendHonestly, isAccepted: true},
+	"mixture":        {strategy: dishonest.SendMixture, isAccepted: true, isRejected: true},
+	"jam":            {strategy: dishonest.SendGarbage, isAccepted: true},
+	"bad-proofs":     {strategy: dishonest.SendBadProof, isRejected: true},
+	"bad-decoys":     {strategy: dishonest.SendBadDecoy, isRejected: true},
+	"garbage-decoys": {strategy: dishonest.SendGarbageDecoys, isAccepted: true},
+	"false-counts":   {strategy: dishonest.ClaimFullAllowance, isAccepted: true},
+}
+
+const modeUsage = `one of:
+honest          the baseline
+mixture         malformed, duplicated and partial submissions
+jam             well-formed random writes
+bad-proofs      count proofs that fail verification
+bad-decoys      decoys that fail the audit
+garbage-decoys  well-formed decoys that hold no attempt
+false-counts    claims of the full allowance, without writes`
 
 func main() {
 	var members devnet.MemberRange
 	layoutDirectory := flag.String("layout", "", "--layout of meridian bench prepare, or --dir of meridian bench (required)")
-	mode := flag.String("mode", "", "mixture (malformed, duplicated and partial), jam (well-formed garbage) or honest (the baseline)")
+	modeName := flag.String("mode", "", modeUsage)
 	flag.IntVar(&members.First, "first", 0, "roster index of the first member")
 	flag.IntVar(&members.Count, "count", 0, "number of members (default: all external members of the layout)")
 	flag.Parse()
-	if err := runMembers(*layoutDirectory, *mode, members); err != nil {
+	if err := runMembers(*layoutDirectory, *modeName, members); err != nil {
 		fmt.Fprintln(os.Stderr, "Error:", err)
 		os.Exit(1)
 	}
@@ -62,12 +85,12 @@ func loadSetup(ctx context.Context, directory string) (setup *bench.Setup, err e
 	return setup, errors.Join(err, timeoutErr)
 }
 
-func runMembers(layoutDirectory, mode string, members devnet.MemberRange) error {
+func runMembers(layoutDirectory, modeName string, members devnet.MemberRange) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	strategy := strategies[mode]
+	strategy := modes[modeName].strategy
 	if strategy == nil {
-		return fmt.Errorf("--mode is %q, expected mixture, jam or honest", mode)
+		return fmt.Errorf("--mode is %q, expected %s", modeName, modeUsage)
 	}
 	setup, err := loadSetup(ctx, layoutDirectory)
 	if err != nil {
@@ -96,7 +119,7 @@ func runMembers(layoutDirectory, mode string, members devnet.MemberRange) error 
 			return runMember(ctx, setup, index, hosts[offset], filepath.Join(dataDirectory, strconv.Itoa(index)))
 		})
 	}
-	return errors.Join(tasks.Wait(), printStatistics(mode, hosts))
+	return errors.Join(tasks.Wait(), printStatistics(modeName, hosts))
 }
 
 // runMember runs both halves of a member on one goroutine: it has no entries to hide.
@@ -134,7 +157,7 @@ func runMember(ctx context.Context, setup *bench.Setup, index int, host *dishone
 }
 
 // printStatistics fails unless the workers' reports show that the mode took effect.
-func printStatistics(mode string, hosts []*dishonest.Host) error {
+func printStatistics(modeName string, hosts []*dishonest.Host) error {
 	var total dishonest.Statistics
 	for _, host := range hosts {
 		statistics := host.GetStatistics()
@@ -143,8 +166,8 @@ func printStatistics(mode string, hosts []*dishonest.Host) error {
 		total.AcceptedReportCount += statistics.AcceptedReportCount
 		total.RejectedReportCount += statistics.RejectedReportCount
 	}
-	if total.AcceptedReportCount == 0 || mode == "mixture" && total.RejectedReportCount == 0 {
-		return fmt.Errorf("mode %s had no effect: %+v", mode, total)
+	if m := modes[modeName]; m.isAccepted && total.AcceptedReportCount == 0 || m.isRejected && total.RejectedReportCount == 0 {
+		return fmt.Errorf("mode %s had no effect: %+v", modeName, total)
 	}
 	return json.NewEncoder(os.Stdout).Encode(total)
 }

@@ -5,22 +5,24 @@ package dishonest
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 	"slices"
 	"sync"
 
-	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/table"
-	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
-// PointCountOffset is the offset of the declared point count in a share.
-const PointCountOffset = 2
+// PointCountOffset is the offset of the declared point count in an early part.
+const PointCountOffset = 1
 
 // Statistics counts what a Host sent and what workers answered.
 type Statistics struct {
+	// ShareCount is the number of late parts.
 	RoundCount, ShareCount int
 	// AcceptedReportCount and RejectedReportCount count the reports of all workers.
 	AcceptedReportCount, RejectedReportCount int
@@ -36,9 +38,10 @@ type Host struct {
 	mutex       sync.Mutex
 	strategy    Strategy
 	connections []*connection
-	planRound   uint64
-	plan        Plan
-	statistics  Statistics
+	// firstRound and planRound are the first and the latest round with a plan.
+	firstRound, planRound uint64
+	plan                  Plan
+	statistics            Statistics
 }
 
 // NewHost wraps host for the member with a roster index. tip is that of the genesis.
@@ -46,7 +49,7 @@ func NewHost(host node.Host, tip ledger.Tip, index int, strategy Strategy) *Host
 	return &Host{Host: host, tip: tip, member: uint32(index), strategy: strategy}
 }
 
-// SetStrategy replaces the strategy from the next round on.
+// SetStrategy replaces the strategy from the next early part on.
 func (h *Host) SetStrategy(strategy Strategy) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -83,48 +86,62 @@ type connection struct {
 	isUsed bool
 }
 
-// Send implements node.Connection. A member sends a worker only submissions.
+// Send implements node.Connection.
 func (c *connection) Send(frames ...node.Frame) {
 	h := c.host
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	c.isUsed = true
 	for _, frame := range frames {
-		header, _, err := protocol.DecodeHeader[protocol.SubmissionHeader](frame.Prefix)
-		must.Succeed(err)
-		if header.ConfigurationSequence == protocol.ProbeSequence {
+		c.isUsed = c.isUsed || frame.Kind == protocol.KindLatePart
+		header, _, _ := protocol.DecodeHeader[protocol.SubmissionHeader](frame.Prefix)
+		if !protocol.IsSharePart(frame.Kind) || header.ConfigurationSequence == protocol.ProbeSequence {
 			c.Connection.Send(frame)
 			continue
 		}
+		// The first frame of a round is an early part.
 		if header.Round != h.planRound {
 			h.statistics.RoundCount++
-			h.planRound, h.plan = header.Round, h.strategy(Round{
-				Geometry:  table.NewGeometry(h.tip.Configuration.Parameters),
-				Context:   dpf.Context{LedgerID: h.tip.LedgerID, ConfigurationHash: h.tip.Configuration.Hash(), Round: header.Round, Member: h.member},
-				Allowance: int(frame.Body[PointCountOffset]),
+			h.firstRound, h.planRound = cmp.Or(h.firstRound, header.Round), header.Round
+			h.plan = h.strategy(Author{
+				Round:  submission.Round{LedgerID: h.tip.LedgerID, Configuration: h.tip.Configuration, Number: header.Round},
+				Member: h.member, Allowance: int(frame.Body[PointCountOffset]), Random: rand.Reader,
 			})
 		}
-		if h.plan.IsHonest {
-			c.sendShare(header, bytes.Clone(frame.Body))
-		}
+		c.sendPlannedParts(frame.Kind, header, frame.Body)
 		node.ReleaseBuffer(frame.Body)
-		for _, shares := range h.plan.Active {
-			c.sendShare(header, shares[c.group])
+	}
+}
+
+func (c *connection) sendPlannedParts(kind node.Kind, header protocol.SubmissionHeader, honestPart []byte) {
+	plan := &c.host.plan
+	selectPart := func(parts Parts) []byte {
+		if kind == protocol.KindEarlyPart {
+			return parts.Early[c.group]
 		}
-		header.NeedsPayload = false
-		for _, other := range h.connections {
-			if other != c && other.group == c.group {
-				other.sendShare(header, h.plan.Standby[c.group])
-			}
+		return parts.Late[c.group]
+	}
+	if plan.IsHonest {
+		c.sendPart(kind, header, bytes.Clone(honestPart))
+	}
+	for _, parts := range plan.Active {
+		c.sendPart(kind, header, selectPart(parts))
+	}
+	header.Stripe, header.ResendHeight = delivery.Stripe{}, 0
+	for _, other := range c.host.connections {
+		if other != c && other.group == c.group {
+			other.sendPart(kind, header, selectPart(plan.Standby))
 		}
 	}
 }
 
-func (c *connection) sendShare(header protocol.SubmissionHeader, share []byte) {
-	if share != nil {
-		c.host.statistics.ShareCount++
-		c.Connection.Send(node.Frame{Kind: protocol.KindSubmission, Prefix: protocol.EncodeHeader(header), Body: share})
+func (c *connection) sendPart(kind node.Kind, header protocol.SubmissionHeader, part []byte) {
+	if part == nil {
+		return
 	}
+	if kind == protocol.KindLatePart {
+		c.host.statistics.ShareCount++
+	}
+	c.Connection.Send(node.Frame{Kind: kind, Prefix: protocol.EncodeHeader(header), Body: part})
 }
 
 // HandleFrame implements node.Handler.
@@ -147,7 +164,7 @@ func (c *connection) rewriteFrame(kind node.Kind, body []byte) bool {
 		}
 		return true
 	}
-	if report, _, err := protocol.DecodeHeader[protocol.Report](body); kind == protocol.KindSummary && err == nil {
+	if report, _, err := protocol.DecodeHeader[protocol.Report](body); kind == protocol.KindSummary && err == nil && h.firstRound != 0 && report.Round >= h.firstRound {
 		switch report.Outcome {
 		case protocol.OutcomeUnknown:
 		case protocol.OutcomeAccepted:
@@ -158,7 +175,7 @@ func (c *connection) rewriteFrame(kind node.Kind, body []byte) bool {
 			copy(body, protocol.EncodeHeader(report))
 		}
 	}
-	return c.isUsed
+	return c.isUsed || kind != protocol.KindSummary
 }
 
 // HandleClose implements node.Handler.

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,7 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/replica"
@@ -35,8 +37,11 @@ import (
 // Options configures Start.
 type Options struct {
 	MemberCount int
-	// Parameters defaults to ledgertest.GetVectorParameters.
+	// Parameters defaults to NewSmallParameters.
 	Parameters ledger.Parameters
+	// HasDecoyEntries keeps the members' own random decoy entries. Without them, the test
+	// decides the real count of every round, and no noise conceals a leak of it.
+	HasDecoyEntries bool
 	// WrapMemberHost and WrapServerDirectory, if not nil, replace a node's environment.
 	WrapMemberHost      func(genesis *ledger.Genesis, index int, host node.Host) node.Host
 	WrapServerDirectory func(directory vfs.FS) vfs.FS
@@ -87,11 +92,19 @@ type Member struct {
 	isStopped bool
 }
 
+// NewSmallParameters returns a table of 8 attempts, of which two collide with a
+// probability of 1 in 330,000.
+func NewSmallParameters() ledger.Parameters {
+	parameters := ledgertest.GetVectorParameters()
+	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 4, 24, 4, 10
+	return parameters
+}
+
 // Start returns a cluster whose members are all writable. It stops with the test.
 func Start(t *testing.T, options Options) *Cluster {
 	t.Helper()
 	if options.Parameters == (ledger.Parameters{}) {
-		options.Parameters = ledgertest.GetVectorParameters()
+		options.Parameters = NewSmallParameters()
 	}
 	c := &Cluster{t: t, options: options, Servers: map[ledger.ServerID]*Server{}}
 	c.idle.L = &c.mutex
@@ -182,6 +195,9 @@ func (c *Cluster) StartMember(index int) {
 	}
 	m.Member, err = member.Open(options)
 	c.Require(err)
+	if !c.options.HasDecoyEntries {
+		removeDecoySource(m.Writer())
+	}
 	m.Stop = sync.OnceFunc(func() {
 		m.isStopped = true
 		h.Close()
@@ -190,6 +206,12 @@ func (c *Cluster) StartMember(index int) {
 	c.t.Cleanup(m.Stop)
 	c.Members[index] = m
 	c.scheduleTicks(0, m.Tick, &m.isStopped)
+}
+
+// removeDecoySource uses reflection, because the product must have no such switch.
+func removeDecoySource(w *writer.Writer) {
+	field := reflect.ValueOf(w).Elem().FieldByName("decoys")
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().SetZero()
 }
 
 func (c *Cluster) scheduleTicks(delay time.Duration, tick func() (time.Duration, error), isStopped *bool) {
@@ -267,7 +289,7 @@ func (c *Cluster) runPrivateHalves() {
 }
 
 // RunRounds runs the next roundCount rounds, and stops just before members take
-// their cells for the following one.
+// their attempts for the following one. Its early parts have then been sent.
 func (c *Cluster) RunRounds(roundCount int) {
 	endTime := c.GetInstant(c.GetRound()+uint64(roundCount), 98)
 	for nextTime := c.finishInstant(); !nextTime.After(endTime); nextTime = c.finishInstant() {

@@ -24,16 +24,13 @@ type Entry struct {
 
 // SubmitEntries gives author entryCount random entries with distinct ordering keys.
 func (c *Cluster) SubmitEntries(author, entryCount int) []Entry {
-	outbox := c.Members[author].Writer()
-	entries, requests := make([]Entry, entryCount), make([]writer.Request, entryCount)
+	entries, submissions := make([]Entry, entryCount), make([]writer.Submission, entryCount)
 	for index := range entries {
 		payload := make([]byte, ledger.MaxPayloadSize)
 		rand.Read(payload)
-		request, err := outbox.NewEntryRequest(payload, "", rand.Text())
-		c.Require(err)
-		entries[index], requests[index] = Entry{Author: author, Payload: payload}, request
+		entries[index], submissions[index] = Entry{Author: author, Payload: payload}, writer.Submission{IsPublic: true, Body: payload, OrderingKey: rand.Text()}
 	}
-	statuses, err := outbox.Submit(requests)
+	statuses, err := c.Members[author].Writer().Submit(submissions)
 	c.Require(err)
 	for index, status := range statuses {
 		entries[index].ID = status.ID
@@ -54,7 +51,7 @@ func (c *Cluster) GetStatus(entry Entry) writer.Status {
 
 // GetTableContext returns the context of the table of round.
 func (c *Cluster) GetTableContext(round uint64) table.Context {
-	return table.Context{Geometry: table.NewGeometry(c.Configuration.Parameters), LedgerID: c.LedgerID, Round: round}
+	return c.GetSubmissionRound(round).GetTableContext()
 }
 
 // HasAlarm reports whether the member shows an alarm of the given kind.

@@ -4,7 +4,8 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/internal/protocol/submission"
+	"meridian.example/meridian/internal/protocol/submission/submissiontest"
 )
 
 // SubmissionID identifies the submission of one member for one round.
@@ -13,35 +14,45 @@ type SubmissionID struct {
 	Member int
 }
 
-// Submissions holds the shares that members sent, by group.
-type Submissions map[SubmissionID][ledger.GroupCount][]byte
+// Submissions holds the parts that members sent.
+type Submissions map[SubmissionID]submissiontest.Parts
 
-// GetSubmission decodes a submission frame. isSubmission is false for other frames.
-func (f *Frame) GetSubmission() (id SubmissionID, share []byte, isSubmission bool) {
-	if f.Kind != protocol.KindSubmission {
+// GetSubmission decodes the frame of an early or a late part. isPart is false for other frames.
+func (f *Frame) GetSubmission() (id SubmissionID, part []byte, isPart bool) {
+	if !protocol.IsSharePart(f.Kind) {
 		return id, nil, false
 	}
-	header, share, err := protocol.DecodeHeader[protocol.SubmissionHeader](f.Body)
-	return SubmissionID{header.Round, f.From.Member}, share, err == nil
+	header, part, err := protocol.DecodeHeader[protocol.SubmissionHeader](f.Body)
+	return SubmissionID{header.Round, f.From.Member}, part, err == nil
 }
 
-// RecordSubmissions returns a map that receives all later submissions. With all three
-// shares a test knows the ground truth, which no coalition of two groups does.
+// RecordSubmissions returns a map that receives all later parts, except those of probes. The
+// early parts of the next round have already left. With all three shares a test knows the
+// ground truth, which no coalition of two groups does.
 func (c *Cluster) RecordSubmissions() Submissions {
 	submissions := Submissions{}
 	c.FilterSent(func(frame *Frame) {
-		if id, share, isSubmission := frame.GetSubmission(); isSubmission {
-			shares := submissions[id]
-			shares[frame.To.Server.Group] = share
-			submissions[id] = shares
+		id, part, isPart := frame.GetSubmission()
+		if !isPart {
+			return
 		}
+		if header, _, _ := protocol.DecodeHeader[protocol.SubmissionHeader](frame.Body); header.ConfigurationSequence == protocol.ProbeSequence {
+			return
+		}
+		parts := submissions[id]
+		if frame.Kind == protocol.KindEarlyPart {
+			parts.Early[frame.To.Server.Group] = part
+		} else {
+			parts.Late[frame.To.Server.Group] = part
+		}
+		submissions[id] = parts
 	})
 	return submissions
 }
 
-// GetShareContext returns the DPF context of a submission.
-func (c *Cluster) GetShareContext(id SubmissionID) dpf.Context {
-	return dpf.Context{LedgerID: c.LedgerID, ConfigurationHash: c.Configuration.Hash(), Round: id.Round, Member: uint32(id.Member)}
+// GetSubmissionRound returns the context of the submissions of round.
+func (c *Cluster) GetSubmissionRound(round uint64) submission.Round {
+	return submission.Round{LedgerID: c.LedgerID, Configuration: c.Configuration, Number: round}
 }
 
 // GetEnvelopeContext returns the encryption context of round.
@@ -49,15 +60,24 @@ func (c *Cluster) GetEnvelopeContext(round uint64) envelope.Context {
 	return envelope.Context{LedgerID: c.LedgerID, Round: round, Key: c.Configuration.JointKey()}
 }
 
-// ExpandShares returns the XOR of the tables of shares, and their audit results
-// under the highest allowance.
-func (c *Cluster) ExpandShares(id SubmissionID, shares ...[]byte) (cells []byte, results []*dpf.Submission) {
-	geometry := c.GetTableContext(id.Round).Geometry
-	for _, share := range shares {
-		results = append(results, &dpf.Submission{Context: c.GetShareContext(id), Share: share, Allowance: geometry.PointCount})
-	}
+// ExpandWrite returns the table that a valid submission writes, without its decoys. Filters
+// must not call it.
+func (c *Cluster) ExpandWrite(id SubmissionID, parts submissiontest.Parts) []byte {
+	c.t.Helper()
+	round, member := c.GetSubmissionRound(id.Round), uint32(id.Member)
+	geometry := round.GetGeometry()
 	accumulator, cells := dpf.NewAccumulator(geometry), make([]byte, geometry.TableSize())
-	accumulator.Add(results)
+	for group, early := range parts.Early {
+		share, err := dpf.ParseShare(dpf.Statement{
+			Geometry: geometry, Context: round.GetShareContext(member), Group: group,
+			Allowance: geometry.PointCount, DecoyCount: submission.CountDecoys(round, member),
+		}, early)
+		c.Require(err)
+		_, err = share.AttachLate(parts.Late[group][:geometry.GetLateSize()])
+		c.Require(err)
+		accumulator.AddEarly(share)
+		accumulator.AddLate([]*dpf.Share{share})
+	}
 	accumulator.Drain(cells)
-	return cells, results
+	return cells
 }
