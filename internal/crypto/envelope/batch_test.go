@@ -54,7 +54,7 @@ func TestBatchRoundTrip(t *testing.T) {
 // in actual, both give the entries of expected.
 func hasEntries(batch *Batch, actual, expected []Plaintext) bool {
 	return slices.EqualFunc(actual, expected, func(a, e Plaintext) bool {
-		publicKey, payload := DecryptEntry(a.CipherKey, (*[EncryptedEntrySize]byte)(AppendEncryptedEntry(nil, batch.ciphertexts[a.Index])))
+		publicKey, payload := DecryptEntry(new(EntryBuffer), a.CipherKey, (*[EncryptedEntrySize]byte)(AppendEncryptedEntry(nil, batch.ciphertexts[a.Index])))
 		return a.PublicKey == e.PublicKey && publicKey == e.PublicKey && bytes.Equal(a.Payload, e.Payload) && bytes.Equal(payload, e.Payload)
 	})
 }

@@ -12,11 +12,14 @@ func AppendEncryptedEntry(output, ciphertext []byte) []byte {
 	return append(append(output, body[:signatureOffset]...), body[lengthOffset:]...)
 }
 
-// DecryptEntry decrypts a result of AppendEncryptedEntry with its Plaintext.CipherKey.
-// The result is not authenticated: a wrong key gives a wrong or nil payload.
-func DecryptEntry(key [CipherKeySize]byte, encrypted *[EncryptedEntrySize]byte) (publicKey [ed25519.PublicKeySize]byte, payload []byte) {
-	var body [bodySize]byte
+// EntryBuffer holds a decrypted entry.
+type EntryBuffer [bodySize]byte
+
+// DecryptEntry decrypts a result of AppendEncryptedEntry with its Plaintext.CipherKey. payload
+// is part of body. The result is not authenticated: a wrong key gives a wrong or nil payload.
+func DecryptEntry(body *EntryBuffer, key [CipherKeySize]byte, encrypted *[EncryptedEntrySize]byte) (publicKey [ed25519.PublicKeySize]byte, payload []byte) {
 	copy(body[:], encrypted[:signatureOffset])
 	copy(body[lengthOffset:], encrypted[signatureOffset:])
-	return splitBody(applyKeystream(key, body[:]))
+	newKeystream(key).XORKeyStream(body[:], body[:])
+	return splitBody(body[:])
 }

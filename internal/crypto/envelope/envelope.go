@@ -139,9 +139,8 @@ func deriveCipherKey(c Context, ephemeral []byte, shared *edwards25519.Point) [C
 // applyKeystream encrypts or decrypts input with AES-256-CTR. Each key is used
 // once, so the IV is zero. The proof of knowledge authenticates the result.
 func applyKeystream(key [CipherKeySize]byte, input []byte) []byte {
-	block := must.Get(aes.NewCipher(key[:]))
 	output := make([]byte, len(input))
-	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(output, input)
+	newKeystream(key).XORKeyStream(output, input)
 	return output
 }
 
@@ -177,4 +176,11 @@ func checkFormat(encoded []byte, expectedSize int) error {
 		return fmt.Errorf("version is %d, expected %d", encoded[0], formatVersion)
 	}
 	return nil
+}
+
+// zeroCounter is read-only.
+var zeroCounter [aes.BlockSize]byte
+
+func newKeystream(key [CipherKeySize]byte) cipher.Stream {
+	return cipher.NewCTR(must.Get(aes.NewCipher(key[:])), zeroCounter[:])
 }

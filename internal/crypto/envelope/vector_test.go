@@ -53,7 +53,7 @@ func TestVector(t *testing.T) {
 			t.Errorf("payload %d is %x, expected %x", index, plaintexts[index].Payload, payload)
 		}
 		key, encrypted := plaintexts[index].CipherKey, AppendEncryptedEntry(nil, ciphertext)
-		if publicKey, decrypted := DecryptEntry(key, (*[EncryptedEntrySize]byte)(encrypted)); publicKey != plaintexts[index].PublicKey || !bytes.Equal(decrypted, payload) {
+		if publicKey, decrypted := DecryptEntry(new(EntryBuffer), key, (*[EncryptedEntrySize]byte)(encrypted)); publicKey != plaintexts[index].PublicKey || !bytes.Equal(decrypted, payload) {
 			t.Errorf("encrypted entry %d has key %x and payload %x, expected %x and %x", index, publicKey, decrypted, plaintexts[index].PublicKey, payload)
 		}
 		entries = fmt.Appendf(entries, "cipher_key %x\nencrypted_entry %x\n", key, encrypted)

@@ -79,10 +79,10 @@ func DecryptEntries(encrypted, keys []byte) ([]ledger.Entry, error) {
 		return nil, fmt.Errorf("content has %d bytes of entries and %d bytes of keys, expected %d and %d for each entry",
 			len(encrypted), len(keys), envelope.EncryptedEntrySize, envelope.CipherKeySize)
 	}
-	entries := make([]ledger.Entry, 0, count)
+	entries, buffers := make([]ledger.Entry, 0, count), make([]envelope.EntryBuffer, count)
 	for index := range count {
 		if key := [envelope.CipherKeySize]byte(keys[index*envelope.CipherKeySize:]); key != [envelope.CipherKeySize]byte{} {
-			publicKey, payload := envelope.DecryptEntry(key, (*[envelope.EncryptedEntrySize]byte)(encrypted[index*envelope.EncryptedEntrySize:]))
+			publicKey, payload := envelope.DecryptEntry(&buffers[index], key, (*[envelope.EncryptedEntrySize]byte)(encrypted[index*envelope.EncryptedEntrySize:]))
 			if payload == nil {
 				return nil, fmt.Errorf("key %d does not decrypt its entry", index)
 			}

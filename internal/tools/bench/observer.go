@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"meridian.example/meridian/internal/daemon"
@@ -42,6 +43,7 @@ func (o *observer) waitUntilDrained(ctx context.Context) error {
 			if err != nil {
 				return fmt.Errorf("read block %d: %w", o.finalHeight, err)
 			}
+			o.logBlock(&block.Header)
 			unsavedCount := len(o.unsaved)
 			for _, entry := range block.Entries {
 				delete(o.unsaved, hashPayload(entry.Payload))
@@ -61,6 +63,13 @@ func (o *observer) waitUntilDrained(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// logBlock writes the course of the run to the log of the member process.
+func (o *observer) logBlock(header *ledger.Header) {
+	delay := time.Since(o.member.Store().Tip().Configuration.RoundStart(header.Round))
+	slog.Info("block", "round", header.Round, "delay_ms", delay.Milliseconds(), "participants", header.ParticipantCount,
+		"table", header.Table, "stride", 1<<header.StrideShift, "allowance", header.Admission.Allowance, "unsaved", len(o.unsaved))
 }
 
 // waitUntilChainStops returns once member has received no block for two rounds and
