@@ -45,7 +45,7 @@ type Connection interface {
 
 // SendQueue is optionally implemented by a Connection.
 type SendQueue interface {
-	// IsAcknowledged reports whether the peer's kernel has acknowledged every frame.
+	// IsAcknowledged reports whether the peer's kernel has accepted the connection and acknowledged every frame.
 	IsAcknowledged() bool
 }
 

@@ -122,6 +122,9 @@ func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.C
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
+	c.mutex.Lock()
+	c.socket = socket
+	c.mutex.Unlock()
 	stream := newStream(socket, config)
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return err
@@ -134,7 +137,7 @@ func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.C
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.socket, c.stream = socket, stream
+	c.stream = stream
 	c.startWriter()
 	return nil
 }

@@ -6,12 +6,18 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
 )
 
-// connectionTimeout is the least time after which a connection is closed if it
-// has no welcome, or no answer to a submission.
-const connectionTimeout = 2500 * time.Millisecond
+const (
+	// connectionTimeout is the least time after which a connection is closed if it
+	// has no welcome, or no answer to a submission.
+	connectionTimeout = 2500 * time.Millisecond
+	// busyTimeoutFactor extends that for a peer that may only be busy. Under overload, the
+	// handshakes of new connections would take the time that the rounds need.
+	busyTimeoutFactor = 6
+)
 
 // workerPool keeps an active and a standby connection to each group.
 type workerPool struct {
@@ -85,12 +91,28 @@ func (p *workerPool) closeIfSilent(w *workerRecord, now time.Duration) {
 	if c == nil || c.isWelcomed && c.unansweredCount == 0 || now-c.waitTime <= timeout {
 		return
 	}
+	if p.mayBeBusy(c, now) {
+		timeout *= busyTimeoutFactor
+	}
+	if now-c.waitTime <= timeout {
+		return
+	}
 	c.Close()
 	request := "the connection attempt"
 	if c.isWelcomed {
 		request = "a submission"
 	}
 	p.recordFailure(w, now, fmt.Errorf("no answer to %s within %v", request, timeout))
+}
+
+// mayBeBusy reports whether the machine behind the silent connection c is reachable, unless
+// the member lacks only a worker of that group.
+func (p *workerPool) mayBeBusy(c *connection, now time.Duration) bool {
+	isServed := func(offset uint8) bool {
+		return hasHealthyConnection(p.workers[(c.group+offset)%ledger.GroupCount], now)
+	}
+	queue, isMeasurable := c.Connection.(node.SendQueue)
+	return isMeasurable && queue.IsAcknowledged() && (isServed(0) || !isServed(1) || !isServed(2))
 }
 
 // replaceConnections closes the connections that are silent or not needed, and dials the missing ones.

@@ -62,6 +62,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	}
 	lastRound := protocol.GetOpenRound(configuration, now)
 	if kind == protocol.KindLatePart {
+		s.checkPunctuality(header)
 		s.header, s.arrivalTime, s.isUnanswered = header, now, true
 		s.arrivalRound = min(lastRound, max(header.Round, configuration.RoundAt(now)))
 	} else {
@@ -72,10 +73,6 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	}
 	if header.Round <= w.closedRound {
 		w.lateRound = max(w.lateRound, header.Round)
-		if kind == protocol.KindLatePart && header.Round > s.lateRound {
-			s.lateRound = w.closedRound
-			w.lateCount++
-		}
 		return nil, 0, nil
 	}
 	r := w.getRound(header.Round)
@@ -84,6 +81,21 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	}
 	limits, _ := w.schedule.GetLimits(header.Round, 0)
 	return r.collection, int(limits.GetAdmission().Allowance), nil
+}
+
+// checkPunctuality counts the session as late, once per audit list, if the late part with header
+// has missed its round, or follows a used round that the member had no time for.
+func (s *Session) checkPunctuality(header protocol.SubmissionHeader) {
+	w, previousRound := s.worker, s.header.Round
+	isLate := header.Round <= w.closedRound
+	// A member that has left for another worker returns later than this.
+	for round := previousRound + 1; round < header.Round && header.Round <= previousRound+1<<ledger.MaxStrideShift; round++ {
+		isLate = isLate || w.IsRoundUsed(round)
+	}
+	if isLate && s.lateRound != w.listRound {
+		s.lateRound = w.listRound
+		w.lateCount++
+	}
 }
 
 // claimMember reports whether a frame with header speaks for the session's member. Of two

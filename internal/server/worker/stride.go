@@ -13,11 +13,13 @@ const (
 	minOverloadCount = 16
 	// calmRounds is the number of rounds without overload before a shorter stride is tried.
 	calmRounds = 16
+	// drainRounds is the number of used rounds in which a longer stride works off the backlog.
+	drainRounds = 6
 )
 
 // roundLoad is what a worker has observed between two audit lists. All of it is public.
 type roundLoad struct {
-	// memberCount includes lateCount members whose late part missed its round.
+	// memberCount includes lateCount members that missed a round.
 	memberCount, lateCount int
 	// meanLag is the mean number of blocks by which the others were behind the worker.
 	meanLag float64
@@ -34,6 +36,8 @@ type strideRequest struct {
 	overloadCount int
 	// settledRound is the first round that shows the effect of the latest longer stride.
 	settledRound uint64
+	// shiftInForce and previousLag are those of the previous round.
+	shiftInForce uint8
 	previousLag  float64
 }
 
@@ -43,10 +47,14 @@ func (s *strideRequest) addRound(round uint64, shiftInForce uint8, load roundLoa
 	stride := float64(int(1) << shift)
 	isLate := load.lateCount >= max(minOverloadCount, load.memberCount/4)
 	isFallingBehind := load.memberCount >= minOverloadCount && load.meanLag > max(1.5, s.previousLag+0.1)
-	s.previousLag = load.meanLag
+	if shiftInForce > s.shiftInForce {
+		s.overloadCount, s.settledRound = 0, max(s.settledRound, round+drainRounds<<shiftInForce)
+	}
+	isTested := shiftInForce <= s.requestedShift && s.shiftInForce <= s.requestedShift
+	s.shiftInForce, s.previousLag = shiftInForce, load.meanLag
 	if !isLate && !isFallingBehind && load.linkShare <= stride {
 		s.overloadCount = 0
-		if s.requestedShift > 0 && round >= s.overloadRound+calmRounds && load.linkShare < 0.95*float64(int(1)<<(s.requestedShift-1)) {
+		if s.requestedShift > 0 && isTested && round >= s.overloadRound+calmRounds && load.linkShare < 0.95*float64(int(1)<<(s.requestedShift-1)) {
 			s.requestedShift--
 		}
 		return
@@ -57,7 +65,7 @@ func (s *strideRequest) addRound(round uint64, shiftInForce uint8, load roundLoa
 	}
 	if s.overloadCount >= 2 {
 		s.requestedShift = min(shift+1, ledger.MaxStrideShift)
-		s.overloadCount, s.settledRound = 0, round+(admission.Lag+2)<<s.requestedShift
+		s.overloadCount, s.settledRound = 0, round+admission.Lag<<shift+drainRounds<<s.requestedShift
 	}
 }
 
@@ -70,9 +78,9 @@ func (w *Worker) IsRoundUsed(number uint64) bool {
 // updateStride adds the load of r, the closed round number, to the stride request.
 func (w *Worker) updateStride(number uint64, r *round) {
 	w.mutex.Lock()
-	load := roundLoad{memberCount: r.arrivedCount + w.lateCount, lateCount: w.lateCount}
+	defer w.mutex.Unlock()
+	load := roundLoad{memberCount: max(len(r.members), w.lateCount), lateCount: w.lateCount}
 	w.lateCount = 0
-	w.mutex.Unlock()
 	for _, state := range r.members {
 		if state.hasLatePart && state.height < w.height {
 			load.meanLag += float64(min(w.height-state.height, maxHeldCount)) / float64(len(r.members))
