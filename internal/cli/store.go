@@ -19,8 +19,8 @@ func newStoreCommand() *cobra.Command {
 	check := func(ctx context.Context, paths []string, genesis *ledger.Genesis) (*backup.Report, error) {
 		return backup.Check(ctx, paths[0], genesis)
 	}
-	copyAndCheck := func(ctx context.Context, paths []string, genesis *ledger.Genesis) (*backup.Report, error) {
-		return backup.Copy(ctx, paths[0], paths[1], genesis)
+	restore := func(ctx context.Context, paths []string, genesis *ledger.Genesis) (*backup.Report, error) {
+		return backup.Restore(ctx, paths[0], paths[1], genesis)
 	}
 	return newParentCommand("store", "Initialize, check, back up and restore data directories",
 		newStoreInitCommand(),
@@ -29,17 +29,25 @@ func newStoreCommand() *cobra.Command {
 			Short: "Verify every block and certificate of a data directory or backup; the node may run",
 			Args:  cobra.ExactArgs(1),
 		}),
-		configureStoreCommand(copyAndCheck, &cobra.Command{
-			Use:   "backup --genesis FILE DATA_DIR BACKUP_DIR",
-			Short: "Copy a data directory to a new directory and verify the copy; the node may run",
-			Args:  cobra.ExactArgs(2),
-		}),
-		configureStoreCommand(copyAndCheck, &cobra.Command{
+		newStoreBackupCommand(),
+		configureStoreCommand(restore, &cobra.Command{
 			Use:   "restore --genesis FILE BACKUP_DIR DATA_DIR",
 			Short: "Copy a backup to the empty data directory of a stopped node and verify the copy",
 			Args:  cobra.ExactArgs(2),
 		}),
 	)
+}
+
+func newStoreBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup --genesis FILE [--base EARLIER_BACKUP_DIR] DATA_DIR BACKUP_DIR",
+		Short: "Copy a data directory to a new directory and verify the copy; the node may run",
+		Args:  cobra.ExactArgs(2),
+	}
+	basePath := command.Flags().String("base", "", "earlier backup `DIR` on the same file system; what it holds is hard-linked instead of copied")
+	return configureStoreCommand(func(ctx context.Context, paths []string, genesis *ledger.Genesis) (*backup.Report, error) {
+		return backup.Create(ctx, paths[0], *basePath, paths[1], genesis)
+	}, command)
 }
 
 // configureStoreCommand makes command print the report of run, which describes the
@@ -63,7 +71,7 @@ func configureStoreCommand(run func(context.Context, []string, *ledger.Genesis) 
 			return err
 		}
 		return &exitError{exitCodeDamagedStore, fmt.Errorf(
-			"%s is damaged: a running node fetches damaged blocks from its peers, but a damaged outbox needs an intact backup", path)}
+			"%s is damaged: a running node fetches damaged blocks from its peers, but a damaged outbox or archive may need an intact backup", path)}
 	}
 	return command
 }

@@ -32,7 +32,8 @@ func TestStoreCommands(parent *testing.T) {
 
 	t.expectText(t.runCommand("store check --genesis own.json data"), "3 entries", "Consensus state", chain.Tip.Hash.String())
 	t.expectFailure("store backup --genesis other.json data backup", "another ledger")
-	t.runCommand("store backup --genesis own.json data backup")
+	t.runCommand("store backup --genesis own.json data base")
+	t.runCommand("store backup --genesis own.json --base base data backup")
 	t.expectFailure("store restore --genesis own.json backup data", "not empty")
 	t.expectText(t.runCommand("store restore --json --genesis own.json backup restored"), `"entry_count":3`, `"has_consensus_state":false`)
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"meridian.example/meridian/internal/gate"
@@ -25,6 +26,10 @@ const (
 	OutboxName    = "outbox"
 	InboxName     = "inbox"
 	SentName      = "sent"
+	// StagingName is the subdirectory that holds a backup or a restore until it is complete.
+	StagingName = "incomplete"
+	// PartInfix is in the names of the parts into which a backup splits a large file.
+	PartInfix = ".part-v1-"
 )
 
 // Role is the kind of node that owns a directory.
@@ -77,9 +82,12 @@ func Open(path string, owner Owner) (vfs.FS, error) {
 		return nil, err
 	}
 	d := &boundDirectory{FS: root, path: path, owner: owner}
-	if owner.Role == RoleReplica {
+	switch {
+	case d.hasEntry(StagingName):
+		err = fmt.Errorf("it has the subdirectory %q of an interrupted restore: repeat that command", StagingName)
+	case owner.Role == RoleReplica:
 		err = d.openReplica()
-	} else {
+	default:
 		err = d.openMember()
 	}
 	if err != nil {
@@ -148,13 +156,13 @@ func (d *boundDirectory) Sub(name string) (vfs.FS, error) {
 	return directory, nil
 }
 
-// bindMemberRoot checks the contents of both the outbox and the inbox before either is
+// bindMemberRoot checks the contents of all private subdirectories before any is
 // opened, because only one of them may show the owner.
 func (d *boundDirectory) bindMemberRoot() error {
 	if err := d.checkMarkers(d.FS); err != nil {
 		return err
 	}
-	if err := cmp.Or(d.checkContents(OutboxName), d.checkContents(InboxName)); err != nil {
+	if err := cmp.Or(d.checkContents(OutboxName), d.checkContents(InboxName), d.checkContents(SentName)); err != nil {
 		return err
 	}
 	return d.bindRoot()
@@ -162,10 +170,14 @@ func (d *boundDirectory) bindMemberRoot() error {
 
 func (d *boundDirectory) checkContents(name string) error {
 	directory, err := vfs.OpenReadOnly(filepath.Join(d.path, name))
-	if err != nil || d.owner.CheckContents == nil {
+	if err != nil {
 		return nil //nolint:nilerr // Sub reports a subdirectory that cannot be opened.
 	}
-	if names, _ := directory.List(); len(names) == 0 || slices.ContainsFunc(names, IsMarker) {
+	names, _ := directory.List()
+	if slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, PartInfix) }) {
+		return errors.New("it is a backup: create the data directory from it with `meridian store restore`")
+	}
+	if d.owner.CheckContents == nil || len(names) == 0 || slices.ContainsFunc(names, IsMarker) {
 		return nil
 	}
 	blocks, err := d.openBlocks()

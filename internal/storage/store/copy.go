@@ -8,18 +8,41 @@ import (
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
-// CopyFiles durably copies the store, without its entry index, to the empty
-// directory destination. A running node may append and prune meanwhile: the copy
-// has every block that was stored before the call and is still retained after it.
-func (s *Store) CopyFiles(ctx context.Context, destination vfs.FS) error {
+// FindSharedHeight returns the end of the complete segments, from the first on, that base
+// holds too, or 0.
+func (s *Store) FindSharedHeight(base *Store) (sharedHeight uint64) {
+	for height := s.FirstHeight(); ; height = sharedHeight + 1 {
+		own, ownErr := s.findSegment(height)
+		other, otherErr := base.findSegment(height)
+		if ownErr != nil || otherErr != nil || own != other || own.last >= min(s.Tip().Height, base.Tip().Height) {
+			return sharedHeight
+		}
+		ownBlock, ownErr := s.loadBlock(own.last)
+		otherBlock, otherErr := base.loadBlock(own.last)
+		if ownErr != nil || otherErr != nil || ownBlock.Header != otherBlock.Header {
+			return sharedHeight
+		}
+		sharedHeight = own.last
+	}
+}
+
+// CopyFiles durably copies the store, without its entry index, to the empty directory
+// destination. It passes the files of the segments up to sharedHeight to linkFile instead.
+// A running node may append and prune meanwhile: the copy has every block that was stored
+// before the call and is still retained after it.
+func (s *Store) CopyFiles(ctx context.Context, destination vfs.FS, sharedHeight uint64, linkFile func(name string) error) error {
 	allNames, err := s.directory.List()
 	if err != nil {
 		return err
 	}
 	var names []string
 	for _, name := range allNames {
-		if _, isSegment := s.parseSegmentName(name, path.Ext(name)); isSegment {
+		if g, isSegment := s.parseSegmentName(name, path.Ext(name)); isSegment && g.last > sharedHeight {
 			names = append(names, name)
+		} else if isSegment {
+			if err := linkFile(name); err != nil && IsSegmentName(name) {
+				return err // Only offsets can be rebuilt.
+			}
 		}
 	}
 	// Transitions are written before their blocks, so they are copied after them.

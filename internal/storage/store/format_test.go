@@ -95,7 +95,7 @@ func FuzzStateFile(f *testing.F) {
 func TestVersion2HeadersChangeTheFilePrefixes(t *testing.T) {
 	for height, expectedCount := range map[uint64]int{66: 0, 67: 1} {
 		backup := memfs.New(1)
-		testutil.RequireSuccess(t, openStore(t, createDisk(t, Options{}, height), Options{}).CopyFiles(t.Context(), backup))
+		testutil.RequireSuccess(t, openStore(t, createDisk(t, Options{}, height), Options{}).CopyFiles(t.Context(), backup, 0, nil))
 		testutil.RequireEqual(t, "count of names that the first release refuses", strings.Count(fmt.Sprint(backup.ListPaths()), " v2-"), expectedCount)
 	}
 }

@@ -62,7 +62,7 @@ func TestDefaultSizeLimitKeepsAnExistingFullCopy(t *testing.T) {
 		testutil.RequireEqual(t, "isPruned", s.FirstHeight() > 1, step.isPruned)
 		testutil.RequireEqual(t, "hasWindow", s.GetRetainBlocks() > 0, step.isPruned)
 		disk = memfs.New(1)
-		testutil.RequireSuccess(t, s.CopyFiles(t.Context(), disk))
+		testutil.RequireSuccess(t, s.CopyFiles(t.Context(), disk, 0, nil))
 	}
 }
 

@@ -39,13 +39,16 @@ type verification struct {
 
 // Verify checks the checksum, hash link, entries, change and certificate of every
 // block, on all cores. It skips blocks that a running node prunes meanwhile.
-func (s *Store) Verify(ctx context.Context) (report Report, err error) {
+func (s *Store) Verify(ctx context.Context) (Report, error) { return s.VerifyFrom(ctx, 1) }
+
+// VerifyFrom is Verify without the blocks below fromHeight.
+func (s *Store) VerifyFrom(ctx context.Context, fromHeight uint64) (report Report, err error) {
 	tip := s.Tip()
 	report = Report{FirstHeight: s.FirstHeight(), Height: tip.Height, Hash: tip.Hash}
 	transitions := s.GetTransitions(tip.Height)
 	afterTransition, afterBlock := s.options.Genesis.Tip(), s.options.Genesis.Tip()
 	var batch []verification
-	for height := report.FirstHeight; height <= tip.Height; height++ {
+	for height := max(report.FirstHeight, fromHeight); height <= tip.Height; height++ {
 		for ; len(transitions) > 0 && transitions[0].Header.Height < height; transitions = transitions[1:] {
 			if afterTransition, err = afterTransition.ApplyTransition(transitions[0]); err != nil {
 				return report, err

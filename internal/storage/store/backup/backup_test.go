@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -27,10 +28,10 @@ type memberStorage struct {
 
 func openMemberStorage(t *testing.T, path string, genesis *ledger.Genesis, retainBlocks uint64) (m memberStorage) {
 	root := must.Get(vfs.OpenDirectory(path))
-	m.blocks = must.Get(store.Open(must.Get(root.Sub(ledgerName)), store.Options{Genesis: genesis, IndexEntries: true, RetainBlocks: retainBlocks}))
-	m.outbox = must.Get(outbox.Open(outbox.Options{FS: must.Get(root.Sub(outboxName)), LedgerID: genesis.LedgerID()}))
+	m.blocks = must.Get(store.Open(must.Get(root.Sub(datadir.LedgerName)), store.Options{Genesis: genesis, IndexEntries: true, RetainBlocks: retainBlocks}))
+	m.outbox = must.Get(outbox.Open(outbox.Options{FS: must.Get(root.Sub(datadir.OutboxName)), LedgerID: genesis.LedgerID()}))
 	m.inbox = must.Get(inbox.Open(inbox.Options{
-		FS: must.Get(root.Sub(inboxName)), Ledger: m.blocks, Genesis: genesis, Keyring: &config.Keyring{}, Pause: func() {},
+		FS: must.Get(root.Sub(datadir.InboxName)), Ledger: m.blocks, Genesis: genesis, Keyring: &config.Keyring{}, Pause: func() {},
 	}))
 	t.Cleanup(func() {
 		if err := errors.Join(m.inbox.Close(), m.outbox.Close(), m.blocks.Close(), root.Close()); err != nil {
@@ -70,7 +71,7 @@ func TestCopyWhileMemberWritesAndPrunes(t *testing.T) {
 			result <- err
 		}()
 		copyPath := t.TempDir()
-		report, err := Copy(t.Context(), path, copyPath, chain.Genesis)
+		report, err := Create(t.Context(), path, "", copyPath, chain.Genesis)
 		if err := errors.Join(err, <-result); err != nil || len(report.Problems) > 0 || report.Ledger.Height < acknowledgedCount {
 			t.Fatalf("after %d rounds: report %+v, error %v", acknowledgedCount, report, err)
 		}
@@ -83,9 +84,7 @@ func TestCopyWhileMemberWritesAndPrunes(t *testing.T) {
 			}
 		}
 	}
-	for _, private := range memberDirectories {
-		must.Get(os.Stat(filepath.Join(path, private.name, private.commitFileName)))
-	}
+	must.Get(os.Stat(filepath.Join(path, memberDirectories[0].name, memberDirectories[0].commitFileNames[0])))
 }
 
 func createMemberDirectory(t *testing.T) (string, *ledger.Genesis) {
@@ -109,7 +108,7 @@ func TestCheckFindsDamageInBackup(t *testing.T) {
 		{"outbox/log", func(data []byte) { clear(data[200:400]); clear(data[4096+200 : 4096+400]) }},
 	} {
 		copyPath := t.TempDir()
-		must.Get(Copy(t.Context(), path, copyPath, genesis))
+		must.Get(Create(t.Context(), path, "", copyPath, genesis))
 		filePath := must.Get(filepath.Glob(filepath.Join(copyPath, test.pattern)))[0]
 		data := must.Get(os.ReadFile(filePath))
 		test.damageData(data)
@@ -125,19 +124,19 @@ func TestInterruptedCopyIsRefusedAndRepeatable(t *testing.T) {
 	copyPath := t.TempDir()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Copy(ctx, path, copyPath, genesis); !errors.Is(err, context.Canceled) {
+	if _, err := Create(ctx, path, "", copyPath, genesis); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected context.Canceled", err)
 	}
-	if err := os.MkdirAll(filepath.Join(copyPath, stagingName, ledgerName), 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Join(copyPath, datadir.StagingName, datadir.LedgerName), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Copy(t.Context(), copyPath, t.TempDir(), genesis); err == nil {
+	if _, err := Restore(t.Context(), copyPath, t.TempDir(), genesis); err == nil {
 		t.Fatal("an incomplete backup was restored")
 	}
-	if report := must.Get(Copy(t.Context(), path, copyPath, genesis)); report.Ledger.BlockCount != 5 {
+	if report := must.Get(Create(t.Context(), path, "", copyPath, genesis)); report.Ledger.BlockCount != 5 {
 		t.Fatalf("report is %+v, expected 5 blocks", report)
 	}
-	if _, err := Copy(t.Context(), copyPath, path, genesis); !errors.Is(err, vfs.ErrLocked) {
+	if _, err := Restore(t.Context(), copyPath, path, genesis); !errors.Is(err, vfs.ErrLocked) {
 		t.Fatalf("restoring over a running node returned %v, expected ErrLocked", err)
 	}
 }

@@ -1,5 +1,5 @@
 // Package backup checks and copies the data directory of a replica or a member.
-// A backup is itself a data directory.
+// A backup has the layout of a data directory, but large private files are split into parts.
 package backup
 
 import (
@@ -8,19 +8,12 @@ import (
 	"fmt"
 	"io/fs"
 
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
-)
-
-const (
-	ledgerName    = "ledger"
-	outboxName    = "outbox"
-	inboxName     = "inbox"
-	consensusName = "consensus"
-	// stagingName is the subdirectory that holds a copy until it is complete.
-	stagingName = "incomplete"
 )
 
 // Report describes a data directory.
@@ -40,10 +33,10 @@ func openSource(path string, genesis *ledger.Genesis) (vfs.FS, *store.Store, err
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, err := root.Sub(stagingName); err == nil {
-		return nil, nil, fmt.Errorf("%s has the subdirectory %q of an interrupted backup or restore: repeat that command", path, stagingName)
+	if _, err := root.Sub(datadir.StagingName); err == nil {
+		return nil, nil, fmt.Errorf("%s has the subdirectory %q of an interrupted backup or restore: repeat that command", path, datadir.StagingName)
 	}
-	directory, err := root.Sub(ledgerName)
+	directory, err := root.Sub(datadir.LedgerName)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s is not a data directory: %w", path, err)
 	}
@@ -55,21 +48,30 @@ func openSource(path string, genesis *ledger.Genesis) (vfs.FS, *store.Store, err
 }
 
 // Check verifies the chain at path against genesis, and the checksums of the
-// consensus state and the outbox log. It modifies nothing, so the node may run.
+// consensus state and a member's logs. It modifies nothing, so the node may run.
 func Check(ctx context.Context, path string, genesis *ledger.Genesis) (*Report, error) {
+	return checkFrom(ctx, path, genesis, 1)
+}
+
+// checkFrom is Check without the blocks below fromHeight.
+func checkFrom(ctx context.Context, path string, genesis *ledger.Genesis, fromHeight uint64) (*Report, error) {
 	root, blocks, err := openSource(path, genesis)
 	if err != nil {
 		return nil, err
 	}
 	report := &Report{Problems: []string{}}
-	if report.Ledger, err = blocks.Verify(ctx); err != nil {
+	report.Ledger, err = blocks.VerifyFrom(ctx, fromHeight)
+	if err != nil {
 		return nil, err
 	}
 	for _, damage := range report.Ledger.Damage {
-		report.Problems = append(report.Problems, fmt.Sprintf("%s: blocks %d to %d: %s", ledgerName, damage.FirstHeight, damage.LastHeight, damage.Cause))
+		report.Problems = append(report.Problems, fmt.Sprintf("%s: blocks %d to %d: %s", datadir.LedgerName, damage.FirstHeight, damage.LastHeight, damage.Cause))
 	}
-	report.addProblem(consensusName, report.checkConsensusState(root))
-	report.addProblem(outboxName, report.checkOutbox(root, genesis))
+	report.addProblem(datadir.ConsensusName, report.checkConsensusState(root))
+	report.addProblem(datadir.OutboxName, report.checkOutbox(root, genesis))
+	for _, name := range []string{datadir.InboxName, datadir.SentName} {
+		report.addProblem(name, checkArchive(root, name))
+	}
 	return report, nil
 }
 
@@ -81,7 +83,7 @@ func (r *Report) addProblem(name string, err error) {
 }
 
 func (r *Report) checkConsensusState(root vfs.FS) error {
-	data, err := store.ReadStateFile(root, consensusName)
+	data, err := store.ReadStateFile(root, datadir.ConsensusName)
 	if r.HasConsensusState = data != nil; err == nil && data == nil {
 		return errors.New("no slot is intact, so the replica must recover from its peers before it votes")
 	}
@@ -89,10 +91,18 @@ func (r *Report) checkConsensusState(root vfs.FS) error {
 }
 
 func (r *Report) checkOutbox(root vfs.FS, genesis *ledger.Genesis) error {
-	directory, err := root.Sub(outboxName)
+	directory, err := root.Sub(datadir.OutboxName)
 	if err != nil {
 		return err
 	}
 	r.QueuedEntryCount, err = outbox.CheckLog(directory, genesis.LedgerID())
 	return err
+}
+
+func checkArchive(root vfs.FS, name string) error {
+	directory, err := root.Sub(name)
+	if err != nil {
+		return err
+	}
+	return archive.CheckLog(joinedDirectory{directory})
 }

@@ -7,108 +7,146 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 
-// memberDirectories lists a member's private directories. In each, one file commits
-// the lengths of the others, which only grow, so copying it first gives a
-// consistent result.
-var memberDirectories = []struct{ name, commitFileName string }{{outboxName, "log"}, {inboxName, "state"}}
+// verifiedName is an empty file in a backup whose check found no damage.
+const verifiedName = "verified-v1"
 
-// Copy copies the data directory at sourcePath, whose node may run, to the empty or
-// absent directory destinationPath, and returns the result of checking the copy.
+// memberDirectories lists a member's private directories. In each, one file commits the
+// lengths of the others, which only grow, so copying it first gives a consistent result.
+// The outbox precedes the sent records, because it drops the bodies that those hold.
+var memberDirectories = []struct {
+	name            string
+	commitFileNames []string
+}{
+	{datadir.OutboxName, []string{"log"}},
+	{datadir.InboxName, []string{archive.CommitFileName, "state"}}, // The latter is of format version 1.
+	{datadir.SentName, []string{archive.CommitFileName}},
+}
+
+// copier copies a data directory or a backup. The fields are as in directoryCopier.
+type copier struct {
+	genesis                               *ledger.Genesis
+	sourcePath, basePath, destinationPath string
+	partSize                              int64
+}
+
+// Create copies the data directory at sourcePath, whose node may run, to the empty or absent
+// directory destinationPath, and returns the result of checking the copy. basePath is "" or an
+// earlier backup: what that holds is hard-linked, and its blocks are not verified again.
 //
 // It omits the consensus state. Old votes would make a restored replica claim
 // knowledge that it has lost; without them it recovers like one with a new disk.
-func Copy(ctx context.Context, sourcePath, destinationPath string, genesis *ledger.Genesis) (*Report, error) {
-	source, blocks, err := openSource(sourcePath, genesis)
+func Create(ctx context.Context, sourcePath, basePath, destinationPath string, genesis *ledger.Genesis) (*Report, error) {
+	return copier{genesis, sourcePath, basePath, destinationPath, defaultPartSize}.copyAndCheck(ctx)
+}
+
+// Restore copies the backup at sourcePath to the empty or absent data directory
+// destinationPath, and returns the result of checking that.
+func Restore(ctx context.Context, sourcePath, destinationPath string, genesis *ledger.Genesis) (*Report, error) {
+	return copier{genesis: genesis, sourcePath: sourcePath, destinationPath: destinationPath}.copyAndCheck(ctx)
+}
+
+func (c copier) getStagingPath() string { return filepath.Join(c.destinationPath, datadir.StagingName) }
+
+func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
+	source, blocks, err := openSource(c.sourcePath, c.genesis)
 	if err != nil {
 		return nil, err
 	}
-	destination, err := vfs.OpenDirectory(destinationPath)
+	sharedHeight, err := c.findSharedHeight(blocks)
+	if err != nil {
+		return nil, err
+	}
+	destination, err := vfs.OpenDirectory(c.destinationPath)
 	if err != nil {
 		return nil, err
 	}
 	defer destination.Close()
-	if err := checkEmpty(destinationPath); err != nil {
+	if err := checkEmpty(c.destinationPath); err != nil {
 		return nil, err
 	}
-	stagingPath := filepath.Join(destinationPath, stagingName)
 	var report *Report
-	if err = stageCopy(ctx, source, blocks, stagingPath); err == nil {
-		report, err = Check(ctx, stagingPath, genesis)
+	if err = c.stageCopy(ctx, source, blocks, sharedHeight); err == nil {
+		report, err = checkFrom(ctx, c.getStagingPath(), c.genesis, sharedHeight+1)
 	}
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(stagingPath))
+		return nil, errors.Join(err, os.RemoveAll(c.getStagingPath()))
 	}
-	for _, name := range []string{outboxName, inboxName, ledgerName} {
-		if err := vfs.IgnoreNotExist(os.Rename(filepath.Join(stagingPath, name), filepath.Join(destinationPath, name))); err != nil {
-			return nil, err
-		}
+	if err = c.publishCopy(); err == nil && c.partSize > 0 && len(report.Problems) == 0 {
+		err = vfs.WriteFile(destination, verifiedName, nil)
 	}
-	return report, errors.Join(os.RemoveAll(stagingPath), destination.Sync())
+	return report, errors.Join(err, destination.Sync())
+}
+
+func (c copier) findSharedHeight(blocks *store.Store) (uint64, error) {
+	if c.basePath == "" {
+		return 0, nil
+	}
+	_, base, err := openSource(c.basePath, c.genesis)
+	if err != nil {
+		return 0, fmt.Errorf("base: %w", err)
+	}
+	if _, err := os.Stat(filepath.Join(c.basePath, verifiedName)); err != nil {
+		return 0, fmt.Errorf("base %s is not a backup that was created without damage; make a backup without a base: %w", c.basePath, err)
+	}
+	return blocks.FindSharedHeight(base), nil
 }
 
 func checkEmpty(path string) error {
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
-		if !slices.Contains([]string{vfs.LockFileName, stagingName, "lost+found"}, entry.Name()) {
+		if !slices.Contains([]string{vfs.LockFileName, datadir.StagingName, "lost+found"}, entry.Name()) {
 			return fmt.Errorf("destination %s is not empty: move %q out of it, or choose another directory", path, entry.Name())
 		}
 	}
 	return err
 }
 
-func stageCopy(ctx context.Context, source vfs.FS, blocks *store.Store, stagingPath string) error {
-	if err := os.RemoveAll(stagingPath); err != nil {
+func (c copier) publishCopy() error {
+	entries, err := os.ReadDir(c.getStagingPath())
+	for _, entry := range entries {
+		if err == nil && entry.Name() != vfs.LockFileName {
+			err = os.Rename(filepath.Join(c.getStagingPath(), entry.Name()), filepath.Join(c.destinationPath, entry.Name()))
+		}
+	}
+	if err != nil {
 		return err
 	}
-	staging, err := vfs.OpenDirectory(stagingPath)
+	return os.RemoveAll(c.getStagingPath())
+}
+
+func (c copier) stageCopy(ctx context.Context, source vfs.FS, blocks *store.Store, sharedHeight uint64) error {
+	if err := os.RemoveAll(c.getStagingPath()); err != nil {
+		return err
+	}
+	staging, err := vfs.OpenDirectory(c.getStagingPath())
 	if err != nil {
 		return err
 	}
 	defer staging.Close()
-	directory, err := staging.Sub(ledgerName)
-	if err != nil {
+	root := &directoryCopier{source, staging, c.basePath, c.getStagingPath(), c.partSize}
+	if err := root.copySelectedFiles(ctx, isRootFile); err != nil {
 		return err
 	}
-	// The ledger comes first, so that it is not pruned past the copied cursors of
-	// the outbox and the inbox.
-	if err := blocks.CopyFiles(ctx, directory); err != nil {
-		return fmt.Errorf("copy %s: %w", ledgerName, err)
-	}
+	// The ledger comes first, so that it is not pruned past the copied scan positions.
+	err = root.copySubdirectory(datadir.LedgerName, func(d *directoryCopier) error {
+		return errors.Join(blocks.CopyFiles(ctx, d.destination, sharedHeight, d.linkFile), d.copySelectedFiles(ctx, datadir.IsMarker))
+	})
 	for _, private := range memberDirectories {
-		if err := copyDirectory(source, staging, private.name, private.commitFileName); err != nil {
-			return fmt.Errorf("copy %s: %w", private.name, err)
+		if err == nil {
+			err = root.copySubdirectory(private.name, func(d *directoryCopier) error { return d.copyPrivateFiles(ctx, private.commitFileNames) })
 		}
 	}
-	return nil
+	return err
 }
 
-// copyDirectory omits subdirectories, which hold only rebuildable indexes.
-func copyDirectory(sourceRoot, destinationRoot vfs.FS, directoryName, commitFileName string) error {
-	source, err := sourceRoot.Sub(directoryName)
-	if err != nil {
-		return vfs.IgnoreNotExist(err)
-	}
-	destination, err := destinationRoot.Sub(directoryName)
-	if err != nil {
-		return err
-	}
-	if err := vfs.IgnoreNotExist(vfs.CopyFile(source, destination, commitFileName)); err != nil {
-		return err
-	}
-	names, err := source.List()
-	if err != nil {
-		return err
-	}
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == commitFileName }) {
-		if err := vfs.IgnoreNotExist(vfs.CopyFile(source, destination, name)); err != nil {
-			return err
-		}
-	}
-	return destination.Sync()
-}
+// isRootFile selects the owner markers and the evidence of forks.
+func isRootFile(name string) bool { return datadir.IsMarker(name) || strings.HasPrefix(name, "fork-") }
