@@ -42,8 +42,8 @@ func BenchmarkArchive(b *testing.B) {
 	})
 	testutil.RequireSuccess(b, useArchives(layout, *clusterDirectory, 0, func(received, sent *inbox.Scanner) error {
 		var middle archive.Record
-		for record := range received.Search(b.Context(), archive.Query{Cursor: archive.Cursor{Height: received.GetProgress().Height / 2}}) {
-			middle = record
+		for record, err := range received.Search(b.Context(), archive.Query{Cursor: archive.Cursor{Height: received.GetProgress().Height / 2}}) {
+			middle = must.Get(record, err)
 			break
 		}
 		measureSearches(b, archive.Merge(received.Archive, sent.Archive), middle)

@@ -192,6 +192,7 @@ func (a *Archive) saveState(next state) error {
 // visible once they are durable. If the index is incomplete, Update instead rebuilds a part of
 // it and returns false. After an error the call can be repeated.
 func (a *Archive) Update(fill func(*Transaction) error) (isCommitted bool, err error) {
+	defer a.index.closeKeyFiles()
 	isReady, err := a.prepareFiles()
 	if err != nil || !isReady {
 		return false, a.reportDamage(err)
@@ -331,6 +332,7 @@ func (a *Archive) Close() error {
 }
 
 func (a *Archive) closeFiles() (err error) {
+	a.index.closeKeyFiles()
 	if a.commit.file != nil {
 		err = a.commit.file.Close()
 	}

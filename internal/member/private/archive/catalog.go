@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sort"
 	"time"
 
@@ -17,7 +18,9 @@ import (
 const (
 	rowChecksumOffset = 40
 	rowSize           = rowChecksumOffset + crc32.Size
-	rowsPerRead       = 128
+	// A read grows from minReadRowCount to maxReadRowCount rows while the access is sequential.
+	minReadRowCount = 64
+	maxReadRowCount = 2048
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -57,20 +60,31 @@ func appendRow(buffer []byte, index int, stored *storedRecord, recordOffset int6
 type catalogReader struct {
 	file     vfs.File
 	rowCount int
-	// buffered holds the rows from firstIndex on.
-	buffer     [rowsPerRead * rowSize]byte
-	buffered   []byte
-	firstIndex int
+	// buffered holds up to readRowCount rows from firstIndex on.
+	buffered                 []byte
+	firstIndex, readRowCount int
+}
+
+func (c *catalogReader) fillBuffer(index int) error {
+	isSequential := index == c.firstIndex-1 || index == c.firstIndex+c.readRowCount
+	if !isSequential {
+		c.readRowCount = 0
+	}
+	c.readRowCount = min(max(2*c.readRowCount, minReadRowCount), maxReadRowCount)
+	c.firstIndex, c.buffered = index-index%c.readRowCount, slices.Grow(c.buffered[:0], c.readRowCount*rowSize)
+	data := c.buffered[:min(c.readRowCount, c.rowCount-c.firstIndex)*rowSize]
+	if err := record.ReadFullAt(c.file, data, int64(c.firstIndex)*rowSize); err != nil {
+		return classifyIndexError(err)
+	}
+	c.buffered = data
+	return nil
 }
 
 func (c *catalogReader) readRow(index int) (catalogRow, error) {
 	if index < c.firstIndex || (index-c.firstIndex)*rowSize >= len(c.buffered) {
-		c.firstIndex, c.buffered = index-index%rowsPerRead, nil
-		data := c.buffer[:min(rowsPerRead, c.rowCount-c.firstIndex)*rowSize]
-		if err := record.ReadFullAt(c.file, data, int64(c.firstIndex)*rowSize); err != nil {
-			return catalogRow{}, classifyIndexError(err)
+		if err := c.fillBuffer(index); err != nil {
+			return catalogRow{}, err
 		}
-		c.buffered = data
 	}
 	data, order := c.buffered[(index-c.firstIndex)*rowSize:], binary.BigEndian
 	if order.Uint32(data[rowChecksumOffset:]) != computeRowChecksum(index, data) {

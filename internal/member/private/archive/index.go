@@ -75,6 +75,7 @@ type index struct {
 
 	keysMutex sync.Mutex
 	keys      *hashindex.Index
+	keyFiles  handleCache
 }
 
 func (x *index) openFiles(parent vfs.FS) (err error) {
@@ -89,7 +90,8 @@ func (x *index) openFiles(parent vfs.FS) (err error) {
 	var catalogErr, textErr error
 	x.catalog, catalogErr = x.directory.OpenOrCreate(catalogFileName)
 	x.text, textErr = x.directory.OpenOrCreate(textFileName)
-	x.keys, err = hashindex.Open(keysDirectory, hashindex.Options{})
+	x.keyFiles = handleCache{keysDirectory, map[string]vfs.File{}}
+	x.keys, err = hashindex.Open(x.keyFiles, hashindex.Options{})
 	return cmp.Or(catalogErr, textErr, err)
 }
 
@@ -158,6 +160,13 @@ func (x *index) syncFiles(log itemLog) error {
 	return nil
 }
 
+// closeKeyFiles releases the descriptors that lookups have opened.
+func (x *index) closeKeyFiles() {
+	x.keysMutex.Lock()
+	defer x.keysMutex.Unlock()
+	x.keyFiles.closeHandles()
+}
+
 // getIndexedSize returns the length of the log's prefix that both keys and catalog cover.
 func (x *index) getIndexedSize() int64 {
 	x.keysMutex.Lock()
@@ -180,7 +189,7 @@ func (x *index) findOffset(key ledger.Hash, logSize int64) (offset int64, isFoun
 // advance indexes the next items before logSize, and reports whether it has reached logSize.
 // After an error, call loadExtent.
 func (x *index) advance(log itemLog, logSize int64) (isComplete bool, err error) {
-	start := x.getIndexedSize()
+	start, log := x.getIndexedSize(), log.addReadBuffer()
 	if err := x.addItems(log, start, min(logSize, start+maxIndexStepSize)); err != nil {
 		return false, err
 	}

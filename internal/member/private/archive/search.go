@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/meridian/internal/member/private/archive/textindex"
 )
 
@@ -15,6 +17,7 @@ type search struct {
 	query      Query
 	authorHash uint64
 	matcher    *Matcher
+	log        itemLog
 	catalog    catalogReader
 	converter  recordConverter
 
@@ -24,6 +27,8 @@ type search struct {
 	// rows after the last segment.
 	candidates               *textindex.Candidates
 	segmentStart, segmentEnd int
+	// prefetched holds the candidates of some segments, by their index.
+	prefetched map[int]*textindex.Candidates
 
 	// row is the current result if hasMatch. stored is its record, or nil if that is not read yet.
 	hasMatch bool
@@ -34,7 +39,7 @@ type search struct {
 func newSearch(source *snapshot, query Query) *search {
 	return &search{
 		source: source, query: query, authorHash: hashAuthor(query.Author), matcher: NewMatcher(query.Text), end: source.extent.RecordCount,
-		catalog: catalogReader{file: source.archive.index.catalog, rowCount: source.extent.RecordCount}, converter: recordConverter{source: source},
+		log: source.log.addReadBuffer(), catalog: catalogReader{file: source.archive.index.catalog, rowCount: source.extent.RecordCount}, converter: recordConverter{source: source},
 	}
 }
 
@@ -65,7 +70,7 @@ func (s *search) findNextMatch(ctx context.Context) (err error) {
 		} else {
 			s.start++
 		}
-		if index%rowsPerRead == 0 && ctx.Err() != nil {
+		if index%minReadRowCount == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
 		s.hasMatch, err = s.testRow(index)
@@ -88,7 +93,7 @@ func (s *search) testRow(index int) (isMatch bool, err error) {
 	if s.query.Text == "" {
 		return true, nil
 	}
-	s.stored, err = s.source.log.readRecord(s.row.recordOffset)
+	s.stored, err = s.log.readRecord(s.row.recordOffset)
 	return err == nil && s.matcher.Matches(s.stored.Body), s.addCursor(err)
 }
 
@@ -101,15 +106,39 @@ func (s *search) loadCandidates(index int) (err error) {
 	s.candidates, s.segmentStart, s.segmentEnd = nil, extent.getSegmentStart(segment), extent.RecordCount
 	if segment < len(extent.SegmentEnds) {
 		s.segmentEnd = extent.SegmentEnds[segment]
-		s.candidates, err = textindex.Segment{File: s.source.archive.index.text, Index: segment}.FindCandidates(s.matcher)
+		if s.prefetched[segment] == nil {
+			err = s.prefetchCandidates(segment)
+		}
+		s.candidates = s.prefetched[segment]
 	}
 	return classifyIndexError(err)
+}
+
+// prefetchCandidates reads the aligned group of segments around segment concurrently, because
+// without the page cache each of them costs several dependent disk reads.
+func (s *search) prefetchCandidates(segment int) error {
+	const groupSize = 8
+	first := segment - segment%groupSize
+	results := make([]*textindex.Candidates, min(groupSize, len(s.source.extent.SegmentEnds)-first))
+	var tasks errgroup.Group
+	for index := range results {
+		tasks.Go(func() (err error) {
+			results[index], err = textindex.Segment{File: s.source.archive.index.text, Index: first + index}.FindCandidates(s.matcher)
+			return err
+		})
+	}
+	err := tasks.Wait()
+	s.prefetched = map[int]*textindex.Candidates{}
+	for index, candidates := range results {
+		s.prefetched[first+index] = candidates
+	}
+	return err
 }
 
 // readRecord returns the current result.
 func (s *search) readRecord() (record Record, err error) {
 	if s.stored == nil {
-		s.stored, err = s.source.log.readRecord(s.row.recordOffset)
+		s.stored, err = s.log.readRecord(s.row.recordOffset)
 	}
 	if err == nil {
 		record, err = s.converter.convertRecord(s.stored)

@@ -39,15 +39,12 @@ func (b *openedBlock) proveOwnEntries() ([]ledger.IncludedEntry, error) {
 	return b.ProveEntries(indexes)
 }
 
-// readBlocks returns at least one block from firstHeight on, all of one configuration.
+// readBlocks returns blocks of one configuration from firstHeight on, also those before an error.
 func (s *Scanner) readBlocks(firstHeight, lastHeight uint64) (blocks []*openedBlock, err error) {
 	for height, cost := firstHeight, 0; height <= lastHeight && cost < maxScanCost; height++ {
 		block, err := s.options.Ledger.ReadBlock(height)
-		if err != nil && height == firstHeight {
-			return nil, fmt.Errorf("scan block %d: %w", height, err)
-		}
 		if err != nil {
-			break // The next scan starts with this block and reports it.
+			return blocks, fmt.Errorf("scan block %d: %w", height, err)
 		}
 		blocks, cost = append(blocks, &openedBlock{Block: block}), cost+1+len(block.Entries)
 		if block.Change != nil {
@@ -60,8 +57,8 @@ func (s *Scanner) readBlocks(firstHeight, lastHeight uint64) (blocks []*openedBl
 // openBlocks trial-decrypts the result of readBlocks.
 func (s *Scanner) openBlocks(firstHeight, lastHeight uint64) ([]*openedBlock, error) {
 	blocks, err := s.readBlocks(firstHeight, lastHeight)
-	if err != nil {
-		return nil, err
+	if len(blocks) == 0 {
+		return nil, err // Otherwise the next scan starts with the unreadable block and reports it.
 	}
 	ledgerID, keyring := s.options.Ledger.Tip().LedgerID, s.options.Keyring
 	secrets := append([][32]byte{keyring.EntrySecret}, keyring.RetiredEntrySecrets...)

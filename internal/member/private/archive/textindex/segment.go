@@ -139,8 +139,8 @@ type Candidates struct{ documents bitmap }
 // Contains reports whether the document that was added at index may match.
 func (c *Candidates) Contains(index int) bool { return c.documents.hasBit(index) }
 
-// FindCandidates returns a superset of the documents that matcher accepts. Damage gives an
-// error that matches record.ErrCorrupt.
+// FindCandidates returns a superset of the documents that matcher accepts. Concurrent calls may
+// share matcher. Damage gives an error that matches record.ErrCorrupt.
 func (s Segment) FindCandidates(matcher *Matcher) (*Candidates, error) {
 	candidates, reader := new(Candidates), &columnReader{segment: s}
 	for _, pattern := range matcher.patterns {
