@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -219,7 +219,7 @@ func FuzzPage(f *testing.F) {
 	f.Add([]byte{15: 1, 17: 1, 18: 200})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		disk, frame := memfs.New(1), make([]byte, pageSize)
-		copy(frame[record.HeaderSize:], payload)
+		copy(frame[framing.HeaderSize:], payload)
 		pageFormat.PutHeader(frame, 0)
 		writeErr := vfs.WriteFile(disk, goldenName, frame)
 		for _, end := range []uint64{0, 14} {

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"syscall"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
-// A page is a record whose sequence number is its index in the file. Its payload
+// A page is a frame whose sequence number is its index in the file. Its payload
 // is the run's start (8 bytes), end (8) and level (1), a last-page flag (1), the
 // entry count (1), zero padding to pageMetadataSize, and the entries.
 const (
@@ -23,14 +23,14 @@ const (
 	pageMetadataSize = 32
 	keySize          = 32
 	entrySize        = keySize + 8
-	entriesPerPage   = (pageSize - record.HeaderSize - pageMetadataSize) / entrySize
+	entriesPerPage   = (pageSize - framing.HeaderSize - pageMetadataSize) / entrySize
 	runNameFormat    = "%016x-%016x.run"
 	// interpolationProbeCount is the number of probes before a search falls back to
 	// bisection, which bounds the cost of keys that were chosen to cluster.
 	interpolationProbeCount = 6
 )
 
-var pageFormat = record.Format{Kind: 'H', Version: 1, MaxPayloadSize: pageSize - record.HeaderSize}
+var pageFormat = framing.Format{Kind: 'H', Version: 1, MaxPayloadSize: pageSize - framing.HeaderSize}
 
 // run is an immutable file of the entries between two cursors, sorted by key.
 type run struct {
@@ -55,7 +55,7 @@ func (p page) getEntry(index int) Entry {
 }
 
 func isDamage(err error) bool {
-	return errors.Is(err, record.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, framing.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
 func (r run) getName() string { return fmt.Sprintf(runNameFormat, r.start, r.end) }
@@ -69,7 +69,7 @@ func parseRunName(name string) (r run, isValid bool) {
 
 // readPage verifies one page. The result aliases buffer, of pageSize bytes.
 func (r run) readPage(file vfs.File, pageIndex int64, buffer []byte) (page, error) {
-	if err := record.ReadFullAt(file, buffer, pageIndex*pageSize); err != nil {
+	if err := framing.ReadFullAt(file, buffer, pageIndex*pageSize); err != nil {
 		return page{}, err
 	}
 	decoded, err := pageFormat.Decode(buffer)
@@ -79,11 +79,11 @@ func (r run) readPage(file vfs.File, pageIndex int64, buffer []byte) (page, erro
 	payload := decoded.Payload
 	if decoded.End() != pageSize || decoded.Sequence != uint64(pageIndex) ||
 		binary.BigEndian.Uint64(payload) != r.start || binary.BigEndian.Uint64(payload[8:]) != r.end {
-		return page{}, fmt.Errorf("%w: page %d belongs to another file or offset", record.ErrCorrupt, pageIndex)
+		return page{}, fmt.Errorf("%w: page %d belongs to another file or offset", framing.ErrCorrupt, pageIndex)
 	}
 	isLast, entryCount := payload[17] == 1, int(payload[18])
 	if entryCount > entriesPerPage || !isLast && entryCount < entriesPerPage {
-		return page{}, fmt.Errorf("%w: page %d has entry count %d", record.ErrCorrupt, pageIndex, entryCount)
+		return page{}, fmt.Errorf("%w: page %d has entry count %d", framing.ErrCorrupt, pageIndex, entryCount)
 	}
 	return page{payload[16], isLast, payload[pageMetadataSize:][:entryCount*entrySize]}, nil
 }
@@ -102,7 +102,7 @@ func (r *run) loadMetadata(directory vfs.FS) error {
 	r.pageCount = max(1, size/pageSize)
 	last, err := r.readPage(file, r.pageCount-1, make([]byte, pageSize))
 	if err == nil && !last.isLast {
-		return record.ErrTruncated
+		return framing.ErrTruncated
 	}
 	r.level = last.level
 	return err
@@ -164,7 +164,7 @@ func (w *runWriter) addEntry(entry Entry) {
 	if pageOffset == len(w.pages) {
 		w.pages = append(w.pages, make([]byte, pageSize)...)
 	}
-	slot := w.pages[pageOffset+record.HeaderSize+pageMetadataSize+w.entryCount%entriesPerPage*entrySize:]
+	slot := w.pages[pageOffset+framing.HeaderSize+pageMetadataSize+w.entryCount%entriesPerPage*entrySize:]
 	copy(slot, entry.Key[:])
 	binary.BigEndian.PutUint64(slot[keySize:], entry.Value)
 	w.entryCount++
@@ -176,7 +176,7 @@ func (w *runWriter) writePages(directory vfs.FS, isComplete bool) (run, error) {
 	result := w.run
 	for offset := 0; offset < len(w.pages); offset += pageSize {
 		frame := w.pages[offset:][:pageSize]
-		payload := frame[record.HeaderSize:]
+		payload := frame[framing.HeaderSize:]
 		binary.BigEndian.PutUint64(payload, result.start)
 		binary.BigEndian.PutUint64(payload[8:], result.end)
 		payload[16] = result.level

@@ -7,18 +7,18 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 
-// bufferPool holds record buffers, shared by all stores of the process.
+// bufferPool holds frame buffers, shared by all stores of the process.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// appendBlockRecord appends the record of block to buffer.
-func appendBlockRecord(buffer []byte, format record.Format, block *ledger.Block) ([]byte, error) {
+// appendBlockFrame appends the frame of block to buffer.
+func appendBlockFrame(buffer []byte, format framing.Format, block *ledger.Block) ([]byte, error) {
 	start := len(buffer)
-	buffer, err := block.AppendBinary(append(buffer, make([]byte, record.HeaderSize)...))
+	buffer, err := block.AppendBinary(append(buffer, make([]byte, framing.HeaderSize)...))
 	if err != nil {
 		return nil, fmt.Errorf("encode block %d: %w", block.Header.Height, err)
 	}
@@ -50,7 +50,7 @@ func (s *Store) AppendWithIDs(block *ledger.Block, entryIDs []ledger.Hash, tip l
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
-	if *buffer, err = appendBlockRecord((*buffer)[:0], blockFormat, block); err != nil {
+	if *buffer, err = appendBlockFrame((*buffer)[:0], blockFormat, block); err != nil {
 		return err
 	}
 	if err := s.writeBlock(block, tip, *buffer); err != nil {
@@ -63,7 +63,7 @@ func (s *Store) AppendWithIDs(block *ledger.Block, entryIDs []ledger.Hash, tip l
 	return nil
 }
 
-// writeBlock writes frame, the record of block, and then publishes tip.
+// writeBlock writes frame, which encodes block, and then publishes tip.
 func (s *Store) writeBlock(block *ledger.Block, tip ledger.Tip, frame []byte) error {
 	if err := s.openActiveFile(tip.Height); err != nil {
 		return err

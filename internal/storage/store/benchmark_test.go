@@ -129,7 +129,7 @@ func BenchmarkOpenTenYears(b *testing.B) {
 	}
 	block := *getChain().Blocks[0]
 	block.Header.Height = g.first
-	testutil.RequireSuccess(b, vfs.WriteFile(directory, s.getSegmentName(g, blocksSuffix), encodeRecord(b, &block)))
+	testutil.RequireSuccess(b, vfs.WriteFile(directory, s.getSegmentName(g, blocksSuffix), encodeFrame(b, &block)))
 	measureOpen(b, directory, Options{})
 }
 

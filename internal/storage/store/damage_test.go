@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -18,9 +18,9 @@ func TestBitFlipInEveryByte(t *testing.T) {
 	original := createDisk(t, Options{}, 3)
 	for index, expectedHeights := range []string{"[1]", "[2]", "[]"} {
 		block := getChain().Blocks[index]
-		for byteIndex := range encodeRecord(t, block) {
+		for byteIndex := range encodeFrame(t, block) {
 			disk := original.Clone()
-			flipRecordBit(t, disk, block, byteIndex)
+			flipFrameBit(t, disk, block, byteIndex)
 			s := openStore(t, disk, Options{})
 			testutil.RequireEqual(t, "readable block count", int(s.Tip().Height)-checkAnswers(t, s), 2)
 			heights, err := s.Scrub(3)
@@ -36,9 +36,9 @@ func TestBitFlipAffectsOneBlock(t *testing.T) {
 	original := createDisk(t, options, 180)
 	for _, height := range []uint64{1, 45, 64, 65, 100, 101, 164, 165, 166, 179} {
 		// One byte of each header field, and one of the payload.
-		for _, byteIndex := range []int{0, 2, 3, 6, 15, 16, 20, record.HeaderSize} {
+		for _, byteIndex := range []int{0, 2, 3, 6, 15, 16, 20, framing.HeaderSize} {
 			disk := original.Clone()
-			flipRecordBit(t, disk, getChain().Blocks[height-1], byteIndex)
+			flipFrameBit(t, disk, getChain().Blocks[height-1], byteIndex)
 			s := openStore(t, disk, options)
 			testutil.RequireEqual(t, "height", s.Tip().Height, 180)
 			appendBlocks(t, s, 210)
@@ -127,7 +127,7 @@ func TestScrubStartsWithRecentBlocksAndCoversAll(t *testing.T) {
 		block, tip := generator.generateBlock()
 		testutil.RequireSuccess(t, s.Append(block, tip))
 		if height == 1 || height == maxSegmentSpan {
-			flipRecordBit(t, disk, block, 50)
+			flipFrameBit(t, disk, block, 50)
 		}
 	}
 	s = openStore(t, disk, Options{})
@@ -137,25 +137,25 @@ func TestScrubStartsWithRecentBlocksAndCoversAll(t *testing.T) {
 	testutil.RequireEqual(t, "result", fmt.Sprint(heights, err), "[1 16384] <nil>")
 }
 
-func TestRecordInsidePayloadIsNotServed(t *testing.T) {
+func TestFrameInsidePayloadIsNotServed(t *testing.T) {
 	chain := getChain().NewChain()
 	chain.AppendBlock()
 	imitation := ledgertest.BuildBlock(chain.Tip, 99, nil, nil)
 	imitation.Certificate = chain.Blocks[0].Certificate
-	chain.AppendBlock(ledger.Entry{Payload: encodeRecord(t, imitation)})
+	chain.AppendBlock(ledger.Entry{Payload: encodeFrame(t, imitation)})
 	chain.AppendBlock()
-	chain.AppendBlock(ledger.Entry{Payload: encodeRecord(t, chain.Blocks[2])})
+	chain.AppendBlock(ledger.Entry{Payload: encodeFrame(t, chain.Blocks[2])})
 	chain.AppendBlock()
 	disk := memfs.New(1)
 	s := openStore(t, disk, Options{})
 	for index, block := range chain.Blocks {
 		testutil.RequireSuccess(t, s.Append(block, chain.Tips[index]))
 		damaged := disk.Clone()
-		flipRecordBit(t, damaged, block, 5)
+		flipFrameBit(t, damaged, block, 5)
 		testutil.RequireEqual(t, "height after damage to the last header", openStore(t, damaged, Options{}).Tip().Height, uint64(index))
 	}
 	for _, block := range chain.Blocks[1:4] {
-		flipRecordBit(t, disk, block, 5)
+		flipFrameBit(t, disk, block, 5)
 	}
 	s = openStore(t, disk, Options{})
 	heights, err := s.Scrub(5)
@@ -193,11 +193,11 @@ func TestAlteredBlockIsRefusedByRepairAndVerify(t *testing.T) {
 			altered, err := s.ReadBlock(45)
 			testutil.RequireSuccess(t, err)
 			alterBlock(altered)
-			flipRecordBit(t, disk, getChain().Blocks[44], 30)
+			flipFrameBit(t, disk, getChain().Blocks[44], 30)
 			testutil.RequireEqual(t, "refusal", s.Repair(altered) != nil, true)
 			testutil.RequireEqual(t, "damaged block count", checkAnswers(t, s), 1)
 
-			testutil.RequireSuccess(t, vfs.WriteFileAt(disk, listPaths(disk, blocksSuffix)[0], encodeRecord(t, altered), 0))
+			testutil.RequireSuccess(t, vfs.WriteFileAt(disk, listPaths(disk, blocksSuffix)[0], encodeFrame(t, altered), 0))
 			report, err := s.Verify(t.Context())
 			expectedHeight := uint64(45)
 			if name == "previous hash" {
@@ -221,7 +221,7 @@ func TestTornTailAtEveryLength(t *testing.T) {
 	data := readFile(t, original, name)
 	expectedHeight, intactSize := uint64(0), 0
 	for size := range data {
-		if size == intactSize+len(encodeRecord(t, getChain().Blocks[expectedHeight])) {
+		if size == intactSize+len(encodeFrame(t, getChain().Blocks[expectedHeight])) {
 			expectedHeight, intactSize = expectedHeight+1, size
 		}
 		disk := original.Clone()

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/hashindex"
-	"meridian.example/meridian/internal/storage/record"
 	"meridian.example/meridian/ledger"
 )
 
@@ -55,7 +55,7 @@ func (s *Store) FindEntry(id ledger.Hash) (Location, bool, error) {
 	case err != nil:
 		return Location{}, false, err
 	case index >= len(block.Entries) || block.Entries[index].ID() != id:
-		return Location{}, false, s.classifyReadError(height, fmt.Errorf("%w: entry %d differs from the indexed one", record.ErrCorrupt, index))
+		return Location{}, false, s.classifyReadError(height, fmt.Errorf("%w: entry %d differs from the indexed one", framing.ErrCorrupt, index))
 	}
 	return Location{height, block.Header.Round, index}, true, nil
 }

@@ -247,7 +247,7 @@ func TestFailedSyncAfterRepairKeepsSyncedBlocks(t *testing.T) {
 	disk := createDisk(t, Options{}, 10)
 	s := openStore(t, disk, Options{})
 	appendBlocks(t, s, 12)
-	flipRecordBit(t, disk, getChain().Blocks[7], 100)
+	flipFrameBit(t, disk, getChain().Blocks[7], 100)
 	repairStore(t, s)
 	testutil.RequireSuccess(t, errors.Join(s.Sync(), appendNextBlock(s)))
 	disk.FailCall(0, memfs.FaultWriteback)

@@ -92,19 +92,19 @@ func readFile(t testing.TB, directory vfs.FS, name string) []byte {
 	return data
 }
 
-func encodeRecord(t testing.TB, block *ledger.Block) []byte {
-	frame, err := appendBlockRecord(nil, blockFormat, block)
+func encodeFrame(t testing.TB, block *ledger.Block) []byte {
+	frame, err := appendBlockFrame(nil, blockFormat, block)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return frame
 }
 
-// flipRecordBit flips a bit of the byte at byteIndex of the stored record of block.
-func flipRecordBit(t testing.TB, disk *memfs.FS, block *ledger.Block, byteIndex int) {
+// flipFrameBit flips a bit of the byte at byteIndex of the stored frame of block.
+func flipFrameBit(t testing.TB, disk *memfs.FS, block *ledger.Block, byteIndex int) {
 	t.Helper()
 	for _, path := range listPaths(disk, blocksSuffix) {
-		if offset := bytes.Index(readFile(t, disk, path), encodeRecord(t, block)); offset >= 0 {
+		if offset := bytes.Index(readFile(t, disk, path), encodeFrame(t, block)); offset >= 0 {
 			testutil.RequireSuccess(t, disk.FlipBit(path, int64(8*(offset+byteIndex)+byteIndex%8)))
 			return
 		}
@@ -129,7 +129,7 @@ func checkAnswers(t testing.TB, s *Store) (damagedCount int) {
 		header := expected.Header
 		if block, err := s.ReadBlock(header.Height); errors.Is(err, ErrCorrupt) {
 			damagedCount++
-		} else if err != nil || !bytes.Equal(encodeRecord(t, block), encodeRecord(t, expected)) {
+		} else if err != nil || !bytes.Equal(encodeFrame(t, block), encodeFrame(t, expected)) {
 			t.Fatalf("block %d differs from the appended one, error %v", header.Height, err)
 		}
 		if index := len(expected.Entries) - 1; index >= 0 && s.options.IndexEntries {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -58,13 +58,13 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
-// FuzzRecordPayloads gives arbitrary payloads valid checksums.
-func FuzzRecordPayloads(f *testing.F) {
+// FuzzFramePayloads gives arbitrary payloads valid checksums.
+func FuzzFramePayloads(f *testing.F) {
 	original := createDisk(f, Options{}, 66)
-	f.Add(encodeRecord(f, getChain().Blocks[1])[record.HeaderSize:])
+	f.Add(encodeFrame(f, getChain().Blocks[1])[framing.HeaderSize:])
 	f.Add(bytes.Repeat([]byte{0x7f}, offsetFormat.MaxPayloadSize))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		for suffix, format := range map[string]record.Format{blocksSuffix: blockFormat, offsetsSuffix: offsetFormat, ".transitions": transitionFormat} {
+		for suffix, format := range map[string]framing.Format{blocksSuffix: blockFormat, offsetsSuffix: offsetFormat, ".transitions": transitionFormat} {
 			disk := original.Clone()
 			frame := format.Append(nil, 1, payload[:min(len(payload), format.MaxPayloadSize)])
 			testutil.RequireSuccess(t, vfs.WriteFileAt(disk, listPaths(disk, suffix)[0], frame, 0))

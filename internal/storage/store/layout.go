@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -30,11 +30,11 @@ const (
 var (
 	maxEncodedBlockSize = ledger.MaxBlockSize(ledger.MaxRoundCapacity) + ledger.MaxChangeSize
 
-	blockFormat      = record.Format{Kind: 'B', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
-	transitionFormat = record.Format{Kind: 'T', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
-	offsetFormat     = record.Format{Kind: 'P', Version: 1, MaxPayloadSize: offsetPageSize - record.HeaderSize}
-	snapshotFormat   = record.Format{Kind: 'C', Version: 1, MaxPayloadSize: ledger.MaxDocumentSize}
-	stateFormat      = record.Format{Kind: 'S', Version: 1, MaxPayloadSize: MaxStateSize}
+	blockFormat      = framing.Format{Kind: 'B', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
+	transitionFormat = framing.Format{Kind: 'T', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
+	offsetFormat     = framing.Format{Kind: 'P', Version: 1, MaxPayloadSize: offsetPageSize - framing.HeaderSize}
+	snapshotFormat   = framing.Format{Kind: 'C', Version: 1, MaxPayloadSize: ledger.MaxDocumentSize}
+	stateFormat      = framing.Format{Kind: 'S', Version: 1, MaxPayloadSize: MaxStateSize}
 
 	prefixPattern = regexp.MustCompile(`^v([0-9]+)-([0-9a-f]{16})-`)
 )
@@ -70,10 +70,10 @@ func IsSegmentName(name string) bool { return strings.HasSuffix(name, blocksSuff
 
 // DecodeBlockHeader returns the header of the block in one frame of a segment.
 func DecodeBlockHeader(frame []byte) (header ledger.Header, err error) {
-	if len(frame) < record.HeaderSize+ledger.HeaderSize {
-		return header, record.ErrTruncated
+	if len(frame) < framing.HeaderSize+ledger.HeaderSize {
+		return header, framing.ErrTruncated
 	}
-	err = header.UnmarshalBinary(frame[record.HeaderSize:][:ledger.HeaderSize])
+	err = header.UnmarshalBinary(frame[framing.HeaderSize:][:ledger.HeaderSize])
 	return header, err
 }
 
@@ -105,7 +105,7 @@ func (s *Store) checkPrefix(name string) error {
 	case match == nil:
 		return nil
 	case match[1] != layoutVersion:
-		return fmt.Errorf("%w %s of file %s, expected %s", record.ErrVersion, match[1], name, layoutVersion)
+		return fmt.Errorf("%w %s of file %s, expected %s", framing.ErrVersion, match[1], name, layoutVersion)
 	default:
 		return fmt.Errorf("%w: its ledger ID starts with %s, but the genesis has ledger ID %s", ErrWrongLedger, match[2], s.options.Genesis.LedgerID())
 	}

@@ -6,19 +6,19 @@ import (
 	"fmt"
 	"io/fs"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
 const (
 	offsetsPerPage = 64
-	offsetPageSize = record.HeaderSize + 8*offsetsPerPage
+	offsetPageSize = framing.HeaderSize + 8*offsetsPerPage
 	unknownOffset  = -1
 )
 
-// offsetPage caches the record offsets of consecutive blocks of one segment. All
+// offsetPage caches the frame offsets of consecutive blocks of one segment. All
 // copies of a block have the same size, so an offset never changes, and an
-// unknown one follows from the previous record's header. Pages can therefore be
+// unknown one follows from the previous frame's header. Pages can therefore be
 // lost, torn or overwritten with older versions, and need no lock or fsync.
 type offsetPage struct {
 	firstHeight uint64
@@ -45,7 +45,7 @@ func (p *offsetPage) getFileOffset(g segment) int64 {
 
 // isDamage identifies the errors that prove stored bytes wrong or missing.
 func isDamage(err error) bool {
-	return errors.Is(err, record.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+	return errors.Is(err, framing.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) getTailPage() offsetPage {
@@ -88,7 +88,7 @@ func (s *Store) writeOffsetPage(g segment, page offsetPage) error {
 	if !g.hasOffsetsFile() {
 		return nil
 	}
-	frame := make([]byte, record.HeaderSize, offsetPageSize)
+	frame := make([]byte, framing.HeaderSize, offsetPageSize)
 	for _, biasedOffset := range page.biasedOffsets {
 		frame = binary.BigEndian.AppendUint64(frame, uint64(biasedOffset))
 	}
@@ -96,7 +96,7 @@ func (s *Store) writeOffsetPage(g segment, page offsetPage) error {
 	return vfs.WriteFileAt(s.directory, s.getSegmentName(g, offsetsSuffix), frame, page.getFileOffset(g))
 }
 
-// damagedHeaderError reports the block whose record header hides later offsets.
+// damagedHeaderError reports the block whose frame header hides later offsets.
 type damagedHeaderError struct {
 	height uint64
 	cause  error
@@ -108,8 +108,8 @@ func (e *damagedHeaderError) Error() string {
 
 func (e *damagedHeaderError) Unwrap() error { return e.cause }
 
-// findOffset returns the offset of the record of height in file, the blocks of g.
-// If the offset is unknown, it follows the record headers from the nearest known
+// findOffset returns the offset of the frame of height in file, the blocks of g.
+// If the offset is unknown, it follows the frame headers from the nearest known
 // one and rewrites the pages on the way.
 func (s *Store) findOffset(g segment, file vfs.File, height uint64) (int64, error) {
 	page, current := s.loadOffsetPage(g, height), height
@@ -130,7 +130,7 @@ func (s *Store) findOffset(g segment, file vfs.File, height uint64) (int64, erro
 		if current++; current == page.firstHeight+offsetsPerPage {
 			page = s.loadOffsetPage(g, current)
 		}
-		page.setOffset(current, offset+record.HeaderSize+int64(header.PayloadSize))
+		page.setOffset(current, offset+framing.HeaderSize+int64(header.PayloadSize))
 		if (current == height || current+1 == page.firstHeight+offsetsPerPage) && s.getWriteError() == nil {
 			// The next write reports a failure; this read does not depend on the page.
 			_ = s.recordFailure(s.writeOffsetPage(g, page))
@@ -141,7 +141,7 @@ func (s *Store) findOffset(g segment, file vfs.File, height uint64) (int64, erro
 
 func checkSequence(sequence, expectedHeight uint64) error {
 	if sequence != expectedHeight {
-		return fmt.Errorf("%w: height is %d, expected %d", record.ErrCorrupt, sequence, expectedHeight)
+		return fmt.Errorf("%w: height is %d, expected %d", framing.ErrCorrupt, sequence, expectedHeight)
 	}
 	return nil
 }

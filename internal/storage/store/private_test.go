@@ -16,7 +16,7 @@ func TestPrivateReadDoesNotReportDamage(t *testing.T) {
 	t.Parallel()
 	disk := createDisk(t, Options{}, 4)
 	s := openStore(t, disk, Options{HasPrivateReads: true})
-	flipRecordBit(t, disk, getChain().Blocks[2], 100)
+	flipFrameBit(t, disk, getChain().Blocks[2], 100)
 	_, err := s.ReadBlock(3)
 	requireError(t, err, ErrCorrupt)
 	for _, expectedHeights := range []string{"[]", "[3]"} {

@@ -6,7 +6,7 @@ import (
 	"sort"
 	"syscall"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -55,7 +55,7 @@ func (s *Store) loadBlock(height uint64) (*ledger.Block, error) {
 func decodeBlock(encoded []byte, height uint64) (*ledger.Block, error) {
 	block := new(ledger.Block)
 	if err := block.UnmarshalBinary(encoded); err != nil {
-		return nil, fmt.Errorf("%w: %w", record.ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: %w", framing.ErrCorrupt, err)
 	}
 	if err := checkSequence(block.Header.Height, height); err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func (s *Store) findSegment(height uint64) (segment, error) {
 	return s.segments[sort.Search(len(s.segments), func(index int) bool { return s.segments[index].last >= height })], nil
 }
 
-// blockReader reads records without holding a lock. Consecutive heights share an
+// blockReader reads frames without holding a lock. Consecutive heights share an
 // open file and need no offset lookup.
 type blockReader struct {
 	store      *Store
@@ -127,7 +127,7 @@ func (r *blockReader) readEncoded(height uint64, buffer []byte) ([]byte, error) 
 		err = checkSequence(stored.Sequence, height)
 	}
 	if isDamage(err) && height == r.nextHeight {
-		// Recovery can leave unused bytes between two records.
+		// Recovery can leave unused bytes between two frames.
 		r.nextHeight = 0
 		return r.readEncoded(height, buffer)
 	}

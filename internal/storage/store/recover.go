@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -225,21 +225,21 @@ func (r *recovery) scanTail(g segment, maxHeight uint64) (last *ledger.Block, er
 		return nil, err
 	}
 	var page, trustedPage offsetPage
-	_, err = blockFormat.Scan(file, start, size, func(stored record.Record) error {
+	_, err = blockFormat.Scan(file, start, size, func(stored framing.Frame) error {
 		height := stored.Sequence
 		if height < nextHeight || height > maxHeight || height == g.first && stored.Offset != 0 {
-			return record.ErrCorrupt
+			return framing.ErrCorrupt
 		}
 		block, err := decodeBlock(stored.Payload, height)
 		if err != nil {
 			return err
 		}
-		// An entry's payload can imitate a record, so one that was found by searching
+		// An entry's payload can imitate a frame, so one that was found by searching
 		// needs a valid certificate. It could still be an embedded copy of an earlier
 		// block, so offsets between two damaged ranges are not kept.
 		if stored.IsResynchronized {
 			if r.verifier.verifyBlock(block, r.transitions) != nil {
-				return record.ErrCorrupt
+				return framing.ErrCorrupt
 			}
 			if stored.Offset != r.activeSize {
 				page = trustedPage
@@ -261,7 +261,7 @@ func (r *recovery) scanTail(g segment, maxHeight uint64) (last *ledger.Block, er
 // and is intact, or else the start of the segment.
 func (r *recovery) findScanStart(g segment, file vfs.File, maxHeight uint64) (height uint64, offset int64) {
 	if size, err := file.Size(); err == nil {
-		maxHeight = min(maxHeight, g.first+uint64(size)/(record.HeaderSize+ledger.HeaderSize))
+		maxHeight = min(maxHeight, g.first+uint64(size)/(framing.HeaderSize+ledger.HeaderSize))
 	}
 	for height := maxHeight; height >= g.first+offsetsPerPage; height -= offsetsPerPage {
 		page := r.loadOffsetPage(g, height)

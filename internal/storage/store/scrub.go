@@ -120,12 +120,12 @@ func (s *Store) Repair(block *ledger.Block) error {
 	if err := s.verifyReplacement(block); err != nil {
 		return err
 	}
-	frame, err := appendBlockRecord(nil, blockFormat, block)
+	frame, err := appendBlockFrame(nil, blockFormat, block)
 	if err != nil {
 		return err
 	}
 	if stored, err := s.loadBlock(height); err != nil || s.verifyReplacement(stored) != nil {
-		if err := s.overwriteRecord(height, frame); err != nil {
+		if err := s.overwriteFrame(height, frame); err != nil {
 			return err
 		}
 	} else if stored.Header != block.Header {
@@ -161,7 +161,7 @@ func (s *Store) verifyReplacement(block *ledger.Block) error {
 	return s.verifier.verifyBlock(block, s.GetTransitions(header.Height))
 }
 
-func (s *Store) overwriteRecord(height uint64, frame []byte) error {
+func (s *Store) overwriteFrame(height uint64, frame []byte) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	g, err := s.findSegment(height)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -35,14 +35,14 @@ func TestSnapshotVersion1(t *testing.T) {
 
 func TestSnapshotAfterTheTipIsIgnored(t *testing.T) {
 	disk, _, chain := createSnapshotDisk(t)
-	testutil.RequireSuccess(t, vfs.WriteFile(disk, listPaths(disk, blocksSuffix)[0], encodeRecord(t, chain.Blocks[0])))
+	testutil.RequireSuccess(t, vfs.WriteFile(disk, listPaths(disk, blocksSuffix)[0], encodeFrame(t, chain.Blocks[0])))
 	testutil.RequireEqual(t, "configuration hash", openStore(t, disk, Options{}).Tip().Configuration.Hash(), chain.Tips[0].Configuration.Hash())
 }
 
 // FuzzSnapshot requires that the recovered state does not depend on the snapshot.
 func FuzzSnapshot(f *testing.F) {
 	original, name, chain := createSnapshotDisk(f)
-	payload := readFile(f, original, name)[record.HeaderSize:]
+	payload := readFile(f, original, name)[framing.HeaderSize:]
 	for _, seed := range [][]byte{payload, payload[:100], bytes.Replace(payload, []byte("member-1"), []byte("member-9"), 1), []byte("{}")} {
 		f.Add(seed)
 	}

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"sync"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
 const (
 	// MaxStateSize is the size limit of a StateFile's value in bytes.
-	MaxStateSize = 64<<20 - record.HeaderSize
+	MaxStateSize = 64<<20 - framing.HeaderSize
 	minSlotSize  = 4096
 )
 
@@ -81,7 +81,7 @@ func (f *StateFile) loadValue() (data []byte, err error) {
 	f.currentSlot = -1
 	for slot := 0; getSlotOffset(slot) < f.size; slot++ {
 		stored, err := stateFormat.ReadAt(f.file, getSlotOffset(slot), []byte{})
-		if err != nil && !errors.Is(err, record.ErrCorrupt) {
+		if err != nil && !errors.Is(err, framing.ErrCorrupt) {
 			return nil, err
 		}
 		if err == nil && stored.Sequence > f.sequence {

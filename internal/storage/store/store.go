@@ -1,6 +1,6 @@
 // Package store keeps a certified chain on disk, and a replica's consensus state.
 //
-// Blocks are checksummed records in append-only segment files. Offsets and the
+// Blocks are checksummed frames in append-only segment files. Offsets and the
 // entry index are derived from them and are rebuilt when damaged. A damaged block
 // is never served: Scrub reports it, and Repair accepts a copy from any peer.
 // docs/storage.md specifies the files.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -81,9 +81,9 @@ func TestHeightsOutsideTheStore(t *testing.T) {
 
 func TestReadEncoded(t *testing.T) {
 	disk := createDisk(t, Options{RetainBlocks: 40}, 40)
-	flipRecordBit(t, disk, getChain().Blocks[29], 100)
+	flipFrameBit(t, disk, getChain().Blocks[29], 100)
 	s := openStore(t, disk, Options{})
-	encode := func(height int) []byte { return encodeRecord(t, getChain().Blocks[height-1])[record.HeaderSize:] }
+	encode := func(height int) []byte { return encodeFrame(t, getChain().Blocks[height-1])[framing.HeaderSize:] }
 	pairSize := len(encode(10)) + len(encode(11))
 	for _, test := range []struct{ from, maxBytes, expectedCount int }{
 		{1, 0, 1}, {10, pairSize - 1, 1}, {10, pairSize, 2}, {1, 1 << 20, 29}, {31, 1 << 20, 10}, {41, 1 << 20, 0},
@@ -133,7 +133,7 @@ func TestOpenRefusesForeignFiles(t *testing.T) {
 	for _, newer := range []*memfs.FS{newerLayout, disk} {
 		byteCount := newer.GetUsage().ByteCount
 		_, err = Open(newer, Options{Genesis: getChain().Genesis})
-		requireError(t, err, record.ErrVersion)
+		requireError(t, err, framing.ErrVersion)
 		testutil.RequireEqual(t, "byte count", newer.GetUsage().ByteCount, byteCount)
 	}
 }

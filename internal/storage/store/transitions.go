@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sort"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -24,7 +24,7 @@ func selectTransitions(transitions []*ledger.Block, height uint64) []*ledger.Blo
 // appendTransition writes block without entries to both files. The result shares
 // no memory with block.
 func (s *Store) appendTransition(block *ledger.Block) (*ledger.Block, error) {
-	frame, err := appendBlockRecord(nil, transitionFormat, block.StripEntries())
+	frame, err := appendBlockFrame(nil, transitionFormat, block.StripEntries())
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (s *Store) appendTransition(block *ledger.Block) (*ledger.Block, error) {
 	}
 	s.transitionsSize += int64(len(frame))
 	s.hasUnsyncedMetadata = true
-	return decodeBlock(frame[record.HeaderSize:], block.Header.Height)
+	return decodeBlock(frame[framing.HeaderSize:], block.Header.Height)
 }
 
 // readTransitionsFiles returns the intact transitions of both files, unverified.
@@ -45,7 +45,7 @@ func (s *Store) readTransitionsFiles() (candidates []*ledger.Block, err error) {
 		if vfs.IgnoreNotExist(err) != nil {
 			return nil, err
 		}
-		_, err = transitionFormat.Scan(bytes.NewReader(data), 0, int64(len(data)), func(stored record.Record) error {
+		_, err = transitionFormat.Scan(bytes.NewReader(data), 0, int64(len(data)), func(stored framing.Frame) error {
 			block, err := decodeBlock(stored.Payload, stored.Sequence)
 			if err == nil {
 				candidates = append(candidates, block)
@@ -65,7 +65,7 @@ func (s *Store) restoreTransitionsFiles() error { return s.writeTransitionsFiles
 func (s *Store) writeTransitionsFiles(transitions []*ledger.Block) (err error) {
 	var expected []byte
 	for _, transition := range transitions {
-		if expected, err = appendBlockRecord(expected, transitionFormat, transition); err != nil {
+		if expected, err = appendBlockFrame(expected, transitionFormat, transition); err != nil {
 			return err
 		}
 	}

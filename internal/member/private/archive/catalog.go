@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -73,7 +73,7 @@ func (c *catalogReader) fillBuffer(index int) error {
 	c.readRowCount = min(max(2*c.readRowCount, minReadRowCount), maxReadRowCount)
 	c.firstIndex, c.buffered = index-index%c.readRowCount, slices.Grow(c.buffered[:0], c.readRowCount*rowSize)
 	data := c.buffered[:min(c.readRowCount, c.rowCount-c.firstIndex)*rowSize]
-	if err := record.ReadFullAt(c.file, data, int64(c.firstIndex)*rowSize); err != nil {
+	if err := framing.ReadFullAt(c.file, data, int64(c.firstIndex)*rowSize); err != nil {
 		return classifyIndexError(err)
 	}
 	c.buffered = data

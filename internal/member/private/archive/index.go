@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/member/private/archive/textindex"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/hashindex"
-	"meridian.example/meridian/internal/storage/record"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -30,11 +30,11 @@ const (
 	maxUnsegmentedSize = 16 << 20
 )
 
-var extentFormat = record.Format{Kind: 'X', Version: FormatVersion, MaxPayloadSize: 64 << 20}
+var extentFormat = framing.Format{Kind: 'X', Version: FormatVersion, MaxPayloadSize: 64 << 20}
 
 // classifyIndexError turns corruption of a derived file into errIndexDamaged.
 func classifyIndexError(err error) error {
-	if errors.Is(err, record.ErrCorrupt) {
+	if errors.Is(err, framing.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", errIndexDamaged, err)
 	}
 	return err

@@ -6,13 +6,13 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/crypto/seal"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 
 // The sequence number of a frame of the log is its offset.
-var logFormat = record.Format{Kind: 'A', Version: FormatVersion, MaxPayloadSize: 2 * seal.MaxRecordSize}
+var logFormat = framing.Format{Kind: 'A', Version: FormatVersion, MaxPayloadSize: 2 * seal.MaxRecordSize}
 
 // item is the payload of a frame. Exactly one field is set. Items refer to earlier items by
 // their offsets.
@@ -117,7 +117,7 @@ type itemLog struct{ vfs.File }
 // readItem returns the item at offset and the offset of the next.
 func (l itemLog) readItem(offset int64) (*item, int64, error) {
 	frame, err := logFormat.ReadAt(l, offset, nil)
-	if err != nil && !errors.Is(err, record.ErrCorrupt) {
+	if err != nil && !errors.Is(err, framing.ErrCorrupt) {
 		return nil, 0, err
 	}
 	decoded := new(item)

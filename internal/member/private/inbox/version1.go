@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -26,7 +26,7 @@ const (
 	version1DeliverySize = 8 + 4 + 8
 )
 
-var version1Formats = map[string]record.Format{
+var version1Formats = map[string]framing.Format{
 	version1TrieName:     {Kind: 'N', Version: 1, MaxPayloadSize: 4 << 10},
 	version1SequenceName: {Kind: 'D', Version: 1, MaxPayloadSize: version1DeliverySize},
 }
@@ -92,20 +92,20 @@ func (v version1Inbox) readState(ledgerID ledger.Hash) (state version1State, err
 
 // readFrame passes the payload at offset to decode, and returns the offset of the next frame.
 func (v version1Inbox) readFrame(name string, offset int64, decode func([]byte) error) (int64, error) {
-	var frame record.Record
+	var frame framing.Frame
 	file, err := v.directory.Open(name)
 	if err == nil {
 		defer file.Close()
 		frame, err = version1Formats[name].ReadAt(file, offset, nil)
 	}
-	if errors.Is(err, record.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || err == nil && (frame.Sequence != uint64(offset) || decode(frame.Payload) != nil) {
+	if errors.Is(err, framing.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || err == nil && (frame.Sequence != uint64(offset) || decode(frame.Payload) != nil) {
 		return 0, newVersion1Error(name, offset)
 	}
 	return frame.End(), err
 }
 
 func (v version1Inbox) readDelivery(index int64) (delivery version1Delivery, err error) {
-	_, err = v.readFrame(version1SequenceName, index*(record.HeaderSize+version1DeliverySize), func(payload []byte) error {
+	_, err = v.readFrame(version1SequenceName, index*(framing.HeaderSize+version1DeliverySize), func(payload []byte) error {
 		_, err := binary.Decode(payload, binary.BigEndian, &delivery)
 		return err
 	})

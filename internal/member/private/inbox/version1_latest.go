@@ -3,7 +3,7 @@ package inbox
 import (
 	"errors"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -18,7 +18,7 @@ func ReadLatestVersion1Entry(directory vfs.FS, blocks *store.Store) (*ledger.Ent
 	}
 	defer file.Close()
 	size, err := file.Size()
-	for count := size / (record.HeaderSize + version1DeliverySize); count > 0; count-- {
+	for count := size / (framing.HeaderSize + version1DeliverySize); count > 0; count-- {
 		delivery, err := version1Inbox{directory}.readDelivery(count - 1)
 		if err != nil {
 			continue

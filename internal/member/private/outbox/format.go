@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/ledger"
 )
 
@@ -94,10 +94,10 @@ func (c *counters) assignNumbers(requests ...*Request) {
 // decodeCanonical accepts only the canonical encoding of the value that target points to.
 func decodeCanonical(data []byte, target any) error {
 	if err := codec.Unmarshal(data, target); err != nil {
-		return fmt.Errorf("%w: %w", record.ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", framing.ErrCorrupt, err)
 	}
 	if !bytes.Equal(codec.Marshal(target), data) {
-		return fmt.Errorf("%w: an outbox frame is not canonical", record.ErrCorrupt)
+		return fmt.Errorf("%w: an outbox frame is not canonical", framing.ErrCorrupt)
 	}
 	return nil
 }
@@ -125,7 +125,7 @@ func (c *content) validate() error {
 		isValid = true
 	}
 	if !isValid {
-		return fmt.Errorf("%w: malformed outbox frame", record.ErrCorrupt)
+		return fmt.Errorf("%w: malformed outbox frame", framing.ErrCorrupt)
 	}
 	return nil
 }

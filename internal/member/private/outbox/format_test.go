@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/member/private/hold"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -77,7 +77,7 @@ func TestOpenRefusesForeignOrIncompleteDirectory(t *testing.T) {
 	options, newerFormat := Options{FS: disk, LedgerID: testLedgerID}, frameFormat
 	newerFormat.Version++
 	testutil.RequireSuccess(t, vfs.WriteFile(disk, logFileName, newerFormat.Append(nil, 0, nil)))
-	if _, err := Open(options); !errors.Is(err, record.ErrVersion) {
+	if _, err := Open(options); !errors.Is(err, framing.ErrVersion) {
 		t.Errorf("Open of a newer version: %v", err)
 	}
 	testutil.RequireSuccess(t, disk.Remove(logFileName))

@@ -7,12 +7,12 @@ import (
 	"io"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 )
 
 // A frame is stored identically in both copies of a file (mirror.go). Its sequence
 // number is its offset.
-var frameFormat = record.Format{Kind: 'O', Version: FormatVersion, MaxPayloadSize: 128 << 10}
+var frameFormat = framing.Format{Kind: 'O', Version: FormatVersion, MaxPayloadSize: 128 << 10}
 
 const writeBufferSize = 64 << 10
 
@@ -28,7 +28,7 @@ type frame struct {
 type frameReader struct {
 	file     io.ReaderAt
 	fileName string
-	format   record.Format
+	format   framing.Format
 	decode   func([]byte) (*content, error)
 }
 
@@ -36,7 +36,7 @@ func newFrameReader(file io.ReaderAt, fileName string) frameReader {
 	return frameReader{file: file, fileName: fileName, format: frameFormat, decode: decodeContent}
 }
 
-// readFrame returns record.ErrCorrupt if no intact copy starts at offset, or if the
+// readFrame returns framing.ErrCorrupt if no intact copy starts at offset, or if the
 // file ends inside the frame.
 func (r frameReader) readFrame(offset int64) (frame, error) {
 	first, firstErr := r.readCopy(0, offset)
@@ -46,11 +46,11 @@ func (r frameReader) readFrame(offset int64) (frame, error) {
 	case err == nil:
 	case firstErr == nil:
 		var lastByte [1]byte
-		if err := record.ReadFullAt(r.file, lastByte[:], getFileSize(first.End())-1); errors.Is(err, record.ErrTruncated) {
+		if err := framing.ReadFullAt(r.file, lastByte[:], getFileSize(first.End())-1); errors.Is(err, framing.ErrTruncated) {
 			return frame{}, err
 		}
 		intact = first
-	case errors.Is(err, record.ErrCorrupt):
+	case errors.Is(err, framing.ErrCorrupt):
 		return frame{}, firstErr // A read error of either copy must not pass for a torn tail.
 	default:
 		return frame{}, err
@@ -59,10 +59,10 @@ func (r frameReader) readFrame(offset int64) (frame, error) {
 	return frame{content: decoded, offset: offset, end: intact.End(), isDegraded: isDegraded}, err
 }
 
-func (r frameReader) readCopy(copyIndex int, offset int64) (record.Record, error) {
+func (r frameReader) readCopy(copyIndex int, offset int64) (framing.Frame, error) {
 	found, err := r.format.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
 	if err == nil && found.Sequence != uint64(offset) {
-		err = record.ErrCorrupt
+		err = framing.ErrCorrupt
 	}
 	return found, err
 }
@@ -74,7 +74,7 @@ func isSubmission(c *content) bool { return c.Submission != nil }
 // readDurableFrame reads a frame that is known to be acknowledged and to satisfy isExpected.
 func (r frameReader) readDurableFrame(offset int64, isExpected func(*content) bool) (frame, error) {
 	read, err := r.readFrame(offset)
-	if errors.Is(err, record.ErrCorrupt) || err == nil && !isExpected(read.content) {
+	if errors.Is(err, framing.ErrCorrupt) || err == nil && !isExpected(read.content) {
 		err = ErrDamaged
 	}
 	if err != nil {

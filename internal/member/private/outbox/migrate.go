@@ -6,7 +6,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -16,7 +16,7 @@ const (
 	version1IndexDirectoryName = "index"
 )
 
-var version1Format = record.Format{Kind: frameFormat.Kind, Version: 1, MaxPayloadSize: frameFormat.MaxPayloadSize}
+var version1Format = framing.Format{Kind: frameFormat.Kind, Version: 1, MaxPayloadSize: frameFormat.MaxPayloadSize}
 
 // version1Content is the payload of a frame of format version 1, in which a request is
 // one frame and has one submission.
@@ -83,7 +83,7 @@ func (o *Outbox) decodeVersion1Content(data []byte) (*content, error) {
 		// The pacing state starts with the height and the round of the latest block.
 		var position [2]uint64
 		if err := cbor.Unmarshal(old.Commit.Cursor.Pacing, &position); err != nil {
-			return nil, fmt.Errorf("%w: %w", record.ErrCorrupt, err)
+			return nil, fmt.Errorf("%w: %w", framing.ErrCorrupt, err)
 		}
 		converted.Commit.Cursor.Hold.Height, converted.Commit.Cursor.Hold.Round = position[0], position[1]
 	}

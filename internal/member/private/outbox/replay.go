@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -34,7 +34,7 @@ func (o *Outbox) replayLog() error {
 	var transaction []frame
 	for offset := o.logSize; offset < contentSize; {
 		read, err := o.reader.readFrame(offset)
-		if errors.Is(err, record.ErrCorrupt) {
+		if errors.Is(err, framing.ErrCorrupt) {
 			break
 		}
 		if err != nil {
@@ -76,9 +76,9 @@ func (o *Outbox) checkAbsent(historyName string) error {
 func (o *Outbox) readHeader() error {
 	o.reader = newFrameReader(o.log, logFileName)
 	read, err := o.reader.readDurableFrame(0, isHeader)
-	if errors.Is(err, record.ErrVersion) {
+	if errors.Is(err, framing.ErrVersion) {
 		older := o.newVersion1Reader(o.log, logFileName)
-		if olderHeader, olderErr := older.readDurableFrame(0, isHeader); !errors.Is(olderErr, record.ErrVersion) {
+		if olderHeader, olderErr := older.readDurableFrame(0, isHeader); !errors.Is(olderErr, framing.ErrVersion) {
 			o.reader, read, err = older, olderHeader, olderErr
 		}
 	}
@@ -142,7 +142,7 @@ func (o *Outbox) applyRequest(frames []frame) error {
 func (o *Outbox) checkTail(contentSize int64) error {
 	durableSize := o.syncedSize
 	for copyIndex := range copyCount {
-		_, err := o.reader.format.Scan(copyReader{o.log, copyIndex}, o.logSize+1, contentSize, func(found record.Record) error {
+		_, err := o.reader.format.Scan(copyReader{o.log, copyIndex}, o.logSize+1, contentSize, func(found framing.Frame) error {
 			decoded, err := o.reader.decode(found.Payload)
 			// Bytes inside a user's payload do not know their own offset.
 			if err == nil && decoded.Commit != nil && found.Sequence == uint64(found.Offset) {

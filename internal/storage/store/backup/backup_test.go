@@ -23,15 +23,15 @@ import (
 type memberStorage struct {
 	blocks *store.Store
 	outbox *outbox.Outbox
-	inbox  *inbox.Inbox
+	inbox  *inbox.Scanner
 }
 
 func openMemberStorage(t *testing.T, path string, genesis *ledger.Genesis, retainBlocks uint64) (m memberStorage) {
 	root := must.Get(vfs.OpenDirectory(path))
 	m.blocks = must.Get(store.Open(must.Get(root.Sub(datadir.LedgerName)), store.Options{Genesis: genesis, IndexEntries: true, RetainBlocks: retainBlocks}))
 	m.outbox = must.Get(outbox.Open(outbox.Options{FS: must.Get(root.Sub(datadir.OutboxName)), LedgerID: genesis.LedgerID()}))
-	m.inbox = must.Get(inbox.Open(inbox.Options{
-		FS: must.Get(root.Sub(datadir.InboxName)), Ledger: m.blocks, Genesis: genesis, Keyring: &config.Keyring{}, Pause: func() {},
+	m.inbox = must.Get(inbox.OpenReceived(inbox.Options{
+		FS: must.Get(root.Sub(datadir.InboxName)), Ledger: m.blocks, Genesis: genesis, Keyring: &config.Keyring{},
 	}))
 	t.Cleanup(func() {
 		if err := errors.Join(m.inbox.Close(), m.outbox.Close(), m.blocks.Close(), root.Close()); err != nil {

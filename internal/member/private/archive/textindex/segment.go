@@ -8,7 +8,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 )
 
 // A segment is a matrix of bits, stored by columns, each followed by its checksum. A document
@@ -140,7 +140,7 @@ type Candidates struct{ documents bitmap }
 func (c *Candidates) Contains(index int) bool { return c.documents.hasBit(index) }
 
 // FindCandidates returns a superset of the documents that matcher accepts. Concurrent calls may
-// share matcher. Damage gives an error that matches record.ErrCorrupt.
+// share matcher. Damage gives an error that matches framing.ErrCorrupt.
 func (s Segment) FindCandidates(matcher *Matcher) (*Candidates, error) {
 	candidates, reader := new(Candidates), &columnReader{segment: s}
 	for _, pattern := range matcher.patterns {
@@ -193,10 +193,10 @@ func mapRowsToDocuments(rows, starts *bitmap) *bitmap {
 // readColumn returns a bitmap that is valid until the next call.
 func (r *columnReader) readColumn(column int) *bitmap {
 	if r.err == nil {
-		r.err = record.ReadFullAt(r.segment.File, r.buffer[:], r.segment.getOffset(column))
+		r.err = framing.ReadFullAt(r.segment.File, r.buffer[:], r.segment.getOffset(column))
 	}
 	if r.err == nil && binary.BigEndian.Uint32(r.buffer[bitmapSize:]) != r.segment.computeChecksum(column, r.buffer[:]) {
-		r.err = fmt.Errorf("%w: checksum mismatch in column %d of segment %d", record.ErrCorrupt, column, r.segment.Index)
+		r.err = fmt.Errorf("%w: checksum mismatch in column %d of segment %d", framing.ErrCorrupt, column, r.segment.Index)
 	}
 	if r.err != nil {
 		return new(bitmap)

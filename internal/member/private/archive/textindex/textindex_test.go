@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/crypto/seal/sealtest"
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/storage/record"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 )
@@ -92,7 +92,7 @@ func TestContainerNumberHasFewCandidates(t *testing.T) {
 		t.Errorf("100 container numbers have %d candidates, expected 100 to 120", candidateCount)
 	}
 	testutil.RequireSuccess(t, disk.FlipBit("text", 8*segment.getOffset(segment.computeColumn([]byte("msk")))))
-	if _, err := segment.FindCandidates(NewMatcher("MSKU")); !errors.Is(err, record.ErrCorrupt) {
+	if _, err := segment.FindCandidates(NewMatcher("MSKU")); !errors.Is(err, framing.ErrCorrupt) {
 		t.Errorf("error after a flipped bit is %v, expected ErrCorrupt", err)
 	}
 }

@@ -1,4 +1,4 @@
-package record
+package framing
 
 import (
 	"bytes"
@@ -11,20 +11,20 @@ const searchWindowSize = 16 << 10
 // Range is the byte range [Start, End) of a file.
 type Range struct{ Start, End int64 }
 
-// ScanResult describes the bytes that Scan did not return as records.
+// ScanResult describes the bytes that Scan did not return as frames.
 type ScanResult struct {
-	// End is the offset after the last intact record, or the start offset if there
+	// End is the offset after the last intact frame, or the start offset if there
 	// is none. Later bytes are a torn or damaged tail.
 	End int64
-	// Damaged lists the ranges before End that hold no intact record.
+	// Damaged lists the ranges before End that hold no intact frame.
 	Damaged []Range
 }
 
-// Scan calls visit for every intact record between the offsets start and end,
+// Scan calls visit for every intact frame between the offsets start and end,
 // in file order, and continues past damage. The payload is valid only during
-// the call. If visit returns an error that matches ErrCorrupt, the record counts
+// the call. If visit returns an error that matches ErrCorrupt, the frame counts
 // as damage; any other error ends the scan, as do read errors and ErrVersion.
-func (f Format) Scan(file io.ReaderAt, start, end int64, visit func(Record) error) (ScanResult, error) {
+func (f Format) Scan(file io.ReaderAt, start, end int64, visit func(Frame) error) (ScanResult, error) {
 	result := ScanResult{End: start}
 	isResynchronized := false
 	var buffer []byte
@@ -36,7 +36,7 @@ func (f Format) Scan(file io.ReaderAt, start, end int64, visit func(Record) erro
 			err = ErrTruncated
 		}
 		if err == nil {
-			var current Record
+			var current Frame
 			if current, err = header.readPayload(file, offset, buffer); err == nil {
 				buffer, current.IsResynchronized = current.Payload, isResynchronized
 				err = visit(current)

@@ -1,6 +1,6 @@
-// Package record frames the records of append-only files.
+// Package framing encodes the checksummed frames of append-only files.
 //
-// A record is a 24-byte header followed by its payload. Integers are big-endian.
+// A frame is a 24-byte header followed by its payload. Integers are big-endian.
 //
 //	offset  size  field
 //	0       2     "MR"
@@ -13,7 +13,7 @@
 //
 // The header has its own checksum, so a damaged size is never mistaken for a
 // torn tail and never causes an allocation.
-package record
+package framing
 
 import (
 	"encoding/binary"
@@ -24,15 +24,15 @@ import (
 	"slices"
 )
 
-// HeaderSize is the number of bytes before a record's payload.
+// HeaderSize is the number of bytes before a frame's payload.
 const HeaderSize = 24
 
 const magic = "MR"
 
 var (
-	// ErrCorrupt reports bytes that are not an intact record.
-	ErrCorrupt = errors.New("corrupt record")
-	// ErrTruncated reports input that ends before the record does. It matches
+	// ErrCorrupt reports bytes that are not an intact frame.
+	ErrCorrupt = errors.New("corrupt frame")
+	// ErrTruncated reports input that ends before the frame does. It matches
 	// ErrCorrupt too.
 	ErrTruncated = fmt.Errorf("%w: truncated", ErrCorrupt)
 	// ErrVersion reports an intact header of another format version. The file is
@@ -42,7 +42,7 @@ var (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Format describes the records of one kind of file.
+// Format describes the frames of one kind of file.
 type Format struct {
 	// Kind distinguishes files of different purposes; an ASCII letter by convention.
 	Kind byte
@@ -52,29 +52,29 @@ type Format struct {
 	MaxPayloadSize int
 }
 
-// Header is a verified record header.
+// Header is a verified frame header.
 type Header struct {
 	Sequence    uint64
 	PayloadSize int
 	checksum    uint32
 }
 
-// Record is a verified record.
-type Record struct {
+// Frame is a verified frame.
+type Frame struct {
 	// Offset is the position of the header in the file.
 	Offset   int64
 	Sequence uint64
 	Payload  []byte
-	// IsResynchronized is set by Scan on every record after a damaged header. Such
-	// a record was located by searching, so it could be part of another record's
+	// IsResynchronized is set by Scan on every frame after a damaged header. Such
+	// a frame was located by searching, so it could be part of another frame's
 	// payload. A caller that stores untrusted payloads must authenticate it.
 	IsResynchronized bool
 }
 
-// End returns the offset of the first byte after the record.
-func (r Record) End() int64 { return r.Offset + HeaderSize + int64(len(r.Payload)) }
+// End returns the offset of the first byte after the frame.
+func (r Frame) End() int64 { return r.Offset + HeaderSize + int64(len(r.Payload)) }
 
-// Append appends one record to buffer. It panics if payload exceeds MaxPayloadSize.
+// Append appends one frame to buffer. It panics if payload exceeds MaxPayloadSize.
 func (f Format) Append(buffer []byte, sequence uint64, payload []byte) []byte {
 	start := len(buffer)
 	buffer = slices.Grow(buffer, HeaderSize+len(payload))
@@ -88,7 +88,7 @@ func (f Format) Append(buffer []byte, sequence uint64, payload []byte) []byte {
 func (f Format) PutHeader(frame []byte, sequence uint64) {
 	payload := frame[HeaderSize:]
 	if len(payload) > f.MaxPayloadSize {
-		panic(fmt.Sprintf("record: payload size %d exceeds MaxPayloadSize %d", len(payload), f.MaxPayloadSize))
+		panic(fmt.Sprintf("frame: payload size %d exceeds MaxPayloadSize %d", len(payload), f.MaxPayloadSize))
 	}
 	copy(frame, magic)
 	frame[2], frame[3] = f.Kind, f.Version
@@ -110,7 +110,7 @@ func (f Format) ParseHeader(data []byte) (Header, error) {
 		return Header{}, fmt.Errorf("%w: kind is %q, expected %q", ErrCorrupt, data[2], f.Kind)
 	}
 	if data[3] != f.Version {
-		return Header{}, fmt.Errorf("%w %d for record kind %q, expected %d", ErrVersion, data[3], f.Kind, f.Version)
+		return Header{}, fmt.Errorf("%w %d for frame kind %q, expected %d", ErrVersion, data[3], f.Kind, f.Version)
 	}
 	size := binary.BigEndian.Uint32(data[4:])
 	if int64(size) > int64(f.MaxPayloadSize) {
@@ -123,15 +123,15 @@ func (f Format) ParseHeader(data []byte) (Header, error) {
 	}, nil
 }
 
-// Decode verifies the record at the start of data. The payload aliases data,
-// and the next record starts at data[result.End():].
-func (f Format) Decode(data []byte) (Record, error) {
+// Decode verifies the frame at the start of data. The payload aliases data,
+// and the next frame starts at data[result.End():].
+func (f Format) Decode(data []byte) (Frame, error) {
 	header, err := f.ParseHeader(data)
 	if err != nil {
-		return Record{}, err
+		return Frame{}, err
 	}
 	if len(data)-HeaderSize < header.PayloadSize {
-		return Record{}, ErrTruncated
+		return Frame{}, ErrTruncated
 	}
 	return header.verifyPayload(0, slices.Clip(data[HeaderSize:HeaderSize+header.PayloadSize]))
 }
@@ -145,12 +145,12 @@ func (f Format) ReadHeaderAt(file io.ReaderAt, offset int64) (Header, error) {
 	return f.ParseHeader(data[:])
 }
 
-// ReadAt reads and verifies the record at offset. The payload reuses buffer,
+// ReadAt reads and verifies the frame at offset. The payload reuses buffer,
 // which may be nil, if its capacity suffices.
-func (f Format) ReadAt(file io.ReaderAt, offset int64, buffer []byte) (Record, error) {
+func (f Format) ReadAt(file io.ReaderAt, offset int64, buffer []byte) (Frame, error) {
 	header, err := f.ReadHeaderAt(file, offset)
 	if err != nil {
-		return Record{}, err
+		return Frame{}, err
 	}
 	return header.readPayload(file, offset, buffer)
 }
@@ -167,17 +167,17 @@ func ReadFullAt(file io.ReaderAt, data []byte, offset int64) error {
 	return err
 }
 
-func (h Header) readPayload(file io.ReaderAt, offset int64, buffer []byte) (Record, error) {
+func (h Header) readPayload(file io.ReaderAt, offset int64, buffer []byte) (Frame, error) {
 	payload := slices.Grow(buffer[:0], h.PayloadSize)[:h.PayloadSize]
 	if err := ReadFullAt(file, payload, offset+HeaderSize); err != nil {
-		return Record{}, err
+		return Frame{}, err
 	}
 	return h.verifyPayload(offset, payload)
 }
 
-func (h Header) verifyPayload(offset int64, payload []byte) (Record, error) {
+func (h Header) verifyPayload(offset int64, payload []byte) (Frame, error) {
 	if crc32.Checksum(payload, castagnoliTable) != h.checksum {
-		return Record{}, fmt.Errorf("%w: payload checksum mismatch in sequence %d", ErrCorrupt, h.Sequence)
+		return Frame{}, fmt.Errorf("%w: payload checksum mismatch in sequence %d", ErrCorrupt, h.Sequence)
 	}
-	return Record{Offset: offset, Sequence: h.Sequence, Payload: payload}, nil
+	return Frame{Offset: offset, Sequence: h.Sequence, Payload: payload}, nil
 }

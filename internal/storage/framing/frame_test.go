@@ -1,4 +1,4 @@
-package record
+package framing
 
 import (
 	"bytes"
@@ -12,8 +12,8 @@ import (
 
 var testFormat = Format{Kind: 'X', Version: 1, MaxPayloadSize: 1 << 16}
 
-// encodeRecords numbers the payloads from 0. offsets includes the end of data.
-func encodeRecords(payloads ...string) (data []byte, offsets []int64) {
+// encodeFrames numbers the payloads from 0. offsets includes the end of data.
+func encodeFrames(payloads ...string) (data []byte, offsets []int64) {
 	for sequence, payload := range payloads {
 		offsets = append(offsets, int64(len(data)))
 		data = testFormat.Append(data, uint64(sequence), []byte(payload))
@@ -22,9 +22,9 @@ func encodeRecords(payloads ...string) (data []byte, offsets []int64) {
 }
 
 func scanSequences(t *testing.T, data []byte) (sequences []uint64, result ScanResult, err error) {
-	result, err = testFormat.Scan(bytes.NewReader(data), 0, int64(len(data)), func(r Record) error {
+	result, err = testFormat.Scan(bytes.NewReader(data), 0, int64(len(data)), func(r Frame) error {
 		if !bytes.Equal(data[r.Offset:r.End()], testFormat.Append(nil, r.Sequence, r.Payload)) {
-			t.Errorf("record at offset %d differs from the file", r.Offset)
+			t.Errorf("frame at offset %d differs from the file", r.Offset)
 		}
 		sequences = append(sequences, r.Sequence)
 		return nil
@@ -33,15 +33,15 @@ func scanSequences(t *testing.T, data []byte) (sequences []uint64, result ScanRe
 }
 
 func TestFormatVersion1(t *testing.T) {
-	golden, err := os.ReadFile("testdata/record.hex")
+	golden, err := os.ReadFile("testdata/frame.hex")
 	actual := hex.EncodeToString(testFormat.Append(nil, 0x0102030405060708, []byte("123456789")))
 	if err != nil || actual != strings.TrimSpace(string(golden)) {
-		t.Fatalf("record is %s, expected %s; error %v", actual, golden, err)
+		t.Fatalf("frame is %s, expected %s; error %v", actual, golden, err)
 	}
 }
 
-func TestEveryBitFlipLosesExactlyOneRecord(t *testing.T) {
-	original, offsets := encodeRecords("first", "", "third")
+func TestEveryBitFlipLosesExactlyOneFrame(t *testing.T) {
+	original, offsets := encodeFrames("first", "", "third")
 	for index := range 3 {
 		expectedSequences := slices.Delete([]uint64{0, 1, 2}, index, index+1)
 		expected := ScanResult{offsets[3], []Range{{offsets[index], offsets[index+1]}}}
@@ -63,8 +63,8 @@ func TestEveryBitFlipLosesExactlyOneRecord(t *testing.T) {
 }
 
 func TestTornTailIsNotSearched(t *testing.T) {
-	embedded, _ := encodeRecords("embedded")
-	data, offsets := encodeRecords("first", string(embedded)+"suffix")
+	embedded, _ := encodeFrames("embedded")
+	data, offsets := encodeFrames("first", string(embedded)+"suffix")
 	for size := offsets[1]; size < offsets[2]; size++ {
 		if sequences, result, err := scanSequences(t, data[:size]); err != nil || len(sequences) != 1 || result.End != offsets[1] {
 			t.Fatalf("size %d: sequences %v, result %v, error %v", size, sequences, result, err)
@@ -77,15 +77,15 @@ func TestTornTailIsNotSearched(t *testing.T) {
 
 func TestSearchCrossesWindowBoundary(t *testing.T) {
 	for size := searchWindowSize - 3*HeaderSize; size < searchWindowSize+HeaderSize; size++ {
-		data, offsets := encodeRecords(strings.Repeat("MRX\x01", size)[:size], "second")
+		data, offsets := encodeFrames(strings.Repeat("MRX\x01", size)[:size], "second")
 		data[0]++
-		var last Record
-		_, err := testFormat.Scan(bytes.NewReader(data), 0, offsets[2], func(r Record) error {
+		var last Frame
+		_, err := testFormat.Scan(bytes.NewReader(data), 0, offsets[2], func(r Frame) error {
 			last = r
 			return nil
 		})
 		if err != nil || last.Offset != offsets[1] || !last.IsResynchronized {
-			t.Fatalf("payload size %d: last record %v, error %v", size, last, err)
+			t.Fatalf("payload size %d: last frame %v, error %v", size, last, err)
 		}
 	}
 }
@@ -103,7 +103,7 @@ func TestOtherFormatsAreRefused(t *testing.T) {
 }
 
 func FuzzScan(f *testing.F) {
-	seed, _ := encodeRecords("first", "", "third")
+	seed, _ := encodeFrames("first", "", "third")
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		sequences, result, err := scanSequences(t, data)
