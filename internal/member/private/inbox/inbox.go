@@ -41,7 +41,6 @@ type Options struct {
 	Keyring *config.Keyring
 	// Logger may be nil. It never receives an ID, a name or a height.
 	Logger *slog.Logger
-	Pause  func() // Deprecated: ignored.
 	// FindOwnEntries, which may be nil, returns the entries of block that the outbox knows.
 	// Only ScanBlocks of a scanner from OpenSent calls it.
 	FindOwnEntries func(block *ledger.Block) ([]archive.OwnEntry, error)

@@ -269,6 +269,7 @@ func TestOtherLedgerIsRefused(t *testing.T) {
 // BenchmarkCatchUp scans 256 blocks of 128 foreign entries into both archives, on a real disk.
 func BenchmarkCatchUp(b *testing.B) {
 	l, entries := newTestLedger(b), ledgertest.NewEntries("decoy", 128, ledger.MaxPayloadSize)
+	l.AppendChange(&ledger.Change{Parameters: new(ledger.DefaultParameters())})
 	for range 256 {
 		l.AppendBlock(entries...)
 	}
