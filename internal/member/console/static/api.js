@@ -1,24 +1,16 @@
-// Calls to the member API, and the parts of its JSON types that the console reads.
+// Tokens, and requests to the member API.
 
-/**
- * @typedef {{height: number, round: number, first_height: number, queued_count: number}} Status
- * @typedef {{name: string, worker: string, is_connected: boolean, has_standby: boolean, miss_count: number}} Group
- * @typedef {{round: number, upload_bytes: number, download_bytes: number, is_accepted: boolean}} RoundTraffic
- * @typedef {{name: string, round: number, participant_count: number, roster_size: number, is_writable: boolean,
- *   clock_offset_seconds: number, groups: Group[], alarms: {kind: string, message: string}[], traffic: RoundTraffic[]}} Health
- * @typedef {{id: string, state: "queued" | "submitted" | "saved" | "unknown", height: number}} EntryStatus
- * @typedef {{id: string, payload: string}} Entry
- * @typedef {{height: number, round: number, hash: string, previous_hash: string, participant_count: number,
- *   entries: Entry[], certificate: {group: number}[]}} Block
- * @typedef {{id: string, author: string, body: string, height: number, is_author_key_retired: boolean}} InboxRecord
- * @typedef {{records: InboxRecord[], cursor: string}} InboxPage
- */
+/** @import {EntryStatus, Health, Permission} from "../types" */
 
-const TOKEN_STORAGE_KEY = "meridian-token";
-const MAX_BATCH_LENGTH = 1000;
-const REQUEST_TIMEOUT_MS = 15_000;
+const TOKEN_STORAGE_KEY = "meridian-tokens";
+const REQUEST_TIMEOUT_MS = 60_000;
+const HEALTH_TIMEOUT_MS = 10_000;
 
-/** The node's refusal of a request. After any other error the outcome is unknown. */
+/** @type {Map<string, string[]>} */
+const permissionsByToken = new Map();
+let nodeTime = new Date();
+
+/** An error response of the node. */
 export class ApiError extends Error {
   /** @param {number} statusCode @param {string} message */
   constructor(statusCode, message) {
@@ -27,66 +19,103 @@ export class ApiError extends Error {
   }
 }
 
-export function getToken() {
-  return sessionStorage.getItem(TOKEN_STORAGE_KEY) ?? "";
+/** A request without a complete response from the node. Its outcome is unknown. */
+export class ConnectionError extends Error {}
+
+/** @returns {string[]} */
+export function getTokens() {
+  return JSON.parse(sessionStorage.getItem(TOKEN_STORAGE_KEY) ?? "[]");
 }
 
-/** @param {string} token */
-export function setToken(token) {
-  sessionStorage.setItem(TOKEN_STORAGE_KEY, token.trim());
+/** @param {string[]} tokens */
+export function setTokens(tokens) {
+  sessionStorage.setItem(TOKEN_STORAGE_KEY, JSON.stringify(tokens.map((token) => token.trim()).filter(Boolean)));
+}
+
+/** @param {Permission} permission */
+function findToken(permission) {
+  return getTokens().find((token) => permissionsByToken.get(token)?.includes(permission));
+}
+
+/** @param {Permission} permission */
+export function hasPermission(permission) {
+  return findToken(permission) !== undefined;
+}
+
+/** Returns the Date header of the latest response, which is never ahead of the node's clock. */
+export function getNodeTime() {
+  return nodeTime;
 }
 
 /**
- * Sends a POST request if `body` is set, and otherwise a GET request.
- * @param {string} path relative to /v1/
- * @param {object} [body]
+ * @typedef {object} RequestOptions
+ * @property {string} [method] defaults to POST if `body` is set, and otherwise to GET
+ * @property {object} [body]
+ * @property {Permission} [permission] selects the token; defaults to "read"
+ * @property {string} [token] overrides `permission`
+ * @property {AbortSignal} [signal]
+ * @property {number} [timeoutMs]
  */
-export async function sendRequest(path, body) {
-  if (/[^!-~]/.test(getToken())) throw new ApiError(401, "token is not printable ASCII");
-  const response = await fetch(`/v1/${path}`, {
-    method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" },
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
-  return response;
-}
 
-/** @template T @param {string} path @param {object} [body] @returns {Promise<T>} */
-export async function fetchJson(path, body) {
-  return (await sendRequest(path, body)).json();
-}
-
-/** @param {string[]} ids */
-export async function fetchStatuses(ids) {
-  const statuses = [];
-  for (let start = 0; start < ids.length; start += MAX_BATCH_LENGTH) {
-    /** @type {{statuses: EntryStatus[]}} */
-    const response = await fetchJson("batch/status", { ids: ids.slice(start, start + MAX_BATCH_LENGTH) });
-    statuses.push(...response.statuses);
+/**
+ * Returns the whole response body. Throws an ApiError, a ConnectionError, or the reason of `signal`.
+ * @param {string} path relative to /v1/
+ * @param {RequestOptions} options
+ */
+export async function fetchBlob(path, { body, method = body ? "POST" : "GET", permission = "read", token, signal, timeoutMs = REQUEST_TIMEOUT_MS }) {
+  token ??= findToken(permission) ?? getTokens()[0];
+  if (/[^!-~]/.test(token)) throw new ApiError(401, "token is not printable ASCII");
+  let refusal;
+  try {
+    const response = await fetch(`v1/${path}`, {
+      method,
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+      body: body && JSON.stringify(body),
+      cache: "no-store",
+      signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), ...(signal ? [signal] : [])]),
+    });
+    nodeTime = new Date(response.headers.get("Date") ?? Date.now());
+    if (response.ok) return await response.blob();
+    // The error page of a reverse proxy is not JSON, and so becomes a ConnectionError.
+    refusal = new ApiError(response.status, (await response.json()).error);
+  } catch (cause) {
+    signal?.throwIfAborted();
+    throw new ConnectionError(`${method} ${path} has no complete response`, { cause });
   }
+  throw refusal;
+}
+
+/** @template T @param {string} path @param {RequestOptions} [options] @returns {Promise<T>} */
+export async function fetchJson(path, options = {}) {
+  const text = await (await fetchBlob(path, options)).text();
+  options.signal?.throwIfAborted();
+  return JSON.parse(text);
+}
+
+/** Returns the node's health, and updates the permissions of every token. */
+export async function fetchHealth() {
+  const responses = await Promise.all(getTokens().map(async (token) => {
+    /** @type {Health} */
+    const health = await fetchJson("health", { token, timeoutMs: HEALTH_TIMEOUT_MS });
+    permissionsByToken.set(token, health.permissions);
+    return health;
+  }));
+  return responses.find((health) => health.permissions.includes("read")) ?? responses[0];
+}
+
+/** @param {string[]} ids @param {AbortSignal} signal */
+export async function fetchStatuses(ids, signal) {
+  if (ids.length === 0) return [];
+  /** @type {{statuses: EntryStatus[]}} */
+  const { statuses } = await fetchJson("batch/status", { body: { ids }, signal });
   return statuses;
 }
 
 /**
- * Returns the retained blocks of an inclusive range, in ascending order.
- * @param {Status} status @param {number} firstHeight @param {number} lastHeight
+ * Appends the nonempty parameters to `path` as a query.
+ * @param {string} path @param {Record<string, string | number | boolean | undefined>} parameters
  */
-export async function fetchBlocks(status, firstHeight, lastHeight) {
-  const blocks = [];
-  for (let height = Math.max(firstHeight, status.first_height, 1); height <= lastHeight; ) {
-    /** @type {{blocks: Block[], next_height: number}} */
-    const page = await fetchJson(`blocks?from=${height}&limit=${lastHeight - height + 1}`);
-    if (page.blocks.length === 0) break;
-    blocks.push(...page.blocks);
-    height = page.next_height;
-  }
-  return blocks;
-}
-
-/** @param {unknown} error */
-export function describeError(error) {
-  if (error instanceof ApiError) return `The node refused the request: ${error.message.replace("items[0]: ", "")}.`;
-  return `The node does not answer (${error instanceof Error ? error.message : error}). Check that it is running.`;
+export function appendQuery(path, parameters) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value).map(([name, value]) => [name, String(value)]));
+  return query.size > 0 ? `${path}?${query}` : path;
 }

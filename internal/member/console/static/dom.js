@@ -1,8 +1,5 @@
 // DOM construction. Every string becomes a text node, never markup.
 
-import { describeError, sendRequest } from "./api.js";
-
-const DOWNLOAD_URL_LIFETIME_MS = 60_000;
 const SHORT_HASH_LENGTH = 8;
 
 /** @template {HTMLElement} T @param {string} id @param {new () => T} type */
@@ -91,51 +88,10 @@ export function createShortHash(hash) {
   return Object.assign(createElement("code", "hint", hash.slice(0, SHORT_HASH_LENGTH)), { title: hash });
 }
 
-/** @param {number} count @param {string} singular @param {string} plural */
-export function formatCount(count, singular, plural) {
-  return `${count.toLocaleString("en")} ${count === 1 ? singular : plural}`;
-}
-
-/** @param {string} base64 */
-export function decodeBase64(base64) {
-  return Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
-}
-
 /**
- * Shows UTF-8 with its control characters escaped, and only the size of other data.
- * @param {string} base64 @param {string} binaryLabel
+ * @param {"warning" | "bad"} severity @param {string} title @param {string} explanation
+ * @param {string} detail the technical cause, for the node's administrator
  */
-export function createPayloadView(base64, binaryLabel) {
-  const bytes = decodeBase64(base64);
-  try {
-    const text = new TextDecoder("utf-8", { fatal: true }).decode(bytes).replaceAll("\r\n", "\n")
-      .replace(/(?![\n\t])[\p{Cc}\p{Bidi_Control}]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
-    return Object.assign(createElement("pre", "", text), { tabIndex: 0 });
-  } catch {
-    return createElement("pre", "hint", `${binaryLabel}, ${formatCount(bytes.length, "byte", "bytes")}`);
-  }
-}
-
-/** @param {string} fileName @param {BlobPart} content */
-export function downloadFile(fileName, content) {
-  const url = URL.createObjectURL(new Blob([content], { type: "application/octet-stream" }));
-  Object.assign(createElement("a", ""), { href: url, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_URL_LIFETIME_MS);
-}
-
-/** @param {string} entryId */
-export function createReceiptButton(entryId) {
-  const button = createElement("button", "receipt", "Receipt");
-  const failure = Object.assign(createElement("p", "alert"), { role: "alert" });
-  button.ariaLabel = `Receipt of ${entryId.slice(0, SHORT_HASH_LENGTH)}`;
-  button.addEventListener("click", async () => {
-    failure.remove();
-    try {
-      downloadFile(`receipt-${entryId}.json`, await (await sendRequest(`entries/${entryId}/receipt`)).blob());
-    } catch (error) {
-      failure.textContent = describeError(error);
-      button.closest("li")?.append(failure);
-    }
-  });
-  return button;
+export function createNotice(severity, title, explanation, detail = "") {
+  return createElement("p", `alert ${severity}`, createElement("strong", "", title), ` ${explanation}`, createElement("small", "", detail));
 }

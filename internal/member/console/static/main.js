@@ -1,93 +1,139 @@
-// Sign-in, navigation and the polling loop.
+// Sign-in, navigation and the two polling loops. Health has its own loop, so that a slow
+// view cannot delay it.
 
-import { ApiError, describeError, fetchJson, getToken, setToken } from "./api.js";
-import { initializeBlocks, refreshBlocks } from "./blocks.js";
-import { createBadge, getElement, getTypedElement, handleSubmissions, setContent } from "./dom.js";
-import { renderHealth } from "./health.js";
-import { initializeInbox, refreshInbox } from "./inbox.js";
-import { initializePostForm, refreshSubmissions } from "./post.js";
-import { refreshTraffic } from "./traffic.js";
-
-/** @import {Health, Status} from "./api.js" */
+import { ApiError, fetchHealth, getTokens, hasPermission, setTokens } from "./api.js";
+import { initializeBlocks, openBlocks, refreshBlocks } from "./blocks.js";
+import { getElement, getTypedElement, handleClicks, handleSubmissions, setContent } from "./dom.js";
+import { describeError, updateOutageErrors } from "./errors.js";
+import { renderHealth, renderUnreachable } from "./health.js";
+import { openOverview, refreshOverview } from "./overview.js";
+import { initializePostForm } from "./post.js";
+import { initializeRecords, openRecords, refreshRecords } from "./records.js";
+import { getRoute } from "./route.js";
+import { renderTraffic } from "./traffic.js";
 
 const POLL_INTERVAL_MS = 500;
+/** A health request that takes longer marks the node as unreachable, but is not aborted. */
+const MAX_HEALTH_LATENCY_MS = 2000;
 const TOKEN_PREFIX = "#token=";
 
-/** @type {Record<string, (status: Status, health: Health) => Promise<unknown>>} */
-const viewRefreshers = {
-  overview: (status, health) => Promise.all([refreshSubmissions(), refreshTraffic(status, health)]),
-  inbox: refreshInbox,
-  blocks: refreshBlocks,
+/** @typedef {{elementId: string, open: () => void, refresh: (signal: AbortSignal) => Promise<void>}} View */
+
+const recordsView = { elementId: "records-view", open: openRecords, refresh: refreshRecords };
+/** @type {Record<string, View>} */
+const VIEWS = {
+  overview: { elementId: "overview-view", open: openOverview, refresh: refreshOverview },
+  inbox: recordsView,
+  outbox: recordsView,
+  timeline: recordsView,
+  blocks: { elementId: "blocks-view", open: openBlocks, refresh: refreshBlocks },
 };
 
-let currentView = "overview";
-/** Ends the delay that follows the refresh in progress, or the last refresh. */
-let requestRefresh = () => {};
+/** True once the node has accepted the tokens. */
+let isSignedIn = false;
+let viewController = new AbortController();
+let healthController = new AbortController();
 
-/** Moves a token from the URL, which is copied and bookmarked, to session storage. */
-function extractToken() {
-  if (!location.hash.startsWith(TOKEN_PREFIX)) return;
-  // A token in base64 can contain "+", which URLSearchParams would decode as a space.
-  setToken(new URLSearchParams(location.hash.slice(1).replace(/[+&]/g, encodeURIComponent)).get("token") ?? "");
-  history.replaceState(null, "", location.pathname);
+/**
+ * Repeats `refresh` while the tab is visible. Calls never overlap, so an old response cannot replace a newer one.
+ * @param {(signal: AbortSignal) => Promise<void>} refresh
+ */
+function startPolling(refresh) {
+  const controller = new AbortController();
+  const runIteration = async () => {
+    if (controller.signal.aborted) return;
+    if (!document.hidden) await refresh(controller.signal);
+    setTimeout(runIteration, POLL_INTERVAL_MS);
+  };
+  runIteration();
+  return controller;
+}
+
+/** @param {AbortSignal} signal */
+async function refreshHealth(signal) {
+  const timer = setTimeout(() => signal.aborted || renderUnreachable(), MAX_HEALTH_LATENCY_MS);
+  try {
+    const health = await fetchHealth();
+    if (signal.aborted) return;
+    if (!hasPermission("read") && !hasPermission("post")) return startSession([], "This token is only for metrics. Use one that can read or post.");
+    renderHealth(health);
+    renderTraffic(health);
+    updateOutageErrors(health.is_caught_up);
+    if (!isSignedIn) {
+      isSignedIn = true;
+      showCurrentView();
+    }
+  } catch (error) {
+    if (signal.aborted) return;
+    if (error instanceof ApiError && error.statusCode === 401) startSession([], "The node refused the token.");
+    else renderUnreachable(error instanceof ApiError ? error.message : "");
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** @param {string[]} tokens empty to show the sign-in form */
+function startSession(tokens, errorMessage = "") {
+  setTokens(tokens);
+  isSignedIn = false;
+  healthController.abort();
+  const hasToken = getTokens().length > 0;
+  getElement("sign-in").hidden = hasToken;
+  getElement("identity").hidden = !hasToken;
+  setContent("sign-in-error", errorMessage);
+  setContent("alarms");
+  showCurrentView();
+  if (hasToken) healthController = startPolling(refreshHealth);
+  else getElement("token").focus();
 }
 
 function showCurrentView() {
-  extractToken();
-  const hasToken = getToken() !== "";
-  const requestedView = location.hash.slice(1);
-  currentView = Object.hasOwn(viewRefreshers, requestedView) ? requestedView : "overview";
-  getElement("sign-in").hidden = hasToken;
-  getElement("navigation").hidden = getElement("identity").hidden = getElement("alarms").hidden = !hasToken;
-  for (const view of Object.keys(viewRefreshers)) getElement(`${view}-view`).hidden = !hasToken || view !== currentView;
-  for (const link of getElement("navigation").querySelectorAll("a")) link.ariaCurrent = link.hash === `#${currentView}` ? "page" : null;
-  if (!hasToken) getElement("token").focus();
-  requestRefresh();
+  viewController.abort();
+  setContent("view-error");
+  const requestedName = getRoute().view;
+  const name = Object.hasOwn(VIEWS, requestedName) && hasPermission("read") ? requestedName : "overview";
+  const view = VIEWS[name];
+  document.body.classList.toggle("can-read", hasPermission("read"));
+  document.body.classList.toggle("can-post", hasPermission("post"));
+  getElement("navigation").hidden = !isSignedIn;
+  for (const { elementId } of Object.values(VIEWS)) getElement(elementId).hidden = !isSignedIn || elementId !== view.elementId;
+  for (const link of getElement("navigation").querySelectorAll("a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+  if (!isSignedIn) return;
+  view.open();
+  viewController = startPolling(async (signal) => {
+    const message = await view.refresh(signal).then(() => "", describeError);
+    if (!signal.aborted) setContent("view-error", message);
+  });
 }
 
-async function refreshPage() {
-  const token = getToken();
-  let hasHealth = false;
-  try {
-    const [status, health] = await Promise.all([
-      /** @type {Promise<Status>} */ (fetchJson("status")),
-      /** @type {Promise<Health>} */ (fetchJson("health")),
-    ]);
-    renderHealth(status, health);
-    hasHealth = true;
-    await viewRefreshers[currentView](status, health);
-    setContent("connection-error");
-  } catch (error) {
-    if (error instanceof ApiError && error.statusCode === 401 && token === getToken()) {
-      setToken("");
-      showCurrentView();
-      setContent("connection-error", "The node refused the token.");
-    } else {
-      setContent("connection-error", `${describeError(error)} The console keeps retrying.`);
-    }
-  }
-  document.body.classList.toggle("stale", !hasHealth);
-  if (!hasHealth) setContent("node-state", createBadge("bad", "Unreachable"));
+/** Removes a token from the URL, which is copied and bookmarked, and returns it in a list. */
+function extractTokens() {
+  if (!location.hash.startsWith(TOKEN_PREFIX)) return undefined;
+  // A token in base64 can contain "+", which URLSearchParams would decode as a space.
+  const tokens = new URLSearchParams(location.hash.slice(1).replace(/[+&]/g, encodeURIComponent)).getAll("token");
+  history.replaceState(null, "", location.pathname);
+  return tokens;
 }
 
 handleSubmissions("sign-in", () => {
-  const input = getTypedElement("token", HTMLInputElement);
-  setToken(input.value);
-  input.value = "";
-  showCurrentView();
+  const form = getTypedElement("sign-in", HTMLFormElement);
+  startSession([...form.querySelectorAll("input")].map((input) => input.value));
+  form.reset();
 });
-addEventListener("hashchange", showCurrentView);
+handleClicks("sign-out", () => {
+  setTokens([]);
+  location.reload();
+});
+addEventListener("hashchange", () => {
+  const tokens = extractTokens();
+  if (tokens) startSession(tokens);
+  else showCurrentView();
+});
+// A link to the current URL causes no hashchange event.
+getElement("navigation").addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLAnchorElement && target.hash === location.hash) showCurrentView();
+});
 initializePostForm();
-initializeInbox(() => requestRefresh());
-initializeBlocks(() => requestRefresh());
-showCurrentView();
-
-// Refreshes never overlap, so an old response cannot replace a newer one.
-for (;;) {
-  const delay = new Promise((resolve) => {
-    requestRefresh = () => resolve(undefined);
-  });
-  if (getToken() && !document.hidden) await refreshPage();
-  setTimeout(requestRefresh, POLL_INTERVAL_MS);
-  await delay;
-}
+initializeRecords();
+initializeBlocks();
+startSession(extractTokens() ?? getTokens());

@@ -1,132 +1,99 @@
-// The form that posts a record, and the list of this tab's submissions.
+// The form that posts a record.
 
-import { ApiError, describeError, fetchJson, fetchStatuses } from "./api.js";
-import {
-  createBadge, createElement, createReceiptButton, createShortHash, formatCount, getElement, getTypedElement,
-  handleClicks, handleSubmissions, setContent, setEnabled, updateRows,
-} from "./dom.js";
+import { fetchJson } from "./api.js";
+import { createElement, getElement, getTypedElement, handleClicks, handleSubmissions, setContent } from "./dom.js";
+import { clearError, runAction } from "./errors.js";
+import { formatCount, formatTime } from "./format.js";
+import { suggestMemberNames } from "./members.js";
+import { addRecentPost } from "./overview.js";
+import { renderUnconfirmed, sendIdempotently } from "./unconfirmed.js";
 
-/** @import {EntryStatus} from "./api.js" */
+/** @import {EntryStatus} from "../types" */
 
 const MAX_ENTRY_SIZE = 1024;
 const MAX_RECORD_SIZE = 65_536;
-const MAX_SUGGESTION_COUNT = 20;
 
 const sealedInput = getTypedElement("is-sealed", HTMLInputElement);
+const publicInput = getTypedElement("is-public", HTMLInputElement);
 const recipientsInput = getTypedElement("recipients", HTMLInputElement);
 const bodyInput = getTypedElement("body", HTMLTextAreaElement);
 const fileInput = getTypedElement("file", HTMLInputElement);
+const errorOutput = getElement("post-error");
 
-/** @type {Map<string, EntryStatus>} */
-const statusesById = new Map();
-/** @type {string[]} */
-let memberNames = [];
-/** The last request without an acknowledgement. Posting it again reuses its idempotency key. */
-let unacknowledged = { content: "", idempotencyKey: "" };
-let isPosting = false;
+/** @type {Blob | undefined} */
+let unreadableFile;
 
 export function initializePostForm() {
-  getElement("post-form").addEventListener("input", renderForm);
-  recipientsInput.addEventListener("focus", loadMemberNames);
-  handleClicks("remove-file", () => {
-    fileInput.value = "";
-    fileInput.focus();
-    renderForm();
+  suggestMemberNames("recipients");
+  getElement("post-form").addEventListener("input", handleEdit);
+  handleClicks("remove-file", removeFile);
+  // Choosing the path that is already selected would not replace its File object.
+  fileInput.addEventListener("click", () => {
+    if (unreadableFile && fileInput.files?.[0] === unreadableFile) removeFile();
   });
-  handleSubmissions("post-form", async () => {
-    if (isPosting) return;
-    isPosting = true;
-    renderForm();
-    setContent("post-error");
-    try {
-      await postRecord();
-    } catch (error) {
-      setContent("post-error", describeError(error), error instanceof ApiError ? "" : " Post again: the record is saved only once.");
-    }
-    isPosting = false;
-    renderForm();
-  });
+  handleSubmissions("post-form", () => runAction(getElement("post-button"), errorOutput, postRecord));
+  addEventListener("storage", renderUnconfirmed);
+  renderUnconfirmed();
   renderForm();
 }
 
-async function loadMemberNames() {
-  try {
-    /** @type {{members: {name: string, is_revoked: boolean}[]}} */
-    const { members } = await fetchJson("members");
-    memberNames = members.filter((member) => !member.is_revoked).map((member) => member.name);
-    renderForm();
-  } catch {
-    // Suggestions are optional, and the polling loop reports an unreachable node.
-  }
+function removeFile() {
+  fileInput.value = "";
+  fileInput.focus();
+  handleEdit();
+}
+
+function handleEdit() {
+  clearError(errorOutput);
+  setContent("post-result");
+  renderForm();
 }
 
 function getMaxSize() {
-  return sealedInput.checked ? MAX_RECORD_SIZE : MAX_ENTRY_SIZE;
-}
-
-/** @param {number} size */
-function formatSize(size) {
-  return formatCount(size, "byte", "bytes");
+  return publicInput.checked ? MAX_ENTRY_SIZE : MAX_RECORD_SIZE;
 }
 
 function renderForm() {
   const file = fileInput.files?.[0];
-  getElement("recipient-field").hidden = recipientsInput.disabled = !sealedInput.checked;
+  const isPublic = publicInput.checked;
+  getElement("recipient-field").hidden = recipientsInput.disabled = isPublic;
+  getElement("public-warning").hidden = !isPublic;
   getElement("remove-file").hidden = !file;
   bodyInput.disabled = Boolean(file);
-  bodyInput.readOnly = isPosting;
-  setContent("body-hint", `${sealedInput.checked ? "encrypted" : "not encrypted"}, up to ${formatSize(getMaxSize())}`);
-  setContent("post-button", file ? `Post ${file.name}` : "Post");
-  setEnabled("post-button", !isPosting);
-  const prefix = recipientsInput.value.replace(/[^,\s]*$/, "");
-  const suggestions = memberNames.map((name) => prefix + name).filter((text) => text.startsWith(recipientsInput.value));
-  setContent("member-names", ...suggestions.slice(0, MAX_SUGGESTION_COUNT).map((text) => createElement("option", "", text)));
+  setContent("body-hint", `${isPublic ? "not encrypted" : "encrypted"}, up to ${formatCount(getMaxSize(), "byte")}`);
+  setContent("post-button", isPublic ? "Publish" : "Post", ...(file ? [" ", createElement("bdi", "", file.name)] : []), isPublic ? " to every member" : "");
+}
+
+/** Returns `body` in base64. @param {Blob} body */
+async function readPayload(body) {
+  const maxSize = getMaxSize();
+  if (body.size > maxSize) throw new Error(`The content has ${formatCount(body.size, "byte")}, and the limit is ${formatCount(maxSize, "byte")}.`);
+  const buffer = await body.arrayBuffer().catch((cause) => {
+    unreadableFile = body;
+    throw new Error("The file was changed, moved or locked after you chose it. Nothing was posted: choose it again.", { cause });
+  });
+  if (buffer.byteLength === 0) throw new Error("The file is empty.");
+  return btoa(Array.from(new Uint8Array(buffer), (byte) => String.fromCharCode(byte)).join(""));
 }
 
 async function postRecord() {
+  // Every field is read before the first await, since the form stays editable.
   const file = fileInput.files?.[0];
-  const body = file ?? new Blob([bodyInput.value]);
-  if (body.size === 0 || body.size > getMaxSize()) {
-    setContent("post-error", `The content has ${formatSize(body.size)}, expected 1 to ${formatSize(getMaxSize())}.`);
-    return;
-  }
-  const item = {
-    to: sealedInput.checked ? recipientsInput.value.split(/[,\s]+/).filter(Boolean) : undefined,
-    public: sealedInput.checked ? undefined : true,
-    ordering_key: getTypedElement("ordering-key", HTMLInputElement).value.trim(),
-    payload: btoa(Array.from(new Uint8Array(await body.arrayBuffer()), (byte) => String.fromCharCode(byte)).join("")),
-  };
-  const content = JSON.stringify(item);
-  if (content !== unacknowledged.content) {
-    unacknowledged = { content, idempotencyKey: crypto.getRandomValues(new Uint32Array(4)).join("-") };
-  }
-  /** @type {{statuses: EntryStatus[]}} */
-  const { statuses } = await fetchJson("batch", { items: [{ ...item, idempotency_key: unacknowledged.idempotencyKey }] });
-  unacknowledged.content = "";
-  (file ? fileInput : bodyInput).value = "";
+  const text = bodyInput.value;
+  const audience = publicInput.checked ? { public: true } : { to: [...new Set(recipientsInput.value.split(/[,\s]+/).filter(Boolean))].sort() };
+  const orderingKey = getTypedElement("ordering-key", HTMLInputElement).value.trim();
+  setContent("post-result");
+  if (audience.to?.length === 0) throw new Error("Name at least one recipient.");
+  const content = { ...audience, payload: await readPayload(file ?? new Blob([text])) };
+  const { response, firstSubmissionTime } = await sendIdempotently(content, async (identity) => {
+    /** @type {{statuses: EntryStatus[]}} */
+    const { statuses } = await fetchJson("batch", { permission: "post", body: { items: [{ ...content, ...identity, ordering_key: orderingKey }] } });
+    return { ...statuses[0], submission_time: identity.first_submission_time };
+  });
+  if (file && fileInput.files?.[0] === file) fileInput.value = "";
+  if (!file && bodyInput.value === text) bodyInput.value = "";
   sealedInput.checked = true;
-  renderStatuses(statuses);
-}
-
-export async function refreshSubmissions() {
-  renderStatuses(await fetchStatuses([...statusesById.values()].filter(({ state }) => state !== "saved").map(({ id }) => id)));
-}
-
-/** @param {EntryStatus[]} statuses */
-function renderStatuses(statuses) {
-  for (const status of statuses) statusesById.set(status.id, status);
-  updateRows(getElement("submissions"), [...statusesById.values()].reverse(), ({ id, state }) => `${id} ${state}`, createStatusRow);
-}
-
-/** @param {EntryStatus} status */
-function createStatusRow({ id, state, height }) {
-  const [severity, detail] = /** @type {const} */ ({
-    queued: ["warning", "waiting for a round"],
-    submitted: ["neutral", "waiting for its block"],
-    saved: ["good", `height ${height}`],
-    unknown: ["bad", "no longer in the outbox"],
-  })[state];
-  const row = createElement("li", "", createShortHash(id), createBadge(severity, state), createElement("span", "hint", detail));
-  if (state === "saved") row.append(createReceiptButton(id));
-  return row;
+  renderForm();
+  setContent("post-result", firstSubmissionTime ? `The node has one copy of this post, which you first submitted at ${formatTime(firstSubmissionTime)}.` : "The node has accepted your post.");
+  addRecentPost({ ...response, ...audience, direction: "sent", body: content.payload, author: "", is_author_key_retired: false, cursor: "" });
 }

@@ -1,33 +1,12 @@
 // Charts of the node's traffic and of its own saved entries, on one axis of rounds.
 
-import { fetchBlocks, fetchStatuses } from "./api.js";
-import { createElement, formatCount, setContent } from "./dom.js";
+import { createElement, setContent } from "./dom.js";
+import { formatCount } from "./format.js";
 
-/** @import {Health, Status} from "./api.js" */
+/** @import {Health} from "../types" */
 
 const MIN_ROUND_COUNT = 20;
-const MAX_ROUND_COUNT = 60;
-
-/** @type {Map<number, number>} */
-const entryCountsByRound = new Map();
-let scannedHeight = 0;
-
-/**
- * An entry is this member's if its outbox knows the ID, whichever client posted it.
- * @param {Status} status
- */
-async function countOwnEntries(status) {
-  const blocks = await fetchBlocks(status, Math.max(scannedHeight + 1, status.height - MAX_ROUND_COUNT), status.height);
-  const statuses = await fetchStatuses(blocks.flatMap((block) => block.entries.map((entry) => entry.id)));
-  const ownIds = new Set(statuses.filter(({ state }) => state !== "unknown").map(({ id }) => id));
-  for (const block of blocks) {
-    entryCountsByRound.set(block.round, block.entries.filter((entry) => ownIds.has(entry.id)).length);
-    scannedHeight = block.height;
-  }
-  for (const round of entryCountsByRound.keys()) {
-    if (round < status.round - 2 * MAX_ROUND_COUNT) entryCountsByRound.delete(round);
-  }
-}
+const MAX_ROUND_COUNT = 120;
 
 /** @param {number} byteCount */
 function formatBytes(byteCount) {
@@ -56,19 +35,18 @@ function drawChart(id, rounds, getValue, formatValue) {
   return values;
 }
 
-/** @param {Status} status @param {Health} health */
-export async function refreshTraffic(status, health) {
-  await countOwnEntries(status);
+/** @param {Health} health */
+export function renderTraffic(health) {
   // A round's download is complete only once the next submission has been sent.
   const lastRound = Math.max((health.traffic.at(-1)?.round ?? 0) - 1, health.round - 2);
-  const roundCount = Math.min(Math.max(health.traffic.length - 1, MIN_ROUND_COUNT), MAX_ROUND_COUNT);
+  const roundCount = Math.min(Math.max(lastRound + 1 - (health.traffic.at(0)?.round ?? lastRound), MIN_ROUND_COUNT), MAX_ROUND_COUNT);
   const rounds = Array.from({ length: roundCount }, (_, index) => lastRound - roundCount + 1 + index);
   const trafficByRound = new Map(health.traffic.map((traffic) => [traffic.round, traffic]));
   for (const direction of /** @type {const} */ (["upload", "download"])) {
     const byteCounts = drawChart(`${direction}-chart`, rounds, (round) => trafficByRound.get(round)?.[`${direction}_bytes`], formatBytes);
-    setContent(`${direction}-summary`, `${formatBytes(byteCounts[roundCount - 1])} in the last round`);
+    setContent(`${direction}-summary`, `${formatBytes(byteCounts.findLast(Boolean) ?? 0)} in its last round`);
   }
-  const entryCounts = drawChart("posts-chart", rounds, (round) => entryCountsByRound.get(round), formatEntries);
+  const entryCounts = drawChart("posts-chart", rounds, (round) => trafficByRound.get(round)?.saved_entry_count, formatEntries);
   setContent("posts-summary", formatEntries(entryCounts.reduce((sum, count) => sum + count)));
   setContent("chart-start", `${roundCount} rounds ago`);
 }

@@ -1,0 +1,37 @@
+// Downloads, and the buttons of a row.
+
+import { fetchBlob } from "./api.js";
+import { createElement } from "./dom.js";
+import { runAction } from "./errors.js";
+
+const DOWNLOAD_TIMEOUT_MS = 600_000;
+const DOWNLOAD_URL_LIFETIME_MS = 60_000;
+
+/** @param {string} fileName @param {BlobPart} content */
+export function downloadFile(fileName, content) {
+  const url = URL.createObjectURL(new Blob([content], { type: "application/octet-stream" }));
+  Object.assign(createElement("a", ""), { href: url, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_URL_LIFETIME_MS);
+}
+
+/** @param {string} fileName @param {string} path */
+export async function downloadResponse(fileName, path) {
+  downloadFile(fileName, await fetchBlob(path, { timeoutMs: DOWNLOAD_TIMEOUT_MS }));
+}
+
+export function createErrorOutput() {
+  return Object.assign(createElement("p", "alert bad"), { role: "alert" });
+}
+
+/** @param {string} label @param {string} title @param {HTMLElement} errorOutput @param {() => Promise<unknown>} action */
+export function createActionButton(label, title, errorOutput, action) {
+  const button = Object.assign(createElement("button", label.toLowerCase(), label), { title });
+  button.addEventListener("click", () => runAction(button, errorOutput, action));
+  return button;
+}
+
+/** @param {string} id @param {HTMLElement} errorOutput */
+export function createReceiptButton(id, errorOutput) {
+  return createActionButton("Receipt", "Proves when this was saved. It reveals neither the author nor sealed content.", errorOutput,
+    () => downloadResponse(`receipt-${id}.json`, `entries/${id}/receipt`));
+}

@@ -1,0 +1,19 @@
+// Text formats of numbers and times.
+
+/** @param {number} count @param {string} singular */
+export function formatCount(count, singular, plural = `${singular}s`) {
+  return `${count.toLocaleString("en")} ${count === 1 ? singular : plural}`;
+}
+
+/**
+ * Uses UTC, so that all parties to a record read the same time.
+ * @param {string} time in RFC 3339
+ */
+export function formatTime(time) {
+  return new Date(time).toISOString().replace("T", " ").replace(/\.\d+Z$/, " UTC");
+}
+
+/** @param {string} message from the node */
+export function formatSentence(message) {
+  return message.charAt(0).toUpperCase() + message.slice(1).replace(/(?<=[^.])$/, ".");
+}

@@ -1,0 +1,110 @@
+// The row of one sent or received record.
+
+import { appendQuery, fetchJson, fetchStatuses, hasPermission } from "./api.js";
+import { convertToBytes, createBodyView } from "./body.js";
+import { createBadge, createElement, createNotice, createShortHash } from "./dom.js";
+import { createActionButton, createErrorOutput, createReceiptButton, downloadFile, downloadResponse } from "./download.js";
+import { formatSentence, formatTime } from "./format.js";
+
+/** @import {EntryStatus, LedgerRecord} from "../types" */
+
+const STATE_BADGES = /** @type {const} */ ({
+  queued: ["warning", "Queued"],
+  submitted: ["neutral", "Submitted"],
+  saved: ["good", "Saved"],
+  cancelled: ["neutral", "Cancelled"],
+  failed: ["bad", "Failed"],
+  unverifiable: ["bad", "Unverifiable"],
+  unknown: ["bad", "Unknown"],
+});
+
+/** Why a submission is pending. @type {Record<string, string | undefined>} */
+const REASON_TEXTS = {
+  backlog: "Waiting behind your earlier posts.",
+  held: "Held briefly after a disruption, to hide who posts.",
+  in_flight: "Sent, and waiting for its block.",
+  next_round: "Leaves in the next round.",
+  not_active: "Waiting until your membership is active.",
+  ordering_key: "Waiting for an earlier post, to keep the order.",
+  paused: "Waiting until rounds resume.",
+  scanning: "Checking that it was not saved before.",
+  starting: "Waiting until the node has started.",
+  storing: "Being written to the node's disk.",
+};
+
+/** @param {EntryStatus} status */
+function isPending({ state }) {
+  return state === "queued" || state === "submitted";
+}
+
+/** @param {EntryStatus} status @returns {(Node | string)[]} */
+function describeStatus({ state, reason = "", detail = "", height, time }) {
+  if (state === "cancelled") return ["It will never be saved."];
+  if (state === "unknown") return ["It is no longer in the node's outbox."];
+  if (state !== "saved") return [REASON_TEXTS[reason] ?? formatSentence(detail)];
+  const link = Object.assign(createElement("a", "", `block ${height}`), { href: appendQuery("#blocks", { height }) });
+  return [time ? `${formatTime(time)}, ` : "", link];
+}
+
+/** @param {LedgerRecord} record */
+function describeParties(record) {
+  if (record.direction === "received") return `From ${record.author}`;
+  if (record.public) return "Published to every member";
+  return record.to?.length ? `To ${record.to.join(", ")}` : "Sent, recipients not stored";
+}
+
+/** A row keeps its elements and their positions when its status changes. */
+export class RecordRow {
+  #statusLine = createElement("p", "status");
+  #proofButtons;
+  #cancelButton;
+  isPending = true;
+
+  /** @param {LedgerRecord} record */
+  constructor(record) {
+    const { id, body } = record;
+    const errorOutput = createErrorOutput();
+    const downloadButton = createActionButton("Download", "Saves the exact content as a file.", errorOutput,
+      async () => downloadFile(`record-${id}`, convertToBytes(atob(body ?? ""))));
+    downloadButton.hidden = !body;
+    this.#proofButtons = hasPermission("read") ? [createReceiptButton(id, errorOutput)] : [];
+    if (hasPermission("read") && !record.public) {
+      this.#proofButtons.push(createActionButton("Disclosure", "Proves author, time and content. Whoever gets the file can read the record.", errorOutput,
+        () => downloadResponse(`disclosure-${id}.json`, `records/${id}/disclosure`)));
+    }
+    this.#cancelButton = createActionButton("Cancel", "Withdraws this post, unless it may already be saved.", errorOutput,
+      async () => this.renderStatus(await fetchJson(`entries/${id}`, { method: "DELETE", permission: "post" })));
+    this.#cancelButton.hidden = !hasPermission("post") || !isPending(record);
+    this.id = id;
+    this.element = createElement("li", "record",
+      createElement("p", "toolbar",
+        createElement("strong", "", describeParties(record)),
+        record.submission_time ? createElement("span", "hint", `posted ${formatTime(record.submission_time)}`) : "",
+        createShortHash(id)),
+      this.#statusLine,
+      record.is_author_key_retired ? createNotice("bad", "Confirm this record with its author.", "Its signing key was retired before it was saved.") : "",
+      body ? createBodyView(body) : "",
+      createElement("div", "toolbar", downloadButton, ...this.#proofButtons, this.#cancelButton),
+      errorOutput);
+    this.element.dataset.id = id;
+    this.renderStatus(record);
+  }
+
+  /** @param {EntryStatus} status ignored after a final state, since responses can be reordered */
+  renderStatus(status) {
+    if (!this.isPending) return;
+    this.isPending = isPending(status);
+    const [severity, label] = STATE_BADGES[status.state];
+    this.#statusLine.replaceChildren(createBadge(severity, label), createElement("span", "", ...describeStatus(status)));
+    this.#statusLine.title = status.detail ?? "";
+    for (const button of this.#proofButtons) button.ariaDisabled = String(status.state !== "saved");
+    this.#cancelButton.style.visibility = this.isPending ? "" : "hidden";
+  }
+}
+
+/** @param {RecordRow[]} rows @param {AbortSignal} signal */
+export async function refreshStatuses(rows, signal) {
+  const pendingRows = rows.filter((row) => row.isPending);
+  const statuses = await fetchStatuses(pendingRows.map((row) => row.id), signal);
+  statuses.forEach((status, index) => pendingRows[index].renderStatus(status));
+}

@@ -1,0 +1,71 @@
+// The idempotency keys of posts that the node may have queued without acknowledging them.
+// They are in local storage, so they survive a reload and a closed tab. No content is stored.
+
+import { ApiError, getNodeTime } from "./api.js";
+import { createElement, createNotice, getElement, updateRows } from "./dom.js";
+import { formatTime } from "./format.js";
+
+const STORAGE_KEY_PREFIX = "meridian-unconfirmed-v1:";
+
+/** @typedef {{idempotency_key: string, first_submission_time: string}} RequestIdentity */
+
+/**
+ * Uses 32-bit FNV-1a, because crypto.subtle is absent on a remote origin without TLS. A collision
+ * loses nothing: the node refuses a known idempotency key with other content.
+ * @param {object} content
+ */
+function computeStorageKey(content) {
+  const bytes = new TextEncoder().encode(JSON.stringify(content));
+  return STORAGE_KEY_PREFIX + bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 0x01000193) >>> 0, 0x811c9dc5);
+}
+
+/** @param {string} storageKey @returns {RequestIdentity | null} */
+function loadIdentity(storageKey) {
+  return JSON.parse(localStorage.getItem(storageKey) ?? "null");
+}
+
+/**
+ * Passes the same identity to `sendRequest` for equal `content`, until a call succeeds.
+ * @template T
+ * @param {object} content @param {(identity: RequestIdentity) => Promise<T>} sendRequest
+ * @returns {Promise<{response: T, firstSubmissionTime?: string}>} the time is set for a repetition
+ */
+export async function sendIdempotently(content, sendRequest) {
+  const storageKey = computeStorageKey(content);
+  const previous = loadIdentity(storageKey);
+  const identity = previous ?? {
+    idempotency_key: crypto.getRandomValues(new Uint32Array(4)).join("-"),
+    first_submission_time: getNodeTime().toISOString(),
+  };
+  localStorage.setItem(storageKey, JSON.stringify(identity));
+  try {
+    const response = await sendRequest(identity);
+    localStorage.removeItem(storageKey);
+    return { response, firstSubmissionTime: previous?.first_submission_time };
+  } catch (error) {
+    // The refusal of a repetition says nothing about the first request.
+    if (!previous && error instanceof ApiError && error.statusCode < 500) localStorage.removeItem(storageKey);
+    throw error;
+  } finally {
+    renderUnconfirmed();
+  }
+}
+
+export function renderUnconfirmed() {
+  const storageKeys = Object.keys(localStorage).filter((key) => key.startsWith(STORAGE_KEY_PREFIX)).sort();
+  updateRows(getElement("unconfirmed"), storageKeys, (key) => key, createUnconfirmedNotice);
+}
+
+/** @param {string} storageKey */
+function createUnconfirmedNotice(storageKey) {
+  const time = loadIdentity(storageKey)?.first_submission_time;
+  const notice = createNotice("warning", `Your post${time ? ` of ${formatTime(time)}` : ""} is not confirmed.`,
+    "Post the same content to the same recipients again: it is saved only once. If you forget this post, the same content counts as a new record.");
+  const button = Object.assign(createElement("button", "", "Forget this post"), { type: "button" });
+  button.addEventListener("click", () => {
+    localStorage.removeItem(storageKey);
+    renderUnconfirmed();
+  });
+  notice.append(button);
+  return notice;
+}

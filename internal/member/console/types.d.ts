@@ -1,0 +1,88 @@
+// The parts of the member API's JSON types that the console reads.
+
+export type Permission = "read" | "post";
+
+export interface Status {
+  height: number;
+  time?: string;
+  first_height: number;
+  queued_count: number;
+  is_caught_up: boolean;
+}
+
+export interface Group {
+  name: string;
+  worker: string;
+  is_connected: boolean;
+  has_standby: boolean;
+  is_pausing_rounds: boolean;
+  miss_count: number;
+  connection_error?: string;
+}
+
+export interface Alarm {
+  kind: string;
+  message: string;
+}
+
+export interface Health {
+  name: string;
+  membership: "active" | "pending" | "revoked" | "absent";
+  permissions: string[];
+  round: number;
+  height: number;
+  is_caught_up: boolean;
+  behind_cause?: string;
+  is_writable: boolean;
+  participant_count: number;
+  roster_size: number;
+  clock_offset_seconds: number;
+  groups: Group[];
+  alarms: Alarm[];
+  traffic: { round: number; upload_bytes: number; download_bytes: number; saved_entry_count: number }[];
+}
+
+export interface EntryStatus {
+  id: string;
+  state: "queued" | "submitted" | "saved" | "cancelled" | "failed" | "unverifiable" | "unknown";
+  reason?: string;
+  detail?: string;
+  height: number;
+  time?: string;
+}
+
+export interface LedgerRecord extends EntryStatus {
+  direction: "sent" | "received";
+  author: string;
+  to?: string[];
+  public?: boolean;
+  body: string | null;
+  submission_time?: string;
+  is_author_key_retired: boolean;
+  cursor: string;
+}
+
+export interface RecordPage {
+  records: LedgerRecord[];
+  cursor: string;
+  count?: number;
+  missed_height?: number;
+}
+
+export interface Entry {
+  id: string;
+  payload: string;
+}
+
+export interface Block {
+  height: number;
+  round: number;
+  time: string;
+  hash: string;
+  previous_hash: string;
+  participant_count: number;
+  table: string;
+  entry_count: number;
+  entries: Entry[];
+  certificate: { group: number }[];
+}
