@@ -43,8 +43,8 @@ func findChromium(t *testing.T) string {
 }
 
 // openTab starts a browser. The test fails on a script error, a violation of the
-// content security policy, and a request to anything but origin.
-func openTab(t *testing.T, origin string) *tab {
+// content security policy, and a request to another origin than the page's.
+func openTab(t *testing.T) *tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-sync", true),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0),
@@ -69,7 +69,11 @@ func openTab(t *testing.T, origin string) *tab {
 	})
 	listeners.Go(func() {
 		for event, err := range requests {
-			if err == nil && !strings.HasPrefix(event.Request.URL, origin+"/") && !strings.HasPrefix(event.Request.URL, "data:") {
+			if err != nil {
+				continue
+			}
+			origin, _, _ := strings.Cut(event.DocumentURL, "#")
+			if !strings.HasPrefix(event.Request.URL, origin) && !strings.HasPrefix(event.Request.URL, "data:") {
 				t.Errorf("page requested %s, expected only %s", event.Request.URL, origin)
 			}
 		}
@@ -98,6 +102,9 @@ func waitUntil(t *testing.T, condition func() bool) error {
 
 func (b *tab) clickElement(selector string) {
 	b.Helper()
+	selector += `:not([aria-disabled="true"], [aria-busy="true"])`
+	b.waitForCondition(fmt.Sprintf(`!!document.querySelector(%q)?.checkVisibility({visibilityProperty: true})`, selector))
+	b.runScript(fmt.Sprintf(`document.querySelector(%q).scrollIntoView({block: "center"})`, selector))
 	runAction(b, chromedp.Click(chromedp.CSS(selector)))
 }
 
@@ -106,16 +113,63 @@ func (b *tab) typeText(selector, text string) {
 	runAction(b, chromedp.Steps(chromedp.Focus(chromedp.CSS(selector), chromedp.NodeVisible), chromedp.KeyEvent(text)))
 }
 
-// waitForText waits until the visible elements that match selector contain expected.
+func (b *tab) runScript(script string) {
+	b.Helper()
+	runAction(b, chromedp.Evaluate[chromedp.Void](script+"; undefined"))
+}
+
+func (b *tab) setValue(selector, value string) {
+	b.Helper()
+	b.runScript(fmt.Sprintf(`document.querySelector(%q).value = %q`, selector, value))
+}
+
+// chooseFile writes a file, selects it in the post form, and returns its path.
+func (b *tab) chooseFile(name string, content []byte) string {
+	b.Helper()
+	path := filepath.Join(b.TempDir(), name)
+	testutil.RequireSuccess(b.T, os.WriteFile(path, content, 0o600))
+	b.runScript(`document.querySelector("#post-options").open = true`)
+	runAction(b, chromedp.SetUploadFiles(chromedp.CSS("#file"), []string{path}))
+	b.waitForText("#post-button", name)
+	return path
+}
+
+func (b *tab) reloadPage() {
+	b.Helper()
+	runAction(b, chromedp.Reload())
+	b.waitForText("#navigation", "Overview")
+}
+
+// getText returns the texts of the visible elements that match selector, joined by "|".
+func (b *tab) getText(selector string) string {
+	b.Helper()
+	return runAction(b, chromedp.Evaluate[string](fmt.Sprintf(
+		`[...document.querySelectorAll(%q)].filter((e) => e.checkVisibility({visibilityProperty: true})).map((e) => e.textContent).join("|")`, selector)))
+}
+
+// waitForText waits until the result of getText contains expected.
 func (b *tab) waitForText(selector, expected string) {
 	b.Helper()
-	var text string
-	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter((e) => e.checkVisibility()).map((e) => e.textContent).join("|")`, selector)
-	if err := waitUntil(b.T, func() bool {
-		text = runAction(b, chromedp.Evaluate[string](script))
-		return strings.Contains(text, expected)
-	}); err != nil {
-		b.Fatalf("%s has the text %q, expected it to contain %q", selector, text, expected)
+	b.waitForMatch(selector, expected, strings.Contains)
+}
+
+// waitForExactText waits until the result of getText equals expected.
+func (b *tab) waitForExactText(selector, expected string) {
+	b.Helper()
+	b.waitForMatch(selector, expected, func(text, expected string) bool { return text == expected })
+}
+
+func (b *tab) waitForMatch(selector, expected string, isMatch func(text, expected string) bool) {
+	b.Helper()
+	if waitUntil(b.T, func() bool { return isMatch(b.getText(selector), expected) }) != nil {
+		b.Fatalf("%s has the text %.2000q, expected %q; alerts are %q", selector, b.getText(selector), expected, b.getText(".alert"))
+	}
+}
+
+func (b *tab) waitForCondition(expression string) {
+	b.Helper()
+	if waitUntil(b.T, func() bool { return runAction(b, chromedp.Evaluate[bool](expression)) }) != nil {
+		b.Fatalf("%s is false after %v; alerts are %q", expression, stepTimeout, b.getText(".alert"))
 	}
 }
 
@@ -126,16 +180,21 @@ func (b *tab) expectTrue(expression string) {
 	}
 }
 
-// downloadFile clicks selector and returns the content of the download that matches pattern.
+// downloadFile clicks selector, then reads and deletes the download that matches pattern.
 func (b *tab) downloadFile(selector, pattern string) (content []byte) {
 	b.Helper()
 	b.clickElement(selector)
-	testutil.RequireSuccess(b.T, waitUntil(b.T, func() bool {
-		if paths, _ := filepath.Glob(filepath.Join(b.downloadDirectory, pattern)); len(paths) == 1 {
+	var paths []string
+	if waitUntil(b.T, func() bool {
+		paths, _ = filepath.Glob(filepath.Join(b.downloadDirectory, pattern))
+		if len(paths) == 1 {
 			content, _ = os.ReadFile(paths[0])
 		}
 		return len(content) > 0
-	}))
+	}) != nil {
+		b.Fatalf("%d downloads match %s, expected 1; alerts are %q", len(paths), pattern, b.getText(".alert"))
+	}
+	testutil.RequireSuccess(b.T, os.Remove(paths[0]))
 	return content
 }
 
@@ -150,7 +209,7 @@ func (b *tab) setDevice(width int64, colorScheme string) {
 // checkLayout checks the current view at phone and desktop width in both color schemes.
 func (b *tab) checkLayout(name string) {
 	b.Helper()
-	b.expectTrue(`[...document.querySelectorAll("input, textarea")].every((e) => e.labels.length > 0 || !!e.ariaLabel)`)
+	b.expectTrue(`[...document.querySelectorAll("input, select, textarea")].every((e) => e.labels.length > 0 || !!e.ariaLabel)`)
 	for _, width := range []int64{360, 1200} {
 		for _, colorScheme := range []string{"dark", "light"} {
 			b.setDevice(width, colorScheme)
@@ -158,6 +217,7 @@ func (b *tab) checkLayout(name string) {
 			b.expectTrue(fmt.Sprintf(`getComputedStyle(document.body).backgroundColor.match(/\d+/)[0] < 128 === %t`, colorScheme == "dark"))
 			if *screenshotDirectory != "" {
 				path := filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d-%s.png", name, width, colorScheme))
+				b.runScript(`scrollTo(0, 0)`)
 				testutil.RequireSuccess(b.T, os.WriteFile(path, runAction(b, chromedp.FullScreenshot(100)), 0o644))
 			}
 		}

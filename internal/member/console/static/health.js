@@ -51,8 +51,8 @@ function createNodeBadge(health) {
 
 /** @param {Group} group */
 function createGroupBadge(group) {
-  if (group.is_pausing_rounds) return createBadge("bad", "Pausing rounds");
   if (!group.is_connected) return createBadge("bad", "Disconnected");
+  if (group.is_pausing_rounds) return createBadge("bad", "Pausing rounds");
   return group.has_standby ? createBadge("good", "Connected") : createBadge("warning", "No standby");
 }
 

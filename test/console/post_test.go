@@ -1,0 +1,243 @@
+package console_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	htmlBody = `<img src=x onerror="window.isInjected=true"><script>window.isInjected=true</script></pre><h1>&amp;</h1>`
+	// latestPost selects the first row of the overview's list.
+	latestPost = "#submissions > :first-child"
+)
+
+func formatTime(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" }
+
+// postText submits the form, and does not wait for the response.
+func (f *fixture) postText(recipients, text string) {
+	f.Helper()
+	f.setValue("#recipients", recipients)
+	f.setValue("#body", text)
+	f.clickElement("#post-button")
+}
+
+func (f *fixture) downloadReceipt(rowSelector string) *ledger.Receipt {
+	f.Helper()
+	receipt, err := ledger.ParseReceipt(f.downloadFile(rowSelector+" .receipt", "receipt-*.json"))
+	testutil.RequireSuccess(f.T, err)
+	testutil.RequireSuccess(f.T, receipt.Verify(f.cluster.Genesis))
+	return receipt
+}
+
+func (f *fixture) expectHTMLAsText(selector string) {
+	f.Helper()
+	f.waitForText(selector+" pre", htmlBody)
+	f.expectTrue(`!window.isInjected && !document.querySelector("main :is(img, script, h1)")`)
+}
+
+func testSealedRecord(f *fixture) {
+	f.openConsole(0)
+	// The tab order is five links, sign-out, the audience, the recipients, the content, the options and the button.
+	runAction(f.tab, chromedp.KeyEvent(strings.Repeat("\t", 8)+"member-\t"+htmlBody+"\t\t\r"))
+	f.waitForText("#post-error", `"member-" is not a member`)
+	f.waitForExactText("#unconfirmed", "")
+	f.typeText("#recipients", "1\r")
+	f.waitForExactText(latestPost+" :is(strong, .badge)", "To member-1|Saved")
+
+	f.reloadPage()
+	record := f.requireSubmissions(0, "isInjected", 1)[0]
+	f.waitForText(latestPost, "To member-1posted "+formatTime(record.SubmissionTime))
+	position := fmt.Sprintf("%s, block %d", formatTime(record.Time), record.Height)
+	f.waitForText(latestPost+" .status", position)
+	f.expectHTMLAsText(latestPost)
+	if receipt := f.downloadReceipt(latestPost); receipt.EntryID != record.ID || bytes.Contains(receipt.Payload, []byte("isInjected")) {
+		f.Errorf("receipt is for %s with the payload %q, expected a ciphertext with the ID %s", receipt.EntryID, receipt.Payload, record.ID)
+	}
+
+	f.openConsole(1)
+	runAction(f.tab, chromedp.KeyEvent("\t\t\r"))
+	f.waitForText("#records strong", "From member-0")
+	f.waitForText("#records .status", position)
+	f.expectHTMLAsText("#records")
+	if id := f.downloadReceipt("#records").EntryID; id != record.ID {
+		f.Errorf("the recipient's receipt is for %s, expected %s", id, record.ID)
+	}
+}
+
+func testPublishing(f *fixture) {
+	f.openConsole(1)
+	f.postText(" , ", "without a recipient")
+	f.waitForText("#post-error", "Name at least one recipient")
+	f.clickElement("#is-public")
+	f.waitForText("#public-warning", "competitors")
+	f.waitForExactText("#post-button, #post-error", "Publish to every member")
+	f.checkLayout("publish")
+	f.postText("member-2", htmlBody)
+	f.waitForExactText(latestPost+" :is(strong, .badge, button)", "Published to every member|Saved|Download|Receipt")
+	f.postText("member-2", "after a public entry")
+	f.waitForExactText(latestPost+" strong", "To member-2")
+	if f.requireSubmissions(1, "after a public entry", 1)[0].IsPublic {
+		f.Error("the post after a public entry is public, expected sealed")
+	}
+	f.clickElement("#is-public")
+	f.reloadPage()
+	f.expectTrue(`document.querySelector("#is-sealed").checked`)
+
+	f.clickElement("#submissions > :nth-child(2) .status a")
+	block, err := f.cluster.Members[1].Client.GetBlock(f.Context(), f.requireSubmissions(1, "isInjected", 1)[0].Height)
+	testutil.RequireSuccess(f.T, err)
+	f.waitForExactText("#block-list > :first-child summary > *",
+		fmt.Sprintf("Block %d|%s|1 readable entry|%d sealed or decoy", block.Height, formatTime(block.Time), len(block.Entries)-1))
+	f.waitForExactText("#block-list pre", htmlBody)
+	f.expectHTMLAsText("#block-list")
+	if receipt := f.downloadReceipt("#block-list"); string(receipt.Payload) != htmlBody {
+		f.Errorf("receipt has the payload %q, expected %q", receipt.Payload, htmlBody)
+	}
+	f.checkLayout("blocks")
+	f.clickElement("#block-list .show")
+	f.waitForCondition(fmt.Sprintf(`document.querySelectorAll("#block-list .receipt").length === %d`, len(block.Entries)))
+}
+
+func testFilesAndChart(f *fixture) {
+	f.openConsole(3)
+	f.waitForExactText("#posts-summary", "0 entries")
+	content := make([]byte, client.MaxRecordSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	f.chooseFile("scan.bin", content)
+	f.clickElement("#is-public")
+	f.clickElement("#post-button")
+	f.waitForText("#post-error", "has 65,536 bytes, and the limit is 1,024")
+	f.clickElement("#is-sealed")
+	f.typeText("#recipients", "member-3\r")
+	f.waitForText(latestPost, "Binary data, 65,536 bytes")
+	f.chooseFile("photo.bin", content[:14_000])
+	f.typeText("#ordering-key", "photo\r")
+	f.waitForExactText("#submissions .badge", "Saved|Saved")
+	records := f.requireSubmissions(3, "", 2)
+	if entryCount := len(records[0].EntryIDs) + len(records[1].EntryIDs); entryCount != 87 {
+		f.Fatalf("the files have %d entries, expected 87", entryCount)
+	}
+	f.waitForExactText("#posts-summary", "87 entries")
+	f.reloadPage()
+	f.waitForExactText("#posts-summary", "87 entries")
+	f.expectTrue(`new Set([...document.querySelectorAll("#upload-chart div")].map((bar) => bar.style.height).filter((h) => h !== "0%")).size === 1`)
+	f.checkLayout("overview")
+	f.openView("inbox")
+	if !bytes.Equal(f.downloadFile(selectRow(records[0].ID)+" .download", "record-"+records[0].ID.String()), content) {
+		f.Error("the downloaded record differs from the posted file")
+	}
+}
+
+func testChangedFile(f *fixture) {
+	f.openConsole(2)
+	path := f.chooseFile("manifest.csv", bytes.Repeat([]byte("first version\n"), 100))
+	// The size check makes Chromium record the file's modification time.
+	f.clickElement("#is-public")
+	f.clickElement("#post-button")
+	f.waitForText("#post-error", "the limit is 1,024 bytes")
+	f.clickElement("#is-sealed")
+	testutil.RequireSuccess(f.T, os.WriteFile(path, []byte("second version"), 0o600))
+	testutil.RequireSuccess(f.T, os.Chtimes(path, time.Time{}, time.Now().Add(time.Minute)))
+	f.typeText("#recipients", "member-2\r")
+	f.waitForText("#post-error", "The file was changed")
+	f.chooseFile("manifest-2.csv", []byte("second version"))
+	f.waitForExactText("#post-error", "")
+	f.clickElement("#post-button")
+	f.waitForExactText(latestPost+" pre", "second version")
+	f.requireSubmissions(2, " version", 1)
+}
+
+func testSlowPost(f *fixture) {
+	f.openConsole(2)
+	release := make(chan struct{}, 1)
+	f.proxy.setHandler("/v1/batch", func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-release:
+			f.proxy.upstream.ServeHTTP(w, r)
+		case <-f.Context().Done():
+		}
+	})
+	f.postText("member-2", "slow text")
+	f.setValue("#body", "next text")
+	release <- struct{}{}
+	f.waitForExactText(latestPost+" pre", "slow text")
+
+	f.chooseFile("first.txt", []byte("slow file"))
+	f.clickElement("#post-button")
+	f.chooseFile("second.txt", []byte("next file"))
+	f.typeText("#recipients", "\r")
+	release <- struct{}{}
+	f.waitForExactText(latestPost+" pre", "slow file")
+	f.waitForExactText("#post-button:not([aria-busy])", "Post second.txt")
+	f.expectTrue(`document.querySelector("#body").value === "next text"`)
+	release <- struct{}{}
+	f.clickElement("#post-button")
+	f.waitForExactText("#post-button, "+latestPost+" pre", "Post|next file")
+	f.requireSubmissions(2, "next file", 1)
+}
+
+func testLostResponse(f *fixture) {
+	const body = "exactly once"
+	f.openConsole(2)
+	requests := make(chan client.BatchRequest, 4)
+	forwardRequest := func(w http.ResponseWriter, r *http.Request) {
+		var batch client.BatchRequest
+		encoded, _ := io.ReadAll(r.Body)
+		_ = json.Unmarshal(encoded, &batch)
+		requests <- batch
+		r.Body = io.NopCloser(bytes.NewReader(encoded))
+		f.proxy.upstream.ServeHTTP(w, r)
+	}
+	f.proxy.setHandler("/v1/batch", func(w http.ResponseWriter, r *http.Request) {
+		forwardRequest(httptest.NewRecorder(), r)
+		http.Error(w, "<h1>Bad Gateway</h1>", http.StatusBadGateway)
+	})
+	f.postText("member-2, member-0", body)
+	f.waitForText("#post-error", "did not answer")
+	first := (<-requests).Items[0]
+	if age := f.requireSubmissions(2, body, 1)[0].SubmissionTime.Sub(first.FirstSubmissionTime); age < 0 || age > stepTimeout {
+		f.Errorf("first_submission_time precedes the submission by %v, expected 0 to %v", age, stepTimeout)
+	}
+
+	// The refusal of a repetition must not discard the idempotency key.
+	f.proxy.setHandler("/v1/batch", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error": "outbox is full"}`, http.StatusTooManyRequests)
+	})
+	f.clickElement("#post-button")
+	f.waitForText("#post-error", "outbox is full")
+
+	f.proxy.setHandler("/v1/batch", forwardRequest)
+	f.reloadPage()
+	f.waitForText("#unconfirmed", "Your post of "+formatTime(first.FirstSubmissionTime)+" is not confirmed")
+	f.postText("member-2", "unrelated")
+	f.waitForExactText(latestPost+" :is(.badge, pre)", "Saved|unrelated")
+	<-requests
+	f.checkLayout("unconfirmed")
+	f.postText("member-0 member-2", body)
+	f.waitForText("#post-result", "one copy of this post, which you first submitted at "+formatTime(first.FirstSubmissionTime))
+	if second := (<-requests).Items[0]; !second.FirstSubmissionTime.Equal(first.FirstSubmissionTime) {
+		f.Errorf("first_submission_time of the repetition is %v, expected %v", second.FirstSubmissionTime, first.FirstSubmissionTime)
+	}
+	f.requireSubmissions(2, body, 1)
+	f.waitForExactText("#unconfirmed", "")
+	f.expectTrue(`localStorage.length === 0`)
+
+	// After an acknowledgement, equal content is a new record.
+	f.postText("member-0 member-2", body)
+	f.waitForText("#post-result", "accepted")
+	f.requireSubmissions(2, body, 2)
+}

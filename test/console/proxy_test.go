@@ -1,0 +1,65 @@
+package console_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"testing"
+
+	"meridian.example/meridian/internal/testutil"
+)
+
+// faultProxy is a reverse proxy between the browser and a member's API.
+type faultProxy struct {
+	url            string
+	upstream       http.Handler
+	handlersByPath sync.Map
+}
+
+func startProxy(t *testing.T, apiURL string) *faultProxy {
+	target, err := url.Parse(apiURL)
+	testutil.RequireSuccess(t, err)
+	upstream := httputil.NewSingleHostReverseProxy(target)
+	upstream.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	proxy := &faultProxy{upstream: upstream}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	proxy.url = server.URL
+	return proxy
+}
+
+func (p *faultProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if handler, isSet := p.handlersByPath.Load(r.URL.Path); isSet {
+		handler.(http.HandlerFunc)(w, r)
+	} else {
+		p.upstream.ServeHTTP(w, r)
+	}
+}
+
+func (p *faultProxy) setHandler(path string, handler http.HandlerFunc) {
+	p.handlersByPath.Store(path, handler)
+}
+
+func (p *faultProxy) clearHandlers() { p.handlersByPath.Clear() }
+
+// modifyResponses applies modify to every successful response for path.
+func modifyResponses[T any](p *faultProxy, path string, modify func(*T)) {
+	p.setHandler(path, func(w http.ResponseWriter, r *http.Request) {
+		response := httptest.NewRecorder()
+		p.upstream.ServeHTTP(response, r)
+		w.WriteHeader(response.Code)
+		var value T
+		if response.Code != http.StatusOK || json.Unmarshal(response.Body.Bytes(), &value) != nil {
+			_, _ = response.Body.WriteTo(w)
+			return
+		}
+		modify(&value)
+		_ = json.NewEncoder(w).Encode(value)
+	})
+}
