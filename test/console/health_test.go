@@ -16,6 +16,10 @@ import (
 	"meridian.example/meridian/internal/tools/devnet"
 )
 
+// alarmKindPattern matches a constant, the first field of an Alarm, and the first argument
+// of a function that raises one.
+const alarmKindPattern = `(?:[Aa]larm\w*(?:[ \w]*=|\(|\{\s*(?:Kind:)?)|(?:recordEvent|recordCondition|ReportFailure)\()\s*"(\w+)"`
+
 // findConstants returns the distinct values that pattern captures in the member's source files.
 func (f *fixture) findConstants(pattern string, minCount int) (values []string) {
 	f.Helper()
@@ -41,7 +45,7 @@ func (f *fixture) findConstants(pattern string, minCount int) (values []string) 
 func testAlarmTexts(f *fixture) {
 	const unknownKind = "kind_without_text"
 	var alarms []client.Alarm
-	for _, kind := range append(f.findConstants(`\b[Aa]larm(?:[A-Z]\w*[ \w]*=|\{\s*(?:Kind:)?)\s*"(\w+)"`, 19), unknownKind) {
+	for _, kind := range append(f.findConstants(alarmKindPattern, 21), unknownKind) {
 		alarms = append(alarms, client.Alarm{Kind: kind, Message: "<b>cause</b>"})
 	}
 	f.openConsole(0)

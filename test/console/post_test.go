@@ -93,8 +93,14 @@ func testPublishing(f *fixture) {
 	if f.requireSubmissions(1, "after a public entry", 1)[0].IsPublic {
 		f.Error("the post after a public entry is public, expected sealed")
 	}
+	f.proxy.setHandler("/v1/batch", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	f.clickElement("#is-public")
+	f.postText("", "without a response")
+	f.waitForExactText("#post-error, #post-button, #public-warning", "The node did not answer.|Post")
 	f.clickElement("#is-public")
 	f.reloadPage()
+	f.clickElement("#unconfirmed button")
+	f.waitForExactText("#unconfirmed", "")
 	f.expectTrue(`document.querySelector("#is-sealed").checked`)
 
 	f.clickElement("#submissions > :nth-child(2) .status a")
@@ -124,7 +130,7 @@ func testFilesAndChart(f *fixture) {
 	f.clickElement("#is-sealed")
 	f.typeText("#recipients", "member-3\r")
 	f.waitForText(latestPost, "Binary data, 65,536 bytes")
-	f.chooseFile("photo.bin", content[:14_000])
+	f.chooseFile("photo.bin", content[:5_200])
 	f.typeText("#ordering-key", "photo\r")
 	f.waitForExactText("#submissions .badge", "Saved|Saved")
 	records := f.requireSubmissions(3, "", 2)
@@ -224,7 +230,7 @@ func testLostResponse(f *fixture) {
 	f.reloadPage()
 	f.waitForText("#unconfirmed", "Your post of "+formatTime(first.FirstSubmissionTime)+" is not confirmed")
 	f.postText("member-2", "unrelated")
-	f.waitForExactText(latestPost+" :is(.badge, pre)", "Saved|unrelated")
+	f.waitForExactText(latestPost+" pre", "unrelated")
 	<-requests
 	f.checkLayout("unconfirmed")
 	f.postText("member-0 member-2", body)

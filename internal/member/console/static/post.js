@@ -85,6 +85,9 @@ async function postRecord() {
   setContent("post-result");
   if (audience.to?.length === 0) throw new Error("Name at least one recipient.");
   const content = { ...audience, payload: await readPayload(file ?? new Blob([text])) };
+  // The reset precedes the request, whose response may be slow or lost.
+  sealedInput.checked = true;
+  renderForm();
   const { response, firstSubmissionTime } = await sendIdempotently(content, async (identity) => {
     /** @type {{statuses: EntryStatus[]}} */
     const { statuses } = await fetchJson("batch", { permission: "post", body: { items: [{ ...content, ...identity, ordering_key: orderingKey }] } });
@@ -92,7 +95,6 @@ async function postRecord() {
   });
   if (file && fileInput.files?.[0] === file) fileInput.value = "";
   if (!file && bodyInput.value === text) bodyInput.value = "";
-  sealedInput.checked = true;
   renderForm();
   setContent("post-result", firstSubmissionTime ? `The node has one copy of this post, which you first submitted at ${formatTime(firstSubmissionTime)}.` : "The node has accepted your post.");
   addRecentPost({ ...response, ...audience, direction: "sent", body: content.payload, author: "", is_author_key_retired: false, cursor: "" });

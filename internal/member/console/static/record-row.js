@@ -84,7 +84,7 @@ export class RecordRow {
       this.#statusLine,
       record.is_author_key_retired ? createNotice("bad", "Confirm this record with its author.", "Its signing key was retired before it was saved.") : "",
       body ? createBodyView(body) : "",
-      createElement("div", "toolbar", downloadButton, ...this.#proofButtons, this.#cancelButton),
+      createElement("div", "toolbar actions", downloadButton, ...this.#proofButtons, this.#cancelButton),
       errorOutput);
     this.element.dataset.id = id;
     this.renderStatus(record);

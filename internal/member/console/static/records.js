@@ -14,6 +14,9 @@ import { getRoute, pushRoute } from "./route.js";
 /** @import {RouteParameters} from "./route.js" */
 
 const PAGE_LENGTH = 10;
+/** A search is repeated after this multiple of its duration, which limits the load on the node. */
+const SEARCH_DELAY_FACTOR = 10;
+const MAX_SEARCH_DELAY_MS = 60_000;
 
 /** @type {Record<string, {title: string, path: string, counterpartyParameter: string, counterpartyLabel: string}>} */
 const LISTS = {
@@ -38,6 +41,7 @@ const fields = [...form.querySelectorAll("input"), ...form.querySelectorAll("sel
 let page;
 /** The applied filter, which the form's fields may no longer show. @type {RouteParameters} */
 let filter = {};
+let nextSearchTime = 0;
 
 export function initializeRecords() {
   suggestMemberNames("counterparty");
@@ -74,6 +78,7 @@ function downloadDisclosure() {
 export function openRecords() {
   const { view, parameters } = getRoute();
   page = undefined;
+  nextSearchTime = 0;
   getElement("records-view").dataset.view = view;
   getElement("state-field").hidden = view !== "outbox";
   getElement("direction-field").hidden = view !== "timeline";
@@ -90,15 +95,15 @@ export function openRecords() {
 
 /** @param {AbortSignal} signal */
 export async function refreshRecords(signal) {
-  if (page?.arrivalCursor) {
-    await refreshStatuses(page.rows, signal);
-    return countArrivals(page, signal);
-  }
+  if (page) await refreshStatuses(page.rows, signal);
+  const startTime = performance.now();
+  if (startTime < nextSearchTime) return;
   try {
-    await loadPage(signal);
+    await (page?.arrivalCursor ? countArrivals(page, signal) : loadPage(signal));
+    if (hasFilter()) nextSearchTime = performance.now() + Math.min((performance.now() - startTime) * SEARCH_DELAY_FACTOR, MAX_SEARCH_DELAY_MS);
     getElement("records-stale").hidden = true;
   } catch (error) {
-    signal.throwIfAborted();
+    if (signal.aborted || page?.arrivalCursor) throw error;
     setContent("record-count", "Not available");
     getElement("records-stale").hidden = !isBehindError(error) || Boolean(filter.stale);
     throw error;
