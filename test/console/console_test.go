@@ -40,6 +40,7 @@ func TestConsole(t *testing.T) {
 	findChromium(t)
 	shape := devnet.DefaultShape()
 	shape.MemberCount = 4
+	shape.Parameters = shape.Parameters.WithRosterSize(shape.MemberCount)
 	cluster, err := devnet.Open(t.TempDir(), devnet.Options{Shape: shape})
 	testutil.RequireSuccess(t, err)
 	defer func() { testutil.RequireSuccess(t, cluster.Close()) }()

@@ -72,10 +72,11 @@ func testAlarmTexts(f *fixture) {
 
 func testReasonTexts(f *fixture) {
 	const detail = "Technical detail"
+	failureReasons := []string{"author_revoked", "key_file_replaced", "ledger_pruned", "recipient_revoked"}
 	var records []client.Record
 	for _, reason := range f.findConstants(`\bReason\w+ +Reason = "(\w+)"`, 10) {
 		record := client.Record{Direction: client.DirectionSent, State: client.StateQueued, Reason: reason, Detail: detail}
-		if strings.HasSuffix(reason, "_revoked") || strings.HasSuffix(reason, "_pruned") {
+		if slices.Contains(failureReasons, reason) {
 			record.State = client.StateFailed
 		}
 		records = append(records, record)
@@ -138,7 +139,7 @@ func testPausedRounds(f *fixture) {
 	}
 	f.checkLayout("paused")
 	f.runScript(`location.hash = "outbox?query=Pause:&state=queued"`)
-	f.waitForExactText("#records .status", "QueuedWaiting until rounds resume.|QueuedWaiting until rounds resume.")
+	f.waitForExactText("#records .status", "QueuedRounds are paused, or the node is disconnected.|QueuedRounds are paused, or the node is disconnected.")
 	f.checkLayout("outbox")
 	f.expectStableRows(func() {
 		f.clickElement("#records > :first-child .cancel")

@@ -2,6 +2,8 @@ package console_test
 
 import (
 	"encoding/json"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -24,6 +26,7 @@ func startProxy(t *testing.T, apiURL string) *faultProxy {
 	testutil.RequireSuccess(t, err)
 	upstream := httputil.NewSingleHostReverseProxy(target)
 	upstream.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	upstream.ErrorLog = log.New(io.Discard, "", 0)
 	proxy := &faultProxy{upstream: upstream}
 	server := httptest.NewServer(proxy)
 	t.Cleanup(func() {

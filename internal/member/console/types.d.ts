@@ -6,6 +6,7 @@ export interface Status {
   height: number;
   time?: string;
   first_height: number;
+  /** -1 if the outbox cannot be opened. */
   queued_count: number;
   is_caught_up: boolean;
 }

@@ -35,7 +35,7 @@ export async function refreshOverview(signal) {
   const status = await fetchJson("status?stale=true", { signal });
   setContent("height", String(status.height));
   setContent("ledger-time", status.time ? formatTime(status.time) : "");
-  setContent("queued-count", status.queued_count.toLocaleString("en"));
+  setContent("queued-count", status.queued_count < 0 ? "–" : status.queued_count.toLocaleString("en"));
   if (isLoaded || !hasPermission("read")) return refreshStatuses(rows, signal);
   const previousRows = rows;
   /** @type {RecordPage} */

@@ -26,7 +26,7 @@ const REASON_TEXTS = {
   next_round: "Leaves in the next round.",
   not_active: "Waiting until your membership is active.",
   ordering_key: "Waiting for an earlier post, to keep the order.",
-  paused: "Waiting until rounds resume.",
+  paused: "Rounds are paused, or the node is disconnected.",
   scanning: "Checking that it was not saved before.",
   starting: "Waiting until the node has started.",
   storing: "Being written to the node's disk.",
