@@ -89,11 +89,13 @@ type transaction struct {
 	changes     []*change
 	keys        map[ledger.Hash]bool
 	queuedCount int
+	// reserveCount is how far single submissions may exceed the limit, so that batches cannot block them.
+	reserveCount int
 }
 
 func (o *Outbox) commitGroup(group []*change) {
 	o.mutex.Lock()
-	t := &transaction{keys: map[ledger.Hash]bool{}, queuedCount: o.live.queuedCount}
+	t := &transaction{keys: map[ledger.Hash]bool{}, queuedCount: o.live.queuedCount, reserveCount: min(o.live.batchCount, o.options.MaxQueuedEntries/100)}
 	o.mutex.Unlock()
 	for _, next := range group {
 		next.err = o.stageChange(t, next)
@@ -131,7 +133,7 @@ func (o *Outbox) stageChange(t *transaction, c *change) error {
 			keys[key] = true
 		}
 	}
-	if len(c.added) > 0 && queuedCount > o.options.MaxQueuedEntries {
+	if excessCount := queuedCount - o.options.MaxQueuedEntries; len(c.added) > 0 && excessCount > 0 && (c.added[0].IsBatch || excessCount > t.reserveCount) {
 		return fmt.Errorf("%w: %d entries are queued, and the new ones would exceed max_queued_entries = %d",
 			ErrFull, t.queuedCount, o.options.MaxQueuedEntries)
 	}

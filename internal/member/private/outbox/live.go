@@ -12,15 +12,15 @@ import (
 // liveRequest is the memory of a request in the log.
 type liveRequest struct {
 	extent
-	number      uint64
-	submittedAt int64
-	recipients  []string
-	sequences   []uint64 // of the submissions
-	cancelled   []uint16 // replaced, never modified
-	failure     *Failure
-	progress    Progress
-	isDirty     bool // listed in liveSet.dirty
-	isRemoved   bool
+	number             uint64
+	submittedAt        int64
+	recipients         []string
+	sequences          []uint64 // of the submissions
+	cancelled          []uint16 // replaced, never modified
+	failure            *Failure
+	progress           Progress
+	isDirty            bool // listed in liveSet.dirty
+	isBatch, isRemoved bool
 	// isDeferred means that one rewrite has kept the finished request for the archive.
 	isDeferred bool
 }
@@ -52,11 +52,13 @@ type liveSet struct {
 	// pendingCount counts entries, without tombstones. queuedCount is the number that
 	// MaxQueuedEntries limits. finishedCount counts submissions, and 1 per tombstone.
 	pendingCount, tombstoneCount, queuedCount, finishedCount int
+	// batchCount is the part of queuedCount that batches have.
+	batchCount int
 }
 
 func (s *liveSet) addRequest(stored *Request, span extent) {
 	added := &liveRequest{
-		extent: span, number: stored.Number, submittedAt: stored.SubmittedAt, recipients: stored.Recipients,
+		extent: span, number: stored.Number, submittedAt: stored.SubmittedAt, isBatch: stored.IsBatch, recipients: stored.Recipients,
 		sequences: make([]uint64, len(stored.Submissions)), cancelled: stored.Cancelled, failure: stored.Failure, progress: stored.Progress.clone(),
 	}
 	var orderingKeys []uint64
@@ -86,7 +88,11 @@ func (s *liveSet) countRequest(r *liveRequest, sign int) {
 		s.tombstoneCount += sign
 	default:
 		s.pendingCount += sign * count
-		s.queuedCount += sign * max(count, len(r.sequences)-len(r.cancelled))
+		queuedCount := sign * max(count, len(r.sequences)-len(r.cancelled))
+		s.queuedCount += queuedCount
+		if r.isBatch {
+			s.batchCount += queuedCount
+		}
 	}
 }
 

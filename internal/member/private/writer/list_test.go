@@ -3,6 +3,7 @@ package writer
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -62,7 +63,7 @@ func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
 				slices.Reverse(expected)
 			}
 			actual := h.listAllPages(f)
-			if len(expected) == 0 || !slices.EqualFunc(actual, expected, func(a, b Item) bool { return fmt.Sprint(a.Status, a.Body) == fmt.Sprint(b.Status, b.Body) }) {
+			if len(expected) == 0 || !slices.EqualFunc(actual, expected, func(a, b Item) bool { return reflect.DeepEqual(a.Status, b.Status) && slices.Equal(a.Body, b.Body) }) {
 				t.Fatalf("filter %+v lists %d items, which differ from the expected %d", f, len(actual), len(expected))
 			}
 			for index, item := range actual {

@@ -45,6 +45,10 @@ func TestFullOutboxHasBoundedMemory(t *testing.T) {
 	if byteCount > maxByteCount {
 		t.Errorf("expected at most %d bytes", maxByteCount)
 	}
+	if _, err := h.writer.Submit([]Submission{newPublic("a", ""), newPublic("b", "")}); !errors.Is(err, ErrFull) {
+		t.Errorf("Submit of a batch to a full outbox: %v", err)
+	}
+	h.submitUnorderedEntries("reserve", outbox.DefaultMaxQueuedEntries/100)
 	if _, err := h.writer.Submit([]Submission{newPublic("excess", "")}); !errors.Is(err, ErrFull) {
 		t.Errorf("Submit to a full outbox: %v", err)
 	}
