@@ -38,7 +38,8 @@ const DecoyQueue QueueID = 0
 type Arrival struct {
 	Queue QueueID
 	// Round is the first round for which the entries could have been sent.
-	Round   uint64
+	Round uint64
+	// Count is at most math.MaxInt16.
 	Count   int
 	IsBatch bool
 }
@@ -46,7 +47,7 @@ type Arrival struct {
 // cohort counts the queued entries of one Arrival.
 type cohort struct {
 	round                 uint64
-	readyCount, heldCount int32
+	readyCount, heldCount int16
 	// delayRounds is the number of rounds before any held entry is released.
 	delayRounds uint8
 	isBatch     bool
@@ -78,7 +79,7 @@ func (r *Rule) AddEntries(arrival Arrival) {
 	if arrival.Count == 0 {
 		return
 	}
-	added := cohort{round: arrival.Round, readyCount: int32(arrival.Count), isBatch: arrival.IsBatch}
+	added := cohort{round: arrival.Round, readyCount: int16(arrival.Count), isBatch: arrival.IsBatch}
 	if r.state.getDebt(arrival.Round) > 0 {
 		added.holdEntries(0)
 	}
@@ -87,8 +88,8 @@ func (r *Rule) AddEntries(arrival Arrival) {
 
 // RemoveEntries drops count saved or cancelled entries of queue, ready ones first.
 func (r *Rule) RemoveEntries(queue QueueID, count int) {
-	cohorts, remainingCount := r.queues[queue], int32(count)
-	subtractCount := func(counter *int32) {
+	cohorts, remainingCount := r.queues[queue], int16(count)
+	subtractCount := func(counter *int16) {
 		removedCount := min(*counter, remainingCount)
 		*counter, remainingCount = *counter-removedCount, remainingCount-removedCount
 	}
@@ -244,20 +245,20 @@ func (r *Rule) holdCohort(c *cohort, round uint64, source *rand.PCG) bool {
 	case age > 0:
 		c.holdEntries(0)
 	case !o.IsFailover && o.Cause == causeVoid && c.round > r.startedRound && c.round < round:
-		c.holdEntries(uint32(source.Uint64() % resumeSpreadRounds))
+		c.holdEntries(uint16(source.Uint64() % resumeSpreadRounds))
 	default:
 		return false
 	}
 	return true
 }
 
-func (c *cohort) holdEntries(delayRounds uint32) {
+func (c *cohort) holdEntries(delayRounds uint16) {
 	c.heldCount, c.readyCount, c.delayRounds = c.heldCount+c.readyCount, 0, uint8(delayRounds)
 }
 
 // releaseEntries makes the cohort's fraction of entries ready. remainder, in [0, 1),
 // carries the rounding from one cohort of a queue to the next.
-func (c *cohort) releaseEntries(debt uint32, remainder float64) float64 {
+func (c *cohort) releaseEntries(debt uint16, remainder float64) float64 {
 	if c.delayRounds > 0 {
 		c.delayRounds--
 		return remainder
@@ -265,7 +266,7 @@ func (c *cohort) releaseEntries(debt uint32, remainder float64) float64 {
 	count := c.heldCount
 	if debt > goodRoundCredit {
 		remainder += float64(c.heldCount) * goodRoundCredit / float64(debt)
-		count = int32(remainder)
+		count = int16(remainder)
 		remainder -= float64(count)
 	}
 	c.heldCount, c.readyCount = c.heldCount-count, c.readyCount+count

@@ -130,7 +130,7 @@ func (w *Writer) getSummary(height uint64) (*ledger.Summary, error) {
 func (w *Writer) scanSummary(summary *ledger.Summary) {
 	header := &summary.Header
 	for index, id := range summary.EntryIDs {
-		if r := w.queue.entries[id]; r != nil {
+		if r := w.queue.entries[shortID(id[:])]; r != nil {
 			w.markCertified(entry{r, slices.Index(r.entryIDs, id)}, store.Location{Height: header.Height, Round: header.Round, Index: index})
 		}
 	}

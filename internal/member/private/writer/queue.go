@@ -39,10 +39,11 @@ type request struct {
 	entryIDs      []ledger.Hash
 	states        []entryState
 	// blockedCount counts the ordering keys that have an earlier request.
-	blockedCount, remainingCount, inFlightCount int16
-	kind                                        outbox.Kind
-	priority                                    priority
-	isRemoved                                   bool
+	blockedCount                  int16
+	remainingCount, inFlightCount uint8
+	kind                          outbox.Kind
+	priority                      priority
+	isRemoved                     bool
 }
 
 // entry names one entry of a request. The zero value is a decoy.
@@ -82,18 +83,21 @@ func (l requestList) deleteRequest(r *request) requestList {
 	}
 }
 
+// shortID is the prefix of an entry ID.
+type shortID [16]byte
+
 // queue holds the uncertified requests, and keeps the hold rule's counts equal to theirs.
 // A request is eligible if it is the first of each of its ordering keys.
 type queue struct {
 	rule     *hold.Rule
 	requests map[uint64]*request // by number
-	entries  map[ledger.Hash]*request
+	entries  map[shortID]*request
 	lists    map[uint64]requestList // by ordering key
 	eligible [priorityCount]requestList
 }
 
 func newQueue(rule *hold.Rule) *queue {
-	return &queue{rule: rule, requests: map[uint64]*request{}, entries: map[ledger.Hash]*request{}, lists: map[uint64]requestList{}}
+	return &queue{rule: rule, requests: map[uint64]*request{}, entries: map[shortID]*request{}, lists: map[uint64]requestList{}}
 }
 
 // newRequest registers the entries of pending with the hold rule, which must know them
@@ -125,7 +129,7 @@ func (q *queue) addRequest(r *request) {
 	q.requests[r.number] = r
 	for index, id := range r.entryIDs {
 		if r.states[index] != entryCertified {
-			q.entries[id] = r
+			q.entries[shortID(id[:])] = r
 		}
 	}
 	r.blockedCount = int16(len(r.orderingKeys))
@@ -166,7 +170,7 @@ func (q *queue) setState(e entry, state entryState) {
 		r.inFlightCount++
 	case entryCertified:
 		r.remainingCount--
-		delete(q.entries, r.entryIDs[e.index])
+		delete(q.entries, shortID(r.entryIDs[e.index][:]))
 		q.rule.RemoveEntries(r.getHoldQueue(), 1)
 		if r.remainingCount == 0 {
 			q.removeRequest(r)
@@ -182,7 +186,7 @@ func (q *queue) removeRequest(r *request) {
 	r.isRemoved = true
 	delete(q.requests, r.number)
 	for _, id := range r.entryIDs {
-		delete(q.entries, id)
+		delete(q.entries, shortID(id[:]))
 	}
 	q.rule.RemoveEntries(r.getHoldQueue(), int(r.remainingCount))
 	q.addBlockedCount(r, 1)
