@@ -245,20 +245,20 @@ func (r *Rule) holdCohort(c *cohort, round uint64, source *rand.PCG) bool {
 	case age > 0:
 		c.holdEntries(0)
 	case !o.IsFailover && o.Cause == causeVoid && c.round > r.startedRound && c.round < round:
-		c.holdEntries(uint16(source.Uint64() % resumeSpreadRounds))
+		c.holdEntries(uint32(source.Uint64() % resumeSpreadRounds))
 	default:
 		return false
 	}
 	return true
 }
 
-func (c *cohort) holdEntries(delayRounds uint16) {
+func (c *cohort) holdEntries(delayRounds uint32) {
 	c.heldCount, c.readyCount, c.delayRounds = c.heldCount+c.readyCount, 0, uint8(delayRounds)
 }
 
 // releaseEntries makes the cohort's fraction of entries ready. remainder, in [0, 1),
 // carries the rounding from one cohort of a queue to the next.
-func (c *cohort) releaseEntries(debt uint16, remainder float64) float64 {
+func (c *cohort) releaseEntries(debt uint32, remainder float64) float64 {
 	if c.delayRounds > 0 {
 		c.delayRounds--
 		return remainder

@@ -47,10 +47,15 @@ func (w *Writer) FindOwnEntries(block *ledger.Block) ([]archive.OwnEntry, error)
 }
 
 // scanState tells which sources know everything that earlier processes have saved.
-type scanState struct{ isStoreComplete, isArchiveComplete bool }
+type scanState struct{ isStoreComplete, isArchiveComplete, isArchiveFailing bool }
+
+// mayMiss reports whether a request of kind can be saved through other entries unnoticed.
+func (s scanState) mayMiss(kind outbox.Kind) bool {
+	return s.isArchiveFailing && (kind == outbox.KindRecord || kind == outbox.KindPack)
+}
 
 func (s scanState) isCompleteFor(kind outbox.Kind) bool {
-	return s.isStoreComplete && (s.isArchiveComplete || kind == outbox.KindPublic || kind == outbox.KindTombstone)
+	return s.isStoreComplete && (s.isArchiveComplete || s.isArchiveFailing || kind == outbox.KindPublic || kind == outbox.KindTombstone)
 }
 
 // getScanState does not wait for a missing or failing archive: recipients drop a repeated
@@ -59,10 +64,11 @@ func (w *Writer) getScanState() scanState {
 	w.mutex.Lock()
 	height := w.barrierHeight
 	w.mutex.Unlock()
-	state := scanState{isStoreComplete: height > 0 && w.store.Tip().Height >= height, isArchiveComplete: true}
+	state := scanState{isStoreComplete: height > 0 && w.store.Tip().Height >= height, isArchiveComplete: true, isArchiveFailing: w.options.GetArchive != nil}
 	if sent := w.getArchive(); sent != nil {
 		progress := sent.GetProgress()
-		state.isArchiveComplete = progress.Height >= height || progress.Err != nil
+		state.isArchiveComplete = progress.Height >= height
+		state.isArchiveFailing = !state.isArchiveComplete && progress.Err != nil
 	}
 	return state
 }

@@ -36,7 +36,7 @@ func (w *Writer) Cancel(id ledger.Hash) (Status, error) {
 
 func (w *Writer) cancelPending(item *outbox.Item) error {
 	if item.Request.Progress.MayBeSaved {
-		return fmt.Errorf("%w: %s", ErrNotCancellable, prunedDetail)
+		return fmt.Errorf("%w: %s", ErrNotCancellable, mayBeSavedDetail)
 	}
 	defer w.refreshState()
 	r, err := w.suspendRequest(item.Request.Number)

@@ -139,7 +139,7 @@ func (w *Writer) checkKeyHorizon(firstTime int64, isSealed bool) error {
 // checkCoverage refuses a submission that the outbox lacks if it may be saved where the
 // member cannot find it. If the store does not name the member's key yet, it leaves a part
 // of the check to the verification.
-func (in *intake) checkCoverage(submission *outbox.Submission) error {
+func (in *intake) checkCoverage(submission *outbox.Submission, progress *outbox.Progress) error {
 	d := &in.drafts[submission.Position]
 	if in.isKnownNew(d) {
 		return nil
@@ -154,11 +154,13 @@ func (in *intake) checkCoverage(submission *outbox.Submission) error {
 	} else if err := in.checkKeyHorizon(firstTime, isSealed); err != nil {
 		return err
 	}
-	if isSealed && !isTimeStated {
-		return nil // its recipients drop a repetition
-	}
 	coverage := in.getCoverage()
-	return checkHorizon(firstTime, in.getPrunedHorizon(&coverage, isSealed), "the blocks of that time are pruned")
+	err := checkHorizon(firstTime, in.getPrunedHorizon(&coverage, isSealed), "the blocks of that time are pruned")
+	if err == nil || !isSealed || isTimeStated {
+		return err
+	}
+	progress.MayBeSaved = true // its recipients drop a repetition
+	return nil
 }
 
 func (in *intake) getNoncePolicy(template *outbox.Request) noncePolicy {

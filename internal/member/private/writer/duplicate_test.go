@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -230,4 +231,25 @@ func TestAttemptInAGapWaitsForTheScan(t *testing.T) {
 	h.isStorePaused = false
 	h.advanceWriter()
 	h.expectRound("b")
+}
+
+func TestFailingArchiveDelaysNoRecordAndAllowsNoFalseCancellation(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.saveAll(mixedBatch...)
+	h.restartMember(memfs.New(2))
+	h.writer.options.GetArchive = func() *archive.Archive { return nil }
+	id := h.submitAll(mixedBatch[3])[0]
+	h.advanceWriter()
+	h.expectNotCancellable(id, "not archived")
+	testutil.RequireEqual(t, "rounds", h.drainQueue(), 1)
+	h.expectInbox(h.chain.Members[1], mixedBatch[2:]...)
+}
+
+func TestSubmissionBeforeTheFirstViewSurvivesARestartAtACheckpoint(t *testing.T) {
+	h := newHarness(t)
+	h.replaceStore(h.chain.GetCheckpoint(1))
+	h.requireSuccess(h.openWriter())
+	h.submitAll(Submission{IsPublic: true, Body: []byte("a")})
+	h.restartMember(h.disk)
+	h.expectRound("a")
 }

@@ -12,7 +12,7 @@ import (
 type rosterTrace struct {
 	// sequence is that of the store's configuration.
 	sequence uint64
-	// isFound means that one of them has a signing key of the key file.
+	// isFound means that one of them has a key of the key file.
 	isFound bool
 	index   uint32
 	// admissionHeight is the block that admitted the member, or 0 for the genesis.
@@ -39,14 +39,21 @@ func (w *Writer) visitMemberKeys(visit func(member *ledger.Member, header *ledge
 	}
 }
 
+// hasKeyOf reports whether the key file has the signing key or the seal key of member.
+func (w *Writer) hasKeyOf(member *ledger.Member) bool {
+	keyring := w.options.Keyring
+	return keyring.FindSigningKey(member.PublicKey) != nil ||
+		slices.ContainsFunc(keyring.SealKeys, func(key *ecdh.PrivateKey) bool { return ledger.PublicKey(key.PublicKey().Bytes()) == member.SealKey })
+}
+
 func (w *Writer) traceRoster() *rosterTrace {
 	trace := &rosterTrace{sequence: w.store.Tip().Configuration.Sequence}
 	if cached := w.trace.Load(); cached != nil && cached.sequence == trace.sequence {
 		return cached
 	}
-	keyring, name := w.options.Keyring, ""
+	name := ""
 	w.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) {
-		if keyring.FindSigningKey(member.PublicKey) != nil {
+		if w.hasKeyOf(member) {
 			name, trace.isFound = member.Name, true
 		}
 	})
@@ -65,8 +72,7 @@ func (w *Writer) traceRoster() *rosterTrace {
 		if isKeyLost {
 			trace.lostKeyHeight, trace.lostKeyRound = header.Height, header.Round
 		}
-		isKeyLost = keyring.FindSigningKey(member.PublicKey) == nil &&
-			!slices.ContainsFunc(keyring.SealKeys, func(key *ecdh.PrivateKey) bool { return ledger.PublicKey(key.PublicKey().Bytes()) == member.SealKey })
+		isKeyLost = !w.hasKeyOf(member)
 	})
 	w.trace.Store(trace)
 	return trace

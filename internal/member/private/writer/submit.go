@@ -154,7 +154,7 @@ func (in *intake) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	}
 	// The scan of the chain finds a public entry that can have had no other ID.
 	hasOneID := template.Kind == outbox.KindPublic && len(first.Seeds) == 1
-	template.Checks.IsUnique = template.Checks.IsNew || hasOneID || in.scan.isCompleteFor(template.Kind)
+	template.Checks.IsUnique = template.Checks.IsNew || hasOneID || in.scan.isCompleteFor(template.Kind) && !in.scan.mayMiss(template.Kind)
 	requests, err := in.extractSaved(template, parties.Author)
 	if errors.Is(err, store.ErrCorrupt) { // the verification repeats the lookup after the repair
 		template.Checks.IsUnique, err = false, nil
@@ -164,7 +164,7 @@ func (in *intake) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	}
 	for index := range template.Submissions {
 		submission := &template.Submissions[index]
-		if err := cmp.Or(parties.refusal, in.checkCoverage(submission)); err != nil {
+		if err := cmp.Or(parties.refusal, in.checkCoverage(submission, &template.Progress)); err != nil {
 			return nil, &ItemError{submission.Position, err}
 		}
 		template.Checks.IsUnique = template.Checks.IsUnique && submission.UncheckedTime == 0

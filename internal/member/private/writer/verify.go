@@ -45,9 +45,13 @@ func (w *Writer) verifyRequests() error {
 	}
 	defer w.changeMutex.Unlock()
 	defer w.refreshState()
-	view, candidates := w.listVerifiable(w.getScanState())
+	scan := w.getScanState()
+	view, candidates := w.listVerifiable(scan)
 	for count := 0; count < maxVerifiedCount && len(candidates) > 0; candidates = candidates[1:] {
 		r := candidates[0].request
+		if !candidates[0].isUnique && scan.mayMiss(r.kind) {
+			w.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved = true })
+		}
 		stored, err := w.outbox.ReadRequest(r.number)
 		if err != nil {
 			return err
@@ -230,7 +234,7 @@ func (v *verification) resealSubmissions() error {
 func (v *verification) failSubmissions(reason Reason, detail string) {
 	outcome := outbox.OutcomeFailed
 	if v.stored.Progress.MayBeSaved {
-		outcome, detail = outbox.OutcomeUnverifiable, prunedDetail+"; "+detail
+		outcome, detail = outbox.OutcomeUnverifiable, mayBeSavedDetail+"; "+detail
 	}
 	v.addFailure(v.stored.Submissions, outcome, reason, detail)
 }
@@ -241,4 +245,4 @@ func (v *verification) addFailure(submissions []outbox.Submission, outcome outbo
 	v.replacements, v.failedCount = append(v.replacements, failed), v.failedCount+len(submissions)
 }
 
-const prunedDetail = "the outbox is older than the first block of the ledger copy, so a pruned block may hold the submission"
+const mayBeSavedDetail = "an earlier process may have saved it in a block that is pruned or was not archived"

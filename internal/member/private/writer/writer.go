@@ -141,6 +141,9 @@ func Open(o Options) (*Writer, error) {
 	}
 	w.skipPrunedBlocks()
 	w.publishQueuedCount()
+	if len(w.unqueued) == 0 { // a submission may precede the first Advance
+		box.SetCursor(outbox.Cursor{Height: o.Store.Tip().Height, Hold: cursor.Hold, Coverage: w.coverage})
+	}
 	return w, nil
 }
 
