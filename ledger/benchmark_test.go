@@ -34,7 +34,7 @@ func BenchmarkRound(b *testing.B) {
 	runBenchmark(b, "Decode", func() error { return new(ledger.Block).UnmarshalBinary(encoded) })
 	runBenchmark(b, "VerifyBody", block.VerifyBody)
 	runBenchmark(b, "Extend", func() error { return getError(tip.Extend(block)) })
-	runBenchmark(b, "ExtendSummary", func() error { return getError(tip.ExtendSummary(summary)) })
+	runBenchmark(b, "VerifySummary", summary.VerifyBody)
 }
 
 func BenchmarkRoster(b *testing.B) {

@@ -2,13 +2,9 @@ package ledger
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"slices"
 )
-
-// ErrChangeRequired reports a valid summary whose block changes the
-// configuration. Fetch the whole block and pass it to [Tip.Extend].
-var ErrChangeRequired = errors.New("block changes the configuration, so its summary cannot extend the chain")
 
 // Tip is a verified position in the chain.
 type Tip struct {
@@ -24,28 +20,48 @@ type Tip struct {
 // Extend verifies that block is the certified successor of t and returns the
 // position after it. On error it returns t.
 func (t Tip) Extend(block *Block) (Tip, error) {
-	if err := t.verifySuccessor(&block.Header, block.Certificate); err != nil {
-		return t, err
-	}
-	if err := block.VerifyBody(); err != nil {
-		return t, err
-	}
-	return t.applyHeader(&block.Header, block.Change)
+	tip, _, err := t.ExtendAndSummarize(block)
+	return tip, err
 }
 
-// ExtendSummary is Extend for a summary. It returns t and [ErrChangeRequired]
-// if the summary is valid but its block has a change.
-func (t Tip) ExtendSummary(summary *Summary) (Tip, error) {
-	if err := t.verifySuccessor(&summary.Header, summary.Certificate); err != nil {
+// ExtendAndSummarize is Extend followed by Block.Summarize, but hashes the entries once.
+func (t Tip) ExtendAndSummarize(block *Block) (Tip, *Summary, error) {
+	if err := t.verifySuccessor(&block.Header, block.Certificate); err != nil {
+		return t, nil, err
+	}
+	if _, err := block.computeEntriesSize(); err != nil {
+		return t, nil, err
+	}
+	summary := block.Summarize()
+	if err := cmp.Or(summary.VerifyBody(), block.checkChangeHash()); err != nil {
+		return t, nil, err
+	}
+	tip, err := t.applyHeader(&block.Header, block.Change)
+	return tip, summary, err
+}
+
+// SkipTo verifies a checkpoint above t, starting from t's configuration, and returns its
+// position. It ignores the transitions up to t.
+func (t Tip) SkipTo(c *Checkpoint) (Tip, error) {
+	later := slices.DeleteFunc(slices.Clone(c.Transitions), func(block *Block) bool { return block != nil && block.Header.Height <= t.Height })
+	var last *Block
+	if count := len(later); count > 0 && c.Header.HasChange() {
+		later, last = later[:count-1], later[count-1]
+	}
+	if c.Header.HasChange() && (last == nil || last.Header.Hash() != c.Header.Hash()) {
+		return t, fmt.Errorf("block %d has a change, but is not the checkpoint's last transition", c.Header.Height)
+	}
+	tip, err := t.applyTransitions(later)
+	if err == nil {
+		err = tip.verifyDescendant(&c.Header, c.Certificate)
+	}
+	if err != nil {
 		return t, err
 	}
-	if err := summary.VerifyBody(); err != nil {
-		return t, err
+	if last != nil {
+		return tip.ApplyTransition(last)
 	}
-	if summary.Header.HasChange() {
-		return t, ErrChangeRequired
-	}
-	return t.applyHeader(&summary.Header, nil)
+	return tip.applyHeader(&c.Header, nil)
 }
 
 func (t Tip) verifySuccessor(h *Header, certificate Certificate) error {

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -26,15 +25,11 @@ func TestBlocksSummariesAndCheckpointsAgree(t *testing.T) {
 	for _, block := range chain.Blocks {
 		next, err := tip.Extend(cloneBlock(t, block))
 		testutil.RequireSuccess(t, err)
-		expectedTip, expectedErr := next, error(nil)
-		if block.Change != nil {
-			expectedTip, expectedErr = tip, ledger.ErrChangeRequired
+		for _, earlier := range []ledger.Tip{chain.Genesis.Tip(), tip} {
+			skipped, err := earlier.SkipTo(chain.GetCheckpoint(block.Header.Height))
+			testutil.RequireSuccess(t, err)
+			requireEqualTips(t, skipped, next)
 		}
-		summaryTip, err := tip.ExtendSummary(block.Summarize())
-		if !errors.Is(err, expectedErr) {
-			t.Fatalf("ExtendSummary returned %v, expected %v", err, expectedErr)
-		}
-		requireEqualTips(t, summaryTip, expectedTip)
 		tip, err = chain.GetCheckpoint(block.Header.Height).Verify(chain.Genesis)
 		testutil.RequireSuccess(t, err)
 		requireEqualTips(t, tip, next)
@@ -67,14 +62,17 @@ func TestExtendRefusesInvalidBlockDespiteCertificate(t *testing.T) {
 	}
 }
 
-func TestInvalidSummaryDoesNotRequestChange(t *testing.T) {
+func TestSkipToRefusesAnInvalidCheckpoint(t *testing.T) {
 	chain := buildChain()
-	summary := chain.Blocks[1].Summarize()
-	summary.EntryIDs[0][0]++
-	_, err := chain.Tips[0].ExtendSummary(summary)
-	testutil.RequireErrorContains(t, err, "entries_root")
-	summary.Header.EntriesRoot = ledger.ComputeEntriesRoot(summary.EntryIDs)
-	_, err = chain.Tips[0].ExtendSummary(summary)
+	checkpoint := chain.GetCheckpoint(2)
+	_, err := chain.Tips[1].SkipTo(chain.GetCheckpoint(1))
+	testutil.RequireErrorContains(t, err, "expected more than 2")
+	checkpoint.Transitions = nil
+	_, err = chain.Tips[0].SkipTo(checkpoint)
+	testutil.RequireErrorContains(t, err, "last transition")
+	checkpoint = chain.GetCheckpoint(1)
+	checkpoint.Header.EntriesRoot[0]++
+	_, err = chain.Genesis.Tip().SkipTo(checkpoint)
 	testutil.RequireErrorContains(t, err, "invalid signature")
 }
 

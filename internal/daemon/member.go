@@ -36,8 +36,6 @@ type MemberOptions struct {
 	SizeLimit          store.SizeLimit
 	MaxQueuedEntries   int
 	BootstrapAddresses []string
-	// GetInboxHeight is as in member.Options.
-	GetInboxHeight func() uint64
 	// WrapDirectory, if not nil, returns the directory to use in place of the open data directory.
 	WrapDirectory func(vfs.FS) vfs.FS
 	// Logger may be nil.
@@ -103,7 +101,7 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keyring: options.Keyring, Directory: directory,
 		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit,
 		MaxQueuedEntries: options.MaxQueuedEntries, BootstrapAddresses: options.BootstrapAddresses,
-		GetInboxHeight: options.GetInboxHeight, Host: host, Random: rand.Reader, Logger: options.Logger,
+		Host: host, Random: rand.Reader, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), directory.Close())

@@ -34,11 +34,8 @@ type Options struct {
 	// Directory is the data directory. The caller closes it after Close.
 	Directory vfs.FS
 	// RetainBlocks and SizeLimit are as in store.Options. Without either, the member keeps the whole chain.
-	RetainBlocks uint64
-	SizeLimit    store.SizeLimit
-	// GetInboxHeight is nil without an inbox. It returns, without blocking, the
-	// height that the inbox has durably scanned. No later block is pruned.
-	GetInboxHeight     func() uint64
+	RetainBlocks       uint64
+	SizeLimit          store.SizeLimit
 	MaxQueuedEntries   int
 	BootstrapAddresses []string
 	Host               node.Host

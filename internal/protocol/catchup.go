@@ -6,9 +6,10 @@ import "meridian.example/meridian/ledger"
 type BlockRequest struct {
 	_          struct{} `cbor:",toarray"`
 	FromHeight uint64
-	// AllowsCheckpoint lets the replica skip to its tip. Only stand-alone
-	// workers, which keep no ledger, set it.
+	// AllowsCheckpoint lets the replica send its tip instead, unless FromHeight is recent.
 	AllowsCheckpoint bool
+	// MaxCount, unless 0, bounds the number of blocks.
+	MaxCount uint64
 }
 
 // BlockResponse answers a BlockRequest. It has neither blocks nor a checkpoint if
@@ -18,7 +19,8 @@ type BlockResponse struct {
 	// Height is the replica's certified height.
 	Height uint64
 	// Blocks are encoded ledger.Block values, starting at FromHeight.
-	Blocks     [][]byte
+	Blocks [][]byte
+	// Checkpoint lacks the transitions below FromHeight if the requester is a member.
 	Checkpoint *ledger.Checkpoint
 }
 

@@ -20,8 +20,9 @@ import (
 )
 
 // maxConnectionsPerKey bounds the incoming connections of one member or server.
-// A further one replaces the oldest.
-const maxConnectionsPerKey = 3
+// A further one replaces the oldest. A member needs up to three, and a second node with
+// its key must not displace them.
+const maxConnectionsPerKey = 6
 
 // inboundConnections tracks the accepted connections by the peer's key.
 type inboundConnections struct {
@@ -38,7 +39,7 @@ type inbound struct {
 	key        ledger.PublicKey
 	connection node.Connection
 	requester  catchup.Requester
-	// session is nil if the peer is a server.
+	// session is nil if the peer is a server, or has a retired key.
 	session *worker.Session
 	// evidenceLimiter is nil before a member's first proof.
 	evidenceLimiter *rate.Limiter
@@ -65,7 +66,15 @@ func (s *Server) GetLocalKey() ed25519.PrivateKey {
 
 // IsAuthorized implements node.Acceptor.
 func (s *Server) IsAuthorized(remoteKey [ed25519.PublicKeySize]byte) bool {
-	return isAuthorized(s.GetStatus().Tip.Configuration, remoteKey)
+	return isAuthorized(s.GetStatus().Tip.Configuration, remoteKey) || s.findRetirement(remoteKey) != 0
+}
+
+// findRetirement is catchup.Responder.FindRetirement, or 0 on a stand-alone worker.
+func (s *Server) findRetirement(key ledger.PublicKey) uint64 {
+	if s.responder == nil {
+		return 0
+	}
+	return s.responder.FindRetirement(key)
 }
 
 // Accept implements node.Acceptor.
@@ -74,7 +83,11 @@ func (s *Server) Accept(remoteKey [ed25519.PublicKeySize]byte, connection node.C
 	in := &inbound{server: s, key: remoteKey, connection: connection}
 	if member, isMember := configuration.FindMember(in.key); isMember {
 		in.session = s.worker.OpenSession(member, in.key, connection)
-	} else if _, in.requester.IsServer = configuration.FindServer(in.key); !in.requester.IsServer {
+	} else if _, isServer := configuration.FindServer(in.key); isServer {
+		in.requester.IsServer = true
+	} else if height := s.findRetirement(in.key); height != 0 {
+		in.requester.RetirementHeight = height
+	} else {
 		return nil, fmt.Errorf("key %s is not in configuration %d", in.key, configuration.Sequence)
 	}
 	s.inbound.add(in)
@@ -135,6 +148,8 @@ func (in *inbound) isMember() bool { return in.session != nil }
 // GetFrameLimit implements node.Handler.
 func (in *inbound) GetFrameLimit(kind node.Kind) int {
 	switch {
+	case in.requester.RetirementHeight != 0 && kind != protocol.KindBlockRequest:
+		return -1
 	case protocol.IsSharePart(kind) && in.session != nil:
 		return in.getSubmissionLimit()
 	case kind == witness.KindProof || kind == witness.KindFork:

@@ -29,7 +29,7 @@ const (
 // View is an immutable snapshot of what the public half has verified. A reader must
 // not modify its slices.
 type View struct {
-	// Tip is verified by summaries, and may be ahead of the store.
+	// Tip is verified, and may be ahead of the store.
 	Tip ledger.Tip
 	// Summaries holds consecutive heights that end at Tip. The heights between the
 	// store's tip and GetFirstHeight are a gap: certified, and not yet readable. The store

@@ -2,6 +2,7 @@
 package membertest
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -17,6 +18,9 @@ import (
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
+
+// recentBlockCount is the number of missing blocks above which a member gets a checkpoint.
+const recentBlockCount = 8
 
 // Group is the behavior of one group's servers. The zero value is honest and reachable.
 type Group struct {
@@ -38,8 +42,8 @@ type Servers struct {
 	BuildBlock func(tip ledger.Tip, round uint64) *ledger.Block
 	// WithheldHeight is a block that reaches the member only by catch-up.
 	WithheldHeight uint64
-	// MaxResponseLength bounds the blocks of a catch-up response.
-	MaxResponseLength int
+	// WithholdsGap answers the requests for blocks below the member's tip with none.
+	WithholdsGap bool
 	// Trace lists the member's dials and frames with their times.
 	Trace []string
 	// Headers lists the headers of the submissions.
@@ -51,9 +55,12 @@ type Servers struct {
 
 // NewServers returns the servers of a new ledger.
 func NewServers(t testing.TB) *Servers {
-	chain := ledgertest.New(ledgertest.Options{}).NewChain()
+	// The smallest table keeps the shares cheap.
+	parameters := ledgertest.GetVectorParameters()
+	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 2, 16, 1, 10
+	chain := ledgertest.New(ledgertest.Options{Parameters: parameters, MemberCount: 40}).NewChain()
 	return &Servers{
-		t: t, Ledger: chain, Host: &nodetest.Host{StartTime: chain.Genesis.Configuration.StartTime}, MaxResponseLength: 512,
+		t: t, Ledger: chain, Host: &nodetest.Host{StartTime: chain.Genesis.Configuration.StartTime},
 		BuildBlock: func(tip ledger.Tip, round uint64) *ledger.Block { return BuildBlock(tip, round, nil) },
 	}
 }
@@ -120,7 +127,12 @@ func (s *Servers) answerBlockRequest(connection *nodetest.Connection, frame node
 	s.Trace = append(s.Trace, fmt.Sprintf("%+v", request))
 	response := protocol.BlockResponse{Height: s.Ledger.Tip.Height}
 	blocks := s.Ledger.Blocks[min(request.FromHeight-1, response.Height):]
-	for _, block := range blocks[:min(len(blocks), s.MaxResponseLength)] {
+	if request.AllowsCheckpoint && len(blocks) > recentBlockCount {
+		response.Checkpoint, blocks = s.Ledger.GetCheckpoint(response.Height), nil
+	} else if request.MaxCount > 0 && s.WithholdsGap {
+		blocks = nil
+	}
+	for _, block := range blocks[:min(len(blocks), cmp.Or(int(request.MaxCount), len(blocks)))] {
 		response.Blocks = append(response.Blocks, must.Get(block.MarshalBinary()))
 	}
 	s.deliverFrame(connection, protocol.KindBlockResponse, codec.Marshal(&response))

@@ -14,12 +14,12 @@ func TestBarrierRoundCoversEveryEarlierWindow(t *testing.T) {
 		startRound, height, expectedRound uint64
 	}{
 		{"empty chain", time.Second, 1, 0, 1},
-		{"at the tip", time.Second, 1, 50, 103},
+		{"at the tip", time.Second, 1, 50, 104},
 		{"below the tip", time.Second, 1, 48, 101},
 		{"above the tip", time.Second, 1, 51, 0},
 		{"short rounds", 250 * time.Millisecond, 1, 50, 108},
 		{"recent change of the duration", time.Second, 96, 50, 115},
-		{"old change of the duration", time.Second, 60, 50, 103},
+		{"old change of the duration", time.Second, 60, 50, 104},
 	} {
 		configuration := &ledger.Configuration{StartRound: test.startRound, Parameters: ledger.Parameters{RoundDuration: test.roundDuration}}
 		tip := ledger.Tip{Height: 50, Round: 100, Configuration: configuration}

@@ -3,12 +3,13 @@ package public
 import (
 	"time"
 
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
 // catchUpInterval is the grid on which consecutive catch-up requests leave.
-const catchUpInterval = 50 * time.Millisecond
+const catchUpInterval = 25 * time.Millisecond
 
 // stripeTimeoutRounds is how long a member waits for the stripe of an announced block.
 const stripeTimeoutRounds = 1 << ledger.MaxStrideShift
@@ -20,7 +21,7 @@ type heightClaim struct {
 }
 
 func (c *heightClaim) recordHeight(height uint64, state *chainState, now time.Duration) {
-	if height > state.blockHeight && c.height <= state.blockHeight {
+	if height > state.tip.Height && c.height <= state.tip.Height {
 		*c = heightClaim{height, now}
 	}
 }
@@ -32,12 +33,12 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, roundDuration := l.host.Now(), l.pool.getRoundDuration()
-	timeout, isAnnounced := roundDuration*2/3, l.announcedHeight.Load() > state.blockHeight
+	timeout, isAnnounced := roundDuration*2/3, l.announcedHeight.Load() > state.tip.Height
 	if isAnnounced {
 		// The stripe is queued at a busy link, which a second copy would only load further.
 		timeout = stripeTimeoutRounds * roundDuration
 	}
-	if l.claim.height > state.blockHeight && now-l.claim.time > timeout {
+	if l.claim.height > state.tip.Height && now-l.claim.time > timeout {
 		l.claim = heightClaim{}
 		if isAnnounced {
 			l.stripes.recordMiss(now, roundDuration)
@@ -46,6 +47,9 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	}
 	// All groups refuse a member that has missed its own admission or key rotation.
 	roundCount := l.monitor.disconnectedRounds
+	if l.pool.identity.membership == mailbox.MembershipRevoked {
+		return false
+	}
 	return l.pool.identity.key == nil || roundCount > alarmRounds || roundCount > 0 && !l.pool.identity.isNewestKey || roundCount > 1 && l.pool.hasOnlyFailures()
 }
 
@@ -59,25 +63,19 @@ func (l *links) listResponsiveReplicas() []ledger.Server {
 func (n *Node) pollCatchUp(state *chainState, needsBlocks bool) {
 	n.fetcher.Poll(state.tip.Configuration, n.selectRequest(state, needsBlocks))
 	n.sender.catchUpTime = n.sender.maintenanceTime
-	if n.fetcher.IsActive() {
+	if hasGap := n.backfiller.Poll(state.tip.Configuration, state.identity.getFetchKey()); hasGap || n.fetcher.IsActive() {
 		n.sender.catchUpTime = n.options.Host.Now().Truncate(catchUpInterval) + catchUpInterval
 	}
 }
 
-// selectRequest returns the request for new, dropped or damaged blocks, or nil. Of the
-// first two the shorter range goes first, so that neither transfer starves the other.
+// selectRequest returns the request for blocks above the tip, else that for damaged blocks, or nil.
 func (n *Node) selectRequest(state *chainState, needsBlocks bool) *protocol.BlockRequest {
-	c, newCount := n.chain, max(n.fetcher.GetSourceHeight(), state.blockHeight)-state.blockHeight
 	var request *protocol.BlockRequest
-	if height := c.refetchHeight.Load(); height != 0 {
-		if request = (&protocol.BlockRequest{FromHeight: height}); height+newCount > state.blockHeight {
-			return request
-		}
-	} else if c.repairResponse.Load() == nil && c.storageErr.Load() == nil {
+	if c := n.chain; c.repairResponse.Load() == nil && c.storageErr.Load() == nil {
 		request = c.repairer.GetRequest()
 	}
-	if needsBlocks || newCount > 0 || request == nil && n.fetcher.NeedsRetry(state.tip.Configuration) {
-		return &protocol.BlockRequest{FromHeight: state.blockHeight + 1}
+	if needsBlocks || n.fetcher.GetSourceHeight() > state.tip.Height || request == nil && n.fetcher.NeedsRetry(state.tip.Configuration) {
+		return &protocol.BlockRequest{FromHeight: state.tip.Height + 1, AllowsCheckpoint: true}
 	}
 	return request
 }

@@ -14,7 +14,7 @@ func TestOnlyWithheldEntriesChangeThePayloadGroup(t *testing.T) {
 		l := s.links
 		s.Host.Elapsed, l.claim.height = (stripeTimeoutRounds+1)*time.Second, 2
 		l.announcedHeight.Store(announcedHeight)
-		testutil.RequireEqual(t, "catch-up signal", l.takeCatchUpSignal(&chainState{tip: ledger.Tip{Height: 1}, blockHeight: 1}), true)
+		testutil.RequireEqual(t, "catch-up signal", l.takeCatchUpSignal(&chainState{tip: ledger.Tip{Height: 1}}), true)
 		testutil.RequireEqual(t, "source shift", l.stripes.shift, expected)
 	}
 }

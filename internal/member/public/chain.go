@@ -1,7 +1,6 @@
 package public
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,27 +13,31 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// maxIncompleteCount bounds the verified summaries whose entries are missing.
-const maxIncompleteCount = 64
+const (
+	// The view holds the summaries above the store, but at least minSummaryCount and at most maxSummaryCount.
+	minSummaryCount = 2
+	maxSummaryCount = 256
+)
 
-// chain verifies summaries and blocks in memory. Its public state never waits for the
-// disk, whose latency and free space depend on the outbox. storage.go writes the blocks.
+// chain verifies blocks in memory. Its tip never waits for the disk, whose latency and free
+// space depend on the outbox, nor for older blocks (gap.go). storage.go writes the blocks.
 type chain struct {
-	store        *store.Store
-	repairer     *catchup.Repairer
-	witness      *witness.Monitor
-	uploader     witness.Uploader
-	onChange     func()
-	retainBlocks uint64
-	storageWork  chan struct{}
-	state        atomic.Pointer[chainState]
-	writerState  atomic.Pointer[writerState]
-	// storeTip is the tip of the store, whose own methods share locks with the private half.
-	storeTip atomic.Pointer[ledger.Tip]
+	store    *store.Store
+	repairer *catchup.Repairer
+	witness  *witness.Monitor
+	uploader witness.Uploader
+	onChange func()
+	genesis  *ledger.Genesis
+	// startsAtAdmission is false if the member keeps the whole chain.
+	startsAtAdmission bool
+	storageWork       chan struct{}
+	state             atomic.Pointer[chainState]
+	gap               atomic.Pointer[catchup.Gap]
+	// storeTip and retainedCount are copied from the store, whose own methods share locks with the private half.
+	storeTip      atomic.Pointer[ledger.Tip]
+	retainedCount atomic.Uint64
 	// isScanDue asks ProcessLedger, which clears it, to scan stored blocks.
 	isScanDue atomic.Bool
-	// refetchHeight is the first block that the queue has dropped and now has room for, or 0.
-	refetchHeight atomic.Uint64
 	// repairResponse is nil unless a catch-up response waits for repairBlocks.
 	repairResponse atomic.Pointer[protocol.BlockResponse]
 	// storageErr is nil unless the latest ProcessLedger has failed.
@@ -42,26 +45,26 @@ type chain struct {
 
 	// mutex guards the fields below it, and is never held during I/O.
 	mutex sync.Mutex
-	// incomplete are the heights above state.blockHeight up to state.tip, in order.
-	incomplete []verifiedBlock
-	queue      writeQueue
+	queue writeQueue
+	// transitions are all blocks with a change up to the tip, without entries.
+	transitions []*ledger.Block
+	// held are consecutive blocks that end at the tip, and that the queue cannot take yet.
+	held []verifiedBlock
 }
 
 type verifiedBlock struct {
 	tip     ledger.Tip
 	summary *ledger.Summary
-	// block is nil until the entries are verified.
-	block *ledger.Block
-	// frame, unless nil, is the pooled buffer that holds the payloads of block.
-	frame []byte
+	block   *ledger.Block
+	// start, unless nil, is the checkpoint of block, after which the empty store begins.
+	start *ledger.Checkpoint
 }
 
 // chainState is an immutable snapshot of the chain.
 type chainState struct {
-	// tip is the position verified by summaries.
-	// store height <= blockHeight <= tip.Height.
-	tip              ledger.Tip
-	blockHeight      uint64
+	tip ledger.Tip
+	// summaries is mailbox.View.Summaries.
+	summaries        []*ledger.Summary
 	schedule         admission.Schedule
 	participantCount int
 	identity         *identity
@@ -69,26 +72,26 @@ type chainState struct {
 	tables           tableHistory
 }
 
-// writerState is the immutable part of the chain that has no gap above the store. It
-// equals the public state, unless the queue has dropped blocks.
-type writerState struct {
-	*chainState
-	// summaries covers at least the heights above the store.
-	summaries []*ledger.Summary
-}
-
 func newChain(blocks *store.Store, monitor *witness.Monitor, options Options, onChange func()) *chain {
 	tip := blocks.Tip()
 	c := &chain{
-		store: blocks, witness: monitor, repairer: catchup.NewRepairer(blocks), onChange: onChange, retainBlocks: options.RetainBlocks,
-		storageWork: make(chan struct{}, 1), queue: writeQueue{maxSize: maxQueueSize, tip: tip},
+		store: blocks, witness: monitor, repairer: catchup.NewRepairer(blocks), onChange: onChange, genesis: options.Genesis,
+		startsAtAdmission: blocks.GetRetainBlocks() > 0, storageWork: make(chan struct{}, 1), queue: writeQueue{maxSize: maxQueueSize, tip: tip},
 	}
-	c.storeTip.Store(&tip)
-	c.state.Store(&chainState{
-		tip: tip, blockHeight: tip.Height, schedule: admission.NewSchedule(tip.Configuration.Parameters),
-		identity: loadIdentity(options.Keys, options.Genesis, blocks.GetTransitions(tip.Height), tip.Configuration),
-	})
-	c.writerState.Store(&writerState{chainState: c.getState()})
+	c.transitions = blocks.GetTransitions(tip.Height)
+	state := &chainState{
+		tip: tip, schedule: admission.NewSchedule(tip.Configuration.Parameters),
+		identity: loadIdentity(options.Keys, options.Genesis, c.transitions, tip.Configuration),
+	}
+	// Without the latest headers, the member would not know which rounds are used.
+	for height := tip.Height - min(tip.Height, admission.HistoryLength) + 1; height <= tip.Height; height++ {
+		if block, err := blocks.ReadBlock(height); err == nil {
+			state = state.extend(tip, &block.Header)
+		}
+	}
+	c.state.Store(state)
+	c.copyStoreState()
+	c.publishGap()
 	return c
 }
 
@@ -111,117 +114,60 @@ func (s *chainState) getAdmission(round uint64) ledger.Admission {
 	return limits
 }
 
-// extend returns a copy of s whose tip is that of next.
-func (s *chainState) extend(next verifiedBlock) *chainState {
-	extended, header := *s, &next.summary.Header
-	extended.tip, extended.schedule, extended.participantCount = next.tip, s.schedule.Append(header), int(header.ParticipantCount)
-	extended.identity, extended.strideShift = s.identity.applyConfiguration(next.tip.Configuration), header.StrideShift
+// extend returns a copy of s at tip, the position after header.
+func (s *chainState) extend(tip ledger.Tip, header *ledger.Header) *chainState {
+	extended := *s
+	extended.tip, extended.schedule, extended.participantCount = tip, s.schedule.Append(header), int(header.ParticipantCount)
+	extended.identity, extended.strideShift = s.identity.applyConfiguration(tip.Configuration), header.StrideShift
 	extended.tables.addTable(header.Table)
 	return &extended
 }
 
-// extendWriterState adds next if it is the successor. The caller holds the mutex.
-func (c *chain) extendWriterState(next verifiedBlock) {
-	state, storeHeight := c.writerState.Load(), c.getStoreHeight()
-	if next.tip.Height != state.tip.Height+1 {
-		return
-	}
-	summaries := state.summaries
-	for len(summaries) > 0 && summaries[0].Header.Height <= storeHeight {
-		summaries = summaries[1:]
-	}
-	// Earlier snapshots share the array, and end before the appended element.
-	c.writerState.Store(&writerState{state.extend(next), append(summaries, next.summary)})
-}
-
-// addSummary extends the tip if encoded is the valid summary of the next height.
-// It returns ledger.ErrChangeRequired if only the whole block can do that.
-func (c *chain) addSummary(height uint64, encoded []byte) error {
-	c.witness.CheckSummary(encoded)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	state := c.getState()
-	if height != state.tip.Height+1 || len(c.incomplete) >= maxIncompleteCount {
-		return nil
-	}
-	summary := new(ledger.Summary)
-	if err := summary.UnmarshalBinary(encoded); err != nil {
-		return err
-	}
-	tip, err := state.tip.ExtendSummary(summary)
-	if err != nil {
-		return err
-	}
-	next := verifiedBlock{tip: tip, summary: summary}
-	c.incomplete = append(c.incomplete, next)
-	c.state.Store(c.advanceTip(state, next))
-	if c.queue.tip.Height == state.blockHeight {
-		c.extendWriterState(next)
-	}
-	c.onChange()
-	return nil
-}
-
-// addBlock verifies block if it is the next one whose entries are missing or were dropped.
+// addBlock verifies block if it follows the tip or is the first of the gap. It ignores other heights.
 func (c *chain) addBlock(block *ledger.Block) error {
 	c.witness.CheckHeader(witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, err := c.acceptBlock(block, nil)
-	return err
-}
-
-// acceptBlock reports whether the queue has taken block, and with it frame. The caller
-// holds the mutex.
-func (c *chain) acceptBlock(block *ledger.Block, frame []byte) (isQueued bool, err error) {
-	state, height := c.getState(), block.Header.Height
-	var next verifiedBlock
-	switch {
-	case height == c.queue.tip.Height+1 && height <= state.blockHeight:
-		next, err = verifySuccessor(c.queue.tip, block)
-	case height != state.blockHeight+1:
-		return false, nil
-	case len(c.incomplete) == 0:
-		next, err = verifySuccessor(state.tip, block)
-	default:
-		next, err = c.completeBlock(block)
+	previous := c.getState().tip
+	isNew := block.Header.Height > previous.Height
+	if !isNew {
+		previous = c.queue.tip
 	}
+	if block.Header.Height != previous.Height+1 || c.isAwaitingAdmission() {
+		return nil
+	}
+	tip, summary, err := previous.ExtendAndSummarize(block)
 	if err != nil {
-		return false, err
+		return err
 	}
-	if height > state.tip.Height {
-		state = c.advanceTip(state, next)
+	if next := (verifiedBlock{tip: tip, summary: summary, block: block}); isNew {
+		c.advanceTip(next)
+	} else if err := c.fillGap(next); err != nil {
+		return err
 	}
-	published := *state
-	published.blockHeight, next.frame = max(state.blockHeight, height), frame
-	c.state.Store(&published)
-	defer c.onChange()
-	return c.queueBlock(next), nil
+	c.queueHeldBlocks()
+	c.onChange()
+	return nil
 }
 
-func verifySuccessor(tip ledger.Tip, block *ledger.Block) (verifiedBlock, error) {
-	tip, err := tip.Extend(block)
-	if err != nil {
-		return verifiedBlock{}, err
+// advanceTip publishes next, the successor of the tip. The caller holds the mutex.
+func (c *chain) advanceTip(next verifiedBlock) {
+	c.witness.Advance(next.tip, witness.CertifiedHeader{Header: next.block.Header, Certificate: next.block.Certificate})
+	state := c.getState().extend(next.tip, &next.block.Header)
+	keptCount := int(min(max(next.tip.Height-c.getStoreHeight(), minSummaryCount), maxSummaryCount)) - 1
+	state.summaries = append(slices.Clip(state.summaries[max(0, len(state.summaries)-keptCount):]), next.summary)
+	c.state.Store(state)
+	if next.block.Change != nil {
+		c.transitions = append(c.transitions, next.block.StripEntries())
 	}
-	return verifiedBlock{tip: tip, summary: block.Summarize(), block: block}, nil
-}
-
-// completeBlock removes the first incomplete height if block matches its summary.
-func (c *chain) completeBlock(block *ledger.Block) (verifiedBlock, error) {
-	known := c.incomplete[0]
-	if block.Header != known.summary.Header {
-		return known, fmt.Errorf("block %d has hash %s, expected the certified hash %s", known.tip.Height, block.Header.Hash(), known.tip.Hash)
-	}
-	if err := block.VerifyBody(); err != nil {
-		return known, err
-	}
-	block.Certificate, known.block, c.incomplete = known.summary.Certificate, block, slices.Delete(c.incomplete, 0, 1)
-	return known, nil
+	c.held = append(slices.Delete(c.held, 0, max(0, len(c.held)+1-maxHeldCount)), next)
 }
 
 // applyResponse verifies and queues the result of catch-up.
 func (c *chain) applyResponse(response *protocol.BlockResponse) error {
+	if response.Checkpoint != nil {
+		return c.addCheckpoint(response.Checkpoint)
+	}
 	if c.repairer.GetRequest() != nil && c.repairResponse.CompareAndSwap(nil, response) {
 		c.signalStorage()
 	}

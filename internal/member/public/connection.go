@@ -134,7 +134,7 @@ func (c *connection) handleWelcome(body []byte) error {
 		return nil
 	}
 	if !l.pool.isReachable(c.group) {
-		l.onReconnect()
+		l.fetcher.ResetBackoff()
 	}
 	c.workerHeight = welcome.Height
 	c.isWelcomed, c.answerTime, c.worker.failureCount = true, l.host.Now(), 0
@@ -223,7 +223,7 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 
 // IsInputDue implements node.InputPredictor.
 func (c *connection) IsInputDue() bool {
-	return c.announcedHeight > c.links.chain.getState().blockHeight || c.isAwaitingKeys || c.isBlockLate
+	return c.announcedHeight > c.links.chain.getState().tip.Height || c.isAwaitingKeys || c.isBlockLate
 }
 
 // HandleClose implements node.Handler.

@@ -33,6 +33,8 @@ type fixture struct {
 	*membertest.Servers
 	t    *testing.T
 	disk *memfs.FS
+	// retainedCount is the RetainBlocks of the next startNode.
+	retainedCount uint64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -45,7 +47,7 @@ func newFixture(t *testing.T) *fixture {
 func (s *fixture) startNode(key ed25519.PrivateKey) {
 	s.disk.CloseFiles()
 	options := newOptions(s.Ledger, s.disk)
-	options.Host, options.Keys = s.Host, []ed25519.PrivateKey{key}
+	options.Host, options.Keys, options.RetainBlocks = s.Host, []ed25519.PrivateKey{key}, s.retainedCount
 	s.Node = must.Get(Open(options))
 }
 

@@ -18,24 +18,17 @@ type Health struct {
 	Membership mailbox.Membership
 	// Round is the current round by ledger time.
 	Round uint64
-	// ReleasedRound is the latest round whose block another member may already have.
-	ReleasedRound uint64
 	// TipHeight is the highest verified height, which the store may still lack.
 	TipHeight uint64
 	// IsCatchingUp is true if CheckCaughtUp fails, and BehindCause is the text of its error.
 	IsCatchingUp bool
 	BehindCause  string
-	// MayLackBlocks equals IsCatchingUp, and SuspendedDuration is 0.
-	MayLackBlocks     bool
-	SuspendedDuration time.Duration
 	// IsPaused is true if rounds are paused because a group has no quorum.
 	IsPaused bool
 	// IsDuplicate is true while the node stands down for an older process with its key.
 	IsDuplicate bool
 	// StrideShift is that of the latest header.
 	StrideShift uint8
-	// Configuration is the latest verified one, whose block may still wait for the disk.
-	Configuration *ledger.Configuration
 	// ParticipantCount is the anonymity set of the latest block, out of RosterSize.
 	ParticipantCount, RosterSize int
 	Groups                       [ledger.GroupCount]GroupHealth
@@ -77,8 +70,8 @@ func (n *Node) GetHealth() Health {
 	configuration, traffic := state.tip.Configuration, &links.traffic
 	health := Health{
 		Name: state.identity.name, Membership: state.identity.membership,
-		Round: configuration.RoundAt(n.clock.Now()), ReleasedRound: n.getReleasedRound(state, 0), ClockOffset: n.clock.GetWallOffset(),
-		TipHeight: state.tip.Height, StrideShift: state.strideShift, Configuration: configuration,
+		Round: configuration.RoundAt(n.clock.Now()), ClockOffset: n.clock.GetWallOffset(),
+		TipHeight: state.tip.Height, StrideShift: state.strideShift,
 		ParticipantCount: state.participantCount, RosterSize: configuration.CountActiveMembers(),
 		Groups: links.groups, Alarms: slices.Clone(links.alarms), IsDuplicate: links.isDuplicate,
 		IsPaused:       slices.ContainsFunc(links.groups[:], func(g GroupHealth) bool { return g.IsPaused }),
@@ -86,7 +79,7 @@ func (n *Node) GetHealth() Health {
 	}
 	health.IsWritable = n.canWrite(state, links) && links.barrierRound != 0 && state.tip.Round >= links.barrierRound
 	if err := n.CheckCaughtUp(ReadBarrier{}); err != nil {
-		health.IsCatchingUp, health.MayLackBlocks, health.BehindCause = true, true, err.Error()
+		health.IsCatchingUp, health.BehindCause = true, err.Error()
 	}
 	if traffic.sentRoundCount > 0 {
 		health.Traffic = slices.Concat(traffic.earlier, []RoundTraffic{traffic.latest})

@@ -66,3 +66,11 @@ func (i *identity) applyConfiguration(configuration *ledger.Configuration) *iden
 	}
 	return next
 }
+
+// getFetchKey returns the key for catch-up. A retired one gets the blocks up to its retirement.
+func (i *identity) getFetchKey() ed25519.PrivateKey {
+	if i.key != nil {
+		return i.key
+	}
+	return i.keys[len(i.keys)-1]
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol/catchup"
 	"meridian.example/meridian/internal/protocol/clock"
 	"meridian.example/meridian/ledger"
 )
@@ -15,14 +16,14 @@ import (
 // passes them to its components. Nothing that holds its mutex does I/O or verifies a
 // signature, and the private half never takes it.
 type links struct {
-	host  node.Host
-	clock *clock.Clock
-	chain *chain
+	host    node.Host
+	clock   *clock.Clock
+	chain   *chain
+	fetcher *catchup.Fetcher
 	// onChange follows a change of the view's fields or of the number of alarms.
-	// onReconnect follows the first welcome of a group that was unreachable.
-	onChange, onReconnect func()
-	state                 atomic.Pointer[linkState]
-	receiver              receiver
+	onChange func()
+	state    atomic.Pointer[linkState]
+	receiver receiver
 	// announcedHeight is the latest height whose announcement came while it was the next one.
 	announcedHeight atomic.Uint64
 

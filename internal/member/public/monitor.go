@@ -85,7 +85,7 @@ func joinGroupNames(configuration *ledger.Configuration, groups uint8) string {
 func (l *links) checkHealth(state *chainState) {
 	m, configuration := &l.monitor, state.tip.Configuration
 	m.expireAlarms()
-	m.checkConnections(&l.pool, l.host.Now())
+	m.checkConnections(&l.pool, l.fetcher.GetFailure(), l.host.Now())
 	m.checkProgress(state, l.reports.getPausedGroups(state.getBoundLifetime(), readInstant(l.host)))
 	m.checkClock(configuration, l.timing.listCorrections(l.clock))
 	m.checkDuplicate(configuration, &l.duplicate)
@@ -97,7 +97,7 @@ func (l *links) checkHealth(state *chainState) {
 	if fork := l.chain.witness.GetFork(); fork != nil {
 		m.recordCondition(AlarmFork, "%s", fork)
 	}
-	m.checkStorage(state, l.chain.getStoreHeight(), l.chain.storageErr.Load())
+	m.checkStorage(state, l.chain.getStoreHeight(), l.chain.getGap().First-1, l.chain.storageErr.Load())
 }
 
 // getAlarm says why the identity has no key that servers accept.
@@ -112,7 +112,7 @@ func (i *identity) getAlarm() Alarm {
 	}
 }
 
-func (m *monitor) checkConnections(pool *workerPool, now time.Duration) {
+func (m *monitor) checkConnections(pool *workerPool, fetchFailure string, now time.Duration) {
 	var groups [ledger.GroupCount]GroupHealth
 	for group := range groups {
 		groups[group] = pool.getGroupHealth(uint8(group), now)
@@ -121,14 +121,18 @@ func (m *monitor) checkConnections(pool *workerPool, now time.Duration) {
 	m.disconnectedRounds = countConsecutive(m.disconnectedRounds, len(descriptions) > 0)
 	switch isLasting := m.disconnectedRounds > alarmRounds; {
 	case self.key == nil && (isLasting || self.membership != mailbox.MembershipUnknown):
-		m.raiseAlarm(self.getAlarm(), 1)
+		alarm := self.getAlarm()
+		if self.membership == mailbox.MembershipUnknown && fetchFailure != "" {
+			alarm.Message += "; the request for a later configuration failed [" + fetchFailure + "]"
+		}
+		m.raiseAlarm(alarm, 1)
 	case isLasting:
 		m.recordCondition(AlarmDisconnected, "for %d rounds, %s", m.disconnectedRounds, strings.Join(descriptions, "; "))
 	}
 }
 
 func (m *monitor) checkProgress(state *chainState, groupsWithoutQuorum uint8) {
-	m.stalledRounds, m.stalledHeight = countConsecutive(m.stalledRounds, state.blockHeight == m.stalledHeight), state.blockHeight
+	m.stalledRounds, m.stalledHeight = countConsecutive(m.stalledRounds, state.tip.Height == m.stalledHeight), state.tip.Height
 	overdueCount := m.stalledRounds >> state.strideShift
 	m.stallHistory, m.pausedGroups = m.stallHistory<<1|uint16(min(overdueCount, 1)), 0
 	if overdueCount >= alarmRounds && groupsWithoutQuorum != 0 {
@@ -181,10 +185,10 @@ func (m *monitor) checkTables(state *chainState) {
 	}
 }
 
-func (m *monitor) checkStorage(state *chainState, storeHeight uint64, storageErr *error) {
+func (m *monitor) checkStorage(state *chainState, storeHeight, queuedHeight uint64, storageErr *error) {
 	m.unstoredRounds++
 	if storeHeight >= m.awaitedHeight {
-		m.unstoredRounds, m.awaitedHeight = 1, state.blockHeight
+		m.unstoredRounds, m.awaitedHeight = 1, queuedHeight
 	}
 	if m.unstoredRounds < alarmRounds {
 		return
@@ -193,5 +197,5 @@ func (m *monitor) checkStorage(state *chainState, storeHeight uint64, storageErr
 	if storageErr != nil {
 		cause = (*storageErr).Error()
 	}
-	m.recordCondition(AlarmStorage, "the ledger copy is at height %d of %d, and a block has waited for %d rounds: %s", storeHeight, state.blockHeight, m.unstoredRounds, cause)
+	m.recordCondition(AlarmStorage, "the ledger copy is at height %d of %d, and a block has waited for %d rounds: %s", storeHeight, state.tip.Height, m.unstoredRounds, cause)
 }

@@ -54,7 +54,9 @@ type Node struct {
 	chain   *chain
 	links   *links
 	sender  *sender
-	fetcher *catchup.Fetcher
+	// fetcher gets the blocks above the tip, and backfiller those below it.
+	fetcher    *catchup.Fetcher
+	backfiller *catchup.Backfiller
 	// viewMutex keeps an older view from replacing a newer one.
 	viewMutex sync.Mutex
 	// ledgerMutex serializes ProcessLedger and Close.
@@ -92,7 +94,10 @@ func Open(options Options) (*Node, error) {
 		ListResponsive: n.links.listResponsiveReplicas,
 		CanHedge:       func() bool { return !n.chain.getState().identity.isNewestKey },
 	})
-	n.links.onReconnect = n.fetcher.ResetBackoff
+	n.backfiller = catchup.NewBackfiller(catchup.BackfillerOptions{
+		Host: options.Host, Seed: seed, ListResponsive: n.links.listResponsiveReplicas, GetGap: n.chain.getGap, Apply: n.chain.addBlock,
+	})
+	n.links.fetcher = n.fetcher
 	n.links.pool.configure(n.chain.getState().identity)
 	n.links.publishState()
 	return n, nil
@@ -102,8 +107,8 @@ func Open(options Options) (*Node, error) {
 func (n *Node) publishView() {
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
-	chain, links, nextRound := n.chain.writerState.Load(), n.links.state.Load(), n.sender.nextRound.Load()
-	if !n.canWrite(chain.chainState, links) {
+	chain, links, nextRound := n.chain.getState(), n.links.state.Load(), n.sender.nextRound.Load()
+	if !n.canWrite(chain, links) {
 		nextRound = 0
 	}
 	n.options.Mailbox.PublishView(mailbox.View{

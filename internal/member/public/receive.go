@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
-	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/ledger"
 )
 
@@ -23,12 +22,14 @@ func (c *connection) handleAnnouncement(encoded []byte) error {
 		return err
 	}
 	l, header := c.links, announcement.Block.Header
-	l.chain.witness.CheckHeader(witness.CertifiedHeader{Header: header, Certificate: announcement.Block.Certificate})
+	if err := l.chain.checkAnnouncement(&announcement.Block); err != nil {
+		return err
+	}
 	if announcement.ContentID == (delivery.ContentID{}) {
 		return nil
 	}
 	c.announcedHeight = header.Height
-	if header.Height == l.chain.getState().blockHeight+1 {
+	if header.Height == l.chain.getState().tip.Height+1 {
 		l.announcedHeight.Store(header.Height)
 	}
 	return l.assembleBlocks(func(assembler *delivery.Assembler) error {
@@ -39,7 +40,7 @@ func (c *connection) handleAnnouncement(encoded []byte) error {
 
 // handleStripe takes ownership of frame.
 func (c *connection) handleStripe(frame []byte) error {
-	c.isAwaitingKeys = c.announcedHeight <= c.links.chain.getState().blockHeight
+	c.isAwaitingKeys = c.announcedHeight <= c.links.chain.getState().tip.Height
 	return c.links.assembleBlocks(func(assembler *delivery.Assembler) error { return assembler.AddStripe(c.group, frame) })
 }
 
@@ -57,7 +58,7 @@ func (l *links) assembleBlocks(addFrame func(*delivery.Assembler) error) error {
 	}
 	for isAccepted := true; isAccepted; {
 		var errs [ledger.GroupCount]error
-		isAccepted, errs = l.receiver.assembler.AssembleBlock(l.chain.getState().blockHeight+1, l.chain.addBlock)
+		isAccepted, errs = l.receiver.assembler.AssembleBlock(l.chain.getState().tip.Height+1, l.chain.addBlock)
 		if errs != [ledger.GroupCount]error{} {
 			l.recordInvalidBlocks(errs)
 		}

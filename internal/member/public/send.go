@@ -140,7 +140,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 		c := w.connection
 		header.Stripe, header.ResendHeight = stripes[group], 0
 		if l.stripes.replaceSource(c, header.Stripe) {
-			header.ResendHeight = l.chain.getState().blockHeight + 1
+			header.ResendHeight = l.chain.getState().tip.Height + 1
 		}
 		r.sendEarlyPart(c)
 		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, r.lateParts[group]), header.Round, now)

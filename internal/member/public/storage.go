@@ -4,14 +4,15 @@ import (
 	"errors"
 	"fmt"
 
-	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
 )
 
 const (
-	// maxQueueSize bounds the bytes of the blocks that wait for the disk: ten minutes at
-	// 40 entries a second. Later blocks are verified, dropped and fetched again.
+	// maxQueueSize bounds the bytes of the blocks that wait for the disk: over three minutes
+	// of padded blocks. Later blocks are verified, dropped and fetched again.
 	maxQueueSize = 32 << 20
+	// A gap is fetched only while the queue is below maxQueueSize/fetchQueueDivisor.
+	fetchQueueDivisor = 8
 	// blockOverhead and entryOverhead estimate the memory beyond the payloads.
 	blockOverhead, entryOverhead = 2048, 128
 	// scanRoundInterval and scanBlockCount are the rate of the scan for damaged blocks.
@@ -34,7 +35,7 @@ type writeQueue struct {
 }
 
 func (b *verifiedBlock) estimateSize() int {
-	size := blockOverhead + len(b.frame)
+	size := blockOverhead
 	if b.block.Change != nil {
 		size += entryOverhead * len(b.tip.Configuration.Members)
 	}
@@ -44,30 +45,13 @@ func (b *verifiedBlock) estimateSize() int {
 	return size
 }
 
-// queueBlock reports whether the queue has taken next. The caller holds the mutex.
-func (c *chain) queueBlock(next verifiedBlock) bool {
-	defer c.updateRefetchHeight()
-	defer sendSignal(c.storageWork)
-	q := &c.queue
-	if next.tip.Height != q.tip.Height+1 || q.size >= q.maxSize {
-		return false
-	}
-	q.blocks, q.size, q.tip = append(q.blocks, next), q.size+next.estimateSize(), next.tip
-	c.extendWriterState(next)
-	if q.tip.Height == c.getState().blockHeight {
-		for _, later := range c.incomplete {
-			c.extendWriterState(later)
-		}
-	}
-	return true
-}
+func (q *writeQueue) isFull() bool { return q.size >= q.maxSize }
 
-func (c *chain) updateRefetchHeight() {
-	var height uint64
-	if q := &c.queue; q.tip.Height < c.getState().blockHeight && q.size <= q.maxSize/2 {
-		height = q.tip.Height + 1
-	}
-	c.refetchHeight.Store(height)
+// queueBlock appends next, which follows the queue's tip. The caller holds the mutex.
+func (c *chain) queueBlock(next verifiedBlock) {
+	q := &c.queue
+	q.blocks, q.size, q.tip = append(q.blocks, next), q.size+next.estimateSize(), next.tip
+	sendSignal(c.storageWork)
 }
 
 // advanceQueue removes the first block if the store has it, and returns the next one to store.
@@ -77,9 +61,8 @@ func (c *chain) advanceQueue() (next verifiedBlock, isFound bool) {
 	q := &c.queue
 	if len(q.blocks) > 0 && q.blocks[0].tip.Height <= c.getStoreHeight() {
 		q.size -= q.blocks[0].estimateSize()
-		node.ReleaseBuffer(q.blocks[0].frame)
 		q.blocks[0], q.blocks = verifiedBlock{}, q.blocks[1:]
-		c.updateRefetchHeight()
+		c.queueHeldBlocks()
 	}
 	if len(q.blocks) == 0 {
 		return next, false
@@ -90,9 +73,8 @@ func (c *chain) advanceQueue() (next verifiedBlock, isFound bool) {
 // flush writes the queue to the store. Calls are sequential, and may be repeated after an error.
 func (c *chain) flush() (firstErr error) {
 	for next, isFound := c.advanceQueue(); isFound; next, isFound = c.advanceQueue() {
-		err := c.store.AppendWithIDs(next.block, next.summary.EntryIDs, next.tip)
+		err := c.storeBlock(next)
 		// A failure in a derived file follows the write of the block.
-		c.storeTip.Store(new(c.store.Tip()))
 		isStored := c.getStoreHeight() == next.tip.Height
 		if isStored && next.block.Change != nil {
 			// A member that loses this block cannot take part until it has caught up. If
@@ -107,6 +89,19 @@ func (c *chain) flush() (firstErr error) {
 		}
 	}
 	return firstErr
+}
+
+func (c *chain) storeBlock(next verifiedBlock) error {
+	defer c.copyStoreState()
+	if next.start != nil {
+		return c.store.SkipTo(next.start)
+	}
+	return c.store.AppendWithIDs(next.block, next.summary.EntryIDs, next.tip)
+}
+
+func (c *chain) copyStoreState() {
+	c.storeTip.Store(new(c.store.Tip()))
+	c.retainedCount.Store(c.store.GetRetainBlocks())
 }
 
 func (c *chain) syncStore() error {
@@ -137,7 +132,7 @@ func (c *chain) scheduleStorageWork(roundCounter uint64) {
 	if roundCounter%scanRoundInterval == 0 {
 		c.isScanDue.Store(true)
 	}
-	hasUpload := c.uploader.AdvanceRound(c.getState().tip.Height, c.retainBlocks)
+	hasUpload := c.uploader.AdvanceRound(c.getState().tip.Height, c.retainedCount.Load())
 	if hasUpload || c.witness.GetFork() != nil || c.isScanDue.Load() || c.storageErr.Load() != nil {
 		c.signalStorage()
 	}
@@ -168,9 +163,9 @@ func (c *chain) scanBlocks() error {
 		return nil
 	}
 	blockCount := uint64(scanBlockCount)
-	if c.retainBlocks > 0 {
+	if retainedCount := c.retainedCount.Load(); retainedCount > 0 {
 		// A short ledger copy is pruned before a repair would be of use.
-		blockCount = min(blockCount, 1+c.retainBlocks/scanRoundInterval)
+		blockCount = min(blockCount, 1+retainedCount/scanRoundInterval)
 	}
 	_, err := c.repairer.ScanBlocks(int(blockCount))
 	return err

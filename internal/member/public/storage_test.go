@@ -75,7 +75,7 @@ func TestTrafficIsIndependentOfTheDisk(t *testing.T) {
 			runPrivateWork, endFault := injectFault(s)
 			s.runUntilHeight(faultEndHeight, runPrivateWork)
 			s.requireStorageAlarm(true)
-			testutil.RequireEqual(t, "the health has the latest configuration", s.GetHealth().Configuration == s.Ledger.Tip.Configuration, true)
+			testutil.RequireEqual(t, "the view has the latest configuration", s.getView().Tip.Configuration == s.Ledger.Tip.Configuration, true)
 			endFault()
 			s.runUntilHeight(finalHeight, s.processIgnoringErrors)
 			s.requireCompleteStore()

@@ -3,9 +3,12 @@ package public
 import (
 	"errors"
 
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
 )
 
 // openWitness returns the monitor of the chain in blocks, with the forks saved in directory.
@@ -19,9 +22,11 @@ func openWitness(blocks *store.Store, directory vfs.FS) (*witness.Monitor, error
 	return monitor, monitor.LoadForks(directory)
 }
 
-// advanceTip returns state extended by next, which the witness then presents. The caller
-// holds the mutex.
-func (c *chain) advanceTip(state *chainState, next verifiedBlock) *chainState {
-	c.witness.Advance(next.tip, witness.CertifiedHeader{Header: next.summary.Header, Certificate: next.summary.Certificate})
-	return state.extend(next)
+// reportFork hands the witness two certified blocks that contradict each other.
+func (c *chain) reportFork(first, second *ledger.Block) {
+	fork := witness.Fork{
+		First:  witness.CertifiedHeader{Header: first.Header, Certificate: first.Certificate},
+		Second: witness.CertifiedHeader{Header: second.Header, Certificate: second.Certificate},
+	}
+	must.Get(c.witness.HandleEvidence(witness.KindFork, codec.Marshal(&fork)))
 }

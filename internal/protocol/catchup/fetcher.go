@@ -5,10 +5,12 @@ package catchup
 import (
 	"cmp"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/codec"
@@ -59,6 +61,7 @@ type FetcherOptions struct {
 // replica after any failure, and after maxSourceDuration. It is safe for concurrent use.
 type Fetcher struct {
 	options FetcherOptions
+	failure atomic.Pointer[string]
 
 	mutex   sync.Mutex
 	current *source
@@ -86,6 +89,15 @@ func (f *Fetcher) IsActive() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.current != nil || len(f.hedged) > 0
+}
+
+// GetFailure returns the address and the cause of the latest failed connection, or "" if a
+// response has followed it. It never blocks.
+func (f *Fetcher) GetFailure() string {
+	if failure := f.failure.Load(); failure != nil {
+		return *failure
+	}
+	return ""
 }
 
 // NeedsRetry reports whether the latest connection has had no response, and some
@@ -128,6 +140,9 @@ func (f *Fetcher) Poll(configuration *ledger.Configuration, request *protocol.Bl
 		if s.isApplying || now < s.deadline {
 			return
 		}
+		if s.deadline != 0 {
+			s.recordFailure(fmt.Errorf("no answer within %v", s.timeout))
+		}
 		// A repeated request means that the previous response was useless.
 		if s.deadline != 0 || request == nil || *request == s.request || now-s.dialTime >= maxSourceDuration {
 			s.close()
@@ -156,6 +171,7 @@ func (f *Fetcher) isHedgeDue(replicaCount int, now time.Duration) bool {
 func (f *Fetcher) closeHedged(limit time.Duration) {
 	for _, s := range slices.Clone(f.hedged) {
 		if s.deadline <= limit {
+			s.recordFailure(fmt.Errorf("no answer within %v", s.timeout))
 			s.close()
 		}
 	}
@@ -231,7 +247,7 @@ func (f *Fetcher) dialReplica(configuration *ledger.Configuration, responsive []
 	}
 	f.dialCount++
 	f.failureCount++
-	f.current = &source{fetcher: f, dialTime: f.options.Host.Now(), timeout: min(minTimeout<<min(passCount, 8), maxTimeout)}
+	f.current = &source{fetcher: f, address: endpoint.Address, dialTime: f.options.Host.Now(), timeout: min(minTimeout<<min(passCount, 8), maxTimeout)}
 	f.current.connection = f.options.Host.Dial(endpoint, f.current)
 }
 

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -9,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
 )
 
 const (
@@ -18,8 +21,11 @@ const (
 	// the time that the receiver needs to verify it.
 	maxBatchSize   = 1536 << 10
 	maxBatchLength = 512
-	// bytesPerSecond is the rate limit of each class of requests.
-	bytesPerSecond = 48 << 20
+	// The rate limits are in bytes per second. A member that is far behind uses several
+	// replicas, so each leaves most of a 1 Gbit/s link to the live rounds.
+	urgentRate     = 48 << 20
+	historicalRate = 18 << 20
+	retiredRate    = 2 << 20
 	// requestsPerSecond is the rate limit of one connection.
 	requestsPerSecond = 50
 	// recentBlockCount is the distance from the tip within which a request is for
@@ -31,22 +37,30 @@ const (
 // behind, and members that are far behind have separate rate limits, so none of
 // them can starve another or the live rounds. It is safe for concurrent use.
 type Responder struct {
-	clock                      node.Clock
-	store                      *store.Store
-	server, recent, historical *rate.Limiter
+	clock                                                           node.Clock
+	store                                                           *store.Store
+	retired                                                         retiredKeys
+	serverLimiter, recentLimiter, historicalLimiter, retiredLimiter *rate.Limiter
 }
 
 // NewResponder returns a responder that reads from blocks.
 func NewResponder(clock node.Clock, blocks *store.Store) *Responder {
-	newLimiter := func() *rate.Limiter { return rate.NewLimiter(bytesPerSecond, bytesPerSecond/2) }
-	return &Responder{clock: clock, store: blocks, server: newLimiter(), recent: newLimiter(), historical: newLimiter()}
+	newLimiter := func(bytesPerSecond int) *rate.Limiter {
+		return rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/2, 2*maxBatchSize))
+	}
+	return &Responder{
+		clock: clock, store: blocks, serverLimiter: newLimiter(urgentRate), recentLimiter: newLimiter(urgentRate),
+		historicalLimiter: newLimiter(historicalRate), retiredLimiter: newLimiter(retiredRate),
+	}
 }
 
 // Requester is the state of one connection to a Responder.
 type Requester struct {
 	// IsServer is true if the connection belongs to a server.
 	IsServer bool
-	limiter  *rate.Limiter
+	// RetirementHeight, unless 0, is the result of FindRetirement. No later block is served.
+	RetirementHeight uint64
+	limiter          *rate.Limiter
 }
 
 // BuildResponse returns the frame that answers an encoded BlockRequest.
@@ -58,24 +72,59 @@ func (r *Responder) BuildResponse(requester *Requester, encodedRequest []byte) (
 	if requester.limiter == nil {
 		requester.limiter = rate.NewLimiter(requestsPerSecond, 2)
 	}
-	response := protocol.BlockResponse{Height: r.store.Tip().Height}
+	response := protocol.BlockResponse{Height: cmp.Or(requester.RetirementHeight, r.store.Tip().Height)}
 	isRecent := request.FromHeight+recentBlockCount > response.Height
-	limiter := r.historical
-	if requester.IsServer {
-		limiter = r.server
-	} else if isRecent {
-		limiter = r.recent
-	}
-	now := time.Unix(0, 0).Add(r.clock.Now())
-	if requester.limiter.AllowN(now, 1) && limiter.TokensAt(now) > 0 {
+	// A new member needs a checkpoint to find its admission, however short the chain is.
+	needsCheckpoint := request.AllowsCheckpoint && (!isRecent || request.FromHeight == 1 && !requester.IsServer)
+	limiter, now := r.selectLimiter(requester, isRecent || needsCheckpoint), time.Unix(0, 0).Add(r.clock.Now())
+	if requester.limiter.AllowN(now, 1) && limiter.TokensAt(now) > 0 && request.FromHeight <= response.Height {
 		// A read error gives an empty response, and the requester asks another replica.
-		if request.AllowsCheckpoint && requester.IsServer && !isRecent {
-			response.Checkpoint, _ = r.store.GetCheckpoint()
-		} else if blocks, err := r.store.ReadEncoded(request.FromHeight, maxBatchSize); err == nil {
-			response.Blocks = blocks[:min(len(blocks), maxBatchLength)]
+		if needsCheckpoint {
+			response.Checkpoint = r.getCheckpoint(requester, request.FromHeight)
+		} else {
+			response.Blocks = r.readBlocks(request.FromHeight, min(cmp.Or(request.MaxCount, maxBatchLength), maxBatchLength, response.Height+1-request.FromHeight))
 		}
 	}
-	frame := node.Frame{Kind: protocol.KindBlockResponse, Body: codec.Marshal(&response)}
-	limiter.ReserveN(now, frame.Size())
+	// A pooled body counts toward the listener's bound on memory.
+	encoded := codec.Marshal(&response)
+	frame := node.Frame{Kind: protocol.KindBlockResponse, Body: append(node.AcquireBuffer(len(encoded))[:0], encoded...), IsPooled: true}
+	limiter.ReserveN(now, min(frame.Size(), limiter.Burst()))
 	return frame, nil
+}
+
+func (r *Responder) selectLimiter(requester *Requester, isUrgent bool) *rate.Limiter {
+	switch {
+	case requester.IsServer:
+		return r.serverLimiter
+	case requester.RetirementHeight != 0:
+		return r.retiredLimiter
+	case isUrgent:
+		return r.recentLimiter
+	}
+	return r.historicalLimiter
+}
+
+// getCheckpoint omits the transitions below fromHeight for a member, which has them.
+func (r *Responder) getCheckpoint(requester *Requester, fromHeight uint64) *ledger.Checkpoint {
+	checkpoint, err := r.store.GetCheckpoint()
+	if err != nil || requester.IsServer {
+		return checkpoint
+	}
+	if requester.RetirementHeight != 0 {
+		transitions := r.store.GetTransitions(requester.RetirementHeight)
+		last := transitions[len(transitions)-1]
+		checkpoint = &ledger.Checkpoint{Transitions: transitions, Header: last.Header, Certificate: last.Certificate}
+	}
+	checkpoint.Transitions = slices.DeleteFunc(checkpoint.Transitions, func(block *ledger.Block) bool { return block.Header.Height < fromHeight })
+	return checkpoint
+}
+
+// readBlocks returns at most maxCount blocks, and reads few more than that.
+func (r *Responder) readBlocks(from, maxCount uint64) [][]byte {
+	blockSize := ledger.MaxBlockSize(r.store.Tip().Configuration.Parameters.RoundCapacity)
+	blocks, err := r.store.ReadEncoded(from, min(maxBatchSize, int(maxCount)*blockSize))
+	if err != nil {
+		return nil
+	}
+	return blocks[:min(len(blocks), int(maxCount))]
 }

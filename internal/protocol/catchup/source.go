@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,8 +12,10 @@ import (
 
 // source is one connection to a replica. The fetcher's mutex guards its fields.
 type source struct {
+	responseLimits
 	fetcher    *Fetcher
 	connection node.Connection
+	address    string
 	timeout    time.Duration
 	dialTime   time.Duration
 	// deadline is 0 while no request is outstanding.
@@ -24,6 +27,10 @@ type source struct {
 	height uint64
 }
 
+func (s *source) recordFailure(cause error) {
+	s.fetcher.failure.Store(new(fmt.Sprintf("%s: %v", s.address, cause)))
+}
+
 func (s *source) close() {
 	s.connection.Close()
 	s.fetcher.hedged = slices.DeleteFunc(s.fetcher.hedged, func(other *source) bool { return other == s })
@@ -32,8 +39,11 @@ func (s *source) close() {
 	}
 }
 
+// responseLimits is the part of a node.Handler that all connections to a Responder share.
+type responseLimits struct{}
+
 // GetFrameLimit implements node.Handler.
-func (s *source) GetFrameLimit(kind node.Kind) int {
+func (responseLimits) GetFrameLimit(kind node.Kind) int {
 	switch kind {
 	case protocol.KindWelcome:
 		return protocol.WelcomeSize
@@ -83,6 +93,7 @@ func (s *source) HandleFrame(kind node.Kind, body []byte) error {
 		return err
 	}
 	f.failureCount = 0
+	f.failure.Store(nil)
 	if len(response.Blocks) == 0 && response.Checkpoint == nil {
 		s.close()
 	}
@@ -90,8 +101,11 @@ func (s *source) HandleFrame(kind node.Kind, body []byte) error {
 }
 
 // HandleClose implements node.Handler.
-func (s *source) HandleClose(error) {
+func (s *source) HandleClose(cause error) {
 	s.fetcher.mutex.Lock()
 	defer s.fetcher.mutex.Unlock()
+	if s.fetcher.current == s {
+		s.recordFailure(cause)
+	}
 	s.close()
 }

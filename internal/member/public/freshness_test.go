@@ -1,0 +1,130 @@
+package public
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/membertest"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+)
+
+func newCurrentFixture(t *testing.T) *fixture {
+	s := newFixture(t)
+	s.runRounds(8)
+	s.requireCaughtUp(true)
+	return s
+}
+
+func (s *fixture) requireCaughtUp(expected bool) {
+	s.t.Helper()
+	_, tipErr := s.GetCurrentTip()
+	for _, err := range []error{tipErr, s.CheckCaughtUp(ReadBarrier{})} {
+		if (err == nil) != expected || err != nil && !errors.Is(err, mailbox.ErrBehind) {
+			s.t.Fatalf("the error is %v at height %d of %d, expected caught up = %t", err, s.Store().Tip().Height, s.Ledger.Tip.Height, expected)
+		}
+	}
+	testutil.RequireEqual(s.t, "IsCatchingUp", s.GetHealth().IsCatchingUp, !expected)
+}
+
+// skipRounds lets the ledger certify blocks without the member.
+func (s *fixture) skipRounds(roundCount int) {
+	for range roundCount {
+		s.Host.Elapsed += s.Ledger.Tip.Configuration.Parameters.RoundDuration
+		s.CertifyRound(s.Ledger.Tip.Configuration.RoundAt(s.Host.WallTime()) - 1)
+	}
+}
+
+// The first check precedes the next Tick, like a request that waited for a frozen process.
+func TestNodeThatFellBehindAnswersOnlyOnceItHasCaughtUp(t *testing.T) {
+	for name, fallBehind := range map[string]func(*fixture){
+		"frozen process": func(s *fixture) { s.skipRounds(60) },
+		"stopped disk":   func(s *fixture) { s.skipRounds(60); s.startNode(s.options.Keys[0]) },
+		"one block":      func(s *fixture) { s.skipRounds(2); s.startNode(s.options.Keys[0]) },
+		"empty disk":     func(s *fixture) { s.disk = memfs.New(2); s.startNode(s.options.Keys[0]) },
+		"partition": func(s *fixture) {
+			s.Groups = [...]membertest.Group{{IsSilent: true}, {IsSilent: true}, {IsSilent: true}}
+			s.runRounds(6)
+			s.skipRounds(1)
+			clear(s.Groups[:])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCurrentFixture(t)
+			fallBehind(s)
+			savedHeight := s.Ledger.Tip.Height
+			s.requireCaughtUp(false)
+			for deadline := s.Host.Elapsed + 10*time.Second; s.CheckCaughtUp(ReadBarrier{}) != nil; s.processIgnoringErrors() {
+				testutil.RequireEqual(t, "catch-up is overdue", s.Host.Elapsed > deadline, false)
+				s.RunTick(s.Tick)
+				if tip, err := s.GetCurrentTip(); err == nil && tip.Height < savedHeight {
+					t.Fatalf("the current tip has height %d, expected at least %d", tip.Height, savedHeight)
+				}
+			}
+			testutil.RequireEqual(t, "the store has the saved blocks", s.Store().Tip().Height >= savedHeight, true)
+		})
+	}
+}
+
+func TestSuspendedMachineIsBehindUntilItAsksAgain(t *testing.T) {
+	s := newCurrentFixture(t)
+	s.Host.StartTime = s.Host.StartTime.Add(time.Hour)
+	s.requireCaughtUp(false)
+	// These reports waited in the sockets.
+	sent := s.links.history.listLatest(1)[0]
+	for _, w := range sent.workers {
+		report := protocol.Report{Round: sent.Round, SubmissionRound: sent.Round, Height: s.Ledger.Tip.Height, SendTime: int64(time.Hour)}
+		testutil.RequireSuccess(t, w.connection.HandleFrame(protocol.KindSummary, protocol.EncodeHeader(report)))
+	}
+	s.requireCaughtUp(false)
+	s.runRounds(3)
+	s.requireCaughtUp(true)
+}
+
+func TestPausedLedgerLeavesTheNodeCaughtUp(t *testing.T) {
+	for pausedGroups, expected := range map[uint8]bool{0b010: true, 0b110: true, 0b111: false} {
+		for _, isRestarted := range []bool{false, true} {
+			s := newCurrentFixture(t)
+			s.PausedGroups, s.Groups[1].IsSilent = pausedGroups, true
+			if isRestarted {
+				s.startNode(s.options.Keys[0])
+			}
+			s.runRounds(10)
+			s.requireCaughtUp(expected)
+			health := s.GetHealth()
+			s.requireAlarm(AlarmPaused, "group "+health.Groups[1].Name)
+			for group := range health.Groups {
+				testutil.RequireEqual(t, "IsPaused", health.IsPaused && health.Groups[group].IsPaused, pausedGroups&(1<<group) != 0)
+			}
+			s.PausedGroups, s.Groups[1].IsSilent = 0, false
+			s.runRounds(3)
+			testutil.RequireEqual(t, "IsPaused after the pause", s.GetHealth().IsPaused || s.hasAlarm(AlarmPaused), false)
+		}
+	}
+}
+
+func TestOneGroupNeitherPreventsNorCausesCatchingUp(t *testing.T) {
+	s := newCurrentFixture(t)
+	s.Groups[0].EditReport = func(report *protocol.Report) { report.Height, report.PausedGroups = 1000, 0b110 }
+	s.runRounds(8)
+	s.requireCaughtUp(true)
+	testutil.RequireEqual(t, "IsPaused", s.GetHealth().IsPaused, false)
+	s.Groups = [...]membertest.Group{{}, {IsSilent: true}, {IsSilent: true}}
+	s.runRounds(8)
+	s.requireCaughtUp(false)
+}
+
+func TestReadBarrierWaitsForTheLatestRound(t *testing.T) {
+	s := newCurrentFixture(t)
+	s.skipRounds(2)
+	barrier := s.NewReadBarrier()
+	s.requireCaughtUp(true)
+	testutil.RequireErrorContains(t, s.CheckCaughtUp(barrier), mailbox.ErrBehind.Error())
+	s.PausedGroups = 1
+	s.runRounds(3)
+	testutil.RequireSuccess(t, s.CheckCaughtUp(barrier))
+	testutil.RequireEqual(t, "stored height", s.Store().Tip().Height, s.Ledger.Tip.Height)
+}

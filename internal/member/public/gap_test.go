@@ -1,0 +1,83 @@
+package public
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func TestNodeWritesAtTheTipBeforeItHasTheGap(t *testing.T) {
+	for _, hasChange := range []bool{false, true} {
+		s := newCurrentFixture(t)
+		storeHeight := s.Store().Tip().Height
+		if s.skipRounds(20); hasChange {
+			s.Ledger.AppendChange(&ledger.Change{Revoke: []string{"member-3"}})
+		}
+		s.skipRounds(20)
+		s.WithholdsGap = true
+		s.startNode(s.options.Keys[0])
+		s.runRounds(6)
+		s.requireShares(true)
+		tip, err := s.GetCurrentTip()
+		testutil.RequireSuccess(t, err)
+		testutil.RequireEqual(t, "tip", tip.Hash, s.Ledger.Tip.Hash)
+		view := s.getView()
+		testutil.RequireEqual(t, "HasGap", view.HasGap(storeHeight) && s.Store().Tip().Height == storeHeight, true)
+		testutil.RequireEqual(t, "entries of the tip", len(view.FindSummary(tip.Height).EntryIDs), 2)
+		testutil.RequireErrorContains(t, s.CheckCaughtUp(ReadBarrier{}), mailbox.ErrBehind.Error())
+
+		s.runRounds(maxHeldCount)
+		s.requireNoAlarm()
+		s.WithholdsGap = false
+		s.runRounds(3)
+		s.requireCompleteStore()
+	}
+}
+
+func TestNewMemberStartsAtItsAdmission(t *testing.T) {
+	const admissionHeight = 13
+	for retainedCount, expected := range map[uint64]uint64{0: 1, 1000: admissionHeight + 1} {
+		s := newFixture(t)
+		s.skipRounds(admissionHeight - 1)
+		s.Ledger.AppendChange(&ledger.Change{Admit: []ledger.Member{s.newMember("new")}})
+		s.Ledger.AppendChange(&ledger.Change{Revoke: []string{"member-3"}})
+		s.skipRounds(20)
+		s.retainedCount = retainedCount
+		for range 2 {
+			s.startNode(s.Ledger.DeriveSigningKey("new"))
+			// A replica that answers with blocks cannot make the member fetch the whole chain.
+			testutil.RequireSuccess(t, s.chain.addBlock(s.Ledger.Blocks[0]))
+			s.runRounds(5)
+			s.requireCaughtUp(true)
+			testutil.RequireEqual(t, "FirstHeight", s.Store().FirstHeight(), expected)
+			testutil.RequireEqual(t, "stored tip", s.Store().Tip().Hash, s.Ledger.Tip.Hash)
+		}
+	}
+}
+
+func TestTipSkipsOnlyToACertifiedHeader(t *testing.T) {
+	s := newFixture(t)
+	s.skipRounds(maxTipLag + 1)
+	summary := s.Ledger.Blocks[maxTipLag].Summarize()
+	summary.Header.Round++
+	testutil.RequireErrorContains(t, s.chain.checkAnnouncement(summary), "invalid signature")
+	testutil.RequireEqual(t, "height", s.getView().Tip.Height, 0)
+}
+
+func TestGapThatEndsInAnotherBranchIsAFork(t *testing.T) {
+	s, other := newFixture(t), newFixture(t)
+	s.skipRounds(10)
+	other.Ledger.AppendBlock()
+	other.skipRounds(10)
+	testutil.RequireSuccess(t, s.chain.checkAnnouncement(s.Ledger.Blocks[8].Summarize()))
+	for _, block := range append(s.Ledger.Blocks[9:10:10], other.Ledger.Blocks[:8]...) {
+		testutil.RequireSuccess(t, s.chain.addBlock(block))
+	}
+	testutil.RequireErrorContains(t, s.chain.addBlock(other.Ledger.Blocks[8]), "expected the certified hash")
+	s.processIgnoringErrors()
+	s.links.maintain(s.chain.getState())
+	s.requireAlarm(AlarmFork, "9")
+	testutil.RequireEqual(t, "stored height", s.Store().Tip().Height, 8)
+}
