@@ -36,3 +36,14 @@ func TestBarrierRoundCoversEveryEarlierWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestRolledBackServersDoNotLowerTheBarrier(t *testing.T) {
+	s := newCurrentFixture(t)
+	tip := s.Ledger.Tip
+	s.Ledger.Tip, s.PausedGroups = s.Ledger.Tips[0], allGroups
+	s.startNode(s.options.Keys[0])
+	s.runRounds(3)
+	if round := s.getView().BarrierRound; round != computeBarrierRound(tip, tip.Height) {
+		t.Errorf("the barrier is round %d, expected the end of the attempt window of round %d", round, tip.Round)
+	}
+}

@@ -25,7 +25,8 @@ type connection struct {
 	// unansweredCount is the number of submissions since the latest report.
 	unansweredCount int
 	dialTime        instant
-	// confirmedHeight is the height in the second welcome. The worker itself may be below it.
+	// confirmedHeight is the height in the second welcome, which the worker itself may lack. It is
+	// at least the member's height at the dial, because servers that were rolled back confirm less.
 	confirmedHeight uint64
 	// workerHeight is the height in the first welcome or the latest report.
 	workerHeight uint64
@@ -127,10 +128,10 @@ func (c *connection) handleWelcome(body []byte) error {
 	}
 	l.claim.recordHeight(welcome.Height, l.chain.getState(), l.host.Now())
 	if welcome.IsConfirmed {
-		c.isConfirmed, c.confirmedHeight = true, welcome.Height
-		l.barrier.recordHeight(c.group, welcome.Height)
+		c.isConfirmed, c.confirmedHeight = true, max(c.confirmedHeight, welcome.Height)
+		l.barrier.recordHeight(c.group, c.confirmedHeight)
 		l.barrier.updateRound(l.chain.getState().tip)
-		l.reports[c.group].addBound(heightBound{welcome.Height, c.dialTime}, l.chain.getStoreHeight())
+		l.reports[c.group].addBound(heightBound{c.confirmedHeight, c.dialTime}, l.chain.getStoreHeight())
 		return nil
 	}
 	if !l.pool.isReachable(c.group) {

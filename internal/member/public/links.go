@@ -90,7 +90,7 @@ func (l *links) maintain(state *chainState) time.Duration {
 }
 
 func (l *links) dialWorker(w *workerRecord, group uint8) *connection {
-	c := &connection{links: l, worker: w, group: group, dialTime: readInstant(l.host), waitTime: l.host.Now()}
+	c := &connection{links: l, worker: w, group: group, dialTime: readInstant(l.host), waitTime: l.host.Now(), confirmedHeight: l.chain.getState().tip.Height}
 	c.Connection = l.host.Dial(node.Endpoint{Address: w.server.Address, LocalKey: l.pool.identity.key, RemoteKey: w.server.PublicKey, IsPeriodic: true}, c)
 	return c
 }
