@@ -149,7 +149,7 @@ func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 	d.runCommand("key rotate east-1/node.key")
 	d.runCommand("key rotate east-2/node.key")
 	d.startNodes(all...)
-	d.saveChange("--update east-1/node.pub --update east-2/node.pub")
+	d.saveChange("--allow-pause --update east-1/node.pub --update east-2/node.pub")
 	d.waitForAlarm("fork", false, others...)
 	d.waitForAlarm("fork", true, witness)
 	d.saveEntry("carrier", "after the fork")
