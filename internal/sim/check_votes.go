@@ -121,7 +121,7 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 		}
 		p.machine.hasLostVotes = p.machine.hasLostVotes && m.HasLostDisk && m.Prevote == nil && m.Precommit == nil
 		if m.Proposal != nil && m.Prevote != nil {
-			c.recordProposal(height, m)
+			c.recordProposal(m)
 		}
 		c.recordVote(voteKey{"prevote", height, m.View, sender}, m.Prevote)
 		if key := (voteKey{"precommit", height, m.View, sender}); c.recordVote(key, m.Precommit) {
@@ -145,7 +145,7 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 	}
 }
 
-func (c *voteChecker) recordProposal(height uint64, m *consensus.Message) {
+func (c *voteChecker) recordProposal(m *consensus.Message) {
 	if c.candidates[m.Prevote.ValueHash] != nil {
 		return
 	}

@@ -148,17 +148,17 @@ func (s *simulation) forgeFork(tip ledger.Tip) *witness.Fork {
 	return &witness.Fork{First: certifyRound(tip.Round + 1000), Second: certifyRound(tip.Round + 1001)}
 }
 
-// deliverFrame reports whether m has an open connection that takes frame.
-func (m *machine) deliverFrame(frame node.Frame) bool {
+// deliverFrame passes frame to a random open connection of m that takes it, if there is one.
+func (m *machine) deliverFrame(frame node.Frame) {
 	s, p := m.sim, m.process
 	if p == nil {
-		return false
+		return
 	}
 	c := drawItem(s, slices.DeleteFunc(slices.Clone(p.sockets), func(c *socket) bool {
 		return c.isClosed || c.peer == nil || c.handler.GetFrameLimit(frame.Kind) < len(frame.Body)
 	}))
 	if c == nil {
-		return false
+		return
 	}
 	s.faults.hasForgery = true
 	s.countEvent("witness/forged evidence")
@@ -169,5 +169,4 @@ func (m *machine) deliverFrame(frame node.Frame) bool {
 		}
 		return nil
 	})
-	return true
 }

@@ -119,3 +119,17 @@ func TestForkStopsAllNodesAcrossRestarts(t *testing.T) {
 		return nil
 	})
 }
+
+// Rolled-back servers confirm their old height before they hear a witness.
+func TestFalseConfirmationLowersNoBarrier(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.runUntil(time.Second)
+		taken, m := s.takeSnapshot(s.listByRole(RoleReplica)), s.listByRole(RoleMember)[0]
+		s.runUntil(5600 * time.Millisecond)
+		m.killProcess(s.now)
+		m.createRequest()
+		s.runUntil(6950 * time.Millisecond)
+		s.restoreSnapshot(taken, s.now)
+		return nil
+	})
+}

@@ -149,7 +149,12 @@ func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 	d.runCommand("key rotate east-1/node.key")
 	d.runCommand("key rotate east-2/node.key")
 	d.startNodes(all...)
-	d.saveChange("--allow-pause --update east-1/node.pub --update east-2/node.pub")
+	d.waitForAlarm("fork", false, replicas...)
+	d.runCommand("change propose change.json --allow-pause --update east-1/node.pub --update east-2/node.pub %s", d.getAdminFlags("east"))
+	for _, group := range groupNames {
+		d.runCommand("change sign change.json --allow-pause --key %s/operator.key %s", group, d.getAdminFlags(group))
+	}
+	d.runCommand("change submit change.json --timeout %v %s", timeoutRounds*roundDuration, d.getAdminFlags("east"))
 	d.waitForAlarm("fork", false, others...)
 	d.waitForAlarm("fork", true, witness)
 	d.saveEntry("carrier", "after the fork")
