@@ -81,7 +81,6 @@ typedef Replica {
   unsigned view : 3;
   unsigned lock : 4;
   bit is_saved; /* a State of this height is on disk */
-  bit is_empty;
   bit has_lost_disk;
   /* Volatile. */
   unsigned phase : 2;
@@ -90,7 +89,6 @@ typedef Replica {
   unsigned reported_lock : 4;
   unsigned first_voting_view : 3;
   byte repliers;
-  byte initialized_repliers;
   byte witnesses
 }
 
@@ -167,7 +165,6 @@ inline set_phase(new_phase) {
   self.phase = new_phase;
   self.reported_view = 0; self.reported_lock = 0;
   self.repliers = (new_phase == VOTING -> 0 : OWN_BIT);
-  self.initialized_repliers = (self.is_empty -> 0 : self.repliers);
   self.witnesses = (self.has_lost_disk -> 0 : self.repliers)
 }
 
@@ -308,7 +305,7 @@ inline roll_back_disk(old_view) {
   d_step {
     can_restart(ROLLBACK_MASK) && old_view <= self.view;
     self.view = old_view; self.lock = 0; self.is_saved = old_view > FIRST_VIEW;
-    self.is_empty = false; self.has_lost_disk = false;
+    self.has_lost_disk = false;
     restart_process()
   }
 }
@@ -318,7 +315,7 @@ inline wipe_disk() {
     can_restart(WIPE_MASK);
     self.view = PREVIOUS_HEIGHT; self.lock = 0; self.is_saved = false;
 #ifndef BUG_TRUST_EMPTY_DISK
-    self.is_empty = true; self.has_lost_disk = true;
+    self.has_lost_disk = true;
 #endif
     restart_process()
   }
@@ -334,7 +331,6 @@ inline wipe_disk() {
 inline count_reply(peer_index) {
   printf("replica %d reads replica %d: view %d, lock of view %d\n", _pid, peer_index, peer.view, get_view(peer.lock));
   self.repliers = self.repliers | 1 << peer_index;
-  self.initialized_repliers = self.initialized_repliers | (!peer.is_empty) << peer_index;
   self.witnesses = self.witnesses | (!peer.has_lost_disk) << peer_index
 }
 
@@ -361,14 +357,13 @@ inline receive_reply(peer_index) {
 
 inline finish_query() {
   d_step {
-    self.phase == QUERYING && (self.repliers == ALL_REPLICAS -> has_half_of_group(self.initialized_repliers) : can_stop_waiting);
+    self.phase == QUERYING && (self.repliers == ALL_REPLICAS || can_stop_waiting);
     raise_view(self.reported_view);
     raise_lock(self.reported_lock);
     if
     :: self.view >= FIRST_VIEW -> save_state()
     :: else
     fi;
-    self.is_empty = false;
 #if defined(BUG_SHORT_ABSTENTION)
     self.first_voting_view = self.view + (self.view == PREVIOUS_HEIGHT -> 2 : 1);
 #elif defined(BUG_VOTE_AFTER_MERGE)
