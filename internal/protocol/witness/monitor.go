@@ -1,14 +1,12 @@
 package witness
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
 )
@@ -186,18 +184,6 @@ func (m *Monitor) addEvidence(evidence *Fork) {
 func (m *Monitor) CheckHeader(other CertifiedHeader) {
 	if fork := m.view.Load().findConflict(&other); fork != nil {
 		m.addEvidence(fork)
-	}
-}
-
-// CheckSummary is CheckHeader for an encoded ledger.Summary. It does not decode the tip's.
-func (m *Monitor) CheckSummary(encoded []byte) {
-	recent := m.view.Load().recent
-	if len(recent) == 0 || bytes.HasPrefix(encoded, must.Get(recent[len(recent)-1].Header.MarshalBinary())) {
-		return
-	}
-	var summary ledger.Summary
-	if summary.UnmarshalBinary(encoded) == nil {
-		m.CheckHeader(CertifiedHeader{Header: summary.Header, Certificate: summary.Certificate})
 	}
 }
 

@@ -80,9 +80,9 @@ func TestForkIsDetected(t *testing.T) {
 		"next height":   func(m *Monitor) { advanceTo(m, own, 2); must.Succeed(m.addHeader(getHeader(other, 3))) },
 		"witnessed":     func(m *Monitor) { must.Succeed(m.addHeader(getHeader(other, 3))); advanceTo(m, own, 3) },
 		"from any peer": func(m *Monitor) { m.addEvidence(&Fork{First: getHeader(other, 3), Second: getHeader(own, 2)}) },
-		"earlier summary": func(m *Monitor) {
+		"earlier height": func(m *Monitor) {
 			advanceTo(m, own, 3)
-			m.CheckSummary(must.Get(other.Blocks[1].Summarize().MarshalBinary()))
+			m.CheckHeader(getHeader(other, 2))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
