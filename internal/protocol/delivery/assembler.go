@@ -68,15 +68,19 @@ func (a *Assembler) AddAnnouncement(group uint8, announcement *Announcement) {
 func (a *Assembler) AssembleBlock(height uint64, accept func(*ledger.Block) error) (isAccepted bool, errs [ledger.GroupCount]error) {
 	a.dropBelow(height)
 	for group := range uint8(ledger.GroupCount) {
-		index := slices.IndexFunc(a.announcements[group], func(announcement *Announcement) bool { return announcement.Block.Header.Height == height })
+		// After a failover, a group has announced one block with two contents.
+		var padded []byte
+		var header stripeHeader
+		index := slices.IndexFunc(a.announcements[group], func(announcement *Announcement) bool {
+			if announcement.Block.Header.Height == height {
+				padded, header = a.joinContent(group, announcement.ContentID)
+			}
+			return padded != nil
+		})
 		if index < 0 {
 			continue
 		}
 		announcement := a.announcements[group][index]
-		padded, header := a.joinContent(group, announcement.ContentID)
-		if padded == nil {
-			continue
-		}
 		block, err := announcement.openContent(padded[:header.ContentSize])
 		node.ReleaseBuffer(padded)
 		if err == nil {
