@@ -70,7 +70,7 @@ var otherMutations = []mutation{
 		"internal/protocol/consensus/recovery.go", "o.Height > 1 &&", "false &&",
 	)),
 	newMutation("retired keys prove a fork", PropertyResumption, testutil.ReplaceSource(
-		"internal/protocol/witness/monitor.go", "previous != nil &&", "false &&",
+		"internal/protocol/witness/monitor.go", "if previous.tip", "if false && previous.tip",
 	)),
 	newMutation("retired keys prove a height", PropertyProgress, testutil.ReplaceSource(
 		"internal/protocol/witness/monitor.go", "!view.canVerifyLater(&witnessed.Header)", "witnessed.Header.Height <= view.tip.Height",

@@ -11,9 +11,13 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// recentCount is the number of its latest headers that a monitor compares others with. An
-// older fork shows at the node on the shorter branch, which cannot extend its tip.
-const recentCount = 8
+const (
+	// recentCount is the number of its latest headers that a monitor compares others with. An
+	// older fork shows at the node on the shorter branch, which cannot extend its tip.
+	recentCount = 8
+	// maxBoundaryCount bounds chainView.boundaries.
+	maxBoundaryCount = 32
+)
 
 // Monitor compares the certificates that a node receives with its own chain. It is safe
 // for concurrent use. Its Get methods never block.
@@ -42,12 +46,15 @@ type chainView struct {
 	tip ledger.Tip
 	// recent ends with the tip, and transitions are all blocks with a change.
 	recent, transitions []*CertifiedHeader
+	// boundaries are the headers on both sides of each skip, which the blocks in between must fit.
+	boundaries []*CertifiedHeader
 }
 
 // NewMonitor returns the monitor of a chain that ends at tip. checkpoint is that of tip,
 // or nil at height 0.
 func NewMonitor(tip ledger.Tip, checkpoint *ledger.Checkpoint) *Monitor {
 	m := new(Monitor)
+	m.view.Store(&chainView{tip: tip})
 	m.SkipTo(tip, checkpoint)
 	return m
 }
@@ -56,7 +63,8 @@ func NewMonitor(tip ledger.Tip, checkpoint *ledger.Checkpoint) *Monitor {
 func (m *Monitor) SkipTo(tip ledger.Tip, checkpoint *ledger.Checkpoint) {
 	view := &chainView{tip: tip}
 	if checkpoint != nil {
-		view.recent = []*CertifiedHeader{{Header: checkpoint.Header, Certificate: checkpoint.Certificate}}
+		view = m.view.Load().extend(tip, &CertifiedHeader{Header: checkpoint.Header, Certificate: checkpoint.Certificate})
+		view.transitions = nil
 		for _, block := range checkpoint.Transitions {
 			view.transitions = append(view.transitions, &CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
 		}
@@ -64,23 +72,33 @@ func (m *Monitor) SkipTo(tip ledger.Tip, checkpoint *ledger.Checkpoint) {
 	m.setView(view)
 }
 
-// Advance records the node's next verified header, after which its position is tip. Calls
-// of Advance and SkipTo are sequential.
+// Advance records a later verified header, after which the node's position is tip. It may skip
+// blocks without a change. Calls of Advance and SkipTo are sequential.
 func (m *Monitor) Advance(tip ledger.Tip, next CertifiedHeader) {
-	previous := m.view.Load()
-	kept := previous.recent[max(0, len(previous.recent)+1-recentCount):]
-	view := &chainView{tip: tip, recent: append(slices.Clip(kept), &next), transitions: previous.transitions}
+	view := m.view.Load().extend(tip, &next)
 	if next.Header.HasChange() {
 		view.transitions = append(slices.Clip(view.transitions), &next)
 	}
 	m.setView(view)
 }
 
+func (v *chainView) extend(tip ledger.Tip, next *CertifiedHeader) *chainView {
+	appendBounded := func(headers []*CertifiedHeader, maxCount int, added ...*CertifiedHeader) []*CertifiedHeader {
+		return slices.Concat(headers[max(0, len(headers)+len(added)-maxCount):], added)
+	}
+	extended := *v
+	extended.tip, extended.recent = tip, appendBounded(v.recent, recentCount, next)
+	if len(v.recent) > 0 && tip.Height > v.tip.Height+1 {
+		extended.boundaries = appendBounded(v.boundaries, maxBoundaryCount, v.recent[len(v.recent)-1], next)
+	}
+	return &extended
+}
+
 func (m *Monitor) setView(view *chainView) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous := m.view.Swap(view)
-	if previous != nil && previous.tip.Configuration.Sequence != view.tip.Configuration.Sequence {
+	if previous.tip.Configuration.Sequence != view.tip.Configuration.Sequence {
 		m.selectFork()
 	}
 	if witnessed := m.witnessed.Load(); witnessed != nil {
@@ -97,9 +115,14 @@ func (v *chainView) canVerifyLater(header *ledger.Header) bool {
 }
 
 func (v *chainView) findConflict(other *CertifiedHeader) *Fork {
-	for _, own := range slices.Backward(v.recent) {
-		if own.Header.Height <= other.Header.Height {
-			return findFork(own, other)
+	for _, headers := range [...][]*CertifiedHeader{v.recent, v.boundaries} {
+		for _, own := range slices.Backward(headers) {
+			if own.Header == other.Header {
+				return nil
+			}
+			if fork := findFork(own, other); fork != nil {
+				return fork
+			}
 		}
 	}
 	return nil

@@ -97,6 +97,21 @@ func TestForkIsDetected(t *testing.T) {
 	}
 }
 
+func TestForkIsDetectedBelowASkip(t *testing.T) {
+	abandoned, other := newChain(1, "a", "b"), newChain(1, strings.Split("axcdefghijklmnopqrst", "")...)
+	for _, hasCheckpoint := range []bool{false, true} {
+		m := newMonitorAt(abandoned, 2)
+		if hasCheckpoint {
+			m.SkipTo(other.Tips[9], other.GetCheckpoint(10))
+		} else {
+			m.Advance(other.Tips[9], getHeader(other, 10))
+		}
+		advanceTo(m, other, other.Tip.Height)
+		m.CheckHeader(getHeader(other, 3))
+		testutil.RequireEqual(t, "is stopped by the first block of the gap", m.GetFork() != nil, true)
+	}
+}
+
 func TestUnprovenEvidenceStopsNobody(t *testing.T) {
 	own, retired, foreign := newChain(1, "a"), newChain(1, "x", "y", "z", "w", "v", "u"), newChain(2, "a", "b", "c", "d", "e", "f")
 	rotateGroupKeys(own)
@@ -149,7 +164,7 @@ func TestForkOutlastsARestartUntilItIsAccepted(t *testing.T) {
 	m := restartNode()
 	m.CheckHeader(getHeader(other, 1))
 	testutil.RequireSuccess(t, m.SaveFork(disk))
-	expected := &Fork{First: getHeader(own, 1), Second: getHeader(other, 1)}
+	expected := &Fork{First: getHeader(other, 1), Second: getHeader(own, 2)}
 	testutil.RequireEqual(t, "loaded fork", string(codec.Marshal(restartNode().GetFork())), string(codec.Marshal(expected)))
 
 	testutil.RequireSuccess(t, disk.Rename("fork-1.json", "fork-1.json.accepted"))
