@@ -27,8 +27,8 @@ type Parameters struct {
 	// are still arriving.
 	// SendWindow < SubmissionDeadline <= 0.8 * RoundDuration.
 	SubmissionDeadline time.Duration
-	// Workers start to send a round's block at the first instant
-	// ReleaseOffset + k*ReleaseInterval at which it is certified.
+	// Workers send nothing of a round's block before ReleaseOffset. They wait
+	// ReleaseInterval for further shares before they close a round early.
 	// SendWindow < ReleaseOffset <= 0.8 * RoundDuration.
 	ReleaseOffset, ReleaseInterval time.Duration
 
@@ -48,7 +48,7 @@ func DefaultParameters() Parameters {
 		RoundDuration:      time.Second,
 		SendWindow:         20 * time.Millisecond,
 		SubmissionDeadline: 400 * time.Millisecond,
-		ReleaseOffset:      250 * time.Millisecond,
+		ReleaseOffset:      100 * time.Millisecond,
 		ReleaseInterval:    50 * time.Millisecond,
 		WriteCount:         8,
 	}.WithRosterSize(6000)
@@ -57,7 +57,7 @@ func DefaultParameters() Parameters {
 // WithRosterSize returns p with the default table and capacity for memberCount active
 // members. A small roster gets less, because few members supply all of a round's decoys.
 func (p Parameters) WithRosterSize(memberCount int) Parameters {
-	p.ProjectionCount, p.CellCount, p.RoundCapacity = 2, 32, 20
+	p.ProjectionCount, p.CellCount, p.RoundCapacity = 3, 14, 20
 	for _, threshold := range []int{8, 50, 200} {
 		if memberCount >= threshold {
 			p.CellCount, p.RoundCapacity = 2*p.CellCount, 2*p.RoundCapacity

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,9 @@ type SwarmOptions struct {
 	GetRetainBlocks func(index int) uint64
 }
 
+// swarmGCPercent spaces out the collections, each of which scans the stacks of all members.
+const swarmGCPercent = 300
+
 // SwarmRetainBlocks is a retention that keeps the disk use of a swarm small.
 const SwarmRetainBlocks = 8
 
@@ -82,6 +86,8 @@ func (l *Layout) StartSwarm(options SwarmOptions) (*Swarm, error) {
 	}
 	if options.Count == 1 {
 		daemon.TuneMemberProcess()
+	} else if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(swarmGCPercent)
 	}
 	s := &Swarm{make([]*daemon.Member, options.Count), options.DataDirectory}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
