@@ -149,7 +149,7 @@ func TestRoundClock(t *testing.T) {
 	for _, duration := range []time.Duration{ledger.MinRoundDuration, ledger.MaxRoundDuration} {
 		scaled := ledger.DefaultParameters().WithRoundDuration(duration)
 		testutil.RequireSuccess(t, scaled.Validate())
-		if scaled.ReleaseOffset != duration/4 || scaled.WithRoundDuration(time.Second) != ledger.DefaultParameters() {
+		if scaled.ReleaseOffset != duration/10 || scaled.WithRoundDuration(time.Second) != ledger.DefaultParameters() {
 			t.Errorf("parameters for %v are %+v", duration, scaled)
 		}
 	}

@@ -52,9 +52,12 @@ func (s *socket) restoreReceiveOptions() {
 	_ = setOption(s.raw, "TCP_QUICKACK", unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
 }
 
-// hasUnacknowledgedBytes returns false for a closed socket.
-func (s *socket) hasUnacknowledgedBytes() bool {
-	byteCount := 0
-	_ = s.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
-	return byteCount > 0
+// hasUnacknowledgedBytes ignores one last segment, whose acknowledgment the peer may delay.
+// It returns false for a closed socket.
+func (s *socket) hasUnacknowledgedBytes() (isPending bool) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		isPending = err == nil && (info.Unacked > 1 || info.Notsent_bytes > 0 || info.Retransmits > 0)
+	})
+	return isPending
 }

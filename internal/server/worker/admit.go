@@ -72,7 +72,9 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 		return nil, 0, nil
 	}
 	if header.Round <= w.closedRound {
-		w.lateRound = max(w.lateRound, header.Round)
+		if kind == protocol.KindEarlyPart && now.Sub(configuration.RoundStart(header.Round)) < configuration.Parameters.SubmissionDeadline {
+			w.lateRound = header.Round
+		}
 		return nil, 0, nil
 	}
 	r := w.getRound(header.Round)
@@ -92,7 +94,7 @@ func (s *Session) checkPunctuality(header protocol.SubmissionHeader) {
 	for round := previousRound + 1; round < header.Round && header.Round <= previousRound+1<<ledger.MaxStrideShift; round++ {
 		isLate = isLate || w.IsRoundUsed(round)
 	}
-	if isLate && s.lateRound != w.listRound {
+	if isLate && previousRound != 0 && header.ConfigurationSequence != protocol.ProbeSequence && s.lateRound != w.listRound {
 		s.lateRound = w.listRound
 		w.lateCount++
 	}

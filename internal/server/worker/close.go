@@ -8,7 +8,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// lateMemberRounds is how many rounds stay open until the deadline after an overdue share.
+// lateMemberRounds is how many rounds stay open until the deadline after an early close has
+// excluded a member.
 const lateMemberRounds = 8
 
 // closeDueRound ends collection for the current round if it is due. The round's list

@@ -16,8 +16,8 @@ const (
 	// The link is congested if congestedCount of cohortSize consecutive stripes are overdue.
 	// That many slow paths have a common cause.
 	cohortSize, congestedCount = 48, 36
-	// rateCut applies at each congestion, and a gain after each round without one.
-	rateCut, cautiousGain, fastGain = 0.85, 1.01, 1.1
+	// rateCut applies at each repeated congestion, and a gain after each round.
+	rateCut, cautiousGain, fastGain = 0.88, 1.03, 1.1
 	// cautiousRounds is the number of rounds after a congestion in which cautiousGain applies.
 	cautiousRounds = 12
 )
@@ -81,7 +81,7 @@ func (l *linkEstimate) checkDeliveries(now time.Duration) {
 			d.path.delay = min(usualDelay, age)
 		case age > 2*usualDelay+queueTolerance:
 			// The path may have become longer.
-			d.path.delay = min(usualDelay+usualDelay/8, time.Second)
+			d.path.delay = min(usualDelay+age/4, time.Second)
 			l.recordOverdue(d, now)
 		default:
 			return false
@@ -92,9 +92,14 @@ func (l *linkEstimate) checkDeliveries(now time.Duration) {
 
 func (l *linkEstimate) recordOverdue(d stripeDelivery, now time.Duration) {
 	d.cohort.overdueCount++
-	if d.cohort.overdueCount == congestedCount && d.sendTime >= l.resumeTime {
-		l.rate, l.resumeTime, l.cohort, l.cautiousCount = max(l.rate*rateCut, minLinkRate), now+2*queueTolerance, nil, cautiousRounds
+	if d.cohort.overdueCount != congestedCount || d.sendTime < l.resumeTime {
+		return
 	}
+	// A single congestion is more often a stall of the machine.
+	if l.cautiousCount >= cautiousRounds-1 {
+		l.rate = max(l.rate*rateCut, minLinkRate)
+	}
+	l.resumeTime, l.cohort, l.cautiousCount = now+2*queueTolerance, nil, cautiousRounds
 }
 
 // raiseRate probes for more capacity, unless a round of byteCount bytes is too short to test it.

@@ -7,7 +7,6 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
-	"meridian.example/meridian/ledger"
 )
 
 const (
@@ -40,9 +39,7 @@ type stripeQueue struct {
 
 func (q *stripeQueue) addStripe(stripe pendingStripe) {
 	if stripe.round > q.round {
-		for range min(stripe.round-q.round, 1<<ledger.MaxStrideShift) {
-			q.link.raiseRate(q.roundByteCount)
-		}
+		q.link.raiseRate(q.roundByteCount)
 		q.round, q.roundByteCount = stripe.round, 0
 		// Members hold a bounded number of announcements, so older stripes are of no use.
 		q.pending = slices.DeleteFunc(q.pending, func(old pendingStripe) bool { return old.round+delivery.MaxPendingCount < stripe.round })

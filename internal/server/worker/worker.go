@@ -78,9 +78,9 @@ type Worker struct {
 	closedRound uint64
 	// listRound is 0, or the latest round that was closed in time for an audit list.
 	listRound uint64
-	// lateRound is the latest round for which a share arrived after the close.
+	// lateRound is the latest round for which an early part arrived between the close and the deadline.
 	lateRound uint64
-	// lateCount is the number of such shares since the latest audit list.
+	// lateCount is the number of members that have missed a round since the latest audit list.
 	lateCount int
 }
 

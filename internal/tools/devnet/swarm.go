@@ -59,7 +59,7 @@ type SwarmOptions struct {
 }
 
 // swarmGCPercent spaces out the collections, each of which scans the stacks of all members.
-const swarmGCPercent = 300
+const swarmGCPercent = 200
 
 // SwarmRetainBlocks is a retention that keeps the disk use of a swarm small.
 const SwarmRetainBlocks = 8
