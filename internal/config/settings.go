@@ -21,7 +21,7 @@ const (
 	defaultLogLevel     = "info"
 	defaultAPIAddress   = "127.0.0.1:7400"
 	// journal/separate-machines.md compares rates.
-	defaultFanoutMbitPerSecond = 2200
+	defaultFanoutMbitPerSecond = 900
 )
 
 // ServerSettings is the TOML file of a replica or stand-alone worker.
@@ -41,7 +41,7 @@ type ServerSettings struct {
 	// genesis no longer exist.
 	BootstrapAddresses []string `toml:"bootstrap_addresses,omitempty"`
 	LogLevel           string   `toml:"log_level,omitempty"`
-	// FanoutMbitPerSecond is the pace at which a block goes to members; 0 selects the default.
+	// FanoutMbitPerSecond is the first estimate of the rate at which a block can go to members; 0 selects the default.
 	FanoutMbitPerSecond uint32 `toml:"fanout_mbit_per_second,omitempty"`
 }
 

@@ -43,10 +43,17 @@ type Connection interface {
 	Close()
 }
 
+// SendState describes the sending side of a connection.
+type SendState struct {
+	// IsAcknowledged is true if the peer's kernel has accepted the connection and every frame.
+	IsAcknowledged bool
+	// RetransmittedBytes counts from the start of the connection.
+	RetransmittedBytes uint64
+}
+
 // SendQueue is optionally implemented by a Connection.
 type SendQueue interface {
-	// IsAcknowledged reports whether the peer's kernel has accepted the connection and acknowledged every frame.
-	IsAcknowledged() bool
+	GetSendState() SendState
 }
 
 // Handler receives the events of one connection. Calls for one connection are

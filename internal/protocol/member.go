@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol/delivery"
@@ -84,13 +85,15 @@ type Report struct {
 	IsDuplicate bool
 	// StrideShift is the stride that the worker asks for. It applies while no block arrives.
 	StrideShift uint8
+	// LatePartsDuration is the time for which the late parts of one round occupy the worker's link.
+	LatePartsDuration time.Duration
 }
 
 // The encoded sizes of the fixed-layout headers.
 const (
 	WelcomeSize          = 17
 	SubmissionHeaderSize = 42
-	ReportSize           = 44
+	ReportSize           = 52
 )
 
 // FixedHeader is a header that is encoded as its big-endian fields in order.

@@ -98,12 +98,16 @@ func (c *connection) Send(frames ...node.Frame) {
 	}
 }
 
-// IsAcknowledged implements node.SendQueue.
-func (c *connection) IsAcknowledged() bool {
+// GetSendState implements node.SendQueue.
+func (c *connection) GetSendState() (state node.SendState) {
 	c.mutex.Lock()
 	socket, isWritten := c.socket, c.frameCount == 0
 	c.mutex.Unlock()
-	return isWritten && socket != nil && !socket.hasUnacknowledgedBytes()
+	if socket != nil {
+		state = socket.getSendState()
+	}
+	state.IsAcknowledged = state.IsAcknowledged && isWritten
+	return state
 }
 
 // Close implements node.Connection.

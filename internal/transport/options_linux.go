@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"meridian.example/meridian/internal/node"
 )
 
 const (
@@ -52,12 +53,12 @@ func (s *socket) restoreReceiveOptions() {
 	_ = setOption(s.raw, "TCP_QUICKACK", unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
 }
 
-// hasUnacknowledgedBytes ignores one last segment, whose acknowledgment the peer may delay.
-// It returns false for a closed socket.
-func (s *socket) hasUnacknowledgedBytes() (isPending bool) {
+// getSendState ignores one last segment, whose acknowledgment the peer may delay.
+func (s *socket) getSendState() (state node.SendState) {
 	_ = s.raw.Control(func(descriptor uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		isPending = err == nil && (info.Unacked > 1 || info.Notsent_bytes > 0 || info.Retransmits > 0)
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = node.SendState{IsAcknowledged: info.Unacked <= 1 && info.Notsent_bytes == 0 && info.Retransmits == 0, RetransmittedBytes: info.Bytes_retrans}
+		}
 	})
-	return isPending
+	return state
 }

@@ -2,7 +2,11 @@
 
 package transport
 
-import "syscall"
+import (
+	"syscall"
+
+	"meridian.example/meridian/internal/node"
+)
 
 // setUserTimeout does nothing, because TCP_USER_TIMEOUT is specific to Linux.
 // Keepalive probes and the write timeout detect a dead peer.
@@ -14,4 +18,4 @@ func (*socket) raiseLowWaterMark() error { return nil }
 
 func (*socket) restoreReceiveOptions() {}
 
-func (s *socket) hasUnacknowledgedBytes() bool { return false }
+func (s *socket) getSendState() node.SendState { return node.SendState{IsAcknowledged: true} }

@@ -172,7 +172,7 @@ func (c *connection) applyReport(report protocol.Report) error {
 	if report.StrideShift > ledger.MaxStrideShift {
 		return fmt.Errorf("the requested stride shift is %d, expected at most %d", report.StrideShift, ledger.MaxStrideShift)
 	}
-	l.requestedShifts[c.group] = report.StrideShift
+	l.requestedShifts[c.group], l.latePartsDurations[c.group] = report.StrideShift, report.LatePartsDuration
 	l.history.recordArrival(c, report)
 	if report.Round != 0 || report.SubmissionRound == c.sentRound {
 		c.unansweredCount, c.answerTime = 0, l.host.Now()

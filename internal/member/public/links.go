@@ -37,21 +37,23 @@ type links struct {
 	reports   groupReports
 	duplicate duplicateDetector
 	monitor   monitor
-	// requestedShifts[g] is the StrideShift of the latest report of group g.
-	requestedShifts [ledger.GroupCount]uint8
+	// requestedShifts[g] and latePartsDurations[g] are from the latest report of group g.
+	requestedShifts    [ledger.GroupCount]uint8
+	latePartsDurations [ledger.GroupCount]time.Duration
 }
 
 // linkState is an immutable snapshot of links.
 type linkState struct {
 	// barrierRound is 0 while it is unknown.
-	barrierRound   uint64
-	acceptedRounds []uint64
-	reports        groupReports
-	groups         [ledger.GroupCount]GroupHealth
-	traffic        trafficTotals
-	alarms         []Alarm
-	isDuplicate    bool
-	requestedShift uint8
+	barrierRound      uint64
+	acceptedRounds    []uint64
+	reports           groupReports
+	groups            [ledger.GroupCount]GroupHealth
+	traffic           trafficTotals
+	alarms            []Alarm
+	isDuplicate       bool
+	requestedShift    uint8
+	latePartsDuration time.Duration
 	// isClockConfirmed is false while a correction of ledger time is pending.
 	isClockConfirmed bool
 }
@@ -62,6 +64,7 @@ func (l *links) publishState() {
 		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), reports: l.reports,
 		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
 		isClockConfirmed: l.timing.isClockConfirmed(l.clock), requestedShift: slices.Max(l.requestedShifts[:]),
+		latePartsDuration: slices.Max(l.latePartsDurations[:]),
 	}
 	for group := range uint8(ledger.GroupCount) {
 		health := l.pool.getGroupHealth(group, l.host.Now())

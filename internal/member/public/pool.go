@@ -112,7 +112,7 @@ func (p *workerPool) mayBeBusy(c *connection, now time.Duration) bool {
 		return hasHealthyConnection(p.workers[(c.group+offset)%ledger.GroupCount], now)
 	}
 	queue, isMeasurable := c.Connection.(node.SendQueue)
-	return isMeasurable && queue.IsAcknowledged() && (isServed(0) || !isServed(1) || !isServed(2))
+	return isMeasurable && queue.GetSendState().IsAcknowledged && (isServed(0) || !isServed(1) || !isServed(2))
 }
 
 // replaceConnections closes the connections that are silent or not needed, and dials the missing ones.

@@ -37,7 +37,9 @@ type sender struct {
 	earlyRound uint64
 	// shares is nil between a submission and the preparation of the next one.
 	shares *roundShares
-	// lead is the result of computeSendLead, and earlyTime is the ledger time, in Unix
+	// targetLead is what lead moves toward.
+	targetLead time.Duration
+	// lead is how long before a round its late parts start to leave, and earlyTime is the ledger time, in Unix
 	// nanoseconds, at which the latest early parts leave.
 	lead, earlyTime atomic.Int64
 	// hasSubmitted is true if the latest Tick has sent late parts.

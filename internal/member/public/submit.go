@@ -79,17 +79,17 @@ func (n *Node) isRoundUsed(state *chainState, round uint64) bool {
 	return limits.IsUsed(round)
 }
 
-// scheduleEarlyParts selects the first used round after round, and the instant of its early
-// parts. The members' instants run from 45% of round, when most of its work is done, to 93%
-// of the round before that one.
+// scheduleEarlyParts selects the first used round after round, and the instants of its parts.
 func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 	s, configuration, next := n.sender, state.tip.Configuration, round+1
 	for !n.isRoundUsed(state, next) {
 		next++
 	}
 	if s.earlyRound != next {
-		thousandths := 450 + s.seed/300%(1000*(next-round)-520)
-		s.earlyTime.Store(configuration.RoundStart(round).Add(configuration.Parameters.RoundDuration*time.Duration(thousandths)/1000 - s.getLead()).UnixNano())
+		parameters := configuration.Parameters
+		offsets := computeSendOffsets(parameters, next-round, n.links.computeSendLead(parameters), n.links.state.Load().latePartsDuration, s.seed)
+		s.targetLead = offsets.lateLead
+		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())
 	}
 	s.earlyRound = next
 }
@@ -98,7 +98,7 @@ func (n *Node) prepareEarlyParts(state *chainState) error {
 	s, configuration, round := n.sender, state.tip.Configuration, n.sender.earlyRound
 	s.earlyRound = 0
 	// Away from the late parts, a limited step moves no round's preparation time across the present.
-	s.lead.Add(int64(clock.LimitCorrection(n.links.computeSendLead(configuration.Parameters)-s.getLead(), configuration.Parameters.RoundDuration/20)))
+	s.lead.Add(int64(clock.LimitCorrection(s.targetLead-s.getLead(), configuration.Parameters.RoundDuration/20)))
 	canSubmit, canSendShares := n.links.beginRound(state.identity)
 	if !canSubmit || !n.isRoundUsed(state, round) {
 		return nil

@@ -65,6 +65,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 		s.checkPunctuality(header)
 		s.header, s.arrivalTime, s.isUnanswered = header, now, true
 		s.arrivalRound = min(lastRound, max(header.Round, configuration.RoundAt(now)))
+		s.arrivalOffset = now.Sub(configuration.RoundStart(s.arrivalRound))
 	} else {
 		lastRound += 1 << ledger.MaxStrideShift
 	}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -121,23 +123,28 @@ func (w *Worker) sendSummaries(block *certifiedBlock) {
 }
 
 // visitRecipients calls visit, with the mutex held, for every member that submitted here
-// for round or has a submission without an answer.
+// for round or has a submission without an answer. Those that submitted first have waited longest, and go first.
 func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for offset := range uint64(len(w.sessions)) {
-		// A prime stride moves the starting point, so that no member is always last.
-		if session := w.sessions[(offset+round*7919)%uint64(len(w.sessions))]; session.arrivalRound >= round || session.isUnanswered {
-			visit(session)
-		}
+	recipients := slices.DeleteFunc(slices.Clone(w.sessions), func(session *Session) bool { return session.arrivalRound < round && !session.isUnanswered })
+	slices.SortFunc(recipients, func(a, b *Session) int { return cmp.Compare(a.arrivalOffset, b.arrivalOffset) })
+	for _, session := range recipients {
+		visit(session)
 	}
+}
+
+// getLatePartsDuration returns how long the link takes for one round's late parts, if its
+// rate is the same in both directions.
+func (w *Worker) getLatePartsDuration() time.Duration {
+	return w.fanout.stripes.link.getDuration(w.submitterCount * submission.GetLateSize(w.identity.Configuration.Parameters))
 }
 
 func (s *Session) newReport(height uint64) protocol.Report {
 	w := s.worker
 	return protocol.Report{
 		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
-		PausedGroups: w.pausedGroups, IsDuplicate: s.isDuplicate, StrideShift: w.load.requestedShift,
+		PausedGroups: w.pausedGroups, IsDuplicate: s.isDuplicate, StrideShift: w.load.requestedShift, LatePartsDuration: w.getLatePartsDuration(),
 	}
 }
 

@@ -13,9 +13,10 @@ const (
 	minLinkRate, maxLinkRate = 5e6, 5e9
 	// queueTolerance is the delay, beyond one retransmission, that a stripe may have.
 	queueTolerance = 25 * time.Millisecond
-	// The link is congested if congestedCount of cohortSize consecutive stripes are overdue.
-	// That many slow paths have a common cause.
-	cohortSize, congestedCount = 48, 36
+	// The link is congested if, of cohortSize consecutive stripes, overdueLimit are overdue or
+	// lossyLimit have lost over 1/lossDivisor of their bytes. That many bad paths have a common cause.
+	cohortSize, overdueLimit, lossyLimit = 48, 36, 10
+	lossDivisor                          = 25
 	// rateCut applies at each repeated congestion, and a gain after each round.
 	rateCut, cautiousGain, fastGain = 0.88, 1.03, 1.1
 	// cautiousRounds is the number of rounds after a congestion in which cautiousGain applies.
@@ -26,19 +27,22 @@ const (
 type pathEstimate struct {
 	// delay is about the least recent time from a stripe's departure to its acknowledgment, or 0.
 	delay time.Duration
+	// retransmittedBytes is the connection's count at the end of its latest stripe.
+	retransmittedBytes uint64
 }
 
-type stripeCohort struct{ size, overdueCount int }
+type stripeCohort struct{ size, overdueCount, lossyCount int }
 
 type stripeDelivery struct {
 	connection node.SendQueue
 	path       *pathEstimate
 	cohort     *stripeCohort
 	sendTime   time.Duration
+	size       int
 }
 
 // linkEstimate tracks the rate at which the worker's link carries stripes without a queue.
-// It uses only TCP acknowledgments, whose timing a member does not control.
+// It uses only TCP acknowledgments, which do not depend on what a member writes.
 type linkEstimate struct {
 	// rate is in bytes per second. It is 0, and stays so, if there is no link to protect.
 	rate     float64
@@ -58,8 +62,8 @@ func (l *linkEstimate) getDuration(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount) / l.rate * float64(time.Second))
 }
 
-func (l *linkEstimate) addDelivery(connection node.Connection, path *pathEstimate, now time.Duration) {
-	queue, isMeasurable := connection.(node.SendQueue)
+func (l *linkEstimate) addDelivery(stripe pendingStripe, now time.Duration) {
+	queue, isMeasurable := stripe.connection.(node.SendQueue)
 	if !isMeasurable || l.rate == 0 {
 		return
 	}
@@ -67,39 +71,46 @@ func (l *linkEstimate) addDelivery(connection node.Connection, path *pathEstimat
 		l.cohort = &stripeCohort{}
 	}
 	l.cohort.size++
-	l.inFlight = append(l.inFlight, stripeDelivery{queue, path, l.cohort, now})
+	l.inFlight = append(l.inFlight, stripeDelivery{queue, stripe.path, l.cohort, now, len(stripe.body)})
 }
 
 // checkDeliveries samples each stripe in flight once it is acknowledged or overdue.
 func (l *linkEstimate) checkDeliveries(now time.Duration) {
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(d stripeDelivery) bool {
 		age, usualDelay := now-d.sendTime, cmp.Or(d.path.delay, time.Second)
-		switch {
-		case age < d.path.delay/2:
+		if age < d.path.delay/2 {
 			return false
-		case d.connection.IsAcknowledged():
+		}
+		state := d.connection.GetSendState()
+		switch {
+		case state.IsAcknowledged:
 			d.path.delay = min(usualDelay, age)
 		case age > 2*usualDelay+queueTolerance:
 			// The path may have become longer.
 			d.path.delay = min(usualDelay+age/4, time.Second)
-			l.recordOverdue(d, now)
+			d.cohort.overdueCount++
 		default:
 			return false
 		}
+		if state.RetransmittedBytes > d.path.retransmittedBytes+uint64(d.size/lossDivisor) {
+			d.cohort.lossyCount++
+		}
+		d.path.retransmittedBytes = state.RetransmittedBytes
+		l.checkCohort(d, now)
 		return true
 	})
 }
 
-func (l *linkEstimate) recordOverdue(d stripeDelivery, now time.Duration) {
-	d.cohort.overdueCount++
-	if d.cohort.overdueCount != congestedCount || d.sendTime < l.resumeTime {
+// checkCohort reacts to a congestion that began after the previous one.
+func (l *linkEstimate) checkCohort(d stripeDelivery, now time.Duration) {
+	if d.cohort.overdueCount < overdueLimit && d.cohort.lossyCount < lossyLimit || d.sendTime < l.resumeTime {
 		return
 	}
 	// A single congestion is more often a stall of the machine.
 	if l.cautiousCount >= cautiousRounds-1 {
 		l.rate = max(l.rate*rateCut, minLinkRate)
 	}
-	l.resumeTime, l.cohort, l.cautiousCount = now+2*queueTolerance, nil, cautiousRounds
+	l.resumeTime, l.cohort, l.cautiousCount = now+queueTolerance, nil, cautiousRounds
 }
 
 // raiseRate probes for more capacity, unless a round of byteCount bytes is too short to test it.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,24 +10,30 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
-// sharedLink is a FIFO queue that carries rate bytes a second.
+// sharedLink is a FIFO queue that carries rate bytes a second, and loses some beyond bufferDuration.
 type sharedLink struct {
-	rate                       float64
-	now, idleTime, maxQueueing time.Duration
+	rate                                       float64
+	bufferDuration, now, idleTime, maxQueueing time.Duration
 }
 
 type linkConnection struct {
 	link               *sharedLink
 	pathDelay, ackTime time.Duration
+	retransmittedBytes uint64
 }
 
 func (c *linkConnection) Send(frames ...node.Frame) {
 	l := c.link
+	if l.idleTime-l.now > l.bufferDuration {
+		c.retransmittedBytes += uint64(frames[0].Size() / 10)
+	}
 	l.idleTime = max(l.idleTime, l.now) + time.Duration(float64(frames[0].Size())/l.rate*1e9)
 	c.ackTime, l.maxQueueing = l.idleTime+c.pathDelay, max(l.maxQueueing, l.idleTime-l.now)
 }
-func (c *linkConnection) Close()               {}
-func (c *linkConnection) IsAcknowledged() bool { return c.link.now >= c.ackTime }
+func (c *linkConnection) Close() {}
+func (c *linkConnection) GetSendState() node.SendState {
+	return node.SendState{IsAcknowledged: c.link.now >= c.ackTime, RetransmittedBytes: c.retransmittedBytes}
+}
 
 type linkFixture struct {
 	sharedLink
@@ -39,8 +46,7 @@ func (f *linkFixture) runRounds(count int, getPathDelay func(member int) time.Du
 	body := make([]byte, 136_000)
 	for range count {
 		round := uint64(f.now/time.Second) + 1
-		for offset := range f.connections {
-			member := (offset + int(round)*7919) % len(f.connections)
+		for member := range f.connections {
 			f.connections[member].link, f.connections[member].pathDelay = &f.sharedLink, getPathDelay(member)
 			f.queue.addStripe(pendingStripe{connection: &f.connections[member], path: &f.paths[member], round: round, body: body})
 		}
@@ -51,7 +57,14 @@ func (f *linkFixture) runRounds(count int, getPathDelay func(member int) time.Du
 }
 
 func TestEstimateFollowsTheLink(t *testing.T) {
-	f := &linkFixture{queue: stripeQueue{link: linkEstimate{rate: 270e6}}}
+	for _, bufferDuration := range []time.Duration{5 * time.Millisecond, time.Hour} {
+		t.Run(fmt.Sprint("buffer of ", bufferDuration), func(t *testing.T) {
+			checkEstimate(t, &linkFixture{sharedLink: sharedLink{bufferDuration: bufferDuration}, queue: stripeQueue{link: linkEstimate{rate: 112e6}}})
+		})
+	}
+}
+
+func checkEstimate(t *testing.T, f *linkFixture) {
 	getPathDelay := func(member int) time.Duration { return time.Duration(1+member%10) * time.Millisecond }
 	for _, rate := range []float64{125e6, 75e6, 125e6} {
 		f.rate = rate

@@ -30,12 +30,13 @@ type Session struct {
 	resentHeight uint64
 
 	// The fields below describe the latest late part. arrivalRound is header.Round
-	// limited to the rounds that were current or open at arrivalTime.
-	header       protocol.SubmissionHeader
-	arrivalTime  time.Time
-	arrivalRound uint64
-	isUnanswered bool
-	isDuplicate  bool
+	// limited to the rounds that were current or open at arrivalTime, which is arrivalOffset after its start.
+	header        protocol.SubmissionHeader
+	arrivalTime   time.Time
+	arrivalOffset time.Duration
+	arrivalRound  uint64
+	isUnanswered  bool
+	isDuplicate   bool
 }
 
 // OpenSession registers a connection that proved the key of member.

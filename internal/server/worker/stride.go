@@ -86,7 +86,8 @@ func (w *Worker) updateStride(number uint64, r *round) {
 			load.meanLag += float64(min(w.height-state.height, maxHeldCount)) / float64(len(r.members))
 		}
 	}
-	if w.fanout.stripes.round+calmRounds > number {
+	// Without a recent congestion the estimate is only a lower bound.
+	if w.fanout.stripes.round+calmRounds > number && w.fanout.stripes.link.cautiousCount > 0 {
 		load.linkShare = w.fanout.stripes.getRoundDuration().Seconds() / w.identity.Configuration.Parameters.RoundDuration.Seconds()
 	}
 	limits, _ := w.schedule.GetLimits(number, 0)

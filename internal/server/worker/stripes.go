@@ -67,7 +67,7 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) {
 		q.pending[0], q.pending = pendingStripe{}, q.pending[1:]
 		q.nextTime += q.link.getDuration(len(next.body))
 		next.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: next.body})
-		q.link.addDelivery(next.connection, next.path, now)
+		q.link.addDelivery(next, now)
 	}
 }
 

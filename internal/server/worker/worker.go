@@ -53,6 +53,8 @@ type Worker struct {
 	options Options
 	fanout  fanout
 	load    strideRequest
+	// submitterCount is the number of members in the latest closed round.
+	submitterCount int
 	// witnessedHeight and pausedGroups are the arguments of their setters.
 	witnessedHeight uint64
 	pausedGroups    uint8

@@ -1,0 +1,26 @@
+package public
+
+import (
+	"time"
+
+	"meridian.example/meridian/ledger"
+)
+
+// sendOffsets are the times by which the parts of a submission precede their round's start.
+type sendOffsets struct{ earlyLead, lateLead time.Duration }
+
+// computeSendOffsets staggers the members, each at the fixed position that its public seed gives.
+// Parts that arrive faster than a worker's link carries them are lost, and TCP repeats them only
+// after 200 ms. All early parts precede all late parts, and on a fast link they also follow the
+// previous round's block. stride is the distance from the previous used round.
+func computeSendOffsets(parameters ledger.Parameters, stride uint64, pathLead, latePartsDuration time.Duration, seed uint64) sendOffsets {
+	const positionCount, earlyToLateRatio = 1000, 3
+	duration, position := parameters.RoundDuration, time.Duration(seed>>32%positionCount)
+	interval := time.Duration(stride) * duration
+	lateSpread := min(max(latePartsDuration, 0), interval/5, duration/3) * 9 / 8
+	earlySpread := min(max(interval*45/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
+	return sendOffsets{
+		earlyLead: pathLead + lateSpread + duration/14 + earlySpread*position/positionCount,
+		lateLead:  pathLead + min(lateSpread*position/positionCount, max(0, duration*2/5-pathLead)),
+	}
+}
