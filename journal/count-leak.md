@@ -1,5 +1,7 @@
 # The count leak
 
+Padding and [the hold rule](hold-rule.md) have replaced pacing. The code and tests below are in commit edd0bbd.
+
 ## Problem
 
 Every member sees the number of entries in each block, and a network observer sees who is offline. A writer's outage

@@ -2,51 +2,61 @@
 
 ## Problem
 
-The outbox is the only member data that cannot be fetched again. It must survive power loss and a flipped bit, keep a
+The outbox is the only member data that cannot be fetched again. It must survive power loss and a lost sector, keep a
 history for ever in bounded memory, cost nothing while idle, and never delay a round by an fsync.
+
+Format 1 stored only sealed entries, so nothing could be listed, cancelled, packed or sealed again. On real processes:
+
+| Case | Format 1 | Format 2 |
+| --- | --- | --- |
+| A recipient's key is replaced while 2 records are queued, one partly sent | Both `saved`, none delivered | Both delivered |
+| A recipient is revoked | `saved` | `failed`, with the name |
+| A revoked member submits | Queued | 403 |
+| Old backup, `retain_blocks = 64`, 10 repeated entries | 20 copies | 10 |
+| Old backup and a new key file, 3 repeated records | Delivered 6 times | 3, and a refusal |
+| Lost disk and rotated keys, a repeated batch | 100 of 100 queued again | 0 of 2,000, same IDs |
 
 ## Decisions
 
-The alternatives here were rejected by reasoning; only the chosen design was built.
+Except for the first row, the alternatives were rejected by reasoning, and only the choice was built.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
-| Redundancy | Two copies in one frame, with a third header, so one fsync covers both and recovery never searches payloads for a frame boundary. | Two mirrored files: they would also survive a lost sector, which adjacent small copies do not, but double the fsyncs. |
-| Payloads | On disk, read for each attempt. | In memory: 10 MB for a full outbox, doubled by the garbage collector. |
-| History | A second file without payloads, filled by compaction. The log's header commits its length, so one rename commits both files. | One log for ever: 2 KB more per entry. |
-| Failed fsync | Rewrite the log to a new file before the next acknowledgement, and once after every start, since the previous process may have seen the failure. | A second fsync: Linux reports success after dropping the pages. |
-| Progress and cursor | Written without fsync, and skipped while a submission writes. Replay stops at the first gap, so the cursor is never ahead of a location. | An fsync per round. |
-| Mailbox | One atomic pointer. Whoever removes the offer owns it, so the writer can replace or withdraw cells until the send instant, and knows which were sent. | A lock, which would let the outbox delay the send loop. |
+| Redundancy | Each 4 KiB page twice in one file, so one fsync covers both copies and no sector holds both. | Two adjacent copies in one frame, the first layout: one lost sector destroyed both. Two files: twice the fsyncs. |
+| Failed fsync | Rewrite the log before the next acknowledgement, and once after every start. | A second fsync: Linux reports success after dropping the pages. |
+| Progress | Written without fsync, and only while entries are queued. | A write per block while idle, which pacing needed. |
+| When to seal | At submission, and again if keys change. The ID is known at once, and a backup holds the very entries that were sent. | At the first send: an fsync on the send path, and no entry ID to return. |
+| Finding a repetition | The archive recognizes the member's own records, and is asked by request tag. | Sealing again under every earlier key: it misses every other division into packs. |
+| Public entries in pruned blocks | Index the IDs of blocks that the outbox missed, for a day; then refuse. The default window is longer, so it indexes nothing. | Keeping those blocks: it breaks the disk limit. One-time keys with a secret mark: 256 key generations an entry. |
+| A replaced key file | Refuse what may be older. | A copy of the secret in the outbox: every backup would open later records. |
+| Cancelling across a restore | A tombstone on the ledger. | Nothing: the restored outbox sends the record. |
+| Filters | A 64-ary tree of counts and time ranges, as further keys of the existing hash index. | A database: a second durability model, which the simulator's disk cannot run. |
 
 ## Measurements
 
-AMD EPYC, 32 cores, shared with other jobs. `go test ./internal/member/private/writer -run - -bench . -count 3`:
+AMD EPYC, 32 cores, at a load average of 20 to 60 from other jobs. On `meridian dev` with 8 or 12 members:
 
-| Case | Three runs |
+| Case | Result |
 | --- | --- |
-| Advance, idle | 0.56 to 0.59 us, no allocation |
-| Advance with 8 encryptions, 8 entries queued | 2.08 to 2.27 ms |
-| The same, 10,000 queued | 1.73 to 2.12 ms |
-| Open, 10,000 entries of 1 KB | 133 to 153 ms |
+| 2,000 generated DCSA events, until they are in the inbox: one ordering key, 2,000 keys, `submit` | 20.2 and 20.9 s; 18.9 and 19.0 s; 20.1 and 20.1 s |
+| A record with its own ordering key behind 9,000 packed events, 20 times | 0.3 to 1.2 s |
+| 20 records with their own ordering keys, from the start of a new member; after 10 minutes stopped; frozen (one run each) | 8.1 s; 6.4 s; 7.2 s |
+| Peak resident memory: idle; filled with 10,000 entries; restarted so | 30 MB; 42 MB; 41 MB |
 
-A full outbox holds 6.9 MB of live heap. Peak resident memory of a real member process (21 MB idle), filled through the
-API with 10,000 entries that have distinct idempotency and ordering keys:
+The events need 151 entries, so 19 rounds are the floor.
 
-| Setting | While filling | After a restart |
-| --- | --- | --- |
-| GOGC=100 | 37.9 MB | 42.3 MB |
-| GOGC=100, snapshot replayed in transactions of 256 requests (two runs) | 38.5, 40.3 MB | 41.4, 43.0 MB |
-| GOGC=50 | 34.1 MB | 37.1 MB |
-
-The target of 40 MB needs GOGC=50.
+| Benchmark | Result |
+| --- | --- |
+| `Advance`: idle; 8 queued; 10,000 queued | 1.2 us; 1.5 to 1.7 ms; 2.7 to 2.9 ms |
+| `Close` and `Open` with 10,000 entries | 0.48 to 0.60 s |
+| A page of 100 among a million: all; cancelled; a rare recipient; a time range | 3; 19; 16; 40 ms |
+| Their counts: without a time range; with one | 1 ms; 72 ms |
 
 ## Failures and wrong guesses
 
-- I blamed the peak after a restart on buffering the snapshot as one transaction. Splitting it gained nothing
-  measurable at 10,000 entries; it stays because it bounds that buffer for larger limits.
-- The first version did not publish the history's new length after compaction, so compacted requests were unknown until
-  the next start. The first run of the fault tests found it.
-- The time to open the outbox depends on the backlog, and would show in the time of a member's first connection.
-  Open therefore does no lookups and no rewrite of an intact log; the member delays its first dial to cover the rest.
-- A damaged block made Advance fail only while entries were pending, which would have stopped writing members and no
-  others. Advance now suspends attempts until the block is repaired.
+- Keyed submissions were first refused while the ledger copy was damaged or did not yet name the member's key. The simulator treats
+  that as a fault, rightly: they are now accepted, and checked before they are sent.
+- Sending single records first was not enough, because batches can fill the outbox. Single records now have a reserve.
+- The time to open the outbox depends on the backlog, and would show in the time of a member's first connection. The public half therefore starts first.
+- A damaged block made `Advance` fail only while entries were pending, which would have stopped writing members and no
+  others. It now suspends attempts until the block is repaired.

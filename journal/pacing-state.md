@@ -1,5 +1,7 @@
 # The pacing state across restarts
 
+Padding and [the hold rule](hold-rule.md) have replaced pacing. The code and tests below are in commit edd0bbd.
+
 ## Problem
 
 Three reviews each found a restart that forgot the pacing or paced wrongly ([promise-check.md](promise-check.md)), and each
