@@ -47,8 +47,8 @@ type linkEstimate struct {
 	// rate is in bytes per second. It is 0, and stays so, if there is no link to protect.
 	rate     float64
 	inFlight []stripeDelivery
-	// cohort takes the next stripe, unless it is nil.
-	cohort *stripeCohort
+	// cohort takes the next stripe, unless it is nil. firstCohort began the latest round.
+	cohort, firstCohort *stripeCohort
 	// resumeTime is the monotonic time at which the queue of the latest congestion has drained.
 	resumeTime time.Duration
 	// cautiousCount is the number of rounds until fastGain applies again.
@@ -86,8 +86,13 @@ func (l *linkEstimate) checkDeliveries(now time.Duration) {
 		case state.IsAcknowledged:
 			d.path.delay = min(usualDelay, age)
 		case age > 2*usualDelay+queueTolerance:
-			// The path may have become longer.
-			d.path.delay = min(usualDelay+age/4, time.Second)
+			// The path may have become longer. That is likely if even the round's first stripes,
+			// which met no queue, were overdue.
+			growth := usualDelay / 32
+			if 2*l.firstCohort.overdueCount > cohortSize {
+				growth = age / 4
+			}
+			d.path.delay = min(usualDelay+growth, time.Second)
 			d.cohort.overdueCount++
 		default:
 			return false
@@ -113,8 +118,10 @@ func (l *linkEstimate) checkCohort(d stripeDelivery, now time.Duration) {
 	l.resumeTime, l.cohort, l.cautiousCount = now+queueTolerance, nil, cautiousRounds
 }
 
-// raiseRate probes for more capacity, unless a round of byteCount bytes is too short to test it.
-func (l *linkEstimate) raiseRate(byteCount int) {
+// beginRound probes for more capacity, unless a round of byteCount bytes is too short to test it.
+func (l *linkEstimate) beginRound(byteCount int) {
+	l.firstCohort = &stripeCohort{}
+	l.cohort = l.firstCohort
 	gain := fastGain
 	if l.cautiousCount > 0 {
 		l.cautiousCount, gain = l.cautiousCount-1, cautiousGain

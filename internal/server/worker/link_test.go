@@ -78,7 +78,7 @@ func checkEstimate(t *testing.T, f *linkFixture) {
 }
 
 func TestSlowPathsDoNotLowerTheEstimate(t *testing.T) {
-	f, random := &linkFixture{sharedLink: sharedLink{rate: 1e10}, queue: stripeQueue{link: linkEstimate{rate: 270e6}}}, rand.New(rand.NewPCG(1, 2))
+	f, random := &linkFixture{sharedLink: sharedLink{rate: 1e10, bufferDuration: time.Hour}, queue: stripeQueue{link: linkEstimate{rate: 270e6}}}, rand.New(rand.NewPCG(1, 2))
 	f.runRounds(60, func(member int) time.Duration {
 		if member%4 == 0 {
 			return time.Hour

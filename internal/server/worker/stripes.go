@@ -32,6 +32,8 @@ type stripeQueue struct {
 	pending []pendingStripe
 	// nextTime is the monotonic time at which pending[0] is due.
 	nextTime time.Duration
+	// isIdle is true if the latest sendDueStripes left no stripe.
+	isIdle bool
 	// roundByteCount is the size of all stripes of round, the latest one with any.
 	round          uint64
 	roundByteCount int
@@ -39,7 +41,7 @@ type stripeQueue struct {
 
 func (q *stripeQueue) addStripe(stripe pendingStripe) {
 	if stripe.round > q.round {
-		q.link.raiseRate(q.roundByteCount)
+		q.link.beginRound(q.roundByteCount)
 		q.round, q.roundByteCount = stripe.round, 0
 		// Members hold a bounded number of announcements, so older stripes are of no use.
 		q.pending = slices.DeleteFunc(q.pending, func(old pendingStripe) bool { return old.round+delivery.MaxPendingCount < stripe.round })
@@ -61,6 +63,9 @@ func (q *stripeQueue) getRoundDuration() time.Duration { return q.link.getDurati
 // sendDueStripes sends the stripes that are due within burstInterval of the monotonic time now.
 func (q *stripeQueue) sendDueStripes(now time.Duration) {
 	q.link.checkDeliveries(now)
+	if q.isIdle {
+		q.nextTime = max(q.nextTime, now)
+	}
 	q.nextTime = max(q.nextTime, now-maxBurstDuration, q.link.resumeTime)
 	for len(q.pending) > 0 && q.nextTime <= now+burstInterval {
 		next := q.pending[0]
@@ -69,6 +74,7 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) {
 		next.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: next.body})
 		q.link.addDelivery(next, now)
 	}
+	q.isIdle = len(q.pending) == 0
 }
 
 // isActive reports whether sendDueStripes must be called again after burstInterval.
