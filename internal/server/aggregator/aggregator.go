@@ -44,6 +44,8 @@ type Aggregator struct {
 	presence Presence
 	// tableHistories[k] has bit i set if the table i rounds ago had the state of tableAlarms[k].
 	tableHistories [len(tableAlarms)]uint16
+	// stallHistory has bit i set if another group left the round i audits ago unfinished.
+	stallHistory uint16
 }
 
 // round is the state of one round. Its fields are set in the order of their declaration.
@@ -58,6 +60,8 @@ type round struct {
 	// bundleRecipients have been sent this replica's bundle.
 	bundleRecipients []ledger.ServerID
 
+	// firstCommittee is the one to which this replica first sent its bundle.
+	firstCommittee protocol.Committee
 	// committee follows the elections until audit is set, and is then final.
 	committee protocol.Committee
 	audit     *auditResult
@@ -104,6 +108,7 @@ func (a *Aggregator) Tick() {
 	expiredRound, openRound := protocol.GetExpiredRound(a.Configuration, now), protocol.GetOpenRound(a.Configuration, now)
 	for _, number := range slices.Sorted(maps.Keys(a.rounds)) {
 		if r := a.rounds[number]; number <= expiredRound || number > openRound {
+			a.checkStall(r)
 			r.eraseSecrets()
 			delete(a.rounds, number)
 		} else {

@@ -67,13 +67,15 @@ func (a *Aggregator) exchangeBundles(r *round) {
 		return
 	}
 	committee, isMember := a.getCommittee()
-	if !isMember {
+	if a.canKeepFirstCommittee(r) {
+		committee = r.firstCommittee
+	} else if !isMember {
 		return
 	}
 	r.committee = committee
 	if r.bundles[a.Self] == nil {
 		lists := slices.SortedFunc(maps.Values(r.lists), func(a, b protocol.AuditList) int { return cmp.Compare(a.Worker, b.Worker) })
-		r.bundles[a.Self] = &protocol.AuditBundle{Round: r.number, Lists: lists}
+		r.bundles[a.Self], r.firstCommittee = &protocol.AuditBundle{Round: r.number, Lists: lists}, committee
 	}
 	a.getSession(r, committee)
 	recipients := slices.DeleteFunc(a.listPeers(committee), func(peer ledger.ServerID) bool { return slices.Contains(r.bundleRecipients, peer) })
@@ -87,6 +89,14 @@ func (a *Aggregator) exchangeBundles(r *round) {
 	if !slices.Contains(bundles[:], nil) {
 		a.sendVerdicts(r, bundles)
 	}
+}
+
+// canKeepFirstCommittee reports whether the first committee of r can still end its audit. Its
+// other aggregators may have done so, and then a mere demotion must not void the round.
+func (a *Aggregator) canKeepFirstCommittee(r *round) bool {
+	return r.bundles[a.Self] != nil && !slices.ContainsFunc(a.listPeers(r.firstCommittee), func(peer ledger.ServerID) bool {
+		return r.bundles[peer] == nil || !a.IsReady(peer)
+	})
 }
 
 func (a *Aggregator) sendVerdicts(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
@@ -109,5 +119,6 @@ func (a *Aggregator) sendVerdicts(r *round, bundles [ledger.GroupCount]*protocol
 	r.missingCounts = slices.Clone(r.holders)
 	a.Recorder.RecordStage(telemetry.StageAudit, a.Configuration, r.number)
 	a.checkExclusion(r)
+	a.checkStrideRequests(bundles)
 	a.recordPresence(r, bundles)
 }

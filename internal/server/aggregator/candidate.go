@@ -37,7 +37,7 @@ func (a *Aggregator) sendEndorsement(r *round, state ledger.TableState, cipherte
 	a.EndorseCandidate(candidate, a.Send)
 	r.isEndorsed = true
 	a.Recorder.RecordStage(telemetry.StageCombine, a.Configuration, r.number)
-	a.checkTableState(r.number, state)
+	a.checkTableState(r.number, state, len(ciphertexts))
 }
 
 // orderCiphertexts returns the ciphertexts that have a valid proof, sorted by

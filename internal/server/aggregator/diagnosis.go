@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -23,6 +24,38 @@ func (a *Aggregator) checkExclusion(r *round) {
 				"in round %d, %d of the %d members that this group listed were missing at group %s or failed the audit",
 				r.number, blameCount, listedCount, a.Configuration.Groups[other.Group].Name))
 		}
+	}
+}
+
+// checkStrideRequests names any other group that asks for longer rounds. Nobody can verify its reason.
+func (a *Aggregator) checkStrideRequests(bundles [ledger.GroupCount]*protocol.AuditBundle) {
+	for group := range uint8(ledger.GroupCount) {
+		for _, list := range bundles[group].Lists {
+			if list.StrideShift > 0 && group != a.Self.Group {
+				worker, _ := a.Configuration.GetServer(ledger.ServerID{Group: group, Index: list.Worker})
+				a.Recorder.RaiseAlarm(telemetry.AlarmLongerRounds, group, fmt.Sprintf(
+					"%s asks for one round in %d: records wait longer, and padding hides less", worker.Name, 1<<list.StrideShift))
+			}
+		}
+	}
+}
+
+// checkStall raises an alarm if r, an expired round, was left unfinished after its audit, and
+// that persists. A group can learn of an overflow, or read a table, and then withhold the result.
+func (a *Aggregator) checkStall(r *round) {
+	if r.audit == nil {
+		return
+	}
+	a.stallHistory <<= 1
+	reason, _ := a.DiagnoseRound(r.number)
+	if reason != telemetry.VoidMissingSelection && reason != telemetry.VoidMissingSum {
+		return
+	}
+	a.stallHistory |= 1
+	// The awaited group may itself be waiting for the third one, so the alarm names neither.
+	if count := bits.OnesCount16(a.stallHistory); count >= alarmStallCount {
+		a.Recorder.RaiseAlarm(telemetry.AlarmFailedPadding, telemetry.UnknownGroup, fmt.Sprintf(
+			"%d of the 16 rounds up to %d are void because another group withheld or lost a message after the audit: %s", count, r.number, reason))
 	}
 }
 
@@ -68,8 +101,12 @@ func (r *auditResult) findShortGroup(requiredCount int) uint8 {
 	return uint8(slices.Index(counts, slices.Min(counts)))
 }
 
-// alarmTableCount is the number of tables in one abnormal state, of the last 16, that raises its alarm.
-const alarmTableCount = 4
+const (
+	// alarmTableCount is the number of tables in one abnormal state, of the last 16, that raises its alarm.
+	alarmTableCount = 4
+	// alarmStallCount is the same for stalled rounds. A failover causes one, and two demote this aggregator.
+	alarmStallCount = 2
+)
 
 var tableAlarms = [...]struct {
 	state       ledger.TableState
@@ -81,8 +118,9 @@ var tableAlarms = [...]struct {
 	{ledger.TableShort, telemetry.AlarmShortTables, "held too few attempts: members claim more than they write, or supply empty decoys"},
 }
 
-// checkTableState raises an alarm if state, that of round number, is abnormal and persists.
-func (a *Aggregator) checkTableState(number uint64, state ledger.TableState) {
+// checkTableState raises an alarm if state, that of round number, is abnormal and persists. A
+// table that damage has left without any attempt raises it at once.
+func (a *Aggregator) checkTableState(number uint64, state ledger.TableState, attemptCount int) {
 	for index, alarm := range tableAlarms {
 		history := &a.tableHistories[index]
 		*history <<= 1
@@ -90,7 +128,7 @@ func (a *Aggregator) checkTableState(number uint64, state ledger.TableState) {
 			continue
 		}
 		*history |= 1
-		if count := bits.OnesCount16(*history); count >= alarmTableCount {
+		if count := bits.OnesCount16(*history); count >= alarmTableCount || state == ledger.TableDamaged && attemptCount == 0 {
 			a.Recorder.RaiseAlarm(alarm.kind, telemetry.UnknownGroup, fmt.Sprintf("%d of the 16 tables up to round %d %s", count, number, alarm.description))
 		}
 	}
