@@ -1,6 +1,7 @@
 package public
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
@@ -11,7 +12,7 @@ import (
 // catchUpInterval is the grid on which consecutive catch-up requests leave.
 const catchUpInterval = 25 * time.Millisecond
 
-// stripeTimeoutRounds is how long a member waits for the stripe of an announced block.
+// stripeTimeoutRounds is the longest wait, at any stride, for the stripe of an announced block.
 const stripeTimeoutRounds = 1 << ledger.MaxStrideShift
 
 // heightClaim is a height above the member's blocks that a worker has claimed since time.
@@ -35,14 +36,15 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	now, roundDuration := l.host.Now(), l.pool.getRoundDuration()
 	timeout, isAnnounced := roundDuration*2/3, l.announcedHeight.Load() > state.tip.Height
 	if isAnnounced {
-		// The stripe is queued at a busy link, which a second copy would only load further.
-		timeout = stripeTimeoutRounds * roundDuration
+		// The stripe is queued at a busy link, which a second copy would only load further. Another
+		// group must still deliver it within the attempt window, or withholding it would mute the member.
+		timeout = min(2*timeout<<state.strideShift, stripeTimeoutRounds*roundDuration)
 	}
 	if l.claim.height > state.tip.Height && now-l.claim.time > timeout {
-		l.claim = heightClaim{}
-		if isAnnounced {
+		if isAnnounced || l.isOnlySourceBelow(l.claim.height) {
 			l.stripes.recordMiss(now, roundDuration)
 		}
+		l.claim = heightClaim{}
 		return true
 	}
 	// All groups refuse a member that has missed its own admission or key rotation.
@@ -51,6 +53,13 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 		return false
 	}
 	return l.pool.identity.key == nil || roundCount > alarmRounds || roundCount > 0 && !l.pool.identity.isNewestKey || roundCount > 1 && l.pool.hasOnlyFailures()
+}
+
+// isOnlySourceBelow reports whether the member takes whole blocks from a worker that says it lacks height.
+func (l *links) isOnlySourceBelow(height uint64) bool {
+	return slices.ContainsFunc(l.stripes.sources[:], func(source stripeSource) bool {
+		return source.stripe.Count == 1 && source.connection.workerHeight < height
+	})
 }
 
 func (l *links) listResponsiveReplicas() []ledger.Server {

@@ -60,7 +60,8 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	if !header.Stripe.IsValid() {
 		return nil, 0, fmt.Errorf("member %d asks for stripe %d of %d, expected at most %d stripes", s.member, header.Stripe.Index, header.Stripe.Count, delivery.MaxStripeCount)
 	}
-	lastRound := protocol.GetOpenRound(configuration, now)
+	// A member sends over half a round ahead if any group reports a long delay, truly or not.
+	lastRound := protocol.GetOpenRound(configuration, now.Add(configuration.Parameters.RoundDuration/4))
 	if kind == protocol.KindLatePart {
 		s.checkPunctuality(header)
 		s.header, s.arrivalTime, s.isUnanswered = header, now, true
