@@ -78,11 +78,6 @@ func (o *opening) add(other *opening) {
 	o.blinding.Add(&o.blinding, &other.blinding)
 }
 
-func (o *opening) subtract(other *opening) {
-	o.value.Subtract(&o.value, &other.value)
-	o.blinding.Subtract(&o.blinding, &other.blinding)
-}
-
 // addScaled adds factor * other.
 func (o *opening) addScaled(factor *scalar, other *opening) {
 	o.value.MultiplyAdd(factor, &other.value, &o.value)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -205,7 +206,7 @@ func TestErrorsDoNotCancel(t *testing.T) {
 		claims, _ := newClaims(2, func(int) bool { return false })
 		first, second := selectTargets(claims)
 		first.add(offset)
-		second.subtract(offset)
+		second.addScaled(new(scalar).Negate(smallScalars[1]), offset)
 		if new(Verifier).Verify(claims)[0] {
 			t.Errorf("opposite errors in %s are accepted", name)
 		}
@@ -242,14 +243,13 @@ func TestIsolationEnds(t *testing.T) {
 	}
 }
 
-func TestMaskedTotalAfterMergeAndRemoval(t *testing.T) {
+func TestMaskedTotalAfterMerge(t *testing.T) {
 	var sums [groupCount]Sum
 	for group := range uint8(groupCount) {
 		var workers [3]Sum // The last one stays empty.
 		for member := range 6 {
 			workers[member%2].Add(must.Get(newSubmission(member, member, 8).parseClaim(group)))
 		}
-		workers[0].Remove(must.Get(newSubmission(4, 4, 8).parseClaim(group)))
 		for _, worker := range workers {
 			var decoded Sum
 			must.Succeed(codec.Unmarshal(codec.Marshal(worker), &decoded))
@@ -258,7 +258,7 @@ func TestMaskedTotalAfterMergeAndRemoval(t *testing.T) {
 	}
 	ownMask := DeriveMask([32]byte{})
 	total := sums[0].NewMaskedTotal(&ownMask)
-	expected := 0 + 1 + 2 + 3 + 5 + ownMask.GetLowBits()
+	expected := 0 + 1 + 2 + 3 + 4 + 5 + ownMask.GetLowBits()
 	for _, group := range []uint8{1, 2} {
 		mask := DeriveMask([32]byte{group})
 		expected += mask.GetLowBits()
@@ -272,6 +272,15 @@ func TestMaskedTotalAfterMergeAndRemoval(t *testing.T) {
 	}
 	if total.GetLowBits() != expected {
 		t.Errorf("masked total is %d, expected %d", total.GetLowBits(), expected)
+	}
+}
+
+// A wrap-around would change the low bits of the total, and so the number of decoys.
+func TestLargestMaskedTotalDoesNotWrap(t *testing.T) {
+	largestMask := curve.ReduceScalar(bytes.Repeat([]byte{0xff}, maskSize))
+	total := new(scalar).MultiplyAdd(smallScalars[groupCount], largestMask, curve.ReduceScalar([]byte{0xff, 0xff, 0xff, 0xff}))
+	if expected := uint64(math.MaxUint32 - groupCount); getLowBits(total) != expected {
+		t.Errorf("the low bits of the largest total are %d, expected %d", getLowBits(total), expected)
 	}
 }
 

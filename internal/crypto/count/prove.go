@@ -82,11 +82,13 @@ func Prove(context []byte, value, allowance int, random io.Reader) (Proof, [grou
 		return Proof{}, [groupCount]Share{}, fmt.Errorf("count: value is outside 0 to allowance %d", allowance)
 	}
 	var entropy [32]byte
+	defer clear(entropy[:])
 	if _, err := io.ReadFull(random, entropy[:]); err != nil {
 		return Proof{}, [groupCount]Share{}, fmt.Errorf("count: read %d random bytes: %w", len(entropy), err)
 	}
 	// Repeated entropy, as after restoring a snapshot, repeats no nonce under another challenge.
 	p := prover{seed: curve.ComputeHash("count/seed", entropy[:], context, []byte{byte(value), byte(allowance)})}
+	defer p.erase()
 	shares := p.splitValue(convertToScalar(value))
 	p.commitBits(decomposeValue(value, allowance))
 	return p.createProof(context, allowance), shares, nil
@@ -102,6 +104,14 @@ type prover struct {
 	bits, nonces  [bitCount]*scalar  // b_i, a_i
 	bitCommitment *point             // B
 	bitBlinding   *scalar            // r_B
+}
+
+func (p *prover) erase() {
+	for index := range p.bits {
+		*p.bits[index], *p.nonces[index] = scalar{}, scalar{}
+	}
+	*p.bitBlinding = scalar{}
+	*p = prover{}
 }
 
 func (p *prover) deriveScalar() *scalar {

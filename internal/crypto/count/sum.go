@@ -33,15 +33,6 @@ func (s *Sum) getColumn(group int) *point {
 // Add adds a verified claim.
 func (s *Sum) Add(c *Claim) { s.Merge(&Sum{share: c.share, columns: c.commitments, hasColumns: true}) }
 
-// Remove undoes Add.
-func (s *Sum) Remove(c *Claim) {
-	s.share.subtract(&c.share)
-	for group := range s.columns {
-		s.columns[group].Subtract(s.getColumn(group), &c.commitments[group])
-	}
-	s.hasColumns = true
-}
-
 // Merge adds the claims of other, a Sum of the same group.
 func (s *Sum) Merge(other *Sum) {
 	s.share.add(&other.share)
