@@ -3,9 +3,11 @@ package adversary
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
+	mathrand "math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -126,9 +128,10 @@ func (c *coalition) injectCiphertexts(ciphertexts ...[]byte) {
 			return false
 		}
 		for _, ciphertext := range ciphertexts {
-			value := table.EncodeCell(context, ciphertext)
+			slot := table.GenerateSlot(context.Geometry, mathrand.NewChaCha8(sha256.Sum256(ciphertext)))
+			value := table.EncodeCell(context, slot, ciphertext)
 			for projection := range context.Geometry.ProjectionCount {
-				cell := frame.WorkerTable.Cells[(projection*context.Geometry.CellCount+table.GetCellIndex(context.Geometry, &value, projection))*dpf.CellSize:]
+				cell := frame.WorkerTable.Cells[(projection*context.Geometry.CellCount+int(slot[projection]))*dpf.CellSize:]
 				subtle.XORBytes(cell, cell, value[:])
 			}
 		}
@@ -153,8 +156,8 @@ func TestReplayedCiphertextsAndEntriesAreDropped(t *testing.T) {
 		checkRound := func(description string, expectedBatchSize, expectedEntryCount int, ciphertexts ...[]byte) {
 			c.SubmitEntry(c.target)
 			c.injectCiphertexts(ciphertexts...)
-			batchSize, block := len(d.decodeCandidate(c.GetRound()).Ciphertexts)-1, c.ReadLatestBlock()
-			if entryCount := len(block.Entries) - 1; block.Header.Round != c.GetRound() || batchSize != expectedBatchSize || entryCount != expectedEntryCount {
+			batchSize, block := len(d.decodeCandidate(c.GetRound()).Ciphertexts)-attemptCount, c.ReadLatestBlock()
+			if entryCount := len(block.Entries) - attemptCount; block.Header.Round != c.GetRound() || batchSize != expectedBatchSize || entryCount != expectedEntryCount {
 				t.Errorf("%s: %d injected ciphertexts were ordered and %d saved, expected %d and %d", description, batchSize, entryCount, expectedBatchSize, expectedEntryCount)
 			}
 		}
@@ -192,10 +195,10 @@ func TestFalsePastCannotMakeRestoredMemberResendSavedEntry(t *testing.T) {
 		c.stopDeviating()
 		c.CheckLedger()
 		submissionCount := 0
-		for id, shares := range submissions {
-			if id.Member == c.target {
+		for id, parts := range submissions {
+			if id.Member == c.target && parts.Late[0] != nil {
 				submissionCount++
-				if cells, _ := c.ExpandShares(id, shares[:]...); slices.Max(cells) != 0 {
+				if slices.Max(c.ExpandWrite(id, parts)) != 0 {
 					t.Errorf("the restored member wrote in round %d", id.Round)
 				}
 			}
@@ -209,10 +212,14 @@ func TestFalsePastCannotMakeRestoredMemberResendSavedEntry(t *testing.T) {
 func TestFalseFutureCannotBlockRestartedMemberUndetected(t *testing.T) {
 	runRoles(t, func(t *testing.T, c *coalition) {
 		falsifyTargetTime(time.Hour)(c)
-		c.Members[c.target].Stop()
-		c.StartMember(c.target)
-		target, entry := c.Members[c.target], c.SubmitEntry(c.target)
-		c.RunRounds(maxExcludedRoundCount)
+		// The target must be as fast as a member that restarts undisturbed.
+		const control = memberCount - 1
+		for _, index := range []int{c.target, control} {
+			c.Members[index].Stop()
+			c.StartMember(index)
+		}
+		target, entry, controlEntry := c.Members[c.target], c.SubmitEntry(c.target), c.SubmitEntry(control)
+		c.RunUntil(maxExcludedRoundCount+1, "the control's entry is saved", func() bool { return c.GetStatus(controlEntry).State == writer.StateSaved })
 		if isSaved := c.GetStatus(entry).State == writer.StateSaved; !target.HasAlarm(member.AlarmClock) || len(c.servers) == 1 && !isSaved {
 			t.Errorf("isSaved is %t and the alarms are %v, expected a clock alarm, and a saved entry unless two groups deviate", isSaved, target.GetHealth().Alarms)
 		}

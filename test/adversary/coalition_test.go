@@ -3,21 +3,25 @@
 package adversary
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
 
-	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/internal/dishonest"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 
 const (
 	memberCount = 9
-	// honestGroup has no dishonest server in any test.
+	// honestGroup has no dishonest server in oneWorker, oneAggregator and twoGroups.
 	honestGroup = 2
+	// attemptCount is K of lockstep.NewSmallParameters.
+	attemptCount = 8
 )
 
 // role selects the dishonest servers, and the member that initially submits to them.
@@ -30,10 +34,20 @@ type role struct {
 var (
 	oneWorker     = role{"one worker", []ledger.ServerID{{Index: 1}}, 1}
 	oneAggregator = role{"one aggregator", []ledger.ServerID{{}}, 0}
-	twoGroups     = role{"two groups", []ledger.ServerID{{}, {Index: 1}, {Index: 2}, {Group: 1}, {Group: 1, Index: 1}, {Group: 1, Index: 2}}, 0}
+	twoGroups     = newGroupRole(0, 1)
+
+	eachGroup = []role{newGroupRole(0), newGroupRole(1), newGroupRole(2)}
 
 	honestAggregator = ledger.ServerID{Group: honestGroup}
 )
+
+func newGroupRole(groups ...uint8) role {
+	r := role{name: fmt.Sprintf("groups %d", groups)}
+	for _, group := range groups {
+		r.servers = append(r.servers, ledger.ServerID{Group: group}, ledger.ServerID{Group: group, Index: 1}, ledger.ServerID{Group: group, Index: 2})
+	}
+	return r
+}
 
 // coalition is a cluster in which the test controls the frames and keys of some servers.
 type coalition struct {
@@ -48,16 +62,8 @@ type coalition struct {
 	originalSignatures sync.Map
 }
 
-// newSmallParameters returns a table of 96 cells in which two entries collide with a
-// probability of 1 in 330,000.
-func newSmallParameters() ledger.Parameters {
-	parameters := ledgertest.GetVectorParameters()
-	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 4, 24, 4, 12
-	return parameters
-}
-
 func startCoalition(t *testing.T, r role) *coalition {
-	return newCoalition(t, r, lockstep.Start(t, lockstep.Options{MemberCount: memberCount, Parameters: newSmallParameters()}))
+	return newCoalition(t, r, lockstep.Start(t, lockstep.Options{MemberCount: memberCount}))
 }
 
 // newCoalition returns a coalition whose workers accept the verdicts on their forged lists.
@@ -149,10 +155,15 @@ func listItems(list *protocol.AuditList) (items []protocol.AuditItem) {
 	return items
 }
 
-// computeItem returns the true audit item of a share, whatever the allowance.
-func (c *coalition) computeItem(id lockstep.SubmissionID, share []byte) protocol.AuditItem {
-	_, results := c.ExpandShares(id, share)
-	return protocol.AuditItem{Member: uint32(id.Member), Digest: results[0].Digest, Tag: results[0].Tag}
+// computeItems returns the true audit item of group for parts, whatever the allowance, or
+// none if a part is missing.
+func (c *coalition) computeItems(id lockstep.SubmissionID, group uint8, parts dishonest.Parts) []protocol.AuditItem {
+	collection, member := submission.NewCollector(group).NewCollection(c.GetSubmissionRound(id.Round)), uint32(id.Member)
+	defer collection.Erase()
+	if collection.AddEarly(member, ledger.MaxWriteCount, parts.Early[group], nil) != nil || collection.AddLate(member, parts.Late[group], nil) != nil {
+		return nil
+	}
+	return []protocol.AuditItem{protocol.AuditItem(collection.Close()[0])}
 }
 
 // findTargetIndex returns the index of the target's item, or -1. list may be nil.

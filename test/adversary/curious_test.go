@@ -3,6 +3,7 @@ package adversary
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
@@ -36,6 +38,9 @@ func (c columns) addFlag(name string, isSet bool) {
 
 func (c columns) addBitCount(name string, data ...byte) {
 	count := 0
+	for ; len(data) >= 8; data = data[8:] {
+		count += bits.OnesCount64(binary.LittleEndian.Uint64(data))
+	}
 	for _, value := range data {
 		count += bits.OnesCount8(value)
 	}
@@ -92,14 +97,18 @@ func (s sample) addCells(o *observation, views [2]groupView) {
 
 func (s sample) addSubmission(views [2]groupView, honestItem protocol.AuditItem) {
 	s.features.addBitCount("honest tag", honestItem.Tag[:]...)
+	s.features.addValue("sum of count shares", float64(byte(sumShareValues(views[0].countShare, views[1].countShare))))
 	s.features.addBitCount("honest digest", honestItem.Digest[:]...)
 	for index, prefix := range []string{"first ", "second "} {
 		view := views[index]
 		s.features.addValue(prefix+"upload size", float64(view.uploadSize))
-		s.features.addValue(prefix+"arrival time", view.arrivalOffset.Seconds())
+		s.features.addValue(prefix+"early arrival time", view.earlyOffset.Seconds())
+		s.features.addValue(prefix+"late arrival time", view.lateOffset.Seconds())
+		s.features.addValue(prefix+"count share value", float64(view.countShare[0]))
 		s.features.addValue(prefix+"point count", float64(view.header[dishonest.PointCountOffset]))
 		for name, field := range map[string][]byte{
-			"commitments": view.commitments, "audit words": view.auditWords, "correction words": view.correctionWords,
+			"commitments": view.commitments, "audit words": view.auditWords, "early words": view.earlyWords, "late words": view.lateWords,
+			"early digest": view.earlyDigest, "count proof": view.countProof, "count share": view.countShare, "decoys": view.decoys,
 			"salt": view.salt, "seeds": view.pairs, "controls": view.controls,
 		} {
 			s.features.addBitCount(prefix+name, field...)
@@ -154,13 +163,10 @@ func (t transcript) computeScores(honest int) map[string]float64 {
 
 // generateGuessableShares returns the shares of a generator that is seeded by the round.
 func generateGuessableShares(context dpf.Context) (fields [ledger.GroupCount]shareFields) {
-	var shares [ledger.GroupCount][]byte
-	for group := range shares {
-		shares[group] = make([]byte, transcriptGeometry.ShareSize())
-		fields[group] = splitShare(shares[group])
-	}
-	if err := dpf.Generate(transcriptGeometry, context, [][]dpf.Point{{{}}, {{}}}, rand.NewChaCha8([32]byte{byte(context.Round)}), shares); err != nil {
-		panic(err)
+	parts := dpf.NewParts(transcriptGeometry, 0)
+	must.Succeed(dpf.Generate(transcriptGeometry, context, []dpf.Slot{{}}, nil, rand.NewChaCha8([32]byte{byte(context.Round)}), parts))
+	for group := range fields {
+		fields[group] = splitShare(parts.Early[group], parts.Late)
 	}
 	return fields
 }
@@ -248,9 +254,16 @@ func findHighestScore(scores map[string]float64, prefix string) (highestName str
 	return highestName, highest
 }
 
-func TestViewOfTwoGroupsIsIndependentOfAuthors(t *testing.T) {
+func TestCuriousServers(t *testing.T) {
 	t.Parallel()
-	recorded := recordTranscript(t)
+	recorded, rounds := recordTranscript(t)
+	t.Run("two groups learn no author", func(t *testing.T) { checkAuthorsAreHidden(t, recorded) })
+	t.Run("one group locates no decoy", func(t *testing.T) { checkDecoysAreHidden(t, recorded) })
+	t.Run("one group learns no real count", func(t *testing.T) { checkRealCountIsHidden(t, rounds) })
+	t.Run("tables hold the writes and decoys", func(t *testing.T) { checkTables(t, rounds) })
+}
+
+func checkAuthorsAreHidden(t *testing.T, recorded transcript) {
 	for _, o := range slices.Concat(recorded...) {
 		first, second, third := o.views[0].item, o.views[1].item, o.views[2].item
 		if !dpf.CheckAudit([3][32]byte{first.Digest, second.Digest, third.Digest}, [3][16]byte{first.Tag, second.Tag, third.Tag}) {

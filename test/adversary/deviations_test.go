@@ -1,13 +1,14 @@
 package adversary
 
 import (
-	"bytes"
 	"crypto/rand"
-	"encoding"
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -16,14 +17,18 @@ import (
 // deviation installs one kind of misbehavior in the coalition's servers.
 type deviation func(*coalition)
 
-// rejectShares makes the selected shares fail the local checks, so they are not listed.
-func rejectShares(c *coalition, isSelected func(member int, share []byte) bool) {
+// rejectMembers makes the selected members' submissions fail the local checks, so they are not listed.
+func rejectMembers(c *coalition, isSelected func(member int) bool) {
+	rejectParts(c, protocol.KindLatePart, func(member int, _ []byte) bool { return isSelected(member) })
+}
+
+func rejectParts(c *coalition, kind node.Kind, isSelected func(member int, part []byte) bool) {
 	c.rewriteReceived(func(frame *lockstep.Frame) bool {
-		id, share, isSubmission := frame.GetSubmission()
-		if !isSubmission || !isSelected(id.Member, share) {
+		id, part, _ := frame.GetSubmission()
+		if frame.Kind != kind || !isSelected(id.Member, part) {
 			return false
 		}
-		share[0]++
+		part[0]++
 		return true
 	})
 }
@@ -32,15 +37,19 @@ func rejectShares(c *coalition, isSelected func(member int, share []byte) bool) 
 func selectStandbyTarget(c *coalition) { c.target = 4 }
 
 func omitTarget(c *coalition) {
-	rejectShares(c, func(member int, _ []byte) bool { return member == c.target })
+	rejectMembers(c, func(member int) bool { return member == c.target })
 }
 
 func enforceStaleAllowance(c *coalition) {
-	rejectShares(c, func(_ int, share []byte) bool { return share[dishonest.PointCountOffset] > 1 })
+	rejectParts(c, protocol.KindEarlyPart, func(_ int, part []byte) bool { return part[dishonest.PointCountOffset] > 1 })
 }
 
 func reportOutcome(outcome protocol.Outcome) deviation {
 	return func(c *coalition) { c.rewriteReports(func(report *protocol.Report) { report.Outcome = outcome }) }
+}
+
+func requestLongestStrideOfTarget(c *coalition) {
+	c.rewriteReports(func(report *protocol.Report) { report.StrideShift = ledger.MaxStrideShift })
 }
 
 func ignoreTarget(c *coalition) {
@@ -94,6 +103,7 @@ func appendForgedItem(c *coalition, getItem func(round uint64, group uint8) prot
 // leaves out one of its own members.
 func copyTargetItem(c *coalition) {
 	c.target = oneWorker.target
+	submissions := c.RecordSubmissions()
 	ownItems, trueLists := map[uint64][]protocol.AuditItem{}, map[uint64]*protocol.AuditList{}
 	// The aggregator's own worker hands over its table only for a verdict on its true list.
 	c.FilterSent(func(frame *lockstep.Frame) {
@@ -105,8 +115,8 @@ func copyTargetItem(c *coalition) {
 		c.Schedule(c.GetTime(), func() { c.DeliverToSelf(frame.From.Server, protocol.Message{Verdict: &verdict}) })
 	})
 	c.rewriteReceived(func(frame *lockstep.Frame) bool {
-		if id, share, isSubmission := frame.GetSubmission(); isSubmission {
-			ownItems[id.Round] = append(ownItems[id.Round], c.computeItem(id, share))
+		if id, _, _ := frame.GetSubmission(); frame.Kind == protocol.KindLatePart {
+			ownItems[id.Round] = append(ownItems[id.Round], c.computeItems(id, frame.To.Server.Group, submissions[id])...)
 		}
 		index := c.findTargetIndex(frame.AuditList)
 		if frame.IsDropped = index >= 0; frame.IsDropped {
@@ -115,7 +125,7 @@ func copyTargetItem(c *coalition) {
 				forged := *frame
 				forged.AuditList = &protocol.AuditList{Round: round}
 				if items := ownItems[round]; len(items) > 0 {
-					trueLists[round] = &protocol.AuditList{Round: round}
+					trueLists[round] = &protocol.AuditList{Round: round, WitnessedHeight: frame.AuditList.WitnessedHeight}
 					c.forgeList(trueLists[round], frame.To.Server, slices.Clone(items))
 					c.forgeList(forged.AuditList, frame.To.Server, append(items[1:], frame.AuditList.GetItem(index)))
 					c.Require(forged.Deliver())
@@ -153,11 +163,11 @@ func voidRoundsWithTarget(c *coalition) {
 	})
 }
 
-// delayAudit delays bundles and sums by percent of a round, so that the other groups
+// delayAudit delays bundles, and so every later step, by percent of a round, so that the other groups
 // learn the outcome only after their report deadline.
 func delayAudit(percent int) deviation {
 	return func(c *coalition) {
-		delayFrames(c, percent, func(frame *lockstep.Frame) bool { return frame.AuditBundle != nil || frame.GroupSum != nil })
+		delayFrames(c, percent, func(frame *lockstep.Frame) bool { return frame.AuditBundle != nil })
 	}
 }
 
@@ -201,8 +211,8 @@ func falsifyBlockSignatures(c *coalition) {
 	})
 }
 
-// withholdFrames replaces the target's payloads, and with isSummaryWithheld its
-// summaries too, by fillers. It also answers none of the target's block requests.
+// withholdFrames drops the target's stripes, and with isSummaryWithheld its
+// announcements too. It also answers none of the target's block requests.
 func withholdFrames(isSummaryWithheld bool) deviation {
 	return func(c *coalition) {
 		if height := c.ReadLatestBlock().Header.Height; isSummaryWithheld {
@@ -211,15 +221,12 @@ func withholdFrames(isSummaryWithheld bool) deviation {
 		c.rewriteSent(func(frame *lockstep.Frame) bool {
 			switch {
 			case frame.To.Member != c.target:
-			case frame.Kind == protocol.KindBlockResponse || frame.Kind == protocol.KindKeys:
+			case frame.Kind == protocol.KindBlockResponse || frame.Kind == protocol.KindStripe:
 				frame.IsDropped = true
 			case frame.Kind == protocol.KindSummary && isSummaryWithheld:
-				clear(frame.Body[protocol.ReportSize:])
-			case frame.Kind == protocol.KindPayload:
-				clear(frame.Body)
-				return true
+				frame.Body = frame.Body[:protocol.ReportSize]
 			}
-			return false
+			return frame.IsDropped && frame.Kind == protocol.KindStripe
 		})
 	}
 }
@@ -242,14 +249,12 @@ func forgeBlocks(c *coalition) {
 			for _, replica := range c.Configuration.ListServers(honestGroup) {
 				c.SendMessage(summaryFrame.From.Server, replica, protocol.Message{Block: block})
 			}
-			var content encoding.BinaryMarshaler = block.Summarize()
-			prefix := protocol.EncodeHeader(protocol.Report{SendTime: c.GetTime().UnixNano(), Height: header.Height})
-			if header.Height%2 == 0 {
-				summaryFrame.Kind, content, prefix = protocol.KindPayload, block, nil
-			}
-			encoded, err := content.MarshalBinary()
-			c.Require(err)
-			summaryFrame.Body = bytes.Join([][]byte{prefix, protocol.PadBody(encoded, 2*len(encoded))}, nil)
+			content := delivery.NewContent(c.Configuration.Parameters, header.Round, must.Get(block.MarshalBinary()))
+			announcement := delivery.Announcement{Block: ledger.Summary{Header: *header, Certificate: block.Certificate}, ContentID: content.ID}
+			stripeFrame := summaryFrame
+			stripeFrame.Kind, stripeFrame.Body = protocol.KindStripe, content.EncodeStripe(delivery.Stripe{Count: 1})
+			summaryFrame.Body = append(protocol.EncodeHeader(protocol.Report{SendTime: c.GetTime().UnixNano(), Height: header.Height}), announcement.Encode(0)...)
+			stripeFrame.Send()
 			summaryFrame.Send()
 		})
 		return true

@@ -5,10 +5,12 @@ import (
 	"crypto/subtle"
 	"slices"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/internal/server/telemetry"
@@ -43,8 +45,8 @@ func recordDisclosures(c *coalition) *disclosures {
 			d.sums[frame.GroupSum.Round] = appendDistinct(d.sums[frame.GroupSum.Round], frame.GroupSum.Cells)
 		case frame.Height != nil && frame.Height.Shares != nil:
 			d.decryptionShares[frame.Height.Height] = appendDistinct(d.decryptionShares[frame.Height.Height], frame.Height.Shares)
-		case frame.WorkerTable != nil && frame.To.Server.Group != honestGroup:
-			c.t.Errorf("worker %s sent its table to server %s", frame.From.Server, frame.To.Server)
+		case (frame.WorkerTable != nil || frame.CountSum != nil || frame.Selection != nil) && frame.To.Server.Group != honestGroup:
+			c.t.Errorf("server %s sent a table, a count sum or a selection to server %s", frame.From.Server, frame.To.Server)
 		}
 	})
 	return d
@@ -93,6 +95,9 @@ func (d *disclosures) readAndCorruptRound() [][]byte {
 		}
 		subtle.XORBytes(cells, cells, sum.Cells)
 		clear(sum.Cells)
+		// The honest group must have revealed its sum before it sees this one.
+		frame.IsDropped = true
+		d.Schedule(d.GetTime().Add(time.Millisecond), frame.Send)
 		return true
 	})
 	d.RunRounds(1)
@@ -106,8 +111,8 @@ func (d *disclosures) readAndCorruptRound() [][]byte {
 // requestDecryption proposes ciphertexts to the honest replicas, and claims that they
 // are decided, with every signature that two groups can produce.
 func (d *disclosures) requestDecryption(ciphertexts [][]byte) {
-	candidate := d.decodeCandidate(d.GetRound())
-	candidate.Ciphertexts = ciphertexts
+	candidate := d.decodeCandidate(d.GetRound() - 1)
+	candidate.Round, candidate.Ciphertexts = d.GetRound(), ciphertexts
 	proposal := protocol.Proposal{Candidate: codec.Marshal(&candidate)}
 	for group := range uint8(ledger.GroupCount) {
 		proposal.Signatures[group] = d.signDigest(ledger.ServerID{Group: group % honestGroup}, protocol.ComputeCandidateHash(d.LedgerID, d.Configuration, proposal.Candidate))
@@ -133,13 +138,17 @@ func TestCorruptedSumAndExcludedSuspectRevealNoAttempt(t *testing.T) {
 	})
 	suspectEntry, otherEntry := c.SubmitEntry(c.target), c.SubmitEntry(c.target+1)
 	attempts := d.readAndCorruptRound()
-	if len(attempts) != 2 {
-		t.Fatalf("the coalition read %d ciphertexts, expected 2", len(attempts))
+	if len(attempts) != attemptCount {
+		t.Fatalf("the coalition read %d ciphertexts, expected %d", len(attempts), attemptCount)
 	}
 	d.requestDecryption(attempts)
 	omitTarget(c)
 	c.RunRounds(4)
 
+	blocks := c.Servers[c.servers[0]].Options.Storage.Blocks
+	for height := range blocks.Tip().Height {
+		view = append(view, must.Get(must.Get(blocks.ReadBlock(height+1)).MarshalBinary())...)
+	}
 	key, err := c.Members[c.target].Writer().GetOneTimeKey(suspectEntry.ID)
 	c.Require(err)
 	publicKey, secrets := ledger.GetPublicKey(key), secretIndex{}
@@ -204,7 +213,11 @@ func TestHonestGroupReleasesOneSumPerRound(t *testing.T) {
 	d := recordDisclosures(c)
 	// The coalition learns the signatures of the honest lists as soon as they exist.
 	listSignatures := map[ledger.ServerID]ledger.Signature{}
+	var acceptedHash ledger.Hash
 	c.FilterSent(func(frame *lockstep.Frame) {
+		if frame.Verdict != nil {
+			acceptedHash = frame.Verdict.AcceptedHash
+		}
 		if frame.AuditList != nil && frame.From.Server.Group == honestGroup {
 			listSignatures[frame.From.Server] = frame.AuditList.Signature
 		}
@@ -228,6 +241,7 @@ func TestHonestGroupReleasesOneSumPerRound(t *testing.T) {
 						verdict := &protocol.Verdict{Round: bundle.Round, ListSignature: listSignatures[replica], Outcomes: []byte{byte(protocol.OutcomeAccepted), 1, 1}}
 						c.SendMessage(sender, replica, protocol.Message{AuditBundle: forged})
 						c.SendMessage(sender, replica, protocol.Message{Verdict: verdict})
+						c.SendMessage(sender, replica, protocol.Message{Selection: &protocol.Selection{Round: bundle.Round, AcceptedHash: acceptedHash}})
 					}
 				}
 			})
@@ -263,7 +277,7 @@ func TestHonestGroupReleasesNoSumOfTooFewMembers(t *testing.T) {
 	t.Parallel()
 	c := startCoalition(t, twoGroups)
 	d, keptCount := recordDisclosures(c), 0
-	rejectShares(c, func(member int, _ []byte) bool { return member >= keptCount })
+	rejectMembers(c, func(member int) bool { return member >= keptCount })
 	minimum := c.Configuration.MinParticipants()
 	for _, keptCount = range []int{minimum, minimum - 1, 1} {
 		c.SubmitEntry(c.target)

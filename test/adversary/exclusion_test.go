@@ -44,7 +44,8 @@ var scenarios = []scenario{
 	{name: "acceptance reported as omission by others", role: oneWorker, deviations: []deviation{blameOtherGroups}, memberAlarm: member.AlarmExcluded},
 	{name: "no response", role: oneWorker, deviations: []deviation{ignoreTarget}, memberAlarm: member.AlarmExcluded},
 	{name: "stale allowance", role: oneWorker, deviations: []deviation{enforceStaleAllowance}, memberAlarm: member.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
-	{name: "withheld payloads", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true},
+	{name: "stride for the target", role: oneWorker, deviations: []deviation{requestLongestStrideOfTarget}, isHarmless: true},
+	{name: "withheld stripes", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true},
 	{name: "withheld blocks", role: oneWorker, deviations: []deviation{withholdFrames(true)}, isHarmless: true},
 	{name: "forged blocks", role: oneWorker, deviations: []deviation{forgeBlocks}, memberAlarm: member.AlarmInvalidFrame, serverAlarm: telemetry.AlarmInvalidMessage},
 	{name: "false block signatures", role: oneAggregator, deviations: []deviation{falsifyBlockSignatures}},
@@ -55,13 +56,13 @@ var scenarios = []scenario{
 	{name: "omission audited after the report deadline", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(90)}, memberAlarm: member.AlarmExcluded},
 	{name: "omission audited two rounds late", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(190)}, memberAlarm: member.AlarmExcluded},
 	{name: "late omission blamed on others", role: oneAggregator, deviations: []deviation{omitTarget, blameOtherGroups, delayAudit(90)}, memberAlarm: member.AlarmExcluded},
-	{name: "equivocated bundles", role: oneAggregator, deviations: []deviation{equivocateBundles}, serverAlarm: telemetry.AlarmInvalidMessage},
-	{name: "corrupted sums", role: oneAggregator, deviations: []deviation{corruptSums}, serverAlarm: telemetry.AlarmSaturatedTable},
+	{name: "equivocated bundles", role: oneAggregator, deviations: []deviation{equivocateBundles}, serverAlarm: telemetry.AlarmFailedPadding},
+	{name: "corrupted sums", role: oneAggregator, deviations: []deviation{corruptSums}, serverAlarm: telemetry.AlarmDamagedTables},
 }
 
 // aggregatorScenarios work against honest workers, which a dishonest group does not have.
 var aggregatorScenarios = []scenario{
-	{name: "copied listing", deviations: []deviation{copyTargetItem}, serverAlarm: telemetry.AlarmSaturatedTable},
+	{name: "copied listing", deviations: []deviation{copyTargetItem}, serverAlarm: telemetry.AlarmFailedPadding},
 	{name: "omitted worker", deviations: []deviation{omitTarget, omitTargetWorker}, memberAlarm: member.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
 	{name: "omission alternating with void rounds", deviations: []deviation{omitTarget, voidRoundsWithTarget}, memberAlarm: member.AlarmExcluded},
 	{name: "late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}, memberAlarm: member.AlarmExcluded},
@@ -73,7 +74,7 @@ var aggregatorScenarios = []scenario{
 type roundRecord struct {
 	// isServed is true if the round's block has an entry of the target.
 	hasBlock, isServed bool
-	// isAccepted is the member's own belief, which controls the pacing of its entries.
+	// isAccepted is the member's own belief, which controls its hold rule.
 	isAccepted, hasAlarm bool
 }
 
@@ -105,7 +106,7 @@ func (c *coalition) recordRounds(roundCount int) (records []roundRecord, maxLag 
 	for range roundCount {
 		entries = append(entries, c.SubmitEntry(c.target))
 		c.RunRounds(1)
-		records = append(records, roundRecord{hasAlarm: len(target.GetHealth().Alarms) > 0 || c.hasServerAlarm(telemetry.AlarmSaturatedTable)})
+		records = append(records, roundRecord{hasAlarm: len(target.GetHealth().Alarms) > 0 || c.hasServerAlarm(telemetry.AlarmDamagedTables)})
 		maxLag = max(maxLag, c.ReadLatestBlock().Header.Height-target.Store().Tip().Height)
 	}
 	c.stopDeviating()
@@ -174,7 +175,7 @@ func TestSelectiveHaltRaisesAlarmsAndYieldsFewBlocks(t *testing.T) {
 	t.Parallel()
 	c := startCoalition(t, oneWorker)
 	var omissionRound uint64
-	rejectShares(c, func(member int, _ []byte) bool {
+	rejectMembers(c, func(member int) bool {
 		if member == c.target {
 			omissionRound = c.GetRound()
 		}
@@ -225,9 +226,9 @@ func TestAlwaysLateLedgerKeepsItsAggregator(t *testing.T) {
 	d, firstRound := recordDisclosures(c), c.GetRound()+1
 	delayAudit(90)(c)
 	reportOutcome(protocol.OutcomeUnknown)(c)
-	records, _ := c.recordRounds(oneServerRoundCount)
+	records, _ := c.recordRounds(oneServerRoundCount + 1)
 	var aggregators []uint8
-	for index, record := range records[:len(records)-1] {
+	for index, record := range records[:len(records)-2] {
 		if record != normalRound {
 			t.Fatalf("round %d is %+v, expected %+v", index, record, normalRound)
 		}

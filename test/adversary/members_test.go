@@ -28,13 +28,13 @@ func startDishonestMembers(t *testing.T, options lockstep.Options, dishonestCoun
 func TestInvalidSubmissionsInEveryRoundDelayNoHonestEntry(t *testing.T) {
 	t.Parallel()
 	const honestCount, dishonestCount, roundCount = 12, 9, 15
-	c, hosts := startDishonestMembers(t, lockstep.Options{MemberCount: honestCount + dishonestCount, Parameters: newSmallParameters()}, dishonestCount, dishonest.SendMixture)
+	c, hosts := startDishonestMembers(t, lockstep.Options{MemberCount: honestCount + dishonestCount}, dishonestCount, dishonest.SendMixture)
 	for index := range roundCount {
 		entries := []lockstep.Entry{c.SubmitEntry(index % honestCount), c.SubmitEntry((index + 1) % honestCount)}
 		c.RunRounds(1)
 		// A third of the dishonest members send duplicates, of which one copy counts.
-		if header := c.ReadLatestBlock().Header; int(header.EntryCount) != len(entries) || header.ParticipantCount != honestCount+dishonestCount/3 {
-			t.Errorf("header is %+v, expected %d entries and %d participants", header, len(entries), honestCount+dishonestCount/3)
+		if header := c.ReadLatestBlock().Header; !hasEntryCount(header, attemptCount) || header.ParticipantCount != honestCount+dishonestCount/3 {
+			t.Errorf("header is %+v, expected %d entries and %d participants", header, attemptCount, honestCount+dishonestCount/3)
 		}
 		for _, entry := range entries {
 			if status := c.GetStatus(entry); status.Location.Round != c.GetRound() || status.Attempts != 1 {
@@ -55,13 +55,13 @@ func TestInvalidSubmissionsInEveryRoundDelayNoHonestEntry(t *testing.T) {
 	c.CheckLedger()
 }
 
-// These are one fifth of 181 cells, 60 jammers and 40 entries a round. Each honest
-// member writes once in four rounds.
-const jammedCellCount, jammerCount, jammedEntryRate, jammedHonestCount = 36, 12, 8, 32
+// These are one fifth of 256 cells, a capacity of 160, 60 jammers and 40 entries a round.
+// Each honest member writes once in four rounds.
+const jammedCellCount, jammedCapacity, jammerCount, jammedEntryRate, jammedHonestCount = 51, 32, 12, 8, 32
 
 func startJammedCluster(t *testing.T) (*lockstep.Cluster, []*dishonest.Host) {
 	parameters := ledgertest.GetVectorParameters()
-	parameters.CellCount, parameters.RoundCapacity = jammedCellCount, 2*jammedEntryRate
+	parameters.CellCount, parameters.RoundCapacity = jammedCellCount, jammedCapacity
 	return startDishonestMembers(t, lockstep.Options{MemberCount: jammedHonestCount + jammerCount, Parameters: parameters}, jammerCount, dishonest.SendGarbage)
 }
 
@@ -101,17 +101,18 @@ func TestTwoGroupsCannotGrantJammerStaleAllowance(t *testing.T) {
 	c := newCoalition(t, twoGroups, cluster)
 	c.target = len(c.Members) - 1
 	c.RunRounds(3)
-	hosts[jammerCount-1].SetStrategy(func(round dishonest.Round) dishonest.Plan {
-		if round.Allowance == round.Geometry.PointCount {
-			t.Errorf("the allowance of round %d is not reduced", round.Context.Round)
+	hosts[jammerCount-1].SetStrategy(func(author dishonest.Author) dishonest.Plan {
+		if author.Allowance == ledger.MaxWriteCount {
+			t.Errorf("the allowance of round %d is not reduced", author.Round.Number)
 		}
-		round.Allowance = round.Geometry.PointCount
-		return dishonest.SendGarbage(round)
+		author.Allowance = ledger.MaxWriteCount
+		return dishonest.SendGarbage(author)
 	})
 	submissions := c.RecordSubmissions()
+	c.RunRounds(1)
 	appendForgedItem(c, func(round uint64, group uint8) protocol.AuditItem {
 		id := lockstep.SubmissionID{Round: round, Member: c.target}
-		return c.computeItem(id, submissions[id][group])
+		return c.computeItems(id, group, submissions[id])[0]
 	})
 	for range 3 {
 		c.SubmitEntry(0)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -33,11 +34,15 @@ var encoders = []func([]byte) string{
 // secretIndex maps encoded fragments of random byte strings to their class.
 type secretIndex map[[fragmentSize]byte]string
 
-// addSecret indexes enough of each value that any 50 consecutive bytes of it are found.
+// addSecret indexes enough of each value that any 50 consecutive random bytes of it are found.
 func (s secretIndex) addSecret(class string, values ...[]byte) {
 	const stride, base64AlignmentCount = 32, 3
 	for _, value := range values {
 		for ; len(value) >= stride; value = value[stride:] {
+			// Other data contains padding and arrays of bits too.
+			if bytes.Count(value[:fragmentSize], []byte{0})+bytes.Count(value[:fragmentSize], []byte{1}) > 3 {
+				continue
+			}
 			for alignment := range base64AlignmentCount {
 				for _, encode := range encoders {
 					s[[fragmentSize]byte([]byte(encode(value[alignment:][:fragmentSize])))] = class
@@ -107,7 +112,7 @@ func (c *coalition) readTelemetry() (telemetry []byte) {
 		}
 		telemetry = append(telemetry, server.Log.Bytes()...)
 	}
-	for _, expected := range []string{`"level":"DEBUG"`, "round is void", "saturated_table", "meridian_shares_total"} {
+	for _, expected := range []string{`"level":"DEBUG"`, "round is void", "invalid_message", "meridian_shares_total"} {
 		if !bytes.Contains(telemetry, []byte(expected)) {
 			c.t.Errorf("the servers' telemetry lacks %q", expected)
 		}
@@ -123,6 +128,13 @@ func TestServersRetainNoShareOrUnsavedAttempt(t *testing.T) {
 		WrapServerDirectory: func(directory vfs.FS) vfs.FS { return recordingDirectory{directory, disks} },
 	})}
 	d, submissions, secrets := recordDisclosures(c), c.RecordSubmissions(), secretIndex{}
+	c.FilterSent(func(frame *lockstep.Frame) {
+		if step := frame.PaddingStep; step != nil {
+			secrets.addSecret("padding step", step.Message.Body)
+		} else if frame.CountSum != nil {
+			secrets.addSecret("count sum", must.Get(frame.CountSum.Sum.MarshalBinary()))
+		}
+	})
 	secrets.addSecret("saved payload", c.SubmitEntry(1).Payload)
 	c.RunRounds(1)
 	secrets.addSecret("decided ciphertext", d.decodeCandidate(c.GetRound()).Ciphertexts...)
@@ -140,12 +152,12 @@ func TestServersRetainNoShareOrUnsavedAttempt(t *testing.T) {
 	unsavedCiphertexts = append(unsavedCiphertexts, d.decodeCandidate(unproposedRound).Ciphertexts...)
 	omitTarget(c)
 	c.RunRounds(5)
-	if c.stopDeviating(); len(unsavedCiphertexts) != 2 {
-		t.Fatalf("the servers decoded %d unsaved ciphertexts, expected 2", len(unsavedCiphertexts))
+	if c.stopDeviating(); len(unsavedCiphertexts) != 2*attemptCount {
+		t.Fatalf("the servers decoded %d unsaved ciphertexts, expected %d", len(unsavedCiphertexts), 2*attemptCount)
 	}
 	secrets.addSecret("unsaved ciphertext", unsavedCiphertexts...)
-	for _, shares := range submissions {
-		secrets.addSecret("share", shares[:]...)
+	for _, parts := range submissions {
+		secrets.addSecret("share", slices.Concat(parts.Early[:], parts.Late[:])...)
 	}
 	secrets.addSecret("group sum", d.sums[unproposedRound]...)
 
@@ -158,7 +170,7 @@ func TestServersRetainNoShareOrUnsavedAttempt(t *testing.T) {
 	}
 	t.Logf("searched %d bytes of disk writes and %d bytes of telemetry for %d fragments", len(disks.data), len(telemetry), len(secrets))
 
-	server, share := c.Servers[honestAggregator], submissions[lockstep.SubmissionID{Round: unproposedRound}][honestGroup]
+	server, share := c.Servers[honestAggregator], submissions[lockstep.SubmissionID{Round: unproposedRound}].Early[honestGroup]
 	for index, encode := range encoders[1:] {
 		server.Log.Reset()
 		server.Options.Logger.Debug("planted record", "value", encode(share[1001:1051]))

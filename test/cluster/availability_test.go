@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -86,16 +86,16 @@ func TestStandAloneWorkersServeMembers(t *testing.T) {
 	c.checkLedger()
 }
 
-// This test is not parallel: each round moves twelve tables of 41 MB between servers.
+// This test is not parallel: its table is the largest that a configuration may have.
 func TestPlainTableWithOneWrite(t *testing.T) {
 	shape := newShape(3, 0)
-	shape.Parameters = shape.Parameters.WithRoundDuration(3 * time.Second)
-	shape.Parameters.ProjectionCount, shape.Parameters.CellCount, shape.Parameters.WriteCount = 1, 32_000, 1
+	shape.Parameters = shape.Parameters.WithRoundDuration(time.Second)
+	shape.Parameters.ProjectionCount, shape.Parameters.CellCount, shape.Parameters.WriteCount = 1, 2048, 1
 	c := startProcesses(t, shape)
 	c.submitEntries()
 	c.checkLedger()
 	health := c.getHealth()
-	if shareSize := uint64(table.NewGeometry(shape.Parameters).ShareSize()); health.UploadBytes < ledger.GroupCount*shareSize {
+	if shareSize := uint64(submission.GetEarlySize(shape.Parameters, 5*shape.Parameters.GetAttemptCount()/shape.MemberCount)); health.UploadBytes < ledger.GroupCount*shareSize {
 		t.Errorf("member 0 uploaded %d bytes, expected at least three shares of %d bytes", health.UploadBytes, shareSize)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,7 +57,7 @@ func newShape(replicaCount, workerCount int) devnet.Shape {
 	// One member per server of a group gives every server a member to serve.
 	return devnet.Shape{
 		MemberCount: replicaCount + workerCount, ReplicaCount: replicaCount, WorkerCount: workerCount,
-		Parameters: ledgertest.GetVectorParameters().WithRoundDuration(500 * time.Millisecond),
+		Parameters: ledgertest.GetVectorParameters().WithRosterSize(replicaCount + workerCount).WithRoundDuration(500 * time.Millisecond),
 	}
 }
 
@@ -148,10 +149,17 @@ func (c *processCluster) checkLedger() []client.Block {
 		}
 	}
 	for _, block := range chain {
-		entryCount += len(block.Entries)
+		for _, saved := range block.Entries {
+			if slices.ContainsFunc(c.entries, func(entry submittedEntry) bool { return bytes.Equal(entry.payload, saved.Payload) }) {
+				entryCount++
+			}
+		}
+		if attemptCount := c.Genesis.Configuration.Parameters.GetAttemptCount(); len(block.Entries) > attemptCount {
+			c.t.Errorf("block %d has %d entries, expected at most %d", block.Height, len(block.Entries), attemptCount)
+		}
 	}
 	if entryCount != len(c.entries) {
-		c.t.Errorf("the ledger has %d entries, expected %d", entryCount, len(c.entries))
+		c.t.Errorf("the ledger has %d submitted entries, expected %d", entryCount, len(c.entries))
 	}
 	previousHeights := map[*client.Client]uint64{}
 	for index, entry := range c.entries {

@@ -1,47 +1,44 @@
 package cluster
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/crypto/table"
-	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 
-// findCollidingCell encrypts a new entry until its cell has the slot of ciphertext.
-func findCollidingCell(c *lockstep.Cluster, round uint64, ciphertext []byte) dpf.Cell {
-	context := c.GetTableContext(round)
-	getSlot := func(cell dpf.Cell) [2]int {
-		return [2]int{table.GetCellIndex(context.Geometry, &cell, 0), table.GetCellIndex(context.Geometry, &cell, 1)}
-	}
+// buildCollidingParts returns a submission of collider with a new attempt in the slot of the only attempt in cells.
+func buildCollidingParts(c *lockstep.Cluster, collider lockstep.SubmissionID, cells []byte) dishonest.Parts {
+	slot := table.GetSlot((*dpf.Cell)(bytes.TrimLeft(cells, "\x00")))
 	_, key, err := ed25519.GenerateKey(nil)
 	c.Require(err)
-	for slot := getSlot(table.EncodeCell(context, ciphertext)); ; {
-		other, err := envelope.Encrypt(c.GetEnvelopeContext(round), key, []byte("colliding entry"), rand.Reader)
-		c.Require(err)
-		if cell := table.EncodeCell(context, other); getSlot(cell) == slot {
-			return cell
-		}
-	}
+	ciphertext, err := envelope.Encrypt(c.GetEnvelopeContext(collider.Round), key, []byte("colliding entry"), rand.Reader)
+	c.Require(err)
+	author := dishonest.Author{Round: c.GetSubmissionRound(collider.Round), Member: uint32(collider.Member), Allowance: 1, Random: rand.Reader}
+	parts, err := author.BuildPoints([]dpf.Point{{Slot: slot, Value: table.EncodeCell(c.GetTableContext(collider.Round), slot, ciphertext)}}, 1)
+	c.Require(err)
+	return parts
 }
 
 func TestForcedCollisionIsReportedAndSavedOnceOnRetry(t *testing.T) {
 	t.Parallel()
 	const author, collider = 0, 1
-	parameters := ledgertest.GetVectorParameters()
-	parameters.CellCount = 16
+	parameters := lockstep.NewSmallParameters()
 	c := lockstep.Start(t, lockstep.Options{MemberCount: 4, Parameters: parameters})
-	round, submissions := c.GetRound()+1, c.RecordSubmissions()
+	round, submissions := c.GetRound()+2, c.RecordSubmissions()
 
 	// The collider's frames wait until the author's three shares have revealed its slot.
 	var delayed []*lockstep.Frame
@@ -52,23 +49,22 @@ func TestForcedCollisionIsReportedAndSavedOnceOnRetry(t *testing.T) {
 		}
 	})
 	c.Schedule(c.Configuration.RoundStart(round).Add(parameters.SendWindow+time.Millisecond), func() {
-		authorID, context := lockstep.SubmissionID{Round: round, Member: author}, c.GetTableContext(round)
-		authorShares := submissions[authorID]
-		cells, _ := c.ExpandShares(authorID, authorShares[:]...)
-		cell := findCollidingCell(c, round, table.Decode(context, cells).Ciphertexts[0])
-		points, err := table.PlacePoints(context.Geometry, []dpf.Cell{cell}, rand.Reader)
-		c.Require(err)
-		shares := dishonest.Round{Geometry: context.Geometry, Context: c.GetShareContext(colliderID)}.GenerateShares(points)
+		authorID := lockstep.SubmissionID{Round: round, Member: author}
+		parts := buildCollidingParts(c, colliderID, c.ExpandWrite(authorID, submissions[authorID]))
 		for _, frame := range delayed {
-			_, share, _ := frame.GetSubmission()
-			copy(share, shares[frame.To.Server.Group])
+			replacements := parts.Late
+			if frame.Kind == protocol.KindEarlyPart {
+				replacements = parts.Early
+			}
+			copy(frame.Body[protocol.SubmissionHeaderSize:], replacements[frame.To.Server.Group])
 			frame.Send()
 		}
 	})
+	c.RunRounds(1)
 	entry := c.SubmitEntry(author)
 	c.RunRounds(1)
-	if header := c.ReadLatestBlock().Header; header.Round != round || header.ParticipantCount != 4 || header.EntryCount != 0 {
-		t.Fatalf("header is %+v, expected round %d with 4 participants and no entry", header, round)
+	if header := c.ReadLatestBlock().Header; header.Round != round || header.ParticipantCount != 4 || int(header.EntryCount) != parameters.GetAttemptCount()-2 {
+		t.Fatalf("header is %+v, expected round %d with 4 participants and only its decoys", header, round)
 	}
 	if status := c.GetStatus(entry); status.State != writer.StateSubmitted || status.Collisions != 1 {
 		t.Fatalf("status after the collision is %+v, expected submitted with 1 collision", status)
@@ -90,11 +86,9 @@ type deviationTest struct {
 
 const honestMemberCount = 4
 
-func startDeviationTest(t *testing.T) *deviationTest {
-	// More than 256 cells enable every malformed case. With three projections two
-	// honest entries collide with a probability of 1 in 17 million.
-	parameters := ledgertest.GetVectorParameters()
-	parameters.ProjectionCount, parameters.CellCount = 3, 260
+func startDeviationTest(t *testing.T, cellCount int) *deviationTest {
+	parameters := lockstep.NewSmallParameters()
+	parameters.CellCount, parameters.WriteCount = cellCount, ledger.MaxWriteCount
 	d := &deviationTest{listedGroups: map[uint8]bool{}}
 	d.Cluster = lockstep.Start(t, lockstep.Options{
 		MemberCount: honestMemberCount + 1, Parameters: parameters,
@@ -121,7 +115,6 @@ func startDeviationTest(t *testing.T) *deviationTest {
 
 func (d *deviationTest) checkDeviation(t *testing.T, category dishonest.Category, deviation dishonest.Deviation) {
 	clear(d.listedGroups)
-	d.host.SetStrategy(deviation.Strategy)
 	entries := slices.Concat(d.SubmitEntries(0, 2), d.SubmitEntries(1, 1))
 	previousShareCount := d.host.GetStatistics().ShareCount
 	d.RunRounds(1)
@@ -133,16 +126,18 @@ func (d *deviationTest) checkDeviation(t *testing.T, category dishonest.Category
 		expectedParticipantCount++
 		isAsPlanned = shareCount > ledger.GroupCount
 	case dishonest.Partial:
-		isAsPlanned = shareCount > 0 && shareCount < ledger.GroupCount && listedCount == shareCount
+		isAsPlanned = listedCount > 0 && listedCount < ledger.GroupCount && (listedCount < shareCount) == deviation.FailsLocalCheck
 	default:
-		// A group whose local check fails must publish no tag.
-		isAsPlanned = shareCount == ledger.GroupCount && (listedCount < ledger.GroupCount) == deviation.FailsLocalCheck
+		// A group whose local check fails must publish no tag. An oversized early part ends its connection.
+		isOversized := deviation.Name == "oversized-early-part" || deviation.Name == "unscheduled-decoy"
+		isAsPlanned = (shareCount == ledger.GroupCount) != isOversized && (listedCount < ledger.GroupCount) == deviation.FailsLocalCheck
 	}
 	if !isAsPlanned {
 		t.Errorf("%s: %d shares were sent and %d groups published a tag", deviation.Name, shareCount, listedCount)
 	}
-	if header := d.ReadLatestBlock().Header; header.Round != d.GetRound() || header.ParticipantCount != expectedParticipantCount || int(header.EntryCount) != len(entries) {
-		t.Errorf("%s: header is %+v, expected round %d, %d participants and %d entries", deviation.Name, header, d.GetRound(), expectedParticipantCount, len(entries))
+	attemptCount := d.Configuration.Parameters.GetAttemptCount()
+	if header := d.ReadLatestBlock().Header; header.Round != d.GetRound() || header.ParticipantCount != expectedParticipantCount || int(header.EntryCount) != attemptCount {
+		t.Errorf("%s: header is %+v, expected round %d, %d participants and %d entries", deviation.Name, header, d.GetRound(), expectedParticipantCount, attemptCount)
 	}
 	for _, entry := range entries {
 		if status := d.GetStatus(entry); status.Location.Round != d.GetRound() || status.Attempts != 1 {
@@ -153,18 +148,30 @@ func (d *deviationTest) checkDeviation(t *testing.T, category dishonest.Category
 
 func TestInvalidSubmissionsAffectNoHonestEntry(t *testing.T) {
 	t.Parallel()
-	for name, category := range map[string]dishonest.Category{"malformed": dishonest.Malformed, "duplicated": dishonest.Duplicated, "partial": dishonest.Partial} {
+	const largeTableSuffix = "256-apart"
+	for name, test := range map[string]struct {
+		category  dishonest.Category
+		cellCount int
+	}{
+		// With 32 cells in each of four projections, two attempts collide with a probability of 1 in a million.
+		"malformed": {dishonest.Malformed, 32}, "duplicated": {dishonest.Duplicated, 32}, "partial": {dishonest.Partial, 32},
+		"malformed in a large table": {dishonest.Malformed, 260},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := startDeviationTest(t)
-			geometry := d.GetTableContext(0).Geometry
+			d := startDeviationTest(t, test.cellCount)
 			// Cases with undeclared points need a declared count below the maximum.
-			deviations := dishonest.ListDeviations(category, geometry, geometry.PointCount-1)
-			for _, deviation := range deviations {
-				// This case is valid at the full allowance. Package adversary sends it at a reduced one.
-				if deviation.Name != "point-count-above-allowance" {
-					d.checkDeviation(t, category, deviation)
-				}
+			author := dishonest.Author{Round: d.GetSubmissionRound(0), Member: honestMemberCount, Allowance: ledger.MaxWriteCount - 1}
+			deviations := slices.DeleteFunc(slices.Clone(dishonest.ListDeviations(test.category, author)), func(deviation dishonest.Deviation) bool {
+				// The first case is valid at the full allowance. Package adversary sends it at a reduced one.
+				return deviation.Name == "point-count-above-allowance" || test.cellCount > 256 && !strings.HasSuffix(deviation.Name, largeTableSuffix)
+			})
+			// A strategy applies from the next early part, which is two rounds ahead.
+			d.host.SetStrategy(deviations[0].Strategy)
+			d.RunRounds(1)
+			for index, deviation := range deviations {
+				d.host.SetStrategy(deviations[(index+1)%len(deviations)].Strategy)
+				d.checkDeviation(t, test.category, deviation)
 			}
 			d.CheckLedger()
 			t.Logf("%d deviations", len(deviations))

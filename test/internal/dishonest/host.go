@@ -83,7 +83,8 @@ type connection struct {
 	host  *Host
 	group uint8
 	// isUsed is true once the member logic has submitted here, and so expects reports.
-	isUsed bool
+	isUsed    bool
+	sentRound uint64
 }
 
 // Send implements node.Connection.
@@ -106,7 +107,12 @@ func (c *connection) Send(frames ...node.Frame) {
 				Round:  submission.Round{LedgerID: h.tip.LedgerID, Configuration: h.tip.Configuration, Number: header.Round},
 				Member: h.member, Allowance: int(frame.Body[PointCountOffset]), Random: rand.Reader,
 			})
+			// An oversized part closes a connection, and its replacement takes several rounds.
+			if h.plan.Standby.Early[0] != nil && len(h.connections) < 2*ledger.GroupCount {
+				h.plan = Plan{IsHonest: true}
+			}
 		}
+		c.sentRound = header.Round
 		c.sendPlannedParts(frame.Kind, header, frame.Body)
 		node.ReleaseBuffer(frame.Body)
 	}
@@ -125,6 +131,12 @@ func (c *connection) sendPlannedParts(kind node.Kind, header protocol.Submission
 	}
 	for _, parts := range plan.Active {
 		c.sendPart(kind, header, selectPart(parts))
+	}
+	if kind == protocol.KindLatePart && !plan.IsHonest && (len(plan.Active) == 0 || selectPart(plan.Active[0]) == nil) {
+		// The worker answers a probe, so the member logic keeps the connection.
+		probe := header
+		probe.ConfigurationSequence = protocol.ProbeSequence
+		c.Connection.Send(node.Frame{Kind: kind, Body: protocol.EncodeHeader(probe)})
 	}
 	header.Stripe, header.ResendHeight = delivery.Stripe{}, 0
 	for _, other := range c.host.connections {
@@ -183,6 +195,10 @@ func (c *connection) HandleClose(cause error) {
 	h := c.host
 	h.mutex.Lock()
 	h.connections = slices.DeleteFunc(h.connections, func(other *connection) bool { return other == c })
+	if c.sentRound == h.planRound {
+		// An oversized part would close the standby connection too.
+		h.plan.Active = nil
+	}
 	h.mutex.Unlock()
 	c.Handler.HandleClose(cause)
 }

@@ -103,7 +103,7 @@ func sendBadCountShare(a Author) Plan {
 func sendUnequalProofs(a Author) Plan {
 	seed := make([]byte, 32)
 	must.Get(io.ReadFull(a.Random, seed))
-	a.Random = bytes.NewReader(bytes.Repeat(seed, 2))
+	a.Random = bytes.NewReader(bytes.Repeat(seed, 4))
 	plan := SendGarbage(a)
 	plan.Active[0].Late[2] = must.Get(a.BuildGarbage(1)).Late[2]
 	return plan

@@ -127,19 +127,32 @@ func (a Author) buildParts(edit func(*draft)) (parts Parts, err error) {
 	return a.appendCount(Parts(shares), d)
 }
 
-// appendCount appends the count proof and a count share to each late part of a write.
+// appendCount appends the count proof and a count share to each late part of a write. Groups
+// with different digests get different proofs, so that only the audit finds the difference.
 func (a Author) appendCount(parts Parts, d *draft) (Parts, error) {
-	late := make([]byte, a.Round.GetGeometry().GetLateSize())
-	copy(late, parts.Late[0])
-	digest := dpf.ComputeDigest(a.Round.GetGeometry(), a.Round.GetShareContext(a.Member), a.Allowance, late)
-	if d.hasBadProof {
-		digest[0] ^= 1
-	}
-	proof, shares, err := count.Prove(digest[:], d.claimedCount, a.Allowance, a.Random)
-	if err != nil {
-		return Parts{}, err
-	}
+	var (
+		provedDigest [32]byte
+		proof        count.Proof
+		shares       [dpf.GroupCount]count.Share
+		err          error
+	)
 	for group := range parts.Late {
+		late, pointCount := make([]byte, a.Round.GetGeometry().GetLateSize()), a.Allowance
+		copy(late, parts.Late[group])
+		if early := parts.Early[group]; len(early) > 1 {
+			pointCount = min(max(1, int(early[1])), a.Allowance)
+		}
+		digest := dpf.ComputeDigest(a.Round.GetGeometry(), a.Round.GetShareContext(a.Member), pointCount, late)
+		if d.hasBadProof {
+			digest[0] ^= 1
+		}
+		if digest != provedDigest {
+			provedDigest = digest
+			proof, shares, err = count.Prove(digest[:], d.claimedCount, pointCount, a.Random)
+		}
+		if err != nil {
+			return Parts{}, err
+		}
 		parts.Late[group] = slices.Concat(parts.Late[group], proof[:], shares[group][:])
 	}
 	return parts, nil

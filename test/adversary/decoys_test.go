@@ -1,0 +1,142 @@
+package adversary
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/submission"
+	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/internal/dishonest"
+	"meridian.example/meridian/test/internal/lockstep"
+)
+
+// Otherwise the network could switch the padding off by withholding blocks from the suppliers.
+func TestSuppliersIgnoreAttemptWindowAndBarrier(t *testing.T) {
+	t.Parallel()
+	c := startCoalition(t, role{})
+	c.FilterSent(func(f *lockstep.Frame) {
+		f.IsDropped = f.Kind == protocol.KindStripe || f.Kind == protocol.KindBlockResponse
+	})
+	checkRounds := func(roundCount int) {
+		var entry lockstep.Entry
+		for range roundCount {
+			entry = c.SubmitEntry(0)
+			c.RunRounds(1)
+			c.requirePaddedBlock(memberCount)
+		}
+		testutil.RequireEqual(t, "attempts of the last entry", c.GetStatus(entry).Attempts, 0)
+	}
+	checkRounds(7)
+	for index, m := range c.Members {
+		m.Stop()
+		c.StartMember(index)
+	}
+	c.RunRounds(3)
+	checkRounds(2)
+}
+
+// A group that excludes suppliers, but fewer than half of the members, cannot shorten a table.
+func TestExcludedSuppliersVoidTheRoundBeforeAnySum(t *testing.T) {
+	t.Parallel()
+	const rosterSize, scheduledCount, requiredCount = 52, 5 * attemptCount, 2 * attemptCount
+	c := newCoalition(t, role{}, lockstep.Start(t, lockstep.Options{MemberCount: rosterSize}))
+	excludedCount, releasedCount := 0, 0
+	rejectMembers(c, func(member int) bool {
+		suppliers := submission.ListSuppliers(c.GetSubmissionRound(c.GetRound()))
+		return slices.ContainsFunc(suppliers[:excludedCount], func(s submission.Supplier) bool { return int(s.Member) == member })
+	})
+	c.FilterSent(func(f *lockstep.Frame) {
+		if f.CountSum != nil || f.WorkerTable != nil || f.GroupSum != nil || getMessageName(&f.Message) == "opening" {
+			releasedCount++
+		}
+	})
+	c.role, excludedCount = eachGroup[0], scheduledCount-requiredCount
+	c.RunRounds(1)
+	c.requirePaddedBlock(rosterSize - excludedCount)
+	excludedCount, releasedCount = excludedCount+1, 0
+	for _, c.role = range eachGroup {
+		c.RunRounds(1)
+		testutil.RequireEqual(t, "released count sums, openings and tables", releasedCount, 0)
+		testutil.RequireEqual(t, "an honest server has the alarm", c.takeAlarm(telemetry.AlarmExclusion), true)
+	}
+}
+
+func TestMembersWithBadProofsDecoysOrCountsVoidNoRound(t *testing.T) {
+	t.Parallel()
+	const roundCount = 7
+	for name, test := range map[string]struct {
+		strategy                    dishonest.Strategy
+		deviantCount, rejectedCount int
+		// entryCount is that of every block, unless it is 0.
+		entryCount  uint32
+		serverAlarm telemetry.AlarmKind
+		memberAlarm string
+	}{
+		"bad proofs":       {strategy: dishonest.SendBadProof, deviantCount: 4, rejectedCount: 4, entryCount: attemptCount},
+		"bad decoys":       {strategy: dishonest.SendBadDecoy, deviantCount: 4, rejectedCount: 4, entryCount: attemptCount},
+		"garbage decoys":   {strategy: dishonest.SendGarbageDecoys, deviantCount: 1},
+		"unclaimed writes": {strategy: func(a dishonest.Author) dishonest.Plan { return writeAttempts(a, 1, 0) }, deviantCount: 2, entryCount: attemptCount + 2},
+		"unwritten claims": {
+			strategy: dishonest.ClaimFullAllowance, deviantCount: 1, entryCount: attemptCount - 4,
+			serverAlarm: telemetry.AlarmShortTables, memberAlarm: public.AlarmShortTables,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := startDishonestMembers(t, lockstep.Options{MemberCount: memberCount}, test.deviantCount, test.strategy)
+			c := newCoalition(t, role{}, cluster)
+			c.RunRounds(1)
+			for index := range roundCount {
+				c.SubmitEntries(0, 1+index%3)
+				c.RunRounds(1)
+				h := c.ReadLatestBlock().Header
+				testutil.RequireEqual(t, "round of the latest block", h.Round, c.GetRound())
+				testutil.RequireEqual(t, "participant count", int(h.ParticipantCount), memberCount-test.rejectedCount)
+				if test.entryCount > 0 {
+					testutil.RequireEqual(t, fmt.Sprint("entry count ", h.EntryCount, " is expected"), hasEntryCount(h, test.entryCount), true)
+					testutil.RequireEqual(t, "allowance", int(h.Admission.Allowance), c.Configuration.Parameters.WriteCount)
+					testutil.RequireEqual(t, "queued entries", c.Members[0].Writer().GetQueuedCount(), 0)
+				}
+			}
+			if test.serverAlarm != "" && (!c.hasServerAlarm(test.serverAlarm) || !c.Members[0].HasAlarm(test.memberAlarm)) {
+				t.Errorf("member 0 has alarms %v, expected %s there and on a server", c.Members[0].GetHealth().Alarms, test.memberAlarm)
+			}
+			c.CheckLedger()
+		})
+	}
+}
+
+func TestForcedOverflowOpensNoTableAndKeepsDecoys(t *testing.T) {
+	t.Parallel()
+	c := startPaddedCoalition(t, role{}, dishonest.ClaimFullAllowance)
+	// Six claims and three writes overflow the table at the lowest allowance too.
+	c.RunUntil(12, "the write probability is below 1", func() bool {
+		for author := range memberCount - scriptedCount {
+			c.SubmitEntry(author)
+		}
+		return c.ReadLatestBlock().Header.Rate < ledger.ProbabilityOne
+	})
+	testutil.RequireEqual(t, "a server has the alarm", c.hasServerAlarm(telemetry.AlarmOverflowedTables), true)
+	testutil.RequireEqual(t, "a member has the alarm", c.Members[0].HasAlarm(public.AlarmOverflow), true)
+	for _, host := range c.hosts {
+		host.SetStrategy(dishonest.SendHonestly)
+	}
+	c.RunRounds(admission.Lag)
+	c.requirePaddedBlock(memberCount)
+
+	blocks := c.Members[0].Store()
+	for height := blocks.Tip().Height; height > 0; height-- {
+		h := must.Get(blocks.ReadBlock(height)).Header
+		hasTable := slices.ContainsFunc(c.received[h.Round], func(f *lockstep.Frame) bool { return f.WorkerTable != nil || f.GroupSum != nil })
+		if h.Table == ledger.TableOverflowed && (hasTable || h.EntryCount > 0) {
+			t.Errorf("round %d overflowed, but has %d entries and hasTable is %t", h.Round, h.EntryCount, hasTable)
+		}
+	}
+}
