@@ -70,7 +70,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	} else {
 		lastRound += 1 << ledger.MaxStrideShift
 	}
-	if !s.claimMember(header) || !member.IsActive() || header.ConfigurationSequence != configuration.Sequence || header.Round > lastRound {
+	if !s.claimMember(kind, header) || !member.IsActive() || header.ConfigurationSequence != configuration.Sequence || header.Round > lastRound {
 		return nil, 0, nil
 	}
 	if header.Round <= w.closedRound {
@@ -104,12 +104,14 @@ func (s *Session) checkPunctuality(header protocol.SubmissionHeader) {
 
 // claimMember reports whether a frame with header speaks for the session's member. Of two
 // processes with one key, the one that submitted here first keeps that right while it runs.
-func (s *Session) claimMember(header protocol.SubmissionHeader) bool {
+func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) bool {
 	w := s.worker
 	holder, now := w.submitters[s.member], w.options.Host.Now()
 	s.isDuplicate = holder != nil && holder.incarnation != header.Incarnation && holder.shareTime > s.openTime &&
 		now-holder.shareTime <= duplicateRounds*w.identity.Configuration.Parameters.RoundDuration
-	if !s.isDuplicate && header.ConfigurationSequence != protocol.ProbeSequence {
+	// Any other part may have been delayed since before a restart.
+	isCurrent := kind == protocol.KindLatePart && header.Round > w.closedRound
+	if !s.isDuplicate && isCurrent && header.ConfigurationSequence != protocol.ProbeSequence {
 		w.submitters[s.member], s.shareTime, s.incarnation = s, now, header.Incarnation
 	}
 	return !s.isDuplicate

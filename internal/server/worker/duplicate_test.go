@@ -1,0 +1,30 @@
+package worker
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/testutil"
+)
+
+func TestOnlyAPunctualLatePartShowsARunningProcess(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind        node.Kind
+		roundOffset uint64
+		expected    bool
+	}{
+		"punctual late part": {protocol.KindLatePart, 1, true},
+		"overdue late part":  {protocol.KindLatePart, 0, false},
+		"early part":         {protocol.KindEarlyPart, 1, false},
+	} {
+		f := newFanoutFixture()
+		older, _ := f.openSession(0)
+		newer, _ := f.openSession(0)
+		newer.openTime--
+		round := older.worker.closedRound
+		older.claimMember(test.kind, protocol.SubmissionHeader{Round: round + test.roundOffset, Incarnation: 1})
+		isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: 2})
+		testutil.RequireEqual(t, name+": the newer process is a duplicate", !isClaimed, test.expected)
+	}
+}
