@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/member/public"
 )
 
-// The types of GetHealth.
+// Health and the other types of GetHealth are those of package public.
 type (
 	Health       = public.Health
 	GroupHealth  = public.GroupHealth

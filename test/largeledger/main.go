@@ -28,12 +28,13 @@ func main() {
 	o := options{shape: devnet.DefaultShape()}
 	flag.StringVar(&o.directory, "dir", "", "new cluster directory")
 	flag.IntVar(&o.shape.MemberCount, "members", 3, "members with an API and a copy of the ledger")
-	flag.IntVar(&o.shape.SwarmMemberCount, "swarm-members", 0, "further members, which start without blocks")
+	flag.IntVar(&o.shape.SwarmMemberCount, "swarm-members", 0, "further members, which start with only the last block")
 	flag.IntVar(&o.blockCount, "blocks", 86_400, "number of blocks")
 	flag.IntVar(&o.entryCount, "entries", 400_000, "number of 1,024-byte entries")
 	flag.IntVar(&o.eventCount, "events", 0, "number of further records, DCSA events that member-1 seals to member-0")
 	flag.IntVar(&o.packSize, "pack-size", 100, "largest number of events in a pack; 1 seals each alone")
 	flag.Parse()
+	o.shape.Parameters = o.shape.Parameters.WithRosterSize(max(o.shape.GetRosterSize(), devnet.DefaultShape().MemberCount))
 	if err := generateCluster(o); err != nil {
 		fmt.Fprintln(os.Stderr, "largeledger:", err)
 		os.Exit(1)
@@ -71,6 +72,7 @@ func generateCluster(o options) (err error) {
 	for _, server := range cluster.Servers {
 		err = errors.Join(err, cloneLedger(source, getLedgerPath(server.NodeFiles), false))
 	}
+	err = errors.Join(err, writeSwarmLedgers(cluster, source))
 	if err != nil || o.eventCount == 0 {
 		return err
 	}

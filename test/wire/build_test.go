@@ -19,10 +19,11 @@ var wireEdits = []testutil.Edit{
 	testutil.AddSource("internal/transport/injected.go", `package transport; import ("net"; "os")
 		var sourceAddress = net.ParseIP(os.Getenv("`+sourceAddressVariable+`"))`),
 
-	// The planted leak delays a submission that carries a cell. The phase delays all.
-	testutil.ReplaceSource("internal/member/public/send.go", "points, err := table.PlacePoints(", `prepared.sendTime += sendPhase
-		if plantedDelay > 0 && len(cells) > 0 && cells[0] != (dpf.Cell{}) { prepared.sendTime += plantedDelay }
-		$0`),
+	// The planted leak delays a late part that carries an attempt. The phase delays all, and
+	// the send lead must not compensate for either.
+	testutil.ReplaceSource("internal/member/public/send.go", "r.header.Height = ", "n.sender.sendTime += sendPhase\n$0"),
+	testutil.ReplaceSource("internal/member/public/send.go", "r.lateParts, err = r.prepared.Finish(", "if plantedDelay > 0 && count > 0 { n.sender.sendTime += plantedDelay }\n$0"),
+	testutil.ReplaceSource("internal/member/public/lead.go", "len(delays) < minLeadSampleCount", "plantedDelay > 0 || $0"),
 	testutil.AddSource("internal/member/public/injected.go", `package public; import ("os"; "time")
 		var plantedDelay, _ = time.ParseDuration(os.Getenv("`+plantedDelayVariable+`"))
 		var sendPhase, _ = time.ParseDuration(os.Getenv("`+sendPhaseVariable+`"))`),

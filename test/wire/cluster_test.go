@@ -50,8 +50,8 @@ type testbed struct {
 // result is a pair and the evidence that its active member did write.
 type result struct {
 	leakcheck.Pair
-	scenario                                   string
-	attemptCount, collisionCount, refusalCount int
+	scenario                                                string
+	attemptCount, collisionCount, refusalCount, searchCount int
 	// regularCounts are the active and the idle rounds with exactly the expected bytes.
 	regularCounts [2]int
 }
@@ -74,7 +74,7 @@ func openTestbed(t *testing.T, executable string, memberCount int, parameters le
 	cluster, err := devnet.Open(t.TempDir(), devnet.Options{Executable: executable, Shape: devnet.Shape{MemberCount: memberCount, ReplicaCount: 3, Parameters: parameters}})
 	testutil.RequireSuccess(t, err)
 	t.Cleanup(func() { testutil.RequireSuccess(t, cluster.Close()) })
-	b := &testbed{Cluster: cluster, t: t, executable: executable, sizes: newSizeChecker(parameters), groups: map[netip.AddrPort]uint8{}}
+	b := &testbed{Cluster: cluster, t: t, executable: executable, sizes: newSizeChecker(cluster.Genesis), groups: map[netip.AddrPort]uint8{}}
 	var ports []uint16
 	for _, server := range cluster.Servers {
 		address := netip.MustParseAddrPort(server.Addresses.Listen)
@@ -179,8 +179,8 @@ func (b *testbed) runTrial(workloads []workload, f fault, roundCount int) {
 			if s.isActive {
 				s.startClients(ctx, &tasks)
 			}
-			if s.isCrashing {
-				tasks.Go(func() error { return crashRepeatedly(s.Process, schedule, crashRound, 1.5) })
+			if s.outageRounds > 0 {
+				tasks.Go(func() error { return crashRepeatedly(s.Process, schedule, crashRound, s.outageRounds) })
 			}
 		}
 	}
@@ -213,14 +213,16 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 			memberSchedule := schedule
 			memberSchedule.Start = schedule.Start.Add(b.getSendPhase(s.Member))
 			period := leakcheck.Period{Member: s.Index, Samples: leakcheck.ExtractSamples(packets, b.groups, memberSchedule)}
-			if err := errors.Join(b.sizes.checkFrameSizes(packets), b.sizes.checkFrameCounts(period.Samples)); err != nil {
+			regularCount := b.sizes.countRegularRounds(period.Samples, s.Index, b.Genesis.Configuration.RoundAt(schedule.Start))
+			parts, err := b.sizes.checkFrameSizes(packets)
+			if err := errors.Join(err, checkFrameCounts(parts, memberSchedule)); err != nil {
 				b.t.Errorf("%s in scenario %q, active %t: %v", s.Name, r.scenario, s.isActive, err)
 			}
 			if s.isActive {
-				r.Active, r.regularCounts[0] = period, b.sizes.countRegularRounds(period.Samples)
+				r.Active, r.regularCounts[0] = period, regularCount
 				b.countAttempts(s, &r)
 			} else {
-				r.Idle, r.regularCounts[1] = period, b.sizes.countRegularRounds(period.Samples)
+				r.Idle, r.regularCounts[1] = period, regularCount
 			}
 		}
 		b.results = append(b.results, r)
@@ -228,7 +230,8 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 }
 
 func (b *testbed) countAttempts(s *subject, r *result) {
-	if r.refusalCount = s.refusalCount; len(s.ids) == 0 {
+	r.refusalCount, r.searchCount = s.refusalCount, s.searchCount
+	if len(s.ids) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(b.t.Context(), readyTimeout)

@@ -8,10 +8,14 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
-	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/protocol/submission"
+	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/ledger"
@@ -20,57 +24,111 @@ import (
 const (
 	// maxControlSegmentSize exceeds a TLS handshake flight and a block request.
 	maxControlSegmentSize = 2500
-	// maxCoalescedCount is the number of writes that a stalled connection may merge.
-	maxCoalescedCount = 4
-	// minSplitSize is below the first segment of any download that TCP splits on loopback.
+	// maxCoalescedCount is the number of frames that a stalled connection may merge.
+	maxCoalescedCount = 6
+	// minSplitSize is below the first segment of any write that TCP splits on loopback.
 	minSplitSize    = 16 << 10
 	maxWelcomeCount = 2
-	// maxBatchSurplus allows for a batch that awaits its block, and one whose block went elsewhere.
-	maxBatchSurplus = 2
+	// maxStripeSurplus allows for a stripe that awaits its block, and one whose block went elsewhere.
+	maxStripeSurplus = 2
 )
 
-// frameSizes are the sizes of frames in the TCP stream.
-type frameSizes struct{ submission, summary, payload, keys, welcome int }
+// frameType is a kind of frame with one of its sizes in the TCP stream.
+type frameType struct {
+	kind node.Kind
+	size int
+}
 
-func computeFrameSizes(p ledger.Parameters) frameSizes {
-	getSize := func(bodySize int) int { return transport.GetWireSize(node.FrameHeaderSize + bodySize) }
-	return frameSizes{
-		submission: getSize(protocol.SubmissionHeaderSize + table.NewGeometry(p).ShareSize()),
-		summary:    getSize(protocol.ReportSize + protocol.GetSummaryBodySize(p.RoundCapacity)),
-		welcome:    getSize(protocol.WelcomeSize),
-		payload:    getSize(protocol.GetPayloadBodySize(p.RoundCapacity)),
-		keys:       getSize(protocol.GetKeysBodySize(p.RoundCapacity)),
-	}
+func newFrameType(kind node.Kind, bodySize int) frameType {
+	return frameType{kind, transport.GetWireSize(node.FrameHeaderSize + bodySize)}
 }
 
 // sizeChecker follows connections from their dial, across trials. It requires that
 // each connection with a submission carries only frames of the expected sizes after
 // its TLS handshake. The result does not depend on timing.
 type sizeChecker struct {
-	frameSizes
-	connections map[leakcheck.Flow]*connectionState
+	genesis                                            *ledger.Genesis
+	late, welcome, report, summary, keySummary, stripe frameType
+	uploadTypes, downloadTypes                         []frameType
+	connections                                        map[leakcheck.Flow]*connectionState
 }
 
 type connectionState struct {
-	upload, download leakcheck.Stream
+	upload, download direction
 	// isEstablished is true from the client's second TLS flight on.
 	isEstablished, hasSubmitted bool
 	welcomeCount                int
-	// hasBatch is true if a batch frame awaits its keys.
-	hasBatch bool
-	// batchSurplus counts the batch frames in excess of later summaries.
-	batchSurplus int
-	// The pending sizes count the bytes since the last segment that ended a write.
-	pendingUploadSize, pendingDownloadSize int
-	err                                    error
+	// stripeSurplus counts the stripes in excess of the summaries.
+	stripeSurplus int
+	err           error
 }
 
-func newSizeChecker(p ledger.Parameters) *sizeChecker {
-	return &sizeChecker{computeFrameSizes(p), map[leakcheck.Flow]*connectionState{}}
+type direction struct {
+	leakcheck.Stream
+	// pendingSize counts the bytes since the last segment that ended a frame.
+	pendingSize int
 }
 
-// checkFrameSizes checks packets, which continue those of earlier calls.
-func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (err error) {
+// sentPart is an early or a late part.
+type sentPart struct {
+	leakcheck.Packet
+	kind node.Kind
+}
+
+func newSizeChecker(genesis *ledger.Genesis) *sizeChecker {
+	configuration, p := genesis.Configuration, genesis.Configuration.Parameters
+	s := &sizeChecker{
+		genesis: genesis, connections: map[leakcheck.Flow]*connectionState{},
+		late:       newFrameType(protocol.KindLatePart, protocol.SubmissionHeaderSize+submission.GetLateSize(p)),
+		welcome:    newFrameType(protocol.KindWelcome, protocol.WelcomeSize),
+		report:     newFrameType(protocol.KindSummary, protocol.ReportSize),
+		summary:    newFrameType(protocol.KindSummary, protocol.ReportSize+delivery.GetAnnouncementSize(0)),
+		keySummary: newFrameType(protocol.KindSummary, protocol.ReportSize+delivery.GetAnnouncementSize(p.GetAttemptCount())),
+		stripe:     newFrameType(protocol.KindStripe, delivery.GetStripeSize(p, 1)),
+	}
+	s.downloadTypes = []frameType{s.welcome, s.report, s.summary, s.keySummary, s.stripe}
+	maxDecoyCount := submission.GetMaxDecoyCount(configuration)
+	s.uploadTypes = []frameType{s.late, s.getEarlyType(maxDecoyCount), s.getEarlyType(maxDecoyCount - 1)}
+	// A member proves its tip to a worker that has not reported it. A quorum is two replicas of each group.
+	for signatureCount := 2 * ledger.GroupCount; signatureCount <= len(configuration.ListReplicas()); signatureCount++ {
+		proof := witness.NewFrame(witness.KindProof, witness.Proof{{Certificate: make(ledger.Certificate, signatureCount)}})
+		s.uploadTypes = append(s.uploadTypes, newFrameType(proof.Kind, len(proof.Body)))
+	}
+	return s
+}
+
+func (s *sizeChecker) getEarlyType(decoyCount int) frameType {
+	return newFrameType(protocol.KindEarlyPart, protocol.SubmissionHeaderSize+submission.GetEarlySize(s.genesis.Configuration.Parameters, decoyCount))
+}
+
+// findFrames returns at most maxCount frames whose sizes add up to size.
+func findFrames(types []frameType, size, maxCount int) (frames []frameType, isFound bool) {
+	for index, candidate := range types {
+		if maxCount > 0 && candidate.size <= size {
+			if frames, isFound = findFrames(types[index:], size-candidate.size, maxCount-1); isFound {
+				return append([]frameType{candidate}, frames...), true
+			}
+		}
+	}
+	return nil, size == 0
+}
+
+// addBytes returns the frames that a segment of size bytes completes.
+func (d *direction) addBytes(types []frameType, size int) ([]frameType, error) {
+	d.pendingSize += size
+	if frames, isFound := findFrames(types, d.pendingSize, maxCoalescedCount); isFound {
+		d.pendingSize = 0
+		return frames, nil
+	}
+	largest := slices.MaxFunc(types, func(a, b frameType) int { return cmp.Compare(a.size, b.size) })
+	if d.pendingSize < minSplitSize || d.pendingSize > maxCoalescedCount*largest.size {
+		return nil, fmt.Errorf("a write has %d bytes, expected frames of %v", d.pendingSize, types)
+	}
+	return nil, nil
+}
+
+// checkFrameSizes checks packets, which continue those of earlier calls, and returns their parts.
+func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (parts []sentPart, err error) {
 	for _, packet := range packets {
 		if packet.IsDial() {
 			s.connections[packet.Flow] = new(connectionState)
@@ -80,7 +138,9 @@ func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (err error) {
 			continue
 		}
 		if packet.IsUpload {
-			c.err = cmp.Or(c.err, s.checkUpload(c, c.upload.AddPacket(packet)))
+			for _, frame := range s.checkUpload(c, c.upload.AddPacket(packet)) {
+				parts = append(parts, sentPart{packet, frame.kind})
+			}
 		} else {
 			c.err = cmp.Or(c.err, s.checkDownload(c, c.download.AddPacket(packet)))
 		}
@@ -90,88 +150,74 @@ func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (err error) {
 			delete(s.connections, packet.Flow)
 		}
 	}
-	return err
+	return parts, err
 }
 
-func (s frameSizes) checkUpload(c *connectionState, size int) error {
-	if c.isEstablished = c.isEstablished || size > 0 && c.download.Size > 0; !c.isEstablished {
+func (s *sizeChecker) checkUpload(c *connectionState, size int) []frameType {
+	c.isEstablished = c.isEstablished || size > 0 && c.download.Size > 0
+	c.hasSubmitted = c.hasSubmitted || c.isEstablished && size > maxControlSegmentSize
+	if !c.hasSubmitted || size == 0 {
 		return nil
 	}
-	if c.hasSubmitted = c.hasSubmitted || size > maxControlSegmentSize; c.hasSubmitted {
-		c.pendingUploadSize += size
-	}
-	if c.pendingUploadSize > maxCoalescedCount*s.submission {
-		return fmt.Errorf("no segment of %d uploaded bytes ends a submission of %d bytes", c.pendingUploadSize, s.submission)
-	}
-	if c.pendingUploadSize%s.submission == 0 {
-		c.pendingUploadSize = 0
-	}
-	return nil
+	frames, err := c.upload.addBytes(s.uploadTypes, size)
+	c.err = cmp.Or(c.err, err)
+	return frames
 }
 
-// checkDownload requires a welcome first and at most two in all. Each other write
-// follows the first submission. It is a summary, a summary with a payload and keys, a
-// batch, or a summary with the keys of an earlier batch.
-func (s frameSizes) checkDownload(c *connectionState, size int) error {
+// checkDownload requires a welcome first and at most two in all. Every other frame
+// follows the first submission.
+func (s *sizeChecker) checkDownload(c *connectionState, size int) error {
 	if !c.isEstablished || size == 0 {
 		return nil
 	}
-	c.pendingDownloadSize += size
-	for count := max(c.welcomeCount, 1); count <= maxWelcomeCount; count++ {
-		otherSize := c.pendingDownloadSize - (count-c.welcomeCount)*s.welcome
-		if otherSize == 0 || c.hasSubmitted && s.matchDeliveries(c, otherSize) {
-			c.pendingDownloadSize, c.welcomeCount = 0, count
-			if c.batchSurplus > maxBatchSurplus {
-				return fmt.Errorf("%d batches have no summary, expected at most %d", c.batchSurplus, maxBatchSurplus)
-			}
-			return nil
+	frames, err := c.download.addBytes(s.downloadTypes, size)
+	for _, frame := range frames {
+		switch {
+		case frame == s.welcome:
+			c.welcomeCount++
+		case c.welcomeCount == 0 || !c.hasSubmitted:
+			return fmt.Errorf("a frame of kind %d precedes the welcome or the first submission", frame.kind)
+		case frame == s.stripe:
+			c.stripeSurplus++
+		default:
+			// A resent block's stripe follows its summary.
+			c.stripeSurplus = max(c.stripeSurplus-1, -maxCoalescedCount)
 		}
 	}
-	if c.pendingDownloadSize < minSplitSize || c.pendingDownloadSize > maxCoalescedCount*(s.summary+s.payload+s.keys) {
-		return fmt.Errorf("a download after %d welcomes has %d bytes, expected frames of %+v", c.welcomeCount, c.pendingDownloadSize, s)
+	if c.welcomeCount > maxWelcomeCount || c.stripeSurplus > maxStripeSurplus {
+		return fmt.Errorf("%d welcomes and %d stripes without a summary, expected at most %d and %d", c.welcomeCount, c.stripeSurplus, maxWelcomeCount, maxStripeSurplus)
+	}
+	return err
+}
+
+// checkFrameCounts requires at most one late part per group and round, and one early part per
+// connection and round. It allows for one round that was sent late, and for one probe's
+// early part that was replaced.
+func checkFrameCounts(parts []sentPart, schedule leakcheck.Schedule) error {
+	lateCount, earlyCount, earlyCounts := 0, 0, map[leakcheck.Flow]int{}
+	for _, part := range parts {
+		switch {
+		case part.Time < schedule.Start.UnixNano() || part.Time >= schedule.GetTime(float64(schedule.RoundCount)).UnixNano():
+		case part.kind == protocol.KindLatePart:
+			lateCount++
+		case part.kind == protocol.KindEarlyPart:
+			earlyCounts[part.Flow]++
+			earlyCount = max(earlyCount, earlyCounts[part.Flow])
+		}
+	}
+	if lateCount > (schedule.RoundCount+1)*ledger.GroupCount || earlyCount > schedule.RoundCount+2 {
+		return fmt.Errorf("%d rounds have %d late parts, and %d early parts on one connection", schedule.RoundCount, lateCount, earlyCount)
 	}
 	return nil
 }
 
-// matchDeliveries reports whether size is that of whole writes, and if so updates c.
-func (s frameSizes) matchDeliveries(c *connectionState, size int) bool {
-	for summaryCount := range maxCoalescedCount + 1 {
-		for payloadCount := range summaryCount + 1 {
-			surplus := c.batchSurplus - summaryCount
-			switch remainder := size - summaryCount*s.summary - payloadCount*(s.payload+s.keys); {
-			case remainder == s.payload:
-				c.hasBatch, surplus = true, surplus+1
-			case remainder == s.keys && c.hasBatch && payloadCount < summaryCount:
-				c.hasBatch = false
-			case remainder != 0:
-				continue
-			}
-			c.batchSurplus = max(surplus, 0)
-			return true
-		}
-	}
-	return false
-}
-
-// checkFrameCounts requires at most one submission per group and round. It allows
-// for one round that was sent late, and for handshakes and block requests.
-func (s frameSizes) checkFrameCounts(samples []leakcheck.Sample) error {
-	byteCount, limit := 0, (len(samples)+1)*ledger.GroupCount*s.submission+maxControlSegmentSize
-	for _, sample := range samples {
-		byteCount += int(sample[leakcheck.UploadBytes])
-		limit += int(sample[leakcheck.DialCount]) * maxControlSegmentSize
-	}
-	if byteCount > limit {
-		return fmt.Errorf("upload of %d rounds has %d bytes, expected at most %d", len(samples), byteCount, limit)
-	}
-	return nil
-}
-
-// countRegularRounds counts the rounds with exactly three submissions, three
-// summaries, one payload or batch, and one keys frame.
-func (s frameSizes) countRegularRounds(samples []leakcheck.Sample) (count int) {
-	for _, sample := range samples {
-		if int(sample[leakcheck.UploadBytes]) == ledger.GroupCount*s.submission && int(sample[leakcheck.DownloadBytes]) == ledger.GroupCount*s.summary+s.payload+s.keys {
+// countRegularRounds counts the rounds with exactly three late parts, three early parts with
+// the decoys of the public schedule, three summaries and one stripe.
+func (s *sizeChecker) countRegularRounds(samples []leakcheck.Sample, member int, firstRound uint64) (count int) {
+	for index, sample := range samples {
+		next := submission.Round{LedgerID: s.genesis.LedgerID(), Configuration: s.genesis.Configuration, Number: firstRound + uint64(index) + 1}
+		if int(sample[leakcheck.UploadBytes]) == ledger.GroupCount*(s.late.size+s.getEarlyType(submission.CountDecoys(next, uint32(member))).size) &&
+			int(sample[leakcheck.DownloadBytes]) == 2*s.summary.size+s.keySummary.size+s.stripe.size {
 			count++
 		}
 	}
@@ -179,43 +225,48 @@ func (s frameSizes) countRegularRounds(samples []leakcheck.Sample) (count int) {
 }
 
 func TestSizeCheck(t *testing.T) {
-	parameters := ledger.DefaultParameters().WithRosterSize(8)
-	s := computeFrameSizes(parameters)
+	genesis := ledgertest.New(ledgertest.Options{MemberCount: longMemberCount, Parameters: newParameters(0, false)}).Genesis
+	s := newSizeChecker(genesis)
 	// Uploads have negative sizes.
-	submission, delivery := -s.submission, s.summary+s.payload+s.keys
+	early, late, welcome, summary, stripe := -s.uploadTypes[2].size, -s.late.size, s.welcome.size, s.keySummary.size, s.stripe.size
+	repeatAfterStart := func(count int, sizes ...int) []int {
+		return append([]int{welcome, late}, slices.Repeat(sizes, count)...)
+	}
 	for name, test := range map[string]struct {
 		sizes   []int
 		isValid bool
 	}{
-		"early second welcome":      {[]int{s.welcome, s.welcome, submission, s.summary}, true},
-		"late second welcome":       {[]int{s.welcome, submission, s.summary, s.welcome}, true},
-		"coalesced writes":          {[]int{s.welcome, submission, 2*s.summary + s.welcome}, true},
-		"split writes":              {[]int{2 * s.welcome, submission + 9, -9, 40_000, delivery - 40_000, s.summary}, true},
-		"batch and keys":            {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.summary + s.keys}, true},
-		"two batches a round":       {append([]int{s.welcome, submission}, slices.Repeat([]int{40_000, s.payload - 40_000, 40_000, s.payload - 40_000, s.summary + s.keys}, 4)...), false},
-		"keys without a batch":      {[]int{s.welcome, submission, s.summary + s.keys}, false},
-		"keys without a summary":    {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.keys}, false},
-		"long keys":                 {[]int{s.welcome, submission, 40_000, s.payload - 40_000, s.summary + s.keys + 1}, false},
-		"third welcome":             {[]int{s.welcome, s.welcome, submission, s.summary, s.welcome}, false},
-		"coalesced third welcome":   {[]int{2 * s.welcome, submission, s.summary + s.welcome}, false},
-		"early third welcome":       {[]int{s.welcome, s.welcome, s.welcome, submission}, false},
-		"two late welcomes":         {[]int{s.welcome, submission, s.summary + s.welcome, s.welcome}, false},
-		"no welcome":                {[]int{submission, s.summary}, false},
-		"summary before submission": {[]int{s.welcome, s.summary, submission}, false},
-		"long summary":              {[]int{s.welcome, submission, s.summary + 1}, false},
-		"long payload":              {append([]int{s.welcome, submission}, slices.Repeat([]int{40_001, delivery - 40_000}, 4)...), false},
-		"long submission":           {[]int{s.welcome, submission - 1, submission, submission, submission}, false},
+		"early second welcome":      {[]int{welcome, welcome, early, late, summary}, true},
+		"late second welcome":       {[]int{welcome, late, summary, welcome}, true},
+		"coalesced writes":          {[]int{welcome, early + late, 2*summary + welcome}, true},
+		"split writes":              {[]int{2 * welcome, early + 9, -9, 20_000, stripe - 20_000, summary}, true},
+		"regular rounds":            {repeatAfterStart(3, early, late, stripe, summary), true},
+		"two stripes a round":       {repeatAfterStart(4, stripe, stripe, summary), false},
+		"extra late parts":          {repeatAfterStart(6, late), false},
+		"extra early parts":         {repeatAfterStart(4, early), false},
+		"third welcome":             {[]int{welcome, welcome, late, summary, welcome}, false},
+		"coalesced third welcome":   {[]int{2 * welcome, late, summary + welcome}, false},
+		"early third welcome":       {[]int{welcome, welcome, welcome, late}, false},
+		"two late welcomes":         {[]int{welcome, late, summary + welcome, welcome}, false},
+		"no welcome":                {[]int{late, summary}, false},
+		"summary before submission": {[]int{welcome, summary, late}, false},
+		"long summary":              {[]int{welcome, late, summary + 1}, false},
+		"long stripe":               {repeatAfterStart(6, stripe+1, summary), false},
+		"long late part":            {[]int{welcome, late - 1}, false},
+		"long early part":           {repeatAfterStart(7, early-1, late), false},
 	} {
-		checker := newSizeChecker(parameters)
+		checker := newSizeChecker(genesis)
 		checker.connections[leakcheck.Flow{}] = new(connectionState)
 		var packets []leakcheck.Packet
 		sequences := map[bool]uint32{}
 		for _, size := range append([]int{-1500, 1700, -400}, test.sizes...) {
-			packet := leakcheck.Packet{IsUpload: size < 0, Size: uint16(max(size, -size)), Sequence: sequences[size < 0]}
+			packet := leakcheck.Packet{Time: 1, IsUpload: size < 0, Size: uint16(max(size, -size)), Sequence: sequences[size < 0]}
 			packets = append(packets, packet)
 			sequences[packet.IsUpload] += uint32(packet.Size)
 		}
-		if err := checker.checkFrameSizes(packets); (err == nil) != test.isValid {
+		parts, err := checker.checkFrameSizes(packets)
+		err = errors.Join(err, checkFrameCounts(parts, leakcheck.Schedule{Start: time.Unix(0, 0), RoundDuration: roundDuration, RoundCount: 1}))
+		if (err == nil) != test.isValid {
 			t.Errorf("%s: error is %v, expected validity %t", name, err, test.isValid)
 		}
 	}

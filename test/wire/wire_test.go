@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -27,13 +28,13 @@ const (
 )
 
 var (
-	defaultSendWindow = ledger.DefaultParameters().WithRosterSize(8).SendWindow
+	defaultSendWindow = ledger.DefaultParameters().SendWindow
 	faultCycle        = []fault{noFault, noFault, failoverFault, noFault, pauseFault}
 )
 
 func prepareExecutable(t *testing.T) string {
 	capture, err := leakcheck.StartCapture("lo", nil, nil)
-	if errors.Is(err, leakcheck.ErrCaptureUnavailable) {
+	if errors.Is(err, leakcheck.ErrCaptureUnavailable) && os.Getenv("CI") == "" {
 		t.Skipf("traffic is NOT checked for leaks: %v", err)
 	}
 	testutil.RequireSuccess(t, err)
@@ -62,6 +63,7 @@ func sumResults(results []result) (total result, pairs []leakcheck.Pair) {
 		total.attemptCount += r.attemptCount
 		total.collisionCount += r.collisionCount
 		total.refusalCount += r.refusalCount
+		total.searchCount += r.searchCount
 		total.regularCounts[0] += r.regularCounts[0]
 		total.regularCounts[1] += r.regularCounts[1]
 	}
@@ -91,10 +93,10 @@ func analyzeScenarios(t *testing.T, results []result) (leaking []string) {
 	return leaking
 }
 
-// hasCoverage reports whether results include collisions, a full outbox and regular rounds.
+// hasCoverage reports whether results include collisions, searches, a full outbox and regular rounds.
 func hasCoverage(results []result) bool {
 	total, _ := sumResults(results)
-	return min(total.collisionCount, total.refusalCount, total.regularCounts[0], total.regularCounts[1]) > 0
+	return min(total.collisionCount, total.searchCount, total.refusalCount, total.regularCounts[0], total.regularCounts[1]) > 0
 }
 
 func checkScenariosShort(t *testing.T, executable string) {
@@ -102,7 +104,7 @@ func checkScenariosShort(t *testing.T, executable string) {
 	for _, f := range faultCycle {
 		b.runTrial(mixedWorkloads, f, shortRoundCount)
 	}
-	b.runTrial([]workload{collisionWorkload}, noFault, shortRoundCount)
+	b.runTrial([]workload{collisionWorkload, catchUpWorkload}, noFault, 2*shortRoundCount)
 	if report := analyzeResults(t, "all scenarios", b.results); report.HasLeak || !hasCoverage(b.results) {
 		t.Errorf("leak is %t and coverage is %t, expected coverage and no leak", report.HasLeak, hasCoverage(b.results))
 	}

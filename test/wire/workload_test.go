@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	mathrand "math/rand/v2"
@@ -27,7 +28,10 @@ type workload struct {
 	clientCount, batchSize int
 	intervalRounds         float64
 	maxQueuedEntries       int
-	isOneCore, isCrashing  bool
+	// outageRounds, unless 0, is how long both members stay down after each crash.
+	outageRounds float64
+	// With hasSearch, a further client searches the records continuously.
+	isOneCore, hasSearch bool
 }
 
 var (
@@ -35,10 +39,12 @@ var (
 	batchWorkload     = workload{name: "batch", clientCount: 1, batchSize: 500, intervalRounds: 8}
 	collisionWorkload = workload{name: "collision", clientCount: 1, batchSize: 8, intervalRounds: 1}
 	fullWorkload      = workload{name: "full outbox", clientCount: 1, batchSize: 100, intervalRounds: 1, maxQueuedEntries: 200}
-	restartWorkload   = workload{name: "restart", clientCount: 1, batchSize: 500, intervalRounds: 8, isCrashing: true}
+	restartWorkload   = workload{name: "restart", clientCount: 1, batchSize: 500, intervalRounds: 8, outageRounds: 1.5}
+	catchUpWorkload   = workload{name: "catch-up", clientCount: 1, batchSize: 500, intervalRounds: 2, outageRounds: 9}
+	searchWorkload    = workload{name: "search", clientCount: 1, batchSize: 100, intervalRounds: 4, hasSearch: true}
 	oneCoreWorkload   = workload{name: "one core", clientCount: 2, batchSize: 500, intervalRounds: 0.5, isOneCore: true}
 
-	mixedWorkloads = []workload{steadyWorkload, batchWorkload, fullWorkload, restartWorkload, oneCoreWorkload, steadyWorkload, batchWorkload, restartWorkload}
+	mixedWorkloads = []workload{steadyWorkload, batchWorkload, fullWorkload, restartWorkload, oneCoreWorkload, steadyWorkload, searchWorkload, catchUpWorkload}
 )
 
 // subject is one member in one trial.
@@ -49,8 +55,8 @@ type subject struct {
 
 	mutex sync.Mutex
 	// ids holds the first submissions, which are the first to be sent.
-	ids          []ledger.Hash
-	refusalCount int
+	ids                       []ledger.Hash
+	refusalCount, searchCount int
 }
 
 func (s *subject) postBatch(ctx context.Context) error {
@@ -71,14 +77,38 @@ func (s *subject) postBatch(ctx context.Context) error {
 	switch code := client.GetStatusCode(err); {
 	case code == http.StatusTooManyRequests:
 		s.refusalCount++
-	case code != 0 || ctx.Err() == nil && !s.isCrashing:
+	case s.isUnexpected(ctx, err):
 		return err
+	}
+	return nil
+}
+
+// isUnexpected excuses the errors of a node that is down or catching up.
+func (s *subject) isUnexpected(ctx context.Context, err error) bool {
+	code := client.GetStatusCode(err)
+	return err != nil && code != http.StatusServiceUnavailable && (code != 0 || ctx.Err() == nil && s.outageRounds == 0)
+}
+
+func (s *subject) searchRecords(ctx context.Context) error {
+	for ctx.Err() == nil {
+		query := client.RecordQuery{Filter: client.RecordFilter{Text: rand.Text()[:2]}, ShouldCount: true}
+		_, timelineErr := s.Client.ReadTimeline(ctx, query)
+		_, outboxErr := s.Client.ReadOutbox(ctx, query)
+		if err := cmp.Or(timelineErr, outboxErr); s.isUnexpected(ctx, err) {
+			return err
+		} else if err == nil {
+			s.searchCount++
+		}
+		time.Sleep(roundDuration / 50)
 	}
 	return nil
 }
 
 // startClients posts batches until ctx ends.
 func (s *subject) startClients(ctx context.Context, tasks *errgroup.Group) {
+	if s.hasSearch {
+		tasks.Go(func() error { return s.searchRecords(ctx) })
+	}
 	for range s.clientCount {
 		tasks.Go(func() error {
 			for ctx.Err() == nil {

@@ -30,6 +30,8 @@ const (
 	LastSendOffset
 	FirstSendGap
 	SecondSendGap
+	FirstEarlyGap
+	SecondEarlyGap
 	SendDuration
 	FirstSendGroup
 	DownloadOffset
@@ -51,7 +53,7 @@ const (
 var featureNames = [featureCount]string{
 	"round_index", "upload_bytes", "download_bytes", "upload_segments", "download_segments", "retransmissions",
 	"ack_count", "window_updates", "dial_count", "close_count", "send_offset_us", "last_send_offset_us",
-	"first_send_gap_us", "second_send_gap_us", "send_duration_us", "first_send_group", "download_offset_us",
+	"first_send_gap_us", "second_send_gap_us", "first_early_gap_us", "second_early_gap_us", "send_duration_us", "first_send_group", "download_offset_us",
 	"download_duration_us", "min_ack_delay_us", "max_ack_delay_us", "last_ack_delay_us", "window_update_delay_us",
 	"min_window", "max_window", "max_window_decrease", "dial_offset_us", "handshake_delay_us", "close_offset_us", "close_delay_us",
 }
@@ -191,10 +193,11 @@ func (r *roundState) addUpload(packet Packet, flow *flowState, group uint8, offs
 }
 
 func (r *roundState) finishSample() Sample {
-	var sendOffsets []float64
+	// A group first gets the late part of the round, and last the early part of the next.
+	var sendOffsets, earlyOffsets []float64
 	for group := range ledger.GroupCount {
 		if offsets := r.uploads[group]; len(offsets) > 0 {
-			sendOffsets = append(sendOffsets, offsets[0])
+			sendOffsets, earlyOffsets = append(sendOffsets, offsets[0]), append(earlyOffsets, slices.Max(offsets))
 			if r.keepMinimum(SendOffset, offsets[0]); r.Sample[SendOffset] == offsets[0] {
 				r.Sample[FirstSendGroup] = float64(group)
 			}
@@ -206,9 +209,15 @@ func (r *roundState) finishSample() Sample {
 			r.keepMaximum(DownloadDuration, slices.Max(offsets)-offsets[0])
 		}
 	}
-	slices.Sort(sendOffsets)
-	for index := 1; index < len(sendOffsets); index++ {
-		r.Sample[FirstSendGap+Feature(index-1)] = sendOffsets[index] - sendOffsets[index-1]
-	}
+	r.setGaps(FirstSendGap, sendOffsets)
+	r.setGaps(FirstEarlyGap, earlyOffsets)
 	return r.Sample
+}
+
+// setGaps sorts offsets, and stores their differences in the features from first on.
+func (s *Sample) setGaps(first Feature, offsets []float64) {
+	slices.Sort(offsets)
+	for index := 1; index < len(offsets); index++ {
+		s[first+Feature(index-1)] = offsets[index] - offsets[index-1]
+	}
 }

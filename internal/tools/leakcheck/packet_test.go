@@ -88,7 +88,7 @@ func TestExtractSamples(t *testing.T) {
 		{Flow: second, Time: 1700e6, IsUpload: true, Flags: flagSYN},
 	}, map[netip.AddrPort]uint8{second.Server: 1}, Schedule{time.Unix(0, 0), time.Second, 2})
 	for round, expected := range []map[Feature]float64{
-		{UploadBytes: 200, Retransmissions: 1, DownloadBytes: 70, SendOffset: 1000, FirstSendGap: 300, SecondSendGap: missing, MaxACKDelay: 20, WindowUpdateDelay: 3000, MaxWindowDecrease: 4},
+		{UploadBytes: 200, Retransmissions: 1, DownloadBytes: 70, SendOffset: 1000, FirstSendGap: 300, FirstEarlyGap: 300, SecondSendGap: missing, MaxACKDelay: 20, WindowUpdateDelay: 3000, MaxWindowDecrease: 4},
 		{UploadBytes: 0, SendOffset: missing, CloseDelay: 2000, DialCount: 1, DialOffset: 700_000},
 	} {
 		for feature, value := range expected {

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
+)
+
+var (
+	absentMember  = flag.Int("absent-member", 0, "member whose data directory BenchmarkCatchUp deletes")
+	commandPrefix = flag.String("command-prefix", "", "words before that member's command, such as 'taskset -c 0-3'")
+)
+
+// BenchmarkCatchUp times a member of -cluster that has missed the whole chain.
+func BenchmarkCatchUp(b *testing.B) {
+	if *clusterDirectory == "" {
+		b.Skip("-cluster is not set")
+	}
+	ctx, cancel := context.WithTimeout(b.Context(), time.Hour)
+	defer cancel()
+	cluster := must.Get(devnet.Open(*clusterDirectory, devnet.Options{Executable: testutil.BuildExecutable(b)}))
+	defer cluster.Close()
+	testutil.RequireSuccess(b, cluster.Start())
+	testutil.RequireSuccess(b, cluster.WaitUntilReady(ctx))
+	member := cluster.Members[*absentMember]
+	testutil.RequireSuccess(b, member.Kill())
+	testutil.RequireSuccess(b, os.RemoveAll(getLedgerPath(member.NodeFiles)))
+	for _, name := range []string{"inbox", "sent"} {
+		testutil.RequireSuccess(b, os.RemoveAll(filepath.Join(member.DataDirectory, name)))
+	}
+	member.Command = append(strings.Fields(*commandPrefix), member.Command...)
+	startTime := time.Now()
+	testutil.RequireSuccess(b, member.Start())
+	measureStage := func(unit string, isComplete func() bool) {
+		testutil.RequireSuccess(b, cluster.ListProcesses().WaitUntil(ctx, isComplete))
+		b.ReportMetric(time.Since(startTime).Seconds(), unit)
+	}
+	var statuses []client.EntryStatus
+	measureStage("s-accepted", func() bool {
+		statuses, _ = member.Client.SubmitBatch(ctx, []client.Submission{{Payload: []byte("new"), Recipients: []string{"member-1"}}})
+		return len(statuses) > 0
+	})
+	measureStage("s-attempted", func() bool {
+		status, err := member.Client.GetEntry(ctx, statuses[0].ID, 0)
+		return err == nil && status.Attempts > 0
+	})
+	measureStage("s-fetched", func() bool {
+		time.Sleep(time.Second)
+		health, err := member.Client.GetHealth(ctx)
+		return err == nil && health.IsCaughtUp
+	})
+	measureStage("s-scanned", func() bool {
+		_, err := member.Client.ReadInbox(ctx, client.InboxQuery{Limit: 1})
+		return err == nil
+	})
+	processStatus := must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", member.GetPID())))
+	peakKiB := must.Get(strconv.ParseFloat(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(processStatus)[1]), 64))
+	b.ReportMetric(peakKiB*1024/1e6, "peak-MB")
+}
