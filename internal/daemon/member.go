@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 
@@ -62,12 +61,11 @@ type Member struct {
 // memory grows with the collector's headroom and the number of processors. GOGC
 // and GOMAXPROCS in the environment take precedence.
 func TuneMemberProcess() {
-	const maxProcessorCount = 2
 	if os.Getenv("GOGC") == "" {
 		adaptGCPercent(0)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
+		limitProcessors()
 	}
 }
 
@@ -120,6 +118,9 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 		return errors.Join(err, m.Member.Close(), directory.Close())
 	})
 	m.tasks.Go(func() error { return m.runPublicHalf(!options.DisableShaping) })
+	if availableProcessorCount.Load() > 0 {
+		m.startLoop(m.adaptProcessorCount)
+	}
 	m.startLoop(m.RunLedgerLoop)
 	m.startLoop(m.RunWriterLoop)
 	return m, nil

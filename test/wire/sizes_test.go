@@ -24,7 +24,8 @@ import (
 const (
 	// maxControlSegmentSize exceeds a TLS handshake flight and a block request.
 	maxControlSegmentSize = 2500
-	// maxCoalescedCount is the number of frames that a stalled connection may merge.
+	// maxCoalescedCount is the number of rounds, with two frames each, that a connection may
+	// merge when it stalls or gets resent blocks.
 	maxCoalescedCount = 6
 	// minSplitSize is below the first segment of any write that TCP splits on loopback.
 	minSplitSize    = 16 << 10
@@ -86,7 +87,8 @@ func newSizeChecker(genesis *ledger.Genesis) *sizeChecker {
 		keySummary: newFrameType(protocol.KindSummary, protocol.ReportSize+delivery.GetAnnouncementSize(p.GetAttemptCount())),
 		stripe:     newFrameType(protocol.KindStripe, delivery.GetStripeSize(p, 1)),
 	}
-	s.downloadTypes = []frameType{s.welcome, s.report, s.summary, s.keySummary, s.stripe}
+	// findFrames prefers earlier types, and several small frames can add up to a larger one.
+	s.downloadTypes = []frameType{s.stripe, s.keySummary, s.summary, s.report, s.welcome}
 	maxDecoyCount := submission.GetMaxDecoyCount(configuration)
 	s.uploadTypes = []frameType{s.late, s.getEarlyType(maxDecoyCount), s.getEarlyType(maxDecoyCount - 1)}
 	// A member proves its tip to a worker that has not reported it. A quorum is two replicas of each group.
@@ -101,12 +103,12 @@ func (s *sizeChecker) getEarlyType(decoyCount int) frameType {
 	return newFrameType(protocol.KindEarlyPart, protocol.SubmissionHeaderSize+submission.GetEarlySize(s.genesis.Configuration.Parameters, decoyCount))
 }
 
-// findFrames returns at most maxCount frames whose sizes add up to size.
+// findFrames returns at most maxCount frames whose sizes add up to size, in the reverse order of types.
 func findFrames(types []frameType, size, maxCount int) (frames []frameType, isFound bool) {
 	for index, candidate := range types {
 		if maxCount > 0 && candidate.size <= size {
 			if frames, isFound = findFrames(types[index:], size-candidate.size, maxCount-1); isFound {
-				return append([]frameType{candidate}, frames...), true
+				return append(frames, candidate), true
 			}
 		}
 	}
@@ -116,12 +118,12 @@ func findFrames(types []frameType, size, maxCount int) (frames []frameType, isFo
 // addBytes returns the frames that a segment of size bytes completes.
 func (d *direction) addBytes(types []frameType, size int) ([]frameType, error) {
 	d.pendingSize += size
-	if frames, isFound := findFrames(types, d.pendingSize, maxCoalescedCount); isFound {
+	if frames, isFound := findFrames(types, d.pendingSize, 2*maxCoalescedCount); isFound {
 		d.pendingSize = 0
 		return frames, nil
 	}
 	largest := slices.MaxFunc(types, func(a, b frameType) int { return cmp.Compare(a.size, b.size) })
-	if d.pendingSize < minSplitSize || d.pendingSize > maxCoalescedCount*largest.size {
+	if d.pendingSize < minSplitSize || d.pendingSize > (maxCoalescedCount+1)*largest.size {
 		return nil, fmt.Errorf("a write has %d bytes, expected frames of %v", d.pendingSize, types)
 	}
 	return nil, nil
@@ -251,7 +253,7 @@ func TestSizeCheck(t *testing.T) {
 		"no welcome":                {[]int{late, summary}, false},
 		"summary before submission": {[]int{welcome, summary, late}, false},
 		"long summary":              {[]int{welcome, late, summary + 1}, false},
-		"long stripe":               {repeatAfterStart(6, stripe+1, summary), false},
+		"long stripe":               {repeatAfterStart(7, stripe+1, summary), false},
 		"long late part":            {[]int{welcome, late - 1}, false},
 		"long early part":           {repeatAfterStart(7, early-1, late), false},
 	} {
