@@ -31,6 +31,8 @@ type scenario struct {
 	deviations []deviation
 	// isHarmless means that the target must be in every round, also with two groups.
 	isHarmless bool
+	// twoGroupMissCount excuses the rounds in which the target tries the second dishonest source of blocks.
+	twoGroupMissCount int
 	// The alarms that the target and an honest server must show, unless empty.
 	memberAlarm string
 	serverAlarm telemetry.AlarmKind
@@ -45,8 +47,8 @@ var scenarios = []scenario{
 	{name: "no response", role: oneWorker, deviations: []deviation{ignoreTarget}, memberAlarm: member.AlarmExcluded},
 	{name: "stale allowance", role: oneWorker, deviations: []deviation{enforceStaleAllowance}, memberAlarm: member.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
 	{name: "stride for the target", role: oneWorker, deviations: []deviation{requestLongestStrideOfTarget}, isHarmless: true},
-	{name: "withheld stripes", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true},
-	{name: "withheld blocks", role: oneWorker, deviations: []deviation{withholdFrames(true)}, isHarmless: true},
+	{name: "withheld stripes", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true, twoGroupMissCount: 2},
+	{name: "withheld blocks", role: oneWorker, deviations: []deviation{withholdFrames(true)}, isHarmless: true, twoGroupMissCount: 2},
 	{name: "forged blocks", role: oneWorker, deviations: []deviation{forgeBlocks}, memberAlarm: member.AlarmInvalidFrame, serverAlarm: telemetry.AlarmInvalidMessage},
 	{name: "false block signatures", role: oneAggregator, deviations: []deviation{falsifyBlockSignatures}},
 	{name: "future time for the target", role: oneWorker, deviations: []deviation{falsifyTargetTime(time.Hour)}, memberAlarm: member.AlarmClock},
@@ -144,7 +146,8 @@ func (s scenario) checkExclusion(t *testing.T, c *coalition) {
 	unacceptedRun := computeLongestRun(records, func(r roundRecord) bool { return r.isAccepted }, nil)
 	undetectedRun := computeLongestRun(records, func(r roundRecord) bool { return r.isServed || r.hasAlarm }, hasBlock)
 	t.Logf("longest runs: %d excluded, %d reported as not accepted, %d without an alarm; lag %d", excludedRun, unacceptedRun, undetectedRun, maxLag)
-	if s.isHarmless && excludedRun > 0 || isOneServer && max(excludedRun, unacceptedRun) > maxExcludedRoundCount ||
+	missCount := len(slices.DeleteFunc(slices.Clone(records), isServed))
+	if s.isHarmless && (isOneServer && missCount > 0 || missCount > s.twoGroupMissCount) || isOneServer && max(excludedRun, unacceptedRun) > maxExcludedRoundCount ||
 		undetectedRun > maxExcludedRoundCount || maxLag > maxExcludedRoundCount {
 		t.Errorf("a run or the lag exceeds its limit; rounds: %v", records)
 	}
