@@ -21,5 +21,5 @@ var injectionEdits = []testutil.Edit{
 		"func (f osFile) WriteAt(data []byte, offset int64) (int, error) { return inject.WriteAt(f.File, data, offset) }\n$0"),
 	testutil.ReplaceSource("internal/storage/vfs/os.go", "func syncDirectory(path string) error {", syncCheck),
 	testutil.ReplaceSource("internal/storage/vfs/os_linux.go", "import (", injectImport),
-	testutil.ReplaceSource("internal/storage/vfs/os_linux.go", "func (f osFile) Sync() error {", syncCheck+"\nif err := inject.CopySyncedFile(f.File); err != nil { return err }"),
+	testutil.ReplaceSource("internal/storage/vfs/os_linux.go", "func (f osFile) syncData() error {", syncCheck+"\nif err := inject.CopySyncedFile(f.File); err != nil { return err }"),
 }

@@ -17,6 +17,7 @@ import (
 
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/faults/history"
 	"meridian.example/meridian/test/faults/workload"
 )
@@ -29,6 +30,7 @@ var (
 	overlapCount    = flag.Int("overlap", 4, "largest number of simultaneous faults")
 	maxDuration     = flag.Duration("max-duration", 2*time.Second, "longest duration of a fault")
 	replicaCount    = flag.Int("replicas", 3, "replicas per group")
+	tableRosterSize = flag.Int("table-roster", 50, "roster size whose default table is used; that of 16 members cannot carry the load")
 	outputDirectory = flag.String("output", "", "existing directory that keeps data, logs and histories")
 )
 
@@ -61,23 +63,37 @@ func createClusterDirectory(t *testing.T, name string) string {
 func runCluster(t *testing.T, executable string, seed uint64) {
 	shape := devnet.DefaultShape()
 	shape.ReplicaCount, shape.WorkerCount, shape.SwarmMemberCount = *replicaCount, 1, 4
+	shape.Parameters = shape.Parameters.WithRosterSize(*tableRosterSize)
 	h := startHarness(t, executable, createClusterDirectory(t, fmt.Sprint("seed-", seed)), shape, seed)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
+	var replicas []ledger.ServerID
+	for _, n := range h.replicas {
+		replicas = append(replicas, n.server.ID)
+	}
 	loadEnd := make(chan struct{})
 	tasks.Go(func() { h.superviseNodes(ctx) })
 	tasks.Go(func() { h.injectFaults(seed); close(loadEnd) })
 	h.reportError(workload.Run(ctx, workload.Options{
 		Layout: h.cluster.Layout, Members: h.cluster.Members, History: h.history, Rate: entryRate, Seed: seed, ProgressTimeout: progressTimeout,
+		Replicas: replicas, UnrepeatedBatchInterval: 50,
 	}, loadEnd))
 	h.verifyRecovery()
 	cancel()
 	tasks.Wait()
 
 	report := h.checkHistory()
-	if report.ChangeCount != 1 || report.RecordCount == 0 || report.OrderedPairs == 0 || report.EventCounts[history.KindReceipt] == 0 {
-		t.Fatal("the history lacks a configuration change, sealed records, overlapping ordered requests or receipts")
+	if report.ChangeCount != 1 || report.RecordCount == report.PackedCount || report.PackedCount == 0 || report.OrderedPairs == 0 {
+		t.Error("the history lacks a configuration change, single or packed records, or overlapping ordered requests")
+	}
+	for _, rule := range []history.Rule{
+		history.RuleReceipt, history.RulePadding, history.RuleTraffic, history.RulePublished, history.RuleCancelled, history.RuleListing,
+		history.RuleDisclosure, history.RuleTime, history.RuleBehind, history.RuleRotated, history.RuleRevoked, history.RuleStale, history.RuleBatch,
+	} {
+		if report.CaseCounts[rule] == 0 {
+			t.Errorf("rule %s has no case", rule)
+		}
 	}
 }
 
@@ -148,7 +164,17 @@ func (h *harness) injectFaults(seed uint64) {
 		})
 	}
 	h.reportError(devnet.WaitUntil(h.t.Context(), func() bool { return len(plan) <= *combinedCount/2 || h.t.Failed() }))
+	h.rotateKeyFile()
 	h.reportError(workload.ChangeConfiguration(h.t.Context(), h.cluster.Layout, h.replicas[seed%uint64(len(h.replicas))].server.Addresses.Admin, progressTimeout))
 	tasks.Wait()
 	requireBlock()
+}
+
+// rotateKeyFile restarts a member with the keys that the configuration change gives it.
+func (h *harness) rotateKeyFile() {
+	f := &fault{harness: h, name: "restart for a key rotation", targets: []*node{h.members[workload.RotatedMemberIndex]}}
+	defer f.lockTargets()()
+	f.restartTargets((*node).Kill, func() {
+		h.reportError(workload.RotateKeyFile(h.cluster.Layout, h.cluster.Members[workload.RotatedMemberIndex].KeyFile))
+	})
 }

@@ -3,10 +3,12 @@ package operations
 import (
 	"encoding/base64"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
 )
@@ -77,7 +79,14 @@ func TestMemberAndParameterChanges(t *testing.T) {
 	d.saveEntry("insurer", "admitted", "terminal")
 
 	height := d.saveChange("--revoke forwarder")
-	d.submitEntry("forwarder", "revoked")
+	// The node accepts entries until it has the change's block, but saves none.
+	d.waitUntil(func() error {
+		_, err := d.nodes["forwarder"].client.Submit(d.Context(), client.Submission{Payload: []byte("revoked"), IsPublic: true})
+		if code := client.GetStatusCode(err); code != http.StatusForbidden {
+			return fmt.Errorf("the entry of a revoked member has error status %d, expected %d", code, http.StatusForbidden)
+		}
+		return nil
+	})
 	d.waitForParticipants(4)
 	d.waitForBlocks(4)
 	d.logVoidRounds("--revoke forwarder", height-1)
@@ -96,6 +105,9 @@ func TestMemberAndParameterChanges(t *testing.T) {
 	d.runCommand("change propose unsigned.json --round-capacity 30 %s", d.getAdminFlags("north"))
 	d.expectExitCode(1, "change sign unsigned.json --key retired.key %s", d.getAdminFlags("north"))
 
+	if output := d.expectExitCode(1, "change propose large.json --projection-count 3 --cell-count 256 --round-capacity 120 %s", d.getAdminFlags("north")); !strings.Contains(output, "lower round_capacity") {
+		t.Errorf("a table beyond the limits printed %q, expected a remedy", output)
+	}
 	d.applyChange("--projection-count 3 --cell-count 48 --round-capacity 40")
 	d.applyChange("--projection-count 2 --cell-count 64 --write-count 2 --round-capacity 20")
 	d.applyChange(fmt.Sprint("--round-duration ", 2*roundDuration))

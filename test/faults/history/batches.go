@@ -22,7 +22,11 @@ func (c *checker) checkBatches() {
 			continue
 		}
 		savedCount := len(slices.DeleteFunc(slices.Clone(batch), func(r *request) bool { return !r.isSaved }))
-		if first.Request.IsInInvalidBatch {
+		if first.Request.HasNoAudience {
+			if c.countCase(RulePublished); savedCount > 0 || len(first.observations) > 0 {
+				c.reportViolation(RulePublished, "%s names no audience, but has %d acknowledgments and is saved: %t", first.Key, len(first.observations), first.isSaved)
+			}
+		} else if first.Request.IsInInvalidBatch {
 			if c.countCase(RuleBatch); savedCount > 0 || len(first.observations) > 0 {
 				c.reportViolation(RuleBatch, "the invalid batch of %s has %d acknowledgments and %d saved requests", first.Key, len(first.observations), savedCount)
 			}

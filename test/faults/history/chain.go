@@ -25,7 +25,7 @@ func (c *checker) loadConfigurations() {
 			transitions = event.Checkpoint.Transitions
 		}
 	}
-	c.tips, c.ChangeCount = []ledger.Tip{c.genesis.Tip()}, len(transitions)
+	c.ChangeCount = len(transitions)
 	for index, block := range transitions {
 		tip, err := c.tips[index].ApplyTransition(block)
 		if err != nil {
@@ -63,6 +63,9 @@ func (c *checker) checkBlocks() {
 			c.blocks[block.Height] = block
 		} else if !areBlocksEqual(first, block) {
 			c.reportViolation(RuleFork, "block %s of %s differs from block %s at height %d", block.Hash, event.Node, first.Hash, block.Height)
+		}
+		if event.StartTime >= c.upgradeTime && !block.Time.Equal(c.getBlockTime(block.Height)) {
+			c.reportViolation(RuleTime, "block %d of %s has time %s, expected %s", block.Height, event.Node, block.Time, c.getBlockTime(block.Height))
 		}
 		if first == nil || !slices.Equal(first.Certificate, block.Certificate) {
 			c.checkCertificate(event.Node, block)
@@ -173,6 +176,8 @@ func (c *checker) checkProofs() {
 		}
 		if r := c.requestsByKey[event.Key]; r == nil || r.id != event.Receipt.EntryID {
 			c.reportViolation(RuleReceipt, "receipt of %s proves another entry, %s", event.Key, event.Receipt.EntryID)
+		} else {
+			c.checkDate(event, r, event.Receipt.Checkpoint.Header.Height, event.Receipt.GetTime(c.genesis))
 		}
 		switch proof := event.Receipt.Authorship; {
 		case event.Statement == "" && proof != nil:
@@ -191,14 +196,15 @@ func (c *checker) checkHeader(node string, header ledger.Header) {
 	if block == nil {
 		return
 	}
-	c.admissions[header.Height] = header.Admission
+	c.headers[header.Height] = header
 	var ids []ledger.Hash
 	for _, entry := range block.Entries {
 		ids = append(ids, entry.ID)
 	}
 	if header.Hash() != block.Hash {
 		c.reportViolation(RuleFork, "%s proves header %s at height %d, expected %s", node, header.Hash(), header.Height, block.Hash)
-	} else if header.EntriesRoot != ledger.ComputeEntriesRoot(ids) || header.Round != block.Round || int(header.ParticipantCount) != block.ParticipantCount {
+	} else if header.EntriesRoot != ledger.ComputeEntriesRoot(ids) || header.Round != block.Round || int(header.ParticipantCount) != block.ParticipantCount ||
+		!header.IsVersion1 && header.Table.String() != block.Table {
 		c.reportViolation(RuleAltered, "block %d does not match its signed header", header.Height)
 	}
 }

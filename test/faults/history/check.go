@@ -37,8 +37,17 @@ const (
 	RuleQuorum       Rule = "quorum"
 	RuleAlarm        Rule = "alarm"
 	RuleStale        Rule = "stale"
-	RuleUnpaced      Rule = "unpaced"
-	RuleOverpaced    Rule = "overpaced"
+	RuleUnheld       Rule = "unheld"
+	RuleOverheld     Rule = "overheld"
+	RulePadding      Rule = "padding"
+	RulePublished    Rule = "published"
+	RuleCancelled    Rule = "cancelled"
+	RuleListing      Rule = "listing"
+	RuleDisclosure   Rule = "disclosure"
+	RuleTime         Rule = "time"
+	RuleBehind       Rule = "behind"
+	RuleRotated      Rule = "rotated"
+	RuleRevoked      Rule = "revoked"
 	RuleBatch        Rule = "batch"
 	RuleCollision    Rule = "collision"
 	RuleChange       Rule = "change"
@@ -50,7 +59,8 @@ const (
 var allRules = []Rule{
 	RuleLost, RuleAltered, RuleDuplicated, RuleMisordered, RuleForeign, RuleFork, RuleCertificate, RuleParticipants,
 	RuleRetracted, RuleMisreported, RuleIdempotency, RuleStream, RuleReceipt, RuleInbox, RuleDisclosed, RuleLinkable,
-	RuleTraffic, RuleAllowance, RuleQuorum, RuleAlarm, RuleStale, RuleUnpaced, RuleOverpaced, RuleBatch, RuleCollision,
+	RuleTraffic, RuleAllowance, RuleQuorum, RuleAlarm, RuleStale, RuleUnheld, RuleOverheld, RuleBatch, RuleCollision,
+	RulePadding, RulePublished, RuleCancelled, RuleListing, RuleDisclosure, RuleTime, RuleBehind, RuleRotated, RuleRevoked,
 	RuleChange, RuleFailure, RuleProgress, RuleIncomplete,
 }
 
@@ -72,11 +82,17 @@ type Report struct {
 	// with and without its entries, whose upload sizes were compared.
 	WritingRoundCount int `json:"writing_round_count"`
 	IdleRoundCount    int `json:"idle_round_count"`
-	// PacedRestartCount counts the cases of RuleUnpaced in which a restart or another
-	// short outage interrupted the pacing.
-	PacedRestartCount int `json:"paced_restart_count"`
-	// ShortOutageCount counts the outages after which RuleOverpaced had enough cases for a violation.
-	ShortOutageCount int `json:"short_outage_count"`
+	// FailoverRoundCount counts those among them in which an early part was sent twice.
+	FailoverRoundCount int `json:"failover_round_count"`
+	// HeldRestartCount counts the cases of RuleUnheld in which a restart or another
+	// short outage interrupted the release.
+	HeldRestartCount int `json:"held_restart_count"`
+	// PackedCount and ResealedCount count saved records, and FailedCount those that a revocation ended.
+	PackedCount   int `json:"packed_record_count"`
+	ResealedCount int `json:"resealed_record_count"`
+	FailedCount   int `json:"failed_record_count"`
+	// TableCounts has the number of blocks for each table state.
+	TableCounts map[string]int `json:"table_counts"`
 	// CaseCounts has the number of cases that each rule evaluated. A rule with 0 passed vacuously.
 	CaseCounts      map[Rule]int `json:"case_counts"`
 	ViolationCounts map[Rule]int `json:"violation_counts"`
@@ -107,19 +123,24 @@ type checker struct {
 	genesis *ledger.Genesis
 	events  map[Kind][]*Event // sorted by EndTime
 	// tips holds the genesis tip and the tip after each configuration change.
-	tips          []ledger.Tip
-	blocks        map[uint64]*client.Block
-	admissions    map[uint64]ledger.Admission // by height, of the headers in receipts and checkpoints
-	idPositions   map[ledger.Hash]position
-	bodyPositions map[ledger.Hash]position
-	requests      []*request // in order of first transmission
-	requestsByKey map[string]*request
+	tips           []ledger.Tip
+	blocks         map[uint64]*client.Block
+	headers        map[uint64]ledger.Header // by height, from receipts and checkpoints
+	idPositions    map[ledger.Hash]position
+	bodyPositions  map[ledger.Hash]position
+	requests       []*request // in order of first transmission
+	requestsByKey  map[string]*request
+	requestsByBody map[ledger.Hash]*request
+	knownHeights   map[string][]heightSample
+	// upgradeTime is that of KindUpgrade, or 0. The previous release promised less.
+	upgradeTime int64
 }
 
 func newChecker(genesis *ledger.Genesis, events []Event) *checker {
 	c := &checker{
-		Report:  Report{EventCounts: map[Kind]int{}, FaultCounts: map[string]int{}, CaseCounts: map[Rule]int{}, ViolationCounts: map[Rule]int{}},
-		genesis: genesis, events: map[Kind][]*Event{}, blocks: map[uint64]*client.Block{}, admissions: map[uint64]ledger.Admission{},
+		Report:  Report{EventCounts: map[Kind]int{}, FaultCounts: map[string]int{}, CaseCounts: map[Rule]int{}, ViolationCounts: map[Rule]int{}, TableCounts: map[string]int{}},
+		genesis: genesis, events: map[Kind][]*Event{}, blocks: map[uint64]*client.Block{}, headers: map[uint64]ledger.Header{},
+		requestsByBody: map[ledger.Hash]*request{}, knownHeights: map[string][]heightSample{}, tips: []ledger.Tip{genesis.Tip()},
 		idPositions: map[ledger.Hash]position{}, bodyPositions: map[ledger.Hash]position{}, requestsByKey: map[string]*request{},
 	}
 	for _, rule := range allRules {
@@ -135,6 +156,9 @@ func newChecker(genesis *ledger.Genesis, events []Event) *checker {
 	for _, event := range c.events[KindFault] {
 		c.FaultCounts[event.Fault]++
 	}
+	for _, event := range c.events[KindUpgrade] {
+		c.upgradeTime = event.EndTime
+	}
 	return c
 }
 
@@ -145,11 +169,17 @@ func Check(genesis *ledger.Genesis, events []Event) *Report {
 	c.checkBlocks()
 	c.checkChain()
 	c.checkTips()
+	c.checkPadding()
+	c.loadKnownHeights()
+	c.checkFreshness()
 	c.loadRequests()
 	c.checkRequests()
 	c.checkOrder()
 	c.checkProofs()
 	c.checkInboxes()
+	c.checkListings()
+	c.checkDisclosures()
+	c.checkRosterChanges()
 	c.checkUnlinkability()
 	c.checkBatches()
 	entryCounts := c.checkAllowances()

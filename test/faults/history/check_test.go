@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -8,9 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
 	"meridian.example/meridian/ledger"
 )
 
@@ -19,7 +22,7 @@ const author, recipient = "member-0", "member-1"
 // scenario is a history in which author submits the entries a and b with one
 // ordering key, and seals the records r (entries r and r2) and s to recipient.
 type scenario struct {
-	chain  *ledgertest.Chain
+	chain  *inboxtest.Ledger
 	events []Event
 }
 
@@ -33,6 +36,18 @@ func newEntry(payload string) ledger.Entry {
 	return ledgertest.NewEntry(payload)
 }
 
+var fixture = ledgertest.New(ledgertest.Options{Parameters: ledger.DefaultParameters().WithRosterSize(12)})
+
+func getRoundStart(round uint64) time.Time { return fixture.Genesis.Configuration.RoundStart(round) }
+
+// addDecoys fills the next block to the attempt count.
+func (s *scenario) addDecoys(entries ...ledger.Entry) []ledger.Entry {
+	for len(entries) < s.chain.Tip().Configuration.Parameters.GetAttemptCount() {
+		entries = append(entries, ledger.Entry{PublicKey: ledger.PublicKey(s.chain.GenerateBytes(32)), Payload: s.chain.GenerateBytes(ledger.MaxPayloadSize)})
+	}
+	return entries
+}
+
 func getID(payload string) ledger.Hash { return newEntry(payload).ID() }
 
 func (s *scenario) addEvent(event Event) {
@@ -42,7 +57,7 @@ func (s *scenario) addEvent(event Event) {
 }
 
 func (s *scenario) addStatus(state client.State, height uint64) {
-	s.addEvent(Event{Kind: KindStatus, Node: author, Key: "a", Status: &client.EntryStatus{ID: getID("a"), State: state, Height: height, Round: height}})
+	s.addEvent(Event{Kind: KindStatus, Node: author, Key: "a", Status: &client.EntryStatus{ID: getID("a"), State: state, Height: height, Round: height, Time: getRoundStart(height)}})
 }
 
 func (s *scenario) findEvent(kind Kind, ordinal int) *Event {
@@ -59,6 +74,7 @@ func (s *scenario) findBlock(ordinal int) *client.Block { return s.findEvent(Kin
 func convertBlock(block *ledger.Block) *client.Block {
 	header := block.Header
 	result := &client.Block{Height: header.Height, Round: header.Round, Hash: header.Hash(), PreviousHash: header.PreviousHash, ParticipantCount: int(header.ParticipantCount)}
+	result.Time, result.Table = getRoundStart(header.Round), header.Table.String()
 	for _, entry := range block.Entries {
 		result.Entries = append(result.Entries, client.Entry{ID: entry.ID(), PublicKey: entry.PublicKey, Payload: entry.Payload})
 	}
@@ -69,7 +85,7 @@ func convertBlock(block *ledger.Block) *client.Block {
 }
 
 func newScenario(blocks [][]string) *scenario {
-	s := &scenario{chain: ledgertest.New(ledgertest.Options{}).NewChain()}
+	s := &scenario{chain: &inboxtest.Ledger{Chain: fixture.NewChain(), Random: rand.NewChaCha8([32]byte{})}}
 	var records []Record
 	for _, payloads := range [][]string{{"a"}, {"b"}, {"r", "r2"}, {"s"}} {
 		key := payloads[0]
@@ -80,7 +96,8 @@ func newScenario(blocks [][]string) *scenario {
 		}
 		if key >= "r" {
 			request.OrderingKey, request.Recipients = key, []string{recipient}
-			records = append(records, Record{ID: status.ID, EntryIDs: status.EntryIDs, Author: author, BodyHash: request.BodyHash})
+			height := uint64(2 + len(records))
+			records = append(records, Record{Height: height, Time: getRoundStart(height), ID: status.ID, EntryIDs: status.EntryIDs, Author: author, BodyHash: request.BodyHash})
 		}
 		s.addEvent(Event{Kind: KindRequest, Node: author, Key: key, Request: request})
 		s.addEvent(Event{Kind: KindResponse, Node: author, Key: key, Status: status})
@@ -90,18 +107,18 @@ func newScenario(blocks [][]string) *scenario {
 		for _, payload := range payloads {
 			entries = append(entries, newEntry(payload))
 		}
-		s.chain.AppendBlock(entries...)
+		s.chain.AppendBlock(s.addDecoys(entries...)...)
 	}
 	for _, node := range []string{author, recipient} {
 		for _, block := range s.chain.Blocks {
 			s.addEvent(Event{Kind: KindBlock, Node: node, FromHeight: 1, Block: convertBlock(block)})
 		}
 	}
-	s.addEvent(Event{Kind: KindTip, Node: author, Tip: &client.Status{Height: s.chain.Tip.Height, Hash: s.chain.Tip.Hash}})
+	s.addEvent(Event{Kind: KindTip, Node: author, Tip: &client.Status{Height: s.chain.Tip().Height, Hash: s.chain.Tip().Hash}})
 	s.addEvent(Event{Kind: KindReceipt, Node: author, Key: blocks[0][0], Receipt: s.chain.GetReceipt(1, 0)})
-	s.addEvent(Event{Kind: KindCheckpoint, Node: author, Checkpoint: s.chain.GetCheckpoint(2)})
+	s.addEvent(Event{Kind: KindCheckpoint, Node: author, Checkpoint: s.chain.GetCheckpoint(s.chain.Tip().Height)})
 	s.addEvent(Event{Kind: KindInbox, Node: recipient, Records: records})
-	s.addEvent(Event{Kind: KindInbox, Node: recipient, ScannedHeight: s.chain.Tip.Height})
+	s.addEvent(Event{Kind: KindInbox, Node: recipient, ScannedHeight: s.chain.Tip().Height})
 	s.addEvent(Event{Kind: KindFinal, Node: author})
 	return s
 }

@@ -1,5 +1,5 @@
 // Package history stores what clients of the member API sent and received, and
-// checks it against the documented promises. It uses only the public packages.
+// checks it against the documented promises.
 package history
 
 import (
@@ -20,7 +20,7 @@ const (
 	// KindResponse is the outcome of one transmission of Key: Status, or Error.
 	// The responses of one batch have the same nonzero Stream.
 	KindResponse Kind = "response"
-	// KindStatus is the Status that a poll returned for Key.
+	// KindStatus is the Status that a poll or a cancellation returned for Key.
 	KindStatus Kind = "status"
 	// KindBlock is the next Block of the reader Stream, which began at FromHeight.
 	KindBlock Kind = "block"
@@ -31,16 +31,24 @@ const (
 	// KindReceipt is the Receipt that a node returned for Key. With a Statement, the
 	// client requested a proof of authorship.
 	KindReceipt Kind = "receipt"
-	// KindCheckpoint is a node's Checkpoint, which shows the configuration changes.
+	// KindCheckpoint is a node's Checkpoint, which shows the configuration changes. With
+	// IsStale, the client permitted an answer from a node that is behind.
 	KindCheckpoint Kind = "checkpoint"
 	// KindInbox is the next page of the reader Stream, which began without a cursor.
 	KindInbox Kind = "inbox"
+	// KindListing is all Records of the list that Query selects.
+	KindListing Kind = "listing"
+	// KindDisclosure is the Disclosure that a node returned for the only one of Records.
+	KindDisclosure Kind = "disclosure"
+	// KindAbsentBlock is the status 404 for the block at FromHeight.
+	KindAbsentBlock Kind = "absent_block"
 	// KindLedgerLoss declares that the node may have lost blocks of its ledger copy.
 	KindLedgerLoss Kind = "ledger_loss"
 	// KindOutboxLoss declares that the node may have an empty or old disk.
 	KindOutboxLoss Kind = "outbox_loss"
-	// KindEmptyDisk adds to a KindOutboxLoss that the node's disk is certainly empty.
-	KindEmptyDisk Kind = "empty_disk"
+	// KindUpgrade declares that all nodes ran the previous release before, and run this one
+	// after. It needs the same clocks as KindQuorumLoss.
+	KindUpgrade Kind = "upgrade"
 	// KindNoFault declares that no fault was active from StartTime to EndTime. It
 	// needs the same clocks as KindQuorumLoss.
 	KindNoFault Kind = "no_fault"
@@ -59,8 +67,8 @@ const (
 type Event struct {
 	Kind Kind   `json:"kind"`
 	Node string `json:"node"`
-	// StartTime and EndTime, in Unix nanoseconds, enclose the operation. Except for
-	// KindQuorumLoss and KindNoFault, only times of one node are compared.
+	// StartTime and EndTime, in Unix nanoseconds, enclose the operation. The clocks of
+	// different nodes may differ by one round.
 	StartTime int64 `json:"start_time"`
 	EndTime   int64 `json:"end_time"`
 
@@ -79,6 +87,9 @@ type Event struct {
 	Receipt       *ledger.Receipt     `json:"receipt,omitempty"`
 	Checkpoint    *ledger.Checkpoint  `json:"checkpoint,omitempty"`
 	Records       []Record            `json:"records,omitempty"`
+	Query         *Query              `json:"query,omitempty"`
+	Disclosure    []byte              `json:"disclosure,omitempty"`
+	IsStale       bool                `json:"is_stale,omitempty"`
 	ScannedHeight uint64              `json:"scanned_height,omitempty"`
 	Fault         string              `json:"fault,omitempty"`
 	Duration      time.Duration       `json:"duration,omitempty"`
@@ -93,16 +104,53 @@ type Request struct {
 	// BodyPrefix is the start of a sealed record's body.
 	BodyPrefix []byte      `json:"body_prefix,omitempty"`
 	BodyHash   ledger.Hash `json:"body_hash"`
+	// Label is text that follows BodyPrefix, and occurs nowhere else in any body.
+	Label string `json:"label,omitempty"`
+	// HasNoAudience reports that the request is a batch item with neither "to" nor "public".
+	HasNoAudience bool `json:"has_no_audience,omitempty"`
 	// IsInInvalidBatch reports that another item of the request's batch is invalid.
 	IsInInvalidBatch bool `json:"is_in_invalid_batch,omitempty"`
 }
 
-// Record describes a record of an inbox page.
+// List names a list of records that a member serves.
+type List string
+
+// The lists of GET /v1/inbox, /v1/outbox and /v1/records?direction=sent.
+const (
+	ListInbox  List = "inbox"
+	ListOutbox List = "outbox"
+	ListSent   List = "sent"
+)
+
+// Query selects the records of a list that match all fields that are set.
+type Query struct {
+	List List `json:"list"`
+	// Text is a Request.Label in any case. ListSent needs one.
+	Text string `json:"text,omitempty"`
+	// Author and Since are only for ListInbox.
+	Author string    `json:"author,omitempty"`
+	Since  time.Time `json:"since,omitzero"`
+}
+
+// Record describes a record of a list.
 type Record struct {
-	ID       ledger.Hash   `json:"id"`
-	EntryIDs []ledger.Hash `json:"entry_ids"`
-	Author   string        `json:"author"`
-	BodyHash ledger.Hash   `json:"body_hash"`
+	ID                 ledger.Hash   `json:"id"`
+	EntryIDs           []ledger.Hash `json:"entry_ids,omitempty"`
+	Author             string        `json:"author"`
+	BodyHash           ledger.Hash   `json:"body_hash"`
+	State              client.State  `json:"state,omitempty"`
+	Recipients         []string      `json:"recipients,omitempty"`
+	Height             uint64        `json:"height,omitempty"`
+	Time               time.Time     `json:"time,omitzero"`
+	IsAuthorKeyRetired bool          `json:"is_author_key_retired,omitempty"`
+}
+
+// DescribeRecords converts the records of a page.
+func DescribeRecords(records []client.Record) (described []Record) {
+	for _, r := range records {
+		described = append(described, Record{r.ID, r.EntryIDs, r.Author, HashBody(r.Body), r.State, r.Recipients, r.Height, r.Time, r.IsAuthorKeyRetired})
+	}
+	return described
 }
 
 // HashBody returns the hash that stands for body in a history.

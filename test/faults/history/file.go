@@ -140,7 +140,11 @@ func (e *Event) isWellFormed() bool {
 		return e.Receipt != nil
 	case KindCheckpoint:
 		return e.Checkpoint != nil
-	case KindResponse, KindInbox, KindLedgerLoss, KindOutboxLoss, KindEmptyDisk, KindNoFault, KindQuorumLoss, KindFault, KindFailure, KindFinal:
+	case KindListing:
+		return e.Query != nil
+	case KindDisclosure:
+		return len(e.Records) == 1
+	case KindResponse, KindInbox, KindAbsentBlock, KindLedgerLoss, KindOutboxLoss, KindUpgrade, KindNoFault, KindQuorumLoss, KindFault, KindFailure, KindFinal:
 		return true
 	}
 	return false

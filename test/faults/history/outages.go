@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/ledger"
 )
 
 // alarmRoundCount is the number of rounds without progress after which a member
@@ -77,12 +78,17 @@ func (c *checker) checkChanges() {
 			continue
 		}
 		dueRound := block.Round + 1 + maxVoidRoundCount
-		if slices.ContainsFunc(c.events[KindNoFault], func(event *Event) bool {
-			return event.StartTime <= tip.Configuration.RoundStart(block.Round+1).UnixNano() && tip.Configuration.RoundStart(dueRound+1).UnixNano() <= event.EndTime
-		}) {
+		if c.hasNoFault(tip.Configuration, block.Round+1, dueRound) {
 			if c.countCase(RuleChange); next.Round > dueRound {
 				c.reportViolation(RuleChange, "%d void rounds follow the change at height %d, expected at most %d", next.Round-block.Round-1, tip.Height, maxVoidRoundCount)
 			}
 		}
 	}
+}
+
+// hasNoFault reports whether the history declares that no fault was active from firstRound to lastRound.
+func (c *checker) hasNoFault(configuration *ledger.Configuration, firstRound, lastRound uint64) bool {
+	return slices.ContainsFunc(c.events[KindNoFault], func(event *Event) bool {
+		return event.StartTime <= configuration.RoundStart(firstRound).UnixNano() && configuration.RoundStart(lastRound+1).UnixNano() <= event.EndTime
+	})
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
@@ -52,9 +51,13 @@ func (c *checker) checkAllowances() map[memberRound]int {
 			c.reportViolation(RuleAllowance, "block %d has %d entries, limit is %d", height, count, limit)
 		}
 	}
-	entryCounts := map[memberRound]int{}
+	entryCounts, isCounted := map[memberRound]int{}, map[position]bool{}
 	for _, r := range c.requests {
 		for _, location := range r.positions {
+			if isCounted[location] {
+				continue // The records of a pack share its entries.
+			}
+			isCounted[location] = true
 			key, limit := memberRound{r.Node, c.blocks[location.height].Round}, c.getConfiguration(location.height).Parameters.WriteCount
 			if entryCounts[key]++; entryCounts[key] == limit+1 {
 				c.reportViolation(RuleAllowance, "block %d has more than %d entries of %s", location.height, limit, r.Node)
@@ -65,44 +68,6 @@ func (c *checker) checkAllowances() map[memberRound]int {
 	return entryCounts
 }
 
-// checkTraffic requires one upload size per configuration for accepted submissions.
-// Any other submission may lack the shares of unreachable groups.
-func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
-	sequences := map[uint64]uint64{} // by round
-	for height, block := range c.blocks {
-		sequences[block.Round] = c.getConfiguration(height).Sequence
-	}
-	sizes, isCompared := make([]int, len(c.tips)), map[memberRound]bool{}
-	samples := c.listHealthSamples()
-	for _, event := range samples {
-		for _, traffic := range event.Health.Traffic {
-			sequence, hasBlock := sequences[traffic.Round]
-			if !hasBlock || !traffic.IsAccepted {
-				continue
-			}
-			isCompared[memberRound{event.Node, traffic.Round}] = true
-			if sizes[sequence] = cmp.Or(sizes[sequence], traffic.UploadBytes); traffic.UploadBytes != sizes[sequence] {
-				c.reportViolation(RuleTraffic, "%s sent %d bytes in round %d, expected %d", event.Node, traffic.UploadBytes, traffic.Round, sizes[sequence])
-			}
-		}
-	}
-	for key := range isCompared {
-		c.WritingRoundCount += min(1, entryCounts[key])
-	}
-	c.CaseCounts[RuleTraffic] = len(isCompared)
-	c.IdleRoundCount = len(isCompared) - c.WritingRoundCount
-	for _, event := range samples {
-		for _, traffic := range event.Health.Traffic {
-			// A size of 0 belongs to a configuration without an accepted submission.
-			if !slices.ContainsFunc(sizes, func(size int) bool {
-				return size == 0 || traffic.UploadBytes <= size && traffic.UploadBytes*ledger.GroupCount%size == 0
-			}) {
-				c.reportViolation(RuleTraffic, "%s sent %d bytes in round %d, expected 0 to 3 thirds of one of %v", event.Node, traffic.UploadBytes, traffic.Round, sizes)
-			}
-		}
-	}
-}
-
 func (c *checker) listHealthSamples() []*Event {
-	return slices.DeleteFunc(slices.Clone(c.events[KindTip]), func(event *Event) bool { return event.Health == nil })
+	return slices.DeleteFunc(slices.Clone(c.events[KindTip]), func(event *Event) bool { return event.Health == nil || event.StartTime < c.upgradeTime })
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"net/http"
@@ -16,9 +17,12 @@ type request struct {
 	*Event
 	// observations are the acknowledgments and polled statuses, sorted by EndTime.
 	observations []*Event
-	id           ledger.Hash
-	entryIDs     []ledger.Hash
-	positions    []position // of the entries that the ledger has
+	// identities has the entry IDs, if known, of each ID that a node reported. A record that
+	// is sealed or packed again has several.
+	identities []identity
+	// identity is the one that the ledger has or, without one, the latest.
+	identity
+	positions []position // of the entries that the ledger has
 	// isSaved reports that the ledger has all entries, from first to last.
 	isSaved     bool
 	first, last position
@@ -26,6 +30,28 @@ type request struct {
 	acknowledgedTime, savedTime int64
 	// batch identifies the first acknowledged batch that had the request, or is 0.
 	batch int64
+}
+
+// identity is the ID of a request in the ledger, and the entries that hold it.
+type identity struct {
+	id       ledger.Hash
+	entryIDs []ledger.Hash
+}
+
+func (i identity) isPacked() bool { return len(i.entryIDs) == 0 || i.entryIDs[0] != i.id }
+
+func (i identity) String() string { return fmt.Sprint(i.id, i.entryIDs) }
+
+// addIdentity takes no entryIDs from a status or record that omits them.
+func (r *request) addIdentity(id ledger.Hash, entryIDs []ledger.Hash) {
+	index := slices.IndexFunc(r.identities, func(known identity) bool {
+		return known.id == id && (len(entryIDs) == 0 || len(known.entryIDs) == 0 || slices.Equal(known.entryIDs, entryIDs))
+	})
+	if index < 0 {
+		r.identities = append(r.identities, identity{id, entryIDs})
+	} else if len(entryIDs) > 0 {
+		r.identities[index].entryIDs = entryIDs
+	}
 }
 
 func (r *request) isSealed() bool { return len(r.Request.Recipients) > 0 }
@@ -40,15 +66,10 @@ func (r *request) findSavedStatus() *client.EntryStatus {
 	return nil
 }
 
-func (c *checker) hasDecoys() bool {
-	configuration := c.tips[len(c.tips)-1].Configuration
-	return len(configuration.Members) >= configuration.Parameters.MinDecoyRosterSize
-}
-
 func (c *checker) loadRequests() {
 	for _, event := range c.events[KindRequest] {
 		r := &request{Event: event, acknowledgedTime: math.MaxInt64, savedTime: math.MaxInt64}
-		c.requests, c.requestsByKey[event.Key] = append(c.requests, r), r
+		c.requests, c.requestsByKey[event.Key], c.requestsByBody[event.Request.BodyHash] = append(c.requests, r), r, r
 	}
 	events := slices.Concat(c.events[KindResponse], c.events[KindStatus])
 	slices.SortStableFunc(events, func(a, b *Event) int { return cmp.Compare(a.EndTime, b.EndTime) })
@@ -61,51 +82,53 @@ func (c *checker) loadRequests() {
 				c.countCase(RuleIdempotency)
 			}
 			r.observations, r.batch = append(r.observations, event), cmp.Or(r.batch, event.Stream)
-			c.checkIdentity(r, event.Status.ID, event.Status.EntryIDs)
-		case r.Request.IsInInvalidBatch: // The refusal is correct.
+			if event.Status.State != client.StateUnknown {
+				r.addIdentity(cmp.Or(event.Status.RecordID, event.Status.ID), event.Status.EntryIDs)
+			}
+		case r.Request.IsInInvalidBatch, r.Request.HasNoAudience, event.StatusCode == http.StatusBadRequest && c.hasRevokedParty(r): // The refusal is correct.
 		case event.StatusCode == http.StatusConflict:
 			c.reportViolation(RuleIdempotency, "an unchanged repetition of %s was refused: %s", r.Key, event.Error)
 		case event.StatusCode/100 == 4 && event.StatusCode != http.StatusTooManyRequests:
 			c.reportViolation(RuleFailure, "valid request %s was refused: %s", r.Key, event.Error)
 		}
 	}
-	sealed := c.indexSealedRequests()
 	for _, event := range c.events[KindInbox] {
 		for _, record := range event.Records {
-			if r := sealed[record.BodyHash]; r != nil {
-				c.checkIdentity(r, record.ID, record.EntryIDs)
+			if r := c.requestsByBody[record.BodyHash]; r != nil {
+				r.addIdentity(record.ID, record.EntryIDs)
 			}
 		}
 	}
 }
 
-// checkIdentity stores the first IDs reported for r, and compares later ones.
-func (c *checker) checkIdentity(r *request, id ledger.Hash, entryIDs []ledger.Hash) {
-	r.id = cmp.Or(r.id, id)
-	if len(r.entryIDs) == 0 {
-		r.entryIDs = entryIDs
+// checkIDs requires that a request keeps its ID and its entries, also after a lost disk. Only
+// a key rotation or another packing changes the entries, and then only a lost outbox the ID.
+func (c *checker) checkIDs(r *request) {
+	mayChange := c.hasRotatedParty(r) || r.isSealed() && (slices.ContainsFunc(r.identities, identity.isPacked) || r.StartTime < c.upgradeTime)
+	if !mayChange && len(r.identities) > 1 {
+		c.reportViolation(RuleIdempotency, "%s has the IDs and entries %v", r.Key, r.identities)
 	}
-	if id != r.id || len(entryIDs) > 0 && (entryIDs[0] != id || !slices.Equal(entryIDs, r.entryIDs)) {
-		c.reportViolation(RuleIdempotency, "%s has ID %s with entries %v, and ID %s with entries %v", r.Key, r.id, r.entryIDs, id, entryIDs)
+	for index := 1; index < len(r.observations); index++ {
+		earlier, later := r.observations[index-1], r.observations[index]
+		if earlier.Status.ID != later.Status.ID && (!mayChange || !c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, later.EndTime)) {
+			c.reportViolation(RuleIdempotency, "%s has ID %s and ID %s", r.Key, earlier.Status.ID, later.Status.ID)
+		}
 	}
 }
 
 func (c *checker) checkRequests() {
-	unclaimed, areAllIDsKnown := maps.Clone(c.idPositions), true
+	unclaimed := maps.Clone(c.idPositions)
 	for _, r := range c.requests {
+		c.checkIDs(r)
 		c.locateRequest(r)
 		c.checkObservations(r)
 		for _, id := range r.entryIDs {
 			delete(unclaimed, id)
 		}
-		areAllIDsKnown = areAllIDsKnown && (!r.isSealed() || len(r.entryIDs) > 0)
-	}
-	if !areAllIDsKnown {
-		return
 	}
 	c.CaseCounts[RuleForeign] = len(c.idPositions)
 	for _, location := range slices.SortedFunc(maps.Values(unclaimed), comparePositions) {
-		if c.hasDecoys() && len(c.blocks[location.height].Entries[location.index].Payload) == ledger.MaxPayloadSize {
+		if isPossibleDecoy(c.blocks[location.height].Entries[location.index].Payload) {
 			c.DecoyCount++
 		} else {
 			c.reportViolation(RuleForeign, "no recorded client submitted the entry at %+v", location)
@@ -113,29 +136,42 @@ func (c *checker) checkRequests() {
 	}
 }
 
+// locateRequest selects the identity of r that the ledger has completely, or else the most of.
 func (c *checker) locateRequest(r *request) {
-	if !r.isSealed() {
-		bodyPosition, hasBody := c.bodyPositions[r.Request.BodyHash]
-		if hasBody {
-			r.id = cmp.Or(r.id, c.blocks[bodyPosition.height].Entries[bodyPosition.index].ID)
-		}
-		if idPosition := c.idPositions[r.id]; idPosition != bodyPosition {
-			c.reportViolation(RuleAltered, "%s has its ID at %+v and its payload at %+v", r.Key, idPosition, bodyPosition)
-		}
-		r.entryIDs = []ledger.Hash{r.id}
+	bodyPosition, hasBody := c.bodyPositions[r.Request.BodyHash]
+	if hasBody && len(r.identities) == 0 {
+		id := c.blocks[bodyPosition.height].Entries[bodyPosition.index].ID
+		r.addIdentity(id, []ledger.Hash{id})
 	}
-	for _, id := range r.entryIDs {
-		if location, exists := c.idPositions[id]; exists {
-			r.positions = append(r.positions, location)
+	for _, candidate := range r.identities {
+		var positions []position
+		for _, id := range candidate.entryIDs {
+			if location, exists := c.idPositions[id]; exists {
+				positions = append(positions, location)
+			}
+		}
+		isSaved := len(positions) > 0 && len(positions) == len(candidate.entryIDs)
+		if isSaved && r.isSaved {
+			c.reportViolation(RuleDuplicated, "%s is saved at %+v and at %+v", r.Key, r.positions, positions)
+		} else if isSaved || !r.isSaved && len(positions) >= len(r.positions) {
+			r.identity, r.positions, r.isSaved = candidate, positions, isSaved
 		}
 	}
-	if r.isSaved = len(r.positions) > 0 && len(r.positions) == len(r.entryIDs); r.isSaved {
+	if r.isSaved {
 		r.first, r.last = slices.MinFunc(r.positions, comparePositions), slices.MaxFunc(r.positions, comparePositions)
+	}
+	if r.isSaved && r.isPacked() {
+		c.PackedCount++
+	} else if r.isSaved && r.id != r.identities[0].id && c.hasRotatedParty(r) {
+		c.ResealedCount++
+	}
+	if !r.isSealed() && r.last != bodyPosition {
+		c.reportViolation(RuleAltered, "%s has its ID at %+v and its payload at %+v", r.Key, r.last, bodyPosition)
 	}
 }
 
 func (c *checker) checkObservations(r *request) {
-	var known, saved *Event // the latest observations in such a state
+	var known, saved, withdrawn *Event // the latest observations in such a state
 	for _, event := range r.observations {
 		if saved != nil && !c.mayRegress(saved, event) {
 			c.countCase(RuleRetracted)
@@ -148,13 +184,23 @@ func (c *checker) checkObservations(r *request) {
 			continue
 		case status.State == client.StateSaved:
 			saved, r.savedTime = event, min(r.savedTime, event.EndTime)
-			c.checkSavedPosition(r, status)
+			c.checkSavedPosition(r, event)
+		case status.State == client.StateCancelled:
+			withdrawn = event
+			c.checkCancellation(r, event)
+		case status.State == client.StateFailed && c.hasRevokedParty(r) && !r.isSaved:
+			withdrawn = event
+		case !status.State.IsPending():
+			c.reportViolation(RuleMisreported, "%s is %s: %s", r.Key, status.State, status.Detail)
 		case saved != nil && !c.mayRegress(saved, event):
 			c.reportViolation(RuleRetracted, "%s was saved, and is %s at time %d", r.Key, status.State, event.EndTime)
 		}
 		known, r.acknowledgedTime = event, min(r.acknowledgedTime, event.EndTime)
 	}
-	if known == nil {
+	if withdrawn != nil && withdrawn.Status.State == client.StateFailed {
+		c.FailedCount++
+	}
+	if known == nil || withdrawn != nil && saved == nil {
 		return
 	}
 	if c.countCase(RuleLost); !r.isSaved && (saved != nil || !c.hasLoss(KindOutboxLoss, r.Node, known.StartTime, math.MaxInt64)) {
@@ -162,15 +208,14 @@ func (c *checker) checkObservations(r *request) {
 	}
 }
 
-// checkSavedPosition accepts the position of any one entry of a sealed record,
-// since the API does not specify which, but always the same one.
-func (c *checker) checkSavedPosition(r *request, status *client.EntryStatus) {
+// checkSavedPosition requires the position of the entry that completed r.
+func (c *checker) checkSavedPosition(r *request, event *Event) {
 	c.countCase(RuleMisreported)
+	status := event.Status
 	reported := position{status.Height, status.Index}
-	first := r.findSavedStatus()
-	if !r.isSaved || reported != (position{first.Height, first.Index}) ||
-		!slices.ContainsFunc(r.entryIDs, func(id ledger.Hash) bool { return c.idPositions[id] == reported }) ||
-		c.blocks[status.Height].Round != status.Round {
+	c.checkDate(event, r, status.Height, status.Time)
+	isLocated := reported == r.last || event.StartTime < c.upgradeTime && slices.Contains(r.positions, reported)
+	if !r.isSaved || !isLocated || cmp.Or(status.RecordID, status.ID) != r.id || c.blocks[status.Height].Round != status.Round {
 		c.reportViolation(RuleMisreported, "%s is reported saved at %+v in round %d; the ledger has it from %+v to %+v", r.Key, reported, status.Round, r.first, r.last)
 	}
 }
@@ -192,7 +237,8 @@ func (c *checker) checkOrder() {
 			if earlier.savedTime > r.StartTime {
 				c.OrderedPairs++
 			}
-			if c.countCase(RuleMisordered); earlier.last.height >= r.first.height {
+			// checkInboxes checks the order within a pack.
+			if c.countCase(RuleMisordered); earlier.last.height >= r.first.height && (earlier.last != r.last || !r.isPacked()) {
 				c.reportViolation(RuleMisordered, "%s at %+v is not in a later block than %s at %+v", r.Key, r.first, earlier.Key, earlier.last)
 			}
 		}

@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -20,9 +23,13 @@ func (s *scenario) addHealth(health client.Health) {
 	s.addEvent(Event{Kind: KindTip, Node: author, Tip: s.getTip(3), Health: &health})
 }
 
-func addUpload(size int, isAccepted bool) func(*scenario) {
+// addUpload reports earlyCount early parts, lateCount late parts and extraSize bytes in round 2.
+func addUpload(earlyCount, lateCount, extraSize int, isAccepted bool) func(*scenario) {
+	const overhead, decoyCount = node.FrameHeaderSize + protocol.SubmissionHeaderSize, 40
+	p := fixture.Genesis.Configuration.Parameters
+	size := earlyCount*(overhead+submission.GetEarlySize(p, decoyCount)) + lateCount*(overhead+submission.GetLateSize(p)) + extraSize
 	return func(s *scenario) {
-		s.addHealth(client.Health{Traffic: []client.RoundTraffic{{Round: 1, UploadBytes: 300, IsAccepted: true}, {Round: 2, UploadBytes: size, IsAccepted: isAccepted}}})
+		s.addHealth(client.Health{Traffic: []client.RoundTraffic{{Round: 2, UploadBytes: size, IsAccepted: isAccepted}}})
 	}
 }
 
@@ -68,11 +75,17 @@ func TestCheckPrivacyAndOutages(t *testing.T) {
 		expected Rule
 		mutate   func(*scenario)
 	}{
-		"equal upload":             {"", addUpload(300, true)},
-		"smaller accepted upload":  {RuleTraffic, addUpload(200, true)},
-		"unreachable group":        {"", addUpload(200, false)},
-		"partial share":            {RuleTraffic, addUpload(250, false)},
-		"fourth share":             {RuleTraffic, addUpload(400, false)},
+		"scheduled upload":        {"", addUpload(3, 3, 0, true)},
+		"one more byte":           {RuleTraffic, addUpload(3, 3, 1, true)},
+		"smaller accepted upload": {RuleTraffic, addUpload(2, 2, 0, true)},
+		"unreachable group":       {"", addUpload(2, 2, 0, false)},
+		"partial share":           {RuleTraffic, addUpload(2, 2, 50, false)},
+		"fourth share":            {RuleTraffic, addUpload(4, 4, 0, false)},
+		"failover":                {"", addUpload(4, 3, 0, true)},
+		"failover without a fault": {RuleTraffic, func(s *scenario) {
+			addUpload(4, 3, 0, true)(s)
+			s.events = append(s.events, Event{Kind: KindNoFault, EndTime: math.MaxInt64})
+		}},
 		"short stall":              {"", addStall(alarmRoundCount - 1)},
 		"stall with alarm":         {"", addStall(alarmRoundCount, client.Alarm{})},
 		"stall without alarm":      {RuleAlarm, addStall(alarmRoundCount)},
@@ -136,19 +149,16 @@ func addRetry(collisionCount int) func(*scenario) {
 	return func(s *scenario) {
 		s.addHealth(client.Health{Round: 1, IsWritable: true})
 		s.addEvent(Event{Kind: KindStatus, Node: author, Key: "b", Status: &client.EntryStatus{
-			ID: getID("b"), State: client.StateSaved, Height: 2, Round: 2, Attempts: 2, Collisions: collisionCount,
+			ID: getID("b"), State: client.StateSaved, Height: 2, Round: 2, Time: getRoundStart(2), Attempts: 2, Collisions: collisionCount,
 		}})
 	}
 }
 
 func addChange(voidRoundCount uint64) func(*scenario) {
 	return func(s *scenario) {
-		change := s.chain.AppendChange(&ledger.Change{Parameters: new(s.chain.Genesis.Configuration.Parameters)})
-		s.chain.Tip.Round += voidRoundCount
-		for _, block := range []*ledger.Block{change, s.chain.AppendBlock()} {
-			s.addEvent(Event{Kind: KindBlock, Node: author, Block: convertBlock(block)})
-		}
-		s.addEvent(Event{Kind: KindCheckpoint, Node: author, Checkpoint: s.chain.GetCheckpoint(s.chain.Tip.Height)})
+		s.saveChange(&ledger.Change{Parameters: new(s.chain.Genesis.Configuration.Parameters)})
+		s.chain.Chain.Tip.Round += voidRoundCount
+		s.deliverBlock(s.chain.AppendBlock(s.addDecoys()...))
 		s.events = append(s.events, Event{Kind: KindNoFault, EndTime: math.MaxInt64})
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"meridian.example/meridian/ledger"
 )
 
 // timeline is one member's part in the chain.
@@ -18,8 +20,13 @@ type timeline struct {
 	// samples are the tips with a health, and clockSamples those of a writable member.
 	samples, clockSamples []*Event
 	// steps has one element per block, in ascending order.
-	steps []step
+	steps   []step
+	entries []ownEntry
 }
+
+// ownEntry has the rounds in which one of the member's saved entries was first submitted,
+// certainly queued, and saved.
+type ownEntry struct{ sentRound, queuedRound, savedRound int }
 
 // step describes one block as one member's client saw it.
 type step struct {
@@ -27,18 +34,22 @@ type step struct {
 	round  int
 	// isAccepted reports that the member took part in the block. Otherwise it missed it.
 	isAccepted bool
-	// entryCount counts the member's entries in the block, and backlogSize those
-	// that were acknowledged before its round and are in no earlier block.
-	entryCount, backlogSize int
+	// hasTable is false for an overflowed, damaged or absent table.
+	hasTable bool
+	// entryCount counts the member's entries in the block.
+	entryCount int
 	// deliveryRound is the round in which the member first served the block.
 	deliveryRound int
 }
 
+func (s step) isGood() bool { return s.isAccepted && s.hasTable }
+
 func (c *checker) checkTimelines(entryCounts map[memberRound]int) {
 	for _, t := range c.listTimelines(entryCounts) {
-		recoveries := t.listRecoveries()
-		t.checkPacedRelease(recoveries)
-		t.checkFullSpeedRelease(recoveries)
+		for _, o := range t.listOutages() {
+			t.checkHeldRelease(o)
+		}
+		t.checkFullSpeedRelease()
 		t.checkCollisions()
 	}
 }
@@ -60,7 +71,7 @@ func (c *checker) listTimelines(entryCounts map[memberRound]int) (timelines []*t
 	for _, node := range slices.Sorted(maps.Keys(byNode)) {
 		if t := byNode[node]; len(t.clockSamples) > 0 && len(c.blocks) > 0 {
 			t.loadSteps(entryCounts)
-			t.loadBacklogSizes()
+			t.loadEntries()
 			timelines = append(timelines, t)
 		}
 	}
@@ -101,20 +112,19 @@ func (t *timeline) loadSteps(entryCounts map[memberRound]int) {
 		entryCount := entryCounts[memberRound{t.node, round}]
 		t.steps = append(t.steps, step{
 			height: height, round: int(round), isAccepted: isAccepted[round] || entryCount > 0,
-			entryCount: entryCount, deliveryRound: cmp.Or(deliveryRounds[height], math.MaxInt),
+			hasTable: t.blocks[height].Table == ledger.TableDecoded.String(), entryCount: entryCount, deliveryRound: cmp.Or(deliveryRounds[height], math.MaxInt),
 		})
 	}
 }
 
-func (t *timeline) loadBacklogSizes() {
+func (t *timeline) loadEntries() {
+	entries := map[position]ownEntry{}
 	for _, r := range t.ownRequests {
-		first := t.findStepAfter(t.getQueuedRound(r))
-		for _, round := range t.listEntryRounds(r) {
-			for index := first; index < t.findStepAfter(round); index++ {
-				t.steps[index].backlogSize++
-			}
+		for _, location := range r.positions {
+			entries[location] = ownEntry{t.getRound(r.StartTime), t.getQueuedRound(r), int(t.blocks[location.height].Round)}
 		}
 	}
+	t.entries = slices.Collect(maps.Values(entries))
 }
 
 // getRound converts a time of the member's recorder to the member's round. It uses
@@ -131,34 +141,20 @@ func (t *timeline) findStepAfter(round int) int {
 	return sort.Search(len(t.steps), func(index int) bool { return t.steps[index].round > round })
 }
 
-// isReturn reports whether the member took part in a step after it missed the previous one.
-func (t *timeline) isReturn(index int) bool {
-	return index > 0 && t.steps[index].isAccepted && !t.steps[index-1].isAccepted
-}
-
 // getQueuedRound returns the round from which the outbox certainly held r until it
 // was saved, or math.MaxInt.
 func (t *timeline) getQueuedRound(r *request) int {
-	if r.acknowledgedTime == math.MaxInt64 || t.hasLoss(KindOutboxLoss, t.node, r.StartTime, r.savedTime) {
+	if r.acknowledgedTime == math.MaxInt64 || r.StartTime < t.upgradeTime || t.hasLoss(KindOutboxLoss, t.node, r.StartTime, r.savedTime) {
 		return math.MaxInt
 	}
 	return t.getRound(r.acknowledgedTime)
 }
 
-// listEntryRounds returns the round of each entry of r, or math.MaxInt if it is not saved.
-func (t *timeline) listEntryRounds(r *request) []int {
-	rounds := slices.Repeat([]int{math.MaxInt}, len(r.entryIDs))
-	for index, location := range r.positions {
-		rounds[index] = int(t.blocks[location.height].Round)
-	}
-	return rounds
-}
-
-// isUninterrupted reports whether each round from firstRound to lastRound has a block
-// in which the member took part.
+// isUninterrupted reports whether each round from firstRound to lastRound has a decoded
+// table in which the member took part.
 func (t *timeline) isUninterrupted(firstRound, lastRound int) bool {
 	first, end := t.findStepAfter(firstRound-1), t.findStepAfter(lastRound)
-	return first < end && end-first == lastRound-firstRound+1 && !slices.ContainsFunc(t.steps[first:end], func(s step) bool { return !s.isAccepted })
+	return first < end && end-first == lastRound-firstRound+1 && !slices.ContainsFunc(t.steps[first:end], func(s step) bool { return !s.isGood() })
 }
 
 // checkCollisions requires that each retry is reported as a collision, unless a void

@@ -6,11 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"sort"
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/faults/history"
 )
@@ -19,16 +21,20 @@ import (
 // the previous one, because their reports of acceptance may have arrived since.
 const trafficOverlapCount = 4
 
+func (d *driver) sendHTTPRequest(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, d.member.APIURL+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+d.member.APIToken)
+	return d.member.Client.HTTPClient.Do(request)
+}
+
 // followEvents records one connection's events. It parses them itself, because
 // client.StreamBlocks could hide a gap by reconnecting.
 func (d *driver) followEvents(ctx context.Context) error {
 	fromHeight, stream := d.streamHeight.Load()+1, history.GetTime()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/v1/events?from=%d", d.member.APIURL, fromHeight), nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+d.member.APIToken)
-	response, err := d.member.Client.HTTPClient.Do(request)
+	response, err := d.sendHTTPRequest(ctx, http.MethodGet, fmt.Sprint("/v1/events?from=", fromHeight), nil)
 	if err != nil {
 		return err
 	}
@@ -101,13 +107,37 @@ func selectUnrecordedTraffic(traffic []client.RoundTraffic, recordedRound uint64
 	return traffic[max(0, first-trafficOverlapCount):]
 }
 
-func (d *driver) readCheckpoint(ctx context.Context) (height uint64, err error) {
-	checkpoint, startTime, err := callAPI(ctx, d, d.member.Client.GetCheckpoint)
+func (d *driver) readCheckpoint(ctx context.Context, isStale bool) (height uint64, err error) {
+	reader := *d.member.Client
+	reader.AllowsStaleReads = isStale
+	checkpoint, startTime, err := callAPI(ctx, d, reader.GetCheckpoint)
 	if err != nil {
 		return 0, fmt.Errorf("get checkpoint: %w", err)
 	}
-	d.recordEvent(history.Event{Kind: history.KindCheckpoint, StartTime: startTime, Checkpoint: checkpoint})
+	d.recordEvent(history.Event{Kind: history.KindCheckpoint, StartTime: startTime, Checkpoint: checkpoint, IsStale: isStale})
 	return checkpoint.Header.Height, nil
+}
+
+// followCheckpoints records the header, and so the allowance and the stride, of new blocks.
+func (d *driver) followCheckpoints(ctx context.Context) error {
+	for height := uint64(0); ; {
+		err := devnet.WaitUntil(ctx, func() bool { return d.streamHeight.Load() > height })
+		if err == nil {
+			height, err = d.readCheckpoint(ctx, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// probeBlock records a claim that the block at height does not exist.
+func (d *driver) probeBlock(ctx context.Context, height uint64) error {
+	_, startTime, err := callAPI(ctx, d, func(ctx context.Context) (client.Block, error) { return d.member.Client.GetBlock(ctx, height) })
+	if height > 0 && client.GetStatusCode(err) == http.StatusNotFound {
+		d.recordEvent(history.Event{Kind: history.KindAbsentBlock, StartTime: startTime, FromHeight: height})
+	}
+	return err
 }
 
 // readReceipt records a plain receipt or, with a statement, a proof of authorship.
@@ -142,11 +172,7 @@ func (r *inboxReader) readPage(ctx context.Context, wait time.Duration) (client.
 	if err != nil {
 		return page, fmt.Errorf("read inbox: %w", err)
 	}
-	event := history.Event{Kind: history.KindInbox, StartTime: startTime, Stream: r.stream, ScannedHeight: page.ScannedHeight}
-	for _, record := range page.Records {
-		event.Records = append(event.Records, history.Record{ID: record.ID, EntryIDs: record.EntryIDs, Author: record.Author, BodyHash: history.HashBody(record.Body)})
-	}
-	r.recordEvent(event)
+	r.recordEvent(history.Event{Kind: history.KindInbox, StartTime: startTime, Stream: r.stream, ScannedHeight: page.ScannedHeight, Records: history.DescribeRecords(page.Records)})
 	r.cursor = page.Cursor
 	return page, nil
 }

@@ -36,10 +36,11 @@ type Options struct {
 	// Rate is the number of entries per second of all of the layout's API members.
 	Rate float64
 	Seed uint64
-	// Backlogs, if not nil, delivers numbers of further requests that a member creates at once.
+	// Backlogs, if not nil, delivers numbers of further public requests that a member creates at once.
 	Backlogs <-chan int
 	// UnrepeatedBatchInterval, if not 0, is the number of a member's requests after which it also
-	// submits a batch that it does not repeat. Every second such batch is invalid.
+	// submits a batch that it does not repeat. Every second such batch is invalid. A request without
+	// an audience follows each.
 	UnrepeatedBatchInterval int
 	// ProgressTimeout is how long a member may make no progress after the load.
 	ProgressTimeout time.Duration
@@ -104,8 +105,11 @@ func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	random, inbox := rand.New(rand.NewPCG(d.Seed, ^uint64(d.member.Index))), d.newInboxReader()
+	searchRandom := rand.New(rand.NewPCG(^d.Seed, uint64(d.member.Index)))
 	steps := []func(context.Context) error{
 		d.followEvents,
+		d.followCheckpoints,
+		func(ctx context.Context) error { return d.searchRecords(ctx, searchRandom) },
 		func(ctx context.Context) error { return d.pollMember(ctx, random) },
 		func(ctx context.Context) error { _, err := inbox.readPage(ctx, time.Second); return err },
 	}
@@ -180,7 +184,7 @@ func RetryUntilDone(ctx context.Context, timeout time.Duration, step func() (pro
 
 func (d *driver) completeHistory(ctx context.Context) error {
 	waitUntilSaved := func() (uint64, error) {
-		unsaved := d.selectRequests(func(r *request) bool { return r.status.State != client.StateSaved })
+		unsaved := d.selectRequests(func(r *request) bool { return !r.isFinished() })
 		if len(unsaved) > 0 {
 			return uint64(len(d.requests) - len(unsaved)), fmt.Errorf("%d requests are not saved, starting with %s", len(unsaved), unsaved[0].key)
 		}
@@ -190,12 +194,18 @@ func (d *driver) completeHistory(ctx context.Context) error {
 	nextHeight, inbox := uint64(1), d.newInboxReader()
 	for _, step := range []func() (uint64, error){
 		waitUntilSaved,
-		func() (uint64, error) { return 0, d.pollStatuses(ctx, d.requests) },
+		func() (uint64, error) {
+			return 0, d.pollStatuses(ctx, d.selectRequests(func(r *request) bool { return r.status.State != stateRefused }))
+		},
 		waitUntilSaved,
-		func() (_ uint64, err error) { finalHeight, err = d.readCheckpoint(ctx); return 0, err },
+		func() (_ uint64, err error) { finalHeight, err = d.readCheckpoint(ctx, false); return 0, err },
 		func() (_ uint64, err error) {
 			nextHeight, err = d.readBlocks(ctx, nextHeight, finalHeight)
 			return nextHeight, err
+		},
+		func() (uint64, error) {
+			_, err := d.readList(ctx, history.Query{List: history.ListOutbox})
+			return 0, err
 		},
 		func() (uint64, error) { return 0, inbox.readToHeight(ctx, finalHeight) },
 		func() (uint64, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
@@ -18,9 +19,18 @@ const (
 	orderingKeyCount = 32
 	// sealedShare of the requests are sealed records of 1 to 3 entries.
 	sealedShare       = 0.1
-	minRecordSize     = 16
+	prefixSize        = 16
+	minRecordSize     = 32
 	maxRecordSize     = 2400
 	entriesPerRequest = 1 + sealedShare
+	// After every packInterval requests a member also submits packRecordCount short records
+	// for the same recipients in one batch.
+	packInterval, packRecordCount, maxPackedRecordSize = 40, 6, 400
+	// revocableShare of the sealed records are also sealed to the member that the change revokes.
+	revocableShare = 0.1
+	// The client tries to cancel cancelledShare of the requests, straight after their acknowledgment.
+	cancelledShare = 0.03
+	labelCount     = 8
 	// Member i has the weight 1/(i+rankOffset). At 40 entries a second, that keeps
 	// the busiest of 12 members just within its allowance of 8 per round.
 	rankOffset = 4
@@ -30,11 +40,19 @@ const (
 	maxArrivalInterval = 24 * time.Hour
 )
 
+// These ordering keys have a fixed sender: a revoked recipient would make a whole batch invalid.
+const packOrderingKey, revocableOrderingKey = "pack", "revocable"
+
+// stateRefused is the client's own state for a request to a revoked recipient.
+const stateRefused client.State = "refused"
+
 type request struct {
 	history.Request
 	key string
-	// isRecorded belongs to the request's sender.
-	isRecorded bool
+	// isRecorded and shouldCancel belong to the request's sender.
+	isRecorded, shouldCancel bool
+	// hasEntryIDs reports a recorded status with the saved entries, and belongs to the driver's mutex.
+	hasEntryIDs bool
 	// status is the latest one, and is guarded by the driver's mutex.
 	status client.EntryStatus
 }
@@ -43,9 +61,18 @@ func (r *request) isAcknowledged() bool {
 	return r.status.State != "" && r.status.State != client.StateUnknown
 }
 
+func (r *request) lacksEntryIDs() bool { return r.status.State == client.StateSaved && !r.hasEntryIDs }
+
+func (r *request) isFinished() bool {
+	return r.isAcknowledged() && !r.status.State.IsPending() && !r.lacksEntryIDs()
+}
+
 func (r *request) deriveBody() []byte {
 	body := make([]byte, r.BodySize)
 	_, _ = rand.NewChaCha8(history.HashBody([]byte(r.key))).Read(body) // It never fails.
+	if r.Label != "" {
+		copy(body[prefixSize:], " "+r.Label+" ")
+	}
 	return body
 }
 
@@ -87,7 +114,11 @@ func (d *driver) generateRequests(ctx context.Context, loadEnd <-chan struct{}) 
 					return
 				}
 			case count := <-d.Backlogs:
-				d.addRequests(drawRequests(count)...)
+				backlog := drawRequests(count)
+				for _, r := range backlog {
+					r.makePublic(fmt.Sprint(random.IntN(orderingKeyCount))) // A member that is cut off seals nothing.
+				}
+				d.addRequests(backlog...)
 			case <-time.After(time.Until(arrival)):
 				hasArrived = true
 			}
@@ -95,22 +126,61 @@ func (d *driver) generateRequests(ctx context.Context, loadEnd <-chan struct{}) 
 		d.addRequests(drawRequests(1)...)
 		if interval := d.UnrepeatedBatchInterval; interval > 0 && arrivalCount%interval == 0 {
 			d.submitUnrepeatedBatch(ctx, drawRequests(unrepeatedBatchSize), arrivalCount/interval%2 == 1)
+			d.submitWithoutAudience(ctx, drawRequests(1)[0])
+		}
+		if arrivalCount%packInterval == packInterval/2 {
+			pack, recipients := drawRequests(packRecordCount), d.drawRecipients(random)
+			for _, r := range pack {
+				r.OrderingKey = packOrderingKey
+				r.makeSealed(random, recipients, maxPackedRecordSize)
+			}
+			d.addRequests(pack...)
 		}
 	}
 }
 
 func (d *driver) drawRequest(random *rand.Rand, key string) *request {
-	r, memberCount := &request{key: key}, d.Layout.Shape.MemberCount
-	r.OrderingKey, r.BodySize = fmt.Sprint(random.IntN(orderingKeyCount)), ledger.MaxPayloadSize
+	r := &request{key: key}
+	r.makePublic(fmt.Sprint(random.IntN(orderingKeyCount)))
+	r.shouldCancel = random.Float64() < cancelledShare
 	if random.Float64() < sealedShare {
-		r.BodySize = minRecordSize + random.IntN(maxRecordSize-minRecordSize)
-		r.BodyPrefix = r.deriveBody()[:minRecordSize]
-		for _, index := range random.Perm(memberCount)[:min(memberCount, 1+random.IntN(3))] {
-			r.Recipients = append(r.Recipients, d.getMemberName(index))
+		r.makeSealed(random, d.drawRecipients(random), maxRecordSize)
+		if revoked := listRevokedMembers(d.Layout); len(revoked) > 0 && random.Float64() < revocableShare {
+			r.OrderingKey, r.Recipients = revocableOrderingKey, append(r.Recipients, revoked...)
 		}
 	}
-	r.BodyHash = history.HashBody(r.deriveBody())
 	return r
+}
+
+func (d *driver) drawRecipients(random *rand.Rand) (names []string) {
+	memberCount := d.Layout.Shape.MemberCount
+	for _, index := range random.Perm(memberCount)[:min(memberCount, 1+random.IntN(3))] {
+		names = append(names, d.getMemberName(index))
+	}
+	return names
+}
+
+func drawLabel(random *rand.Rand) string { return fmt.Sprintf("TSTU%07d", random.IntN(labelCount)) }
+
+func (r *request) makePublic(orderingKey string) {
+	r.Request, r.shouldCancel = history.Request{OrderingKey: orderingKey, BodySize: ledger.MaxPayloadSize}, false
+	r.BodyHash = history.HashBody(r.deriveBody())
+}
+
+func (r *request) makeSealed(random *rand.Rand, recipients []string, maxSize int) {
+	r.Recipients, r.Label, r.BodySize = recipients, drawLabel(random), minRecordSize+random.IntN(maxSize-minRecordSize)
+	body := r.deriveBody()
+	r.BodyPrefix, r.BodyHash = body[:prefixSize], history.HashBody(body)
+}
+
+func (r *request) getSender() int {
+	switch r.OrderingKey {
+	case packOrderingKey:
+		return batchSender
+	case revocableOrderingKey:
+		return batchSender + 1
+	}
+	return int(history.HashBody([]byte(r.OrderingKey))[0]) % senderCount
 }
 
 func (d *driver) addRequests(requests ...*request) {
@@ -122,19 +192,52 @@ func (d *driver) addRequests(requests ...*request) {
 // sendRequests submits the unacknowledged requests of the sender's ordering keys,
 // oldest first, until one fails.
 func (d *driver) sendRequests(ctx context.Context, sender int) error {
-	pending := d.selectRequests(func(r *request) bool {
-		return !r.isAcknowledged() && int(history.HashBody([]byte(r.OrderingKey))[0])%senderCount == sender
-	})
+	pending := d.selectRequests(func(r *request) bool { return !r.isAcknowledged() && r.getSender() == sender })
 	if sender == batchSender && len(pending) > 0 {
-		return d.submitBatch(ctx, pending[:min(len(pending), client.MaxBatchItemCount)])
+		batch := pending[:min(len(pending), client.MaxBatchItemCount)]
+		if err := d.submitBatch(ctx, batch); err != nil {
+			return err
+		}
+		d.cancelRequests(ctx, batch...)
+		return nil
 	}
 	for _, r := range pending {
 		d.recordRequest(r)
-		if err := d.submitRequest(ctx, r); err != nil {
+		err := d.submitRequest(ctx, r)
+		if r.OrderingKey == revocableOrderingKey && client.GetStatusCode(err) == http.StatusBadRequest {
+			d.swapStatus(r, client.EntryStatus{State: stateRefused})
+		}
+		if err != nil {
 			return err
 		}
+		d.cancelRequests(ctx, r)
 	}
 	return nil
+}
+
+// cancelRequests tries once to cancel those of the acknowledged requests that should be.
+func (d *driver) cancelRequests(ctx context.Context, requests ...*request) {
+	for _, r := range requests {
+		// The first status shows which entries must never be saved.
+		if r.shouldCancel && d.readStatus(ctx, r, d.getEntry) == nil {
+			_ = d.readStatus(ctx, r, d.member.Client.CancelEntry) // It may be too late.
+		}
+		r.shouldCancel = false
+	}
+}
+
+func (d *driver) getEntry(ctx context.Context, id ledger.Hash) (client.EntryStatus, error) {
+	return d.member.Client.GetEntry(ctx, id, 0)
+}
+
+// readStatus records the status that call returns for r. Unlike a list, it has the entries of a pack.
+func (d *driver) readStatus(ctx context.Context, r *request, call func(context.Context, ledger.Hash) (client.EntryStatus, error)) error {
+	status, startTime, err := callAPI(ctx, d, func(ctx context.Context) (client.EntryStatus, error) { return call(ctx, d.listIDs(r)[0]) })
+	if err == nil {
+		d.recordEvent(history.Event{Kind: history.KindStatus, StartTime: startTime, Key: r.key, Status: &status})
+		d.swapStatus(r, status)
+	}
+	return err
 }
 
 func (d *driver) recordRequest(r *request) {
@@ -199,6 +302,7 @@ func (d *driver) swapStatus(r *request, status client.EntryStatus) (previous cli
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous, r.status = r.status, status
+	r.hasEntryIDs = r.hasEntryIDs || status.State == client.StateSaved && len(status.EntryIDs) > 0
 	return previous
 }
 
@@ -212,12 +316,12 @@ func (d *driver) listIDs(requests ...*request) (ids []ledger.Hash) {
 }
 
 // pollMember reads the tip and the statuses of all pending and some saved requests.
-// At random it also repeats a saved request or fetches a receipt for it.
+// At random it also repeats a saved request, fetches a proof of it, or reads a list.
 func (d *driver) pollMember(ctx context.Context, random *rand.Rand) error {
 	if err := d.readTip(ctx); err != nil {
 		return err
 	}
-	polled := d.selectRequests(func(r *request) bool { return r.isAcknowledged() && r.status.State != client.StateSaved })
+	polled := d.selectRequests(func(r *request) bool { return r.status.State.IsPending() })
 	saved := d.selectRequests(func(r *request) bool { return r.status.State == client.StateSaved })
 	if len(saved) == 0 {
 		return d.pollStatuses(ctx, polled)
@@ -236,12 +340,25 @@ func (d *driver) pollMember(ctx context.Context, random *rand.Rand) error {
 		return d.readReceipt(ctx, sample, "")
 	case 2:
 		return d.readReceipt(ctx, sample, sample.key)
+	case 3:
+		sealed := slices.DeleteFunc(saved, func(r *request) bool { return len(r.Recipients) == 0 })
+		if len(sealed) > 0 {
+			r := sealed[random.IntN(len(sealed))]
+			return d.readDisclosure(ctx, history.Record{ID: d.listIDs(r)[0], BodyHash: r.BodyHash})
+		}
+	case 4:
+		return d.probeBlock(ctx, d.streamHeight.Load())
 	}
 	return nil
 }
 
 // pollStatuses records every changed state and every saved one.
 func (d *driver) pollStatuses(ctx context.Context, requests []*request) error {
+	for _, r := range d.selectRequests((*request).lacksEntryIDs) {
+		if d.readStatus(ctx, r, d.getEntry) != nil {
+			requests = append(slices.Clip(requests), r)
+		}
+	}
 	for batch := range slices.Chunk(requests, client.MaxBatchItemCount) {
 		statuses, startTime, err := callAPI(ctx, d, func(ctx context.Context) ([]client.EntryStatus, error) {
 			return d.member.Client.GetEntries(ctx, d.listIDs(batch...), 0)

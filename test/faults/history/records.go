@@ -1,0 +1,112 @@
+package history
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/disclosure"
+)
+
+// getBlockTime returns the start of the round of a known block.
+func (c *checker) getBlockTime(height uint64) time.Time {
+	return c.getConfiguration(height).RoundStart(c.blocks[height].Round)
+}
+
+// checkDate requires that event gives r the height and the time of the block that completed it.
+func (c *checker) checkDate(event *Event, r *request, height uint64, ledgerTime time.Time) {
+	if event.StartTime < c.upgradeTime {
+		return
+	}
+	c.countCase(RuleTime)
+	if !r.isSaved || height != r.last.height || !ledgerTime.Equal(c.getBlockTime(height)) {
+		c.reportViolation(RuleTime, "a %s event of %s gives %s height %d and time %s, expected those of %+v", event.Kind, event.Node, r.Key, height, ledgerTime, r.last)
+	}
+}
+
+// checkDisclosures requires that each disclosure proves the requested record, and no other.
+func (c *checker) checkDisclosures() {
+	for _, event := range c.events[KindDisclosure] {
+		c.countCase(RuleDisclosure)
+		var records []disclosure.Record
+		checkpoint, err := disclosure.Verify(c.genesis, bytes.NewReader(event.Disclosure), func(record disclosure.Record) error {
+			records = append(records, record)
+			return nil
+		})
+		switch r := c.requestsByBody[event.Records[0].BodyHash]; {
+		case err != nil || len(records) != 1:
+			c.reportViolation(RuleDisclosure, "the disclosure of %s by %s has %d records: %v %s", event.Records[0].ID, event.Node, len(records), err, event.Error)
+		case r == nil || records[0].ID != r.id || records[0].Author != r.Node || HashBody(records[0].Body) != r.Request.BodyHash:
+			c.reportViolation(RuleDisclosure, "the disclosure of %s by %s proves another ID, author or body", event.Records[0].ID, event.Node)
+		default:
+			c.checkDate(event, r, records[0].Height, records[0].Time)
+			c.checkHeader(event.Node, checkpoint.Header)
+		}
+	}
+}
+
+// matches reports whether r belongs in the list of node, once it is saved.
+func (q *Query) matches(node string, r *request) bool {
+	if q.Text != "" && !strings.EqualFold(q.Text, r.Request.Label) {
+		return false
+	}
+	if q.List == ListInbox {
+		return slices.Contains(r.Request.Recipients, node) && (q.Author == "" || q.Author == r.Node)
+	}
+	return r.Node == node
+}
+
+// checkListings requires that each list has only matching records, each once, and all those
+// that were saved or, in an outbox, acknowledged before it was requested.
+func (c *checker) checkListings() {
+	for _, event := range c.events[KindListing] {
+		query, isListed := event.Query, map[*request]bool{}
+		for _, record := range event.Records {
+			r := c.requestsByBody[record.BodyHash]
+			if r == nil || isListed[r] || !query.matches(event.Node, r) || record.Author != r.Node || record.Time.Before(query.Since) ||
+				len(record.Recipients) > 0 && !slices.Equal(slices.Sorted(slices.Values(record.Recipients)), slices.Sorted(slices.Values(r.Request.Recipients))) {
+				c.reportViolation(RuleListing, "the list %+v of %s has the altered, repeated or unmatched record %+v", *query, event.Node, record)
+				continue
+			}
+			isListed[r] = true
+			if record.State == client.StateSaved {
+				c.checkDate(event, r, record.Height, record.Time)
+			}
+		}
+		knownHeight := c.getKnownHeight(event)
+		for _, r := range c.requests {
+			if !query.matches(event.Node, r) {
+				continue
+			}
+			isRequired := r.isSaved && r.last.height <= knownHeight && !c.getBlockTime(r.last.height).Before(query.Since)
+			if query.List == ListOutbox {
+				isRequired = r.acknowledgedTime < event.StartTime && !c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
+			}
+			// Only its outbox shows a member what the previous release sealed.
+			if !isRequired || query.List == ListSent && r.StartTime < c.upgradeTime && c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime) {
+				continue
+			}
+			c.countCase(RuleListing)
+			if !isListed[r] {
+				c.reportViolation(RuleListing, "the list %+v of %s at time %d lacks %s at %+v", *query, event.Node, event.StartTime, r.Key, r.last)
+			}
+		}
+	}
+}
+
+// checkCancellation requires that no entry of r is saved after event reported it cancelled.
+// An old disk can forget a cancellation.
+func (c *checker) checkCancellation(r *request, event *Event) {
+	if c.hasLoss(KindOutboxLoss, r.Node, event.StartTime, math.MaxInt64) && (!r.isSaved || r.last.height > c.getKnownHeight(event)) {
+		return
+	}
+	c.countCase(RuleCancelled)
+	if len(r.positions) > 0 || slices.ContainsFunc(r.observations, func(later *Event) bool {
+		return later.StartTime > event.EndTime && later.Status.State != client.StateCancelled
+	}) {
+		c.reportViolation(RuleCancelled, "%s was cancelled, but has another state later or the entries %+v", r.Key, r.positions)
+	}
+}

@@ -1,0 +1,147 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/faults/history"
+	"meridian.example/meridian/test/faults/inject"
+	"meridian.example/meridian/test/faults/workload"
+)
+
+var holdRoundDuration = flag.Duration("hold-round", 125*time.Millisecond, "round duration of the hold rule's test")
+
+const (
+	// entriesPerRound is about one for each member.
+	entriesPerRound                             = 8
+	initialBlockCount                           = 3
+	shortOutageBlockCount, longOutageBlockCount = 18, 45
+	heldBacklogSize, newBacklogSize             = 90, 200
+)
+
+// holdCase is one member with its own application and sequence of faults.
+type holdCase struct {
+	fault
+	member *devnet.Member
+	// backlogs takes numbers of requests that the application submits at once.
+	backlogs chan int
+}
+
+func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
+	schedules := []struct {
+		entriesPerRound float64
+		// backlogSize requests wait in the application until the faults have ended.
+		backlogSize  int
+		injectFaults func(*holdCase)
+	}{
+		{entriesPerRound, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, 0); c.losePower(true) }},
+		{entriesPerRound, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, 0) }},
+		{0, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, heldBacklogSize); c.killMember(0) }},
+		{0, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, heldBacklogSize); c.losePower(false) }},
+		{0, newBacklogSize, func(c *holdCase) { c.killMember(longOutageBlockCount); c.waitForReturn() }},
+		{entriesPerRound, newBacklogSize, func(c *holdCase) { c.disconnectMember(shortOutageBlockCount, 0) }},
+		{0, newBacklogSize, (*holdCase).loseDisk},
+	}
+	shape := devnet.DefaultShape()
+	shape.MemberCount, shape.SwarmMemberCount = len(schedules), len(schedules)+3
+	shape.Parameters = shape.Parameters.WithRoundDuration(*holdRoundDuration)
+	h := startHarness(t, testutil.BuildExecutable(t, injectionEdits...), createClusterDirectory(t, "hold"), shape, *firstSeed, inject.PowerLossVariable+"=1")
+
+	var tasks sync.WaitGroup
+	for index, s := range schedules {
+		c := &holdCase{fault{harness: h, targets: h.members[index : index+1]}, h.cluster.Members[index], make(chan int, 3)}
+		loadEnd := make(chan struct{})
+		tasks.Go(func() {
+			c.backlogs <- 1 // An idle member has an outbox too.
+			c.waitForBlocks(initialBlockCount)
+			c.waitForReturn()
+			s.injectFaults(c)
+			c.waitForBlocks(initialBlockCount)
+			c.backlogs <- s.backlogSize
+			close(loadEnd)
+		})
+		tasks.Go(func() {
+			h.reportError(workload.Run(t.Context(), workload.Options{
+				Layout: h.cluster.Layout, Members: []*devnet.Member{c.member}, History: h.history, Rate: s.entriesPerRound / holdRoundDuration.Seconds(), Seed: *firstSeed,
+				ProgressTimeout: progressTimeout, Backlogs: c.backlogs, UnrepeatedBatchInterval: 20,
+			}, loadEnd))
+		})
+	}
+	tasks.Wait()
+	h.verifyRecovery()
+	report := h.checkHistory()
+	if report.HeldRestartCount > 0 && report.CaseCounts[history.RuleOverheld] > 0 && report.CaseCounts[history.RuleBatch] > 0 {
+		return
+	}
+	if report.VoidRoundCount > 0 {
+		t.Skipf("no rule is violated, but %d void rounds left a rule without a case", report.VoidRoundCount)
+	}
+	t.Fatal("the history lacks a restart with held entries, a member at full speed, or an unrepeated batch")
+}
+
+// waitForBlocks returns after blockCount blocks, or after twice their time.
+func (c *holdCase) waitForBlocks(blockCount uint64) {
+	deadline := time.Now().Add(2 * time.Duration(blockCount) * *holdRoundDuration)
+	for endHeight := c.fetchHeight() + blockCount; c.fetchHeight() < endHeight && time.Now().Before(deadline); {
+		time.Sleep(*holdRoundDuration)
+	}
+}
+
+// waitForReturn waits until the member has caught up, and then takes part in a round.
+func (c *holdCase) waitForReturn() {
+	startHeight := c.fetchHeight()
+	ctx, cancel := context.WithTimeout(c.t.Context(), progressTimeout)
+	defer cancel()
+	c.reportError(devnet.WaitUntil(ctx, func() bool {
+		status, statusErr := c.member.Client.GetStatus(c.t.Context())
+		health, err := c.member.Client.GetHealth(c.t.Context())
+		return statusErr == nil && err == nil && status.Height > startHeight && health.IsWritable &&
+			slices.ContainsFunc(health.Traffic, func(traffic client.RoundTraffic) bool { return traffic.IsAccepted && traffic.Round == status.Round-2 })
+	}))
+}
+
+func (c *holdCase) disconnectMember(blockCount uint64, backlogSize int) {
+	c.name = "partition: member"
+	c.recordStart()
+	blocked := impairment{isBlocked: true}
+	removeRules := c.network.addRules(&linkRule{blocked, c.targets, c.replicas}, &linkRule{blocked, c.replicas, c.targets})
+	c.backlogs <- backlogSize
+	c.waitForBlocks(blockCount)
+	removeRules()
+	c.waitForReturn()
+}
+
+func (c *holdCase) killMember(blockCount uint64) {
+	c.name = "kill: member"
+	c.recordStart()
+	c.restartTargets((*node).Kill, func() { c.waitForBlocks(blockCount) })
+}
+
+// losePower drops the unsynced writes to the outbox's log and, if isLedgerLost, all blocks.
+func (c *holdCase) losePower(isLedgerLost bool) {
+	c.name = "power loss: member"
+	c.damageDisks(history.KindLedgerLoss, func(directory string) (err error) {
+		if isLedgerLost {
+			err = os.RemoveAll(filepath.Join(directory, "ledger"))
+		}
+		return errors.Join(err, inject.DropUnsyncedWrites(c.targets[0].controlFile, filepath.Join(directory, "outbox", "log")))
+	})
+}
+
+func (c *holdCase) loseDisk() {
+	c.name = "empty disk: member"
+	c.emptyDisks()
+	c.waitForReturn()
+}
