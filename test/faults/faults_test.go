@@ -30,7 +30,7 @@ var (
 	overlapCount    = flag.Int("overlap", 4, "largest number of simultaneous faults")
 	maxDuration     = flag.Duration("max-duration", 2*time.Second, "longest duration of a fault")
 	replicaCount    = flag.Int("replicas", 3, "replicas per group")
-	tableRosterSize = flag.Int("table-roster", 50, "roster size whose default table is used; that of 16 members cannot carry the load")
+	tableRosterSize = flag.Int("table-roster", workload.MinTableRosterSize, "roster size whose default table is used")
 	outputDirectory = flag.String("output", "", "existing directory that keeps data, logs and histories")
 )
 

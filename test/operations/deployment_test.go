@@ -66,9 +66,11 @@ type deployment struct {
 	*testing.T
 	// directory is the working directory of all commands.
 	directory string
-	ports     devnet.PortReservation
-	nodes     map[string]*node
-	workloads map[string]*workload
+	// executable runs the commands, and the nodes that are created.
+	executable string
+	ports      devnet.PortReservation
+	nodes      map[string]*node
+	workloads  map[string]*workload
 	// sequence is the number of saved configuration changes.
 	sequence uint64
 }
@@ -87,7 +89,11 @@ func (d *deployment) startFoundingNodes() {
 
 // createDeployment runs the genesis ceremony.
 func createDeployment(t *testing.T) *deployment {
-	d := &deployment{T: t, directory: t.TempDir(), nodes: map[string]*node{}, workloads: map[string]*workload{}}
+	return createDeploymentWith(t, executable, roundDuration)
+}
+
+func createDeploymentWith(t *testing.T, executable string, roundDuration time.Duration) *deployment {
+	d := &deployment{T: t, executable: executable, directory: t.TempDir(), nodes: map[string]*node{}, workloads: map[string]*workload{}}
 	t.Cleanup(d.close)
 	for _, group := range groupNames {
 		d.requireSuccess(os.Mkdir(d.getPath(group), 0o700))
@@ -101,7 +107,7 @@ func createDeployment(t *testing.T) *deployment {
 	for _, name := range foundingMemberNames {
 		d.createMember(name)
 	}
-	d.createGenesis(slices.Concat(groupNames, foundingMemberNames))
+	d.createGenesis(slices.Concat(groupNames, foundingMemberNames), roundDuration)
 	for _, name := range listReplicaNames(groupNames...) {
 		d.runCommand("store init --config %s/settings.toml", name)
 	}
@@ -109,7 +115,7 @@ func createDeployment(t *testing.T) *deployment {
 }
 
 // createGenesis has a coordinator, who gets only public files, assemble the genesis.
-func (d *deployment) createGenesis(organizations []string) {
+func (d *deployment) createGenesis(organizations []string, roundDuration time.Duration) {
 	for _, organization := range organizations {
 		paths, err := filepath.Glob(d.getPath(organization + "/*.pub"))
 		d.requireSuccess(err)
@@ -136,7 +142,7 @@ func listReplicaNames(groups ...string) (names []string) {
 
 func (d *deployment) createNode(command, name string) *node {
 	d.nodes[name] = &node{httpAddress: d.reserveAddress(), Process: &devnet.Process{
-		Name: name, Command: []string{executable, command, "--config", d.getPath(name + "/settings.toml")},
+		Name: name, Command: []string{d.executable, command, "--config", d.getPath(name + "/settings.toml")},
 		Environment: []string{"GOMAXPROCS=2"}, LogFile: d.getPath(name + "/log"),
 	}}
 	// All settings have a byte order mark, CRLF line ends and blank lines.
@@ -243,7 +249,9 @@ func (d *deployment) runCommand(format string, arguments ...any) string {
 func (d *deployment) expectExitCode(expected int, format string, arguments ...any) string {
 	d.Helper()
 	line := fmt.Sprintf(format, arguments...)
-	command := exec.CommandContext(d.Context(), executable, strings.Fields(line)...)
+	ctx, cancel := context.WithTimeout(d.Context(), timeoutRounds*roundDuration)
+	defer cancel()
+	command := exec.CommandContext(ctx, d.executable, strings.Fields(line)...)
 	command.Dir = d.directory
 	output, err := command.CombinedOutput()
 	if code := command.ProcessState.ExitCode(); code != expected {

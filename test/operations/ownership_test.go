@@ -13,18 +13,23 @@ func (d *deployment) swapPaths(first, second string) {
 	}
 }
 
-// expectRefusedEntry posts one entry without the client's retries.
-func (d *deployment) expectRefusedEntry(member string) {
+// postText returns the status code of a POST request, without the client's checks.
+func (d *deployment) postText(member, path, body string) int {
 	d.Helper()
 	n := d.nodes[member]
-	request, err := http.NewRequestWithContext(d.Context(), http.MethodPost, "http://"+n.httpAddress+"/v1/entries", strings.NewReader("refused"))
+	request, err := http.NewRequestWithContext(d.Context(), http.MethodPost, "http://"+n.httpAddress+path, strings.NewReader(body))
 	d.requireSuccess(err)
 	request.Header.Set("Authorization", "Bearer "+n.token)
 	response, err := http.DefaultClient.Do(request)
 	d.requireSuccess(err)
 	defer response.Body.Close()
-	if response.StatusCode < http.StatusInternalServerError {
-		d.Fatalf("POST /v1/entries of %s has status %d, expected a server error", member, response.StatusCode)
+	return response.StatusCode
+}
+
+func (d *deployment) expectRefusedEntry(member string) {
+	d.Helper()
+	if code := d.postText(member, "/v1/entries", "refused"); code < http.StatusInternalServerError {
+		d.Fatalf("POST /v1/entries of %s has status %d, expected a server error", member, code)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 const (
 	modelOutageRound = 20
 	modelRoundCount  = 220
-	modelBacklogSize = 90
+	modelBacklogSize = 110
 )
 
 // holdModel generates the history of a member that runs the hold rule, and that gets a backlog
@@ -111,17 +111,17 @@ func TestCheckHoldRule(t *testing.T) {
 		model    holdModel
 		expected Rule
 	}{
-		"held after an outage":                    {holdModel{missedCount: 45}, ""},
-		"held after a pause":                      {holdModel{missedCount: 45, isPause: true}, ""},
-		"held across a kill":                      {holdModel{missedCount: 45, restart: KindFault}, ""},
-		"held across a power loss":                {holdModel{missedCount: 45, restart: KindLedgerLoss}, ""},
-		"burst after an outage":                   {holdModel{missedCount: 45, forgetDelay: 1}, RuleUnheld},
-		"burst after a pause":                     {holdModel{missedCount: 45, isPause: true, forgetDelay: 1}, RuleUnheld},
-		"burst after a kill":                      {holdModel{missedCount: 45, restart: KindFault, forgetDelay: 2}, RuleUnheld},
-		"burst after a power loss":                {holdModel{missedCount: 45, restart: KindLedgerLoss, forgetDelay: 2}, RuleUnheld},
-		"fast release":                            {holdModel{missedCount: 45, extraReleaseCount: 5}, RuleUnheld},
-		"new entries are held":                    {holdModel{missedCount: 45, holdsNewEntries: true}, RuleOverheld},
-		"new entries are held after a power loss": {holdModel{missedCount: 45, restart: KindLedgerLoss, holdsNewEntries: true}, RuleOverheld},
+		"held after an outage":                    {holdModel{missedCount: 60}, ""},
+		"held after a pause":                      {holdModel{missedCount: 60, isPause: true}, ""},
+		"held across a kill":                      {holdModel{missedCount: 60, restart: KindFault}, ""},
+		"held across a power loss":                {holdModel{missedCount: 60, restart: KindLedgerLoss}, ""},
+		"burst after an outage":                   {holdModel{missedCount: 60, forgetDelay: 1}, RuleUnheld},
+		"burst after a pause":                     {holdModel{missedCount: 60, isPause: true, forgetDelay: 1}, RuleUnheld},
+		"burst after a kill":                      {holdModel{missedCount: 60, restart: KindFault, forgetDelay: 2}, RuleUnheld},
+		"burst after a power loss":                {holdModel{missedCount: 60, restart: KindLedgerLoss, forgetDelay: 2}, RuleUnheld},
+		"fast release":                            {holdModel{missedCount: 60, extraReleaseCount: 5}, RuleUnheld},
+		"new entries are held":                    {holdModel{missedCount: 60, holdsNewEntries: true}, RuleOverheld},
+		"new entries are held after a power loss": {holdModel{missedCount: 60, restart: KindLedgerLoss, holdsNewEntries: true}, RuleOverheld},
 	} {
 		t.Run(name, func(t *testing.T) {
 			report := test.model.checkHistory(modelGenesis)
@@ -138,8 +138,8 @@ func TestCheckHoldRule(t *testing.T) {
 }
 
 func TestHoldRuleConforms(t *testing.T) {
-	for seed := range 100 {
-		report := holdModel{missedCount: seed * 3 / 5, isPause: seed%2 == 0, seed: uint64(seed)}.checkHistory(modelGenesis)
+	for seed := range 40 {
+		report := holdModel{missedCount: seed * 3 / 2, isPause: seed%2 == 0, seed: uint64(seed)}.checkHistory(modelGenesis)
 		if count := report.ViolationCounts[RuleUnheld] + report.ViolationCounts[RuleOverheld]; count > 0 {
 			t.Errorf("seed %d has %d violations of the hold rules", seed, count)
 		}

@@ -32,6 +32,14 @@ func (s *scenario) saveTable(state ledger.TableState, missingCount int) {
 	s.deliverBlock(s.chain.CommitBlock(block))
 }
 
+func saveShortTables(blockCount, missingCount int) func(*scenario) {
+	return func(s *scenario) {
+		for range blockCount {
+			s.saveTable(ledger.TableDecoded, missingCount)
+		}
+	}
+}
+
 // addRequest acknowledges a request with one entry, and reports each of states for it.
 func (s *scenario) addRequest(key string, request Request, states ...client.State) {
 	request.OrderingKey, request.BodyHash = key, HashBody([]byte(key))
@@ -73,19 +81,15 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 		expected Rule
 		mutate   func(*scenario)
 	}{
-		"collision":         {"", func(s *scenario) { s.saveTable(ledger.TableDecoded, 2) }},
-		"overflow":          {"", func(s *scenario) { s.saveTable(ledger.TableOverflowed, 32) }},
-		"one missing decoy": {RulePadding, func(s *scenario) { s.saveTable(ledger.TableDecoded, 1) }},
-		"no padding":        {RulePadding, func(s *scenario) { s.saveTable(ledger.TableDecoded, 30) }},
-		"short table":       {RulePadding, func(s *scenario) { s.saveTable(ledger.TableShort, 6) }},
-		"opened overflow":   {RulePadding, func(s *scenario) { s.saveTable(ledger.TableOverflowed, 0) }},
-		"surplus decoy":     {RulePadding, func(s *scenario) { s.deliverBlock(s.chain.AppendBlock(append(s.addDecoys(), s.addDecoys()[0])...)) }},
-		"persistent shortfall": {RulePadding, func(s *scenario) {
-			for range 25 {
-				s.saveTable(ledger.TableDecoded, 2)
-			}
-		}},
-		"reversed pack": {RuleInbox, func(s *scenario) { slices.Reverse(s.findEvent(KindInbox, 2).Records) }},
+		"collision":            {"", func(s *scenario) { s.saveTable(ledger.TableDecoded, 2) }},
+		"overflow":             {"", func(s *scenario) { s.saveTable(ledger.TableOverflowed, 32) }},
+		"one missing decoy":    {RulePadding, func(s *scenario) { s.saveTable(ledger.TableDecoded, 1) }},
+		"no padding":           {RulePadding, saveShortTables(10, 30)},
+		"short table":          {RulePadding, func(s *scenario) { s.saveTable(ledger.TableShort, 6) }},
+		"opened overflow":      {RulePadding, func(s *scenario) { s.saveTable(ledger.TableOverflowed, 0) }},
+		"surplus decoy":        {RulePadding, func(s *scenario) { s.deliverBlock(s.chain.AppendBlock(append(s.addDecoys(), s.addDecoys()[0])...)) }},
+		"persistent shortfall": {RulePadding, saveShortTables(25, 2)},
+		"reversed pack":        {RuleInbox, func(s *scenario) { slices.Reverse(s.findEvent(KindInbox, 2).Records) }},
 		"record packed twice": {RuleDuplicated, func(s *scenario) {
 			saveEntry(s, "s2")
 			status := &client.EntryStatus{ID: getListing(s).Records[0].ID, EntryIDs: []ledger.Hash{getID("s2")}, State: client.StateQueued}

@@ -23,6 +23,9 @@ const (
 	retryInterval  = 200 * time.Millisecond
 )
 
+// MinTableRosterSize is the smallest roster whose default table carries 40 entries a second.
+const MinTableRosterSize = 50
+
 // Options configures Run.
 type Options struct {
 	Layout *devnet.Layout

@@ -27,7 +27,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "faulttest", Short: "Run a fault test on separate machines", SilenceUsage: true}
 	root.PersistentFlags().String("layout", "layout", "directory written by prepare")
-	root.AddCommand(newPrepareCommand(), newConfigureCommand(), newRecordCommand(), &cobra.Command{
+	root.AddCommand(newPrepareCommand(), newConfigureCommand(), newRecordCommand(), newDeclareCommand(), &cobra.Command{
 		Use: "check HISTORY...", Short: "Merge the history files of all members and check every promise",
 		Args: cobra.MinimumNArgs(1), RunE: runWithLayout(checkHistories),
 	})

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/faults/workload"
 )
 
 // adminPortOffset is the distance from a server's port to its loopback admin port.
@@ -41,6 +42,7 @@ func newPrepareCommand() *cobra.Command {
 					devnet.ServerAddresses{Advertised: address, Listen: ":" + portText, Admin: formatLoopbackAddress(port + adminPortOffset)})
 			}
 		}
+		shape.Parameters = shape.Parameters.WithRosterSize(max(shape.GetRosterSize(), workload.MinTableRosterSize))
 		shape.WorkerCount = max(0, len(addresses.Servers[0])-shape.ReplicaCount)
 		if err := errors.Join(shape.Validate(), devnet.CheckRange("--api-port", *apiPort, 1, 1<<16-shape.MemberCount)); err != nil {
 			return err
@@ -90,6 +92,9 @@ func newConfigureCommand() *cobra.Command {
 		id, err := findServer(layout, arguments[0])
 		if index, isMember := findMember(layout, arguments[0]); isMember {
 			err = layout.PrepareMember(index, files)
+			if err == nil && index == workload.RotatedMemberIndex {
+				err = workload.RotateKeyFile(layout, files.KeyFile)
+			}
 		} else if err == nil {
 			err = layout.PrepareServer(id, files, !*isDiskLost)
 		}

@@ -1,0 +1,188 @@
+package operations
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/disclosure"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	previousReleaseCommit = "edd0bbd"
+	// The last group of the previous release decides a block with uncertifiedPayload, logs
+	// that payload, and does not sign.
+	uncertifiedPayload = "decided but uncertified"
+	blockBuilding      = "block, keys = r.buildBlock(h)\n"
+	signatureRefusal   = `for _, entry := range block.Entries {
+		if r.identity.Self.Group == 2 && string(entry.Payload) == "` + uncertifiedPayload + `" { println(string(entry.Payload)); return }
+	}
+`
+)
+
+// buildPreviousRelease builds that program from the repository's history.
+func buildPreviousRelease(t *testing.T) string {
+	directory := t.TempDir()
+	archive, program := filepath.Join(directory, "source.tar"), filepath.Join(directory, "meridian")
+	output, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--output", archive, previousReleaseCommit).CombinedOutput()
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("the source of commit %s is unavailable: %v: %s", previousReleaseCommit, err, output)
+	} else if err != nil {
+		t.Fatalf("git archive %s: %v: %s", previousReleaseCommit, err, output)
+	}
+	testutil.RequireSuccess(t, exec.CommandContext(t.Context(), "tar", "-xf", archive, "-C", directory).Run())
+	path := filepath.Join(directory, "internal/replica/certify.go")
+	testutil.RequireSuccess(t, os.WriteFile(path, []byte(strings.Replace(testutil.ReadFile(t, path), blockBuilding, blockBuilding+signatureRefusal, 1)), 0o600))
+	testutil.RunGo(t, "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", program, "./cmd/meridian")
+	return program
+}
+
+func (d *deployment) installProgram(program string, names ...string) {
+	for _, name := range names {
+		d.nodes[name].Command[0] = program
+	}
+}
+
+func (d *deployment) waitForLogText(text string, names ...string) {
+	d.Helper()
+	for _, name := range names {
+		d.waitUntil(func() error {
+			if !strings.Contains(d.readFile(name+"/log"), text) {
+				return fmt.Errorf("the log of %s lacks %q", name, text)
+			}
+			return nil
+		})
+	}
+}
+
+func (d *deployment) hashDataFiles(name string) map[string][sha256.Size]byte {
+	hashes := map[string][sha256.Size]byte{}
+	d.requireSuccess(fs.WalkDir(os.DirFS(d.directory), name+"/data", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			hashes[path] = sha256.Sum256([]byte(d.readFile(path)))
+		}
+		return err
+	}))
+	return hashes
+}
+
+// expectDisclosure has member disclose a record, and verifies the file offline.
+func (d *deployment) expectDisclosure(member string, id ledger.Hash, author, body string) {
+	d.Helper()
+	path := fmt.Sprintf("%s/%s.json", member, id)
+	d.runCommand("disclose %s --config %s/settings.toml -o %s", id, member, path)
+	var proved disclosure.Record
+	d.decodeJSON(d.runCommand("verify --genesis genesis.json --json %s", path), &proved)
+	record, err := d.nodes[member].client.GetRecord(d.Context(), id)
+	d.requireSuccess(err)
+	if expected := d.getBlock(record.Height).Time; proved.Author != author || string(proved.Body) != body || !proved.Time.Equal(expected) {
+		d.Errorf("the disclosure by %s proves %+v, expected author %s, time %s and body %q", member, proved, author, expected, body)
+	}
+}
+
+func TestUpgradeContinuesTheChain(t *testing.T) {
+	t.Parallel()
+	previous := buildPreviousRelease(t)
+	d, replicas := createDeploymentWith(t, previous, 2*roundDuration), listReplicaNames(groupNames...)
+	d.startFoundingNodes()
+	var longBody string
+	for len(longBody) < 3*ledger.MaxPayloadSize {
+		longBody += rand.Text()
+	}
+	record := d.saveEntry("carrier", longBody, "customs", "terminal")
+	d.runCommand("key rotate customs/node.key")
+	d.stopNodes("customs")
+	d.startNodes("customs")
+	d.applyChange("--update customs/node.pub")
+	entry := d.saveEntry(observerName, "before the upgrade")
+	receipt, err := d.nodes[observerName].fetchText("/v1/entries/" + entry.ID.String() + "/receipt")
+	d.requireSuccess(err)
+	d.writeFile("old-receipt.json", receipt)
+	d.expectInbox("customs", "carrier: "+longBody)
+	oldPage, err := d.nodes["customs"].client.ReadInbox(t.Context(), client.InboxQuery{})
+	d.requireSuccess(err)
+
+	uncertified := d.submitEntry("carrier", uncertifiedPayload)
+	d.waitForLogText(uncertifiedPayload, listReplicaNames("west")...)
+	d.waitForRounds(1)
+	oldTip := d.getBlock(d.getHeight())
+	queued := d.submitEntry("carrier", "queued record", "customs")
+	d.submitEntry("forwarder", "queued entry")
+
+	// The member terminal misses the upgrade.
+	upgraded := slices.Concat(replicas, foundingMemberNames[:4])
+	d.stopNodes(upgraded...)
+	d.executable = executable
+	d.installProgram(executable, upgraded...)
+	d.startNodes(upgraded...)
+	d.waitForHeight(oldTip.Height + 1)
+	d.waitForParticipants(4)
+	next := d.getBlock(oldTip.Height + 1)
+	testutil.RequireEqual(t, "previous hash of the first new block", next.PreviousHash, oldTip.Hash)
+	testutil.RequireEqual(t, "it has the decided entry", slices.ContainsFunc(next.Entries, func(e client.Entry) bool { return e.ID == uncertified.ID }), true)
+
+	d.waitForAlarm("disconnected", true, "terminal")
+	d.submitEntry("terminal", "queued by a refused program")
+	t.Log(d.nodes["terminal"].fetchText("/v1/health"))
+	t.Log(d.readFile("terminal/log"), d.readFile("east-1/log"))
+	d.stopNodes("terminal")
+	d.installProgram(executable, "terminal")
+	d.startNodes("terminal")
+	d.waitForAllNodes()
+	d.applyChange("")
+	if actual, limit := d.getBlock(d.getHeight()).EntryCount, ledger.DefaultParameters().WithRosterSize(len(foundingMemberNames)).GetAttemptCount(); actual > limit {
+		t.Errorf("a block after a change without flags has %d entries, expected at most the default of %d", actual, limit)
+	}
+	for _, name := range foundingMemberNames {
+		d.waitForEmptyOutbox(name)
+		_, err := d.nodes[name].client.GetBlock(t.Context(), 1)
+		d.requireSuccess(err)
+	}
+	payloads := slices.DeleteFunc(d.listPayloads(), func(payload string) bool { return len(payload) == ledger.MaxPayloadSize })
+	slices.Sort(payloads)
+	testutil.RequireEqual(t, "public entries", strings.Join(payloads, ","), "before the upgrade,"+uncertifiedPayload+",queued by a refused program,queued entry")
+	d.expectInbox("customs", "carrier: "+longBody, "carrier: queued record")
+	page, err := d.nodes["customs"].client.ReadInbox(t.Context(), client.InboxQuery{After: oldPage.Cursor})
+	if err != nil || len(page.Records) != 1 || page.Records[0].ID != queued.ID {
+		t.Errorf("the page after the old cursor is %+v (%v), expected only record %s", page, err, queued.ID)
+	}
+	d.runCommand("verify --genesis genesis.json old-receipt.json")
+	d.verifyReceipt("forwarder", entry.ID, "before the upgrade")
+	for _, name := range []string{"carrier", "customs", "terminal"} {
+		d.expectDisclosure(name, record.ID, "carrier", longBody)
+	}
+	d.expectDisclosure("carrier", queued.ID, "carrier", "queued record")
+
+	for _, name := range []string{"carrier", "east-1"} {
+		d.expectRefusedDowngrade(previous, name)
+	}
+	d.waitForAllNodes()
+	d.checkLedger()
+}
+
+// expectRefusedDowngrade requires that program exits on a node's directory and alters no file.
+func (d *deployment) expectRefusedDowngrade(program, name string) {
+	d.stopNodes(name)
+	expected := d.hashDataFiles(name)
+	d.executable = program
+	output := d.expectExitCode(1, "%s --config %s/settings.toml", d.nodes[name].Command[1], name)
+	d.executable = executable
+	if !strings.Contains(output, "version") {
+		d.Errorf("the previous release printed %q for %s, expected an unknown format version", output, name)
+	}
+	actual := d.hashDataFiles(name)
+	for path, hash := range expected {
+		testutil.RequireEqual(d, "hash of "+path, actual[path], hash)
+	}
+	d.startNodes(name)
+}
