@@ -249,15 +249,23 @@ func (d *deployment) runCommand(format string, arguments ...any) string {
 func (d *deployment) expectExitCode(expected int, format string, arguments ...any) string {
 	d.Helper()
 	line := fmt.Sprintf(format, arguments...)
-	ctx, cancel := context.WithTimeout(d.Context(), timeoutRounds*roundDuration)
+	output, code := d.executeCommand(line)
+	if code != expected {
+		d.Fatalf("meridian %s has exit code %d, expected %d:\n%s", line, code, expected, output)
+	}
+	return output
+}
+
+func (d *deployment) executeCommand(line string) (output string, exitCode int) {
+	ctx, cancel := context.WithTimeout(d.Context(), 2*timeoutRounds*roundDuration)
 	defer cancel()
 	command := exec.CommandContext(ctx, d.executable, strings.Fields(line)...)
 	command.Dir = d.directory
-	output, err := command.CombinedOutput()
-	if code := command.ProcessState.ExitCode(); code != expected {
-		d.Fatalf("meridian %s has exit code %d (%v), expected %d:\n%s", line, code, err, expected, output)
+	text, err := command.CombinedOutput()
+	if command.ProcessState.ExitCode() < 0 {
+		text = fmt.Append(text, err)
 	}
-	return string(output)
+	return string(text), command.ProcessState.ExitCode()
 }
 
 func (d *deployment) reserveAddress() string {

@@ -133,8 +133,7 @@ func TestUpgradeContinuesTheChain(t *testing.T) {
 
 	d.waitForAlarm("disconnected", true, "terminal")
 	d.submitEntry("terminal", "queued by a refused program")
-	t.Log(d.nodes["terminal"].fetchText("/v1/health"))
-	t.Log(d.readFile("terminal/log"), d.readFile("east-1/log"))
+	testutil.RequireEqual(t, "servers count version mismatches", d.sumSeries("meridian_version_mismatches_total", replicas) > 0, true)
 	d.stopNodes("terminal")
 	d.installProgram(executable, "terminal")
 	d.startNodes("terminal")

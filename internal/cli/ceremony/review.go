@@ -116,7 +116,9 @@ func listPauseRisks(state State, next *ledger.Configuration) []string {
 			risks = append(risks, fmt.Sprintf("group %q needs %d replicas for a quorum and keeps %d unchanged", group.Name, group.MajoritySize(), unchangedCount))
 		}
 	}
-	if count := state.countConnected(next); count < next.MinParticipants() {
+	// A change that brings paused rounds no further from their minimum is no risk.
+	existingShortfall := max(0, base.MinParticipants()-state.countConnected(base))
+	if count := state.countConnected(next); next.MinParticipants()-count > existingShortfall {
 		risks = append(risks, fmt.Sprintf("a round needs %d members and %d are connected and keep their keys", next.MinParticipants(), count))
 	}
 	return risks

@@ -22,15 +22,16 @@ func (c *checker) checkBatches() {
 			continue
 		}
 		savedCount := len(slices.DeleteFunc(slices.Clone(batch), func(r *request) bool { return !r.isSaved }))
-		if first.Request.HasNoAudience {
+		switch {
+		case first.Request.HasNoAudience:
 			if c.countCase(RulePublished); savedCount > 0 || len(first.observations) > 0 {
 				c.reportViolation(RulePublished, "%s names no audience, but has %d acknowledgments and is saved: %t", first.Key, len(first.observations), first.isSaved)
 			}
-		} else if first.Request.IsInInvalidBatch {
+		case first.Request.IsInInvalidBatch:
 			if c.countCase(RuleBatch); savedCount > 0 || len(first.observations) > 0 {
 				c.reportViolation(RuleBatch, "the invalid batch of %s has %d acknowledgments and %d saved requests", first.Key, len(first.observations), savedCount)
 			}
-		} else if queuedCounts[first.Node] == 0 && !c.hasLoss(KindOutboxLoss, first.Node, first.StartTime, math.MaxInt64) {
+		case queuedCounts[first.Node] == 0 && !c.hasLoss(KindOutboxLoss, first.Node, first.StartTime, math.MaxInt64):
 			if c.countCase(RuleBatch); savedCount != 0 && savedCount != len(batch) {
 				c.reportViolation(RuleBatch, "the ledger has %d of the %d requests in the batch of %s", savedCount, len(batch), first.Key)
 			}

@@ -54,6 +54,9 @@ func ChangeConfiguration(ctx context.Context, layout *devnet.Layout, adminAddres
 	}
 	base := layout.Genesis.Configuration
 	parameters := base.Parameters
+	if preferred := parameters.WithRosterSize(len(base.Members)); preferred.RoundCapacity >= parameters.RoundCapacity {
+		parameters = preferred // The genesis can be that of the previous release.
+	}
 	parameters.CellCount += 10
 	parameters.RoundCapacity += 16
 	keyring, err := deriveRotatedKeyring(layout)
