@@ -42,8 +42,10 @@ type Filter struct {
 	Limit int
 }
 
+func (f *Filter) getLimit() int { return cmp.Or(f.Limit, client.MaxPageLength) }
+
 // Page is a part of the result of a Filter, in the order of submission. With a Query, the
-// saved submissions are in the order of the ledger.
+// submissions that were saved before the first page are in the order of the ledger.
 type Page struct {
 	Items   []Item
 	Cursor  string
@@ -54,12 +56,18 @@ type Page struct {
 type listCursor struct {
 	sequence uint64
 	archived archive.Cursor
+	// splitHeight, unless 0, is the first height that the archive lacked at the first page.
+	// Later submissions keep their position in the outbox, so that saving moves none past a cursor.
+	splitHeight uint64
 }
 
 func (c listCursor) String() string {
 	text := strconv.FormatUint(c.sequence, 10)
 	if c.archived != (archive.Cursor{}) {
 		text += "." + c.archived.String()
+	}
+	if c.splitHeight > 0 {
+		text += "h" + strconv.FormatUint(c.splitHeight, 10)
 	}
 	return text
 }
@@ -80,8 +88,12 @@ func parseListCursor(text string, isDescending bool) (cursor listCursor, err err
 	if hasBoth && isDescending {
 		position = descendingPosition
 	}
+	position, splitHeight, hasSplitHeight := strings.Cut(position, "h")
 	sequence, archived, hasArchived := strings.Cut(position, ".")
 	cursor.sequence, err = strconv.ParseUint(sequence, 10, 64)
+	if err == nil && hasSplitHeight {
+		cursor.splitHeight, err = strconv.ParseUint(splitHeight, 10, 64)
+	}
 	if err == nil && hasArchived {
 		cursor.archived, err = archive.ParseCursor(archived)
 	}
@@ -156,7 +168,7 @@ func (w *Writer) ListItems(ctx context.Context, f Filter) (Page, error) {
 		if err != nil {
 			return Page{}, err
 		}
-		if len(page.Items) >= cmp.Or(f.Limit, client.MaxPageLength) || size >= maxPageSize {
+		if len(page.Items) >= f.getLimit() || size >= maxPageSize {
 			page.HasMore = true
 			break
 		}

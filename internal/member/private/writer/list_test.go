@@ -76,6 +76,30 @@ func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
 	}
 }
 
+func TestSearchListsOnceWhatIsSavedBetweenPages(t *testing.T) {
+	for _, isDescending := range []bool{false, true} {
+		h := newArchiveHarness(t)
+		blocked := h.submitAll(newPublic("first of its key", "slow"), newPublic("match 0", "slow"))[1]
+		expected := []ledger.Hash{blocked, h.submitEntry("match 1", "a"), h.submitEntry("match 2", "b")}
+		h.runRounds(1)
+		h.advanceWriter()
+		f := Filter{Query: "match", IsDescending: isDescending, Limit: 2}
+		page := must.Get(h.writer.ListItems(t.Context(), f))
+		h.drainQueue()
+		h.advanceWriter()
+		f.Cursor = page.Cursor
+		counts := map[ledger.Hash]int{}
+		for _, item := range append(page.Items, h.listAllPages(f)...) {
+			counts[item.ID]++
+		}
+		for index, id := range expected {
+			if counts[id] != 1 {
+				t.Errorf("match %d is listed %d times with IsDescending = %t, expected once", index, counts[id], isDescending)
+			}
+		}
+	}
+}
+
 func TestInvalidFilterIsRefused(t *testing.T) {
 	h := newHarness(t)
 	for _, f := range []Filter{{State: "lost"}, {Cursor: "x"}, {Cursor: "1.x"}, {Cursor: "-1"}} {

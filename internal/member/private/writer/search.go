@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -9,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
 )
 
 // A search has two sources: the archive's index for what it has scanned, and the bodies
@@ -78,18 +80,63 @@ func (w *Writer) describeRecord(record *archive.Record) (listedItem, error) {
 	return listed, nil
 }
 
+// searchBySequence is searchOutbox, with the submissions that the archive has taken over since
+// the search's first page. It yields enough of those for one page.
+func (w *Writer) searchBySequence(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
+	if s.cursor.splitHeight == 0 || s.cursor.splitHeight > archivedHeight {
+		return w.searchOutbox(ctx, s, archivedHeight)
+	}
+	compareSequences := func(a, b listedItem) int {
+		if s.IsDescending {
+			a, b = b, a
+		}
+		return cmp.Compare(a.cursor.sequence, b.cursor.sequence)
+	}
+	recent := *s
+	recent.IsDescending, recent.cursor.archived = false, archive.Cursor{Height: s.cursor.splitHeight - 1, Index: ledger.MaxRoundCapacity}
+	return func(yield func(listedItem, error) bool) {
+		var moved []listedItem
+		for listed, err := range w.searchArchive(ctx, &recent, sent, archivedHeight) {
+			if err != nil {
+				yield(listed, err)
+				return
+			}
+			if listed.cursor.sequence > 0 && (s.cursor.sequence == 0 || compareSequences(listed, listedItem{cursor: s.cursor}) > 0) {
+				index, _ := slices.BinarySearchFunc(moved, listed, compareSequences)
+				moved = slices.Insert(moved, index, listed)[:min(len(moved), s.getLimit())+1]
+			}
+		}
+		for stored, err := range w.searchOutbox(ctx, s, archivedHeight) {
+			for ; err == nil && len(moved) > 0 && compareSequences(moved[0], stored) < 0; moved = moved[1:] {
+				if !yield(moved[0], nil) {
+					return
+				}
+			}
+			if !yield(stored, err) || err != nil {
+				return
+			}
+		}
+		for _, listed := range moved {
+			if !yield(listed, nil) {
+				return
+			}
+		}
+	}
+}
+
 // searchItems merges both sources by sequence.
 func (w *Writer) searchItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
 	sent, archivedHeight := w.getSearchedArchive(s)
 	return func(yield func(listedItem, error) bool) {
-		pullStored, stop := iter.Pull2(w.searchOutbox(ctx, s, archivedHeight))
+		pullStored, stop := iter.Pull2(w.searchBySequence(ctx, s, sent, archivedHeight))
 		defer stop()
 		cursor := s.cursor
+		cursor.splitHeight = cmp.Or(cursor.splitHeight, archivedHeight+1)
 		stored, storedErr, hasStored := pullStored()
 		yieldStoredWhile := func(nextArchived archive.Cursor, isEarlier func() bool) bool {
 			for ; hasStored && (storedErr != nil || isEarlier()); stored, storedErr, hasStored = pullStored() {
 				cursor.sequence = stored.cursor.sequence
-				stored.Cursor = s.formatCursor(cursor, listCursor{cursor.sequence, nextArchived})
+				stored.Cursor = s.formatCursor(cursor, listCursor{cursor.sequence, nextArchived, cursor.splitHeight})
 				if !yield(stored, storedErr) {
 					return false
 				}
@@ -97,11 +144,14 @@ func (w *Writer) searchItems(ctx context.Context, s *selection) iter.Seq2[listed
 			return true
 		}
 		for archived, err := range w.searchArchive(ctx, s, sent, archivedHeight) {
+			if err == nil && archived.cursor.sequence > 0 && archived.Location.Height >= cursor.splitHeight {
+				continue
+			}
 			if !yieldStoredWhile(archived.cursor.archived, func() bool { return (stored.cursor.sequence < archived.cursor.sequence) != s.IsDescending }) {
 				return
 			}
 			cursor.archived = archived.cursor.archived
-			archived.Cursor = s.formatCursor(cursor, listCursor{stored.cursor.sequence, cursor.archived})
+			archived.Cursor = s.formatCursor(cursor, listCursor{stored.cursor.sequence, cursor.archived, cursor.splitHeight})
 			if !yield(archived, err) {
 				return
 			}
