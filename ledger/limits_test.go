@@ -65,7 +65,7 @@ func TestDefaultsFitEveryRoster(t *testing.T) {
 		p := ledger.DefaultParameters().WithRosterSize(memberCount)
 		c := ledgerSize{memberCount, 0, p.ProjectionCount, p.CellCount, p.RoundCapacity, p.RoundDuration}.buildConfiguration()
 		testutil.RequireSuccess(t, c.CheckLimits())
-		if p.RoundCapacity != expectedCapacity || 8*p.CellCount != 7*p.GetAttemptCount() || c.GetMaxUploadSize() > maxUploadSize {
+		if p.RoundCapacity != expectedCapacity || p.CellCount != p.GetAttemptCount() || c.GetMaxUploadSize() > maxUploadSize {
 			t.Errorf("%d members get %+v and upload %d bytes, expected capacity %d within 10 Mbit/s", memberCount, p, c.GetMaxUploadSize(), expectedCapacity)
 		}
 	}

@@ -57,7 +57,7 @@ func DefaultParameters() Parameters {
 // WithRosterSize returns p with the default table and capacity for memberCount active
 // members. A small roster gets less, because few members supply all of a round's decoys.
 func (p Parameters) WithRosterSize(memberCount int) Parameters {
-	p.ProjectionCount, p.CellCount, p.RoundCapacity = 3, 14, 20
+	p.ProjectionCount, p.CellCount, p.RoundCapacity = 3, 16, 20
 	for _, threshold := range []int{8, 50, 200} {
 		if memberCount >= threshold {
 			p.CellCount, p.RoundCapacity = 2*p.CellCount, 2*p.RoundCapacity

@@ -186,6 +186,7 @@ func (s *Server) endRound(round uint64) error {
 	if s.replica == nil {
 		return nil
 	}
+	s.responder.SetSpareRate(s.worker.GetSpareRate())
 	s.endorseChange(round)
 	if s.worker.IsRoundUsed(round) {
 		s.recordVoidRounds(round)

@@ -13,14 +13,14 @@ const (
 	minLinkRate, maxLinkRate = 5e6, 5e9
 	// queueTolerance is the delay, beyond one retransmission, that a stripe may have.
 	queueTolerance = 25 * time.Millisecond
-	// The link is congested if, of cohortSize consecutive stripes, overdueLimit are overdue or
-	// lossyLimit have lost over 1/lossDivisor of their bytes. That many bad paths have a common cause.
-	cohortSize, overdueLimit, lossyLimit = 48, 36, 10
-	lossDivisor                          = 25
-	// rateCut applies at each repeated congestion, and a gain after each round.
-	rateCut, cautiousGain, fastGain = 0.88, 1.03, 1.1
+	// A stripe is lossy if over 1/lossDivisor of its bytes were retransmitted.
+	lossDivisor = 25
+	// minSampleCount is the least number of stripes that can show a congestion.
+	minSampleCount = 48
+	// After each round, one of these factors applies to the rate.
+	severeCut, mildCut, cautiousGain, fastGain = 0.75, 0.9, 1.02, 1.12
 	// cautiousRounds is the number of rounds after a congestion in which cautiousGain applies.
-	cautiousRounds = 12
+	cautiousRounds = 8
 )
 
 // pathEstimate is what one connection's stripes have shown.
@@ -31,14 +31,20 @@ type pathEstimate struct {
 	retransmittedBytes uint64
 }
 
-type stripeCohort struct{ size, overdueCount, lossyCount int }
+// roundSample counts the stripes of one round. Only a whole round tells a congested link from
+// slow members, whose stripes are next to each other.
+type roundSample struct {
+	stripeCount, overdueCount, lossyCount int
+	// firstOverdueCount is overdueCount among the first minSampleCount stripes, which met no queue.
+	firstOverdueCount int
+}
 
 type stripeDelivery struct {
-	connection node.SendQueue
-	path       *pathEstimate
-	cohort     *stripeCohort
-	sendTime   time.Duration
-	size       int
+	connection  node.SendQueue
+	path        *pathEstimate
+	sample      *roundSample
+	index, size int
+	sendTime    time.Duration
 }
 
 // linkEstimate tracks the rate at which the worker's link carries stripes without a queue.
@@ -47,10 +53,8 @@ type linkEstimate struct {
 	// rate is in bytes per second. It is 0, and stays so, if there is no link to protect.
 	rate     float64
 	inFlight []stripeDelivery
-	// cohort takes the next stripe, unless it is nil. firstCohort began the latest round.
-	cohort, firstCohort *stripeCohort
-	// resumeTime is the monotonic time at which the queue of the latest congestion has drained.
-	resumeTime time.Duration
+	// sample is nil before the first round.
+	sample *roundSample
 	// cautiousCount is the number of rounds until fastGain applies again.
 	cautiousCount int
 }
@@ -63,18 +67,13 @@ func (l *linkEstimate) getDuration(byteCount int) time.Duration {
 }
 
 func (l *linkEstimate) addDelivery(stripe pendingStripe, now time.Duration) {
-	queue, isMeasurable := stripe.connection.(node.SendQueue)
-	if !isMeasurable || l.rate == 0 {
-		return
+	if queue, isMeasurable := stripe.connection.(node.SendQueue); isMeasurable && l.rate > 0 {
+		l.inFlight = append(l.inFlight, stripeDelivery{queue, stripe.path, l.sample, l.sample.stripeCount, len(stripe.body), now})
+		l.sample.stripeCount++
 	}
-	if l.cohort == nil || l.cohort.size == cohortSize {
-		l.cohort = &stripeCohort{}
-	}
-	l.cohort.size++
-	l.inFlight = append(l.inFlight, stripeDelivery{queue, stripe.path, l.cohort, now, len(stripe.body)})
 }
 
-// checkDeliveries samples each stripe in flight once it is acknowledged or overdue.
+// checkDeliveries counts each stripe in flight once it is acknowledged or overdue.
 func (l *linkEstimate) checkDeliveries(now time.Duration) {
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(d stripeDelivery) bool {
 		age, usualDelay := now-d.sendTime, cmp.Or(d.path.delay, time.Second)
@@ -86,47 +85,49 @@ func (l *linkEstimate) checkDeliveries(now time.Duration) {
 		case state.IsAcknowledged:
 			d.path.delay = min(usualDelay, age)
 		case age > 2*usualDelay+queueTolerance:
-			// The path may have become longer. That is likely if even the round's first stripes,
-			// which met no queue, were overdue.
-			growth := usualDelay / 32
-			if 2*l.firstCohort.overdueCount > cohortSize {
-				growth = age / 4
-			}
-			d.path.delay = min(usualDelay+growth, time.Second)
-			d.cohort.overdueCount++
+			d.recordOverdue(usualDelay, age)
 		default:
 			return false
 		}
 		if state.RetransmittedBytes > d.path.retransmittedBytes+uint64(d.size/lossDivisor) {
-			d.cohort.lossyCount++
+			d.sample.lossyCount++
 		}
 		d.path.retransmittedBytes = state.RetransmittedBytes
-		l.checkCohort(d, now)
 		return true
 	})
 }
 
-// checkCohort reacts to a congestion that began after the previous one.
-func (l *linkEstimate) checkCohort(d stripeDelivery, now time.Duration) {
-	if d.cohort.overdueCount < overdueLimit && d.cohort.lossyCount < lossyLimit || d.sendTime < l.resumeTime {
-		return
+// recordOverdue also allows for a path that has become longer. That is likely if even the
+// round's first stripes were overdue.
+func (d stripeDelivery) recordOverdue(usualDelay, age time.Duration) {
+	d.sample.overdueCount++
+	if d.index < minSampleCount {
+		d.sample.firstOverdueCount++
 	}
-	// A single congestion is more often a stall of the machine.
-	if l.cautiousCount >= cautiousRounds-1 {
-		l.rate = max(l.rate*rateCut, minLinkRate)
+	growth := usualDelay / 32
+	if 2*d.sample.firstOverdueCount > minSampleCount {
+		growth = age / 4
 	}
-	l.resumeTime, l.cohort, l.cautiousCount = now+queueTolerance, nil, cautiousRounds
+	d.path.delay = min(usualDelay+growth, time.Second)
 }
 
-// beginRound probes for more capacity, unless a round of byteCount bytes is too short to test it.
+// beginRound adjusts the rate to the previous round, whose stripes had byteCount bytes.
 func (l *linkEstimate) beginRound(byteCount int) {
-	l.firstCohort = &stripeCohort{}
-	l.cohort = l.firstCohort
-	gain := fastGain
-	if l.cautiousCount > 0 {
-		l.cautiousCount, gain = l.cautiousCount-1, cautiousGain
+	s, factor := l.sample, fastGain
+	l.sample = &roundSample{}
+	if s == nil || s.stripeCount < minSampleCount {
+		return
 	}
-	if l.getDuration(byteCount) > 2*queueTolerance {
-		l.rate = min(l.rate*gain, maxLinkRate)
+	switch {
+	case 2*s.lossyCount > s.stripeCount || 8*s.overdueCount > 7*s.stripeCount:
+		factor, l.cautiousCount = severeCut, cautiousRounds
+	case 6*s.lossyCount > s.stripeCount || 2*s.overdueCount > s.stripeCount:
+		factor, l.cautiousCount = mildCut, cautiousRounds
+	case l.cautiousCount > 0:
+		factor, l.cautiousCount = cautiousGain, l.cautiousCount-1
+	case l.getDuration(byteCount) < 2*queueTolerance:
+		// The round was too short to test the rate.
+		factor = 1
 	}
+	l.rate = min(max(l.rate*factor, minLinkRate), maxLinkRate)
 }

@@ -44,6 +44,7 @@ type linkFixture struct {
 
 func (f *linkFixture) runRounds(count int, getPathDelay func(member int) time.Duration) {
 	body := make([]byte, 136_000)
+	f.queue.maxRoundDuration = time.Second
 	for range count {
 		round := uint64(f.now/time.Second) + 1
 		for member := range f.connections {
@@ -85,5 +86,5 @@ func TestSlowPathsDoNotLowerTheEstimate(t *testing.T) {
 		}
 		return time.Duration(1+random.IntN(2)) * 250 * time.Millisecond
 	})
-	testutil.RequireEqual(t, "time of the latest cut", f.queue.link.resumeTime, 0)
+	testutil.RequireEqual(t, "the estimate has grown", f.queue.link.rate > 1e9, true)
 }

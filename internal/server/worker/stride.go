@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"math"
 
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/server/telemetry"
@@ -92,9 +93,19 @@ func (w *Worker) updateStride(number uint64, r *round) {
 	}
 	limits, _ := w.schedule.GetLimits(number, 0)
 	w.load.addRound(number, limits.StrideShift, load)
+	w.fanout.stripes.maxRoundDuration = w.identity.Configuration.Parameters.RoundDuration << max(limits.StrideShift, w.load.requestedShift)
 	if w.load.requestedShift > 0 {
 		w.options.Recorder.RaiseAlarm(telemetry.AlarmLongerRounds, w.identity.Self.Group, fmt.Sprintf(
 			"this server is short of bandwidth or processor time, and asks for one round in %d: its link carries about %.0f Mbit/s, and %d of %d members were late",
 			1<<w.load.requestedShift, w.fanout.stripes.link.rate*8e-6, load.lateCount, load.memberCount))
 	}
+}
+
+// GetSpareRate returns the bytes per second that stripes leave on the link. It is infinite
+// without a recent congestion.
+func (w *Worker) GetSpareRate() float64 {
+	if q := &w.fanout.stripes; q.link.cautiousCount > 0 {
+		return q.link.rate - float64(q.roundByteCount)/q.maxRoundDuration.Seconds()
+	}
+	return math.Inf(1)
 }

@@ -37,6 +37,9 @@ type stripeQueue struct {
 	// roundByteCount is the size of all stripes of round, the latest one with any.
 	round          uint64
 	roundByteCount int
+	// maxRoundDuration is the time between two used rounds. A round's stripes leave within it
+	// whatever the estimate is, so a wrong estimate cannot starve the members.
+	maxRoundDuration time.Duration
 }
 
 func (q *stripeQueue) addStripe(stripe pendingStripe) {
@@ -66,11 +69,11 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) {
 	if q.isIdle {
 		q.nextTime = max(q.nextTime, now)
 	}
-	q.nextTime = max(q.nextTime, now-maxBurstDuration, q.link.resumeTime)
+	q.nextTime = max(q.nextTime, now-maxBurstDuration)
 	for len(q.pending) > 0 && q.nextTime <= now+burstInterval {
 		next := q.pending[0]
 		q.pending[0], q.pending = pendingStripe{}, q.pending[1:]
-		q.nextTime += q.link.getDuration(len(next.body))
+		q.nextTime += min(q.link.getDuration(len(next.body)), q.maxRoundDuration*time.Duration(len(next.body))/time.Duration(q.roundByteCount))
 		next.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: next.body})
 		q.link.addDelivery(next, now)
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestStripesFollowTheLinkRateAndOutliveTheirRound(t *testing.T) {
 	const stripeCount, stripeSize = 100, 100_000
-	queue := stripeQueue{link: linkEstimate{rate: minLinkRate}}
+	queue := stripeQueue{maxRoundDuration: time.Minute, link: linkEstimate{rate: minLinkRate}}
 	connection, body := new(recordingConnection), make([]byte, stripeSize)
 	addStripe := func(round uint64) {
 		queue.addStripe(pendingStripe{connection: connection, path: new(pathEstimate), round: round, body: body})

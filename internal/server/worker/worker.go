@@ -122,6 +122,7 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 		return
 	}
 	parameters := identity.Configuration.Parameters
+	w.fanout.stripes.maxRoundDuration = parameters.RoundDuration
 	earlySize := submission.GetEarlySize(parameters, submission.GetMaxDecoyCount(identity.Configuration))
 	w.maxPartSize = max(w.maxPartSize, earlySize, submission.GetLateSize(parameters))
 	if previous == nil || previous.Self.Group != identity.Self.Group {
