@@ -14,6 +14,8 @@ const (
 	maxSmallHeapSize   = 5 << 20
 	smallHeapGCPercent = 150
 	largeHeapGCPercent = 50
+	// Blocks hold few pointers, so frequent collections are cheap during catch-up.
+	catchUpGCPercent = 15
 )
 
 // collector is the state of the garbage collector, which all gates of a process share.
@@ -61,6 +63,8 @@ func adaptGCPercent(previousPercent int) {
 	percent := largeHeapGCPercent
 	if samples[0].Value.Uint64() <= maxSmallHeapSize {
 		percent = smallHeapGCPercent
+	} else if isCatchingUp.Load() {
+		percent = catchUpGCPercent
 	}
 	if percent != previousPercent {
 		setGCPercent(percent)

@@ -21,6 +21,9 @@ const (
 // availableProcessorCount is GOMAXPROCS before limitProcessors, or 0 without that call.
 var availableProcessorCount atomic.Int64
 
+// isCatchingUp is true while adaptProcessorCount expects the fetch or the scan of a gap.
+var isCatchingUp atomic.Bool
+
 func limitProcessors() {
 	availableProcessorCount.CompareAndSwap(0, int64(runtime.GOMAXPROCS(0)))
 	setProcessorCount(steadyProcessorCount)
@@ -43,6 +46,7 @@ func (m *Member) adaptProcessorCount(ctx context.Context) {
 		if m.GetHealth().TipHeight >= m.Store().Tip().Height+minCatchUpCount {
 			remainingChecks += scanDurationFactor
 		}
+		isCatchingUp.Store(remainingChecks > 0)
 		if remainingChecks > 0 {
 			setProcessorCount(catchUpProcessorCount)
 		} else {

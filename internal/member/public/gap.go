@@ -15,7 +15,7 @@ const (
 	maxTipLag = stripeTimeoutRounds + 2
 	// maxHeldCount bounds the latest blocks that stay in memory above a gap, so that the
 	// gap can close while the chain grows.
-	maxHeldCount = 16
+	maxHeldCount = 12
 	// A gap is fetched at fastFetchRate, in bytes per second: a day in four minutes. Blocks
 	// below the retained window come at slowFetchRate, which one core can scan, so that they
 	// are pruned as fast as they arrive. Neither rate depends on the progress of a scan.

@@ -12,7 +12,7 @@ const (
 	// of padded blocks. Later blocks are verified, dropped and fetched again.
 	maxQueueSize = 32 << 20
 	// A gap is fetched only while the queue is below maxQueueSize/fetchQueueDivisor.
-	fetchQueueDivisor = 8
+	fetchQueueDivisor = 12
 	// blockOverhead and entryOverhead estimate the memory beyond the payloads.
 	blockOverhead, entryOverhead = 2048, 128
 	// scanRoundInterval and scanBlockCount are the rate of the scan for damaged blocks.

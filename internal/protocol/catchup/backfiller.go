@@ -75,7 +75,7 @@ type chunk struct {
 	// requestTime is that of the latest request.
 	requestTime time.Duration
 	// blocks is nil until source has sent at least one, and at most count.
-	blocks [][]byte
+	blocks []aliasedBytes
 	source *lane
 }
 
@@ -211,7 +211,7 @@ func (b *Backfiller) applyChunks() {
 func (b *Backfiller) applyBlocks(c *chunk) (size int, err error) {
 	for index, encoded := range c.blocks {
 		block := new(ledger.Block)
-		if err := block.UnmarshalBinaryNoCopy(encoded); err != nil {
+		if err := block.UnmarshalBinaryNoCopy(encoded.data); err != nil {
 			return 0, err
 		}
 		if expected := c.first + uint64(index); block.Header.Height != expected {
@@ -220,7 +220,7 @@ func (b *Backfiller) applyBlocks(c *chunk) (size int, err error) {
 		if err := b.options.Apply(block); err != nil {
 			return 0, err
 		}
-		size += len(encoded)
+		size += len(encoded.data)
 	}
 	return size, nil
 }

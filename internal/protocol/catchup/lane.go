@@ -20,6 +20,22 @@ const (
 	maxEmptyCount      = 20
 )
 
+// aliasedResponse is a protocol.BlockResponse whose blocks are slices of its frame.
+type aliasedResponse struct {
+	_          struct{} `cbor:",toarray"`
+	Height     uint64
+	Blocks     []aliasedBytes
+	Checkpoint *ledger.Checkpoint
+}
+
+type aliasedBytes struct{ data []byte }
+
+// UnmarshalBinary keeps data, which the caller of the decoder owns.
+func (a *aliasedBytes) UnmarshalBinary(data []byte) error {
+	a.data = data
+	return nil
+}
+
 // lane is one connection of a Backfiller, whose mutex guards its fields.
 type lane struct {
 	responseLimits
@@ -63,11 +79,10 @@ func (l *lane) close(delay time.Duration) {
 
 // HandleFrame implements node.Handler.
 func (l *lane) HandleFrame(kind node.Kind, body []byte) error {
-	defer node.ReleaseBuffer(body)
 	if kind != protocol.KindBlockResponse {
 		return nil
 	}
-	var response protocol.BlockResponse
+	var response aliasedResponse
 	if err := codec.Unmarshal(body, &response); err != nil {
 		return err
 	}
