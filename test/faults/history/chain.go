@@ -176,7 +176,7 @@ func (c *checker) checkProofs() {
 		}
 		if r := c.requestsByKey[event.Key]; r == nil || r.id != event.Receipt.EntryID {
 			c.reportViolation(RuleReceipt, "receipt of %s proves another entry, %s", event.Key, event.Receipt.EntryID)
-		} else {
+		} else if !c.mayBeUnarchived(r, event) {
 			c.checkDate(event, r, event.Receipt.Checkpoint.Header.Height, event.Receipt.GetTime(c.genesis))
 		}
 		switch proof := event.Receipt.Authorship; {

@@ -48,6 +48,12 @@ func (c *checker) checkDisclosures() {
 	}
 }
 
+// mayBeUnarchived reports whether the sent archive may lack r at event. Only its outbox shows a
+// member's scan what the previous release sealed.
+func (c *checker) mayBeUnarchived(r *request, event *Event) bool {
+	return r.StartTime < c.upgradeTime && c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
+}
+
 // matches reports whether r belongs in the list of node, once it is saved.
 func (q *Query) matches(node string, r *request) bool {
 	if q.Text != "" && !strings.EqualFold(q.Text, r.Request.Label) {
@@ -85,8 +91,7 @@ func (c *checker) checkListings() {
 			if query.List == ListOutbox {
 				isRequired = r.acknowledgedTime < event.StartTime && !c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
 			}
-			// Only its outbox shows a member what the previous release sealed.
-			if !isRequired || query.List == ListSent && r.StartTime < c.upgradeTime && c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime) {
+			if !isRequired || query.List == ListSent && c.mayBeUnarchived(r, event) {
 				continue
 			}
 			c.countCase(RuleListing)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -80,6 +81,7 @@ func (w *Writer) extractSaved(template *outbox.Request, author uint32) (requests
 		return w.extractSavedEntry(template)
 	}
 	var remaining []outbox.Submission
+	listVersion1Parties := sync.OnceValue(func() []seal.Parties { return w.listVersion1Parties(author, template.Recipients) })
 	for _, submission := range template.Submissions {
 		if !mayBeRepeated(&submission) {
 			remaining = append(remaining, submission)
@@ -87,7 +89,15 @@ func (w *Writer) extractSaved(template *outbox.Request, author uint32) (requests
 		}
 		record, err := w.findArchivedRecord(seal.ComputeRequestID(author, getSealDraft(&submission).Tag, submission.Body))
 		if errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrDamaged) {
-			remaining = append(remaining, submission)
+			saved, err := w.findVersion1Record(template, submission, listVersion1Parties())
+			if err != nil {
+				return nil, err
+			}
+			if saved == nil {
+				remaining = append(remaining, submission)
+			} else {
+				requests = append(requests, saved)
+			}
 			continue
 		}
 		if err != nil {

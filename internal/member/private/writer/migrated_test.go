@@ -83,3 +83,21 @@ func TestCancelledMigratedRecordStaysReadable(t *testing.T) {
 	h.expectInbox(h.chain.Members[3])
 	h.expectMigratedList(ids)
 }
+
+func TestRecordOfVersion1IsSavedOnceAfterALostDisk(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.chain = h.chain.NewChain()
+	h.chain.Version1Height = 3
+	h.chain.AppendBlock()
+	h.loseDerivedData(nil)
+	h.disk = memfs.New(1)
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	rotated, _ := h.chain.NewMember("member-1", 1)
+	ids := h.upgradeMember(&ledger.Change{Rotate: []ledger.Member{rotated}})
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(2))
+	h.expectRepetition(ids[:2], migratedSubmissions[:2]...)
+	h.restartMember(h.disk)
+	h.expectMigratedList(ids[:2])
+}

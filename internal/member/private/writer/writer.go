@@ -102,6 +102,9 @@ type Writer struct {
 	trace  atomic.Pointer[rosterTrace]
 	// recentRecipients holds the seal keys that last opened a migrated record.
 	recentRecipients atomic.Pointer[[]ledger.PublicKey]
+
+	// hasOnlyLaterGaps caches that hasVersion1Gap is false.
+	hasOnlyLaterGaps atomic.Bool
 }
 
 // Open loads the outbox.
