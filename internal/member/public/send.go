@@ -109,6 +109,10 @@ func (r *roundShares) newFrame(kind node.Kind, header protocol.SubmissionHeader,
 func (r *roundShares) sendEarlyPart(c *connection) {
 	if r.earlyConnections[c.group] != c {
 		r.earlyConnections[c.group] = c
+		if c.sentRound == 0 {
+			// A worker that has lost a change may close the connection at this part, so the proof goes first.
+			c.Send(c.links.chain.witness.GetEvidence(c.workerHeight)...)
+		}
 		c.Send(r.newFrame(protocol.KindEarlyPart, r.header, r.earlyParts[c.group]))
 	}
 }
