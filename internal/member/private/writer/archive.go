@@ -59,18 +59,41 @@ func (s scanState) isCompleteFor(kind outbox.Kind) bool {
 	return s.isStoreComplete && (s.isArchiveComplete || s.isArchiveFailing || kind == outbox.KindPublic || kind == outbox.KindTombstone)
 }
 
-// getScanState does not wait for a missing or failing archive: recipients drop a repeated
-// record, so the cost of sending one is only its entries.
+// archiveTimeoutBlockCount is the number of times that the ledger copy grows before the writer
+// stops waiting for a missing or failing archive. A failing disk stops both, and the archive can
+// be the last to recover. Later, a repeated record is saved again, and its recipients drop it.
+const archiveTimeoutBlockCount = 30
+
+// archiveFailure counts the heights of the ledger copy at which the archive was seen failing.
+type archiveFailure struct {
+	lastHeight  uint64
+	heightCount int
+}
+
+// observeArchive reports whether the archive has been failing for archiveTimeoutBlockCount.
+func (w *Writer) observeArchive(isFailing bool) (hasTimedOut bool) {
+	height := w.store.Tip().Height
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !isFailing {
+		w.archiveFailure = archiveFailure{}
+	} else if height != w.archiveFailure.lastHeight {
+		w.archiveFailure = archiveFailure{height, w.archiveFailure.heightCount + 1}
+	}
+	return w.archiveFailure.heightCount > archiveTimeoutBlockCount
+}
+
 func (w *Writer) getScanState() scanState {
 	w.mutex.Lock()
 	height := w.barrierHeight
 	w.mutex.Unlock()
-	state := scanState{isStoreComplete: height > 0 && w.store.Tip().Height >= height, isArchiveComplete: true, isArchiveFailing: w.options.GetArchive != nil}
+	state := scanState{isStoreComplete: height > 0 && w.store.Tip().Height >= height, isArchiveComplete: w.options.GetArchive == nil, isArchiveFailing: w.options.GetArchive != nil}
 	if sent := w.getArchive(); sent != nil {
 		progress := sent.GetProgress()
 		state.isArchiveComplete = progress.Height >= height
 		state.isArchiveFailing = !state.isArchiveComplete && progress.Err != nil
 	}
+	state.isArchiveFailing = w.observeArchive(state.isArchiveFailing)
 	return state
 }
 

@@ -233,13 +233,28 @@ func TestAttemptInAGapWaitsForTheScan(t *testing.T) {
 	h.expectRound("b")
 }
 
-func TestFailingArchiveDelaysNoRecordAndAllowsNoFalseCancellation(t *testing.T) {
+func TestRepetitionWaitsForAnArchiveThatRecovers(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.saveAll(mixedBatch...)
+	h.restartMember(memfs.New(2))
+	getArchive := h.writer.options.GetArchive
+	h.writer.options.GetArchive = func() *archive.Archive { return nil }
+	id := h.submitAll(mixedBatch[3])[0]
+	entryCount := h.runRounds(3)
+	h.writer.options.GetArchive = getArchive
+	testutil.RequireEqual(t, "entries of the repetition", entryCount+h.runRounds(3), 0)
+	h.expectState(id, StateSaved, "")
+}
+
+func TestFailingArchiveTimesOutAndAllowsNoFalseCancellation(t *testing.T) {
 	h := newArchiveHarness(t)
 	h.saveAll(mixedBatch...)
 	h.restartMember(memfs.New(2))
 	h.writer.options.GetArchive = func() *archive.Archive { return nil }
 	id := h.submitAll(mixedBatch[3])[0]
 	h.advanceWriter()
+	h.expectNotCancellable(id, "not yet scanned")
+	testutil.RequireEqual(t, "entries before the timeout", h.runRounds(archiveTimeoutBlockCount), 0)
 	h.expectNotCancellable(id, "not archived")
 	testutil.RequireEqual(t, "rounds", h.drainQueue(), 1)
 	h.expectInbox(h.chain.Members[1], mixedBatch[2:]...)

@@ -80,7 +80,8 @@ type Writer struct {
 	coverage  outbox.Coverage
 	// barrierHeight is 0 until the start-up barrier is passed. No later block can hold an
 	// entry that an earlier process has sent.
-	barrierHeight uint64
+	barrierHeight  uint64
+	archiveFailure archiveFailure
 
 	// unqueued holds durable requests that are not yet looked up in the store.
 	unqueued []*request
