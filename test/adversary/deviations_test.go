@@ -60,7 +60,7 @@ func ignoreTarget(c *coalition) {
 }
 
 func falsifyTag(c *coalition) {
-	c.target = oneWorker.target // An aggregator's own list does not cross a socket.
+	c.target = oneWorker.target // An aggregator's own list does not cross a connection.
 	c.rewriteSent(func(frame *lockstep.Frame) bool {
 		index := c.findTargetIndex(frame.AuditList)
 		if index >= 0 {

@@ -1,5 +1,5 @@
-// Package lockstep runs production servers and members in the test's process, on
-// loopback TLS sockets and real files, and lets the test filter their frames.
+// Package lockstep runs production servers and members on the test's goroutine, with
+// in-memory connections and real files, and lets the test filter their frames.
 //
 // The nodes share a clock that advances only while no frame is in flight. A round
 // therefore misses a deadline only if a filter causes it, however busy the machine
@@ -17,7 +17,6 @@ import (
 	"reflect"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,7 +29,6 @@ import (
 	"meridian.example/meridian/internal/server/replica"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/tools/devnet"
-	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/ledger"
 )
 
@@ -60,9 +58,9 @@ type Cluster struct {
 	t       *testing.T
 	options Options
 	layout  *devnet.Cluster
-	// elapsed is the clock, in nanoseconds since the start of round 1.
-	elapsed atomic.Int64
-	// events is sorted by time. The network's mutex guards it.
+	// elapsed is the time since the start of round 1.
+	elapsed time.Duration
+	// events is sorted by time.
 	events  []event
 	entries []Entry
 }
@@ -79,6 +77,7 @@ type Server struct {
 	Key     ed25519.PrivateKey
 	// Log holds the JSON log records of all levels.
 	Log       bytes.Buffer
+	host      *host
 	stop      func()
 	isStopped bool
 }
@@ -87,7 +86,7 @@ type Server struct {
 type Member struct {
 	*member.Member
 	DataDirectory string
-	// Stop closes the member's sockets and files. It is idempotent.
+	// Stop closes the member's connections and files. It is idempotent.
 	Stop      func()
 	isStopped bool
 }
@@ -107,8 +106,7 @@ func Start(t *testing.T, options Options) *Cluster {
 		options.Parameters = NewSmallParameters()
 	}
 	c := &Cluster{t: t, options: options, Servers: map[ledger.ServerID]*Server{}}
-	c.idle.L = &c.mutex
-	c.elapsed.Store(int64(time.Millisecond))
+	c.elapsed, c.serverLinks = time.Millisecond, map[[2]Peer]*linkEnd{}
 	var err error
 	c.layout, err = devnet.Open(t.TempDir(), devnet.Options{Shape: devnet.Shape{SwarmMemberCount: options.MemberCount, ReplicaCount: 3, Parameters: options.Parameters}})
 	c.Require(err)
@@ -149,22 +147,19 @@ func (c *Cluster) startServer(files *devnet.Server, keyring *config.Keyring) {
 	}
 	storage, err := replica.OpenStorage(directory, c.Genesis)
 	c.Require(err)
-	h := &host{transport.NewHost(), c, NewServerPeer(files.ID)}
-	s := &Server{Key: keyring.SigningKeys[0]}
+	h := &host{cluster: c, self: NewServerPeer(files.ID)}
+	s := &Server{Key: keyring.SigningKeys[0], host: h}
 	s.Options = server.Options{
 		Genesis: c.Genesis, Keyring: keyring, Storage: storage, Host: h, Random: rand.Reader,
 		Logger: slog.New(slog.NewJSONHandler(&s.Log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	}
 	s.Server, err = server.New(s.Options)
 	c.Require(err)
-	listener, err := transport.Listen(files.Addresses.Listen, acceptor{s.Server, h})
-	c.Require(err)
 	s.stop = sync.OnceFunc(func() {
 		s.isStopped = true
-		err := listener.Close()
-		s.Close()
 		h.Close()
-		c.Require(errors.Join(err, storage.Close(), directory.Close()))
+		s.Close()
+		c.Require(errors.Join(storage.Close(), directory.Close()))
 	})
 	c.t.Cleanup(s.stop)
 	c.Servers[files.ID] = s
@@ -188,7 +183,7 @@ func (c *Cluster) StartMember(index int) {
 	c.Require(err)
 	directory, err := vfs.OpenDirectory(m.DataDirectory)
 	c.Require(err)
-	h := &host{transport.NewHost(), c, Peer{Member: index}}
+	h := &host{cluster: c, self: Peer{Member: index}}
 	options := member.Options{Genesis: c.Genesis, Keyring: keyring, Directory: directory, Host: h, Random: rand.Reader, Logger: slog.New(slog.DiscardHandler)}
 	if c.options.WrapMemberHost != nil {
 		options.Host = c.options.WrapMemberHost(c.Genesis, index, h)
@@ -227,8 +222,6 @@ func (c *Cluster) scheduleTicks(delay time.Duration, tick func() (time.Duration,
 // Schedule runs action on the test's goroutine at instant. Actions of one instant
 // run in the order of the calls. A filter may call Schedule.
 func (c *Cluster) Schedule(instant time.Time, action func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	index := len(c.events)
 	for index > 0 && c.events[index-1].time.After(instant) {
 		index--
@@ -238,7 +231,7 @@ func (c *Cluster) Schedule(instant time.Time, action func()) {
 
 // GetTime returns the time of the shared clock.
 func (c *Cluster) GetTime() time.Time {
-	return c.Configuration.StartTime.Add(time.Duration(c.elapsed.Load()))
+	return c.Configuration.StartTime.Add(c.elapsed)
 }
 
 // GetRound returns the round in progress.
@@ -251,8 +244,6 @@ func (c *Cluster) GetInstant(round uint64, percent int) time.Time {
 
 // takeDueAction removes the first event if it is due. Otherwise it returns its time.
 func (c *Cluster) takeDueAction() (action func(), nextTime time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	first := c.events[0]
 	if first.time.After(c.GetTime()) {
 		return nil, first.time
@@ -272,7 +263,7 @@ func (c *Cluster) finishInstant() time.Time {
 		case isIdle:
 			return nextTime
 		default:
-			c.waitUntilIdle()
+			c.runUntilIdle()
 			c.runPrivateHalves()
 		}
 		isIdle = action == nil
@@ -293,7 +284,7 @@ func (c *Cluster) runPrivateHalves() {
 func (c *Cluster) RunRounds(roundCount int) {
 	endTime := c.GetInstant(c.GetRound()+uint64(roundCount), 98)
 	for nextTime := c.finishInstant(); !nextTime.After(endTime); nextTime = c.finishInstant() {
-		c.elapsed.Store(int64(nextTime.Sub(c.Configuration.StartTime)))
+		c.elapsed = nextTime.Sub(c.Configuration.StartTime)
 	}
 }
 

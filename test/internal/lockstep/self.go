@@ -14,7 +14,7 @@ func (discardingConnection) Send(...node.Frame) {}
 func (discardingConnection) Close()             {}
 
 // DeliverToSelf passes message to server id as one that it sent to itself. Such
-// messages cross no socket, so filters cannot edit them. Filters must not call it.
+// messages cross no connection, so filters cannot edit them. Filters must not call it.
 func (c *Cluster) DeliverToSelf(id ledger.ServerID, message protocol.Message) {
 	s := c.Servers[id]
 	handler, err := s.Accept(ledger.GetPublicKey(s.Key), discardingConnection{})
