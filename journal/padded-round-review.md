@@ -65,4 +65,5 @@ that has collided is released with probability 0.6 divided by its age, so its wa
 | 3 x 23 | 1/4 | 1 | 28 to 40 unsaved |
 | 3 x 23 | 1/2 | 1 | p99 of 7 to 10 rounds |
 
-A higher threshold lets a group destroy more attempts without an alarm, so it trades privacy for latency.
+A higher threshold lets a group destroy more attempts without an alarm, so it trades privacy for latency. The number of decoded attempts is no substitute
+for it: a group can add its own attempt to every cell, so that the empty cells decode and no honest attempt does. That attack is argued, and was not run.

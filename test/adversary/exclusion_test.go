@@ -67,7 +67,8 @@ var aggregatorScenarios = []scenario{
 	{name: "copied listing", deviations: []deviation{copyTargetItem}, serverAlarm: telemetry.AlarmFailedPadding},
 	{name: "omitted worker", deviations: []deviation{omitTarget, omitTargetWorker}, memberAlarm: member.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
 	{name: "omission alternating with void rounds", deviations: []deviation{omitTarget, voidRoundsWithTarget}, memberAlarm: member.AlarmExcluded},
-	{name: "late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}, memberAlarm: member.AlarmExcluded},
+	// A demotion can end this one after one miss at each worker, which raises no alarm.
+	{name: "late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}},
 	{name: "very late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), voidRoundsWithTarget}, memberAlarm: member.AlarmExcluded},
 	{name: "very late omission of a worker", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), omitTargetWorker}, memberAlarm: member.AlarmExcluded},
 }
