@@ -41,6 +41,8 @@ type ServerStatus struct {
 	// TrustedReplicas has bit i set if the sender, a replica, accepts replica i
 	// of its group as the aggregator.
 	TrustedReplicas uint8
+	// HasHeardWitnesses is false while the sender, since its start, could be far behind without knowing.
+	HasHeardWitnesses bool
 }
 
 // Candidate is the result of one round before ordering and decryption.

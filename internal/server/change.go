@@ -31,9 +31,7 @@ func (s *Server) SubmitChange(change *ledger.Change) error {
 // block, an aggregator signs a candidate without a table. No participant vouches for that
 // candidate's height, so the aggregator first serves members for witnessRounds.
 func (s *Server) endorseChange(round uint64) {
-	shift := s.getStrideShift(round)
-	delay := (witnessRounds - 1 + 1<<shift) * max(s.tip.Configuration.Parameters.RoundDuration, time.Second)
-	if !s.replica.HasChange() || !s.isAggregator() || s.isSuspended() || s.options.Host.Now()-s.supervision.stallTime < delay {
+	if !s.replica.HasChange() || !s.isAggregator() || s.isSuspended() || !s.hasWaitedForWitnesses() {
 		return
 	}
 	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent, StrideShift: s.replica.GetStrideShift()}
@@ -45,6 +43,13 @@ func (s *Server) endorseChange(round uint64) {
 		candidate.Aggregators[group] = aggregator.Index
 	}
 	s.identity.EndorseCandidate(candidate, s.send)
+}
+
+// hasWaitedForWitnesses reports whether the server has served members at its tip for witnessRounds.
+func (s *Server) hasWaitedForWitnesses() bool {
+	shift := s.getStrideShift(s.tip.Configuration.RoundAt(s.clock.Now()))
+	delay := (witnessRounds - 1 + 1<<shift) * max(s.tip.Configuration.Parameters.RoundDuration, time.Second)
+	return s.options.Host.Now()-s.supervision.stallTime >= delay
 }
 
 // getStrideShift returns the stride that this server's members use after round.

@@ -24,6 +24,9 @@ import (
 // its key must not displace them.
 const maxConnectionsPerKey = 6
 
+// maxPartSize bounds a part of a share under every configuration that can run.
+const maxPartSize = 6 << 20
+
 // inboundConnections tracks the accepted connections by the peer's key.
 type inboundConnections struct {
 	mutex sync.Mutex
@@ -169,7 +172,7 @@ func (in *inbound) GetFrameLimit(kind node.Kind) int {
 func (in *inbound) getSubmissionLimit() int {
 	limit := in.session.GetFrameLimit()
 	if in.server.GetStatus().IsRestoring {
-		return max(limit, witness.UploadSize)
+		return max(limit, maxPartSize)
 	}
 	return limit
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,6 +27,8 @@ type evidenceState struct {
 	fork      *witness.Fork
 	// settledHeight is the tip at the previous report deadline, which no peer should lack.
 	settledHeight uint64
+	// hasHeardWitnesses is as in protocol.ServerStatus. It stays true.
+	hasHeardWitnesses bool
 }
 
 // handleEvidence verifies a proof or fork without the server's mutex. The result is in force
@@ -108,6 +111,15 @@ func (s *Server) sendEvidence() {
 			in.connection.Send(frame)
 		}
 	}
+}
+
+// checkWitnesses reports whether the server would know by now if all replicas had started from old
+// disks: its tip was recent, it has served members for the witness delay, or a live peer reports so.
+func (s *Server) checkWitnesses() bool {
+	s.evidence.hasHeardWitnesses = s.evidence.hasHeardWitnesses ||
+		s.isServing && (s.tip.Configuration.RoundAt(s.clock.Now()) <= s.tip.Round+maxReadyLag+1 || s.hasWaitedForWitnesses()) ||
+		slices.ContainsFunc(s.links, func(l *link) bool { return s.detector.GetStatus(l.id).HasHeardWitnesses })
+	return s.evidence.hasHeardWitnesses
 }
 
 // getKnownHeight returns the value of Status.KnownHeight.

@@ -86,7 +86,7 @@ func (s *Status) CheckReadiness() error {
 	case s.KnownHeight > s.Tip.Height:
 		return fmt.Errorf("the server is catching up: it has height %d of %d", s.Tip.Height, s.KnownHeight)
 	}
-	return errors.New("the server is in start-up recovery, or does not reach a quorum of replicas with initialized data directories")
+	return errors.New("the server is in start-up recovery, waits for its members' heights, or does not reach a quorum of replicas with initialized data directories")
 }
 
 // Server is a replica or a stand-alone worker. It is safe for concurrent use.

@@ -114,7 +114,7 @@ func (s *Server) updateReadiness() {
 		pausedGroups |= 1 << s.identity.Self.Group
 	}
 	s.worker.SetPausedGroups(pausedGroups)
-	s.isReady = isInRounds && isCurrent && (s.replica == nil || s.replica.HasIntactState())
+	s.isReady = s.checkWitnesses() && isInRounds && isCurrent && (s.replica == nil || s.replica.HasIntactState())
 	if s.isReady != wasReady {
 		s.recorder.Logger.Info("readiness changed", "ready", s.isReady, "height", s.tip.Height)
 	}
@@ -127,7 +127,7 @@ func (s *Server) updateReadiness() {
 		s.supervision.overdueRound = protocol.GetOverdueRound(s.tip.Configuration, s.clock.Now())
 		s.worker.Configure(s.identity, s.tip.Height)
 	}
-	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: isInRounds}
+	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses}
 	s.detector.SetStatus(status)
 	if s.replica != nil {
 		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
@@ -201,6 +201,7 @@ func (s *Server) endRound(round uint64) error {
 
 // checkCandidate judges this group's aggregator by a decided candidate.
 func (s *Server) checkCandidate(candidate *protocol.Candidate) {
+	s.evidence.hasHeardWitnesses = s.evidence.hasHeardWitnesses || candidate.Round > protocol.GetExpiredRound(s.tip.Configuration, s.clock.Now())
 	if candidate.Table == ledger.TableAbsent {
 		return
 	}

@@ -79,7 +79,7 @@ func TestRestoredBackupsContinueTheChainAcrossAChange(t *testing.T) {
 func (s *simulation) submitLargerTable(t *testing.T) {
 	configuration := s.chain.getTip().Configuration
 	parameters := configuration.Parameters
-	parameters.WriteCount++
+	parameters.CellCount *= 2
 	change := s.fixture.SignChange(configuration, &ledger.Change{Parameters: &parameters})
 	testutil.RequireSuccess(t, s.listByRole(RoleReplica)[0].process.server.SubmitChange(change))
 }
@@ -130,6 +130,21 @@ func TestFalseConfirmationLowersNoBarrier(t *testing.T) {
 		m.createRequest()
 		s.runUntil(6950 * time.Millisecond)
 		s.restoreSnapshot(taken, s.now)
+		return nil
+	})
+}
+
+func TestRolledBackReplicasAreNotReadyBeforeTheyHearWitnesses(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.rollBackBlocks(t, s.listByRole(RoleReplica), func(*snapshot) {})
+		injectEach(s.listByRole(RoleMember), s.now+2*time.Second, injectPause)
+		for endTime := s.now + 6*time.Second; s.now < endTime && s.result.Violation == nil; {
+			s.runUntil(s.now + 50*time.Millisecond)
+			for _, m := range s.listByRole(RoleReplica) {
+				status := m.process.server.GetStatus()
+				testutil.RequireEqual(t, "is ready and far behind", status.IsReady && status.Tip.Height+3 < s.chain.getTip().Height, false)
+			}
+		}
 		return nil
 	})
 }

@@ -69,17 +69,19 @@ func (f *Fork) save(directory vfs.FS) error {
 	return nil
 }
 
+// readFork returns nil for a damaged file. It proves nothing, and stopped peers send their evidence again.
 func readFork(directory vfs.FS, name string) (*Fork, error) {
 	data, err := vfs.ReadFile(directory, name)
 	if err != nil {
 		return nil, err
 	}
 	var file forkFile
-	if err := json.Unmarshal(data, &file); err != nil {
-		return nil, err
-	}
-	if file.Version != forkFileVersion {
+	isIntact := json.Unmarshal(data, &file) == nil
+	if file.Version > forkFileVersion {
 		return nil, fmt.Errorf("format version is %d, and this release reads version %d", file.Version, forkFileVersion)
+	}
+	if !isIntact {
+		return nil, nil
 	}
 	return &file.Fork, nil
 }
@@ -99,7 +101,9 @@ func (m *Monitor) LoadForks(directory vfs.FS) error {
 		if err != nil {
 			return fmt.Errorf("read the fork evidence %s: %w", name, err)
 		}
-		m.forks = append(m.forks, knownFork{fork, isAccepted})
+		if fork != nil {
+			m.forks = append(m.forks, knownFork{fork, isAccepted})
+		}
 	}
 	m.selectFork()
 	m.savedFork = m.GetFork()

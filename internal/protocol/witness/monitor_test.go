@@ -145,6 +145,7 @@ func TestOutdatedNodeResumesOnceItLearnsOfTheRotation(t *testing.T) {
 	testutil.RequireEqual(t, "is stopped", m.GetFork() != nil && m.GetWitnessedHeight() == 4, true)
 	testutil.RequireSuccess(t, m.SaveFork(disk))
 	advanceTo(m, own, 2)
+	testutil.RequireSuccess(t, vfs.ReplaceFile(disk, "fork-2.json", []byte("damaged")))
 	restarted := newMonitorAt(own, 2)
 	testutil.RequireSuccess(t, restarted.LoadForks(disk))
 	testutil.RequireEqual(t, "is stopped", m.GetFork() != nil || m.GetWitnessed() != nil || restarted.GetFork() != nil, false)
