@@ -119,6 +119,7 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 	}
 	options.Logger.Info("server started", "listen_address", settings.ListenAddress, "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
+	tasks.Go(func() error { return logVersionMismatches(ctx, listener.GetStatistics, options.Logger) })
 	tasks.Go(func() error { return runTicks(ctx, tickRequests, node.Tick) })
 	tasks.Go(func() error {
 		eraseRetiredKeys(ctx, settings.KeyFiles, func() *ledger.Configuration { return node.GetStatus().Tip.Configuration }, options.Logger)

@@ -64,10 +64,9 @@ func (s Sender) QueueSubmissions(ctx context.Context, submissions []client.Submi
 			for {
 				chunk := selectChunk(submissions[len(statuses):], chunkLength)
 				accepted, err := s.Client.SubmitBatch(ctx, chunk)
-				if client.GetStatusCode(err) != http.StatusTooManyRequests || len(chunk) == 1 {
+				if client.GetStatusCode(err) != http.StatusTooManyRequests || !s.shouldSplit(ctx, chunk) {
 					return accepted, checkResponse(accepted, len(chunk), err)
 				}
-				// The node queues all or none, and the chunk may exceed even an empty outbox.
 				chunkLength = len(chunk) / 2
 			}
 		})
@@ -78,6 +77,16 @@ func (s Sender) QueueSubmissions(ctx context.Context, submissions []client.Submi
 		s.OnProgress(len(statuses))
 	}
 	return statuses, nil
+}
+
+// shouldSplit reports whether to halve a chunk that the outbox has refused as a whole. Short
+// chunks of records pack badly, so those wait unless they exceed even an empty outbox.
+func (s Sender) shouldSplit(ctx context.Context, chunk []client.Submission) bool {
+	if len(chunk) == 1 || chunk[0].IsPublic {
+		return len(chunk) > 1
+	}
+	status, err := s.Client.GetStatus(ctx)
+	return err == nil && status.QueuedCount == 0
 }
 
 // selectChunk returns a nonempty prefix of at most maxLength submissions that fits in

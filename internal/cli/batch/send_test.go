@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -115,4 +116,15 @@ func TestRetryEndsWhenTheNodeMakesNoProgress(t *testing.T) {
 			t.Errorf("error is %v, %v after the expected time", err, delay)
 		}
 	})
+}
+
+func TestFullOutboxDoesNotShortenPacks(t *testing.T) {
+	cluster, node, sender := startSender(t)
+	sender.OnRetry = func(error) { cluster.SaveQueuedEntries() }
+	var progress []int
+	sender.OnProgress = func(count int) { progress = append(progress, count) }
+	must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{Recipients: []string{"member-1"}}, strings.Repeat("{}\n", 2000))))
+	if entryCount := len(node.ListQueuedEntries()); !slices.Equal(progress, []int{1000, 2000}) || entryCount > 50 {
+		t.Errorf("progress is %v with %d queued entries, expected two packed chunks of 1,000", progress, entryCount)
+	}
 }

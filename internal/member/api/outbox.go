@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"meridian.example/meridian/client"
@@ -46,8 +47,11 @@ func (s *Service) cancelEntry(r *request) error {
 	if errors.Is(err, writer.ErrNotFound) {
 		// The outbox may have been lost, and the submission not yet found in the ledger.
 		return s.serveRead(r, s.newRecordSource(componentOutbox|componentSent), func() (answer, error) {
-			status, err := s.node.Writer().Cancel(id)
-			return newFinalAnswer(convertStatus(status), err)
+			saved, findErr := s.findStatus(id)
+			if findErr == nil && saved.State == writer.StateSaved {
+				return answer{}, fmt.Errorf("%w: it is in block %d", writer.ErrNotCancellable, saved.Location.Height)
+			}
+			return answer{}, cmp.Or(findErr, err)
 		})
 	} else if err != nil {
 		return err

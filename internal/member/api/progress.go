@@ -6,16 +6,31 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
-// stateUnknown is the state that findStatus gives to an ID that the outbox lacks.
+// stateUnknown is the state of an ID that is no submission of this member.
 const stateUnknown = writer.State(client.StateUnknown)
 
-// findStatus consults only the outbox. The ledger cannot replace it: the first entry
-// of a record may be saved while the others were lost with the outbox.
+// findStatus also finds a sealed record that was saved before the outbox was lost.
 func (s *Service) findStatus(id ledger.Hash) (writer.Status, error) {
+	status, err := s.findOutboxStatus(id)
+	if status.State != stateUnknown || s.node.Sent() == nil {
+		return status, err
+	}
+	record, err := s.node.Sent().GetRecord(id)
+	if errors.Is(err, archive.ErrNotFound) {
+		return status, nil
+	}
+	status.State, status.EntryIDs, status.Time = writer.StateSaved, record.EntryIDs, record.Time
+	status.Location = store.Location{Height: record.Cursor.Height, Round: record.Round, Index: int(record.Cursor.Index)}
+	return status, err
+}
+
+func (s *Service) findOutboxStatus(id ledger.Hash) (writer.Status, error) {
 	status, err := s.node.Writer().GetStatus(id)
 	if errors.Is(err, writer.ErrNotFound) {
 		return writer.Status{ID: id, RecordID: id, State: stateUnknown}, nil

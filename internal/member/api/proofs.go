@@ -129,7 +129,7 @@ func (s *Service) discloseRecords(r *request) error {
 	search := s.newRecordSearch(filter)
 	return s.serveRead(r, s.newRecordSource(search.components), func() (answer, error) {
 		return answer{value: jsonStream(func(output io.Writer) error {
-			err := search.reader.WriteDisclosure(output, search.listRecords(r.Context()))
+			err := search.getReader().WriteDisclosure(output, search.listRecords(r.Context()))
 			if errors.Is(err, archive.ErrNotFound) {
 				return newError(http.StatusNotFound, "no sealed record matches the filter")
 			}

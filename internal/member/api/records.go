@@ -4,76 +4,14 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"iter"
 	"net/http"
-	"slices"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/ledger"
 )
-
-// recordSearch is a filter that is bound to the archives of its directions.
-type recordSearch struct {
-	components component
-	reader     archive.Reader
-	query      archive.Query
-	// isSelected is nil if query is the whole filter.
-	isSelected func(archive.Record) (bool, error)
-}
-
-func (s *Service) newRecordSearch(filter client.RecordFilter) recordSearch {
-	search := recordSearch{components: componentsAll, query: archive.Query{Text: filter.Text, Since: filter.Since, Until: filter.Until}}
-	switch filter.Direction {
-	case client.DirectionReceived:
-		search.components, search.query.Author = componentReceived, filter.Counterparty
-	case client.DirectionSent:
-		search.components = componentOutbox | componentSent
-	}
-	// Only the outbox knows the recipients.
-	if filter.Counterparty != search.query.Author {
-		search.isSelected = func(record archive.Record) (bool, error) {
-			if !record.IsSent {
-				return record.Author == filter.Counterparty, nil
-			}
-			status, err := s.findStatus(record.ID)
-			return slices.Contains(status.Recipients, filter.Counterparty), err
-		}
-	}
-	search.reader = s.mergeArchives(search.components)
-	return search
-}
-
-func (search recordSearch) listRecords(ctx context.Context) iter.Seq2[archive.Record, error] {
-	return func(yield func(archive.Record, error) bool) {
-		for record, err := range search.reader.Search(ctx, search.query) {
-			isSelected := true
-			if err == nil && search.isSelected != nil {
-				isSelected, err = search.isSelected(record)
-			}
-			if (isSelected || err != nil) && !yield(record, err) {
-				return
-			}
-		}
-	}
-}
-
-func (search recordSearch) countRecords(ctx context.Context) (count int, _ error) {
-	if search.isSelected == nil {
-		return search.reader.CountRecords(ctx, search.query)
-	}
-	search.query.Cursor = archive.Cursor{}
-	for _, err := range search.listRecords(ctx) {
-		if err != nil {
-			return 0, err
-		}
-		count++
-	}
-	return count, nil
-}
 
 func (s *Service) readInbox(r *request) error {
 	query := r.parseRecordQuery("author")
@@ -122,7 +60,7 @@ func (s *Service) newRecordPage(components component, cursor string) client.Reco
 	return page
 }
 
-func (s *Service) fillRecordPage(page *client.RecordPage, records iter.Seq2[archive.Record, error], limit int) (isFull bool, _ error) {
+func (s *Service) fillRecordPage(page *client.RecordPage, records recordSequence, limit int) (isFull bool, _ error) {
 	size := 0
 	for archived, err := range records {
 		var record client.Record
@@ -147,7 +85,7 @@ func (s *Service) fillRecordPage(page *client.RecordPage, records iter.Seq2[arch
 func (s *Service) describeRecord(archived archive.Record) (client.Record, error) {
 	record := client.Record{ID: archived.ID, Direction: client.DirectionReceived}
 	if archived.IsSent {
-		status, err := s.findStatus(archived.ID)
+		status, err := s.findOutboxStatus(archived.ID)
 		if err != nil {
 			return record, err
 		}

@@ -74,6 +74,7 @@ func TestFilters(t *testing.T) {
 		{}:                                 {"ace", "bdg", "abcde"},
 		{Text: "Tstu0000001"}:              {"ae", "bg", "abe"},
 		{Text: "MÜLLER"}:                   {"c", "", "c"},
+		{Counterparty: "member-1"}:         {"ae", "bg", "abe"},
 		{Text: "absent"}:                   {},
 		{Counterparty: "member-2"}:         {"c", "bd", "bcd"},
 		{Since: times[1], Until: times[2]}: {"c", "b", "bc"},
@@ -183,4 +184,30 @@ func TestFirstSubmissionTimePreventsADuplicate(t *testing.T) {
 	requireStatusCode(t, err, http.StatusConflict)
 	_, err = restored.Client.SubmitBatch(ctx, []client.Submission{submission})
 	requireStatusCode(t, err, http.StatusConflict)
+}
+
+func TestSavedRecordKeepsItsStateAfterALostDisk(t *testing.T) {
+	cluster := newCluster(t)
+	id := submitRecord(t, startNode(t, cluster, 0), "a", "member-1")
+	cluster.SaveQueuedEntries()
+	node := startNode(t, cluster, 0)
+	if status := must.Get(node.Client.GetEntry(t.Context(), id, 0)); status.State != client.StateSaved || status.Height != 1 {
+		t.Errorf("status is %+v, expected saved at height 1", status)
+	}
+	_, err := node.Client.CancelEntry(t.Context(), id)
+	requireStatusCode(t, err, http.StatusConflict)
+}
+
+func TestTimelineOfAFrequentRecipient(t *testing.T) {
+	cluster := newCluster(t)
+	node := startNode(t, cluster, 0)
+	for _, body := range []string{"a", "b", "c"} {
+		must.Get(node.Client.SubmitBatch(t.Context(), slices.Repeat([]client.Submission{{Payload: []byte(body), Recipients: []string{"member-1"}}}, 700)))
+	}
+	submitRecord(t, node, "d", "member-2")
+	cluster.SaveQueuedEntries()
+	query := client.RecordQuery{Filter: client.RecordFilter{Counterparty: "member-1"}, Before: client.InboxEnd, ShouldCount: true}
+	if page := must.Get(node.Client.ReadTimeline(t.Context(), query)); *page.Count != 2100 || string(page.Records[0].Body) != "c" {
+		t.Errorf("count is %d and the newest body %q, expected 2100 and c", *page.Count, page.Records[0].Body)
+	}
 }
