@@ -79,14 +79,11 @@ func (s Sender) QueueSubmissions(ctx context.Context, submissions []client.Submi
 	return statuses, nil
 }
 
-// shouldSplit reports whether to halve a chunk that the outbox has refused as a whole. Short
-// chunks of records pack badly, so those wait unless they exceed even an empty outbox.
+// shouldSplit reports whether a chunk that the outbox has refused exceeds even an empty
+// one. Otherwise it waits: short chunks pack badly, and take the space of urgent records.
 func (s Sender) shouldSplit(ctx context.Context, chunk []client.Submission) bool {
-	if len(chunk) == 1 || chunk[0].IsPublic {
-		return len(chunk) > 1
-	}
 	status, err := s.Client.GetStatus(ctx)
-	return err == nil && status.QueuedCount == 0
+	return len(chunk) > 1 && err == nil && status.QueuedCount == 0
 }
 
 // selectChunk returns a nonempty prefix of at most maxLength submissions that fits in

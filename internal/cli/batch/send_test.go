@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -62,15 +63,16 @@ func TestBatchLargerThanTheOutbox(t *testing.T) {
 	const totalCount = apitest.MaxQueuedEntries + 100
 	var retryCount, completedCount int
 	sender.OnRetry = func(err error) {
-		if queuedCount := len(node.ListQueuedEntries()); queuedCount != apitest.MaxQueuedEntries {
-			t.Errorf("sender waits after %v with %d queued entries, expected a full outbox", err, queuedCount)
+		if queuedCount := len(node.ListQueuedEntries()); queuedCount != client.MaxBatchItemCount {
+			t.Errorf("sender waits after %v with %d queued entries, expected one chunk", err, queuedCount)
 		}
 		retryCount++
 		cluster.SaveQueuedEntries()
 	}
 	statuses := must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{IsPublic: true, IsUnordered: true}, strings.Repeat("{}\n", totalCount))))
 	sender.OnProgress = func(count int) {
-		if completedCount = count; count == apitest.MaxQueuedEntries {
+		completedCount = count
+		if count == client.MaxBatchItemCount {
 			cluster.SaveQueuedEntries()
 		}
 	}
@@ -126,5 +128,21 @@ func TestFullOutboxDoesNotShortenPacks(t *testing.T) {
 	must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{Recipients: []string{"member-1"}}, strings.Repeat("{}\n", 2000))))
 	if entryCount := len(node.ListQueuedEntries()); !slices.Equal(progress, []int{1000, 2000}) || entryCount > 50 {
 		t.Errorf("progress is %v with %d queued entries, expected two packed chunks of 1,000", progress, entryCount)
+	}
+}
+
+func TestChunkThatExceedsAnEmptyOutboxIsSplit(t *testing.T) {
+	_, _, sender := startSender(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	sender.OnRetry = func(error) { cancel() }
+	// The outbox has space for the entries of 15 such records.
+	submissions := make([]client.Submission, 16)
+	for index := range submissions {
+		submissions[index] = client.Submission{Payload: make([]byte, client.MaxRecordSize), Recipients: []string{"member-1"}}
+		must.Get(rand.NewChaCha8([32]byte{byte(index)}).Read(submissions[index].Payload))
+	}
+	if statuses, err := sender.QueueSubmissions(ctx, submissions); len(statuses) != 8 {
+		t.Errorf("%d submissions are queued with error %v, expected 8", len(statuses), err)
 	}
 }
