@@ -17,7 +17,7 @@ build:
 
 # Process tests run clusters in real time, so they run one at a time. Compute tests have
 # no real-time timeout, so they can use just the processor time that those leave idle.
-PROCESS_TESTS := $(addprefix ./test/,cluster console faults operations wire)
+PROCESS_TESTS := $(addprefix ./test/,cluster console faults member operations wire)
 COMPUTE_TESTS := ./ledger $(addprefix ./internal/,sim storage/store storage/hashindex member/private/pacing protocol/admission protocol/consensus crypto/dpf)
 OTHER_TESTS = $(filter-out $(shell go list $(PROCESS_TESTS) $(COMPUTE_TESTS)),$(shell go list ./...))
 IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice -n 19)

@@ -19,4 +19,5 @@ of its failures. The hash is over the decoded records, so saving a file with ano
 and run again. The second run took 60 s, at the allowance of 8 writes a round. The recipient had 500 records of the batch.
 
 **A full outbox.** The API queues a request whole or not at all, so waiting alone would never finish a request that is
-larger than the outbox. After a 429 the sender halves the request, and waits only when a single record is refused.
+larger than the outbox. The sender first halved the request after every 429, down to single records. Those are not packed,
+and take the outbox's reserve for urgent records. It now halves only if the outbox is empty, and otherwise waits.

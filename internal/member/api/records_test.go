@@ -203,6 +203,7 @@ func TestTimelineOfAFrequentRecipient(t *testing.T) {
 	node := startNode(t, cluster, 0)
 	for _, body := range []string{"a", "b", "c"} {
 		must.Get(node.Client.SubmitBatch(t.Context(), slices.Repeat([]client.Submission{{Payload: []byte(body), Recipients: []string{"member-1"}}}, 700)))
+		cluster.SaveQueuedEntries()
 	}
 	submitRecord(t, node, "d", "member-2")
 	cluster.SaveQueuedEntries()
