@@ -3,6 +3,7 @@ package admission_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/protocol/admission"
@@ -34,28 +35,36 @@ func (c *chain) appendBlock(round uint64, state ledger.TableState, strideShift u
 	return header.Rate
 }
 
-func TestRateHalvesOncePerLag(t *testing.T) {
-	for state, floor := range map[ledger.TableState]uint32{ledger.TableOverflowed: one / 100, ledger.TableDamaged: one} {
-		c := newChain(10)
-		for index := range uint64(40) {
-			expected := max(floor, uint32(4*one)>>(index/admission.Lag))
-			testutil.RequireEqual(t, fmt.Sprintf("rate after %d tables in state %v", index+1, state), c.appendBlock(11+index, state, 0), expected)
+func TestRateAfterSpoiledTables(t *testing.T) {
+	for _, test := range []struct {
+		state       ledger.TableState
+		strideShift uint8
+		expected    []uint32
+		floor       uint32
+	}{
+		{ledger.TableOverflowed, 0, []uint32{4 * one, 2 * one, one, one, one, one / 2, one / 2, one / 2, one / 4}, one / 100},
+		{ledger.TableOverflowed, 2, []uint32{one / 2, one / 2, one / 2, one / 4}, one / 100},
+		{ledger.TableDamaged, 0, []uint32{one}, one},
+	} {
+		c, round := newChain(8), uint64(8)
+		appendBlocks := func(blockCount int, state ledger.TableState) (rates []uint32) {
+			for range blockCount {
+				round += 1 << test.strideShift
+				rates = append(rates, c.appendBlock(round, state, test.strideShift))
+			}
+			return rates
 		}
-		testutil.RequireEqual(t, "rate after a decoded table", c.appendBlock(51, ledger.TableDecoded, 0), floor+floor/16)
+		appendBlocks(5, ledger.TableDecoded)
+		if rates := appendBlocks(40, test.state); !slices.Equal(rates[:len(test.expected)], test.expected) || rates[39] != test.floor {
+			t.Errorf("rates are %v, expected %+v", rates, test)
+		}
+		testutil.RequireEqual(t, "rate after a decoded table", appendBlocks(1, ledger.TableDecoded)[0], test.floor+test.floor/16)
 	}
 }
 
-func TestRateAfterVoidRoundsAndShortTables(t *testing.T) {
-	for voidCount, expected := range []uint32{8 * one, 8 * one, 8 * one, 4 * one, 4 * one} {
-		actual := newChain(10).appendBlock(11+uint64(voidCount), ledger.TableShort, 0)
-		testutil.RequireEqual(t, fmt.Sprintf("rate after %d void rounds", voidCount), actual, expected)
-	}
-}
-
-func TestUnusedRoundsAreNotVoid(t *testing.T) {
-	c := newChain(7)
-	for round := uint64(8); round < 60; round += 4 {
-		testutil.RequireEqual(t, fmt.Sprintf("rate of round %d", round), c.appendBlock(round, ledger.TableDecoded, 2), 8*one)
+func TestVoidRoundsAndShortTablesKeepTheRate(t *testing.T) {
+	for voidCount := range uint64(10) {
+		testutil.RequireEqual(t, fmt.Sprintf("rate after %d void rounds", voidCount), newChain(10).appendBlock(11+voidCount, ledger.TableShort, 0), 8*one)
 	}
 }
 
@@ -84,7 +93,7 @@ func TestKnownLimitsAreFinal(t *testing.T) {
 func TestClassifyTable(t *testing.T) {
 	for counts, expected := range map[[2]int]ledger.TableState{
 		{128, 0}: ledger.TableDecoded, {160, 0}: ledger.TableDecoded, {161, 0}: ledger.TableDamaged,
-		{60, 85}: ledger.TableDecoded, {60, 86}: ledger.TableDamaged,
+		{60, 170}: ledger.TableDecoded, {60, 171}: ledger.TableDamaged,
 		{112, 0}: ledger.TableDecoded, {111, 0}: ledger.TableShort, {0, 0}: ledger.TableShort,
 	} {
 		testutil.RequireEqual(t, fmt.Sprintf("state with counts %v", counts), admission.ClassifyTable(parameters, counts[0], counts[1]), expected)

@@ -2,13 +2,8 @@ package admission
 
 import "meridian.example/meridian/ledger"
 
-const (
-	// minRate is 0.01 writes per member and round.
-	minRate = ledger.ProbabilityOne / 100
-	// minPauseRounds is the number of consecutive void rounds that lowers the rate. A
-	// failover voids fewer, and its backlog fits in the table.
-	minPauseRounds = 3
-)
+// minRate is 0.01 writes per member and round.
+const minRate = ledger.ProbabilityOne / 100
 
 func getMaxRate(p ledger.Parameters) uint32 { return uint32(p.WriteCount) * ledger.ProbabilityOne }
 
@@ -16,7 +11,7 @@ func getMaxRate(p ledger.Parameters) uint32 { return uint32(p.WriteCount) * ledg
 // have a valid proof and undecodedCellCount cells remain after peeling.
 func ClassifyTable(p ledger.Parameters, decodedCount, undecodedCellCount int) ledger.TableState {
 	switch {
-	case 6*undecodedCellCount > p.ProjectionCount*p.CellCount || decodedCount > p.RoundCapacity:
+	case 3*undecodedCellCount > p.ProjectionCount*p.CellCount || decodedCount > p.RoundCapacity:
 		return ledger.TableDamaged
 	case 8*(decodedCount+2*undecodedCellCount) < 7*p.GetAttemptCount():
 		// An undecoded cell holds at least two attempts, which are not missing.
@@ -29,15 +24,18 @@ func ClassifyTable(p ledger.Parameters, decodedCount, undecodedCellCount int) le
 // state. It uses only integers, so every architecture computes the same header.
 func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.TableState) uint32 {
 	inForce, _ := s.GetLimits(round, 0)
-	rate, isAfterPause := s.initial.Rate, false
-	if newest := s.decisions[0]; s.count > 0 {
-		rate, isAfterPause = newest.Rate, (round-newest.round)>>inForce.StrideShift > minPauseRounds
+	rate := s.initial.Rate
+	if s.count > 0 {
+		rate = s.decisions[0].Rate
 	}
 	switch {
+	case state == ledger.TableOverflowed && inForce.StrideShift == ledger.MaxStrideShift:
+		rate = min(rate, min(inForce.Rate, ledger.RateOne)/2) // one write each does not fit at peak
 	case state == ledger.TableOverflowed:
-		rate = min(rate, inForce.Rate/2)
-	case state == ledger.TableDamaged || isAfterPause:
-		rate = min(rate, max(ledger.ProbabilityOne, inForce.Rate/2))
+		// Below one write, which few members exceed, a decrease waits for the effect of the previous one.
+		rate = min(rate, max(ledger.RateOne, rate/2), inForce.Rate/2)
+	case state == ledger.TableDamaged:
+		rate = min(rate, ledger.RateOne)
 	case state != ledger.TableAbsent:
 		rate += rate / 16
 	}

@@ -6,9 +6,12 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
+
+var parameters = ledger.DefaultParameters()
 
 // driver shows one rule a chain. round is the next round.
 type driver struct {
@@ -16,10 +19,12 @@ type driver struct {
 	height, round uint64
 	strideShift   uint8
 	rosterSize    int
+	// header has the remaining fields of the next blocks.
+	header ledger.Header
 }
 
 func newDriver() *driver {
-	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, rosterSize: rosterSize}
+	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, rosterSize: fullRosterSize}
 	d.observeBlocks(10, ledger.TableDecoded, ParticipationAccepted)
 	return d
 }
@@ -27,7 +32,8 @@ func newDriver() *driver {
 func (d *driver) observeBlocks(count int, table ledger.TableState, participation Participation) {
 	for range count {
 		d.height++
-		d.ObserveHeader(&ledger.Header{Height: d.height, Round: d.round, Table: table, StrideShift: d.strideShift}, participation)
+		d.header.Height, d.header.Round, d.header.Table, d.header.StrideShift = d.height, d.round, table, d.strideShift
+		d.ObserveHeader(&d.header, participation, &parameters)
 		d.round += 1 << d.strideShift
 	}
 }
@@ -55,9 +61,10 @@ func requireWithin(t *testing.T, name string, actual, low, high int) {
 func TestEachKindOfBadRoundHoldsEntries(t *testing.T) {
 	for name, runOutage := range map[string]func(*driver){
 		"void":       func(d *driver) { d.round += 60 },
-		"stride":     func(d *driver) { d.round, d.strideShift = d.round+243, 2 },
+		"stride":     func(d *driver) { d.round, d.strideShift = d.round+17, 2 },
 		"skipped":    func(d *driver) { d.round, d.height = d.round+60, d.height+60 },
 		"missed":     func(d *driver) { d.observeBlocks(60, ledger.TableDecoded, ParticipationMissed) },
+		"stale":      func(d *driver) { d.observeBlocks(60, ledger.TableDecoded, ParticipationStale) },
 		"overflowed": func(d *driver) { d.observeBlocks(60, ledger.TableOverflowed, ParticipationAccepted) },
 		"damaged":    func(d *driver) { d.observeBlocks(60, ledger.TableDamaged, ParticipationUnknown) },
 	} {
@@ -70,12 +77,109 @@ func TestEachKindOfBadRoundHoldsEntries(t *testing.T) {
 	}
 }
 
+// sendRound submits steady arrivals, and returns the ready entries of the next round.
+func (d *driver) sendRound(table ledger.TableState) int {
+	d.submitEntries(1, 15)
+	d.StartRound(d.round, d.rosterSize)
+	readyCount := d.CountReady(1)
+	if table == ledger.TableDecoded {
+		d.RemoveEntries(1, readyCount)
+	}
+	d.StartRound(d.round+1, d.rosterSize) // the writer starts a round before it has the previous block
+	d.observeBlocks(1, table, ParticipationAccepted)
+	return readyCount
+}
+
+func TestNoPatternOfBadRoundsRaisesTheLoad(t *testing.T) {
+	generator := rand.New(rand.NewPCG(1, 0))
+	for badPercent := 10; badPercent < 100; badPercent += 10 {
+		d, highestCount := newDriver(), 0
+		for index := range 500 {
+			table := ledger.TableDecoded
+			if index < 180 && generator.IntN(100) < badPercent {
+				table = ledger.TableOverflowed
+			}
+			highestCount = max(highestCount, d.sendRound(table))
+		}
+		requireWithin(t, "highest load for 15 arrivals a round", highestCount, 24, 25)
+		testutil.RequireEqual(t, "remaining queues", len(d.queues), 0)
+	}
+}
+
+func TestDamagedTableAllowsRetriesAtOneWrite(t *testing.T) {
+	for header, expected := range map[ledger.Header]int{
+		{Rate: ledger.RateOne, EntryCount: 52}: 1, {Rate: ledger.RateOne, EntryCount: 51}: 0, {Rate: 2 * ledger.RateOne, EntryCount: 100}: 0,
+	} {
+		d := newDriver()
+		d.header = header
+		d.submitEntries(1, 1)
+		d.observeBlocks(10, ledger.TableDamaged, ParticipationAccepted)
+		d.StartRound(d.round, d.rosterSize)
+		testutil.RequireEqual(t, "ready entries", d.CountReady(1), expected)
+	}
+}
+
+func TestFrequentFailoversGainDebt(t *testing.T) {
+	d := newDriver()
+	for index, expected := range []int{0, 0, 3, 0} {
+		if index == 3 {
+			d.observeBlocks(2*failoverRefillRounds, ledger.TableDecoded, ParticipationAccepted)
+		}
+		d.submitEntries(1, 15)
+		d.round += maxFailoverRounds
+		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		testutil.RequireEqual(t, "delay", d.countRoundsUntilReady(1, 15), expected)
+		d.RemoveEntries(1, 15)
+		d.observeBlocks(10, ledger.TableDecoded, ParticipationAccepted)
+	}
+}
+
+func TestBatchesYieldToTheRostersBacklog(t *testing.T) {
+	for name, test := range map[string]struct {
+		applyFault         func(*driver)
+		expectedBatchCount int
+	}{
+		"own outage":     {func(d *driver) { d.observeBlocks(10, ledger.TableDecoded, ParticipationMissed) }, 6},
+		"pause":          {func(d *driver) { d.round += 10 }, 1},
+		"small roster":   {func(d *driver) { d.round, d.rosterSize = d.round+10, 300 }, 6},
+		"stride":         {func(d *driver) { d.strideShift = 1 }, 2},
+		"absent members": {func(d *driver) { d.header.ParticipantCount = 5000 }, 1},
+	} {
+		d := newDriver()
+		checkWrites := func(expectedBatchCount int) {
+			d.StartRound(d.round, d.rosterSize)
+			singleCount, batchCount := d.DivideWrites(8, 2, 100)
+			testutil.RequireEqual(t, name+": writes", [2]int{singleCount, batchCount}, [2]int{2, expectedBatchCount})
+		}
+		d.header.ParticipantCount = fullRosterSize
+		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		test.applyFault(d)
+		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		checkWrites(test.expectedBatchCount)
+		d.header.ParticipantCount, d.strideShift = fullRosterSize, 0
+		d.observeBlocks(20, ledger.TableDecoded, ParticipationAccepted)
+		checkWrites(6)
+	}
+}
+
+func TestEndOfStrideIsNoOutage(t *testing.T) {
+	d := newDriver()
+	d.round, d.strideShift = 12, 2
+	d.observeBlocks(5, ledger.TableDecoded, ParticipationAccepted)
+	d.strideShift = 0
+	for range admission.Lag {
+		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		d.round += 3
+		testutil.RequireEqual(t, "ledger debt", d.state.LedgerDebt, 0)
+	}
+}
+
 func TestOldOutageDoesNotDelayNewEntries(t *testing.T) {
 	d := newDriver()
 	d.submitEntries(1, 300)
 	d.observeBlocks(600, ledger.TableDecoded, ParticipationMissed)
 	d.submitEntries(2, 20)
-	d.observeBlocks(reconnectRounds, ledger.TableDecoded, ParticipationMissed)
+	d.observeBlocks(3, ledger.TableDecoded, ParticipationMissed)
 	d.submitEntries(3, 20)
 	testutil.RequireEqual(t, "delay of entries submitted after the outage", d.countRoundsUntilReady(3, 20), 0)
 	requireWithin(t, "delay of entries submitted while reconnecting", d.countRoundsUntilReady(2, 20), 1, 4)
@@ -94,7 +198,7 @@ func TestSmallRosterReleasesFewEntriesEarly(t *testing.T) {
 }
 
 func TestTimeBeforeTheFirstBlockIsNoOutage(t *testing.T) {
-	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, rosterSize: rosterSize}
+	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, rosterSize: fullRosterSize}
 	d.submitEntries(1, 5)
 	d.round = 86400
 	d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
@@ -124,10 +228,10 @@ func TestOnlyIsolatedFailoverAddsNoDelay(t *testing.T) {
 func TestRepeatedCallsReleaseNothingMore(t *testing.T) {
 	d := newDriver()
 	d.submitEntries(1, 1000)
-	header := &ledger.Header{Height: d.height + 1, Round: d.round + 60}
+	header := &ledger.Header{Height: d.height + 61, Round: d.round + 60}
 	for range 50 {
-		testutil.RequireEqual(t, "ObserveHeader", d.ObserveHeader(header, ParticipationUnknown), false)
-		d.StartRound(header.Round+1, rosterSize)
+		testutil.RequireEqual(t, "ObserveHeader", d.ObserveHeader(header, ParticipationUnknown, &parameters), false)
+		d.StartRound(header.Round+1, fullRosterSize)
 		testutil.RequireEqual(t, "ready entries", d.CountReady(1), 10)
 	}
 }

@@ -1,26 +1,30 @@
 package hold
 
 import (
-	"cmp"
 	"slices"
+	"sort"
+
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/ledger"
 )
 
-// Debts are in fifths of a round.
+// Debts are in fifths of a round duration.
 const (
-	badRoundDebt    = 5
+	badRoundDebt = 5
+	maxDebt      = 2160 * badRoundDebt
+	// A good round lowers debts by one of these credits, and carries that much of the backlog.
+	// Less fits beside the arrivals of a longer stride, or beside the retries of a damaged table.
 	goodRoundCredit = 3
-	maxDebt         = 2160 * badRoundDebt
+	reducedCredit   = 1
 )
 
 const (
 	// maxFailoverRounds is the longest outage that can count as a failover.
 	maxFailoverRounds = 2
-	// ageWeight multiplies the bad rounds since an entry's submission. With a weight of 1,
-	// the first round after a 60 s pause at peak overflows (journal/hold-rule.md).
-	ageWeight = 4
-	// reconnectRounds is the number of an entry's missed rounds that have a weight of 1:
-	// a record that is submitted while the member reconnects is not a backlog.
-	reconnectRounds = 3
+	// The retries of a failover double the load, and a group can imitate one. A token bucket
+	// therefore allows failoverBurstRounds such rounds, and one more per failoverRefillRounds.
+	failoverBurstRounds  = 4
+	failoverRefillRounds = 300
 )
 
 // cause is the reason for which a round was bad.
@@ -30,6 +34,7 @@ const (
 	causeVoid    cause = iota // no block, or a block without a table
 	causeSpoiled              // an overflowed or damaged table
 	causeMissed               // a block without this member's share
+	causeStale                // a block with a share that could carry no attempt
 )
 
 // State is the durable part of a Rule. An older State counts more rounds as missed, so
@@ -38,9 +43,15 @@ type State struct {
 	_ struct{} `cbor:",toarray"`
 	// Height and Round are the latest block and round whose outcome is counted.
 	Height, Round uint64
-	// LedgerDebt is the debt of an entry that has always been queued, except that missed
-	// rounds raise it only to that of a failover.
+	// LedgerDebt is the debt of an entry that has always been queued at a member that misses no round.
 	LedgerDebt uint32
+	// AbsenceDebt is the debt of a member that missed every round in which a tenth of
+	// PeakParticipantCount was absent. That peak falls by one member per block.
+	AbsenceDebt, PeakParticipantCount uint32
+	// RefillRounds is the number of good rounds until the token bucket of failovers is full.
+	RefillRounds uint32
+	// StrideShifts are those of the latest headers, newest first. Any of them may be in force.
+	StrideShifts [admission.Lag]uint8
 	// Debts excludes Outage. It is ascending in LastRound and descending in Debt.
 	Debts  []debtStep
 	Outage outage
@@ -62,7 +73,7 @@ type outage struct {
 	StrideShift uint8
 	// Cause is that of LastRound.
 	Cause cause
-	// IsFailover means that the outage is short, isolated and has no spoiled table.
+	// IsFailover means that the outage is short, rare, and has no spoiled table or stride.
 	IsFailover bool
 }
 
@@ -76,7 +87,7 @@ func (o *outage) countRoundsSince(round uint64) uint32 {
 
 // getEarlierDebt returns the debt, without the current outage, of an entry submitted for round.
 func (s *State) getEarlierDebt(round uint64) uint32 {
-	index, _ := slices.BinarySearchFunc(s.Debts, round, func(step debtStep, round uint64) int { return cmp.Compare(step.LastRound, round) })
+	index := sort.Search(len(s.Debts), func(index int) bool { return s.Debts[index].LastRound >= round })
 	if index == len(s.Debts) {
 		return 0
 	}
@@ -89,11 +100,33 @@ func (s *State) getDebt(round uint64) uint32 {
 	if debt == 0 && s.Outage.IsFailover {
 		return 0
 	}
-	weightedAge := age * ageWeight
-	if s.Outage.Cause == causeMissed {
-		weightedAge -= min(age, reconnectRounds) * (ageWeight - 1)
+	return min(maxDebt, debt+age*badRoundDebt<<s.Outage.StrideShift)
+}
+
+// getLastIndebtedRound returns the latest submission round that has a debt, if any has.
+func (s *State) getLastIndebtedRound() (round uint64, hasDebt bool) {
+	switch {
+	case s.Outage.RoundCount > 0 && !s.Outage.IsFailover:
+		return s.Outage.LastRound, true
+	case len(s.Debts) > 0:
+		return s.Debts[len(s.Debts)-1].LastRound, true
 	}
-	return min(maxDebt, debt+min(weightedAge, s.Outage.RoundCount)*badRoundDebt)
+	return 0, false
+}
+
+// getStrideShift returns the shift of the longest stride that may be in force.
+func (s *State) getStrideShift() uint8 { return slices.Max(s.StrideShifts[:]) }
+
+// addHeader updates the fields that do not depend on this member's participation.
+func (s *State) addHeader(header *ledger.Header) {
+	copy(s.StrideShifts[1:], s.StrideShifts[:])
+	s.Height, s.StrideShifts[0] = header.Height, header.StrideShift
+	s.PeakParticipantCount = max(s.PeakParticipantCount, header.ParticipantCount+1) - 1
+	if 10*header.ParticipantCount < 9*s.PeakParticipantCount {
+		s.AbsenceDebt = min(maxDebt, s.AbsenceDebt+badRoundDebt)
+	} else {
+		s.AbsenceDebt -= min(s.AbsenceDebt, goodRoundCredit)
+	}
 }
 
 // countBadRounds counts the used rounds up to lastRound as bad, and reports whether there are any.
@@ -105,31 +138,37 @@ func (s *State) countBadRounds(lastRound uint64, strideShift uint8, reason cause
 	o := &s.Outage
 	isIsolated := o.IsFailover || o.RoundCount == 0 && s.LedgerDebt == 0
 	o.LastRound, o.RoundCount, o.StrideShift, o.Cause = lastRound, min(o.RoundCount+count, maxDebt), strideShift, reason
-	o.IsFailover = isIsolated && o.RoundCount <= maxFailoverRounds && reason != causeSpoiled
-
-	limit := uint32(maxDebt)
-	if reason == causeMissed {
-		limit = max(s.LedgerDebt, maxFailoverRounds*badRoundDebt)
+	hasTokens := s.RefillRounds+o.RoundCount*failoverRefillRounds <= failoverBurstRounds*failoverRefillRounds
+	o.IsFailover = isIsolated && hasTokens && o.RoundCount <= maxFailoverRounds && reason != causeSpoiled && strideShift == 0
+	s.Round = lastRound
+	if reason != causeMissed {
+		s.LedgerDebt = min(maxDebt, s.LedgerDebt+count*badRoundDebt<<strideShift)
 	}
-	s.Round, s.LedgerDebt = lastRound, min(limit, s.LedgerDebt+count*badRoundDebt)
 	return true
 }
 
-// countGoodRound ends the outage and lowers all debts. submissionRounds lists, in
+// countGoodRound ends the outage and lowers all debts by credit. submissionRounds lists, in
 // ascending order, the rounds whose debts are still needed.
-func (s *State) countGoodRound(round uint64, submissionRounds []uint64) {
-	var debts []debtStep // a new slice, since copies of s share the old one
+func (s *State) countGoodRound(round uint64, credit uint32, submissionRounds []uint64) {
+	if s.Outage.RoundCount > 0 && s.Outage.Cause == causeVoid {
+		credit = 0 // the void rounds' attempts were still in flight, so round carried none of them
+	}
+	debts := slices.Grow([]debtStep(nil), len(submissionRounds)) // a new slice, since copies of s share the old one
 	for _, submissionRound := range submissionRounds {
 		debt := s.getDebt(submissionRound)
-		if debt <= goodRoundCredit {
+		if debt <= credit {
 			break
 		}
-		debt -= goodRoundCredit
+		debt -= credit
 		if len(debts) > 0 && debts[len(debts)-1].Debt == debt {
 			debts = debts[:len(debts)-1]
 		}
 		debts = append(debts, debtStep{LastRound: submissionRound, Debt: debt})
 	}
+	s.RefillRounds -= min(s.RefillRounds, 1)
+	if s.Outage.IsFailover {
+		s.RefillRounds += s.Outage.RoundCount * failoverRefillRounds
+	}
 	s.Round, s.Debts, s.Outage = round, debts, outage{}
-	s.LedgerDebt -= min(s.LedgerDebt, goodRoundCredit)
+	s.LedgerDebt -= min(s.LedgerDebt, credit)
 }

@@ -12,10 +12,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// minSharedWriteCount is the number of writes from which one is reserved for batches, so
-// that a stream of single submissions cannot stop them.
-const minSharedWriteCount = 4
-
 // roundPlan is the state of the next round to be sent. Its random draws are made
 // once: repeating them at every call would raise the probability of a write.
 type roundPlan struct {
@@ -77,14 +73,11 @@ func (w *Writer) selectEntries() []entry {
 		return nil
 	}
 	writeCount := w.countUsableWrites()
-	batchEntries := w.listSendable(priorityBatch, writeCount)
-	singleLimit := writeCount
-	if len(batchEntries) > 0 && writeCount >= minSharedWriteCount {
-		singleLimit--
-	}
+	singleEntries, batchEntries := w.listSendable(prioritySingle, writeCount), w.listSendable(priorityBatch, writeCount)
+	singleCount, batchCount := w.rule.DivideWrites(writeCount, len(singleEntries), len(batchEntries))
 	// Decoys use only spare writes. They continue under a lowered allowance, which a
 	// few jamming members can cause.
-	selected := slices.Concat(w.listSendable(prioritySingle, singleLimit), batchEntries, w.listSendable(priorityTombstone, 1), make([]entry, w.plan.decoyCount))
+	selected := slices.Concat(singleEntries[:singleCount], batchEntries[:batchCount], w.listSendable(priorityTombstone, 1), make([]entry, w.plan.decoyCount))
 	return selected[:min(writeCount, len(selected))]
 }
 

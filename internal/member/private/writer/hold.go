@@ -30,8 +30,11 @@ func (w *Writer) observeHeaders() {
 		} else if height == tipHeight {
 			participation = hold.ParticipationUnknown
 		}
+		if participation == hold.ParticipationAccepted && w.plan.round != 0 && w.plan.epoch == w.view.Epoch && header.Round > w.plan.round {
+			participation = hold.ParticipationStale
+		}
 		w.queueDecoysOfVoidRounds(header)
-		w.rule.ObserveHeader(header, participation)
+		w.rule.ObserveHeader(header, participation, &w.view.Tip.Configuration.Parameters)
 	}
 }
 

@@ -60,6 +60,29 @@ func TestSubmissionWhileDisconnectedIsDatedByTheClock(t *testing.T) {
 	}
 }
 
+// A member whose blocks are withheld takes part without attempts. If the backlogs of all such
+// members were sent at once, the overflow would show whether their total exceeds a table.
+func TestBacklogOfWithheldBlocksIsHeld(t *testing.T) {
+	for _, blockCount := range []int{maxHeaderCount - 1, 3 * maxHeaderCount} {
+		h := newHarness(t)
+		firstRound := h.view.NextRound
+		for index := range blockCount {
+			h.updateTime()
+			h.submitUnorderedEntries(fmt.Sprint(index, "/"), 2)
+			h.view.AcceptedRounds = append(h.view.AcceptedRounds, h.view.NextRound)
+			h.view.NextRound++
+			h.advanceWriter()
+		}
+		for round := firstRound; round < h.view.NextRound; round++ {
+			h.appendBlock(round)
+		}
+		h.advanceWriter()
+		if entryCount := h.runRounds(1); entryCount > 3 {
+			t.Errorf("%d entries follow %d withheld blocks, expected at most 3", entryCount, blockCount)
+		}
+	}
+}
+
 func TestFailoverDelaysNoEntry(t *testing.T) {
 	for _, isVoid := range []bool{false, true} {
 		h := newHarness(t)
