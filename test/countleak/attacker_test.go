@@ -1,0 +1,174 @@
+package countleak
+
+import (
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	maxHiddenCount = 31
+	// A class combines one of 4 states of the suspect, 5 allowances and 4 ages of the latest bad round.
+	classCount = 4 * 5 * 4
+)
+
+// roundContext is the public state that the distribution of a hidden count depends on.
+type roundContext struct {
+	round, acceptedDecoyCount uint16
+	// suspectState is 0 before the suspect's first absence, 1 during one, 2 just after, and 3 later.
+	suspectState, ledgerState uint8
+}
+
+const suspectAbsent = 1
+
+func (c roundContext) getClass() int { return int(c.ledgerState)*4 + int(c.suspectState) }
+
+type publicHistory struct {
+	suspectState   uint8
+	goodRoundCount uint
+	previousRound  uint64
+}
+
+// computeContext must be called once in each used round.
+func (h *publicHistory) computeContext(l *modelLedger) roundContext {
+	h.goodRoundCount++
+	if l.tip.Round != h.previousRound || l.tip.Table == ledger.TableOverflowed || l.tip.Table == ledger.TableDamaged {
+		h.goodRoundCount = 0
+	}
+	h.previousRound = l.round
+	if l.deviation.isSuspectCut || l.deviation.isSuspectExcluded {
+		h.suspectState = suspectAbsent
+	} else if h.suspectState > 0 {
+		h.suspectState = min(h.suspectState+1, 3)
+	}
+	acceptedDecoyCount := l.decoyCount * int(100-l.deviation.excludedPercent) / 100
+	if l.deviation.hasSilencedSuppliers {
+		acceptedDecoyCount = 2 * l.parameters.GetAttemptCount()
+	}
+	ledgerState := bits.Len8(l.getAdmission().Allowance)*4 + min(bits.Len(h.goodRoundCount), 3)
+	return roundContext{uint16(l.round), uint16(acceptedDecoyCount), h.suspectState, uint8(ledgerState)}
+}
+
+// histogram estimates the distribution of the hidden count under one hypothesis.
+type histogram [classCount][maxHiddenCount + 1]float64
+
+func (h *histogram) addTranscript(t *transcript) {
+	for _, o := range t.observations {
+		h[o.context.getClass()][min(o.hiddenCount, maxHiddenCount)]++
+	}
+}
+
+// attacker is a likelihood-ratio test that treats rounds as independent.
+type attacker struct {
+	*primitives
+	coalition
+	// other and suspect are trained on trials in which the target is another member, or the suspect.
+	other, suspect *histogram
+}
+
+func (a *attacker) scoreTranscript(t *transcript) (score float64) {
+	for index := range t.observations {
+		score += a.computeLogRatio(&t.observations[index])
+	}
+	return score
+}
+
+func (a *attacker) computeLogRatio(o *observation) float64 {
+	knownCount := int(o.knownCount)
+	if a.groupCount < 2 && len(o.decoys) == 0 && a.countAttempts(knownCount) == a.countAttempts(knownCount+maxHiddenCount) {
+		return 0
+	}
+	var sums, totals [2]float64
+	for hiddenCount := range maxHiddenCount + 1 {
+		likelihood := a.computeLikelihood(o, hiddenCount)
+		for index, h := range [2]*histogram{a.other, a.suspect} {
+			weight := h[o.context.getClass()][hiddenCount] + 0.5
+			sums[index] += weight * likelihood
+			totals[index] += weight
+		}
+	}
+	if sums[0] == 0 { // the hidden count exceeds maxHiddenCount
+		return 0
+	}
+	return math.Log(sums[1] / totals[1] / (sums[0] / totals[0]))
+}
+
+// computeLikelihood returns the probability of o given hiddenCount, up to a constant factor.
+func (a *attacker) computeLikelihood(o *observation, hiddenCount int) float64 {
+	realCount := int(o.knownCount) + hiddenCount
+	s := a.getSelection(realCount)
+	switch {
+	case s.isOverflow != o.isOverflow || a.countAttempts(realCount) != int(o.attemptCount):
+		return 0
+	case a.groupCount == 2 && hiddenCount != int(o.hiddenCount): // two groups know all three masks
+		return 0
+	case a.groupCount > 0:
+		return float64(countRotations(o.decoys, s.selectedCount, len(s.isSelected)))
+	}
+	likelihood, usedCount, unusedCount := 1.0, s.selectedCount, int(o.context.acceptedDecoyCount)-s.selectedCount
+	for _, decoy := range o.decoys {
+		remainingCount := &unusedCount
+		if decoy.isUsed {
+			remainingCount = &usedCount
+		}
+		likelihood *= float64(max(0, *remainingCount))
+		*remainingCount--
+	}
+	return likelihood
+}
+
+// countRotations returns the number of cyclic intervals of selectedCount positions that agree with decoys.
+func countRotations(decoys []suppliedDecoy, selectedCount, positionCount int) (rotationCount int) {
+	for len(decoys) > 0 && decoys[len(decoys)-1].position >= positionCount {
+		decoys = decoys[:len(decoys)-1]
+	}
+	if len(decoys) == 0 {
+		return positionCount
+	}
+	getDistance := func(from, to suppliedDecoy) int { return (to.position-from.position+positionCount-1)%positionCount + 1 }
+	var before, first, last, after suppliedDecoy
+	for index, decoy := range decoys {
+		switch next := decoys[(index+1)%len(decoys)]; {
+		case decoy.isUsed && next.isUsed:
+			rotationCount += max(0, getDistance(decoy, next)-(positionCount-selectedCount))
+		case decoy.isUsed:
+			last, after = decoy, next
+		case next.isUsed:
+			before, first = decoy, next
+		default:
+			rotationCount += max(0, getDistance(decoy, next)-selectedCount)
+		}
+	}
+	if !first.isUsed {
+		return rotationCount
+	}
+	return max(0, min(getDistance(before, first), getDistance(before, after)-selectedCount)-max(0, getDistance(before, last)-selectedCount))
+}
+
+func TestRotationCountMatchesEnumeration(t *testing.T) {
+	const positionCount = 16
+	generator := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		selectedCount, positions := generator.IntN(positionCount/2+1), generator.Perm(2 * positionCount)[:generator.IntN(10)]
+		slices.Sort(positions)
+		listDecoys := func(rotation int) (decoys []suppliedDecoy) {
+			for _, position := range positions {
+				decoys = append(decoys, suppliedDecoy{position, position < positionCount && (position+rotation)%positionCount < selectedCount})
+			}
+			return decoys
+		}
+		decoys, expected := listDecoys(generator.IntN(positionCount)), 0
+		for rotation := range positionCount {
+			if slices.Equal(decoys, listDecoys(rotation)) {
+				expected++
+			}
+		}
+		if actual := countRotations(decoys, selectedCount, positionCount); actual != expected {
+			t.Fatalf("countRotations(%v, %d) is %d, expected %d", decoys, selectedCount, actual, expected)
+		}
+	}
+}

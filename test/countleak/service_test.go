@@ -1,0 +1,227 @@
+package countleak
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/parallel"
+	"meridian.example/meridian/ledger"
+)
+
+// workload is a load with one fault, which lasts from attackRound for faultRoundCount rounds.
+type workload struct {
+	load
+	fault                       deviation
+	faultRoundCount, roundCount uint64
+	// voidRoundCount rounds at the start of the fault are void as well.
+	voidRoundCount uint64
+	// jammerCount members use their whole allowance for garbage, and claim it if isClaimed.
+	jammerCount int
+	isClaimed   bool
+}
+
+// savedEntry is a single submission. savedRound is the last round of the run if it was never saved.
+type savedEntry struct {
+	author                      int
+	submissionRound, savedRound uint64
+}
+
+type serviceResult struct {
+	entries                                []savedEntry
+	realCounts                             []int // by round; 0 unless a table was opened
+	overflowCount, maxConsecutiveOverflows int
+}
+
+func (w *workload) getFaultEnd() uint64 { return attackRound + w.faultRoundCount }
+
+func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
+	l, r, consecutiveCount := newModelLedger(p, seed), &serviceResult{realCounts: make([]int, w.roundCount+1)}, 0
+	l.onSaved = func(author int, round uint64) { r.entries = append(r.entries, savedEntry{author, round, l.round}) }
+	for l.round < w.roundCount {
+		hasFault := l.round+1 >= attackRound && l.round+1 < w.getFaultEnd()
+		isUsed := l.startRound(selectIf(hasFault, w.fault))
+		l.deviation.isCancelled = hasFault && l.round < attackRound+w.voidRoundCount
+		l.submitArrivals(w.rate, 0)
+		l.refillBatches(w.batchCount)
+		if !isUsed {
+			continue
+		}
+		l.deviation.garbageCount = selectIf(hasFault, w.jammerCount*int(l.limits.GetAdmission().Allowance))
+		entryCount, decoyCount := l.sendAttempts()
+		l.finishRound(entryCount+decoyCount+selectIf(w.isClaimed, l.deviation.garbageCount), nil)
+		switch {
+		case l.tip.Round != l.round:
+		case l.tip.Table == ledger.TableOverflowed:
+			consecutiveCount++
+			r.overflowCount, r.maxConsecutiveOverflows = r.overflowCount+1, max(r.maxConsecutiveOverflows, consecutiveCount)
+		default:
+			consecutiveCount, r.realCounts[l.round] = 0, entryCount+decoyCount
+		}
+	}
+	l.round++
+	for _, m := range l.active {
+		for _, q := range m.singles {
+			for range q.queuedCount {
+				l.onSaved(m.index, q.getKey())
+			}
+		}
+	}
+	return r
+}
+
+// At peak, the Zipf authors from these indices on post less than 2 and 0.01 entries a second.
+const (
+	firstModerateAuthor = 2
+	firstQuietAuthor    = 431
+)
+
+// computeLatency returns a percentile, in whole seconds, for the entries that the authors from
+// firstAuthor on submitted in [firstRound, endRound). An entry that is saved at once has 1.
+func (r *serviceResult) computeLatency(percent, firstAuthor int, firstRound, endRound uint64) int {
+	var latencies []int
+	for _, e := range r.entries {
+		if e.author >= firstAuthor && e.submissionRound >= firstRound && e.submissionRound < endRound {
+			latencies = append(latencies, int(e.savedRound-e.submissionRound)+1)
+		}
+	}
+	slices.Sort(latencies)
+	return latencies[(len(latencies)-1)*percent/100]
+}
+
+// computeGoodput returns the entries saved per second in [firstRound, endRound).
+func (r *serviceResult) computeGoodput(firstRound, endRound uint64) (savedCount int) {
+	for _, e := range r.entries {
+		savedCount += selectIf(e.savedRound >= firstRound && e.savedRound < endRound, 1)
+	}
+	return savedCount / int(endRound-firstRound)
+}
+
+// computeDrainSeconds returns the time from endRound until all earlier entries are saved, and
+// no later one waits for more than 10 s.
+func (r *serviceResult) computeDrainSeconds(endRound uint64) int {
+	lastRound := endRound
+	for _, e := range r.entries {
+		if e.submissionRound < endRound || e.savedRound >= e.submissionRound+10 {
+			lastRound = max(lastRound, e.savedRound+1)
+		}
+	}
+	return int(lastRound - endRound)
+}
+
+type serviceResults []*serviceResult
+
+func (w *workload) runSeeds(p *primitives) serviceResults {
+	results := make(serviceResults, min(1+*trialCount, 20))
+	parallel.ForEach(len(results), func(index int) { results[index] = w.runLedger(p, *firstSeed+uint64(index)) })
+	return results
+}
+
+// reportMetric logs and returns the extremes of a metric over the seeds.
+func (results serviceResults) reportMetric(t *testing.T, name string, computeMetric func(*serviceResult) int) (lowest, highest int) {
+	t.Helper()
+	var values []int
+	for _, r := range results {
+		values = append(values, computeMetric(r))
+	}
+	slices.Sort(values)
+	t.Logf("%s: median %d, range %d to %d", name, values[len(values)/2], values[0], values[len(values)-1])
+	return values[0], values[len(values)-1]
+}
+
+func (results serviceResults) checkMaximum(t *testing.T, name string, limit int, computeMetric func(*serviceResult) int) {
+	t.Helper()
+	if _, highest := results.reportMetric(t, name, computeMetric); highest > limit {
+		t.Errorf("%s is %d, expected at most %d", name, highest, limit)
+	}
+}
+
+func (r *serviceResult) getOverflowCount() int { return r.overflowCount }
+
+var (
+	overload = workload{load: load{rate: 10 * peakRate}, roundCount: 300}
+	pause    = workload{load: peakLoad, fault: deviation{isPaused: true}, faultRoundCount: pauseRoundCount, roundCount: 300}
+)
+
+func TestGoodputUnderTenfoldOverload(t *testing.T) {
+	results := overload.runSeeds(getPrimitives(fullRosterSize))
+	results.reportMetric(t, "entries a second in the first minute", func(r *serviceResult) int { return r.computeGoodput(1, 61) })
+	if lowest, _ := results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(1, 301) }); lowest < 60 {
+		t.Errorf("%d entries a second, expected at least 60", lowest)
+	}
+}
+
+func TestRepeatedVoidRoundsCauseNoOverflow(t *testing.T) {
+	for voidCount := uint64(1); voidCount <= 10; voidCount++ {
+		for _, goodCount := range []uint64{1, 2, 4, 8, 20} {
+			period := voidCount + goodCount
+			s := strategy{roundCount: attackRound + 8*period, getDeviation: func(_, round uint64) deviation {
+				return deviation{isCancelled: round >= attackRound && (round-attackRound)%period < voidCount}
+			}}
+			e := experiment{getPrimitives(fullRosterSize), s, peakLoad}
+			if count := e.runTrial(*firstSeed, []variant{{oneGroup, busiestRate, false}})[0].alarm.overflowCount; count > 0 {
+				t.Errorf("%d void and %d good rounds cause %d overflows, expected none", voidCount, goodCount, count)
+			}
+		}
+	}
+}
+
+func TestPauseAtPeakDrains(t *testing.T) {
+	results := pause.runSeeds(getPrimitives(fullRosterSize))
+	results.checkMaximum(t, "seconds to drain", 120, func(r *serviceResult) int { return r.computeDrainSeconds(pause.getFaultEnd()) })
+	results.checkMaximum(t, "overflow count", 0, (*serviceResult).getOverflowCount)
+	results.reportMetric(t, "highest real count", func(r *serviceResult) int { return slices.Max(r.realCounts) })
+}
+
+func TestQuietMembersUnderJamming(t *testing.T) {
+	for _, l := range []load{meanLoad, {name: "peak", rate: peakRate}} {
+		for _, isClaimed := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/claimed=%t", l.name, isClaimed), func(t *testing.T) {
+				w := workload{load: l, jammerCount: 60, isClaimed: isClaimed, faultRoundCount: 300, roundCount: 310}
+				results := w.runSeeds(getPrimitives(fullRosterSize))
+				results.checkMaximum(t, "median latency", 10, func(r *serviceResult) int { return r.computeLatency(50, firstQuietAuthor, attackRound, 210) })
+				results.checkMaximum(t, "p99 latency", 60, func(r *serviceResult) int { return r.computeLatency(99, firstQuietAuthor, attackRound, 210) })
+			})
+		}
+	}
+}
+
+func TestServiceUnderStride(t *testing.T) {
+	for _, l := range []load{{name: "peak", rate: peakRate}, {"peak with batches", peakRate, 3}} {
+		for shift := uint8(1); shift <= ledger.MaxStrideShift; shift++ {
+			t.Run(fmt.Sprintf("%s/stride=%d", l.name, 1<<shift), func(t *testing.T) {
+				w := workload{load: l, fault: deviation{strideShift: shift}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
+				results, end := w.runSeeds(getPrimitives(fullRosterSize)), w.getFaultEnd()
+				results.reportMetric(t, "overflow count", (*serviceResult).getOverflowCount)
+				results.reportMetric(t, "consecutive overflows", func(r *serviceResult) int { return r.maxConsecutiveOverflows })
+				results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(attackRound, end) })
+				results.reportMetric(t, "p99 of the backlog", func(r *serviceResult) int {
+					return r.computeLatency(99, firstModerateAuthor, attackRound, attackRound+6)
+				})
+				_, during := results.reportMetric(t, "p99 latency", func(r *serviceResult) int { return r.computeLatency(99, firstModerateAuthor, attackRound+10, end) })
+				_, after := results.reportMetric(t, "p99 latency from 30 s after the stride", func(r *serviceResult) int { return r.computeLatency(99, firstModerateAuthor, end+30, end+90) })
+				if shift == 1 && (during > 6 || after > 1) { // a stride of 4 cannot carry the peak
+					t.Error("expected at most 6 s during the stride, and 1 s after it")
+				}
+			})
+		}
+	}
+}
+
+func TestReportAttemptCounts(t *testing.T) {
+	skipUnlessLong(t)
+	for _, attemptCount := range []int{96, 128, 160} {
+		t.Run(fmt.Sprint("K=", attemptCount), func(t *testing.T) {
+			parameters := ledger.DefaultParameters()
+			parameters.CellCount, parameters.RoundCapacity = parameters.CellCount*attemptCount/parameters.GetAttemptCount(), attemptCount*5/4
+			p := newPrimitives(parameters, fullRosterSize)
+			overload.runSeeds(p).reportMetric(t, "entries a second under overload", func(r *serviceResult) int { return r.computeGoodput(1, 301) })
+			results := pause.runSeeds(p)
+			results.reportMetric(t, "seconds to drain", func(r *serviceResult) int { return r.computeDrainSeconds(pause.getFaultEnd()) })
+			results.reportMetric(t, "overflows after a pause", (*serviceResult).getOverflowCount)
+			runExperiments(t, p, []strategy{pauseAndCut, strideAndCut}, []load{peakLoad}, func(t *testing.T, e experiment) {
+				reportCells(t, e, *trialCount/reportDivisor/2, []coalition{oneGroup, fourColluders})
+			})
+		})
+	}
+}

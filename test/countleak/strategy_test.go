@@ -1,0 +1,115 @@
+package countleak
+
+import "fmt"
+
+type load struct {
+	name       string
+	rate       float64
+	batchCount int
+}
+
+var meanLoad, peakLoad = load{"mean", meanRate, 0}, load{"peak", peakRate, 3}
+
+const (
+	attackRound     = 10
+	pauseRoundCount = 60
+	cutRoundCount   = 600
+)
+
+// strategy is the attacker's plan for a trial.
+type strategy struct {
+	name         string
+	roundCount   uint64
+	getDeviation func(seed, round uint64) deviation
+}
+
+// newCutStrategy cuts the suspect off for roundCount rounds, and lasts until its backlog has
+// drained. getDeviation applies throughout, and gets the number of rounds since the cut began.
+func newCutStrategy(name string, roundCount uint64, getDeviation func(elapsed uint64) deviation) strategy {
+	return strategy{name, attackRound + roundCount*8/3, func(seed, round uint64) (d deviation) {
+		if round >= attackRound {
+			d = getDeviation(round - attackRound)
+			d.isSuspectCut = round < attackRound+roundCount
+			d.exclusionSeed += seed << 20
+		}
+		return d
+	}}
+}
+
+func newCorruptionStrategy(cellPercent int) strategy {
+	return newCutStrategy(fmt.Sprintf("pause and %d%% of cells corrupted", cellPercent), cutRoundCount, func(elapsed uint64) deviation {
+		return deviation{isPaused: elapsed < pauseRoundCount, corruptedCellPercent: cellPercent}
+	})
+}
+
+// silencedPercent is the part of 6,000 members that supplies 3K decoys, rounded up.
+const silencedPercent = 7
+
+// newExclusionStrategy excludes a fresh random subset in each round. The suspect is member getSuspect(seed).
+func newExclusionStrategy(name string, roundCount, excludedPercent uint64) strategy {
+	return strategy{name, attackRound + roundCount, func(seed, round uint64) (d deviation) {
+		if round >= attackRound {
+			d = deviation{excludedPercent: excludedPercent, exclusionSeed: seed<<20 + round, hasSilencedSuppliers: excludedPercent >= silencedPercent}
+			d.isSuspectExcluded = d.isExcluded(getSuspect(seed))
+		}
+		return d
+	}}
+}
+
+func getSuspect(seed uint64) int { return int(seed * 2654435761 % fullRosterSize) }
+
+// selectIf returns value if condition holds, and otherwise zero.
+func selectIf[T any](condition bool, value T) (result T) {
+	if condition {
+		return value
+	}
+	return result
+}
+
+var (
+	cut          = newCutStrategy("cut", cutRoundCount, func(uint64) deviation { return deviation{} })
+	pauseAndCut  = newCutStrategy("pause", cutRoundCount, func(elapsed uint64) deviation { return deviation{isPaused: elapsed < pauseRoundCount} })
+	strideAndCut = newCutStrategy("stride 2", cutRoundCount, func(uint64) deviation { return deviation{strideShift: 1} })
+
+	// singleStrategies have targets.
+	singleStrategies = []strategy{
+		cut,
+		newCutStrategy("short cut", 20, func(uint64) deviation { return deviation{} }),
+		newExclusionStrategy("random exclusions", cutRoundCount, 45),
+		newCutStrategy("burst exclusions", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{excludedPercent: selectIf[uint64](elapsed%8 < 2, 45), exclusionSeed: elapsed / 8}
+		}),
+		pauseAndCut,
+		newCutStrategy("spoiled tables", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{corruptedCellPercent: selectIf(elapsed < pauseRoundCount || elapsed%20 == 0, 100)}
+		}),
+		// One or two void rounds count as a failover, which neither lowers the rate nor adds debt.
+		newCutStrategy("cancelled tables", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{isCancelled: elapsed%10 <= elapsed/10%3}
+		}),
+		newCutStrategy("withheld blocks", cutRoundCount, func(elapsed uint64) deviation { return deviation{isStale: elapsed%40 < 5} }),
+		newCutStrategy("silenced suppliers", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{hasSilencedSuppliers: true, excludedPercent: silencedPercent, exclusionSeed: elapsed}
+		}),
+	}
+
+	// combinedStrategies are only reported.
+	combinedStrategies = []strategy{
+		// 25% of the cells is the most that rarely marks a table as damaged. 42% destroys a fifth
+		// of the attempts, and 65% the most after which members still retry at once.
+		newCorruptionStrategy(25), newCorruptionStrategy(42), newCorruptionStrategy(65),
+		newCutStrategy("pause and every fifth table cancelled", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{isPaused: elapsed < pauseRoundCount, isCancelled: elapsed%5 == 4, corruptedCellPercent: 25}
+		}),
+		strideAndCut,
+		newCutStrategy("stride 2 and pause", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{strideShift: 1, isPaused: elapsed < pauseRoundCount}
+		}),
+		newCutStrategy("stride 4", cutRoundCount, func(uint64) deviation { return deviation{strideShift: 2} }),
+	}
+
+	batchStrategies = []strategy{
+		newExclusionStrategy("5% excluded", batchEntryCount/8, 5),
+		newExclusionStrategy("45% excluded", batchEntryCount/8, 45),
+	}
+)

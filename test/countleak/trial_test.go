@@ -1,0 +1,214 @@
+package countleak
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"meridian.example/meridian/internal/member/private/hold"
+)
+
+// coalition lists the attacker's parties. It always controls the network.
+type coalition struct {
+	name                    string
+	groupCount, memberCount int
+	// isProbing members write valid attempts, as many as bring the total nearest to an overflow.
+	isProbing bool
+}
+
+// variant is one run of a trial. The attacker knows that some member, the target, posts
+// targetRate entries a second, or one batch if that is 0. It must decide whether the target
+// is the suspect, whose shares it removes.
+type variant struct {
+	coalition
+	targetRate float64
+	isSuspect  bool
+}
+
+// suppliedDecoy is what a supplier learns. Only a group knows the position, which is at
+// least 2K if the coin did not pick the decoy.
+type suppliedDecoy struct {
+	position int
+	isUsed   bool
+}
+
+// observation is one round as the attacker sees it, except for hiddenCount.
+type observation struct {
+	context roundContext
+	// knownCount is the attempts of the colluders and, from an oracle, the entries of all members
+	// but the target. hiddenCount is the rest: the target's entries and the members' own decoys.
+	knownCount, hiddenCount int16
+	// attemptCount is the exact content of the table, which bounds what its collisions reveal.
+	attemptCount int16
+	isOverflow   bool
+	decoys       []suppliedDecoy // ascending in position
+}
+
+// transcript is the result of one variant.
+type transcript struct {
+	observations []observation
+	alarm        overflowAlarm
+}
+
+// overflowAlarm has the thresholds of members and of aggregators.
+type overflowAlarm struct {
+	history                            uint64
+	overflowCount                      int
+	isRaisedByMember, isRaisedByServer bool
+}
+
+func (a *overflowAlarm) addTable(isOverflow bool) {
+	a.history <<= 1
+	if isOverflow {
+		a.history |= 1
+		a.overflowCount++
+		a.isRaisedByMember = a.isRaisedByMember || bits.OnesCount64(a.history) >= 6
+		a.isRaisedByServer = a.isRaisedByServer || bits.OnesCount16(uint16(a.history)) >= 4
+	}
+}
+
+// experiment is a strategy at a load.
+type experiment struct {
+	*primitives
+	strategy strategy
+	load     load
+}
+
+// target is the member that the attacker looks for. filler is a member that posts the rest
+// of busiestRate, so that the load does not depend on the target's rate.
+type target struct {
+	rate           float64
+	isSuspect      bool
+	generator      *rand.Rand
+	member, filler *modelMember
+}
+
+func (t *target) submitArrivals(round uint64) {
+	if t.rate == 0 && round == attackRound {
+		t.member.submitEntries(&t.member.batch, round, batchEntryCount)
+	}
+	t.member.submitSingles(0, round, drawPoisson(t.generator, t.rate))
+	t.filler.submitSingles(0, round, drawPoisson(t.generator, busiestRate-t.rate))
+}
+
+// variantRun is a variant in progress.
+type variantRun struct {
+	variant
+	*transcript
+	target *target
+}
+
+// runTrial returns the transcript of each variant. All use the same random numbers. Variants
+// affect other members only through overflows, so they share a ledger while those are equal.
+func (e *experiment) runTrial(seed uint64, variants []variant) []transcript {
+	transcripts, pending := make([]transcript, len(variants)), make([]variantRun, len(variants))
+	for index, v := range variants {
+		transcripts[index].observations = make([]observation, 0, e.strategy.roundCount)
+		pending[index] = variantRun{variant: v, transcript: &transcripts[index]}
+	}
+	for len(pending) > 0 {
+		pending = e.runSharedLedger(seed, pending)
+	}
+	return transcripts
+}
+
+// startRuns resets runs, and returns their distinct targets and the members of those.
+func startRuns(seed uint64, runs []variantRun) (targets []*target, members []*modelMember) {
+	for index, run := range runs {
+		targetIndex := slices.IndexFunc(targets, func(t *target) bool { return t.rate == run.targetRate && t.isSuspect == run.isSuspect })
+		if targetIndex < 0 {
+			t := &target{run.targetRate, run.isSuspect, rand.New(rand.NewPCG(seed, 3)), newModelMember(4, seed, hold.State{}), newModelMember(5, seed, hold.State{})}
+			targetIndex, targets, members = len(targets), append(targets, t), append(members, t.member, t.filler)
+		}
+		runs[index].target, *run.transcript = targets[targetIndex], transcript{observations: run.observations[:0]}
+	}
+	return targets, members
+}
+
+// runSharedLedger completes runs[0] and all runs with the same overflows, and returns the others.
+func (e *experiment) runSharedLedger(seed uint64, runs []variantRun) (diverged []variantRun) {
+	l := newModelLedger(e.primitives, seed)
+	targets, members := startRuns(seed, runs)
+	var history publicHistory
+	for l.round < e.strategy.roundCount {
+		d := e.strategy.getDeviation(seed, l.round+1)
+		isUsed := l.startRound(d)
+		l.submitArrivals(e.load.rate-busiestRate, 1)
+		l.refillBatches(e.load.batchCount)
+		for _, t := range targets {
+			t.submitArrivals(l.round)
+			t.member.isCut, t.member.isExcluded = t.isSuspect && d.isSuspectCut, t.isSuspect && d.isSuspectExcluded
+		}
+		if !isUsed {
+			continue
+		}
+		entryCount, decoyCount := l.sendAttempts()
+		for _, m := range members {
+			m.sendAttempts(l.round, l.rosterSize, l.getAdmission())
+		}
+		context, sharedCount := history.computeContext(l), -1
+		runs = slices.DeleteFunc(runs, func(run variantRun) bool {
+			o := run.observeRound(l, context, entryCount+run.target.filler.acceptedCount, decoyCount+run.target.member.acceptedCount)
+			if sharedCount < 0 {
+				sharedCount = int(o.knownCount + o.hiddenCount)
+			}
+			switch {
+			case d.isPaused || d.isCancelled && run.groupCount == 0:
+				return false
+			case d.isCancelled:
+			case o.isOverflow != l.getSelection(sharedCount).isOverflow:
+				diverged = append(diverged, run)
+				return true
+			default:
+				run.alarm.addTable(o.isOverflow)
+			}
+			run.observations = append(run.observations, o)
+			return false
+		})
+		targets = slices.DeleteFunc(targets, func(t *target) bool {
+			isUnused := !slices.ContainsFunc(runs, func(run variantRun) bool { return run.target == t })
+			if isUnused {
+				members = slices.DeleteFunc(members, func(m *modelMember) bool { return m == t.member || m == t.filler })
+			}
+			return isUnused
+		})
+		l.finishRound(sharedCount, members)
+	}
+	return diverged
+}
+
+func (v *variant) observeRound(l *modelLedger, context roundContext, knownCount, hiddenCount int) observation {
+	if v.isProbing {
+		// The threshold lies between the medians of hiddenCount with and without the target.
+		allowance, targetCount := int(l.limits.GetAdmission().Allowance), int(v.targetRate)<<l.limits.StrideShift
+		if v.targetRate == 0 {
+			targetCount = allowance
+		}
+		threshold := 2 + min(targetCount, allowance)/2
+		knownCount += min(max(0, l.parameters.GetAttemptCount()-threshold-knownCount), v.memberCount*allowance)
+	}
+	s := l.getSelection(knownCount + hiddenCount)
+	o := observation{
+		context: context, knownCount: int16(knownCount), hiddenCount: int16(hiddenCount),
+		attemptCount: int16(l.countAttempts(knownCount + hiddenCount)), isOverflow: s.isOverflow,
+	}
+	if v.memberCount > 0 && !s.isOverflow {
+		o.decoys = drawSuppliedDecoys(l, s, l.countSuppliedDecoys(l.round, v.memberCount), int(context.acceptedDecoyCount))
+	}
+	return o
+}
+
+// drawSuppliedDecoys draws a fresh coin and rotation for the cached selection s.
+func drawSuppliedDecoys(l *modelLedger, s *selection, decoyCount, acceptedDecoyCount int) (decoys []suppliedDecoy) {
+	var source rand.PCG
+	source.Seed(^l.seed, l.round)
+	rotation := int(source.Uint64() >> 33)
+	for len(decoys) < decoyCount {
+		position := int(source.Uint64()>>1) % acceptedDecoyCount
+		if !slices.ContainsFunc(decoys, func(d suppliedDecoy) bool { return d.position == position }) {
+			decoys = append(decoys, suppliedDecoy{position, position < len(s.isSelected) && s.isSelected[(position+rotation+s.firstPosition)%len(s.isSelected)]})
+		}
+	}
+	slices.SortFunc(decoys, func(a, b suppliedDecoy) int { return a.position - b.position })
+	return decoys
+}
