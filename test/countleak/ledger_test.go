@@ -22,7 +22,7 @@ const (
 type deviation struct {
 	// The group sees nothing of a paused round, and sees the table of a cancelled one. Both are void.
 	isPaused, isCancelled           bool
-	corruptedCellPercent            int
+	corruption                      corruption
 	garbageCount                    int
 	strideShift                     uint8
 	isSuspectCut, isSuspectExcluded bool
@@ -169,26 +169,24 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 	if d.isPaused || d.isCancelled {
 		return
 	}
-	peeled, state := &peeledTable{}, ledger.TableOverflowed
+	peeled := &peeledTable{state: ledger.TableOverflowed}
 	if !l.getSelection(realCount).isOverflow {
-		cellCount := l.parameters.ProjectionCount * l.parameters.CellCount
-		peeled = l.getTable(tableShape{l.countAttempts(realCount), d.garbageCount, cellCount * d.corruptedCellPercent / 100, sampleIndex})
-		state = admission.ClassifyTable(l.parameters, peeled.decodedCount, peeled.undecodedCellCount)
+		peeled = l.getTable(tableShape{l.countAttempts(realCount), d.garbageCount, sampleIndex, d.corruption})
 	}
 	l.tip = ledger.Header{
-		Height: l.tip.Height + 1, Round: l.round, Table: state, StrideShift: d.strideShift, EntryCount: uint32(peeled.decodedCount),
+		Height: l.tip.Height + 1, Round: l.round, Table: peeled.state, StrideShift: d.strideShift, EntryCount: uint32(peeled.entryCount),
 		ParticipantCount: uint32(l.rosterSize * int(100-d.excludedPercent) / 100),
 	}
-	l.tip.SetRate(l.schedule.ComputeRate(l.parameters, l.round, state))
+	l.tip.SetRate(l.schedule.ComputeRate(l.parameters, l.round, peeled.state))
 	l.schedule, l.previous = l.schedule.Append(&l.tip), *d
 	l.idleRules[false].ObserveHeader(&l.tip, d.getParticipation(false), &l.parameters)
 	l.idleRules[true].ObserveHeader(&l.tip, d.getParticipation(d.excludedPercent > 0), &l.parameters)
-	isNextAttemptDecoded := func() bool {
+	isNextAttemptSaved := func() bool {
 		attemptIndex++
-		return len(peeled.isDecoded) > 0 && peeled.isDecoded[attemptIndex%len(peeled.isDecoded)]
+		return len(peeled.isSaved) > 0 && peeled.isSaved[attemptIndex%len(peeled.isSaved)]
 	}
 	l.active = slices.DeleteFunc(l.active, func(m *modelMember) bool {
-		m.observeBlock(l, isNextAttemptDecoded)
+		m.observeBlock(l, isNextAttemptSaved)
 		if m.isIdle() {
 			l.members[m.index] = nil
 		}
@@ -197,6 +195,6 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 	firstIndex := attemptIndex
 	for _, m := range others {
 		attemptIndex = firstIndex // they belong to different variants
-		m.observeBlock(l, isNextAttemptDecoded)
+		m.observeBlock(l, isNextAttemptSaved)
 	}
 }

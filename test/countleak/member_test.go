@@ -104,10 +104,10 @@ func (m *modelMember) sendAttempts(round uint64, rosterSize int, admission ledge
 }
 
 // observeBlock ends the attempts in flight, and counts the latest block of l.
-func (m *modelMember) observeBlock(l *modelLedger, isNextAttemptDecoded func() bool) {
+func (m *modelMember) observeBlock(l *modelLedger, isNextAttemptSaved func() bool) {
 	endAttempts := func(q *entryQueue) (savedCount int) {
 		for range selectIf(m.acceptedCount > 0, q.latestCount) {
-			savedCount += selectIf(isNextAttemptDecoded(), 1)
+			savedCount += selectIf(isNextAttemptSaved(), 1)
 		}
 		m.removeEntries(q, savedCount)
 		q.sentCount = 0

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/padding"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
@@ -145,13 +146,20 @@ func (p *primitives) runPaddingSessions(sums [ledger.GroupCount]count.Sum, rando
 	return s
 }
 
-// tableShape identifies a table with random slots. Members write garbageCount invalid
-// values, and a group corrupts corruptedCellCount cells, equally many in each projection.
-type tableShape struct{ attemptCount, garbageCount, corruptedCellCount, sampleIndex int }
+// corruption is a group's change to its sum. It covers cellPercent of each projection, and
+// forgedPercent of those cells get valid attempts instead of garbage.
+type corruption struct{ cellPercent, forgedPercent int }
+
+// tableShape identifies a table with random slots, to which members add garbageCount invalid values.
+type tableShape struct {
+	attemptCount, garbageCount, sampleIndex int
+	corruption
+}
 
 type peeledTable struct {
-	isDecoded                        []bool // by attempt
-	decodedCount, undecodedCellCount int
+	isSaved    []bool // by attempt
+	entryCount int
+	state      ledger.TableState
 }
 
 func peelTable(parameters ledger.Parameters, shape tableShape) *peeledTable {
@@ -171,13 +179,25 @@ func peelTable(parameters ledger.Parameters, shape tableShape) *peeledTable {
 			subtle.XORBytes(cell, cell, value[:])
 		}
 	}
-	for index := range shape.corruptedCellCount {
-		getCell(index%geometry.ProjectionCount, index/geometry.ProjectionCount)[dpf.CellSize/2] ^= 1
+	// The slot of a forged attempt names cell 0 of the other projections, which gets garbage.
+	for index := range geometry.ProjectionCount * geometry.CellCount * shape.cellPercent / 100 {
+		var slot dpf.Slot
+		projection, cellIndex := index%geometry.ProjectionCount, index/geometry.ProjectionCount
+		slot[projection] = uint16(cellIndex)
+		cell, value := getCell(projection, cellIndex), table.EncodeCell(context, slot, binary.BigEndian.AppendUint16(nil, uint16(shape.attemptCount+index)))
+		value[dpf.CellSize/2] = selectIf[byte](cellIndex == 0 || cellIndex%10*10 >= shape.forgedPercent, 1)
+		subtle.XORBytes(cell, cell, value[:])
 	}
 	result := table.Decode(context, cells)
-	peeled := &peeledTable{make([]bool, shape.attemptCount), len(result.Ciphertexts), result.UndecodedCellCount}
-	for _, ciphertext := range result.Ciphertexts {
-		peeled.isDecoded[binary.BigEndian.Uint16(ciphertext)] = true
+	attempts := result.Ciphertexts
+	peeled := &peeledTable{
+		isSaved: make([]bool, shape.attemptCount), state: admission.ClassifyTable(parameters, len(attempts), result.UndecodedCellCount),
+		entryCount: min(len(attempts), admission.GetEntryLimit(parameters, len(attempts), result.UndecodedCellCount)),
+	}
+	for _, index := range rand.New(source).Perm(len(attempts))[:peeled.entryCount] {
+		if attempt := int(binary.BigEndian.Uint16(attempts[index])); attempt < shape.attemptCount {
+			peeled.isSaved[attempt] = true
+		}
 	}
 	return peeled
 }

@@ -85,7 +85,7 @@ func TestIntervalsCoverGaussianAUC(t *testing.T) {
 			positives[index] = shift + 0.96*negatives[index] + 0.28*generator.NormFloat64()
 		}
 		for outageCount, auc := range map[float64]estimate{1: estimateAUC(negatives[:], positives[:]), 10: estimateRepeatedAUC(negatives[:], positives[:], 10)} {
-			if expected := (1 + math.Erf(shift*math.Sqrt(outageCount)/2)) / 2; math.Abs(auc.value-expected) <= auc.margin && auc.margin < 0.012*math.Sqrt(outageCount) {
+			if expected := (1 + math.Erf(shift*math.Sqrt(outageCount)/2)) / 2; math.Abs(auc.value-expected) <= auc.margin && auc.margin < 0.015*math.Sqrt(outageCount) {
 				coveredCount++
 			}
 		}

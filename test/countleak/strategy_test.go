@@ -36,9 +36,9 @@ func newCutStrategy(name string, roundCount uint64, getDeviation func(elapsed ui
 	}}
 }
 
-func newCorruptionStrategy(cellPercent int) strategy {
-	return newCutStrategy(fmt.Sprintf("pause and %d%% of cells corrupted", cellPercent), cutRoundCount, func(elapsed uint64) deviation {
-		return deviation{isPaused: elapsed < pauseRoundCount, corruptedCellPercent: cellPercent}
+func newCorruptionStrategy(cellPercent, forgedPercent int) strategy {
+	return newCutStrategy(fmt.Sprintf("pause and %d%% of cells corrupted, %d%% forged", cellPercent, forgedPercent), cutRoundCount, func(elapsed uint64) deviation {
+		return deviation{isPaused: elapsed < pauseRoundCount, corruption: corruption{cellPercent, forgedPercent}}
 	})
 }
 
@@ -81,7 +81,7 @@ var (
 		}),
 		pauseAndCut,
 		newCutStrategy("spoiled tables", cutRoundCount, func(elapsed uint64) deviation {
-			return deviation{corruptedCellPercent: selectIf(elapsed < pauseRoundCount || elapsed%20 == 0, 100)}
+			return deviation{corruption: selectIf(elapsed < pauseRoundCount || elapsed%20 == 0, corruption{cellPercent: 100})}
 		}),
 		// One or two void rounds count as a failover, which neither lowers the rate nor adds debt.
 		newCutStrategy("cancelled tables", cutRoundCount, func(elapsed uint64) deviation {
@@ -95,11 +95,11 @@ var (
 
 	// combinedStrategies are only reported.
 	combinedStrategies = []strategy{
-		// 25% of the cells is the most that rarely marks a table as damaged. 42% destroys a fifth
-		// of the attempts, and 65% the most after which members still retry at once.
-		newCorruptionStrategy(25), newCorruptionStrategy(42), newCorruptionStrategy(65),
+		// The most that rarely marks a table as damaged, a loss of a fifth of the attempts, and the
+		// highest loss after which members nearly always retry at once.
+		newCorruptionStrategy(28, 20), newCorruptionStrategy(42, 10), newCorruptionStrategy(66, 80),
 		newCutStrategy("pause and every fifth table cancelled", cutRoundCount, func(elapsed uint64) deviation {
-			return deviation{isPaused: elapsed < pauseRoundCount, isCancelled: elapsed%5 == 4, corruptedCellPercent: 25}
+			return deviation{isPaused: elapsed < pauseRoundCount, isCancelled: elapsed%5 == 4, corruption: corruption{cellPercent: 20}}
 		}),
 		strideAndCut,
 		newCutStrategy("stride 2 and pause", cutRoundCount, func(elapsed uint64) deviation {

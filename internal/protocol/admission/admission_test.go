@@ -93,9 +93,16 @@ func TestKnownLimitsAreFinal(t *testing.T) {
 func TestClassifyTable(t *testing.T) {
 	for counts, expected := range map[[2]int]ledger.TableState{
 		{128, 0}: ledger.TableDecoded, {160, 0}: ledger.TableDecoded, {161, 0}: ledger.TableDamaged,
-		{60, 170}: ledger.TableDecoded, {60, 171}: ledger.TableDamaged,
+		{60, 128}: ledger.TableDecoded, {60, 129}: ledger.TableDamaged,
 		{112, 0}: ledger.TableDecoded, {111, 0}: ledger.TableShort, {0, 0}: ledger.TableShort,
 	} {
 		testutil.RequireEqual(t, fmt.Sprintf("state with counts %v", counts), admission.ClassifyTable(parameters, counts[0], counts[1]), expected)
+	}
+}
+
+func TestForgedAttemptsAllowNoRetries(t *testing.T) {
+	for counts, expected := range map[[2]int]bool{{160, 256}: true, {160, 257}: false, {262, 0}: true, {263, 0}: false} {
+		header := &ledger.Header{Rate: one, EntryCount: uint32(admission.GetEntryLimit(parameters, counts[0], counts[1]))}
+		testutil.RequireEqual(t, fmt.Sprintf("AllowsRetries with counts %v", counts), admission.AllowsRetries(parameters, header), expected)
 	}
 }

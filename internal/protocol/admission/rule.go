@@ -11,13 +11,32 @@ func getMaxRate(p ledger.Parameters) uint32 { return uint32(p.WriteCount) * ledg
 // have a valid proof and undecodedCellCount cells remain after peeling.
 func ClassifyTable(p ledger.Parameters, decodedCount, undecodedCellCount int) ledger.TableState {
 	switch {
-	case 3*undecodedCellCount > p.ProjectionCount*p.CellCount || decodedCount > p.RoundCapacity:
+	case 4*undecodedCellCount > p.ProjectionCount*p.CellCount || decodedCount > p.RoundCapacity:
 		return ledger.TableDamaged
 	case 8*(decodedCount+2*undecodedCellCount) < 7*p.GetAttemptCount():
 		// An undecoded cell holds at least two attempts, which are not missing.
 		return ledger.TableShort
 	}
 	return ledger.TableDecoded
+}
+
+// getMinRetryCount returns the fewest entries of a damaged table that allow immediate retries.
+func getMinRetryCount(p ledger.Parameters) int { return (2*p.GetAttemptCount() + 4) / 5 }
+
+// AllowsRetries reports whether members retry at once after the damaged table of header. Jammers
+// can damage every table, and the retries fit if members have one write and two fifths succeed.
+func AllowsRetries(p ledger.Parameters, header *ledger.Header) bool {
+	return header.GetRate() <= ledger.RateOne && int(header.EntryCount) >= getMinRetryCount(p)
+}
+
+// GetEntryLimit returns the most attempts to keep of a table with the counts of ClassifyTable. A
+// group can forge attempts in place of those that it destroys, so only the undecoded cells and the
+// attempts beyond the capacity bound the loss. If they are many, the limit makes AllowsRetries false.
+func GetEntryLimit(p ledger.Parameters, decodedCount, undecodedCellCount int) int {
+	if 2*undecodedCellCount+5*max(0, decodedCount-p.RoundCapacity) > p.ProjectionCount*p.CellCount {
+		return getMinRetryCount(p) - 1
+	}
+	return p.RoundCapacity
 }
 
 // ComputeRate returns the rate for the header that follows s, whose round had a table in

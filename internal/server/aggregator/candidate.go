@@ -19,7 +19,8 @@ func (a *Aggregator) decodeAttempts(r *round, cells []byte) (ledger.TableState, 
 	decoded := table.Decode(table.Context{Geometry: table.NewGeometry(parameters), LedgerID: a.LedgerID, Round: r.number}, cells)
 	encryption := envelope.Context{LedgerID: a.LedgerID, Round: r.number, Key: a.Configuration.JointKey()}
 	ciphertexts := orderCiphertexts(encryption, r.audit.acceptedHash, decoded.Ciphertexts)
-	return admission.ClassifyTable(parameters, len(ciphertexts), decoded.UndecodedCellCount), ciphertexts[:min(len(ciphertexts), parameters.RoundCapacity)]
+	entryLimit := admission.GetEntryLimit(parameters, len(ciphertexts), decoded.UndecodedCellCount)
+	return admission.ClassifyTable(parameters, len(ciphertexts), decoded.UndecodedCellCount), ciphertexts[:min(len(ciphertexts), entryLimit)]
 }
 
 // sendEndorsement signs the candidate of r for all replicas.

@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -156,7 +157,7 @@ func (r *Rule) ObserveHeader(header *ledger.Header, participation Participation,
 
 	switch {
 	case header.Round == r.state.Round:
-	case header.Table == ledger.TableOverflowed || r.isDamaged && !allowsRetries(header, parameters.GetAttemptCount()):
+	case header.Table == ledger.TableOverflowed || r.isDamaged && !admission.AllowsRetries(*parameters, header):
 		r.countBadRounds(header.Round, shift, causeSpoiled)
 	case header.Table == ledger.TableAbsent:
 		r.countBadRounds(header.Round, shift, causeVoid)
@@ -169,12 +170,6 @@ func (r *Rule) ObserveHeader(header *ledger.Header, participation Participation,
 	}
 	r.state.addHeader(header)
 	return true
-}
-
-// allowsRetries reports whether a damaged table counts as good. Jammers can damage every table,
-// and the retries fit if members have one write and two fifths of attemptCount were decoded.
-func allowsRetries(header *ledger.Header, attemptCount int) bool {
-	return header.GetRate() <= ledger.RateOne && 5*int(header.EntryCount) >= 2*attemptCount
 }
 
 func (r *Rule) getCredit() uint32 {
