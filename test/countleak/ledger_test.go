@@ -179,8 +179,8 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 	}
 	l.tip.SetRate(l.schedule.ComputeRate(l.parameters, l.round, peeled.state))
 	l.schedule, l.previous = l.schedule.Append(&l.tip), *d
-	l.idleRules[false].ObserveHeader(&l.tip, d.getParticipation(false), &l.parameters)
-	l.idleRules[true].ObserveHeader(&l.tip, d.getParticipation(d.excludedPercent > 0), &l.parameters)
+	l.idleRules[false].ObserveBlock(&l.tip, d.getParticipation(false), &l.parameters)
+	l.idleRules[true].ObserveBlock(&l.tip, d.getParticipation(d.excludedPercent > 0), &l.parameters)
 	isNextAttemptSaved := func() bool {
 		attemptIndex++
 		return len(peeled.isSaved) > 0 && peeled.isSaved[attemptIndex%len(peeled.isSaved)]

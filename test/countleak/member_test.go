@@ -120,7 +120,7 @@ func (m *modelMember) observeBlock(l *modelLedger, isNextAttemptSaved func() boo
 		}
 	}
 	m.singles = slices.DeleteFunc(m.singles, func(q entryQueue) bool { return q.queuedCount == 0 })
-	m.rule.ObserveHeader(&l.tip, l.deviation.getParticipation(m.isCut || m.isExcluded), &l.parameters)
+	m.rule.ObserveBlock(&l.tip, l.deviation.getParticipation(m.isCut || m.isExcluded), &l.parameters)
 }
 
 func (q *entryQueue) getKey() uint64 { return uint64(q.id - firstSingleQueueID) }

@@ -10,7 +10,7 @@ import (
 )
 
 // StartRound holds and releases entries for round. Call it before reading CountReady for
-// a round in which the member can send attempts, and again after each later ObserveHeader.
+// a round in which the member can send attempts, and again after each later ObserveBlock.
 // A repeated call releases only what that header allows.
 func (r *Rule) StartRound(round uint64, rosterSize int) {
 	isRepeated := round == r.startedRound

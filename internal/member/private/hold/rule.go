@@ -130,10 +130,10 @@ func (r *Rule) CountReady(queue QueueID) int {
 	return count
 }
 
-// ObserveHeader counts the outcome of a block, and of the rounds since the last observed
+// ObserveBlock counts the outcome of a block, and of the rounds since the last observed
 // one: they are void, or missed if the caller has skipped blocks. It returns false if the
 // outcome depends on an unknown participation; the caller then repeats the call later.
-func (r *Rule) ObserveHeader(header *ledger.Header, participation Participation, parameters *ledger.Parameters) bool {
+func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, parameters *ledger.Parameters) bool {
 	if header.Height <= r.state.Height {
 		return true
 	}

@@ -33,7 +33,7 @@ func (d *driver) observeBlocks(count int, table ledger.TableState, participation
 	for range count {
 		d.height++
 		d.header.Height, d.header.Round, d.header.Table, d.header.StrideShift = d.height, d.round, table, d.strideShift
-		d.ObserveHeader(&d.header, participation, &parameters)
+		d.ObserveBlock(&d.header, participation, &parameters)
 		d.round += 1 << d.strideShift
 	}
 }
@@ -230,7 +230,7 @@ func TestRepeatedCallsReleaseNothingMore(t *testing.T) {
 	d.submitEntries(1, 1000)
 	header := &ledger.Header{Height: d.height + 61, Round: d.round + 60}
 	for range 50 {
-		testutil.RequireEqual(t, "ObserveHeader", d.ObserveHeader(header, ParticipationUnknown, &parameters), false)
+		testutil.RequireEqual(t, "ObserveBlock", d.ObserveBlock(header, ParticipationUnknown, &parameters), false)
 		d.StartRound(header.Round+1, fullRosterSize)
 		testutil.RequireEqual(t, "ready entries", d.CountReady(1), 10)
 	}

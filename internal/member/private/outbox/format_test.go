@@ -26,8 +26,8 @@ var sampleCursor = Cursor{
 func newHoldState() hold.State {
 	rule := hold.NewRule(rand.New(rand.NewPCG(1, 0)), hold.State{})
 	rule.AddEntries(hold.Arrival{Round: 1, Count: 1})
-	rule.ObserveHeader(&ledger.Header{Height: 2, Round: 20}, hold.ParticipationAccepted, new(ledger.DefaultParameters()))
-	rule.ObserveHeader(&ledger.Header{Height: 3, Round: 30, StrideShift: 1}, hold.ParticipationMissed, new(ledger.DefaultParameters()))
+	rule.ObserveBlock(&ledger.Header{Height: 2, Round: 20}, hold.ParticipationAccepted, new(ledger.DefaultParameters()))
+	rule.ObserveBlock(&ledger.Header{Height: 3, Round: 30, StrideShift: 1}, hold.ParticipationMissed, new(ledger.DefaultParameters()))
 	return rule.GetState()
 }
 

@@ -34,7 +34,7 @@ func (w *Writer) observeHeaders() {
 			participation = hold.ParticipationStale
 		}
 		w.queueDecoysOfVoidRounds(header)
-		w.rule.ObserveHeader(header, participation, &w.view.Tip.Configuration.Parameters)
+		w.rule.ObserveBlock(header, participation, &w.view.Tip.Configuration.Parameters)
 	}
 }
 
