@@ -165,7 +165,7 @@ func FuzzFiles(f *testing.F) {
 }
 
 func TestFanoutIsPacedByDefaultExceptOnLoopback(t *testing.T) {
-	testutil.RequireEqual(t, "default", (&ServerSettings{ListenAddress: ":7000"}).GetFanoutRate(), 112.5e6)
+	testutil.RequireEqual(t, "default", (&ServerSettings{ListenAddress: ":7000"}).GetFanoutRate(), 125e6)
 	testutil.RequireEqual(t, "loopback", (&ServerSettings{ListenAddress: "127.0.0.1:7000"}).GetFanoutRate(), 0)
 	testutil.RequireEqual(t, "setting", (&ServerSettings{ListenAddress: "127.0.0.1:7000", FanoutMbitPerSecond: 8}).GetFanoutRate(), 1e6)
 }

@@ -21,7 +21,7 @@ const (
 	defaultLogLevel     = "info"
 	defaultAPIAddress   = "127.0.0.1:7400"
 	// journal/separate-machines.md compares rates.
-	defaultFanoutMbitPerSecond = 900
+	defaultFanoutMbitPerSecond = 1000
 )
 
 // ServerSettings is the TOML file of a replica or stand-alone worker.

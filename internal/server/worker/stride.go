@@ -12,6 +12,9 @@ import (
 const (
 	// minOverloadCount is the least number of late or lagging members that shows overload.
 	minOverloadCount = 16
+	// overloadLag exceeds the mean lag after a stall. overloadLinkShare is reached only if
+	// congestion persists while stripes leave as slowly as the stride permits.
+	overloadLag, overloadLinkShare = 2.5, 1.25
 	// calmRounds is the number of rounds without overload before a shorter stride is tried.
 	calmRounds = 16
 	// drainRounds is the number of used rounds in which a longer stride works off the backlog.
@@ -47,13 +50,13 @@ func (s *strideRequest) addRound(round uint64, shiftInForce uint8, load roundLoa
 	shift := max(shiftInForce, s.requestedShift)
 	stride := float64(int(1) << shift)
 	isLate := load.lateCount >= max(minOverloadCount, load.memberCount/4)
-	isFallingBehind := load.memberCount >= minOverloadCount && load.meanLag > max(1.5, s.previousLag+0.1)
+	isFallingBehind := load.memberCount >= minOverloadCount && load.meanLag > max(overloadLag, s.previousLag+0.1)
 	if shiftInForce > s.shiftInForce {
 		s.overloadCount, s.settledRound = 0, max(s.settledRound, round+drainRounds<<shiftInForce)
 	}
 	isTested := shiftInForce <= s.requestedShift && s.shiftInForce <= s.requestedShift
 	s.shiftInForce, s.previousLag = shiftInForce, load.meanLag
-	if !isLate && !isFallingBehind && load.linkShare <= stride {
+	if !isLate && !isFallingBehind && load.linkShare <= overloadLinkShare*stride {
 		s.overloadCount = 0
 		if s.requestedShift > 0 && isTested && round >= s.overloadRound+calmRounds && load.linkShare < 0.95*float64(int(1)<<(s.requestedShift-1)) {
 			s.requestedShift--
