@@ -10,7 +10,7 @@ SIMD_ENVIRONMENT := $(shell \
 TUNED_GO := $(SIMD_ENVIRONMENT) CGO_ENABLED=0 go
 TYPESCRIPT_VERSION := 5.9.3
 
-.PHONY: build test test-processes test-compute lint install release
+.PHONY: build test test-processes test-compute test-quick test-race test-planted lint install release
 
 build:
 	$(TUNED_GO) build -trimpath -o bin/meridian ./cmd/meridian
@@ -18,7 +18,8 @@ build:
 # Process tests run clusters in real time, so they run one at a time. Compute tests have
 # no real-time timeout, so they can use just the processor time that those leave idle.
 PROCESS_TESTS := $(addprefix ./test/,cluster console faults member operations wire)
-COMPUTE_TESTS := ./ledger $(addprefix ./internal/,sim storage/store storage/hashindex member/private/pacing protocol/admission protocol/consensus crypto/dpf)
+COMPUTE_TESTS := ./ledger $(addprefix ./test/,adversary collusion countleak) \
+	$(addprefix ./internal/,sim storage/... crypto/... member/private/... protocol/...)
 OTHER_TESTS = $(filter-out $(shell go list $(PROCESS_TESTS) $(COMPUTE_TESTS)),$(shell go list ./...))
 IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice -n 19)
 
@@ -33,6 +34,20 @@ test-processes:
 test-compute:
 	GOGC=400 $(IDLE_PRIORITY) env $(TUNED_GO) test -timeout 60m $(COMPUTE_TESTS)
 	GOGC=400 $(IDLE_PRIORITY) go test -timeout 60m ./internal/crypto/dpf/...
+
+# The packages that start no cluster and no simulation.
+test-quick:
+	GOGC=400 $(TUNED_GO) test ./client ./disclosure ./ledger \
+		$(addprefix ./internal/,crypto/... server/... protocol protocol/admission protocol/delivery member/mailbox)
+
+# The race detector needs cgo, which the product does not use.
+test-race:
+	$(SIMD_ENVIRONMENT) go test -race -timeout 30m ./client $(addprefix ./internal/,daemon gate httpserver parallel transport \
+		member member/api member/mailbox member/public member/private/archive member/private/inbox member/private/outbox \
+		member/private/writer protocol/catchup protocol/submission protocol/witness server/... storage/store storage/hashindex)
+
+test-planted:
+	GOGC=400 $(TUNED_GO) test -timeout 60m ./internal/sim -sim.mutations
 
 lint:
 	go vet ./...
