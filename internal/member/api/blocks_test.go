@@ -123,8 +123,9 @@ func TestNodeDescription(t *testing.T) {
 	if status := must.Get(node.Client.GetStatus(ctx)); status.Height != 1 || status.Hash != tip.Hash || status.Hash != cluster.Chain.Tip.Hash {
 		t.Errorf("status is %+v, and the checkpoint has hash %s", status, tip.Hash)
 	}
+	serveRequest(t, node, newRequest("GET /readyz", "")) // Over a socket, the response can precede its count.
 	metrics := serveRequest(t, node, newRequest("GET /metrics", "")).Body.String()
-	for _, sample := range []string{"height 1", "caught_up 1", "participants 9", "alarms 1", `group_connected{group="b"} 1`, `api_requests_total{code="200",path="/v1/status"} 1`} {
+	for _, sample := range []string{"height 1", "caught_up 1", "participants 9", "alarms 1", `group_connected{group="b"} 1`, `api_requests_total{code="200",path="/readyz"} 1`} {
 		if !strings.Contains(metrics, "\nmeridian_member_"+sample+"\n") {
 			t.Errorf("metrics lack %s", sample)
 		}
