@@ -88,7 +88,7 @@ func TestInvalidProposalsWriteNothing(parent *testing.T) {
 		t.runCommand("key generate member members/%[1]d.key --name member-%[1]d", index)
 	}
 	for flags, expectedText := range map[string]string{
-		"--cell-count 181 --round-capacity 80": "no effect",
+		"--projection-count 2 --cell-count 181 --round-capacity 80": "no effect",
 		"--revoke absent":                      `cannot revoke "absent"`,
 		"--remove-server absent":               `cannot remove "absent"`,
 		"--remove-server server-0-0":           "replica count is 2",
