@@ -1,7 +1,6 @@
 package public
 
 import (
-	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
@@ -42,7 +41,7 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	}
 	if l.claim.height > state.tip.Height && now-l.claim.time > timeout {
 		if isAnnounced || l.isOnlySourceBelow(l.claim.height) {
-			l.stripes.recordMiss(now, roundDuration)
+			l.stripes.recordTimeout(now, roundDuration)
 		}
 		l.claim = heightClaim{}
 		return true
@@ -57,9 +56,8 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 
 // isOnlySourceBelow reports whether the member takes whole blocks from a worker that says it lacks height.
 func (l *links) isOnlySourceBelow(height uint64) bool {
-	return slices.ContainsFunc(l.stripes.sources[:], func(source stripeSource) bool {
-		return source.stripe.Count == 1 && source.connection.workerHeight < height
-	})
+	request := l.stripes.requested
+	return request.count == 1 && request.sources[0].workerHeight < height
 }
 
 func (l *links) listResponsiveReplicas() []ledger.Server {

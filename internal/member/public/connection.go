@@ -37,7 +37,7 @@ type connection struct {
 	// sentRound is the latest submitted round, and sendTime is when it left.
 	sentRound uint64
 	sendTime  time.Duration
-	// answerDeadline is when the report for sentRound is overdue.
+	// answerDeadline is when the report for the oldest unanswered submission is overdue.
 	answerDeadline time.Duration
 	// isAccepted is true once any group has reported the acceptance of sentRound.
 	isAccepted bool
@@ -51,10 +51,12 @@ type connection struct {
 	isBlockLate bool
 }
 
-// countOverdueAnswers is like unansweredCount, but excuses one submission that is recent or known
+func (c *connection) isOpen() bool { return c.worker.connection == c }
+
+// countOverdueAnswers is like unansweredCount, but excuses recent submissions, and one that is known
 // to be accepted. The worker was alive at that audit, and its frames are probably queued.
 func (c *connection) countOverdueAnswers(now time.Duration) int {
-	if c.unansweredCount == 1 && (c.isAccepted || now < c.answerDeadline) {
+	if c.unansweredCount == 1 && c.isAccepted || now < c.answerDeadline {
 		return 0
 	}
 	return c.unansweredCount

@@ -13,31 +13,53 @@ const (
 	leadSampleCount, leadOutlierInterval = 96, 32
 	// minLeadSampleCount keeps the slow first submissions of a connection from deciding alone.
 	minLeadSampleCount = 3
+	// startSampleCount is the number of first submissions that can be slow without any loss.
+	startSampleCount = 8
 	// maxLeadFactor bounds the lead in one-way delays: the path, and the two round trips after
 	// which TCP repeats a lost last segment. A busy server is no reason to send earlier.
 	maxLeadFactor = 5
+	// minLongPathDelay is the one-way delay from which the round trips of a transfer take a large part of a round.
+	minLongPathDelay = 60 * time.Millisecond
 )
 
-// computeSendLead returns how long before a round's start the member opens its send window, so
-// that its late parts arrive with those of members next to the servers. It uses only the arrival
-// times that workers report: the time at which the member reads a report depends on its load.
-func (h *submissionHistory) computeSendLead(parameters ledger.Parameters) time.Duration {
+// pathEstimate describes the path to the workers. It follows only from the arrival times that
+// they report: the time at which the member reads a report depends on its load.
+type pathEstimate struct {
+	// lead is how long before a round's start the member opens its send window.
+	lead time.Duration
+	// hasLoss is true if a recent late part on a long path took a round trip longer than the fastest.
+	isLong, hasLoss bool
+}
+
+func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstimate {
 	delays := make([]time.Duration, 0, leadSampleCount)
 	for _, sent := range h.listLatest(leadSampleCount) {
 		if sent.arrivalDelay > 0 {
-			delays = append(delays, sent.arrivalDelay)
+			delays = append(delays, sent.arrivalDelay-parameters.SendWindow)
 		}
 	}
 	if len(delays) < minLeadSampleCount {
-		return 0
+		return pathEstimate{}
 	}
+	maxDelay := slices.Max(append([]time.Duration{0}, delays[min(startSampleCount, len(delays)):]...))
 	slices.Sort(delays)
-	usualDelay := delays[len(delays)-1-len(delays)/leadOutlierInterval]
-	return max(0, min(usualDelay-parameters.SendWindow, maxLeadFactor*(delays[0]-parameters.SendWindow), parameters.RoundDuration*3/5))
+	usualDelay, isLong := delays[len(delays)-1-len(delays)/leadOutlierInterval], delays[0] >= minLongPathDelay
+	if isLong {
+		// Too few samples show the repeated losses that cost a round.
+		usualDelay += usualDelay - delays[0]
+	}
+	// No worker closes a round within ReleaseInterval of its send window.
+	lead := min(usualDelay, maxLeadFactor*delays[0]) - parameters.ReleaseInterval
+	return pathEstimate{lead: max(0, min(lead, getMaxLead(parameters))), isLong: isLong, hasLoss: isLong && maxDelay >= 3*delays[0]}
 }
 
-func (l *links) computeSendLead(parameters ledger.Parameters) time.Duration {
+// getMaxLead is below the half round by which a worker takes a late part ahead.
+func getMaxLead(parameters ledger.Parameters) time.Duration {
+	return parameters.RoundDuration * 48 / 100
+}
+
+func (l *links) estimatePath(parameters ledger.Parameters) pathEstimate {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.history.computeSendLead(parameters)
+	return l.history.estimatePath(parameters)
 }

@@ -9,13 +9,18 @@ import (
 )
 
 func TestSendLeadCoversThePathAndItsRetransmissions(t *testing.T) {
-	parameters := ledger.Parameters{RoundDuration: time.Second, SendWindow: 20 * time.Millisecond}
-	for name, test := range map[string]struct{ usualDelay, slowDelay, slowInterval, expected time.Duration }{
-		"next to a busy server":    {12, 300, 2, 0},
-		"long path":                {145, 145, 2, 125},
-		"long path with a stall":   {145, 900, 50, 125},
-		"long path with loss":      {145, 420, 10, 400},
-		"longer than a half round": {420, 1500, 10, 600},
+	parameters := ledger.DefaultParameters()
+	for name, test := range map[string]struct {
+		usualDelay, slowDelay, slowInterval, expectedLead time.Duration
+		isLong, hasLoss                                   bool
+	}{
+		"next to a busy server":    {12, 300, 2, 0, false, false},
+		"short path":               {35, 55, 2, 0, false, false},
+		"long path":                {145, 145, 2, 75, true, false},
+		"long path with a stall":   {145, 900, 50, 75, true, true},
+		"long path with a queue":   {145, 320, 10, 425, true, false},
+		"long path with loss":      {145, 420, 10, 480, true, true},
+		"longer than a half round": {420, 1500, 10, 480, true, true},
 	} {
 		var history submissionHistory
 		for index := range time.Duration(historyRounds) {
@@ -25,6 +30,16 @@ func TestSendLeadCoversThePathAndItsRetransmissions(t *testing.T) {
 			}
 			history.addSubmission(sent)
 		}
-		testutil.RequireEqual(t, name, history.computeSendLead(parameters), test.expected*time.Millisecond)
+		testutil.RequireEqual(t, name, history.estimatePath(parameters), pathEstimate{test.expectedLead * time.Millisecond, test.isLong, test.hasLoss})
+	}
+}
+
+func TestEarlyPartFollowsThePreviousLatePartOnALongPath(t *testing.T) {
+	const previousLead = 300 * time.Millisecond
+	for _, stride := range []uint64{1, 4} {
+		offsets := computeSendOffsets(ledger.DefaultParameters(), stride, pathEstimate{lead: 450 * time.Millisecond, isLong: true}, previousLead, 0, 1<<40)
+		interval := time.Duration(stride)*time.Second + previousLead - offsets.earlyLead
+		testutil.RequireEqual(t, "time from the late part to the next early part", interval.Milliseconds(), 91)
+		testutil.RequireEqual(t, "lead of the late part", offsets.lateLead, 450*time.Millisecond)
 	}
 }

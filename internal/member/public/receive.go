@@ -73,7 +73,7 @@ func (l *links) recordInvalidBlocks(errs [ledger.GroupCount]error) {
 	l.announcedHeight.Store(0)
 	l.stripes.recordMiss(l.host.Now(), l.pool.getRoundDuration())
 	for group, err := range errs {
-		switch c := l.stripes.sources[group].connection; {
+		switch c := l.stripes.requested.findSource(uint8(group)); {
 		case errors.Is(err, delivery.ErrInconsistentStripes):
 			l.monitor.recordEvent(AlarmInvalidFrame, "%v", err)
 		case err != nil && c != nil:

@@ -136,20 +136,36 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 		RoundTraffic: RoundTraffic{Round: header.Round}, sendTime: readInstant(l.host), windowTime: configuration.RoundStart(header.Round).Add(-lead),
 		workers: l.pool.selectActiveWorkers(now), sequence: header.ConfigurationSequence,
 	}
-	stripes := l.stripes.selectStripes(&l.pool, sent.workers, lead, now)
-	for group, w := range sent.workers {
-		if w == nil {
-			continue
+	path := l.history.estimatePath(configuration.Parameters)
+	for group, c := range r.earlyConnections {
+		// On a long path, another worker would get the early part too late.
+		if path.isLong && c != nil && c.isOpen() && c.countOverdueAnswers(now) == 0 {
+			sent.workers[group] = c.worker
 		}
-		c := w.connection
-		header.Stripe, header.ResendHeight = stripes[group], 0
-		if l.stripes.replaceSource(c, header.Stripe) {
+	}
+	request := l.stripes.selectStripes(&l.pool, sent.workers, path, now)
+	sendPart := func(c *connection, part []byte) {
+		header.Stripe, header.ResendHeight = request.getStripe(c), 0
+		if header.Stripe.Count > 0 && header.Stripe != l.stripes.requested.getStripe(c) {
 			header.ResendHeight = l.chain.getState().tip.Height + 1
 		}
-		r.sendEarlyPart(c)
-		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, r.lateParts[group]), header.Round, now)
-		c.answerDeadline = now + 2*lead + protocol.GetReportDeadline(configuration.Parameters)
+		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, now)
+		c.answerDeadline = c.waitTime + 2*lead + protocol.GetReportDeadline(configuration.Parameters)
 	}
+	for group, w := range sent.workers {
+		if w != nil {
+			r.sendEarlyPart(w.connection)
+			sendPart(w.connection, r.lateParts[group])
+		}
+	}
+	// A standby gets its request as a probe without a part.
+	header.ConfigurationSequence = protocol.ProbeSequence
+	for _, c := range request.sources {
+		if c != nil && c.worker != sent.workers[c.group] {
+			sendPart(c, nil)
+		}
+	}
+	l.stripes.requested = request
 	sent.UploadBytes = r.uploadBytes
 	l.history.addSubmission(sent)
 	l.publishState()

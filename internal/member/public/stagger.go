@@ -12,15 +12,23 @@ type sendOffsets struct{ earlyLead, lateLead time.Duration }
 // computeSendOffsets staggers the members, each at the fixed position that its public seed gives.
 // Parts that arrive faster than a worker's link carries them are lost, and TCP repeats them only
 // after 200 ms. All early parts precede all late parts, and on a fast link they also follow the
-// previous round's block. stride is the distance from the previous used round.
-func computeSendOffsets(parameters ledger.Parameters, stride uint64, pathLead, latePartsDuration time.Duration, seed uint64) sendOffsets {
+// previous round's block. stride is the distance from the previous used round, which had previousLead.
+func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEstimate, previousLead, latePartsDuration time.Duration, seed uint64) sendOffsets {
 	const positionCount, earlyToLateRatio = 1000, 3
 	duration, position := parameters.RoundDuration, time.Duration(seed>>32%positionCount)
 	interval := time.Duration(stride) * duration
 	lateSpread := min(max(latePartsDuration, 0), interval/5, duration/3) * 9 / 8
+	if path.isLong {
+		// An early part takes several round trips, and would delay its late part. Directly behind the
+		// previous late part it has the most time, and reveals the loss of that one's last segment to TCP.
+		return sendOffsets{
+			earlyLead: previousLead + interval - parameters.SendWindow - duration/14,
+			lateLead:  min(path.lead, getMaxLead(parameters)-lateSpread) + lateSpread*position/positionCount,
+		}
+	}
 	earlySpread := min(max(interval*45/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
 	return sendOffsets{
-		earlyLead: pathLead + lateSpread + duration/14 + earlySpread*position/positionCount,
-		lateLead:  pathLead + min(lateSpread*position/positionCount, max(0, duration*2/5-pathLead)),
+		earlyLead: path.lead + lateSpread + duration/14 + earlySpread*position/positionCount,
+		lateLead:  path.lead + min(lateSpread*position/positionCount, max(0, duration*2/5-path.lead)),
 	}
 }

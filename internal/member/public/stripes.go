@@ -9,57 +9,112 @@ import (
 )
 
 const (
-	// sourceShiftRounds is how long the member takes whole contents from another group after it missed one.
+	// sourceShiftRounds is how long the member takes contents from other groups after it missed one.
 	sourceShiftRounds = 64
-	// minRedundantLead is the send lead from which a member takes redundant stripes. They cost
-	// half as many bytes again, and hide a retransmission on any one connection.
-	minRedundantLead = 150 * time.Millisecond
+	// transitRounds is how long the stripes of a replaced request keep arriving on a long path.
+	transitRounds = 4
 )
 
-// stripeSelector selects the parts of each block that the groups send the member.
+// stripeSelector selects the parts of each block that the workers send the member.
 type stripeSelector struct {
-	shift      int
-	shiftUntil time.Duration
-	// sources[g] is the latest request to group g.
-	sources [ledger.GroupCount]stripeSource
+	// shift counts the misses. It selects the group that sends whole contents, or if isSpread
+	// the one that sends nothing.
+	shift     int
+	shiftTime time.Duration
+	isSpread  bool
+	// slowUntil is sourceShiftRounds after the latest content that has not arrived in time.
+	slowUntil time.Duration
+	// requested is the latest request.
+	requested stripeRequest
 }
 
-type stripeSource struct {
-	connection *connection
-	stripe     delivery.Stripe
+// stripeRequest asks sources[i], unless it is nil, for stripe i of count.
+type stripeRequest struct {
+	count   uint8
+	sources [delivery.StripeIndexCount]*connection
 }
 
-// selectStripes returns the stripe of each group. They determine a block if any group has an active worker.
-func (s *stripeSelector) selectStripes(pool *workerPool, active [ledger.GroupCount]*workerRecord, lead, now time.Duration) (stripes [ledger.GroupCount]delivery.Stripe) {
-	if now >= s.shiftUntil {
-		s.shift = 0
+func (r stripeRequest) getStripe(c *connection) delivery.Stripe {
+	if index := slices.Index(r.sources[:], c); index >= 0 {
+		return delivery.Stripe{Count: r.count, Index: uint8(index)}
 	}
-	if lead >= minRedundantLead && s.shift == 0 && !slices.Contains(active[:], nil) {
-		for group := range stripes {
-			stripes[group] = delivery.Stripe{Count: ledger.GroupCount - 1, Index: uint8(group)}
+	return delivery.Stripe{}
+}
+
+// findSource returns a source in group, or nil.
+func (r stripeRequest) findSource(group uint8) *connection {
+	for _, c := range r.sources {
+		if c != nil && c.group == group {
+			return c
 		}
-		return stripes
+	}
+	return nil
+}
+
+// selectStripes returns a request that determines a block if any group has an active worker.
+func (s *stripeSelector) selectStripes(pool *workerPool, active [ledger.GroupCount]*workerRecord, path pathEstimate, now time.Duration) stripeRequest {
+	isSpread := path.hasLoss || path.isLong && now < s.slowUntil
+	if now-s.shiftTime >= sourceShiftRounds*pool.getRoundDuration() || isSpread != s.isSpread {
+		s.shift, s.isSpread = 0, isSpread
+	}
+	if isSpread {
+		if request := s.requested.spreadStripes(pool, s.shift); request.count > 1 {
+			return request
+		}
 	}
 	// The division decouples the group from the preferred worker.
-	group := (int(pool.identity.index)/max(1, len(pool.workers[0])) + s.shift) % ledger.GroupCount
-	for range ledger.GroupCount - 1 {
-		if active[group] == nil {
-			group = (group + 1) % ledger.GroupCount
+	firstGroup := int(pool.identity.index)/max(1, len(pool.workers[0])) + s.shift
+	for offset := range ledger.GroupCount {
+		if w := active[(firstGroup+offset)%ledger.GroupCount]; w != nil {
+			return stripeRequest{count: 1, sources: [delivery.StripeIndexCount]*connection{w.connection}}
 		}
 	}
-	stripes[group].Count = 1
-	return stripes
+	return stripeRequest{}
 }
 
-// replaceSource records a request for stripe on c, and reports whether c is a new source.
-func (s *stripeSelector) replaceSource(c *connection, stripe delivery.Stripe) bool {
-	previous := s.sources[c.group]
-	s.sources[c.group] = stripeSource{c, stripe}
-	return stripe.Count > 0 && previous != s.sources[c.group]
+// spreadStripes returns a request to all ready connections, standbys included. On a long path
+// with loss, one TCP connection carries less than the chain grows, and a block must not wait for
+// the slowest, or for any one group. A source of r keeps its index, so that stripes in transit stay useful.
+func (r stripeRequest) spreadStripes(pool *workerPool, shift int) stripeRequest {
+	var connections []*connection
+	spareCount := 1
+	for group, workers := range pool.workers {
+		groupCount := 0
+		for _, w := range workers {
+			if w.isReady() && groupCount < connectionsPerGroup && (shift == 0 || group != (int(pool.identity.index)+shift)%ledger.GroupCount) {
+				connections = append(connections, w.connection)
+				groupCount++
+			}
+		}
+		if shift == 0 {
+			spareCount = max(spareCount, groupCount)
+		}
+	}
+	for index, c := range r.sources {
+		if !slices.Contains(connections, c) {
+			r.sources[index] = nil
+		}
+	}
+	for _, c := range connections {
+		if !slices.Contains(r.sources[:], c) {
+			r.sources[slices.Index(r.sources[:], nil)] = c
+		}
+	}
+	r.count = uint8(max(0, len(connections)-spareCount))
+	return r
 }
 
 // recordMiss moves on to the next group.
 func (s *stripeSelector) recordMiss(now, roundDuration time.Duration) {
-	s.shift++
-	s.shiftUntil = now + sourceShiftRounds*roundDuration
+	if !s.isSpread || s.shift == 0 || now-s.shiftTime >= transitRounds*roundDuration {
+		s.shift, s.shiftTime = s.shift+1, now
+	}
+}
+
+// recordTimeout is recordMiss for a content that has not arrived, if one group can have caused that.
+func (s *stripeSelector) recordTimeout(now, roundDuration time.Duration) {
+	s.slowUntil = now + sourceShiftRounds*roundDuration
+	if s.requested.count <= 1 || s.shift > 0 {
+		s.recordMiss(now, roundDuration)
+	}
 }

@@ -87,7 +87,7 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 	}
 	if s.earlyRound != next {
 		parameters := configuration.Parameters
-		offsets := computeSendOffsets(parameters, next-round, n.links.computeSendLead(parameters), n.links.state.Load().latePartsDuration, s.seed)
+		offsets := computeSendOffsets(parameters, next-round, n.links.estimatePath(parameters), s.getLead(), n.links.state.Load().latePartsDuration, s.seed)
 		s.targetLead = offsets.lateLead
 		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())
 	}

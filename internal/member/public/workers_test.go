@@ -130,3 +130,13 @@ func TestHalfOpenStandbyEndsTheOtherIdleConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkerStaysActiveUntilItsOldestReportIsOverdue(t *testing.T) {
+	preferred, standby := newReadyWorker(), newReadyWorker()
+	preferred.connection.unansweredCount, preferred.connection.answerDeadline = 2, time.Second
+	for now, expected := range map[time.Duration]*workerRecord{time.Second - 1: preferred, time.Second: standby} {
+		if selectActive([]*workerRecord{preferred, standby}, now) != expected {
+			t.Errorf("the wrong worker is active at %v, with a report due at 1s", now)
+		}
+	}
+}

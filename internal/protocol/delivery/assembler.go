@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// MaxPendingCount bounds the stripes, and the announcements, that an Assembler holds per group.
+	// MaxPendingCount is the number of blocks whose frames an Assembler can hold.
 	MaxPendingCount = 8
+	// maxQueueLength bounds the stripes, and the announcements, of one group.
+	maxQueueLength = MaxPendingCount * StripeIndexCount / ledger.GroupCount
 	// maxPendingSize bounds the bytes of a group's stripes, other than its latest two.
 	maxPendingSize = 2 << 20
 )
@@ -39,7 +41,8 @@ func (a *Assembler) AddStripe(group uint8, frame []byte) error {
 	received := receivedStripe{frame: frame}
 	_, err := binary.Decode(frame, binary.BigEndian, &received.stripeHeader)
 	stripe := received.Stripe
-	if err != nil || !stripe.IsValid() || stripe.Count == 0 || int(received.ContentSize) > int(stripe.Count)*(len(frame)-stripeHeaderSize) {
+	if err != nil || !stripe.IsValid() || stripe.Count == 0 || len(frame) == stripeHeaderSize ||
+		int(received.ContentSize) > int(stripe.Count)*(len(frame)-stripeHeaderSize) {
 		node.ReleaseBuffer(frame)
 		return fmt.Errorf("a frame of %d bytes is not stripe %d of %d of a content of %d bytes", len(frame), stripe.Index, stripe.Count, received.ContentSize)
 	}
@@ -47,7 +50,7 @@ func (a *Assembler) AddStripe(group uint8, frame []byte) error {
 	for _, pending := range queue {
 		size += len(pending.frame)
 	}
-	for len(queue) > MaxPendingCount || len(queue) > 2 && size > maxPendingSize {
+	for len(queue) > maxQueueLength || len(queue) > 2 && size > maxPendingSize {
 		size -= len(queue[0].frame)
 		node.ReleaseBuffer(queue[0].frame)
 		queue = slices.Delete(queue, 0, 1)
@@ -58,7 +61,7 @@ func (a *Assembler) AddStripe(group uint8, frame []byte) error {
 
 // AddAnnouncement adds an announcement of a group from which the member takes a stripe.
 func (a *Assembler) AddAnnouncement(group uint8, announcement *Announcement) {
-	excessCount := max(0, len(a.announcements[group])+1-MaxPendingCount)
+	excessCount := max(0, len(a.announcements[group])+1-maxQueueLength)
 	a.announcements[group] = append(slices.Delete(a.announcements[group], 0, excessCount), announcement)
 }
 
@@ -99,7 +102,7 @@ func (a *Assembler) AssembleBlock(height uint64, accept func(*ledger.Block) erro
 }
 
 // joinContent returns the padded content id in a node buffer, or nil if stripes are missing.
-// The latest stripe of group decides which stripes of other groups fit.
+// The latest stripe of group decides which other stripes fit.
 func (a *Assembler) joinContent(group uint8, id ContentID) ([]byte, stripeHeader) {
 	var own receivedStripe
 	for _, received := range a.stripes[group] {
@@ -110,9 +113,10 @@ func (a *Assembler) joinContent(group uint8, id ContentID) ([]byte, stripeHeader
 	if own.frame == nil {
 		return nil, own.stripeHeader
 	}
-	stripes, missingCount := make([][]byte, own.Stripe.Count+1), own.Stripe.Count-1
+	var stripes [StripeIndexCount][]byte
+	missingCount := own.Stripe.Count - 1
 	stripes[own.Stripe.Index] = own.frame[stripeHeaderSize:]
-	for _, other := range slices.Concat(a.stripes[(group+1)%ledger.GroupCount], a.stripes[(group+2)%ledger.GroupCount]) {
+	for _, other := range slices.Concat(a.stripes[:]...) {
 		if missingCount > 0 && other.ContentID == id && other.Stripe.Count == own.Stripe.Count && len(other.frame) == len(own.frame) && stripes[other.Stripe.Index] == nil {
 			stripes[other.Stripe.Index] = other.frame[stripeHeaderSize:]
 			missingCount--
@@ -121,7 +125,7 @@ func (a *Assembler) joinContent(group uint8, id ContentID) ([]byte, stripeHeader
 	if missingCount > 0 {
 		return nil, own.stripeHeader
 	}
-	return joinStripes(stripes, len(own.frame)-stripeHeaderSize), own.stripeHeader
+	return joinStripes(stripes, own.Stripe.Count, len(own.frame)-stripeHeaderSize), own.stripeHeader
 }
 
 // dropBelow erases the announcements of lower heights, and their groups' stripes.

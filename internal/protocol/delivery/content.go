@@ -1,33 +1,46 @@
 // Package delivery carries a block from workers to a member.
 //
 // The bulk of a block is its Content, which leaves while the block is still being
-// ordered. A member takes it whole from one group, or in stripes from several. A small
+// ordered. A member takes it whole from one worker, or in stripes from several. A small
 // Announcement follows the certificate, and has the keys that open the content. The member's
 // Assembler accepts both in any order.
 package delivery
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/reedsolomon"
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
 )
 
-// MaxStripeCount is the largest number of stripes into which a content is divided.
-const MaxStripeCount = ledger.GroupCount
+const (
+	// MaxStripeCount is the largest number of slices into which a content is divided.
+	MaxStripeCount = 4
+	// StripeIndexCount is the number of different stripes of each count.
+	StripeIndexCount = 2 * ledger.GroupCount
+)
 
 // Stripe names a part of a content. The zero value names none.
 type Stripe struct {
-	// Count is the number of stripes that determine the content.
+	// Count is the number of stripes, with any different indices, that determine the content.
 	Count uint8
-	// Index is below Count for a slice of the content, and equal to it for the XOR of all slices.
+	// Index is below Count for a slice of the content, and otherwise names a Reed-Solomon parity.
 	Index uint8
 }
 
 // IsValid reports whether s is the zero value or names a part.
-func (s Stripe) IsValid() bool { return s.Count <= MaxStripeCount && s.Index <= s.Count }
+func (s Stripe) IsValid() bool {
+	return s.Count <= MaxStripeCount && s.Index < StripeIndexCount && (s.Count > 1 || s.Index == 0)
+}
+
+// newCode returns the erasure code for stripes of count. It works on the caller's goroutine.
+func newCode(count uint8) reedsolomon.Encoder {
+	return must.Get(reedsolomon.New(int(count), StripeIndexCount-int(count), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
+}
 
 // ContentID tells apart the contents of honest workers. It authenticates nothing.
 type ContentID [16]byte
@@ -87,29 +100,29 @@ func (c *Content) EncodeStripe(stripe Stripe) []byte {
 	sliceSize := getSliceSize(c.paddedSize, stripe.Count)
 	body := make([]byte, stripeHeaderSize+sliceSize)
 	must.Get(binary.Encode(body, binary.BigEndian, stripeHeader{c.ID, uint32(len(c.data)), stripe}))
-	for index := range stripe.Count {
-		if index == stripe.Index || stripe.Index == stripe.Count {
-			subtle.XORBytes(body[stripeHeaderSize:], body[stripeHeaderSize:], c.data[min(int(index)*sliceSize, len(c.data)):])
-		}
+	if stripe.Index < stripe.Count {
+		copy(body[stripeHeaderSize:], c.data[min(int(stripe.Index)*sliceSize, len(c.data)):])
+	} else {
+		padded := make([]byte, StripeIndexCount*sliceSize)
+		copy(padded, c.data)
+		stripes := slices.Collect(slices.Chunk(padded, sliceSize))
+		must.Succeed(newCode(stripe.Count).Encode(stripes))
+		copy(body[stripeHeaderSize:], stripes[stripe.Index])
 	}
 	c.stripes[stripe] = body
 	return body
 }
 
-// joinStripes returns the padded content of stripes, which are indexed by Stripe.Index,
-// have one size, and include at most one nil. The result is a node buffer.
-func joinStripes(stripes [][]byte, sliceSize int) []byte {
-	count := len(stripes) - 1
-	content := node.AcquireBuffer(count * sliceSize)
+// joinStripes returns the padded content in a node buffer. stripes are indexed by Stripe.Index:
+// count of them have sliceSize bytes, and the others are nil.
+func joinStripes(stripes [StripeIndexCount][]byte, count uint8, sliceSize int) []byte {
+	content := node.AcquireBuffer(int(count) * sliceSize)
 	for index, stripe := range stripes[:count] {
-		slice := content[index*sliceSize:][:sliceSize]
-		if stripe != nil {
-			copy(slice, stripe)
-			continue
-		}
-		for _, other := range stripes {
-			subtle.XORBytes(slice, slice, other)
-		}
+		// The code restores an empty slice in its own capacity.
+		stripes[index] = append(content[index*sliceSize:][:0:sliceSize], stripe...)
+	}
+	if count > 1 {
+		must.Succeed(newCode(count).ReconstructData(stripes[:]))
 	}
 	return content
 }

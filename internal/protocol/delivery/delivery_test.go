@@ -3,6 +3,7 @@ package delivery_test
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"testing"
 
@@ -17,7 +18,8 @@ import (
 
 func addFrames(t *testing.T, assembler *delivery.Assembler, group uint8, block *ledger.Block, stripe delivery.Stripe, corruption byte) {
 	announcement, encoded := protocoltest.EncodeDelivery(block, stripe)
-	frame := append(node.AcquireBuffer(len(encoded))[:0], encoded...)
+	frame := node.AcquireBuffer(len(encoded))
+	copy(frame, encoded)
 	frame[len(frame)-100] ^= corruption
 	testutil.RequireSuccess(t, assembler.AddStripe(group, frame))
 	assembler.AddAnnouncement(group, must.Get(delivery.DecodeAnnouncement(announcement)))
@@ -34,18 +36,29 @@ func newChain(blockCount int) (*ledgertest.Chain, func(*ledger.Block) error) {
 	}
 }
 
-func TestAnyTwoOfThreeStripesYieldTheBlock(t *testing.T) {
+func TestAnyCountStripesYieldTheBlock(t *testing.T) {
 	chain, verify := newChain(1)
-	for first := range uint8(3) {
-		for step := range uint8(2) {
-			var assembler delivery.Assembler
-			for index, group := range []uint8{first, (first + 1 + step) % 3} {
-				addFrames(t, &assembler, group, chain.Blocks[0], delivery.Stripe{Count: 2, Index: group}, 0)
-				isAccepted, errs := assembler.AssembleBlock(1, verify)
-				testutil.RequireSuccess(t, errors.Join(errs[:]...))
-				testutil.RequireEqual(t, "block is accepted", isAccepted, index == 1)
-			}
+	for indexBits := range uint8(1 << delivery.StripeIndexCount) {
+		count := uint8(bits.OnesCount8(indexBits))
+		if count < 2 || count > delivery.MaxStripeCount {
+			continue
 		}
+		var assembler delivery.Assembler
+		for remainingBits := indexBits; remainingBits != 0; remainingBits &= remainingBits - 1 {
+			index := uint8(bits.TrailingZeros8(remainingBits))
+			addFrames(t, &assembler, index/2, chain.Blocks[0], delivery.Stripe{Count: count, Index: index}, 0)
+			isAccepted, errs := assembler.AssembleBlock(1, verify)
+			testutil.RequireSuccess(t, errors.Join(errs[:]...))
+			testutil.RequireEqual(t, "block is accepted", isAccepted, bits.OnesCount8(remainingBits) == 1)
+		}
+	}
+}
+
+func TestStripeWithoutBytesIsRefused(t *testing.T) {
+	frame := node.AcquireBuffer(22)
+	copy(frame, []byte{20: 2, 21: 5})
+	if new(delivery.Assembler).AddStripe(0, frame) == nil {
+		t.Error("AddStripe accepts stripe 5 of 2 of an empty content")
 	}
 }
 
