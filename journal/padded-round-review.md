@@ -16,7 +16,7 @@ No flaw was found that gives one group the real count, or two groups an author. 
 | Only the server that asked for a longer stride raised the servers' alarm | `TestForcedStrideKeepsPaddingAndRaisesAlarms` | The other aggregators name that server |
 | An aggregator that destroyed whole tables was demoted after two, below the alarm's threshold of four | The scenario "corrupted sums" | A damaged table without any attempt raises the alarm at once |
 | A needless demotion voided the round if the other aggregators had finished their audit | `TestAlwaysLateLedgerKeepsItsAggregator` | The first committee ends the audit if it still can |
-| Jammers made every table damaged, although most attempts decoded | `TestJammersOnlyDelayHonestEntries` | See below |
+| Jammers made every table damaged, although most attempts decoded | `TestJammersOnlyDelayHonestEntries` | A table is damaged above a quarter of its cells, and sets the rate to 1 at once; see below |
 | `count.Prove` left its seed, bits and nonces in memory | Reading | They are overwritten |
 
 ## What was checked
@@ -52,8 +52,8 @@ With the selection bits forced to zero in the aggregator, the curious-server tes
 
 ## Jamming
 
-The test has one fifth of 60 jammers and of 40 entries a second, for 25 rounds. The first release met its limit, a p99 of 10 rounds. While tables stay damaged, an entry
-that has collided is released with probability 0.6 divided by its age, so its wait has no finite mean.
+The test has one fifth of 60 jammers and of 40 entries a second, for 25 rounds. The first release met its limit, a p99 of 10 rounds. While tables stayed damaged, an entry
+that had collided was released with probability 0.6 divided by its age, so its wait had no finite mean. All rows use that hold rule.
 
 | Table | Damaged above | Rate after damage | Result for 200 entries |
 | --- | --- | --- | --- |
@@ -66,4 +66,4 @@ that has collided is released with probability 0.6 divided by its age, so its wa
 | 3 x 23 | 1/2 | 1 | p99 of 7 to 10 rounds |
 
 A higher threshold lets a group destroy more attempts without an alarm, so it trades privacy for latency. The number of decoded attempts is no substitute
-for it: a group can add its own attempt to every cell, so that the empty cells decode and no honest attempt does. That attack is argued, and was not run.
+for it: a group can add its own attempt to every cell, so that the empty cells decode and no honest attempt does. `admission.GetEntryLimit` answers that attack.

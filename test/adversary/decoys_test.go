@@ -115,14 +115,10 @@ func TestMembersWithBadProofsDecoysOrCountsVoidNoRound(t *testing.T) {
 
 func TestForcedOverflowOpensNoTableAndKeepsDecoys(t *testing.T) {
 	t.Parallel()
-	c := startPaddedCoalition(t, role{}, dishonest.ClaimFullAllowance)
-	// Six claims and three writes overflow the table at the lowest allowance too.
-	c.RunUntil(12, "the write probability is below 1", func() bool {
-		for author := range memberCount - scriptedCount {
-			c.SubmitEntry(author)
-		}
-		return c.ReadLatestBlock().Header.Rate < ledger.ProbabilityOne
-	})
+	// Nine claims overflow the table at the lowest allowance too.
+	c := startPaddedCoalition(t, role{}, memberCount, dishonest.ClaimFullAllowance)
+	c.RunRounds(7)
+	testutil.RequireEqual(t, "the write probability is below 1", c.ReadLatestBlock().Header.Rate < ledger.ProbabilityOne, true)
 	testutil.RequireEqual(t, "a server has the alarm", c.hasServerAlarm(telemetry.AlarmOverflowedTables), true)
 	testutil.RequireEqual(t, "a member has the alarm", c.Members[0].HasAlarm(public.AlarmOverflow), true)
 	for _, host := range c.hosts {

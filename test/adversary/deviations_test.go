@@ -80,17 +80,17 @@ func listTargetFalsely(c *coalition) {
 	})
 }
 
-// appendForgedItem extends every list of worker 1 of a dishonest group.
+// appendForgedItem extends every list of the worker that follows a dishonest group's aggregator.
 func appendForgedItem(c *coalition, getItem func(round uint64, group uint8) protocol.AuditItem) {
 	c.rewriteSent(func(frame *lockstep.Frame) bool {
-		if frame.AuditList == nil || frame.From.Server.Index != 1 {
+		if frame.AuditList == nil || frame.From.Server.Index != (frame.To.Server.Index+1)%3 {
 			return false
 		}
 		c.forgeList(frame.AuditList, frame.To.Server, append(listItems(frame.AuditList), getItem(frame.AuditList.Round, frame.From.Server.Group)))
 		return true
 	})
 	c.rewriteReceived(func(frame *lockstep.Frame) bool {
-		if frame.Verdict == nil || frame.To.Server.Index != 1 {
+		if frame.Verdict == nil || frame.To.Server.Index != (frame.From.Server.Index+1)%3 {
 			return false
 		}
 		frame.Verdict.Outcomes = frame.Verdict.Outcomes[:len(frame.Verdict.Outcomes)-1]

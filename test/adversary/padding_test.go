@@ -49,8 +49,8 @@ func writeInOddRounds(author dishonest.Author) dishonest.Plan {
 	return writeAttempts(author, int(author.Round.Number%2), int(author.Round.Number%2))
 }
 
-func startPaddedCoalition(t *testing.T, r role, strategy dishonest.Strategy) *paddedCoalition {
-	cluster, hosts := startDishonestMembers(t, lockstep.Options{MemberCount: memberCount}, scriptedCount, dishonest.SendHonestly)
+func startPaddedCoalition(t *testing.T, r role, hostCount int, strategy dishonest.Strategy) *paddedCoalition {
+	cluster, hosts := startDishonestMembers(t, lockstep.Options{MemberCount: memberCount}, hostCount, dishonest.SendHonestly)
 	c := &paddedCoalition{newCoalition(t, r, cluster), hosts, map[uint64][]*lockstep.Frame{}}
 	for _, host := range hosts {
 		host.SetStrategy(strategy)
@@ -70,7 +70,7 @@ func runEachGroup(t *testing.T, strategy dishonest.Strategy, test func(*testing.
 	for _, r := range eachGroup {
 		t.Run(r.name, func(t *testing.T) {
 			t.Parallel()
-			test(t, startPaddedCoalition(t, r, strategy))
+			test(t, startPaddedCoalition(t, r, scriptedCount, strategy))
 		})
 	}
 }
