@@ -18,7 +18,7 @@ type faultSchedule struct {
 	interruptionCount int
 	// armedSteps has one step name for each pending failover.
 	armedSteps    []string
-	hasSlowLinks  bool
+	stride        strideRequest
 	hasClockFault bool
 	// isTimeUnreliable is true once replicas of two groups have been starting with
 	// wrong clocks at the same time, after which ledger time can step back.
@@ -60,7 +60,7 @@ var faultKinds = []faultKind{
 	{"partition", replicaRoles, injectPartition},
 	{"one-way partition", allRoles, injectOneWayPartition},
 	{"slow group", replicaRoles, injectSlowGroup},
-	{"slow links in a group", replicaRoles, injectSlowLinks},
+	{"longer stride", replicaRoles, injectStrideRequest},
 	{"connection stall", allRoles, injectStall},
 	{"connection reset", allRoles, injectReset},
 	{"peer that does not read", allRoles, injectReadStop},
@@ -281,14 +281,6 @@ func injectOneWayPartition(m *machine, endTime time.Duration) bool {
 func injectSlowGroup(m *machine, endTime time.Duration) bool {
 	s := m.sim
 	return s.network.separateMachines(newMachineSet(s.listByGroup(m.group, serverRoles...)...), s.drawDuration(50*time.Millisecond, 700*time.Millisecond), endTime)
-}
-
-func injectSlowLinks(m *machine, endTime time.Duration) bool {
-	m.sim.faults.hasSlowLinks = true
-	return injectEach(m.sim.listByGroup(m.group, serverRoles...), endTime, func(other *machine, endTime time.Duration) bool {
-		other.hasSlowLink = true
-		return injectKill(other, endTime)
-	})
 }
 
 // affectSockets applies action to a random half of the open connections of m.

@@ -47,9 +47,7 @@ type machine struct {
 	// isRetired is true once the node is to leave the configuration.
 	isRetired bool
 
-	// hasSlowLink applies to the next process of a server.
-	hasSlowLink bool
-	wallOffset  time.Duration
+	wallOffset time.Duration
 	// The node reads no frame before readTime.
 	readTime time.Duration
 	// diskFault, if not nil, selects the outcome of each disk call.

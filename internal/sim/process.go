@@ -16,8 +16,7 @@ import (
 )
 
 // fanoutRate is low enough that a delivery to a few members overlaps the next one.
-// slowFanoutRate causes a longer stride until the worker has raised its estimate.
-const fanoutRate, slowFanoutRate = 200e3, 2e3
+const fanoutRate = 200e3
 
 const (
 	// maxWakeDelay is the scheduling latency of a process.
@@ -126,9 +125,7 @@ func (p *process) openNode() (err error) {
 	}
 	options := server.Options{Genesis: genesis, Keyring: &p.keyring, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger}
 	options.RequestTick = func() { p.scheduleTick(0) }
-	if m.hasSlowLink {
-		options.FanoutRate, m.hasSlowLink = slowFanoutRate, false
-	} else if m.index%2 == 0 {
+	if m.index%2 == 0 {
 		options.FanoutRate = fanoutRate
 	}
 	if m.role == RoleReplica {

@@ -83,7 +83,7 @@ func (s *simulation) checkResumption(stopped []*machine) {
 		return
 	}
 	roundDuration := max(time.Second, start.Configuration.Parameters.RoundDuration, s.chain.getTip().Configuration.Parameters.RoundDuration)
-	if s.faults.hasSlowLinks {
+	if s.faults.stride.shift > 0 {
 		roundDuration <<= ledger.MaxStrideShift
 	}
 	s.result.ResumeDelay = (s.now - startTime) / (roundDuration / time.Second)
