@@ -67,6 +67,18 @@ func TestServerIsNotReadyUntilItHasTheWitnessedBlocks(t *testing.T) {
 	testutil.RequireEqual(t, "has the missing_blocks alarm", h.hasAlarm(telemetry.AlarmMissingBlocks), false)
 }
 
+func TestServerBecomesReadyOnlyWithEveryWitnessedBlock(t *testing.T) {
+	h, chain, member := startOutdatedServer(t)
+	testutil.RequireSuccess(t, member.DeliverFrame(witness.KindProof, encodeProof(chain.Blocks[3])))
+	for _, block := range chain.Blocks[:4] {
+		h.advanceClock(liveness.HeartbeatInterval)
+		testutil.RequireErrorContains(t, h.GetStatus().CheckReadiness(), "of 4")
+		h.deliverMessage(ledger.ServerID{Index: 1}, protocol.Message{Block: block})
+	}
+	h.advanceClock(liveness.HeartbeatInterval)
+	testutil.RequireSuccess(t, h.GetStatus().CheckReadiness())
+}
+
 // The server cannot tell that the keys of its configuration are retired, and that the blocks are forged.
 func TestServerWithoutQuorumTakesNoBlockFromMembers(t *testing.T) {
 	h, chain, member := startOutdatedServer(t)

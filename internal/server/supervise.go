@@ -114,7 +114,9 @@ func (s *Server) updateReadiness() {
 		pausedGroups |= 1 << s.identity.Self.Group
 	}
 	s.worker.SetPausedGroups(pausedGroups)
-	s.isReady = s.checkWitnesses() && isInRounds && isCurrent && (s.replica == nil || s.replica.HasIntactState())
+	// maxReadyLag only keeps a server ready.
+	hasCaughtUp := wasReady || !s.isSuspended() && s.getKnownHeight() <= s.tip.Height+1
+	s.isReady = s.checkWitnesses() && isInRounds && isCurrent && hasCaughtUp && (s.replica == nil || s.replica.HasIntactState())
 	if s.isReady != wasReady {
 		s.recorder.Logger.Info("readiness changed", "ready", s.isReady, "height", s.tip.Height)
 	}

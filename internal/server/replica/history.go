@@ -25,9 +25,10 @@ type history struct {
 
 // loadHistory reads the recent blocks. If some are damaged it returns their
 // heights and no history.
-func loadHistory(blocks *store.Store) (h *history, damagedHeights []uint64, err error) {
-	tip := blocks.Tip()
-	h = &history{schedule: admission.NewSchedule(tip.Configuration.Parameters), entryIDs: map[ledger.Hash]struct{}{}}
+func loadHistory(storage *Storage) (h *history, damagedHeights []uint64, err error) {
+	blocks, tip := storage.Blocks, storage.Blocks.Tip()
+	// The next header must not depend on the height at which the process started.
+	h = &history{schedule: admission.NewSchedule(storage.genesis.Configuration.Parameters), entryIDs: map[ledger.Hash]struct{}{}}
 	for height := tip.Height - min(tip.Height, DuplicateWindow) + 1; height <= tip.Height; height++ {
 		switch block, err := blocks.ReadBlock(height); {
 		case errors.Is(err, store.ErrCorrupt):

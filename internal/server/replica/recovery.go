@@ -58,7 +58,7 @@ func (r *Replica) HandleRecoveryReply(sender ledger.PublicKey, reply *consensus.
 	}
 	r.recovery.replies.AddReply(sender, reply)
 	if r.history == nil {
-		loaded, damagedHeights, err := loadHistory(r.Storage.Blocks)
+		loaded, damagedHeights, err := loadHistory(r.Storage)
 		r.Repairer.AddDamage(damagedHeights...)
 		r.history = loaded
 		if !r.checkStorage(err) || loaded == nil {

@@ -31,6 +31,7 @@ type Storage struct {
 	// Directory is the data directory.
 	Directory vfs.FS
 
+	genesis   *ledger.Genesis
 	stateFile *store.StateFile
 	state     durableState
 	// isInitialized is false for an empty disk, which may have lost votes.
@@ -53,7 +54,7 @@ func OpenStorage(directory vfs.FS, genesis *ledger.Genesis) (*Storage, error) {
 	if err != nil {
 		return nil, errors.Join(err, blocks.Close())
 	}
-	s := &Storage{Blocks: blocks, Directory: directory, stateFile: stateFile, isInitialized: data != nil, hasUnsyncedBlocks: true}
+	s := &Storage{Blocks: blocks, Directory: directory, genesis: genesis, stateFile: stateFile, isInitialized: data != nil, hasUnsyncedBlocks: true}
 	if s.isInitialized {
 		if s.state, err = decodeState(data); err != nil {
 			return nil, errors.Join(err, s.Close())
