@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -64,6 +65,9 @@ func (t *timeline) countReadyEntries() []int {
 				startTime = r.StartTime
 			}
 			readyRound := max(predecessorRound, t.computeReleaseRound(startTime, r), t.getQueuedRound(r))
+			if r.batch != 0 && len(t.genesis.Configuration.Members)*ledger.MaxWriteCount > batchWriteCount {
+				readyRound = math.MaxInt
+			}
 			for _, location := range r.positions {
 				for index := t.findStepAfter(int(t.blocks[location.height].Round)) - 1; index >= 0 && t.steps[index].round-sendDelay >= readyRound; index-- {
 					readyCounts[index]++

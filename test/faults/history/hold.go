@@ -7,13 +7,12 @@ import (
 
 // The constants of docs/outbox.md, "The hold rule".
 const (
-	goodRoundCredit     = 0.6
-	ageWeight           = 4
-	reconnectRoundCount = 3
-	failoverRoundCount  = 2
-	resumeRoundCount    = 4
-	maxDebt             = 2160
-	extraReleaseRate    = 2.5 // entries per round, of the whole roster
+	goodRoundCredit    = 0.6
+	failoverRoundCount = 2
+	maxDebt            = 2160
+	// While the roster drains a backlog, its batches share batchWriteCount writes a round.
+	batchWriteCount  = 6000
+	extraReleaseRate = 2.5 // entries per round, of the whole roster
 )
 
 const (
@@ -47,12 +46,11 @@ func (t *timeline) computeMinDebt(o outage, queuedRound int) int {
 	previous, next := t.steps[o.previous], t.steps[o.next]
 	missedCount := len(slices.DeleteFunc(slices.Clone(t.steps[o.previous:o.next]), func(s step) bool { return s.isAccepted }))
 	tolerance, stride := min(missedCount, missedBlockTolerance), t.getMaxStride(o)
-	badCount := (next.round-previous.round-1)/stride - tolerance
+	badCount := next.round - previous.round - stride*(1+tolerance)
 	if badCount <= failoverRoundCount || queuedRound >= next.round {
 		return 0
 	}
-	age := (next.round-queuedRound-sendDelay)/stride - reconnectRoundCount - tolerance
-	return max(0, min(badCount, ageWeight*age, maxDebt))
+	return max(0, min(badCount-max(0, queuedRound+sendDelay-previous.round), maxDebt))
 }
 
 // getMaxStride bounds the distance between the used rounds of o. A stride lasts for several blocks.
@@ -72,7 +70,7 @@ func isImprobable(count int, mean float64) bool {
 }
 
 // checkHeldRelease requires that the member does not release the backlog of o improbably
-// early. An entry with a debt becomes ready at a uniform instant of the next debt / 0.6
+// early. At the earliest, an entry becomes ready at a uniform instant of the next debt / 0.6
 // rounds. o is a case if a release at full speed would be a violation.
 func (t *timeline) checkHeldRelease(o outage) {
 	returnRound := t.steps[o.next].round
@@ -150,9 +148,10 @@ func (t *timeline) computeReleaseRound(startTime int64, r *request) int {
 		if !s.isGood() || s.round <= lossRound || s.deliveryRound > s.round+sendDelay {
 			continue
 		}
+		// The round after a gap may carry no attempt. Under a stride every round follows a gap.
 		if s.round > sentRound && s.round > goodRound+1 {
-			debt += float64(min(s.round-goodRound-1, ageWeight*(s.round-sentRound)))
-			releaseRound = s.round + resumeRoundCount + int(math.Ceil(debt/goodRoundCredit))
+			debt += float64(s.round - max(goodRound, sentRound) + sendDelay)
+			releaseRound = s.round + maxAdmissionDelay + int(math.Ceil(debt/goodRoundCredit))
 		}
 		goodRound, debt = s.round, max(0, debt-goodRoundCredit)
 	}

@@ -19,7 +19,7 @@ const (
 )
 
 // holdModel generates the history of a member that runs the hold rule, and that gets a backlog
-// and misses blocks from modelOutageRound on. It also gets one entry in every round.
+// and misses blocks from modelOutageRound on. It also gets one entry in every fourth round.
 type holdModel struct {
 	missedCount int
 	// isPause makes the outage's rounds void.
@@ -76,10 +76,10 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 		if !isOutage || !m.isPause {
 			header := ledger.Header{Height: block.Height, Round: block.Round, Rate: ledger.MaxRate}
 			blocks[block.Height], headers[block.Height] = block, header
-			rule.ObserveHeader(&header, participation)
+			rule.ObserveBlock(&header, participation, &configuration.Parameters)
 			addEvent(Event{Kind: KindBlock, Block: block})
 		}
-		arrivalCount, arrivalRound := 1, round+1
+		arrivalCount, arrivalRound := round%4/3, round+1
 		if round == modelOutageRound || round == returnRound+20 {
 			arrivalCount = modelBacklogSize
 		}
@@ -90,7 +90,7 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 			key := fmt.Sprint(len(events))
 			entry := client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key), Index: len(events)}
 			queue = append(queue, entry)
-			rule.AddEntries(hold.Arrival{Queue: hold.QueueID(entry.Index), Round: uint64(arrivalRound), Count: 1})
+			rule.AddEntries(hold.Arrival{Queue: hold.QueueID(entry.Index), Round: uint64(arrivalRound), Count: 1, IsBatch: arrivalCount > 1})
 			addEvent(Event{Kind: KindRequest, Key: key, Request: &Request{OrderingKey: key, BodyHash: entry.ID}})
 			addEvent(Event{Kind: KindResponse, Key: key, Status: &client.EntryStatus{ID: entry.ID, EntryIDs: []ledger.Hash{entry.ID}, State: client.StateQueued}})
 		}
