@@ -143,7 +143,7 @@ func computeResidual(equations []equation) *point {
 	for index := range bitCount {
 		terms = append(terms, bitGenerators[index].scaleBy(&bitFactors[index]), productGenerators[index].scaleBy(&productFactors[index]))
 	}
-	residual := new(point).VarTimeMultiScalarMult(factors, points)
+	residual := curve.SumPublicProducts(factors, points)
 	residual.Subtract(residual, curve.SumPublicTerms(terms...))
 	return residual.Subtract(residual, secret.computeCommitment())
 }

@@ -1,6 +1,6 @@
-// Package curve holds what Meridian needs beyond filippo.io/edwards25519, which
-// does all field and scalar arithmetic: point encodings, and multiplication
-// tables for points that are used many times.
+// Package curve holds what Meridian needs beyond filippo.io/edwards25519: point
+// encodings, multiplication tables for points that are used many times, and an
+// AVX2 kernel for sums of products. The library does all other arithmetic.
 package curve
 
 import (

@@ -15,7 +15,7 @@ const (
 	digitBits  = 4
 	digitCount = 8 * ScalarSize / digitBits
 	maxDigit   = 1 << (digitBits - 1)
-	passCount  = 4
+	passCount  = laneCount
 	rowCount   = digitCount / passCount
 )
 
@@ -38,9 +38,16 @@ func newTableEntry(point *affinePoint) (entry tableEntry) {
 
 // Table holds multiples of one point, in 15 KB. It is immutable.
 type Table struct {
-	// rows[i][j] is (j+1) * 2^(16i) times the point.
-	rows [rowCount][maxDigit]tableEntry
+	// Only the field that the active kernel reads is set.
+	rows           *tableRows
+	transposedRows *[rowCount]transposedRow //nolint:unused // Only the vector kernel uses it.
 }
+
+// tableRows[i][j] is (j+1) * 2^(16i) times a point.
+type tableRows [rowCount][maxDigit]tableEntry
+
+// transposedRow is a row of tableRows, indexed by coordinate, limb and column.
+type transposedRow = [3][limbCount][maxDigit]uint32
 
 // Term is the product of Scalar and the point of Table.
 type Term struct {
@@ -60,11 +67,11 @@ func NewTable(point *edwards25519.Point) *Table {
 		}
 		doubleRepeatedly(base, passCount*digitBits)
 	}
-	table := new(Table)
+	rows := new(tableRows)
 	for index, multiple := range convertToAffine(pointers) {
-		table.rows[index/maxDigit][index%maxDigit] = newTableEntry(&multiple)
+		rows[index/maxDigit][index%maxDigit] = newTableEntry(&multiple)
 	}
-	return table
+	return activeKernel.newTable(rows)
 }
 
 func doubleRepeatedly(point *edwards25519.Point, count int) {
@@ -79,8 +86,7 @@ func SumTerms(terms ...Term) *edwards25519.Point { return sumTerms(terms, true) 
 // SumPublicTerms returns the sum of terms. Its timing depends on their scalars.
 func SumPublicTerms(terms ...Term) *edwards25519.Point { return sumTerms(terms, false) }
 
-func sumTerms(terms []Term, isSecret bool) *edwards25519.Point {
-	var passes [passCount]accumulator
+func sumPassesPortable(terms []Term, isSecret bool) (passes [passCount]accumulator) {
 	for pass := range passes {
 		passes[pass] = accumulator{y: *one, z: *one}
 	}
@@ -99,7 +105,11 @@ func sumTerms(terms []Term, isSecret bool) *edwards25519.Point {
 			}
 		}
 	}
-	total := edwards25519.NewIdentityPoint()
+	return passes
+}
+
+func sumTerms(terms []Term, isSecret bool) *edwards25519.Point {
+	passes, total := activeKernel.sumPasses(terms, isSecret), edwards25519.NewIdentityPoint()
 	for pass := passCount - 1; pass >= 0; pass-- {
 		total.Add(total, passes[pass].convertToPoint(new(edwards25519.Point)))
 		if pass > 0 {
