@@ -106,6 +106,8 @@ func (a *Accumulator) Erase() {
 	}
 	clear(a.pass.matrices)
 	clear(a.pass.table[:])
+	clear(a.pass.stripeSums[:])
+	clear(a.pass.stripeControls)
 	clear(a.pass.tileControls)
 }
 

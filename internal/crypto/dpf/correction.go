@@ -34,15 +34,22 @@ const passShareCount = 32
 //
 //	cells[j] ^= words[l]
 type correctionPass struct {
-	// These fields are the kernels' working memory. table comes first so that it is
+	// These fields are the kernels' working memory. The tables come first so that they are
 	// aligned to a cache line.
-	table        correctionTable
-	matrices     []tileMatrices
-	tileControls []uint64
+	table          correctionTable
+	stripeSums     [stripePartCount]stripeSums
+	stripeControls [][stripePartCount]byte
+	matrices       []tileMatrices
+	tileControls   []uint64
 
 	parts []latePart
 	cells []byte // n*CellSize bytes
 }
+
+// stripeSums is a correctionTable for 128 consecutive bytes of a cell. stripePartCount of them take 16 KB.
+type stripeSums [2][1 << nibbleBitCount][128]byte
+
+const stripePartCount = 4
 
 // tileMatrices holds an 8 x 8 bit matrix for each of 32 consecutive bytes of a cell.
 type tileMatrices [4][8]uint64
@@ -52,13 +59,13 @@ type latePart struct {
 	controls []byte // n bytes, which select only words that are present
 }
 
-// applyParts implements correctionPass one part at a time. xorCells XORs two cells into a third.
-func (pass *correctionPass) applyParts(xorCells func(cell, low, high *Cell)) {
+// correctPortable implements correctionPass one part at a time.
+func correctPortable(pass *correctionPass) {
 	for _, part := range pass.parts {
 		pass.table.setWords(part.words)
 		for index, control := range part.controls {
 			low, high := pass.table.getSums(control)
-			xorCells((*Cell)(pass.cells[index*CellSize:]), low, high)
+			xorCellsPortable((*Cell)(pass.cells[index*CellSize:]), low, high)
 		}
 	}
 }

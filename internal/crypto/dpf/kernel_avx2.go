@@ -2,7 +2,10 @@
 
 package dpf
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"slices"
+)
 
 // This kernel runs on CPUs without AVX-512, so it must not compile to any
 // EVEX-encoded instruction. TestAVX2KernelHasNoEVEXInstruction checks that.
@@ -11,7 +14,7 @@ const stripeSize256 = stripeVectorCount * 32
 
 type (
 	roundKeys256 [roundCount + 1][8]uint32
-	stripe256    [stripeSize256]byte
+	stripe256    = [stripeSize256]byte
 	states256    struct{ a, b, c, d archsimd.Uint8x32 }
 )
 
@@ -113,19 +116,64 @@ func (s states256) encryptRound(key archsimd.Uint32x8) states256 {
 	return states256{s.a.AESEncryptOneRound(key), s.b.AESEncryptOneRound(key), s.c.AESEncryptOneRound(key), s.d.AESEncryptOneRound(key)}
 }
 
-// correctAVX2 implements correctionPass with 256-bit vectors.
-func correctAVX2(pass *correctionPass) { pass.applyParts(xorCells256) }
+// correctAVX2 implements correctionPass with 256-bit vectors. It adds stripePartCount parts to
+// one stripe of all cells at a time, so that their subset sums stay in the L1 cache.
+func correctAVX2(pass *correctionPass) {
+	cellCount := len(pass.cells) / CellSize
+	pass.stripeControls = slices.Grow(pass.stripeControls[:0], cellCount)[:cellCount]
+	for parts := range slices.Chunk(pass.parts, stripePartCount) {
+		clear(pass.stripeControls)
+		for partIndex, part := range parts {
+			for index, control := range part.controls {
+				pass.stripeControls[index][partIndex] = control
+			}
+		}
+		for offset := 0; offset < CellSize; offset += stripeSize256 {
+			for index := range parts {
+				setStripeSums256(&pass.stripeSums[index], parts[index].words, offset)
+			}
+			correctStripe256(pass, offset)
+		}
+		archsimd.ClearAVXUpperBits()
+	}
+}
 
-func xorCells256(cell, low, high *Cell) {
-	xorVector := func(offset int) {
-		archsimd.LoadUint8x32Slice(cell[offset:]).
-			Xor(archsimd.LoadUint8x32Slice(low[offset:])).
-			Xor(archsimd.LoadUint8x32Slice(high[offset:])).
-			StoreSlice(cell[offset:])
+// setStripeSums256 is correctionTable.setWords for the stripe at offset.
+func setStripeSums256(table *stripeSums, words []byte, offset int) {
+	for point := range len(words) / CellSize {
+		sums, bit, word := &table[point/nibbleBitCount], 1<<(point%nibbleBitCount), loadStripe256((*stripe256)(words[point*CellSize+offset:]))
+		for subset := range bit {
+			word.xor(loadStripe256(&sums[subset])).store(&sums[bit+subset])
+		}
 	}
-	for offset := 0; offset <= CellSize-64; offset += 64 {
-		xorVector(offset)
-		xorVector(offset + 32)
+}
+
+func correctStripe256(pass *correctionPass, offset int) {
+	for index := range pass.stripeControls {
+		cell, controls := (*stripe256)(pass.cells[index*CellSize+offset:]), &pass.stripeControls[index]
+		sum := loadStripe256(cell)
+		for part, control := range controls {
+			table := &pass.stripeSums[part]
+			sum = sum.xor(loadStripe256(&table[0][control%(1<<nibbleBitCount)]).xor(loadStripe256(&table[1][control>>nibbleBitCount])))
+		}
+		sum.store(cell)
 	}
-	archsimd.ClearAVXUpperBits()
+}
+
+func loadStripe256(s *stripe256) states256 {
+	return states256{
+		archsimd.LoadUint8x32((*[32]byte)(s[:])), archsimd.LoadUint8x32((*[32]byte)(s[32:])),
+		archsimd.LoadUint8x32((*[32]byte)(s[64:])), archsimd.LoadUint8x32((*[32]byte)(s[96:])),
+	}
+}
+
+func (s states256) xor(other states256) states256 {
+	return states256{s.a.Xor(other.a), s.b.Xor(other.b), s.c.Xor(other.c), s.d.Xor(other.d)}
+}
+
+func (s states256) store(target *stripe256) {
+	s.a.Store((*[32]byte)(target[:]))
+	s.b.Store((*[32]byte)(target[32:]))
+	s.c.Store((*[32]byte)(target[64:]))
+	s.d.Store((*[32]byte)(target[96:]))
 }

@@ -25,9 +25,6 @@ func expandPortable(e *expansion) {
 	}
 }
 
-// correctPortable implements correctionPass with the standard library's XOR.
-func correctPortable(pass *correctionPass) { pass.applyParts(xorCellsPortable) }
-
 func xorCellsPortable(cell, low, high *Cell) {
 	subtle.XORBytes(cell[:], cell[:], low[:])
 	subtle.XORBytes(cell[:], cell[:], high[:])

@@ -30,7 +30,7 @@ func TestAVX2KernelHasNoEVEXInstruction(t *testing.T) {
 	evexPattern := regexp.MustCompile(`:\t62 .*`) // 0x62 is the EVEX prefix.
 	callPattern := regexp.MustCompile(`\tcall.*<((?:meridian|simd)[^+>]*)>`)
 	const prefix = "meridian.example/meridian/internal/crypto/dpf."
-	symbols, hasVAES := []string{prefix + "expandAVX2", prefix + "xorCells256"}, false
+	symbols, hasVAES := []string{prefix + "expandAVX2", prefix + "correctAVX2"}, false
 	for index := 0; index < len(symbols); index++ {
 		output, err := exec.Command("objdump", "--insn-width=15", "--disassemble="+symbols[index], binary).Output()
 		if err != nil {
