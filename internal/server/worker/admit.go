@@ -14,6 +14,9 @@ import (
 // duplicateRounds is how long a process counts as running after its latest share.
 const duplicateRounds = 4
 
+// settleRounds is the age from which a session's late parts count as overload.
+const settleRounds = 10
+
 // GetFrameLimit returns the largest valid size of an early or late frame.
 func (s *Session) GetFrameLimit() int {
 	s.worker.mutex.Lock()
@@ -96,7 +99,9 @@ func (s *Session) checkPunctuality(header protocol.SubmissionHeader) {
 	for round := previousRound + 1; round < header.Round && header.Round <= previousRound+1<<ledger.MaxStrideShift; round++ {
 		isLate = isLate || w.IsRoundUsed(round)
 	}
-	if isLate && previousRound != 0 && header.ConfigurationSequence != protocol.ProbeSequence && s.lateRound != w.listRound {
+	// Handshakes delay the first rounds after many members start together.
+	isSettled := w.options.Host.Now()-s.openTime > settleRounds*w.identity.Configuration.Parameters.RoundDuration
+	if isLate && isSettled && previousRound != 0 && header.ConfigurationSequence != protocol.ProbeSequence && s.lateRound != w.listRound {
 		s.lateRound = w.listRound
 		w.lateCount++
 	}

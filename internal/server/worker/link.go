@@ -37,6 +37,9 @@ type roundSample struct {
 	stripeCount, overdueCount, lossyCount int
 	// firstOverdueCount is overdueCount among the first minSampleCount stripes, which met no queue.
 	firstOverdueCount int
+	// isSlow is true if the round's stripes take most of its time. Before that, a lower rate
+	// costs little, and paths whose usual delay grew would hide a standing queue.
+	isSlow bool
 }
 
 type stripeDelivery struct {
@@ -104,6 +107,9 @@ func (d stripeDelivery) recordOverdue(usualDelay, age time.Duration) {
 	if d.index < minSampleCount {
 		d.sample.firstOverdueCount++
 	}
+	if !d.sample.isSlow {
+		return
+	}
 	growth := usualDelay / 32
 	if 2*d.sample.firstOverdueCount > minSampleCount {
 		growth = age / 4
@@ -112,9 +118,10 @@ func (d stripeDelivery) recordOverdue(usualDelay, age time.Duration) {
 }
 
 // beginRound adjusts the rate to the previous round, whose stripes had byteCount bytes.
-func (l *linkEstimate) beginRound(byteCount int) {
+// maxDuration is the time between two rounds.
+func (l *linkEstimate) beginRound(byteCount int, maxDuration time.Duration) {
 	s, factor := l.sample, fastGain
-	l.sample = &roundSample{}
+	l.sample = &roundSample{isSlow: l.getDuration(byteCount) > maxDuration/2}
 	if s == nil || s.stripeCount < minSampleCount {
 		return
 	}

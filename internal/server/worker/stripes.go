@@ -44,7 +44,7 @@ type stripeQueue struct {
 
 func (q *stripeQueue) addStripe(stripe pendingStripe) {
 	if stripe.round > q.round {
-		q.link.beginRound(q.roundByteCount)
+		q.link.beginRound(q.roundByteCount, q.maxRoundDuration)
 		q.round, q.roundByteCount = stripe.round, 0
 		// Members hold a bounded number of announcements, so older stripes are of no use.
 		q.pending = slices.DeleteFunc(q.pending, func(old pendingStripe) bool { return old.round+delivery.MaxPendingCount < stripe.round })
