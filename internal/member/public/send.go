@@ -127,6 +127,13 @@ func (l *links) sendEarlyParts(r *roundShares) {
 	}
 }
 
+// canCompleteSubmission reports whether c, which has the early part, gets the late part even
+// if active is another worker. A worker waits for a missing late part until its deadline, which
+// delays every member. On a long path, active would also get the early part too late.
+func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstimate, now time.Duration) bool {
+	return active != nil && c.isOpen() && c.countOverdueAnswers(now) == 0 && (path.isLong || c.worker.avoidUntil <= max(now, active.avoidUntil))
+}
+
 // sendLateParts completes the submission r, whose send window opened lead before its round.
 func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 	l.mutex.Lock()
@@ -138,8 +145,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 	}
 	path := l.history.estimatePath(configuration.Parameters)
 	for group, c := range r.earlyConnections {
-		// On a long path, another worker would get the early part too late.
-		if path.isLong && c != nil && c.isOpen() && c.countOverdueAnswers(now) == 0 {
+		if c != nil && c.canCompleteSubmission(sent.workers[group], path, now) {
 			sent.workers[group] = c.worker
 		}
 	}
