@@ -28,7 +28,7 @@ func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEs
 	}
 	earlySpread := min(max(interval*45/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
 	return sendOffsets{
-		earlyLead: path.lead + lateSpread + duration/14 + earlySpread*position/positionCount,
+		earlyLead: max(path.lead+lateSpread, previousLead) + duration/14 + earlySpread*position/positionCount,
 		lateLead:  path.lead + min(lateSpread*position/positionCount, max(0, duration*2/5-path.lead)),
 	}
 }
