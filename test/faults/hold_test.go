@@ -21,7 +21,7 @@ import (
 	"meridian.example/meridian/test/faults/workload"
 )
 
-var holdRoundDuration = flag.Duration("hold-round", 125*time.Millisecond, "round duration of the hold rule's test")
+var holdRoundDuration = flag.Duration("hold-round", 400*time.Millisecond, "round duration of the hold rule's test")
 
 const (
 	// entriesPerRound is about one for each member.

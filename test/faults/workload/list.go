@@ -10,11 +10,17 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/test/faults/history"
 )
 
+const searchInterval = 500 * time.Millisecond
+
 // searchRecords reads a random search, and requests the disclosure of one received result.
 func (d *driver) searchRecords(ctx context.Context, random *rand.Rand) error {
+	if err := devnet.SleepUntil(ctx, time.Now().Add(searchInterval)); err != nil {
+		return err
+	}
 	text := strings.ToLower(drawLabel(random))
 	queries := []history.Query{
 		{List: history.ListOutbox, Text: text},
