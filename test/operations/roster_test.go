@@ -9,6 +9,21 @@ import (
 	"meridian.example/meridian/internal/server/admin"
 )
 
+// findAggregator returns the only replica of group that knows which members are present.
+func (d *deployment) findAggregator(group string) (aggregator *node) {
+	d.Helper()
+	d.waitUntil(func() (err error) {
+		for _, name := range listReplicaNames(group) {
+			aggregator = d.nodes[name]
+			if _, err = aggregator.fetchText("/v1/presence"); err == nil {
+				break
+			}
+		}
+		return err
+	})
+	return aggregator
+}
+
 func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
@@ -23,7 +38,7 @@ func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
 	d.startNodes(connected...)
 	d.killNodes("terminal")
 	d.waitUntil(func() error {
-		text, err := d.nodes["north-1"].fetchText("/v1/presence")
+		text, err := d.findAggregator("north").fetchText("/v1/presence")
 		if err != nil {
 			return err
 		}
@@ -44,7 +59,7 @@ func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
 		t.Error("the ledger has an entry of a pending member")
 	}
 
-	d.applyChange("--activate-connected --admin " + d.nodes["north-1"].httpAddress)
+	d.applyChange("--activate-connected --admin " + d.findAggregator("north").httpAddress)
 	d.waitUntil(func() error {
 		_, err := d.nodes[observerName].fetchText("/v1/entries/" + queued.ID.String() + "/receipt")
 		return err
