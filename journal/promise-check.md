@@ -366,3 +366,29 @@ It found no lost data, wrong answer or leak. Three minor findings remain:
   responses, all during a clock fault of that member or within 5 s of its end. The step counts for two accepted rounds, where docs/records.md says one.
 - `TestSuspensionCountsUntilALaterSubmissionIsAccepted` still passes if a later submission that was not accepted ends the suspension.
 - A member that starts during a disk fault, or has a descriptor fault, may exit until its next start. The harness misses an exit in that interval, as it did before.
+
+## The padded round
+
+A model that had written none of the new code ported the checker, and added rules for padding, packs, listings, disclosures, cancellation,
+rotation, revocation and stale answers. It then wrote the first three fixes below, so they have had no independent review.
+
+| Finding | Seen in | Outcome |
+| --- | --- | --- |
+| An outbox search repeated a submission that was saved between two pages. In descending order it omitted it | 45 times in 327 faults | The cursor now fixes the height at which the archive's order takes over |
+| After an empty disk and a failing fsync, the outbox recovered before the sent archive, and a repeated record was saved twice | Once in the same run | The writer waits 30 blocks for a failing archive. After that it can still happen; the record arrives once |
+| A record of the previous release was saved twice after a lost disk | 8 times in a run of 60 members across the upgrade | The writer looks for the entries that the previous release would have made |
+| Replicas that could only receive certified a block, and released it to two members. The others had signed it, but confirmed the previous height, so a member served an inbox that was one block short | Once in the next 327 faults, as their only violation | Open |
+| All nine replicas, rolled back with their consensus state, were briefly ready before their members had reconnected. After a documented restore, one was ready two blocks short | 6 samples, and 1, in runs of 60 members | Nothing was lost. A third run, with the documented restore, had no violation |
+
+Changes to the tests themselves:
+
+- The default table of 16 members has 32 attempts, so the fault test uses that of 50 members and keeps its 40 entries a second.
+- The hold rule's test has rounds of 400 ms. At 125 ms it passed on a quiet machine, but needed over four cores.
+- `unheld` first had no case: it counted the rounds of a restart as released. `overheld` first accused a member wrongly, because an entry inherits the debt of its predecessor.
+- `traffic` now computes each upload, but allows a repeated early part outside intervals without faults. `foreign` cannot tell an invented random entry from a decoy.
+- One run of 4 x 136 faults and two of the hold rule's test failed `progress`. The machine's load average was about 400 or more, and separate clusters had the same 90 void rounds.
+
+| Measurement, with 5 or 6 members and 1 s rounds on a busy machine | From the process's start until 20 records with their own ordering keys are saved |
+| --- | --- |
+| After an outage of 10 minutes; of 5 s | 6.0 s; 7.9 s |
+| A newly admitted member, two runs | 8.7 s; 8.4 s |
