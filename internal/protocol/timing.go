@@ -6,9 +6,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// GetOpenRound returns the round whose start is nearest to now. A worker accepts
-// no submission for a later round, so the acceptance window of a round opens half
-// a round before its start.
+// GetOpenRound returns the round whose start is nearest to now. Aggregators and
+// replicas accept no message for a later round.
 func GetOpenRound(configuration *ledger.Configuration, now time.Time) uint64 {
 	return configuration.RoundAt(now.Add(configuration.Parameters.RoundDuration / 2))
 }

@@ -24,6 +24,9 @@ func (s *Server) runLocked(action func() error) error {
 	return err
 }
 
+// minReservedSize is the size from which a message could overflow a link that stripes fill.
+const minReservedSize = 16 << 10
+
 // send implements protocol.SendFunc.
 func (s *Server) send(message *protocol.Message, recipients ...ledger.ServerID) {
 	var encoded []byte
@@ -35,6 +38,9 @@ func (s *Server) send(message *protocol.Message, recipients ...ledger.ServerID) 
 				encoded = codec.Marshal(message)
 			}
 			l.outbound.connection.Send(node.Frame{Kind: protocol.KindServerMessage, Body: encoded})
+			if len(encoded) >= minReservedSize {
+				s.worker.ReserveLink(len(encoded))
+			}
 		}
 	}
 }

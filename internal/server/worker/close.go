@@ -68,7 +68,7 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 func (w *Worker) buildAuditList(number uint64, r *round) {
 	configuration := w.identity.Configuration
 	r.items, r.listSignatures = r.collection.Close(), map[ledger.ServerID]ledger.Signature{}
-	w.submitterCount = len(r.members)
+	w.latePartsDuration = w.getLatePartsDuration(len(r.members))
 	w.updateStride(number, r)
 	r.list = &protocol.AuditList{
 		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, StrideShift: w.load.requestedShift,

@@ -83,6 +83,12 @@ func (w *Worker) releaseNow() {
 	}
 }
 
+// ReserveLink delays stripes by the link time of byteCount bytes for other servers.
+func (w *Worker) ReserveLink(byteCount int) {
+	q := &w.fanout.stripes
+	q.nextTime = min(max(q.nextTime, w.options.Host.Now())+q.link.getDuration(byteCount), w.options.Host.Now()+maxReservation)
+}
+
 // HasQueuedBlocks reports whether a block has yet to be released.
 func (w *Worker) HasQueuedBlocks() bool { return w.identity != nil && len(w.fanout.queue) > 0 }
 
@@ -117,7 +123,7 @@ func (w *Worker) sendSummaries(block *certifiedBlock) {
 		}
 		session.sendSummary(report, block)
 	})
-	if isReport {
+	if isReport && w.IsRoundUsed(block.round) {
 		w.fanout.lateAudits = nil
 	}
 }
@@ -136,15 +142,16 @@ func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
 
 // getLatePartsDuration returns how long the link takes for one round's late parts, if its
 // rate is the same in both directions.
-func (w *Worker) getLatePartsDuration() time.Duration {
-	return w.fanout.stripes.link.getDuration(w.submitterCount * submission.GetLateSize(w.identity.Configuration.Parameters))
+func (w *Worker) getLatePartsDuration(submitterCount int) time.Duration {
+	link, byteCount := &w.fanout.stripes.link, submitterCount*submission.GetLateSize(w.identity.Configuration.Parameters)
+	return max(link.getDuration(byteCount), link.getUsualDuration(byteCount))
 }
 
 func (s *Session) newReport(height uint64) protocol.Report {
 	w := s.worker
 	return protocol.Report{
 		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
-		PausedGroups: w.pausedGroups, IsDuplicate: s.isDuplicate, StrideShift: w.load.requestedShift, LatePartsDuration: w.getLatePartsDuration(),
+		PausedGroups: w.pausedGroups, IsDuplicate: s.isDuplicate, StrideShift: w.load.requestedShift, LatePartsDuration: w.latePartsDuration,
 	}
 }
 

@@ -18,9 +18,11 @@ const (
 	// minSampleCount is the least number of stripes that can show a congestion.
 	minSampleCount = 48
 	// After each round, one of these factors applies to the rate.
-	severeCut, mildCut, cautiousGain, fastGain = 0.75, 0.9, 1.02, 1.12
+	severeCut, mildCut, cautiousGain, fastGain = 0.75, 0.9, 1.015, 1.12
 	// cautiousRounds is the number of rounds after a congestion in which cautiousGain applies.
-	cautiousRounds = 8
+	cautiousRounds = 12
+	// usualRateRounds is the number of rounds that the usual rate depends on.
+	usualRateRounds = 15
 )
 
 // pathEstimate is what one connection's stripes have shown.
@@ -60,6 +62,8 @@ type linkEstimate struct {
 	sample *roundSample
 	// cautiousCount is the number of rounds until fastGain applies again.
 	cautiousCount int
+	// recentRates are the estimates of the latest rounds, oldest first.
+	recentRates []float64
 }
 
 func (l *linkEstimate) getDuration(byteCount int) time.Duration {
@@ -137,4 +141,14 @@ func (l *linkEstimate) beginRound(byteCount int, maxDuration time.Duration) {
 		factor = 1
 	}
 	l.rate = min(max(l.rate*factor, minLinkRate), maxLinkRate)
+	l.recentRates = append(slices.Delete(l.recentRates, 0, max(0, len(l.recentRates)+1-usualRateRounds)), l.rate)
+}
+
+// getUsualDuration is getDuration at the median recent rate, which neither a stall nor a probe moves.
+func (l *linkEstimate) getUsualDuration(byteCount int) time.Duration {
+	if len(l.recentRates) == 0 {
+		return l.getDuration(byteCount)
+	}
+	usual := linkEstimate{rate: slices.Sorted(slices.Values(l.recentRates))[len(l.recentRates)/2]}
+	return usual.getDuration(byteCount)
 }

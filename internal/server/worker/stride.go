@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -28,7 +29,8 @@ type roundLoad struct {
 	// meanLag is the mean number of blocks by which the others were behind the worker.
 	meanLag float64
 	// linkShare is the time that a round's stripes take, in round durations.
-	linkShare float64
+	// usualLinkShare is the same at the link's usual rate, for the present members.
+	linkShare, usualLinkShare float64
 }
 
 // strideRequest decides which stride a worker asks for. Members cannot shed cover traffic,
@@ -49,14 +51,15 @@ type strideRequest struct {
 func (s *strideRequest) addRound(round uint64, shiftInForce uint8, load roundLoad) {
 	shift := max(shiftInForce, s.requestedShift)
 	stride := float64(int(1) << shift)
-	isLate := load.lateCount >= max(minOverloadCount, load.memberCount/4)
+	isLate := load.lateCount >= max(minOverloadCount, load.memberCount/8)
+	isCertain := load.usualLinkShare > stride
 	isFallingBehind := load.memberCount >= minOverloadCount && load.meanLag > max(overloadLag, s.previousLag+0.1)
 	if shiftInForce > s.shiftInForce {
 		s.overloadCount, s.settledRound = 0, max(s.settledRound, round+drainRounds<<shiftInForce)
 	}
 	isTested := shiftInForce <= s.requestedShift && s.shiftInForce <= s.requestedShift
 	s.shiftInForce, s.previousLag = shiftInForce, load.meanLag
-	if !isLate && !isFallingBehind && load.linkShare <= overloadLinkShare*stride {
+	if !isLate && !isFallingBehind && load.linkShare <= overloadLinkShare*stride && !isCertain {
 		s.overloadCount = 0
 		if s.requestedShift > 0 && isTested && round >= s.overloadRound+calmRounds && load.linkShare < 0.95*float64(int(1)<<(s.requestedShift-1)) {
 			s.requestedShift--
@@ -67,7 +70,7 @@ func (s *strideRequest) addRound(round uint64, shiftInForce uint8, load roundLoa
 	if round >= s.settledRound {
 		s.overloadCount++
 	}
-	if s.overloadCount >= 2 {
+	if s.overloadCount >= 2 || s.overloadCount == 1 && isCertain {
 		s.requestedShift = min(shift+1, ledger.MaxStrideShift)
 		s.overloadCount, s.settledRound = 0, round+admission.Lag<<shift+drainRounds<<s.requestedShift
 	}
@@ -92,7 +95,9 @@ func (w *Worker) updateStride(number uint64, r *round) {
 	}
 	// Without a recent congestion the estimate is only a lower bound.
 	if w.fanout.stripes.round+calmRounds > number && w.fanout.stripes.link.cautiousCount > 0 {
-		load.linkShare = w.fanout.stripes.getRoundDuration().Seconds() / w.identity.Configuration.Parameters.RoundDuration.Seconds()
+		parameters, q := w.identity.Configuration.Parameters, &w.fanout.stripes
+		load.linkShare = q.getRoundDuration().Seconds() / parameters.RoundDuration.Seconds()
+		load.usualLinkShare = q.link.getUsualDuration(len(r.members)*delivery.GetStripeSize(parameters, ledger.GroupCount)).Seconds() / parameters.RoundDuration.Seconds()
 	}
 	limits, _ := w.schedule.GetLimits(number, 0)
 	w.load.addRound(number, limits.StrideShift, load)

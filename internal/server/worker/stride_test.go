@@ -55,3 +55,10 @@ func TestLateMembersLengthenTheStrideOnlyIfManyAndRepeatedly(t *testing.T) {
 		testutil.RequireEqual(t, name, slices.Max(shifts), test.expected)
 	}
 }
+
+func TestMembersThatExceedTheUsualRateLengthenTheStrideAtOnce(t *testing.T) {
+	shifts := listShifts(func(uint64, int) roundLoad { return roundLoad{memberCount: 3000, linkShare: 1.1, usualLinkShare: 1.1} })
+	if actual := slices.Compact(shifts); !slices.Equal(actual, []uint8{1}) {
+		t.Errorf("the shifts are %v, expected 1 from the first round on", actual)
+	}
+}

@@ -14,6 +14,8 @@ const (
 	burstInterval = 2 * time.Millisecond
 	// maxBurstDuration bounds the link time that a late call makes up for.
 	maxBurstDuration = 4 * burstInterval
+	// maxReservation bounds the time for which messages between servers delay stripes.
+	maxReservation = 50 * time.Millisecond
 )
 
 type pendingStripe struct {

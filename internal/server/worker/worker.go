@@ -53,8 +53,8 @@ type Worker struct {
 	options Options
 	fanout  fanout
 	load    strideRequest
-	// submitterCount is the number of members in the latest closed round.
-	submitterCount int
+	// latePartsDuration is that of the latest closed round.
+	latePartsDuration time.Duration
 	// witnessedHeight and pausedGroups are the arguments of their setters.
 	witnessedHeight uint64
 	pausedGroups    uint8
