@@ -38,6 +38,7 @@ The model passed at once. Every fault below was found by the simulator or by ano
 | A proof before the late part is early enough | After a lost change to a larger table, the early part closed every connection first, for ever. 2 of 3,500 seeds | The first frame of a connection is the proof |
 | An unreadable evidence file should stop the start | A flipped bit in evidence by retired keys stopped a member. 1 of 3,500 seeds | Skip it; stopped peers send theirs every round |
 | Readiness can rely on known heights | All replicas were ready at height 45 of 92 until members reconnected | Wait for a recent tip, a peer that has waited, or 5 rounds |
+| A worker with a quorum knows the tip | In a one-way partition, three replicas certified and released a block that the others had only signed. A member answered from the older height (1 of 327 faults) | Heartbeats carry the signed height, and reports below it state no bound |
 
 The same runs found three faults of the padded round:
 

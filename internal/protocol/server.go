@@ -35,6 +35,8 @@ type ServerStatus struct {
 	Height uint64
 	// DecidedHeight is the highest height whose block the sender, a replica, may have signed.
 	DecidedHeight uint64
+	// SignedHeight is the highest height whose block is on the disk of the sender, a replica.
+	SignedHeight uint64
 	// IsReady is true if the server has finished start-up and reaches enough
 	// replicas to take part in rounds.
 	IsReady bool

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/protocoltest"
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/internal/server/telemetry"
@@ -100,4 +101,18 @@ func TestFalseOrFrequentProofsCloseOnlyTheirConnection(t *testing.T) {
 	testutil.RequireErrorContains(t, member.DeliverFrame(witness.KindProof, encodeProof(&forged)), "rate limit")
 	h.advanceClock(2 * restoreDelay)
 	testutil.RequireSuccess(t, h.GetStatus().CheckReadiness())
+}
+
+// Replicas in another partition may have all signatures, and have released the block.
+func TestReportStatesNoBoundBelowASignedBlock(t *testing.T) {
+	for signedHeight, expected := range []uint8{0, 1} {
+		h, _, member := startOutdatedServer(t)
+		h.signedHeight = uint64(signedHeight)
+		header := protocol.SubmissionHeader{Round: protocoltest.Round, ConfigurationSequence: protocol.ProbeSequence}
+		testutil.RequireSuccess(t, member.DeliverFrame(protocol.KindLatePart, protocol.EncodeHeader(header)))
+		h.advanceClock(time.Second)
+		report, _, err := protocol.DecodeHeader[protocol.Report](member.Sent[len(member.Sent)-1].Prefix)
+		testutil.RequireSuccess(t, err)
+		testutil.RequireEqual(t, "PausedGroups", report.PausedGroups, expected)
+	}
 }

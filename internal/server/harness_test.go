@@ -27,6 +27,8 @@ type harness struct {
 	t       *testing.T
 	fixture *ledgertest.Fixture
 	host    *nodetest.Host
+	// signedHeight is what the other replicas report.
+	signedHeight uint64
 	// incoming holds the connection from each other replica.
 	incoming map[ledger.ServerID]*nodetest.Connection
 }
@@ -86,7 +88,7 @@ func (h *harness) answerMessage(peer ledger.ServerID, encoded []byte) {
 	switch {
 	case message.Heartbeat != nil:
 		// The claim of a block makes the server open a catch-up connection.
-		status := protocol.ServerStatus{Height: 1, IsReady: true, TrustedReplicas: 0b111}
+		status := protocol.ServerStatus{Height: 1, SignedHeight: h.signedHeight, IsReady: true, TrustedReplicas: 0b111}
 		h.deliverMessage(peer, protocol.Message{Heartbeat: &protocol.Heartbeat{Echo: message.Heartbeat.Sent, LedgerTime: h.host.WallTime().UnixNano(), Status: status}})
 	case message.RecoveryRequest != nil:
 		h.deliverMessage(peer, protocol.Message{RecoveryReply: &consensus.RecoveryReply{Nonce: message.RecoveryRequest.Nonce, IsInitialized: true, Height: 1}})

@@ -32,6 +32,8 @@ type supervision struct {
 	// delay lets a replica finish a height by itself before it asks for the block.
 	peerHeight   uint64
 	isQuorumLost bool
+	// pausedGroups has the groups without a quorum, and the own one if the server is far behind.
+	pausedGroups uint8
 	// overdueRound is the latest round whose report deadline has been handled.
 	overdueRound uint64
 	// hasEndedLastRound is true from the first report deadline after BeginStop.
@@ -108,12 +110,10 @@ func (s *Server) updateReadiness() {
 		s.supervision.stallTime = now
 	}
 	isCurrent := s.evidence.fork == nil && !s.restoration.isActive && s.getKnownHeight() <= s.tip.Height+maxReadyLag
-	pausedGroups := s.detector.GetGroupsWithoutQuorum()
+	s.supervision.pausedGroups = s.detector.GetGroupsWithoutQuorum()
 	if !isCurrent {
-		// Members would otherwise take this server's height for the ledger's.
-		pausedGroups |= 1 << s.identity.Self.Group
+		s.supervision.pausedGroups |= 1 << s.identity.Self.Group
 	}
-	s.worker.SetPausedGroups(pausedGroups)
 	// maxReadyLag only keeps a server ready.
 	hasCaughtUp := wasReady || !s.isSuspended() && s.getKnownHeight() <= s.tip.Height+1
 	s.isReady = s.checkWitnesses() && isInRounds && isCurrent && hasCaughtUp && (s.replica == nil || s.replica.HasIntactState())
@@ -133,6 +133,7 @@ func (s *Server) updateReadiness() {
 	s.detector.SetStatus(status)
 	if s.replica != nil {
 		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
+		status.SignedHeight = s.replica.GetSignedHeight()
 		if s.replica.IsRecovered() && s.evidence.fork == nil {
 			status.DecidedHeight = max(s.replica.GetDecidedHeight(), s.monitor.GetWitnessedHeight())
 		}
@@ -144,6 +145,19 @@ func (s *Server) updateReadiness() {
 		}
 		s.detector.SetStatus(status)
 	}
+}
+
+// updatePausedGroups precedes the worker's reports of height. Members take a report as a
+// statement that no later block is certified, unless it names the worker's own group.
+func (s *Server) updatePausedGroups(height uint64) {
+	if !s.isServing {
+		return
+	}
+	groups := s.supervision.pausedGroups
+	if s.monitor.GetWitnessedHeight() > height || s.replica != nil && s.replica.GetSignedHeight() > height || s.detector.MayBeCertified(height+1) {
+		groups |= 1 << s.identity.Self.Group
+	}
+	s.worker.SetPausedGroups(groups)
 }
 
 // canStartServing reports whether the server may first take part in rounds. Collecting and

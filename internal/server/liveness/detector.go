@@ -189,6 +189,13 @@ func (d *Detector) getGroupsWithoutMajority(isIncluded func(ledger.ServerID) boo
 	return groups
 }
 
+// MayBeCertified reports whether a majority of this server's group may have signed the block
+// at height, counting the replicas that are not live.
+func (d *Detector) MayBeCertified(height uint64) bool {
+	hasNotSigned := func(id ledger.ServerID) bool { return d.IsLive(id) && d.GetStatus(id).SignedHeight < height }
+	return d.getGroupsWithoutMajority(hasNotSigned)>>d.identity.Self.Group&1 != 0
+}
+
 // GetAttestedHeight returns the highest height that live replicas claim in most of the linked
 // groups, so that one dishonest group cannot raise it in the others.
 func (d *Detector) GetAttestedHeight() uint64 {

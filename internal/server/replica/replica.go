@@ -101,6 +101,14 @@ func (r *Replica) GetDecidedHeight() uint64 {
 	return max(r.tip.Height, state.Height)
 }
 
+// GetSignedHeight returns the highest height whose block the replica has stored, certified or not.
+func (r *Replica) GetSignedHeight() uint64 {
+	if block := r.Storage.state.Block; block != nil {
+		return max(r.tip.Height, block.Header.Height)
+	}
+	return r.tip.Height
+}
+
 // SetSuspended stops or resumes voting, decrypting and signing. The owner suspends a replica
 // that knows of a certified block above its tip, or of a fork.
 func (r *Replica) SetSuspended(isSuspended bool) {
