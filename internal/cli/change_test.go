@@ -89,16 +89,16 @@ func TestInvalidProposalsWriteNothing(parent *testing.T) {
 	}
 	for flags, expectedText := range map[string]string{
 		"--projection-count 2 --cell-count 181 --round-capacity 80": "no effect",
-		"--revoke absent":                      `cannot revoke "absent"`,
-		"--remove-server absent":               `cannot remove "absent"`,
-		"--remove-server server-0-0":           "replica count is 2",
-		"--update a.pub":                       `cannot update replica "a"`,
-		"--update operator-0.pub":              "already matches",
-		"--add operator-0.pub":                 "can only be updated",
-		"--add c.pub":                          `group "west"`,
-		"--cell-count 32000":                   "cell_count is 64000",
-		"--update members":                     "a round needs 4 members",
-		"--round-duration 1ms":                 "round_duration is 1ms",
+		"--revoke absent":            `cannot revoke "absent"`,
+		"--remove-server absent":     `cannot remove "absent"`,
+		"--remove-server server-0-0": "replica count is 2",
+		"--update a.pub":             `cannot update replica "a"`,
+		"--update operator-0.pub":    "already matches",
+		"--add operator-0.pub":       "can only be updated",
+		"--add c.pub":                `group "west"`,
+		"--cell-count 32000":         "cell_count is 64000",
+		"--update members":           "a round needs 4 members",
+		"--round-duration 1ms":       "round_duration is 1ms",
 		"--remove-server server-0-0,server-0-1 --add a.pub --add b.pub": "keeps 1 unchanged",
 	} {
 		t.expectFailure("change propose change.json "+flags+online, expectedText)
