@@ -26,9 +26,6 @@ const (
 
 // Kinds of alarms of the public half.
 const (
-	AlarmDisconnected = public.AlarmDisconnected
-	AlarmNotInRoster  = public.AlarmNotInRoster
-	AlarmStorage      = public.AlarmStorage
 	AlarmClock        = public.AlarmClock
 	AlarmExcluded     = public.AlarmExcluded
 	AlarmInvalidFrame = public.AlarmInvalidFrame

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/member/membertest"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -37,6 +38,8 @@ func recordTraffic(t *testing.T, hang outboxHang) []string {
 	m := must.Get(OpenPublicHalf(options))
 	// The writer gets its own generator, so that its draws do not move the send instants.
 	m.options.Random = rand.NewChaCha8([32]byte{1})
+	// The servers' clock is not safe for concurrent use.
+	m.options.Host = &nodetest.Host{StartTime: servers.Host.StartTime}
 	var isBlocked atomic.Bool
 	disk.SetInjector(func(call memfs.Call) memfs.Fault {
 		if strings.HasPrefix(call.Path, "outbox/") && call.Operation == hang.operation && m.Store().Tip().Height >= hang.startHeight {

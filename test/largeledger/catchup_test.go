@@ -52,17 +52,19 @@ func BenchmarkCatchUp(b *testing.B) {
 		statuses, _ = member.Client.SubmitBatch(ctx, []client.Submission{{Payload: []byte("new"), Recipients: []string{"member-1"}}})
 		return len(statuses) > 0
 	})
-	measureStage("s-attempted", func() bool {
+	member.Client.AllowsStaleReads = true
+	measureStage("s-certified", func() bool {
 		status, err := member.Client.GetEntry(ctx, statuses[0].ID, 0)
-		return err == nil && status.Attempts > 0
+		return err == nil && (status.Reason == "storing" || status.State == client.StateSaved)
 	})
+	member.Client.AllowsStaleReads = false
 	measureStage("s-fetched", func() bool {
 		time.Sleep(time.Second)
 		health, err := member.Client.GetHealth(ctx)
 		return err == nil && health.IsCaughtUp
 	})
 	measureStage("s-scanned", func() bool {
-		_, err := member.Client.ReadInbox(ctx, client.InboxQuery{Limit: 1})
+		_, err := member.Client.ReadInbox(ctx, client.InboxQuery{Before: client.InboxEnd, Limit: 1})
 		return err == nil
 	})
 	processStatus := must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", member.GetPID())))

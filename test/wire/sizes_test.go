@@ -90,7 +90,7 @@ func newSizeChecker(genesis *ledger.Genesis) *sizeChecker {
 	// findFrames prefers earlier types, and several small frames can add up to a larger one.
 	s.downloadTypes = []frameType{s.stripe, s.keySummary, s.summary, s.report, s.welcome}
 	maxDecoyCount := submission.GetMaxDecoyCount(configuration)
-	s.uploadTypes = []frameType{s.late, s.getEarlyType(maxDecoyCount), s.getEarlyType(maxDecoyCount - 1)}
+	s.uploadTypes = []frameType{s.getEarlyType(maxDecoyCount), s.getEarlyType(maxDecoyCount - 1), s.late}
 	// A member proves its tip to a worker that has not reported it. A quorum is two replicas of each group.
 	for signatureCount := 2 * ledger.GroupCount; signatureCount <= len(configuration.ListReplicas()); signatureCount++ {
 		proof := witness.NewFrame(witness.KindProof, witness.Proof{{Certificate: make(ledger.Certificate, signatureCount)}})
@@ -230,7 +230,7 @@ func TestSizeCheck(t *testing.T) {
 	genesis := ledgertest.New(ledgertest.Options{MemberCount: longMemberCount, Parameters: newParameters(0, false)}).Genesis
 	s := newSizeChecker(genesis)
 	// Uploads have negative sizes.
-	early, late, welcome, summary, stripe := -s.uploadTypes[2].size, -s.late.size, s.welcome.size, s.keySummary.size, s.stripe.size
+	early, late, welcome, summary, stripe := -s.uploadTypes[1].size, -s.late.size, s.welcome.size, s.keySummary.size, s.stripe.size
 	repeatAfterStart := func(count int, sizes ...int) []int {
 		return append([]int{welcome, late}, slices.Repeat(sizes, count)...)
 	}
