@@ -46,10 +46,15 @@ func (m *modelMember) submitEntries(q *entryQueue, round uint64, count int) {
 	q.queuedCount += int32(count)
 }
 
-// submitSingles appends to the queue with the given key. Keys must not decrease.
+// submitSingles starts a queue if key is higher than the last one, or if that queue's attempts
+// of a void round are in flight: the rule expects a queue's entries to be saved in order.
 func (m *modelMember) submitSingles(key, round uint64, count int) {
-	if id := firstSingleQueueID + hold.QueueID(key); len(m.singles) == 0 || m.singles[len(m.singles)-1].id != id {
-		m.singles = append(m.singles, entryQueue{id: id})
+	var last entryQueue
+	if len(m.singles) > 0 {
+		last = m.singles[len(m.singles)-1]
+	}
+	if id := firstSingleQueueID + hold.QueueID(key); id > last.id || last.sentCount > 0 {
+		m.singles = append(m.singles, entryQueue{id: max(id, last.id+1)})
 	}
 	m.submitEntries(&m.singles[len(m.singles)-1], round, count)
 }
