@@ -38,3 +38,5 @@ Under tenfold overload, goodput is 44 to 50 a round during the first 50 rounds, 
   2.5 / roster size further entries a round. That equals its mean decoy rate, and is negligible at 6,000 members.
 - Releasing particular entries does not work with ordering keys, since a released entry waits behind a held one and they then leave
   together. The rule counts per ordering key. The cost: behind n held entries of one key, the newest n entries of that key wait.
+
+[overflow-leak.md](overflow-leak.md) replaces this rule, and moves its load model to `test/countleak`.

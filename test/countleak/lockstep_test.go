@@ -132,6 +132,7 @@ func TestRealProtocolWithoutPaddingDiffersFromModel(t *testing.T) {
 }
 
 func TestReturningMemberSavesNewEntriesWithinTenRounds(t *testing.T) {
+	skipUnlessLong(t)
 	c := lockstep.Start(t, lockstep.Options{MemberCount: lockstepMemberCount, Parameters: ledger.DefaultParameters().WithRosterSize(lockstepMemberCount)})
 	isCut := true
 	c.FilterSent(func(frame *lockstep.Frame) {
