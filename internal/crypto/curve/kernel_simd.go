@@ -4,6 +4,7 @@ package curve
 
 import (
 	"encoding/binary"
+	"math"
 	"simd/archsimd"
 
 	"filippo.io/edwards25519"
@@ -44,10 +45,23 @@ func (p *vectorPoint) extractLane(lane int) (point accumulator) {
 	return point
 }
 
-func (p *vectorPoint) copyLane(source *vectorPoint, lane int) {
+// laneMasks[i] is all ones in lane i.
+var laneMasks = [laneCount]lanes{{0: math.MaxUint64}, {1: math.MaxUint64}, {2: math.MaxUint64}, {3: math.MaxUint64}}
+
+// gatherLanes sets the lanes of v to lane 0 of a, lane 1 of b, and so on.
+func (v *vectorElement) gatherLanes(a, b, c, d *vectorElement) {
+	first, second, third, fourth := loadLimb(&laneMasks[0]), loadLimb(&laneMasks[1]), loadLimb(&laneMasks[2]), loadLimb(&laneMasks[3])
 	for index := range limbCount {
-		p.x[index][lane], p.y[index][lane] = source.x[index][lane], source.y[index][lane]
-		p.z[index][lane], p.t[index][lane] = source.z[index][lane], source.t[index][lane]
+		low := loadLimb(&a[index]).And(first).Add(loadLimb(&b[index]).And(second))
+		loadLimb(&c[index]).And(third).Add(loadLimb(&d[index]).And(fourth)).Add(low).Store(&v[index])
+	}
+}
+
+// scatterLanes is the inverse of gatherLanes.
+func (v *vectorElement) scatterLanes(a, b, c, d *vectorElement) {
+	for index := range limbCount {
+		limb := &v[index]
+		a[index][0], b[index][1], c[index][2], d[index][3] = limb[0], limb[1], limb[2], limb[3]
 	}
 }
 
@@ -226,10 +240,14 @@ func (s *bucketState) sumWindows(terms []bucketTerm, firstWindow int) {
 }
 
 func (s *bucketState) addTerm(term *bucketTerm, digits *[laneCount]int8) {
+	var b [laneCount]*vectorPoint
 	for lane, digit := range digits {
-		s.signMasks[lane] = uint64(int64(digit) >> 63)
-		s.current.copyLane(&s.buckets[max(digit, -digit)], lane)
+		b[lane], s.signMasks[lane] = &s.buckets[max(digit, -digit)], uint64(int64(digit)>>63)
 	}
+	s.current.x.gatherLanes(&b[0].x, &b[1].x, &b[2].x, &b[3].x)
+	s.current.y.gatherLanes(&b[0].y, &b[1].y, &b[2].y, &b[3].y)
+	s.current.z.gatherLanes(&b[0].z, &b[1].z, &b[2].z, &b[3].z)
+	s.current.t.gatherLanes(&b[0].t, &b[1].t, &b[2].t, &b[3].t)
 	for index := range limbCount {
 		archsimd.BroadcastUint64x4(uint64(term.sum[index])).Store(&s.sum[index])
 		archsimd.BroadcastUint64x4(uint64(term.difference[index])).Store(&s.difference[index])
@@ -237,7 +255,8 @@ func (s *bucketState) addTerm(term *bucketTerm, digits *[laneCount]int8) {
 	}
 	s.negateEntry(&s.signMasks)
 	s.addEntry(&s.current)
-	for lane, digit := range digits {
-		s.buckets[max(digit, -digit)].copyLane(&s.current, lane)
-	}
+	s.current.x.scatterLanes(&b[0].x, &b[1].x, &b[2].x, &b[3].x)
+	s.current.y.scatterLanes(&b[0].y, &b[1].y, &b[2].y, &b[3].y)
+	s.current.z.scatterLanes(&b[0].z, &b[1].z, &b[2].z, &b[3].z)
+	s.current.t.scatterLanes(&b[0].t, &b[1].t, &b[2].t, &b[3].t)
 }

@@ -85,7 +85,9 @@ func (a *Assembler) AssembleBlock(height uint64, accept func(*ledger.Block) erro
 		}
 		announcement := a.announcements[group][index]
 		block, err := announcement.openContent(padded[:header.ContentSize])
-		node.ReleaseBuffer(padded)
+		if header.Stripe != wholeContent {
+			node.ReleaseBuffer(padded)
+		}
 		if err == nil {
 			err = accept(block)
 		}
@@ -101,8 +103,11 @@ func (a *Assembler) AssembleBlock(height uint64, accept func(*ledger.Block) erro
 	return false, errs
 }
 
-// joinContent returns the padded content id in a node buffer, or nil if stripes are missing.
-// The latest stripe of group decides which other stripes fit.
+// wholeContent is the only slice of a content that is not divided.
+var wholeContent = Stripe{Count: 1}
+
+// joinContent returns the padded content id, or nil if stripes are missing. Except for wholeContent,
+// that is a new node buffer. The latest stripe of group decides which other stripes fit.
 func (a *Assembler) joinContent(group uint8, id ContentID) ([]byte, stripeHeader) {
 	var own receivedStripe
 	for _, received := range a.stripes[group] {
@@ -112,6 +117,9 @@ func (a *Assembler) joinContent(group uint8, id ContentID) ([]byte, stripeHeader
 	}
 	if own.frame == nil {
 		return nil, own.stripeHeader
+	}
+	if own.Stripe == wholeContent {
+		return own.frame[stripeHeaderSize:], own.stripeHeader
 	}
 	var stripes [StripeIndexCount][]byte
 	missingCount := own.Stripe.Count - 1

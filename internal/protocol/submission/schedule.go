@@ -34,7 +34,7 @@ func newSchedule(round Round) schedule {
 	source := rand.NewChaCha8(ledger.ComputeHash("submission/schedule", round.LedgerID[:], binary.BigEndian.AppendUint64(nil, round.Number)))
 	for remainingCount := totalCount % activeCount; remainingCount > 0; {
 		index, _ := bits.Mul64(source.Uint64(), uint64(len(c.Members)))
-		if bit := byte(1) << (index % 8); s.extraBits[index/8]&bit == 0 && c.Members[index].IsActive() {
+		if bit := byte(1) << (index % 8); s.extraBits[index/8]&bit == 0 && (activeCount == len(c.Members) || c.Members[index].IsActive()) {
 			s.extraBits[index/8] |= bit
 			remainingCount--
 		}
