@@ -40,7 +40,7 @@ func newTableEntry(point *affinePoint) (entry tableEntry) {
 type Table struct {
 	// Only the field that the active kernel reads is set.
 	rows           *tableRows
-	transposedRows *[rowCount]transposedRow //nolint:unused // Only the vector kernel uses it.
+	transposedRows *[rowCount]transposedRow
 }
 
 // tableRows[i][j] is (j+1) * 2^(16i) times a point.
