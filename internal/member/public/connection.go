@@ -41,6 +41,8 @@ type connection struct {
 	answerDeadline time.Duration
 	// isAccepted is true once any group has reported the acceptance of sentRound.
 	isAccepted bool
+	// backlogCount is the number of consecutive late parts on a lossy path that have left behind unacknowledged bytes.
+	backlogCount int
 
 	// Only the calls of node.Handler use the fields below, without the mutex.
 	// isAwaitingKeys is true from a stripe that precedes its announcement until the next summary frame.
@@ -60,6 +62,15 @@ func (c *connection) countOverdueAnswers(now time.Duration) int {
 		return 0
 	}
 	return c.unansweredCount
+}
+
+// recordBacklog precedes a late part. The next submission avoids a connection whose congestion
+// window has become too small for one per round.
+func (c *connection) recordBacklog(path pathEstimate) {
+	c.backlogCount++
+	if queue, isMeasurable := c.Connection.(node.SendQueue); !path.hasLoss || !isMeasurable || queue.GetSendState().IsAcknowledged {
+		c.backlogCount = 0
+	}
 }
 
 func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Duration) {

@@ -29,6 +29,8 @@ type pathEstimate struct {
 	lead time.Duration
 	// hasLoss is true if a recent late part on a long path took a round trip longer than the fastest.
 	isLong, hasLoss bool
+	// hasQueue is true if a recent late part was slow enough to have waited behind its early part.
+	hasQueue bool
 }
 
 func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstimate {
@@ -50,7 +52,7 @@ func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstim
 	}
 	// No worker closes a round within ReleaseInterval of its send window.
 	lead := min(usualDelay, maxLeadFactor*delays[0]) - parameters.ReleaseInterval
-	return pathEstimate{lead: max(0, min(lead, getMaxLead(parameters))), isLong: isLong, hasLoss: isLong && maxDelay >= 3*delays[0]}
+	return pathEstimate{lead: max(0, min(lead, getMaxLead(parameters))), isLong: isLong, hasLoss: isLong && maxDelay >= 3*delays[0], hasQueue: maxDelay >= delays[0]+parameters.ReleaseInterval}
 }
 
 // getMaxLead is below the half round by which a worker takes a late part ahead.

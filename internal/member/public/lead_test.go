@@ -30,7 +30,7 @@ func TestSendLeadCoversThePathAndItsRetransmissions(t *testing.T) {
 			}
 			history.addSubmission(sent)
 		}
-		testutil.RequireEqual(t, name, history.estimatePath(parameters), pathEstimate{test.expectedLead * time.Millisecond, test.isLong, test.hasLoss})
+		testutil.RequireEqual(t, name, history.estimatePath(parameters), pathEstimate{test.expectedLead * time.Millisecond, test.isLong, test.hasLoss, test.slowDelay > 2*test.usualDelay})
 	}
 }
 
@@ -41,5 +41,14 @@ func TestEarlyPartFollowsThePreviousLatePartOnALongPath(t *testing.T) {
 		interval := time.Duration(stride)*time.Second + previousLead - offsets.earlyLead
 		testutil.RequireEqual(t, "time from the late part to the next early part", interval.Milliseconds(), 91)
 		testutil.RequireEqual(t, "lead of the late part", offsets.lateLead, 450*time.Millisecond)
+	}
+}
+
+func TestQueueMovesTheEarlyPartAheadUnlessTheWorkerNeedsTheTime(t *testing.T) {
+	for latePartsDuration, expected := range map[time.Duration]time.Duration{0: 360 * time.Millisecond, 150 * time.Millisecond: 0} {
+		getEarlyLead := func(hasQueue bool) time.Duration {
+			return computeSendOffsets(ledger.DefaultParameters(), 1, pathEstimate{hasQueue: hasQueue}, 0, latePartsDuration, 0).earlyLead
+		}
+		testutil.RequireEqual(t, "additional lead of the last position", getEarlyLead(true)-getEarlyLead(false), expected)
 	}
 }

@@ -155,6 +155,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 		if header.Stripe.Count > 0 && header.Stripe != l.stripes.requested.getStripe(c) {
 			header.ResendHeight = l.chain.getState().tip.Height + 1
 		}
+		c.recordBacklog(path)
 		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, now)
 		c.answerDeadline = c.waitTime + 2*lead + protocol.GetReportDeadline(configuration.Parameters)
 	}

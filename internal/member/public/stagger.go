@@ -14,7 +14,7 @@ type sendOffsets struct{ earlyLead, lateLead time.Duration }
 // after 200 ms. All early parts precede all late parts, and on a fast link they also follow the
 // previous round's block. stride is the distance from the previous used round, which had previousLead.
 func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEstimate, previousLead, latePartsDuration time.Duration, seed uint64) sendOffsets {
-	const positionCount, earlyToLateRatio = 1000, 3
+	const positionCount, earlyToLateRatio = 1000, 4
 	duration, position := parameters.RoundDuration, time.Duration(seed>>32%positionCount)
 	interval := time.Duration(stride) * duration
 	lateSpread := min(max(latePartsDuration, 0), interval/5, duration/3) * 9 / 8
@@ -27,8 +27,13 @@ func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEs
 		}
 	}
 	earlySpread := min(max(interval*45/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
+	var margin time.Duration
+	if path.hasQueue {
+		// A slow link needs longer for the early parts. The remaining spread suffices for all members.
+		margin = max(0, min(earlySpread*4/5, earlySpread-earlyToLateRatio*lateSpread))
+	}
 	return sendOffsets{
-		earlyLead: max(path.lead+lateSpread, previousLead) + duration/14 + earlySpread*position/positionCount,
+		earlyLead: max(path.lead+lateSpread, previousLead) + duration/14 + margin + (earlySpread-margin)*position/positionCount,
 		lateLead:  path.lead + min(lateSpread*position/positionCount, max(0, duration*2/5-path.lead)),
 	}
 }

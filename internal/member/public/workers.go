@@ -96,13 +96,14 @@ func (w *workerRecord) recordAcceptance(round uint64) {
 
 // selectActive returns the ready worker that gets the next submission: one that
 // has answered the previous one, then the one whose avoidance ends first, then
-// the preferred one. workers is in order of preference.
+// one without a backlog, then the preferred one. workers is in order of preference.
 func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 	var best *workerRecord
 	for _, w := range workers {
 		if w.isReady() && (best == nil || cmp.Or(
 			cmp.Compare(w.connection.countOverdueAnswers(now), best.connection.countOverdueAnswers(now)),
-			cmp.Compare(max(w.avoidUntil, now), max(best.avoidUntil, now))) < 0) {
+			cmp.Compare(max(w.avoidUntil, now), max(best.avoidUntil, now)),
+			cmp.Compare(w.connection.backlogCount, best.connection.backlogCount)) < 0) {
 			best = w
 		}
 	}
