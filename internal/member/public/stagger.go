@@ -33,7 +33,7 @@ func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEs
 		margin = max(0, min(earlySpread*4/5, earlySpread-earlyToLateRatio*lateSpread))
 	}
 	return sendOffsets{
-		earlyLead: max(path.lead+lateSpread, previousLead) + duration/14 + margin + (earlySpread-margin)*position/positionCount,
+		earlyLead: max(path.lead+lateSpread, previousLead) + duration/25 + margin + (earlySpread-margin)*position/positionCount,
 		lateLead:  path.lead + min(lateSpread*position/positionCount, max(0, duration*2/5-path.lead)),
 	}
 }
