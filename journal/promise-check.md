@@ -377,8 +377,8 @@ rotation, revocation and stale answers. It then wrote the first three fixes belo
 | An outbox search repeated a submission that was saved between two pages. In descending order it omitted it | 45 times in 327 faults | The cursor now fixes the height at which the archive's order takes over |
 | After an empty disk and a failing fsync, the outbox recovered before the sent archive, and a repeated record was saved twice | Once in the same run | The writer waits 30 blocks for a failing archive. After that it can still happen; the record arrives once |
 | A record of the previous release was saved twice after a lost disk | 8 times in a run of 60 members across the upgrade | The writer looks for the entries that the previous release would have made |
-| Replicas that could only receive certified a block, and released it to two members. The others had signed it, but confirmed the previous height, so a member served an inbox that was one block short | Once in the next 327 faults, as their only violation | Open |
-| All nine replicas, rolled back with their consensus state, were briefly ready before their members had reconnected. After a documented restore, one was ready two blocks short | 6 samples, and 1, in runs of 60 members | Nothing was lost. A third run, with the documented restore, had no violation |
+| Replicas that could only receive certified a block, and released it to two members. The others had signed it, but confirmed the previous height, so a member served an inbox that was one block short | Once in the next 327 faults, as their only violation | A group states no height below a block that it may have signed |
+| All nine replicas, rolled back with their consensus state, were briefly ready before their members had reconnected. After a documented restore, one was ready two blocks short | 6 samples, and 1, in runs of 60 members | Nothing was lost. A server now waits for its witnesses before it is ready. A third run, with the documented restore, had no violation |
 
 Changes to the tests themselves:
 
@@ -386,6 +386,7 @@ Changes to the tests themselves:
 - The hold rule's test has rounds of 400 ms. At 125 ms it passed on a quiet machine, but needed over four cores.
 - `unheld` first had no case: it counted the rounds of a restart as released. `overheld` first accused a member wrongly, because an entry inherits the debt of its predecessor.
 - `traffic` now computes each upload, but allows a repeated early part outside intervals without faults. `foreign` cannot tell an invented random entry from a decoy.
+- The last run of 327 faults had 15 violations of `traffic` and no other. Members had begun to send standbys a header on long paths, which the rule now allows. Its histories then had none.
 - One run of 4 x 136 faults and two of the hold rule's test failed `progress`. The machine's load average was about 400 or more, and separate clusters had the same 90 void rounds.
 
 | Measurement, with 5 or 6 members and 1 s rounds on a busy machine | From the process's start until 20 records with their own ordering keys are saved |

@@ -20,7 +20,8 @@ func TestUnopenableFilesKeepCoverTraffic(t *testing.T) {
 		d.startNodes(name)
 		d.waitForParticipants(len(foundingMemberNames))
 		d.waitUntil(func() error {
-			if _, err := d.nodes[name].fetchText("/v1/" + directory); err == nil || !strings.Contains(err.Error(), directory) {
+			_, err := d.nodes[name].fetchText("/v1/" + directory)
+			if _, body, _ := strings.Cut(fmt.Sprint(err), "has status 503: "); !strings.Contains(body, directory) {
 				return fmt.Errorf("GET /v1/%s of %s must name it in its error: %w", directory, name, err)
 			}
 			return nil

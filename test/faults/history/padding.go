@@ -94,7 +94,7 @@ func (c *checker) checkMissingCounts(p ledger.Parameters, missingCounts []int) {
 
 // countParts splits an upload into the early and late parts whose sizes follow from the
 // configuration, the round and the member's index. After a failover, a group gets its early
-// part again.
+// part again. On a long path, each standby gets a header that requests its stripe.
 func (c *checker) countParts(configuration *ledger.Configuration, name string, traffic client.RoundTraffic) (earlyCount, lateCount int, isValid bool) {
 	const overhead = node.FrameHeaderSize + protocol.SubmissionHeaderSize
 	member, _ := configuration.FindMemberByName(name)
@@ -102,7 +102,8 @@ func (c *checker) countParts(configuration *ledger.Configuration, name string, t
 	earlySize := overhead + submission.GetEarlySize(configuration.Parameters, submission.CountDecoys(round, member))
 	for lateCount := ledger.GroupCount; lateCount >= 0; lateCount-- {
 		rest := traffic.UploadBytes - lateCount*(overhead+submission.GetLateSize(configuration.Parameters))
-		if earlyCount := rest / earlySize; rest%earlySize == 0 && lateCount <= earlyCount && earlyCount <= lateCount+ledger.GroupCount {
+		earlyCount, requestSize := rest/earlySize, rest%earlySize
+		if requestSize%overhead == 0 && requestSize <= ledger.GroupCount*overhead && lateCount <= earlyCount && earlyCount <= lateCount+ledger.GroupCount {
 			return earlyCount, lateCount, true
 		}
 	}

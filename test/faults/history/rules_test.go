@@ -76,6 +76,8 @@ func TestCheckPrivacyAndOutages(t *testing.T) {
 		mutate   func(*scenario)
 	}{
 		"scheduled upload":        {"", addUpload(3, 3, 0, true)},
+		"requests to standbys":    {"", addUpload(3, 3, 3*(node.FrameHeaderSize+protocol.SubmissionHeaderSize), true)},
+		"fourth request":          {RuleTraffic, addUpload(3, 3, 4*(node.FrameHeaderSize+protocol.SubmissionHeaderSize), true)},
 		"one more byte":           {RuleTraffic, addUpload(3, 3, 1, true)},
 		"smaller accepted upload": {RuleTraffic, addUpload(2, 2, 0, true)},
 		"unreachable group":       {"", addUpload(2, 2, 0, false)},
