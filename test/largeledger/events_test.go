@@ -87,6 +87,8 @@ func measureSearches(b *testing.B, reader archive.Reader, middle archive.Record)
 	measureQuery("7-digits", func() archive.Query { return archive.Query{Text: getNextContainer()[4:]} })
 	measureQuery("5-digits", func() archive.Query { return archive.Query{Text: getNextContainer()[6:]} })
 	measureQuery("frequent-word", func() archive.Query { return archive.Query{Text: "NLRTM"} })
+	measureQuery("universal-word", func() archive.Query { return archive.Query{Text: "equipment"} })
+	measureQuery("absent-word", func() archive.Query { return archive.Query{Text: "zzzzzz"} })
 	measureQuery("2-absent-letters", func() archive.Query { return archive.Query{Text: "qz"} })
 	measureQuery("author-and-date", func() archive.Query { return archive.Query{Author: "member-1", Since: middle.Time} })
 }

@@ -18,6 +18,7 @@ type search struct {
 	authorHash uint64
 	matcher    *Matcher
 	log        itemLog
+	bodies     bodyReader
 	catalog    catalogReader
 	converter  recordConverter
 
@@ -30,10 +31,9 @@ type search struct {
 	// prefetched holds the candidates of some segments, by their index.
 	prefetched map[int]*textindex.Candidates
 
-	// row is the current result if hasMatch. stored is its record, or nil if that is not read yet.
+	// row is the current result if hasMatch.
 	hasMatch bool
 	row      catalogRow
-	stored   *storedRecord
 }
 
 func newSearch(source *snapshot, query Query) *search {
@@ -85,7 +85,6 @@ func (s *search) testRow(index int) (isMatch bool, err error) {
 			return false, err
 		}
 	}
-	s.stored = nil
 	s.row, err = s.catalog.readRow(index)
 	if err != nil || s.query.Author != "" && s.row.authorHash != s.authorHash {
 		return false, err
@@ -93,8 +92,8 @@ func (s *search) testRow(index int) (isMatch bool, err error) {
 	if s.query.Text == "" {
 		return true, nil
 	}
-	s.stored, err = s.log.readRecord(s.row.recordOffset)
-	return err == nil && s.matcher.Matches(s.stored.Body), s.addCursor(err)
+	body, err := s.bodies.readBody(s.log, s.row.recordOffset)
+	return err == nil && s.matcher.Matches(body), s.addCursor(err)
 }
 
 func (s *search) loadCandidates(index int) (err error) {
@@ -137,11 +136,9 @@ func (s *search) prefetchCandidates(segment int) error {
 
 // readRecord returns the current result.
 func (s *search) readRecord() (record Record, err error) {
-	if s.stored == nil {
-		s.stored, err = s.log.readRecord(s.row.recordOffset)
-	}
+	stored, err := s.log.readRecord(s.row.recordOffset)
 	if err == nil {
-		record, err = s.converter.convertRecord(s.stored)
+		record, err = s.converter.convertRecord(stored)
 	}
 	return record, s.source.checkResult(s.addCursor(err))
 }

@@ -86,7 +86,7 @@ func (b *Builder) getColumn(column int) *bitmap { return (*bitmap)(b.data[column
 // AddDocument returns false if the segment is full; add no further documents then. Any
 // document of at most 512 KiB fits an empty segment.
 func (b *Builder) AddDocument(document []byte) bool {
-	b.buffer = foldText(b.buffer, document)
+	b.buffer = foldDocument(b.buffer, document)
 	row, weight := b.rowCount, 0
 	for offset := 0; offset+trigramSize <= len(b.buffer) && row < MaxDocumentCount; offset++ {
 		column := b.getColumn(b.segment.computeColumn(b.buffer[offset:]))

@@ -32,6 +32,16 @@ func TestMatcher(t *testing.T) {
 		{`C:\xfer\in`, `c:\xfer`, true},
 		{`C:\xfer\in`, "xfer", true},
 		{"Mu\u0308ller", "müller", true},
+		{`{"name":"J\u00fcrgen"}`, "JÜRGEN", true},
+		{`{"name":"J\u00fcrgen"}`, `J\u00FCrgen`, true},
+		{`{"name":"J\\u00fcrgen"}`, "Jürgen", false},
+		{`"\u0645\u064a\u0646\u0627\u0621"`, "ميناء", true},
+		{`"\ud842\udfb7\u91ce \ud842"`, "𠮷野", true},
+		{`"B\/L 7, Smith \u0026 Sons, 40\" dent"`, `B/L 7, Smith & Sons, 40" dent`, true},
+		{`a\/z`, "za", false},
+		{"@AZ[`az{", "@az[`AZ{", true},
+		{"@", "`", false},
+		{"[", "{", false},
 		{"Müller", "muller", false},
 		{"Hafenstraße", "STRASSE", true},
 		{"İSTANBUL", "istanbul", true},
@@ -94,5 +104,12 @@ func TestContainerNumberHasFewCandidates(t *testing.T) {
 	testutil.RequireSuccess(t, disk.FlipBit("text", 8*segment.getOffset(segment.computeColumn([]byte("msk")))))
 	if _, err := segment.FindCandidates(NewMatcher("MSKU")); !errors.Is(err, framing.ErrCorrupt) {
 		t.Errorf("error after a flipped bit is %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestEscapedTextIsIndexed(t *testing.T) {
+	segment, _ := buildSegment(t, memfs.New(1), func(int) []byte { return []byte(`{"name":"J\u00fcrgen"}`) })
+	for _, query := range []string{"jürgen", `j\u00fcrgen`} {
+		testutil.RequireEqual(t, "is a candidate for "+query, must.Get(segment.FindCandidates(NewMatcher(query))).Contains(7), true)
 	}
 }
