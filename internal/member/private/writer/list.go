@@ -44,15 +44,15 @@ type Filter struct {
 
 func (f *Filter) getLimit() int { return cmp.Or(f.Limit, client.MaxPageLength) }
 
-// Page is a part of the result of a Filter, in the order of submission. With a Query, the
-// submissions that were saved before the first page are in the order of the ledger.
+// Page is a part of the result of a Filter, in the order of submission. With a Query, or after
+// the loss of an outbox, those that were saved before the first page are in the order of the ledger.
 type Page struct {
 	Items   []Item
 	Cursor  string
 	HasMore bool
 }
 
-// listCursor is a position in the outbox and, for a Query, one in the archive.
+// listCursor is a position in the outbox and, for a search, one in the archive.
 type listCursor struct {
 	sequence uint64
 	archived archive.Cursor
@@ -114,9 +114,11 @@ type selection struct {
 	Filter
 	stored outbox.Filter
 	cursor listCursor
+	// isSearch means that the archive supplies the submissions that it has.
+	isSearch bool
 }
 
-func newSelection(f Filter) (s *selection, err error) {
+func (w *Writer) newSelection(ctx context.Context, f Filter) (s *selection, err error) {
 	outcome, isKnown := outcomeOfState[f.State]
 	if !isKnown {
 		return nil, fmt.Errorf("%w: state is %.100q, expected queued, submitted, saved, cancelled, failed or unverifiable", ErrInvalidRequest, f.State)
@@ -129,6 +131,8 @@ func newSelection(f Filter) (s *selection, err error) {
 		s.stored.Until = new(f.Until.UnixMilli())
 	}
 	s.cursor, err = parseListCursor(f.Cursor, f.IsDescending)
+	w.locateLoadedRequests()
+	s.isSearch = f.Query != "" || s.cursor.splitHeight > 0 || s.cursor == listCursor{} && w.lacksArchivedRecords(ctx, s)
 	return s, err
 }
 
@@ -159,7 +163,7 @@ func (w *Writer) buildItem(stored *outbox.Item, status Status) (item Item, err e
 
 // ListItems returns one page of the submissions that f selects.
 func (w *Writer) ListItems(ctx context.Context, f Filter) (Page, error) {
-	s, err := newSelection(f)
+	s, err := w.newSelection(ctx, f)
 	if err != nil {
 		return Page{}, err
 	}
@@ -180,12 +184,11 @@ func (w *Writer) ListItems(ctx context.Context, f Filter) (Page, error) {
 // CountItems returns the number of submissions that f selects, whatever its cursor.
 func (w *Writer) CountItems(ctx context.Context, f Filter) (count int, err error) {
 	f.Cursor = ""
-	s, err := newSelection(f)
+	s, err := w.newSelection(ctx, f)
 	if err != nil {
 		return 0, err
 	}
-	w.locateLoadedRequests()
-	if f.Query != "" {
+	if s.isSearch {
 		return w.countMatches(ctx, s)
 	}
 	s.stored.Refine = w.getStateTest(f.State)
@@ -204,8 +207,7 @@ func (w *Writer) getStateTest(state State) func(outbox.Outcome, *outbox.Progress
 }
 
 func (w *Writer) selectItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
-	w.locateLoadedRequests()
-	if s.Query != "" {
+	if s.isSearch {
 		return w.searchItems(ctx, s)
 	}
 	return w.listStoredItems(ctx, s, func(*outbox.Item) bool { return true })
@@ -214,7 +216,7 @@ func (w *Writer) selectItems(ctx context.Context, s *selection) iter.Seq2[listed
 // listStoredItems yields the submissions of the outbox that s.stored and isIncluded select.
 func (w *Writer) listStoredItems(ctx context.Context, s *selection, isIncluded func(*outbox.Item) bool) iter.Seq2[listedItem, error] {
 	filter, matcher := s.stored, archive.NewMatcher(s.Query)
-	filter.Refine, filter.HasBody = w.getStateTest(s.State), s.Query != ""
+	filter.Refine, filter.HasBody = w.getStateTest(s.State), s.isSearch
 	return func(yield func(listedItem, error) bool) {
 		for stored, err := range w.outbox.ListItems(filter, s.cursor.sequence, s.IsDescending) {
 			if err := cmp.Or(err, ctx.Err()); err != nil {

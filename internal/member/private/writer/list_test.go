@@ -108,3 +108,36 @@ func TestInvalidFilterIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSavedRecordsAreListedAfterTheLossOfTheOutbox(t *testing.T) {
+	for _, backupStep := range []int{0, 2} {
+		h := newArchiveHarness(t)
+		backup := h.backUpOutbox()
+		var ids []ledger.Hash
+		for step, submission := range []Submission{newRecord("a", "member-1"), newPublic("b", ""), newRecord("c", "member-2")} {
+			if step == backupStep {
+				backup = h.backUpOutbox()
+			}
+			ids = append(ids, h.submitAll(submission)...)
+			h.drainQueue()
+		}
+		h.advanceWriter()
+		h.restartMember(backup)
+		ids = append(ids, h.submitAll(newRecord("saved later", "member-1"))...)
+		h.drainQueue()
+		ids = append(ids, h.submitAll(newRecord("queued", "member-1"))...)
+		for state, expected := range map[State][]ledger.Hash{"": ids, StateSaved: ids[:4], StateQueued: ids[4:]} {
+			for _, isDescending := range []bool{false, true} {
+				f := Filter{State: state, IsDescending: isDescending, Limit: 1}
+				actual := h.listAllPages(f)
+				if isDescending {
+					slices.Reverse(actual)
+				}
+				if !slices.EqualFunc(actual, expected, func(item Item, id ledger.Hash) bool { return item.ID == id && len(item.Body) > 0 }) {
+					t.Errorf("backup at step %d: filter %+v lists %d items, which differ from the expected %d", backupStep, f, len(actual), len(expected))
+				}
+				testutil.RequireEqual(t, fmt.Sprintf("count of %+v", f), must.Get(h.writer.CountItems(t.Context(), f)), len(expected))
+			}
+		}
+	}
+}

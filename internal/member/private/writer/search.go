@@ -25,6 +25,31 @@ func (w *Writer) getSearchedArchive(s *selection) (sent *archive.Archive, scanne
 	return sent, sent.GetProgress().Height
 }
 
+// lacksArchivedRecords reports whether s may select records that only the archive has, because
+// the outbox was lost or restored from a backup. Their recipients are unknown. An unreadable
+// archive has its own alarm, and does not prevent listing the outbox.
+func (w *Writer) lacksArchivedRecords(ctx context.Context, s *selection) bool {
+	sent, _ := w.getSearchedArchive(s)
+	if sent == nil || s.Recipient != "" {
+		return false
+	}
+	latest, err := sent.ReadPage(ctx, archive.Query{IsDescending: true}, 1, maxPageSize)
+	if err != nil || len(latest.Records) == 0 {
+		return false
+	}
+	until := latest.Records[0].Time
+	archivedCount, err := sent.CountRecords(ctx, archive.Query{Until: until})
+	hasFewerItems := func() bool {
+		count, err := w.outbox.CountItems(outbox.Filter{Outcome: outbox.OutcomeCertified, Until: new(until.UnixMilli())})
+		return err == nil && count < archivedCount
+	}
+	if err != nil || !hasFewerItems() {
+		return false
+	}
+	w.refreshState() // The archive can scan a block before the writer does.
+	return hasFewerItems()
+}
+
 func (w *Writer) searchOutbox(ctx context.Context, s *selection, archivedHeight uint64) iter.Seq2[listedItem, error] {
 	var lastNumber uint64
 	var isArchived bool

@@ -54,7 +54,7 @@ const (
 )
 
 var waitingDetails = map[Reason]string{
-	ReasonNotActive:   "the roster has no active member with this node's key",
+	ReasonNotActive:   "the operators have yet to admit or activate the member with this node's key",
 	ReasonStarting:    "the node has just started, and waits for the rounds that its previous process can have used",
 	ReasonPaused:      "the node has no recent block: rounds are paused, or it is cut off",
 	ReasonScanning:    "the node is checking that the submission is not saved already and that its keys are current",
