@@ -77,7 +77,7 @@ type grant struct {
 // constant time, which also hides the tokens' lengths.
 func (s *Service) findPermissions(r *http.Request) (granted Permission) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	if !strings.EqualFold(scheme, "Bearer") || strings.TrimSpace(token) == "" {
 		return 0
 	}
 	digest := hashToken(strings.TrimSpace(token))

@@ -156,6 +156,11 @@ func TestSaturatedClassesStarveNoOther(t *testing.T) {
 			t.Errorf("request above the limit: response is %+v, expected 503 with Retry-After", response)
 		}
 	}
+	unauthenticated := newRequest("GET /v1/events", "")
+	unauthenticated.Header.Del("Authorization")
+	if code := serveRequest(t, node, unauthenticated).Code; code != http.StatusUnauthorized {
+		t.Errorf("status without a token is %d in a saturated class, expected 401", code)
+	}
 	must.Get(node.Client.Submit(ctx, submission))
 	must.Get(node.Client.SubmitBatch(ctx, []client.Submission{submission}))
 	for _, path := range []string{"/metrics", "/healthz", "/v1/health", "/v1/status", "/v1/inbox", "/v1/entries/" + id.String()} {
@@ -167,5 +172,14 @@ func TestSaturatedClassesStarveNoOther(t *testing.T) {
 	handlers.Wait()
 	if count := must.Get(node.Client.GetStatus(t.Context())).QueuedCount; count != 3 {
 		t.Errorf("%d entries are queued, expected 3 and none from a truncated body", count)
+	}
+}
+
+func TestEmptyTokenGrantsNothing(t *testing.T) {
+	node := newCluster(t).StartNode(0, func(options *api.Options) { options.Tokens[""] = options.Tokens[apitest.Token] })
+	request := newRequest("GET /v1/status", "")
+	request.Header.Set("Authorization", "Bearer ")
+	if code := serveRequest(t, node, request).Code; code != http.StatusUnauthorized {
+		t.Errorf("status is %d, expected 401", code)
 	}
 }

@@ -194,3 +194,10 @@ func TestConcurrentOverlappingBatchesQueueEachRecordOnce(t *testing.T) {
 		testutil.RequireEqual(t, "ID of the first record", id, received[0].ID)
 	}
 }
+
+func TestRecordIsSealedWithAVerifiedRosterThatIsNotStoredYet(t *testing.T) {
+	h := newHarness(t)
+	h.isStorePaused = true
+	h.certifyChange(&ledger.Change{Revoke: []string{"member-1"}}, h.sendRound()...)
+	h.expectRefusal(ErrInvalidRequest, `"member-1" is revoked`, newRecord("a", "member-1"))
+}

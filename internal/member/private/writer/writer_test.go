@@ -3,6 +3,7 @@ package writer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -191,6 +192,14 @@ func TestNoAttemptBeyondAttemptWindow(t *testing.T) {
 	h.expectRound()
 	h.certifyRound()
 	testutil.RequireEqual(t, "entries after the next block", h.runRounds(5), 4)
+	var payloads []string
+	for _, block := range h.chain.Blocks {
+		for _, entry := range block.Entries {
+			payloads = append(payloads, string(entry.Payload))
+		}
+	}
+	slices.Sort(payloads)
+	testutil.RequireEqual(t, "saved payloads", strings.Join(payloads, ""), "abcd")
 }
 
 func TestSeedDerivation(t *testing.T) {
