@@ -57,3 +57,60 @@ void reasons were not read. The published throughput is from a 12-member roster.
 
 The first generated ledgers had their certificates in the wrong order. Nodes trust their own disks and extended them,
 but a new member correctly refused block 1. The generator's test now verifies its output.
+
+# Second trial: a cargo claim
+
+Another model, which also had written none of the code, used `meridian dev --members 6` from the documentation alone, at a
+load average of 200 to 360. It read the source afterwards. Each step ran once.
+
+| Step | Result |
+| --- | --- |
+| CSV with a byte order mark and semicolons, a JSON array, five EPCIS files, 200 DCSA events, Latin-1 EDIFACT, Arabic and Hebrew | Posted; one container's records found by the commands, and by Chromium through nginx |
+| Disclosure of a record and of a search; after a key rotation; after pruning | Valid |
+| Each value of two disclosures and a receipt altered in turn | 256 of 256 refused |
+| List, reread, cancel; restricted tokens; TLS; the Go examples in another module | As documented |
+| Configuration, history, absent members, pending admission, activation, backup with `--base` | As documented |
+| In each group one replica rolled back, one stale and one frozen | Rounds resumed without a fork |
+| A member restored after a rotation and a revocation, used at once | Its record arrived; the revoked recipient gave 400 |
+| `"to": null`; no `--to`; a revoked member's `submit`; `--cell-count 32000` | Refused |
+| Revocation with 3 of 6 members offline; restore of all nine replicas | Saved, after an alarm; rounds resumed |
+| Another member's or a deleted `data_dir`; a world-readable key | Refused |
+| A repeated file after a lost or old disk; a lost reply and a reload in the console | Saved once |
+| A replica's rotation | Its key file returned to the size of one key |
+| Four 4 MB batches of empty names, 12 stalled uploads, 1,024 long polls, 1,000 refused 64 KiB records | 60 MB peak; another batch took 4 ms; metrics answered |
+| A second node with one key; an unopenable inbox | The alarm named the cause; the first node missed no round |
+
+Not tried: dishonest aggregators and receipts by retired keys, which need altered programs; a 256 MB memory cap; the alert
+rules; a replaced key file; Go 1.27.
+
+## Findings
+
+| Finding | Change |
+| --- | --- |
+| **Wrong answer.** "Jürgen" and an Arabic name had no match in JSON from Python's encoder, which writes `\u00fc`. Nor had a CSV cell with quotes | A body with JSON escapes is indexed and matched in both readings. Decoding at submission would have missed unsplit files and the API |
+| **Wrong answer.** After a lost disk `outbox` omitted the earlier records | It merges the archive, as a search does, if that has more saved records. Always merging would list a healthy outbox in ledger order |
+| A pending member's record waited because "the roster has no active member with this node's key" | The text names the activation |
+| `key rotate` on a key of `dev` lacks the `.pub` file | None; the error names `key export`, which works |
+| `--cell-count 32000` is refused with "expected 8 to 21845", although the documented limit is 2,048 cells in all | None |
+| `Example_followInbox` fails if other records name its container | None |
+
+## Searches that read every record
+
+A scan decoded each record by reflection, into new buffers, and converted its case one byte at a time. It now finds the body
+in a reused frame and converts 8 bytes at a time. The two were not timed separately. Several cores were not tried, because
+a member that is short of processor time is observable. `BenchmarkArchive`, a million records, alternately at load 74 to 92:
+
+| Count of | Before | After |
+| --- | --- | --- |
+| A word in every record | 7.4, 6.0, 5.7 s | 1.4, 2.3, 1.2 s |
+| A word in a fifth of them | 2.0, 1.7, 1.7 s | 1.1, 1.2, 0.9 s |
+| Two absent letters | 6.5, 10.2, 7.2 s | 0.9, 0.8, 0.8 s |
+| An absent word with one distinct trigram | 0.78, 1.01, 0.82 s | 0.18, 0.18, 0.17 s |
+| A container number | 119, 84, 94 ms | 70, 86, 96 ms |
+
+## Ported tests, compared with edd0bbd
+
+Five checks had been lost, and were restored: 401 under load; an empty token; sealing with a roster that is verified but not
+stored; which entries follow the attempt window; and the cause of an unopenable store, whose check matched the request's own path.
+The entries after the attempt window now take up to five rounds, because of the hold rule. The other freshness,
+oversized-body, follower, batch, console and writer tests are as strict as before.
