@@ -29,7 +29,8 @@ member. It was pinned to four cores of a machine with a load average of 115 to 3
 | The gap is scanned | not measured | 452 s, with 970 s of processor time in all |
 | Peak memory | 49.9 MB | 55.8 MB, in the first seconds |
 
-The scan misses five minutes here. Four idle cores would need at least 243 s, which is not measured.
+The scan misses five minutes here. Four idle cores would need at least 243 s, which is not measured. At a load average of 55 the member
+still used only 2.4 cores, so the serial parts of the scan probably limit it too.
 
 The first version peaked at 70 MB. Blocks now stay in their frame, two buffers are smaller, and the collector runs at 15% during catch-up; these
 were measured only together. After run 2, that setting also applies to a process's first five seconds.

@@ -31,7 +31,8 @@ If no group has a quorum, the node cannot tell a pause from a partition, and ans
 unchanged can give old answers until its bounds expire. Only a round trip per request would prevent that, and it would show API use.
 
 A fault run found one more case. A one-way partition let some replicas certify a block that the others had only signed. Those others still
-stated the old bound, so a member gave an answer that lacked the block. A bound must also cover signed blocks before a read barrier may use it.
+stated the old bound, so a member gave an answer that lacked the block. A group that may have signed the next block now states no
+bound, so a pause that begins between signing and certification gives 503, also for new records.
 
 A revoked member used to be refused before it had the block that revokes it. A TLS alert is one server's word, so replicas now let a retired
 key fetch the chain up to its retirement, under a separate rate limit.
