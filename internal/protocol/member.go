@@ -80,6 +80,9 @@ type Report struct {
 	Outcome Outcome
 	// PausedGroups has bit g set if the worker knows that group g has no quorum.
 	PausedGroups uint8
+	// IsNextBlockSigned means that the worker's group may have signed the block after Height,
+	// so that replicas in another partition may have certified it.
+	IsNextBlockSigned bool
 	// IsDuplicate means that the latest submission was ignored, because another process
 	// with the member's key submitted here before it and still does.
 	IsDuplicate bool
@@ -93,7 +96,7 @@ type Report struct {
 const (
 	WelcomeSize          = 17
 	SubmissionHeaderSize = 42
-	ReportSize           = 52
+	ReportSize           = 53
 )
 
 // FixedHeader is a header that is encoded as its big-endian fields in order.

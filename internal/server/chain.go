@@ -72,7 +72,7 @@ func (s *Server) setTip(tip ledger.Tip) {
 func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 	s.monitor.Advance(tip, witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
 	s.recorder.RecordBlock(&block.Header)
-	s.updatePausedGroups(tip.Height)
+	s.updateReportedState(tip.Height)
 	s.worker.AddBlock(block)
 	if s.isServing {
 		s.elector.RecordBlock()

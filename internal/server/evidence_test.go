@@ -104,8 +104,8 @@ func TestFalseOrFrequentProofsCloseOnlyTheirConnection(t *testing.T) {
 }
 
 // Replicas in another partition may have all signatures, and have released the block.
-func TestReportStatesNoBoundBelowASignedBlock(t *testing.T) {
-	for signedHeight, expected := range []uint8{0, 1} {
+func TestReportNamesASignedBlock(t *testing.T) {
+	for signedHeight, expected := range []bool{false, true} {
 		h, _, member := startOutdatedServer(t)
 		h.signedHeight = uint64(signedHeight)
 		header := protocol.SubmissionHeader{Round: protocoltest.Round, ConfigurationSequence: protocol.ProbeSequence}
@@ -113,6 +113,7 @@ func TestReportStatesNoBoundBelowASignedBlock(t *testing.T) {
 		h.advanceClock(time.Second)
 		report, _, err := protocol.DecodeHeader[protocol.Report](member.Sent[len(member.Sent)-1].Prefix)
 		testutil.RequireSuccess(t, err)
-		testutil.RequireEqual(t, "PausedGroups", report.PausedGroups, expected)
+		testutil.RequireEqual(t, "IsNextBlockSigned", report.IsNextBlockSigned, expected)
+		testutil.RequireEqual(t, "PausedGroups", report.PausedGroups, 0)
 	}
 }

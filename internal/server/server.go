@@ -197,7 +197,7 @@ func (s *Server) Tick() (time.Duration, error) {
 		return 0, errClosed
 	}
 	s.applyEvidence()
-	s.updatePausedGroups(s.tip.Height)
+	s.updateReportedState(s.tip.Height)
 	s.worker.Tick()
 	if s.aggregator != nil {
 		s.aggregator.Tick()

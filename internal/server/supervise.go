@@ -147,17 +147,17 @@ func (s *Server) updateReadiness() {
 	}
 }
 
-// updatePausedGroups precedes the worker's reports of height. Members take a report as a
-// statement that no later block is certified, unless it names the worker's own group.
-func (s *Server) updatePausedGroups(height uint64) {
+// updateReportedState precedes the worker's reports of height. Members take a report as a
+// statement that no later block is certified, unless it names the worker's own group or a signed block.
+func (s *Server) updateReportedState(height uint64) {
 	if !s.isServing {
 		return
 	}
 	groups := s.supervision.pausedGroups
-	if s.monitor.GetWitnessedHeight() > height || s.replica != nil && s.replica.GetSignedHeight() > height || s.detector.MayBeCertified(height+1) {
+	if s.monitor.GetWitnessedHeight() > height {
 		groups |= 1 << s.identity.Self.Group
 	}
-	s.worker.SetPausedGroups(groups)
+	s.worker.SetLedgerState(groups, s.replica != nil && s.replica.GetSignedHeight() > height || s.detector.MayBeCertified(height+1))
 }
 
 // canStartServing reports whether the server may first take part in rounds. Collecting and

@@ -144,7 +144,7 @@ func (c *connection) handleWelcome(body []byte) error {
 		c.isConfirmed, c.confirmedHeight = true, max(c.confirmedHeight, welcome.Height)
 		l.barrier.recordHeight(c.group, c.confirmedHeight)
 		l.barrier.updateRound(l.chain.getState().tip)
-		l.reports[c.group].addBound(heightBound{c.confirmedHeight, c.dialTime}, l.chain.getStoreHeight())
+		c.addBound(c.confirmedHeight, c.dialTime)
 		return nil
 	}
 	if !l.pool.isReachable(c.group) {
@@ -231,8 +231,19 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	holdDuration := min(max(time.Duration(report.SendTime-report.ArrivalTime), 0), l.host.Now()-sendTime.monotonic, l.pool.getRoundDuration())
 	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
 	if c.isConfirmed && report.PausedGroups&(1<<c.group) == 0 {
-		state.addBound(heightBound{max(report.Height, c.confirmedHeight), state.time}, l.chain.getStoreHeight())
+		signedHeight := report.Height
+		if report.IsNextBlockSigned {
+			signedHeight++
+		}
+		c.addBound(max(report.Height, signedHeight, c.confirmedHeight), state.time)
 	}
+}
+
+// addBound records that the group had signed no block above height at time.
+func (c *connection) addBound(height uint64, time instant) {
+	// A replica signs a block only after its predecessor is certified.
+	knownHeight := max(max(height, 1)-1, min(c.workerHeight, height))
+	c.links.reports[c.group].addBound(heightBound{height, knownHeight, time}, c.links.chain.getStoreHeight())
 }
 
 // IsInputDue implements node.InputPredictor.

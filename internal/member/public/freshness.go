@@ -43,7 +43,9 @@ func (i instant) isWithin(maxAge time.Duration, now instant) bool {
 // The time derives from when the member asked, so an answer that waited in a socket is old.
 type heightBound struct {
 	height uint64
-	time   instant
+	// knownHeight is height, or one less if the worker has seen no certificate for that block.
+	knownHeight uint64
+	time        instant
 }
 
 // groupReport is what one group has recently said about the ledger.
@@ -71,7 +73,7 @@ func (r *groupReport) addBound(bound heightBound, storeHeight uint64) {
 }
 
 // ReadBarrier is the instant from which a reader expects to see every saved block.
-// The zero value accepts a delay of a few rounds.
+// The zero value accepts a delay of a few rounds, and the lack of a block whose certification a pause has interrupted.
 type ReadBarrier struct{ time time.Duration }
 
 // isConfirmed reports whether a chain of height had every block at minTime or later, and at
@@ -85,7 +87,7 @@ func (r *groupReports) isConfirmed(height uint64, minTime, lifetime time.Duratio
 				continue
 			}
 			stating |= 1 << group
-			if bound.height <= height && bound.time.monotonic >= minTime {
+			if bound.height <= height && bound.time.monotonic >= minTime || bound.knownHeight <= height && minTime == 0 {
 				confirming, paused = confirming|1<<group, r[group].pausedGroups
 			}
 		}

@@ -128,3 +128,19 @@ func TestReadBarrierWaitsForTheLatestRound(t *testing.T) {
 	testutil.RequireSuccess(t, s.CheckCaughtUp(barrier))
 	testutil.RequireEqual(t, "stored height", s.Store().Tip().Height, s.Ledger.Tip.Height)
 }
+
+func TestPauseAfterSigningStopsReadsButNotSealing(t *testing.T) {
+	s := newCurrentFixture(t)
+	s.PausedGroups, s.Groups[1].IsSilent = 0b010, true
+	for group := range s.Groups {
+		s.Groups[group].EditReport = func(report *protocol.Report) { report.IsNextBlockSigned = s.PausedGroups != 0 }
+	}
+	s.runRounds(10)
+	barrier := s.NewReadBarrier()
+	s.runRounds(3)
+	s.requireCaughtUp(true)
+	testutil.RequireErrorContains(t, s.CheckCaughtUp(barrier), mailbox.ErrBehind.Error())
+	s.PausedGroups, s.Groups[1].IsSilent = 0, false
+	s.runRounds(3)
+	testutil.RequireSuccess(t, s.CheckCaughtUp(barrier))
+}

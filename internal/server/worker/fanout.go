@@ -151,7 +151,8 @@ func (s *Session) newReport(height uint64) protocol.Report {
 	w := s.worker
 	return protocol.Report{
 		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
-		PausedGroups: w.pausedGroups, IsDuplicate: s.isDuplicate, StrideShift: w.load.requestedShift, LatePartsDuration: w.latePartsDuration,
+		PausedGroups: w.pausedGroups, IsNextBlockSigned: w.isNextBlockSigned, IsDuplicate: s.isDuplicate,
+		StrideShift: w.load.requestedShift, LatePartsDuration: w.latePartsDuration,
 	}
 }
 

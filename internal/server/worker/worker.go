@@ -55,9 +55,10 @@ type Worker struct {
 	load    strideRequest
 	// latePartsDuration is that of the latest closed round.
 	latePartsDuration time.Duration
-	// witnessedHeight and pausedGroups are the arguments of their setters.
-	witnessedHeight uint64
-	pausedGroups    uint8
+	// witnessedHeight, pausedGroups and isNextBlockSigned are the arguments of their setters.
+	witnessedHeight   uint64
+	pausedGroups      uint8
+	isNextBlockSigned bool
 
 	// mutex guards the fields below against sessions. Methods of Worker may read
 	// identity, height and closedRound without it, since only they write them.
@@ -98,8 +99,10 @@ func New(options Options) *Worker {
 // to that height are listed, although the worker may not have the block yet.
 func (w *Worker) SetWitnessedHeight(height uint64) { w.witnessedHeight = height }
 
-// SetPausedGroups sets protocol.Report.PausedGroups for later reports.
-func (w *Worker) SetPausedGroups(groups uint8) { w.pausedGroups = groups }
+// SetLedgerState sets the fields of those names in later instances of protocol.Report.
+func (w *Worker) SetLedgerState(pausedGroups uint8, isNextBlockSigned bool) {
+	w.pausedGroups, w.isNextBlockSigned = pausedGroups, isNextBlockSigned
+}
 
 // Configure starts serving as identity at the certified height, or stops serving
 // if identity is nil. Rounds that were collected under another configuration are
