@@ -8,7 +8,7 @@ import (
 )
 
 // This kernel runs on CPUs without AVX-512, so it must not compile to any
-// EVEX-encoded instruction. TestAVX2KernelHasNoEVEXInstruction checks that.
+// EVEX-encoded instruction. TestKernelMachineCode checks that.
 
 const stripeSize256 = stripeVectorCount * 32
 

@@ -3,49 +3,23 @@
 package dpf_test
 
 import (
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"simd/archsimd"
-	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/testutil"
 )
 
-// The compiler may select an EVEX encoding for a 256-bit operation. That runs on a
-// test machine with AVX-512 and crashes elsewhere, so this test reads the machine code.
-func TestAVX2KernelHasNoEVEXInstruction(t *testing.T) {
-	if version, err := exec.Command("objdump", "--version").Output(); err != nil || !strings.HasPrefix(string(version), "GNU objdump") {
-		t.Skip("GNU objdump is not installed")
-	}
-	// The running test binary has no symbol table.
-	binary := filepath.Join(t.TempDir(), "dpf.test")
-	build := exec.Command("go", "test", "-c", "-vet=off", "-o", binary)
-	build.Env = append(os.Environ(), "GOEXPERIMENT=simd")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("go test -c: %v\n%s", err, output)
-	}
-	evexPattern := regexp.MustCompile(`:\t62 .*`) // 0x62 is the EVEX prefix.
-	callPattern := regexp.MustCompile(`\tcall.*<((?:meridian|simd)[^+>]*)>`)
+func TestKernelMachineCode(t *testing.T) {
 	const prefix = "meridian.example/meridian/internal/crypto/dpf."
-	symbols, hasVAES := []string{prefix + "expandAVX2", prefix + "correctAVX2"}, false
-	for index := 0; index < len(symbols); index++ {
-		output, err := exec.Command("objdump", "--insn-width=15", "--disassemble="+symbols[index], binary).Output()
-		if err != nil {
-			t.Fatalf("disassemble %s: %v", symbols[index], err)
-		}
-		for _, instruction := range evexPattern.FindAll(output, -1) {
-			t.Errorf("EVEX instruction in %s%s", symbols[index], instruction)
-		}
-		for _, call := range callPattern.FindAllSubmatch(output, -1) {
-			symbols = append(symbols, string(call[1]))
-		}
-		hasVAES = hasVAES || strings.Contains(string(output), "vaesenc %ymm")
-	}
-	if !hasVAES {
-		t.Errorf("no 256-bit VAESENC instruction in %v", symbols)
+	binary := testutil.BuildVectorBinary(t)
+	for _, kernel := range []testutil.VectorKernel{
+		{Symbol: prefix + "expandAVX2", ExpectedInstruction: "vaesenc %ymm"},
+		{Symbol: prefix + "correctAVX2", ExpectedInstruction: "vpxor"},
+		{Symbol: prefix + "expandAVX512", ExpectedInstruction: "vaesenc %zmm", AllowsEVEX: true},
+		{Symbol: prefix + "correctGFNI", ExpectedInstruction: "vgf2p8affineqb", AllowsEVEX: true},
+	} {
+		kernel.CheckMachineCode(t, binary)
 	}
 }
 
