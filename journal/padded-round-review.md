@@ -67,3 +67,29 @@ that had collided was released with probability 0.6 divided by its age, so its w
 
 A higher threshold lets a group destroy more attempts without an alarm, so it trades privacy for latency. The number of decoded attempts is no substitute
 for it: a group can add its own attempt to every cell, so that the empty cells decode and no honest attempt does. `admission.GetEntryLimit` answers that attack.
+
+## Second review by a model: the vector kernels and failover
+
+Another language model that wrote none of the code read `internal/crypto` without `seal`, the packages `padding` and `submission`, the aggregator
+and the worker. It found no wrong result, no share or key in variable-time code of `curve`, and no seed, mask or label that serves two accepted sets.
+
+| Finding | Evidence | Result |
+| --- | --- | --- |
+| No test kept AVX-512 instructions out of the AVX2 curve kernel. It has none, but one would crash servers and members without AVX-512 | A planted `RotateAllLeft` passed every other test of the package | `TestKernelMachineCode` |
+| After a call of assembly, Go 1.26.8 clears only the low 128 bits of its zero register. No kernel reads the others, and no test ensured that | `zeroX15` in the compiler; disassembly | The same test, for all six kernel functions |
+| `padding.md` said that a group with members learns only `n > K` | The limits above | It states what suppliers learn |
+| It omitted that three workers learn a count, and said that too few decoys raise `failed_padding` | `sendVerdicts` | Corrected |
+
+- **Limbs.** The largest factor is 19 x 3.03 x 2^26, below 2^32. The largest column is 124.5 x 4.04 x 3.03 x 2^52, below 2^62.6. Only `f` has
+  magnitude 4, and it is always the operand that is not multiplied by 19. Swapping those operands can overflow.
+- **Exceptional points.** The addition law is complete, so `Z` is never zero in a batch inversion. The tests compare the kernels with the library on combinations of 807
+  edge scalars and 26 edge points, among them all of small order. One more run agreed on 4,000 random sums of 48 to 256 such and random terms. Two planted digit faults were detected.
+- **Constant time.** The compiled `selectEntry`, `negateEntry`, `extractLane` and `computeDigits` branch only on loop counters, bounds and the stack limit.
+  Variable-time sums get public scalars, and weights that are drawn after their claims are fixed. Shares reach only `SumTerms`.
+- **filippo.io/edwards25519 v1.2.0.** `SetExtendedCoordinates` accepts four zeros, but every decoder passes `Z = 1`. It also checks each result of our kernels,
+  so one that is off the curve panics. `SetBytes` ignores bit 255, which `decodeCanonical` detects. `checkInitialized` branches on a zero `x`, which
+  is negligible because every secret sum has a uniform blinding term.
+- **Failover.** A session that is created again, after a restart or a step of the clock, draws new entropy, and a peer that kept the old one aborts. A worker
+  sums its count shares once, and a member sends each late part to one worker per group.
+
+Not checked: timing by statistical measurement, a processor without AVX-512 or of another architecture, and the sources of BLAKE3 and the standard library's primitives.
