@@ -80,6 +80,8 @@ var otherMutations = []mutation{
 	)).withScenario("TestForkStopsAllNodesAcrossRestarts"),
 	newMutation("member ignores the start-up barrier", PropertyRetry, testutil.ReplaceSource(
 		"internal/member/mailbox/view.go", " && v.Tip.Round >= v.BarrierRound", "",
+	), testutil.ReplaceSource(
+		"internal/member/private/writer/coverage.go", " && v.Tip.Round >= v.BarrierRound", "",
 	)),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
 		"internal/member/mailbox/view.go", "protocol.GetAttemptWindowEnd(", "1e6+$0",
