@@ -79,9 +79,7 @@ var otherMutations = []mutation{
 		"internal/protocol/witness/fork.go", "\tm.selectFork()\n", "",
 	)).withScenario("TestForkStopsAllNodesAcrossRestarts"),
 	newMutation("member ignores the start-up barrier", PropertyRetry, testutil.ReplaceSource(
-		"internal/member/mailbox/view.go", " && v.Tip.Round >= v.BarrierRound", "",
-	), testutil.ReplaceSource(
-		"internal/member/private/writer/coverage.go", " && v.Tip.Round >= v.BarrierRound", "",
+		"internal/member/public/node.go", "BarrierRound: links.barrierRound", "BarrierRound: min(links.barrierRound, 1)",
 	)),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
 		"internal/member/mailbox/view.go", "protocol.GetAttemptWindowEnd(", "1e6+$0",
