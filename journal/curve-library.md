@@ -16,7 +16,7 @@ first row is the multi-scalar multiplication of 64 count proofs: 256 points, hal
 v0.1.2 was the only version of gtank/ristretto255 available to us.
 
 **Choice.** filippo.io/edwards25519: it is maintained, it was already a dependency, and it is the faster of the two maintained ones. voi is 1.5 to 2 times
-faster, and we give that up. circl stays for X25519 alone. `internal/crypto/curve` adds what the library lacks, on its field arithmetic:
+faster, and we give that up. circl stays for X25519 alone. `internal/crypto/curve` adds what the library lacks, on its field arithmetic except in the [AVX2 sums](processor-time.md#the-padded-round):
 
 - The ristretto255 encoding, which stored keys and ciphertexts use. circl has one, but hides the coordinates. Ours agreed with voi on 300,000 random strings.
 - The cofactored Ed25519 rule of package `ledger`. `crypto/ed25519` would refuse signatures that the released program accepts. Ours agreed with voi on 40,000

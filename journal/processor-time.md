@@ -105,3 +105,45 @@ One such round sets the p99 of a 30 s run. Collections in a process of 1,000 mem
 
 - A TLS record layer of our own would remove two of the copies in each direction, a part of 0.27 cores. That does not justify leaving crypto/tls.
 - `SO_RCVLOWAT` on servers should matter only with a small MTU, which these runs do not have.
+
+## The padded round
+
+**Problem.** At 197942a, 6,000 members on a quiet 32-core EPYC machine with AVX2 had a p99 of 5.3 s and used every second round. A used
+round cost the servers 9.5 core-seconds and the members 15. We guessed that processor time was the whole cause. The times of each round's stages
+showed two faults of the send schedule that cost more latency than any function.
+
+| Change | Gain by itself, from single runs |
+| --- | --- |
+| A late part goes to the worker that has the early part. In every round some members had returned to their preferred worker in between, and the other one waited | Settled rounds close after 75 to 170 ms instead of 410 |
+| Early parts precede the current lead, not only its target. After a slow start they had been skipped, and with them the step that shortens the lead | The earliest members take their attempts about 15 ms before the round instead of 494 |
+| AVX2 sum of two secret table products; a count proof has 21 | 35 to 20 us |
+| The same for public scalars, once per signature of a certificate | 25 to 19 us |
+| AVX2 bucket sum for 64 count proofs | 2.17 to 1.92 ms. We expected a factor of 2 |
+| The AVX2 kernel adds four late parts to one 128-byte stripe at a time | About 50 to 35 us a submission, estimated from profiles |
+| No copy of an undivided content; no roster reads for the decoy schedule | Not measured |
+
+The first vector multiplication kept ten sums in registers. The compiler spilled them, and the bucket sum was slower than the library's,
+2.5 against 2.0 ms. It now keeps one factor in registers and computes a column at a time. archsimd has no 512-bit or 52-bit widening multiplication.
+
+**Result.** `meridian bench --duration 30s`, alternately, on that machine. The first figure is the warm-up run. Every entry was right.
+
+| | edd0bbd, unpadded | e6be66f, padded |
+| --- | --- | --- |
+| p99, s | 1.76; 1.57, 1.57, 1.57 | 8.13; 2.10, 1.73, 1.90 |
+| p99 without the first 10 s | 1.45; 1.39, 1.44, 1.45 | 8.00; 1.48, 1.57, 1.52 |
+| Rounds without a block | 0; 0, 0, 0 | 12; 0, 0, 0 |
+| Fewest participants | 6,000 in all | 5,319; 3,871, 6,000, 6,000 |
+| Server cores | 5.03; 4.59, 4.78, 4.81 | 6.86; 9.63, 9.94, 9.82 |
+| Member cores | 7.93; 6.09, 6.65, 6.43 | 9.27; 12.91, 13.35, 13.10 |
+
+**The targets of 1.4 s and 5.5 server cores are missed there**; no quiet machine with AVX-512 was measured. The first padded run on each
+new machine was far worse than later ones. We suspect the first touch of a virtual machine's memory, and did not confirm it.
+
+A settled round closes at 165 ms and is certified at 300. The median member has the block at 400 ms, and the last at 520. Proving and
+verifying counts, and then opening 6,000 blocks, use all cores in those times. A submission costs 195 us with AVX2 (early part 120, late
+part 42, verdict 26), and 129 to 158 us with AVX-512 at a load average of 200. A member process takes 2.2% of a core and 31 MB. On a busy
+machine a quarter of its time was trial decryption, and over 40% the Go scheduler and its monitor thread.
+
+**Not built.** Precomputing the count proof would take an estimated 80 ms off a shared machine's round, and 0.3 ms off a real member's.
+Its nonces would no longer depend on the count and the written values. Verifying ciphertexts during ordering would save a four-core replica
+an estimated 2 ms. With 200 members, selection takes 4 ms, and combining, ordering and decryption 21 ms each.

@@ -40,14 +40,14 @@ func newTableEntry(point *affinePoint) (entry tableEntry) {
 type Table struct {
 	// Only the field that the active kernel reads is set.
 	rows           *tableRows
-	transposedRows *[rowCount]transposedRow
+	transposedRows *[rowCount]transposedRow //nolint:unused,nolintlint // Only the vector kernel uses it.
 }
 
 // tableRows[i][j] is (j+1) * 2^(16i) times a point.
 type tableRows [rowCount][maxDigit]tableEntry
 
 // transposedRow is a row of tableRows, indexed by coordinate, limb and column.
-type transposedRow = [3][limbCount][maxDigit]uint32
+type transposedRow = [3][limbCount][maxDigit]uint32 //nolint:unused,nolintlint // Only the vector kernel uses it.
 
 // Term is the product of Scalar and the point of Table.
 type Term struct {
