@@ -48,57 +48,27 @@ func (w *Writer) FindOwnEntries(block *ledger.Block) ([]archive.OwnEntry, error)
 }
 
 // scanState tells which sources know everything that earlier processes have saved.
-type scanState struct{ isStoreComplete, isArchiveComplete, isArchiveFailing bool }
+type scanState struct{ isStoreComplete, isArchiveComplete bool }
 
-// mayMiss reports whether a request of kind can be saved through other entries unnoticed.
-func (s scanState) mayMiss(kind outbox.Kind) bool {
-	return s.isArchiveFailing && (kind == outbox.KindRecord || kind == outbox.KindPack)
-}
-
+// isCompleteFor has no timeout for a missing or failing archive, since sending a sealed
+// request without the lookup could save it twice.
 func (s scanState) isCompleteFor(kind outbox.Kind) bool {
-	return s.isStoreComplete && (s.isArchiveComplete || s.isArchiveFailing || kind == outbox.KindPublic || kind == outbox.KindTombstone)
-}
-
-// archiveTimeoutBlockCount is the number of times that the ledger copy grows before the writer
-// stops waiting for a missing or failing archive. A failing disk stops both, and the archive can
-// be the last to recover. Later, a repeated record is saved again, and its recipients drop it.
-const archiveTimeoutBlockCount = 30
-
-// archiveFailure counts the heights of the ledger copy at which the archive was seen failing.
-type archiveFailure struct {
-	lastHeight  uint64
-	heightCount int
-}
-
-// observeArchive reports whether the archive has been failing for archiveTimeoutBlockCount.
-func (w *Writer) observeArchive(isFailing bool) (hasTimedOut bool) {
-	height := w.store.Tip().Height
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if !isFailing {
-		w.archiveFailure = archiveFailure{}
-	} else if height != w.archiveFailure.lastHeight {
-		w.archiveFailure = archiveFailure{height, w.archiveFailure.heightCount + 1}
-	}
-	return w.archiveFailure.heightCount > archiveTimeoutBlockCount
+	return s.isStoreComplete && (s.isArchiveComplete || kind == outbox.KindPublic || kind == outbox.KindTombstone)
 }
 
 func (w *Writer) getScanState() scanState {
 	w.mutex.Lock()
 	height := w.barrierHeight
 	w.mutex.Unlock()
-	state := scanState{isStoreComplete: height > 0 && w.store.Tip().Height >= height, isArchiveComplete: w.options.GetArchive == nil, isArchiveFailing: w.options.GetArchive != nil}
+	state := scanState{isStoreComplete: height > 0 && w.store.Tip().Height >= height, isArchiveComplete: w.options.GetArchive == nil}
 	if sent := w.getArchive(); sent != nil {
-		progress := sent.GetProgress()
-		state.isArchiveComplete = progress.Height >= height
-		state.isArchiveFailing = !state.isArchiveComplete && progress.Err != nil
+		state.isArchiveComplete = sent.GetProgress().Height >= height
 	}
-	state.isArchiveFailing = w.observeArchive(state.isArchiveFailing)
 	return state
 }
 
 // extractSaved removes from template the submissions that the chain already holds, and
-// returns certified requests for them.
+// returns certified requests for them. After an error, template is unchanged.
 func (w *Writer) extractSaved(template *outbox.Request, author uint32) (requests []*outbox.Request, err error) {
 	if template.Kind == outbox.KindPublic {
 		return w.extractSavedEntry(template)
@@ -111,7 +81,7 @@ func (w *Writer) extractSaved(template *outbox.Request, author uint32) (requests
 			continue
 		}
 		record, err := w.findArchivedRecord(seal.ComputeRequestID(author, getSealDraft(&submission).Tag, submission.Body))
-		if errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrDamaged) {
+		if errors.Is(err, archive.ErrNotFound) {
 			saved, err := w.findVersion1Record(template, submission, listVersion1Parties())
 			if err != nil {
 				return nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -233,31 +234,48 @@ func TestAttemptInAGapWaitsForTheScan(t *testing.T) {
 	h.expectRound("b")
 }
 
-func TestRepetitionWaitsForAnArchiveThatRecovers(t *testing.T) {
-	h := newArchiveHarness(t)
-	h.saveAll(mixedBatch...)
-	h.restartMember(memfs.New(2))
-	getArchive := h.writer.options.GetArchive
-	h.writer.options.GetArchive = func() *archive.Archive { return nil }
-	id := h.submitAll(mixedBatch[3])[0]
-	entryCount := h.runRounds(3)
-	h.writer.options.GetArchive = getArchive
-	testutil.RequireEqual(t, "entries of the repetition", entryCount+h.runRounds(3), 0)
-	h.expectState(id, StateSaved, "")
-}
+func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
+	for name, injectFault := range map[string]func(*harness) (repair func()){
+		"unopened": func(h *harness) func() {
+			getArchive := h.writer.options.GetArchive
+			h.writer.options.GetArchive = func() *archive.Archive { return nil }
+			return func() { h.writer.options.GetArchive = getArchive }
+		},
+		// No scanner rebuilds the copy, and its progress stays complete.
+		"damaged log": func(h *harness) func() {
+			h.advanceWriter()
+			h.requireSuccess(h.sent.Close())
+			disk := h.sentDisk.Clone()
+			h.sent = must.Get(inbox.OpenSent(inbox.Options{FS: h.sentDisk, Ledger: h.store, Genesis: h.chain.Genesis, Keyring: h.keyring}))
+			damaged, getArchive := must.Get(archive.Open(archive.Options{FS: disk, Ledger: h.store, IsSent: true})), h.writer.options.GetArchive
+			log := must.Get(disk.Open("log"))
+			must.Get(log.WriteAt(make([]byte, must.Get(log.Size())), 0))
+			h.writer.options.GetArchive = func() *archive.Archive { return damaged }
+			return func() { h.writer.options.GetArchive = getArchive }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newArchiveHarness(t)
+			h.saveAll(mixedBatch...)
+			h.restartMember(memfs.New(2))
+			repair := injectFault(h)
+			id := h.submitAll(mixedBatch[3])[0]
+			testutil.RequireEqual(t, "entries during the fault", h.runRounds(100), 0)
+			h.expectState(id, StateQueued, ReasonScanning)
+			h.expectNotCancellable(id, "not yet scanned")
 
-func TestFailingArchiveTimesOutAndAllowsNoFalseCancellation(t *testing.T) {
-	h := newArchiveHarness(t)
-	h.saveAll(mixedBatch...)
-	h.restartMember(memfs.New(2))
-	h.writer.options.GetArchive = func() *archive.Archive { return nil }
-	id := h.submitAll(mixedBatch[3])[0]
-	h.advanceWriter()
-	h.expectNotCancellable(id, "not yet scanned")
-	testutil.RequireEqual(t, "entries before the timeout", h.runRounds(archiveTimeoutBlockCount), 0)
-	h.expectNotCancellable(id, "not archived")
-	testutil.RequireEqual(t, "rounds", h.drainQueue(), 1)
-	h.expectInbox(h.chain.Members[1], mixedBatch[2:]...)
+			unrepeated := newRecord("unrepeated", "member-1")
+			unrepeated.OrderingKey, unrepeated.FirstSubmittedAt = "other", h.getTime()
+			unrepeatedID := h.submitAll(unrepeated)[0]
+			testutil.RequireEqual(t, "entries of a record that is known to be new", h.runRounds(3), 1)
+			h.expectState(unrepeatedID, StateSaved, "")
+
+			repair()
+			testutil.RequireEqual(t, "entries after the repair", h.runRounds(3), 0)
+			h.expectState(id, StateSaved, "")
+			h.expectInbox(h.chain.Members[1], append(slices.Clone(mixedBatch[2:]), unrepeated)...)
+		})
+	}
 }
 
 func TestSubmissionBeforeTheFirstViewSurvivesARestartAtACheckpoint(t *testing.T) {

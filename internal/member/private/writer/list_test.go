@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -140,4 +141,13 @@ func TestSavedRecordsAreListedAfterTheLossOfTheOutbox(t *testing.T) {
 			}
 		}
 	}
+}
+
+func FuzzParseListCursor(f *testing.F) {
+	f.Add("7_"+listCursor{3, archive.Cursor{Height: 2, Index: 1}, 5}.String(), true)
+	f.Fuzz(func(t *testing.T, text string, isDescending bool) {
+		if cursor, err := parseListCursor(text, isDescending); err == nil {
+			testutil.RequireEqual(t, "cursor after a round trip", must.Get(parseListCursor(cursor.String(), isDescending)), cursor)
+		}
+	})
 }

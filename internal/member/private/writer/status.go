@@ -57,7 +57,7 @@ var waitingDetails = map[Reason]string{
 	ReasonNotActive:   "the operators have yet to admit or activate the member with this node's key",
 	ReasonStarting:    "the node has just started, and waits for the rounds that its previous process can have used",
 	ReasonPaused:      "the node has no recent block: rounds are paused, or it is cut off",
-	ReasonScanning:    "the node is checking that the submission is not saved already and that its keys are current",
+	ReasonScanning:    "the node is checking that the submission is not saved already and that its keys are current; for a record, that needs a readable archive of sent records",
 	ReasonOrderingKey: "an earlier submission with the same ordering key is not saved yet",
 	ReasonInFlight:    "it was sent, and waits for the block of its round",
 	ReasonNextRound:   "it is sent in the next round",

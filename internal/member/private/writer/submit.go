@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
@@ -154,10 +155,10 @@ func (in *intake) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	}
 	// The scan of the chain finds a public entry that can have had no other ID.
 	hasOneID := template.Kind == outbox.KindPublic && len(first.Seeds) == 1
-	template.Checks.IsUnique = template.Checks.IsNew || hasOneID || in.scan.isCompleteFor(template.Kind) && !in.scan.mayMiss(template.Kind)
+	template.Checks.IsUnique = template.Checks.IsNew || hasOneID || in.scan.isCompleteFor(template.Kind)
 	requests, err := in.extractSaved(template, parties.Author)
-	if errors.Is(err, store.ErrCorrupt) { // the verification repeats the lookup after the repair
-		template.Checks.IsUnique, err = false, nil
+	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, archive.ErrDamaged) { // the verification repeats the lookup after the repair
+		template.Checks.IsUnique, err = template.Checks.IsNew, nil
 	}
 	if err != nil || len(template.Submissions) == 0 {
 		return requests, err

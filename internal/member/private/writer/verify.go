@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
@@ -45,20 +46,20 @@ func (w *Writer) verifyRequests() error {
 	}
 	defer w.changeMutex.Unlock()
 	defer w.refreshState()
-	scan := w.getScanState()
-	view, candidates := w.listVerifiable(scan)
+	view, candidates := w.listVerifiable(w.getScanState())
 	for count := 0; count < maxVerifiedCount && len(candidates) > 0; candidates = candidates[1:] {
 		r := candidates[0].request
-		if !candidates[0].isUnique && scan.mayMiss(r.kind) {
-			w.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved = true })
-		}
 		stored, err := w.outbox.ReadRequest(r.number)
 		if err != nil {
 			return err
 		}
 		count += max(1, len(stored.Submissions))
 		v := verification{Writer: w, view: &view, stored: stored, wasUnique: candidates[0].isUnique}
-		if err := v.verifyRequest(); err != nil {
+		err = v.verifyRequest()
+		if errors.Is(err, archive.ErrDamaged) {
+			continue // r waits until the archive is rebuilt or restored
+		}
+		if err != nil {
 			return fmt.Errorf("verify a queued request: %w", err)
 		}
 		w.mutex.Lock()

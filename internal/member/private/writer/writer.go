@@ -80,8 +80,7 @@ type Writer struct {
 	coverage  outbox.Coverage
 	// barrierHeight is 0 until the start-up barrier is passed. No later block can hold an
 	// entry that an earlier process has sent.
-	barrierHeight  uint64
-	archiveFailure archiveFailure
+	barrierHeight uint64
 
 	// unqueued holds durable requests that are not yet looked up in the store.
 	unqueued []*request
