@@ -30,3 +30,19 @@ func TestFindBodyAgreesWithTheEncoder(t *testing.T) {
 		t.Errorf("body of a header is %q, expected nil", body)
 	}
 }
+
+func FuzzFindBody(f *testing.F) {
+	f.Add(codec.Marshal(item{Record: &storedRecord{Author: "a", Round: 1 << 40, Body: []byte("body")}}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if body := findBody(payload); !bytes.HasSuffix(payload, body) {
+			t.Fatalf("body %x is no suffix of the payload", body)
+		}
+		var decoded item
+		if codec.Unmarshal(payload, &decoded) != nil || decoded.Record == nil {
+			return
+		}
+		if body := findBody(codec.Marshal(item{Record: decoded.Record})); !bytes.Equal(body, decoded.Record.Body) {
+			t.Fatalf("body is %x, expected %x", body, decoded.Record.Body)
+		}
+	})
+}

@@ -190,7 +190,7 @@ func (x *index) findOffset(key ledger.Hash, logSize int64) (offset int64, isFoun
 // After an error, call loadExtent.
 func (x *index) advance(log itemLog, logSize int64) (isComplete bool, err error) {
 	start, log := x.getIndexedSize(), log.addReadBuffer()
-	if err := x.addItems(log, start, min(logSize, start+maxIndexStepSize)); err != nil {
+	if err := x.addItems(log, start, logSize); err != nil {
 		return false, err
 	}
 	for isBuilt := start < logSize; isBuilt; {
@@ -205,12 +205,15 @@ func (x *index) advance(log itemLog, logSize int64) (isComplete bool, err error)
 	return x.getIndexedSize() == logSize, err
 }
 
-// addItems indexes the items that begin from start to end, exclusive.
-func (x *index) addItems(log itemLog, start, end int64) error {
+// addItems indexes the items that begin within maxIndexStepSize bytes from start, up to logSize.
+func (x *index) addItems(log itemLog, start, logSize int64) error {
 	var rows []byte
 	firstRow := x.extent.RecordCount
-	for offset := start; offset < end; {
+	for offset := start; offset < min(logSize, start+maxIndexStepSize); {
 		value, next, err := log.readItem(offset)
+		if next > logSize {
+			err = fmt.Errorf("%w: the frame at offset %d of its log exceeds the committed size %d", ErrDamaged, offset, logSize)
+		}
 		if err == nil {
 			err = x.addKeys(value, offset, next)
 		}

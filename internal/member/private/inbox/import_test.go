@@ -24,7 +24,7 @@ import (
 // loadVersion1Inbox returns files that the program of format version 1 wrote after block 5, and
 // the four records that it returned after block 6. Their entries are in blocks 1; 4; 2 and 4; and
 // 2 and 6. Blocks 5 and 6 also repeat entries of the first two.
-func loadVersion1Inbox(t *testing.T) (testLedger, *memfs.FS, []client.Record) {
+func loadVersion1Inbox(t testing.TB) (testLedger, *memfs.FS, []client.Record) {
 	var expected struct {
 		Genesis *ledger.Genesis `json:"genesis"`
 		SealKey []byte          `json:"seal_key"`

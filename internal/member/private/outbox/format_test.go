@@ -130,3 +130,20 @@ func FuzzContent(f *testing.F) {
 		checkLog(t, disk)
 	})
 }
+
+func FuzzVersion1Content(f *testing.F) {
+	o := new(Outbox)
+	file, err := loadVersion1Disk(f).Open(logFileName)
+	testutil.RequireSuccess(f, err)
+	reader := o.newVersion1Reader(file, logFileName)
+	seed, err := reader.readCopy(0, 0)
+	testutil.RequireSuccess(f, err)
+	for ; err == nil; seed, err = reader.readCopy(0, seed.End()) {
+		f.Add(seed.Payload)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := o.decodeVersion1Content(data); err != nil && !errors.Is(err, framing.ErrCorrupt) {
+			t.Fatalf("error is %v, expected ErrCorrupt", err)
+		}
+	})
+}

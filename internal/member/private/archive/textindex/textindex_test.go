@@ -113,3 +113,13 @@ func TestEscapedTextIsIndexed(t *testing.T) {
 		testutil.RequireEqual(t, "is a candidate for "+query, must.Get(segment.FindCandidates(NewMatcher(query))).Contains(7), true)
 	}
 }
+
+// Another member chooses the document, including its escapes.
+func FuzzMatcher(f *testing.F) {
+	f.Add([]byte(`M\xfcller \ud842\udfb7\ud842 B\/L \\u00fc` + "\xfc"))
+	f.Fuzz(func(t *testing.T, document []byte) {
+		if !NewMatcher(string(document)).Matches(document) {
+			t.Fatalf("document %q does not match itself", document)
+		}
+	})
+}
