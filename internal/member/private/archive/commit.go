@@ -57,6 +57,8 @@ func (c *commitFile) loadState(expected state) (isFound bool, err error) {
 		return false, fmt.Errorf("archive belongs to ledger %s, expected %s", c.saved.LedgerID, expected.LedgerID)
 	case c.saved.IsSent != expected.IsSent:
 		return false, fmt.Errorf("archive holds sent records: %t, expected %t", c.saved.IsSent, expected.IsSent)
+	case c.saved.LogSize < 0:
+		return false, fmt.Errorf("archive has log size %d, expected at least 0", c.saved.LogSize)
 	}
 	return true, nil
 }

@@ -151,7 +151,12 @@ func (l itemLog) readEntry(offset int64) (*storedEntry, error) {
 }
 
 func (l itemLog) readMessage(offset int64) (*storedMessage, error) {
-	return readField(l, offset, func(i *item) *storedMessage { return i.Message })
+	return readField(l, offset, func(i *item) *storedMessage {
+		if i.Message == nil || len(i.Message.EntryOffsets) == 0 {
+			return nil
+		}
+		return i.Message
+	})
 }
 
 func (l itemLog) readRecord(offset int64) (*storedRecord, error) {

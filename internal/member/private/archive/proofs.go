@@ -57,6 +57,9 @@ func (s *snapshot) readEvidence(entryOffsets []int64, isPack bool) (*evidence, e
 		if err != nil {
 			return nil, err
 		}
+		if header.Header.Height != height {
+			return nil, fmt.Errorf("%w: the header at offset %d of its log has height %d, expected %d", ErrDamaged, headerOffsets[height], header.Header.Height, height)
+		}
 		e.inclusion.Headers = append(e.inclusion.Headers, *header)
 	}
 	if !isPack {
@@ -76,6 +79,9 @@ func (e *evidence) buildClaim(record Record) (claim disclosure.Claim, err error)
 		Height: record.Cursor.Height, Round: record.Round, Time: record.Time, Body: record.Body,
 	}
 	if index := int(record.Cursor.PackIndex); e.tree != nil {
+		if index >= len(e.records) {
+			return claim, fmt.Errorf("%w: a record has index %d in a pack of %d", ErrDamaged, index, len(e.records))
+		}
 		claim.RequestTag = e.records[index].Tag[:]
 		claim.Pack, err = e.tree.ProveRecord(index)
 	}
