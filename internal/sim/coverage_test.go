@@ -12,9 +12,11 @@ const rareSeedCount = 3000
 // enough that a range of the respective size does not miss it by chance.
 var (
 	commonEvents = []string{
-		"catch-up/member", "catch-up/replica", "catch-up/worker", "fan-out/entry keys", "chain/entry", "chain/skipped round", "change/",
+		"catch-up/member", "catch-up/replica", "catch-up/worker", "fan-out/entry keys", "chain/entry", "chain/skipped round",
+		"catch-up/checkpoint", "client/request failed", "client/saved request repeated",
 		"consensus/decision after a view change", "consensus/decision sent", "consensus/lock sent", "consensus/lost disk reported",
-		"disk/error/", "disk/hang/sync", "disk/power loss/", "exit after a disk error/replica", "fault/offline throughout",
+		"disk/error/read", "disk/error/write", "disk/error/sync", "disk/hang/sync", "disk/power loss/write", "disk/power loss/sync/",
+		"exit after a disk error/replica", "fault/offline throughout",
 		"log/round is void/no_quorum", "log/round is void/missing_lists", "log/round is void/missing_bundle", "log/round is void/missing_selection",
 		"log/round is void/missing_table", "log/round is void/missing_sum", "log/round is void/too_few_participants", "log/round is void/not_ordered",
 		"network/send queue overflow", "network/unauthorized key", "network/unpinned catch-up", "progress/one replica per group stays down",
@@ -22,9 +24,7 @@ var (
 		"witness/proof by a member", "witness/rollback of certified blocks", "witness/upload by a member",
 	}
 	rareEvents = []string{
-		"catch-up/checkpoint", "client/request failed", "client/saved request repeated", "exit after a disk error/member",
-		"disk/error/read", "disk/error/write", "disk/error/sync", "disk/flipped bit in an outbox",
-		"disk/power loss/create", "disk/power loss/write", "disk/power loss/sync/", "disk/power loss/sync directory",
+		"exit after a disk error/member", "disk/flipped bit in an outbox", "disk/power loss/create", "disk/power loss/sync directory",
 		"log/alarm/damaged_store", "log/round is void/failed_check", "progress/wait for a repair",
 		"round/change without a table", "round/longer stride", "round/table overflowed",
 		"round/lower number after a change", "round/lower number after a step of ledger time",
@@ -41,7 +41,7 @@ func checkCoverage(t *testing.T, coverage map[string]int) {
 		}
 	}
 	for _, kind := range changeKinds {
-		rare = append(rare, "change/"+kind.name)
+		expected = append(expected, "change/"+kind.name)
 	}
 	for _, step := range stepNames {
 		expected = append(expected, "failover/"+step)

@@ -15,8 +15,9 @@ import (
 // strideRequest stands for overloaded workers, which a few members cannot produce. The
 // simulation puts the request into audit lists on their way, and signs them again.
 type strideRequest struct {
-	shift   uint8
-	endTime time.Duration
+	// maxShift is the highest shift that was requested so far.
+	shift, maxShift uint8
+	endTime         time.Duration
 	// originals maps the new signatures to the workers' own. It is nil before the first request.
 	originals map[ledger.Signature]ledger.Signature
 }
@@ -24,6 +25,7 @@ type strideRequest struct {
 func injectStrideRequest(m *machine, endTime time.Duration) bool {
 	s, request := m.sim, &m.sim.faults.stride
 	request.shift, request.endTime = uint8(1+s.random.IntN(ledger.MaxStrideShift)), s.drawDuration(endTime, s.faults.endTime)
+	request.maxShift = max(request.maxShift, request.shift)
 	if request.originals == nil {
 		request.originals = map[ledger.Signature]ledger.Signature{}
 	}

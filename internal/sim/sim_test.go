@@ -22,7 +22,7 @@ import (
 
 // defaultSeedCount is the size of the default range. A range of at least this
 // size must reach the expected coverage.
-const defaultSeedCount = 128
+const defaultSeedCount = 250
 
 var (
 	firstSeed    = flag.Uint64("sim.first", 0, "first seed of TestSeeds")

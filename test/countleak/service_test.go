@@ -167,10 +167,16 @@ func TestRepeatedVoidRoundsCauseNoOverflow(t *testing.T) {
 }
 
 func TestPauseAtPeakDrains(t *testing.T) {
-	results := pause.runSeeds(getPrimitives(fullRosterSize))
-	results.checkMaximum(t, "seconds to drain", 120, func(r *serviceResult) int { return r.computeDrainSeconds(pause.getFaultEnd()) })
-	results.checkMaximum(t, "overflow count", 0, (*serviceResult).getOverflowCount)
-	results.reportMetric(t, "highest real count", func(r *serviceResult) int { return slices.Max(r.realCounts) })
+	for _, faultRoundCount := range []uint64{3, 10, pauseRoundCount} {
+		t.Run(fmt.Sprint(faultRoundCount, " rounds"), func(t *testing.T) {
+			w := pause
+			w.faultRoundCount = faultRoundCount
+			results := w.runSeeds(getPrimitives(fullRosterSize))
+			results.checkMaximum(t, "seconds to drain", max(30, 2*int(faultRoundCount)), func(r *serviceResult) int { return r.computeDrainSeconds(w.getFaultEnd()) })
+			results.checkMaximum(t, "overflow count", 0, (*serviceResult).getOverflowCount)
+			results.reportMetric(t, "highest real count", func(r *serviceResult) int { return slices.Max(r.realCounts) })
+		})
+	}
 }
 
 func TestQuietMembersUnderJamming(t *testing.T) {
