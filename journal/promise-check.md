@@ -375,7 +375,7 @@ rotation, revocation and stale answers. It then wrote the first three fixes belo
 | Finding | Seen in | Outcome |
 | --- | --- | --- |
 | An outbox search repeated a submission that was saved between two pages. In descending order it omitted it | 45 times in 327 faults | The cursor now fixes the height at which the archive's order takes over |
-| After an empty disk and a failing fsync, the outbox recovered before the sent archive, and a repeated record was saved twice | Once in the same run | The writer waits 30 blocks for a failing archive. After that it can still happen; the record arrives once |
+| After an empty disk and a failing fsync, the outbox recovered before the sent archive, and a repeated record was saved twice | Once in the same run | The writer waits until the archive answers. A timeout of 30 blocks was tried first, but only postponed the second copy |
 | A record of the previous release was saved twice after a lost disk | 8 times in a run of 60 members across the upgrade | The writer looks for the entries that the previous release would have made |
 | Replicas that could only receive certified a block, and released it to two members. The others had signed it, but confirmed the previous height, so a member served an inbox that was one block short | Once in the next 327 faults, as their only violation | A group states no height below a block that it may have signed |
 | All nine replicas, rolled back with their consensus state, were briefly ready before their members had reconnected. After a documented restore, one was ready two blocks short | 6 samples, and 1, in runs of 60 members | Nothing was lost. A server now waits for its witnesses before it is ready. A third run, with the documented restore, had no violation |
