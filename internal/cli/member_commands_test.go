@@ -13,8 +13,8 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/member/public"
 )
 
 // memberTest runs commands against member-0, which the environment selects.
@@ -137,7 +137,7 @@ func TestNodeSelectionAndStatus(parent *testing.T) {
 	t.expectExitCode(exitCodeNoAccess, "status", "refused the token in wrong.token")
 	t.Setenv(urlVariable, "")
 	t.expectExitCode(exitCodeInvalidInput, "status", "pass --config")
-	t.node.EditHealth(func(h *member.Health) { h.Alarms = []member.Alarm{{Kind: "clock", Message: "offset\x1b"}} })
+	t.node.EditHealth(func(h *public.Health) { h.Alarms = []public.Alarm{{Kind: "clock", Message: "offset\x1b"}} })
 	t.expectText(t.expectExitCode(exitCodeAlarm, "status --config member.toml", "clock"), `ALARM clock: offset\x1b`)
 	t.node.Server.Close()
 	t.expectExitCode(exitCodeNoAccess, "status --config member.toml", "'meridian member' is running")

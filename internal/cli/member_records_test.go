@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/testutil"
 )
@@ -62,8 +61,8 @@ func TestNoCommandSucceedsWithTruncatedOutput(parent *testing.T) {
 	t.submitText("gate in", "--to member-0")
 	t.cluster.SaveQueuedEntries()
 	t.runCommand("search")
-	t.node.EditHealth(func(h *member.Health) {
-		h.IsCatchingUp, h.Alarms = true, []member.Alarm{{Kind: public.AlarmDisconnected}}
+	t.node.EditHealth(func(h *public.Health) {
+		h.IsCatchingUp, h.Alarms = true, []public.Alarm{{Kind: public.AlarmDisconnected}}
 	})
 	for _, line := range []string{"export inbox", "export records", "export entries", "inbox", "search --count", "roster", "disclose --query gate"} {
 		t.expectExitCode(exitCodeIncomplete, line+" --timeout 50ms", "has elapsed")

@@ -8,14 +8,6 @@ import (
 	"meridian.example/meridian/internal/member/public"
 )
 
-// Health and the other types of GetHealth are those of package public.
-type (
-	Health       = public.Health
-	GroupHealth  = public.GroupHealth
-	Alarm        = public.Alarm
-	RoundTraffic = public.RoundTraffic
-)
-
 // The kinds of alarms of the private half. Cover traffic continues during both.
 const (
 	// AlarmOutbox means that queued entries cannot be sent.
@@ -24,21 +16,13 @@ const (
 	AlarmInbox = "inbox"
 )
 
-// Kinds of alarms of the public half.
-const (
-	AlarmClock        = public.AlarmClock
-	AlarmExcluded     = public.AlarmExcluded
-	AlarmInvalidFrame = public.AlarmInvalidFrame
-	AlarmNoBlocks     = public.AlarmNoBlocks
-)
-
 // alarmLog holds the failures of the private half. The public half never takes its mutex,
 // and nothing holds it during I/O.
 type alarmLog struct {
 	mutex    sync.Mutex
 	failures map[string]error
 	// logged are the alarms at the latest logAlarms.
-	logged []Alarm
+	logged []public.Alarm
 }
 
 // ReportFailure raises the alarm of a private component, or ends it if err is nil.
@@ -61,17 +45,17 @@ func (m *Member) GetFailure(kind string) error {
 
 // GetHealth returns the state of the public half, and the alarms of both halves. It never
 // waits for a disk.
-func (m *Member) GetHealth() Health {
+func (m *Member) GetHealth() public.Health {
 	health := m.Node.GetHealth()
 	health.Alarms = m.alarms.appendFailures(health.Alarms)
 	return health
 }
 
-func (a *alarmLog) appendFailures(alarms []Alarm) []Alarm {
+func (a *alarmLog) appendFailures(alarms []public.Alarm) []public.Alarm {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, kind := range slices.Sorted(maps.Keys(a.failures)) {
-		alarms = append(alarms, Alarm{Kind: kind, Message: a.failures[kind].Error()})
+		alarms = append(alarms, public.Alarm{Kind: kind, Message: a.failures[kind].Error()})
 	}
 	return alarms
 }
@@ -84,7 +68,7 @@ func (m *Member) logAlarms() {
 	m.alarms.logged = alarms
 	m.alarms.mutex.Unlock()
 	for _, alarm := range alarms {
-		if !slices.ContainsFunc(logged, func(a Alarm) bool { return a.Kind == alarm.Kind }) {
+		if !slices.ContainsFunc(logged, func(a public.Alarm) bool { return a.Kind == alarm.Kind }) {
 			m.options.Logger.Warn("alarm", "kind", alarm.Kind, "detail", alarm.Message)
 		}
 	}

@@ -37,7 +37,7 @@ func TestUnopenableOutboxSilencesNoAlarm(t *testing.T) {
 	testutil.RequireEqual(t, "the outbox opens", m.OpenPrivateHalf() == nil, false)
 	runUntilHeight(m, servers, 10, func() { testutil.RequireSuccess(t, m.Process()) })
 	for _, kind := range []string{AlarmOutbox, public.AlarmDisconnected} {
-		testutil.RequireEqual(t, "health has "+kind, slices.ContainsFunc(m.GetHealth().Alarms, func(a Alarm) bool { return a.Kind == kind }), true)
+		testutil.RequireEqual(t, "health has "+kind, slices.ContainsFunc(m.GetHealth().Alarms, func(a public.Alarm) bool { return a.Kind == kind }), true)
 		testutil.RequireEqual(t, "log lines for "+kind, strings.Count(log.String(), "kind="+kind), 1)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/server/telemetry"
 )
@@ -37,7 +36,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	}
 	h.machine.sim.countEventIf(record.Level >= slog.LevelInfo, name)
 	h.machine.sim.logf("%s: %s %v", h.machine.name, record.Message, attributes)
-	if name == "log/alarm/"+string(telemetry.AlarmInvalidMessage) || name == "log/alarm/"+member.AlarmInvalidFrame {
+	if name == "log/alarm/"+string(telemetry.AlarmInvalidMessage) || name == "log/alarm/"+public.AlarmInvalidFrame {
 		h.machine.sim.reportViolation(PropertyNoFalseAlarm, "%s rejected the message of an honest node: %v", h.machine.name, attributes)
 	}
 	if name == "log/alarm/"+string(telemetry.AlarmFork) && !h.machine.sim.faults.hasForgery || name == "log/alarm/"+public.AlarmDuplicateKey {

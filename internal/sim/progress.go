@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/ledger"
 )
 
@@ -163,7 +163,7 @@ func (m *machine) findUnfinishedWork(height uint64) error {
 	}
 	health := p.member.GetHealth()
 	round := m.sim.chain.tips[height].Round
-	if !health.IsWritable || !slices.ContainsFunc(health.Traffic, func(sent member.RoundTraffic) bool { return sent.IsAccepted && sent.Round >= round }) {
+	if !health.IsWritable || !slices.ContainsFunc(health.Traffic, func(sent public.RoundTraffic) bool { return sent.IsAccepted && sent.Round >= round }) {
 		return fmt.Errorf("the member cannot write or has no accepted submission since round %d: IsWritable is %t, alarms are %v", round, health.IsWritable, health.Alarms)
 	}
 	return nil

@@ -17,8 +17,8 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/crypto/table"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
@@ -203,7 +203,7 @@ func TestFalsePastCannotMakeRestoredMemberResendSavedEntry(t *testing.T) {
 				}
 			}
 		}
-		if submissionCount == 0 || !c.Members[c.target].HasAlarm(member.AlarmClock) {
+		if submissionCount == 0 || !c.Members[c.target].HasAlarm(public.AlarmClock) {
 			t.Errorf("the restored member sent %d submissions and has alarms %v, expected some and a clock alarm", submissionCount, c.Members[c.target].GetHealth().Alarms)
 		}
 	}, oneWorker, twoGroups)
@@ -220,7 +220,7 @@ func TestFalseFutureCannotBlockRestartedMemberUndetected(t *testing.T) {
 		}
 		target, entry, controlEntry := c.Members[c.target], c.SubmitEntry(c.target), c.SubmitEntry(control)
 		c.RunUntil(maxExcludedRoundCount+1, "the control's entry is saved", func() bool { return c.GetStatus(controlEntry).State == writer.StateSaved })
-		if isSaved := c.GetStatus(entry).State == writer.StateSaved; !target.HasAlarm(member.AlarmClock) || len(c.servers) == 1 && !isSaved {
+		if isSaved := c.GetStatus(entry).State == writer.StateSaved; !target.HasAlarm(public.AlarmClock) || len(c.servers) == 1 && !isSaved {
 			t.Errorf("isSaved is %t and the alarms are %v, expected a clock alarm, and a saved entry unless two groups deviate", isSaved, target.GetHealth().Alarms)
 		}
 		c.stopDeviating()

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
@@ -88,7 +88,7 @@ func TestEncryptedEntriesAndKeysReplaceTheBlock(t *testing.T) {
 			testutil.RequireEqual(t, "stripe frames", len(stripes), memberCount)
 			testutil.RequireEqual(t, "announcements with keys", keysCount, memberCount)
 			testutil.RequireEqual(t, "a stripe has the plaintext", bytes.Contains(slices.Concat(stripes...), entry.Payload), false)
-			testutil.RequireEqual(t, "alarm", c.Members[0].HasAlarm(member.AlarmInvalidFrame), test.isAlarmExpected)
+			testutil.RequireEqual(t, "alarm", c.Members[0].HasAlarm(public.AlarmInvalidFrame), test.isAlarmExpected)
 			testutil.RequireEqual(t, "saved in its round", c.GetStatus(entry).State == writer.StateSaved, name == "honest")
 			c.RunUntil(5, "the entry is saved", func() bool { return c.GetStatus(entry).State == writer.StateSaved })
 			c.CheckLedger()
@@ -96,24 +96,32 @@ func TestEncryptedEntriesAndKeysReplaceTheBlock(t *testing.T) {
 	}
 }
 
-// A distant member takes a stripe from each group, and cannot tell which one is corrupt.
+// A distant member that has lost a packet takes stripes from each group, and cannot tell which one is corrupt.
 func TestCorruptRedundantStripeDelaysFewBlocks(t *testing.T) {
 	runRoles(t, func(t *testing.T, c *coalition) {
-		group, stripeCount := c.servers[0].Group, uint8(0)
+		group, stripeCount, isLost := c.servers[0].Group, uint8(0), false
 		c.FilterSent(func(f *lockstep.Frame) {
+			delay := 100 * time.Millisecond
 			if f.From.Member == c.target && f.Kind == protocol.KindLatePart {
 				header, _, _ := protocol.DecodeHeader[protocol.SubmissionHeader](f.Body)
 				stripeCount, f.IsDropped = header.Stripe.Count, true
+				if isLost {
+					delay = 350 * time.Millisecond
+				}
 			}
-			// The corrupt stripe is one of the first two to arrive.
+			// The corrupt stripe is one of the first four to arrive.
 			f.IsDropped = f.IsDropped || f.Kind == protocol.KindStripe && f.To.Member == c.target && f.From.Server.Group == (group+1)%ledger.GroupCount
 			if f.IsDropped {
-				c.Schedule(c.GetTime().Add(200*time.Millisecond), f.Send)
+				c.Schedule(c.GetTime().Add(delay), f.Send)
 			}
 		})
 		c.Members[c.target].Stop()
 		c.StartMember(c.target)
-		c.RunUntil(12, "the target takes redundant stripes", func() bool { return stripeCount == 2 && c.Members[c.target].GetHealth().IsWritable })
+		c.RunRounds(12)
+		isLost = true
+		c.RunRounds(1)
+		isLost = false
+		c.RunUntil(4, "the target takes redundant stripes", func() bool { return stripeCount == 4 && c.Members[c.target].GetHealth().IsWritable })
 		c.rewriteSent(func(f *lockstep.Frame) bool {
 			if f.To.Member == c.target {
 				corruptStripe(f)
@@ -122,8 +130,8 @@ func TestCorruptRedundantStripeDelaysFewBlocks(t *testing.T) {
 		})
 		records, maxLag := c.recordRounds(8)
 		// The target has sent the first round ahead, before it had an entry.
-		if excludedRun := computeLongestRun(records[1:], isServed, nil); excludedRun > 0 || maxLag > 2 || !c.Members[c.target].HasAlarm(member.AlarmInvalidFrame) {
-			t.Errorf("rounds are %+v, lag is %d and alarms are %v, expected all served, at most 2 and %s", records, maxLag, c.Members[c.target].GetHealth().Alarms, member.AlarmInvalidFrame)
+		if excludedRun := computeLongestRun(records[1:], isServed, nil); excludedRun > 0 || maxLag > 2 || !c.Members[c.target].HasAlarm(public.AlarmInvalidFrame) {
+			t.Errorf("rounds are %+v, lag is %d and alarms are %v, expected all served, at most 2 and %s", records, maxLag, c.Members[c.target].GetHealth().Alarms, public.AlarmInvalidFrame)
 		}
 	}, eachGroup...)
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -39,25 +39,25 @@ type scenario struct {
 }
 
 var scenarios = []scenario{
-	{name: "false tag", role: oneWorker, deviations: []deviation{falsifyTag}, memberAlarm: member.AlarmExcluded},
+	{name: "false tag", role: oneWorker, deviations: []deviation{falsifyTag}, memberAlarm: public.AlarmExcluded},
 	{name: "false listing", role: oneWorker, deviations: []deviation{listTargetFalsely}, isHarmless: true},
-	{name: "omission reported as acceptance", role: oneWorker, deviations: []deviation{omitTarget, claimAcceptance}, memberAlarm: member.AlarmExcluded},
-	{name: "omission blamed on others", role: oneWorker, deviations: []deviation{omitTarget, blameOtherGroups}, memberAlarm: member.AlarmExcluded},
-	{name: "acceptance reported as omission by others", role: oneWorker, deviations: []deviation{blameOtherGroups}, memberAlarm: member.AlarmExcluded},
-	{name: "no response", role: oneWorker, deviations: []deviation{ignoreTarget}, memberAlarm: member.AlarmExcluded},
-	{name: "stale allowance", role: oneWorker, deviations: []deviation{enforceStaleAllowance}, memberAlarm: member.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
+	{name: "omission reported as acceptance", role: oneWorker, deviations: []deviation{omitTarget, claimAcceptance}, memberAlarm: public.AlarmExcluded},
+	{name: "omission blamed on others", role: oneWorker, deviations: []deviation{omitTarget, blameOtherGroups}, memberAlarm: public.AlarmExcluded},
+	{name: "acceptance reported as omission by others", role: oneWorker, deviations: []deviation{blameOtherGroups}, memberAlarm: public.AlarmExcluded},
+	{name: "no response", role: oneWorker, deviations: []deviation{ignoreTarget}, memberAlarm: public.AlarmExcluded},
+	{name: "stale allowance", role: oneWorker, deviations: []deviation{enforceStaleAllowance}, memberAlarm: public.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
 	{name: "stride for the target", role: oneWorker, deviations: []deviation{requestLongestStrideOfTarget}, isHarmless: true},
 	{name: "withheld stripes", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true, twoGroupMissCount: 1},
 	{name: "withheld blocks", role: oneWorker, deviations: []deviation{withholdFrames(true)}, isHarmless: true, twoGroupMissCount: 1},
-	{name: "forged blocks", role: oneWorker, deviations: []deviation{forgeBlocks}, memberAlarm: member.AlarmInvalidFrame, serverAlarm: telemetry.AlarmInvalidMessage},
+	{name: "forged blocks", role: oneWorker, deviations: []deviation{forgeBlocks}, memberAlarm: public.AlarmInvalidFrame, serverAlarm: telemetry.AlarmInvalidMessage},
 	{name: "false block signatures", role: oneAggregator, deviations: []deviation{falsifyBlockSignatures}},
-	{name: "future time for the target", role: oneWorker, deviations: []deviation{falsifyTargetTime(time.Hour)}, memberAlarm: member.AlarmClock},
-	{name: "past time for the target", role: oneWorker, deviations: []deviation{falsifyTargetTime(-time.Hour)}, memberAlarm: member.AlarmClock},
+	{name: "future time for the target", role: oneWorker, deviations: []deviation{falsifyTargetTime(time.Hour)}, memberAlarm: public.AlarmClock},
+	{name: "past time for the target", role: oneWorker, deviations: []deviation{falsifyTargetTime(-time.Hour)}, memberAlarm: public.AlarmClock},
 	{name: "future time for servers", role: oneAggregator, deviations: []deviation{falsifyHeartbeatTime}},
 	{name: "replayed frames", role: oneAggregator, deviations: []deviation{replayFrames}, isHarmless: true},
-	{name: "omission audited after the report deadline", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(90)}, memberAlarm: member.AlarmExcluded},
-	{name: "omission audited two rounds late", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(190)}, memberAlarm: member.AlarmExcluded},
-	{name: "late omission blamed on others", role: oneAggregator, deviations: []deviation{omitTarget, blameOtherGroups, delayAudit(90)}, memberAlarm: member.AlarmExcluded},
+	{name: "omission audited after the report deadline", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(90)}, memberAlarm: public.AlarmExcluded},
+	{name: "omission audited two rounds late", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(190)}, memberAlarm: public.AlarmExcluded},
+	{name: "late omission blamed on others", role: oneAggregator, deviations: []deviation{omitTarget, blameOtherGroups, delayAudit(90)}, memberAlarm: public.AlarmExcluded},
 	{name: "equivocated bundles", role: oneAggregator, deviations: []deviation{equivocateBundles}, serverAlarm: telemetry.AlarmFailedPadding},
 	{name: "corrupted sums", role: oneAggregator, deviations: []deviation{corruptSums}, serverAlarm: telemetry.AlarmDamagedTables},
 }
@@ -65,12 +65,12 @@ var scenarios = []scenario{
 // aggregatorScenarios work against honest workers, which a dishonest group does not have.
 var aggregatorScenarios = []scenario{
 	{name: "copied listing", deviations: []deviation{copyTargetItem}, serverAlarm: telemetry.AlarmFailedPadding},
-	{name: "omitted worker", deviations: []deviation{omitTarget, omitTargetWorker}, memberAlarm: member.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
-	{name: "omission alternating with void rounds", deviations: []deviation{omitTarget, voidRoundsWithTarget}, memberAlarm: member.AlarmExcluded},
+	{name: "omitted worker", deviations: []deviation{omitTarget, omitTargetWorker}, memberAlarm: public.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
+	{name: "omission alternating with void rounds", deviations: []deviation{omitTarget, voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
 	// A demotion can end this one after one miss at each worker, which raises no alarm.
 	{name: "late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}},
-	{name: "very late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), voidRoundsWithTarget}, memberAlarm: member.AlarmExcluded},
-	{name: "very late omission of a worker", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), omitTargetWorker}, memberAlarm: member.AlarmExcluded},
+	{name: "very late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
+	{name: "very late omission of a worker", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), omitTargetWorker}, memberAlarm: public.AlarmExcluded},
 }
 
 // roundRecord is the target's experience of one round.
@@ -192,12 +192,12 @@ func TestSelectiveHaltRaisesAlarmsAndYieldsFewBlocks(t *testing.T) {
 	c.SubmitEntry(c.target)
 	c.RunRounds(25)
 	blockCount := c.ReadLatestBlock().Header.Height - firstHeight
-	if t.Logf("%d blocks in 25 rounds", blockCount); blockCount > maxExcludedRoundCount || !c.Members[c.target].HasAlarm(member.AlarmExcluded) {
+	if t.Logf("%d blocks in 25 rounds", blockCount); blockCount > maxExcludedRoundCount || !c.Members[c.target].HasAlarm(public.AlarmExcluded) {
 		t.Errorf("%d blocks lack the target, whose alarms are %v", blockCount, c.Members[c.target].GetHealth().Alarms)
 	}
 	for index, m := range c.Members {
-		if !m.HasAlarm(member.AlarmNoBlocks) {
-			t.Errorf("member %d has alarms %v, expected %s", index, m.GetHealth().Alarms, member.AlarmNoBlocks)
+		if !m.HasAlarm(public.AlarmNoBlocks) {
+			t.Errorf("member %d has alarms %v, expected %s", index, m.GetHealth().Alarms, public.AlarmNoBlocks)
 		}
 	}
 	c.stopDeviating()
@@ -218,7 +218,7 @@ func TestAlwaysLateAggregatorExcludesFromFewBlocks(t *testing.T) {
 	records, _ := c.recordRounds(twoGroupRoundCount)
 	blockRun := computeLongestRun(records, isServed, hasBlock)
 	t.Logf("longest run: %d rounds, %d blocks", computeLongestRun(records, isServed, nil), blockRun)
-	if blockRun > maxExcludedRoundCount || !c.Members[c.target].HasAlarm(member.AlarmExcluded) {
+	if blockRun > maxExcludedRoundCount || !c.Members[c.target].HasAlarm(public.AlarmExcluded) {
 		t.Errorf("%d consecutive blocks lack the target, whose alarms are %v", blockRun, c.Members[c.target].GetHealth().Alarms)
 	}
 }

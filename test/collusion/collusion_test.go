@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/test/internal/lockstep"
 )
@@ -147,7 +147,7 @@ func TestFalseConfirmedHeightRaisesAlarm(t *testing.T) {
 	})
 	c.Members[suspect].Stop()
 	c.StartMember(suspect)
-	c.RunUntil(10, "the suspect raises an alarm", func() bool { return c.Members[suspect].HasAlarm(member.AlarmExcluded) })
+	c.RunUntil(10, "the suspect raises an alarm", func() bool { return c.Members[suspect].HasAlarm(public.AlarmExcluded) })
 }
 
 // A member holds its entries after rounds that it does not count as
@@ -175,8 +175,8 @@ func TestUndefinedOutcomeDoesNotImitateOutage(t *testing.T) {
 	if slices.ContainsFunc(entries, func(entry lockstep.Entry) bool { return c.GetStatus(entry).Attempts == 0 }) {
 		t.Errorf("the member has not sent all %d entries after 4 rounds", len(entries))
 	}
-	if !c.Members[suspect].HasAlarm(member.AlarmInvalidFrame) {
-		t.Errorf("alarms are %v, expected %s", c.Members[suspect].GetHealth().Alarms, member.AlarmInvalidFrame)
+	if !c.Members[suspect].HasAlarm(public.AlarmInvalidFrame) {
+		t.Errorf("alarms are %v, expected %s", c.Members[suspect].GetHealth().Alarms, public.AlarmInvalidFrame)
 	}
 	c.CheckLedger()
 }
@@ -197,8 +197,8 @@ func TestUndefinedVerdictBlamesNoHonestWorker(t *testing.T) {
 		t.Fatal("no verdict was falsified")
 	}
 	for index, m := range c.Members {
-		if m.HasAlarm(member.AlarmInvalidFrame) {
-			t.Errorf("member %d has alarms %v, expected no %s", index, m.GetHealth().Alarms, member.AlarmInvalidFrame)
+		if m.HasAlarm(public.AlarmInvalidFrame) {
+			t.Errorf("member %d has alarms %v, expected no %s", index, m.GetHealth().Alarms, public.AlarmInvalidFrame)
 		}
 	}
 	c.CheckLedger()

@@ -11,8 +11,8 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
@@ -109,9 +109,9 @@ func TestNodeDescription(t *testing.T) {
 	ctx, cluster := t.Context(), newCluster(t)
 	cluster.Chain.AppendChange(&ledger.Change{Revoke: []string{"member-2"}})
 	node := startNode(t, cluster, 0)
-	node.EditHealth(func(h *member.Health) {
-		h.ParticipantCount, h.ClockOffset, h.Groups[1] = 9, -1500*time.Millisecond, member.GroupHealth{Name: "b", IsConnected: true, IsPaused: true}
-		h.Alarms, h.Traffic = []member.Alarm{{Kind: "clock", Message: "skew"}}, []member.RoundTraffic{{Round: 4, UploadBytes: 100}}
+	node.EditHealth(func(h *public.Health) {
+		h.ParticipantCount, h.ClockOffset, h.Groups[1] = 9, -1500*time.Millisecond, public.GroupHealth{Name: "b", IsConnected: true, IsPaused: true}
+		h.Alarms, h.Traffic = []public.Alarm{{Kind: "clock", Message: "skew"}}, []public.RoundTraffic{{Round: 4, UploadBytes: 100}}
 	})
 	if h := must.Get(node.Client.GetHealth(ctx)); h.ClockOffsetSeconds != -1.5 || !h.Groups[1].IsPausingRounds || h.Alarms[0].Message != "skew" || h.Traffic[0].UploadBytes != 100 {
 		t.Errorf("health is %+v", h)

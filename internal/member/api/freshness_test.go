@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/api/apitest"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
@@ -43,8 +42,8 @@ func TestNodeThatIsBehindGivesNoWrongAnswer(t *testing.T) {
 		public.AlarmDisconnected: independent + "|GET /v1/(status|outbox)",
 		public.AlarmFork:         monitoring,
 	} {
-		node.EditHealth(func(h *member.Health) {
-			h.IsCatchingUp, h.Alarms = true, []member.Alarm{{Kind: alarmKind, Message: "cause"}}
+		node.EditHealth(func(h *public.Health) {
+			h.IsCatchingUp, h.Alarms = true, []public.Alarm{{Kind: alarmKind, Message: "cause"}}
 		})
 		for operation := range node.Service.ListOperations() {
 			request, isAnswered := newValidRequest(operation, ledger.Hash{1}), regexp.MustCompile("^("+answered+")$").MatchString(operation)
@@ -70,8 +69,8 @@ func TestCutOffNodeAnswersWhatItKnows(t *testing.T) {
 	cluster.SaveQueuedEntries()
 	must.Get(node.Client.ReadTimeline(t.Context(), client.RecordQuery{}))
 	queuedID := submitRecord(t, node, "gate out", "member-0").String()
-	node.EditHealth(func(h *member.Health) {
-		h.IsCatchingUp, h.Alarms = true, []member.Alarm{{Kind: public.AlarmDisconnected}}
+	node.EditHealth(func(h *public.Health) {
+		h.IsCatchingUp, h.Alarms = true, []public.Alarm{{Kind: public.AlarmDisconnected}}
 	})
 	for target, expected := range map[string]int{
 		"/v1/entries/" + queuedID: 200, "/v1/records/" + savedID + "/disclosure": 200, "/v1/entries/" + savedID + "/receipt": 200,
@@ -88,7 +87,7 @@ func TestReadsWaitForABlockThatOthersHave(t *testing.T) {
 	cluster := newCluster(t)
 	author, recipient := startNode(t, cluster, 0), startNode(t, cluster, 1)
 	id := submitRecord(t, author, "gate in", "member-1")
-	recipient.EditHealth(func(h *member.Health) { h.TipHeight = 1 })
+	recipient.EditHealth(func(h *public.Health) { h.TipHeight = 1 })
 	var reads sync.WaitGroup
 	for _, path := range strings.Fields("inbox inbox?before=end records records/{id} records/{id}/receipts entries/{id}/receipt blocks blocks/1") {
 		reads.Go(func() {

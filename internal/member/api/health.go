@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/version"
 )
 
@@ -29,7 +29,7 @@ func (s *Service) getHealth(r *request) error {
 
 func (s *Service) collectHealth() client.Health {
 	health := s.node.GetHealth()
-	alarms := convertSlice(health.Alarms, func(alarm member.Alarm) client.Alarm { return client.Alarm(alarm) })
+	alarms := convertSlice(health.Alarms, func(alarm public.Alarm) client.Alarm { return client.Alarm(alarm) })
 	for _, scanner := range s.listScanners(componentsAll) {
 		alarms = append(alarms, scanner.ListAlarms()...)
 	}
@@ -43,14 +43,14 @@ func (s *Service) collectHealth() client.Health {
 	}
 }
 
-func convertGroup(group member.GroupHealth) client.GroupHealth {
+func convertGroup(group public.GroupHealth) client.GroupHealth {
 	return client.GroupHealth{
 		Name: group.Name, Worker: group.Worker, IsConnected: group.IsConnected, HasStandby: group.HasStandby,
 		MissCount: group.MissCount, IsPausingRounds: group.IsPaused, ConnectionError: group.Failure,
 	}
 }
 
-func convertTraffic(traffic member.RoundTraffic) client.RoundTraffic {
+func convertTraffic(traffic public.RoundTraffic) client.RoundTraffic {
 	return client.RoundTraffic{Round: traffic.Round, UploadBytes: traffic.UploadBytes, DownloadBytes: traffic.DownloadBytes, IsAccepted: traffic.IsAccepted}
 }
 

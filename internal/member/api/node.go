@@ -18,7 +18,7 @@ import (
 // Node is the part of member.Member that a Service exposes.
 type Node interface {
 	Store() *store.Store
-	GetHealth() member.Health
+	GetHealth() public.Health
 	GetCurrentTip() (ledger.Tip, error)
 	NewReadBarrier() public.ReadBarrier
 	CheckCaughtUp(public.ReadBarrier) error

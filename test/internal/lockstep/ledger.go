@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/crypto/table"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
@@ -56,7 +56,7 @@ func (c *Cluster) GetTableContext(round uint64) table.Context {
 
 // HasAlarm reports whether the member shows an alarm of the given kind.
 func (m *Member) HasAlarm(kind string) bool {
-	return slices.ContainsFunc(m.GetHealth().Alarms, func(alarm member.Alarm) bool { return alarm.Kind == kind })
+	return slices.ContainsFunc(m.GetHealth().Alarms, func(alarm public.Alarm) bool { return alarm.Kind == kind })
 }
 
 // listStores returns the ledger copies of all nodes, the longest first.

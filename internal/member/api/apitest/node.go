@@ -13,7 +13,6 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/httpserver"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -43,7 +42,7 @@ type Node struct {
 
 	mutex   sync.Mutex
 	changed chan struct{}
-	health  member.Health
+	health  public.Health
 }
 
 // StartNode starts the member with the given roster index on an empty disk, with all
@@ -51,7 +50,7 @@ type Node struct {
 func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
 	genesis, keys := c.Chain.Genesis, c.Chain.Members[index]
 	n := &Node{InboxDisk: memfs.New(3), outboxDisk: memfs.New(1), changed: make(chan struct{})}
-	n.health = member.Health{Name: genesis.Configuration.Members[index].Name, Membership: mailbox.MembershipActive, IsWritable: true}
+	n.health = public.Health{Name: genesis.Configuration.Members[index].Name, Membership: mailbox.MembershipActive, IsWritable: true}
 	for index, group := range genesis.Configuration.Groups {
 		n.health.Groups[index].Name = group.Name
 	}
@@ -122,12 +121,12 @@ func (n *Node) ListQueuedEntries() (entries []ledger.Entry) {
 func (n *Node) applyBlock(block *ledger.Block, tip ledger.Tip) {
 	must.Succeed(n.store.Append(block, tip))
 	must.Succeed(n.writer.Advance(mailbox.View{Tip: tip, BarrierRound: 1}))
-	n.EditHealth(func(health *member.Health) { health.TipHeight = tip.Height })
+	n.EditHealth(func(health *public.Health) { health.TipHeight = tip.Height })
 }
 
 // EditHealth modifies the result of GetHealth, and announces a change. The node is behind if
 // IsCatchingUp is set, and its store alone if TipHeight exceeds that.
-func (n *Node) EditHealth(edit func(*member.Health)) {
+func (n *Node) EditHealth(edit func(*public.Health)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	edit(&n.health)
@@ -136,7 +135,7 @@ func (n *Node) EditHealth(edit func(*member.Health)) {
 }
 
 // GetHealth implements api.Node.
-func (n *Node) GetHealth() member.Health {
+func (n *Node) GetHealth() public.Health {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.health

@@ -97,11 +97,17 @@ func TestReadsDuringScanAndReset(t *testing.T) {
 	var isDone atomic.Bool
 	var reader sync.WaitGroup
 	reader.Go(func() {
-		for !isDone.Load() {
+		for shortPageCount := 0; !isDone.Load(); {
 			page, err := received.ReadPage(t.Context(), archive.Query{Text: "tstu01"}, len(model), 1<<20)
 			until := ledger.NewTimeline(l.Genesis, nil).GetTime(page.ScannedHeight)
 			expected := listExpectedIDs(archive.Query{Text: "tstu01", Until: until}, false, true)
-			if !errors.Is(err, archive.ErrDamaged) && (err != nil || len(page.Records) != len(expected)) {
+			if page.HasMore && len(page.Records) > 0 {
+				// The reset has ended the page early.
+				expected = expected[:min(len(expected), len(page.Records))]
+				shortPageCount++
+			}
+			isEqual := slices.EqualFunc(page.Records, expected, func(record archive.Record, id ledger.Hash) bool { return record.ID == id })
+			if !errors.Is(err, archive.ErrDamaged) && (err != nil || !isEqual || shortPageCount > 1) {
 				t.Errorf("search up to height %d has %d results, expected %d: %v", page.ScannedHeight, len(page.Records), len(expected), err)
 				return
 			}
