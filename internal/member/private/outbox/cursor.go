@@ -30,6 +30,8 @@ type Coverage struct {
 	// An entry that was saved up to PrunedHorizon may be in a pruned block, and one that was
 	// saved up to KeyHorizon may derive from a lost secret.
 	PrunedHorizon, KeyHorizon int64
+	// The released gaps up to Version1Time may have had blocks with version 1 headers.
+	Version1Time int64
 }
 
 // Gap is a range of blocks that were certified while no process had this outbox open.

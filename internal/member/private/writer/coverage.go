@@ -105,7 +105,7 @@ func (w *Writer) getPrunedHorizon(coverage *outbox.Coverage, isSealed bool) int6
 		return coverage.PrunedHorizon
 	}
 	if sent := w.getArchive(); sent != nil && sent.GetProgress().SkippedHeight <= w.traceRoster().admissionHeight {
-		return 0
+		return min(coverage.PrunedHorizon, coverage.Version1Time)
 	}
 	return max(coverage.PrunedHorizon, coverage.IndexedTime)
 }

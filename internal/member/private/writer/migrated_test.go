@@ -84,7 +84,8 @@ func TestCancelledMigratedRecordStaysReadable(t *testing.T) {
 	h.expectMigratedList(ids)
 }
 
-func TestRecordOfVersion1IsSavedOnceAfterALostDisk(t *testing.T) {
+// newHarnessWithLostVersion1Outbox also returns the IDs of migratedSubmissions.
+func newHarnessWithLostVersion1Outbox(t *testing.T, retainBlocks uint64) (*harness, []ledger.Hash) {
 	h := newArchiveHarness(t)
 	h.chain = h.chain.NewChain()
 	h.chain.Version1Height = 3
@@ -95,9 +96,28 @@ func TestRecordOfVersion1IsSavedOnceAfterALostDisk(t *testing.T) {
 	h.advanceWriter()
 	rotated, _ := h.chain.NewMember("member-1", 1)
 	ids := h.upgradeMember(&ledger.Change{Rotate: []ledger.Member{rotated}})
+	h.retainBlocks = retainBlocks
 	h.loseDerivedData(nil)
 	h.restartMember(memfs.New(2))
-	h.expectRepetition(ids[:2], migratedSubmissions[:2]...)
+	if retainBlocks > 0 {
+		h.pruneBlocks()
+	}
+	return h, ids
+}
+
+func TestRecordOfVersion1IsSavedOnceAfterALostDisk(t *testing.T) {
+	for _, retainBlocks := range []uint64{0, 2} {
+		h, ids := newHarnessWithLostVersion1Outbox(t, retainBlocks)
+		h.expectRepetition(ids[:2], migratedSubmissions[:2]...)
+		h.restartMember(h.disk)
+		h.expectMigratedList(ids[:2])
+	}
+}
+
+func TestRecordOfVersion1IsRefusedOnceItsBlocksHaveExpired(t *testing.T) {
+	h, _ := newHarnessWithLostVersion1Outbox(t, 2)
+	h.skipRounds(2*24*3600, true)
+	h.pruneBlocks()
 	h.restartMember(h.disk)
-	h.expectMigratedList(ids[:2])
+	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(migratedSubmissions[1], h.chain.Genesis.Configuration.RoundStart(1)))
 }

@@ -55,11 +55,16 @@ func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
 // reached. If they have expired, it raises the horizon instead.
 func (w *Writer) preserveGap(coverage *outbox.Coverage, first, last uint64, expiryTime int64) (uint64, error) {
 	timeline := w.getTimeline()
+	firstBlock, firstErr := w.store.ReadBlock(first)
 	block, err := w.store.ReadBlock(last)
 	if err != nil {
 		return 0, err
 	}
-	if lastTime := timeline.GetTime(block.Header.Round).UnixMilli(); lastTime < expiryTime {
+	lastTime := timeline.GetTime(block.Header.Round).UnixMilli()
+	if firstErr != nil || firstBlock.Header.IsVersion1 {
+		coverage.Version1Time = lastTime
+	}
+	if lastTime < expiryTime {
 		coverage.PrunedHorizon = max(coverage.PrunedHorizon, lastTime)
 		return last, nil
 	}

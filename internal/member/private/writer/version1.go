@@ -13,7 +13,11 @@ import (
 
 // hasVersion1Gap reports whether the outbox may lack a submission of that release.
 func (w *Writer) hasVersion1Gap() bool {
-	gaps := w.getCoverage().Gaps
+	coverage := w.getCoverage()
+	gaps := coverage.Gaps
+	if coverage.Version1Time > coverage.PrunedHorizon {
+		return true
+	}
 	if len(gaps) == 0 || w.hasOnlyLaterGaps.Load() {
 		return false
 	}
