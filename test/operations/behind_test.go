@@ -45,7 +45,7 @@ func TestMemberThatIsBehindGivesNoWrongAnswer(t *testing.T) {
 	d.stopNodes("carrier")
 	d.replaceKeyFile("terminal")
 	d.startNodes("terminal")
-	d.applyChange("--update terminal/node.pub --revoke forwarder", "forwarder")
+	d.applyChange("--allow-pause --update terminal/node.pub --revoke forwarder", "forwarder")
 
 	member := d.nodes["carrier"].client
 	submitRecord := func(body, recipient string) error {

@@ -44,6 +44,7 @@ func (d *deployment) saveChange(flags string) uint64 {
 	proposal := fmt.Sprintf("change-%d.json", d.sequence)
 	d.runReview("change propose %s %s %s", proposal, d.getAdminFlags("north"), flags)
 	var copies []string
+	isPauseAllowed := strings.Contains(flags, "--allow-pause")
 	for _, group := range groupNames {
 		if len(copies) == len(groupNames)-1 {
 			if output := d.expectExitCode(1, "change submit %s %s", strings.Join(copies, " "), d.getAdminFlags(group)); !strings.Contains(output, "signature") {
@@ -52,7 +53,7 @@ func (d *deployment) saveChange(flags string) uint64 {
 		}
 		signedCopy := group + "/" + proposal
 		d.copyFile(proposal, signedCopy)
-		d.runReview("change sign %s --key %s/operator.key %s", signedCopy, group, d.getAdminFlags(group))
+		d.runReview("change sign %s --key %s/operator.key --allow-pause=%t %s", signedCopy, group, isPauseAllowed, d.getAdminFlags(group))
 		copies = append(copies, signedCopy)
 	}
 	var result struct{ Height uint64 }

@@ -49,7 +49,18 @@ func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
 		}
 		return nil
 	})
-	d.expectExitCode(1, "configuration absent %s", d.getAdminFlags("north"))
+	d.waitUntil(func() error {
+		var answers []string
+		for _, name := range listReplicaNames("north") {
+			if output, code := d.executeCommand("configuration absent --genesis genesis.json --admin " + d.nodes[name].httpAddress); code != 1 {
+				answers = append(answers, output)
+			}
+		}
+		if len(answers) != 1 || !strings.Contains(answers[0], "lacked 1 of 5 active members") {
+			return fmt.Errorf("the replicas' answers are %q, expected only the aggregator's, with one absent member", answers)
+		}
+		return nil
+	})
 	d.saveEntry(observerName, "to a pending member", "new-0")
 	d.expectInbox("new-0", "port: to a pending member")
 	queued := d.submitEntry("new-0", "queued while pending")
