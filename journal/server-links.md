@@ -36,3 +36,19 @@ peer acknowledges its data gets 15 s, unless the member lacks only that group, a
 ledger then ran at stride 2 with all 1,000 members. We did not repeat the run on three.
 
 Processor overload has no estimate, so workers probe a shorter stride every 16 rounds, which costs a few slow rounds each time.
+
+## Links at 60%: not solved
+
+3 x 5 replicas, capped from 1 Gbit/s to 275 Mbit/s at peak, one run each.
+
+| Version | Result |
+| --- | --- |
+| fc08c4d | No block for 29 s, then stride 4 and overflows. The backlog outlasted the run |
+| Also: reports ask for stride 4 while members are late and no block arrives, and a block after such a gap has its stride in force at once | Gaps of 8, 12, 12 and 8 s, then the same stride 4 and overflows. Stride 1 returned 46 s after relief |
+
+We dropped the second version. It missed the target too, and an immediate stride changes limits that members already hold as final.
+
+Its trace shows what remains. The link estimate falls only when a round has stripes, and by at most a quarter: it took 45 s to go from 117 to 44 MB/s,
+on a link of 34. Until then each block's stripes overflow the link's queue, heartbeats are lost with them, and servers lose their quorum. The estimate
+should follow the bytes that were acknowledged, within one round. Members also keep adding parts behind unsent ones, and repeat early parts at standbys.
+After three overflows the rate is below one write, and 17/16 a used round needs over a minute to restore it.

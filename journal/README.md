@@ -1,0 +1,96 @@
+# Journal
+
+Each page records one decision: the problem, the options with their figures, and what failed. A page describes the code of its time,
+and later pages can replace it. [docs/](../docs) describes the product. All reviews are by language models.
+
+## The padded round
+
+- [The count leak](count-leak.md)
+- [The padded round in workers and aggregators](padded-round.md)
+- [The count proof](count-proof.md)
+- [The selection circuit and its session](selection-circuit.md)
+- [The split share and the decoy keys](split-share.md)
+- [What overflows reveal, and the rules that prevent them](overflow-leak.md)
+- [The hold rule](hold-rule.md)
+- [Admission control](admission.md)
+- [The pacing state across restarts](pacing-state.md)
+
+## Cryptography
+
+- [The DPF construction](construction.md)
+- [The audit](audit.md)
+- [Table geometry and peeling](table.md)
+- [Attempt encryption](envelope.md)
+- [Sealed records and the inbox](seal.md)
+- [Packs, receipts and disclosures](packs.md)
+- [One curve library](curve-library.md)
+- [Retired keys](retired-keys.md)
+
+## Ordering and recovery
+
+- [The round protocol: departures from the initial design](round-protocol.md)
+- [Consensus: Tendermint's locks, certified views, abstention after a restart](consensus.md)
+- [Members as witnesses](witnesses.md)
+- [Failover of a member's worker](failover.md)
+- [The start-up barrier without a clock](restart-barrier.md)
+- [Catching up with padded blocks](catch-up.md)
+- [Has this node caught up?](caught-up.md)
+- [Ledger formats, receipts and operator procedures](ledger-formats.md)
+- [Limits of a configuration, and growing a roster](configuration-limits.md)
+
+## Members
+
+- [The boundary between a member's halves](member-boundary.md)
+- [A member's traffic and its disk](member-disk.md)
+- [The outbox and the writer](outbox.md)
+- [The archive and its search](archive.md)
+- [Resuming a batch](batch-resume.md)
+- [Answers of a node that is behind](fresh-reads.md)
+- [Bounding an HTTP listener](http-limits.md)
+- [Console: repeated posts and stable lists](console.md)
+
+## Storage and operations
+
+- [Storage: segments, a manifest-free index and a slotted state file](storage.md)
+- [Storage with full blocks](padded-storage.md)
+- [Binding directories to their node](directory-ownership.md)
+- [Operations: void rounds, diagnosis and pruning](operations.md)
+
+## Speed
+
+- [Servers on 1 Gbit/s links, and overload](server-links.md)
+- [Members on long lossy links and on slow links](lossy-links.md)
+- [Processor time outside the DPF](processor-time.md)
+- [The cost of a submission](submission-cost.md)
+- [The expansion kernel](kernel.md)
+- [The portable build at 6,000 members](portable-kernel.md)
+- [Send window, deadline, release and round duration](timing.md)
+- [Transport](transport.md)
+- [6,000 members on one machine](one-machine.md)
+- [Separate machines: feedback loops that one machine does not show](separate-machines.md)
+- [Member resources before padded rounds](member-resources.md)
+- [Benchmark method](benchmark-method.md)
+- [The baseline](baseline.md)
+- [Performance of the first release](first-release-performance.md)
+
+## Tests
+
+- [Checking each promise against a recorded run](promise-check.md)
+- [The fault harness and its checker](fault-harness.md)
+- [Deterministic simulation](simulation.md)
+- [The Spin model: fitting an exhaustive search into five minutes](model.md)
+- [What a member's packets show](wire-leak.md)
+- [Curious servers](curious-servers.md)
+- [Dishonest servers](dishonest-servers.md)
+- [Dishonest members](dishonest-members.md)
+- [Duration of `make test`](test-duration.md)
+
+## Reviews
+
+- [Review of the padded round](padded-round-review.md)
+- [Review of the cryptographic code](cryptographic-review.md)
+- [Assumptions about TCP and files, read against Linux](kernel-assumptions.md)
+- [Structure review](structure-review.md)
+- [Review of changed fault tests and of security fixes](test-review.md)
+- [Every warning, caveat and option](caveats.md)
+- [Trial by a new user](trial.md)
