@@ -115,7 +115,7 @@ func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) 
 	s.isDuplicate = holder != nil && holder.incarnation != header.Incarnation && holder.shareTime > s.openTime &&
 		now-holder.shareTime <= duplicateRounds*w.identity.Configuration.Parameters.RoundDuration
 	// Any other part may have been delayed since before a restart.
-	isCurrent := kind == protocol.KindLatePart && header.Round > w.closedRound
+	isCurrent := kind == protocol.KindLatePart && header.Round > w.closedRound && header.Round >= w.identity.Configuration.RoundAt(w.options.Clock.Now())
 	if !s.isDuplicate && isCurrent && header.ConfigurationSequence != protocol.ProbeSequence {
 		w.submitters[s.member], s.shareTime, s.incarnation = s, now, header.Incarnation
 	}

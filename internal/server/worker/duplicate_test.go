@@ -2,6 +2,7 @@ package worker
 
 import (
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
@@ -27,4 +28,17 @@ func TestOnlyAPunctualLatePartShowsARunningProcess(t *testing.T) {
 		isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: 2})
 		testutil.RequireEqual(t, name+": the newer process is a duplicate", !isClaimed, test.expected)
 	}
+}
+
+func TestPartThatWaitedForAPausedWorkerShowsNoRunningProcess(t *testing.T) {
+	f := newFanoutFixture()
+	older, _ := f.openSession(0)
+	newer, _ := f.openSession(0)
+	newer.openTime--
+	f.options.Clock.Adjust(10 * time.Second)
+	round := older.worker.identity.Configuration.RoundAt(older.worker.options.Clock.Now())
+	older.worker.closedRound = round - 2
+	older.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round - 1, Incarnation: 1})
+	isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: 2})
+	testutil.RequireEqual(t, "the newer process speaks for the member", isClaimed, true)
 }
