@@ -111,6 +111,14 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 	p.windowEnds[group] = protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, p.getTip().Round)
 }
 
+// checkStripeRequest checks the header that p sends to a standby, behind its late parts.
+func (s *simulation) checkStripeRequest(p *process, header protocol.SubmissionHeader) {
+	s.countEvent("fan-out/request to a standby")
+	if header.ConfigurationSequence != protocol.ProbeSequence || header.Round != p.latePartRound || header.Stripe.Count < 2 {
+		s.reportViolation(PropertyTraffic, "%s sent the header %+v without a part, expected a request for redundant stripes in round %d", p.machine.name, header, p.latePartRound)
+	}
+}
+
 // checkProbe checks a part of p that has padding instead of a share.
 func (s *simulation) checkProbe(p *process, kind node.Kind, round uint64, padding []byte) {
 	s.countEvent("round/probe")

@@ -44,6 +44,13 @@ func (c *roundChecker) checkPart(p *process, group uint8, kind node.Kind, frame 
 	s := c.sim
 	header, part, err := protocol.DecodeHeader[protocol.SubmissionHeader](frame)
 	must.Succeed(err)
+	if kind == protocol.KindLatePart && len(part) == 0 {
+		s.checkStripeRequest(p, header)
+		return
+	}
+	if kind == protocol.KindLatePart {
+		p.latePartRound = header.Round
+	}
 	if header.ConfigurationSequence == protocol.ProbeSequence {
 		s.checkProbe(p, kind, header.Round, part)
 		return

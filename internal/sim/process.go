@@ -60,6 +60,8 @@ type process struct {
 	releasedHeight uint64
 	// lastMessage is the latest server message that was checked.
 	lastMessage []byte
+	// latePartRound is the round of the latest late part, which may be a probe.
+	latePartRound uint64
 	// submission is the latest one of which a member has sent a part.
 	submission *sentSubmission
 	// sentRounds[g] is the latest round that a member has submitted to group g
