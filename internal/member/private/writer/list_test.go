@@ -151,3 +151,17 @@ func FuzzParseListCursor(f *testing.F) {
 		}
 	})
 }
+
+func TestSearchListsOnceWhatOnlyTheArchiveKnowsToBeSaved(t *testing.T) {
+	h := newArchiveHarness(t)
+	id := h.submitAll(newRecord("a", "member-1"))[0]
+	entries := h.sendRound()
+	h.appendBlock(h.view.NextRound-1, entries...)
+	h.requireSuccess(h.store.Append(h.chain.Blocks[h.chain.Tip.Height-1], h.chain.Tip))
+	scanAllBlocks(h.sent)
+	f := Filter{Query: "a"}
+	if items := h.listAllPages(f); len(items) != 1 || items[0].ID != id || items[0].State != StateSaved {
+		t.Errorf("the items are %+v, expected only the saved record %s", items, id)
+	}
+	testutil.RequireEqual(t, "count", must.Get(h.writer.CountItems(t.Context(), f)), 1)
+}

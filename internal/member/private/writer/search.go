@@ -53,7 +53,7 @@ func (w *Writer) lacksArchivedRecords(ctx context.Context, s *selection) bool {
 func (w *Writer) searchOutbox(ctx context.Context, s *selection, archivedHeight uint64) iter.Seq2[listedItem, error] {
 	var lastNumber uint64
 	var isArchived bool
-	return w.listStoredItems(ctx, s, func(stored *outbox.Item) bool {
+	matches := w.listStoredItems(ctx, s, func(stored *outbox.Item) bool {
 		if stored.GetOutcome() != outbox.OutcomeCertified || stored.Request.Progress.GetLastLocation().Height > archivedHeight {
 			return true
 		}
@@ -62,6 +62,17 @@ func (w *Writer) searchOutbox(ctx context.Context, s *selection, archivedHeight 
 		}
 		return !isArchived
 	})
+	return func(yield func(listedItem, error) bool) {
+		for listed, err := range matches {
+			// The archive can be ahead of the writer, above all after a restore.
+			if record, findErr := w.findArchivedRecord(cmp.Or(listed.RecordID, listed.ID)); err == nil && findErr == nil && record.Cursor.Height <= archivedHeight {
+				continue
+			}
+			if !yield(listed, err) {
+				return
+			}
+		}
+	}
 }
 
 // searchArchive yields the matching records up to archivedHeight. cursor.sequence is 0 for
