@@ -80,7 +80,7 @@ var otherMutations = []mutation{
 	)).withScenario("TestForkStopsAllNodesAcrossRestarts"),
 	newMutation("member ignores the start-up barrier", PropertyRetry, testutil.ReplaceSource(
 		"internal/member/public/node.go", "BarrierRound: links.barrierRound", "BarrierRound: min(links.barrierRound, 1)",
-	)),
+	)).withScenario("TestRestartedMemberWaitsForItsUndecidedAttempt"),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
 		"internal/member/mailbox/view.go", "protocol.GetAttemptWindowEnd(", "1e6+$0",
 	)),

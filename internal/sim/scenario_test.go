@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -89,6 +90,32 @@ func TestIdleMemberRepeatsNoRoundInWhichItCouldAttempt(t *testing.T) {
 			m.killProcess(s.now)
 		}
 		s.runUntil(endTime)
+		return nil
+	})
+}
+
+// The member restarts just after an attempt, so it misses no round and the hold rule
+// delays no entry. Only the start-up barrier then prevents an attempt in the next round.
+func TestRestartedMemberWaitsForItsUndecidedAttempt(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.runUntil(6 * time.Second)
+		m := s.listByRole(RoleMember)[0]
+		m.createRequest()
+		r := m.client.requests[0]
+		s.waitUntil(PropertyProgress, time.Millisecond, func() error {
+			if r.attemptRound == 0 {
+				return fmt.Errorf("request %s has no attempt", r.name)
+			}
+			return nil
+		})
+		// The shares arrive. Then each group can confirm its height, but none can order the round until endTime.
+		s.runUntil(s.now + s.network.maxDelay)
+		endTime := s.now + 2500*time.Millisecond
+		group, replicas := newMachineSet(s.listByGroup(0, RoleReplica)...), newMachineSet(s.listByRole(RoleReplica)...)
+		s.network.faults = append(s.network.faults, pathFault{sources: group, destinations: replicas &^ group, endTime: endTime})
+		m.killProcess(s.now)
+		s.runUntil(endTime)
+		testutil.RequireEqual(t, "the attempt is undecided", s.chain.getTip().Round < r.attemptRound, true)
 		return nil
 	})
 }
