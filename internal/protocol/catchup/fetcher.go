@@ -186,12 +186,14 @@ func (f *Fetcher) skipToPreferred(replicas []ledger.ServerID, height uint64) boo
 	if f.options.IsPreferred == nil || f.preferredDialCount >= len(replicas) {
 		return false
 	}
-	for range replicas {
-		if f.options.IsPreferred(replicas[f.sourceIndex%uint64(len(replicas))], height) {
+	// Only a match changes sourceIndex, because the rotation can include the bootstrap addresses.
+	for offset := range uint64(len(replicas)) {
+		index := (f.sourceIndex + offset) % uint64(len(replicas))
+		if f.options.IsPreferred(replicas[index], height) {
+			f.sourceIndex = index
 			f.preferredDialCount++
 			return true
 		}
-		f.sourceIndex++
 	}
 	return false
 }
