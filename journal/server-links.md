@@ -45,8 +45,9 @@ Processor overload has no estimate, so workers probe a shorter stride every 16 r
 | --- | --- |
 | fc08c4d | No block for 29 s, then stride 4 and overflows. The backlog outlasted the run |
 | Also: reports ask for stride 4 while members are late and no block arrives, and a block after such a gap has its stride in force at once | Gaps of 8, 12, 12 and 8 s, then the same stride 4 and overflows. Stride 1 returned 46 s after relief |
+| Those reports, and an estimate that drops to what stride 2 needs once members are late and stripes congested | Gaps of 13, 12, 12 and 8 s, and the same again. No stripe had left since the cap, so the estimate fell only after the first gap |
 
-We dropped the second version. It missed the target too, and an immediate stride changes limits that members already hold as final.
+We dropped both later versions. They missed the target too, and an immediate stride changes limits that members already hold as final.
 
 Its trace shows what remains. The link estimate falls only when a round has stripes, and by at most a quarter: it took 45 s to go from 117 to 44 MB/s,
 on a link of 34. Until then each block's stripes overflow the link's queue, heartbeats are lost with them, and servers lose their quorum. The estimate

@@ -33,6 +33,8 @@ type chain struct {
 	storageWork       chan struct{}
 	state             atomic.Pointer[chainState]
 	gap               atomic.Pointer[catchup.Gap]
+	// divergentHeight is the latest height whose certified block did not extend the ledger copy.
+	divergentHeight atomic.Uint64
 	// storeTip and retainedCount are copied from the store, whose own methods share locks with the private half.
 	storeTip      atomic.Pointer[ledger.Tip]
 	retainedCount atomic.Uint64
@@ -125,6 +127,7 @@ func (s *chainState) extend(tip ledger.Tip, header *ledger.Header) *chainState {
 
 // addBlock verifies block if it follows the tip or is the first of the gap. It ignores other heights.
 func (c *chain) addBlock(block *ledger.Block) error {
+	c.checkDivergence(block)
 	c.witness.CheckHeader(witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

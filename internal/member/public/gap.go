@@ -58,6 +58,18 @@ func (c *chain) fillGap(next verifiedBlock) error {
 	return nil
 }
 
+// checkDivergence notes an untrusted block that is certified as the first of the gap, but follows
+// another branch. The witness ignores that once its signers are retired, so it only raises an alarm.
+func (c *chain) checkDivergence(block *ledger.Block) {
+	c.mutex.Lock()
+	tip := c.queue.tip
+	c.mutex.Unlock()
+	other := witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate}
+	if block.Header.Height == tip.Height+1 && block.Header.PreviousHash != tip.Hash && other.Verify(tip.Configuration) == nil {
+		c.divergentHeight.Store(block.Header.Height)
+	}
+}
+
 // queueHeldBlocks moves the held blocks to the queue as far as it can take them. The caller holds the mutex.
 func (c *chain) queueHeldBlocks() {
 	for len(c.held) > 0 && c.held[0].tip.Height == c.queue.tip.Height+1 && !c.queue.isFull() {

@@ -81,3 +81,17 @@ func TestGapThatEndsInAnotherBranchIsAFork(t *testing.T) {
 	s.requireAlarm(AlarmFork, "9")
 	testutil.RequireEqual(t, "stored height", s.Store().Tip().Height, 8)
 }
+
+func TestCopyOnAnAbandonedBranchRaisesTheForkAlarmUntilItIsExtended(t *testing.T) {
+	s, other := newFixture(t), newFixture(t)
+	s.skipRounds(2)
+	other.Ledger.AppendBlock()
+	other.skipRounds(1)
+	testutil.RequireSuccess(t, s.chain.addBlock(s.Ledger.Blocks[0]))
+	s.chain.checkDivergence(other.Ledger.Blocks[1])
+	s.links.maintain(s.chain.getState())
+	s.requireAlarm(AlarmFork, "another branch")
+	testutil.RequireSuccess(t, s.chain.addBlock(s.Ledger.Blocks[1]))
+	s.links.maintain(s.chain.getState())
+	testutil.RequireEqual(t, "the alarm remains", s.hasAlarm(AlarmFork), false)
+}
