@@ -114,9 +114,10 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 // checkStripeRequest checks the header that p sends to a standby, behind its late parts.
 func (s *simulation) checkStripeRequest(p *process, header protocol.SubmissionHeader) {
 	s.countEvent("fan-out/request to a standby")
-	if header.ConfigurationSequence != protocol.ProbeSequence || header.Round != p.latePartRound || header.Stripe.Count < 2 {
-		s.reportViolation(PropertyTraffic, "%s sent the header %+v without a part, expected a request for redundant stripes in round %d", p.machine.name, header, p.latePartRound)
+	if header.ConfigurationSequence != protocol.ProbeSequence || header.Round != p.latePartRound || header.Stripe.Count < 2 || p.requestedStripes>>header.Stripe.Index&1 != 0 {
+		s.reportViolation(PropertyTraffic, "%s sent the header %+v without a part, expected one request per redundant stripe in round %d", p.machine.name, header, p.latePartRound)
 	}
+	p.requestedStripes |= 1 << header.Stripe.Index
 }
 
 // checkProbe checks a part of p that has padding instead of a share.

@@ -49,7 +49,7 @@ func (c *roundChecker) checkPart(p *process, group uint8, kind node.Kind, frame 
 		return
 	}
 	if kind == protocol.KindLatePart {
-		p.latePartRound = header.Round
+		p.latePartRound, p.requestedStripes = header.Round, 0
 	}
 	if header.ConfigurationSequence == protocol.ProbeSequence {
 		s.checkProbe(p, kind, header.Round, part)

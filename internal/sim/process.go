@@ -62,6 +62,8 @@ type process struct {
 	lastMessage []byte
 	// latePartRound is the round of the latest late part, which may be a probe.
 	latePartRound uint64
+	// requestedStripes has bit i set if a standby has been asked for stripe i since that part.
+	requestedStripes uint8
 	// submission is the latest one of which a member has sent a part.
 	submission *sentSubmission
 	// sentRounds[g] is the latest round that a member has submitted to group g

@@ -84,9 +84,9 @@ func TestGapThatEndsInAnotherBranchIsAFork(t *testing.T) {
 
 func TestCopyOnAnAbandonedBranchRaisesTheForkAlarmUntilItIsExtended(t *testing.T) {
 	s, other := newFixture(t), newFixture(t)
-	s.skipRounds(2)
+	s.skipRounds(4)
 	other.Ledger.AppendBlock()
-	other.skipRounds(1)
+	other.skipRounds(4)
 	testutil.RequireSuccess(t, s.chain.addBlock(s.Ledger.Blocks[0]))
 	s.chain.checkDivergence(other.Ledger.Blocks[1])
 	s.links.maintain(s.chain.getState())
