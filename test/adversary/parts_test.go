@@ -28,7 +28,7 @@ func TestFailoverRepeatsTheEarlyPartAndNoLatePart(t *testing.T) {
 				lateParts[id.Round] = append(lateParts[id.Round], part)
 			}
 		})
-		for target, test := range []struct{ percent, earlyCount int }{{-5, 2}, {4, 1}} {
+		for target, test := range []struct{ percent, earlyCount int }{{-1, 2}, {4, 1}} {
 			round := c.GetRound() + 2
 			c.target = target
 			c.Schedule(c.GetInstant(round, test.percent), func() {
