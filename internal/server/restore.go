@@ -32,6 +32,10 @@ type restoration struct {
 	missingHeight uint64
 	nextQueryTime time.Duration
 	isActive      bool
+	// endsWithChange is true if the last missing block has a change. Certificates above that cannot
+	// be verified before it, so the server then waits for the members' next proofs until proofDeadline.
+	endsWithChange bool
+	proofDeadline  time.Duration
 	// earlyBlocks are certified blocks that await their predecessors, by height.
 	earlyBlocks map[uint64]*ledger.Block
 	random      *rand.Rand
@@ -59,9 +63,14 @@ func (s *Server) updateRestoration(now time.Duration) {
 			s.recorder.ClearAlarm(telemetry.AlarmMissingBlocks)
 			clear(r.earlyBlocks)
 		}
+		if r.isActive && r.endsWithChange {
+			r.proofDeadline = now + (1<<ledger.MaxStrideShift+1)*s.tip.Configuration.Parameters.RoundDuration
+		}
 		r.missingHeight, r.isActive = 0, false
 		return
 	}
+	witnessed := s.monitor.GetWitnessed()
+	r.endsWithChange = witnessed != nil && witnessed.Header.HasChange()
 	if !r.isActive && r.missingHeight != firstHeight {
 		r.missingHeight, r.nextQueryTime = firstHeight, now+restoreDelay
 	}

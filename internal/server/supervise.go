@@ -109,7 +109,7 @@ func (s *Server) updateReadiness() {
 	if !isInRounds || isQuorumLost {
 		s.supervision.stallTime = now
 	}
-	isCurrent := s.evidence.fork == nil && !s.restoration.isActive && s.getKnownHeight() <= s.tip.Height+maxReadyLag
+	isCurrent := s.evidence.fork == nil && !s.restoration.isActive && now >= s.restoration.proofDeadline && s.getKnownHeight() <= s.tip.Height+maxReadyLag
 	s.supervision.pausedGroups = s.detector.GetGroupsWithoutQuorum()
 	if !isCurrent {
 		s.supervision.pausedGroups |= 1 << s.identity.Self.Group
