@@ -102,7 +102,7 @@ func (f *fault) flipBit() {
 func (f *fault) tearTail() {
 	const maxTailSize = 4096
 	f.editRandomFile(func(path string, data []byte) []byte {
-		if path != "/outbox/log" && path != "/outbox/history" {
+		if path != "/outbox/log" && path != "/outbox/finished" {
 			data = data[:len(data)-f.random.IntN(min(len(data), maxTailSize))]
 		}
 		for range f.random.IntN(maxTailSize) {
