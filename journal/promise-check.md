@@ -393,3 +393,23 @@ Changes to the tests themselves:
 | --- | --- |
 | After an outage of 10 minutes; of 5 s | 6.0 s; 7.9 s |
 | A newly admitted member, two runs | 8.7 s; 8.4 s |
+
+## The padded round on separate machines
+
+**1,113 faults on 12 machines, twice.** At 9626fb5 a search listed one record as both saved and submitted, because the archive was ahead of a restored
+outbox. That is fixed. At 60ad8b9 one member stopped, with an alarm: the torn-tail fault still exempted the outbox's old file name, and so cut both copies of a synced frame.
+
+**6,000 members, at f4341ca: not passed.** The run had 29 machines and 24 recording members. It went through an upgrade from edd0bbd, a change, power losses, rollbacks,
+a lost quorum, 160 ms with 0.5% loss, a restore of all replicas, and a group with empty disks. We stopped it nine minutes after the last fault, with 349 blocks.
+No rule on forks, duplicates, alterations, order, retractions or receipts was violated.
+
+| Violations | Finding |
+| --- | --- |
+| 19 `progress`, 5 `incomplete` | Members needed 142 s to upload 103 blocks, through two further faults. Rounds then stayed at stride 2 or 4, where debts fall by 0.2 a used round. Some workers estimated 314 to 684 Mbit/s on links without a cap, with no late member. We suspect that stripes which are overdue at any rate keep lowering it |
+| 3,027 `lost`, 118 `inbox`, 431 `time` | Recorders gave up while entries were queued; three members that we asked still had 656. We did not show that all of them were |
+| 3 `stale` | Replicas were ready at a change's block, since they cannot verify later proofs before it. They now wait five rounds there |
+| 15 `unheld` | In four of the five that we read, the recorder had stopped sampling, so the checker took the member for absent. **The fifth is unexplained:** the busiest member released 224 of 376 held entries in rounds 556 to 808, against an expected 138 |
+| 42 `traffic` | The five that we read are multiples of one part's size, in the first round after the restore. Not traced |
+
+**Simulator.** 83,350 seeds at 9626fb5 found a false `duplicate_key` alarm, a catch-up that dialed only 2 of 20 addresses, two slow resumptions, and a check that rejected
+requests to standbys. After the fixes, one of 100,000 seeds resumes too slowly.

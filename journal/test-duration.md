@@ -25,3 +25,8 @@ Not tried: more clusters at once, since `test/operations` already uses 1.6 cores
 | --- | --- | --- |
 | `TestWire/planted_delay` ran for more than 7 minutes | `meridian leakcheck` read `/proc/net/tcp` between two posts. With 138,000 sockets on the host, only 15 to 40% of the entries made their round, so each result was inconclusive | It lists concurrently, and only after the node opens a socket. With 191,000 sockets, 40 of 40 were on time and the subtest took 25 s |
 | "withheld blocks" with two groups: a lag of 6 blocks, limit 5 | Every second catch-up dial went to a responsive replica of any group. For some member keys, several in a row were dishonest | Three consecutive dials reach all groups. The lag was 2 or 3 in 40 runs |
+
+## With padded rounds
+
+At 9626fb5, `make test` needed 1,173 s on two cores before its last group of packages, with 2,284 s of processor time. A timeout of 120 s is part of that. Two tests failed, and both are
+fixed: a member lost its fork alarm, and a test raced with the latest early part. The target of ten minutes is missed.
