@@ -407,8 +407,8 @@ No rule on forks, duplicates, alterations, order, retractions or receipts was vi
 | --- | --- |
 | 19 `progress`, 5 `incomplete` | Members needed 142 s to upload 103 blocks, through two further faults. Rounds then stayed at stride 2 or 4, where debts fall by 0.2 a used round. Some workers estimated 314 to 684 Mbit/s on links without a cap, with no late member. We suspect that stripes which are overdue at any rate keep lowering it |
 | 3,027 `lost`, 118 `inbox`, 431 `time` | Recorders gave up while entries were queued; three members that we asked still had 656. We did not show that all of them were |
-| 3 `stale` | Replicas were ready at a change's block, since they cannot verify later proofs before it. They now wait five rounds there |
-| 15 `unheld` | In four of the five that we read, the recorder had stopped sampling, so the checker took the member for absent. **The fifth is unexplained:** the busiest member released 224 of 376 held entries in rounds 556 to 808, against an expected 138 |
+| 3 `stale` | Replicas were ready at a change's block, since they cannot verify later proofs before it. They now wait five rounds there, unless they got the block from a peer without restoring |
+| 15 `unheld` | Faults of the checker, not yet fixed. Thirteen follow their member's last sample, after which it counts as absent. Two vanish once unsaved entries are counted, whose readiness an ordering key spends on its oldest |
 | 42 `traffic` | The five that we read are multiples of one part's size, in the first round after the restore. Not traced |
 
 **Simulator.** 83,350 seeds at 9626fb5 found a false `duplicate_key` alarm, a catch-up that dialed only 2 of 20 addresses, two slow resumptions, and a check that rejected
