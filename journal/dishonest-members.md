@@ -39,3 +39,8 @@ Nothing was lost in any run. Jammers force the allowance down, so the busiest au
   400 ms deadline. That is the likely cause of the 225 ms above.
 - Partial or malformed submissions from more than 5% of the members meet the condition of the servers' exclusion alarm, which then
   names an innocent group. A group cannot tell a share that was never sent from one that another group dropped.
+
+## 600 bad members with padding
+
+One run each at 30f50a2, on one 32-core machine: `bench --external-members 600 --duration 25s --seed 11`. No round was void, and all 1,038 entries were saved.
+The p99 was 1.79 s with `honest`, 2.15 s with `bad-proofs` (+20.3%) and 2.11 s with `bad-decoys` (+18.2%). The target is +20%, and short runs vary by about as much.
