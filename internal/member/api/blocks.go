@@ -2,12 +2,17 @@ package api
 
 import (
 	"bytes"
-	"net/http"
 	"slices"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/ledger"
 )
+
+// blockHandler serves the ledger's blocks, singly, in pages and as events.
+type blockHandler struct {
+	freshReader
+	genesis *ledger.Genesis
+}
 
 // minRandomValueCount is far below the 251 distinct values that 1,024 random bytes have on
 // average. They have fewer with a probability under 2^-100.
@@ -22,19 +27,9 @@ func looksRandom(payload []byte) bool {
 	return len(payload) == ledger.MaxPayloadSize && bytes.Count(isSeen[:], []byte{1}) >= minRandomValueCount
 }
 
-func (s *Service) readBlock(height uint64) (*ledger.Block, error) {
-	if verified := s.store.Tip().Height; height == 0 || height > verified {
-		return nil, newError(http.StatusNotFound, "height %d does not exist; heights start at 1 and this node has verified up to %d", height, verified)
-	}
-	if first := s.store.FirstHeight(); height < first {
-		return nil, newError(http.StatusGone, "height %d is not retained; this node's first block has height %d", height, first)
-	}
-	return s.store.ReadBlock(height)
-}
-
 // describeBlock omits the entries that look random if isReadableOnly is set.
-func (s *Service) describeBlock(height uint64, isReadableOnly bool) (client.Block, error) {
-	block, err := s.readBlock(height)
+func (h blockHandler) describeBlock(height uint64, isReadableOnly bool) (client.Block, error) {
+	block, err := h.readBlock(height)
 	if err != nil {
 		return client.Block{}, err
 	}
@@ -47,7 +42,7 @@ func (s *Service) describeBlock(height uint64, isReadableOnly bool) (client.Bloc
 	header := block.Header
 	return client.Block{
 		Height: height, Round: header.Round, Hash: header.Hash(), PreviousHash: header.PreviousHash,
-		Time:             ledger.NewTimeline(s.options.Genesis, s.store.GetTransitions(height)).GetTime(header.Round),
+		Time:             ledger.NewTimeline(h.genesis, h.store.GetTransitions(height)).GetTime(header.Round),
 		ParticipantCount: int(header.ParticipantCount), Table: header.Table.String(), EntryCount: len(block.Entries), Entries: entries,
 		Certificate: convertSlice(block.Certificate, func(signed ledger.ReplicaSignature) client.ReplicaSignature {
 			return client.ReplicaSignature{Group: int(signed.Replica.Group), Replica: int(signed.Replica.Index), Signature: signed.Signature}
@@ -55,30 +50,30 @@ func (s *Service) describeBlock(height uint64, isReadableOnly bool) (client.Bloc
 	}, nil
 }
 
-func (s *Service) getBlock(r *request) error {
+func (h blockHandler) getBlock(r *request) error {
 	height, isReadableOnly := r.parseHeight("height", r.PathValue("height")), r.parseBool("readable")
-	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
-		return newFinalAnswer(s.describeBlock(height, isReadableOnly))
+	return h.serveRead(r, h.newLedgerSource(), func() (answer, error) {
+		return newFinalAnswer(h.describeBlock(height, isReadableOnly))
 	})
 }
 
 // listBlocks reads upwards from the parameter from, or downwards from the tip if that
 // is absent. The page is ascending in both cases.
-func (s *Service) listBlocks(r *request) error {
+func (h blockHandler) listBlocks(r *request) error {
 	from := r.query.Get("from")
 	fromHeight, limit, isReadableOnly := max(r.parseHeight("from", from), 1), r.parseLimit(), r.parseBool("readable")
-	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
-		tipHeight, blocks, size := s.store.Tip().Height, []client.Block{}, 0
+	return h.serveRead(r, h.newLedgerSource(), func() (answer, error) {
+		tipHeight, blocks, size := h.store.Tip().Height, []client.Block{}, 0
 		isFull := func() bool { return len(blocks) == limit || size >= maxPageSize }
 		for !isFull() {
 			height := fromHeight + uint64(len(blocks))
 			if from == "" {
 				height = tipHeight - uint64(len(blocks))
 			}
-			if height > tipHeight || from == "" && height < max(s.store.FirstHeight(), 1) {
+			if height > tipHeight || from == "" && height < max(h.store.FirstHeight(), 1) {
 				break
 			}
-			block, err := s.describeBlock(height, isReadableOnly)
+			block, err := h.describeBlock(height, isReadableOnly)
 			if err != nil {
 				return answer{}, err
 			}

@@ -11,19 +11,19 @@ const heartbeatInterval = 15 * time.Second
 
 // streamEvents reads every block from the store, so a slow client needs no buffer and
 // misses nothing.
-func (s *Service) streamEvents(r *request) error {
+func (h blockHandler) streamEvents(r *request) error {
 	from, lastID := r.query.Get("from"), r.Header.Get("Last-Event-ID")
 	sentHeight, isReadableOnly := max(r.parseHeight("from", from), 1)-1, r.parseBool("readable")
 	if lastID != "" {
 		sentHeight = r.parseHeight("header Last-Event-ID", lastID)
 	}
 	// A later error ends the stream, and is reported here when the client resumes.
-	_, err := s.readFresh(r, source{s.checkCaughtUp, s.node.Changed}, func() (_ answer, err error) {
-		if tipHeight := s.store.Tip().Height; from == "" && lastID == "" {
+	_, err := h.readFresh(r, source{h.checkCaughtUp, h.node.Changed}, func() (_ answer, err error) {
+		if tipHeight := h.store.Tip().Height; from == "" && lastID == "" {
 			sentHeight = tipHeight
 			return answer{}, nil
 		} else if sentHeight < tipHeight {
-			_, err = s.readBlock(sentHeight + 1)
+			_, err = h.readBlock(sentHeight + 1)
 		}
 		return newFinalAnswer(nil, err)
 	})
@@ -33,19 +33,19 @@ func (s *Service) streamEvents(r *request) error {
 	r.GetResponseHeader().Set("Content-Type", "text/event-stream")
 	// nginx and similar proxies otherwise hold events back.
 	r.GetResponseHeader().Set("X-Accel-Buffering", "no")
-	s.writeEvents(r, sentHeight, isReadableOnly)
+	h.writeEvents(r, sentHeight, isReadableOnly)
 	return nil
 }
 
 // writeEvents returns once the client has disconnected or a block is unreadable.
-func (s *Service) writeEvents(r *request, sentHeight uint64, isReadableOnly bool) {
+func (h blockHandler) writeEvents(r *request, sentHeight uint64, isReadableOnly bool) {
 	var heartbeatTime time.Time
 	for err := error(nil); err == nil && r.Context().Err() == nil; {
-		changed := s.node.Changed()
+		changed := h.node.Changed()
 		switch {
-		case sentHeight < s.store.Tip().Height:
+		case sentHeight < h.store.Tip().Height:
 			sentHeight++
-			err = s.writeEvent(r, sentHeight, isReadableOnly)
+			err = h.writeEvent(r, sentHeight, isReadableOnly)
 		case time.Now().Before(heartbeatTime):
 			r.Suspend(func() { r.waitForSignal(changed, time.Until(heartbeatTime)) })
 			continue
@@ -56,8 +56,8 @@ func (s *Service) writeEvents(r *request, sentHeight uint64, isReadableOnly bool
 	}
 }
 
-func (s *Service) writeEvent(r *request, height uint64, isReadableOnly bool) error {
-	block, err := s.describeBlock(height, isReadableOnly)
+func (h blockHandler) writeEvent(r *request, height uint64, isReadableOnly bool) error {
+	block, err := h.describeBlock(height, isReadableOnly)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,9 @@ var cutOffAlarms = []string{
 	public.AlarmRevoked, public.AlarmDuplicateKey, public.AlarmStorage, public.AlarmFork,
 }
 
+// freshReader repeats or refuses a read of the node until its answer is right.
+type freshReader struct{ nodeView }
+
 // source is the part of the node's state from which a read is answered.
 type source struct {
 	// checkCurrent fails unless the source has everything that was saved when the request arrived.
@@ -73,8 +76,8 @@ func newPageAnswer(page any, length int, isFinal bool) (answer, error) {
 }
 
 // serveRead is readFresh followed by the JSON response.
-func (s *Service) serveRead(r *request, from source, read func() (answer, error)) error {
-	value, err := s.readFresh(r, from, read)
+func (f freshReader) serveRead(r *request, from source, read func() (answer, error)) error {
+	value, err := f.readFresh(r, from, read)
 	if err != nil {
 		return err
 	}
@@ -82,12 +85,12 @@ func (s *Service) serveRead(r *request, from source, read func() (answer, error)
 }
 
 // readFresh repeats read until its answer is right, and no longer awaited.
-func (s *Service) readFresh(r *request, from source, read func() (answer, error)) (any, error) {
+func (f freshReader) readFresh(r *request, from source, read func() (answer, error)) (any, error) {
 	waitDeadline, allowsStale := time.Now().Add(r.parseWait()), r.parseBool("stale")
 	if r.parseErr != nil {
 		return nil, r.parseErr
 	}
-	checks := [validityCount]func() error{from.checkCurrent, s.checkNotCatchingUp, s.checkNotForked}
+	checks := [validityCount]func() error{from.checkCurrent, f.checkNotCatchingUp, f.checkNotForked}
 	for {
 		// The checks precede the read, since a source only advances.
 		changed := from.getChanged()
@@ -109,21 +112,21 @@ func (s *Service) readFresh(r *request, from source, read func() (answer, error)
 		if allowsStale || failures[required] == nil {
 			return result.value, err
 		}
-		if err := s.waitForCheck(r, checks[required]); err != nil {
+		if err := f.waitForCheck(r, checks[required]); err != nil {
 			return nil, err
 		}
-		checks[required] = s.checkNotForked
+		checks[required] = f.checkNotForked
 	}
 }
 
 // waitForCheck returns once check succeeds. It fails with status 503 if the node is cut
 // off, or too slow to catch up.
-func (s *Service) waitForCheck(r *request, check func() error) (err error) {
-	timeout := catchUpTimeout + 2*s.store.Tip().Configuration.Parameters.RoundDuration<<s.node.GetHealth().StrideShift
+func (f freshReader) waitForCheck(r *request, check func() error) (err error) {
+	timeout := catchUpTimeout + 2*f.store.Tip().Configuration.Parameters.RoundDuration<<f.node.GetHealth().StrideShift
 	startTime := time.Now()
 	r.Suspend(func() {
-		for err = check(); err != nil && time.Since(startTime) < timeout && r.Context().Err() == nil && !s.isCutOff(); err = check() {
-			r.waitForSignal(s.node.Changed(), min(minPollInterval+time.Since(startTime)/4, maxPollInterval))
+		for err = check(); err != nil && time.Since(startTime) < timeout && r.Context().Err() == nil && !f.isCutOff(); err = check() {
+			r.waitForSignal(f.node.Changed(), min(minPollInterval+time.Since(startTime)/4, maxPollInterval))
 		}
 	})
 	if err != nil && check() != nil {
@@ -141,14 +144,14 @@ func (r *request) waitForSignal(signal <-chan struct{}, timeout time.Duration) {
 }
 
 // checkCaughtUp tolerates a delay of a few rounds.
-func (s *Service) checkCaughtUp() error { return s.node.CheckCaughtUp(public.ReadBarrier{}) }
+func (f freshReader) checkCaughtUp() error { return f.node.CheckCaughtUp(public.ReadBarrier{}) }
 
 // checkAlarms fails if the node is behind and has an alarm of one of kinds.
-func (s *Service) checkAlarms(kinds ...string) error {
-	if s.checkCaughtUp() == nil {
+func (f freshReader) checkAlarms(kinds ...string) error {
+	if f.checkCaughtUp() == nil {
 		return nil
 	}
-	for _, alarm := range s.node.GetHealth().Alarms {
+	for _, alarm := range f.node.GetHealth().Alarms {
 		if slices.Contains(kinds, alarm.Kind) {
 			return errors.New(alarm.Message)
 		}
@@ -156,53 +159,70 @@ func (s *Service) checkAlarms(kinds ...string) error {
 	return nil
 }
 
-func (s *Service) isCutOff() bool        { return s.checkAlarms(cutOffAlarms...) != nil }
-func (s *Service) checkNotForked() error { return s.checkAlarms(public.AlarmFork) }
+func (f freshReader) isCutOff() bool        { return f.checkAlarms(cutOffAlarms...) != nil }
+func (f freshReader) checkNotForked() error { return f.checkAlarms(public.AlarmFork) }
 
-func (s *Service) checkNotCatchingUp() error {
-	if s.isCutOff() {
-		return s.checkNotForked()
+func (f freshReader) checkNotCatchingUp() error {
+	if f.isCutOff() {
+		return f.checkNotForked()
 	}
-	return s.checkCaughtUp()
+	return f.checkCaughtUp()
 }
 
 // newLedgerSource returns the source for the stored blocks.
-func (s *Service) newLedgerSource() source {
-	barrier := s.node.NewReadBarrier()
-	return source{func() error { return s.node.CheckCaughtUp(barrier) }, s.node.Changed}
+func (f freshReader) newLedgerSource() source {
+	barrier := f.node.NewReadBarrier()
+	return source{func() error { return f.node.CheckCaughtUp(barrier) }, f.node.Changed}
 }
 
 // newRecordSource returns the source for the outbox and the archives among components.
-func (s *Service) newRecordSource(components component) source {
-	blocks := s.newLedgerSource()
-	from := source{getChanged: s.node.Changed, checkCurrent: func() error {
-		if err := blocks.checkCurrent(); err != nil && !s.hasFinalBlock() {
+func (f freshReader) newRecordSource(components component) source {
+	blocks := f.newLedgerSource()
+	from := source{getChanged: f.node.Changed, checkCurrent: func() error {
+		if err := blocks.checkCurrent(); err != nil && !f.hasFinalBlock() {
 			return err
 		}
-		return s.checkScanned(components)
+		return f.checkScanned(components)
 	}}
 	if components == componentReceived {
-		from.getChanged = s.node.Received().Changed
+		from.getChanged = f.node.Received().Changed
 	}
 	return from
 }
 
 // hasFinalBlock reports whether the store has the block that revoked the member, which
 // gets no later one.
-func (s *Service) hasFinalBlock() bool {
-	health := s.node.GetHealth()
-	return health.Membership == mailbox.MembershipRevoked && health.TipHeight == s.store.Tip().Height
+func (f freshReader) hasFinalBlock() bool {
+	health := f.node.GetHealth()
+	return health.Membership == mailbox.MembershipRevoked && health.TipHeight == f.store.Tip().Height
 }
 
-func (s *Service) checkScanned(components component) error {
-	if err := s.checkOpen(components); err != nil {
+func (f freshReader) checkScanned(components component) error {
+	if err := f.checkOpen(components); err != nil {
 		return err
 	}
-	height := s.store.Tip().Height
-	for _, scanner := range s.listScanners(components) {
+	height := f.store.Tip().Height
+	for _, scanner := range f.listScanners(components) {
 		if progress := scanner.GetProgress(); progress.Height < height {
 			return errors.Join(fmt.Errorf("the node has scanned its blocks for records up to height %d of %d", progress.Height, height), progress.Err)
 		}
 	}
 	return nil
+}
+
+// waitUntilOpen fails with status 503 unless all of components are open, or open soon.
+func (f freshReader) waitUntilOpen(r *request, components component) error {
+	switch err := f.checkOpen(components); {
+	case errors.Is(err, errStarting):
+		return f.waitForCheck(r, func() error { return f.checkOpen(components) })
+	case err != nil:
+		return newError(http.StatusServiceUnavailable, "%v", err)
+	}
+	return nil
+}
+
+// checkRoster fails unless the node knows the roster in force. It may still lack older blocks.
+func (f freshReader) checkRoster() error {
+	_, err := f.node.GetCurrentTip()
+	return err
 }

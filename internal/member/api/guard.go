@@ -10,6 +10,20 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// guard decides who may send a request.
+type guard struct {
+	allowsRemote bool
+	grants       []grant
+}
+
+func newGuard(options Options) *guard {
+	g := &guard{allowsRemote: options.AllowRemote}
+	for token, permissions := range options.Tokens {
+		g.grants = append(g.grants, grant{hashToken(token), permissions})
+	}
+	return g
+}
+
 // setSecurityHeaders forbids caching a response, and using it from another origin.
 // The console replaces the content security policy with its own.
 func setSecurityHeaders(header http.Header) {
@@ -22,8 +36,8 @@ func setSecurityHeaders(header http.Header) {
 }
 
 // checkSource refuses requests from other machines and from other web origins.
-func (s *Service) checkSource(r *http.Request) error {
-	if !s.options.AllowRemote {
+func (g *guard) checkSource(r *http.Request) error {
+	if !g.allowsRemote {
 		if !isLoopbackHost(r.RemoteAddr) {
 			return newError(http.StatusForbidden, "peer address %q is not loopback, and remote access is disabled", r.RemoteAddr)
 		}
@@ -75,21 +89,21 @@ type grant struct {
 
 // findPermissions returns the rights of the request's token. It compares digests in
 // constant time, which also hides the tokens' lengths.
-func (s *Service) findPermissions(r *http.Request) (granted Permission) {
+func (g *guard) findPermissions(r *http.Request) (granted Permission) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || strings.TrimSpace(token) == "" {
 		return 0
 	}
 	digest := hashToken(strings.TrimSpace(token))
-	for _, grant := range s.grants {
+	for _, grant := range g.grants {
 		granted |= grant.permissions * Permission(subtle.ConstantTimeCompare(digest[:], grant.digest[:]))
 	}
 	return granted
 }
 
 // checkToken requires one of permissions, unless that is empty.
-func (s *Service) checkToken(r *http.Request, permissions Permission) error {
-	switch granted := s.findPermissions(r); {
+func (g *guard) checkToken(r *http.Request, permissions Permission) error {
+	switch granted := g.findPermissions(r); {
 	case permissions == 0:
 	case granted == 0:
 		return newError(http.StatusUnauthorized, "header Authorization must be Bearer TOKEN, with the content of one of the node's token files")

@@ -11,15 +11,15 @@ import (
 	"meridian.example/meridian/internal/version"
 )
 
-func (s *Service) getHealth(r *request) error {
-	health, granted := s.collectHealth(), s.findPermissions(r.Request.Request)
+func (h statusHandler) getHealth(r *request) error {
+	health, granted := h.collectHealth(), h.guard.findPermissions(r.Request.Request)
 	for permission, name := range map[Permission]string{PermissionMetrics: "metrics", PermissionRead: "read", PermissionPost: "post"} {
 		if granted&permission != 0 {
 			health.Permissions = append(health.Permissions, name)
 		}
 	}
 	slices.Sort(health.Permissions)
-	if outbox := s.node.Writer(); outbox != nil && granted&PermissionRead != 0 {
+	if outbox := h.node.Writer(); outbox != nil && granted&PermissionRead != 0 {
 		for index, traffic := range health.Traffic {
 			health.Traffic[index].SavedEntryCount = outbox.GetSavedEntryCount(traffic.Round)
 		}
@@ -27,10 +27,10 @@ func (s *Service) getHealth(r *request) error {
 	return r.WriteJSON(http.StatusOK, health)
 }
 
-func (s *Service) collectHealth() client.Health {
-	health := s.node.GetHealth()
+func (h statusHandler) collectHealth() client.Health {
+	health := h.node.GetHealth()
 	alarms := convertSlice(health.Alarms, func(alarm public.Alarm) client.Alarm { return client.Alarm(alarm) })
-	for _, scanner := range s.listScanners(componentsAll) {
+	for _, scanner := range h.listScanners(componentsAll) {
 		alarms = append(alarms, scanner.ListAlarms()...)
 	}
 	return client.Health{
@@ -54,12 +54,12 @@ func convertTraffic(traffic public.RoundTraffic) client.RoundTraffic {
 	return client.RoundTraffic{Round: traffic.Round, UploadBytes: traffic.UploadBytes, DownloadBytes: traffic.DownloadBytes, IsAccepted: traffic.IsAccepted}
 }
 
-func (s *Service) getLiveness(r *request) error { return r.WriteJSON(http.StatusOK, struct{}{}) }
+func (h statusHandler) getLiveness(r *request) error { return r.WriteJSON(http.StatusOK, struct{}{}) }
 
 // getReadiness needs no token, so it depends only on the public half.
-func (s *Service) getReadiness(r *request) error {
-	if s.checkCaughtUp() != nil {
+func (h statusHandler) getReadiness(r *request) error {
+	if h.checkCaughtUp() != nil {
 		return newError(http.StatusServiceUnavailable, "the node does not have the ledger's latest block; GET /v1/health has the cause")
 	}
-	return s.getLiveness(r)
+	return h.getLiveness(r)
 }

@@ -16,15 +16,15 @@ const metricPrefix = "meridian_member_"
 // metrics is the prometheus.Collector of a member. It reads the node's state only
 // when it is scraped.
 type metrics struct {
-	service  *Service
+	status   statusHandler
 	requests *prometheus.CounterVec
 	registry *prometheus.Registry
 }
 
-func newMetrics(service *Service) *metrics {
+func newMetrics(status statusHandler) *metrics {
 	registry := prometheus.NewRegistry()
 	m := &metrics{
-		service: service,
+		status: status,
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "api_requests_total", Help: "API requests.",
 		}, []string{"path", "code"}),
@@ -50,7 +50,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	emit := func(kind prometheus.ValueType, name, help string, value float64) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), kind, value)
 	}
-	health := m.service.collectHealth()
+	health := m.status.collectHealth()
 	emit(gauge, "height", "Height of the latest verified block.", float64(health.Height))
 	emit(gauge, "round", "Current round by ledger time.", float64(health.Round))
 	emit(gauge, "caught_up", "1 if the node has the ledger's latest block.", convertBool(health.IsCaughtUp))
@@ -63,11 +63,11 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	emit(counter, "sent_rounds_total", "Rounds for which a submission was sent.", float64(health.SentRoundCount))
 	emit(counter, "upload_bytes_total", "Bytes of round frames sent.", float64(health.UploadBytes))
 	emit(counter, "download_bytes_total", "Bytes of round frames received.", float64(health.DownloadBytes))
-	if outbox := m.service.node.Writer(); outbox != nil {
+	if outbox := m.status.node.Writer(); outbox != nil {
 		emit(gauge, "queued_entries", "Entries in the outbox that are not yet saved.", float64(outbox.GetQueuedCount()))
 		emit(counter, "failed_submissions_total", "Submissions that became failed or unverifiable.", float64(outbox.GetFailedCount()))
 	}
-	if inbox := m.service.node.Received(); inbox != nil {
+	if inbox := m.status.node.Received(); inbox != nil {
 		progress := inbox.GetProgress()
 		emit(gauge, "inbox_height", "Height up to which the inbox has scanned the ledger.", float64(progress.Height))
 		emit(gauge, "inbox_records", "Records in the inbox.", float64(progress.RecordCount))
@@ -87,4 +87,4 @@ func convertBool(value bool) float64 {
 	return 0
 }
 
-func (s *Service) getMetrics(r *request) error { return r.WriteMetrics(s.metrics.registry) }
+func (m *metrics) getMetrics(r *request) error { return r.WriteMetrics(m.registry) }

@@ -31,6 +31,12 @@ type Node interface {
 	GetFailure(alarmKind string) error
 }
 
+// nodeView reads the node's stores as they are, even if they are behind the ledger.
+type nodeView struct {
+	node  Node
+	store *store.Store
+}
+
 // component is a set of the node's private stores. Each can fail to open by itself.
 type component int
 
@@ -44,43 +50,50 @@ const (
 var errStarting = errors.New("the node is starting")
 
 // checkOpen fails unless all of components are open.
-func (s *Service) checkOpen(components component) error {
+func (v nodeView) checkOpen(components component) error {
 	var name, alarmKind string
 	switch {
-	case components&componentOutbox != 0 && s.node.Writer() == nil:
+	case components&componentOutbox != 0 && v.node.Writer() == nil:
 		name, alarmKind = "the outbox", member.AlarmOutbox
-	case components&componentSent != 0 && s.node.Sent() == nil:
+	case components&componentSent != 0 && v.node.Sent() == nil:
 		name, alarmKind = "the archive of sent records", member.AlarmSentArchive
-	case components&componentReceived != 0 && s.node.Received() == nil:
+	case components&componentReceived != 0 && v.node.Received() == nil:
 		name, alarmKind = "the inbox", member.AlarmInbox
 	default:
 		return nil
 	}
-	return fmt.Errorf("%s is not open: %w", name, cmp.Or(s.node.GetFailure(alarmKind), errStarting))
-}
-
-// waitUntilOpen fails with status 503 unless all of components are open, or open soon.
-func (s *Service) waitUntilOpen(r *request, components component) error {
-	switch err := s.checkOpen(components); {
-	case errors.Is(err, errStarting):
-		return s.waitForCheck(r, func() error { return s.checkOpen(components) })
-	case err != nil:
-		return newError(http.StatusServiceUnavailable, "%v", err)
-	}
-	return nil
+	return fmt.Errorf("%s is not open: %w", name, cmp.Or(v.node.GetFailure(alarmKind), errStarting))
 }
 
 // listScanners returns the open scanners among components.
-func (s *Service) listScanners(components component) (scanners []*inbox.Scanner) {
-	if scanner := s.node.Received(); scanner != nil && components&componentReceived != 0 {
+func (v nodeView) listScanners(components component) (scanners []*inbox.Scanner) {
+	if scanner := v.node.Received(); scanner != nil && components&componentReceived != 0 {
 		scanners = append(scanners, scanner)
 	}
-	if scanner := s.node.Sent(); scanner != nil && components&componentSent != 0 {
+	if scanner := v.node.Sent(); scanner != nil && components&componentSent != 0 {
 		scanners = append(scanners, scanner)
 	}
 	return scanners
 }
 
-func (s *Service) mergeArchives(components component) archive.Reader {
-	return archive.Merge(convertSlice(s.listScanners(components), func(scanner *inbox.Scanner) *archive.Archive { return scanner.Archive })...)
+func (v nodeView) mergeArchives(components component) archive.Reader {
+	return archive.Merge(convertSlice(v.listScanners(components), func(scanner *inbox.Scanner) *archive.Archive { return scanner.Archive })...)
+}
+
+func (v nodeView) readBlock(height uint64) (*ledger.Block, error) {
+	if verified := v.store.Tip().Height; height == 0 || height > verified {
+		return nil, newError(http.StatusNotFound, "height %d does not exist; heights start at 1 and this node has verified up to %d", height, verified)
+	}
+	if first := v.store.FirstHeight(); height < first {
+		return nil, newError(http.StatusGone, "height %d is not retained; this node's first block has height %d", height, first)
+	}
+	return v.store.ReadBlock(height)
+}
+
+func (v nodeView) findArchivedRecord(id ledger.Hash) (archive.Record, error) {
+	record, err := v.mergeArchives(componentsAll).GetRecord(id)
+	if errors.Is(err, archive.ErrNotFound) {
+		err = newError(http.StatusNotFound, "record %s is neither in this node's outbox nor in its inbox", id)
+	}
+	return record, err
 }

@@ -16,12 +16,12 @@ import (
 const stateUnknown = writer.State(client.StateUnknown)
 
 // findStatus also finds a sealed record that was saved before the outbox was lost.
-func (s *Service) findStatus(id ledger.Hash) (writer.Status, error) {
-	status, err := s.findOutboxStatus(id)
-	if status.State != stateUnknown || s.node.Sent() == nil {
+func (v nodeView) findStatus(id ledger.Hash) (writer.Status, error) {
+	status, err := v.findOutboxStatus(id)
+	if status.State != stateUnknown || v.node.Sent() == nil {
 		return status, err
 	}
-	record, err := s.node.Sent().GetRecord(id)
+	record, err := v.node.Sent().GetRecord(id)
 	if errors.Is(err, archive.ErrNotFound) {
 		return status, nil
 	}
@@ -30,8 +30,8 @@ func (s *Service) findStatus(id ledger.Hash) (writer.Status, error) {
 	return status, err
 }
 
-func (s *Service) findOutboxStatus(id ledger.Hash) (writer.Status, error) {
-	status, err := s.node.Writer().GetStatus(id)
+func (v nodeView) findOutboxStatus(id ledger.Hash) (writer.Status, error) {
+	status, err := v.node.Writer().GetStatus(id)
 	if errors.Is(err, writer.ErrNotFound) {
 		return writer.Status{ID: id, RecordID: id, State: stateUnknown}, nil
 	}
@@ -51,10 +51,10 @@ func newProgressAnswer(statuses ...writer.Status) answer {
 	return result
 }
 
-func (s *Service) getEntry(r *request) error {
+func (h submissionHandler) getEntry(r *request) error {
 	id := r.parseID()
-	return s.serveRead(r, s.newRecordSource(componentOutbox|componentSent), func() (answer, error) {
-		status, err := s.findStatus(id)
+	return h.serveRead(r, h.newRecordSource(componentOutbox|componentSent), func() (answer, error) {
+		status, err := h.findStatus(id)
 		if status.State == stateUnknown {
 			return answer{}, newError(http.StatusNotFound, "id %s is not in this node's outbox; GET /v1/entries/{id}/receipt finds any saved entry", id)
 		}
@@ -64,7 +64,7 @@ func (s *Service) getEntry(r *request) error {
 	})
 }
 
-func (s *Service) getBatchStatus(r *request) error {
+func (h submissionHandler) getBatchStatus(r *request) error {
 	var body client.BatchStatusRequest
 	if err := r.readJSON(&body); err != nil {
 		return err
@@ -72,10 +72,10 @@ func (s *Service) getBatchStatus(r *request) error {
 	if len(body.IDs) > client.MaxBatchItemCount {
 		return newError(http.StatusRequestEntityTooLarge, "ids has %d elements, limit is %d", len(body.IDs), client.MaxBatchItemCount)
 	}
-	return s.serveRead(r, s.newRecordSource(componentOutbox|componentSent), func() (answer, error) {
+	return h.serveRead(r, h.newRecordSource(componentOutbox|componentSent), func() (answer, error) {
 		var statuses []writer.Status
 		for _, id := range gate.All(body.IDs) {
-			status, err := s.findStatus(id)
+			status, err := h.findStatus(id)
 			if err != nil {
 				return answer{}, err
 			}

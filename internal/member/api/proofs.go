@@ -7,18 +7,25 @@ import (
 	"net/http"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/ledger"
 )
 
+// proofHandler serves receipts, disclosures and checkpoints.
+type proofHandler struct {
+	freshReader
+	keyring *config.Keyring
+}
+
 // serveProof answers with the result of prove for the ledger's ID of the path's record or
 // entry, which must not be an unsaved submission.
-func (s *Service) serveProof(r *request, prove func(id ledger.Hash) (answer, error)) error {
+func (h proofHandler) serveProof(r *request, prove func(id ledger.Hash) (answer, error)) error {
 	id := r.parseID()
-	return s.serveRead(r, s.newRecordSource(componentsAll), func() (answer, error) {
+	return h.serveRead(r, h.newRecordSource(componentsAll), func() (answer, error) {
 		// The status is read first, so that "saved but absent" can only mean pruned.
-		status, err := s.findStatus(id)
+		status, err := h.findStatus(id)
 		switch {
 		case err != nil:
 			return answer{}, err
@@ -35,9 +42,9 @@ func (s *Service) serveProof(r *request, prove func(id ledger.Hash) (answer, err
 	})
 }
 
-func (s *Service) getReceipt(r *request) error {
-	return s.serveProof(r, func(id ledger.Hash) (answer, error) {
-		receipt, isFinal, err := s.buildReceipt(id)
+func (h proofHandler) getReceipt(r *request) error {
+	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
+		receipt, isFinal, err := h.buildReceipt(id)
 		if isFinal {
 			return newFinalAnswer(receipt, err)
 		}
@@ -47,35 +54,35 @@ func (s *Service) getReceipt(r *request) error {
 
 // buildReceipt proves a whole record of this member, or any entry of the retained blocks.
 // The result is not final while the scans may still find that the entry begins a record.
-func (s *Service) buildReceipt(id ledger.Hash) (_ *ledger.Receipt, isFinal bool, _ error) {
-	receipt, err := s.mergeArchives(componentsAll).GetReceipt(id)
+func (h proofHandler) buildReceipt(id ledger.Hash) (_ *ledger.Receipt, isFinal bool, _ error) {
+	receipt, err := h.mergeArchives(componentsAll).GetReceipt(id)
 	if !errors.Is(err, archive.ErrNotFound) {
 		return receipt, true, err
 	}
-	location, isFound, err := s.store.FindEntry(id)
+	location, isFound, err := h.store.FindEntry(id)
 	if !isFound {
-		return nil, false, cmp.Or(err, newError(http.StatusNotFound, "entry %s is not in this node's ledger copy, which starts at height %d", id, s.store.FirstHeight()))
+		return nil, false, cmp.Or(err, newError(http.StatusNotFound, "entry %s is not in this node's ledger copy, which starts at height %d", id, h.store.FirstHeight()))
 	}
-	block, err := s.readBlock(location.Height)
+	block, err := h.readBlock(location.Height)
 	if err != nil {
 		return nil, false, err
 	}
-	tip := s.store.Tip()
-	receipt, err = ledger.NewReceipt(tip.LedgerID, s.store.GetTransitions(tip.Height), block, location.Index)
+	tip := h.store.Tip()
+	receipt, err = ledger.NewReceipt(tip.LedgerID, h.store.GetTransitions(tip.Height), block, location.Index)
 	return receipt, !looksRandom(block.Entries[location.Index].Payload), err
 }
 
-func (s *Service) listRecordReceipts(r *request) error {
-	return s.serveProof(r, func(id ledger.Hash) (answer, error) {
-		if _, err := s.findArchivedRecord(id); err != nil {
+func (h proofHandler) listRecordReceipts(r *request) error {
+	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
+		if _, err := h.findArchivedRecord(id); err != nil {
 			return answer{}, err
 		}
-		receipts, err := s.mergeArchives(componentsAll).ListEntryReceipts(id)
+		receipts, err := h.mergeArchives(componentsAll).ListEntryReceipts(id)
 		return newFinalAnswer(newListStream("receipts", receipts), err)
 	})
 }
 
-func (s *Service) proveAuthorship(r *request) error {
+func (h proofHandler) proveAuthorship(r *request) error {
 	var body client.AuthorshipRequest
 	if err := r.readJSON(&body); err != nil {
 		return err
@@ -83,29 +90,29 @@ func (s *Service) proveAuthorship(r *request) error {
 	if size := len(body.Statement); size > client.MaxStatementSize {
 		return newError(http.StatusRequestEntityTooLarge, "statement has %d bytes, limit is %d", size, client.MaxStatementSize)
 	}
-	return s.serveProof(r, func(id ledger.Hash) (answer, error) {
-		receipt, err := s.buildAuthorshipProof(id, body.Statement)
+	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
+		receipt, err := h.buildAuthorshipProof(id, body.Statement)
 		return answer{value: receipt}, err
 	})
 }
 
-func (s *Service) buildAuthorshipProof(id ledger.Hash, statement string) (*ledger.Receipt, error) {
+func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (*ledger.Receipt, error) {
 	// The configuration is read first, so that the receipt's transitions lead to it.
-	configuration := s.store.Tip().Configuration
-	receipt, _, err := s.buildReceipt(id)
+	configuration := h.store.Tip().Configuration
+	receipt, _, err := h.buildReceipt(id)
 	if err != nil {
 		return nil, err
 	}
 	if receipt.Record != nil && receipt.Record.Pack != nil {
 		return nil, newError(http.StatusConflict, "record %s is packed with others, so only its disclosure proves the author", id)
 	}
-	oneTimeKey, err := s.node.Writer().GetOneTimeKey(receipt.ID())
+	oneTimeKey, err := h.node.Writer().GetOneTimeKey(receipt.ID())
 	if errors.Is(err, writer.ErrNotFound) {
 		return nil, newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s", id)
 	} else if err != nil {
 		return nil, err
 	}
-	for _, memberKey := range s.options.Keyring.SigningKeys {
+	for _, memberKey := range h.keyring.SigningKeys {
 		if index, isMember := configuration.FindMember(ledger.GetPublicKey(memberKey)); isMember {
 			receipt.AddAuthorship(oneTimeKey, memberKey, configuration.Members[index].Name, statement)
 			return receipt, nil
@@ -114,20 +121,20 @@ func (s *Service) buildAuthorshipProof(id ledger.Hash, statement string) (*ledge
 	return nil, newError(http.StatusConflict, "configuration %d has no member with one of this node's signing keys", configuration.Sequence)
 }
 
-func (s *Service) discloseRecord(r *request) error {
-	return s.serveProof(r, func(id ledger.Hash) (answer, error) {
-		_, err := s.findArchivedRecord(id)
-		return newFinalAnswer(jsonStream(func(output io.Writer) error { return s.mergeArchives(componentsAll).DiscloseRecord(output, id) }), err)
+func (h proofHandler) discloseRecord(r *request) error {
+	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
+		_, err := h.findArchivedRecord(id)
+		return newFinalAnswer(jsonStream(func(output io.Writer) error { return h.mergeArchives(componentsAll).DiscloseRecord(output, id) }), err)
 	})
 }
 
-func (s *Service) discloseRecords(r *request) error {
+func (h proofHandler) discloseRecords(r *request) error {
 	filter := r.parseFilter("counterparty")
 	if r.parseErr == nil && filter == (client.RecordFilter{}) {
 		return newError(http.StatusBadRequest, "no filter is set, which would disclose every record: pass query, counterparty, direction, since or until")
 	}
-	search := s.newRecordSearch(filter)
-	return s.serveRead(r, s.newRecordSource(search.components), func() (answer, error) {
+	search := h.newRecordSearch(filter)
+	return h.serveRead(r, h.newRecordSource(search.components), func() (answer, error) {
 		return answer{value: jsonStream(func(output io.Writer) error {
 			err := search.getReader().WriteDisclosure(output, search.listRecords(r.Context()))
 			if errors.Is(err, archive.ErrNotFound) {
@@ -138,12 +145,12 @@ func (s *Service) discloseRecords(r *request) error {
 	})
 }
 
-func (s *Service) getCheckpoint(r *request) error {
-	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
-		if s.store.Tip().Height == 0 {
+func (h proofHandler) getCheckpoint(r *request) error {
+	return h.serveRead(r, h.newLedgerSource(), func() (answer, error) {
+		if h.store.Tip().Height == 0 {
 			return answer{}, newError(http.StatusNotFound, "this node has not verified a block yet")
 		}
-		checkpoint, err := s.store.GetCheckpoint()
+		checkpoint, err := h.store.GetCheckpoint()
 		return answer{value: checkpoint}, err
 	})
 }

@@ -1,7 +1,5 @@
 package api
 
-// The saved records: inbox, timeline and single records.
-
 import (
 	"cmp"
 	"errors"
@@ -10,21 +8,23 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
-	"meridian.example/meridian/ledger"
 )
 
-func (s *Service) readInbox(r *request) error {
+// recordHandler lists and searches the records that the member sent or received.
+type recordHandler struct{ freshReader }
+
+func (h recordHandler) readInbox(r *request) error {
 	query := r.parseRecordQuery("author")
 	query.Filter.Direction = client.DirectionReceived
-	return s.serveRecords(r, query)
+	return h.serveRecords(r, query)
 }
 
-func (s *Service) readTimeline(r *request) error {
-	return s.serveRecords(r, r.parseRecordQuery("counterparty"))
+func (h recordHandler) readTimeline(r *request) error {
+	return h.serveRecords(r, r.parseRecordQuery("counterparty"))
 }
 
-func (s *Service) serveRecords(r *request, query client.RecordQuery) error {
-	search := s.newRecordSearch(query.Filter)
+func (h recordHandler) serveRecords(r *request, query client.RecordQuery) error {
+	search := h.newRecordSearch(query.Filter)
 	cursor, err := archive.ParseCursor(selectCursor(query))
 	if err != nil {
 		return newError(http.StatusBadRequest, "%v", err)
@@ -33,8 +33,8 @@ func (s *Service) serveRecords(r *request, query client.RecordQuery) error {
 	if query.Before != "" && query.Before != client.InboxEnd && cursor.Height == 0 {
 		search.query.Cursor.Index = 1 // To a descending search, the zero cursor means the end.
 	}
-	return s.serveRead(r, s.newRecordSource(search.components), func() (answer, error) {
-		page := s.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()))
+	return h.serveRead(r, h.newRecordSource(search.components), func() (answer, error) {
+		page := h.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()))
 		if query.ShouldCount {
 			count, err := search.countRecords(r.Context())
 			if err != nil {
@@ -42,7 +42,7 @@ func (s *Service) serveRecords(r *request, query client.RecordQuery) error {
 			}
 			page.Count = &count
 		}
-		isFull, err := s.fillRecordPage(&page, search.listRecords(r.Context()), query.Limit)
+		isFull, err := h.fillRecordPage(&page, search.listRecords(r.Context()), query.Limit)
 		if err != nil {
 			return answer{}, err
 		}
@@ -51,21 +51,21 @@ func (s *Service) serveRecords(r *request, query client.RecordQuery) error {
 }
 
 // newRecordPage returns an empty page that states how far the archives have scanned.
-func (s *Service) newRecordPage(components component, cursor string) client.RecordPage {
-	page := client.RecordPage{Records: []client.Record{}, Cursor: cursor, ScannedHeight: s.store.Tip().Height}
-	for _, scanner := range s.listScanners(components) {
+func (h recordHandler) newRecordPage(components component, cursor string) client.RecordPage {
+	page := client.RecordPage{Records: []client.Record{}, Cursor: cursor, ScannedHeight: h.store.Tip().Height}
+	for _, scanner := range h.listScanners(components) {
 		progress := scanner.GetProgress()
 		page.ScannedHeight, page.MissedHeight = min(page.ScannedHeight, progress.Height), cmp.Or(page.MissedHeight, progress.MissedHeight)
 	}
 	return page
 }
 
-func (s *Service) fillRecordPage(page *client.RecordPage, records recordSequence, limit int) (isFull bool, _ error) {
+func (h recordHandler) fillRecordPage(page *client.RecordPage, records recordSequence, limit int) (isFull bool, _ error) {
 	size := 0
 	for archived, err := range records {
 		var record client.Record
 		if err == nil {
-			record, err = s.describeRecord(archived)
+			record, err = h.describeRecord(archived)
 		}
 		if err != nil && len(page.Records) == 0 {
 			return false, err
@@ -82,10 +82,10 @@ func (s *Service) fillRecordPage(page *client.RecordPage, records recordSequence
 }
 
 // describeRecord adds what the outbox knows about a sent record.
-func (s *Service) describeRecord(archived archive.Record) (client.Record, error) {
+func (h recordHandler) describeRecord(archived archive.Record) (client.Record, error) {
 	record := client.Record{ID: archived.ID, Direction: client.DirectionReceived}
 	if archived.IsSent {
-		status, err := s.findOutboxStatus(archived.ID)
+		status, err := h.findOutboxStatus(archived.ID)
 		if err != nil {
 			return record, err
 		}
@@ -98,27 +98,19 @@ func (s *Service) describeRecord(archived archive.Record) (client.Record, error)
 	return record, nil
 }
 
-func (s *Service) getRecord(r *request) error {
+func (h recordHandler) getRecord(r *request) error {
 	id := r.parseID()
-	return s.serveRead(r, s.newRecordSource(componentsAll), func() (answer, error) {
-		item, err := s.node.Writer().GetItem(id)
+	return h.serveRead(r, h.newRecordSource(componentsAll), func() (answer, error) {
+		item, err := h.node.Writer().GetItem(id)
 		if !errors.Is(err, writer.ErrNotFound) {
 			result := newProgressAnswer(item.Status)
-			result.value = convertItem(item, s.node.GetHealth().Name)
+			result.value = convertItem(item, h.node.GetHealth().Name)
 			return result, err
 		}
-		archived, err := s.findArchivedRecord(id)
+		archived, err := h.findArchivedRecord(id)
 		if err != nil {
 			return answer{}, err
 		}
-		return newFinalAnswer(s.describeRecord(archived))
+		return newFinalAnswer(h.describeRecord(archived))
 	})
-}
-
-func (s *Service) findArchivedRecord(id ledger.Hash) (archive.Record, error) {
-	record, err := s.mergeArchives(componentsAll).GetRecord(id)
-	if errors.Is(err, archive.ErrNotFound) {
-		err = newError(http.StatusNotFound, "record %s is neither in this node's outbox nor in its inbox", id)
-	}
-	return record, err
 }

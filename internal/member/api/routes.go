@@ -33,37 +33,40 @@ func (s *Service) listRoutes() []route {
 		outbox, all          = componentOutbox, componentsAll
 		paging, filter       = "after before limit count ", " query since until stale"
 	)
+	submissions, records := submissionHandler{s.reader}, recordHandler{s.reader}
+	proofs, blocks := proofHandler{s.reader, s.options.Keyring}, blockHandler{s.reader, s.options.Genesis}
+	status := statusHandler{s.reader, s.guard}
 	return []route{
-		{post, "/v1/entries", s.submitEntry, write, classSubmission, outbox, ""},
-		{post, "/v1/records", s.submitRecord, write, classSubmission, outbox, "to"},
-		{post, "/v1/batch", s.submitBatch, write, classBatch, outbox, ""},
-		{http.MethodDelete, "/v1/entries/{id}", s.cancelEntry, write, classSubmission, outbox, ""},
-		{get, "/v1/entries/{id}", s.getEntry, read | write, classRead, outbox, "wait stale"},
-		{post, "/v1/batch/status", s.getBatchStatus, read | write, classBatchStatus, outbox, "wait stale"},
+		{post, "/v1/entries", submissions.submitEntry, write, classSubmission, outbox, ""},
+		{post, "/v1/records", submissions.submitRecord, write, classSubmission, outbox, "to"},
+		{post, "/v1/batch", submissions.submitBatch, write, classBatch, outbox, ""},
+		{http.MethodDelete, "/v1/entries/{id}", submissions.cancelEntry, write, classSubmission, outbox, ""},
+		{get, "/v1/entries/{id}", submissions.getEntry, read | write, classRead, outbox, "wait stale"},
+		{post, "/v1/batch/status", submissions.getBatchStatus, read | write, classBatchStatus, outbox, "wait stale"},
 
-		{get, "/v1/inbox", s.readInbox, read, classRead, componentReceived, paging + "wait author" + filter},
-		{get, "/v1/outbox", s.readOutbox, read, classRead, outbox | componentSent, paging + "state to" + filter},
-		{get, "/v1/records", s.readTimeline, read, classRead, all, paging + "direction counterparty" + filter},
-		{get, "/v1/records/{id}", s.getRecord, read, classRead, all, "stale"},
+		{get, "/v1/inbox", records.readInbox, read, classRead, componentReceived, paging + "wait author" + filter},
+		{get, "/v1/outbox", records.readOutbox, read, classRead, outbox | componentSent, paging + "state to" + filter},
+		{get, "/v1/records", records.readTimeline, read, classRead, all, paging + "direction counterparty" + filter},
+		{get, "/v1/records/{id}", records.getRecord, read, classRead, all, "stale"},
 
-		{get, "/v1/records/{id}/disclosure", s.discloseRecord, read, classProof, all, "stale"},
-		{get, "/v1/disclosure", s.discloseRecords, read, classBulkProof, all, "direction counterparty" + filter},
-		{get, "/v1/entries/{id}/receipt", s.getReceipt, read, classProof, all, "stale"},
-		{get, "/v1/records/{id}/receipts", s.listRecordReceipts, read, classProof, all, "stale"},
-		{post, "/v1/entries/{id}/authorship", s.proveAuthorship, permissionSign, classProof, all, ""},
-		{get, "/v1/checkpoint", s.getCheckpoint, read, classProof, 0, "stale"},
+		{get, "/v1/records/{id}/disclosure", proofs.discloseRecord, read, classProof, all, "stale"},
+		{get, "/v1/disclosure", proofs.discloseRecords, read, classBulkProof, all, "direction counterparty" + filter},
+		{get, "/v1/entries/{id}/receipt", proofs.getReceipt, read, classProof, all, "stale"},
+		{get, "/v1/records/{id}/receipts", proofs.listRecordReceipts, read, classProof, all, "stale"},
+		{post, "/v1/entries/{id}/authorship", proofs.proveAuthorship, permissionSign, classProof, all, ""},
+		{get, "/v1/checkpoint", proofs.getCheckpoint, read, classProof, 0, "stale"},
 
-		{get, "/v1/blocks", s.listBlocks, read, classRead, 0, "from limit readable wait stale"},
-		{get, "/v1/blocks/{height}", s.getBlock, read, classRead, 0, "readable stale"},
-		{get, "/v1/events", s.streamEvents, read, classStream, 0, "from readable stale"},
-		{get, "/v1/members", s.listMembers, read | write, classRead, 0, "stale"},
+		{get, "/v1/blocks", blocks.listBlocks, read, classRead, 0, "from limit readable wait stale"},
+		{get, "/v1/blocks/{height}", blocks.getBlock, read, classRead, 0, "readable stale"},
+		{get, "/v1/events", blocks.streamEvents, read, classStream, 0, "from readable stale"},
+		{get, "/v1/members", status.listMembers, read | write, classRead, 0, "stale"},
 
-		{get, "/v1/status", s.getStatus, read | write | monitor, classStatus, 0, "stale"},
-		{get, "/v1/health", s.getHealth, read | write | monitor, classHealth, 0, ""},
-		{get, "/v1/openapi.yaml", s.getOpenAPIDocument, read | write | monitor, classRead, 0, ""},
-		{get, "/metrics", s.getMetrics, monitor, classMetrics, 0, ""},
-		{get, "/healthz", s.getLiveness, 0, classProbe, 0, ""},
-		{get, "/readyz", s.getReadiness, 0, classProbe, 0, ""},
+		{get, "/v1/status", status.getStatus, read | write | monitor, classStatus, 0, "stale"},
+		{get, "/v1/health", status.getHealth, read | write | monitor, classHealth, 0, ""},
+		{get, "/v1/openapi.yaml", getOpenAPIDocument, read | write | monitor, classRead, 0, ""},
+		{get, "/metrics", s.metrics.getMetrics, monitor, classMetrics, 0, ""},
+		{get, "/healthz", status.getLiveness, 0, classProbe, 0, ""},
+		{get, "/readyz", status.getReadiness, 0, classProbe, 0, ""},
 	}
 }
 
@@ -89,7 +92,7 @@ func (s *Service) buildMux() *http.ServeMux {
 func (s *Service) serveOtherPath(w http.ResponseWriter, r *http.Request) {
 	if s.options.Console != nil && !strings.HasPrefix(r.URL.Path, "/v1/") {
 		s.options.Console.ServeHTTP(w, r)
-	} else if err := s.checkToken(r, PermissionAll); err != nil {
+	} else if err := s.guard.checkToken(r, PermissionAll); err != nil {
 		writeError(w, err)
 	} else {
 		writeError(w, newError(http.StatusNotFound, "path %.100q does not exist; GET /v1/openapi.yaml lists all paths", r.URL.Path))
@@ -101,26 +104,26 @@ func (s *Service) serveRoute(routes []route, w http.ResponseWriter, r *http.Requ
 	methods := convertSlice(routes, func(route route) string { return route.method })
 	index := slices.Index(methods, r.Method)
 	if index < 0 {
-		if err := s.checkToken(r, PermissionAll); err != nil {
+		if err := s.guard.checkToken(r, PermissionAll); err != nil {
 			return err
 		}
 		w.Header().Set("Allow", strings.Join(methods, ", "))
 		return newError(http.StatusMethodNotAllowed, "method of %s is %.20q, expected %s", routes[0].path, r.Method, strings.Join(methods, " or "))
 	}
 	route := routes[index]
-	if err := s.checkToken(r, route.permissions); err != nil {
+	if err := s.guard.checkToken(r, route.permissions); err != nil {
 		return err
 	}
 	query, err := route.parseQuery(r.URL.RawQuery)
 	if err != nil {
 		return err
 	}
-	if err := s.checkNotForked(); err != nil && !slices.Contains([]requestClass{classHealth, classMetrics, classProbe}, route.class) {
+	if err := s.reader.checkNotForked(); err != nil && !slices.Contains([]requestClass{classHealth, classMetrics, classProbe}, route.class) {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}
 	return s.limiters[selectClass(route.class, query)].ServeRequest(w, r, func(admitted *httpserver.Request) error {
 		r := &request{Request: admitted, query: query}
-		if err := s.waitUntilOpen(r, route.components); err != nil {
+		if err := s.reader.waitUntilOpen(r, route.components); err != nil {
 			return err
 		}
 		return route.handle(r)
@@ -146,6 +149,6 @@ func (route route) parseQuery(rawQuery string) (url.Values, error) {
 	return query, nil
 }
 
-func (s *Service) getOpenAPIDocument(r *request) error {
+func getOpenAPIDocument(r *request) error {
 	return r.WriteResponse(http.StatusOK, "application/yaml", openAPIDocument)
 }

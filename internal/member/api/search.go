@@ -19,15 +19,15 @@ type recordSequence = iter.Seq2[archive.Record, error]
 
 // recordSearch is a filter that is bound to the archives of its directions.
 type recordSearch struct {
-	service    *Service
+	view       nodeView
 	components component
 	query      archive.Query
 	// counterparty is set if sent records are selected by recipient, which only the outbox knows.
 	counterparty string
 }
 
-func (s *Service) newRecordSearch(filter client.RecordFilter) recordSearch {
-	search := recordSearch{s, componentsAll, archive.Query{Text: filter.Text, Since: filter.Since, Until: filter.Until}, filter.Counterparty}
+func (v nodeView) newRecordSearch(filter client.RecordFilter) recordSearch {
+	search := recordSearch{v, componentsAll, archive.Query{Text: filter.Text, Since: filter.Since, Until: filter.Until}, filter.Counterparty}
 	switch filter.Direction {
 	case client.DirectionReceived:
 		return search.selectReceived()
@@ -35,7 +35,7 @@ func (s *Service) newRecordSearch(filter client.RecordFilter) recordSearch {
 		search.components = componentOutbox | componentSent
 	default:
 		// A record to oneself is in both archives.
-		if filter.Counterparty != "" && filter.Counterparty == s.node.GetHealth().Name {
+		if filter.Counterparty != "" && filter.Counterparty == v.node.GetHealth().Name {
 			return search.selectReceived()
 		}
 	}
@@ -48,7 +48,7 @@ func (search recordSearch) selectReceived() recordSearch {
 }
 
 func (search recordSearch) getReader() archive.Reader {
-	return search.service.mergeArchives(search.components)
+	return search.view.mergeArchives(search.components)
 }
 
 func (search recordSearch) getOutboxFilter() writer.Filter {
@@ -59,7 +59,7 @@ func (search recordSearch) countRecords(ctx context.Context) (int, error) {
 	if search.counterparty == "" {
 		return search.getReader().CountRecords(ctx, search.query)
 	}
-	sentCount, err := search.service.node.Writer().CountItems(ctx, search.getOutboxFilter())
+	sentCount, err := search.view.node.Writer().CountItems(ctx, search.getOutboxFilter())
 	if err != nil || search.components&componentReceived == 0 {
 		return sentCount, err
 	}
@@ -84,10 +84,10 @@ func (search recordSearch) listSentRecords(ctx context.Context) recordSequence {
 			yield(archive.Record{}, err)
 		}
 		for _, query := range queries {
-			for record, err := range search.service.node.Sent().Search(ctx, query) {
+			for record, err := range search.view.node.Sent().Search(ctx, query) {
 				var status writer.Status
 				if err == nil {
-					status, err = search.service.findOutboxStatus(record.ID)
+					status, err = search.view.findOutboxStatus(record.ID)
 				}
 				if (err != nil || slices.Contains(status.Recipients, search.counterparty)) && (!yield(record, err) || err != nil) {
 					return
@@ -105,7 +105,7 @@ func (search recordSearch) narrowQuery(ctx context.Context) ([]archive.Query, er
 		if len(times) >= maxRareRecordCount {
 			return []archive.Query{search.query}, nil
 		}
-		page, err := search.service.node.Writer().ListItems(ctx, filter)
+		page, err := search.view.node.Writer().ListItems(ctx, filter)
 		if err != nil {
 			return nil, err
 		}

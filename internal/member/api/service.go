@@ -15,7 +15,6 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/httpserver"
-	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
@@ -39,12 +38,12 @@ type Options struct {
 	Console http.Handler
 }
 
-// Service is the http.Handler of the member API.
+// Service is the http.Handler of the member API. It authorizes and admits a request, and
+// passes it to the handler of its resource.
 type Service struct {
 	options  Options
-	node     Node
-	store    *store.Store
-	grants   []grant
+	reader   freshReader
+	guard    *guard
 	mux      *http.ServeMux
 	metrics  *metrics
 	limiters [classCount]*httpserver.Limiter
@@ -52,14 +51,11 @@ type Service struct {
 
 // New returns the API of options.Node, whose outbox and archives may open later.
 func New(options Options) *Service {
-	s := &Service{options: options, node: options.Node, store: options.Node.Store()}
-	for token, permissions := range options.Tokens {
-		s.grants = append(s.grants, grant{hashToken(token), permissions})
-	}
+	s := &Service{options: options, reader: freshReader{nodeView{options.Node, options.Node.Store()}}, guard: newGuard(options)}
 	for class, limits := range classLimits {
 		s.limiters[class] = httpserver.NewLimiter(limits)
 	}
-	s.metrics = newMetrics(s)
+	s.metrics = newMetrics(statusHandler{s.reader, s.guard})
 	s.mux = s.buildMux()
 	return s
 }
@@ -77,7 +73,7 @@ func (s *Service) GetServerOptions() httpserver.Options {
 // depend on the outbox or the inbox.
 func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setSecurityHeaders(w.Header())
-	switch err := s.checkSource(r); {
+	switch err := s.guard.checkSource(r); {
 	case err != nil:
 		writeError(w, err)
 	case r.URL.Path != path.Clean("/"+r.URL.Path):

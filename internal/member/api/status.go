@@ -6,22 +6,28 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-func (s *Service) getStatus(r *request) error {
+// statusHandler serves the node's status, health and roster.
+type statusHandler struct {
+	freshReader
+	guard *guard
+}
+
+func (h statusHandler) getStatus(r *request) error {
 	if !r.parseBool("stale") {
-		if err := s.waitUntilOpen(r, componentOutbox); err != nil {
+		if err := h.waitUntilOpen(r, componentOutbox); err != nil {
 			return err
 		}
 	}
-	return s.serveRead(r, s.newLedgerSource(), func() (answer, error) {
+	return h.serveRead(r, h.newLedgerSource(), func() (answer, error) {
 		// The tip is read last, so that an entry which the count omits is at or below it.
-		isCaughtUp, queuedCount := s.checkCaughtUp() == nil, -1
-		if outbox := s.node.Writer(); outbox != nil {
+		isCaughtUp, queuedCount := h.checkCaughtUp() == nil, -1
+		if outbox := h.node.Writer(); outbox != nil {
 			queuedCount = outbox.GetQueuedCount()
 		}
-		tip := s.store.Tip()
+		tip := h.store.Tip()
 		status := client.Status{
 			Height: tip.Height, Round: tip.Round, Hash: tip.Hash, LedgerID: tip.LedgerID, IsCaughtUp: isCaughtUp,
-			QueuedCount: queuedCount, FirstHeight: s.store.FirstHeight(), Version: version.Get(),
+			QueuedCount: queuedCount, FirstHeight: h.store.FirstHeight(), Version: version.Get(),
 		}
 		if tip.Height > 0 {
 			status.Time = tip.GetTime()
@@ -30,15 +36,9 @@ func (s *Service) getStatus(r *request) error {
 	})
 }
 
-// checkRoster fails unless the node knows the roster in force. It may still lack older blocks.
-func (s *Service) checkRoster() error {
-	_, err := s.node.GetCurrentTip()
-	return err
-}
-
-func (s *Service) listMembers(r *request) error {
-	return s.serveRead(r, source{s.checkRoster, s.node.Changed}, func() (answer, error) {
-		tip, _ := s.node.GetCurrentTip() // serveRead reports the error.
+func (h statusHandler) listMembers(r *request) error {
+	return h.serveRead(r, source{h.checkRoster, h.node.Changed}, func() (answer, error) {
+		tip, _ := h.node.GetCurrentTip() // serveRead reports the error.
 		members := convertSlice(tip.Configuration.Members, func(member ledger.Member) client.Member {
 			return client.Member{Name: member.Name, IsRevoked: member.Revoked, IsPending: member.Pending}
 		})

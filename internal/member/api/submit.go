@@ -17,16 +17,19 @@ import (
 // maxRecipientListSize bounds the JSON array of an item's recipients.
 const maxRecipientListSize = 4096
 
-func (s *Service) submitEntry(r *request) error {
-	return s.submitBody(r, client.Submission{IsPublic: true})
+// submissionHandler queues and cancels submissions, and reports their states.
+type submissionHandler struct{ freshReader }
+
+func (h submissionHandler) submitEntry(r *request) error {
+	return h.submitBody(r, client.Submission{IsPublic: true})
 }
 
-func (s *Service) submitRecord(r *request) error {
+func (h submissionHandler) submitRecord(r *request) error {
 	names := r.query.Get("to")
 	if names == "" {
 		return newError(http.StatusBadRequest, "parameter to is missing, expected 1 to %d member names separated by commas", client.MaxRecipientCount)
 	}
-	return s.submitBody(r, client.Submission{Recipients: strings.Split(names, ",")})
+	return h.submitBody(r, client.Submission{Recipients: strings.Split(names, ",")})
 }
 
 func getMaxPayloadSize(submission client.Submission) int {
@@ -37,7 +40,7 @@ func getMaxPayloadSize(submission client.Submission) int {
 }
 
 // submitBody completes submission with the request's headers and body, and queues it.
-func (s *Service) submitBody(r *request, submission client.Submission) (err error) {
+func (h submissionHandler) submitBody(r *request, submission client.Submission) (err error) {
 	for _, name := range []string{"Idempotency-Key", "Ordering-Key", "First-Submission-Time"} {
 		if count := len(r.Header.Values(name)); count > 1 {
 			return newError(http.StatusBadRequest, "header %s occurs %d times, expected at most once", name, count)
@@ -52,7 +55,7 @@ func (s *Service) submitBody(r *request, submission client.Submission) (err erro
 	if err != nil {
 		return err
 	}
-	statuses, err := s.queueSubmissions(r, submission)
+	statuses, err := h.queueSubmissions(r, submission)
 	if err != nil {
 		return err
 	}
@@ -61,21 +64,21 @@ func (s *Service) submitBody(r *request, submission client.Submission) (err erro
 }
 
 // queueSubmissions gives a node that has just started the time to learn the current roster.
-func (s *Service) queueSubmissions(r *request, items ...client.Submission) ([]writer.Status, error) {
+func (h submissionHandler) queueSubmissions(r *request, items ...client.Submission) ([]writer.Status, error) {
 	submissions := convertSlice(items, func(item client.Submission) writer.Submission {
 		return writer.Submission{
 			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload,
 			IdempotencyKey: item.IdempotencyKey, OrderingKey: item.OrderingKey, FirstSubmittedAt: item.FirstSubmissionTime,
 		}
 	})
-	statuses, err := s.node.Writer().Submit(submissions)
-	if errors.Is(err, mailbox.ErrBehind) && s.waitForCheck(r, s.checkRoster) == nil {
-		return s.node.Writer().Submit(submissions)
+	statuses, err := h.node.Writer().Submit(submissions)
+	if errors.Is(err, mailbox.ErrBehind) && h.waitForCheck(r, h.checkRoster) == nil {
+		return h.node.Writer().Submit(submissions)
 	}
 	return statuses, err
 }
 
-func (s *Service) submitBatch(r *request) error {
+func (h submissionHandler) submitBatch(r *request) error {
 	var items []client.Submission
 	err := r.decodeBody(client.MaxBatchBodySize, func(decoder *json.Decoder) (err error) {
 		items, err = decodeBatchItems(decoder)
@@ -84,7 +87,7 @@ func (s *Service) submitBatch(r *request) error {
 	if err != nil {
 		return err
 	}
-	statuses, err := s.queueSubmissions(r, items...)
+	statuses, err := h.queueSubmissions(r, items...)
 	if failure, isItem := errors.AsType[*writer.ItemError](err); isItem {
 		return fmt.Errorf("items[%d]: %w", failure.Index, err)
 	} else if err != nil {
