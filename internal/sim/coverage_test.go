@@ -26,7 +26,7 @@ var (
 	rareEvents = []string{
 		"exit after a disk error/member", "disk/flipped bit in an outbox", "disk/power loss/create", "disk/power loss/sync directory",
 		"log/alarm/damaged_store", "log/round is void/failed_check", "progress/wait for a repair",
-		"round/change without a table", "round/longer stride", "round/table overflowed",
+		"round/change without a table", "round/table overflowed",
 		"round/lower number after a change", "round/lower number after a step of ledger time",
 		"witness/forged evidence", "witness/upload by a worker",
 	}

@@ -18,7 +18,6 @@ type faultSchedule struct {
 	interruptionCount int
 	// armedSteps has one step name for each pending failover.
 	armedSteps    []string
-	stride        strideRequest
 	hasClockFault bool
 	// isTimeUnreliable is true once replicas of two groups have been starting with
 	// wrong clocks at the same time, after which ledger time can step back.
@@ -60,7 +59,6 @@ var faultKinds = []faultKind{
 	{"partition", replicaRoles, injectPartition},
 	{"one-way partition", allRoles, injectOneWayPartition},
 	{"slow group", replicaRoles, injectSlowGroup},
-	{"longer stride", replicaRoles, injectStrideRequest},
 	{"connection stall", allRoles, injectStall},
 	{"connection reset", allRoles, injectReset},
 	{"peer that does not read", allRoles, injectReadStop},

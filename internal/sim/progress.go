@@ -83,7 +83,6 @@ func (s *simulation) checkResumption(stopped []*machine) {
 		return
 	}
 	roundDuration := max(time.Second, start.Configuration.Parameters.RoundDuration, s.chain.getTip().Configuration.Parameters.RoundDuration)
-	roundDuration <<= s.faults.stride.maxShift
 	s.result.ResumeDelay = (s.now - startTime) / (roundDuration / time.Second)
 	if s.result.ResumeDelay > resumeTimeout {
 		s.reportViolation(PropertyResumption, "rounds of at most %v resumed after %v", roundDuration, s.now-startTime)

@@ -50,7 +50,6 @@ func (c *socket) Send(frames ...node.Frame) {
 	for _, frame := range frames {
 		if !c.owner.isDead {
 			body := append(append(make([]byte, 0, frame.Size()), frame.Prefix...), frame.Body...)
-			body = c.owner.sim.faults.stride.editFrame(c, frame.Kind, body)
 			c.owner.sim.observeFrame(c, frame.Kind, body)
 			if !c.isClosed {
 				c.enqueueSegment(segment{kind: frame.Kind, body: body})
