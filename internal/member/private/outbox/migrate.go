@@ -50,11 +50,6 @@ type version1Progress struct {
 	Locations            []Location
 }
 
-// ComputePublicFingerprint returns the Submission.Fingerprint of a public body.
-func ComputePublicFingerprint(body []byte) ledger.Hash {
-	return ledger.ComputeHash("entry-request", body)
-}
-
 // newVersion1Reader returns a reader that converts frames to the current format. The
 // frame of a request then includes its submission.
 func (o *Outbox) newVersion1Reader(file io.ReaderAt, fileName string) frameReader {

@@ -137,6 +137,11 @@ type Submission struct {
 	Position int `cbor:"-"`
 }
 
+// ComputePublicFingerprint returns the Submission.Fingerprint of a public body.
+func ComputePublicFingerprint(body []byte) ledger.Hash {
+	return ledger.ComputeHash("entry-request", body)
+}
+
 // Failure tells why the submissions of a request are not sent.
 type Failure struct {
 	_              struct{} `cbor:",toarray"`

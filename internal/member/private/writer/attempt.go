@@ -32,34 +32,34 @@ type preparedAttempt struct {
 }
 
 // fillMailbox makes the mailbox hold the attempts that the view allows.
-func (w *Writer) fillMailbox() error {
-	round := w.view.NextRound
-	if !w.view.AllowsAttempts() || w.options.Mailbox.IsClosed(round) {
-		w.withdrawOffer()
+func (s *sender) fillMailbox() error {
+	round := s.view.NextRound
+	if !s.view.AllowsAttempts() || s.mailbox.IsClosed(round) {
+		s.withdrawOffer()
 		return nil
 	}
-	w.rule.StartRound(round, w.view.Tip.Configuration.CountActiveMembers())
-	if w.plan.round != round || w.plan.epoch != w.view.Epoch {
-		w.withdrawOffer()
-		w.plan = roundPlan{round: round, epoch: w.view.Epoch, writeDraws: w.plan.writeDraws[:0], decoyCount: w.takeDecoys(round)}
+	s.rule.StartRound(round, s.view.Tip.Configuration.CountActiveMembers())
+	if s.plan.round != round || s.plan.epoch != s.view.Epoch {
+		s.withdrawOffer()
+		s.plan = roundPlan{round: round, epoch: s.view.Epoch, writeDraws: s.plan.writeDraws[:0], decoyCount: s.takeDecoys(round)}
 	}
-	if w.plan.offer != nil && w.plan.offer.GetConfigurationHash() != w.view.Tip.Configuration.Hash() {
-		w.withdrawOffer()
+	if s.plan.offer != nil && s.plan.offer.GetConfigurationHash() != s.view.Tip.Configuration.Hash() {
+		s.withdrawOffer()
 	}
-	prepared, err := w.prepareAttempts(w.selectEntries())
-	w.publishAttempts(prepared) // empty after an error
+	prepared, err := s.prepareAttempts(s.selectEntries())
+	s.publishAttempts(prepared) // empty after an error
 	return err
 }
 
 // countUsableWrites applies the admission parameters to the round's draws.
-func (w *Writer) countUsableWrites() int {
-	admission := w.view.Admission
+func (s *sender) countUsableWrites() int {
+	admission := s.view.Admission
 	count := 0
 	for index := range int(admission.Allowance) {
-		if index == len(w.plan.writeDraws) {
-			w.plan.writeDraws = append(w.plan.writeDraws, w.generator.Uint32N(ledger.ProbabilityOne))
+		if index == len(s.plan.writeDraws) {
+			s.plan.writeDraws = append(s.plan.writeDraws, s.generator.Uint32N(ledger.ProbabilityOne))
 		}
-		if w.plan.writeDraws[index] < admission.Probability {
+		if s.plan.writeDraws[index] < admission.Probability {
 			count++
 		}
 	}
@@ -68,29 +68,29 @@ func (w *Writer) countUsableWrites() int {
 
 // selectEntries returns the entries and decoys that the round can carry, by priority and
 // then by age. It leaves the queue unchanged.
-func (w *Writer) selectEntries() []entry {
-	if len(w.queue.requests) == 0 && w.plan.decoyCount == 0 {
+func (s *sender) selectEntries() []entry {
+	if len(s.queue.requests) == 0 && s.plan.decoyCount == 0 {
 		return nil
 	}
-	writeCount := w.countUsableWrites()
-	singleEntries, batchEntries := w.listSendable(prioritySingle, writeCount), w.listSendable(priorityBatch, writeCount)
-	singleCount, batchCount := w.rule.DivideWrites(writeCount, len(singleEntries), len(batchEntries))
+	writeCount := s.countUsableWrites()
+	singleEntries, batchEntries := s.listSendable(prioritySingle, writeCount), s.listSendable(priorityBatch, writeCount)
+	singleCount, batchCount := s.rule.DivideWrites(writeCount, len(singleEntries), len(batchEntries))
 	// Decoys use only spare writes. They continue under a lowered allowance, which a
 	// few jamming members can cause.
-	selected := slices.Concat(singleEntries[:singleCount], batchEntries[:batchCount], w.listSendable(priorityTombstone, 1), make([]entry, w.plan.decoyCount))
+	selected := slices.Concat(singleEntries[:singleCount], batchEntries[:batchCount], s.listSendable(priorityTombstone, 1), make([]entry, s.plan.decoyCount))
 	return selected[:min(writeCount, len(selected))]
 }
 
 // listSendable returns at most maxCount unsent entries of the eligible requests of one priority.
-func (w *Writer) listSendable(level priority, maxCount int) (entries []entry) {
-	for _, r := range w.queue.eligible[level] {
+func (s *sender) listSendable(level priority, maxCount int) (entries []entry) {
+	for _, r := range s.queue.eligible[level] {
 		if len(entries) == maxCount {
 			break
 		}
-		if !w.isScanned(r) || !w.isVerified(r) {
+		if !s.isScanned(r) || !s.isVerified(r) {
 			continue
 		}
-		limit := min(maxCount, len(entries)+w.queue.countReleased(r))
+		limit := min(maxCount, len(entries)+s.queue.countReleased(r))
 		for index := 0; index < len(r.states) && len(entries) < limit; index++ {
 			if r.states[index] == entryUnsent {
 				entries = append(entries, entry{r, index})
@@ -101,8 +101,8 @@ func (w *Writer) listSendable(level priority, maxCount int) (entries []entry) {
 }
 
 // prepareAttempts encrypts the selected entries that are not in the current offer.
-func (w *Writer) prepareAttempts(selected []entry) ([]preparedAttempt, error) {
-	reusable := slices.Clone(w.plan.prepared)
+func (s *sender) prepareAttempts(selected []entry) ([]preparedAttempt, error) {
+	reusable := slices.Clone(s.plan.prepared)
 	prepared := make([]preparedAttempt, 0, len(selected))
 	for _, next := range selected {
 		if index := slices.IndexFunc(reusable, func(p preparedAttempt) bool { return p.entry == next }); index >= 0 {
@@ -110,9 +110,9 @@ func (w *Writer) prepareAttempts(selected []entry) ([]preparedAttempt, error) {
 			reusable = slices.Delete(reusable, index, index+1)
 			continue
 		}
-		ciphertext, err := w.encryptEntry(next)
+		ciphertext, err := s.encryptEntry(next)
 		if err != nil {
-			return nil, fmt.Errorf("prepare an attempt for round %d: %w", w.plan.round, err)
+			return nil, fmt.Errorf("prepare an attempt for round %d: %w", s.plan.round, err)
 		}
 		prepared = append(prepared, preparedAttempt{next, ciphertext})
 	}
@@ -120,28 +120,28 @@ func (w *Writer) prepareAttempts(selected []entry) ([]preparedAttempt, error) {
 }
 
 // readEntry reads an entry from the outbox, or creates a decoy.
-func (w *Writer) readEntry(source entry) (outbox.Entry, error) {
+func (s *sender) readEntry(source entry) (outbox.Entry, error) {
 	if source.request != nil {
-		return w.outbox.ReadEntry(source.request.number, source.index)
+		return s.outbox.ReadEntry(source.request.number, source.index)
 	}
 	random := make([]byte, randomEntrySize)
-	_, err := io.ReadFull(w.keys, random)
+	_, err := io.ReadFull(s.keys, random)
 	return outbox.Entry{KeySeed: [32]byte(random), Payload: random[ed25519.SeedSize:]}, err
 }
 
-func (w *Writer) encryptEntry(source entry) ([]byte, error) {
-	plain, err := w.readEntry(source)
+func (s *sender) encryptEntry(source entry) ([]byte, error) {
+	plain, err := s.readEntry(source)
 	if err != nil {
 		return nil, err
 	}
-	context := envelope.Context{LedgerID: w.keys.ledgerID, Round: w.plan.round, Key: w.view.Tip.Configuration.JointKey()}
-	return envelope.Encrypt(context, ed25519.NewKeyFromSeed(plain.KeySeed[:]), plain.Payload, w.keys)
+	context := envelope.Context{LedgerID: s.keys.ledgerID, Round: s.plan.round, Key: s.view.Tip.Configuration.JointKey()}
+	return envelope.Encrypt(context, ed25519.NewKeyFromSeed(plain.KeySeed[:]), plain.Payload, s.keys)
 }
 
 // publishAttempts atomically replaces the offer. If Take has removed the previous offer,
 // it records those attempts instead.
-func (w *Writer) publishAttempts(prepared []preparedAttempt) {
-	if slices.EqualFunc(prepared, w.plan.prepared, func(a, b preparedAttempt) bool { return a.entry == b.entry }) {
+func (s *sender) publishAttempts(prepared []preparedAttempt) {
+	if slices.EqualFunc(prepared, s.plan.prepared, func(a, b preparedAttempt) bool { return a.entry == b.entry }) {
 		return
 	}
 	var next *mailbox.Offer
@@ -150,28 +150,28 @@ func (w *Writer) publishAttempts(prepared []preparedAttempt) {
 		for index, added := range prepared {
 			ciphertexts[index] = added.ciphertext
 		}
-		next = mailbox.NewOffer(w.plan.round, w.view.Tip.Configuration.Hash(), ciphertexts)
+		next = mailbox.NewOffer(s.plan.round, s.view.Tip.Configuration.Hash(), ciphertexts)
 	}
-	if !w.options.Mailbox.ReplaceOffer(w.plan.offer, next) {
-		w.collectTakenOffer()
+	if !s.mailbox.ReplaceOffer(s.plan.offer, next) {
+		s.collectTakenOffer()
 		return
 	}
-	w.plan.offer, w.plan.prepared, w.plan.height = next, prepared, w.view.Tip.Height
+	s.plan.offer, s.plan.prepared, s.plan.height = next, prepared, s.view.Tip.Height
 }
 
-func (w *Writer) withdrawOffer() { w.publishAttempts(nil) }
+func (s *sender) withdrawOffer() { s.publishAttempts(nil) }
 
 // collectTakenOffer puts in flight the entries of an offer that Take has removed.
-func (w *Writer) collectTakenOffer() {
-	if w.plan.offer == nil || w.options.Mailbox.HasOffer(w.plan.offer) {
+func (s *sender) collectTakenOffer() {
+	if s.plan.offer == nil || s.mailbox.HasOffer(s.plan.offer) {
 		return
 	}
-	for _, taken := range w.plan.prepared[:w.plan.offer.GetTakenCount()] {
+	for _, taken := range s.plan.prepared[:s.plan.offer.GetTakenCount()] {
 		if r := taken.entry.request; r != nil {
-			w.queue.setState(taken.entry, entryInFlight)
-			w.inFlight = append(w.inFlight, attempt{entry: taken.entry, round: w.plan.round, height: w.plan.height})
-			w.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.Attempts++ })
+			s.queue.setState(taken.entry, entryInFlight)
+			s.inFlight = append(s.inFlight, attempt{entry: taken.entry, round: s.plan.round, height: s.plan.height})
+			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.Attempts++ })
 		}
 	}
-	w.plan.offer, w.plan.prepared = nil, nil
+	s.plan.offer, s.plan.prepared = nil, nil
 }

@@ -24,44 +24,58 @@ type attempt struct {
 
 // followChain scans the blocks above scannedHeight, and queues the new requests.
 // Its work is proportional to the new blocks and requests.
-func (w *Writer) followChain() error {
-	w.takePendingRequests()
-	w.skipPrunedBlocks()
-	if err := w.queueRequests(); err != nil {
+func (s *sender) followChain() error {
+	s.takePendingRequests()
+	s.skipPrunedBlocks()
+	if err := s.queueRequests(); err != nil {
 		return err
 	}
-	if err := w.scanBlocks(); err != nil {
+	if err := s.scanBlocks(); err != nil {
 		return err
 	}
-	if w.view.Membership == mailbox.MembershipRevoked && w.scannedHeight >= w.view.Tip.Height {
-		w.endAttempts(func(*attempt) bool { return true })
+	if s.view.Membership == mailbox.MembershipRevoked && s.scannedHeight >= s.view.Tip.Height {
+		s.endAttempts(func(*attempt) bool { return true })
 	}
-	w.countCollisions()
+	s.countCollisions()
 	return nil
 }
 
-func (w *Writer) takePendingRequests() {
-	for _, pending := range w.outbox.TakePending() {
-		w.unqueued = append(w.unqueued, w.queue.newRequest(pending))
+func (s *sender) takePendingRequests() {
+	for _, pending := range s.outbox.TakePending() {
+		s.unqueued = append(s.unqueued, s.queue.newRequest(pending))
+	}
+}
+
+// skipPrunedBlocks marks the requests that may be in blocks which were pruned before their scan.
+func (s *sender) skipPrunedBlocks() {
+	if s.coverage.skipPrunedBlocks() <= s.outbox.GetCursor().Height {
+		return
+	}
+	s.unverified = s.queue.listRequests()
+	for _, r := range slices.Concat(s.unverified, s.unqueued) {
+		if !r.checks.IsNew {
+			r.checks.IsUnique = false
+			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
+		}
 	}
 }
 
 // queueRequests looks up the entries of the new requests in the store, and queues them in order.
-func (w *Writer) queueRequests() error {
-	if len(w.unqueued) == 0 {
+func (s *sender) queueRequests() error {
+	if len(s.unqueued) == 0 {
 		return nil
 	}
 	// The lookups cover the store, and the scan repeats the blocks above it.
-	storeHeight := w.store.Tip().Height
-	if len(w.queue.requests) == 0 {
-		w.scannedHeight = storeHeight
+	storeHeight := s.store.Tip().Height
+	if len(s.queue.requests) == 0 {
+		s.scannedHeight = storeHeight
 	}
-	w.scannedHeight, w.recentHeight = min(w.scannedHeight, storeHeight), min(w.recentHeight, storeHeight)
-	for ; len(w.unqueued) > 0; w.unqueued = w.unqueued[1:] {
-		r := w.unqueued[0]
+	s.scannedHeight, s.recentHeight = min(s.scannedHeight, storeHeight), min(s.recentHeight, storeHeight)
+	for ; len(s.unqueued) > 0; s.unqueued = s.unqueued[1:] {
+		r := s.unqueued[0]
 		locations := make([]store.Location, len(r.entryIDs))
 		for index, id := range r.entryIDs {
-			location, isFound, err := w.findEntry(id)
+			location, isFound, err := s.coverage.findEntry(id)
 			if err != nil {
 				return err
 			}
@@ -69,56 +83,56 @@ func (w *Writer) queueRequests() error {
 				locations[index] = location
 			}
 		}
-		w.queue.addRequest(r)
-		if !w.isVerified(r) {
-			w.unverified = append(w.unverified, r)
+		s.queue.addRequest(r)
+		if !s.isVerified(r) {
+			s.unverified = append(s.unverified, r)
 		}
 		for index, location := range locations {
 			if location.Height > 0 {
-				w.markCertified(entry{r, index}, location)
+				s.markCertified(entry{r, index}, location)
 			}
 		}
 	}
-	w.unqueued = nil
+	s.unqueued = nil
 	return nil
 }
 
 // scanBlocks reads the consecutive blocks above scannedHeight and then, if the view has a
 // gap, the summaries beyond it.
-func (w *Writer) scanBlocks() error {
-	storeHeight := w.store.Tip().Height
-	lastHeight := max(w.view.Tip.Height, storeHeight)
-	if w.view.HasGap(max(storeHeight, w.scannedHeight)) {
+func (s *sender) scanBlocks() error {
+	storeHeight := s.store.Tip().Height
+	lastHeight := max(s.view.Tip.Height, storeHeight)
+	if s.view.HasGap(max(storeHeight, s.scannedHeight)) {
 		lastHeight = storeHeight
 	}
-	for w.scannedHeight < lastHeight && len(w.queue.requests) > 0 {
-		w.skipPrunedBlocks()
-		height := max(w.scannedHeight+1, min(w.store.FirstHeight(), w.coverage.ReleasedHeight+1))
+	for s.scannedHeight < lastHeight && len(s.queue.requests) > 0 {
+		s.skipPrunedBlocks()
+		height := max(s.scannedHeight+1, min(s.store.FirstHeight(), s.coverage.getStored().ReleasedHeight+1))
 		if height > lastHeight {
 			break
 		}
-		summary, err := w.getSummary(height)
+		summary, err := s.getSummary(height)
 		if err != nil {
 			return err
 		}
-		w.scannedHeight = height
-		w.scanSummary(summary)
+		s.scannedHeight = height
+		s.scanSummary(summary)
 	}
-	w.scannedHeight = max(w.scannedHeight, lastHeight)
-	for _, summary := range w.view.Summaries {
-		if summary.Header.Height > max(w.scannedHeight, w.recentHeight) && len(w.queue.requests) > 0 {
-			w.scanSummary(summary)
+	s.scannedHeight = max(s.scannedHeight, lastHeight)
+	for _, summary := range s.view.Summaries {
+		if summary.Header.Height > max(s.scannedHeight, s.recentHeight) && len(s.queue.requests) > 0 {
+			s.scanSummary(summary)
 		}
 	}
-	w.recentHeight = max(w.scannedHeight, w.view.Tip.Height)
+	s.recentHeight = max(s.scannedHeight, s.view.Tip.Height)
 	return nil
 }
 
-func (w *Writer) getSummary(height uint64) (*ledger.Summary, error) {
-	if summary := w.view.FindSummary(height); summary != nil {
+func (s *sender) getSummary(height uint64) (*ledger.Summary, error) {
+	if summary := s.view.FindSummary(height); summary != nil {
 		return summary, nil
 	}
-	block, err := w.store.ReadBlock(height)
+	block, err := s.store.ReadBlock(height)
 	if err != nil {
 		return nil, fmt.Errorf("scan block %d for pending entries: %w", height, err)
 	}
@@ -127,52 +141,52 @@ func (w *Writer) getSummary(height uint64) (*ledger.Summary, error) {
 
 // scanSummary marks the block's entries, and ends the attempts up to its round if no block
 // in between is unscanned. Block rounds increase, so no later block can contain them.
-func (w *Writer) scanSummary(summary *ledger.Summary) {
+func (s *sender) scanSummary(summary *ledger.Summary) {
 	header := &summary.Header
 	for index, id := range summary.EntryIDs {
-		if r := w.queue.entries[shortID(id[:])]; r != nil {
-			w.markCertified(entry{r, slices.Index(r.entryIDs, id)}, store.Location{Height: header.Height, Round: header.Round, Index: index})
+		if r := s.queue.entries[shortID(id[:])]; r != nil {
+			s.markCertified(entry{r, slices.Index(r.entryIDs, id)}, store.Location{Height: header.Height, Round: header.Round, Index: index})
 		}
 	}
-	w.endAttempts(func(sent *attempt) bool {
-		if sent.height+1 == header.Height || w.scannedHeight == header.Height {
+	s.endAttempts(func(sent *attempt) bool {
+		if sent.height+1 == header.Height || s.scannedHeight == header.Height {
 			sent.height = max(sent.height, header.Height)
 		}
 		isEnded := sent.height >= header.Height && sent.round <= header.Round
 		if isEnded && sent.round == header.Round && sent.request.states[sent.index] != entryCertified {
-			w.failed = append(w.failed, *sent)
+			s.failed = append(s.failed, *sent)
 		}
 		return isEnded
 	})
 }
 
 // endAttempts makes the uncertified entries of the ended attempts eligible for a retry.
-func (w *Writer) endAttempts(isEnded func(*attempt) bool) {
-	remaining := w.inFlight[:0]
-	for _, sent := range w.inFlight {
+func (s *sender) endAttempts(isEnded func(*attempt) bool) {
+	remaining := s.inFlight[:0]
+	for _, sent := range s.inFlight {
 		if isEnded(&sent) {
-			w.queue.setState(sent.entry, entryUnsent)
+			s.queue.setState(sent.entry, entryUnsent)
 		} else {
 			remaining = append(remaining, sent)
 		}
 	}
-	w.inFlight = remaining
+	s.inFlight = remaining
 }
 
-func (w *Writer) markCertified(certified entry, location store.Location) {
-	blockTime := w.view.Tip.GetTime()
-	if configuration := w.view.Tip.Configuration; location.Height < w.view.Tip.Height && location.Round >= configuration.StartRound {
+func (s *sender) markCertified(certified entry, location store.Location) {
+	blockTime := s.view.Tip.GetTime()
+	if configuration := s.view.Tip.Configuration; location.Height < s.view.Tip.Height && location.Round >= configuration.StartRound {
 		blockTime = configuration.RoundStart(location.Round)
-	} else if location.Height != w.view.Tip.Height {
-		blockTime = w.getTimeline().GetTime(location.Round)
+	} else if location.Height != s.view.Tip.Height {
+		blockTime = s.roster.getTimeline().GetTime(location.Round)
 	}
-	w.outbox.UpdateProgress(certified.request.number, func(p *outbox.Progress) {
+	s.outbox.UpdateProgress(certified.request.number, func(p *outbox.Progress) {
 		p.Locations[certified.index], p.Time = toStoredLocation(location), max(p.Time, blockTime.UnixMilli())
 	})
-	w.queue.setState(certified, entryCertified)
+	s.queue.setState(certified, entryCertified)
 	if certified.request.kind != outbox.KindTombstone {
-		w.unstoredHeights = append(w.unstoredHeights, location.Height)
-		w.counters.countSavedEntry(location.Round)
+		s.unstoredHeights = append(s.unstoredHeights, location.Height)
+		s.counters.countSavedEntry(location.Round)
 	}
 }
 
@@ -182,12 +196,12 @@ func toStoredLocation(location store.Location) outbox.Location {
 
 // countCollisions counts the attempts whose share was accepted and whose block
 // lacks the entry. A void round or a rejected share is not a collision.
-func (w *Writer) countCollisions() {
-	w.failed = slices.DeleteFunc(w.failed, func(failed attempt) bool {
-		if slices.Contains(w.view.AcceptedRounds, failed.round) {
-			w.outbox.UpdateProgress(failed.request.number, func(p *outbox.Progress) { p.Collisions++ })
+func (s *sender) countCollisions() {
+	s.failed = slices.DeleteFunc(s.failed, func(failed attempt) bool {
+		if slices.Contains(s.view.AcceptedRounds, failed.round) {
+			s.outbox.UpdateProgress(failed.request.number, func(p *outbox.Progress) { p.Collisions++ })
 			return true
 		}
-		return failed.round+acceptanceTimeoutRounds < w.view.Tip.Round
+		return failed.round+acceptanceTimeoutRounds < s.view.Tip.Round
 	})
 }

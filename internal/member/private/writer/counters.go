@@ -24,10 +24,10 @@ type queuedEntries struct {
 	unstoredHeights []uint64
 }
 
-func (w *Writer) publishQueuedCount() {
-	storeHeight := w.store.Tip().Height
-	w.unstoredHeights = slices.DeleteFunc(w.unstoredHeights, func(height uint64) bool { return height <= storeHeight })
-	w.counters.queued.Store(&queuedEntries{w.outbox.GetPendingCount(), slices.Clone(w.unstoredHeights)})
+func (s *sender) publishQueuedCount() {
+	storeHeight := s.store.Tip().Height
+	s.unstoredHeights = slices.DeleteFunc(s.unstoredHeights, func(height uint64) bool { return height <= storeHeight })
+	s.counters.queued.Store(&queuedEntries{s.outbox.GetPendingCount(), slices.Clone(s.unstoredHeights)})
 }
 
 // countSavedEntry has one caller at a time.
@@ -39,8 +39,8 @@ func (c *counters) countSavedEntry(round uint64) {
 }
 
 // GetQueuedCount returns the number of entries that have not reached the store.
-func (w *Writer) GetQueuedCount() int {
-	queued, storeHeight := w.counters.queued.Load(), w.store.Tip().Height
+func (s *sender) GetQueuedCount() int {
+	queued, storeHeight := s.counters.queued.Load(), s.store.Tip().Height
 	count := queued.pendingCount
 	for _, height := range queued.unstoredHeights {
 		if height > storeHeight {
@@ -51,12 +51,12 @@ func (w *Writer) GetQueuedCount() int {
 }
 
 // GetFailedCount returns the number of submissions that have become failed or unverifiable since Open.
-func (w *Writer) GetFailedCount() int { return int(w.counters.failed.Load()) }
+func (s *sender) GetFailedCount() int { return int(s.counters.failed.Load()) }
 
 // GetSavedEntryCount returns the number of entries of submissions that this process has
 // seen certified in a recent round.
-func (w *Writer) GetSavedEntryCount(round uint64) int {
-	if value := w.counters.saved[round%countedRoundCount].Load(); value>>entryCountBits == round {
+func (s *sender) GetSavedEntryCount(round uint64) int {
+	if value := s.counters.saved[round%countedRoundCount].Load(); value>>entryCountBits == round {
 		return int(value % (1 << entryCountBits))
 	}
 	return 0

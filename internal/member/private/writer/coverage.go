@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
 )
 
 const (
@@ -20,79 +24,101 @@ const (
 	maxGapCount          = 8
 )
 
+// coverageMap tells which blocks may hold entries of this member that the outbox lacks, and
+// finds entries in them. It is safe for concurrent use.
+type coverageMap struct {
+	store  *store.Store
+	sent   *sentArchive
+	keys   *keySource
+	roster *roster
+	pruned prunedIndex
+	// horizonMutex is read-locked from a submission's check of the coverage until its
+	// entries are looked up.
+	horizonMutex sync.RWMutex
+	// barrierHeight is 0 until the start-up barrier is passed. No later block can hold an
+	// entry that an earlier process has sent.
+	barrierHeight atomic.Uint64
+	// hasOnlyLaterGaps caches that hasVersion1Gap is false.
+	hasOnlyLaterGaps atomic.Bool
+
+	mutex  sync.Mutex // guards stored
+	stored outbox.Coverage
+}
+
 // openGap records that the blocks from firstHeight on may hold unknown entries of this member.
-func (w *Writer) openGap(firstHeight uint64) {
-	gaps := slices.Clone(w.coverage.Gaps)
+func (c *coverageMap) openGap(firstHeight uint64) {
+	gaps := slices.Clone(c.stored.Gaps)
 	for len(gaps) > 0 && getLastHeight(gaps[len(gaps)-1]) >= firstHeight {
 		firstHeight, gaps = min(firstHeight, gaps[len(gaps)-1].FirstHeight), gaps[:len(gaps)-1]
 	}
 	if len(gaps) == maxGapCount {
 		gaps[1].FirstHeight, gaps = gaps[0].FirstHeight, gaps[1:]
 	}
-	gaps = append(gaps, outbox.Gap{FirstHeight: firstHeight, KeyFileID: w.keys.getKeyFileID()})
-	w.coverage.Gaps = gaps
+	gaps = append(gaps, outbox.Gap{FirstHeight: firstHeight, KeyFileID: c.keys.getKeyFileID()})
+	c.stored.Gaps = gaps
 }
 
 func getLastHeight(gap outbox.Gap) uint64 { return cmp.Or(gap.LastHeight, math.MaxUint64) }
 func getLastTime(gap outbox.Gap) int64    { return cmp.Or(gap.LastTime, math.MaxInt64) }
 
 // passBarrier ends the open gap once no earlier process can add a block to it.
-func (w *Writer) passBarrier() {
-	v := &w.view
+func (c *coverageMap) passBarrier(v *mailbox.View) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	isPassed := v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound || v.Membership == mailbox.MembershipRevoked
-	if !isPassed || w.barrierHeight > 0 {
+	if !isPassed || c.barrierHeight.Load() > 0 {
 		return
 	}
-	gaps := slices.Clone(w.coverage.Gaps)
+	gaps := slices.Clone(c.stored.Gaps)
 	last := &gaps[len(gaps)-1]
 	last.LastHeight, last.LastTime = v.Tip.Height, v.Tip.GetTime().UnixMilli()
 	if v.BarrierRound == 1 { // the process started before the first block
 		gaps = gaps[:len(gaps)-1]
 	}
-	w.barrierHeight, w.coverage.Gaps = v.Tip.Height, gaps
+	c.stored.Gaps = gaps
+	c.barrierHeight.Store(v.Tip.Height)
 }
 
 // skipPrunedBlocks handles a store that starts above blocks which this outbox has not
-// released: the outbox is an old backup, or the store starts at a checkpoint.
-func (w *Writer) skipPrunedBlocks() {
-	prunedHeight := w.store.FirstHeight() - 1
-	if prunedHeight <= w.coverage.ReleasedHeight {
-		return
+// released: the outbox is an old backup, or the store starts at a checkpoint. It returns the
+// last of those blocks, or 0 if none of them can hold an entry of this member.
+func (c *coverageMap) skipPrunedBlocks() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	prunedHeight := c.store.FirstHeight() - 1
+	if prunedHeight <= c.stored.ReleasedHeight {
+		return 0
 	}
-	trace := w.traceRoster()
-	firstHeight := max(w.coverage.ReleasedHeight, trace.admissionHeight) + 1
-	w.coverage.ReleasedHeight = prunedHeight
+	trace := c.roster.getTrace()
+	firstHeight := max(c.stored.ReleasedHeight, trace.admissionHeight) + 1
+	c.stored.ReleasedHeight = prunedHeight
 	if prunedHeight < firstHeight {
-		return
+		return 0
 	}
-	prunedRound := w.store.Tip().Round
-	if block, err := w.store.ReadBlock(prunedHeight + 1); err == nil {
+	prunedRound := c.store.Tip().Round
+	if block, err := c.store.ReadBlock(prunedHeight + 1); err == nil {
 		prunedRound = block.Header.Round
 	}
-	for _, gap := range w.coverage.Gaps {
+	for _, gap := range c.stored.Gaps {
 		// A key that the store does not name was not in use in the pruned blocks.
 		if trace.isFound && gap.FirstHeight <= prunedHeight && firstHeight <= getLastHeight(gap) {
-			prunedTime := w.getTimeline().GetTime(prunedRound).UnixMilli()
-			w.coverage.PrunedHorizon = max(w.coverage.PrunedHorizon, min(prunedTime, getLastTime(gap)))
+			prunedTime := c.roster.getTimeline().GetTime(prunedRound).UnixMilli()
+			c.stored.PrunedHorizon = max(c.stored.PrunedHorizon, min(prunedTime, getLastTime(gap)))
 		}
 	}
-	if prunedHeight <= w.outbox.GetCursor().Height {
-		return
-	}
-	w.unverified = w.queue.listRequests()
-	for _, r := range slices.Concat(w.unverified, w.unqueued) {
-		if !r.checks.IsNew {
-			r.checks.IsUnique = false
-			w.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
-		}
-	}
+	return prunedHeight
 }
 
-func (w *Writer) getCoverage() outbox.Coverage {
-	w.mutex.Lock()
-	coverage := w.coverage
-	w.mutex.Unlock()
-	if coverage.IndexedHeight > 0 && w.pruned.getHeight() < coverage.IndexedHeight {
+func (c *coverageMap) getStored() outbox.Coverage {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.stored
+}
+
+// getEffective is getStored, with the horizon that a damaged index of pruned gaps implies.
+func (c *coverageMap) getEffective() outbox.Coverage {
+	coverage := c.getStored()
+	if coverage.IndexedHeight > 0 && c.pruned.getHeight() < coverage.IndexedHeight {
 		coverage.PrunedHorizon = max(coverage.PrunedHorizon, coverage.IndexedTime)
 	}
 	return coverage
@@ -100,11 +126,11 @@ func (w *Writer) getCoverage() outbox.Coverage {
 
 // getPrunedHorizon returns the Unix millisecond up to which a saved submission may be
 // impossible to find because its blocks are pruned, or 0.
-func (w *Writer) getPrunedHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
+func (c *coverageMap) getPrunedHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
 	if !isSealed {
 		return coverage.PrunedHorizon
 	}
-	if sent := w.getArchive(); sent != nil && sent.GetProgress().SkippedHeight <= w.traceRoster().admissionHeight {
+	if sent := c.sent.getArchive(); sent != nil && sent.GetProgress().SkippedHeight <= c.roster.getTrace().admissionHeight {
 		return min(coverage.PrunedHorizon, coverage.Version1Time)
 	}
 	return max(coverage.PrunedHorizon, coverage.IndexedTime)
@@ -112,11 +138,11 @@ func (w *Writer) getPrunedHorizon(coverage *outbox.Coverage, isSealed bool) int6
 
 // getKeyHorizon is like getPrunedHorizon for the submissions that only a lost entry secret
 // would identify. The archive has the sealed ones of gaps that were scanned with that secret.
-func (w *Writer) getKeyHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
-	horizon, trace := coverage.KeyHorizon, w.traceRoster()
+func (c *coverageMap) getKeyHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
+	horizon, trace := coverage.KeyHorizon, c.roster.getTrace()
 	for _, gap := range coverage.Gaps {
-		if gap.FirstHeight <= trace.lostKeyHeight && (!isSealed || gap.KeyFileID == w.keys.getKeyFileID()) {
-			horizon = max(horizon, min(getLastTime(gap), w.getTimeline().GetTime(trace.lostKeyRound).UnixMilli()))
+		if gap.FirstHeight <= trace.lostKeyHeight && (!isSealed || gap.KeyFileID == c.keys.getKeyFileID()) {
+			horizon = max(horizon, min(getLastTime(gap), c.roster.getTimeline().GetTime(trace.lostKeyRound).UnixMilli()))
 		}
 	}
 	return horizon
@@ -131,47 +157,37 @@ func checkHorizon(firstTime, horizon int64, cause string) error {
 		ErrUnverifiable, time.UnixMilli(horizon).UTC().Format(time.RFC3339), cause)
 }
 
-func (w *Writer) checkKeyHorizon(firstTime int64, isSealed bool) error {
-	coverage := w.getCoverage()
-	return checkHorizon(firstTime, w.getKeyHorizon(&coverage, isSealed), "its key file lacks the entry secret of that time")
+func (c *coverageMap) checkKeyHorizon(firstTime int64, isSealed bool) error {
+	coverage := c.getEffective()
+	return checkHorizon(firstTime, c.getKeyHorizon(&coverage, isSealed), "its key file lacks the entry secret of that time")
 }
 
-// checkCoverage refuses a submission that the outbox lacks if it may be saved where the
-// member cannot find it. If the store does not name the member's key yet, it leaves a part
-// of the check to the verification.
-func (in *intake) checkCoverage(submission *outbox.Submission, progress *outbox.Progress) error {
-	d := &in.drafts[submission.Position]
-	if in.isKnownNew(d) {
-		return nil
-	}
-	isSealed, isTimeStated := d.recipients != nil, !d.firstSubmittedAt.IsZero() && d.firstSubmittedAt.Before(in.now.Add(clientClockTolerance))
-	firstTime := in.now.Add(-defaultRequestAge).UnixMilli()
-	if isTimeStated {
-		firstTime = d.firstSubmittedAt.Add(-clientClockTolerance).UnixMilli()
-	}
-	if !in.traceRoster().isFound {
-		submission.UncheckedTime = max(firstTime, 1)
-	} else if err := in.checkKeyHorizon(firstTime, isSealed); err != nil {
-		return err
-	}
-	coverage := in.getCoverage()
-	err := checkHorizon(firstTime, in.getPrunedHorizon(&coverage, isSealed), "the blocks of that time are pruned")
-	if err == nil || !isSealed || isTimeStated {
-		return err
-	}
-	progress.MayBeSaved = true // its recipients drop a repetition
-	return nil
+// scanState tells which sources know everything that earlier processes have saved.
+type scanState struct{ isStoreComplete, isArchiveComplete bool }
+
+// isCompleteFor has no timeout for a missing or failing archive, since sending a sealed
+// request without the lookup could save it twice.
+func (s scanState) isCompleteFor(kind outbox.Kind) bool {
+	return s.isStoreComplete && (s.isArchiveComplete || kind == outbox.KindPublic || kind == outbox.KindTombstone)
 }
 
-func (in *intake) getNoncePolicy(template *outbox.Request) noncePolicy {
-	coverage := in.getCoverage()
-	switch {
-	case template.Checks.IsNew:
-		return nonceNever
-	case in.getPrunedHorizon(&coverage, true) > 0:
-		return nonceAlways
-	case coverage.PrunedHorizon > 0:
-		return nonceIfDivisible
+func (c *coverageMap) getScanState() scanState {
+	height := c.barrierHeight.Load()
+	state := scanState{isStoreComplete: height > 0 && c.store.Tip().Height >= height, isArchiveComplete: c.sent.getOpened == nil}
+	if sent := c.sent.getArchive(); sent != nil {
+		state.isArchiveComplete = sent.GetProgress().Height >= height
 	}
-	return nonceNever
+	return state
+}
+
+// findEntry returns the location of an entry in the store or in a pruned gap.
+func (c *coverageMap) findEntry(id ledger.Hash) (store.Location, bool, error) {
+	location, isFound, err := c.store.FindEntry(id)
+	if err == nil && !isFound && c.store.FirstHeight() > 1 {
+		location, isFound, err = c.pruned.findEntry(id)
+	}
+	if err != nil {
+		return location, false, fmt.Errorf("look up an entry in the ledger: %w", err)
+	}
+	return location, isFound, nil
 }

@@ -111,7 +111,7 @@ func TestIntactOutboxKnowsSubmissionsBeyondTheWindow(t *testing.T) {
 	h.pruneBlocks()
 	h.view.NextRound += 3 * 86400
 	h.pruneBlocks()
-	testutil.RequireEqual(t, "gaps after their expiry", len(h.writer.coverage.Gaps), 0)
+	testutil.RequireEqual(t, "gaps after their expiry", len(h.writer.coverage.stored.Gaps), 0)
 	h.expectRepetition(ids, stateTime(mixedBatch[0], firstTime))
 	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(newPublic("from the gap", ""), firstTime))
 	h.saveAll(newPublic("new", ""))
@@ -164,7 +164,7 @@ func TestRotatedEntrySecretKeepsIdempotencyAndHidesLaterEntries(t *testing.T) {
 	h.keyring.EntrySecret, h.keyring.RetiredEntrySecrets = h.chain.Members[0].EntrySecret, nil
 	h.loseDerivedData(nil)
 	h.restartMember(memfs.New(3))
-	if h.writer.ComputePublicID([]byte("later"), "later") == laterIDs[0] || h.writer.isArchived(laterIDs[1]) || !h.writer.isArchived(ids[1]) {
+	if h.writer.ComputePublicID([]byte("later"), "later") == laterIDs[0] || h.writer.coverage.sent.hasRecord(laterIDs[1]) || !h.writer.coverage.sent.hasRecord(ids[1]) {
 		t.Error("the retired secret must identify exactly the entries from before the rotation")
 	}
 }
@@ -237,9 +237,9 @@ func TestAttemptInAGapWaitsForTheScan(t *testing.T) {
 func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
 	for name, injectFault := range map[string]func(*harness) (repair func()){
 		"unopened": func(h *harness) func() {
-			getArchive := h.writer.options.GetArchive
-			h.writer.options.GetArchive = func() *archive.Archive { return nil }
-			return func() { h.writer.options.GetArchive = getArchive }
+			getArchive := h.writer.coverage.sent.getOpened
+			h.writer.coverage.sent.getOpened = func() *archive.Archive { return nil }
+			return func() { h.writer.coverage.sent.getOpened = getArchive }
 		},
 		// No scanner rebuilds the copy, and its progress stays complete.
 		"damaged log": func(h *harness) func() {
@@ -247,11 +247,11 @@ func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
 			h.requireSuccess(h.sent.Close())
 			disk := h.sentDisk.Clone()
 			h.sent = must.Get(inbox.OpenSent(inbox.Options{FS: h.sentDisk, Ledger: h.store, Genesis: h.chain.Genesis, Keyring: h.keyring}))
-			damaged, getArchive := must.Get(archive.Open(archive.Options{FS: disk, Ledger: h.store, IsSent: true})), h.writer.options.GetArchive
+			damaged, getArchive := must.Get(archive.Open(archive.Options{FS: disk, Ledger: h.store, IsSent: true})), h.writer.coverage.sent.getOpened
 			log := must.Get(disk.Open("log"))
 			must.Get(log.WriteAt(make([]byte, must.Get(log.Size())), 0))
-			h.writer.options.GetArchive = func() *archive.Archive { return damaged }
-			return func() { h.writer.options.GetArchive = getArchive }
+			h.writer.coverage.sent.getOpened = func() *archive.Archive { return damaged }
+			return func() { h.writer.coverage.sent.getOpened = getArchive }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

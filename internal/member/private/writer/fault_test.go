@@ -149,7 +149,7 @@ func TestTakeYieldsZerosUnlessOfferMatches(t *testing.T) {
 		}
 		h.view.NextRound = test.offeredRound
 		h.advanceWriter()
-		count := h.writer.options.Mailbox.Take(test.takenRound, test.configurationHash, 1, new(mailbox.Ciphertexts))
+		count := h.writer.mailbox.Take(test.takenRound, test.configurationHash, 1, new(mailbox.Ciphertexts))
 		if isSent := count > 0; isSent != test.isSent {
 			t.Errorf("%s: isSent = %t", test.name, isSent)
 		}

@@ -201,7 +201,7 @@ func (h *harness) sendRound() (entries []ledger.Entry) {
 	var taken mailbox.Ciphertexts
 	var ciphertexts [][]byte
 	tip := h.chain.Tip
-	for index := range h.writer.options.Mailbox.Take(h.view.NextRound, tip.Configuration.Hash(), int(h.view.Admission.Allowance), &taken) {
+	for index := range h.writer.mailbox.Take(h.view.NextRound, tip.Configuration.Hash(), int(h.view.Admission.Allowance), &taken) {
 		ciphertexts = append(ciphertexts, taken[index][:])
 	}
 	if len(ciphertexts) > 0 {

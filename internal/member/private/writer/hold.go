@@ -16,66 +16,66 @@ const (
 )
 
 // observeHeaders shows the hold rule the new blocks.
-func (w *Writer) observeHeaders() {
-	tipHeight := w.view.Tip.Height
-	for height := max(w.rule.GetState().Height, tipHeight-min(tipHeight, maxHeaderCount)) + 1; height <= tipHeight; height++ {
-		header := w.findHeader(height)
+func (s *sender) observeHeaders() {
+	tipHeight := s.view.Tip.Height
+	for height := max(s.rule.GetState().Height, tipHeight-min(tipHeight, maxHeaderCount)) + 1; height <= tipHeight; height++ {
+		header := s.findHeader(height)
 		if header == nil {
 			continue
 		}
 		// The report of an accepted share can follow the block, but not the next one.
 		participation := hold.ParticipationMissed
-		if slices.Contains(w.view.AcceptedRounds, header.Round) || w.GetSavedEntryCount(header.Round) > 0 {
+		if slices.Contains(s.view.AcceptedRounds, header.Round) || s.GetSavedEntryCount(header.Round) > 0 {
 			participation = hold.ParticipationAccepted
 		} else if height == tipHeight {
 			participation = hold.ParticipationUnknown
 		}
-		if participation == hold.ParticipationAccepted && w.plan.round != 0 && w.plan.epoch == w.view.Epoch && header.Round > w.plan.round {
+		if participation == hold.ParticipationAccepted && s.plan.round != 0 && s.plan.epoch == s.view.Epoch && header.Round > s.plan.round {
 			participation = hold.ParticipationStale
 		}
-		w.queueDecoysOfVoidRounds(header)
-		w.rule.ObserveBlock(header, participation, &w.view.Tip.Configuration.Parameters)
+		s.queueDecoysOfVoidRounds(header)
+		s.rule.ObserveBlock(header, participation, &s.view.Tip.Configuration.Parameters)
 	}
 }
 
 // findHeader returns nil if the block at height is unreadable. For the tip it then returns
 // its position, so that the rule counts the rounds before it.
-func (w *Writer) findHeader(height uint64) *ledger.Header {
-	if summary := w.view.FindSummary(height); summary != nil {
+func (s *sender) findHeader(height uint64) *ledger.Header {
+	if summary := s.view.FindSummary(height); summary != nil {
 		return &summary.Header
 	}
-	if block, err := w.store.ReadBlock(height); err == nil {
+	if block, err := s.store.ReadBlock(height); err == nil {
 		return &block.Header
 	}
-	if height == w.view.Tip.Height {
-		return &ledger.Header{Height: height, Round: w.view.Tip.Round}
+	if height == s.view.Tip.Height {
+		return &ledger.Header{Height: height, Round: s.view.Tip.Round}
 	}
 	return nil
 }
 
 // queueDecoysOfVoidRounds makes decoys queue during a pause, as entries do. Otherwise two
 // groups would see from the size of the whole backlog whether one member's part is missing.
-func (w *Writer) queueDecoysOfVoidRounds(header *ledger.Header) {
-	state, stride := w.rule.GetState(), uint64(1)<<header.StrideShift
+func (s *sender) queueDecoysOfVoidRounds(header *ledger.Header) {
+	state, stride := s.rule.GetState(), uint64(1)<<header.StrideShift
 	if state.Height == 0 || header.Height != state.Height+1 {
 		return
 	}
 	for round := max(state.Round, header.Round-min(header.Round, maxDecoyBacklogRounds)) + stride; round+stride <= header.Round; round += stride {
-		w.queueDecoys(round)
+		s.queueDecoys(round)
 	}
 }
 
-func (w *Writer) queueDecoys(round uint64) {
-	if w.decoys != nil {
-		w.rule.AddEntries(hold.Arrival{Queue: hold.DecoyQueue, Round: round, Count: w.decoys.DrawCount(w.view.Tip.Configuration.CountActiveMembers())})
+func (s *sender) queueDecoys(round uint64) {
+	if s.decoys != nil {
+		s.rule.AddEntries(hold.Arrival{Queue: hold.DecoyQueue, Round: round, Count: s.decoys.DrawCount(s.view.Tip.Configuration.CountActiveMembers())})
 	}
 }
 
 // takeDecoys returns the number of decoys for round. It runs once a round, and a decoy
 // that finds no spare write is dropped.
-func (w *Writer) takeDecoys(round uint64) int {
-	w.queueDecoys(round)
-	count := w.rule.CountReady(hold.DecoyQueue)
-	w.rule.RemoveEntries(hold.DecoyQueue, count)
+func (s *sender) takeDecoys(round uint64) int {
+	s.queueDecoys(round)
+	count := s.rule.CountReady(hold.DecoyQueue)
+	s.rule.RemoveEntries(hold.DecoyQueue, count)
 	return count
 }

@@ -100,32 +100,3 @@ func newEntry(seed [32]byte, payload []byte) outbox.Entry {
 	entry := ledger.Entry{PublicKey: derivePublicKey(seed), Payload: payload}
 	return outbox.Entry{ID: entry.ID(), KeySeed: seed, Payload: payload}
 }
-
-// ComputePublicID returns the ID that a new public submission gets. idempotencyKey must not be empty.
-func (w *Writer) ComputePublicID(body []byte, idempotencyKey string) ledger.Hash {
-	seeds := must.Get(w.keys.deriveSeeds(outbox.ComputePublicFingerprint(body), idempotencyKey))
-	return newEntry(seeds[len(seeds)-1], body).ID
-}
-
-// GetOneTimeKey returns the private key of an entry, or ErrNotFound.
-func (w *Writer) GetOneTimeKey(entryID ledger.Hash) (ed25519.PrivateKey, error) {
-	item, err := w.outbox.FindItem(entryID)
-	if err != nil {
-		return nil, err
-	}
-	seed := findKeySeed(item.Request, entryID)
-	if seed == [32]byte{} {
-		return nil, ErrNotFound
-	}
-	return ed25519.NewKeyFromSeed(seed[:]), nil
-}
-
-// findKeySeed returns zeros unless stored has the seed of the entry.
-func findKeySeed(stored *outbox.Request, entryID ledger.Hash) [32]byte {
-	for _, entry := range stored.Entries {
-		if entry.ID == entryID {
-			return entry.KeySeed
-		}
-	}
-	return [32]byte{}
-}

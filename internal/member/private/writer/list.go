@@ -3,7 +3,6 @@ package writer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"strconv"
@@ -13,19 +12,19 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
-	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/internal/storage/store"
 )
 
 // maxPageSize is the number of bytes of bodies after which a page ends.
 const maxPageSize = 1 << 20
 
-// Item is a submission with its status. Body is nil if only the archive had it, and that
-// was lost after its blocks were pruned.
-type Item struct {
-	Status
-	Body []byte
-	// Cursor continues a list after this item, in either direction. Only ListItems sets it.
-	Cursor string
+// lister lists, searches (search.go) and counts submissions. The tracker supplies their statuses.
+type lister struct {
+	outbox  *outbox.Outbox
+	store   *store.Store
+	sent    *sentArchive
+	tracker *tracker
+	sender  *sender
 }
 
 // Filter selects submissions. A zero field selects all.
@@ -118,7 +117,7 @@ type selection struct {
 	isSearch bool
 }
 
-func (w *Writer) newSelection(ctx context.Context, f Filter) (s *selection, err error) {
+func (l *lister) newSelection(ctx context.Context, f Filter) (s *selection, err error) {
 	outcome, isKnown := outcomeOfState[f.State]
 	if !isKnown {
 		return nil, fmt.Errorf("%w: state is %.100q, expected queued, submitted, saved, cancelled, failed or unverifiable", ErrInvalidRequest, f.State)
@@ -131,44 +130,19 @@ func (w *Writer) newSelection(ctx context.Context, f Filter) (s *selection, err 
 		s.stored.Until = new(f.Until.UnixMilli())
 	}
 	s.cursor, err = parseListCursor(f.Cursor, f.IsDescending)
-	w.locateLoadedRequests()
-	s.isSearch = f.Query != "" || s.cursor.splitHeight > 0 || s.cursor == listCursor{} && w.lacksArchivedRecords(ctx, s)
+	l.sender.locateLoadedRequests()
+	s.isSearch = f.Query != "" || s.cursor.splitHeight > 0 || s.cursor == listCursor{} && l.lacksArchivedRecords(ctx, s)
 	return s, err
 }
 
-// GetItem is GetStatus with the body.
-func (w *Writer) GetItem(id ledger.Hash) (Item, error) {
-	stored, err := w.findItem(id)
-	if err != nil {
-		return Item{}, err
-	}
-	return w.buildItem(&stored, w.buildStatus(&stored))
-}
-
-func (w *Writer) buildItem(stored *outbox.Item, status Status) (item Item, err error) {
-	item = Item{Status: status, Body: stored.Body}
-	switch entries := stored.Request.Entries; {
-	case item.Body != nil || len(entries) == 0:
-	case entries[0].Payload != nil:
-		item.Body, err = w.readMigratedBody(stored.Request)
-	default:
-		record, err := w.findArchivedRecord(stored.RecordID)
-		if err != nil && !errors.Is(err, archive.ErrNotFound) {
-			return Item{}, err
-		}
-		item.Body, item.IsPublic = record.Body, item.IsPublic || record.IsPublic
-	}
-	return item, err
-}
-
 // ListItems returns one page of the submissions that f selects.
-func (w *Writer) ListItems(ctx context.Context, f Filter) (Page, error) {
-	s, err := w.newSelection(ctx, f)
+func (l *lister) ListItems(ctx context.Context, f Filter) (Page, error) {
+	s, err := l.newSelection(ctx, f)
 	if err != nil {
 		return Page{}, err
 	}
 	page, size := Page{Cursor: cmp.Or(f.Cursor, "0")}, 0
-	for listed, err := range w.selectItems(ctx, s) {
+	for listed, err := range l.selectItems(ctx, s) {
 		if err != nil {
 			return Page{}, err
 		}
@@ -182,52 +156,52 @@ func (w *Writer) ListItems(ctx context.Context, f Filter) (Page, error) {
 }
 
 // CountItems returns the number of submissions that f selects, whatever its cursor.
-func (w *Writer) CountItems(ctx context.Context, f Filter) (count int, err error) {
+func (l *lister) CountItems(ctx context.Context, f Filter) (count int, err error) {
 	f.Cursor = ""
-	s, err := w.newSelection(ctx, f)
+	s, err := l.newSelection(ctx, f)
 	if err != nil {
 		return 0, err
 	}
 	if s.isSearch {
-		return w.countMatches(ctx, s)
+		return l.countMatches(ctx, s)
 	}
-	s.stored.Refine = w.getStateTest(f.State)
-	return w.outbox.CountItems(s.stored)
+	s.stored.Refine = l.getStateTest(f.State)
+	return l.outbox.CountItems(s.stored)
 }
 
 // getStateTest returns the outbox.Filter.Refine for the states that depend on more than the outcome.
-func (w *Writer) getStateTest(state State) func(outbox.Outcome, *outbox.Progress) bool {
+func (l *lister) getStateTest(state State) func(outbox.Outcome, *outbox.Progress) bool {
 	if state == "" {
 		return nil
 	}
-	storeHeight := w.store.Tip().Height
+	storeHeight := l.store.Tip().Height
 	return func(outcome outbox.Outcome, progress *outbox.Progress) bool {
 		return computeState(outcome, progress, storeHeight) == state
 	}
 }
 
-func (w *Writer) selectItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
+func (l *lister) selectItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
 	if s.isSearch {
-		return w.searchItems(ctx, s)
+		return l.searchItems(ctx, s)
 	}
-	return w.listStoredItems(ctx, s, func(*outbox.Item) bool { return true })
+	return l.listStoredItems(ctx, s, func(*outbox.Item) bool { return true })
 }
 
 // listStoredItems yields the submissions of the outbox that s.stored and isIncluded select.
-func (w *Writer) listStoredItems(ctx context.Context, s *selection, isIncluded func(*outbox.Item) bool) iter.Seq2[listedItem, error] {
+func (l *lister) listStoredItems(ctx context.Context, s *selection, isIncluded func(*outbox.Item) bool) iter.Seq2[listedItem, error] {
 	filter, matcher := s.stored, archive.NewMatcher(s.Query)
-	filter.Refine, filter.HasBody = w.getStateTest(s.State), s.isSearch
+	filter.Refine, filter.HasBody = l.getStateTest(s.State), s.isSearch
 	return func(yield func(listedItem, error) bool) {
-		for stored, err := range w.outbox.ListItems(filter, s.cursor.sequence, s.IsDescending) {
+		for stored, err := range l.outbox.ListItems(filter, s.cursor.sequence, s.IsDescending) {
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				yield(listedItem{}, err)
 				return
 			}
-			status := w.buildStatus(&stored)
+			status := l.tracker.buildStatus(&stored)
 			if s.State != "" && s.State != status.State || !isIncluded(&stored) {
 				continue
 			}
-			item, err := w.buildItem(&stored, status)
+			item, err := l.tracker.buildItem(&stored, status)
 			if err == nil && s.Query != "" && !matcher.Matches(item.Body) {
 				continue
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/outbox"
@@ -17,7 +18,7 @@ import (
 // sealed to a retired key or needs new entries.
 func (v *verification) convertMigratedRecord() error {
 	stored, configuration := v.stored, v.view.Tip.Configuration
-	names := v.listSealKeyOwners(configuration)
+	names := v.roster.listSealKeyOwners(configuration)
 	var retiredKeys []ledger.PublicKey
 	for key, name := range names {
 		if index, isMember := configuration.FindMemberByName(name); !isMember || configuration.Members[index].SealKey != key {
@@ -43,20 +44,28 @@ func (v *verification) convertMigratedRecord() error {
 	return err
 }
 
-// readMigratedBody decrypts a migrated record whose entries still have their payloads.
-func (w *Writer) readMigratedBody(stored *outbox.Request) ([]byte, error) {
+// migratedReader decrypts the bodies of migrated records.
+type migratedReader struct {
+	ledgerID ledger.Hash
+	roster   *roster
+	// recentRecipients holds the seal keys that last opened a migrated record.
+	recentRecipients atomic.Pointer[[]ledger.PublicKey]
+}
+
+// readBody decrypts a migrated record whose entries still have their payloads.
+func (m *migratedReader) readBody(stored *outbox.Request) ([]byte, error) {
 	entries := listSealedEntries(stored)
-	if recent := w.recentRecipients.Load(); recent != nil {
-		if body, _, _, err := seal.RecoverRecord(w.keys.ledgerID, entries, *recent); err == nil {
+	if recent := m.recentRecipients.Load(); recent != nil {
+		if body, _, _, err := seal.RecoverRecord(m.ledgerID, entries, *recent); err == nil {
 			return body, nil
 		}
 	}
-	candidates := slices.Collect(maps.Keys(w.listSealKeyOwners(w.store.Tip().Configuration)))
-	body, _, recipients, err := seal.RecoverRecord(w.keys.ledgerID, entries, candidates)
+	candidates := slices.Collect(maps.Keys(m.roster.listSealKeyOwners(m.roster.store.Tip().Configuration)))
+	body, _, recipients, err := seal.RecoverRecord(m.ledgerID, entries, candidates)
 	if err != nil {
 		return nil, fmt.Errorf("decrypt a migrated record: %w", err)
 	}
-	w.recentRecipients.Store(&recipients)
+	m.recentRecipients.Store(&recipients)
 	return body, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/hashindex"
@@ -21,18 +22,17 @@ const (
 	prunedMergeSpan = 1 << 15
 )
 
-// ReleaseBlocks prepares for the pruning of the blocks up to height. It returns a height,
-// possibly a lower one, up to which the outbox never needs a block again.
-func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
-	coverage := w.getCoverage()
-	height = min(height, w.outbox.GetCursor().Height, w.store.Tip().Height)
-	expiryTime := w.options.Now().Add(-defaultRequestAge).UnixMilli()
+// releaseBlocks indexes the gaps up to height, and raises ReleasedHeight as far as they are
+// indexed. It returns that height, and the one up to which the index has expired.
+func (c *coverageMap) releaseBlocks(height uint64, now time.Time, lookUpRequests func() error) (releasedHeight, expiredHeight uint64, _ error) {
+	coverage := c.getEffective()
+	expiryTime := now.Add(-defaultRequestAge).UnixMilli()
 	for _, gap := range coverage.Gaps {
 		first := max(gap.FirstHeight, coverage.ReleasedHeight+1)
 		if last := min(height, getLastHeight(gap)); first <= last {
-			preservedHeight, err := w.preserveGap(&coverage, first, last, expiryTime)
+			preservedHeight, err := c.preserveGap(&coverage, first, last, expiryTime)
 			if err != nil {
-				return 0, fmt.Errorf("keep the entry IDs of blocks %d to %d: %w", first, last, err)
+				return 0, 0, fmt.Errorf("keep the entry IDs of blocks %d to %d: %w", first, last, err)
 			}
 			if preservedHeight < last {
 				height = preservedHeight
@@ -40,23 +40,19 @@ func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
 		}
 	}
 	coverage.ReleasedHeight = max(coverage.ReleasedHeight, height)
-	expiredCount := w.expireGaps(&coverage, expiryTime)
-	if err := w.applyRelease(&coverage, expiredCount); err != nil {
-		return 0, err
+	expiredCount := c.expireGaps(&coverage, expiryTime)
+	if expiredCount > 0 {
+		expiredHeight = coverage.Gaps[expiredCount-1].LastHeight
 	}
-	err := w.outbox.Sync()
-	if err == nil && expiredCount > 0 {
-		w.pruned.removeUpTo(coverage.Gaps[expiredCount-1].LastHeight)
-	}
-	return coverage.ReleasedHeight, err
+	return coverage.ReleasedHeight, expiredHeight, c.applyRelease(&coverage, expiredCount, lookUpRequests)
 }
 
 // preserveGap indexes blocks from first to at most last, and returns the height that it has
 // reached. If they have expired, it raises the horizon instead.
-func (w *Writer) preserveGap(coverage *outbox.Coverage, first, last uint64, expiryTime int64) (uint64, error) {
-	timeline := w.getTimeline()
-	firstBlock, firstErr := w.store.ReadBlock(first)
-	block, err := w.store.ReadBlock(last)
+func (c *coverageMap) preserveGap(coverage *outbox.Coverage, first, last uint64, expiryTime int64) (uint64, error) {
+	timeline := c.roster.getTimeline()
+	firstBlock, firstErr := c.store.ReadBlock(first)
+	block, err := c.store.ReadBlock(last)
 	if err != nil {
 		return 0, err
 	}
@@ -70,26 +66,26 @@ func (w *Writer) preserveGap(coverage *outbox.Coverage, first, last uint64, expi
 	}
 	last = min(last, first+maxIndexedBlockCount-1)
 	for height := first; height <= last; height++ {
-		if block, err = w.store.ReadBlock(height); err != nil {
+		if block, err = c.store.ReadBlock(height); err != nil {
 			return 0, err
 		}
-		if err := w.pruned.addBlock(block); err != nil {
+		if err := c.pruned.addBlock(block); err != nil {
 			return 0, err
 		}
 	}
 	coverage.IndexedHeight, coverage.IndexedTime = last, timeline.GetTime(block.Header.Round).UnixMilli()
-	return last, w.pruned.useIndex((*hashindex.Index).Sync)
+	return last, c.pruned.useIndex((*hashindex.Index).Sync)
 }
 
 // expireGaps raises the horizons above the leading gaps that are released and older than
 // expiryTime, and returns their number.
-func (w *Writer) expireGaps(coverage *outbox.Coverage, expiryTime int64) (count int) {
+func (c *coverageMap) expireGaps(coverage *outbox.Coverage, expiryTime int64) (count int) {
 	for _, gap := range coverage.Gaps {
 		if getLastHeight(gap) > coverage.ReleasedHeight || gap.LastTime >= expiryTime {
 			break
 		}
 		coverage.PrunedHorizon = max(coverage.PrunedHorizon, gap.LastTime)
-		coverage.KeyHorizon = max(coverage.KeyHorizon, w.getKeyHorizon(&outbox.Coverage{Gaps: []outbox.Gap{gap}}, true))
+		coverage.KeyHorizon = max(coverage.KeyHorizon, c.getKeyHorizon(&outbox.Coverage{Gaps: []outbox.Gap{gap}}, true))
 		count++
 	}
 	return count
@@ -97,29 +93,17 @@ func (w *Writer) expireGaps(coverage *outbox.Coverage, expiryTime int64) (count 
 
 // applyRelease adopts coverage once every request that was accepted under the earlier
 // horizon has been looked up in the store.
-func (w *Writer) applyRelease(coverage *outbox.Coverage, expiredCount int) error {
-	if coverage.PrunedHorizon > w.getCoverage().PrunedHorizon {
-		w.horizonMutex.Lock()
-		defer w.horizonMutex.Unlock()
+func (c *coverageMap) applyRelease(coverage *outbox.Coverage, expiredCount int, lookUpRequests func() error) error {
+	if coverage.PrunedHorizon > c.getEffective().PrunedHorizon {
+		c.horizonMutex.Lock()
+		defer c.horizonMutex.Unlock()
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	c.mutex.Lock()
 	next := *coverage
-	next.Gaps, next.PrunedHorizon = w.coverage.Gaps[expiredCount:], max(next.PrunedHorizon, w.coverage.PrunedHorizon)
-	w.coverage = next
-	return w.updateState()
-}
-
-// findEntry returns the location of an entry in the store or in a pruned gap.
-func (w *Writer) findEntry(id ledger.Hash) (store.Location, bool, error) {
-	location, isFound, err := w.store.FindEntry(id)
-	if err == nil && !isFound && w.store.FirstHeight() > 1 {
-		location, isFound, err = w.pruned.findEntry(id)
-	}
-	if err != nil {
-		return location, false, fmt.Errorf("look up an entry in the ledger: %w", err)
-	}
-	return location, isFound, nil
+	next.Gaps, next.PrunedHorizon = c.stored.Gaps[expiredCount:], max(next.PrunedHorizon, c.stored.PrunedHorizon)
+	c.stored = next
+	c.mutex.Unlock()
+	return lookUpRequests()
 }
 
 // prunedIndex maps the entry IDs of pruned gaps to their locations. Its cursor is a height.

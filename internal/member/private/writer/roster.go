@@ -4,9 +4,20 @@ import (
 	"crypto/ecdh"
 	"math"
 	"slices"
+	"sync/atomic"
 
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
+
+// roster reads the history of the members' keys from the stored configurations.
+type roster struct {
+	genesis *ledger.Genesis
+	store   *store.Store
+	keyring *config.Keyring
+	trace   atomic.Pointer[rosterTrace]
+}
 
 // rosterTrace is what the stored configurations tell about this member.
 type rosterTrace struct {
@@ -22,44 +33,48 @@ type rosterTrace struct {
 	lostKeyHeight, lostKeyRound uint64
 }
 
-func (w *Writer) listTransitions() []*ledger.Block { return w.store.GetTransitions(math.MaxUint64) }
+func (r *roster) listTransitions() []*ledger.Block { return r.store.GetTransitions(math.MaxUint64) }
+
+func (r *roster) getTimeline() ledger.Timeline {
+	return ledger.NewTimeline(r.genesis, r.listTransitions())
+}
 
 // visitMemberKeys calls visit, in order, for each admission and rotation that the store
 // knows. header is zero for the genesis.
-func (w *Writer) visitMemberKeys(visit func(member *ledger.Member, header *ledger.Header, isAdmission bool)) {
+func (r *roster) visitMemberKeys(visit func(member *ledger.Member, header *ledger.Header, isAdmission bool)) {
 	visitAll := func(members []ledger.Member, header *ledger.Header, isAdmission bool) {
 		for index := range members {
 			visit(&members[index], header, isAdmission)
 		}
 	}
-	visitAll(w.options.Genesis.Configuration.Members, &ledger.Header{}, true)
-	for _, block := range w.listTransitions() {
+	visitAll(r.genesis.Configuration.Members, &ledger.Header{}, true)
+	for _, block := range r.listTransitions() {
 		visitAll(block.Change.Admit, &block.Header, true)
 		visitAll(block.Change.Rotate, &block.Header, false)
 	}
 }
 
 // hasKeyOf reports whether the key file has the signing key or the seal key of member.
-func (w *Writer) hasKeyOf(member *ledger.Member) bool {
-	keyring := w.options.Keyring
+func (r *roster) hasKeyOf(member *ledger.Member) bool {
+	keyring := r.keyring
 	return keyring.FindSigningKey(member.PublicKey) != nil ||
 		slices.ContainsFunc(keyring.SealKeys, func(key *ecdh.PrivateKey) bool { return ledger.PublicKey(key.PublicKey().Bytes()) == member.SealKey })
 }
 
-func (w *Writer) traceRoster() *rosterTrace {
-	trace := &rosterTrace{sequence: w.store.Tip().Configuration.Sequence}
-	if cached := w.trace.Load(); cached != nil && cached.sequence == trace.sequence {
+func (r *roster) getTrace() *rosterTrace {
+	trace := &rosterTrace{sequence: r.store.Tip().Configuration.Sequence}
+	if cached := r.trace.Load(); cached != nil && cached.sequence == trace.sequence {
 		return cached
 	}
 	name := ""
-	w.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) {
-		if w.hasKeyOf(member) {
+	r.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) {
+		if r.hasKeyOf(member) {
 			name, trace.isFound = member.Name, true
 		}
 	})
 	// A rotation keeps every seal key, so a missing one shows that the key file was replaced.
 	memberCount, isKeyLost := uint32(0), false
-	w.visitMemberKeys(func(member *ledger.Member, header *ledger.Header, isAdmission bool) {
+	r.visitMemberKeys(func(member *ledger.Member, header *ledger.Header, isAdmission bool) {
 		if isAdmission {
 			memberCount++
 		}
@@ -72,16 +87,16 @@ func (w *Writer) traceRoster() *rosterTrace {
 		if isKeyLost {
 			trace.lostKeyHeight, trace.lostKeyRound = header.Height, header.Round
 		}
-		isKeyLost = !w.hasKeyOf(member)
+		isKeyLost = !r.hasKeyOf(member)
 	})
-	w.trace.Store(trace)
+	r.trace.Store(trace)
 	return trace
 }
 
 // listSealKeyOwners returns the name for every seal key of latest and of the stored configurations.
-func (w *Writer) listSealKeyOwners(latest *ledger.Configuration) map[ledger.PublicKey]string {
+func (r *roster) listSealKeyOwners(latest *ledger.Configuration) map[ledger.PublicKey]string {
 	names := map[ledger.PublicKey]string{}
-	w.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) { names[member.SealKey] = member.Name })
+	r.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) { names[member.SealKey] = member.Name })
 	for _, member := range latest.Members {
 		names[member.SealKey] = member.Name
 	}

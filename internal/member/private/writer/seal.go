@@ -5,11 +5,18 @@ import (
 	"fmt"
 	"slices"
 
+	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
+
+// sealer turns submissions into entries. It has no state.
+type sealer struct {
+	keyring *config.Keyring
+	keys    *keySource
+}
 
 // parties holds the keys of a record's author and recipients in one configuration.
 type parties struct {
@@ -21,9 +28,9 @@ type parties struct {
 }
 
 // findParties fails if configuration has none of this member's signing keys.
-func (w *Writer) findParties(configuration *ledger.Configuration, recipients []string) (parties, error) {
-	found := parties{Parties: seal.Parties{LedgerID: w.keys.ledgerID, AuthorSecret: w.options.Keyring.EntrySecret}}
-	for _, key := range w.options.Keyring.SigningKeys {
+func (s *sealer) findParties(configuration *ledger.Configuration, recipients []string) (parties, error) {
+	found := parties{Parties: seal.Parties{LedgerID: s.keys.ledgerID, AuthorSecret: s.keyring.EntrySecret}}
+	for _, key := range s.keyring.SigningKeys {
 		if index, isMember := configuration.FindMember(ledger.GetPublicKey(key)); isMember {
 			found.Author, found.AuthorKey = index, key
 		}
@@ -68,10 +75,10 @@ const (
 )
 
 // sealSubmissions seals template.Submissions into as many requests as they need.
-func (w *Writer) sealSubmissions(template *outbox.Request, p parties, policy noncePolicy) (requests []*outbox.Request, err error) {
+func (s *sealer) sealSubmissions(template *outbox.Request, p parties, policy noncePolicy) (requests []*outbox.Request, err error) {
 	if policy == nonceAlways || policy == nonceIfDivisible && template.Kind == outbox.KindPack {
 		policy = nonceAlways
-		p.Nonce, err = w.keys.drawNonce()
+		p.Nonce, err = s.keys.drawNonce()
 		if err != nil {
 			return nil, err
 		}
@@ -86,7 +93,7 @@ func (w *Writer) sealSubmissions(template *outbox.Request, p parties, policy non
 			return nil, fmt.Errorf("seal a record: %w", err)
 		}
 		if policy == nonceIfDivisible && len(pack.Entries) > 1 {
-			return w.sealSubmissions(template, p, nonceAlways)
+			return s.sealSubmissions(template, p, nonceAlways)
 		}
 		entries := make([]outbox.Entry, len(pack.Entries))
 		for index, entry := range pack.Entries {

@@ -9,7 +9,6 @@ import (
 
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
-	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
@@ -17,8 +16,8 @@ import (
 // that the outbox still holds for the rest.
 
 // getSearchedArchive returns nil and 0 if s can select nothing from the archive.
-func (w *Writer) getSearchedArchive(s *selection) (sent *archive.Archive, scannedHeight uint64) {
-	sent = w.getArchive()
+func (l *lister) getSearchedArchive(s *selection) (sent *archive.Archive, scannedHeight uint64) {
+	sent = l.sent.getArchive()
 	if sent == nil || s.State != "" && s.State != StateSaved {
 		return nil, 0
 	}
@@ -28,8 +27,8 @@ func (w *Writer) getSearchedArchive(s *selection) (sent *archive.Archive, scanne
 // lacksArchivedRecords reports whether s may select records that only the archive has, because
 // the outbox was lost or restored from a backup. Their recipients are unknown. An unreadable
 // archive has its own alarm, and does not prevent listing the outbox.
-func (w *Writer) lacksArchivedRecords(ctx context.Context, s *selection) bool {
-	sent, _ := w.getSearchedArchive(s)
+func (l *lister) lacksArchivedRecords(ctx context.Context, s *selection) bool {
+	sent, _ := l.getSearchedArchive(s)
 	if sent == nil || s.Recipient != "" {
 		return false
 	}
@@ -40,32 +39,32 @@ func (w *Writer) lacksArchivedRecords(ctx context.Context, s *selection) bool {
 	until := latest.Records[0].Time
 	archivedCount, err := sent.CountRecords(ctx, archive.Query{Until: until})
 	hasFewerItems := func() bool {
-		count, err := w.outbox.CountItems(outbox.Filter{Outcome: outbox.OutcomeCertified, Until: new(until.UnixMilli())})
+		count, err := l.outbox.CountItems(outbox.Filter{Outcome: outbox.OutcomeCertified, Until: new(until.UnixMilli())})
 		return err == nil && count < archivedCount
 	}
 	if err != nil || !hasFewerItems() {
 		return false
 	}
-	w.refreshState() // The archive can scan a block before the writer does.
+	l.sender.refreshState() // The archive can scan a block before the writer does.
 	return hasFewerItems()
 }
 
-func (w *Writer) searchOutbox(ctx context.Context, s *selection, archivedHeight uint64) iter.Seq2[listedItem, error] {
+func (l *lister) searchOutbox(ctx context.Context, s *selection, archivedHeight uint64) iter.Seq2[listedItem, error] {
 	var lastNumber uint64
 	var isArchived bool
-	matches := w.listStoredItems(ctx, s, func(stored *outbox.Item) bool {
+	matches := l.listStoredItems(ctx, s, func(stored *outbox.Item) bool {
 		if stored.GetOutcome() != outbox.OutcomeCertified || stored.Request.Progress.GetLastLocation().Height > archivedHeight {
 			return true
 		}
 		if stored.Request.Number != lastNumber { // a pack is archived as a whole
-			lastNumber, isArchived = stored.Request.Number, w.isArchived(stored.RecordID)
+			lastNumber, isArchived = stored.Request.Number, l.sent.hasRecord(stored.RecordID)
 		}
 		return !isArchived
 	})
 	return func(yield func(listedItem, error) bool) {
 		for listed, err := range matches {
 			// The archive can be ahead of the writer, above all after a restore.
-			if record, findErr := w.findArchivedRecord(cmp.Or(listed.RecordID, listed.ID)); err == nil && findErr == nil && record.Cursor.Height <= archivedHeight {
+			if record, findErr := l.sent.findRecord(cmp.Or(listed.RecordID, listed.ID)); err == nil && findErr == nil && record.Cursor.Height <= archivedHeight {
 				continue
 			}
 			if !yield(listed, err) {
@@ -77,7 +76,7 @@ func (w *Writer) searchOutbox(ctx context.Context, s *selection, archivedHeight 
 
 // searchArchive yields the matching records up to archivedHeight. cursor.sequence is 0 for
 // one that the outbox lacks.
-func (w *Writer) searchArchive(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
+func (l *lister) searchArchive(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
 	return func(yield func(listedItem, error) bool) {
 		if sent == nil {
 			return
@@ -85,7 +84,7 @@ func (w *Writer) searchArchive(ctx context.Context, s *selection, sent *archive.
 		for record, err := range sent.Search(ctx, s.getArchiveQuery()) {
 			var listed listedItem
 			if err == nil {
-				listed, err = w.describeRecord(&record)
+				listed, err = l.describeRecord(&record)
 			}
 			if err == nil && (record.Cursor.Height > archivedHeight || s.Recipient != "" && !slices.Contains(listed.Recipients, s.Recipient)) {
 				continue
@@ -101,26 +100,25 @@ func (s *selection) getArchiveQuery() archive.Query {
 	return archive.Query{Text: s.Query, Since: s.Since, Until: s.Until, Cursor: s.cursor.archived, IsDescending: s.IsDescending}
 }
 
-func (w *Writer) describeRecord(record *archive.Record) (listedItem, error) {
+func (l *lister) describeRecord(record *archive.Record) (listedItem, error) {
 	listed := listedItem{Item: Item{Body: record.Body}, cursor: listCursor{archived: record.Cursor}}
-	switch stored, err := w.outbox.FindItem(record.ID); {
+	switch stored, err := l.outbox.FindItem(record.ID); {
 	case err == nil:
-		listed.Status, listed.cursor.sequence = w.buildStatus(&stored), stored.Sequence
+		listed.Status, listed.cursor.sequence = l.tracker.buildStatus(&stored), stored.Sequence
 	case errors.Is(err, ErrNotFound):
-		listed.Status = Status{ID: record.ID, RecordID: record.ID, EntryIDs: record.EntryIDs}
+		listed.Status = Status{ID: record.ID}
 	default:
 		return listed, err
 	}
-	listed.State, listed.Reason, listed.Detail, listed.IsPublic, listed.Time = StateSaved, "", "", record.IsPublic, record.Time
-	listed.Location = store.Location{Height: record.Cursor.Height, Round: record.Round, Index: int(record.Cursor.Index)}
+	listed.markArchived(record)
 	return listed, nil
 }
 
 // searchBySequence is searchOutbox, with the submissions that the archive has taken over since
 // the search's first page. It yields enough of those for one page.
-func (w *Writer) searchBySequence(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
+func (l *lister) searchBySequence(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
 	if s.cursor.splitHeight == 0 || s.cursor.splitHeight > archivedHeight {
-		return w.searchOutbox(ctx, s, archivedHeight)
+		return l.searchOutbox(ctx, s, archivedHeight)
 	}
 	compareSequences := func(a, b listedItem) int {
 		if s.IsDescending {
@@ -132,7 +130,7 @@ func (w *Writer) searchBySequence(ctx context.Context, s *selection, sent *archi
 	recent.IsDescending, recent.cursor.archived = false, archive.Cursor{Height: s.cursor.splitHeight - 1, Index: ledger.MaxRoundCapacity}
 	return func(yield func(listedItem, error) bool) {
 		var moved []listedItem
-		for listed, err := range w.searchArchive(ctx, &recent, sent, archivedHeight) {
+		for listed, err := range l.searchArchive(ctx, &recent, sent, archivedHeight) {
 			if err != nil {
 				yield(listed, err)
 				return
@@ -142,7 +140,7 @@ func (w *Writer) searchBySequence(ctx context.Context, s *selection, sent *archi
 				moved = slices.Insert(moved, index, listed)[:min(len(moved), s.getLimit())+1]
 			}
 		}
-		for stored, err := range w.searchOutbox(ctx, s, archivedHeight) {
+		for stored, err := range l.searchOutbox(ctx, s, archivedHeight) {
 			for ; err == nil && len(moved) > 0 && compareSequences(moved[0], stored) < 0; moved = moved[1:] {
 				if !yield(moved[0], nil) {
 					return
@@ -161,10 +159,10 @@ func (w *Writer) searchBySequence(ctx context.Context, s *selection, sent *archi
 }
 
 // searchItems merges both sources by sequence.
-func (w *Writer) searchItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
-	sent, archivedHeight := w.getSearchedArchive(s)
+func (l *lister) searchItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
+	sent, archivedHeight := l.getSearchedArchive(s)
 	return func(yield func(listedItem, error) bool) {
-		pullStored, stop := iter.Pull2(w.searchBySequence(ctx, s, sent, archivedHeight))
+		pullStored, stop := iter.Pull2(l.searchBySequence(ctx, s, sent, archivedHeight))
 		defer stop()
 		cursor := s.cursor
 		cursor.splitHeight = cmp.Or(cursor.splitHeight, archivedHeight+1)
@@ -179,7 +177,7 @@ func (w *Writer) searchItems(ctx context.Context, s *selection) iter.Seq2[listed
 			}
 			return true
 		}
-		for archived, err := range w.searchArchive(ctx, s, sent, archivedHeight) {
+		for archived, err := range l.searchArchive(ctx, s, sent, archivedHeight) {
 			if err == nil && archived.cursor.sequence > 0 && archived.Location.Height >= cursor.splitHeight {
 				continue
 			}
@@ -196,17 +194,17 @@ func (w *Writer) searchItems(ctx context.Context, s *selection) iter.Seq2[listed
 	}
 }
 
-func (w *Writer) countMatches(ctx context.Context, s *selection) (count int, err error) {
-	items := w.searchItems(ctx, s)
+func (l *lister) countMatches(ctx context.Context, s *selection) (count int, err error) {
+	items := l.searchItems(ctx, s)
 	// The archive can count by itself, unless the outbox must supply the recipients.
-	if sent, _ := w.getSearchedArchive(s); sent != nil && s.Recipient == "" {
+	if sent, _ := l.getSearchedArchive(s); sent != nil && s.Recipient == "" {
 		before := sent.GetProgress()
 		archivedCount, err := sent.CountRecords(ctx, s.getArchiveQuery())
 		if err != nil {
 			return 0, err
 		}
 		if sent.GetProgress().RecordCount == before.RecordCount {
-			count, items = archivedCount, w.searchOutbox(ctx, s, before.Height)
+			count, items = archivedCount, l.searchOutbox(ctx, s, before.Height)
 		}
 	}
 	for _, err := range items {

@@ -1,10 +1,9 @@
 package writer
 
 import (
-	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
@@ -89,35 +88,6 @@ type Status struct {
 	Time time.Time
 }
 
-// GetStatus returns the status of the submission that has id as its ID or record ID or,
-// unless it is packed, as an entry ID; or ErrNotFound. It never waits for an fsync.
-func (w *Writer) GetStatus(id ledger.Hash) (Status, error) {
-	item, err := w.findItem(id)
-	if err != nil {
-		return Status{}, err
-	}
-	return w.buildStatus(&item), nil
-}
-
-func (w *Writer) findItem(id ledger.Hash) (outbox.Item, error) {
-	w.locateLoadedRequests()
-	item, err := w.outbox.FindItem(id)
-	if err == nil && id != item.ID && id != item.RecordID && (item.Request.Kind == outbox.KindPack || id == item.IdempotencyKey) {
-		return outbox.Item{}, ErrNotFound
-	}
-	return item, err
-}
-
-// locateLoadedRequests precedes every answer about states: the previous process may have
-// reported a submission saved without logging that. The next Advance reports a failure.
-func (w *Writer) locateLoadedRequests() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if len(w.unqueued) > 0 {
-		_ = w.updateState()
-	}
-}
-
 func toTime(unixMilliseconds int64) time.Time {
 	if unixMilliseconds == 0 {
 		return time.Time{}
@@ -143,54 +113,18 @@ func computeState(outcome outbox.Outcome, progress *outbox.Progress, storeHeight
 	return StateSubmitted
 }
 
-func (w *Writer) buildStatus(item *outbox.Item) Status {
-	stored := item.Request
-	status := Status{
-		ID: item.ID, RecordID: item.RecordID, EntryIDs: stored.ListEntryIDs(),
-		State:    computeState(item.GetOutcome(), &stored.Progress, w.store.Tip().Height),
-		Attempts: int(stored.Progress.Attempts), Collisions: int(stored.Progress.Collisions),
-		IsPublic: stored.Kind == outbox.KindPublic, Recipients: stored.Recipients, SubmittedAt: toTime(stored.SubmittedAt), Time: toTime(item.GetTime()),
-	}
-	switch status.State {
-	case StateCancelled:
-		status.EntryIDs = nil
-	case StateFailed, StateUnverifiable:
-		status.Reason, status.Detail = Reason(stored.Failure.Reason), stored.Failure.Detail
-	case StateSaved:
-		last := stored.Progress.GetLastLocation()
-		status.Location = store.Location{Height: last.Height, Round: last.Round, Index: last.Index}
-	default:
-		status.Reason = ReasonStoring
-		if item.GetOutcome() == outbox.OutcomePending {
-			status.Reason = w.getWaitingReason(stored.Number)
-		}
-		status.Detail = waitingDetails[status.Reason]
-	}
-	return status
+// Item is a submission with its status. Body is nil if only the archive had it, and that
+// was lost after its blocks were pruned.
+type Item struct {
+	Status
+	Body []byte
+	// Cursor continues a list after this item, in either direction. Only ListItems sets it.
+	Cursor string
 }
 
-func (w *Writer) getWaitingReason(number uint64) Reason {
-	now := w.options.Now()
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	v, r := &w.view, w.queue.requests[number]
-	switch {
-	case v.Membership != mailbox.MembershipActive && v.Membership != "":
-		return ReasonNotActive
-	case !v.IsInAttemptWindow(max(v.NextRound, v.Tip.Configuration.RoundAt(now))):
-		return ReasonPaused
-	case w.barrierHeight == 0:
-		return ReasonStarting
-	case r == nil || !w.isScanned(r) || !w.isVerified(r):
-		return ReasonScanning
-	case r.blockedCount > 0:
-		return ReasonOrderingKey
-	case r.inFlightCount > 0:
-		return ReasonInFlight
-	case slices.ContainsFunc(w.plan.prepared, func(p preparedAttempt) bool { return p.entry.request == r }):
-		return ReasonNextRound
-	case w.queue.countReleased(r) <= 0:
-		return ReasonHeld
-	}
-	return ReasonBacklog
+// markArchived sets the fields that the archive knows about a saved record.
+func (s *Status) markArchived(record *archive.Record) {
+	s.State, s.Reason, s.Detail, s.IsPublic, s.Time = StateSaved, "", "", record.IsPublic, record.Time
+	s.RecordID, s.EntryIDs = record.ID, record.EntryIDs
+	s.Location = store.Location{Height: record.Cursor.Height, Round: record.Round, Index: int(record.Cursor.Index)}
 }

@@ -62,7 +62,7 @@ type draft struct {
 	firstSubmittedAt time.Time
 }
 
-func (w *Writer) newDraft(submission Submission) (draft, error) {
+func (in *intake) newDraft(submission Submission) (draft, error) {
 	recipients, err := submission.validate()
 	if err != nil {
 		return draft{}, err
@@ -74,7 +74,7 @@ func (w *Writer) newDraft(submission Submission) (draft, error) {
 	if submission.IdempotencyKey != "" {
 		created.IdempotencyKey = ledger.ComputeHash("idempotency-key", []byte(submission.IdempotencyKey))
 	}
-	created.Seeds, err = w.keys.deriveSeeds(created.Fingerprint, submission.IdempotencyKey)
+	created.Seeds, err = in.keys.deriveSeeds(created.Fingerprint, submission.IdempotencyKey)
 	if err == nil && recipients != nil {
 		created.Seeds = created.Seeds[:1]
 	}

@@ -11,49 +11,64 @@ import (
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
+
+// intake validates and seals new submissions, and stores them in the outbox.
+type intake struct {
+	outbox        *outbox.Outbox
+	keys          *keySource
+	roster        *roster
+	coverage      *coverageMap
+	sealer        *sealer
+	tracker       *tracker
+	sender        *sender
+	getCurrentTip func() (ledger.Tip, error)
+	getTime       func() time.Time
+	startTime     time.Time
+}
 
 // Submit makes all submissions durable, or none, and returns their statuses. A repeated
 // submission returns the status of the original. Several submissions are a batch: they
 // are packed where their order allows, and sent after single submissions. Concurrent calls
 // share one fsync. The refusal of one submission is an *ItemError.
-func (w *Writer) Submit(submissions []Submission) ([]Status, error) {
+func (in *intake) Submit(submissions []Submission) ([]Status, error) {
 	drafts := make([]draft, len(submissions))
 	for index, submission := range gate.All(submissions) {
-		created, err := w.newDraft(submission)
+		created, err := in.newDraft(submission)
 		if err != nil {
 			return nil, &ItemError{index, err}
 		}
 		created.Position = index
 		drafts[index] = created
 	}
-	w.horizonMutex.RLock()
-	defer w.horizonMutex.RUnlock()
-	items, err := w.storeDrafts(drafts)
+	in.coverage.horizonMutex.RLock()
+	defer in.coverage.horizonMutex.RUnlock()
+	items, err := in.storeDrafts(drafts)
 	for errors.Is(err, outbox.ErrDuplicate) { // a concurrent call has stored one of the keys
-		items, err = w.storeDrafts(drafts)
+		items, err = in.storeDrafts(drafts)
 	}
 	if err != nil {
 		return nil, err
 	}
-	w.refreshState()
+	in.sender.refreshState()
 	statuses := make([]Status, len(items))
 	for index := range items {
-		statuses[index] = w.buildStatus(&items[index])
+		statuses[index] = in.tracker.buildStatus(&items[index])
 	}
 	return statuses, nil
 }
 
 // storeDrafts adds the drafts that the outbox lacks, and returns the item of every draft.
-func (w *Writer) storeDrafts(drafts []draft) ([]outbox.Item, error) {
+func (in *intake) storeDrafts(drafts []draft) ([]outbox.Item, error) {
 	items := make([]outbox.Item, len(drafts))
 	firstIndexes := map[ledger.Hash]int{} // of the idempotency keys that the outbox lacks
 	var unknown []*draft
 	for index := range drafts {
 		next := &drafts[index]
-		original, err := w.findOriginal(next, drafts, firstIndexes)
+		original, err := in.findOriginal(next, drafts, firstIndexes)
 		switch {
 		case errors.Is(err, ErrNotFound):
 			unknown, firstIndexes[next.IdempotencyKey] = append(unknown, next), index
@@ -65,16 +80,16 @@ func (w *Writer) storeDrafts(drafts []draft) ([]outbox.Item, error) {
 		items[index] = original
 	}
 
-	intake := w.beginIntake(drafts)
+	batch := in.beginBatch(drafts)
 	var requests []*outbox.Request
 	for _, group := range gate.All(groupDrafts(unknown)) {
-		built, err := intake.buildRequests(group)
+		built, err := batch.buildRequests(group)
 		if err != nil {
 			return nil, err
 		}
 		requests = append(requests, built...)
 	}
-	if err := w.outbox.Append(requests); err != nil {
+	if err := in.outbox.Append(requests); err != nil {
 		return nil, err
 	}
 	for _, stored := range requests {
@@ -92,14 +107,14 @@ func (w *Writer) storeDrafts(drafts []draft) ([]outbox.Item, error) {
 
 // findOriginal returns the submission that has the idempotency key of next, or ErrNotFound.
 // The result has no Request if it is one of drafts.
-func (w *Writer) findOriginal(next *draft, drafts []draft, firstIndexes map[ledger.Hash]int) (outbox.Item, error) {
+func (in *intake) findOriginal(next *draft, drafts []draft, firstIndexes map[ledger.Hash]int) (outbox.Item, error) {
 	if !hasIdempotencyKey(&next.Submission) {
 		return outbox.Item{}, ErrNotFound
 	}
 	if index, isRepeated := firstIndexes[next.IdempotencyKey]; isRepeated {
 		return outbox.Item{Submission: drafts[index].Submission}, nil
 	}
-	return w.outbox.FindItem(next.IdempotencyKey)
+	return in.outbox.FindItem(next.IdempotencyKey)
 }
 
 // groupDrafts returns the lists of drafts that may be sealed together. A draft joins the
@@ -118,9 +133,9 @@ func groupDrafts(drafts []*draft) (groups [][]*draft) {
 	return groups
 }
 
-// intake is the state of the writer at the start of one attempt to store drafts.
-type intake struct {
-	*Writer
+// intakeBatch is the state of the writer at the start of one attempt to store drafts.
+type intakeBatch struct {
+	*intake
 	drafts     []draft
 	now        time.Time
 	round      uint64
@@ -128,35 +143,32 @@ type intake struct {
 	scan       scanState
 }
 
-func (w *Writer) beginIntake(drafts []draft) *intake {
-	in := &intake{Writer: w, drafts: drafts, now: w.options.Now(), scan: w.getScanState()}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+func (in *intake) beginBatch(drafts []draft) *intakeBatch {
+	now, scan, view := in.getTime(), in.coverage.getScanState(), in.sender.getView()
 	// The view stands still while the member is cut off.
-	tip := &w.view.Tip
-	in.round, in.membership = max(w.view.NextRound, tip.Round+1, tip.Configuration.RoundAt(in.now)), w.view.Membership
-	return in
+	round := max(view.NextRound, view.Tip.Round+1, view.Tip.Configuration.RoundAt(now))
+	return &intakeBatch{intake: in, drafts: drafts, now: now, round: round, membership: view.Membership, scan: scan}
 }
 
 // buildRequests returns the requests for one result of groupDrafts.
-func (in *intake) buildRequests(group []*draft) ([]*outbox.Request, error) {
+func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	first := group[0]
 	template := &outbox.Request{
-		Kind: outbox.KindPublic, IsBatch: len(in.drafts) > 1, Recipients: first.recipients, Round: in.round, SubmittedAt: in.now.UnixMilli(),
+		Kind: outbox.KindPublic, IsBatch: len(b.drafts) > 1, Recipients: first.recipients, Round: b.round, SubmittedAt: b.now.UnixMilli(),
 		Checks: outbox.Checks{IsNew: true, NextSequence: math.MaxUint64},
 	}
 	for _, member := range group {
 		template.Submissions = append(template.Submissions, member.Submission)
-		template.Checks.IsNew = template.Checks.IsNew && in.isKnownNew(member)
+		template.Checks.IsNew = template.Checks.IsNew && b.isKnownNew(member)
 	}
-	parties, err := in.selectParties(template)
+	parties, err := b.selectParties(template)
 	if err != nil {
 		return nil, &ItemError{first.Position, err}
 	}
 	// The scan of the chain finds a public entry that can have had no other ID.
 	hasOneID := template.Kind == outbox.KindPublic && len(first.Seeds) == 1
-	template.Checks.IsUnique = template.Checks.IsNew || hasOneID || in.scan.isCompleteFor(template.Kind)
-	requests, err := in.extractSaved(template, parties.Author)
+	template.Checks.IsUnique = template.Checks.IsNew || hasOneID || b.scan.isCompleteFor(template.Kind)
+	requests, err := b.tracker.extractSaved(template, parties.Author)
 	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, archive.ErrDamaged) { // the verification repeats the lookup after the repair
 		template.Checks.IsUnique, err = template.Checks.IsNew, nil
 	}
@@ -165,7 +177,7 @@ func (in *intake) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	}
 	for index := range template.Submissions {
 		submission := &template.Submissions[index]
-		if err := cmp.Or(parties.refusal, in.checkCoverage(submission, &template.Progress)); err != nil {
+		if err := cmp.Or(parties.refusal, b.checkCoverage(submission, &template.Progress)); err != nil {
 			return nil, &ItemError{submission.Position, err}
 		}
 		template.Checks.IsUnique = template.Checks.IsUnique && submission.UncheckedTime == 0
@@ -174,20 +186,20 @@ func (in *intake) buildRequests(group []*draft) ([]*outbox.Request, error) {
 		entry := newEntry(first.Seeds[len(first.Seeds)-1], first.Body)
 		return append(requests, deriveRequest(template, []outbox.Entry{entry}, template.Submissions, entry.ID)), nil
 	}
-	sealed, err := in.sealSubmissions(template, parties, in.getNoncePolicy(template))
+	sealed, err := b.sealer.sealSubmissions(template, parties, b.getNoncePolicy(template))
 	return append(requests, sealed...), err
 }
 
 // selectParties checks that this member may write. For a sealed request it sets the kind
 // and returns the keys, which are those of the ledger's latest configuration.
-func (in *intake) selectParties(template *outbox.Request) (parties, error) {
-	if err := checkMembership(in.membership); err != nil {
+func (b *intakeBatch) selectParties(template *outbox.Request) (parties, error) {
+	if err := checkMembership(b.membership); err != nil {
 		return parties{}, err
 	}
 	if template.Recipients == nil {
 		return parties{}, nil
 	}
-	tip, err := in.options.GetCurrentTip()
+	tip, err := b.getCurrentTip()
 	if err != nil {
 		return parties{}, fmt.Errorf("%w; it does not know the recipients' current keys", err)
 	}
@@ -195,7 +207,7 @@ func (in *intake) selectParties(template *outbox.Request) (parties, error) {
 	if len(template.Submissions) > 1 {
 		template.Kind = outbox.KindPack
 	}
-	return in.findParties(tip.Configuration, template.Recipients)
+	return b.sealer.findParties(tip.Configuration, template.Recipients)
 }
 
 func checkMembership(membership mailbox.Membership) error {
@@ -213,6 +225,52 @@ func checkMembership(membership mailbox.Membership) error {
 const maxClientClockLead = 2 * time.Second
 
 // isKnownNew reports whether no earlier process can have received d.
-func (in *intake) isKnownNew(d *draft) bool {
-	return !hasIdempotencyKey(&d.Submission) || d.firstSubmittedAt.After(in.startTime) && d.firstSubmittedAt.Before(in.now.Add(maxClientClockLead))
+func (b *intakeBatch) isKnownNew(d *draft) bool {
+	return !hasIdempotencyKey(&d.Submission) || d.firstSubmittedAt.After(b.startTime) && d.firstSubmittedAt.Before(b.now.Add(maxClientClockLead))
+}
+
+// checkCoverage refuses a submission that the outbox lacks if it may be saved where the
+// member cannot find it. If the store does not name the member's key yet, it leaves a part
+// of the check to the verification.
+func (b *intakeBatch) checkCoverage(submission *outbox.Submission, progress *outbox.Progress) error {
+	d := &b.drafts[submission.Position]
+	if b.isKnownNew(d) {
+		return nil
+	}
+	isSealed, isTimeStated := d.recipients != nil, !d.firstSubmittedAt.IsZero() && d.firstSubmittedAt.Before(b.now.Add(clientClockTolerance))
+	firstTime := b.now.Add(-defaultRequestAge).UnixMilli()
+	if isTimeStated {
+		firstTime = d.firstSubmittedAt.Add(-clientClockTolerance).UnixMilli()
+	}
+	if !b.roster.getTrace().isFound {
+		submission.UncheckedTime = max(firstTime, 1)
+	} else if err := b.coverage.checkKeyHorizon(firstTime, isSealed); err != nil {
+		return err
+	}
+	coverage := b.coverage.getEffective()
+	err := checkHorizon(firstTime, b.coverage.getPrunedHorizon(&coverage, isSealed), "the blocks of that time are pruned")
+	if err == nil || !isSealed || isTimeStated {
+		return err
+	}
+	progress.MayBeSaved = true // its recipients drop a repetition
+	return nil
+}
+
+func (b *intakeBatch) getNoncePolicy(template *outbox.Request) noncePolicy {
+	coverage := b.coverage.getEffective()
+	switch {
+	case template.Checks.IsNew:
+		return nonceNever
+	case b.coverage.getPrunedHorizon(&coverage, true) > 0:
+		return nonceAlways
+	case coverage.PrunedHorizon > 0:
+		return nonceIfDivisible
+	}
+	return nonceNever
+}
+
+// ComputePublicID returns the ID that a new public submission gets. idempotencyKey must not be empty.
+func (in *intake) ComputePublicID(body []byte, idempotencyKey string) ledger.Hash {
+	seeds := must.Get(in.keys.deriveSeeds(outbox.ComputePublicFingerprint(body), idempotencyKey))
+	return newEntry(seeds[len(seeds)-1], body).ID
 }

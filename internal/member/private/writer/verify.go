@@ -5,56 +5,49 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
-	"meridian.example/meridian/ledger"
 )
 
 // maxVerifiedCount bounds the submissions that one Advance verifies, except for one pack.
 const maxVerifiedCount = 256
 
-// isVerified reports whether the entries of r are right for the view.
-func (w *Writer) isVerified(r *request) bool {
-	return r.checks.IsUnique && r.checks.NextSequence > w.view.Tip.Configuration.Sequence && w.view.Membership != mailbox.MembershipRevoked
-}
-
-// isScanned reports whether the scan has passed every block in which an earlier process
-// can have saved an entry of r.
-func (w *Writer) isScanned(r *request) bool {
-	return r.checks.IsNew || w.barrierHeight > 0 && w.scannedHeight >= w.barrierHeight
-}
-
-// invalidateRequest keeps r from being sent until it is verified again.
-func (w *Writer) invalidateRequest(r *request) {
-	if w.isVerified(r) {
-		w.unverified = append(w.unverified, r)
-	}
-	r.checks.NextSequence = 0
+// reviser changes the requests that the outbox already has: it cancels them (cancel.go), and
+// replaces those whose entries must not be sent.
+type reviser struct {
+	outbox   *outbox.Outbox
+	keys     *keySource
+	roster   *roster
+	coverage *coverageMap
+	migrated *migratedReader
+	sealer   *sealer
+	tracker  *tracker
+	sender   *sender
+	// mutex serializes the changes.
+	mutex sync.Mutex
 }
 
 // verifyRequests replaces the requests whose entries must not be sent: because they are
 // saved in another form, hold a cancelled submission or are sealed to retired keys.
-func (w *Writer) verifyRequests() error {
-	w.mutex.Lock()
-	isDue := len(w.unverified) > 0 && w.barrierHeight > 0
-	w.mutex.Unlock()
+func (re *reviser) verifyRequests() error {
 	// A running Cancel waits for an fsync. The next Advance does the work.
-	if !isDue || !w.changeMutex.TryLock() {
+	if !re.sender.hasUnverified() || !re.mutex.TryLock() {
 		return nil
 	}
-	defer w.changeMutex.Unlock()
-	defer w.refreshState()
-	view, candidates := w.listVerifiable(w.getScanState())
+	defer re.mutex.Unlock()
+	defer re.sender.refreshState()
+	view, candidates := re.sender.listVerifiable(re.coverage.getScanState())
 	for count := 0; count < maxVerifiedCount && len(candidates) > 0; candidates = candidates[1:] {
 		r := candidates[0].request
-		stored, err := w.outbox.ReadRequest(r.number)
+		stored, err := re.outbox.ReadRequest(r.number)
 		if err != nil {
 			return err
 		}
 		count += max(1, len(stored.Submissions))
-		v := verification{Writer: w, view: &view, stored: stored, wasUnique: candidates[0].isUnique}
+		v := verification{reviser: re, view: &view, stored: stored, wasUnique: candidates[0].isUnique}
 		err = v.verifyRequest()
 		if errors.Is(err, archive.ErrDamaged) {
 			continue // r waits until the archive is rebuilt or restored
@@ -62,43 +55,16 @@ func (w *Writer) verifyRequests() error {
 		if err != nil {
 			return fmt.Errorf("verify a queued request: %w", err)
 		}
-		w.mutex.Lock()
-		r.checks.IsUnique, r.checks.NextSequence = true, stored.Checks.NextSequence
-		if !w.outbox.IsPending(r.number) {
-			w.queue.removeRequest(r)
-		}
-		w.mutex.Unlock()
+		re.sender.removeIfFinished(r)
+		re.sender.resumeRequest(r, stored.Checks.NextSequence)
 	}
 	return nil
-}
-
-type candidate struct {
-	request  *request
-	isUnique bool
-}
-
-// listVerifiable returns the most urgent unverified requests whose state is known: they
-// have no attempt in flight, and no unscanned block can hold them.
-func (w *Writer) listVerifiable(scan scanState) (view mailbox.View, candidates []candidate) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.unverified = slices.DeleteFunc(w.unverified, func(r *request) bool { return r.isRemoved || w.isVerified(r) })
-	slices.SortFunc(w.unverified, comparePriority)
-	w.unverified = slices.Compact(w.unverified)
-	hasKey := w.view.Membership != mailbox.MembershipKeyReplaced && w.view.Membership != mailbox.MembershipUnknown
-	for _, r := range w.unverified {
-		isKnown := r.inFlightCount == 0 && w.isScanned(r) && (r.checks.IsUnique || scan.isCompleteFor(r.kind))
-		if hasKey && isKnown && len(candidates) < maxVerifiedCount {
-			candidates = append(candidates, candidate{r, r.checks.IsUnique})
-		}
-	}
-	return w.view, candidates
 }
 
 // verification moves submissions out of stored into replacements. If any has moved, or the
 // keys have changed, the others are sealed again.
 type verification struct {
-	*Writer
+	*reviser
 	view         *mailbox.View
 	stored       *outbox.Request
 	wasUnique    bool
@@ -119,7 +85,7 @@ func (v *verification) verifyRequest() error {
 		return v.outbox.RepairLog() // a failed cancellation must not take effect after a send
 	}
 	if stored := v.stored; stored.Kind == outbox.KindMigrated { // the replacement has no entries to decrypt
-		body, err := v.readMigratedBody(stored)
+		body, err := v.migrated.readBody(stored)
 		if err != nil {
 			return err
 		}
@@ -128,7 +94,7 @@ func (v *verification) verifyRequest() error {
 	if err := v.outbox.Replace(v.stored.Number, v.replacements); err != nil {
 		return err
 	}
-	v.counters.failed.Add(int64(v.failedCount))
+	v.sender.counters.failed.Add(int64(v.failedCount))
 	return nil
 }
 
@@ -143,7 +109,7 @@ func (v *verification) buildReplacements() error {
 		}
 	}
 	if !v.wasUnique && stored.Kind != outbox.KindMigrated {
-		saved, err := v.extractSaved(stored, v.traceRoster().index)
+		saved, err := v.tracker.extractSaved(stored, v.roster.getTrace().index)
 		if err != nil {
 			return err
 		}
@@ -169,9 +135,9 @@ func (v *verification) extractCancelled() error {
 	var remaining []outbox.Submission
 	for _, submission := range v.stored.Submissions {
 		_, isCancelled := slices.BinarySearch(v.stored.Cancelled, submission.Index)
-		if !isCancelled && !v.wasUnique && v.stored.Number <= v.loadedNumber {
+		if !isCancelled && !v.wasUnique && v.stored.Number <= v.sender.loadedNumber {
 			var err error
-			if isCancelled, err = v.hasTombstone(submission.ID); err != nil {
+			if isCancelled, err = v.tracker.hasTombstone(submission.ID); err != nil {
 				return err
 			}
 		}
@@ -195,7 +161,7 @@ func (v *verification) extractUnverifiable() {
 		if submission.UncheckedTime == 0 {
 			return false
 		}
-		err := v.checkKeyHorizon(submission.UncheckedTime, v.stored.Kind != outbox.KindPublic)
+		err := v.coverage.checkKeyHorizon(submission.UncheckedTime, v.stored.Kind != outbox.KindPublic)
 		if err != nil {
 			v.addFailure([]outbox.Submission{submission}, outbox.OutcomeUnverifiable, ReasonKeyFileReplaced, err.Error())
 		}
@@ -203,19 +169,10 @@ func (v *verification) extractUnverifiable() {
 	})
 }
 
-func (w *Writer) hasTombstone(id ledger.Hash) (bool, error) {
-	for _, tombstone := range w.keys.deriveTombstones(id) {
-		if _, isFound, err := w.findEntry(tombstone.ID); isFound || err != nil {
-			return isFound, err
-		}
-	}
-	return false, nil
-}
-
 // resealSubmissions seals the remaining submissions again, unless their entries are still right.
 // Entries that are already saved stay an incomplete record, which no inbox delivers.
 func (v *verification) resealSubmissions() error {
-	p, err := v.findParties(v.view.Tip.Configuration, v.stored.Recipients)
+	p, err := v.sealer.findParties(v.view.Tip.Configuration, v.stored.Recipients)
 	if p.revokedName != "" {
 		v.failSubmissions(ReasonRecipientRevoked, fmt.Sprintf("recipient %q was revoked before the record was sent", p.revokedName))
 		return nil
@@ -226,7 +183,7 @@ func (v *verification) resealSubmissions() error {
 	if len(v.replacements) == 0 && !v.stored.Progress.NeedsNewEntries && p.computeKeysHash() == v.stored.KeysHash {
 		return nil
 	}
-	sealed, err := v.sealSubmissions(v.stored, p, nonceAlways)
+	sealed, err := v.sealer.sealSubmissions(v.stored, p, nonceAlways)
 	v.replacements = append(v.replacements, sealed...)
 	return err
 }

@@ -1,6 +1,11 @@
-// Package writer is the sending side of a member's private half. It seals submissions
-// (submit.go), turns the durable requests into attempts (attempt.go), follows the chain
-// to learn their outcome (chain.go), and retries them.
+// Package writer is the sending side of a member's private half. Each of its parts has one job:
+//
+//   - intake (submit.go) accepts submissions, which sealer (seal.go) turns into entries.
+//   - sender (sender.go) makes attempts, and retries them until the chain has the entries.
+//   - reviser (verify.go, cancel.go) cancels and replaces queued requests.
+//   - tracker (tracker.go) answers what became of a submission.
+//   - lister (list.go) lists and searches submissions.
+//   - coverageMap (coverage.go, retention.go) knows the blocks that the outbox has missed.
 //
 // The public half never learns what the Writer holds. It reports public state through
 // [Writer.Advance], and at its send instant takes the offer from the mailbox, with the
@@ -14,17 +19,12 @@ package writer
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
-	mathrand "math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
-	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -52,59 +52,19 @@ type Options struct {
 	MaxQueuedEntries int
 }
 
-// Writer is safe for concurrent use, except that calls of Advance and ReleaseBlocks must
-// not overlap. It starts no goroutine. Locks are taken in the order of the fields.
+// Writer assembles the parts, and exposes their exported methods. It is safe for concurrent
+// use, except that calls of Advance and ReleaseBlocks must not overlap. It starts no goroutine.
+// The order of locks is coverageMap.horizonMutex, reviser.mutex, sender.mutex, coverageMap.mutex.
 type Writer struct {
-	options   Options
-	store     *store.Store
-	outbox    *outbox.Outbox
-	keys      *keySource
-	startTime time.Time
-	// loadedNumber is that of the last pending request that Open found.
-	loadedNumber uint64
-	counters     counters
-
-	// horizonMutex is read-locked from a submission's check of the coverage until its
-	// entries are looked up.
-	horizonMutex sync.RWMutex
-	// changeMutex serializes the cancellation and the replacement of requests.
-	changeMutex sync.Mutex
-
-	// mutex guards the fields up to pruned. It is never held during an fsync.
-	mutex     sync.Mutex
-	isClosed  bool
-	view      mailbox.View
-	generator *mathrand.Rand
-	rule      *hold.Rule
-	decoys    *hold.DecoySource // nil only in tests
-	coverage  outbox.Coverage
-	// barrierHeight is 0 until the start-up barrier is passed. No later block can hold an
-	// entry that an earlier process has sent.
-	barrierHeight uint64
-
-	// unqueued holds durable requests that are not yet looked up in the store.
-	unqueued []*request
-	// No entry of queue is in a block at or below scannedHeight.
-	queue         *queue
-	scannedHeight uint64
-	// recentHeight is the latest height that was scanned, possibly beyond a gap of the view.
-	recentHeight uint64
-	// unverified lists the requests that verifyRequests has yet to examine.
-	unverified []*request
-	// unstoredHeights has one height per certified entry that the store lacks.
-	unstoredHeights []uint64
-
-	plan     roundPlan
-	inFlight []attempt
-	failed   []attempt // absent from their round's block; acceptance not yet reported
-
-	pruned prunedIndex
-	trace  atomic.Pointer[rosterTrace]
-	// recentRecipients holds the seal keys that last opened a migrated record.
-	recentRecipients atomic.Pointer[[]ledger.PublicKey]
-
-	// hasOnlyLaterGaps caches that hasVersion1Gap is false.
-	hasOnlyLaterGaps atomic.Bool
+	*intake
+	*sender
+	*reviser
+	*tracker
+	*lister
+	outbox   *outbox.Outbox
+	store    *store.Store
+	coverage *coverageMap
+	getTime  func() time.Time
 }
 
 // Open loads the outbox.
@@ -113,41 +73,41 @@ func Open(o Options) (*Writer, error) {
 		o.Random = rand.Reader
 	}
 	keys := newKeySource(o.Genesis.LedgerID(), o.Keyring, o.Random)
-	var seed [32]byte
-	if _, err := io.ReadFull(keys, seed[:]); err != nil {
-		return nil, fmt.Errorf("read random seed: %w", err)
-	}
-	generator := mathrand.New(mathrand.NewChaCha8(seed))
-	w := &Writer{
-		options: o, store: o.Store, keys: keys, startTime: o.Now(), view: mailbox.View{Tip: o.Store.Tip()},
-		generator: generator, decoys: hold.NewDecoySource(generator), pruned: prunedIndex{parent: o.FS},
-	}
-	timeline := w.getTimeline()
-	outboxOptions := outbox.Options{
-		FS: o.FS, LedgerID: keys.ledgerID, MaxQueuedEntries: o.MaxQueuedEntries,
-		GetRoundTime: func(round uint64) int64 { return timeline.GetTime(round).UnixMilli() },
-	}
-	if o.GetArchive != nil {
-		outboxOptions.IsArchived = w.isArchived
-	}
-	box, err := outbox.Open(outboxOptions)
+	seed, err := keys.drawNonce()
 	if err != nil {
 		return nil, err
 	}
-	cursor := box.GetCursor()
-	w.outbox, w.rule, w.coverage = box, hold.NewRule(generator, cursor.Hold), cursor.Coverage
-	w.queue = newQueue(w.rule)
-	w.openGap(cursor.Height + 1)
-	w.takePendingRequests()
-	if len(w.unqueued) > 0 {
-		w.loadedNumber = w.unqueued[len(w.unqueued)-1].number
+	members, sent := &roster{genesis: o.Genesis, store: o.Store, keyring: o.Keyring}, &sentArchive{getOpened: o.GetArchive}
+	box, err := openOutbox(&o, members.getTimeline(), sent)
+	if err != nil {
+		return nil, err
 	}
-	w.skipPrunedBlocks()
-	w.publishQueuedCount()
-	if len(w.unqueued) == 0 { // a submission may precede the first Advance
-		box.SetCursor(outbox.Cursor{Height: o.Store.Tip().Height, Hold: cursor.Hold, Coverage: w.coverage})
+	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, pruned: prunedIndex{parent: o.FS}, stored: box.GetCursor().Coverage}
+	coverage.openGap(box.GetCursor().Height + 1)
+	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys}, &migratedReader{ledgerID: keys.ledgerID, roster: members}
+
+	w := &Writer{outbox: box, store: o.Store, coverage: coverage, getTime: o.Now}
+	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
+	w.tracker = &tracker{outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender}
+	w.lister = &lister{outbox: box, store: o.Store, sent: sent, tracker: w.tracker, sender: w.sender}
+	w.reviser = &reviser{outbox: box, keys: keys, roster: members, coverage: coverage, migrated: migrated, sealer: sealing, tracker: w.tracker, sender: w.sender}
+	w.intake = &intake{
+		outbox: box, keys: keys, roster: members, coverage: coverage, sealer: sealing, tracker: w.tracker, sender: w.sender,
+		getCurrentTip: o.GetCurrentTip, getTime: o.Now, startTime: o.Now(),
 	}
+	w.loadRequests(seed)
 	return w, nil
+}
+
+func openOutbox(o *Options, timeline ledger.Timeline, sent *sentArchive) (*outbox.Outbox, error) {
+	options := outbox.Options{
+		FS: o.FS, LedgerID: o.Genesis.LedgerID(), MaxQueuedEntries: o.MaxQueuedEntries,
+		GetRoundTime: func(round uint64) int64 { return timeline.GetTime(round).UnixMilli() },
+	}
+	if o.GetArchive != nil {
+		options.IsArchived = sent.hasRecord
+	}
+	return outbox.Open(options)
 }
 
 // Advance applies a new view and refills the mailbox. Call it after every change
@@ -159,14 +119,7 @@ func (w *Writer) Advance(view mailbox.View) error {
 	if view.Tip.Configuration == nil {
 		return nil // the public half has not published a view yet
 	}
-	w.mutex.Lock()
-	previous := w.view
-	w.view = view
-	if view.Tip.Configuration.Sequence != previous.Tip.Configuration.Sequence || view.Membership != previous.Membership {
-		w.unverified = w.queue.listRequests()
-	}
-	err := w.updateState()
-	w.mutex.Unlock()
+	err := w.applyView(view)
 	if err == nil {
 		err = w.verifyRequests()
 	}
@@ -177,41 +130,23 @@ func (w *Writer) Advance(view mailbox.View) error {
 	return err
 }
 
-// updateState brings the queue and the mailbox up to date with the view.
-func (w *Writer) updateState() error {
-	if w.isClosed {
-		return ErrClosed
-	}
-	w.collectTakenOffer()
-	w.passBarrier()
-	err := w.followChain()
-	w.publishQueuedCount()
-	w.observeHeaders()
+// ReleaseBlocks prepares for the pruning of the blocks up to height. It returns a height,
+// possibly a lower one, up to which the outbox never needs a block again.
+func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
+	height = min(height, w.outbox.GetCursor().Height, w.store.Tip().Height)
+	releasedHeight, expiredHeight, err := w.coverage.releaseBlocks(height, w.getTime(), w.lockAndUpdateState)
 	if err != nil {
-		w.withdrawOffer()
-		return err
+		return 0, err
 	}
-	w.outbox.SetCursor(outbox.Cursor{Height: min(w.scannedHeight, w.store.Tip().Height), Hold: w.rule.GetState(), Coverage: w.coverage})
-	return w.fillMailbox()
-}
-
-// refreshState follows a durable change of the outbox. The next Advance repeats the
-// update and reports its error.
-func (w *Writer) refreshState() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	_ = w.updateState()
-}
-
-func (w *Writer) getTimeline() ledger.Timeline {
-	return ledger.NewTimeline(w.options.Genesis, w.listTransitions())
+	err = w.outbox.Sync()
+	if err == nil && expiredHeight > 0 {
+		w.coverage.pruned.removeUpTo(expiredHeight)
+	}
+	return releasedHeight, err
 }
 
 // Close empties the mailbox and closes the outbox.
 func (w *Writer) Close() error {
-	w.mutex.Lock()
-	w.isClosed = true
-	w.withdrawOffer()
-	w.mutex.Unlock()
+	w.stopSending()
 	return w.outbox.Close()
 }

@@ -1,0 +1,23 @@
+package writer
+
+import (
+	"maps"
+	"slices"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/ledger"
+)
+
+// FindOwnEntries returns this member's entries in block that the scan of sent records
+// cannot recognize by itself: the public ones, and those of migrated records.
+func (l *lister) FindOwnEntries(block *ledger.Block) ([]archive.OwnEntry, error) {
+	items, err := l.outbox.FindUnaddressedItems(block)
+	var entries []archive.OwnEntry
+	for _, index := range slices.Sorted(maps.Keys(items)) {
+		item, entry := items[index], &block.Entries[index]
+		isPublic := item.Fingerprint == outbox.ComputePublicFingerprint(entry.Payload)
+		entries = append(entries, archive.OwnEntry{Index: index, IsPublic: isPublic, KeySeed: findKeySeed(item.Request, entry.ID())})
+	}
+	return entries, err
+}

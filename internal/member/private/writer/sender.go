@@ -1,0 +1,159 @@
+package writer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/storage/store"
+)
+
+// sender turns the pending requests into attempts (attempt.go), and follows the chain to
+// learn their outcome (chain.go).
+type sender struct {
+	outbox   *outbox.Outbox
+	store    *store.Store
+	mailbox  *mailbox.Mailbox
+	keys     *keySource
+	roster   *roster
+	coverage *coverageMap
+	getTime  func() time.Time
+	counters counters
+	// loadedNumber is that of the last pending request that Open found.
+	loadedNumber uint64
+
+	// mutex guards the remaining fields. It is never held during an fsync.
+	mutex     sync.Mutex
+	isClosed  bool
+	view      mailbox.View
+	generator *rand.Rand
+	rule      *hold.Rule
+	decoys    *hold.DecoySource // nil only in tests
+
+	// unqueued holds durable requests that are not yet looked up in the store.
+	unqueued []*request
+	// No entry of queue is in a block at or below scannedHeight.
+	queue         *queue
+	scannedHeight uint64
+	// recentHeight is the latest height that was scanned, possibly beyond a gap of the view.
+	recentHeight uint64
+	// unverified lists the requests that verifyRequests has yet to examine.
+	unverified []*request
+	// unstoredHeights has one height per certified entry that the store lacks.
+	unstoredHeights []uint64
+
+	plan     roundPlan
+	inFlight []attempt
+	failed   []attempt // absent from their round's block; acceptance not yet reported
+}
+
+// loadRequests completes a sender whose dependencies are set.
+func (s *sender) loadRequests(seed [32]byte) {
+	cursor := s.outbox.GetCursor()
+	s.view, s.generator = mailbox.View{Tip: s.store.Tip()}, rand.New(rand.NewChaCha8(seed))
+	s.decoys, s.rule = hold.NewDecoySource(s.generator), hold.NewRule(s.generator, cursor.Hold)
+	s.queue = newQueue(s.rule)
+	s.takePendingRequests()
+	if len(s.unqueued) > 0 {
+		s.loadedNumber = s.unqueued[len(s.unqueued)-1].number
+	}
+	s.skipPrunedBlocks()
+	s.publishQueuedCount()
+	if len(s.unqueued) == 0 { // a submission may precede the first Advance
+		s.outbox.SetCursor(outbox.Cursor{Height: s.store.Tip().Height, Hold: cursor.Hold, Coverage: s.coverage.getStored()})
+	}
+}
+
+// applyView adopts view and refills the mailbox.
+func (s *sender) applyView(view mailbox.View) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if view.Tip.Configuration.Sequence != s.view.Tip.Configuration.Sequence || view.Membership != s.view.Membership {
+		s.unverified = s.queue.listRequests()
+	}
+	s.view = view
+	return s.updateState()
+}
+
+func (s *sender) getView() mailbox.View {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.view
+}
+
+// updateState brings the queue and the mailbox up to date with the view.
+func (s *sender) updateState() error {
+	if s.isClosed {
+		return ErrClosed
+	}
+	s.collectTakenOffer()
+	s.coverage.passBarrier(&s.view)
+	err := s.followChain()
+	s.publishQueuedCount()
+	s.observeHeaders()
+	if err != nil {
+		s.withdrawOffer()
+		return err
+	}
+	s.outbox.SetCursor(outbox.Cursor{Height: min(s.scannedHeight, s.store.Tip().Height), Hold: s.rule.GetState(), Coverage: s.coverage.getStored()})
+	return s.fillMailbox()
+}
+
+// lockAndUpdateState is updateState for a caller that does not hold the mutex.
+func (s *sender) lockAndUpdateState() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.updateState()
+}
+
+// refreshState follows a durable change of the outbox. The next Advance repeats the
+// update and reports its error.
+func (s *sender) refreshState() { _ = s.lockAndUpdateState() }
+
+// locateLoadedRequests precedes every answer about states: the previous process may have
+// reported a submission saved without logging that. The next Advance reports a failure.
+func (s *sender) locateLoadedRequests() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.unqueued) > 0 {
+		_ = s.updateState()
+	}
+}
+
+func (s *sender) getWaitingReason(number uint64) Reason {
+	now := s.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	v, r := &s.view, s.queue.requests[number]
+	switch {
+	case v.Membership != mailbox.MembershipActive && v.Membership != "":
+		return ReasonNotActive
+	case !v.IsInAttemptWindow(max(v.NextRound, v.Tip.Configuration.RoundAt(now))):
+		return ReasonPaused
+	case s.coverage.barrierHeight.Load() == 0:
+		return ReasonStarting
+	case r == nil || !s.isScanned(r) || !s.isVerified(r):
+		return ReasonScanning
+	case r.blockedCount > 0:
+		return ReasonOrderingKey
+	case r.inFlightCount > 0:
+		return ReasonInFlight
+	case slices.ContainsFunc(s.plan.prepared, func(p preparedAttempt) bool { return p.entry.request == r }):
+		return ReasonNextRound
+	case s.queue.countReleased(r) <= 0:
+		return ReasonHeld
+	}
+	return ReasonBacklog
+}
+
+// stopSending empties the mailbox for good.
+func (s *sender) stopSending() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	s.withdrawOffer()
+}

@@ -1,0 +1,106 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/member/mailbox"
+)
+
+// The sender sends only verified requests. The reviser changes only unverified ones.
+
+// isVerified reports whether the entries of r are right for the view.
+func (s *sender) isVerified(r *request) bool {
+	return r.checks.IsUnique && r.checks.NextSequence > s.view.Tip.Configuration.Sequence && s.view.Membership != mailbox.MembershipRevoked
+}
+
+// isScanned reports whether the scan has passed every block in which an earlier process
+// can have saved an entry of r.
+func (s *sender) isScanned(r *request) bool {
+	return r.checks.IsNew || s.coverage.barrierHeight.Load() > 0 && s.scannedHeight >= s.coverage.barrierHeight.Load()
+}
+
+// invalidateRequest keeps r from being sent until it is verified again.
+func (s *sender) invalidateRequest(r *request) {
+	if s.isVerified(r) {
+		s.unverified = append(s.unverified, r)
+	}
+	r.checks.NextSequence = 0
+}
+
+// suspendRequest stops the attempts of a request, unless one of its entries may be saved.
+func (s *sender) suspendRequest(number uint64) (*request, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.updateState(); err != nil {
+		return nil, err
+	}
+	r := s.queue.requests[number]
+	if r == nil {
+		return nil, fmt.Errorf("%w: it has just been certified", ErrNotCancellable)
+	}
+	// Once the offer without r has replaced the previous one, r.inFlightCount is final.
+	checks := r.checks
+	s.invalidateRequest(r)
+	if err := s.fillMailbox(); err != nil {
+		return nil, err
+	}
+	var obstacle string
+	switch {
+	case int(r.remainingCount) < len(r.states):
+		obstacle = fmt.Sprintf("%d of the %d entries that hold it are certified", len(r.states)-int(r.remainingCount), len(r.states))
+	case r.inFlightCount > 0:
+		obstacle = "it was sent in a round whose outcome is not known yet"
+	case !s.isScanned(r) || !r.checks.IsUnique:
+		obstacle = "the node has not yet scanned all blocks in which an earlier process can have saved it"
+	default:
+		return r, nil
+	}
+	r.checks = checks
+	return nil, fmt.Errorf("%w: %s", ErrNotCancellable, obstacle)
+}
+
+type candidate struct {
+	request  *request
+	isUnique bool
+}
+
+// listVerifiable returns the most urgent unverified requests whose state is known: they
+// have no attempt in flight, and no unscanned block can hold them.
+func (s *sender) listVerifiable(scan scanState) (view mailbox.View, candidates []candidate) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unverified = slices.DeleteFunc(s.unverified, func(r *request) bool { return r.isRemoved || s.isVerified(r) })
+	slices.SortFunc(s.unverified, comparePriority)
+	s.unverified = slices.Compact(s.unverified)
+	hasKey := s.view.Membership != mailbox.MembershipKeyReplaced && s.view.Membership != mailbox.MembershipUnknown
+	for _, r := range s.unverified {
+		isKnown := r.inFlightCount == 0 && s.isScanned(r) && (r.checks.IsUnique || scan.isCompleteFor(r.kind))
+		if hasKey && isKnown && len(candidates) < maxVerifiedCount {
+			candidates = append(candidates, candidate{r, r.checks.IsUnique})
+		}
+	}
+	return s.view, candidates
+}
+
+// resumeRequest ends a verification of r.
+func (s *sender) resumeRequest(r *request, nextSequence uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r.checks.IsUnique, r.checks.NextSequence = true, nextSequence
+}
+
+// removeIfFinished drops r if the outbox has replaced it, or cancelled all its submissions.
+func (s *sender) removeIfFinished(r *request) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.outbox.IsPending(r.number) {
+		s.queue.removeRequest(r)
+	}
+}
+
+func (s *sender) hasUnverified() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.unverified) > 0 && s.coverage.barrierHeight.Load() > 0
+}
