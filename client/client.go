@@ -65,6 +65,8 @@ type Client struct {
 	AllowsStaleReads bool
 	// OnRetry, if not nil, receives each failure after which a Follow method tries again.
 	OnRetry func(error)
+	// OnOmission, if not nil, is told of the records that [Client.FollowInbox] may lack.
+	OnOmission func(Omission)
 
 	baseURL string
 	token   string

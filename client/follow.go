@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/ledger"
@@ -61,13 +62,20 @@ func (c *Client) StreamBlocks(ctx context.Context, fromHeight uint64) iter.Seq2[
 func (c *Client) FollowInbox(ctx context.Context, query InboxQuery) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		next := query
+		var reported []Omission
 		followPages(ctx, *c, yield, func(c *Client, wait time.Duration) ([]Record, error) {
 			next.Wait = wait
 			page, err := c.ReadInbox(ctx, next)
-			if err == nil {
-				next.After = page.Cursor
+			if err != nil {
+				return nil, err
 			}
-			return page.Records, err
+			for _, omission := range page.Omissions {
+				if c.OnOmission != nil && !slices.Contains(reported, omission) {
+					c.OnOmission(omission)
+				}
+			}
+			next.After, reported = page.Cursor, page.Omissions
+			return page.Records, nil
 		})
 	}
 }

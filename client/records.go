@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
+	"net/http"
 	"time"
 
 	"meridian.example/meridian/ledger"
@@ -13,7 +16,7 @@ const InboxEnd = "end"
 
 // RecordFilter selects the records that match all of its fields that are set.
 type RecordFilter struct {
-	// Text occurs in the body, in any case.
+	// Text is the record's ID, or occurs in its body, whatever the case, accents and separators.
 	Text string
 	// Counterparty is the author of a received record, or a recipient of a sent one.
 	Counterparty string
@@ -92,8 +95,18 @@ func (c *Client) DiscloseRecord(ctx context.Context, output io.Writer, id ledger
 
 // DiscloseRecords is [Client.DiscloseRecord] for all sealed records that
 // [Client.ReadTimeline] finds with filter. The status code is 404 if there is none.
+// After an [*IncompleteError], the output is a valid disclosure of the provable matches.
 func (c *Client) DiscloseRecords(ctx context.Context, output io.Writer, filter RecordFilter) error {
 	r := c.newRead("/v1/disclosure", 0)
 	filter.setParameters(&r, "counterparty")
-	return c.copyResponse(ctx, output, r)
+	var encoded string
+	r.onHeader = func(header http.Header) { encoded = header.Get(OmissionsHeader) }
+	if err := c.copyResponse(ctx, output, r); err != nil || encoded == "" {
+		return err
+	}
+	incomplete := new(IncompleteError)
+	if err := json.Unmarshal([]byte(encoded), &incomplete.Omissions); err != nil {
+		return fmt.Errorf("decode header %s: %w", OmissionsHeader, err)
+	}
+	return incomplete
 }

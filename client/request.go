@@ -25,6 +25,8 @@ type request struct {
 	header       http.Header
 	body         []byte
 	wait         time.Duration
+	// onHeader, if not nil, receives the header of a successful response.
+	onHeader func(http.Header)
 }
 
 // newRead returns a request whose answer depends on the node being caught up.
@@ -80,6 +82,9 @@ func (c *Client) copyResponse(ctx context.Context, output io.Writer, r request) 
 	defer response.Body.Close()
 	body := timedReader{response.Body, timer, c.SilenceTimeout, c.baseURL + r.path}
 	if response.StatusCode < http.StatusMultipleChoices {
+		if r.onHeader != nil {
+			r.onHeader(response.Header)
+		}
 		_, err = io.Copy(output, body)
 		return err
 	}

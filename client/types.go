@@ -27,6 +27,8 @@ const (
 	MaxPageLength = 100
 	// MaxSearchTextSize is the longest text of a search, in bytes.
 	MaxSearchTextSize = 256
+	// MaxMatchCount is the largest length of [Record.Matches].
+	MaxMatchCount = 20
 	// MaxWait is the longest time for which one request blocks.
 	MaxWait = 10 * time.Minute
 )
@@ -146,6 +148,8 @@ type Record struct {
 	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
 	// Cursor resumes reading after this record, in the list that returned it.
 	Cursor string `json:"cursor,omitempty"`
+	// Matches locates the first [MaxMatchCount] occurrences of [RecordFilter.Text] in Body.
+	Matches []ByteRange `json:"matches,omitempty"`
 
 	// The remaining fields are set only for DirectionSent. Recipients is empty, and
 	// SubmissionTime zero, if the outbox did not store them.
@@ -158,6 +162,12 @@ type Record struct {
 	Detail   string      `json:"detail,omitempty"`
 }
 
+// ByteRange is the part Body[Start:End] of a record.
+type ByteRange struct {
+	Start int `json:"start"`
+	End   int `json:"end"`
+}
+
 // RecordPage is a sequence of records, oldest first unless [RecordQuery.Before] is set.
 // The node shortens a page of large records, so only an empty page marks the end.
 type RecordPage struct {
@@ -167,9 +177,13 @@ type RecordPage struct {
 	Cursor string `json:"cursor"`
 	// Count is the number of matches on all pages, if [RecordQuery.ShouldCount] is set.
 	Count *int `json:"count,omitempty"`
+	// OlderCount is the part of Count that precedes the page's oldest record.
+	OlderCount *int `json:"older_count,omitempty"`
+	// Omissions is empty if the pages of the filter together hold every match.
+	Omissions []Omission `json:"omissions,omitempty"`
 	// ScannedHeight is the height up to which the node has searched for records.
 	ScannedHeight uint64 `json:"scanned_height"`
-	// MissedHeight, if not 0, is the first of some blocks that were pruned before that search.
+	// MissedHeight, if not 0, is the FirstHeight of the first [OmissionUnscannedBlocks].
 	MissedHeight uint64 `json:"missed_height,omitempty"`
 }
 

@@ -1,0 +1,52 @@
+package client
+
+import "strings"
+
+// OmissionsHeader is the header of a disclosure's response that holds its omissions as a JSON array.
+const OmissionsHeader = "Meridian-Omissions"
+
+// OmissionKind is the cause of an [Omission]. Later versions may add kinds.
+type OmissionKind string
+
+// The kinds of omissions.
+const (
+	// OmissionUnscannedBlocks means that the node never had some blocks, or lost their archive.
+	OmissionUnscannedBlocks OmissionKind = "unscanned_blocks"
+	// OmissionMissingKey means that the node scanned some blocks without the member's key of that time.
+	OmissionMissingKey OmissionKind = "missing_key"
+	// OmissionLostOutbox means that the node scanned some blocks without the outbox of that
+	// time, which alone identifies public entries.
+	OmissionLostOutbox OmissionKind = "lost_outbox"
+	// OmissionUnknownRecipients means that a filter by recipient cannot be applied to some sent records.
+	OmissionUnknownRecipients OmissionKind = "unknown_recipients"
+	// OmissionMissingBodies means that the node knows some saved submissions, but not their bodies.
+	OmissionMissingBodies OmissionKind = "missing_bodies"
+	// OmissionUnprovableRecords means that a disclosure lacks matches for which the node has no proof.
+	OmissionUnprovableRecords OmissionKind = "unprovable_records"
+	// OmissionBehind means that the node may lack the latest blocks. Only a stale read has it.
+	OmissionBehind OmissionKind = "behind"
+)
+
+// Omission describes records that may match a filter, and that an answer lacks.
+type Omission struct {
+	Kind OmissionKind `json:"kind"`
+	// Detail is a sentence for the user.
+	Detail string `json:"detail"`
+	// Count, unless 0, is an upper bound of the number of such records.
+	Count int `json:"count,omitempty"`
+	// FirstHeight and LastHeight, unless 0, bound the blocks that may hold them.
+	FirstHeight uint64 `json:"first_height,omitempty"`
+	LastHeight  uint64 `json:"last_height,omitempty"`
+}
+
+// IncompleteError reports an answer that is valid, but may lack records.
+type IncompleteError struct{ Omissions []Omission }
+
+// Error implements error.
+func (e *IncompleteError) Error() string {
+	lines := []string{"the result may be incomplete:"}
+	for _, omission := range e.Omissions {
+		lines = append(lines, omission.Detail)
+	}
+	return strings.Join(lines, "\n")
+}
