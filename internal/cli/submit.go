@@ -1,12 +1,8 @@
 package cli
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -44,15 +40,18 @@ func newSubmitCommand() *cobra.Command {
   json   each element of an array, or each event of an EPCIS or DCSA document
   jsonl  each line; the default for .jsonl and .ndjson files
 
-All input is validated before anything is posted. Running the same command again
-resumes it, because the node recognizes the records that it has accepted. To post
-equal input anew, pass a new --batch-id.
+All input is validated before anything is posted. If a file can be read in two ways,
+the error names the flag that decides. --dry-run shows the records.
+
+Running the same command again resumes it, because the node recognizes the records
+that it has accepted. To post equal input anew, pass a new --batch-id.
 
 A node that has lost its outbox finds earlier records in its blocks, and refuses input
 that may be older than those. --first-submitted states the age of the input.
 
 Records with one ordering key are saved in order. By default all share a key.`,
 		Example: `  meridian submit --to carrier,insurer --wait event.json
+  meridian submit --dry-run --split csv discharge.csv
   meridian submit --to carrier --split csv --ordering-field container discharge.csv
   echo 'Berth 4 is closed' | meridian submit --public`,
 		Args: cobra.ArbitraryArgs,
@@ -61,38 +60,31 @@ Records with one ordering key are saved in order. By default all share a key.`,
 	flags.StringSliceVar(&f.Recipients, "to", nil, "seal to the members with these comma-separated `NAMES`")
 	flags.BoolVar(&f.IsPublic, "public", false, "post unencrypted, for every member to read for ever")
 	command.MarkFlagsMutuallyExclusive("to", "public")
-	addChoiceFlag(command, (*string)(&f.format), "split", "`FORMAT` by which each input is split into records", "csv", "json", "jsonl", "none")
-	flags.BoolVar(&f.isJSONLines, "jsonl", false, "the same as --split jsonl")
-	command.MarkFlagsMutuallyExclusive("split", "jsonl")
-	flags.Func("delimiter", "`CHARACTER` between CSV cells (default: the comma, semicolon, tab or | in the header)", f.setDelimiter)
-	flags.Var(timeFlag{value: &f.firstSubmissionTime}, "first-submitted", "earliest `TIME` at which this input can have been posted, or now (default: each file's modification time)")
+	f.addInputFlags(command)
+	flags.Var(timeFlag{value: &f.firstSubmissionTime}, "first-submitted", "earliest `TIME` at which this input can have been posted, or now (default: a day ago, or the file's modification time if that is earlier)")
 	flags.StringVar(&f.BatchID, "batch-id", "", "`NAME` under which each record is posted once (default: each file's content)")
 	flags.StringVar(&f.OrderingKey, "ordering-key", "", "ordering `KEY` of all records")
 	flags.StringVar(&f.OrderingField, "ordering-field", "", "`PATH` of the JSON field or CSV column with each record's ordering key, such as epcList.0")
 	flags.BoolVar(&f.IsUnordered, "unordered", false, "save the records in any order")
 	flags.BoolVar(&f.shouldWait, "wait", false, "wait until every record is saved")
-	flags.Bool("json", false, "print one JSON object per record")
+	isDryRun := flags.Bool("dry-run", false, "print the records and post nothing; needs no node")
+	isJSON := flags.Bool("json", false, "print one JSON object per record")
 	command.MarkFlagsMutuallyExclusive("ordering-key", "ordering-field", "unordered")
 	location := setMemberAction(command, f.submitFiles)
+	runWithNode := command.RunE
+	command.RunE = func(_ *cobra.Command, paths []string) error {
+		if *isDryRun {
+			return f.previewFiles(&memberSession{ctx: command.Context(), command: command, isJSON: *isJSON}, paths)
+		}
+		return runWithNode(command, paths)
+	}
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("to", location.completeRecipients))
 	return command
-}
-
-func (f *submitFlags) setDelimiter(text string) error {
-	characters := []rune(strings.ReplaceAll(text, `\t`, "\t"))
-	if len(characters) != 1 {
-		return errors.New("expected one character")
-	}
-	f.Delimiter = characters[0]
-	return nil
 }
 
 func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 	if !f.IsPublic && !s.command.Flags().Changed("to") {
 		return newInputError("no audience: pass --to NAMES to seal the records, or --public to let every member read them for ever")
-	}
-	if f.Delimiter != 0 && f.format != batch.FormatCSV {
-		return newInputError("--delimiter needs --split csv")
 	}
 	if !f.IsPublic {
 		if err := f.checkRecipients(s); err != nil {
@@ -178,64 +170,12 @@ func (f *submitFlags) checkRecipients(s *memberSession) error {
 	if count := len(f.Recipients); count == 0 || count > client.MaxRecipientCount {
 		return newInputError("--to has %d names, expected 1 to %d", count, client.MaxRecipientCount)
 	}
-	for index, name := range f.Recipients {
-		f.Recipients[index] = strings.TrimSpace(name)
-	}
+	trimNames(f.Recipients)
 	return s.checkMemberNames("to", f.Recipients...)
 }
 
-// readInputs reads in a goroutine, because a signal does not interrupt a read of a pipe.
-func (f *submitFlags) readInputs(s *memberSession, paths []string) (*batch.Builder, error) {
-	if len(paths) == 0 {
-		if isTerminal(s.command.InOrStdin()) {
-			return nil, newInputError("no input: name a FILE, pipe data to the command, or pass - to type it")
-		}
-		paths = []string{"-"}
+func trimNames(names []string) {
+	for index, name := range names {
+		names[index] = strings.TrimSpace(name)
 	}
-	builder, err := batch.NewBuilder(f.Options)
-	if err != nil {
-		return nil, newInputError("%w", err)
-	}
-	result := make(chan error, 1)
-	go func() {
-		defer close(result)
-		for _, path := range paths {
-			if err := f.readInput(s.command, builder, path); err != nil {
-				result <- newInputError("%w\nNothing was posted", err)
-				return
-			}
-		}
-	}()
-	select {
-	case err := <-result:
-		return builder, err
-	case <-s.ctx.Done():
-		return nil, s.ctx.Err()
-	}
-}
-
-func (f *submitFlags) readInput(command *cobra.Command, builder *batch.Builder, path string) error {
-	input := batch.Input{Name: "stdin", Reader: command.InOrStdin(), Format: f.selectFormat(command, path), FirstSubmissionTime: f.firstSubmissionTime}
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		input.Name, input.Reader = path, file
-	}
-	if file, isFile := input.Reader.(*os.File); isFile && input.FirstSubmissionTime.IsZero() {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.ModTime().Before(time.Now()) {
-			input.FirstSubmissionTime = info.ModTime()
-		}
-	}
-	return builder.AddInput(input)
-}
-
-func (f *submitFlags) selectFormat(command *cobra.Command, path string) batch.Format {
-	hasExtension := slices.Contains([]string{".jsonl", ".ndjson"}, strings.ToLower(filepath.Ext(path)))
-	if f.isJSONLines || hasExtension && !command.Flags().Changed("jsonl") {
-		return cmp.Or(f.format, batch.FormatJSONLines)
-	}
-	return cmp.Or(f.format, batch.FormatDocument)
 }

@@ -37,14 +37,26 @@ type Options struct {
 	BatchID string
 	// OrderingKey is the ordering key of every submission.
 	OrderingKey string
-	// OrderingField is the path, such as "epcList.0", of the JSON value that is a
+	// OrderingField is the name or the path, such as "epcList.0", of the JSON value that is a
 	// submission's ordering key.
 	OrderingField string
 	// IsUnordered gives each submission its own ordering key.
 	IsUnordered bool
-	// Delimiter separates CSV cells. If it is 0, the header row determines it.
-	Delimiter rune
+	// Envelope applies to the fields of a JSON document outside its event list. With
+	// PolicyKeep, a record is the whole document with one event in that list.
+	Envelope Policy
+	CSV      CSVOptions
 }
+
+// Policy decides on a part of an input that may or may not belong in the records. With
+// the zero value, such a part is an error.
+type Policy string
+
+// The policies.
+const (
+	PolicyKeep Policy = "keep"
+	PolicyOmit Policy = "omit"
+)
 
 // Format is the way in which an input is split into submissions.
 type Format string
@@ -58,10 +70,7 @@ const (
 	FormatCSV       Format = "csv"
 )
 
-// recordConsumer receives a record, and its position as a unit such as "line" and a number from 1.
-type recordConsumer func(unit string, number int, payload []byte) error
-
-var splitters = map[Format]func(text []byte, options Options, yield recordConsumer) error{
+var splitters = map[Format]func(text []byte, options Options, sink recordSink) error{
 	FormatJSONLines: splitLines, FormatJSON: splitJSON, FormatCSV: splitCSV,
 }
 
@@ -79,22 +88,21 @@ type Builder struct {
 	Submissions []client.Submission
 	// Sources[i] is the origin of Submissions[i], as NAME, NAME:LINE or NAME:ELEMENT.
 	Sources []string
+	// Omissions describes the parts of the inputs that are in no submission.
+	Omissions []string
 
-	options              Options
-	escapedOrderingField string
-	totalSize            int
+	options       Options
+	orderingField orderingField
+	totalSize     int
 	// occurrenceCounts distinguishes submissions with equal batch and payload.
 	occurrenceCounts map[ledger.Hash]uint64
 }
 
 // NewBuilder returns an empty Builder.
-func NewBuilder(options Options) (b *Builder, err error) {
+func NewBuilder(options Options) (*Builder, error) {
 	options.Recipients = slices.Compact(slices.Sorted(slices.Values(options.Recipients)))
-	b = &Builder{options: options, occurrenceCounts: map[ledger.Hash]uint64{}}
-	if options.OrderingField != "" {
-		b.escapedOrderingField, err = escapeFieldPath(options.OrderingField)
-	}
-	return b, err
+	builder := &Builder{options: options, orderingField: parseOrderingField(options.OrderingField), occurrenceCounts: map[ledger.Hash]uint64{}}
+	return builder, options.CSV.validate()
 }
 
 // AddInput adds the submissions of input.
@@ -139,12 +147,26 @@ func (b *Builder) addRecords(input Input) error {
 	if err != nil || len(bytes.TrimSpace(text)) == 0 {
 		return err
 	}
-	return splitters[input.Format](text, b.options, func(unit string, number int, payload []byte) error {
-		if err := b.addPayload(fmt.Sprintf("%s:%d", input.Name, number), payload, payload); err != nil {
-			return fmt.Errorf("%s %d: %w", unit, number, err)
-		}
-		return nil
-	})
+	return splitters[input.Format](text, b.options, recordSink{b, input.Name})
+}
+
+// recordSink receives the parts of one input.
+type recordSink struct {
+	builder   *Builder
+	inputName string
+}
+
+// addRecord takes a record's position as a unit such as "line" and a number from 1. It
+// reads the ordering field from fields.
+func (s recordSink) addRecord(unit string, number int, payload, fields []byte) error {
+	if err := s.builder.addPayload(fmt.Sprintf("%s:%d", s.inputName, number), payload, fields); err != nil {
+		return fmt.Errorf("%s %d: %w", unit, number, err)
+	}
+	return nil
+}
+
+func (s recordSink) reportOmission(description string) {
+	s.builder.Omissions = append(s.builder.Omissions, s.inputName+", "+description)
 }
 
 // readText returns input as UTF-8 without a byte order mark.
@@ -174,14 +196,14 @@ func (b *Builder) checkSize(size int) error {
 	return nil
 }
 
-// addPayload reads the ordering field from text, which is payload as UTF-8.
+// addPayload reads the ordering field from text, which is JSON in UTF-8.
 func (b *Builder) addPayload(source string, payload, text []byte) (err error) {
 	if err := b.checkSize(len(payload)); err != nil {
 		return err
 	}
 	submission := client.Submission{Payload: payload, Recipients: b.options.Recipients, IsPublic: b.options.IsPublic, OrderingKey: b.options.OrderingKey}
 	if b.options.OrderingField != "" {
-		submission.OrderingKey, err = readOrderingField(text, b.options.OrderingField, b.escapedOrderingField)
+		submission.OrderingKey, err = b.orderingField.readKey(text)
 	}
 	b.Submissions, b.Sources = append(b.Submissions, submission), append(b.Sources, source)
 	b.totalSize += len(payload)

@@ -105,6 +105,16 @@ func TestOrderingFieldIsLiteral(t *testing.T) {
 	}
 }
 
+func TestOrderingFieldNamesAnyColumn(t *testing.T) {
+	const text = "Container No.,B.L. No,in\\out,Wt. (kg)\nA1,A2,A3,A4"
+	for field, expected := range map[string]string{"Container No.": "A1", `Container No\.`: "A1", "B.L. No": "A2", `in\out`: "A3", "Wt. (kg)": "A4"} {
+		submissions, err := buildSubmissions(Options{OrderingField: field}, FormatCSV, text)
+		if err != nil || submissions[0].OrderingKey != expected {
+			t.Errorf("ordering field %s gives %+v and error %v, expected the key %s", field, submissions, err, expected)
+		}
+	}
+}
+
 func FuzzAddInput(f *testing.F) {
 	f.Add(uint8(0), sampleLines, "ids.0")
 	f.Add(uint8(0), "\xff\xfe1\x00\n\x00", "")

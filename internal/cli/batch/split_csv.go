@@ -3,116 +3,132 @@ package batch
 import (
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"regexp"
 	"slices"
-	"strings"
-	"unicode"
 )
 
-const csvDelimiters = ",;\t|"
+// CSVOptions resolve what a CSV file leaves ambiguous. With the zero value, an ambiguity is an error.
+type CSVOptions struct {
+	// Delimiter separates cells. If it is 0, the first rows determine it.
+	Delimiter rune
+	// HeaderLine is the line number of the header, or 0 if there is none. Earlier lines are omitted.
+	HeaderLine *int
+	// Columns are the names of the columns. They replace those in HeaderLine, if that is set.
+	Columns []string
+	// SummaryRows applies to the rows that may be totals, notes or units.
+	SummaryRows Policy
+	// ShouldPadRows gives a short row empty cells at its end.
+	ShouldPadRows bool
+}
 
-var (
-	// separatorLinePattern matches the first line by which Excel declares a delimiter.
-	separatorLinePattern = regexp.MustCompile(`^"?sep=([,;\t|])"?\r?`)
-	// firstRowPattern matches the first nonblank row, whose quoted cells may span lines.
-	firstRowPattern   = regexp.MustCompile(`(?:"[^"]*"|[^"\n])*(?:"[^"]*"|[^"\s])(?:"[^"]*"|[^\n])*`)
-	quotedTextPattern = regexp.MustCompile(`"[^"]*"`)
-	// valuePattern matches a container number or a date.
-	valuePattern = regexp.MustCompile(`^([A-Z]{4} ?\d{6}|\d+[-./]\d+[-./]\d+)`)
-)
+func (o CSVOptions) validate() error {
+	switch {
+	case o.HeaderLine != nil && *o.HeaderLine == 0 && o.Columns == nil:
+		return errors.New("--header-line 0 needs --columns")
+	case o.Columns != nil && (len(o.Columns) == 0 || slices.Contains(o.Columns, "") || findRepeatedName(o.Columns) != ""):
+		return fmt.Errorf("--columns is %q, expected nonempty and unique names", o.Columns)
+	}
+	return nil
+}
 
-// splitCSV yields each row as a JSON object that maps the names in the header row to
-// strings. It trims cells, and skips empty rows and repetitions of the header.
-func splitCSV(text []byte, options Options, yield recordConsumer) error {
-	rows, err := newCSVReader(text, options.Delimiter)
+func findRepeatedName(names []string) string {
+	isUsed := map[string]bool{}
+	for _, name := range names {
+		if isUsed[name] {
+			return name
+		}
+		isUsed[name] = name != ""
+	}
+	return ""
+}
+
+// splitCSV adds each row as a JSON object that maps the column names to strings. It trims
+// cells, and skips blank rows, blank columns without a name, and repetitions of the header.
+func splitCSV(text []byte, options Options, sink recordSink) error {
+	table, err := newCSVText(text, options.CSV)
 	if err != nil {
 		return err
 	}
-	var names []string
-	for {
-		cells, err := rows.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		cells = trimCells(cells)
-		lineNumber, _ := rows.FieldPos(0)
-		switch cellCount := countUsedCells(cells); {
-		case cellCount == 0 || slices.Equal(cells[:cellCount], names):
-		case names == nil:
-			names = cells[:cellCount]
-			err = checkHeader(names, lineNumber)
-		case len(cells) < len(names) || cellCount > len(names):
-			err = fmt.Errorf("line %d: the row has %d cells and the header %.100q has %d: remove titles and notes, or quote cells that contain %q",
-				lineNumber, len(cells), strings.Join(names, string(rows.Comma)), len(names), rows.Comma)
-		default:
-			err = yield("line", lineNumber, encodeRow(names, cells))
+	sample, err := table.readSample()
+	if err != nil || len(sample) == 0 {
+		return err
+	}
+	header, err := selectHeader(sample, options.CSV)
+	if err != nil {
+		return err
+	}
+	names := csvRow{header.lineNumber, header.getUsedCells()}
+	if options.CSV.Columns != nil {
+		names.cells = options.CSV.Columns
+	} else if name := findRepeatedName(names.cells); name != "" {
+		return fmt.Errorf("line %d: two columns are named %.100q: pass --header-line %[1]d and --columns with unique names", header.lineNumber, name)
+	}
+	if table.skippedLineCount > 0 {
+		sink.reportOmission(fmt.Sprintf("the lines above line %d", header.lineNumber))
+	}
+	if header.lineNumber > 0 {
+		sample = sample[1:]
+	}
+	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), sink}
+	for row, err := range table.readRows() {
+		if err == nil && !slices.Equal(row.getUsedCells(), header.getUsedCells()) {
+			err = converter.convertRow(row)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-func newCSVReader(text []byte, delimiter rune) (*csv.Reader, error) {
-	// "CSV (Macintosh)" ends rows with CR alone.
-	if index := bytes.IndexAny(text, "\r\n"); index >= 0 && text[index] == '\r' && !bytes.HasPrefix(text[index:], []byte("\r\n")) {
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
-	}
-	if match := separatorLinePattern.FindSubmatch(text); match != nil {
-		text, delimiter = text[len(match[0]):], cmp.Or(delimiter, rune(match[1][0]))
-	}
-	if delimiter == 0 {
-		header := firstRowPattern.Find(text)
-		unquoted := quotedTextPattern.ReplaceAll(header, nil)
-		candidates := slices.DeleteFunc([]rune(csvDelimiters), func(candidate rune) bool { return !bytes.ContainsRune(unquoted, candidate) })
-		if len(candidates) != 1 {
-			return nil, fmt.Errorf("the first row %.100q has %d of the delimiters %q, expected 1: remove titles above the header, or pass --delimiter",
-				header, len(candidates), csvDelimiters)
+// rowConverter turns the rows below the header into records.
+type rowConverter struct {
+	options CSVOptions
+	// names has "" for a column without a name.
+	names    []string
+	detector *summaryDetector
+	sink     recordSink
+}
+
+func (c rowConverter) convertRow(row csvRow) error {
+	if kind := c.detector.classifyRow(row); kind != "" && c.options.SummaryRows != PolicyKeep {
+		if c.options.SummaryRows != PolicyOmit {
+			return fmt.Errorf("%v may be %s: pass --summary-rows omit to leave such rows out, or --summary-rows keep to post them", row, kind)
 		}
-		delimiter = candidates[0]
+		c.sink.reportOmission(row.String())
+		return nil
 	}
-	rows := csv.NewReader(bytes.NewReader(text))
-	rows.Comma, rows.FieldsPerRecord, rows.TrimLeadingSpace = delimiter, -1, !unicode.IsSpace(delimiter)
-	return rows, nil
+	if err := cmp.Or(c.checkWidth(row), c.checkNotHeader(row)); err != nil {
+		return err
+	}
+	payload := c.encodeRow(row)
+	return c.sink.addRecord("line", row.lineNumber, payload, payload)
 }
 
-func trimCells(cells []string) []string {
-	for index, cell := range cells {
-		cells[index] = strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff"))
+func (c rowConverter) checkWidth(row csvRow) error {
+	if len(row.cells) < len(c.names) && !c.options.ShouldPadRows {
+		return fmt.Errorf("%v has %d of %d cells: pass --pad-rows if the missing cells are the last ones, and empty", row, len(row.cells), len(c.names))
 	}
-	return cells
-}
-
-// countUsedCells ignores the empty cells with which spreadsheets pad a row.
-func countUsedCells(cells []string) int {
-	count := len(cells)
-	for count > 0 && cells[count-1] == "" {
-		count--
-	}
-	return count
-}
-
-func checkHeader(names []string, lineNumber int) error {
-	isUsed := map[string]bool{"": true}
-	for index, name := range names {
-		if valuePattern.MatchString(name) {
-			return fmt.Errorf("line %d: column %d of the header is the value %.100q: add a header row", lineNumber, index+1, name)
-		} else if isUsed[name] {
-			return fmt.Errorf("line %d: column %d of the header is named %.100q, expected a nonempty and unique name", lineNumber, index+1, name)
+	for column, cell := range row.cells {
+		if cell != "" && (column >= len(c.names) || c.names[column] == "") {
+			return fmt.Errorf("%v has a value in column %d, which has no name: quote cells that contain the delimiter, or pass --header-line or --columns", row, column+1)
 		}
-		isUsed[name] = true
 	}
 	return nil
 }
 
-func encodeRow(names, cells []string) []byte {
+// checkNotHeader refuses the header of an appended table with other columns.
+func (c rowConverter) checkNotHeader(row csvRow) error {
+	isValue := func(cell string) bool { return cell != "" && !slices.Contains(c.names, cell) }
+	if c.options.SummaryRows == PolicyKeep || slices.ContainsFunc(row.cells, isValue) || row.countCells(isFilled) < 2 {
+		return nil
+	}
+	return fmt.Errorf("%v may be the header of another table: submit each table as its own file, or pass --summary-rows keep if it is a record", row)
+}
+
+func (c rowConverter) encodeRow(row csvRow) []byte {
 	record := bytes.NewBufferString("{")
 	encoder := json.NewEncoder(record)
 	encoder.SetEscapeHTML(false) // A search must find "A&B".
@@ -120,9 +136,11 @@ func encodeRow(names, cells []string) []byte {
 		_ = encoder.Encode(text) // A string always has an encoding, which ends with a line feed.
 		record.Bytes()[record.Len()-1] = separator
 	}
-	for index, name := range names {
-		appendString(name, ':')
-		appendString(cells[index], ',')
+	for column, name := range c.names {
+		if name != "" {
+			appendString(name, ':')
+			appendString(row.getCell(column), ',')
+		}
 	}
 	record.Bytes()[record.Len()-1] = '}'
 	return bytes.Clone(record.Bytes())

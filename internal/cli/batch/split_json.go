@@ -15,8 +15,11 @@ import (
 // DCSA response.
 var eventListPaths = []string{"epcisBody.eventList", "epcisBody.queryResults.resultsBody.eventList", "events"}
 
-// splitLines yields each nonblank line of JSON Lines, without surrounding white space.
-func splitLines(text []byte, _ Options, yield recordConsumer) error {
+// epcisFormatPaths are the fields that describe an EPCIS file, and say nothing about its events.
+var epcisFormatPaths = []string{"type", "schemaVersion", "creationDate", "id", "epcisBody.queryResults.queryName"}
+
+// splitLines adds each nonblank line of JSON Lines, without surrounding white space.
+func splitLines(text []byte, _ Options, sink recordSink) error {
 	lineNumber := 0
 	for line := range bytes.Lines(text) {
 		lineNumber++
@@ -28,19 +31,21 @@ func splitLines(text []byte, _ Options, yield recordConsumer) error {
 		if _, err := validateJSON(line); err != nil {
 			return fmt.Errorf("line %d: %w; expected one complete JSON value per line, ended by LF or CRLF", lineNumber, err)
 		}
-		if err := yield("line", lineNumber, line); err != nil {
+		if err := sink.addRecord("line", lineNumber, line, line); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// splitJSON yields each element of an array or of a document's event list, without white space.
-func splitJSON(text []byte, _ Options, yield recordConsumer) (err error) {
-	if offset, err := validateJSON(text); err != nil {
+// splitJSON adds each element of an array or of a document's event list, without white space.
+func splitJSON(text []byte, options Options, sink recordSink) error {
+	var compacted bytes.Buffer
+	if json.Compact(&compacted, text) != nil {
+		offset, err := validateJSON(text)
 		return fmt.Errorf("line %d: %w; expected one JSON document", 1+bytes.Count(text[:offset], []byte("\n")), err)
 	}
-	document := gjson.ParseBytes(text)
+	document := gjson.Parse(compacted.String())
 	list := document
 	for _, path := range eventListPaths {
 		if !list.IsArray() {
@@ -48,31 +53,65 @@ func splitJSON(text []byte, _ Options, yield recordConsumer) (err error) {
 		}
 	}
 	if !list.IsArray() {
-		return fmt.Errorf("the document is not an array and has none at %s", strings.Join(eventListPaths, " or "))
+		return fmt.Errorf("the document is not an array and has none at %s: --split none posts it as one record", strings.Join(eventListPaths, " or "))
 	}
-	context, elementNumber := document.Get(`\@context`), 0
-	list.ForEach(func(_, element gjson.Result) bool {
-		elementNumber++
-		var record bytes.Buffer
-		err = json.Compact(&record, []byte(inheritContext(element, context)))
-		if err == nil {
-			err = yield("element", elementNumber, record.Bytes())
+	if paths := listEnvelopePaths(document, list, ""); len(paths) > 0 && options.Envelope != PolicyKeep {
+		sink.reportOmission(fmt.Sprintf("the document's fields %.200s", strings.Join(paths, ", ")))
+		if document.Get("epcisBody").Exists() {
+			paths = slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(epcisFormatPaths, path) })
 		}
-		return err == nil
-	})
-	return err
+		if len(paths) > 0 && options.Envelope != PolicyOmit {
+			return fmt.Errorf("the document has %.200s outside its events: pass --envelope keep to post each event in a copy of the document, or --envelope omit to post the events alone",
+				strings.Join(paths, ", "))
+		}
+	}
+	prefix, suffix := document.Raw[:list.Index+1], document.Raw[list.Index+len(list.Raw)-1:]
+	context, elementNumber := document.Get(`\@context`), 0
+	for _, element := range list.ForEach {
+		elementNumber++
+		event := []byte(inheritContext(element, context))
+		payload := event
+		if options.Envelope == PolicyKeep && document.IsObject() {
+			payload = []byte(prefix + element.Raw + suffix)
+		}
+		if err := sink.addRecord("element", elementNumber, payload, event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listEnvelopePaths returns the fields of parent that the elements of list neither contain nor inherit.
+func listEnvelopePaths(parent, list gjson.Result, pathPrefix string) (paths []string) {
+	if !parent.IsObject() {
+		return nil
+	}
+	for name, value := range parent.ForEach {
+		path := pathPrefix + name.Str
+		if value.Index <= list.Index && list.Index < value.Index+len(value.Raw) {
+			paths = append(paths, listEnvelopePaths(value, list, path+".")...)
+		} else if path != "@context" {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // inheritContext gives an event the JSON-LD context of its document, which defines the
-// prefixes of its extension fields. The event's own context follows it.
+// prefixes of its extension fields. The event's own context follows it. The EPCIS schema
+// forbids repetitions, so only the last one stays, which is the one that takes precedence.
 func inheritContext(event, context gjson.Result) string {
 	if !event.IsObject() || !context.Exists() {
 		return event.Raw
 	}
 	var contexts, fields []string
-	for _, element := range append(context.Array(), event.Get(`\@context`).Array()...) {
-		contexts = append(contexts, element.Raw)
+	isListed := map[string]bool{}
+	for _, element := range slices.Backward(append(context.Array(), event.Get(`\@context`).Array()...)) {
+		if !isListed[element.Raw] {
+			contexts, isListed[element.Raw] = append(contexts, element.Raw), true
+		}
 	}
+	slices.Reverse(contexts)
 	fields = append(fields, `"@context":[`+strings.Join(contexts, ",")+"]")
 	for name, value := range event.ForEach {
 		if name.Str != "@context" {
@@ -92,35 +131,4 @@ func validateJSON(text []byte) (int, error) {
 		return max(int(syntax.Offset)-1, 0), fmt.Errorf("invalid JSON at byte %d: %w", syntax.Offset, err)
 	}
 	return 0, err
-}
-
-// escapeFieldPath converts names or indices that are separated by dots to the syntax of
-// gjson. A backslash makes the next character part of the name; no other is special.
-func escapeFieldPath(path string) (string, error) {
-	names, isEscaped := []string{""}, false
-	for _, character := range path {
-		switch {
-		case isEscaped || character != '.' && character != '\\':
-			names[len(names)-1] += gjson.Escape(string(character))
-		case character == '.':
-			names = append(names, "")
-		}
-		isEscaped = !isEscaped && character == '\\'
-	}
-	if isEscaped || slices.Contains(names, "") {
-		return "", fmt.Errorf("ordering field %q has an empty name or ends with a backslash", path)
-	}
-	return strings.Join(names, "."), nil
-}
-
-func readOrderingField(text []byte, path, escapedPath string) (string, error) {
-	switch value := gjson.GetBytes(text, escapedPath); {
-	case value.Type == gjson.String:
-		return value.Str, nil
-	case value.Type == gjson.Number:
-		return value.Raw, nil
-	case value.Exists():
-		return "", fmt.Errorf("ordering field %q is %.40s, expected a string or a number", path, value.Raw)
-	}
-	return "", fmt.Errorf("ordering field %q is missing in %.100s", path, text)
 }

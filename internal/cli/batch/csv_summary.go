@@ -1,0 +1,103 @@
+package batch
+
+// Summary rows: the totals, notes and units that reports put among their records.
+
+import (
+	"math"
+	"regexp"
+	"slices"
+)
+
+// totalLabelPattern matches the label of a total. Other labels are recognized by the sum beside them.
+var totalLabelPattern = regexp.MustCompile(`(?i)^[^\pL\d]*((grand|sub)[ -]?)?(total[es]?|totaal|sum|summe|gesamt(summe)?|zwischensumme|suma|toplam|итого|всего|[合总小][计計]|합계)(\PL|$)`)
+
+// sumTolerance covers the rounding of float64 sums, relative to the sum.
+const sumTolerance = 1e-9
+
+// columnSum adds the quantities of one column under each of decimalSeparators.
+type columnSum struct {
+	values    [len(decimalSeparators)]float64
+	termCount int
+}
+
+// summaryDetector compares a row with the records before it.
+type summaryDetector struct {
+	// keyColumn is the first named column, and keyPatterns has the patterns of its cells in records.
+	keyColumn   int
+	keyPatterns map[string]bool
+	nameCount   int
+	sums        []columnSum
+	// secondRow is compared with the first row, which has no record before it.
+	secondRow csvRow
+}
+
+// newSummaryDetector takes the first rows below the header.
+func newSummaryDetector(header csvRow, rows []csvRow) *summaryDetector {
+	d := &summaryDetector{
+		keyColumn: slices.IndexFunc(header.cells, isFilled), keyPatterns: map[string]bool{},
+		nameCount: header.countCells(isFilled), sums: make([]columnSum, len(header.cells)),
+	}
+	if len(rows) > 1 && rows[1].countCells(isFilled) > 1 {
+		d.secondRow = rows[1]
+		d.keyPatterns[d.computeKeyPattern(rows[1])] = true
+	} else if len(rows) > 0 {
+		d.keyPatterns[d.computeKeyPattern(rows[0])] = true
+	}
+	return d
+}
+
+func (d *summaryDetector) computeKeyPattern(row csvRow) string {
+	return computePattern(row.getCell(d.keyColumn))
+}
+
+// classifyRow returns what row may be other than a record, such as "a total". For a
+// record it returns "", and remembers the row.
+func (d *summaryDetector) classifyRow(row csvRow) string {
+	keyPattern := d.computeKeyPattern(row)
+	hasUnusualKey := !d.keyPatterns[keyPattern]
+	filledCount, quantityCount := row.countCells(isFilled), row.countCells(isQuantity)
+	isSparse := quantityCount >= filledCount-1 || hasUnusualKey && filledCount < d.nameCount
+	hasTotalLabel := isSparse && totalLabelPattern.MatchString(row.getCell(max(slices.IndexFunc(row.cells, hasLetter), 0)))
+	switch {
+	case hasTotalLabel && (hasUnusualKey || hasLetter(row.getCell(d.keyColumn))),
+		(hasTotalLabel || hasUnusualKey) && d.hasSum(row),
+		hasUnusualKey && keyPattern == "" && quantityCount == filledCount:
+		return "a total"
+	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && quantityCount == 0:
+		return "a note"
+	case hasUnusualKey && quantityCount == 0 && d.hasTextAboveQuantity(row):
+		return "a row of units"
+	}
+	d.keyPatterns[keyPattern] = true
+	for column := range d.sums {
+		if sum, cell := &d.sums[column], row.getCell(column); isQuantity(cell) {
+			sum.termCount++
+			for index, separator := range decimalSeparators {
+				sum.values[index] += parseQuantity(cell, separator)
+			}
+		}
+	}
+	return ""
+}
+
+// hasSum reports whether a cell of row equals the sum of two or more quantities above it.
+func (d *summaryDetector) hasSum(row csvRow) bool {
+	for column, sum := range d.sums {
+		for index, separator := range decimalSeparators {
+			difference := parseQuantity(row.getCell(column), separator) - sum.values[index]
+			if sum.termCount > 1 && math.Abs(difference) < sumTolerance*math.Abs(sum.values[index]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d *summaryDetector) hasTextAboveQuantity(row csvRow) bool {
+	for column, cell := range row.cells {
+		if row.lineNumber < d.secondRow.lineNumber && cell != "" && isQuantity(d.secondRow.getCell(column)) {
+			return true
+		}
+	}
+	return false
+}

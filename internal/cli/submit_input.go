@@ -1,0 +1,171 @@
+package cli
+
+// How submit reads its files, and --dry-run, which stops there.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/meridian/internal/cli/batch"
+	"meridian.example/meridian/internal/cli/display"
+)
+
+// assumedRequestAge is the age that a node assumes for a request without a first submission time.
+const assumedRequestAge = 24 * time.Hour
+
+// flagNamesByFormat has the flags that apply to only one value of --split.
+var flagNamesByFormat = map[batch.Format][]string{
+	batch.FormatCSV:  {"delimiter", "header-line", "columns", "summary-rows", "pad-rows"},
+	batch.FormatJSON: {"envelope"},
+}
+
+func (f *submitFlags) addInputFlags(command *cobra.Command) {
+	flags := command.Flags()
+	addChoiceFlag(command, (*string)(&f.format), "split", "`FORMAT` by which each input is split into records", "csv", "json", "jsonl", "none")
+	flags.BoolVar(&f.isJSONLines, "jsonl", false, "the same as --split jsonl")
+	command.MarkFlagsMutuallyExclusive("split", "jsonl")
+	flags.Func("delimiter", "for csv: `CHARACTER` between cells (default: the comma, semicolon, tab or | that fits the rows)", f.setDelimiter)
+	flags.Func("header-line", "for csv: line `NUMBER` of the header, or 0 for none; earlier lines are omitted", f.setHeaderLine)
+	flags.StringSliceVar(&f.CSV.Columns, "columns", nil, "for csv: comma-separated `NAMES` for a file without a header, or in place of those in --header-line")
+	addChoiceFlag(command, (*string)(&f.CSV.SummaryRows), "summary-rows", "for csv: `ACTION` for rows that may be totals, notes or units", "keep", "omit")
+	flags.BoolVar(&f.CSV.ShouldPadRows, "pad-rows", false, "for csv: add empty cells at the end of short rows")
+	addChoiceFlag(command, (*string)(&f.Envelope), "envelope", "for json: `ACTION` for the document around the events, such as epcisHeader", "keep", "omit")
+}
+
+func (f *submitFlags) setDelimiter(text string) error {
+	characters := []rune(strings.ReplaceAll(text, `\t`, "\t"))
+	if len(characters) != 1 {
+		return errors.New("expected one character")
+	}
+	f.CSV.Delimiter = characters[0]
+	return nil
+}
+
+func (f *submitFlags) setHeaderLine(text string) error {
+	lineNumber, err := strconv.Atoi(text)
+	if err != nil || lineNumber < 0 {
+		return errors.New("expected a line number from 1, or 0 for a file without a header")
+	}
+	f.CSV.HeaderLine = &lineNumber
+	return nil
+}
+
+// readInputs reads in a goroutine, because a signal does not interrupt a read of a pipe.
+func (f *submitFlags) readInputs(s *memberSession, paths []string) (*batch.Builder, error) {
+	for format, names := range flagNamesByFormat {
+		if index := slices.IndexFunc(names, s.command.Flags().Changed); index >= 0 && f.format != format {
+			return nil, newInputError("--%s needs --split %s", names[index], format)
+		}
+	}
+	trimNames(f.CSV.Columns)
+	if len(paths) == 0 {
+		if isTerminal(s.command.InOrStdin()) {
+			return nil, newInputError("no input: name a FILE, pipe data to the command, or pass - to type it")
+		}
+		paths = []string{"-"}
+	}
+	builder, err := batch.NewBuilder(f.Options)
+	if err != nil {
+		return nil, newInputError("%w", err)
+	}
+	result := make(chan error, 1)
+	go func() {
+		defer close(result)
+		for _, path := range paths {
+			if err := f.readInput(s.command, builder, path); err != nil {
+				result <- newInputError("%w\nNothing was posted", err)
+				return
+			}
+		}
+	}()
+	select {
+	case err := <-result:
+		if err != nil {
+			return nil, err
+		}
+	case <-s.ctx.Done():
+		return nil, s.ctx.Err()
+	}
+	for _, omission := range builder.Omissions {
+		s.printNotice("Omitted: %s.", omission)
+	}
+	return builder, nil
+}
+
+func (f *submitFlags) readInput(command *cobra.Command, builder *batch.Builder, path string) error {
+	input := batch.Input{Name: "stdin", Reader: command.InOrStdin(), Format: f.selectFormat(command, path), FirstSubmissionTime: f.firstSubmissionTime}
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		input.Name, input.Reader = path, file
+	}
+	if input.FirstSubmissionTime.IsZero() {
+		input.FirstSubmissionTime = getStatedTime(input.Reader)
+	}
+	return builder.AddInput(input)
+}
+
+func (f *submitFlags) selectFormat(command *cobra.Command, path string) batch.Format {
+	hasExtension := slices.Contains([]string{".jsonl", ".ndjson"}, strings.ToLower(filepath.Ext(path)))
+	if f.isJSONLines || hasExtension && !command.Flags().Changed("jsonl") {
+		return cmp.Or(f.format, batch.FormatJSONLines)
+	}
+	return cmp.Or(f.format, batch.FormatDocument)
+}
+
+// getStatedTime returns the first submission time to state for input, or zero. A copy of a
+// file that was posted has a new modification time, so that time may only make a request
+// older than the node assumes, never newer.
+func getStatedTime(input io.Reader) time.Time {
+	if file, isFile := input.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && time.Since(info.ModTime()) > assumedRequestAge {
+			return info.ModTime()
+		}
+	}
+	return time.Time{}
+}
+
+// previewOutput is the JSON form of a record of --dry-run.
+type previewOutput struct {
+	Source      string `json:"source"`
+	OrderingKey string `json:"ordering_key"`
+	Body        []byte `json:"body"`
+	// Text is the result of display.DecodeText.
+	Text string `json:"text,omitempty"`
+}
+
+// previewFiles prints the records that submitFiles would post. It does not use s.client.
+func (f *submitFlags) previewFiles(s *memberSession, paths []string) error {
+	builder, err := f.readInputs(s, paths)
+	if err != nil {
+		return err
+	}
+	defer s.printNotice("Dry run: nothing was posted. Records: %d.", len(builder.Submissions))
+	return s.writeOutput("-", func(output io.Writer) (err error) {
+		for index, submission := range builder.Submissions {
+			source, body := builder.Sources[index], submission.Payload
+			if s.isJSON {
+				err = writeJSONLine(output, previewOutput{source, submission.OrderingKey, body, display.DecodeText(body)})
+			} else {
+				_, err = fmt.Fprintln(output, display.EscapeLine(source+"  "+describePayload(body)))
+			}
+			if err != nil || s.ctx.Err() != nil {
+				return cmp.Or(err, s.ctx.Err())
+			}
+		}
+		return nil
+	})
+}
