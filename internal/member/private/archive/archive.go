@@ -294,6 +294,9 @@ func (a *Archive) GetDamage() error {
 // GetCoverage returns the coverage of the latest transaction. Only the writing goroutine calls it.
 func (a *Archive) GetCoverage() Coverage { return a.state.Coverage }
 
+// IsIndexing reports whether the next Update may extend the text index. Only the writing goroutine calls it.
+func (a *Archive) IsIndexing() bool { return a.index.mayLackSegments }
+
 // SetScanError sets Progress.Err.
 func (a *Archive) SetScanError(err error) {
 	if next := *a.current.Load(); err != nil || next.scanErr != nil {

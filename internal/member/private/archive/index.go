@@ -28,6 +28,8 @@ const (
 	maxUnsyncedSize    = 1 << 20
 	maxIndexStepSize   = 32 << 20
 	maxUnsegmentedSize = 16 << 20
+	// maxStepSegmentCount bounds the segments that one call of advance builds.
+	maxStepSegmentCount = 8
 )
 
 var extentFormat = framing.Format{Kind: 'X', Version: FormatVersion, MaxPayloadSize: 64 << 20}
@@ -72,6 +74,8 @@ type index struct {
 	// syncedSize and syncedSegmentCount are those of the extent file.
 	syncedSize         int64
 	syncedSegmentCount int
+	// mayLackSegments is false if too few records follow the last segment to fill another.
+	mayLackSegments bool
 
 	keysMutex sync.Mutex
 	keys      *hashindex.Index
@@ -104,7 +108,7 @@ func (x *index) loadExtent(log itemLog, logSize int64) error {
 	}
 	var extent indexExtent
 	frame, err := extentFormat.Decode(data)
-	if err != nil || codec.Unmarshal(frame.Payload, &extent) != nil || extent.TextVersion != textindex.Version || extent.LogSize > logSize {
+	if err != nil || codec.Unmarshal(frame.Payload, &extent) != nil || extent.LogSize > logSize {
 		return x.removeContents()
 	}
 	lastHash, err := hashItem(log, extent.LastOffset)
@@ -114,6 +118,10 @@ func (x *index) loadExtent(log itemLog, logSize int64) error {
 		return err
 	case lastHash != extent.LastHash:
 		return x.removeContents()
+	}
+	if extent.TextVersion != textindex.Version {
+		// Until advance has built the segments again, a search reads the bodies that they lack.
+		extent.TextVersion, extent.SegmentEnds = textindex.Version, nil
 	}
 	return x.setExtent(extent, logSize)
 }
@@ -134,6 +142,7 @@ func (x *index) removeContents() error {
 // setExtent also discards the keys of the items from logSize on.
 func (x *index) setExtent(extent indexExtent, logSize int64) error {
 	x.extent, x.syncedSize, x.syncedSegmentCount = extent, extent.LogSize, len(extent.SegmentEnds)
+	x.mayLackSegments = extent.RecordCount > 0
 	x.keysMutex.Lock()
 	defer x.keysMutex.Unlock()
 	return x.keys.Truncate(uint64(logSize))
@@ -193,8 +202,9 @@ func (x *index) advance(log itemLog, logSize int64) (isComplete bool, err error)
 	if err := x.addItems(log, start, logSize); err != nil {
 		return false, err
 	}
-	for isBuilt := start < logSize; isBuilt; {
-		isBuilt, err = x.buildSegment(log)
+	x.mayLackSegments = x.mayLackSegments || start < logSize
+	for count := 0; x.mayLackSegments && count < maxStepSegmentCount; count++ {
+		x.mayLackSegments, err = x.buildSegment(log)
 		if err != nil {
 			return false, err
 		}

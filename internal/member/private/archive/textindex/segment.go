@@ -35,6 +35,9 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+// versionChecksum makes a column invalid for every other Version, also during an interrupted migration.
+var versionChecksum = crc32.ChecksumIEEE([]byte(Version))
+
 type bitmap [bitmapSize]byte
 
 func (b *bitmap) setBit(index int)      { b[index/8] |= 1 << (index % 8) }
@@ -67,15 +70,16 @@ func (s Segment) getOffset(column int) int64 {
 }
 
 func (s Segment) computeChecksum(column int, data []byte) uint32 {
-	return crc32.Update(uint32(s.getOffset(column)), castagnoliTable, data[:bitmapSize])
+	return crc32.Update(uint32(s.getOffset(column))^versionChecksum, castagnoliTable, data[:bitmapSize])
 }
 
 // Builder collects the documents of a segment, in 2 MB of memory.
 type Builder struct {
-	segment  Segment
-	data     []byte
-	rowCount int
-	buffer   []byte
+	segment    Segment
+	data       []byte
+	rowCount   int
+	buffer     []byte
+	normalizer normalizer
 }
 
 // NewBuilder returns a builder without documents.
@@ -84,9 +88,13 @@ func (s Segment) NewBuilder() *Builder { return &Builder{segment: s, data: make(
 func (b *Builder) getColumn(column int) *bitmap { return (*bitmap)(b.data[column*columnSize:]) }
 
 // AddDocument returns false if the segment is full; add no further documents then. Any
-// document of at most 512 KiB fits an empty segment.
+// document of at most 64 KiB fits an empty segment.
 func (b *Builder) AddDocument(document []byte) bool {
-	b.buffer = foldDocument(b.buffer, document)
+	b.buffer = b.buffer[:0]
+	b.normalizer.visitVariants(document, func() bool {
+		b.buffer = appendSignificant(b.buffer, b.normalizer.output)
+		return true
+	})
 	row, weight := b.rowCount, 0
 	for offset := 0; offset+trigramSize <= len(b.buffer) && row < MaxDocumentCount; offset++ {
 		column := b.getColumn(b.segment.computeColumn(b.buffer[offset:]))
@@ -144,7 +152,7 @@ func (c *Candidates) Contains(index int) bool { return c.documents.hasBit(index)
 func (s Segment) FindCandidates(matcher *Matcher) (*Candidates, error) {
 	candidates, reader := new(Candidates), &columnReader{segment: s}
 	for _, pattern := range matcher.patterns {
-		for index, value := range reader.findDocuments(pattern) {
+		for index, value := range reader.findDocuments(pattern.significant) {
 			candidates.documents[index] |= value
 		}
 	}

@@ -42,7 +42,7 @@ func TestMatcher(t *testing.T) {
 		{"@AZ[`az{", "@az[`AZ{", true},
 		{"@", "`", false},
 		{"[", "{", false},
-		{"Müller", "muller", false},
+		{"Müller", "muller", true},
 		{"Hafenstraße", "STRASSE", true},
 		{"İSTANBUL", "istanbul", true},
 		{"ΠΕΙΡΑΙΆΣ", "πειραιάς", true},
@@ -118,7 +118,8 @@ func TestEscapedTextIsIndexed(t *testing.T) {
 func FuzzMatcher(f *testing.F) {
 	f.Add([]byte(`M\xfcller \ud842\udfb7\ud842 B\/L \\u00fc` + "\xfc"))
 	f.Fuzz(func(t *testing.T, document []byte) {
-		if !NewMatcher(string(document)).Matches(document) {
+		document = append(bytes.Clone(document), "xxx"...) // Accents alone match nothing.
+		if matcher := NewMatcher(string(document)); !matcher.Matches(document) || len(matcher.FindMatches(document, 1)) != 1 {
 			t.Fatalf("document %q does not match itself", document)
 		}
 	})

@@ -1,0 +1,99 @@
+package textindex
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"meridian.example/meridian/internal/crypto/seal/sealtest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+)
+
+// spellings maps a query to documents. The expected matches are enclosed in « and ».
+var spellings = map[string][]string{
+	"TSTU4100237": {
+		"«TSTU 410023-7»", "Container «tstu 410023 7», «TSTU4100237» and «TSTU-410.023/7».", "«TSTU 410 023 [7»]", "«TSTU\u00a0410023\u20137»",
+		"N7*«TSTU*4100237»*21450~", `"«TSTU","410023","7»"`, "«TSTU      4100237»  22G1", "«TSTU\r\n4100237»", "«ＴＳＴＵ４１００２３７»", "«TSTU\u200b4100237»",
+		"«TSTU ٤١٠٠٢٣٧»", "<id>«TSTU&#160;410023&#x2d;7»</id>", `{"id":"«TSTU 410023\/7»"}`, "😀 «TSTU4100237»22G1",
+		"TSTU410023 75 kg", "TSTU 410023-8", `"TSTU"},{"4100237"`,
+	},
+	"TSTU 410023-7": {"EQD+CN+«TSTU4100237»+22G1'", "TSTU4100236"},
+	"TSTU 410023":   {"«TSTU410023»7"},
+	"00237":         {"TSTU 41«0023-7»", "10023,7"},
+	"BK100234":      {"«BK-100 234»", "BK10023;4", "BK1002\n34"},
+	"Müller":        {"«MUELLER», «Muller», «MÜLLER», «Mu\u0308ller», «M&uuml;ller»", "Miller"},
+	"Mueller":       {"«Müller» «Mu\u0308ller» «M\\u00fcller»", "Muller"},
+	"Kühne + Nagel": {"NAD+FW+«KUEHNE ?+ NAGEL»'", "«Kuehne+Nagel»", "«KUHNE &amp; NAGEL»"},
+	"moller maersk": {"A.P. «Møller - Mærsk» A/S"},
+	"sao tome":      {"«São Tomé»", "«Sa\u0303o Tome\u0301»"},
+	"Lodz":          {"«ŁÓDŹ»"},
+	"Da Nang":       {"«Đà Nẵng»", "«DANANG»"},
+	"OBrien":        {"«O’Brien»"},
+	"insert":        {"cabin sertao"},
+	"-18":           {"«-18» C", "18 C"},
+	" member-1 ":    {"«member-1»", "a member-10 ", "nonmember-1 "},
+	`"kg":12.500`:   {`{«"kg":12.500»}`, `{"kg":12500}`},
+	"부사":            {"부산"},
+	"\u0301":        {"e\u0301"},
+}
+
+// encodeDocument converts a document of spellings with encode.
+func encodeDocument(marked, prefix string, encode func(string) (string, error)) (document []byte, matches []Range) {
+	document = []byte(prefix)
+	for index, part := range strings.Split(strings.ReplaceAll(marked, "»", "«"), "«") {
+		start := len(document)
+		document = append(document, must.Get(encode(part))...)
+		if index%2 == 1 {
+			matches = append(matches, Range{start, len(document)})
+		}
+	}
+	return document, matches
+}
+
+func TestSpellingsAreFoundInEveryEncoding(t *testing.T) {
+	segment := Segment{File: must.Get(memfs.New(1).OpenOrCreate("text"))}
+	builder := segment.NewBuilder()
+	var indexedQueries []string
+	for prefix, encode := range map[string]func(string) (string, error){
+		"":             unicode.UTF8.NewEncoder().String,
+		"\xef\xbb\xbf": unicode.UTF8.NewEncoder().String,
+		"\xff\xfe":     unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String,
+		"\xfe\xff":     unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM).NewEncoder().String,
+	} {
+		for query, documents := range spellings {
+			for _, marked := range documents {
+				document, expected := encodeDocument(marked, prefix, encode)
+				matcher := NewMatcher(query)
+				if actual := matcher.FindMatches(document, 10); !slices.Equal(actual, expected) || matcher.Matches(document) != (expected != nil) {
+					t.Errorf("%q after prefix %q contains %q at %v, expected %v", marked, prefix, query, actual, expected)
+				}
+				if expected != nil && builder.AddDocument(document) {
+					indexedQueries = append(indexedQueries, query)
+				}
+			}
+		}
+	}
+	must.Succeed(builder.WriteSegment())
+	for index, query := range indexedQueries {
+		if !must.Get(segment.FindCandidates(NewMatcher(query))).Contains(index) {
+			t.Errorf("a document that contains %q is no candidate", query)
+		}
+	}
+}
+
+func BenchmarkMatches(b *testing.B) {
+	event := string(sealtest.GenerateEvent(1))
+	for name, document := range map[string]string{
+		"ascii": event, "umlaut": event + "Müller", "escaped": strings.ReplaceAll(event, `"`, `\"`), "chinese": strings.Repeat("上海洋山港", len(event)/15),
+	} {
+		b.Run(name, func(b *testing.B) {
+			matcher, body := NewMatcher("TSTU4100237"), []byte(document)
+			for b.Loop() {
+				matcher.Matches(body)
+			}
+		})
+	}
+}
