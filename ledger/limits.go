@@ -34,14 +34,19 @@ const (
 	expandedKeysPerAttempt = 4
 )
 
+// getKeySize returns the size of a DPF key. Three consecutive projections add 33, 16 and 0 bytes per cell.
+func (p Parameters) getKeySize() int {
+	return 64 + p.CellCount*(33*((p.ProjectionCount+2)/3)+16*((p.ProjectionCount+1)/3))
+}
+
 // getShareSize bounds what a member sends to one group in a round, without decoys.
 func (p Parameters) getShareSize() int64 {
-	return int64(maxFixedSubmissionSize + p.ProjectionCount*((cellSize+16)*p.WriteCount+33*p.CellCount))
+	return int64(maxFixedSubmissionSize + p.ProjectionCount*(cellSize+16)*p.WriteCount + p.getKeySize())
 }
 
 // getDecoySize returns what one decoy adds to getShareSize.
 func (p Parameters) getDecoySize() int64 {
-	return int64(162 + p.ProjectionCount*(cellSize+16+66*p.CellCount))
+	return int64(96 + p.ProjectionCount*(cellSize+16) + 2*p.getKeySize())
 }
 
 // GetMaxUploadSize bounds the bytes that one member sends to all groups in a round. It is

@@ -41,8 +41,8 @@ func TestEachLimitAtItsBoundary(t *testing.T) {
 		{"cell_count is 64000", ledgerSize{6000, 0, 2, 256, 160, second}, ledgerSize{6000, 0, 2, 32000, 160, second}},
 		{"attempt count is 52", ledgerSize{200, 0, 2, 64, 64, second / 10}, ledgerSize{200, 0, 2, 64, 65, second / 10}},
 		{"expanded decoy keys", ledgerSize{200, 0, 2, 819, 160, second}, ledgerSize{200, 0, 2, 820, 160, second}},
-		{"upload", ledgerSize{5, 0, 2, 256, 160, minute}, ledgerSize{4, 0, 2, 256, 160, minute}},
-		{"add workers", ledgerSize{60000, 3, 2, 256, 160, second}, ledgerSize{60000, 2, 2, 256, 160, minute}},
+		{"upload", ledgerSize{4, 0, 2, 256, 160, minute}, ledgerSize{3, 0, 2, 256, 160, minute}},
+		{"add workers", ledgerSize{60000, 2, 2, 256, 160, second}, ledgerSize{60000, 1, 2, 256, 160, minute}},
 		{"input in bytes of a server", ledgerSize{200, 201, 1, 2048, 40, second}, ledgerSize{200, 202, 1, 2048, 40, second}},
 	} {
 		t.Run(test.expectedText, func(t *testing.T) {
@@ -86,7 +86,8 @@ func TestLimitsApplyToNewChangesOnly(t *testing.T) {
 func TestUploadBoundMatchesTheEncoding(t *testing.T) {
 	const maxSlack = ledger.GroupCount * 512
 	for _, size := range []ledgerSize{
-		{2, 0, 2, 32, 20, time.Second}, {6000, 0, 2, 256, 160, time.Second}, {200, 0, 1, 2048, 40, time.Second}, {99, 0, 4, 512, 640, time.Minute},
+		{2, 0, 2, 32, 20, time.Second}, {6000, 0, 2, 256, 160, time.Second}, {300, 0, 3, 128, 160, time.Second},
+		{200, 0, 1, 2048, 40, time.Second}, {99, 0, 4, 512, 640, time.Minute},
 	} {
 		c := size.buildConfiguration()
 		actual := int64(ledger.GroupCount * (submission.GetEarlySize(c.Parameters, submission.GetMaxDecoyCount(c)) + submission.GetLateSize(c.Parameters)))

@@ -166,7 +166,7 @@ func generateGuessableShares(context dpf.Context) (fields [ledger.GroupCount]sha
 	parts := dpf.NewParts(transcriptGeometry, 0)
 	must.Succeed(dpf.Generate(transcriptGeometry, context, []dpf.Slot{{}}, nil, rand.NewChaCha8([32]byte{byte(context.Round)}), parts))
 	for group := range fields {
-		fields[group] = splitShare(parts.Early[group], parts.Late)
+		fields[group] = splitShare(group, parts.Early[group], parts.Late)
 	}
 	return fields
 }

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/crypto/curve"
 	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/dpf/dpftest"
 	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
@@ -25,40 +26,45 @@ import (
 const (
 	transcriptRoundCount                       = 100
 	transcriptCapacity, transcriptAttemptCount = 24, 19
-	seedSize, saltSize                         = 16, 32
+	seedSize                                   = 16
 )
 
 // transcriptGeometry is small, so that entries often share a cell.
 var transcriptGeometry = dpf.Geometry{ProjectionCount: 2, CellCount: 32, PointCount: 8}
 
-// shareFields are subslices of an early and a late part, in the layout of docs/dpf.md.
+// shareFields are subslices of an early and a late part, in the layout of docs/dpf.md,
+// and the decoded key of the write. salt includes the master seed.
 type shareFields struct {
 	header, commitments, auditWords, earlyWords, salt, pairs, controls, decoys []byte
 	earlyDigest, lateWords, countProof, countShare                             []byte
+	decoyKeys                                                                  []dpftest.DecodedKey
 }
 
-func splitShare(early, late []byte) shareFields {
+func splitShare(group int, early, late []byte) shareFields {
 	g, buffer := transcriptGeometry, bytes.NewBuffer(early)
 	s := shareFields{
 		header: buffer.Next(2), commitments: buffer.Next(ledger.GroupCount * 32), auditWords: buffer.Next(g.ProjectionCount * g.PointCount * seedSize),
 		earlyWords: buffer.Next((g.ProjectionCount - 1) * g.PointCount * dpf.CellSize),
 	}
-	s.readKey(buffer)
-	s.decoys, buffer = buffer.Bytes(), bytes.NewBuffer(late)
+	decoyCount := (len(early) - g.GetEarlySize(0)) / (g.GetEarlySize(1) - g.GetEarlySize(0))
+	keys := dpftest.DecodeKeys(dpf.Statement{Geometry: g, Group: group, DecoyCount: min(decoyCount, 1)}, early)
+	s.setKey(keys[0])
+	s.decoyKeys, s.decoys, buffer = keys[1:], early[g.GetEarlySize(0):], bytes.NewBuffer(late)
 	s.earlyDigest, s.lateWords, s.countProof, s.countShare = buffer.Next(32), buffer.Next(g.PointCount*dpf.CellSize), buffer.Next(count.ProofSize), buffer.Next(count.ShareSize)
 	return s
 }
 
-func (s *shareFields) readKey(buffer *bytes.Buffer) {
-	cellCount := transcriptGeometry.ProjectionCount * transcriptGeometry.CellCount
-	s.salt, s.pairs, s.controls = buffer.Next(saltSize), buffer.Next(cellCount*2*seedSize), buffer.Next(cellCount)
+func (s *shareFields) setKey(key dpftest.DecodedKey) {
+	s.salt, s.controls = slices.Concat(key.Salt[:], key.MasterSeed[0][:], key.MasterSeed[1][:]), slices.Concat(key.Controls...)
+	for _, pair := range slices.Concat(key.Pairs...) {
+		s.pairs = append(append(s.pairs, pair[0][:]...), pair[1][:]...)
+	}
 }
 
 // splitFirstDecoy returns the two keys that a group has of the share's first decoy.
 func (s shareFields) splitFirstDecoy() (keys [2]groupView) {
-	buffer := bytes.NewBuffer(s.decoys[ledger.GroupCount*32+transcriptGeometry.ProjectionCount*(seedSize+dpf.CellSize):])
-	keys[0].readKey(buffer)
-	keys[1].readKey(buffer)
+	keys[0].setKey(s.decoyKeys[0])
+	keys[1].setKey(s.decoyKeys[1])
 	return keys
 }
 
@@ -223,7 +229,7 @@ func (d *disclosures) completeObservations(m *roundMessages, submissions lockste
 	for member := range m.observations {
 		o, id := &m.observations[member], lockstep.SubmissionID{Round: m.context.Round, Member: member}
 		for group := range o.views {
-			o.views[group].shareFields = splitShare(submissions[id].Early[group], submissions[id].Late[group])
+			o.views[group].shareFields = splitShare(group, submissions[id].Early[group], submissions[id].Late[group])
 		}
 		cells := d.ExpandWrite(id, submissions[id])
 		subtle.XORBytes(m.realTable, m.realTable, cells)

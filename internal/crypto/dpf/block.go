@@ -55,6 +55,22 @@ func getElement(array []byte, index, size int) []byte {
 	return array[index*size:][:size:size]
 }
 
+// resizeBuffer returns size bytes of unspecified content. It reuses buffer, or else erases it.
+func resizeBuffer(buffer []byte, size int) []byte {
+	if cap(buffer) < size {
+		eraseBuffers(buffer)
+		return make([]byte, size)
+	}
+	return buffer[:size]
+}
+
+// eraseBuffers overwrites each buffer up to its capacity.
+func eraseBuffers(buffers ...[]byte) {
+	for _, buffer := range buffers {
+		clear(buffer[:cap(buffer)])
+	}
+}
+
 // newCipher returns AES under key, which must have 16 or 32 bytes.
 func newCipher(key []byte) cipher.Block {
 	blockCipher, err := aes.NewCipher(key)

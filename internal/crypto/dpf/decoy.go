@@ -15,11 +15,11 @@ func (a *Accumulator) AddDecoy(s *Share, index int, keyBits [2]int) {
 	}
 	f, ownMask, nextMask := s.getFunction(1+index), -uint64(keyBits[0]), -uint64(keyBits[1])
 	for projection := range a.geometry.ProjectionCount {
-		ownPairs, nextPairs := f.getPairs(0, projection), f.getPairs(1, projection)
-		ownControls, nextControls := f.getControls(0, projection), f.getControls(1, projection)
+		ownPairs, ownControls := a.decoders[0].decodeProjection(a.kernel, f.getKey(0), projection)
+		nextPairs, nextControls := a.decoders[1].decodeProjection(a.kernel, f.getKey(1), projection)
 		for cellIndex := range a.geometry.CellCount {
 			common, own, next, _ := matchSeeds(ownPairs, nextPairs, cellIndex)
-			storePair(a.decoyPairs[cellIndex*pairSize:], selectBlock(ownMask, own, common), selectBlock(nextMask, next, common), 0)
+			storePair(a.decoyPairs[cellIndex*pairSize:], selectBlock(ownMask, own, common), selectBlock(nextMask, next, common))
 			a.decoyControls[cellIndex] = ownControls[cellIndex] | nextControls[cellIndex]<<1
 		}
 		var words [2 * CellSize]byte
@@ -32,8 +32,12 @@ func (a *Accumulator) AddDecoy(s *Share, index int, keyBits [2]int) {
 
 // checkCommonSeeds verifies that the two keys of decoy f have a common seed in every cell.
 func checkCommonSeeds(f *function) error {
+	var ownDecoder, nextDecoder keyDecoder
+	defer ownDecoder.erase()
+	defer nextDecoder.erase()
 	for projection := range f.geometry.ProjectionCount {
-		ownPairs, nextPairs := f.getPairs(0, projection), f.getPairs(1, projection)
+		ownPairs, _ := ownDecoder.decodeProjection(supportedKernels[0], f.getKey(0), projection)
+		nextPairs, _ := nextDecoder.decodeProjection(supportedKernels[0], f.getKey(1), projection)
 		for cellIndex := range f.geometry.CellCount {
 			if _, _, _, hasCommon := matchSeeds(ownPairs, nextPairs, cellIndex); !hasCommon {
 				return fmt.Errorf("%w: projection %d", ErrCommonSeed, projection)

@@ -143,7 +143,7 @@ func TestOperationsOnDifferentAccumulators(t *testing.T) {
 func TestMalformedSubmissionsAreRejected(t *testing.T) {
 	for _, s := range []dpf.Statement{
 		{Geometry: defaultGeometry, Allowance: 8, DecoyCount: 1},
-		{Geometry: defaultGeometry, Allowance: 1},
+		{Geometry: dpf.Geometry{ProjectionCount: 2, CellCount: 256, PointCount: 8}, Allowance: 1},
 		{Geometry: largeGeometry, Allowance: 5, DecoyCount: 2},
 		{Geometry: dpf.Geometry{ProjectionCount: 1, CellCount: 3, PointCount: 1}, Allowance: 1, DecoyCount: 3},
 	} {

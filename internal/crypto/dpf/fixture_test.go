@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	defaultGeometry = dpf.Geometry{ProjectionCount: 2, CellCount: 256, PointCount: 8}
+	defaultGeometry = dpf.Geometry{ProjectionCount: 3, CellCount: 128, PointCount: 8}
 	largeGeometry   = dpf.Geometry{ProjectionCount: 3, CellCount: 384, PointCount: 8}
 	plainGeometry   = dpf.Geometry{ProjectionCount: 1, CellCount: 32000, PointCount: 1}
 	smallGeometry   = dpf.Geometry{ProjectionCount: 2, CellCount: 5, PointCount: 2}

@@ -11,14 +11,21 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/dpf/dpftest"
 	"meridian.example/meridian/internal/testutil"
 )
 
-// getCellKey returns the seeds and the control byte of a cell in an early part without decoys.
-func getCellKey(g dpf.Geometry, share []byte, cellIndex int) (seeds [][16]byte, control byte) {
-	cellCount := g.ProjectionCount * g.CellCount
-	pair := share[len(share)-33*cellCount+32*cellIndex:]
-	return [][16]byte{[16]byte(pair), [16]byte(pair[16:])}, share[len(share)-cellCount+cellIndex]
+// decodeWriteKeys returns the three keys of the write in early.
+func decodeWriteKeys(g dpf.Geometry, early [dpf.GroupCount][]byte) (keys [dpf.GroupCount]dpftest.DecodedKey) {
+	for group := range keys {
+		keys[group] = dpftest.DecodeKeys(newStatement(g, group, 0), early[group])[0]
+	}
+	return keys
+}
+
+// getCellKey returns the seeds and the control byte of a cell, counted from the start of the table.
+func getCellKey(g dpf.Geometry, key dpftest.DecodedKey, tableIndex int) (seeds [2][16]byte, control byte) {
+	return key.Pairs[tableIndex/g.CellCount][tableIndex%g.CellCount], key.Controls[tableIndex/g.CellCount][tableIndex%g.CellCount]
 }
 
 // In every cell, any two groups must see exactly one common seed, and its positions
@@ -27,14 +34,14 @@ func TestViewOfTwoGroupsIsIndependentOfTargets(t *testing.T) {
 	const sampleCount, outcomeCount = 6400, 64
 	// With 63 degrees of freedom, the statistic exceeds 140 with probability 1e-7.
 	const maxChiSquared = 140
-	g, random := dpf.Geometry{ProjectionCount: 2, CellCount: 3, PointCount: 2}, newRandom(8)
-	var histograms [dpf.GroupCount][6][outcomeCount]float64
+	g, random := dpf.Geometry{ProjectionCount: 3, CellCount: 3, PointCount: 2}, newRandom(8)
+	var histograms [dpf.GroupCount][9][outcomeCount]float64
 	for range sampleCount {
-		shares := generateParts(t, g, []dpf.Point{{Slot: dpf.Slot{2, 1}}, {Slot: dpf.Slot{0, 1}}}, nil, random).Early
-		for group := range shares {
+		keys := decodeWriteKeys(g, generateParts(t, g, []dpf.Point{{Slot: dpf.Slot{2, 1, 0}}, {Slot: dpf.Slot{0, 1, 1}}}, nil, random).Early)
+		for group := range keys {
 			for cellIndex := range g.ProjectionCount * g.CellCount {
-				seeds, control := getCellKey(g, shares[group], cellIndex)
-				otherSeeds, otherControl := getCellKey(g, shares[(group+1)%dpf.GroupCount], cellIndex)
+				seeds, control := getCellKey(g, keys[group], cellIndex)
+				otherSeeds, otherControl := getCellKey(g, keys[(group+1)%dpf.GroupCount], cellIndex)
 				var matches []byte
 				for positions := range byte(4) {
 					if seeds[positions/2] == otherSeeds[positions%2] {
@@ -74,27 +81,52 @@ func TestWordsOfPointsInOneCellAreIndependent(t *testing.T) {
 	const wordsOffset = 2 + 3*32
 	words := slices.Concat(parts.Early[0][wordsOffset:][:g.PointCount*(2*16+dpf.CellSize)], parts.Late[0][32:])
 	auditWords, correctionWords := words[:2*g.PointCount*16], words[2*g.PointCount*16:]
+	allWords := slices.AppendSeq(slices.Collect(slices.Chunk(auditWords, 16)), slices.Chunk(correctionWords, dpf.CellSize))
+	testutil.RequireEqual(t, "rank of the words", computeRank(allWords), 4*g.PointCount)
+}
+
+// computeRank returns the rank over GF(2) of the first 16 bytes of words.
+func computeRank(words [][]byte) int {
 	var basis []*big.Int
-	for _, word := range slices.AppendSeq(slices.Collect(slices.Chunk(auditWords, 16)), slices.Chunk(correctionWords, dpf.CellSize)) {
+	for _, word := range words {
 		vector := new(big.Int).SetBytes(word[:16])
 		for _, element := range basis {
 			if vector.Bit(element.BitLen()-1) == 1 {
 				vector.Xor(vector, element)
 			}
 		}
-		if vector.Sign() == 0 {
-			t.Fatalf("word %d is the XOR of earlier words", len(basis))
+		if vector.Sign() != 0 {
+			basis = append(basis, vector)
 		}
-		basis = append(basis, vector)
 	}
-	testutil.RequireEqual(t, "word count", len(basis), 4*g.PointCount)
+	return len(basis)
+}
+
+// Two groups must see three independent seeds in every cell: a linear relation could mark a
+// target. The fourth seed of each target, and the third master seed, must be outside their span.
+func TestSeedsOfTwoGroupsHaveNoLinearRelation(t *testing.T) {
+	// A key has the same role in projections 0 and 3.
+	g := dpf.Geometry{ProjectionCount: 4, CellCount: 6, PointCount: 2}
+	points := []dpf.Point{{Slot: dpf.Slot{0, 1, 2, 3}}, {Slot: dpf.Slot{5, 4, 3, 0}}}
+	var seeds [dpf.GroupCount][][]byte
+	for group, key := range decodeWriteKeys(g, generateParts(t, g, points, nil, newRandom(13)).Early) {
+		for _, pair := range append(slices.Concat(key.Pairs...), key.MasterSeed) {
+			seeds[group] = append(seeds[group], pair[0][:], pair[1][:])
+		}
+	}
+	expected := 3*g.ProjectionCount*g.CellCount + 4
+	for group := range seeds {
+		testutil.RequireEqual(t, "rank of two keys", computeRank(slices.Concat(seeds[group], seeds[(group+1)%dpf.GroupCount])), expected)
+	}
+	testutil.RequireEqual(t, "rank of three keys", computeRank(slices.Concat(seeds[:]...)), expected+g.ProjectionCount*len(points)+2)
 }
 
 // No 16 bytes may repeat between different submissions, or between the functions of one,
 // even for zero values and a random source that repeats.
 func TestRandomnessIsNeverReused(t *testing.T) {
 	g := smallGeometry
-	keySize := 32 + 33*g.ProjectionCount*g.CellCount
+	g.ProjectionCount = 3 // The keys then have no padding.
+	keySize := 64 + 49*g.CellCount
 	type window struct {
 		group int
 		data  [16]byte

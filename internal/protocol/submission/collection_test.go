@@ -107,7 +107,7 @@ func TestUnconstrainedContentIsAccepted(t *testing.T) {
 	f.auditRound(listMembers(5), 1+2+4)
 	result := f.decodeTable(listDecoys(f.round)[:1], 1)
 	testutil.RequireEqual(t, "ciphertexts", len(result.Ciphertexts), len(written))
-	testutil.RequireEqual(t, "undecoded cells", result.UndecodedCellCount, 2*(1+testAllowance+1))
+	testutil.RequireEqual(t, "undecoded cells", result.UndecodedCellCount, f.round.GetGeometry().ProjectionCount*(1+testAllowance+1))
 }
 
 // A member that fails over leaves an early part at one worker, and both parts at another.

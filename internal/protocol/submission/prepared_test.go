@@ -55,7 +55,7 @@ func hasEqualBlock(first, second []byte) bool {
 
 func TestSizesAndEarlyPartsAreIndependentOfWrites(t *testing.T) {
 	parameters := newInputs().round.Configuration.Parameters
-	testutil.RequireEqual(t, "early size without decoys", submission.GetEarlySize(parameters, 0), 27522)
+	testutil.RequireEqual(t, "early size without decoys", submission.GetEarlySize(parameters, 0), 27298)
 	idle := buildEditedParts(t, func(i *inputs) { i.usedCount = 0 })
 	busy := buildEditedParts(t, func(i *inputs) { i.usedCount = 8 })
 	testutil.RequireEqual(t, "early parts are equal", reflect.DeepEqual(idle.Early, busy.Early), true)

@@ -1,25 +1,27 @@
 package dpftest
 
-import "meridian.example/meridian/internal/crypto/dpf"
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/crypto/dpf"
+)
 
 // auditFunctionCases apply to a write and to a decoy. They pass the local checks of
 // every group, and only dpf.CheckAudit rejects them.
 var auditFunctionCases = []Case{
 	// The digests are equal, and the tags do not cancel.
-	{Name: "extra-cell", corrupt: withUpdatedProof(func(d *draft) { activateCell(d, freeCell) })},
+	{Name: "extra-cell", corrupt: withUpdatedProof(func(d *draft) { activateCells(d, freeCell, 1) })},
 	{
 		Name:         "extra-last-cell",
 		isApplicable: func(s dpf.Statement) bool { return firstTargetCell+s.Allowance < s.Geometry.CellCount },
-		corrupt:      withUpdatedProof(func(d *draft) { activateCell(d, d.Geometry.CellCount-1) }),
+		corrupt:      withUpdatedProof(func(d *draft) { activateCells(d, d.Geometry.CellCount-1, 1) }),
 	},
-	{Name: "all-cells-random", corrupt: withUpdatedProof(func(d *draft) {
-		for cellIndex := range d.Geometry.CellCount {
-			activateCell(d, cellIndex)
-		}
-	})},
+	{Name: "all-cells-random", corrupt: withUpdatedProof(func(d *draft) { activateCells(d, 0, d.Geometry.CellCount) })},
 	{Name: "two-equal-extra-cells", corrupt: withUpdatedProof(func(d *draft) {
-		activateCell(d, freeCell)
-		d.copyCell(secondFreeCell, freeCell)
+		d.zeroDerivedFields()
+		pairs := d.getExplicitProjection().pairs
+		d.fillRandom(pairs[freeCell][0][:])
+		pairs[secondFreeCell] = pairs[freeCell]
 	})},
 	{Name: "extra-control-bit", corrupt: withUpdatedProof(func(d *draft) { flipControlBits(d, freeCell) })},
 	// The two errors are equal, so they would cancel in a plain XOR of the audit vector.
@@ -34,7 +36,7 @@ var auditFunctionCases = []Case{
 	},
 	// The audit word is chosen after the challenge, to cover the sum of two cells.
 	{Name: "audit-word-covers-extra-cell", corrupt: func(d *draft) {
-		activateCell(d, freeCell)
+		activateCells(d, freeCell, 1)
 		d.updateProof()
 		extra := d.hashCell(d.Geometry.ProjectionCount-1, freeCell)
 		d.editLastProjections(func(p projection) { xorInto(p.auditWords[0][:], extra[:]) })
@@ -55,6 +57,7 @@ var auditFunctionCases = []Case{
 // auditCases are like auditFunctionCases, for one kind of function or for a whole share.
 var auditCases = []Case{
 	{Name: "unmatched-seed", corrupt: withUpdatedProof(flipSeedBit)},
+	{Name: "unmatched-master-seed", corrupt: withUpdatedProof(flipMasterSeedBit)},
 	{Name: "unequal-late-words", corrupt: func(d *draft) { d.shares[1].lateWords[d.Allowance-1][dpf.CellSize-1] ^= 1 }},
 	{Name: "unrelated-shares", corrupt: func(d *draft) { regenerateTwoShares(d, d.Allowance) }},
 	{Name: "unequal-point-counts", isApplicable: requireAllowance(2), corrupt: func(d *draft) {
@@ -77,26 +80,32 @@ func hasEarlyWords(s dpf.Statement) bool {
 	return s.Geometry.ProjectionCount > 1
 }
 
-// replaceKey changes the key at position in the share of group 1, and its commitment there.
+// replaceKey changes key 2, and its commitment, in the share that has it at position.
 func replaceKey(d *draft, position int) {
-	f := d.getFunction(1)
+	const keyIndex = 2
+	f := d.getFunction(keyIndex - position)
 	f.keys[position].controls[0][freeCell] ^= 1
-	f.commitments[1+position] = d.shares[1].getDomain(d.number).computeCommitment(1+position, f.keys[position])
+	f.commitments[keyIndex] = d.shares[0].getDomain(d.number).computeCommitment(keyIndex, f.keys[position])
 }
 
-// activateCell gives a cell the seeds of a target: one in all keys, and another in each.
-func activateCell(d *draft, cellIndex int) {
-	common := d.getLastProjection(0).pairs[cellIndex][0]
-	d.editLastProjections(func(p projection) {
-		p.pairs[cellIndex][0] = common
-		d.fillRandom(p.pairs[cellIndex][1][:])
-	})
+// activateCells gives cellCount cells the seeds of a target: one in all keys, and another in each.
+func activateCells(d *draft, firstIndex, cellCount int) {
+	last := d.Geometry.ProjectionCount - 1
+	first, second := d.decodeOwnKey(findGroup(0, last)).Pairs[last], d.decodeOwnKey(findGroup(1, last)).Pairs[last]
+	for cellIndex := firstIndex; cellIndex < firstIndex+cellCount; cellIndex++ {
+		pair := first[cellIndex]
+		if !slices.Contains(second[cellIndex][:], pair[0]) {
+			pair[0] = pair[1]
+		}
+		d.fillRandom(pair[1][:])
+		d.getExplicitProjection().pairs[cellIndex] = pair
+	}
 }
 
 // flipControlBits inverts the control bit of point 0 in the given cells.
 func flipControlBits(d *draft, cellIndices ...int) {
 	for _, cellIndex := range cellIndices {
-		d.getLastProjection(0).controls[cellIndex] ^= 1
+		d.getExplicitProjection().controls[cellIndex] ^= 1
 	}
 }
 

@@ -32,25 +32,39 @@ func TestUpdateProofPreservesValidSubmission(t *testing.T) {
 	}
 }
 
+// evaluateParts returns the reference's verdict, without local checks, and the number of changed cells.
+func evaluateParts(parts Parts) (isAccepted bool, changedCount int) {
+	tableSum, statement := make([]byte, testGeometry.TableSize()), testStatement
+	var digests [dpf.GroupCount][32]byte
+	var tags [dpf.GroupCount][16]byte
+	for group := range dpf.GroupCount {
+		statement.Group = group
+		result := Evaluate(statement, parts.Early[group], parts.Late[group])
+		digests[group], tags[group] = result.Digest, result.Tag
+		xorInto(tableSum, result.Table)
+	}
+	for cell := range slices.Chunk(tableSum, dpf.CellSize) {
+		if dpf.Cell(cell) != (dpf.Cell{}) {
+			changedCount++
+		}
+	}
+	return dpf.CheckAudit(digests, tags), changedCount
+}
+
+// If these keys were invalid, the cases that copy a cell would be rejected for that reason alone.
+func TestKeysWithZeroDerivedFieldsAreValid(t *testing.T) {
+	for _, isDecoy := range []bool{false, true} {
+		isAccepted, changedCount := evaluateParts(buildCase(t, Case{isDecoy: isDecoy, corrupt: withUpdatedProof((*draft).zeroDerivedFields)}))
+		if expected := testGeometry.ProjectionCount * testStatement.Allowance; !isAccepted || changedCount != expected {
+			t.Errorf("isDecoy %t: CheckAudit = %t with %d changed cells, expected true with %d", isDecoy, isAccepted, changedCount, expected)
+		}
+	}
+}
+
 func TestRankCasesDefeatEveryOtherCheck(t *testing.T) {
 	for _, name := range []string{"zero-audit-word", "dependent-audit-words"} {
 		c, _ := FindCase(name)
-		tableSum := make([]byte, testGeometry.TableSize())
-		var digests [dpf.GroupCount][32]byte
-		var tags [dpf.GroupCount][16]byte
-		parts := buildCase(t, c)
-		for group := range dpf.GroupCount {
-			result := Evaluate(testStatement, parts.Early[group], parts.Late[group])
-			digests[group], tags[group] = result.Digest, result.Tag
-			xorInto(tableSum, result.Table)
-		}
-		changedCount := 0
-		for cell := range slices.Chunk(tableSum, dpf.CellSize) {
-			if dpf.Cell(cell) != (dpf.Cell{}) {
-				changedCount++
-			}
-		}
-		if isAccepted := dpf.CheckAudit(digests, tags); !isAccepted || changedCount < testGeometry.CellCount {
+		if isAccepted, changedCount := evaluateParts(buildCase(t, c)); !isAccepted || changedCount < testGeometry.CellCount {
 			t.Errorf("%s: CheckAudit = %t with %d changed cells, expected true with a whole projection", name, isAccepted, changedCount)
 		}
 	}

@@ -26,7 +26,7 @@ type draft struct {
 	keepsEarlyDigest bool
 }
 
-// projection holds one projection of a function and of the group's own key.
+// projection holds one projection of a function. It has pairs and controls if the group's own key has role 2.
 type projection struct {
 	auditWords      []word
 	correctionWords []dpf.Cell
@@ -54,7 +54,9 @@ func (d *draft) generateShares(pointCount int) {
 		panic(err) // canBuild has checked the arguments.
 	}
 	for group := range d.shares {
-		d.shares[group] = decodeShare(d.Statement, parts.Early[group], parts.Late[group])
+		statement := d.Statement
+		statement.Group = group
+		d.shares[group] = decodeShare(statement, parts.Early[group], parts.Late[group])
 	}
 }
 
@@ -79,6 +81,34 @@ func (d *draft) getFunction(group int) *function {
 func (d *draft) getLastProjection(group int) projection {
 	f, last := d.getFunction(group), d.Geometry.ProjectionCount-1
 	return projection{f.auditWords[last], f.correctionWords[last], f.keys[0].pairs[last], f.keys[0].controls[last]}
+}
+
+// findGroup returns the group whose key has role in a projection.
+func findGroup(role, projectionIndex int) int {
+	return (role + (dpf.GroupCount-1)*projectionIndex) % dpf.GroupCount
+}
+
+// getExplicitProjection returns the last projection of the group that has its pairs and controls.
+func (d *draft) getExplicitProjection() projection {
+	return d.getLastProjection(findGroup(2, d.Geometry.ProjectionCount-1))
+}
+
+func (d *draft) decodeOwnKey(group int) DecodedKey {
+	return d.shares[group].getDomain(d.number).decodeKey(d.getFunction(group).keys[0])
+}
+
+// zeroDerivedFields replaces the keys by valid ones in which only role 2 is nonzero, so that
+// a cell can be copied. A master seed of two equal halves expands to zeros.
+func (d *draft) zeroDerivedFields() {
+	for group, k := range newKeys(d.Geometry) {
+		for index, pairs := range k.pairs {
+			for point := range min(len(pairs), int(d.shares[group].getDomain(d.number).PointCount)) {
+				d.fillRandom(pairs[firstTargetCell+point][0][:])
+				k.controls[index][firstTargetCell+point] = 1 << point
+			}
+		}
+		d.getFunction(group).keys[0] = k
+	}
 }
 
 // editLastProjections applies edit to the last projection of every group.
@@ -119,17 +149,17 @@ func (d *draft) updateProof() {
 func (d *draft) hashCell(projectionIndex, cellIndex int) (sum word) {
 	challenge := d.shares[0].getDomain(d.number).computeChallenge(d.getFunction(0))
 	for group := range d.shares {
-		hash := hashPair(challenge, projectionIndex, cellIndex, d.getFunction(group).keys[0].pairs[projectionIndex][cellIndex])
+		hash := hashPair(challenge, projectionIndex, cellIndex, d.decodeOwnKey(group).Pairs[projectionIndex][cellIndex])
 		xorInto(sum[:], hash[:])
 	}
 	return sum
 }
 
-// copyCell duplicates a cell of the last projection in every share.
+// copyCell calls zeroDerivedFields, and then duplicates a cell of the last projection.
 func (d *draft) copyCell(destination, source int) {
-	d.editLastProjections(func(p projection) {
-		p.pairs[destination], p.controls[destination] = p.pairs[source], p.controls[source]
-	})
+	d.zeroDerivedFields()
+	p := d.getExplicitProjection()
+	p.pairs[destination], p.controls[destination] = p.pairs[source], p.controls[source]
 }
 
 // withUpdatedProof returns a corruption that applies edit and then updates the proof.

@@ -25,39 +25,63 @@ type function struct {
 	keys            []*key
 }
 
+// key holds the encoded fields of a key. Each projection has only the fields of its role.
 type key struct {
-	salt     [32]byte
-	pairs    [][][2]word
-	controls [][]byte
+	salt   [32]byte
+	master [2]word
+	// firstSeeds belongs to role 1, and pairs and controls to role 2.
+	firstSeeds [][]word
+	pairs      [][][2]word
+	controls   [][]byte
+	padding    []byte
+}
+
+// newKeys returns three zero keys, padded to one size.
+func newKeys(g dpf.Geometry) (keys [dpf.GroupCount]*key) {
+	var sizes [dpf.GroupCount]int
+	for index := range keys {
+		k := &key{firstSeeds: make([][]word, g.ProjectionCount), pairs: make([][][2]word, g.ProjectionCount), controls: make([][]byte, g.ProjectionCount)}
+		for projection := range g.ProjectionCount {
+			switch (index + projection) % dpf.GroupCount {
+			case 1:
+				k.firstSeeds[projection] = make([]word, g.CellCount)
+			case 2:
+				k.pairs[projection], k.controls[projection] = make([][2]word, g.CellCount), make([]byte, g.CellCount)
+			}
+		}
+		keys[index], sizes[index] = k, len(slices.Concat(k.listFields()...))
+	}
+	for index, k := range keys {
+		k.padding = make([]byte, slices.Max(sizes[:])-sizes[index])
+	}
+	return keys
 }
 
 func allocateRows[T any](rowCount, columnCount int) [][]T {
 	return slices.Collect(slices.Chunk(make([]T, rowCount*columnCount), columnCount))
 }
 
-func newFunction(g dpf.Geometry, pointCapacity, keyCount int) *function {
+func newFunction(s dpf.Statement, pointCapacity, keyCount int) *function {
 	f := &function{
-		auditWords:      allocateRows[word](g.ProjectionCount, pointCapacity),
-		correctionWords: allocateRows[dpf.Cell](g.ProjectionCount, pointCapacity),
+		auditWords:      allocateRows[word](s.Geometry.ProjectionCount, pointCapacity),
+		correctionWords: allocateRows[dpf.Cell](s.Geometry.ProjectionCount, pointCapacity),
 	}
-	for range keyCount {
-		f.keys = append(f.keys, &key{
-			pairs:    allocateRows[[2]word](g.ProjectionCount, g.CellCount),
-			controls: allocateRows[byte](g.ProjectionCount, g.CellCount),
-		})
+	keys := newKeys(s.Geometry)
+	for position := range keyCount {
+		f.keys = append(f.keys, keys[(s.Group+position)%dpf.GroupCount])
 	}
 	return f
 }
 
 func decodeShare(s dpf.Statement, early, late []byte) *share {
-	write := newFunction(s.Geometry, s.Geometry.PointCount, 1)
+	write := newFunction(s, s.Geometry.PointCount, 1)
 	write.correctionWords[0] = nil
 	decoded := &share{
 		statement: s, version: early[0], pointCount: early[1],
 		functions: []*function{write}, lateWords: make([]dpf.Cell, s.Geometry.PointCount),
 	}
 	for range s.DecoyCount {
-		decoded.functions = append(decoded.functions, newFunction(s.Geometry, 1, 2))
+		decoded.functions = append(decoded.functions, newFunction(s, 1, 2))
 	}
 	fillFields(decoded.listEarlyFields(), early[2:])
 	fillFields(decoded.listLateFields(), late)
@@ -97,13 +121,17 @@ func (s *share) listLateFields() [][]byte {
 }
 
 func (k *key) listFields() [][]byte {
-	fields := [][]byte{k.salt[:]}
-	for _, pairs := range k.pairs {
+	fields := [][]byte{k.salt[:], k.master[0][:], k.master[1][:]}
+	for projection, pairs := range k.pairs {
+		for cellIndex := range k.firstSeeds[projection] {
+			fields = append(fields, k.firstSeeds[projection][cellIndex][:])
+		}
 		for cellIndex := range pairs {
 			fields = append(fields, pairs[cellIndex][0][:], pairs[cellIndex][1][:])
 		}
+		fields = append(fields, k.controls[projection])
 	}
-	return append(fields, k.controls...)
+	return append(fields, k.padding)
 }
 
 func listCells(rows ...[]dpf.Cell) (fields [][]byte) {

@@ -15,8 +15,14 @@ var localFunctionCases = []Case{
 		flipAllControls(d, 0b1)
 	})},
 	{Name: "seed-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: flipSeedBit},
-	{Name: "control-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.getLastProjection(2).controls[freeCell] ^= 1 }},
+	{Name: "control-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.getExplicitProjection().controls[freeCell] ^= 1 }},
 	{Name: "salt-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.getFunction(0).keys[0].salt[0] ^= 1 }},
+	{Name: "master-seed-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: flipMasterSeedBit},
+	{
+		Name: "nonzero-key-padding", LocalErr: dpf.ErrPadding,
+		isApplicable: func(s dpf.Statement) bool { return s.Geometry.ProjectionCount != dpf.GroupCount },
+		corrupt:      withUpdatedProof(func(d *draft) { d.getFunction(0).keys[0].padding[0] = 1 }),
+	},
 }
 
 // localCases are like localFunctionCases, for one kind of function or for a whole share.
@@ -43,7 +49,11 @@ var localCases = []Case{
 		d.generateShares(d.Geometry.PointCount)
 		declarePointCount(d, 1)
 	}},
-	newPaddingCase("undeclared-control-bit", func(p projection) { p.controls[len(p.controls)-1] |= 2 }),
+	newPaddingCase("undeclared-control-bit", func(p projection) {
+		if p.controls != nil {
+			p.controls[len(p.controls)-1] |= 2
+		}
+	}),
 	newPaddingCase("undeclared-audit-word", func(p projection) { p.auditWords[1][0] = 1 }),
 	{
 		Name: "undeclared-correction-word", LocalErr: dpf.ErrPadding,
@@ -72,7 +82,7 @@ var localCases = []Case{
 		}
 	}},
 	{Name: "decoy-second-key-changed", LocalErr: dpf.ErrCommitment, isDecoy: true, corrupt: func(d *draft) {
-		d.getFunction(2).keys[1].pairs[0][freeCell][0][0] ^= 1
+		d.getFunction(1).keys[1].pairs[0][freeCell][0][0] ^= 1
 	}},
 	{Name: "decoy-unmatched-seed", LocalErr: dpf.ErrCommonSeed, isDecoy: true, corrupt: withUpdatedProof(flipSeedBit)},
 	{Name: "decoy-undeclared-control-bit", LocalErr: dpf.ErrPadding, isDecoy: true, corrupt: withUpdatedProof(func(d *draft) { flipAllControls(d, 0b10) })},
@@ -143,12 +153,16 @@ func declarePointCount(d *draft, pointCount int) {
 }
 
 func flipAllControls(d *draft, bits byte) {
-	controls := d.getLastProjection(0).controls
+	controls := d.getExplicitProjection().controls
 	for cellIndex := range controls {
 		controls[cellIndex] ^= bits
 	}
 }
 
+func flipMasterSeedBit(d *draft) {
+	d.getFunction(0).keys[0].master[1][15] ^= 1
+}
+
 func flipSeedBit(d *draft) {
-	d.getLastProjection(1).pairs[freeCell][0][0] ^= 1
+	d.getExplicitProjection().pairs[freeCell][0][0] ^= 1
 }

@@ -1,6 +1,7 @@
 package dpftest
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/subtle"
@@ -35,9 +36,9 @@ func Evaluate(s dpf.Statement, early, late []byte) (result Evaluation) {
 	for number, f := range decoded.functions {
 		d := decoded.getDomain(number)
 		if number == 0 {
-			result.Table = d.expandKey(f, f.keys[0], decoded.lateWords)
+			result.Table = d.expandKey(f, d.decodeKey(f.keys[0]), decoded.lateWords)
 		} else {
-			result.DecoyTables = append(result.DecoyTables, [2][]byte{d.expandKey(f, f.keys[0], nil), d.expandKey(f, f.keys[1], nil)})
+			result.DecoyTables = append(result.DecoyTables, [2][]byte{d.expandKey(f, d.decodeKey(f.keys[0]), nil), d.expandKey(f, d.decodeKey(f.keys[1]), nil)})
 		}
 		auditVector = append(auditVector, d.computeAuditVector(f)...)
 	}
@@ -45,6 +46,25 @@ func Evaluate(s dpf.Statement, early, late []byte) (result Evaluation) {
 	result.Digest = decoded.getDomain(0).computeHash("late", earlyDigest[:], slices.Concat(listCells(decoded.lateWords[:decoded.pointCount])...))
 	result.Tag = computeTag(earlyDigest, auditVector)
 	return result
+}
+
+// DecodedKey is a key with its derived fields. Pairs and Controls are indexed by projection and cell.
+type DecodedKey struct {
+	Salt       [32]byte
+	MasterSeed [2][16]byte
+	Pairs      [][][2][16]byte
+	Controls   [][]byte
+}
+
+// DecodeKeys returns the keys in an early part: that of the write, then two for each decoy.
+func DecodeKeys(s dpf.Statement, early []byte) (keys []DecodedKey) {
+	decoded := decodeShare(s, early, make([]byte, s.Geometry.GetLateSize()))
+	for number, f := range decoded.functions {
+		for _, k := range f.keys {
+			keys = append(keys, decoded.getDomain(number).decodeKey(k))
+		}
+	}
+	return keys
 }
 
 // domain holds the public inputs of every hash of one function.
@@ -71,7 +91,7 @@ func (s *share) computeEarlyDigest() (digest [32]byte) {
 }
 
 func (d domain) computeHash(name string, parts ...[]byte) [32]byte {
-	return blake3.Sum256(slices.Concat([]byte("meridian/v2/dpf/"+name+"\x00"), encodeValue(d), slices.Concat(parts...)))
+	return blake3.Sum256(slices.Concat([]byte("meridian/v3/dpf/"+name+"\x00"), encodeValue(d), slices.Concat(parts...)))
 }
 
 func (d domain) computeCommitment(keyIndex int, k *key) [32]byte {
@@ -82,18 +102,57 @@ func (d domain) computeChallenge(f *function) [32]byte {
 	return d.computeHash("challenge", encodeValue(f.commitments), slices.Concat(listCells(f.correctionWords...)...))
 }
 
-func (d domain) expandKey(f *function, k *key, lateWords []dpf.Cell) (table []byte) {
-	for projection, pairs := range k.pairs {
+func (d domain) decodeKey(k *key) DecodedKey {
+	cellCount := int(d.CellCount)
+	decoded := DecodedKey{Salt: k.salt, MasterSeed: k.master, Pairs: slices.Clone(k.pairs), Controls: slices.Clone(k.controls)}
+	for projection, firstSeeds := range k.firstSeeds {
+		if k.pairs[projection] != nil {
+			continue
+		}
+		var stream bytes.Buffer
+		for segment := 0; stream.Len() < 33*cellCount; segment++ {
+			counter := encodeIndices(segment, projection)
+			cell := expandPair(k.master, counter[:])
+			stream.Write(cell[:])
+		}
+		pairs, controls := make([][2]word, cellCount), stream.Next(cellCount)
+		for cellIndex := range pairs {
+			controls[cellIndex] &= byte(1<<d.PointCount - 1)
+			if firstSeeds == nil {
+				pairs[cellIndex] = [2]word{word(stream.Next(16)), word(stream.Next(16))}
+			} else {
+				pairs[cellIndex] = [2]word{firstSeeds[cellIndex], word(stream.Next(16))}
+				xorInto(pairs[cellIndex][1][:], firstSeeds[cellIndex][:])
+			}
+		}
+		decoded.Pairs[projection], decoded.Controls[projection] = pairs, controls
+	}
+	return decoded
+}
+
+// expandPair returns the XOR of the keystreams of two seeds.
+func expandPair(pair [2]word, counter []byte) (cell dpf.Cell) {
+	for _, seed := range pair {
+		cipher.NewCTR(createCipher(seed[:]), counter).XORKeyStream(cell[:], cell[:])
+	}
+	return cell
+}
+
+func encodeIndices(index, projectionIndex int) (encoded word) {
+	binary.LittleEndian.PutUint32(encoded[0:], uint32(index))
+	binary.LittleEndian.PutUint32(encoded[4:], uint32(projectionIndex))
+	return encoded
+}
+
+func (d domain) expandKey(f *function, k DecodedKey, lateWords []dpf.Cell) (table []byte) {
+	for projection, pairs := range k.Pairs {
 		counter := d.computeHash("counter", []byte{byte(projection)})
 		counter[15] = 0
 		for cellIndex, pair := range pairs {
-			var cell dpf.Cell
-			for _, seed := range pair {
-				cipher.NewCTR(createCipher(seed[:]), counter[:16]).XORKeyStream(cell[:], cell[:])
-			}
+			cell := expandPair(pair, counter[:16])
 			for _, words := range [][]dpf.Cell{f.correctionWords[projection], lateWords} {
 				for point := range words {
-					if k.controls[projection][cellIndex]>>point&1 != 0 {
+					if k.Controls[projection][cellIndex]>>point&1 != 0 {
 						xorInto(cell[:], words[point][:])
 					}
 				}
@@ -105,12 +164,12 @@ func (d domain) expandKey(f *function, k *key, lateWords []dpf.Cell) (table []by
 }
 
 func (d domain) computeAuditVector(f *function) (vector []word) {
-	challenge, k := d.computeChallenge(f), f.keys[0]
-	for projection, pairs := range k.pairs {
+	challenge, k := d.computeChallenge(f), d.decodeKey(f.keys[0])
+	for projection, pairs := range k.Pairs {
 		for cellIndex, pair := range pairs {
 			element := hashPair(challenge, projection, cellIndex, pair)
 			for point, auditWord := range f.auditWords[projection] {
-				if k.controls[projection][cellIndex]>>point&1 != 0 {
+				if k.Controls[projection][cellIndex]>>point&1 != 0 {
 					xorInto(element[:], auditWord[:])
 				}
 			}
@@ -130,9 +189,8 @@ func encodeValue(value any) []byte {
 
 // hashPair returns the XOR of the audit hashes of two seeds.
 func hashPair(challenge [32]byte, projectionIndex, cellIndex int, pair [2]word) (sum word) {
-	var input, output word
-	binary.LittleEndian.PutUint32(input[0:], uint32(cellIndex))
-	binary.LittleEndian.PutUint32(input[4:], uint32(projectionIndex))
+	var output word
+	input := encodeIndices(cellIndex, projectionIndex)
 	xorInto(input[:], challenge[:16])
 	input[15] |= 0x80
 	for _, seed := range pair {
