@@ -2,20 +2,16 @@ package cli
 
 import (
 	"cmp"
-	"encoding/base64"
-	"encoding/csv"
-	"fmt"
 	"io"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/cli/display"
+	"meridian.example/meridian/ledger"
 )
 
 // exportKind is one argument of the export command.
@@ -24,6 +20,7 @@ type exportKind struct {
 	readPage pageReader
 	// columns and flags are separated by spaces. A flag of another kind is refused.
 	columns, flags string
+	maxBodySize    int
 }
 
 const (
@@ -32,10 +29,10 @@ const (
 )
 
 var exportKinds = map[string]exportKind{
-	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags},
-	"outbox":  {(*client.Client).ReadOutbox, recordColumns + " to state", recordExportFlags + " state"},
-	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction"},
-	"entries": {nil, "id height round index text base64 time", "from-height to-height all"},
+	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags, client.MaxRecordSize},
+	"outbox":  {(*client.Client).ReadOutbox, recordColumns + " to state", recordExportFlags + " state", client.MaxRecordSize},
+	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction", client.MaxRecordSize},
+	"entries": {nil, "id height round index text base64 time", "from-height to-height all", ledger.MaxPayloadSize},
 }
 
 type exportFlags struct {
@@ -43,8 +40,8 @@ type exportFlags struct {
 	listing              recordListing
 	fromHeight, toHeight uint64
 	includesAll          bool
-	// csvColumns is nil for JSON Lines.
-	csvColumns []string
+	// table is nil for JSON Lines.
+	table *csvTable
 }
 
 func newExportCommand() *cobra.Command {
@@ -57,7 +54,8 @@ records of both directions (records), or the readable entries of the retained bl
 
 CSV is meant for spreadsheets: it starts with a byte order mark, escapes control
 characters, and puts an apostrophe before text that would become a formula, number
-or date. JSON Lines has the exact values.`,
+or date. A body that exceeds one cell continues in the columns text_2, base64_2 and
+so on. JSON Lines has the exact values.`,
 		Example: `  meridian export inbox -o inbox.csv
   meridian export records --query TSTU0000001 -o container.csv
   meridian export entries --from-height 1000 --to-height 2000 > entries.jsonl`,
@@ -91,9 +89,8 @@ func (f *exportFlags) writeExport(s *memberSession, kindName, outputPath string)
 	f.listing.readPage = kind.readPage
 	err := s.writeOutput(outputPath, func(output io.Writer) error {
 		if cmp.Or(f.format, strings.TrimPrefix(strings.ToLower(filepath.Ext(outputPath)), ".")) == "csv" {
-			f.csvColumns = strings.Fields(kind.columns)
-			// Without a byte order mark, spreadsheets assume a legacy encoding.
-			if _, err := io.WriteString(output, "\ufeff"+strings.Join(f.csvColumns, ",")+"\r\n"); err != nil {
+			f.table = newCSVTable(strings.Fields(kind.columns), kind.maxBodySize)
+			if err := f.table.writeHeader(output); err != nil {
 				return err
 			}
 		}
@@ -116,26 +113,8 @@ func (f *exportFlags) writeRecordRow(output io.Writer, r recordOutput) error {
 
 // writeRow writes jsonValue, or as many of csvValues as there are columns.
 func (f *exportFlags) writeRow(output io.Writer, jsonValue any, csvValues ...any) error {
-	if f.csvColumns == nil {
+	if f.table == nil {
 		return writeJSONLine(output, jsonValue)
 	}
-	cells := make([]string, len(f.csvColumns))
-	for index := range cells {
-		cells[index] = formatCell(csvValues[index])
-	}
-	table := csv.NewWriter(output)
-	table.UseCRLF = true
-	return table.WriteAll([][]string{cells})
-}
-
-func formatCell(value any) string {
-	switch value := value.(type) {
-	case string:
-		return display.EscapeCell(value)
-	case []byte:
-		return display.EscapeCell(base64.StdEncoding.EncodeToString(value))
-	case time.Time:
-		return formatLedgerTime(value)
-	}
-	return fmt.Sprint(value)
+	return f.table.writeRow(output, csvValues)
 }

@@ -10,7 +10,11 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
+
+	unicodeencoding "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // isUnsafe reports whether r can move the cursor, start an escape sequence or override
@@ -57,12 +61,13 @@ func EscapeLines(text, indent string) string {
 }
 
 // DecodeText returns payload as text, with an escape sequence such as \xfc for each byte
-// that is not UTF-8. It returns "" for binary data, which has both such a byte and a
-// control character that no text format uses.
+// that is not UTF-8. A byte order mark selects UTF-16. It returns "" for binary data, which
+// is not UTF-8 and has a control character that no text format uses.
 func DecodeText(payload []byte) string {
 	if utf8.Valid(payload) {
 		return string(payload)
 	}
+	payload, _, _ = transform.Bytes(unicodeencoding.BOMOverride(transform.Nop), payload) // The decoders replace invalid input.
 	// 0x1a ends DOS files, and 0x1c to 0x1f are separators of EDIFACT.
 	if slices.ContainsFunc(payload, func(b byte) bool { return b < '\t' || b > '\r' && b < 0x1a }) {
 		return ""
@@ -103,10 +108,29 @@ var (
 	innerFormulaPattern = regexp.MustCompile(`;([ "]*[-+=@])`)
 )
 
-// EscapeCell returns EscapeLine(text), with an apostrophe before anything that a
-// spreadsheet would evaluate or convert.
-func EscapeCell(text string) string {
-	cell := innerFormulaPattern.ReplaceAllString(EscapeLine(text), ";'$1")
+const (
+	// MaxEscapeLength is the most characters that escaping makes of one byte.
+	MaxEscapeLength = len(`\x00`)
+	// MinCellPartLength is the number of UTF-16 code units at which a cell ends. With a last
+	// surrogate and an apostrophe, it stays within Excel's limit of 32,767.
+	MinCellPartLength = 32_765
+)
+
+// EscapeCells returns EscapeLine(text) as one or more spreadsheet cells, with an apostrophe
+// before anything that a spreadsheet would evaluate or convert.
+func EscapeCells(text string) (cells []string) {
+	text = innerFormulaPattern.ReplaceAllString(EscapeLine(text), ";'$1")
+	start, length := 0, 0
+	for offset, r := range text {
+		if length >= MinCellPartLength {
+			cells, start, length = append(cells, markAsText(text[start:offset])), offset, 0
+		}
+		length += utf16.RuneLen(r)
+	}
+	return append(cells, markAsText(text[start:]))
+}
+
+func markAsText(cell string) string {
 	if convertiblePattern.MatchString(cell) {
 		return "'" + cell
 	}

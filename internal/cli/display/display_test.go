@@ -18,6 +18,7 @@ func TestEscapeLines(t *testing.T) {
 func TestDecodeText(t *testing.T) {
 	for payload, expected := range map[string]string{
 		"NAD+CN+M\xfcller\x1d'\r\n": "NAD+CN+M\\xfcller\x1d'\r\n", "Müller \ufffd\x00": "Müller \ufffd\x00", "\x89PNG\x00": "",
+		"\xff\xfeM\x00\xfc\x00": "Mü", "\xfe\xff\x00M\x00\xfc": "Mü", "\xff\xfe\x00\x00": "",
 	} {
 		if actual := DecodeText([]byte(payload)); actual != expected {
 			t.Errorf("DecodeText(%q) is %q, expected %q", payload, actual, expected)
@@ -27,7 +28,7 @@ func TestDecodeText(t *testing.T) {
 
 func TestRightToLeftTextIsUnchanged(t *testing.T) {
 	const text = "حاوية \u200eTSTU-1\u200f، \u061c2026-03-01 می\u200cرود"
-	if line, cell := EscapeLine(text), EscapeCell(text); line != text || cell != text {
+	if line, cell := EscapeLine(text), EscapeCells(text)[0]; line != text || cell != text {
 		t.Errorf("line is %q and cell is %q, expected %q", line, cell, text)
 	}
 }
@@ -41,8 +42,8 @@ func TestEscapeCell(t *testing.T) {
 		expectedCells[text] = text
 	}
 	for text, expected := range expectedCells {
-		if actual := EscapeCell(text); actual != expected {
-			t.Errorf("EscapeCell(%q) is %q, expected %q", text, actual, expected)
+		if actual := EscapeCells(text)[0]; actual != expected {
+			t.Errorf("EscapeCells(%q) is %q, expected %q", text, actual, expected)
 		}
 	}
 }
@@ -57,7 +58,7 @@ func FuzzOutputHasNoControlCharacters(f *testing.F) {
 		if err != nil || json.Unmarshal(line, &decoded) != nil || (utf8.ValidString(text) && decoded != text) {
 			t.Errorf("JSON %q decodes to %q, expected %q; error %v", line, decoded, text, err)
 		}
-		for _, output := range []string{EscapeLine(text), EscapeCell(text), strings.TrimSuffix(string(line), "\n")} {
+		for _, output := range []string{EscapeLine(text), strings.Join(EscapeCells(text), ","), strings.TrimSuffix(string(line), "\n")} {
 			if !utf8.ValidString(output) || controlPattern.MatchString(output) {
 				t.Errorf("output %q has a control character or invalid UTF-8", output)
 			}
