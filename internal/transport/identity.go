@@ -12,7 +12,7 @@ import (
 )
 
 // applicationProtocol is the ALPN name, and the version of the frame format.
-const applicationProtocol = "meridian/2"
+const applicationProtocol = "meridian/3"
 
 type publicKey = [ed25519.PublicKeySize]byte
 
