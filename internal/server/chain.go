@@ -63,6 +63,8 @@ func (s *Server) setTip(tip ledger.Tip) {
 	isChanged := tip.Configuration.Sequence != s.tip.Configuration.Sequence
 	s.tip, s.supervision.stallTime = tip, s.options.Host.Now()
 	if isChanged {
+		// Certificates above the change could not be verified until now.
+		s.evidence.hasHeardWitnesses, s.evidence.changeHeight = false, tip.Height
 		s.applyConfiguration()
 	}
 	s.publishStatus()
@@ -70,7 +72,7 @@ func (s *Server) setTip(tip ledger.Tip) {
 
 // applyBlock passes the next certified block on to members and stand-alone workers.
 func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
-	s.monitor.Advance(tip, witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
+	s.monitor.Advance(tip, witness.NewCertifiedHeader(block))
 	s.recorder.RecordBlock(&block.Header)
 	s.updateReportedState(tip.Height)
 	s.worker.AddBlock(block)
@@ -103,7 +105,7 @@ func (s *Server) listAssignedWorkers() []ledger.ServerID {
 
 // addBlock verifies and applies a block from another server.
 func (s *Server) addBlock(block *ledger.Block) error {
-	s.monitor.CheckHeader(witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
+	s.monitor.CheckHeader(witness.NewCertifiedHeader(block))
 	if block.Header.Height != s.tip.Height+1 {
 		if s.repairer != nil {
 			return s.repairer.RepairBlock(block)

@@ -27,8 +27,10 @@ type evidenceState struct {
 	fork      *witness.Fork
 	// settledHeight is the tip at the previous report deadline, which no peer should lack.
 	settledHeight uint64
-	// hasHeardWitnesses is as in protocol.ServerStatus. It stays true.
+	// hasHeardWitnesses is as in protocol.ServerStatus. It stays true until the next change.
 	hasHeardWitnesses bool
+	// changeHeight is the tip at which this process last adopted a configuration, or 0.
+	changeHeight uint64
 }
 
 // handleEvidence verifies a proof or fork without the server's mutex. The result is in force
@@ -113,12 +115,17 @@ func (s *Server) sendEvidence() {
 	}
 }
 
-// checkWitnesses reports whether the server would know by now if all replicas had started from old
-// disks: its tip was recent, it has served members for the witness delay, or a live peer reports so.
+// checkWitnesses reports whether the server would know by now of a block of the current configuration
+// that all replicas have lost: its tip was recent, it has served members for the witness delay, or a
+// live peer that has the configuration reports so.
 func (s *Server) checkWitnesses() bool {
+	hasPeerHeard := func(l *link) bool {
+		status := s.detector.GetStatus(l.id)
+		return status.HasHeardWitnesses && status.Height >= s.evidence.changeHeight
+	}
 	s.evidence.hasHeardWitnesses = s.evidence.hasHeardWitnesses ||
 		s.isServing && (s.tip.Configuration.RoundAt(s.clock.Now()) <= s.tip.Round+maxReadyLag+1 || s.hasWaitedForWitnesses()) ||
-		slices.ContainsFunc(s.links, func(l *link) bool { return s.detector.GetStatus(l.id).HasHeardWitnesses })
+		slices.ContainsFunc(s.links, hasPeerHeard)
 	return s.evidence.hasHeardWitnesses
 }
 

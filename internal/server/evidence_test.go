@@ -119,18 +119,29 @@ func TestReportNamesASignedBlock(t *testing.T) {
 }
 
 func TestServerAwaitsFurtherProofsAfterARestoredChange(t *testing.T) {
-	chain := ledgertest.New(ledgertest.Options{}).NewChain()
-	rotated, _ := chain.NewMember("member-1", 1)
-	chain.AppendBlock()
-	chain.CommitBlock(ledgertest.BuildBlock(chain.Tip, chain.Tip.Round+1, nil, chain.SignChange(chain.Tip.Configuration, &ledger.Change{Rotate: []ledger.Member{rotated}})))
-	h := startAggregator(t, chain.Fixture)
-	member := h.connectPeer(chain.Members[0].SigningKey)
-	testutil.RequireSuccess(t, member.DeliverFrame(witness.KindProof, encodeProof(chain.Blocks[1])))
-	h.advanceClock(restoreDelay + 2*liveness.HeartbeatInterval)
-	testutil.RequireSuccess(t, member.DeliverFrame(witness.KindUpload, encodeUpload(chain.Blocks...)))
-	h.advanceClock(time.Second)
-	testutil.RequireEqual(t, "height", h.GetStatus().Tip.Height, 2)
-	testutil.RequireEqual(t, "is ready at once", h.GetStatus().CheckReadiness() == nil, false)
-	h.advanceClock(5 * time.Second)
-	testutil.RequireSuccess(t, h.GetStatus().CheckReadiness())
+	for _, source := range []string{"member", "peer"} {
+		t.Run(source, func(t *testing.T) {
+			chain := ledgertest.New(ledgertest.Options{}).NewChain()
+			rotated, _ := chain.NewMember("member-1", 1)
+			chain.AppendBlock()
+			chain.CommitBlock(ledgertest.BuildBlock(chain.Tip, chain.Tip.Round+1, nil, chain.SignChange(chain.Tip.Configuration, &ledger.Change{Rotate: []ledger.Member{rotated}})))
+			h := startAggregator(t, chain.Fixture)
+			h.advanceClock(witnessRounds * time.Second)
+			member := h.connectPeer(chain.Members[0].SigningKey)
+			testutil.RequireSuccess(t, member.DeliverFrame(witness.KindProof, encodeProof(chain.Blocks[1])))
+			if source == "member" {
+				h.advanceClock(restoreDelay + 2*liveness.HeartbeatInterval)
+				testutil.RequireSuccess(t, member.DeliverFrame(witness.KindUpload, encodeUpload(chain.Blocks...)))
+			} else {
+				for _, block := range chain.Blocks {
+					h.deliverMessage(ledger.ServerID{Index: 1}, protocol.Message{Block: block})
+				}
+			}
+			h.advanceClock(time.Second)
+			testutil.RequireEqual(t, "height", h.GetStatus().Tip.Height, 2)
+			testutil.RequireEqual(t, "is ready at once", h.GetStatus().CheckReadiness() == nil, false)
+			h.advanceClock(5 * time.Second)
+			testutil.RequireSuccess(t, h.GetStatus().CheckReadiness())
+		})
+	}
 }

@@ -58,13 +58,17 @@ func (c *chain) fillGap(next verifiedBlock) error {
 	return nil
 }
 
-// checkDivergence notes an untrusted block that is certified as the first of the gap, but follows
-// another branch. The witness ignores that once its signers are retired, so it only raises an alarm.
 func (c *chain) checkDivergence(block *ledger.Block) {
 	c.mutex.Lock()
-	tip := c.queue.tip
-	c.mutex.Unlock()
-	other := witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate}
+	defer c.mutex.Unlock()
+	c.recordDivergence(block)
+}
+
+// recordDivergence notes an untrusted block that is certified as the first of the gap, but follows
+// another branch. The witness ignores that once its signers are retired, so it only raises an alarm.
+// The caller holds the mutex.
+func (c *chain) recordDivergence(block *ledger.Block) {
+	tip, other := c.queue.tip, witness.NewCertifiedHeader(block)
 	if block.Header.Height == tip.Height+1 && block.Header.PreviousHash != tip.Hash && other.Verify(tip.Configuration) == nil {
 		c.divergentHeight.Store(block.Header.Height)
 	}

@@ -88,7 +88,7 @@ func TestCopyOnAnAbandonedBranchRaisesTheForkAlarmUntilItIsExtended(t *testing.T
 	other.Ledger.AppendBlock()
 	other.skipRounds(4)
 	testutil.RequireSuccess(t, s.chain.addBlock(s.Ledger.Blocks[0]))
-	s.chain.checkDivergence(other.Ledger.Blocks[1])
+	s.chain.recordDivergence(other.Ledger.Blocks[1])
 	s.links.maintain(s.chain.getState())
 	s.requireAlarm(AlarmFork, "another branch")
 	testutil.RequireSuccess(t, s.chain.addBlock(s.Ledger.Blocks[1]))

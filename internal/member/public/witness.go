@@ -24,9 +24,6 @@ func openWitness(blocks *store.Store, directory vfs.FS) (*witness.Monitor, error
 
 // reportFork hands the witness two certified blocks that contradict each other.
 func (c *chain) reportFork(first, second *ledger.Block) {
-	fork := witness.Fork{
-		First:  witness.CertifiedHeader{Header: first.Header, Certificate: first.Certificate},
-		Second: witness.CertifiedHeader{Header: second.Header, Certificate: second.Certificate},
-	}
+	fork := witness.Fork{First: witness.NewCertifiedHeader(first), Second: witness.NewCertifiedHeader(second)}
 	must.Get(c.witness.HandleEvidence(witness.KindFork, codec.Marshal(&fork)))
 }

@@ -51,6 +51,11 @@ type CertifiedHeader struct {
 	Certificate ledger.Certificate `json:"certificate"`
 }
 
+// NewCertifiedHeader returns the header and the certificate of block, without verifying them.
+func NewCertifiedHeader(block *ledger.Block) CertifiedHeader {
+	return CertifiedHeader{Header: block.Header, Certificate: block.Certificate}
+}
+
 // Verify checks that a quorum of configuration's replicas signed the header.
 func (c *CertifiedHeader) Verify(configuration *ledger.Configuration) error {
 	if err := c.Certificate.Verify(configuration, c.Header.Hash()); err != nil {

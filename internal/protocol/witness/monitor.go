@@ -66,7 +66,7 @@ func (m *Monitor) SkipTo(tip ledger.Tip, checkpoint *ledger.Checkpoint) {
 		view = m.view.Load().extend(tip, &CertifiedHeader{Header: checkpoint.Header, Certificate: checkpoint.Certificate})
 		view.transitions = nil
 		for _, block := range checkpoint.Transitions {
-			view.transitions = append(view.transitions, &CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
+			view.transitions = append(view.transitions, new(NewCertifiedHeader(block)))
 		}
 	}
 	m.setView(view)
