@@ -127,7 +127,7 @@ func (o *Outbox) ListItems(f Filter, cursor uint64, isDescending bool) iter.Seq2
 			}
 			return yieldItem(item)
 		}
-		err := walk.visitAll(o.getLastSequence())
+		err := walk.visitAll(o.GetLastSequence())
 		if err == nil {
 			err = yieldLiveItems(0)
 		}
@@ -145,12 +145,13 @@ func (o *Outbox) CountItems(f Filter) (int, error) {
 			count++
 			return nil
 		}}
-		err := walk.visitAll(o.getLastSequence())
+		err := walk.visitAll(o.GetLastSequence())
 		return count, err
 	})
 }
 
-func (o *Outbox) getLastSequence() uint64 {
+// GetLastSequence returns the sequence of the latest submission.
+func (o *Outbox) GetLastSequence() uint64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.lastSequence

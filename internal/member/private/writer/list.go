@@ -25,6 +25,12 @@ type lister struct {
 	sent    *sentArchive
 	tracker *tracker
 	sender  *sender
+	// loadedSequence is the last submission of earlier processes.
+	loadedSequence uint64
+}
+
+func newLister(t *tracker) *lister {
+	return &lister{outbox: t.outbox, store: t.store, sent: t.sent, tracker: t, sender: t.sender, loadedSequence: t.outbox.GetLastSequence()}
 }
 
 // Filter selects submissions. A zero field selects all.
