@@ -17,6 +17,7 @@ type Rule string
 // The classes of violation.
 const (
 	RuleLost         Rule = "lost"
+	RuleQueued       Rule = "queued"
 	RuleAltered      Rule = "altered"
 	RuleDuplicated   Rule = "duplicated"
 	RuleMisordered   Rule = "misordered"
@@ -57,7 +58,7 @@ const (
 )
 
 var allRules = []Rule{
-	RuleLost, RuleAltered, RuleDuplicated, RuleMisordered, RuleForeign, RuleFork, RuleCertificate, RuleParticipants,
+	RuleLost, RuleQueued, RuleAltered, RuleDuplicated, RuleMisordered, RuleForeign, RuleFork, RuleCertificate, RuleParticipants,
 	RuleRetracted, RuleMisreported, RuleIdempotency, RuleStream, RuleReceipt, RuleInbox, RuleDisclosed, RuleLinkable,
 	RuleTraffic, RuleAllowance, RuleQuorum, RuleAlarm, RuleStale, RuleUnheld, RuleOverheld, RuleBatch, RuleCollision,
 	RulePadding, RulePublished, RuleCancelled, RuleListing, RuleDisclosure, RuleTime, RuleBehind, RuleRotated, RuleRevoked,

@@ -149,6 +149,24 @@ func TestCheckLedgerContents(t *testing.T) {
 	}
 }
 
+func TestFinalPollSeparatesQueuedFromLostRequests(t *testing.T) {
+	for name, test := range map[string]struct {
+		state       client.State
+		isFinalPoll bool
+		expected    Rule
+	}{
+		"queued at the end":  {client.StateQueued, true, RuleQueued},
+		"queued earlier":     {client.StateQueued, false, RuleLost},
+		"unknown at the end": {client.StateUnknown, true, RuleLost},
+	} {
+		s := newScenario([][]string{{"a", "r"}, {"r2"}, {"s"}})
+		s.addEvent(Event{Kind: KindStatus, Node: author, Key: "b", Status: &client.EntryStatus{ID: getID("b"), State: test.state}, IsFinalPoll: test.isFinalPoll})
+		if counts := Check(s.chain.Genesis, s.events).ViolationCounts; len(counts) != 1 || counts[test.expected] == 0 {
+			t.Errorf("%s: violations are %v, expected only rule %q", name, counts, test.expected)
+		}
+	}
+}
+
 func TestCheckResponses(t *testing.T) {
 	regress := func(between Kind, state client.State) func(*scenario) {
 		return func(s *scenario) {

@@ -20,7 +20,8 @@ const (
 	// KindResponse is the outcome of one transmission of Key: Status, or Error.
 	// The responses of one batch have the same nonzero Stream.
 	KindResponse Kind = "response"
-	// KindStatus is the Status that a poll or a cancellation returned for Key.
+	// KindStatus is the Status that a poll or a cancellation returned for Key. With
+	// IsFinalPoll, the client has stopped waiting for the node's queue to drain.
 	KindStatus Kind = "status"
 	// KindBlock is the next Block of the reader Stream, which began at FromHeight.
 	KindBlock Kind = "block"
@@ -90,6 +91,7 @@ type Event struct {
 	Query         *Query              `json:"query,omitempty"`
 	Disclosure    []byte              `json:"disclosure,omitempty"`
 	IsStale       bool                `json:"is_stale,omitempty"`
+	IsFinalPoll   bool                `json:"is_final_poll,omitempty"`
 	ScannedHeight uint64              `json:"scanned_height,omitempty"`
 	Fault         string              `json:"fault,omitempty"`
 	Duration      time.Duration       `json:"duration,omitempty"`

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"math"
 	"slices"
 	"sort"
 
@@ -26,10 +25,10 @@ const (
 // checkFullSpeedRelease requires that a member uses its whole allowance for entries that
 // it may not hold. Its cases are the blocks for which the member had such an entry.
 func (t *timeline) checkFullSpeedRelease() {
-	readyCounts, caseNumber := t.countReadyEntries(), 0
+	readyCounts, batchLimits, caseNumber := t.countReadyEntries(), t.listBatchLimits(), 0
 	var shortfalls []int // case numbers
 	for index, s := range t.steps {
-		expected := min(readyCounts[index], t.getAllowance(s.height))
+		expected := min(readyCounts[index].singleCount+min(readyCounts[index].batchCount, batchLimits[index]), t.getAllowance(s.height))
 		if expected == 0 || !t.isSteady(index) {
 			continue
 		}
@@ -47,10 +46,36 @@ func (t *timeline) checkFullSpeedRelease() {
 	}
 }
 
+// listBatchLimits returns, for each step, the number of writes that batches may certainly use.
+// It is lower while the roster may be draining the backlog of earlier rounds.
+func (t *timeline) listBatchLimits() []int {
+	limits, debt, peakCount := make([]int, len(t.steps)), 0.0, 0
+	for index, s := range t.steps {
+		if index > 0 && s.round > t.steps[index-1].round+1 {
+			debt += float64(s.round - t.steps[index-1].round + maxAdmissionDelay)
+		}
+		limits[index] = ledger.MaxWriteCount
+		if debt > 0 {
+			limits[index] = max(1, batchWriteCount/t.getConfiguration(s.height).CountActiveMembers())
+		}
+		participantCount := t.blocks[s.height].ParticipantCount
+		peakCount = max(peakCount, participantCount)
+		if s.isGood() && s.deliveryRound <= s.round+sendDelay && 10*participantCount >= 9*peakCount {
+			debt = max(0, debt-goodRoundCredit)
+		} else {
+			debt = max(debt, sendDelay) + 1
+		}
+	}
+	return limits
+}
+
+// readyCount counts the entries of single submissions and of batches.
+type readyCount struct{ singleCount, batchCount int }
+
 // countReadyEntries returns, for each step, the number of entries that were queued and
 // that neither a debt nor another request of their ordering key can have blocked.
-func (t *timeline) countReadyEntries() []int {
-	readyCounts, queues, isCounted := make([]int, len(t.steps)), map[string][]*request{}, map[position]bool{}
+func (t *timeline) countReadyEntries() []readyCount {
+	readyCounts, queues, isCounted := make([]readyCount, len(t.steps)), map[string][]*request{}, map[position]bool{}
 	for _, r := range t.ownRequests {
 		if r.isSaved && !isCounted[r.last] {
 			queues[r.Request.OrderingKey], isCounted[r.last] = append(queues[r.Request.OrderingKey], r), true
@@ -65,12 +90,13 @@ func (t *timeline) countReadyEntries() []int {
 				startTime = r.StartTime
 			}
 			readyRound := max(predecessorRound, t.computeReleaseRound(startTime, r), t.getQueuedRound(r))
-			if r.batch != 0 && len(t.genesis.Configuration.Members)*ledger.MaxWriteCount > batchWriteCount {
-				readyRound = math.MaxInt
-			}
 			for _, location := range r.positions {
 				for index := t.findStepAfter(int(t.blocks[location.height].Round)) - 1; index >= 0 && t.steps[index].round-sendDelay >= readyRound; index-- {
-					readyCounts[index]++
+					if r.batch != 0 {
+						readyCounts[index].batchCount++
+					} else {
+						readyCounts[index].singleCount++
+					}
 				}
 			}
 			predecessorRound = int(t.blocks[r.last.height].Round)

@@ -30,7 +30,7 @@ type outage struct{ previous, next int }
 func (t *timeline) listOutages() (outages []outage) {
 	previous := -1
 	for index, s := range t.steps {
-		if !s.isGood() {
+		if !s.isGood() || s.isUnsampled {
 			continue
 		}
 		if previous >= 0 && t.steps[previous].round+1 < s.round {
@@ -91,7 +91,7 @@ func (t *timeline) checkHeldRelease(o outage) {
 	for index := o.next; index < len(t.steps); index++ {
 		s, configuration := t.steps[index], t.getConfiguration(t.steps[index].height)
 		missedCount++
-		if s.isAccepted {
+		if s.isAccepted || s.isUnsampled {
 			missedCount = 0
 		} else if missedCount > missedBlockTolerance {
 			continue // A bad round releases nothing.

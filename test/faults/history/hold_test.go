@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -27,12 +28,51 @@ type holdModel struct {
 	// restart, if set, is declared in the third round after the outage. The member misses two blocks then.
 	restart Kind
 	seed    uint64
+	// The recorder stops reading the member's health after lastSampleRound, and the history
+	// ends after lastRound, unless they are 0.
+	lastSampleRound, lastRound int
+	// countArrivals, if not nil, replaces the load by single submissions.
+	countArrivals func(round int) int
+	// hasOneOrderingKey makes the oldest entries use the release of newer ones.
+	hasOneOrderingKey bool
 
 	// The remaining fields plant faults. forgetDelay, unless 0, is the number of rounds after the
 	// outage until the debts are lost. extraReleaseCount further entries leave in each round.
 	forgetDelay, extraReleaseCount int
 	// holdsNewEntries gives every entry the debt of the backlog.
 	holdsNewEntries bool
+	// throttlesBatches limits batches to one write even when the roster has no backlog.
+	throttlesBatches bool
+}
+
+type modelEntry struct {
+	client.Entry
+	queue   hold.QueueID
+	isBatch bool
+}
+
+// takeEntries splits queue into the entries that the member sends and those that wait.
+func (m holdModel) takeEntries(rule *hold.Rule, queue []modelEntry, roundsSinceReturn int) (sent []client.Entry, waiting []modelEntry) {
+	extraCount := m.extraReleaseCount
+	if m.forgetDelay > 0 && roundsSinceReturn >= m.forgetDelay {
+		extraCount = ledger.MaxWriteCount
+	}
+	_, batchLimit := rule.DivideWrites(ledger.MaxWriteCount, 0, ledger.MaxWriteCount)
+	if m.throttlesBatches {
+		batchLimit = 1
+	}
+	for index, entry := range queue {
+		if len(sent) == ledger.MaxWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && rule.CountReady(entry.queue) == 0 {
+			waiting = append(waiting, entry)
+			continue
+		}
+		if entry.isBatch {
+			batchLimit--
+		}
+		sent = append(sent, entry.Entry)
+		rule.RemoveEntries(entry.queue, 1)
+	}
+	return sent, waiting
 }
 
 // checkHistory applies only the rules of a timeline, so the blocks need no signatures.
@@ -40,9 +80,9 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 	configuration, random := genesis.Configuration, rand.New(rand.NewPCG(m.seed, 0))
 	rule, blocks, headers := hold.NewRule(random, hold.State{}), map[uint64]*client.Block{}, map[uint64]ledger.Header{}
 	var events []Event
-	var queue []client.Entry // Index is the entry's queue in rule.
+	var queue []modelEntry
 	returnRound := modelOutageRound + m.missedCount
-	for round := 1; round <= modelRoundCount; round++ {
+	for round := 1; round <= cmp.Or(m.lastRound, modelRoundCount); round++ {
 		addEvent := func(event Event) {
 			event.Node, event.StartTime = author, configuration.RoundStart(uint64(round)).Add(time.Duration(len(events))).UnixNano()
 			event.EndTime = event.StartTime
@@ -52,26 +92,16 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 		if isRestarting {
 			addEvent(Event{Kind: m.restart})
 		}
-		addEvent(Event{Kind: KindTip, Tip: &client.Status{}, Health: &client.Health{
-			Round: uint64(round), IsWritable: true, SentRoundCount: uint64(round), Traffic: []client.RoundTraffic{{Round: uint64(round), IsAccepted: !isOutage && !isRestarting}},
-		}})
+		if round <= cmp.Or(m.lastSampleRound, modelRoundCount) {
+			addEvent(Event{Kind: KindTip, Tip: &client.Status{}, Health: &client.Health{
+				Round: uint64(round), IsWritable: true, SentRoundCount: uint64(round), Traffic: []client.RoundTraffic{{Round: uint64(round), IsAccepted: !isOutage && !isRestarting}},
+			}})
+		}
 		block, participation := &client.Block{Height: uint64(len(blocks) + 1), Round: uint64(round), Table: ledger.TableDecoded.String()}, hold.ParticipationMissed
 		if !isOutage && !isRestarting {
 			participation = hold.ParticipationAccepted
 			rule.StartRound(block.Round, len(configuration.Members))
-			extraCount, waiting := m.extraReleaseCount, []client.Entry{}
-			if m.forgetDelay > 0 && round >= returnRound+m.forgetDelay {
-				extraCount = ledger.MaxWriteCount
-			}
-			for index, entry := range queue {
-				if len(block.Entries) == ledger.MaxWriteCount || index >= extraCount && rule.CountReady(hold.QueueID(entry.Index)) == 0 {
-					waiting = append(waiting, entry)
-					continue
-				}
-				block.Entries = append(block.Entries, entry)
-				rule.RemoveEntries(hold.QueueID(entry.Index), 1)
-			}
-			queue = waiting
+			block.Entries, queue = m.takeEntries(rule, queue, round-returnRound)
 		}
 		if !isOutage || !m.isPause {
 			header := ledger.Header{Height: block.Height, Round: block.Round, Rate: ledger.MaxRate}
@@ -83,16 +113,22 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 		if round == modelOutageRound || round == returnRound+20 {
 			arrivalCount = modelBacklogSize
 		}
+		if m.countArrivals != nil {
+			arrivalCount = m.countArrivals(round)
+		}
 		if m.holdsNewEntries {
 			arrivalRound = min(arrivalRound, modelOutageRound+1)
 		}
 		for range arrivalCount {
 			key := fmt.Sprint(len(events))
-			entry := client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key), Index: len(events)}
+			entry := modelEntry{client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key)}, hold.QueueID(len(events)), arrivalCount == modelBacklogSize}
+			if m.hasOneOrderingKey {
+				entry.queue = 1
+			}
 			queue = append(queue, entry)
-			rule.AddEntries(hold.Arrival{Queue: hold.QueueID(entry.Index), Round: uint64(arrivalRound), Count: 1, IsBatch: arrivalCount > 1})
+			rule.AddEntries(hold.Arrival{Queue: entry.queue, Round: uint64(arrivalRound), Count: 1, IsBatch: entry.isBatch})
 			addEvent(Event{Kind: KindRequest, Key: key, Request: &Request{OrderingKey: key, BodyHash: entry.ID}})
-			addEvent(Event{Kind: KindResponse, Key: key, Status: &client.EntryStatus{ID: entry.ID, EntryIDs: []ledger.Hash{entry.ID}, State: client.StateQueued}})
+			addEvent(Event{Kind: KindResponse, Key: key, Stream: int64(round * (arrivalCount / modelBacklogSize)), Status: &client.EntryStatus{ID: entry.ID, EntryIDs: []ledger.Hash{entry.ID}, State: client.StateQueued}})
 		}
 	}
 	c := newChecker(genesis, events)
@@ -104,7 +140,10 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 	return &c.Report
 }
 
-var modelGenesis = ledgertest.New(ledgertest.Options{MemberCount: 16}).Genesis
+var (
+	modelGenesis = ledgertest.New(ledgertest.Options{MemberCount: 16}).Genesis
+	largeGenesis = ledgertest.New(ledgertest.Options{MemberCount: batchWriteCount / 4}).Genesis
+)
 
 func TestCheckHoldRule(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -134,6 +173,38 @@ func TestCheckHoldRule(t *testing.T) {
 				t.Errorf("HeldRestartCount is %d with the restart %q", report.HeldRestartCount, test.model.restart)
 			}
 		})
+	}
+}
+
+func TestTruncatedHistoryViolatesNoHoldRule(t *testing.T) {
+	submitDuring := func(firstRound, endRound int) func(int) int {
+		return func(round int) int {
+			if round < firstRound || round >= endRound {
+				return 0
+			}
+			return ledger.MaxWriteCount
+		}
+	}
+	for name, model := range map[string]holdModel{
+		"rounds after the last sample": {missedCount: 60, lastSampleRound: modelOutageRound + 62, countArrivals: submitDuring(modelOutageRound, modelOutageRound+8)},
+		"entries that are still queued": {missedCount: 60, lastRound: modelOutageRound + 72, hasOneOrderingKey: true, countArrivals: func(round int) int {
+			return submitDuring(modelOutageRound, modelOutageRound+12)(round) + submitDuring(modelOutageRound+60, modelRoundCount)(round)
+		}},
+	} {
+		if report := model.checkHistory(largeGenesis); report.ViolationCounts[RuleUnheld] > 0 {
+			t.Errorf("%s: violations are %v, expected none of %q", name, report.ViolationCounts, RuleUnheld)
+		}
+	}
+}
+
+func TestBatchesOfLargeRosterAreLimitedOnlyWhileItDrains(t *testing.T) {
+	for _, isThrottled := range []bool{false, true} {
+		for _, missedCount := range []int{0, 5, 30} {
+			report := holdModel{missedCount: missedCount, isPause: true, throttlesBatches: isThrottled}.checkHistory(largeGenesis)
+			if count := report.ViolationCounts[RuleOverheld]; (count > 0) != isThrottled {
+				t.Errorf("a pause of %d rounds with throttlesBatches = %t has %d violations of %q", missedCount, isThrottled, count, RuleOverheld)
+			}
+		}
 	}
 }
 

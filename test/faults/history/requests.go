@@ -56,6 +56,11 @@ func (r *request) addIdentity(id ledger.Hash, entryIDs []ledger.Hash) {
 
 func (r *request) isSealed() bool { return len(r.Request.Recipients) > 0 }
 
+// isPending reports whether the latest status of r is neither final nor unknown.
+func (r *request) isPending() bool {
+	return len(r.observations) > 0 && r.observations[len(r.observations)-1].Status.State.IsPending()
+}
+
 // findSavedStatus returns the first status with the state saved, or nil.
 func (r *request) findSavedStatus() *client.EntryStatus {
 	for _, event := range r.observations {
@@ -203,8 +208,13 @@ func (c *checker) checkObservations(r *request) {
 	if known == nil || withdrawn != nil && saved == nil {
 		return
 	}
-	if c.countCase(RuleLost); !r.isSaved && (saved != nil || !c.hasLoss(KindOutboxLoss, r.Node, known.StartTime, math.MaxInt64)) {
-		c.reportViolation(RuleLost, "acknowledged request %s with ID %s is not in the ledger", r.Key, r.id)
+	c.countCase(RuleLost, RuleQueued)
+	switch {
+	case r.isSaved:
+	case saved == nil && known.IsFinalPoll && r.isPending():
+		c.reportViolation(RuleQueued, "%s is still %s at the end of the history", r.Key, known.Status.State)
+	case saved != nil || !c.hasLoss(KindOutboxLoss, r.Node, known.StartTime, math.MaxInt64):
+		c.reportViolation(RuleLost, "acknowledged request %s with ID %s is neither in the ledger nor shown to be queued", r.Key, r.id)
 	}
 }
 

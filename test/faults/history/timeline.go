@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/ledger"
 )
 
@@ -24,16 +25,17 @@ type timeline struct {
 	entries []ownEntry
 }
 
-// ownEntry has the rounds in which one of the member's saved entries was first submitted,
-// certainly queued, and saved.
+// ownEntry has the rounds in which one of the member's entries was first submitted, certainly
+// queued, and saved. savedRound is math.MaxInt if the entry is still queued.
 type ownEntry struct{ sentRound, queuedRound, savedRound int }
 
 // step describes one block as one member's client saw it.
 type step struct {
 	height uint64
 	round  int
-	// isAccepted reports that the member took part in the block. Otherwise it missed it.
-	isAccepted bool
+	// isAccepted reports that the member took part in the block. Otherwise it missed it, unless
+	// isUnsampled: the block then follows the last sample.
+	isAccepted, isUnsampled bool
 	// hasTable is false for an overflowed, damaged or absent table.
 	hasTable bool
 	// entryCount counts the member's entries in the block.
@@ -81,21 +83,23 @@ func (c *checker) listTimelines(entryCounts map[memberRound]int) (timelines []*t
 // listAcceptedRounds presumes the acceptance of submissions that the member
 // counted while no recorder was reading its traffic.
 func (t *timeline) listAcceptedRounds() map[uint64]bool {
-	isAccepted, sentRoundCount := map[uint64]bool{}, uint64(0)
+	isAccepted, previous := map[uint64]bool{}, client.Health{}
 	for _, event := range t.samples {
 		health := event.Health
-		if health.SentRoundCount < sentRoundCount {
-			sentRoundCount = 0 // The member has restarted.
+		if health.SentRoundCount < previous.SentRoundCount {
+			previous.SentRoundCount = 0 // The member has restarted.
 		}
-		for offset := range int(health.SentRoundCount - sentRoundCount) {
-			if offset >= len(health.Traffic) {
-				isAccepted[health.Round-uint64(offset)] = true
-			}
+		unlistedCount, endRound := int(health.SentRoundCount-previous.SentRoundCount)-len(health.Traffic), health.Round+1
+		if len(health.Traffic) > 0 {
+			endRound = health.Traffic[0].Round
+		}
+		for round := max(int(previous.Round)+1, int(endRound)-unlistedCount*maxStride); round < int(endRound); round++ {
+			isAccepted[uint64(round)] = true
 		}
 		for _, traffic := range health.Traffic {
 			isAccepted[traffic.Round] = isAccepted[traffic.Round] || traffic.IsAccepted
 		}
-		sentRoundCount = health.SentRoundCount
+		previous = *health
 	}
 	return isAccepted
 }
@@ -107,21 +111,31 @@ func (t *timeline) loadSteps(entryCounts map[memberRound]int) {
 			deliveryRounds[event.Block.Height] = t.getRound(event.EndTime)
 		}
 	}
+	lastRound := t.getRound(t.samples[len(t.samples)-1].StartTime)
 	for _, height := range slices.Sorted(maps.Keys(t.blocks)) {
 		round := t.blocks[height].Round
 		entryCount := entryCounts[memberRound{t.node, round}]
 		t.steps = append(t.steps, step{
-			height: height, round: int(round), isAccepted: isAccepted[round] || entryCount > 0,
+			height: height, round: int(round), isAccepted: isAccepted[round] || entryCount > 0, isUnsampled: int(round) > lastRound,
 			hasTable: t.blocks[height].Table == ledger.TableDecoded.String(), entryCount: entryCount, deliveryRound: cmp.Or(deliveryRounds[height], math.MaxInt),
 		})
 	}
 }
 
+// loadEntries includes those that are still queued: an ordering key spends their release on its oldest entries.
 func (t *timeline) loadEntries() {
-	entries := map[position]ownEntry{}
+	entries := map[ledger.Hash]ownEntry{}
 	for _, r := range t.ownRequests {
-		for _, location := range r.positions {
-			entries[location] = ownEntry{t.getRound(r.StartTime), t.getQueuedRound(r), int(t.blocks[location.height].Round)}
+		entry := ownEntry{t.getRound(r.StartTime), t.getQueuedRound(r), math.MaxInt}
+		if len(r.entryIDs) == 0 && r.isPending() {
+			entries[r.id] = entry
+		}
+		for _, id := range r.entryIDs {
+			if location, isSaved := t.idPositions[id]; isSaved {
+				entries[id] = ownEntry{entry.sentRound, entry.queuedRound, int(t.blocks[location.height].Round)}
+			} else if r.isPending() {
+				entries[id] = entry
+			}
 		}
 	}
 	t.entries = slices.Collect(maps.Values(entries))

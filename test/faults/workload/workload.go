@@ -106,11 +106,13 @@ func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error
 	d.restoreRequests()
 	d.recordOutage(0, errors.New("the recorder was not running"))
 	ctx, cancel := context.WithCancel(ctx)
-	var tasks sync.WaitGroup
+	clientContext, stopClients := context.WithCancel(ctx)
+	defer stopClients()
+	var stream, clients sync.WaitGroup
+	stream.Go(func() { repeatStep(ctx, d.followEvents) })
 	random, inbox := rand.New(rand.NewPCG(d.Seed, ^uint64(d.member.Index))), d.newInboxReader()
 	searchRandom := rand.New(rand.NewPCG(^d.Seed, uint64(d.member.Index)))
 	steps := []func(context.Context) error{
-		d.followEvents,
 		d.followCheckpoints,
 		func(ctx context.Context) error { return d.searchRecords(ctx, searchRandom) },
 		func(ctx context.Context) error { return d.pollMember(ctx, random) },
@@ -120,17 +122,27 @@ func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error
 		steps = append(steps, func(ctx context.Context) error { return d.sendRequests(ctx, sender) })
 	}
 	for _, step := range steps {
-		tasks.Go(func() {
-			for devnet.SleepUntil(ctx, time.Now().Add(retryInterval)) == nil {
-				_ = step(ctx) // Failures are expected during faults; completeHistory detects a lasting one.
-			}
-		})
+		clients.Go(func() { repeatStep(clientContext, step) })
 	}
 	d.generateRequests(ctx, loadEnd)
-	err := d.completeHistory(ctx)
+	err := d.drainRequests(ctx)
+	if err != nil {
+		// Answers about blocks after the last one read below could not be checked.
+		stopClients()
+		clients.Wait()
+		err = errors.Join(err, d.recordFinalStatuses(ctx))
+	}
+	err = errors.Join(err, d.completeHistory(ctx))
 	cancel()
-	tasks.Wait()
+	clients.Wait()
+	stream.Wait()
 	return d.recordFinal(d.name, err)
+}
+
+func repeatStep(ctx context.Context, step func(context.Context) error) {
+	for devnet.SleepUntil(ctx, time.Now().Add(retryInterval)) == nil {
+		_ = step(ctx) // Failures are expected during faults; completeHistory detects a lasting one.
+	}
 }
 
 // recordFinal ends the history of node, and returns err with the node's name.
@@ -185,7 +197,8 @@ func RetryUntilDone(ctx context.Context, timeout time.Duration, step func() (pro
 	}
 }
 
-func (d *driver) completeHistory(ctx context.Context) error {
+// drainRequests waits until every request is finished, also in a poll of all statuses.
+func (d *driver) drainRequests(ctx context.Context) error {
 	waitUntilSaved := func() (uint64, error) {
 		unsaved := d.selectRequests(func(r *request) bool { return !r.isFinished() })
 		if len(unsaved) > 0 {
@@ -193,14 +206,20 @@ func (d *driver) completeHistory(ctx context.Context) error {
 		}
 		return 0, nil
 	}
-	var finalHeight uint64
-	nextHeight, inbox := uint64(1), d.newInboxReader()
-	for _, step := range []func() (uint64, error){
+	return d.runSteps(ctx,
 		waitUntilSaved,
 		func() (uint64, error) {
 			return 0, d.pollStatuses(ctx, d.selectRequests(func(r *request) bool { return r.status.State != stateRefused }))
 		},
 		waitUntilSaved,
+	)
+}
+
+// completeHistory reads the member's whole ledger, outbox and inbox.
+func (d *driver) completeHistory(ctx context.Context) error {
+	var finalHeight uint64
+	nextHeight, inbox := uint64(1), d.newInboxReader()
+	return d.runSteps(ctx,
 		func() (_ uint64, err error) { finalHeight, err = d.readCheckpoint(ctx, false); return 0, err },
 		func() (_ uint64, err error) {
 			nextHeight, err = d.readBlocks(ctx, nextHeight, finalHeight)
@@ -217,7 +236,11 @@ func (d *driver) completeHistory(ctx context.Context) error {
 			}
 			return 0, nil
 		},
-	} {
+	)
+}
+
+func (d *driver) runSteps(ctx context.Context, steps ...func() (uint64, error)) error {
+	for _, step := range steps {
 		if err := RetryUntilDone(ctx, d.ProgressTimeout, step); err != nil {
 			return err
 		}

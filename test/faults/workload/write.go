@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -359,6 +360,16 @@ func (d *driver) pollStatuses(ctx context.Context, requests []*request) error {
 			requests = append(slices.Clip(requests), r)
 		}
 	}
+	return d.readStatuses(ctx, requests, false)
+}
+
+// recordFinalStatuses lets the checker tell the requests that are still queued from lost ones.
+func (d *driver) recordFinalStatuses(ctx context.Context) error {
+	err := d.readStatuses(ctx, d.selectRequests(func(r *request) bool { return r.status.State.IsPending() }), true)
+	return errors.Join(err, d.pollStatuses(ctx, nil)) // The second poll reads the entries of newly saved packs.
+}
+
+func (d *driver) readStatuses(ctx context.Context, requests []*request, isFinalPoll bool) error {
 	for batch := range slices.Chunk(requests, client.MaxBatchItemCount) {
 		statuses, startTime, err := callAPI(ctx, d, func(ctx context.Context) ([]client.EntryStatus, error) {
 			return d.member.Client.GetEntries(ctx, d.listIDs(batch...), 0)
@@ -370,8 +381,8 @@ func (d *driver) pollStatuses(ctx context.Context, requests []*request) error {
 			continue
 		}
 		for index, status := range statuses {
-			if previous := d.swapStatus(batch[index], status); previous.State != status.State || status.State == client.StateSaved {
-				d.recordEvent(history.Event{Kind: history.KindStatus, StartTime: startTime, Key: batch[index].key, Status: &status})
+			if previous := d.swapStatus(batch[index], status); isFinalPoll || previous.State != status.State || status.State == client.StateSaved {
+				d.recordEvent(history.Event{Kind: history.KindStatus, StartTime: startTime, Key: batch[index].key, Status: &status, IsFinalPoll: isFinalPoll})
 			}
 		}
 	}
