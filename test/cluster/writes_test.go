@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -86,9 +85,11 @@ type deviationTest struct {
 
 const honestMemberCount = 4
 
-func startDeviationTest(t *testing.T, cellCount int) *deviationTest {
+func startDeviationTest(t *testing.T) *deviationTest {
+	// More than 256 cells enable every malformed case. With three projections two
+	// attempts collide with a probability of 1 in 17 million.
 	parameters := lockstep.NewSmallParameters()
-	parameters.CellCount, parameters.WriteCount = cellCount, ledger.MaxWriteCount
+	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount = 3, 260, ledger.MaxWriteCount
 	d := &deviationTest{listedGroups: map[uint8]bool{}}
 	d.Cluster = lockstep.Start(t, lockstep.Options{
 		MemberCount: honestMemberCount + 1, Parameters: parameters,
@@ -148,30 +149,22 @@ func (d *deviationTest) checkDeviation(t *testing.T, category dishonest.Category
 
 func TestInvalidSubmissionsAffectNoHonestEntry(t *testing.T) {
 	t.Parallel()
-	const largeTableSuffix = "256-apart"
-	for name, test := range map[string]struct {
-		category  dishonest.Category
-		cellCount int
-	}{
-		// With 32 cells in each of four projections, two attempts collide with a probability of 1 in a million.
-		"malformed": {dishonest.Malformed, 32}, "duplicated": {dishonest.Duplicated, 32}, "partial": {dishonest.Partial, 32},
-		"malformed in a large table": {dishonest.Malformed, 260},
-	} {
+	for name, category := range map[string]dishonest.Category{"malformed": dishonest.Malformed, "duplicated": dishonest.Duplicated, "partial": dishonest.Partial} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := startDeviationTest(t, test.cellCount)
+			d := startDeviationTest(t)
 			// Cases with undeclared points need a declared count below the maximum.
 			author := dishonest.Author{Round: d.GetSubmissionRound(0), Member: honestMemberCount, Allowance: ledger.MaxWriteCount - 1}
-			deviations := slices.DeleteFunc(slices.Clone(dishonest.ListDeviations(test.category, author)), func(deviation dishonest.Deviation) bool {
+			deviations := slices.DeleteFunc(slices.Clone(dishonest.ListDeviations(category, author)), func(deviation dishonest.Deviation) bool {
 				// The first case is valid at the full allowance. Package adversary sends it at a reduced one.
-				return deviation.Name == "point-count-above-allowance" || test.cellCount > 256 && !strings.HasSuffix(deviation.Name, largeTableSuffix)
+				return deviation.Name == "point-count-above-allowance"
 			})
 			// A strategy applies from the next early part, which is two rounds ahead.
 			d.host.SetStrategy(deviations[0].Strategy)
 			d.RunRounds(1)
 			for index, deviation := range deviations {
 				d.host.SetStrategy(deviations[(index+1)%len(deviations)].Strategy)
-				d.checkDeviation(t, test.category, deviation)
+				d.checkDeviation(t, category, deviation)
 			}
 			d.CheckLedger()
 			t.Logf("%d deviations", len(deviations))
