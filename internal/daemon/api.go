@@ -66,7 +66,7 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	}
 	service := api.New(api.Options{
 		Node: m, Genesis: options.Genesis, Keyring: options.Keyring,
-		Tokens: tokens, TLS: tlsConfig, AllowRemote: settings.AllowRemoteAPI, Logger: logger, Console: console.NewHandler(),
+		GetTokens: func() map[string]api.Permission { return tokens }, TLS: tlsConfig, AllowRemote: settings.AllowRemoteAPI, Logger: logger, Console: console.NewHandler(),
 	})
 	logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())

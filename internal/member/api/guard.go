@@ -13,15 +13,7 @@ import (
 // guard decides who may send a request.
 type guard struct {
 	allowsRemote bool
-	grants       []grant
-}
-
-func newGuard(options Options) *guard {
-	g := &guard{allowsRemote: options.AllowRemote}
-	for token, permissions := range options.Tokens {
-		g.grants = append(g.grants, grant{hashToken(token), permissions})
-	}
-	return g
+	getTokens    func() map[string]Permission
 }
 
 // setSecurityHeaders forbids caching a response, and using it from another origin.
@@ -69,9 +61,9 @@ type Permission uint8
 
 // The rights of a token. Each includes status and health.
 const (
-	// PermissionMetrics reads /metrics.
+	// PermissionMetrics reads the metrics that do not depend on what the member sends or receives.
 	PermissionMetrics Permission = 1 << iota
-	// PermissionRead reads records, blocks and proofs.
+	// PermissionRead reads records, blocks, proofs and all metrics.
 	PermissionRead
 	// PermissionPost submits and cancels, and reads the roster and the state of a known ID.
 	PermissionPost
@@ -81,12 +73,6 @@ const (
 	PermissionAll = PermissionMetrics | PermissionRead | PermissionPost | permissionSign
 )
 
-// grant is a token, of which only the digest is compared, and its rights.
-type grant struct {
-	digest      ledger.Hash
-	permissions Permission
-}
-
 // findPermissions returns the rights of the request's token. It compares digests in
 // constant time, which also hides the tokens' lengths.
 func (g *guard) findPermissions(r *http.Request) (granted Permission) {
@@ -95,10 +81,16 @@ func (g *guard) findPermissions(r *http.Request) (granted Permission) {
 		return 0
 	}
 	digest := hashToken(strings.TrimSpace(token))
-	for _, grant := range g.grants {
-		granted |= grant.permissions * Permission(subtle.ConstantTimeCompare(digest[:], grant.digest[:]))
+	for known, permissions := range g.getTokens() {
+		knownDigest := hashToken(known)
+		granted |= permissions * Permission(subtle.ConstantTimeCompare(digest[:], knownDigest[:]))
 	}
 	return granted
+}
+
+// maySeeActivity reports whether a response may depend on what the member sends or receives.
+func (g *guard) maySeeActivity(r *request) bool {
+	return g.findPermissions(r.Request.Request)&^PermissionMetrics != 0
 }
 
 // checkToken requires one of permissions, unless that is empty.

@@ -77,14 +77,14 @@ func TestUnauthenticatedResponsesAreIdentical(t *testing.T) {
 
 func TestEachTokenGrantsOnlyItsOperations(t *testing.T) {
 	node := startNode(t, newCluster(t), 0, func(o *api.Options) {
-		o.Tokens = map[string]api.Permission{"metrics": api.PermissionMetrics, "post": api.PermissionPost, "read": api.PermissionRead}
+		o.GetTokens = getScopedTokens
 	})
 	const probes, common = "GET /(healthz|readyz)", "|GET /v1/(status|health|openapi.yaml)"
 	for token, permitted := range map[string]string{
 		"":        probes,
 		"metrics": probes + common + "|GET /metrics",
 		"post":    probes + common + "|POST /v1/(entries|records|batch|batch/status)|(GET|DELETE) /v1/entries/{id}|GET /v1/members",
-		"read":    probes + "|GET /v1/.*|POST /v1/batch/status",
+		"read":    probes + "|GET /metrics|GET /v1/.*|POST /v1/batch/status",
 	} {
 		for operation := range node.Service.ListOperations() {
 			// The unknown parameter ends every authorized request with status 400.
@@ -176,10 +176,39 @@ func TestSaturatedClassesStarveNoOther(t *testing.T) {
 }
 
 func TestEmptyTokenGrantsNothing(t *testing.T) {
-	node := newCluster(t).StartNode(0, func(options *api.Options) { options.Tokens[""] = options.Tokens[apitest.Token] })
+	node := newCluster(t).StartNode(0, func(options *api.Options) {
+		options.GetTokens = func() map[string]api.Permission {
+			return map[string]api.Permission{"": api.PermissionAll, apitest.Token: api.PermissionAll}
+		}
+	})
 	request := newRequest("GET /v1/status", "")
 	request.Header.Set("Authorization", "Bearer ")
 	if code := serveRequest(t, node, request).Code; code != http.StatusUnauthorized {
 		t.Errorf("status is %d, expected 401", code)
+	}
+}
+
+func getScopedTokens() map[string]api.Permission {
+	return map[string]api.Permission{"metrics": api.PermissionMetrics, "post": api.PermissionPost, "read": api.PermissionRead, apitest.Token: api.PermissionAll}
+}
+
+func TestMetricsTokenCannotTellAnActiveMemberFromAnIdleOne(t *testing.T) {
+	var responses [2]string
+	cluster := newCluster(t)
+	setTokens := func(o *api.Options) { o.GetTokens = getScopedTokens }
+	idle, active := startNode(t, cluster, 1, setTokens), startNode(t, cluster, 0, setTokens)
+	submitRecord(t, active, "saved", "member-0")
+	cluster.SaveQueuedEntries()
+	serveRequest(t, active, newRequest("GET /v1/inbox", ""))
+	submitRecord(t, active, "queued", "member-0")
+	for index, node := range []*apitest.Node{idle, active} {
+		for _, path := range []string{"/metrics", "/v1/status", "/v1/health"} {
+			request := newRequest("GET "+path, "")
+			request.Header.Set("Authorization", "Bearer metrics")
+			responses[index] += strings.ReplaceAll(serveRequest(t, node, request).Body.String(), "member-1", "member-0")
+		}
+	}
+	if responses[0] != responses[1] || !strings.Contains(responses[0], "meridian_member_height 1") {
+		t.Errorf("an idle member responds\n%s\nand an active one\n%s", responses[0], responses[1])
 	}
 }

@@ -7,12 +7,13 @@ import (
 	"slices"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/version"
 )
 
 func (h statusHandler) getHealth(r *request) error {
-	health, granted := h.collectHealth(), h.guard.findPermissions(r.Request.Request)
+	health, granted := h.collectHealth(h.guard.maySeeActivity(r)), h.guard.findPermissions(r.Request.Request)
 	for permission, name := range map[Permission]string{PermissionMetrics: "metrics", PermissionRead: "read", PermissionPost: "post"} {
 		if granted&permission != 0 {
 			health.Permissions = append(health.Permissions, name)
@@ -27,14 +28,26 @@ func (h statusHandler) getHealth(r *request) error {
 	return r.WriteJSON(http.StatusOK, health)
 }
 
-func (h statusHandler) collectHealth() client.Health {
-	health := h.node.GetHealth()
-	alarms := convertSlice(health.Alarms, func(alarm public.Alarm) client.Alarm { return client.Alarm(alarm) })
+// listAlarms omits the failures that a record can cause, unless showsActivity.
+func (h statusHandler) listAlarms(nodeAlarms []public.Alarm, showsActivity bool) []client.Alarm {
+	alarms := slices.DeleteFunc(convertSlice(nodeAlarms, func(alarm public.Alarm) client.Alarm { return client.Alarm(alarm) }),
+		func(alarm client.Alarm) bool {
+			return !showsActivity && alarm.Kind == member.AlarmOutbox && h.node.Writer() != nil
+		})
 	for _, scanner := range h.listScanners(componentsAll) {
-		alarms = append(alarms, scanner.ListAlarms()...)
+		for _, alarm := range scanner.ListAlarms() {
+			if showsActivity || alarm.Kind == "inbox_gap" {
+				alarms = append(alarms, alarm)
+			}
+		}
 	}
+	return alarms
+}
+
+func (h statusHandler) collectHealth(showsActivity bool) client.Health {
+	health := h.node.GetHealth()
 	return client.Health{
-		Name: health.Name, Membership: client.Membership(health.Membership), Version: version.Get(), Alarms: alarms,
+		Name: health.Name, Membership: client.Membership(health.Membership), Version: version.Get(), Alarms: h.listAlarms(health.Alarms, showsActivity),
 		Round: health.Round, Height: health.TipHeight, IsCaughtUp: !health.IsCatchingUp, BehindCause: health.BehindCause,
 		ParticipantCount: health.ParticipantCount, RosterSize: health.RosterSize,
 		ClockOffsetSeconds: health.ClockOffset.Seconds(), IsWritable: health.IsWritable,

@@ -390,7 +390,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: Get Prometheus metrics.
+      summary: Get Prometheus metrics. The metrics token gets only those that do not depend on the member's activity.
       responses:
         "200": {description: The metrics., content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -611,7 +611,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         hash: {$ref: "#/components/schemas/Hash"}
         is_caught_up: &isCaughtUp {type: boolean, description: False if the ledger may have blocks above the height.}
-        queued_count: {type: integer, description: "With `stale`, -1 while the outbox is not open."}
+        queued_count: {type: integer, description: "It is -1 for the metrics token, and with `stale` while the outbox is not open."}
         first_height: {$ref: "#/components/schemas/Unsigned"}
         ledger_id: {$ref: "#/components/schemas/Hash"}
         version: {type: string}

@@ -64,7 +64,7 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/status", status.getStatus, read | write | monitor, classStatus, 0, "stale"},
 		{get, "/v1/health", status.getHealth, read | write | monitor, classHealth, 0, ""},
 		{get, "/v1/openapi.yaml", getOpenAPIDocument, read | write | monitor, classRead, 0, ""},
-		{get, "/metrics", s.metrics.getMetrics, monitor, classMetrics, 0, ""},
+		{get, "/metrics", s.metrics.getMetrics, read | monitor, classMetrics, 0, ""},
 		{get, "/healthz", status.getLiveness, 0, classProbe, 0, ""},
 		{get, "/readyz", status.getReadiness, 0, classProbe, 0, ""},
 	}

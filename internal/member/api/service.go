@@ -23,8 +23,8 @@ type Options struct {
 	Node    Node
 	Genesis *ledger.Genesis
 	Keyring *config.Keyring
-	// Tokens maps each bearer token to its rights.
-	Tokens map[string]Permission
+	// GetTokens maps each valid bearer token to its rights. Every request calls it.
+	GetTokens func() map[string]Permission
 	// AllowRemote accepts peers and Host headers other than loopback. It is off by
 	// default because the timing of requests reveals the member's activity even under
 	// TLS; set it only on a network that is as trusted as the node.
@@ -51,7 +51,7 @@ type Service struct {
 
 // New returns the API of options.Node, whose outbox and archives may open later.
 func New(options Options) *Service {
-	s := &Service{options: options, reader: freshReader{nodeView{options.Node, options.Node.Store()}}, guard: newGuard(options)}
+	s := &Service{options: options, reader: freshReader{nodeView{options.Node, options.Node.Store()}}, guard: &guard{options.AllowRemote, options.GetTokens}}
 	for class, limits := range classLimits {
 		s.limiters[class] = httpserver.NewLimiter(limits)
 	}

@@ -21,7 +21,7 @@ func (h statusHandler) getStatus(r *request) error {
 	return h.serveRead(r, h.newLedgerSource(), func() (answer, error) {
 		// The tip is read last, so that an entry which the count omits is at or below it.
 		isCaughtUp, queuedCount := h.checkCaughtUp() == nil, -1
-		if outbox := h.node.Writer(); outbox != nil {
+		if outbox := h.node.Writer(); outbox != nil && h.guard.maySeeActivity(r) {
 			queuedCount = outbox.GetQueuedCount()
 		}
 		tip := h.store.Tip()

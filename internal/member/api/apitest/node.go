@@ -55,7 +55,7 @@ func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
 		n.health.Groups[index].Name = group.Name
 	}
 	_, rotatedKeys := c.Chain.NewMember(n.health.Name, 1)
-	options := api.Options{Node: n, Genesis: genesis, Tokens: map[string]api.Permission{Token: api.PermissionAll}, Keyring: &config.Keyring{
+	options := api.Options{Node: n, Genesis: genesis, GetTokens: getTokens, Keyring: &config.Keyring{
 		SigningKeys: []ed25519.PrivateKey{keys.SigningKey, rotatedKeys.SigningKey},
 		SealKeys:    []*ecdh.PrivateKey{keys.SealKey, rotatedKeys.SealKey}, EntrySecret: keys.EntrySecret,
 	}}
@@ -73,6 +73,10 @@ func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
 	n.Client = must.Get(client.New(n.Server.URL, Token))
 	c.nodes = append(c.nodes, n)
 	return n
+}
+
+func getTokens() map[string]api.Permission {
+	return map[string]api.Permission{Token: api.PermissionAll}
 }
 
 func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring) {
