@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -98,6 +99,8 @@ func addBenchSetupFlags(command *cobra.Command) *benchSetupFlags {
 	flags.Uint64Var(&plan.Seed, "seed", 0, "seed of the schedule (default: random)")
 	flags.IntVar(&plan.OrderingKeyCount, "ordering-keys", plan.OrderingKeyCount, "ordering keys per author")
 	flags.IntVar(&plan.ExternalMemberCount, "external-members", 0, "members at the end of the roster that the benchmark neither runs nor measures")
+	flags.IntVar(&plan.APIMemberCount, "api-members", 0, "number of the busiest authors that post sealed records to each other through the HTTP API")
+	flags.BoolVar(&plan.HasAPIOrderingKey, "api-ordering-key", false, "give all records of each of those authors one ordering key and the same recipients")
 	flags.IntVar(&plan.BurstMemberCount, "burst-members", 0, "members that each submit one more entry in the same second")
 	flags.DurationVar(&plan.BurstOffset, "burst-at", 0, "offset of the burst in the load")
 	flags.DurationVar(&plan.DrainTimeout, "drain-timeout", plan.DrainTimeout, "after the load, end the run if no entry is saved for this long")
@@ -118,38 +121,65 @@ func (f *benchSetupFlags) resolve(command *cobra.Command) (devnet.Shape, bench.P
 
 // benchOutputFlags select the forms of a report.
 type benchOutputFlags struct {
-	isJSON      bool
-	latencyFile string
+	isJSON       bool
+	latencyFile  string
+	memberRanges []devnet.MemberRange
 }
 
 func addBenchOutputFlags(command *cobra.Command) *benchOutputFlags {
 	f := &benchOutputFlags{}
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print the report as one line of JSON")
 	command.Flags().StringVar(&f.latencyFile, "latency-file", "", "write the latency of every entry to this CSV file")
+	command.Flags().Func("member-range", "also report on the members with the roster indices `FIRST-LAST`; may be repeated", func(text string) error {
+		firstText, lastText, _ := strings.Cut(text, "-")
+		first, firstErr := strconv.ParseUint(firstText, 10, 30)
+		last, lastErr := strconv.ParseUint(lastText, 10, 30)
+		if firstErr != nil || lastErr != nil || first > last {
+			return errors.New("expected FIRST-LAST in ascending order, such as 4000-5999")
+		}
+		f.memberRanges = append(f.memberRanges, devnet.MemberRange{First: int(first), Count: int(last - first + 1)})
+		return nil
+	})
 	return f
 }
 
 // printReport prints report and returns an error if it has a wrong answer.
 func (f *benchOutputFlags) printReport(command *cobra.Command, r *bench.Report) (err error) {
+	for _, members := range f.memberRanges {
+		r.AddMemberRange(members)
+	}
 	if f.isJSON {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(r)
 	} else {
-		_, err = fmt.Fprintf(command.OutOrStdout(), `Entries  %d submitted, %d saved, %d rejected, %d lost, %d duplicated, %d altered, %d misordered
-Latency  p50 %.0f ms, p99 %.0f ms, max %.0f ms
-Rounds   %d saved, %d void, at least %d participants, at most %.0f ms between blocks
-Backlog  drained %.0f ms after the longest gap between blocks
-CPU      %.2f cores for %d servers (%s kernel), %.2f cores for %d members
-Traffic  %d bytes up and %d bytes down per member and round
-`,
-			r.Submitted, r.Saved, r.Rejected, r.Lost, r.Duplicated, r.Altered, r.Misordered,
-			r.LatencyP50, r.LatencyP99, r.LatencyMax,
-			r.Blocks, r.VoidRounds, r.MinParticipantCount, r.MaxBlockGap,
-			r.GapDrainDuration,
-			r.ServerCores, r.SampledServers, r.Kernel, r.MemberCores, r.Members,
-			r.UploadBytes, r.DownloadBytes)
+		_, err = fmt.Fprint(command.OutOrStdout(), formatBenchReport(r))
 	}
 	if f.latencyFile != "" {
 		err = errors.Join(err, r.WriteLatencies(f.latencyFile))
 	}
 	return errors.Join(err, r.Err())
+}
+
+func formatBenchReport(r *bench.Report) string {
+	text := fmt.Appendf(nil, `Entries  %d submitted, %d saved, %d rejected, %d lost, %d duplicated, %d altered, %d misordered
+Latency  p50 %.0f ms, p99 %.0f ms, max %.0f ms
+Rounds   %d saved, %d void, at least %d participants, at most %.0f ms between blocks
+Backlog  drained %.0f ms after the longest gap between blocks
+CPU      %.2f cores for %d servers (%s kernel), %.2f cores for %d members
+Traffic  %d bytes up and %d bytes down per member and round, %d changes of worker
+`,
+		r.Submitted, r.Saved, r.Rejected, r.Lost, r.Duplicated, r.Altered, r.Misordered,
+		r.LatencyP50, r.LatencyP99, r.LatencyMax,
+		r.Blocks, r.VoidRounds, r.MinParticipantCount, r.MaxBlockGap,
+		r.GapDrainDuration,
+		r.ServerCores, r.SampledServers, r.Kernel, r.MemberCores, r.Members,
+		r.UploadBytes, r.DownloadBytes, r.WorkerChanges)
+	if r.Delivered+r.Undelivered > 0 {
+		text = fmt.Appendf(text, "Records  %d delivered, %d undelivered, %d misdelivered, p99 %.0f ms, and %.0f ms for the busiest author\n",
+			r.Delivered, r.Undelivered, r.Misdelivered, r.LatencyP99API, r.LatencyP99BusiestAPI)
+	}
+	for _, part := range r.MemberRanges {
+		text = fmt.Appendf(text, "Members  %d-%d: %d saved, p50 %.0f ms, p99 %.0f ms, max %.0f ms\n",
+			part.First, part.Last, part.Saved, part.LatencyP50, part.LatencyP99, part.LatencyMax)
+	}
+	return string(text)
 }

@@ -30,6 +30,10 @@ type Violations struct {
 	// LaggingMembers did not reach the final block. MissingMembers have no result.
 	LaggingMembers int `json:"lagging_members"`
 	MissingMembers int `json:"missing_members"`
+	// Undelivered counts the recipients' inboxes that lack a correct copy of a sealed record.
+	Undelivered int `json:"undelivered"`
+	// Misdelivered records are in another inbox, or have another body, author, ID or height.
+	Misdelivered int `json:"misdelivered"`
 }
 
 // Verdict is the outcome of checking a run against the ledger.
@@ -40,6 +44,8 @@ type Verdict struct {
 	Submitted int `json:"submitted"`
 	Saved     int `json:"saved"`
 	Rejected  int `json:"rejected"`
+	// Delivered counts the correct copies of sealed records in their recipients' inboxes.
+	Delivered int `json:"delivered"`
 	Violations
 	// ForeignEntries are in the ledger with a payload that was not scheduled.
 	ForeignEntries int `json:"foreign_entries"`
@@ -68,7 +74,7 @@ func (r *result) validate(w *workload) error {
 	}
 	return errors.Join(
 		sortByIndex("member", r.Members, w.memberCount, func(m memberRecord) int { return m.Index }),
-		sortByIndex("entry", r.Submissions, len(w.arrivals), func(s submission) int { return s.Index }),
+		sortByIndex("entry", r.Submissions, len(w.arrivals), func(s entryOutcome) int { return s.Index }),
 	)
 }
 
@@ -92,9 +98,11 @@ func (r *result) getLongestLedger() ledgerCopy {
 
 // checkRun compares the schedule and the nodes' answers with the ledger. Payloads,
 // authors and order come from the schedule, never from a node.
-func checkRun(w *workload, r *result) Verdict {
+func checkRun(w *workload, r *result, roster []ledger.Member) Verdict {
 	var verdict Verdict
 	verdict.checkEntries(w, r)
+	verdict.checkRecords(w, r, roster)
+	verdict.Unsubmitted = len(w.arrivals) - verdict.Submitted - verdict.Rejected
 	verdict.checkTips(w, r)
 	return verdict
 }
@@ -113,6 +121,9 @@ func (v *Verdict) checkEntries(w *workload, r *result) {
 	}
 	predecessors := make(map[sequence]predecessor)
 	for _, record := range r.Submissions {
+		if w.isSealed(record.Index) {
+			continue
+		}
 		found, isFound := occurrences[record.Index]
 		if record.IsRejected && !isFound {
 			v.Rejected++
@@ -145,7 +156,6 @@ func (v *Verdict) checkEntries(w *workload, r *result) {
 			predecessors[key] = predecessor{found.position, record.SavedOffset}
 		}
 	}
-	v.Unsubmitted = len(w.arrivals) - v.Submitted - v.Rejected
 }
 
 // findOccurrences returns the first occurrence of each scheduled payload by

@@ -35,7 +35,7 @@ func newCorrectRun() (*workload, *result) {
 	chain := ledgerCopy{FinalHeight: 4}
 	for index, entry := range w.arrivals {
 		id, height, savedOffset := ledger.Hash{1, byte(index)}, uint64(index+1), entry.offset+1250*time.Millisecond
-		r.Submissions = append(r.Submissions, submission{Index: index, ID: id, Position: position{Height: height}, SavedOffset: savedOffset, Attempts: 1})
+		r.Submissions = append(r.Submissions, entryOutcome{Index: index, ID: id, Position: position{Height: height}, SavedOffset: savedOffset, Attempts: 1})
 		chain.Blocks = append(chain.Blocks, blockRecord{
 			Round: height + 1, Hash: ledger.Hash{byte(height)}, ParticipantCount: 2, AdmittedWrites: 8, ArrivalOffset: savedOffset,
 			Entries: []entryRecord{{id, hashPayload(w.generatePayload(index))}},
@@ -65,9 +65,9 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		"other keys swap":    {func(r *result, _ []blockRecord) { swapEntries(r, 1, 2) }, Violations{}},
 		"other authors swap": {func(r *result, _ []blockRecord) { swapEntries(r, 2, 3) }, Violations{}},
 		"rejected": {func(r *result, b []blockRecord) {
-			r.Submissions[0], b[0].Entries = submission{IsRejected: true}, nil
+			r.Submissions[0], b[0].Entries = entryOutcome{IsRejected: true}, nil
 		}, Violations{}},
-		"rejected but saved": {func(r *result, _ []blockRecord) { r.Submissions[0] = submission{IsRejected: true} }, Violations{Altered: 1}},
+		"rejected but saved": {func(r *result, _ []blockRecord) { r.Submissions[0] = entryOutcome{IsRejected: true} }, Violations{Altered: 1}},
 		"same key swap":      {func(r *result, _ []blockRecord) { swapEntries(r, 0, 1) }, Violations{Misordered: 1}},
 		"lost":               {func(_ *result, b []blockRecord) { b[2].Entries = nil }, Violations{Lost: 1}},
 		"duplicate":          {func(_ *result, b []blockRecord) { b[3].Entries = append(b[3].Entries, b[0].Entries[0]) }, Violations{Duplicated: 1}},
@@ -125,10 +125,10 @@ func TestReportFigures(t *testing.T) {
 	expected := &Report{
 		Members: 2, DurationSeconds: 4, Kernel: "portable", Verdict: Verdict{Submitted: 4, Saved: 4, OverlappingOrderedEntries: 1}, Attempts: 4,
 		LatencyP50: 1250, LatencyP99: 3250, LatencyMax: 3250, LatencyP99WithinAllowance: 3250,
-		Blocks: 4, VoidRounds: 2, MinParticipantCount: 1, MaxBlockGap: 3000, DrainDuration: 2250,
+		Blocks: 4, VoidRounds: 2, VoidRoundOffsets: []float64{3.5}, MinParticipantCount: 1, MaxBlockGap: 3000, DrainDuration: 2250,
 		Goodput: 0.64, SavedBySecond: []int{0, 1, 1, 1, 0, 0, 1},
 		ServerCores: 2, SampledServers: 1, ServerMaxResidentBytes: 7, MemberCores: 0.5, UploadBytes: 100, DownloadBytes: 200,
-		workload: w, saved: r.Submissions,
+		workload: w, result: r, saved: r.Submissions,
 	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("report is\n%+v, expected\n%+v", actual, expected)
@@ -143,6 +143,22 @@ func TestLowRateLatencyExcludesFrequentAuthors(t *testing.T) {
 	if err != nil || report.LatencyP99 != 2250 || report.LatencyP99LowRate != 1250 {
 		t.Errorf("newReport returned %+v and error %v, expected a p99 of 2250 ms overall and 1250 ms for member 1", report, err)
 	}
+}
+
+func TestMemberRangeCoversOnlyItsMembers(t *testing.T) {
+	w, r := newCorrectRun()
+	r.Submissions[3].SavedOffset += time.Second
+	r.Members[0].WorkerChangeCount, r.Members[1].WorkerChangeCount = 1, 2
+	report, err := newReport(testConfiguration, w, r, nil)
+	testutil.RequireSuccess(t, err)
+	for first, expected := range []RangeReport{
+		{Saved: 3, LatencyP50: 1250, LatencyP99: 1250, LatencyMax: 1250, MaxBlockGap: 1250, WorkerChanges: 1},
+		{First: 1, Last: 1, Saved: 1, LatencyP50: 2250, LatencyP99: 2250, LatencyMax: 2250, WorkerChanges: 2},
+	} {
+		report.AddMemberRange(devnet.MemberRange{First: first, Count: 1})
+		testutil.RequireEqual(t, "report of the range", report.MemberRanges[first], expected)
+	}
+	testutil.RequireEqual(t, "worker_changes", report.WorkerChanges, 3)
 }
 
 func TestResultVectorAndMerge(t *testing.T) {

@@ -18,9 +18,9 @@ import (
 
 const loadFlags = " --members 5 --rate 5 --duration 2s --seed 1 --round-duration 500ms"
 
-// TestMain runs the test binary as meridian if its first argument is bench.
+// TestMain runs the test binary as meridian if its first argument is bench or member.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "bench" {
+	if len(os.Args) > 1 && (os.Args[1] == "bench" || os.Args[1] == "member") {
 		os.Exit(cli.Run(os.Args[1:]))
 	}
 	m.Run()
@@ -82,7 +82,7 @@ func TestRunFromSeparateCommands(t *testing.T) {
 		w.requireSuccess(err)
 		addresses = append(addresses, address)
 	}
-	w.requireSuccess(w.newCommand("prepare --layout layout" + loadFlags + fmt.Sprintf(strings.Repeat(" --servers %s,%s,%s", 3), addresses...)).Run())
+	w.requireSuccess(w.newCommand("prepare --layout layout --api-members 2" + loadFlags + fmt.Sprintf(strings.Repeat(" --servers %s,%s,%s", 3), addresses...)).Run())
 	const directoryFlags = " --layout layout --data-dir data --results results"
 	for index := range addresses {
 		server := w.newCommand(fmt.Sprintf("server --group %d --index %d", index/3, index%3) + directoryFlags)
@@ -94,7 +94,9 @@ func TestRunFromSeparateCommands(t *testing.T) {
 	w.requireSuccess(first.Start())
 	w.requireSuccess(w.newCommand(members + " --first 3 --count 2 --members-per-process 1").Run())
 	w.requireSuccess(first.Wait())
-	w.requireCorrectRun("report --layout layout results")
+	if report := w.requireCorrectRun("report --layout layout --member-range 0-4 results"); report.Delivered == 0 || report.MemberRanges[0].Saved != report.Saved {
+		t.Errorf("report is %+v, expected delivered records and a member range with all entries", report)
+	}
 
 	if report, err := w.runReport("report --layout layout results/swarm-0-2.members.json"); err == nil || report.MissingMembers != 2 {
 		t.Errorf("partial results give %d missing members and error %v, expected 2 and a failure", report.MissingMembers, err)

@@ -8,10 +8,9 @@ import (
 // backlog. An entry that is saved in its first round never reaches it.
 const maxDrainedAgeRounds = 2
 
-// measureBlockGaps finds the longest wait for a block at the members with a full ledger
-// copy, and returns the offset at which it ended.
-func (r *Report) measureBlockGaps(chains []ledgerCopy) (endOffset time.Duration) {
-	var maxGap time.Duration
+// findLongestGap returns the longest wait for a block in any of chains during a load of
+// loadDuration, and the offset at which it ended.
+func findLongestGap(chains []ledgerCopy, loadDuration time.Duration) (maxGap, endOffset time.Duration) {
 	for _, chain := range chains {
 		var previousOffset time.Duration
 		endGap := func(offset time.Duration) {
@@ -23,10 +22,9 @@ func (r *Report) measureBlockGaps(chains []ledgerCopy) (endOffset time.Duration)
 		for _, block := range chain.Blocks[:chain.FinalHeight] {
 			endGap(block.ArrivalOffset)
 		}
-		endGap(r.workload.plan.Duration)
+		endGap(loadDuration)
 	}
-	r.MaxBlockGap = toMilliseconds(maxGap)
-	return endOffset
+	return maxGap, endOffset
 }
 
 // measureGapDrain finds the first instant from gapEndOffset on at which no entry has been

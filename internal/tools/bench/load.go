@@ -22,24 +22,19 @@ type loadGenerator struct {
 	workload     *workload
 	members      devnet.MemberRange
 	tasks        *errgroup.Group
-	submissions  []submission // complete once tasks has ended
-	pendingCount atomic.Int64 // entries that are neither saved nor rejected
+	submissions  []entryOutcome // complete once tasks has ended
+	pendingCount atomic.Int64   // entries that are neither saved nor rejected
 }
 
 func newLoadGenerator(w *workload, members devnet.MemberRange, tasks *errgroup.Group) *loadGenerator {
-	g := &loadGenerator{workload: w, members: members, tasks: tasks}
-	for index, entry := range w.arrivals {
-		if members.Contains(entry.author) {
-			g.submissions = append(g.submissions, submission{Index: index})
-		}
-	}
+	g := &loadGenerator{workload: w, members: members, tasks: tasks, submissions: w.listSubmissions(members)}
 	g.pendingCount.Store(int64(len(g.submissions)))
 	return g
 }
 
 // startAuthors starts the goroutines. They end without an error when ctx ends.
 func (g *loadGenerator) startAuthors(ctx context.Context, members []*daemon.Member) {
-	queues := make(map[int][]*submission)
+	queues := make(map[int][]*entryOutcome)
 	for index := range g.submissions {
 		record := &g.submissions[index]
 		author := g.workload.arrivals[record.Index].author
@@ -50,7 +45,7 @@ func (g *loadGenerator) startAuthors(ctx context.Context, members []*daemon.Memb
 	}
 }
 
-func (g *loadGenerator) runAuthor(ctx context.Context, member *daemon.Member, queue []*submission) error {
+func (g *loadGenerator) runAuthor(ctx context.Context, member *daemon.Member, queue []*entryOutcome) error {
 	for _, record := range queue {
 		entry := g.workload.arrivals[record.Index]
 		select {
@@ -71,7 +66,7 @@ func (g *loadGenerator) runAuthor(ctx context.Context, member *daemon.Member, qu
 	return nil
 }
 
-func (g *loadGenerator) submitEntry(outbox *writer.Writer, record *submission) error {
+func (g *loadGenerator) submitEntry(outbox *writer.Writer, record *entryOutcome) error {
 	orderingKey := strconv.Itoa(g.workload.arrivals[record.Index].orderingKey)
 	statuses, err := outbox.Submit([]writer.Submission{{
 		IsPublic: true, Body: g.workload.generatePayload(record.Index), IdempotencyKey: strconv.Itoa(record.Index), OrderingKey: orderingKey,
@@ -82,7 +77,7 @@ func (g *loadGenerator) submitEntry(outbox *writer.Writer, record *submission) e
 	return err
 }
 
-func (g *loadGenerator) waitUntilSaved(ctx context.Context, member *daemon.Member, record *submission) error {
+func (g *loadGenerator) waitUntilSaved(ctx context.Context, member *daemon.Member, record *entryOutcome) error {
 	for {
 		changed := member.Changed()
 		status, err := member.Writer().GetStatus(record.ID)

@@ -39,6 +39,41 @@ func (o MemberOptions) validate(setup *Setup) error {
 	return errors.Join(o.Validate(setup.CountMeasuredMembers()), devnet.CheckRange("members-per-process", o.MembersPerProcess, 1, devnet.MaxSwarmSize))
 }
 
+// getStartTime returns the start of the load with a monotonic reading, so that a
+// step of the calendar clock changes no latency.
+func (o MemberOptions) getStartTime(ctx context.Context, waitUntilReady func(context.Context) error) (time.Time, error) {
+	startTime := o.StartTime
+	if o.StartFile != "" {
+		if err := waitUntilReady(ctx); err != nil {
+			return startTime, err
+		}
+		if err := devnet.WaitUntil(ctx, func() bool { return devnet.FileExists(o.StartFile) }); err != nil {
+			return startTime, err
+		}
+		if err := devnet.ReadJSON(o.StartFile, &startTime); err != nil {
+			return startTime, err
+		}
+	}
+	now := time.Now()
+	return now.Add(startTime.Sub(now)), nil
+}
+
+// splitRange returns the members of each process. An API member has its own.
+func (o MemberOptions) splitRange(w *workload) (parts []devnet.MemberRange) {
+	first := o.First
+	addSwarms := func(end int) {
+		parts = append(parts, devnet.MemberRange{First: first, Count: end - first}.Split(o.MembersPerProcess)...)
+	}
+	for _, member := range slices.Sorted(slices.Values(w.apiMembers)) {
+		if o.Contains(member) {
+			addSwarms(member)
+			parts, first = append(parts, devnet.MemberRange{First: member, Count: 1}), member+1
+		}
+	}
+	addSwarms(o.First + o.Count)
+	return parts
+}
+
 // RunMembers runs a range of members until the whole load of all machines is saved
 // or stalls, and writes one result file to ResultDirectory.
 func RunMembers(ctx context.Context, setup *Setup, options MemberOptions) error {
@@ -48,9 +83,11 @@ func RunMembers(ctx context.Context, setup *Setup, options MemberOptions) error 
 	if err := os.MkdirAll(options.ResultDirectory, 0o700); err != nil {
 		return err
 	}
-	run := runSwarm
-	if options.Count > options.MembersPerProcess {
+	run, w := runSwarm, setup.newWorkload(time.Time{})
+	if len(options.splitRange(w)) > 1 {
 		run = runMemberProcesses
+	} else if w.isAPIMember(options.First) {
+		run = runAPIMember
 	}
 	record, err := run(ctx, setup, options)
 	if err != nil {
@@ -97,7 +134,7 @@ func newMemberProcesses(setup *Setup, options MemberOptions) (processes devnet.P
 	if options.StartFile != "" {
 		startFlag = "--start-file=" + options.StartFile
 	}
-	for _, part := range options.Split(options.MembersPerProcess) {
+	for _, part := range options.splitRange(setup.newWorkload(time.Time{})) {
 		processes = append(processes, &devnet.Process{
 			Name:    part.GetName(),
 			LogFile: filepath.Join(options.DataDirectory, "logs", part.GetName()+".log"),

@@ -12,46 +12,69 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// observer decides from one member's ledger when a run is over. Every process knows
+// drainProgress decides from the ledger when a run is over. Every process knows
 // the whole schedule, so all of them find the same final block without a control
 // channel, and no member leaves while another still needs participants.
+type drainProgress struct {
+	workload      *workload
+	unsaved       map[ledger.Hash]int // by payload hash
+	lastLoadRound uint64
+	// progressOffset is the end of the load, or the latest save after it.
+	progressOffset time.Duration
+}
+
+func newDrainProgress(w *workload, configuration *ledger.Configuration) *drainProgress {
+	p := &drainProgress{w, w.indexPayloads(), configuration.RoundAt(w.getEndTime()), w.plan.Duration}
+	for _, member := range w.apiMembers {
+		p.unsaved[hashPayload(w.generateEndMarker(member))] = -1
+	}
+	return p
+}
+
+func (p *drainProgress) addPayload(payload []byte) {
+	unsavedCount := len(p.unsaved)
+	delete(p.unsaved, hashPayload(payload))
+	if len(p.unsaved) < unsavedCount {
+		p.progressOffset = max(p.progressOffset, time.Since(p.workload.startTime))
+	}
+}
+
+// isFinalRound reports whether round follows the load and leaves no entry unsaved.
+func (p *drainProgress) isFinalRound(round uint64) bool {
+	return len(p.unsaved) == 0 && round >= p.lastLoadRound
+}
+
+// getStallTimeout returns the time until no entry will have been saved for DrainTimeout.
+func (p *drainProgress) getStallTimeout() time.Duration {
+	return p.progressOffset + p.workload.plan.DrainTimeout - time.Since(p.workload.startTime)
+}
+
+// observer follows the ledger copy of one member of a swarm.
 type observer struct {
 	workload       *workload
 	member         *daemon.Member
-	unsaved        map[ledger.Hash]int // by payload hash
-	arrivalOffsets []time.Duration     // by height-1
-	finalHeight    uint64              // the last block read
+	arrivalOffsets []time.Duration // by height-1
+	finalHeight    uint64          // the last block read
 }
 
-func newObserver(w *workload, member *daemon.Member) *observer {
-	return &observer{workload: w, member: member, unsaved: w.indexPayloads()}
-}
-
-// waitUntilDrained reads blocks up to the first one that follows the load and
-// leaves no entry unsaved, or until no entry was saved for DrainTimeout.
+// waitUntilDrained reads blocks up to the final one, or until the run stalls.
 func (o *observer) waitUntilDrained(ctx context.Context) error {
-	w, blocks := o.workload, o.member.Store()
-	lastLoadRound := blocks.Tip().Configuration.RoundAt(w.getEndTime())
-	progressOffset := w.plan.Duration
+	blocks := o.member.Store()
+	progress := newDrainProgress(o.workload, blocks.Tip().Configuration)
 	for {
 		changed := o.member.Changed()
 		for o.finalHeight < blocks.Tip().Height {
 			o.finalHeight++
-			offset := time.Since(w.startTime)
-			o.arrivalOffsets = append(o.arrivalOffsets, offset)
+			o.arrivalOffsets = append(o.arrivalOffsets, time.Since(o.workload.startTime))
 			block, err := blocks.ReadBlock(o.finalHeight)
 			if err != nil {
 				return fmt.Errorf("read block %d: %w", o.finalHeight, err)
 			}
-			o.logBlock(&block.Header)
-			unsavedCount := len(o.unsaved)
+			o.logBlock(&block.Header, len(progress.unsaved))
 			for _, entry := range block.Entries {
-				delete(o.unsaved, hashPayload(entry.Payload))
+				progress.addPayload(entry.Payload)
 			}
-			if len(o.unsaved) < unsavedCount {
-				progressOffset = max(progressOffset, offset)
-			}
-			if len(o.unsaved) == 0 && block.Header.Round >= lastLoadRound {
+			if progress.isFinalRound(block.Header.Round) {
 				return nil
 			}
 		}
@@ -59,17 +82,17 @@ func (o *observer) waitUntilDrained(ctx context.Context) error {
 		case <-changed:
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-time.After(progressOffset + w.plan.DrainTimeout - time.Since(w.startTime)):
+		case <-time.After(progress.getStallTimeout()):
 			return nil
 		}
 	}
 }
 
 // logBlock writes the course of the run to the log of the member process.
-func (o *observer) logBlock(header *ledger.Header) {
+func (o *observer) logBlock(header *ledger.Header, unsavedCount int) {
 	delay := time.Since(o.member.Store().Tip().Configuration.RoundStart(header.Round))
 	slog.Info("block", "round", header.Round, "delay_ms", delay.Milliseconds(), "participants", header.ParticipantCount,
-		"table", header.Table, "stride", 1<<header.StrideShift, "allowance", header.Admission.Allowance, "unsaved", len(o.unsaved))
+		"table", header.Table, "stride", 1<<header.StrideShift, "allowance", header.Admission.Allowance, "unsaved", unsavedCount)
 }
 
 // waitUntilChainStops returns once member has received no block for two rounds and

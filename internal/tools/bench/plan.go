@@ -22,10 +22,11 @@ import (
 )
 
 const (
-	formatVersion = 1
-	planFileName  = "plan.json"
-	maxEntryCount = 2_000_000
-	maxDuration   = 24 * time.Hour
+	formatVersion     = 1
+	planFileName      = "plan.json"
+	maxEntryCount     = 2_000_000
+	maxAPIMemberCount = 100
+	maxDuration       = 24 * time.Hour
 )
 
 // Plan defines the load. Every process derives the same schedule from it.
@@ -46,6 +47,11 @@ type Plan struct {
 	// ExternalMemberCount members at the end of the roster are neither run nor
 	// measured. Another program may run them.
 	ExternalMemberCount int `json:"external_member_count,omitempty"`
+	// The APIMemberCount busiest authors each run as a `meridian member` process, and post
+	// sealed records to each other through its HTTP API.
+	APIMemberCount int `json:"api_member_count,omitempty"`
+	// HasAPIOrderingKey gives all records of such an author one ordering key and the same recipients.
+	HasAPIOrderingKey bool `json:"has_api_ordering_key,omitempty"`
 }
 
 // DefaultPlan returns one minute of peak load with seed 0.
@@ -56,7 +62,7 @@ func DefaultPlan() Plan {
 // Validate checks the plan for a roster of memberCount.
 func (p Plan) Validate(memberCount int) error {
 	return errors.Join(
-		checkVersion(p.Version),
+		checkVersion(p.Version), p.checkAPIMembers(memberCount),
 		devnet.CheckRange("duration", p.Duration, time.Second, maxDuration),
 		devnet.CheckRange("rate", p.Rate, 0, math.Floor(maxEntryCount/max(p.Duration.Seconds(), 1))),
 		devnet.CheckRange("ordering-keys", p.OrderingKeyCount, 1, 1<<30),
@@ -65,6 +71,13 @@ func (p Plan) Validate(memberCount int) error {
 		devnet.CheckRange("burst-at", p.BurstOffset, 0, max(p.Duration-time.Second, 0)),
 		devnet.CheckRange("drain-timeout", p.DrainTimeout, time.Second, maxDuration),
 	)
+}
+
+func (p Plan) checkAPIMembers(memberCount int) error {
+	if p.APIMemberCount == 0 && !p.HasAPIOrderingKey {
+		return nil
+	}
+	return devnet.CheckRange("api-members", p.APIMemberCount, 2, min(memberCount-p.ExternalMemberCount-2, maxAPIMemberCount))
 }
 
 func checkVersion(version int) error {
@@ -83,6 +96,10 @@ type Setup struct {
 // CountMeasuredMembers returns the number of members that the benchmark runs.
 func (s *Setup) CountMeasuredMembers() int {
 	return s.Shape.GetRosterSize() - s.Plan.ExternalMemberCount
+}
+
+func (s *Setup) newWorkload(startTime time.Time) *workload {
+	return newWorkload(s.Plan, s.CountMeasuredMembers(), startTime)
 }
 
 // Prepare writes a setup to directory for servers with the given host:port

@@ -33,15 +33,22 @@ type Report struct {
 	LatencyMax                float64 `json:"latency_max_ms"`
 	LatencyP99WithinAllowance float64 `json:"latency_p99_within_allowance_ms"`
 	LatencyP99LowRate         float64 `json:"latency_p99_low_rate_ms"`
+	LatencyP99API             float64 `json:"latency_p99_api_ms,omitempty"`
+	LatencyP99BusiestAPI      float64 `json:"latency_p99_busiest_api_ms,omitempty"`
 
-	Blocks              int     `json:"blocks"`
-	VoidRounds          int     `json:"void_rounds"`
-	MinParticipantCount int     `json:"min_participant_count"`
-	MaxBlockGap         float64 `json:"max_block_gap_ms"`
-	GapDrainDuration    float64 `json:"gap_drain_ms"`
-	DrainDuration       float64 `json:"drain_ms"`
-	Goodput             float64 `json:"goodput_per_second"`
-	SavedBySecond       []int   `json:"saved_by_second"`
+	WorkerChanges int `json:"worker_changes"`
+	// MemberRanges has the results of AddMemberRange.
+	MemberRanges []RangeReport `json:"member_ranges,omitempty"`
+
+	Blocks              int       `json:"blocks"`
+	VoidRounds          int       `json:"void_rounds"`
+	VoidRoundOffsets    []float64 `json:"void_round_offsets_s,omitempty"`
+	MinParticipantCount int       `json:"min_participant_count"`
+	MaxBlockGap         float64   `json:"max_block_gap_ms"`
+	GapDrainDuration    float64   `json:"gap_drain_ms"`
+	DrainDuration       float64   `json:"drain_ms"`
+	Goodput             float64   `json:"goodput_per_second"`
+	SavedBySecond       []int     `json:"saved_by_second"`
 
 	ServerCores            float64 `json:"server_cores"`
 	SampledServers         int     `json:"sampled_servers"`
@@ -52,7 +59,8 @@ type Report struct {
 	DownloadBytes          uint64  `json:"download_bytes_per_member_round"`
 
 	workload *workload
-	saved    []submission // the entries that were reported as saved
+	result   *result
+	saved    []entryOutcome // the entries that were reported as saved
 }
 
 // ComputeReport merges the result and sample files at or below paths and checks the
@@ -72,7 +80,7 @@ func ComputeReport(setup *Setup, paths []string) (*Report, error) {
 			return nil, err
 		}
 	}
-	return newReport(setup.Genesis.Configuration, newWorkload(setup.Plan, setup.CountMeasuredMembers(), merged.StartTime), merged, servers)
+	return newReport(setup.Genesis.Configuration, setup.newWorkload(merged.StartTime), merged, servers)
 }
 
 func newReport(configuration *ledger.Configuration, w *workload, merged *result, servers []*serverUsage) (*Report, error) {
@@ -81,7 +89,7 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 	}
 	r := &Report{
 		Members: w.memberCount, Rate: w.plan.Rate, DurationSeconds: w.plan.Duration.Seconds(), Seed: w.plan.Seed,
-		Verdict: checkRun(w, merged), workload: w,
+		Verdict: checkRun(w, merged, configuration.Members), workload: w, result: merged,
 	}
 	for _, record := range merged.Submissions {
 		r.Attempts += record.Attempts
@@ -95,7 +103,9 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 		r.saved = append(r.saved, record)
 	}
 	admittedRate := r.measureBlocks(configuration, merged.getLongestLedger())
-	r.measureGapDrain(r.measureBlockGaps(merged.Ledgers), configuration.Parameters.RoundDuration)
+	maxGap, gapEndOffset := findLongestGap(merged.Ledgers, w.plan.Duration)
+	r.MaxBlockGap = toMilliseconds(maxGap)
+	r.measureGapDrain(gapEndOffset, configuration.Parameters.RoundDuration)
 	r.measureLatency(admittedRate)
 	r.measureGoodput()
 	r.measureMembers(merged)
@@ -103,7 +113,7 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 	return r, nil
 }
 
-func (r *Report) getLatency(record submission) time.Duration {
+func (r *Report) getLatency(record entryOutcome) time.Duration {
 	return record.SavedOffset - r.workload.arrivals[record.Index].offset
 }
 
@@ -112,6 +122,7 @@ func (r *Report) getLatency(record submission) time.Duration {
 func (r *Report) measureBlocks(configuration *ledger.Configuration, chain ledgerCopy) (admittedRate float64) {
 	firstRound, lastRound := configuration.RoundAt(r.workload.startTime)+1, configuration.RoundAt(r.workload.getEndTime())
 	var admittedWrites float64
+	hasBlock := make(map[uint64]bool)
 	for _, block := range chain.Blocks[:chain.FinalHeight] {
 		if block.Round < firstRound {
 			continue
@@ -119,10 +130,15 @@ func (r *Report) measureBlocks(configuration *ledger.Configuration, chain ledger
 		if r.Blocks++; r.Blocks == 1 || block.ParticipantCount < r.MinParticipantCount {
 			r.MinParticipantCount = block.ParticipantCount
 		}
-		lastRound = max(lastRound, block.Round)
+		lastRound, hasBlock[block.Round] = max(lastRound, block.Round), true
 		admittedWrites += block.AdmittedWrites
 	}
 	r.VoidRounds = int(lastRound+1-firstRound) - r.Blocks
+	for round := firstRound; round <= configuration.RoundAt(r.workload.getEndTime()); round++ {
+		if !hasBlock[round] {
+			r.VoidRoundOffsets = append(r.VoidRoundOffsets, roundToThousandths(configuration.RoundStart(round).Sub(r.workload.startTime).Seconds()))
+		}
+	}
 	return admittedWrites / float64(max(r.Blocks, 1)) / configuration.Parameters.RoundDuration.Seconds()
 }
 
@@ -131,19 +147,15 @@ func (r *Report) measureLatency(admittedRate float64) {
 	for _, entry := range r.workload.arrivals {
 		entryCounts[entry.author]++
 	}
-	var all, withinAllowance, lowRate []time.Duration
-	for _, record := range r.saved {
-		all = append(all, r.getLatency(record))
-		entryCount := entryCounts[r.workload.arrivals[record.Index].author]
-		if entryCount < lowRateLimit*r.DurationSeconds {
-			lowRate = append(lowRate, r.getLatency(record))
-		}
-		if entryCount <= admittedRate*r.DurationSeconds {
-			withinAllowance = append(withinAllowance, r.getLatency(record))
-		}
+	all := r.listLatencies(func(arrival) bool { return true })
+	lowRate := r.listLatencies(func(entry arrival) bool { return entryCounts[entry.author] < lowRateLimit*r.DurationSeconds })
+	withinAllowance := r.listLatencies(func(entry arrival) bool { return entryCounts[entry.author] <= admittedRate*r.DurationSeconds })
+	r.LatencyP50, r.LatencyP99, r.LatencyMax = ComputePercentile(all, 50), ComputePercentile(all, 99), ComputePercentile(all, 100)
+	r.LatencyP99WithinAllowance, r.LatencyP99LowRate = ComputePercentile(withinAllowance, 99), ComputePercentile(lowRate, 99)
+	if w := r.workload; len(w.apiMembers) > 0 {
+		r.LatencyP99API = ComputePercentile(r.listLatencies(func(entry arrival) bool { return w.isAPIMember(entry.author) }), 99)
+		r.LatencyP99BusiestAPI = ComputePercentile(r.listLatencies(func(entry arrival) bool { return entry.author == w.apiMembers[0] }), 99)
 	}
-	r.LatencyP50, r.LatencyP99, r.LatencyMax = computePercentile(all, 50), computePercentile(all, 99), computePercentile(all, 100)
-	r.LatencyP99WithinAllowance, r.LatencyP99LowRate = computePercentile(withinAllowance, 99), computePercentile(lowRate, 99)
 }
 
 func (r *Report) measureGoodput() {
@@ -165,6 +177,7 @@ func (r *Report) measureMembers(merged *result) {
 		roundCount += member.SentRoundCount
 		uploadBytes += member.UploadBytes
 		downloadBytes += member.DownloadBytes
+		r.WorkerChanges += member.WorkerChangeCount
 		if member.IsLate {
 			r.LateMembers++
 		}
@@ -199,9 +212,9 @@ func (r *Report) WriteLatencies(path string) error {
 	return vfs.WriteFileAtomically(path, table.Bytes(), 0o644)
 }
 
-// computePercentile sorts values and returns the nearest-rank percentile in
+// ComputePercentile sorts values and returns the nearest-rank percentile in
 // milliseconds, or 0 if there are none.
-func computePercentile(values []time.Duration, percent int) float64 {
+func ComputePercentile(values []time.Duration, percent int) float64 {
 	if len(values) == 0 {
 		return 0
 	}

@@ -24,12 +24,16 @@ type result struct {
 	LedgerID    ledger.Hash    `json:"ledger_id"`
 	StartTime   time.Time      `json:"start_time"`
 	Members     []memberRecord `json:"members"`
-	Submissions []submission   `json:"submissions"`
+	Submissions []entryOutcome `json:"submissions"`
 	Ledgers     []ledgerCopy   `json:"ledgers"`
 	// CPUSeconds is the sum over the processes during the load, and
 	// MaxResidentBytes the largest peak of one process.
 	CPUSeconds       float64 `json:"cpu_seconds"`
 	MaxResidentBytes int64   `json:"max_resident_bytes"`
+}
+
+func newResult(setup *Setup, startTime time.Time, memberCount int) *result {
+	return &result{Version: formatVersion, LedgerID: setup.Genesis.LedgerID(), StartTime: startTime, Members: make([]memberRecord, memberCount)}
 }
 
 // memberRecord is a member's final tip and its traffic during the load.
@@ -41,10 +45,21 @@ type memberRecord struct {
 	SentRoundCount uint64      `json:"sent_rounds"`
 	UploadBytes    uint64      `json:"upload_bytes"`
 	DownloadBytes  uint64      `json:"download_bytes"`
+	// WorkerChangeCount is the sum over the three groups.
+	WorkerChangeCount int `json:"worker_changes,omitempty"`
+	// Inbox is that of an API member, in order.
+	Inbox []receivedRecord `json:"inbox,omitempty"`
 }
 
-// submission is what an author's node answered about one scheduled entry.
-type submission struct {
+type receivedRecord struct {
+	ID       ledger.Hash `json:"id"`
+	Author   string      `json:"author"`
+	BodyHash ledger.Hash `json:"body_hash"`
+	Height   uint64      `json:"height"`
+}
+
+// entryOutcome is what an author's node answered about one scheduled entry.
+type entryOutcome struct {
 	Index      int         `json:"index"`
 	IsRejected bool        `json:"is_rejected,omitempty"` // the outbox was full
 	ID         ledger.Hash `json:"id"`
@@ -53,6 +68,8 @@ type submission struct {
 	SavedOffset time.Duration `json:"saved_offset_ns"`
 	Attempts    int           `json:"attempts"`
 	Collisions  int           `json:"collisions"`
+	// EntryIDs are the entries that hold a saved sealed record.
+	EntryIDs []ledger.Hash `json:"entry_ids,omitempty"`
 }
 
 type position struct {
@@ -66,6 +83,7 @@ func (p position) isBefore(other position) bool {
 
 // ledgerCopy is a checker member's whole chain, read back from its disk.
 type ledgerCopy struct {
+	Member int `json:"member,omitempty"`
 	// Blocks[i] has height i+1.
 	Blocks []blockRecord `json:"blocks"`
 	// FinalHeight is the last block of the run. Members leave after it.

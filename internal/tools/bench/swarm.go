@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/daemon"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/ledger"
 )
 
 // observerRetainBlocks is the retention of a process's first member, whose store
@@ -23,7 +25,7 @@ type swarmRun struct {
 	swarm    *devnet.Swarm
 	workload *workload
 	observer *observer
-	result   result
+	result   *result
 }
 
 func runSwarm(ctx context.Context, setup *Setup, options MemberOptions) (_ *result, err error) {
@@ -35,17 +37,16 @@ func runSwarm(ctx context.Context, setup *Setup, options MemberOptions) (_ *resu
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.swarm.Close()) }()
-	startTime, err := r.getStartTime(ctx, options)
+	startTime, err := options.getStartTime(ctx, r.swarm.WaitUntilReady)
 	if err != nil {
 		return nil, err
 	}
-	r.workload = newWorkload(setup.Plan, setup.CountMeasuredMembers(), startTime)
-	r.observer = newObserver(r.workload, r.swarm.Members[0])
-	r.result = result{Version: formatVersion, LedgerID: setup.Genesis.LedgerID(), StartTime: startTime, Members: make([]memberRecord, options.Count)}
+	r.workload, r.result = setup.newWorkload(startTime), newResult(setup, startTime, options.Count)
+	r.observer = &observer{workload: r.workload, member: r.swarm.Members[0]}
 	if err := r.runLoad(ctx); err != nil {
 		return nil, err
 	}
-	return &r.result, r.recordLedgers(ctx)
+	return r.result, r.recordLedgers(ctx)
 }
 
 // isChecker reports whether the member with a roster index keeps the whole ledger.
@@ -61,25 +62,6 @@ func (r *swarmRun) getRetainBlocks(index int) uint64 {
 		return observerRetainBlocks
 	}
 	return devnet.SwarmRetainBlocks
-}
-
-// getStartTime returns the start of the load with a monotonic reading, so that a
-// step of the calendar clock changes no latency.
-func (r *swarmRun) getStartTime(ctx context.Context, options MemberOptions) (time.Time, error) {
-	startTime := options.StartTime
-	if options.StartFile != "" {
-		if err := r.swarm.WaitUntilReady(ctx); err != nil {
-			return startTime, err
-		}
-		if err := devnet.WaitUntil(ctx, func() bool { return devnet.FileExists(options.StartFile) }); err != nil {
-			return startTime, err
-		}
-		if err := devnet.ReadJSON(options.StartFile, &startTime); err != nil {
-			return startTime, err
-		}
-	}
-	now := time.Now()
-	return now.Add(startTime.Sub(now)), nil
 }
 
 // runLoad submits the members' entries and returns once the run is over.
@@ -121,7 +103,7 @@ func (r *swarmRun) measureUsage(ctx context.Context) error {
 			SentRoundCount: health.SentRoundCount, UploadBytes: health.UploadBytes, DownloadBytes: health.DownloadBytes,
 		}
 	}
-	if err := devnet.SleepUntil(ctx, r.workload.getEndTime()); err != nil {
+	if err := r.countWorkerChanges(ctx); err != nil {
 		return err
 	}
 	final := sampleUsage()
@@ -135,30 +117,50 @@ func (r *swarmRun) measureUsage(ctx context.Context) error {
 	return nil
 }
 
+// countWorkerChanges samples each member's workers once per round until the load ends.
+func (r *swarmRun) countWorkerChanges(ctx context.Context) error {
+	workers := make([][ledger.GroupCount]string, len(r.swarm.Members))
+	for offset := time.Duration(0); offset < r.setup.Plan.Duration; offset += r.setup.Shape.Parameters.RoundDuration {
+		if err := devnet.SleepUntil(ctx, r.workload.startTime.Add(offset)); err != nil {
+			return err
+		}
+		for index, member := range r.swarm.Members {
+			for group, health := range member.GetHealth().Groups {
+				previous := &workers[index][group]
+				if *previous != "" && health.Worker != "" && health.Worker != *previous {
+					r.result.Members[index].WorkerChangeCount++
+				}
+				*previous = cmp.Or(health.Worker, *previous)
+			}
+		}
+	}
+	return devnet.SleepUntil(ctx, r.workload.getEndTime())
+}
+
 // recordLedgers records every member's tip and the checkers' whole chains. Checkers
 // stay until the chain stops for lack of participants, so that their copies reach
 // the tips that other processes record later.
 func (r *swarmRun) recordLedgers(ctx context.Context) error {
-	var checkers []*daemon.Member
+	var checkers []int // offsets in the swarm
 	for offset, member := range r.swarm.Members {
 		tip, record := member.Store().Tip(), &r.result.Members[offset]
 		record.Height, record.Hash = tip.Height, tip.Hash
 		if r.isChecker(record.Index) {
-			checkers = append(checkers, member)
+			checkers = append(checkers, offset)
 		}
 	}
 	if err := r.swarm.CloseMembers(func(offset int) bool { return !r.isChecker(r.members.First + offset) }); err != nil || len(checkers) == 0 {
 		return err
 	}
-	if err := waitUntilChainStops(ctx, checkers[0], r.setup.Plan.DrainTimeout); err != nil {
+	if err := waitUntilChainStops(ctx, r.swarm.Members[checkers[0]], r.setup.Plan.DrainTimeout); err != nil {
 		return err
 	}
-	for _, checker := range checkers {
-		blocks, err := readLedger(r.setup.Genesis, checker.Store(), r.observer.arrivalOffsets)
+	for _, offset := range checkers {
+		blocks, err := readLedger(r.setup.Genesis, r.swarm.Members[offset].Store(), r.observer.arrivalOffsets)
 		if err != nil {
 			return err
 		}
-		r.result.Ledgers = append(r.result.Ledgers, ledgerCopy{blocks, min(r.observer.finalHeight, uint64(len(blocks)))})
+		r.result.Ledgers = append(r.result.Ledgers, ledgerCopy{r.members.First + offset, blocks, min(r.observer.finalHeight, uint64(len(blocks)))})
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
 
@@ -23,6 +24,7 @@ type workload struct {
 	memberCount int
 	startTime   time.Time
 	arrivals    []arrival // sorted by offset
+	apiMembers  []int     // by rank
 }
 
 func newWorkload(plan Plan, memberCount int, startTime time.Time) *workload {
@@ -30,6 +32,7 @@ func newWorkload(plan Plan, memberCount int, startTime time.Time) *workload {
 	random := rand.New(rand.NewChaCha8(ledger.ComputeHash("bench/schedule", fmt.Append(nil, plan.Seed))))
 	// rand.Zipf requires an exponent above 1, so the distribution is inverted here.
 	authorsByRank := random.Perm(memberCount)
+	w.apiMembers = selectAPIMembers(authorsByRank, plan.APIMemberCount)
 	cumulativeWeights, totalWeight := make([]float64, memberCount), 0.0
 	for rank := range cumulativeWeights {
 		totalWeight += 1 / float64(rank+1)
@@ -49,11 +52,26 @@ func newWorkload(plan Plan, memberCount int, startTime time.Time) *workload {
 
 func (w *workload) getEndTime() time.Time { return w.startTime.Add(w.plan.Duration) }
 
+func (w *workload) isSealed(index int) bool { return w.isAPIMember(w.arrivals[index].author) }
+
+// listSubmissions returns an empty outcome for each entry of members.
+func (w *workload) listSubmissions(members devnet.MemberRange) (outcomes []entryOutcome) {
+	for index, entry := range w.arrivals {
+		if members.Contains(entry.author) {
+			outcomes = append(outcomes, entryOutcome{Index: index})
+		}
+	}
+	return outcomes
+}
+
 // generatePayload returns the random payload of an entry. It depends on the start
 // time, so a repeated seed repeats the schedule but never a payload.
 func (w *workload) generatePayload(index int) []byte {
-	payload := make([]byte, ledger.MaxPayloadSize)
 	seed := ledger.ComputeHash("bench/payload", fmt.Appendf(nil, "%d/%d/%d", w.plan.Seed, w.startTime.UnixNano(), index))
+	if w.isSealed(index) {
+		return generateEvent(rand.New(rand.NewChaCha8(seed)), w.startTime.Add(w.arrivals[index].offset))
+	}
+	payload := make([]byte, ledger.MaxPayloadSize)
 	_, _ = rand.NewChaCha8(seed).Read(payload) // ChaCha8.Read never fails.
 	return payload
 }
@@ -62,11 +80,13 @@ func hashPayload(payload []byte) ledger.Hash {
 	return ledger.ComputeHash("bench/payload-hash", payload)
 }
 
-// indexPayloads maps the hash of every scheduled payload to its entry's index.
+// indexPayloads maps the hash of every public payload to its entry's index.
 func (w *workload) indexPayloads() map[ledger.Hash]int {
 	indices := make(map[ledger.Hash]int, len(w.arrivals))
 	for index := range w.arrivals {
-		indices[hashPayload(w.generatePayload(index))] = index
+		if !w.isSealed(index) {
+			indices[hashPayload(w.generatePayload(index))] = index
+		}
 	}
 	return indices
 }

@@ -183,7 +183,7 @@ func (c *Cluster) addMembers() error {
 func (c *Cluster) addSwarms() error {
 	for _, members := range (MemberRange{c.Shape.MemberCount, c.Shape.SwarmMemberCount}).Split(MaxSwarmSize) {
 		directory := filepath.Join(c.Directory, members.GetName())
-		if err := os.RemoveAll(getReadyPath(directory)); err != nil {
+		if err := os.RemoveAll(GetReadyPath(directory)); err != nil {
 			return err
 		}
 		c.Swarms = append(c.Swarms, c.newProcess(members.GetName(), "swarm", "--layout", c.Directory, "--data-dir", directory,

@@ -35,7 +35,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	err := c.ListProcesses().WaitUntil(ctx, func() bool {
 		members = slices.DeleteFunc(members, func(member *Member) bool { return !member.IsRunning() || hasAdvanced(member) })
 		swarms = slices.DeleteFunc(swarms, func(swarm *Process) bool {
-			return !swarm.IsRunning() || FileExists(getReadyPath(filepath.Join(c.Directory, swarm.Name)))
+			return !swarm.IsRunning() || FileExists(GetReadyPath(filepath.Join(c.Directory, swarm.Name)))
 		})
 		return len(members)+len(swarms) == 0
 	})

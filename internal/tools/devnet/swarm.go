@@ -72,8 +72,8 @@ type Swarm struct {
 	directory string
 }
 
-// getReadyPath returns the file that the swarm in dataDirectory creates once it is ready.
-func getReadyPath(dataDirectory string) string { return filepath.Join(dataDirectory, "ready") }
+// GetReadyPath returns the file that the swarm in dataDirectory creates once it is ready.
+func GetReadyPath(dataDirectory string) string { return filepath.Join(dataDirectory, "ready") }
 
 // StartSwarm starts the members that options select. They log warnings and errors
 // to standard error.
@@ -81,7 +81,7 @@ func (l *Layout) StartSwarm(options SwarmOptions) (*Swarm, error) {
 	if err := options.Validate(l.Shape.GetRosterSize()); err != nil {
 		return nil, err
 	}
-	if err := os.RemoveAll(getReadyPath(options.DataDirectory)); err != nil {
+	if err := os.RemoveAll(GetReadyPath(options.DataDirectory)); err != nil {
 		return nil, err
 	}
 	if options.Count == 1 {
@@ -127,7 +127,7 @@ func (s *Swarm) forEachMember(action func(offset int) error) error {
 }
 
 // WaitUntilReady waits until every member has verified a block and is writable,
-// then creates the file of getReadyPath.
+// then creates the file of GetReadyPath.
 func (s *Swarm) WaitUntilReady(ctx context.Context) error {
 	pending := slices.Clone(s.Members)
 	err := WaitUntil(ctx, func() bool {
@@ -139,7 +139,7 @@ func (s *Swarm) WaitUntilReady(ctx context.Context) error {
 	if err := errors.Join(err, s.GetFailure()); err != nil {
 		return fmt.Errorf("%d members are not writable: %w", len(pending), err)
 	}
-	return os.WriteFile(getReadyPath(s.directory), nil, 0o600)
+	return os.WriteFile(GetReadyPath(s.directory), nil, 0o600)
 }
 
 // GetFailure returns the error of the first member that has failed, if any.
