@@ -24,10 +24,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/tools/bench"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/internal/transport"
+	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
 )
 
@@ -38,6 +40,8 @@ const layoutTimeout = time.Minute
 type mode struct {
 	strategy               dishonest.Strategy
 	isAccepted, isRejected bool
+	// timings, if any, are assigned to the members in turn.
+	timings []timing
 }
 
 var modes = map[string]mode{
@@ -48,6 +52,22 @@ var modes = map[string]mode{
 	"bad-decoys":     {strategy: dishonest.SendBadDecoy, isRejected: true},
 	"garbage-decoys": {strategy: dishonest.SendGarbageDecoys, isAccepted: true},
 	"false-counts":   {strategy: dishonest.ClaimFullAllowance, isAccepted: true},
+	"stale":          newUntimelyMode(timingStale),
+	"late":           newUntimelyMode(timingLate),
+	"partial":        newUntimelyMode(timingPartial),
+	"untimely":       newUntimelyMode(timingStale, timingLate, timingPartial),
+}
+
+func newUntimelyMode(timings ...timing) mode {
+	return mode{strategy: dishonest.SendHonestly, isRejected: true, timings: timings}
+}
+
+// newHost returns the host of the member with a roster index.
+func (m mode) newHost(sockets node.Host, tip ledger.Tip, index int) *dishonest.Host {
+	if len(m.timings) > 0 {
+		sockets = &untimelyHost{Host: sockets, configuration: tip.Configuration, timing: m.timings[index%len(m.timings)]}
+	}
+	return dishonest.NewHost(sockets, tip, index, m.strategy)
 }
 
 const modeUsage = `one of:
@@ -57,7 +77,11 @@ jam             well-formed random writes
 bad-proofs      count proofs that fail verification
 bad-decoys      decoys that fail the audit
 garbage-decoys  well-formed decoys that hold no attempt
-false-counts    claims of the full allowance, without writes`
+false-counts    claims of the full allowance, without writes
+stale           headers of a closed round and an old height, on all connections
+late            late parts after the deadline, on all connections
+partial         early parts only, on all connections
+untimely        stale, late or partial, by member`
 
 func main() {
 	var members devnet.MemberRange
@@ -88,8 +112,8 @@ func loadSetup(ctx context.Context, directory string) (setup *bench.Setup, err e
 func runMembers(layoutDirectory, modeName string, members devnet.MemberRange) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	strategy := modes[modeName].strategy
-	if strategy == nil {
+	selectedMode, isKnown := modes[modeName]
+	if !isKnown {
 		return fmt.Errorf("--mode is %q, expected %s", modeName, modeUsage)
 	}
 	setup, err := loadSetup(ctx, layoutDirectory)
@@ -113,7 +137,7 @@ func runMembers(layoutDirectory, modeName string, members devnet.MemberRange) er
 	tip, hosts := setup.Genesis.Tip(), make([]*dishonest.Host, members.Count)
 	for offset := range hosts {
 		index, sockets := members.First+offset, transport.NewHost()
-		hosts[offset] = dishonest.NewHost(sockets, tip, index, strategy)
+		hosts[offset] = selectedMode.newHost(sockets, tip, index)
 		tasks.Go(func() error {
 			defer sockets.Close()
 			return runMember(ctx, setup, index, hosts[offset], filepath.Join(dataDirectory, strconv.Itoa(index)))
