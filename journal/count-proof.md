@@ -29,3 +29,21 @@ alone, about 1,400 to verify and 11,000 to prove, put the limit near 27 and 210 
 
 **Timing.** Consecutive benchmarks of the values 0 and 8 once differed by 7%. That was the machine: in two runs of 20,000 randomly interleaved proofs, without the
 slowest tenth, the means differed by 0.1 and 1.8 us, with opposite signs (Welch's t of 0.1 and 1.9).
+
+## Two verifiers
+
+All three groups verified every range proof, which was a quarter of a submission's cost. Now the group `(round + member) mod 3` verifies only
+its share. A language model reviewed this against the threat model before it was built.
+
+| Attacker | Result |
+| --- | --- |
+| One group with members, to shift the count | Acceptance needs equal digests from all three groups, and the digest covers the proof. At least one of the two verifiers is honest, and omits the member. Both honest groups still check their own openings, and the dishonest one must open its column |
+| The same, to learn the count | It receives nothing new. Who verifies depends only on public values, and an honest proof passes everywhere |
+| Members alone, to void a round | Only a share that does not open its commitment could, and every group still checks its own. The group that listed a bad proof removes that submission after the verdict, as it does after a failed audit |
+| Two groups with a member, to shift the count | **They now can**, in the rounds in which the honest group skips that member. They can thus remove the padding, or open an overflowing table. They already learned `n` and could read every decoy, so they learn nothing by it. One worker in each suffices; the shortfall or the damaged table is public |
+| Two groups, to find an author | The privacy of a write does not depend on any count. The honest group still releases one count sum and one table, for more than half the roster |
+| A malformed write (P6) | The DPF audit is unchanged, and runs in all three groups |
+
+The prototype chose the group by the first byte of the write's digest. That is as sound, but a member could then choose who does the work.
+Bad proofs now count toward the `exclusion` alarm of the group that skipped them, as bad shares always did.
+[submission-cost.md](submission-cost.md) has the gain.

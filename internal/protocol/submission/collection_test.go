@@ -88,6 +88,38 @@ func TestDishonestSubmissionRejectsOnlyItself(t *testing.T) {
 	}
 }
 
+// A dishonest group can list any member, so two groups must omit one with a bad proof. A bad
+// share would void the round, so its group must omit it even if it skips the proof.
+func TestTwoGroupsVerifyEachProofAndAllVerifyTheirShares(t *testing.T) {
+	const badProofMember, badSharesMember = 0, 1
+	round := newRound(10, 4)
+	f := newFixture(t, round)
+	var skippingGroups []int
+	for range dpf.GroupCount {
+		round.Number++
+		f.startRound(round)
+		badProof, err := f.getAuthor(badProofMember).BuildBadProof()
+		testutil.RequireSuccess(t, err)
+		badShares, _ := f.buildParts(badSharesMember, 0)
+		for _, late := range badShares.Late {
+			late[len(late)-count.ShareSize] ^= 1
+		}
+		testutil.RequireSuccess(t, errors.Join(append(f.deliverParts(badProofMember, badProof), f.deliverParts(badSharesMember, badShares)...)...))
+		var listed []uint32
+		for group, collection := range f.collections {
+			for _, item := range collection.Close() {
+				listed, skippingGroups = append(listed, item.Member), append(skippingGroups, group)
+			}
+		}
+		if !slices.Equal(listed, []uint32{badProofMember}) {
+			t.Errorf("round %d: the groups list members %v, expected member %d once", round.Number, listed, badProofMember)
+		}
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(skippingGroups)), []int{0, 1, 2}) {
+		t.Errorf("groups %v skipped the proof, expected each group once", skippingGroups)
+	}
+}
+
 func TestUnconstrainedContentIsAccepted(t *testing.T) {
 	f := newFixture(t, newRound(10, 4))
 	written := [][]byte{{1}, {2}, {3}}
