@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"strings"
 
@@ -16,7 +18,8 @@ func newDiscloseCommand() *cobra.Command {
 		Long: `Write one file that proves the author, ledger time and exact body of a sealed record
 that this member sent or received. Without an ID it covers all sealed records that
 'meridian search' lists with the same flags. 'meridian verify' checks it with the
-genesis file alone.
+genesis file alone. If matches may be missing or cannot be proved, the file holds the
+others, and the exit code is 6.
 
 Whoever obtains the file can read those records and prove their authors to others.
 It reveals no long-term key and no other record.`,
@@ -39,7 +42,8 @@ It reveals no long-term key and no other record.`,
 		} else if hasFilter := filter != (client.RecordFilter{}); hasFilter == (len(ids) > 0) {
 			return newInputError("expected either an ID, or flags such as --query that select records")
 		}
-		return s.writeOutput(*outputPath, func(output io.Writer) error {
+		incomplete := new(client.IncompleteError)
+		err = s.writeOutput(*outputPath, func(output io.Writer) error {
 			// A refusal precedes all output, so a repetition writes nothing twice.
 			_, err := callNode(s, func() (any, error) {
 				if len(ids) > 0 {
@@ -47,8 +51,12 @@ It reveals no long-term key and no other record.`,
 				}
 				return nil, s.client.DiscloseRecords(s.ctx, output, filter)
 			})
+			if errors.As(err, &incomplete) {
+				return nil
+			}
 			return err
 		})
+		return cmp.Or(err, checkOmissions(incomplete.Omissions))
 	}), &filter)
 	return command
 }

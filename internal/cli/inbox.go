@@ -26,6 +26,7 @@ later, pass the cursor of the last record as --after.`,
 	listing.addFlags(command, setMemberAction(command, func(s *memberSession, _ []string) error {
 		printRecord := func(record client.Record) error { return s.printRecord(record, *outputDirectory) }
 		if *shouldFollow {
+			s.client.OnOmission = func(omission client.Omission) { s.printNotice("%s", omission.Detail) }
 			return followSequence(s, s.client.FollowInbox(s.ctx, listing.query), listing.limit, printRecord)
 		}
 		return listing.printRecords(s, printRecord)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -29,8 +30,8 @@ type recordListing struct {
 	// limit is 0 for all records.
 	limit         uint
 	isNewestFirst bool
-	// missedHeight is that of the latest page.
-	missedHeight uint64
+	// omissions holds those of all pages so far.
+	omissions []client.Omission
 }
 
 func (l *recordListing) addFlags(command *cobra.Command, location *nodeLocation) {
@@ -45,7 +46,19 @@ func (l *recordListing) addFlags(command *cobra.Command, location *nodeLocation)
 
 func (l *recordListing) fetchPage(s *memberSession, query client.RecordQuery) (client.RecordPage, error) {
 	page, err := callNode(s, func() (client.RecordPage, error) { return l.readPage(s.client, s.ctx, query) })
-	l.missedHeight = page.MissedHeight
+	for _, omission := range page.Omissions {
+		// A count or a height in Detail can grow between two pages.
+		isRepeated := func(known client.Omission) bool {
+			return known == omission || known.Kind == omission.Kind && omission.LastHeight == 0
+		}
+		if slices.ContainsFunc(l.omissions, isRepeated) {
+			continue
+		}
+		l.omissions = append(l.omissions, omission)
+		if isAcceptedByStale(omission) {
+			s.printNotice("%s", omission.Detail)
+		}
+	}
 	return page, err
 }
 
@@ -79,12 +92,17 @@ func (l *recordListing) visitRecords(s *memberSession, visit func(client.Record)
 	return visitedCount, fetchErr
 }
 
-// checkComplete fails if the node can never have seen some of the records.
-func (l *recordListing) checkComplete() error {
-	if l.missedHeight == 0 {
+func isAcceptedByStale(omission client.Omission) bool { return omission.Kind == client.OmissionBehind }
+
+// checkComplete fails if the node may lack some of the selected records.
+func (l *recordListing) checkComplete() error { return checkOmissions(l.omissions) }
+
+func checkOmissions(omissions []client.Omission) error {
+	omissions = slices.DeleteFunc(slices.Clone(omissions), isAcceptedByStale)
+	if len(omissions) == 0 {
 		return nil
 	}
-	return &exitError{exitCodeAlarm, fmt.Errorf("records may be missing: blocks from height %d were pruned before the node scanned them", l.missedHeight)}
+	return &exitError{exitCodeAlarm, &client.IncompleteError{Omissions: omissions}}
 }
 
 // printRecords prints the selected records with printRecord, or their count.

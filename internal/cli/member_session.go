@@ -39,8 +39,8 @@ The node is selected by --config, or by --url and --token-file. Their defaults a
 MERIDIAN_CONFIG, MERIDIAN_URL and MERIDIAN_TOKEN_FILE.
 
 Exit codes: 0 success, 1 other failure, 2 invalid input, 3 node unreachable or token
-refused, 4 not found or pruned, 5 incomplete (run again), 6 active alarm, 7 refused
-or never saved.`
+refused, 4 not found or pruned, 5 incomplete (run again), 6 active alarm or records
+may be missing, 7 refused or never saved.`
 
 func newInputError(format string, arguments ...any) error {
 	return &exitError{exitCodeInvalidInput, fmt.Errorf(format, arguments...)}

@@ -12,9 +12,10 @@ func newSearchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "search [TEXT]",
 		Short: "Find sent and received records, as a timeline",
-		Long: `List the saved records that this member sent or received and that contain TEXT, in
-any case, ordered by ledger time. The search runs on the node alone, and no server
-learns of it. 'meridian show ID' prints a whole record.`,
+		Long: `List the saved records that this member sent or received and that contain TEXT or
+have it as their ID, ordered by ledger time. Case, accents and the separators within an
+identifier or a name do not matter: TSTU4100237 finds TSTU 410023-7. The search runs on
+the node alone, and no server learns of it. 'meridian show ID' prints a whole record.`,
 		Example: `  meridian search TSTU0000001
   meridian search --counterparty carrier --since 2026-03-01 --until 2026-03-31 --count`,
 		Args:              cobra.MaximumNArgs(1),

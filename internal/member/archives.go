@@ -25,6 +25,7 @@ type archiveSlot struct {
 	open                     func(inbox.Options) (*inbox.Scanner, error)
 	// needsWriter means that a scan calls the writer.
 	needsWriter bool
+	outbox      *inbox.OutboxState
 	scanner     atomic.Pointer[inbox.Scanner]
 }
 
@@ -35,11 +36,26 @@ type archiveSlots struct{ received, sent archiveSlot }
 func (m *Member) OpenArchives() {
 	m.private.archives.Store(&archiveSlots{
 		received: archiveSlot{directoryName: "inbox", alarmKind: AlarmInbox, open: inbox.OpenReceived},
-		sent:     archiveSlot{directoryName: "sent", alarmKind: AlarmSentArchive, open: inbox.OpenSent, needsWriter: true},
+		sent:     archiveSlot{directoryName: "sent", alarmKind: AlarmSentArchive, open: inbox.OpenSent, needsWriter: true, outbox: m.inspectOutbox()},
 	})
 	for _, slot := range m.listArchiveSlots() {
 		m.prepareScanner(slot)
 	}
+}
+
+// inspectOutbox precedes the creation of the outbox. OpenPrivateHalf reports an unreadable one.
+func (m *Member) inspectOutbox() *inbox.OutboxState {
+	host := m.options.Host
+	startTime := host.Now()
+	state := &inbox.OutboxState{
+		GetStartTime:     func() time.Time { return host.WallTime().Add(m.Node.GetHealth().ClockOffset + startTime - host.Now()) },
+		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return m.Writer().HadRecordAtStart(id) },
+	}
+	if directory, err := m.options.Directory.Sub("outbox"); err == nil {
+		names, err := directory.List()
+		state.IsNew = err == nil && len(names) == 0
+	}
+	return state
 }
 
 func (m *Member) listArchiveSlots() []*archiveSlot {
@@ -66,7 +82,7 @@ func (m *Member) openScanner(slot *archiveSlot) error {
 	if err != nil {
 		return err
 	}
-	options := inbox.Options{FS: directory, Ledger: m.Store(), Genesis: o.Genesis, Keyring: o.Keyring, Logger: o.Logger}
+	options := inbox.Options{FS: directory, Ledger: m.Store(), Genesis: o.Genesis, Keyring: o.Keyring, Logger: o.Logger, Outbox: slot.outbox}
 	if slot.needsWriter {
 		options.FindOwnEntries = func(block *ledger.Block) ([]archive.OwnEntry, error) { return m.Writer().FindOwnEntries(block) }
 	}

@@ -58,8 +58,13 @@ paths:
                   records: {type: array, items: {$ref: "#/components/schemas/Record"}}
                   cursor: {type: string}
                   count: {$ref: "#/components/schemas/Unsigned"}
+                  older_count: {type: integer, description: "The part of `count` that precedes the page's oldest record."}
+                  omissions:
+                    type: array
+                    items: {$ref: "#/components/schemas/Omission"}
+                    description: Absent if the pages of the filter together hold every match.
                   scanned_height: {$ref: "#/components/schemas/Unsigned"}
-                  missed_height: {type: integer, description: The first of some blocks that were pruned before the scan.}
+                  missed_height: {type: integer, description: "The `first_height` of the first omission of kind `unscanned_blocks`."}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: submitRecord
@@ -221,6 +226,8 @@ paths:
           description: >-
             A disclosure that `meridian verify` checks with the genesis file alone. Whoever obtains it can read its
             records. A failure after the first bytes aborts the connection.
+          headers:
+            Meridian-Omissions: {description: "A JSON array of Omission, if the disclosure of a search may lack matches.", schema: {type: string}}
           content: {application/json: {schema: {type: object}}}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/NotSaved"}
@@ -231,6 +238,7 @@ paths:
       operationId: discloseRecords
       summary: Get one disclosure of all sealed records that GET /v1/records finds. At least one filter is required.
       parameters:
+        - {name: through, in: query, description: The cursor in GET /v1/records of the last record to disclose., schema: {type: string}}
         - $ref: "#/components/parameters/Direction"
         - $ref: "#/components/parameters/Counterparty"
         - $ref: "#/components/parameters/Query"
@@ -419,7 +427,7 @@ components:
     After: {name: after, in: query, description: The cursor of a page or record., schema: {type: string}}
     Before: {name: before, in: query, description: "In place of `after`: a cursor, or `end`, from which to read backwards.", schema: {type: string}}
     Count: {name: count, in: query, description: Also count the matches on all pages., schema: {type: boolean}}
-    Query: {name: query, in: query, description: "Text that occurs in the body, in any case.", schema: {type: string, maxLength: 256}}
+    Query: {name: query, in: query, description: "The record's ID, or text that occurs in its body, whatever the case, accents and separators.", schema: {type: string, maxLength: 256}}
     Since: {name: since, in: query, description: "The earliest `time`, inclusive.", schema: {$ref: "#/components/schemas/Time"}}
     Until: {name: until, in: query, description: "The latest `time`, inclusive.", schema: {$ref: "#/components/schemas/Time"}}
     Direction: {name: direction, in: query, schema: &direction {type: string, enum: [sent, received]}}
@@ -539,6 +547,11 @@ components:
           type: boolean
           description: The signing key was rotated out or revoked before the block that completed the record.
         cursor: {type: string, description: Resumes the list that returned this record.}
+        matches:
+          type: array
+          maxItems: 20
+          description: The first occurrences of `query`, as byte offsets in the body. `end` is exclusive.
+          items: {type: object, required: [start, end], properties: {start: {type: integer}, end: {type: integer}}}
         to:
           type: array
           items: {type: string}
@@ -548,6 +561,20 @@ components:
         record_id: *recordID
         reason: *reason
         detail: *detail
+    Omission:
+      type: object
+      description: Records that may match the filter, and that the answer lacks.
+      required: [kind, detail]
+      properties:
+        kind:
+          type: string
+          description: >-
+            unscanned_blocks, missing_key, lost_outbox, unknown_recipients, missing_bodies, unprovable_records or behind.
+            Later versions may add kinds.
+        detail: {type: string, description: A sentence for the user.}
+        count: {type: integer, description: An upper bound of their number.}
+        first_height: {$ref: "#/components/schemas/Unsigned"}
+        last_height: {$ref: "#/components/schemas/Unsigned"}
     Block:
       type: object
       required: [height, round, time, hash, previous_hash, participant_count, table, entry_count, entries, certificate]

@@ -14,16 +14,18 @@ import (
 type recordHandler struct{ freshReader }
 
 func (h recordHandler) readInbox(r *request) error {
-	query := r.parseRecordQuery("author")
-	query.Filter.Direction = client.DirectionReceived
-	return h.serveRecords(r, query)
+	return h.serveRecords(r, "author", client.DirectionReceived)
 }
 
-func (h recordHandler) readTimeline(r *request) error {
-	return h.serveRecords(r, r.parseRecordQuery("counterparty"))
-}
+func (h recordHandler) readTimeline(r *request) error { return h.serveRecords(r, "counterparty", "") }
 
-func (h recordHandler) serveRecords(r *request, query client.RecordQuery) error {
+// serveRecords takes an empty direction from the request.
+func (h recordHandler) serveRecords(r *request, counterpartyName string, direction client.Direction) error {
+	query := r.parseRecordQuery(counterpartyName)
+	query.Filter.Direction = cmp.Or(direction, query.Filter.Direction)
+	if err := h.checkCounterparty(r, counterpartyName); err != nil {
+		return err
+	}
 	search := h.newRecordSearch(query.Filter)
 	cursor, err := archive.ParseCursor(selectCursor(query))
 	if err != nil {
@@ -33,31 +35,28 @@ func (h recordHandler) serveRecords(r *request, query client.RecordQuery) error 
 	if query.Before != "" && query.Before != client.InboxEnd && cursor.Height == 0 {
 		search.query.Cursor.Index = 1 // To a descending search, the zero cursor means the end.
 	}
-	return h.serveRead(r, h.newRecordSource(search.components), func() (answer, error) {
-		page := h.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()))
-		if query.ShouldCount {
-			count, err := search.countRecords(r.Context())
-			if err != nil {
-				return answer{}, err
-			}
-			page.Count = &count
-		}
+	var minHeight uint64
+	if query.Before == "" && !query.ShouldCount {
+		minHeight = cursor.Height // A follower is not told of a gap for ever.
+	}
+	from := h.newRecordSource(search.components)
+	return h.serveRead(r, from, func() (answer, error) {
+		page := h.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()), listStaleOmission(r, from))
+		// All sources end at one height, so that the page's cursor skips nothing.
+		search.query.End = archive.Cursor{Height: page.ScannedHeight + 1}
 		isFull, err := h.fillRecordPage(&page, search.listRecords(r.Context()), query.Limit)
 		if err != nil {
 			return answer{}, err
 		}
+		omissions, err := search.listOmissions(r.Context(), minHeight, true)
+		if err != nil {
+			return answer{}, err
+		}
+		if err := completePage(r.Context(), &page, query, search, omissions); err != nil {
+			return answer{}, err
+		}
 		return newPageAnswer(page, len(page.Records), isFull && query.Before == "" && !query.ShouldCount)
 	})
-}
-
-// newRecordPage returns an empty page that states how far the archives have scanned.
-func (h recordHandler) newRecordPage(components component, cursor string) client.RecordPage {
-	page := client.RecordPage{Records: []client.Record{}, Cursor: cursor, ScannedHeight: h.store.Tip().Height}
-	for _, scanner := range h.listScanners(components) {
-		progress := scanner.GetProgress()
-		page.ScannedHeight, page.MissedHeight = min(page.ScannedHeight, progress.Height), cmp.Or(page.MissedHeight, progress.MissedHeight)
-	}
-	return page
 }
 
 func (h recordHandler) fillRecordPage(page *client.RecordPage, records recordSequence, limit int) (isFull bool, _ error) {

@@ -45,12 +45,12 @@ func (s *Service) listRoutes() []route {
 		{post, "/v1/batch/status", submissions.getBatchStatus, read | write, classBatchStatus, outbox, "wait stale"},
 
 		{get, "/v1/inbox", records.readInbox, read, classRead, componentReceived, paging + "wait author" + filter},
-		{get, "/v1/outbox", records.readOutbox, read, classRead, outbox | componentSent, paging + "state to" + filter},
+		{get, "/v1/outbox", records.readOutbox, read, classRead, outbox, paging + "state to" + filter},
 		{get, "/v1/records", records.readTimeline, read, classRead, all, paging + "direction counterparty" + filter},
 		{get, "/v1/records/{id}", records.getRecord, read, classRead, all, "stale"},
 
 		{get, "/v1/records/{id}/disclosure", proofs.discloseRecord, read, classProof, all, "stale"},
-		{get, "/v1/disclosure", proofs.discloseRecords, read, classBulkProof, all, "direction counterparty" + filter},
+		{get, "/v1/disclosure", records.discloseMatches, read, classBulkProof, all, "through direction counterparty" + filter},
 		{get, "/v1/entries/{id}/receipt", proofs.getReceipt, read, classProof, all, "stale"},
 		{get, "/v1/records/{id}/receipts", proofs.listRecordReceipts, read, classProof, all, "stale"},
 		{post, "/v1/entries/{id}/authorship", proofs.proveAuthorship, permissionSign, classProof, all, ""},

@@ -2,22 +2,19 @@ package api
 
 import (
 	"context"
+	"errors"
 	"iter"
-	"slices"
 	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/sequence"
 )
-
-// maxRareRecordCount is the number of records up to which the outbox locates those of one
-// recipient. More frequent ones fill a page soon without that.
-const maxRareRecordCount = 2000
 
 type recordSequence = iter.Seq2[archive.Record, error]
 
-// recordSearch is a filter that is bound to the archives of its directions.
+// recordSearch is a filter that is bound to the stores of its directions.
 type recordSearch struct {
 	view       nodeView
 	components component
@@ -27,18 +24,16 @@ type recordSearch struct {
 }
 
 func (v nodeView) newRecordSearch(filter client.RecordFilter) recordSearch {
-	search := recordSearch{v, componentsAll, archive.Query{Text: filter.Text, Since: filter.Since, Until: filter.Until}, filter.Counterparty}
-	switch filter.Direction {
-	case client.DirectionReceived:
+	query := archive.Query{Text: filter.Text, ID: archive.ParseID(filter.Text), Since: filter.Since, Until: filter.Until}
+	search := recordSearch{v, componentsAll, query, filter.Counterparty}
+	// A record to oneself is in both archives.
+	if filter.Direction == client.DirectionReceived || filter.Direction == "" && filter.Counterparty != "" && filter.Counterparty == v.node.GetHealth().Name {
 		return search.selectReceived()
-	case client.DirectionSent:
-		search.components = componentOutbox | componentSent
-	default:
-		// A record to oneself is in both archives.
-		if filter.Counterparty != "" && filter.Counterparty == v.node.GetHealth().Name {
-			return search.selectReceived()
-		}
 	}
+	if filter.Direction == client.DirectionSent {
+		search.components = componentOutbox | componentSent
+	}
+	search.query.ID = v.node.Writer().ResolveRecordID(filter.Text)
 	return search
 }
 
@@ -55,9 +50,16 @@ func (search recordSearch) getOutboxFilter() writer.Filter {
 	return writer.Filter{State: writer.StateSaved, Recipient: search.counterparty, Query: search.query.Text, Since: search.query.Since, Until: search.query.Until}
 }
 
+// countRecords ignores the cursor.
 func (search recordSearch) countRecords(ctx context.Context) (int, error) {
+	search.query.Cursor = archive.Cursor{}
 	if search.counterparty == "" {
-		return search.getReader().CountRecords(ctx, search.query)
+		archivedCount, err := search.getReader().CountRecords(ctx, search.query)
+		if err != nil {
+			return 0, err
+		}
+		unarchivedCount, err := sequence.Count(search.listUnarchivedRecords(ctx))
+		return archivedCount + unarchivedCount, err
 	}
 	sentCount, err := search.view.node.Writer().CountItems(ctx, search.getOutboxFilter())
 	if err != nil || search.components&componentReceived == 0 {
@@ -67,86 +69,55 @@ func (search recordSearch) countRecords(ctx context.Context) (int, error) {
 	return sentCount + receivedCount, err
 }
 
+// countOlderRecords counts the matches before record: those of earlier blocks, and those of its own.
+func (search recordSearch) countOlderRecords(ctx context.Context, record client.Record) (_ int, err error) {
+	earlier, sameBlock := search, search
+	earlier.query.Until = record.Time.Add(-time.Millisecond)
+	earlierCount, err := earlier.countRecords(ctx)
+	if err != nil {
+		return 0, err
+	}
+	sameBlock.query.Since, sameBlock.query.IsDescending = record.Time, true
+	sameBlock.query.Cursor, err = archive.ParseCursor(record.Cursor)
+	if err != nil {
+		return 0, err
+	}
+	sameBlockCount, err := sequence.Count(sameBlock.listRecords(ctx))
+	return earlierCount + sameBlockCount, err
+}
+
 func (search recordSearch) listRecords(ctx context.Context) recordSequence {
-	switch {
-	case search.counterparty == "":
+	return search.mergeRecords(search.listArchivedRecords(ctx), search.listUnarchivedRecords(ctx))
+}
+
+func (search recordSearch) listArchivedRecords(ctx context.Context) recordSequence {
+	if search.counterparty == "" {
 		return search.getReader().Search(ctx, search.query)
-	case search.components&componentReceived == 0:
-		return search.listSentRecords(ctx)
 	}
-	return mergeRecords(search.selectReceived().listRecords(ctx), search.listSentRecords(ctx), search.query.IsDescending)
+	sent := search.view.node.Writer().SearchByRecipient(ctx, search.query, search.counterparty)
+	if search.components&componentReceived == 0 {
+		return sent
+	}
+	return search.mergeRecords(search.selectReceived().listArchivedRecords(ctx), sent)
 }
 
-func (search recordSearch) listSentRecords(ctx context.Context) recordSequence {
-	return func(yield func(archive.Record, error) bool) {
-		queries, err := search.narrowQuery(ctx)
-		if err != nil {
-			yield(archive.Record{}, err)
-		}
-		for _, query := range queries {
-			for record, err := range search.view.node.Sent().Search(ctx, query) {
-				var status writer.Status
-				if err == nil {
-					status, err = search.view.findOutboxStatus(record.ID)
-				}
-				if (err != nil || slices.Contains(status.Recipients, search.counterparty)) && (!yield(record, err) || err != nil) {
-					return
-				}
-			}
-		}
+// listUnarchivedRecords yields the sent records that only the outbox has.
+func (search recordSearch) listUnarchivedRecords(ctx context.Context) recordSequence {
+	if search.components&componentSent == 0 {
+		return sequence.FromSlice[archive.Record](nil, false, nil)
 	}
+	records := search.view.node.Writer().SearchUnarchived(ctx, search.query, search.counterparty)
+	name := search.view.node.GetHealth().Name
+	return sequence.FilterMap(records, func(record archive.Record) (archive.Record, bool, error) {
+		record.Author = name
+		_, err := search.getReader().GetRecord(record.ID) // The inbox has a record to oneself.
+		if errors.Is(err, archive.ErrNotFound) {
+			return record, true, nil
+		}
+		return record, false, err
+	})
 }
 
-// narrowQuery returns the query for each block with a record to a rare recipient, in the
-// query's order, and otherwise the query itself.
-func (search recordSearch) narrowQuery(ctx context.Context) ([]archive.Query, error) {
-	var times []time.Time
-	for filter, hasMore := search.getOutboxFilter(), true; hasMore; {
-		if len(times) >= maxRareRecordCount {
-			return []archive.Query{search.query}, nil
-		}
-		page, err := search.view.node.Writer().ListItems(ctx, filter)
-		if err != nil {
-			return nil, err
-		}
-		for _, item := range page.Items {
-			times = append(times, item.Time)
-		}
-		filter.Cursor, hasMore = page.Cursor, page.HasMore
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	if search.query.IsDescending {
-		slices.Reverse(times)
-	}
-	return convertSlice(slices.CompactFunc(times, time.Time.Equal), func(blockTime time.Time) archive.Query {
-		query := search.query
-		// The outbox rounds times down to milliseconds.
-		query.Since, query.Until = blockTime, blockTime.Add(time.Millisecond)
-		return query
-	}), nil
-}
-
-// mergeRecords merges two sequences that are in ledger order, up to the first error.
-func mergeRecords(first, second recordSequence, isDescending bool) recordSequence {
-	return func(yield func(archive.Record, error) bool) {
-		pullSecond, stop := iter.Pull2(second)
-		defer stop()
-		next, nextErr, hasNext := pullSecond()
-		// yieldSecond yields the records of second that precede limit, or all if that is nil.
-		yieldSecond := func(limit *archive.Cursor) bool {
-			for hasNext && (nextErr != nil || limit == nil || next.Cursor.Compare(*limit) > 0 == isDescending) {
-				if !yield(next, nextErr) || nextErr != nil {
-					return false
-				}
-				next, nextErr, hasNext = pullSecond()
-			}
-			return true
-		}
-		for record, err := range first {
-			if err == nil && !yieldSecond(&record.Cursor) || !yield(record, err) || err != nil {
-				return
-			}
-		}
-		yieldSecond(nil)
-	}
+func (search recordSearch) mergeRecords(first, second recordSequence) recordSequence {
+	return sequence.Merge(first, second, search.query.IsDescending, func(a, b archive.Record) int { return a.Cursor.Compare(b.Cursor) })
 }

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the archive's files. Version 1 was the inbox without proofs.
+	// FormatVersion is the version of the log and the index. Version 1 was the inbox without proofs.
 	FormatVersion = 2
 	// CommitFileName is the file that a backup must copy before the others.
 	CommitFileName = "commit"
@@ -79,12 +79,13 @@ type Progress struct {
 type Archive struct {
 	Reader
 
-	options        Options
-	index          index
-	current        atomic.Pointer[snapshot]
-	durableHeight  atomic.Uint64
-	logDamage      atomic.Pointer[error]
-	isIndexDamaged atomic.Bool
+	options         Options
+	index           index
+	current         atomic.Pointer[snapshot]
+	durableHeight   atomic.Uint64
+	admissionHeight atomic.Uint64
+	logDamage       atomic.Pointer[error]
+	isIndexDamaged  atomic.Bool
 
 	// The remaining fields belong to the writing goroutine. state differs from commit.saved at
 	// most in the scanned height.
@@ -113,7 +114,7 @@ func Open(options Options) (*Archive, error) {
 }
 
 func (a *Archive) openFiles() error {
-	a.state = state{Version: FormatVersion, LedgerID: a.options.Ledger.Tip().LedgerID, IsSent: a.options.IsSent}
+	a.state = newState(a.options)
 	hasState, err := a.commit.loadState(a.state)
 	if err != nil {
 		return err
@@ -166,7 +167,8 @@ func SetLogAside(directory vfs.FS) error {
 // Update completes it.
 func (a *Archive) Reset() error {
 	a.isResetPending, a.isExtentLoaded = true, false
-	a.state.Coverage, a.state.LogSize = Coverage{}, 0
+	clear(a.state.Coverage.Gaps[:GapOutbox]) // No scan restores the outbox.
+	a.state.Coverage, a.state.LogSize = Coverage{Gaps: a.state.Coverage.Gaps}, 0
 	a.invalidateSnapshots()
 	if err := a.saveState(a.state); err != nil {
 		return err
@@ -291,8 +293,8 @@ func (a *Archive) GetDamage() error {
 	return nil
 }
 
-// GetCoverage returns the coverage of the latest transaction. Only the writing goroutine calls it.
-func (a *Archive) GetCoverage() Coverage { return a.state.Coverage }
+// GetGeneration returns a number that changes whenever the archive or its index is emptied.
+func (a *Archive) GetGeneration() int { return a.current.Load().generation }
 
 // IsIndexing reports whether the next Update may extend the text index. Only the writing goroutine calls it.
 func (a *Archive) IsIndexing() bool { return a.index.mayLackSegments }
@@ -314,7 +316,7 @@ func (a *Archive) GetProgress() Progress {
 	coverage := current.state.Coverage
 	return Progress{
 		Height: coverage.Height, RecordCount: uint64(current.extent.RecordCount), Err: current.scanErr,
-		MissedHeight: coverage.MissedHeight, SkippedHeight: max(coverage.LastMissedHeight, max(coverage.FirstHeight, 1)-1),
+		MissedHeight: coverage.Gaps[GapPruned].FirstHeight, SkippedHeight: max(coverage.Gaps[GapInitial].LastHeight, coverage.Gaps[GapPruned].LastHeight),
 	}
 }
 

@@ -3,7 +3,6 @@ package archive
 import (
 	"fmt"
 
-	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 )
@@ -15,9 +14,9 @@ func CheckLog(directory vfs.FS) error {
 	if err != nil {
 		return err
 	}
-	var committed state
-	if codec.Unmarshal(data, &committed) != nil || committed.Version != FormatVersion {
-		return fmt.Errorf("%w: its file %q is not in format version %d", ErrDamaged, CommitFileName, FormatVersion)
+	committed, err := decodeState(data)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	file, err := directory.Open(logFileName)
 	if err != nil {

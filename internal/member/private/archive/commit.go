@@ -9,15 +9,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// Coverage says which blocks an archive has been filled from.
-type Coverage struct {
-	_ struct{} `cbor:",toarray"`
-	// The scan went from FirstHeight to Height; both are 0 before it starts.
-	FirstHeight, Height uint64
-	// MissedHeight and LastMissedHeight are the first and the last block between those that
-	// were pruned before they were scanned, or 0.
-	MissedHeight, LastMissedHeight uint64
-}
+// commitVersion is the version of the commit file. Version 2 recorded only unscanned blocks.
+const commitVersion = 3
 
 // state is the content of the commit file. Whatever follows LogSize in the log is left from
 // an interrupted transaction, and is overwritten.
@@ -30,6 +23,40 @@ type state struct {
 	LogSize  int64
 }
 
+func newState(options Options) state {
+	return state{Version: commitVersion, LedgerID: options.Ledger.Tip().LedgerID, IsSent: options.IsSent}
+}
+
+type version2State struct {
+	_        struct{} `cbor:",toarray"`
+	Version  uint8
+	LedgerID ledger.Hash
+	IsSent   bool
+	Coverage struct {
+		_                                                   struct{} `cbor:",toarray"`
+		FirstHeight, Height, MissedHeight, LastMissedHeight uint64
+	}
+	LogSize int64
+}
+
+// decodeState also converts version 2.
+func decodeState(data []byte) (decoded state, _ error) {
+	var old version2State
+	if codec.Unmarshal(data, &old) == nil && old.Version == 2 {
+		coverage := Coverage{FirstHeight: old.Coverage.FirstHeight, Height: old.Coverage.Height}
+		coverage.Gaps[GapInitial].Extend(Gap{FirstHeight: 1, LastHeight: max(coverage.FirstHeight, 1) - 1})
+		coverage.Gaps[GapPruned].Extend(Gap{FirstHeight: old.Coverage.MissedHeight, LastHeight: old.Coverage.LastMissedHeight})
+		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: coverage, LogSize: old.LogSize}, nil
+	}
+	if err := codec.Unmarshal(data, &decoded); err != nil {
+		return decoded, fmt.Errorf("archive's file %q is not in format version 2 or %d: %w", CommitFileName, commitVersion, err)
+	}
+	if decoded.Version != commitVersion {
+		return decoded, fmt.Errorf("archive's file %q has format version %d, expected 2 or %d", CommitFileName, decoded.Version, commitVersion)
+	}
+	return decoded, nil
+}
+
 // commitFile holds the state. It is not safe for concurrent use.
 type commitFile struct {
 	directory vfs.FS
@@ -40,19 +67,17 @@ type commitFile struct {
 }
 
 // loadState opens the file and reports whether it has a state. That must agree with expected
-// in version, ledger and direction.
+// in ledger and direction.
 func (c *commitFile) loadState(expected state) (isFound bool, err error) {
 	var data []byte
 	c.file, data, err = store.OpenStateFile(c.directory, CommitFileName)
 	if err != nil || data == nil {
 		return false, err
 	}
-	err = codec.Unmarshal(data, &c.saved)
+	c.saved, err = decodeState(data)
 	switch {
 	case err != nil:
-		return false, fmt.Errorf("archive is not in format version %d: %w", FormatVersion, err)
-	case c.saved.Version != expected.Version:
-		return false, fmt.Errorf("archive has format version %d, expected %d", c.saved.Version, expected.Version)
+		return false, err
 	case c.saved.LedgerID != expected.LedgerID:
 		return false, fmt.Errorf("archive belongs to ledger %s, expected %s", c.saved.LedgerID, expected.LedgerID)
 	case c.saved.IsSent != expected.IsSent:

@@ -15,7 +15,7 @@ import (
 )
 
 // The log has an item of every kind. No record is compressed, so it does not depend on the Go release.
-func TestFormatVersion2(t *testing.T) {
+func TestFileFormats(t *testing.T) {
 	l, disk := inboxtest.NewLedger(), memfs.New(1)
 	parties, drafts := l.GetParties(0, ownIndex), l.NewDrafts(l.GenerateBytes(800))
 	for range 2 {
@@ -23,8 +23,8 @@ func TestFormatVersion2(t *testing.T) {
 		l.AppendBlock(inboxtest.SealDrafts(parties, drafts...).Entries...)
 	}
 	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, disk).Close())
-	for _, name := range []string{archive.CommitFileName, "log"} {
-		testutil.CheckGoldenFile(t, filepath.Join("testdata", "v2", name), must.Get(vfs.ReadFile(disk, name)))
+	for name, version := range map[string]string{archive.CommitFileName: "v3", "log": "v2"} {
+		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), must.Get(vfs.ReadFile(disk, name)))
 	}
 }
 

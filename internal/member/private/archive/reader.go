@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/internal/member/private/archive/textindex"
@@ -33,14 +35,38 @@ type Record struct {
 
 // Query selects records. A zero field selects all.
 type Query struct {
-	// Text is a substring of the body, as Matcher defines it.
+	// Text occurs in the body, as Matcher defines it. The record ID matches without that.
 	Text   string
+	ID     ledger.Hash
 	Author string
 	// Since and Until are inclusive.
 	Since, Until time.Time
 	// Cursor is the position after which the results start, in their order.
 	Cursor       Cursor
 	IsDescending bool
+	// End excludes the records from this position on, in either order.
+	End Cursor
+}
+
+// ParseID returns the ID that the text of a search denotes, or zero.
+func ParseID(text string) ledger.Hash {
+	if id, err := ledger.ParseHash(strings.ToLower(strings.TrimSpace(text))); err == nil {
+		return id
+	}
+	return ledger.Hash{}
+}
+
+// ContainsCursor reports whether Cursor and End admit a record at cursor.
+func (q *Query) ContainsCursor(cursor Cursor) bool {
+	return !q.startsAfter(cursor) && !q.endsBefore(cursor)
+}
+
+func (q *Query) startsAfter(cursor Cursor) bool {
+	return !q.IsDescending && cursor.Compare(q.Cursor) <= 0
+}
+
+func (q *Query) endsBefore(cursor Cursor) bool {
+	return q.End != Cursor{} && cursor.Compare(q.End) >= 0 || q.IsDescending && q.Cursor != Cursor{} && cursor.Compare(q.Cursor) >= 0
 }
 
 // Page is a part of the results of a query.
@@ -74,6 +100,16 @@ func (r Reader) GetRecord(id ledger.Hash) (Record, error) {
 	}
 	record, err := (&recordConverter{source: source}).convertRecord(stored)
 	return record, source.checkResult(err)
+}
+
+// GetSealedEntry returns an entry of a sealed record.
+func (a *Archive) GetSealedEntry(id ledger.Hash) (ledger.Entry, error) {
+	source := a.current.Load()
+	value, _, err := source.findItem(computeEntryKey(id))
+	if err := source.checkResult(err); err != nil || value.Entry == nil {
+		return ledger.Entry{}, cmp.Or(err, ErrNotFound)
+	}
+	return value.Entry.getIncludedEntry().Entry, nil
 }
 
 // findRecord reports a failure of one archive only if no other has the record.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/member/private/archive/textindex"
+	"meridian.example/meridian/ledger"
 )
 
 // search walks the catalog of one archive in the order of a query.
@@ -24,6 +25,8 @@ type search struct {
 
 	// The rows from start to end, exclusive, are not yet examined.
 	start, end int
+	// idIndex is the row of the record Query.ID, or -1.
+	idIndex int
 	// candidates covers the rows from segmentStart to segmentEnd, exclusive. It is nil for the
 	// rows after the last segment.
 	candidates               *textindex.Candidates
@@ -38,24 +41,34 @@ type search struct {
 
 func newSearch(source *snapshot, query Query) *search {
 	return &search{
-		source: source, query: query, authorHash: hashAuthor(query.Author), matcher: NewMatcher(query.Text), end: source.extent.RecordCount,
+		source: source, query: query, authorHash: hashAuthor(query.Author), matcher: NewMatcher(query.Text), end: source.extent.RecordCount, idIndex: -1,
 		log: source.log.addReadBuffer(), catalog: catalogReader{file: source.archive.index.catalog, rowCount: source.extent.RecordCount}, converter: recordConverter{source: source},
 	}
 }
 
 // narrowRange excludes the rows above height, and those outside the query's times and cursor.
 func (s *search) narrowRange(height uint64) (err error) {
-	q, hasCursor := s.query, s.query.Cursor != Cursor{}
+	q := &s.query
 	s.end, err = s.catalog.findFirstRow(s.start, s.end, func(row catalogRow) bool {
-		return row.cursor.Height > height || !q.Until.IsZero() && row.getTime().After(q.Until) ||
-			hasCursor && q.IsDescending && row.cursor.Compare(q.Cursor) >= 0
+		return row.cursor.Height > height || !q.Until.IsZero() && row.getTime().After(q.Until) || q.endsBefore(row.cursor)
 	})
 	if err != nil {
 		return err
 	}
 	s.start, err = s.catalog.findFirstRow(s.start, s.end, func(row catalogRow) bool {
-		return !row.getTime().Before(q.Since) && (q.IsDescending || row.cursor.Compare(q.Cursor) > 0)
+		return !row.getTime().Before(q.Since) && !q.startsAfter(row.cursor)
 	})
+	if err != nil || q.ID == (ledger.Hash{}) {
+		return err
+	}
+	return s.locateID()
+}
+
+func (s *search) locateID() error {
+	stored, err := s.source.findRecord(s.query.ID)
+	if stored != nil {
+		s.idIndex, err = s.catalog.findFirstRow(0, s.catalog.rowCount, func(row catalogRow) bool { return row.cursor.Compare(stored.Cursor) >= 0 })
+	}
 	return err
 }
 
@@ -80,7 +93,8 @@ func (s *search) findNextMatch(ctx context.Context) (err error) {
 
 // testRow applies the filters in the order of their cost.
 func (s *search) testRow(index int) (isMatch bool, err error) {
-	if s.query.Text != "" {
+	needsText := s.query.Text != "" && index != s.idIndex
+	if needsText {
 		if err := s.loadCandidates(index); err != nil || s.candidates != nil && !s.candidates.Contains(index-s.segmentStart) {
 			return false, err
 		}
@@ -89,7 +103,7 @@ func (s *search) testRow(index int) (isMatch bool, err error) {
 	if err != nil || s.query.Author != "" && s.row.authorHash != s.authorHash {
 		return false, err
 	}
-	if s.query.Text == "" {
+	if !needsText {
 		return true, nil
 	}
 	body, err := s.bodies.readBody(s.log, s.row.recordOffset)

@@ -46,10 +46,29 @@ type Transaction struct {
 	// The latest header item is that of headerHeight.
 	headerHeight uint64
 	headerOffset int64
+	// The remaining fields describe the items since FinishBlock. unusedOffsets holds the entries
+	// that belong to no message.
+	unusedOffsets []int64
+	lastRecordID  ledger.Hash
 }
 
 func newTransaction(a *Archive) *Transaction {
 	return &Transaction{Coverage: a.state.Coverage, base: a.current.Load(), logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{}}
+}
+
+// BlockSummary describes what one block has added to an archive.
+type BlockSummary struct {
+	// LastRecordID is zero if the block has completed no record.
+	LastRecordID ledger.Hash
+	// HasIncompleteRecord means that one of its entries belongs to no complete record yet.
+	HasIncompleteRecord bool
+}
+
+// FinishBlock summarizes the additions since its previous call.
+func (t *Transaction) FinishBlock() BlockSummary {
+	summary := BlockSummary{t.lastRecordID, len(t.unusedOffsets) > 0}
+	t.unusedOffsets, t.lastRecordID = nil, ledger.Hash{}
+	return summary
 }
 
 // IsFull reports that the transaction should be committed, to bound its memory and the delay
@@ -63,6 +82,14 @@ func (t *Transaction) appendItem(value item) (offset int64, err error) {
 	offset = t.logSize
 	for _, key := range value.listKeys() {
 		t.newOffsets[key] = offset
+	}
+	switch {
+	case value.Entry != nil:
+		t.unusedOffsets = append(t.unusedOffsets, offset)
+	case value.Message != nil:
+		t.unusedOffsets = slices.DeleteFunc(t.unusedOffsets, func(entryOffset int64) bool { return slices.Contains(value.Message.EntryOffsets, entryOffset) })
+	case value.Record != nil:
+		t.lastRecordID = value.Record.ID
 	}
 	t.logSize, err = t.base.log.writeItem(offset, value)
 	return offset, err

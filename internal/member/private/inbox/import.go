@@ -95,9 +95,11 @@ func (i *importer) importNodes(transaction *archive.Transaction, state version1S
 	if i.deliveryIndex != state.RecordCount {
 		return newVersion1Error(version1TrieName, i.offset)
 	}
-	transaction.Coverage = archive.Coverage{FirstHeight: max(state.FirstHeight, 1), Height: state.Height, MissedHeight: state.MissedHeight}
+	transaction.Coverage = archive.Coverage{FirstHeight: max(state.FirstHeight, 1), Height: state.Height}
+	gaps := &transaction.Coverage.Gaps
+	gaps[archive.GapInitial].Extend(archive.Gap{FirstHeight: 1, LastHeight: max(state.FirstHeight, 1) - 1})
 	if state.MissedHeight > 0 {
-		transaction.Coverage.LastMissedHeight = state.Height // Version 1 did not store it.
+		gaps[archive.GapPruned] = archive.Gap{FirstHeight: state.MissedHeight, LastHeight: state.Height} // Version 1 did not store its end.
 	}
 	return nil
 }

@@ -44,6 +44,18 @@ type Options struct {
 	// FindOwnEntries, which may be nil, returns the entries of block that the outbox knows.
 	// Only ScanBlocks of a scanner from OpenSent calls it.
 	FindOwnEntries func(block *ledger.Block) ([]archive.OwnEntry, error)
+	// Outbox, which may be nil, lets a scanner from OpenSent detect lost submissions.
+	Outbox *OutboxState
+}
+
+// OutboxState describes the outbox at the start of this process.
+type OutboxState struct {
+	// IsNew means that it did not exist.
+	IsNew bool
+	// GetStartTime returns the ledger time of that start.
+	GetStartTime func() time.Time
+	// HadRecordAtStart reports whether it had the submission of the saved record id.
+	HadRecordAtStart func(id ledger.Hash) (bool, error)
 }
 
 // Scanner fills an archive. One goroutine calls Run or ScanBlocks, and then Close.
@@ -53,7 +65,9 @@ type Scanner struct {
 	options Options
 	isSent  bool
 	// roster is in force for the next height to be scanned, or nil.
-	roster *roster
+	roster     *roster
+	membership *membership
+	downtime   downtime
 	// importer is not nil while the directory holds an inbox of version 1.
 	importer *importer
 	// ownName is the name of the member, or "" before its admission.
@@ -75,17 +89,19 @@ func openScanner(options Options, isSent bool) (s *Scanner, err error) {
 	if err != nil {
 		return nil, err
 	}
+	s.traceMembership()
 	archiveOptions := archive.Options{FS: options.FS, Ledger: options.Ledger, IsSent: isSent}
 	s.Archive, err = archive.Open(archiveOptions)
-	if errors.Is(err, archive.ErrDamaged) && s.canRebuild(archive.Coverage{}) {
-		if err := archive.SetLogAside(options.FS); err != nil {
-			return nil, err
+	if errors.Is(err, archive.ErrDamaged) {
+		if err := s.replaceCommitFile(archiveOptions); err != nil {
+			return nil, s.explainDamage(err)
 		}
 		s.Archive, err = archive.Open(archiveOptions)
 	}
 	if err != nil {
 		return nil, s.explainDamage(err)
 	}
+	s.SetAdmissionHeight(s.membership.admissionHeight)
 	return s, nil
 }
 
@@ -130,6 +146,11 @@ func (s *Scanner) Run(ctx context.Context, getChanged func() <-chan struct{}) {
 	}
 }
 
+// GetTimeline returns the times of the rounds of the ledger copy.
+func (s *Scanner) GetTimeline() ledger.Timeline {
+	return ledger.NewTimeline(s.options.Genesis, s.options.Ledger.GetTransitions(s.options.Ledger.Tip().Height))
+}
+
 // ListAlarms returns the conditions that need the operator. It never waits for the disk.
 func (s *Scanner) ListAlarms() (alarms []client.Alarm) {
 	addAlarm := func(kind string, cause any) {
@@ -141,9 +162,12 @@ func (s *Scanner) ListAlarms() (alarms []client.Alarm) {
 	} else if damage := s.GetDamage(); damage != nil {
 		addAlarm("inbox_damaged", fmt.Sprintf("%v; restore the directory from a backup", damage))
 	}
-	if progress.MissedHeight > 0 {
-		addAlarm("inbox_gap", fmt.Sprintf("blocks between heights %d and %d were pruned before they were scanned; fetch the ledger again without retention to recover their records",
-			progress.MissedHeight, progress.SkippedHeight))
+	gaps := s.GetGaps()
+	unscanned := gaps[archive.GapInitial]
+	unscanned.Extend(gaps[archive.GapPruned])
+	if unscanned.LastHeight > 0 {
+		addAlarm("inbox_gap", fmt.Sprintf("records between heights %d and %d may be missing, and the node lacks those blocks; restore the directory from a backup, or fetch the ledger again without retention or checkpoint",
+			unscanned.FirstHeight, unscanned.LastHeight))
 	}
 	return alarms
 }

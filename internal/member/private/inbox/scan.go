@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"cmp"
 	"fmt"
 
 	"meridian.example/meridian/internal/member/private/archive"
@@ -11,6 +10,8 @@ import (
 // ScanBlocks archives the member's records of the next blocks, and reports whether more work
 // is ready. After an error the call can be repeated.
 func (s *Scanner) ScanBlocks() (hasMore bool, err error) {
+	s.traceMembership()
+	s.SetAdmissionHeight(s.membership.admissionHeight)
 	hasMore, err = s.advanceArchive()
 	if err != nil {
 		s.roster, err = nil, s.explainDamage(err)
@@ -25,38 +26,14 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 	if s.importer != nil {
 		return s.advanceImport()
 	}
-	if coverage := s.GetCoverage(); (s.GetDamage() != nil || coverage.MissedHeight > 0) && s.canRebuild(coverage) {
+	if (s.GetDamage() != nil || s.canFillGap()) && s.canRebuild(s.GetCoverage()) {
 		s.roster = nil
 		if err := s.Reset(); err != nil {
 			return false, err
 		}
 	}
 	isCommitted, err := s.Update(s.scanNextBlocks)
-	return !isCommitted || s.GetCoverage().Height < s.options.Ledger.Tip().Height, err
-}
-
-// canRebuild reports whether a new scan would find everything that coverage holds.
-func (s *Scanner) canRebuild(coverage archive.Coverage) bool {
-	height := s.options.Ledger.Tip().Height
-	if s.options.Ledger.FirstHeight() > max(coverage.FirstHeight, 1) || height < coverage.Height {
-		return false
-	}
-	latest, err := loadRoster(s.options, height)
-	return err == nil && latest.hasEveryOwnKey()
-}
-
-// skipPrunedBlocks moves coverage to the first block of the ledger copy.
-func (s *Scanner) skipPrunedBlocks(coverage *archive.Coverage) {
-	firstHeight := max(s.options.Ledger.FirstHeight(), 1)
-	switch {
-	case coverage.Height < max(coverage.FirstHeight, 1) && coverage.FirstHeight != firstHeight:
-		coverage.FirstHeight = firstHeight // Nothing is scanned yet.
-	case coverage.Height+1 < firstHeight:
-		coverage.MissedHeight, coverage.LastMissedHeight = cmp.Or(coverage.MissedHeight, coverage.Height+1), firstHeight-1
-	default:
-		return
-	}
-	coverage.Height, s.roster = firstHeight-1, nil
+	return !isCommitted || s.IsIndexing() || s.GetCoverage().Height < s.options.Ledger.Tip().Height, err
 }
 
 func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
@@ -81,7 +58,6 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 		if err := s.archiveBlock(transaction, block, timeline); err != nil {
 			return fmt.Errorf("scan block %d: %w", block.Header.Height, err)
 		}
-		transaction.Coverage.Height++
 		if transaction.IsFull() {
 			break
 		}
@@ -108,6 +84,9 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 		if err != nil {
 			return err
 		}
+	}
+	if err := s.coverBlock(transaction, &block.Header); err != nil {
+		return err
 	}
 	return s.roster.applyBlock(block.Block)
 }

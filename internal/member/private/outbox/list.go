@@ -14,6 +14,8 @@ type Filter struct {
 	Recipient string
 	// Since and Until bound Item.GetTime, inclusively.
 	Since, Until *int64
+	// EndSequence excludes the submissions from this sequence on.
+	EndSequence uint64
 	// HasBody selects the submissions in the log, and those whose body the history keeps.
 	HasBody bool
 	// Refine, if not nil, replaces the comparison with Outcome, which then only selects the
@@ -32,12 +34,21 @@ func (f *Filter) overlapsTimes(first, last int64) bool {
 	return (f.Since == nil || *f.Since <= last) && (f.Until == nil || first <= *f.Until)
 }
 
+// ContainsTime reports whether Since and Until admit a time.
+func (f *Filter) ContainsTime(unixMilliseconds int64) bool {
+	return f.overlapsTimes(unixMilliseconds, unixMilliseconds)
+}
+
+func (f *Filter) containsSequence(sequence uint64) bool {
+	return f.EndSequence == 0 || sequence < f.EndSequence
+}
+
 func (f *Filter) matchesFields(outcome Outcome, progress *Progress, recipients []string, time int64) bool {
 	isSelected := f.Outcome == OutcomeAny || f.Outcome == outcome
 	if f.Refine != nil {
 		isSelected = f.Refine(outcome, progress)
 	}
-	return isSelected && (f.Recipient == "" || slices.Contains(recipients, f.Recipient)) && f.overlapsTimes(time, time)
+	return isSelected && (f.Recipient == "" || slices.Contains(recipients, f.Recipient)) && f.ContainsTime(time)
 }
 
 // Matches reports whether f, without HasBody, selects item.
@@ -51,12 +62,16 @@ func (r reference) getSequence() uint64 { return r.request.sequences[r.index] }
 func (o *Outbox) listLive(f *Filter) (selected []reference) {
 	o.mutex.Lock()
 	for _, r := range o.live.requests {
+		isSelected := false
 		for index := 0; index < len(r.sequences) && !r.isRemoved; index++ {
-			outcome, time := computeOutcome(uint16(index), r.cancelled, r.failure, &r.progress), r.submittedAt
-			if outcome == OutcomeCertified {
-				time = r.progress.Time
+			if index == 0 || len(r.cancelled) > 0 { // Only a cancellation distinguishes the submissions of a request.
+				outcome, time := computeOutcome(uint16(index), r.cancelled, r.failure, &r.progress), r.submittedAt
+				if outcome == OutcomeCertified {
+					time = r.progress.Time
+				}
+				isSelected = f.matchesFields(outcome, &r.progress, r.recipients, time)
 			}
-			if f.matchesFields(outcome, &r.progress, r.recipients, time) {
+			if isSelected && f.containsSequence(r.sequences[index]) {
 				selected = append(selected, reference{r, index})
 			}
 		}
@@ -150,6 +165,21 @@ func (o *Outbox) CountItems(f Filter) (int, error) {
 	})
 }
 
+// CountRetainedBodies returns the number of submissions whose body the history keeps.
+func (o *Outbox) CountRetainedBodies() (count int, _ error) {
+	walk := historyWalk{history: o.history, filter: &Filter{HasBody: true}, groupTotal: &count}
+	err := walk.visitAll(o.GetLastSequence())
+	return count, err
+}
+
+// FindSequence returns the first submission from a positive sequence on, or ErrNotFound.
+func (o *Outbox) FindSequence(sequence uint64) (Item, error) {
+	for item, err := range o.ListItems(Filter{}, sequence-1, false) {
+		return item, err
+	}
+	return Item{}, ErrNotFound
+}
+
 // GetLastSequence returns the sequence of the latest submission.
 func (o *Outbox) GetLastSequence() uint64 {
 	o.mutex.Lock()
@@ -191,7 +221,7 @@ func (w *historyWalk) visitGroups(level uint8, firstNumber, count, mask uint64) 
 			number = firstNumber + count - 1 - step
 			furthestSequence = number << (level * groupBits)
 		}
-		if mask>>(number%(1<<groupBits))&1 == 0 || !w.isAfter(furthestSequence, w.cursor) {
+		if mask>>(number%(1<<groupBits))&1 == 0 || !w.isAfter(furthestSequence, w.cursor) || !w.filter.containsSequence(number<<(level*groupBits)) {
 			continue
 		}
 		if err := w.visitGroup(group{w.filter.getTag(), level, number}); err != nil {
@@ -211,7 +241,8 @@ func (w *historyWalk) visitGroup(g group) error {
 	if err != nil || times == 0 || !w.filter.overlapsTimes(first, last) {
 		return err
 	}
-	if w.groupTotal != nil && w.filter.overlapsTimes(first, first) && w.filter.overlapsTimes(last, last) {
+	lastSequence := (g.number+1)<<(g.level*groupBits) - 1
+	if w.groupTotal != nil && w.filter.ContainsTime(first) && w.filter.ContainsTime(last) && w.filter.containsSequence(lastSequence) {
 		count, err := w.history.findValue(countKey)
 		*w.groupTotal += int(count)
 		return err

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -20,4 +21,19 @@ func (l *lister) FindOwnEntries(block *ledger.Block) ([]archive.OwnEntry, error)
 		entries = append(entries, archive.OwnEntry{Index: index, IsPublic: isPublic, KeySeed: findKeySeed(item.Request, entry.ID())})
 	}
 	return entries, err
+}
+
+// HadRecordAtStart reports whether the submission of the saved record id precedes this process.
+func (l *lister) HadRecordAtStart(id ledger.Hash) (bool, error) {
+	item, err := l.outbox.FindItem(id)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return item.Sequence <= l.loadedSequence, err
+}
+
+// HasSubmissionsUpTo reports whether the outbox is known to have existed in round.
+func (l *lister) HasSubmissionsUpTo(round uint64) bool {
+	first, err := l.outbox.FindSequence(1)
+	return err == nil && first.Request.SubmittedAt <= l.tracker.roster.getTimeline().GetTime(round).UnixMilli()
 }

@@ -9,44 +9,20 @@ import (
 
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/sequence"
 	"meridian.example/meridian/ledger"
 )
 
 // A search has two sources: the archive's index for what it has scanned, and the bodies
 // that the outbox still holds for the rest.
 
-// getSearchedArchive returns nil and 0 if s can select nothing from the archive.
-func (l *lister) getSearchedArchive(s *selection) (sent *archive.Archive, scannedHeight uint64) {
+// getSearchedArchive returns nil and 0 if a filter with state can select nothing from the archive.
+func (l *lister) getSearchedArchive(state State) (sent *archive.Archive, scannedHeight uint64) {
 	sent = l.sent.getArchive()
-	if sent == nil || s.State != "" && s.State != StateSaved {
+	if sent == nil || state != "" && state != StateSaved {
 		return nil, 0
 	}
 	return sent, sent.GetProgress().Height
-}
-
-// lacksArchivedRecords reports whether s may select records that only the archive has, because
-// the outbox was lost or restored from a backup. Their recipients are unknown. An unreadable
-// archive has its own alarm, and does not prevent listing the outbox.
-func (l *lister) lacksArchivedRecords(ctx context.Context, s *selection) bool {
-	sent, _ := l.getSearchedArchive(s)
-	if sent == nil || s.Recipient != "" {
-		return false
-	}
-	latest, err := sent.ReadPage(ctx, archive.Query{IsDescending: true}, 1, maxPageSize)
-	if err != nil || len(latest.Records) == 0 {
-		return false
-	}
-	until := latest.Records[0].Time
-	archivedCount, err := sent.CountRecords(ctx, archive.Query{Until: until})
-	hasFewerItems := func() bool {
-		count, err := l.outbox.CountItems(outbox.Filter{Outcome: outbox.OutcomeCertified, Until: new(until.UnixMilli())})
-		return err == nil && count < archivedCount
-	}
-	if err != nil || !hasFewerItems() {
-		return false
-	}
-	l.sender.refreshState() // The archive can scan a block before the writer does.
-	return hasFewerItems()
 }
 
 func (l *lister) searchOutbox(ctx context.Context, s *selection, archivedHeight uint64) iter.Seq2[listedItem, error] {
@@ -77,41 +53,35 @@ func (l *lister) searchOutbox(ctx context.Context, s *selection, archivedHeight 
 // searchArchive yields the matching records up to archivedHeight. cursor.sequence is 0 for
 // one that the outbox lacks.
 func (l *lister) searchArchive(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
-	return func(yield func(listedItem, error) bool) {
-		if sent == nil {
-			return
-		}
-		for record, err := range sent.Search(ctx, s.getArchiveQuery()) {
-			var listed listedItem
-			if err == nil {
-				listed, err = l.describeRecord(&record)
-			}
-			if err == nil && (record.Cursor.Height > archivedHeight || s.Recipient != "" && !slices.Contains(listed.Recipients, s.Recipient)) {
-				continue
-			}
-			if !yield(listed, err) || err != nil {
-				return
-			}
-		}
+	if sent == nil {
+		return sequence.FromSlice[listedItem](nil, false, nil)
+	}
+	return sequence.FilterMap(sent.Search(ctx, s.getArchiveQuery(archivedHeight+1)), func(record archive.Record) (listedItem, bool, error) {
+		return l.describeRecord(s, &record)
+	})
+}
+
+// getArchiveQuery excludes the blocks from endHeight on.
+func (s *selection) getArchiveQuery(endHeight uint64) archive.Query {
+	return archive.Query{
+		Text: s.Query, ID: s.id, Since: s.Since, Until: s.Until,
+		Cursor: s.cursor.archived, IsDescending: s.IsDescending, End: archive.Cursor{Height: endHeight},
 	}
 }
 
-func (s *selection) getArchiveQuery() archive.Query {
-	return archive.Query{Text: s.Query, Since: s.Since, Until: s.Until, Cursor: s.cursor.archived, IsDescending: s.IsDescending}
-}
-
-func (l *lister) describeRecord(record *archive.Record) (listedItem, error) {
-	listed := listedItem{Item: Item{Body: record.Body}, cursor: listCursor{archived: record.Cursor}}
-	switch stored, err := l.outbox.FindItem(record.ID); {
+// describeRecord adds what the outbox knows about record, and applies the recipient of s.
+func (l *lister) describeRecord(s *selection, record *archive.Record) (_ listedItem, isMatch bool, _ error) {
+	listed := listedItem{Item: Item{Status: Status{ID: record.ID}, Body: record.Body}, cursor: listCursor{archived: record.Cursor}}
+	stored, err := l.outbox.FindItem(record.ID)
+	switch {
 	case err == nil:
 		listed.Status, listed.cursor.sequence = l.tracker.buildStatus(&stored), stored.Sequence
+		isMatch, err = s.hasRecipient(&stored)
 	case errors.Is(err, ErrNotFound):
-		listed.Status = Status{ID: record.ID}
-	default:
-		return listed, err
+		isMatch, err = s.Recipient == "", nil
 	}
 	listed.markArchived(record)
-	return listed, nil
+	return listed, isMatch, err
 }
 
 // searchBySequence is searchOutbox, with the submissions that the archive has taken over since
@@ -135,7 +105,7 @@ func (l *lister) searchBySequence(ctx context.Context, s *selection, sent *archi
 				yield(listed, err)
 				return
 			}
-			if listed.cursor.sequence > 0 && (s.cursor.sequence == 0 || compareSequences(listed, listedItem{cursor: s.cursor}) > 0) {
+			if listed.cursor.sequence > 0 && s.isAfterCursor(listed.cursor.sequence) {
 				index, _ := slices.BinarySearchFunc(moved, listed, compareSequences)
 				moved = slices.Insert(moved, index, listed)[:min(len(moved), s.getLimit())+1]
 			}
@@ -160,7 +130,7 @@ func (l *lister) searchBySequence(ctx context.Context, s *selection, sent *archi
 
 // searchItems merges both sources by sequence.
 func (l *lister) searchItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
-	sent, archivedHeight := l.getSearchedArchive(s)
+	sent, archivedHeight := l.getSearchedArchive(s.State)
 	return func(yield func(listedItem, error) bool) {
 		pullStored, stop := iter.Pull2(l.searchBySequence(ctx, s, sent, archivedHeight))
 		defer stop()
@@ -194,24 +164,21 @@ func (l *lister) searchItems(ctx context.Context, s *selection) iter.Seq2[listed
 	}
 }
 
-func (l *lister) countMatches(ctx context.Context, s *selection) (count int, err error) {
-	items := l.searchItems(ctx, s)
+// countMatches counts the results of searchItems for a descending selection.
+func (l *lister) countMatches(ctx context.Context, s *selection) (int, error) {
 	// The archive can count by itself, unless the outbox must supply the recipients.
-	if sent, _ := l.getSearchedArchive(s); sent != nil && s.Recipient == "" {
-		before := sent.GetProgress()
-		archivedCount, err := sent.CountRecords(ctx, s.getArchiveQuery())
-		if err != nil {
-			return 0, err
-		}
-		if sent.GetProgress().RecordCount == before.RecordCount {
-			count, items = archivedCount, l.searchOutbox(ctx, s, before.Height)
-		}
+	sent, archivedHeight := l.getSearchedArchive(s.State)
+	if sent == nil || s.Recipient != "" {
+		return sequence.Count(l.searchItems(ctx, s))
 	}
-	for _, err := range items {
-		if err != nil {
-			return 0, err
-		}
-		count++
+	query := s.getArchiveQuery(cmp.Or(s.cursor.splitHeight, archivedHeight+1))
+	if query.Cursor != (archive.Cursor{}) && query.Cursor.Compare(query.End) < 0 {
+		query.End = query.Cursor
 	}
-	return count, nil
+	archivedCount, err := sent.CountRecords(ctx, query)
+	if err != nil {
+		return 0, err
+	}
+	storedCount, err := sequence.Count(l.searchBySequence(ctx, s, sent, archivedHeight))
+	return archivedCount + storedCount, err
 }

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/sequence"
+	"meridian.example/meridian/internal/storage/store"
+)
+
+// discloseMatches proves the sealed matches of a filter that it can, and reports the others in a header.
+func (h recordHandler) discloseMatches(r *request) error {
+	filter := r.parseFilter("counterparty")
+	last, err := archive.ParseCursor(r.query.Get("through"))
+	r.checkValue(err == nil && (last.Height > 0 || !r.query.Has("through")), "through", r.query.Get("through"), "the cursor of a record")
+	if err := h.checkCounterparty(r, "counterparty"); err != nil {
+		return err
+	}
+	if filter == (client.RecordFilter{}) {
+		return newError(http.StatusBadRequest, "no filter is set, which would disclose every record: pass query, counterparty, direction, since or until")
+	}
+	search := h.newRecordSearch(filter)
+	from := h.newRecordSource(search.components)
+	if _, err := h.readFresh(r, from, func() (answer, error) { return answer{}, nil }); err != nil {
+		return err
+	}
+	staleOmission := listStaleOmission(r, from)
+	search.query.End = archive.Cursor{Height: h.getScannedHeight(search.components) + 1}
+	if last.Height > 0 && last.Compare(search.query.End) < 0 {
+		last.PackIndex++
+		search.query.End = last
+	}
+	omissions, err := search.checkDisclosure(r)
+	if err != nil {
+		return err
+	}
+	if all := slices.Concat(staleOmission, omissions); len(all) > 0 {
+		r.GetResponseHeader().Set(client.OmissionsHeader, string(must.Get(json.Marshal(all))))
+	}
+	return r.writeValue(http.StatusOK, jsonStream(func(output io.Writer) error {
+		return search.getReader().WriteDisclosure(output, search.listProvableRecords(r, func(archive.Record, error) {}))
+	}))
+}
+
+// checkDisclosure returns the omissions of the search's disclosure, and fails if that would be empty.
+func (search recordSearch) checkDisclosure(r *request) ([]client.Omission, error) {
+	var unprovable client.Omission
+	provableCount, err := sequence.Count(search.listProvableRecords(r, func(record archive.Record, cause error) {
+		unprovable.Count++
+		unprovable.Detail = cmp.Or(unprovable.Detail, record.ID.String()+": "+cause.Error())
+	}))
+	if err != nil {
+		return nil, err
+	}
+	omissions, err := search.listOmissions(r.Context(), 0, false)
+	omissions = appendCount(omissions, client.OmissionUnprovableRecords, unprovable.Count,
+		"The node cannot prove some matches (%d), of which the first is "+unprovable.Detail+".")
+	switch incomplete := (&client.IncompleteError{Omissions: omissions}); {
+	case err != nil || provableCount > 0:
+		return omissions, err
+	case len(omissions) > 0:
+		return nil, newError(http.StatusGone, "no provable record matches the filter, and %v", incomplete)
+	}
+	return nil, newError(http.StatusNotFound, "no sealed record matches the filter")
+}
+
+// listProvableRecords passes the other sealed matches to skip.
+func (search recordSearch) listProvableRecords(r *request, skip func(_ archive.Record, cause error)) recordSequence {
+	return sequence.FilterMap(search.listRecords(r.Context()), func(record archive.Record) (archive.Record, bool, error) {
+		err := checkDisclosable(record)
+		if err != nil && !errors.Is(err, archive.ErrPublic) {
+			skip(record, err)
+		}
+		return record, err == nil, nil
+	})
+}
+
+func checkDisclosable(record archive.Record) error {
+	switch {
+	case record.IsPublic:
+		return archive.ErrPublic
+	case len(record.Locations) == 0 || slices.Contains(record.Locations, store.Location{}):
+		return archive.ErrNoProof
+	}
+	return nil
+}

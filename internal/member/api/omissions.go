@@ -1,0 +1,120 @@
+package api
+
+// Every list, count and disclosure gets its omissions from listOmissions.
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/ledger"
+)
+
+// gapDescriptions says what each kind of gap hides, and why.
+var gapDescriptions = [len(archive.Gaps{})]struct {
+	kind           client.OmissionKind
+	subject, cause string
+}{
+	archive.GapInitial:        {client.OmissionUnscannedBlocks, "Records", "the node lacks those blocks, and its archive is not known to cover them"},
+	archive.GapPruned:         {client.OmissionUnscannedBlocks, "Records", "those blocks were pruned before the node scanned them"},
+	archive.GapPartial:        {client.OmissionUnscannedBlocks, "Records", "some of their entries can be in earlier blocks that the node did not scan"},
+	archive.GapKeyless:        {client.OmissionMissingKey, "Records", "the key file lacks the member's key of that time"},
+	archive.GapOutbox:         {client.OmissionLostOutbox, "Public entries", "the outbox of that time was lost, so only repeated requests are listed"},
+	archive.GapOutboxVersion1: {client.OmissionLostOutbox, "Sealed records", "the outbox of that time was lost, and the first release sealed them without a key for their author"},
+}
+
+// checkCounterparty refuses a misspelled name, which would match no record. Names are never
+// removed, so only an unknown one needs the current roster.
+func (f freshReader) checkCounterparty(r *request, parameterName string) error {
+	name := r.query.Get(parameterName)
+	isInRoster := func(tip ledger.Tip) bool {
+		return slices.ContainsFunc(tip.Configuration.Members, func(member ledger.Member) bool { return member.Name == name })
+	}
+	if r.parseErr != nil || name == "" || isInRoster(f.store.Tip()) {
+		return r.parseErr
+	}
+	if !r.parseBool("stale") {
+		if err := f.waitForCheck(r, f.checkRoster); err != nil {
+			return err
+		}
+		if tip, err := f.node.GetCurrentTip(); err != nil || isInRoster(tip) {
+			return err
+		}
+	}
+	return newError(http.StatusBadRequest, "%s is %.100q, which is not a member; GET /v1/members lists all names", parameterName, name)
+}
+
+// listStaleOmission returns an omission if the request accepts an answer from a source that is behind.
+func listStaleOmission(r *request, from source) []client.Omission {
+	if !r.parseBool("stale") {
+		return nil
+	}
+	if err := from.checkCurrent(); err != nil {
+		return []client.Omission{{Kind: client.OmissionBehind, Detail: fmt.Sprintf("The latest records may be missing: %v.", err)}}
+	}
+	return nil
+}
+
+// listOmissions describes the matches from minHeight on that the search cannot find. Unless
+// includesPublic, it considers only sealed records.
+func (search recordSearch) listOmissions(ctx context.Context, minHeight uint64, includesPublic bool) (omissions []client.Omission, _ error) {
+	if search.components&componentReceived != 0 {
+		received := search.view.node.Received()
+		omissions = search.describeGaps(received, received.GetGaps(), "received", minHeight)
+	}
+	if search.components&componentSent == 0 {
+		return omissions, nil
+	}
+	if err := search.view.checkOpen(componentSent); err != nil {
+		return append(omissions, client.Omission{Kind: client.OmissionMissingBodies, Detail: fmt.Sprintf("Saved records or their bodies may be missing: %v.", err)}), nil
+	}
+	sent := search.view.node.Sent()
+	gaps := sent.GetGaps()
+	if round := gaps[archive.GapKeyless].LastRound; round > 0 && gaps[archive.GapOutbox].LastHeight == 0 && search.view.node.Writer().HasSubmissionsUpTo(round) {
+		gaps[archive.GapKeyless] = archive.Gap{} // The outbox has outlived the key, and lists what it sent.
+	}
+	if !includesPublic || search.counterparty != "" {
+		gaps[archive.GapOutbox] = archive.Gap{}
+	}
+	omissions = append(omissions, search.describeGaps(sent, gaps, "sent", minHeight)...)
+	undecided, err := search.view.node.Writer().CountUndecided(ctx, search.getOutboxFilter())
+	omissions = appendCount(omissions, client.OmissionUnknownRecipients, undecided.UnknownRecipientCount,
+		"The recipients of some sent records (at most %d) are unknown, so a filter by recipient omits them. Search without that filter.")
+	return appendCount(omissions, client.OmissionMissingBodies, undecided.MissingBodyCount,
+		"The node lacks the bodies of some saved submissions (%d), so no text matches them."), err
+}
+
+// appendCount appends an omission unless count is 0. format has one verb for count.
+func appendCount(omissions []client.Omission, kind client.OmissionKind, count int, format string) []client.Omission {
+	if count == 0 {
+		return omissions
+	}
+	return append(omissions, client.Omission{Kind: kind, Count: count, Detail: fmt.Sprintf(format, count)})
+}
+
+// describeGaps returns an omission for each of gaps that overlaps the search.
+func (search recordSearch) describeGaps(scanner *inbox.Scanner, gaps archive.Gaps, direction string, minHeight uint64) (omissions []client.Omission) {
+	for kind, gap := range gaps {
+		if gap.LastHeight < max(minHeight, 1) {
+			continue
+		}
+		since, until := gap.GetTimes(scanner.GetTimeline())
+		if !until.IsZero() && until.Before(search.query.Since) || !search.query.Until.IsZero() && search.query.Until.Before(since) {
+			continue
+		}
+		blocks, description := fmt.Sprintf("blocks %d to %d", gap.FirstHeight, gap.LastHeight), gapDescriptions[kind]
+		if !until.IsZero() {
+			blocks += fmt.Sprintf(" (before %s)", until.Add(time.Second).UTC().Format(time.RFC3339))
+		}
+		omissions = append(omissions, client.Omission{
+			Kind: description.kind, FirstHeight: gap.FirstHeight, LastHeight: gap.LastHeight,
+			Detail: fmt.Sprintf("%s %s in %s may be missing: %s.", description.subject, direction, blocks, description.cause),
+		})
+	}
+	return omissions
+}

@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"cmp"
+	"time"
+
+	"meridian.example/meridian/ledger"
+)
+
+// GapKind tells why an archive may lack the records of some blocks.
+type GapKind int
+
+// The kinds of gaps. Their values are stored.
+const (
+	// GapInitial precedes the first block that is known to be scanned.
+	GapInitial GapKind = iota
+	// GapPruned was pruned between two scans.
+	GapPruned
+	// GapPartial follows one of those, and may complete records that began there.
+	GapPartial
+	// GapKeyless was scanned without the member's key of that time.
+	GapKeyless
+	// GapOutbox was scanned with an outbox that had lost the submissions of that time. That hides
+	// public entries.
+	GapOutbox
+	// GapOutboxVersion1 is the part of GapOutbox with headers of version 1, where it also hides
+	// sealed records.
+	GapOutboxVersion1
+	gapKindCount
+)
+
+// Gap is a range of blocks. The zero value is empty.
+type Gap struct {
+	_                       struct{} `cbor:",toarray"`
+	FirstHeight, LastHeight uint64
+	// LastRound, unless 0, is at least the round of the block at LastHeight.
+	LastRound uint64
+}
+
+// Extend makes g the smallest range that also contains other.
+func (g *Gap) Extend(other Gap) {
+	if other.LastHeight > 0 {
+		g.FirstHeight = min(cmp.Or(g.FirstHeight, other.FirstHeight), other.FirstHeight)
+		g.LastHeight, g.LastRound = max(g.LastHeight, other.LastHeight), max(g.LastRound, other.LastRound)
+	}
+}
+
+// GetTimes returns bounds of the ledger times of the blocks. until is zero if it is unknown.
+func (g Gap) GetTimes(timeline ledger.Timeline) (since, until time.Time) {
+	if g.LastRound > 0 {
+		until = timeline.GetTime(g.LastRound)
+	}
+	return timeline.GetTime(g.FirstHeight), until // A round has at most one block.
+}
+
+// Gaps holds the gap of each kind.
+type Gaps [gapKindCount]Gap
+
+// Coverage is the durable record of what an archive holds: every record of the member up to
+// Height, except in Gaps.
+type Coverage struct {
+	_ struct{} `cbor:",toarray"`
+	// The archive has records from FirstHeight to Height; both are 0 before the scan starts.
+	FirstHeight, Height uint64
+	Gaps                Gaps
+}
+
+// GetCoverage returns the coverage of the latest transaction. Only the writing goroutine calls it.
+func (a *Archive) GetCoverage() Coverage { return a.state.Coverage }
+
+// SetAdmissionHeight states that no block up to height has a record of the member.
+func (a *Archive) SetAdmissionHeight(height uint64) { a.admissionHeight.Store(height) }
+
+// GetGaps returns the parts of the gaps that follow the member's admission. It never blocks.
+func (a *Archive) GetGaps() (gaps Gaps) {
+	height := a.admissionHeight.Load()
+	for kind, gap := range a.current.Load().state.Coverage.Gaps {
+		if gap.LastHeight > height {
+			gap.FirstHeight = max(gap.FirstHeight, height+1)
+			gaps[kind] = gap
+		}
+	}
+	return gaps
+}

@@ -1,0 +1,59 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+)
+
+// RecoverCommitFile derives the commit file of an archive that is not open from its log. The log
+// does not tell which blocks were scanned, so those up to unscannableHeight become a gap of kind.
+// The scan repeats the last block of the log if it can, since that may be incomplete.
+func RecoverCommitFile(options Options, kind GapKind, unscannableHeight uint64) error {
+	file, err := options.FS.Open(logFileName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	recovered, log := newState(options), itemLog{file}.addReadBuffer()
+	coverage, lastBlockOffset := &recovered.Coverage, int64(0)
+	for recovered.LogSize < size {
+		value, next, err := log.readItem(recovered.LogSize)
+		if errors.Is(err, ErrDamaged) && coverage.Height > unscannableHeight {
+			break
+		} else if err != nil {
+			return fmt.Errorf("recover its file %q: %w", CommitFileName, err)
+		}
+		if height := value.getHeight(); height > coverage.Height {
+			coverage.Height, lastBlockOffset = height, recovered.LogSize
+		}
+		recovered.LogSize = next
+	}
+	if coverage.Height > unscannableHeight {
+		coverage.Height, recovered.LogSize = coverage.Height-1, lastBlockOffset
+	}
+	coverage.FirstHeight, coverage.Height = 1, max(coverage.Height, unscannableHeight)
+	coverage.Gaps[kind].Extend(Gap{FirstHeight: 1, LastHeight: unscannableHeight})
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	commit := commitFile{directory: options.FS}
+	if _, err := commit.loadState(recovered); commit.file == nil {
+		return err
+	}
+	return errors.Join(commit.saveState(recovered), commit.file.Close())
+}
+
+// getHeight returns the block of an entry or a record, and 0 for other items.
+func (i *item) getHeight() uint64 {
+	switch {
+	case i.Entry != nil:
+		return i.Entry.Location.Height
+	case i.Record != nil:
+		return i.Record.Cursor.Height
+	}
+	return 0
+}

@@ -1,0 +1,106 @@
+package writer
+
+// The outbox's part of the timeline, which is in ledger order.
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/sequence"
+	"meridian.example/meridian/ledger"
+)
+
+// maxRareRecordCount is the number of records up to which the outbox locates those of one
+// recipient. More frequent ones fill a page soon without that.
+const maxRareRecordCount = 2000
+
+// ResolveRecordID returns the archive.Query.ID for the text of a search. A submission that was
+// sealed again has another ID in the archive.
+func (l *lister) ResolveRecordID(text string) ledger.Hash {
+	id := archive.ParseID(text)
+	if id == (ledger.Hash{}) {
+		return id
+	}
+	if stored, err := l.outbox.FindItem(id); err == nil && stored.ID == id {
+		return stored.RecordID
+	}
+	return id
+}
+
+// SearchUnarchived yields the saved submissions that the archive lacks, as it would. They have
+// neither Author nor Locations. recipient may be empty.
+func (l *lister) SearchUnarchived(ctx context.Context, query archive.Query, recipient string) iter.Seq2[archive.Record, error] {
+	rows, err := l.listUnarchivedRows(ctx)
+	s := l.compileFilter(Filter{Query: query.Text, Recipient: recipient, Since: query.Since, Until: query.Until})
+	return sequence.FilterMap(sequence.FromSlice(rows, query.IsDescending, err), func(row unarchivedRow) (archive.Record, bool, error) {
+		if !row.mayMatch(&s.stored) || !query.ContainsCursor(row.cursor) || !row.hasBody && s.Query != "" && s.id == (ledger.Hash{}) {
+			return archive.Record{}, false, ctx.Err()
+		}
+		stored, err := l.outbox.FindItem(row.id)
+		if err != nil {
+			return archive.Record{}, false, err
+		}
+		item, isMatch, err := l.matchItem(s, &stored)
+		return archive.Record{
+			ID: stored.RecordID, Body: append([]byte{}, item.Body...), Cursor: row.cursor, Round: stored.Request.Progress.GetLastLocation().Round,
+			Time: toTime(row.unixMilliseconds), IsSent: true, IsPublic: item.IsPublic, EntryIDs: stored.Request.ListEntryIDs(),
+		}, isMatch, err
+	})
+}
+
+// SearchByRecipient yields the archive's results of query that are known to be sealed to recipient.
+// The archive must be open.
+func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, recipient string) iter.Seq2[archive.Record, error] {
+	s := l.compileFilter(Filter{State: StateSaved, Recipient: recipient, Since: query.Since, Until: query.Until})
+	candidates := func(yield func(archive.Record, error) bool) {
+		queries, err := l.narrowQuery(s, query)
+		if err != nil {
+			yield(archive.Record{}, err)
+		}
+		for _, query := range queries {
+			for record, err := range l.sent.getArchive().Search(ctx, query) {
+				if !yield(record, err) {
+					return
+				}
+			}
+		}
+	}
+	return sequence.FilterMap(candidates, func(record archive.Record) (_ archive.Record, isMatch bool, _ error) {
+		stored, err := l.outbox.FindItem(record.ID)
+		if errors.Is(err, ErrNotFound) {
+			return record, false, nil // CountUndecided reports it.
+		} else if err == nil {
+			isMatch, err = s.hasRecipient(&stored)
+		}
+		return record, isMatch, err
+	})
+}
+
+// narrowQuery returns query for each block that may have a record to a rare recipient, in the
+// query's order, and otherwise query itself.
+func (l *lister) narrowQuery(s *selection, query archive.Query) (queries []archive.Query, _ error) {
+	var times []int64
+	for stored, err := range l.listCandidates(s, s.stored) {
+		if err != nil {
+			return nil, err
+		}
+		if len(times) == maxRareRecordCount {
+			return []archive.Query{query}, nil
+		}
+		times = append(times, stored.GetTime())
+	}
+	slices.Sort(times)
+	if query.IsDescending {
+		slices.Reverse(times)
+	}
+	for _, unixMilliseconds := range slices.Compact(times) {
+		// The outbox rounds times down to milliseconds.
+		query.Since, query.Until = toTime(unixMilliseconds), toTime(unixMilliseconds).Add(time.Millisecond)
+		queries = append(queries, query)
+	}
+	return queries, nil
+}
