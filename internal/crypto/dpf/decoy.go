@@ -1,6 +1,12 @@
 package dpf
 
-import "fmt"
+import (
+	"fmt"
+	"sync"
+)
+
+// decoderPool holds erased decoders for the two keys of a decoy.
+var decoderPool = sync.Pool{New: func() any { return new(decoderPair) }}
 
 // AddDecoy XORs keys of decoy index of s into the table: the group's own key if
 // keyBits[0] is 1, and the next group's if keyBits[1] is 1. Each bit must be 0 or 1.
@@ -32,12 +38,12 @@ func (a *Accumulator) AddDecoy(s *Share, index int, keyBits [2]int) {
 
 // checkCommonSeeds verifies that the two keys of decoy f have a common seed in every cell.
 func checkCommonSeeds(f *function) error {
-	var ownDecoder, nextDecoder keyDecoder
-	defer ownDecoder.erase()
-	defer nextDecoder.erase()
+	decoders := decoderPool.Get().(*decoderPair)
+	defer decoderPool.Put(decoders)
+	defer decoders.erase()
 	for projection := range f.geometry.ProjectionCount {
-		ownPairs, _ := ownDecoder.decodeProjection(supportedKernels[0], f.getKey(0), projection)
-		nextPairs, _ := nextDecoder.decodeProjection(supportedKernels[0], f.getKey(1), projection)
+		ownPairs, _ := decoders[0].decodeProjection(supportedKernels[0], f.getKey(0), projection)
+		nextPairs, _ := decoders[1].decodeProjection(supportedKernels[0], f.getKey(1), projection)
 		for cellIndex := range f.geometry.CellCount {
 			if _, _, _, hasCommon := matchSeeds(ownPairs, nextPairs, cellIndex); !hasCommon {
 				return fmt.Errorf("%w: projection %d", ErrCommonSeed, projection)

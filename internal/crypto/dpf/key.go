@@ -124,6 +124,11 @@ func (d *keyDecoder) deriveFields(kernel kernel, k key, projection, seedsSize in
 	return d.stream[cellCount:][:seedsSize], controls
 }
 
-func (d *keyDecoder) erase() {
-	eraseBuffers(d.stream, d.pairs, d.unusedHash[:])
+// decoderPair decodes two keys at a time.
+type decoderPair [2]keyDecoder
+
+func (p *decoderPair) erase() {
+	for index := range p {
+		eraseBuffers(p[index].stream, p[index].pairs, p[index].unusedHash[:])
+	}
 }
