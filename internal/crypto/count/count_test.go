@@ -214,8 +214,8 @@ func TestErrorsDoNotCancel(t *testing.T) {
 }
 
 func TestVerifierFindsAndIsolatesOffenders(t *testing.T) {
-	for _, period := range []int{1, 2, 10, 69} {
-		claims, expected := newClaims(70, func(member int) bool { return member%period == 0 })
+	for _, period := range []int{1, 2, 10, MaxChunkLength + 5} {
+		claims, expected := newClaims(MaxChunkLength+6, func(member int) bool { return member%period == 0 })
 		var verifier Verifier
 		for round := range 2 {
 			if actual := verifier.Verify(claims); !slices.Equal(actual, expected) {

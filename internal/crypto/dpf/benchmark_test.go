@@ -32,7 +32,7 @@ func runTimed(b *testing.B, operation func()) {
 
 // BenchmarkAdd times each step of a group's work on a default submission.
 func BenchmarkAdd(b *testing.B) {
-	const lateShareCount = 32
+	const lateShareCount = 64
 	g, random := defaultGeometry, newRandom(1)
 	points, statement := dpftest.GeneratePoints(g, g.PointCount, random), newStatement(g, 0, 0)
 	submissions := make([]dpftest.Parts, coldShareBytes/(g.GetEarlySize(0)+g.GetLateSize())/lateShareCount*lateShareCount)

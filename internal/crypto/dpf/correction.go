@@ -26,7 +26,7 @@ func (t *correctionTable) getSums(control byte) (low, high *Cell) {
 }
 
 // passShareCount is the number of late parts that one pass over the table adds.
-const passShareCount = 32
+const passShareCount = 64
 
 // correctionPass describes the addition of at most passShareCount late parts to n
 // cells. For each part, each cell j and each set bit l of the part's controls[j],
