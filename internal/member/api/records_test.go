@@ -20,20 +20,24 @@ import (
 
 type pageReader func(context.Context, client.RecordQuery) (client.RecordPage, error)
 
-// listInitials returns the first byte of every selected body, after it has compared the
-// pages of both directions and the count.
+// listInitials returns the first byte of every selected body, or ? for a missing one, after it has
+// compared the pages of both directions and the counts.
 func listInitials(t *testing.T, readPage pageReader, filter client.RecordFilter) string {
 	var ascending, descending []byte
 	for initials, query := range map[*[]byte]client.RecordQuery{&ascending: {}, &descending: {Before: client.InboxEnd}} {
-		query.Filter, query.Limit = filter, 2
+		query.Filter, query.Limit, query.ShouldCount = filter, 2, true
 		for page := must.Get(readPage(t.Context(), query)); len(page.Records) > 0; page = must.Get(readPage(t.Context(), query)) {
 			for _, record := range page.Records {
-				*initials = append(*initials, record.Body[0])
+				*initials = append(*initials, append(record.Body, '?')[0])
 			}
+			olderCount := len(*initials) - len(page.Records)
 			if query.Before == "" {
 				query.After = page.Cursor
 			} else {
-				query.Before = page.Cursor
+				query.Before, olderCount = page.Cursor, *page.Count-len(*initials)
+			}
+			if *page.OlderCount != olderCount {
+				t.Errorf("%+v: older_count of the preceding page is %d, expected %d", query, *page.OlderCount, olderCount)
 			}
 		}
 	}

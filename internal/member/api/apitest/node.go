@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdh"
 	"crypto/ed25519"
@@ -26,17 +27,25 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// Disks holds the private directories of a node.
+type Disks struct{ OutboxDisk, InboxDisk, SentDisk *memfs.FS }
+
+// Clone copies the directories, and creates those that are nil.
+func (d Disks) Clone() Disks {
+	empty := memfs.New(1)
+	return Disks{cmp.Or(d.OutboxDisk, empty).Clone(), cmp.Or(d.InboxDisk, empty).Clone(), cmp.Or(d.SentDisk, empty).Clone()}
+}
+
 // Node is one running member. It implements api.Node.
 type Node struct {
-	InboxDisk *memfs.FS
-	Service   *api.Service
-	Server    *httptest.Server
-	Client    *client.Client
+	Disks
+	Service *api.Service
+	Server  *httptest.Server
+	Client  *client.Client
 
 	store          *store.Store
 	writer         *writer.Writer
 	received, sent *inbox.Scanner
-	outboxDisk     *memfs.FS
 	scans          sync.WaitGroup
 	stopScans      context.CancelFunc
 
@@ -48,8 +57,13 @@ type Node struct {
 // StartNode starts the member with the given roster index on an empty disk, with all
 // blocks so far. Its keyring also holds the keys of the member's first rotation.
 func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
+	return c.RestoreNode(index, Disks{}, modifiers...)
+}
+
+// RestoreNode is StartNode with copies of the directories of backup that are not nil.
+func (c *Cluster) RestoreNode(index int, backup Disks, modifiers ...func(*api.Options)) *Node {
 	genesis, keys := c.Chain.Genesis, c.Chain.Members[index]
-	n := &Node{InboxDisk: memfs.New(3), outboxDisk: memfs.New(1), changed: make(chan struct{})}
+	n := &Node{Disks: backup.Clone(), changed: make(chan struct{})}
 	n.health = public.Health{Name: genesis.Configuration.Members[index].Name, Membership: mailbox.MembershipActive, IsWritable: true}
 	for index, group := range genesis.Configuration.Groups {
 		n.health.Groups[index].Name = group.Name
@@ -63,7 +77,11 @@ func (c *Cluster) StartNode(index int, modifiers ...func(*api.Options)) *Node {
 		modify(&options)
 	}
 	n.store = must.Get(store.Open(memfs.New(2), store.Options{Genesis: genesis, Checkpoint: c.Checkpoint, IndexEntries: true, RetainBlocks: c.RetainBlocks}))
-	n.startPrivateHalf(genesis, options.Keyring)
+	startTime := c.Chain.Tip.Configuration.RoundStart(c.Chain.Tip.Round)
+	n.startPrivateHalf(genesis, options.Keyring, &inbox.OutboxState{
+		IsNew: backup.OutboxDisk == nil, GetStartTime: func() time.Time { return startTime },
+		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return n.writer.HadRecordAtStart(id) },
+	})
 	for height := n.store.Tip().Height; height < c.Chain.Tip.Height; height++ {
 		n.applyBlock(c.Chain.Blocks[height], c.Chain.Tips[height])
 	}
@@ -79,14 +97,14 @@ func getTokens() map[string]api.Permission {
 	return map[string]api.Permission{Token: api.PermissionAll}
 }
 
-func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring) {
+func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring, state *inbox.OutboxState) {
 	options := inbox.Options{FS: n.InboxDisk, Ledger: n.store, Genesis: genesis, Keyring: keyring, Logger: slog.New(slog.DiscardHandler)}
 	n.received = must.Get(inbox.OpenReceived(options))
-	options.FS = memfs.New(4)
+	options.FS, options.Outbox = n.SentDisk, state
 	options.FindOwnEntries = func(block *ledger.Block) ([]archive.OwnEntry, error) { return n.writer.FindOwnEntries(block) }
 	n.sent = must.Get(inbox.OpenSent(options))
 	n.writer = must.Get(writer.Open(writer.Options{
-		FS: n.outboxDisk, Store: n.store, Mailbox: new(mailbox.Mailbox), Genesis: genesis, Keyring: keyring, MaxQueuedEntries: MaxQueuedEntries,
+		FS: n.OutboxDisk, Store: n.store, Mailbox: new(mailbox.Mailbox), Genesis: genesis, Keyring: keyring, MaxQueuedEntries: MaxQueuedEntries,
 		GetCurrentTip: n.GetCurrentTip, GetArchive: func() *archive.Archive { return n.sent.Archive }, Now: time.Now,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -107,7 +125,7 @@ func (n *Node) close() {
 
 // ListQueuedEntries returns the unsaved entries on the outbox's disk, in submission order.
 func (n *Node) ListQueuedEntries() (entries []ledger.Entry) {
-	snapshot := must.Get(outbox.Open(outbox.Options{FS: n.outboxDisk.Clone(), LedgerID: n.store.Tip().LedgerID}))
+	snapshot := must.Get(outbox.Open(outbox.Options{FS: n.OutboxDisk.Clone(), LedgerID: n.store.Tip().LedgerID}))
 	for _, request := range snapshot.TakePending() {
 		for index, id := range request.EntryIDs {
 			// The outbox logs saved entries late.

@@ -114,3 +114,19 @@ func TestDamagedInboxIsKeptIfOldKeyIsLost(t *testing.T) {
 	testutil.RequireEqual(t, "alarm", b.ListAlarms()[0].Kind, "inbox_damaged")
 	testutil.RequireErrorContains(t, archive.CheckLog(disk), "no intact frame")
 }
+
+func TestLostCommitFileIsRecoveredFromTheLog(t *testing.T) {
+	l, initial := newTestLedger(t), memfs.New(1)
+	sent := []inboxtest.Message{l.saveRecords(0, 10), l.saveRecords(2, 3000), l.saveRecords(3, 10, 20)}
+	testutil.RequireSuccess(t, l.openInbox(initial).Close())
+	log := must.Get(vfs.ReadFile(initial, "log"))
+	// A block is pruned only after its commit, so only a retained one can be torn.
+	for prunedHeight, tornSize := range map[uint64]int{1: 0, 2: 5, 3: 0} {
+		disk := initial.Clone()
+		l.PrunedHeight = prunedHeight
+		testutil.RequireSuccess(t, errors.Join(vfs.WriteFile(disk, archive.CommitFileName, []byte("damaged")), vfs.WriteFile(disk, "log", log[:len(log)-tornSize])))
+		b := l.openInbox(disk)
+		requireRecords(t, b, sent...)
+		testutil.RequireEqual(t, "end of the unknown coverage", b.GetGaps()[archive.GapInitial].LastHeight, prunedHeight)
+	}
+}

@@ -1,0 +1,61 @@
+package inbox_test
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func TestGapBeginsAfterTheAdmission(t *testing.T) {
+	l := newTestLedger(t)
+	member, keys := l.NewMember("member-4", 0)
+	l.Keyrings[ownIndex].SealKeys[0] = keys.SealKey
+	l.AppendBlock()
+	l.AppendChange(&ledger.Change{Admit: []ledger.Member{member}})
+	l.AppendBlock()
+	l.AppendBlock()
+	for prunedHeight, expected := range []archive.Gaps{{}, {}, {}, {archive.GapInitial: {FirstHeight: 3, LastHeight: 3, LastRound: 3}}} {
+		l.PrunedHeight = uint64(prunedHeight)
+		b := l.openInbox(memfs.New(1))
+		testutil.RequireEqual(t, "gaps", b.GetGaps(), expected)
+		testutil.RequireEqual(t, "has an alarm", len(b.ListAlarms()) > 0, expected != archive.Gaps{})
+	}
+}
+
+func TestGapIsDurableUntilItsBlocksReturn(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	split := l.sealRecords(0, 1000)
+	l.PrunedHeight = l.AppendBlock(split.Entries[0]).Header.Height
+	whole := l.saveRecords(0, 1000)
+	l.AppendBlock(split.Entries[1])
+	testutil.RequireSuccess(t, l.openInbox(disk).Close())
+	b := l.openInbox(disk)
+	testutil.RequireEqual(t, "gaps", b.GetGaps(), archive.Gaps{
+		archive.GapInitial: {FirstHeight: 1, LastHeight: 1, LastRound: 1}, archive.GapPartial: {FirstHeight: 3, LastHeight: 3, LastRound: 3},
+	})
+	l.PrunedHeight = 0
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	requireRecords(t, b, whole, split)
+	testutil.RequireEqual(t, "gaps", b.GetGaps(), archive.Gaps{})
+}
+
+func TestScanWithoutAnEarlierKeyIsAGapUntilItReturns(t *testing.T) {
+	l, intact, emptied := newTestLedger(t), memfs.New(1), memfs.New(2)
+	sent := l.saveRecords(0, 10)
+	l.RotateKeys(ownIndex, 1)
+	testutil.RequireSuccess(t, l.openInbox(intact).Close())
+	keys := l.Keyrings[ownIndex].SealKeys
+	l.Keyrings[ownIndex].SealKeys = keys[1:]
+	testutil.RequireEqual(t, "gaps of the earlier archive", l.openInbox(intact).GetGaps(), archive.Gaps{})
+	b := l.openInbox(emptied)
+	testutil.RequireEqual(t, "gaps", b.GetGaps(), archive.Gaps{archive.GapKeyless: {FirstHeight: 1, LastHeight: 2, LastRound: 2}})
+	testutil.RequireSuccess(t, b.Close())
+	l.Keyrings[ownIndex].SealKeys = keys
+	b = l.openInbox(emptied)
+	requireRecords(t, b, sent)
+	testutil.RequireEqual(t, "gaps", b.GetGaps(), archive.Gaps{})
+}
