@@ -39,6 +39,8 @@ type Options struct {
 	MaxQueuedEntries   int
 	BootstrapAddresses []string
 	Host               node.Host
+	// OrderRecordsWithoutKey is as in writer.Options.
+	OrderRecordsWithoutKey *bool
 	// Random must be safe for concurrent use.
 	Random io.Reader
 	Logger *slog.Logger

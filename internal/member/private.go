@@ -42,6 +42,7 @@ func (m *Member) openWriter() (*writer.Writer, error) {
 	options := writer.Options{
 		FS: outboxDirectory, Store: m.Store(), Mailbox: &m.mailbox, Genesis: o.Genesis, Keyring: o.Keyring,
 		GetCurrentTip: m.GetCurrentTip, Now: o.Host.WallTime, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
+		IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
 	}
 	if m.private.archives.Load() != nil {
 		options.GetArchive = m.getSentArchive

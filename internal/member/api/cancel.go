@@ -1,11 +1,10 @@
 package api
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
 
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/writer"
 )
 
@@ -14,15 +13,23 @@ func (h submissionHandler) cancelEntry(r *request) error {
 	if r.parseErr != nil {
 		return r.parseErr
 	}
-	status, err := h.node.Writer().Cancel(id)
+	var status writer.Status
+	var err error
+	cancelSubmission := func() error {
+		status, err = h.node.Writer().Cancel(id)
+		if errors.Is(err, mailbox.ErrBehind) {
+			return err
+		}
+		return nil
+	}
+	if cancelSubmission() != nil {
+		_ = h.waitForCheck(r, cancelSubmission) // err has the result
+	}
 	if errors.Is(err, writer.ErrNotFound) {
 		// The outbox may have been lost, and the submission not yet found in the ledger.
 		return h.serveRead(r, h.newRecordSource(componentOutbox|componentSent), func() (answer, error) {
-			saved, findErr := h.findStatus(id)
-			if findErr == nil && saved.State == writer.StateSaved {
-				return answer{}, fmt.Errorf("%w: it is in block %d", writer.ErrNotCancellable, saved.Location.Height)
-			}
-			return answer{}, cmp.Or(findErr, err)
+			status, err := h.node.Writer().Cancel(id)
+			return newFinalAnswer(convertStatus(status), err)
 		})
 	} else if err != nil {
 		return err

@@ -6,37 +6,22 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/gate"
-	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
-	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
 // stateUnknown is the state of an ID that is no submission of this member.
 const stateUnknown = writer.State(client.StateUnknown)
 
-// findStatus also finds a sealed record that was saved before the outbox was lost.
 func (v nodeView) findStatus(id ledger.Hash) (writer.Status, error) {
-	status, err := v.findOutboxStatus(id)
-	if status.State != stateUnknown || v.node.Sent() == nil {
-		return status, err
-	}
-	record, err := v.node.Sent().GetRecord(id)
-	if errors.Is(err, archive.ErrNotFound) {
-		return status, nil
-	}
-	status.State, status.EntryIDs, status.Time = writer.StateSaved, record.EntryIDs, record.Time
-	status.Location = store.Location{Height: record.Cursor.Height, Round: record.Round, Index: int(record.Cursor.Index)}
-	return status, err
-}
-
-func (v nodeView) findOutboxStatus(id ledger.Hash) (writer.Status, error) {
 	status, err := v.node.Writer().GetStatus(id)
 	if errors.Is(err, writer.ErrNotFound) {
 		return writer.Status{ID: id, RecordID: id, State: stateUnknown}, nil
 	}
 	return status, err
 }
+
+func (v nodeView) findOutboxStatus(id ledger.Hash) (writer.Status, error) { return v.findStatus(id) }
 
 // newProgressAnswer returns an answer about statuses that lacks only its value.
 func newProgressAnswer(statuses ...writer.Status) answer {

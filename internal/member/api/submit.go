@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"meridian.example/meridian/client"
@@ -63,7 +64,8 @@ func (h submissionHandler) submitBody(r *request, submission client.Submission) 
 	return r.WriteJSON(http.StatusAccepted, convertStatus(statuses[0]))
 }
 
-// queueSubmissions gives a node that has just started the time to learn the current roster.
+// queueSubmissions gives a node that has just started the time to learn the current roster, or that
+// rounds are paused. Submit is right whether or not a wait succeeds.
 func (h submissionHandler) queueSubmissions(r *request, items ...client.Submission) ([]writer.Status, error) {
 	submissions := convertSlice(items, func(item client.Submission) writer.Submission {
 		return writer.Submission{
@@ -71,9 +73,15 @@ func (h submissionHandler) queueSubmissions(r *request, items ...client.Submissi
 			IdempotencyKey: item.IdempotencyKey, OrderingKey: item.OrderingKey, FirstSubmittedAt: item.FirstSubmissionTime,
 		}
 	})
-	statuses, err := h.node.Writer().Submit(submissions)
-	if errors.Is(err, mailbox.ErrBehind) && h.waitForCheck(r, h.checkRoster) == nil {
-		return h.node.Writer().Submit(submissions)
+	outbox := h.node.Writer()
+	mayRepeatRecord := slices.ContainsFunc(items, func(item client.Submission) bool { return !item.IsPublic && item.IdempotencyKey != "" })
+	if mayRepeatRecord && outbox.IsStarting() { // a repetition gets the ID of the original only from the archive
+		_ = h.waitForCheck(r, h.newRecordSource(componentSent).checkCurrent)
+	}
+	statuses, err := outbox.Submit(submissions)
+	if errors.Is(err, mailbox.ErrBehind) {
+		_ = h.waitForCheck(r, h.checkRoster)
+		return outbox.Submit(submissions)
 	}
 	return statuses, err
 }

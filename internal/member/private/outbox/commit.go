@@ -10,7 +10,7 @@ import (
 
 // change is one atomic call of Append, Replace or Cancel.
 type change struct {
-	removal      uint64
+	removals     []uint64
 	cancellation *storedCancellation
 	added        []*Request
 	extents      []extent // of added, once written
@@ -28,16 +28,16 @@ func (o *Outbox) Append(requests []*Request) error {
 
 // Replace durably replaces a request by others, which must hold the same submissions.
 func (o *Outbox) Replace(number uint64, replacements []*Request) error {
-	return o.commitChange(&change{removal: number, added: replacements})
+	return o.commitChange(&change{removals: []uint64{number}, added: replacements})
 }
 
-// Cancel durably cancels a submission of a pending request, and adds tombstone unless
+// Cancel durably cancels a submission of a pending request, and adds tombstone unless it is nil or
 // MaxQueuedEntries of them are pending. After a disk error the cancellation can take
 // effect at a restart, until RepairLog has succeeded.
 func (o *Outbox) Cancel(number uint64, index uint16, tombstone *Request) error {
 	own := &change{cancellation: &storedCancellation{Number: number, Index: index}}
 	o.mutex.Lock()
-	if o.live.tombstoneCount < o.options.MaxQueuedEntries {
+	if tombstone != nil && o.live.tombstoneCount < o.options.MaxQueuedEntries {
 		own.added = []*Request{tombstone}
 	}
 	o.mutex.Unlock()
@@ -110,7 +110,7 @@ func (o *Outbox) commitGroup(group []*change) {
 
 // stageChange adds c to t, unless it has a known submission or exceeds the limit.
 func (o *Outbox) stageChange(t *transaction, c *change) error {
-	if c.removal != 0 || c.cancellation != nil {
+	if len(c.removals) > 0 || c.cancellation != nil || len(c.added) == 1 && c.added[0].Kind == KindTombstone {
 		t.changes = append(t.changes, c)
 		return nil
 	}
@@ -166,7 +166,9 @@ func (o *Outbox) commitChanges(changes []*change, includesIdleCursor bool) error
 	defer o.mutex.Unlock()
 	o.lastSequence = o.counters.Sequence
 	for _, c := range changes {
-		o.garbageSize += o.live.removeRequest(c.removal)
+		for _, number := range c.removals {
+			o.garbageSize += o.live.removeRequest(number)
+		}
 		if c.cancellation != nil {
 			o.live.cancelSubmission(c.cancellation)
 		}
@@ -181,8 +183,11 @@ func (o *Outbox) commitChanges(changes []*change, includesIdleCursor bool) error
 func (o *Outbox) writeTransaction(changes []*change, includesIdleCursor bool) error {
 	writer := frameWriter{file: o.log, end: o.logSize}
 	for _, c := range changes {
-		if c.removal != 0 || c.cancellation != nil {
-			writer.writeFrame(content{Removal: c.removal, Cancellation: c.cancellation})
+		for _, number := range c.removals {
+			writer.writeFrame(content{Removal: number})
+		}
+		if c.cancellation != nil {
+			writer.writeFrame(content{Cancellation: c.cancellation})
 		}
 		o.counters.assignNumbers(c.added...)
 		for _, added := range c.added {
@@ -207,7 +212,7 @@ func (o *Outbox) writeTransaction(changes []*change, includesIdleCursor bool) er
 	for index := range updates {
 		writer.writeFrame(content{Update: &updates[index]})
 	}
-	writer.writeFrame(content{Commit: &storedCommit{SyncedSize: o.syncedSize, Counters: o.counters, Cursor: cursor}})
+	writer.writeFrame(o.newCommit(o.syncedSize, cursor))
 	o.logSize = writer.end
 	o.garbageSize += writer.end - garbageStart
 	return writer.flush()

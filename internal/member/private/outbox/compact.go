@@ -144,7 +144,7 @@ func (r *Request) removePayloads(removesBodies bool) {
 
 func (o *Outbox) writeSnapshot(file vfs.File, s *snapshot) error {
 	header := &storedHeader{LedgerID: o.options.LedgerID, HistorySize: s.historySize}
-	commit := content{Commit: &storedCommit{Counters: o.counters, Cursor: s.cursor}}
+	commit := o.newCommit(0, s.cursor)
 	writer, transactionStart := frameWriter{file: file}, int64(0)
 	writer.writeFrame(content{Header: header})
 	for _, r := range s.requests {

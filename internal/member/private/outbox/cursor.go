@@ -14,6 +14,9 @@ type Cursor struct {
 	Height   uint64
 	Hold     hold.State
 	Coverage Coverage
+	// While the ledger's tip is at PausedHeight, the outbox knows every attempt that any process
+	// of this member has made outside Coverage's closed gaps. It is 0 if there is no such height.
+	PausedHeight uint64 `cbor:"-"`
 }
 
 // Coverage tells which blocks may hold entries of this member that the outbox lacks.

@@ -11,12 +11,13 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// FormatVersion is the version of the log and history files.
-const FormatVersion = 2
+// FormatVersion is the version of the log. It adds content.Attributes to version 2, which the
+// history still has.
+const FormatVersion = 3
 
-// content is the payload of a frame. Exactly one field is set. The log is a header and a
-// series of transactions, each ended by a commit. The history holds only requests. In
-// both, the submissions of a request follow it.
+// content is the payload of a frame. Exactly one field is set, except that a commit has
+// Attributes too. The log is a header and a series of transactions, each ended by a commit.
+// The history holds only requests. In both, the submissions of a request follow it.
 type content struct {
 	Header       *storedHeader       `cbor:"1,keyasint,omitempty"`
 	Request      *Request            `cbor:"2,keyasint,omitempty"`
@@ -25,7 +26,22 @@ type content struct {
 	Submission   *Submission         `cbor:"5,keyasint,omitempty"`
 	Cancellation *storedCancellation `cbor:"6,keyasint,omitempty"`
 	// Removal is the number of a request that the following requests replace.
-	Removal uint64 `cbor:"7,keyasint,omitempty"`
+	Removal    uint64            `cbor:"7,keyasint,omitempty"`
+	Attributes *storedAttributes `cbor:"8,keyasint,omitempty"`
+}
+
+type storedAttributes struct {
+	_ struct{} `cbor:",toarray"`
+	// IsUpgraded means that the outbox was created with format version 1 or 2.
+	IsUpgraded   bool
+	PausedHeight uint64
+}
+
+func (o *Outbox) newCommit(syncedSize int64, cursor Cursor) content {
+	return content{
+		Commit:     &storedCommit{SyncedSize: syncedSize, Counters: o.counters, Cursor: cursor},
+		Attributes: &storedAttributes{IsUpgraded: o.isUpgraded, PausedHeight: cursor.PausedHeight},
+	}
 }
 
 type storedHeader struct {
@@ -120,7 +136,7 @@ func (c *content) validate() error {
 		r := c.Request
 		isValid = len(r.Entries) <= MaxEntryCount && len(r.Progress.Locations) == len(r.Entries) &&
 			len(r.Cancelled) <= r.SubmissionCount && r.SubmissionCount <= MaxSubmissionCount && slices.IsSorted(r.Cancelled)
-	case content{Update: c.Update}, content{Commit: c.Commit}, content{Submission: c.Submission},
+	case content{Update: c.Update}, content{Commit: c.Commit, Attributes: c.Attributes}, content{Submission: c.Submission},
 		content{Cancellation: c.Cancellation}, content{Removal: c.Removal}:
 		isValid = true
 	}

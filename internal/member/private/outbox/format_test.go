@@ -3,12 +3,14 @@ package outbox
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -59,11 +61,26 @@ func expectSample(t *testing.T, o *Outbox) {
 	}
 }
 
-func TestFormatVersion2(t *testing.T) {
-	written, restored := createSampleDisk(t), memfs.New(1)
+func TestFormatVersion2IsUpgraded(t *testing.T) {
+	disk := memfs.New(1)
 	for _, name := range []string{logFileName, historyFileName} {
+		testutil.RequireSuccess(t, vfs.WriteFile(disk, name, must.Get(os.ReadFile(filepath.Join("testdata", "v2", name)))))
+	}
+	for range 2 {
+		o := openOutbox(t, disk)
+		expectSample(t, o)
+		testutil.RequireEqual(t, "format of the log", o.reader.format, frameFormat)
+		testutil.RequireEqual(t, "IsUpgraded", o.IsUpgraded(), true)
+	}
+	testutil.RequireEqual(t, "IsUpgraded from version 1", openOutbox(t, loadVersion1Disk(t)).IsUpgraded(), true)
+	testutil.RequireEqual(t, "IsUpgraded of a new outbox", openOutbox(t, createSampleDisk(t)).IsUpgraded(), false)
+}
+
+func TestFormatVersion3(t *testing.T) {
+	written, restored := createSampleDisk(t), memfs.New(1)
+	for name, version := range map[string]string{logFileName: "v3", historyFileName: "v2"} {
 		content := readFile(t, written, name)
-		testutil.CheckGoldenFile(t, filepath.Join("testdata", "v2", name), content)
+		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), content)
 		testutil.RequireSuccess(t, vfs.WriteFile(restored, name, content))
 	}
 	expectSample(t, openOutbox(t, restored))

@@ -14,6 +14,8 @@ import (
 // number is its offset.
 var frameFormat = framing.Format{Kind: 'O', Version: FormatVersion, MaxPayloadSize: 128 << 10}
 
+var version2Format = framing.Format{Kind: frameFormat.Kind, Version: 2, MaxPayloadSize: frameFormat.MaxPayloadSize}
+
 const writeBufferSize = 64 << 10
 
 // frame is a decoded frame.
@@ -33,7 +35,14 @@ type frameReader struct {
 }
 
 func newFrameReader(file io.ReaderAt, fileName string) frameReader {
-	return frameReader{file: file, fileName: fileName, format: frameFormat, decode: decodeContent}
+	return frameReader{file: file, fileName: fileName, format: getFormat(fileName == historyFileName), decode: decodeContent}
+}
+
+func getFormat(isHistory bool) framing.Format {
+	if isHistory {
+		return version2Format
+	}
+	return frameFormat
 }
 
 // readFrame returns framing.ErrCorrupt if no intact copy starts at offset, or if the
@@ -109,7 +118,8 @@ func (r frameReader) readRequest(offset int64) (*Request, extent, error) {
 
 // frameWriter appends frames through a bounded buffer. flush reports the first error.
 type frameWriter struct {
-	file io.WriterAt
+	file      io.WriterAt
+	isHistory bool
 	// end is the offset of the next frame.
 	end    int64
 	buffer []byte
@@ -118,7 +128,7 @@ type frameWriter struct {
 
 func (w *frameWriter) writeFrame(added content) {
 	size := len(w.buffer)
-	w.buffer = frameFormat.Append(w.buffer, uint64(w.end), codec.Marshal(&added))
+	w.buffer = getFormat(w.isHistory).Append(w.buffer, uint64(w.end), codec.Marshal(&added))
 	w.end += int64(len(w.buffer) - size)
 	if len(w.buffer) >= writeBufferSize {
 		w.err = w.flush()

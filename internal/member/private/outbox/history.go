@@ -65,7 +65,7 @@ func (h *history) appendRequests(write func(*frameWriter) error) (int64, error) 
 		return 0, err
 	}
 	defer file.Close()
-	writer := frameWriter{file: file, end: h.size.Load()}
+	writer := frameWriter{file: file, isHistory: true, end: h.size.Load()}
 	// Overwriting what a failed fsync left would not make it durable.
 	if err := file.Truncate(getFileSize(writer.end)); err != nil {
 		return 0, err

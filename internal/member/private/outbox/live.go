@@ -64,7 +64,8 @@ func (s *liveSet) addRequest(stored *Request, span extent) {
 	var orderingKeys []uint64
 	for index, submission := range stored.Submissions {
 		added.sequences[index] = submission.Sequence
-		orderingKeys = append(orderingKeys, binary.BigEndian.Uint64(submission.OrderingKey[:]))
+		orderingKey := cmp.Or(submission.OrderingKey, submission.ID)
+		orderingKeys = append(orderingKeys, binary.BigEndian.Uint64(orderingKey[:]))
 		for _, key := range stored.listKeys(index) {
 			s.byKey[shortKey(key[:])] = reference{added, index}
 		}

@@ -42,8 +42,9 @@ type Options struct {
 // Outbox is safe for concurrent use. Reads and UpdateProgress never wait for an fsync.
 // While an entry is pending, FlushProgress does so at most once per minGarbageSize.
 type Outbox struct {
-	options Options
-	history *history
+	options    Options
+	history    *history
+	isUpgraded bool
 
 	// mutex guards the fields up to the next comment about ownership. It is never
 	// held during a write or an fsync.
@@ -87,7 +88,7 @@ func newOutbox(options Options) *Outbox {
 }
 
 // Open loads the outbox, discards a torn tail and repairs damaged copies. Unless it
-// migrates from format version 1, it creates no file, and a full disk does not make it fail.
+// migrates from an earlier format version, it creates no file, and a full disk does not make it fail.
 func Open(options Options) (*Outbox, error) {
 	if options.MaxQueuedEntries < 0 {
 		return nil, fmt.Errorf("MaxQueuedEntries is %d, expected 0 or more", options.MaxQueuedEntries)
@@ -109,6 +110,9 @@ func Open(options Options) (*Outbox, error) {
 	}
 	return o, nil
 }
+
+// IsUpgraded reports whether the outbox was created with format version 1 or 2.
+func (o *Outbox) IsUpgraded() bool { return o.isUpgraded }
 
 // CheckLog verifies the log in directory without modifying any file, and returns the
 // number of pending entries.

@@ -59,7 +59,7 @@ func (o *Outbox) replayLog() error {
 	}
 	// An interrupted or discarded write can leave frames in the first copy alone.
 	_, err = o.reader.format.ReadHeaderAt(copyReader{file, 0}, o.logSize)
-	o.isReadOnly = getFileSize(o.logSize) != fileSize || err == nil
+	o.isReadOnly = getFileSize(o.logSize) != fileSize || err == nil || o.reader.format != frameFormat
 	o.needsRewrite = o.needsRewrite || o.isReadOnly
 	return o.checkTail(contentSize)
 }
@@ -77,9 +77,12 @@ func (o *Outbox) readHeader() error {
 	o.reader = newFrameReader(o.log, logFileName)
 	read, err := o.reader.readDurableFrame(0, isHeader)
 	if errors.Is(err, framing.ErrVersion) {
-		older := o.newVersion1Reader(o.log, logFileName)
-		if olderHeader, olderErr := older.readDurableFrame(0, isHeader); !errors.Is(olderErr, framing.ErrVersion) {
-			o.reader, read, err = older, olderHeader, olderErr
+		version2Reader := o.reader
+		version2Reader.format = version2Format
+		for _, older := range []frameReader{version2Reader, o.newVersion1Reader(o.log, logFileName)} {
+			if olderHeader, olderErr := older.readDurableFrame(0, isHeader); !errors.Is(olderErr, framing.ErrVersion) {
+				o.reader, o.isUpgraded, read, err = older, true, olderHeader, olderErr
+			}
 		}
 	}
 	if err != nil {
@@ -117,6 +120,9 @@ func (o *Outbox) applyTransaction(frames []frame) error {
 			o.garbageSize += o.live.removeRequest(applied.Removal)
 		case applied.Commit != nil:
 			o.counters, o.lastSequence, o.cursor = applied.Commit.Counters, applied.Commit.Counters.Sequence, applied.Commit.Cursor
+			if attributes := applied.Attributes; attributes != nil {
+				o.isUpgraded, o.cursor.PausedHeight = attributes.IsUpgraded, attributes.PausedHeight
+			}
 		}
 	}
 	return nil

@@ -27,6 +27,9 @@ var (
 	ErrDamaged = errors.New("outbox is damaged beyond repair; restore its directory from a backup of any age, or move it away")
 )
 
+// NoOrderingKey is the Submission.OrderingKey of one that neither waits for another nor delays one.
+var NoOrderingKey ledger.Hash
+
 // Kind tells what the entries of a request contain.
 type Kind uint8
 
@@ -248,7 +251,7 @@ type Pending struct {
 	Kind                 Kind
 	IsBatch              bool
 	Checks               Checks
-	// OrderingKeys holds the first 8 bytes of each distinct ordering key.
+	// OrderingKeys holds the first 8 bytes of each distinct ordering key. The ID replaces NoOrderingKey.
 	OrderingKeys []uint64
 	// EntryIDs has zeros for the entries that have a location.
 	EntryIDs []ledger.Hash

@@ -33,19 +33,20 @@ func TestCancelNeedsProofThatNothingIsSaved(t *testing.T) {
 	h.view.BarrierRound = 2
 	h.requireSuccess(h.openWriter())
 	h.advanceWriter()
-	h.expectNotCancellable(id, "earlier process")
+	h.expectUnconfirmedCancellation(id)
 	h.certifyRound()
 	for range 2 {
 		testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(id)).State, StateCancelled)
 	}
 	h.expectState(h.submitEntry("collides", ""), StateCancelled, "")
 	testutil.RequireEqual(t, "queued entries", h.writer.GetQueuedCount(), 0)
+	testutil.RequireEqual(t, "tombstones", h.runRounds(1), 1)
 
 	id = h.submitAll(newIncompressibleRecord(0, 10000))[0]
 	h.runRounds(1)
 	h.expectNotCancellable(id, "8 of the 13 entries")
 	testutil.RequireEqual(t, "rounds after the refusal", h.drainQueue(), 1)
-	h.expectNotCancellable(id, "in block 4")
+	h.expectNotCancellable(id, "in block 5")
 }
 
 func TestCancellationSurvivesPowerLossAndARestoredBackup(t *testing.T) {

@@ -43,6 +43,9 @@ func (s *sender) followChain() error {
 func (s *sender) takePendingRequests() {
 	for _, pending := range s.outbox.TakePending() {
 		s.unqueued = append(s.unqueued, s.queue.newRequest(pending))
+		if pending.Kind == outbox.KindTombstone {
+			s.tombstoneIDs[shortID(pending.EntryIDs[0][:])] = true
+		}
 	}
 }
 

@@ -171,8 +171,10 @@ func (s scanState) isCompleteFor(kind outbox.Kind) bool {
 	return s.isStoreComplete && (s.isArchiveComplete || kind == outbox.KindPublic || kind == outbox.KindTombstone)
 }
 
-func (c *coverageMap) getScanState() scanState {
-	height := c.barrierHeight.Load()
+func (c *coverageMap) getScanState() scanState { return c.getScanStateAt(c.barrierHeight.Load()) }
+
+// getScanStateAt assumes that earlier processes saved nothing above height, unless that is 0.
+func (c *coverageMap) getScanStateAt(height uint64) scanState {
 	state := scanState{isStoreComplete: height > 0 && c.store.Tip().Height >= height, isArchiveComplete: c.sent.getOpened == nil}
 	if sent := c.sent.getArchive(); sent != nil {
 		state.isArchiveComplete = sent.GetProgress().Height >= height

@@ -208,16 +208,14 @@ func TestOnlyNewSubmissionsAreSentBeforeTheGapIsScanned(t *testing.T) {
 	unknownID := h.submitEntry("with a key", "2")
 	h.submitAll(Submission{IsPublic: true, Body: []byte("without a key"), OrderingKey: "3"})
 	h.submitAll(stateTime(newPublic("with a time", "4"), h.getTime()))
-	h.certifyRound(h.expectRound("without a key", "with a time")[0])
-	h.certifyRound(h.expectRound("with a time")...)
+	h.certifyRound(h.expectRound("without a key")...)
 	h.expectState(unknownID, StateQueued, ReasonScanning)
-	if _, err := h.writer.Cancel(restoredID); !errors.Is(err, ErrNotCancellable) {
-		t.Errorf("Cancel before the scan returns %v", err)
-	}
+	h.expectUnconfirmedCancellation(restoredID)
 
 	h.isStorePaused = false
 	h.advanceWriter()
-	h.certifyRound(h.expectRound("with a key")...)
+	tombstone := h.writer.sender.keys.newTombstoneRequest(new(must.Get(h.writer.outbox.FindItem(restoredID)))).Entries[0]
+	h.certifyRound(h.expectRound("with a key", "with a time", string(tombstone.Payload))...)
 	h.expectRepetition(ids, mixedBatch...)
 	h.expectState(restoredID, StateSaved, "")
 }
@@ -262,7 +260,8 @@ func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
 			id := h.submitAll(mixedBatch[3])[0]
 			testutil.RequireEqual(t, "entries during the fault", h.runRounds(100), 0)
 			h.expectState(id, StateQueued, ReasonScanning)
-			h.expectNotCancellable(id, "not yet scanned")
+			h.expectUnconfirmedCancellation(h.submitAll(mixedBatch[4])[0])
+			testutil.RequireEqual(t, "tombstones", h.runRounds(1), 1)
 
 			unrepeated := newRecord("unrepeated", "member-1")
 			unrepeated.OrderingKey, unrepeated.FirstSubmittedAt = "other", h.getTime()

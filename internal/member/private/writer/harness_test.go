@@ -42,9 +42,11 @@ type harness struct {
 	now  atomic.Pointer[time.Time]
 	// isStorePaused makes new blocks reach the writer as summaries only, and those up to
 	// gapHeight not at all.
-	isStorePaused bool
-	gapHeight     uint64
-	isBehind      bool
+	isStorePaused      bool
+	gapHeight          uint64
+	isBehind, isPaused bool
+	// orderSetting is Options.OrderRecordsWithoutKey. It starts as true, so that tests can expect an order.
+	orderSetting *bool
 	// retainBlocks applies from the next replaceStore.
 	retainBlocks, pruneLimit uint64
 }
@@ -56,7 +58,7 @@ func newArchiveHarness(t testing.TB) *harness { return newHarnessOn(t, memfs.New
 
 func newHarnessOn(t testing.TB, disk vfs.FS, sentDisk *memfs.FS) *harness {
 	h := &harness{t: t, chain: ledgertest.New(ledgertest.Options{}).NewChain(), disk: disk, sentDisk: sentDisk, random: rand.NewChaCha8([32]byte{})}
-	h.keyring = newKeyring(h.chain.Members[0])
+	h.keyring, h.orderSetting = newKeyring(h.chain.Members[0]), new(true)
 	h.view = mailbox.View{
 		NextRound: 2, BarrierRound: 1, AcceptedRounds: []uint64{1}, Membership: mailbox.MembershipActive,
 		Admission: ledger.Admission{Allowance: 8, Probability: ledger.ProbabilityOne},
@@ -97,9 +99,10 @@ func (h *harness) openWriter() (err error) {
 	h.updateTime()
 	options := Options{
 		FS: h.disk, Store: h.store, Mailbox: new(mailbox.Mailbox), Genesis: h.chain.Genesis, Keyring: h.keyring, Random: h.random, Now: h.getTime,
+		IsPaused: func() bool { return h.isPaused }, OrderRecordsWithoutKey: h.orderSetting,
 		GetCurrentTip: func() (ledger.Tip, error) {
 			if h.isBehind {
-				return ledger.Tip{}, mailbox.ErrBehind
+				return h.view.Tip, mailbox.ErrBehind
 			}
 			return h.chain.Tip, nil
 		},

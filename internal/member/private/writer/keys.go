@@ -2,7 +2,6 @@ package writer
 
 import (
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -13,7 +12,6 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member/private/outbox"
-	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
@@ -79,18 +77,6 @@ func (k *keySource) deriveSeeds(fingerprint ledger.Hash, idempotencyKey string) 
 
 // randomEntrySize is the size of the seed and the payload of a decoy or a tombstone.
 const randomEntrySize = ed25519.SeedSize + ledger.MaxPayloadSize
-
-// deriveTombstones returns, under each secret, the entry that records the cancellation of
-// the submission id. Without the secret it cannot be told from a decoy.
-func (k *keySource) deriveTombstones(id ledger.Hash) []outbox.Entry {
-	info := ledger.ComputeHash("tombstone", k.ledgerID[:], id[:])
-	tombstones := make([]outbox.Entry, len(k.secrets))
-	for index, secret := range k.secrets {
-		material := must.Get(hkdf.Expand(sha256.New, secret[:], string(info[:]), randomEntrySize))
-		tombstones[index] = newEntry([32]byte(material), material[ed25519.SeedSize:])
-	}
-	return tombstones
-}
 
 func derivePublicKey(seed [32]byte) ledger.PublicKey {
 	return ledger.GetPublicKey(ed25519.NewKeyFromSeed(seed[:]))

@@ -15,7 +15,7 @@ import (
 // them, given the seal key of a recipient, at one X25519 operation per candidate key.
 
 // convertMigratedRecord turns stored into a record with recipients and a body, if it is
-// sealed to a retired key or needs new entries.
+// sealed to a retired key, may be signed with one, or needs new entries.
 func (v *verification) convertMigratedRecord() error {
 	stored, configuration := v.stored, v.view.Tip.Configuration
 	names := v.roster.listSealKeyOwners(configuration)
@@ -27,7 +27,11 @@ func (v *verification) convertMigratedRecord() error {
 	}
 	entries := listSealedEntries(stored)
 	_, _, retiredRecipients, _ := seal.RecoverRecord(v.keys.ledgerID, entries, retiredKeys) // fails if there is none
-	if len(retiredRecipients) == 0 && !stored.Progress.NeedsNewEntries {
+	author, isAuthorRotated := &configuration.Members[v.roster.getTrace().index], false
+	v.roster.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) {
+		isAuthorRotated = isAuthorRotated || member.Name == author.Name && member.PublicKey != author.PublicKey
+	})
+	if len(retiredRecipients) == 0 && !isAuthorRotated && !stored.Progress.NeedsNewEntries {
 		return nil
 	}
 	body, tag, recipients, err := seal.RecoverRecord(v.keys.ledgerID, entries, slices.Collect(maps.Keys(names)))

@@ -1,13 +1,13 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
-	"meridian.example/meridian/ledger"
 )
 
 // extractSaved removes from template the submissions that the chain already holds, and
@@ -92,11 +92,44 @@ func (t *tracker) extractSavedEntry(template *outbox.Request) ([]*outbox.Request
 	return nil, nil
 }
 
-func (t *tracker) hasTombstone(id ledger.Hash) (bool, error) {
-	for _, tombstone := range t.keys.deriveTombstones(id) {
-		if _, isFound, err := t.coverage.findEntry(tombstone.ID); isFound || err != nil {
-			return isFound, err
+// resolveItem applies to a pending item what the ledger and the archive already show, so that
+// no answer waits for the reviser. isCancelling means that the item has a tombstone, but may
+// still turn out to be saved.
+func (t *tracker) resolveItem(item *outbox.Item) (resolved *outbox.Item, isCancelling bool, _ error) {
+	if item.GetOutcome() != outbox.OutcomePending || !t.sender.isRequestUnresolved(item.Request.Number) {
+		return item, false, nil
+	}
+	isConclusive := t.isLookupConclusive(item) // read first, since the sources only advance
+	probe := *item.Request
+	probe.Submissions = []outbox.Submission{item.Submission}
+	var saved []*outbox.Request
+	var lookupErr error
+	if probe.Kind != outbox.KindMigrated {
+		saved, lookupErr = t.extractSaved(&probe, t.roster.getTrace().index)
+	}
+	if len(saved) > 0 {
+		return &outbox.Item{Submission: saved[0].Submissions[0], Request: saved[0]}, false, nil
+	}
+	hasTombstone, err := t.hasTombstone(&item.Submission)
+	if !hasTombstone || !isConclusive || lookupErr != nil {
+		return item, hasTombstone, cmp.Or(lookupErr, err)
+	}
+	probe.Cancelled = []uint16{item.Index}
+	return &outbox.Item{Submission: item.Submission, Request: &probe}, false, nil
+}
+
+// isLookupConclusive reports whether no earlier process can have saved a pending item, now or
+// in a round that is yet to be certified, if the store and the archive lack it.
+func (t *tracker) isLookupConclusive(item *outbox.Item) bool {
+	stored := item.Request
+	if stored.Progress.MayBeSaved || item.UncheckedTime != 0 {
+		return false
+	}
+	height, cursor := t.coverage.barrierHeight.Load(), t.outbox.GetCursor()
+	if height == 0 && stored.Progress.Attempts == 0 {
+		if tip, err := t.getCurrentTip(); err == nil && tip.Height == cursor.PausedHeight {
+			height = tip.Height
 		}
 	}
-	return false, nil
+	return cursor.Height >= height && t.coverage.getScanStateAt(height).isCompleteFor(stored.Kind)
 }

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
 )
 
 // sender turns the pending requests into attempts (attempt.go), and follows the chain to
@@ -23,8 +24,6 @@ type sender struct {
 	coverage *coverageMap
 	getTime  func() time.Time
 	counters counters
-	// loadedNumber is that of the last pending request that Open found.
-	loadedNumber uint64
 
 	// mutex guards the remaining fields. It is never held during an fsync.
 	mutex     sync.Mutex
@@ -45,6 +44,10 @@ type sender struct {
 	unverified []*request
 	// unstoredHeights has one height per certified entry that the store lacks.
 	unstoredHeights []uint64
+	// tombstoneIDs holds the tombstones that this process has queued, which the store may lack.
+	tombstoneIDs map[shortID]bool
+	// pausedHeight is outbox.Cursor.PausedHeight.
+	pausedHeight uint64
 
 	plan     roundPlan
 	inFlight []attempt
@@ -56,15 +59,12 @@ func (s *sender) loadRequests(seed [32]byte) {
 	cursor := s.outbox.GetCursor()
 	s.view, s.generator = mailbox.View{Tip: s.store.Tip()}, rand.New(rand.NewChaCha8(seed))
 	s.decoys, s.rule = hold.NewDecoySource(s.generator), hold.NewRule(s.generator, cursor.Hold)
-	s.queue = newQueue(s.rule)
+	s.queue, s.tombstoneIDs, s.pausedHeight = newQueue(s.rule), map[shortID]bool{}, cursor.PausedHeight
 	s.takePendingRequests()
-	if len(s.unqueued) > 0 {
-		s.loadedNumber = s.unqueued[len(s.unqueued)-1].number
-	}
 	s.skipPrunedBlocks()
 	s.publishQueuedCount()
 	if len(s.unqueued) == 0 { // a submission may precede the first Advance
-		s.outbox.SetCursor(outbox.Cursor{Height: s.store.Tip().Height, Hold: cursor.Hold, Coverage: s.coverage.getStored()})
+		s.outbox.SetCursor(outbox.Cursor{Height: s.store.Tip().Height, Hold: cursor.Hold, Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight})
 	}
 }
 
@@ -99,8 +99,28 @@ func (s *sender) updateState() error {
 		s.withdrawOffer()
 		return err
 	}
-	s.outbox.SetCursor(outbox.Cursor{Height: min(s.scannedHeight, s.store.Tip().Height), Hold: s.rule.GetState(), Coverage: s.coverage.getStored()})
+	if v := &s.view; v.NextRound > 0 && !v.IsInAttemptWindow(v.NextRound) {
+		s.recordPause()
+	} else if v.AllowsAttempts() {
+		s.pausedHeight = 0
+	}
+	s.storeCursor()
 	return s.fillMailbox()
+}
+
+func (s *sender) storeCursor() {
+	s.outbox.SetCursor(outbox.Cursor{
+		Height: min(s.scannedHeight, s.store.Tip().Height), Hold: s.rule.GetState(), Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight,
+	})
+}
+
+// recordPause notes that this process makes no further attempt before the next block. A later
+// process makes none either, since its barrier needs that block.
+func (s *sender) recordPause() {
+	s.withdrawOffer()
+	if s.coverage.barrierHeight.Load() > 0 {
+		s.pausedHeight = s.view.Tip.Height
+	}
 }
 
 // lockAndUpdateState is updateState for a caller that does not hold the mutex.
@@ -155,5 +175,14 @@ func (s *sender) stopSending() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
-	s.withdrawOffer()
+	s.recordPause()
+	cursor := s.outbox.GetCursor()
+	cursor.PausedHeight = s.pausedHeight
+	s.outbox.SetCursor(cursor)
+}
+
+func (s *sender) hasQueuedTombstone(id ledger.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.tombstoneIDs[shortID(id[:])]
 }

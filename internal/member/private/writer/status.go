@@ -45,6 +45,7 @@ const (
 	ReasonHeld        Reason = "held"
 	ReasonBacklog     Reason = "backlog"
 	ReasonStoring     Reason = "storing"
+	ReasonCancelling  Reason = "cancelling"
 
 	ReasonRecipientRevoked Reason = "recipient_revoked"
 	ReasonAuthorRevoked    Reason = "author_revoked"
@@ -63,6 +64,7 @@ var waitingDetails = map[Reason]string{
 	ReasonHeld:        "after failed or missed rounds, queued submissions are released gradually",
 	ReasonBacklog:     "other submissions fill this member's writes of the next round",
 	ReasonStoring:     "it is certified, and its block has yet to reach this node's ledger copy",
+	ReasonCancelling:  "its cancellation is stored: it is not sent again, and becomes cancelled once the node knows that no earlier process has saved it",
 }
 
 // Status describes one submission.

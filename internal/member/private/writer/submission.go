@@ -49,7 +49,8 @@ type Submission struct {
 	Recipients []string
 	Body       []byte
 	// A known IdempotencyKey is a repetition if the body and the recipients are equal, and a
-	// conflict otherwise. Submissions with one OrderingKey, which may be empty, are saved in order.
+	// conflict otherwise. Submissions with one OrderingKey, which may be empty, are saved in order,
+	// except as Options.OrderRecordsWithoutKey says.
 	IdempotencyKey, OrderingKey string
 	// FirstSubmittedAt, if not zero, is no later than the first use of IdempotencyKey.
 	FirstSubmittedAt time.Time

@@ -28,6 +28,9 @@ type intake struct {
 	getCurrentTip func() (ledger.Tip, error)
 	getTime       func() time.Time
 	startTime     time.Time
+	isPaused      func() bool
+
+	ordersRecordsWithoutKey bool
 }
 
 // Submit makes all submissions durable, or none, and returns their statuses. A repeated
@@ -42,6 +45,9 @@ func (in *intake) Submit(submissions []Submission) ([]Status, error) {
 			return nil, &ItemError{index, err}
 		}
 		created.Position = index
+		if len(submissions) == 1 && !submission.IsPublic && submission.OrderingKey == "" && !in.ordersRecordsWithoutKey {
+			created.OrderingKey = outbox.NoOrderingKey
+		}
 		drafts[index] = created
 	}
 	in.coverage.horizonMutex.RLock()
@@ -89,6 +95,9 @@ func (in *intake) storeDrafts(drafts []draft) ([]outbox.Item, error) {
 		}
 		requests = append(requests, built...)
 	}
+	for _, built := range requests {
+		built.Checks.IsUnique = built.Checks.IsUnique && !in.mayHaveTombstone(built)
+	}
 	if err := in.outbox.Append(requests); err != nil {
 		return nil, err
 	}
@@ -103,6 +112,19 @@ func (in *intake) storeDrafts(drafts []draft) ([]outbox.Item, error) {
 		}
 	}
 	return items, nil
+}
+
+// mayHaveTombstone reports whether the verification must look for a cancellation of built.
+func (in *intake) mayHaveTombstone(built *outbox.Request) bool {
+	for _, submission := range gate.All(built.Submissions) {
+		if !hasIdempotencyKey(&submission) {
+			continue
+		}
+		if isFound, err := in.tracker.hasTombstone(&submission); isFound || err != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // findOriginal returns the submission that has the idempotency key of next, or ErrNotFound.
@@ -159,21 +181,24 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	}
 	for _, member := range group {
 		template.Submissions = append(template.Submissions, member.Submission)
-		template.Checks.IsNew = template.Checks.IsNew && b.isKnownNew(member)
+		// A stated time can be wrong, and no nonce hides that a public entry is a repetition.
+		canSkipScan := member.recipients != nil || !hasIdempotencyKey(&member.Submission)
+		template.Checks.IsNew = template.Checks.IsNew && canSkipScan && b.isKnownNew(member)
 	}
 	parties, err := b.selectParties(template)
 	if err != nil {
 		return nil, &ItemError{first.Position, err}
 	}
-	// The scan of the chain finds a public entry that can have had no other ID.
-	hasOneID := template.Kind == outbox.KindPublic && len(first.Seeds) == 1
-	template.Checks.IsUnique = template.Checks.IsNew || hasOneID || b.scan.isCompleteFor(template.Kind)
+	template.Checks.IsUnique = template.Checks.IsNew || b.scan.isCompleteFor(template.Kind)
 	requests, err := b.tracker.extractSaved(template, parties.Author)
 	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, archive.ErrDamaged) { // the verification repeats the lookup after the repair
-		template.Checks.IsUnique, err = template.Checks.IsNew, nil
+		template.Checks.IsUnique, b.scan, err = template.Checks.IsNew, scanState{}, nil
 	}
 	if err != nil || len(template.Submissions) == 0 {
 		return requests, err
+	}
+	if parties.revokedName != "" && !template.Checks.IsUnique {
+		parties.refusal = fmt.Errorf("%w: recipient %q is revoked, and the node has yet to learn whether the record was saved before that", mailbox.ErrBehind, parties.revokedName)
 	}
 	for index := range template.Submissions {
 		submission := &template.Submissions[index]
@@ -191,7 +216,9 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 }
 
 // selectParties checks that this member may write. For a sealed request it sets the kind
-// and returns the keys, which are those of the ledger's latest configuration.
+// and returns the keys, which are those of the ledger's latest configuration. In a pause, the
+// latest known one suffices: an attempt needs a recent block, and the reviser seals the record
+// again if that shows other keys.
 func (b *intakeBatch) selectParties(template *outbox.Request) (parties, error) {
 	if err := checkMembership(b.membership); err != nil {
 		return parties{}, err
@@ -199,15 +226,22 @@ func (b *intakeBatch) selectParties(template *outbox.Request) (parties, error) {
 	if template.Recipients == nil {
 		return parties{}, nil
 	}
-	tip, err := b.getCurrentTip()
-	if err != nil {
-		return parties{}, fmt.Errorf("%w; it does not know the recipients' current keys", err)
+	tip, tipErr := b.getCurrentTip()
+	if tipErr != nil {
+		tipErr = fmt.Errorf("%w; it does not know the recipients' current keys", tipErr)
+		if !b.isPaused() {
+			return parties{}, tipErr
+		}
 	}
 	template.Kind, template.Checks.NextSequence = outbox.KindRecord, tip.Configuration.Sequence+1
 	if len(template.Submissions) > 1 {
 		template.Kind = outbox.KindPack
 	}
-	return b.sealer.findParties(tip.Configuration, template.Recipients)
+	found, err := b.sealer.findParties(tip.Configuration, template.Recipients)
+	if found.refusal != nil {
+		found.refusal = cmp.Or(tipErr, found.refusal)
+	}
+	return found, err
 }
 
 func checkMembership(membership mailbox.Membership) error {
@@ -224,7 +258,7 @@ func checkMembership(membership mailbox.Membership) error {
 // submission is new.
 const maxClientClockLead = 2 * time.Second
 
-// isKnownNew reports whether no earlier process can have received d.
+// isKnownNew reports whether no earlier process can have received d, if its stated time is right.
 func (b *intakeBatch) isKnownNew(d *draft) bool {
 	return !hasIdempotencyKey(&d.Submission) || d.firstSubmittedAt.After(b.startTime) && d.firstSubmittedAt.Before(b.now.Add(maxClientClockLead))
 }
@@ -259,8 +293,8 @@ func (b *intakeBatch) checkCoverage(submission *outbox.Submission, progress *out
 func (b *intakeBatch) getNoncePolicy(template *outbox.Request) noncePolicy {
 	coverage := b.coverage.getEffective()
 	switch {
-	case template.Checks.IsNew:
-		return nonceNever
+	case template.Checks.IsNew && !b.scan.isCompleteFor(template.Kind):
+		return nonceAlways // it is sent without the scan
 	case b.coverage.getPrunedHorizon(&coverage, true) > 0:
 		return nonceAlways
 	case coverage.PrunedHorizon > 0:
@@ -273,4 +307,12 @@ func (b *intakeBatch) getNoncePolicy(template *outbox.Request) noncePolicy {
 func (in *intake) ComputePublicID(body []byte, idempotencyKey string) ledger.Hash {
 	seeds := must.Get(in.keys.deriveSeeds(outbox.ComputePublicFingerprint(body), idempotencyKey))
 	return newEntry(seeds[len(seeds)-1], body).ID
+}
+
+// startUpDuration is how long after Open a short scan of the missed blocks has ended.
+const startUpDuration = 10 * time.Second
+
+// IsStarting reports whether the node has just started, and may not yet find a saved repetition.
+func (in *intake) IsStarting() bool {
+	return in.getTime().Sub(in.startTime) < startUpDuration && !in.coverage.getScanState().isCompleteFor(outbox.KindRecord)
 }

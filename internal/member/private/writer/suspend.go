@@ -28,7 +28,7 @@ func (s *sender) invalidateRequest(r *request) {
 	r.checks.NextSequence = 0
 }
 
-// suspendRequest stops the attempts of a request, unless one of its entries may be saved.
+// suspendRequest stops the attempts of a request, unless one of its entries is certified or in flight.
 func (s *sender) suspendRequest(number uint64) (*request, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -51,8 +51,6 @@ func (s *sender) suspendRequest(number uint64) (*request, error) {
 		obstacle = fmt.Sprintf("%d of the %d entries that hold it are certified", len(r.states)-int(r.remainingCount), len(r.states))
 	case r.inFlightCount > 0:
 		obstacle = "it was sent in a round whose outcome is not known yet"
-	case !s.isScanned(r) || !r.checks.IsUnique:
-		obstacle = "the node has not yet scanned all blocks in which an earlier process can have saved it"
 	default:
 		return r, nil
 	}
@@ -103,4 +101,22 @@ func (s *sender) hasUnverified() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.unverified) > 0 && s.coverage.barrierHeight.Load() > 0
+}
+
+func (s *sender) isResolved(r *request) bool { return s.isScanned(r) && r.checks.IsUnique }
+
+// isRequestUnresolved reports whether an earlier process may have saved or cancelled a
+// submission of the pending request without the outbox knowing it.
+func (s *sender) isRequestUnresolved(number uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r := s.queue.requests[number]
+	return r == nil || !s.isResolved(r)
+}
+
+// hasUnresolvedRequests reports whether the tracker may contradict an outcome in the outbox.
+func (s *sender) hasUnresolvedRequests() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.unqueued) > 0 || slices.ContainsFunc(s.unverified, func(r *request) bool { return !r.isRemoved && !s.isResolved(r) })
 }

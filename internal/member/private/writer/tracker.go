@@ -22,6 +22,8 @@ type tracker struct {
 	coverage *coverageMap
 	migrated *migratedReader
 	sender   *sender
+	// getCurrentTip is Options.GetCurrentTip.
+	getCurrentTip func() (ledger.Tip, error)
 }
 
 // GetStatus returns the status of the submission that has id as its ID or record ID or,
@@ -62,6 +64,7 @@ func (t *tracker) findArchivedItem(id ledger.Hash) (Item, error) {
 }
 
 func (t *tracker) buildStatus(item *outbox.Item) Status {
+	item, isCancelling, _ := t.resolveItem(item) // a damaged source has its own alarm, and the item waits for its repair
 	stored := item.Request
 	status := Status{
 		ID: item.ID, RecordID: item.RecordID, EntryIDs: stored.ListEntryIDs(),
@@ -79,7 +82,9 @@ func (t *tracker) buildStatus(item *outbox.Item) Status {
 		status.Location = store.Location{Height: last.Height, Round: last.Round, Index: last.Index}
 	default:
 		status.Reason = ReasonStoring
-		if item.GetOutcome() == outbox.OutcomePending {
+		if isCancelling {
+			status.Reason = ReasonCancelling
+		} else if item.GetOutcome() == outbox.OutcomePending {
 			status.Reason = t.sender.getWaitingReason(stored.Number)
 		}
 		status.Detail = waitingDetails[status.Reason]

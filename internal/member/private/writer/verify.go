@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
@@ -100,8 +101,9 @@ func (v *verification) verifyRequest() error {
 
 func (v *verification) buildReplacements() error {
 	stored := v.stored
-	if err := v.extractCancelled(); err != nil || len(stored.Submissions) == 0 {
-		return err
+	v.extractCancelled(stored.Cancelled)
+	if len(stored.Submissions) == 0 {
+		return nil
 	}
 	if stored.Kind == outbox.KindMigrated {
 		if err := v.convertMigratedRecord(); err != nil {
@@ -116,6 +118,11 @@ func (v *verification) buildReplacements() error {
 		v.replacements = append(v.replacements, saved...)
 	}
 	v.extractUnverifiable()
+	if !v.wasUnique {
+		if err := v.extractTombstoned(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case len(stored.Submissions) == 0:
 	case v.view.Membership == mailbox.MembershipRevoked:
@@ -128,28 +135,46 @@ func (v *verification) buildReplacements() error {
 	return nil
 }
 
-// extractCancelled moves the submissions that were cancelled, by this outbox or by a later
-// state of it that a restored backup has replaced.
-func (v *verification) extractCancelled() error {
-	cancelled := deriveRequest(v.stored, nil, nil)
-	var remaining []outbox.Submission
-	for _, submission := range v.stored.Submissions {
-		_, isCancelled := slices.BinarySearch(v.stored.Cancelled, submission.Index)
-		if !isCancelled && !v.wasUnique && v.stored.Number <= v.sender.loadedNumber {
-			var err error
-			if isCancelled, err = v.tracker.hasTombstone(submission.ID); err != nil {
-				return err
-			}
+// extractSubmissions removes and returns the submissions whose Index is among the sorted indexes.
+func (v *verification) extractSubmissions(indexes []uint16) (extracted []outbox.Submission) {
+	v.stored.Submissions = slices.DeleteFunc(v.stored.Submissions, func(submission outbox.Submission) bool {
+		_, isListed := slices.BinarySearch(indexes, submission.Index)
+		if isListed {
+			extracted = append(extracted, submission)
 		}
-		if isCancelled {
-			cancelled.Cancelled = append(cancelled.Cancelled, uint16(len(cancelled.Submissions)))
-			cancelled.Submissions = append(cancelled.Submissions, submission)
-		} else {
-			remaining = append(remaining, submission)
+		return isListed
+	})
+	return extracted
+}
+
+func (v *verification) extractCancelled(indexes []uint16) {
+	if len(indexes) == 0 {
+		return
+	}
+	cancelled := deriveRequest(v.stored, nil, v.extractSubmissions(indexes))
+	for index := range cancelled.Submissions {
+		cancelled.Cancelled = append(cancelled.Cancelled, uint16(index))
+	}
+	v.replacements = append(v.replacements, cancelled)
+}
+
+// extractTombstoned moves the submissions whose cancellation the outbox has lost, or could not
+// confirm. It follows the lookup of saved ones, since a tombstone only prevents later attempts.
+func (v *verification) extractTombstoned() error {
+	var indexes []uint16
+	for _, submission := range gate.All(v.stored.Submissions) {
+		hasTombstone, err := v.tracker.hasTombstone(&submission)
+		if err != nil {
+			return err
+		}
+		if hasTombstone {
+			indexes = append(indexes, submission.Index)
 		}
 	}
-	if len(cancelled.Submissions) > 0 {
-		v.stored.Submissions, v.replacements = remaining, append(v.replacements, cancelled)
+	if len(indexes) > 0 && v.stored.Progress.MayBeSaved {
+		v.addFailure(v.extractSubmissions(indexes), outbox.OutcomeUnverifiable, ReasonLedgerPruned, mayBeSavedDetail+"; it was cancelled, and is not sent again")
+	} else {
+		v.extractCancelled(indexes)
 	}
 	return nil
 }

@@ -17,6 +17,7 @@
 package writer
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -42,6 +43,8 @@ type Options struct {
 	Keyring *config.Keyring
 	// GetCurrentTip returns the ledger's latest tip, or an error that matches mailbox.ErrBehind.
 	GetCurrentTip func() (ledger.Tip, error)
+	// IsPaused, if not nil, reports whether rounds are paused because a group has no quorum.
+	IsPaused func() bool
 	// GetArchive returns the archive of sent records. It is nil, or returns nil, without one.
 	GetArchive func() *archive.Archive
 	// Now returns the wall time.
@@ -50,6 +53,11 @@ type Options struct {
 	Random io.Reader
 	// MaxQueuedEntries limits the outbox; 0 selects outbox.DefaultMaxQueuedEntries.
 	MaxQueuedEntries int
+	// OrderRecordsWithoutKey makes single sealed records without an ordering key share the empty
+	// one. nil selects true for an outbox that an earlier release created, and otherwise false.
+	// Set it for clients that rely on that order. It is off because records with different
+	// recipients are then saved at one a round (journal/single-records.md).
+	OrderRecordsWithoutKey *bool
 }
 
 // Writer assembles the parts, and exposes their exported methods. It is safe for concurrent
@@ -72,6 +80,9 @@ func Open(o Options) (*Writer, error) {
 	if o.Random == nil {
 		o.Random = rand.Reader
 	}
+	if o.IsPaused == nil {
+		o.IsPaused = func() bool { return false }
+	}
 	keys := newKeySource(o.Genesis.LedgerID(), o.Keyring, o.Random)
 	seed, err := keys.drawNonce()
 	if err != nil {
@@ -88,12 +99,13 @@ func Open(o Options) (*Writer, error) {
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, getTime: o.Now}
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
-	w.tracker = &tracker{outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender}
+	w.tracker = &tracker{outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = &lister{outbox: box, store: o.Store, sent: sent, tracker: w.tracker, sender: w.sender}
 	w.reviser = &reviser{outbox: box, keys: keys, roster: members, coverage: coverage, migrated: migrated, sealer: sealing, tracker: w.tracker, sender: w.sender}
 	w.intake = &intake{
 		outbox: box, keys: keys, roster: members, coverage: coverage, sealer: sealing, tracker: w.tracker, sender: w.sender,
-		getCurrentTip: o.GetCurrentTip, getTime: o.Now, startTime: o.Now(),
+		getCurrentTip: o.GetCurrentTip, getTime: o.Now, startTime: o.Now(), isPaused: o.IsPaused,
+		ordersRecordsWithoutKey: *cmp.Or(o.OrderRecordsWithoutKey, new(box.IsUpgraded())),
 	}
 	w.loadRequests(seed)
 	return w, nil
@@ -112,18 +124,23 @@ func openOutbox(o *Options, timeline ledger.Timeline, sent *sentArchive) (*outbo
 
 // Advance applies a new view and refills the mailbox. Call it after every change
 // of the view or the store, and after every Take. It waits for an fsync only when
-// it replaces a request or compacts the outbox.
+// it replaces a request or compacts the outbox, and once at the start of a pause.
 // The call may be repeated after an error. The caller must keep sending: whether
 // Advance fails depends on the outbox.
 func (w *Writer) Advance(view mailbox.View) error {
 	if view.Tip.Configuration == nil {
 		return nil // the public half has not published a view yet
 	}
+	pausedHeight := w.outbox.GetCursor().PausedHeight
 	err := w.applyView(view)
 	if err == nil {
 		err = w.verifyRequests()
 	}
 	w.outbox.FlushProgress()
+	// FlushProgress skips an idle outbox. A member without an archive has no client that cancels.
+	if w.outbox.GetCursor().PausedHeight > pausedHeight && w.coverage.sent.getOpened != nil {
+		_ = w.outbox.Sync() // without it, a cancellation after a restart is only confirmed later
+	}
 	if errors.Is(err, store.ErrCorrupt) {
 		return nil // attempts resume once the member has repaired the block
 	}

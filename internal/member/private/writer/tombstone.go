@@ -1,0 +1,65 @@
+package writer
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"math"
+	"slices"
+	"strconv"
+
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/ledger"
+)
+
+// A tombstone is an entry that records a cancellation on the ledger, where it survives the loss
+// of the outbox. No process sends a submission whose tombstone it finds.
+
+// computeTombstoneKey uses the request and not its ID, which changes with the keys and the nonce.
+// isPacked lets a repetition take the form, and thus the ID, of the original.
+func computeTombstoneKey(submission *outbox.Submission, isPacked bool) ledger.Hash {
+	if !hasIdempotencyKey(submission) {
+		return submission.ID
+	}
+	return ledger.ComputeHash("tombstone-key", submission.IdempotencyKey[:], submission.Fingerprint[:], strconv.AppendBool(nil, isPacked))
+}
+
+// deriveTombstones returns, under each secret, the tombstone with key.
+// Without the secret it cannot be told from a decoy.
+func (k *keySource) deriveTombstones(key ledger.Hash) []outbox.Entry {
+	info := ledger.ComputeHash("tombstone", k.ledgerID[:], key[:])
+	tombstones := make([]outbox.Entry, len(k.secrets))
+	for index, secret := range k.secrets {
+		material := must.Get(hkdf.Expand(sha256.New, secret[:], string(info[:]), randomEntrySize))
+		tombstones[index] = newEntry([32]byte(material), material[ed25519.SeedSize:])
+	}
+	return tombstones
+}
+
+func (k *keySource) newTombstoneRequest(item *outbox.Item) *outbox.Request {
+	tombstones := k.deriveTombstones(computeTombstoneKey(&item.Submission, item.Request.Kind == outbox.KindPack))
+	return &outbox.Request{
+		Kind: outbox.KindTombstone, Entries: tombstones[len(tombstones)-1:], Round: item.Request.Round,
+		Checks: outbox.Checks{IsUnique: true, NextSequence: math.MaxUint64},
+	}
+}
+
+// hasTombstone also tries the ID, which was the key of every tombstone in outbox format version 2.
+func (t *tracker) hasTombstone(submission *outbox.Submission) (bool, error) {
+	return t.hasTombstoneKey(computeTombstoneKey(submission, false), computeTombstoneKey(submission, true), submission.ID)
+}
+
+func (t *tracker) hasTombstoneKey(keys ...ledger.Hash) (bool, error) {
+	for _, key := range slices.Compact(keys) {
+		for _, tombstone := range t.keys.deriveTombstones(key) {
+			if t.sender.hasQueuedTombstone(tombstone.ID) {
+				return true, nil
+			}
+			if _, isFound, err := t.coverage.findEntry(tombstone.ID); isFound || err != nil {
+				return isFound, err
+			}
+		}
+	}
+	return false, nil
+}
