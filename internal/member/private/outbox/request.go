@@ -10,7 +10,7 @@ import (
 
 // The limits of one request.
 const (
-	MaxEntryCount      = 80
+	MaxEntryCount      = 96
 	MaxSubmissionCount = 1024
 )
 

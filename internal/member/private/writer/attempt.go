@@ -93,7 +93,8 @@ func (s *sender) listSendable(level priority, maxCount int) (entries []entry) {
 			continue
 		}
 		limit := min(maxCount, len(entries)+s.queue.countReleased(r))
-		for index := 0; index < len(r.states) && len(entries) < limit; index++ {
+		// A receipt shows the first entry and the last block. If they coincide, it links no other entry.
+		for index := len(r.states) - 1; index >= 0 && len(entries) < limit; index-- {
 			if r.states[index] == entryUnsent {
 				entries = append(entries, entry{r, index})
 			}
