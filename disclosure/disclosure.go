@@ -27,8 +27,8 @@ type Record struct {
 	ID ledger.Hash `json:"id"`
 	// Author is the name of the member that signed the record.
 	Author string `json:"author"`
-	// IsAuthorKeyRetired reports that the signing key had been rotated out or revoked when the
-	// record was saved: it was queued during the change, or somebody else holds the old key.
+	// IsAuthorKeyRetired reports that the signing key had been replaced or revoked when the
+	// record was saved. Only a record of the first release can be valid in spite of that.
 	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
 	// Height, Round and Time are those of the block that completed the record.
 	Height uint64    `json:"height"`
@@ -40,7 +40,8 @@ type Record struct {
 // Message is the evidence for a single record, or for some records of one pack.
 type Message struct {
 	Records []Claim `json:"records"`
-	// Inclusion lists all entries, in the order in which they were sealed.
+	// Inclusion lists one entry of a pack. Of a single record, or a pack of version 1, it lists
+	// all entries in the order in which they were sealed.
 	ledger.Inclusion
 	// Keys[i] is the 16-byte key of Entries[i]. The keys of a pack do not decrypt its records.
 	Keys [][]byte `json:"keys"`

@@ -23,7 +23,7 @@ import (
 
 // scenario is a ledger on which member 0 has sent member 1 a record of two entries and a pack
 // of three records, across a change of the round duration and a rotation of both members' keys.
-// All its blocks are pruned.
+// All its blocks are pruned. They have version 1, in which the author's retired key still counts.
 type scenario struct {
 	*inboxtest.Ledger
 	packDrafts     []seal.Draft
@@ -33,13 +33,14 @@ type scenario struct {
 
 func newScenario(t testing.TB) *scenario {
 	s := &scenario{Ledger: inboxtest.NewLedger()}
-	s.packDrafts = s.NewDrafts([]byte("seal intact"), []byte("seal broken"), s.GenerateBytes(600))
+	s.Version1Height = 4
+	s.packDrafts = s.NewDrafts([]byte("seal intact"), []byte("seal broken"), s.GenerateBytes(700))
 	single, pack := s.SealMessage(0, 1, s.GenerateBytes(800)), inboxtest.SealDrafts(s.GetParties(0, 1), s.packDrafts...)
 	parameters := s.Genesis.Configuration.Parameters
 	duration := parameters.RoundDuration
 	parameters.RoundDuration *= 2
-	s.AppendChange(&ledger.Change{Parameters: &parameters}, single.Entries[0], ledgertest.NewEntry("decoy"), pack.Entries[0])
-	s.RotateKeys(0, 1, single.Entries[1])
+	s.AppendChange(&ledger.Change{Parameters: &parameters}, single.Entries[1], ledgertest.NewEntry("decoy"), pack.Entries[0])
+	s.RotateKeys(0, 1, single.Entries[0])
 	s.RotateKeys(1, 1)
 	s.AppendBlock(ledgertest.NewEntry("decoy"), pack.Entries[1])
 	s.sent, s.received = s.ScanSent(t, 0, memfs.New(1)).Reader, s.ScanReceived(t, 1, memfs.New(1)).Reader
@@ -96,7 +97,7 @@ func TestAuthorAndRecipientProveEachRecordAfterPruning(t *testing.T) {
 			receipt := must.Get(ledger.ParseReceipt(encoded))
 			testutil.RequireSuccess(t, receipt.Verify(s.Genesis))
 			if receipt.EntryID != expected.ID || receipt.Checkpoint.Header.Height != expected.Height || !receipt.GetTime(s.Genesis).Equal(expected.Time) ||
-				receipt.Record.EntryCount != 2 || disclosure.IsDisclosure(encoded) {
+				disclosure.IsDisclosure(encoded) {
 				t.Errorf("receipt has ID %s and height %d, expected %s and %d", receipt.EntryID, receipt.Checkpoint.Header.Height, expected.ID, expected.Height)
 			}
 		}
@@ -113,7 +114,7 @@ func TestProofsRevealNoOtherRecordAndNoLongTermKey(t *testing.T) {
 	s := newScenario(t)
 	message := parseMessages(discloseRecord(s.received, s.expected[1].ID))[0]
 	first := message.Entries[0].Entry
-	packKey := seal.OpenEntries(s.Tip().LedgerID, s.Keyrings[1].SealKeys, []ledger.Entry{first})[0].Keys.Pack
+	packKey := seal.Opener{LedgerID: s.Tip().LedgerID}.OpenEntries(s.Keyrings[1].SealKeys, []ledger.Entry{first})[0].Keys.Pack
 	secrets := [][]byte{packKey[:], s.Members[0].EntrySecret[:], s.Members[0].SigningKey.Seed(), s.Members[1].SealKey.Bytes()}
 	for index, other := range s.expected[2:] {
 		tag, leaf := seal.ComputeRequestTag(s.packDrafts[1+index].Seed), must.Get(s.sent.GetReceipt(other.ID)).Record.Pack.Leaf
@@ -135,6 +136,38 @@ func TestProofsRevealNoOtherRecordAndNoLongTermKey(t *testing.T) {
 	requireAbsent("disclosure", visible, secrets...)
 	requireAbsent("receipt", must.Get(json.Marshal(must.Get(s.received.GetReceipt(s.expected[1].ID)))),
 		append(slices.Concat(secrets, message.Keys), s.expected[1].Body, message.Records[0].RequestTag)...)
+}
+
+func TestProofsLinkNoFurtherEntry(t *testing.T) {
+	l := inboxtest.NewLedger()
+	single, pack := l.SealMessage(0, 1, l.GenerateBytes(2000)), l.SealMessage(0, 1, []byte("gate in"), l.GenerateBytes(2000))
+	retried := l.SealMessage(0, 1, l.GenerateBytes(2000))
+	for _, index := range []int{2, 0, 1} {
+		l.AppendBlock(single.Entries[(index+2)%3], retried.Entries[index], pack.Entries[index])
+	}
+	received := l.ScanReceived(t, 1, memfs.New(1)).Reader
+	encodeReceipt := func(message inboxtest.Message) []byte {
+		return must.Get(json.Marshal(must.Get(received.GetReceipt(message.IDs[0]))))
+	}
+	for name, test := range map[string]struct {
+		proof   []byte
+		entries []ledger.Entry
+	}{
+		"receipt of a single record":    {encodeReceipt(single), single.Entries[:1]},
+		"receipt after a retry":         {encodeReceipt(retried), retried.Entries[:2]},
+		"receipt of a packed record":    {encodeReceipt(pack), pack.Entries[1:2]},
+		"disclosure of a packed record": {discloseRecord(received, pack.IDs[0]), pack.Entries[1:2]},
+	} {
+		isExpected := func(entry ledger.Entry) bool {
+			return slices.ContainsFunc(test.entries, func(expected ledger.Entry) bool { return expected.ID() == entry.ID() })
+		}
+		for _, block := range l.Blocks {
+			testutil.RequireEqual(t, name+" shows the block", bytes.Contains(test.proof, []byte(block.Header.EntriesRoot.String())), slices.ContainsFunc(block.Entries, isExpected))
+			for _, entry := range block.Entries {
+				testutil.RequireEqual(t, name+" shows the entry", bytes.Contains(test.proof, []byte(entry.PublicKey.String())), isExpected(entry))
+			}
+		}
+	}
 }
 
 func TestTrustedCheckpointRefusesRetiredServerKeys(t *testing.T) {

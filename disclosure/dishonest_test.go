@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -32,9 +33,9 @@ func formatFile(s *scenario, messages []disclosure.Message) []byte {
 	return must.Get(json.Marshal(map[string]any{"disclosure": 1, "ledger_id": s.Tip().LedgerID, "messages": append([]disclosure.Message{}, messages...), "record_count": count}))
 }
 
-// backdateMessage keeps only the first entry, and consistently claims its block.
+// backdateMessage keeps only the entry of block 1, and consistently claims that block.
 func (s *scenario) backdateMessage(m *disclosure.Message) {
-	m.Entries, m.Keys, m.Headers, m.Transitions = m.Entries[:1], m.Keys[:1], m.Headers[:1], m.Transitions[:1]
+	m.Entries, m.Keys, m.Headers, m.Transitions = m.Entries[1:], m.Keys[1:], m.Headers[:1], m.Transitions[:1]
 	m.Records[0].Height, m.Records[0].Round, m.Records[0].Time, m.Records[0].IsAuthorKeyRetired = 1, 1, s.Genesis.Configuration.StartTime, false
 }
 
@@ -57,12 +58,11 @@ func TestConsistentForgeriesAreRefused(t *testing.T) {
 		forge         func(*disclosure.Message)
 		expectedError string
 	}{
-		"record dated by its first entry": {single, s.backdateMessage, "last entry of the record is missing"},
-		"pack dated by its commitment":    {packed, s.backdateMessage, "last entry of the record is missing"},
-		"other body with its own tree":    {packed, func(m *disclosure.Message) { s.replacePackedBody(t, m) }, "do not commit"},
+		"record dated by one entry":    {single, s.backdateMessage, "last entry of the record is missing"},
+		"other body with its own tree": {packed, func(m *disclosure.Message) { s.replacePackedBody(t, m) }, "do not commit"},
 		"other body sealed but not saved": {packed, func(m *disclosure.Message) {
 			forged := s.replacePackedBody(t, m)
-			m.Keys, m.Entries[0].Entry, m.Entries[1].Entry = forged.Keys, forged.Entries[0].Entry, forged.Entries[1].Entry
+			m.Keys, m.Entries[0].Entry = forged.Keys, forged.Entries[0].Entry
 		}, "proof does not show entry"},
 		"other body under the saved root": {packed, func(m *disclosure.Message) {
 			saved := m.Records[0].Pack
@@ -89,16 +89,56 @@ func includeBlock(block *ledger.Block, indexes ...int) ledger.Inclusion {
 	return ledger.Inclusion{Headers: []ledger.CertifiedHeader{{Header: block.Header, Certificate: block.Certificate}}, Entries: must.Get(block.ProveEntries(indexes))}
 }
 
+// saveAndVerify saves a record of parties to member 1, and verifies a disclosure that names member 0.
+func (s *scenario) saveAndVerify(parties seal.Parties, isKeyRetired bool) error {
+	sealed := inboxtest.SealDrafts(parties, s.NewDrafts([]byte("release the container to the bearer"))...)
+	key := seal.Opener{LedgerID: s.Tip().LedgerID}.OpenEntries(s.Keyrings[1].SealKeys, sealed.Entries)[0].Keys.Entry
+	block := s.AppendBlock(sealed.Entries...)
+	tip := s.Tip()
+	claim := disclosure.Record{ID: sealed.IDs[0], Author: "member-0", IsAuthorKeyRetired: isKeyRetired, Height: tip.Height, Round: tip.Round, Time: tip.GetTime(), Body: sealed.Bodies[0]}
+	message := disclosure.Message{Records: []disclosure.Claim{{Record: claim}}, Inclusion: includeBlock(block, 0), Keys: [][]byte{key[:]}, Transitions: s.GetTransitions(tip.Height)}
+	_, err := verifyFile(s.Genesis, formatFile(s, []disclosure.Message{message}))
+	return err
+}
+
 func TestRecipientCannotFrameAuthor(t *testing.T) {
 	s := &scenario{Ledger: inboxtest.NewLedger()}
 	parties := s.GetParties(1, 1)
 	parties.Author = 0
-	forged := inboxtest.SealDrafts(parties, s.NewDrafts([]byte("we dropped it"))...)
-	key := seal.OpenEntries(s.Tip().LedgerID, s.Keyrings[1].SealKeys, forged.Entries)[0].Keys.Entry
-	claim := disclosure.Record{ID: forged.IDs[0], Author: "member-0", Height: 1, Round: 1, Time: s.Genesis.Configuration.StartTime, Body: forged.Bodies[0]}
-	message := disclosure.Message{Records: []disclosure.Claim{{Record: claim}}, Inclusion: includeBlock(s.AppendBlock(forged.Entries...), 0), Keys: [][]byte{key[:]}}
-	_, err := verifyFile(s.Genesis, formatFile(s, []disclosure.Message{message}))
-	testutil.RequireErrorContains(t, err, "no key of the member with index 0 signed it")
+	testutil.RequireErrorContains(t, s.saveAndVerify(parties, false), "no key of the member with index 0 signed it")
+}
+
+func TestRetiredKeyAuthorsNothingInArchivesOrDisclosures(t *testing.T) {
+	rotate := func(s *scenario) { s.RotateKeys(0, 1) }
+	revoke := func(s *scenario) { s.AppendChange(&ledger.Change{Revoke: []string{"member-0"}}) }
+	for name, test := range map[string]struct {
+		version1Height uint64
+		retireKey      func(*scenario)
+		expectedCount  int
+	}{
+		"rotated":                           {0, rotate, 0},
+		"revoked":                           {0, revoke, 0},
+		"rotated after the upgrade":         {1, func(s *scenario) { s.RotateKeys(2, 1); rotate(s) }, 0},
+		"rotated again after the upgrade":   {1, func(s *scenario) { rotate(s); s.RotateKeys(0, 2) }, 0},
+		"revoked before the upgrade":        {1, revoke, 0},
+		"rotated just before the upgrade":   {1, rotate, 1},
+		"rotated and saved under version 1": {2, rotate, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &scenario{Ledger: inboxtest.NewLedger()}
+			s.Version1Height = test.version1Height
+			parties := s.GetParties(0, 1)
+			test.retireKey(s)
+			if err := s.saveAndVerify(parties, true); test.expectedCount == 0 {
+				testutil.RequireErrorContains(t, err, "replaced or revoked")
+			} else {
+				testutil.RequireSuccess(t, err)
+			}
+			for _, reader := range []archive.Reader{s.ScanSent(t, 0, memfs.New(1)).Reader, s.ScanReceived(t, 1, memfs.New(1)).Reader} {
+				testutil.RequireEqual(t, "record count", must.Get(reader.CountRecords(t.Context(), archive.Query{})), test.expectedCount)
+			}
+		})
+	}
 }
 
 func TestOnlyAuthorCanAddAuthorshipToRecordReceipt(t *testing.T) {

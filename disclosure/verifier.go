@@ -38,10 +38,10 @@ func (v *verifier) verifyMessage(m *Message) error {
 	fragments := make([]*seal.Fragment, len(m.Entries))
 	for index, key := range m.Keys {
 		if len(key) == len(seal.Key{}) {
-			fragments[index] = seal.OpenWithKeys(v.ledgerID, m.Entries[index].Entry, seal.Keys{Entry: seal.Key(key)})
+			fragments[index] = seal.OpenEntryLayer(v.ledgerID, m.Entries[index].Entry, seal.Key(key))
 		}
 	}
-	sealed, err := seal.AssembleMessage(v.ledgerID, fragments)
+	sealed, err := seal.Opener{LedgerID: v.ledgerID}.AssembleMessage(fragments)
 	if err != nil {
 		return err
 	}
@@ -94,9 +94,9 @@ func (v *verifier) applyTransitions() error {
 }
 
 func (v *verifier) verifyAuthorAndTime(m *Message, sealed *seal.Message) error {
-	author, isKeyRetired, isSigned := v.history.FindSigner(sealed.Author, sealed.IsSignedBy)
-	if !isSigned {
-		return fmt.Errorf("no key of the member with index %d signed it", sealed.Author)
+	author, isKeyRetired, err := sealed.VerifyAuthor(v.history, v.checkpoint.Transitions, &v.checkpoint.Header)
+	if err != nil {
+		return err
 	}
 	header, instant := &v.checkpoint.Header, v.checkpoint.GetTime(v.genesis).Format(time.RFC3339Nano)
 	for _, claim := range m.Records {
@@ -128,11 +128,11 @@ func verifySingleRecord(m *Message, sealed *seal.Message) error {
 func (v *verifier) verifyPackedRecords(m *Message, author uint32) error {
 	for index, claim := range m.Records {
 		switch {
-		case claim.Pack == nil || len(claim.RequestTag) != len(seal.RequestTag{}):
+		case claim.Pack == nil || len(claim.RequestTag) != len(seal.IDSalt{}):
 			return fmt.Errorf("packed record %s lacks a valid pack or request_tag", claim.ID)
 		case index > 0 && claim.Pack.Index <= m.Records[index-1].Pack.Index:
 			return fmt.Errorf("record %s is repeated or out of order", claim.ID)
-		case claim.ID != ledger.ComputePackedID(claim.Pack.Leaf) || claim.ID != seal.ComputePackedID(v.ledgerID, author, seal.RequestTag(claim.RequestTag), claim.Body):
+		case claim.ID != ledger.ComputePackedID(claim.Pack.Leaf) || claim.ID != seal.ComputePackedID(v.ledgerID, author, seal.IDSalt(claim.RequestTag), claim.Body):
 			return fmt.Errorf("id or body of record %s differs from what its leaf commits to", claim.ID)
 		}
 		if err := claim.Pack.Verify(v.ledgerID, m.Entries); err != nil {

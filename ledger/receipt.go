@@ -8,7 +8,7 @@ import (
 // recordReceiptVersion is the version of a receipt with a Record.
 const recordReceiptVersion = 2
 
-// Receipt proves to a holder of the genesis file that an entry, or a whole sealed
+// Receipt proves to a holder of the genesis file that an entry, or a sealed
 // record, is saved. Without Authorship it says nothing about the author, and any member
 // can produce it.
 type Receipt struct {
@@ -23,7 +23,8 @@ type Receipt struct {
 	Index      int        `json:"index"`
 	Proof      []Hash     `json:"proof"`
 	Checkpoint Checkpoint `json:"checkpoint"`
-	// Record is set for a packed record and for a record of several entries.
+	// Record is set for a packed record and for a record that was completed after the block
+	// of its first entry.
 	Record     *RecordProof `json:"record,omitempty"`
 	Authorship *Authorship  `json:"authorship,omitempty"`
 
@@ -49,7 +50,7 @@ func NewReceipt(ledgerID Hash, transitions []*Block, block *Block, index int) (*
 	return NewRecordReceipt(ledgerID, transitions, Inclusion{[]CertifiedHeader{{block.Header, block.Certificate}}, entries}, nil), nil
 }
 
-// NewRecordReceipt is NewReceipt for all entries of a record, in the record's order.
+// NewRecordReceipt is NewReceipt for the entries that a [RecordProof] lists.
 // pack is nil unless the record is packed.
 func NewRecordReceipt(ledgerID Hash, transitions []*Block, inclusion Inclusion, pack *PackProof) *Receipt {
 	first, last, header := inclusion.Entries[0].Entry, inclusion.GetLastEntry(), inclusion.GetLastHeader()

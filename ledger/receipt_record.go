@@ -6,13 +6,14 @@ import (
 	"slices"
 )
 
-// RecordProof shows that all entries of a sealed record are saved. A pack commits to its
-// entries. That the further entries of an unpacked record belong to the first is encrypted,
-// so only a disclosure proves it.
+// RecordProof lists the entries that give a sealed record its ID and its time. An entry of a pack
+// commits to the record. That a further entry of an unpacked record belongs to the first is
+// encrypted, so only a disclosure proves it.
 type RecordProof struct {
+	// EntryCount is the number of listed entries. The record may have more.
 	EntryCount int `json:"entry_count"`
-	// Inclusion lists the entries of a pack in the pack's order. Otherwise the first entry is
-	// followed by the others in ledger order.
+	// Inclusion lists one entry of a pack, or all of a pack of version 1 in the pack's order.
+	// Otherwise the first entry is followed by others in ledger order.
 	Inclusion
 	Pack *PackProof `json:"pack,omitempty"`
 }

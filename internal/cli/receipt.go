@@ -23,12 +23,16 @@ func newReceiptCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "receipt ID",
 		Short: "Write an offline proof that an entry or record is saved",
-		Long: `Write the JSON receipt of any entry, or of a whole record that this member sent or
+		Long: `Write the JSON receipt of any entry, or of a record that this member sent or
 received. 'meridian verify' checks it with the genesis file alone and prints its time.
 It does not show a sealed record's content; 'meridian disclose' does.
 
 A receipt does not name the author unless you pass --prove-authorship; whoever obtains
-such a receipt learns the author, and that cannot be undone.`,
+such a receipt learns the author, and that cannot be undone. For a packed record, that
+proof has the ID of the entry that completed its pack.
+
+The files of --output-directory together show in which rounds one member wrote, which
+can identify it. Pass on the record's own receipt instead.`,
 		Example: `  meridian receipt ID -o receipt.json
   meridian receipt ID --prove-authorship --statement 'claim 4711' -o proof.json`,
 		Args:              cobra.ExactArgs(1),
@@ -79,6 +83,9 @@ func (f *receiptFlags) writeReceipts(s *memberSession, id ledger.Hash) error {
 		receipt, err := f.fetchReceipt(s, id)
 		if err != nil {
 			return err
+		}
+		if record := receipt.Record; record != nil && record.Pack != nil && record.EntryCount > 1 {
+			s.command.PrintErrf("Warning: this record is in a pack of version 1, so its receipt links %d entries, which can identify their author.\n", record.EntryCount)
 		}
 		return s.writeOutput(*f.outputPath, func(output io.Writer) error { return writeJSONLine(output, receipt) })
 	}

@@ -32,9 +32,9 @@ func BenchmarkTrialDecryption(b *testing.B) {
 	var keys []*ecdh.PrivateKey
 	for _, member := range fixture.Members[:3] {
 		keys = append(keys, member.SealKey)
-		measureScan(fmt.Sprintf("keys=%d", len(keys)), func() { OpenEntries(ledger.Hash{1}, keys, entries) })
+		measureScan(fmt.Sprintf("keys=%d", len(keys)), func() { opener.OpenEntries(keys, entries) })
 	}
-	measureScan("author", func() { OpenOwnEntries(ledger.Hash{1}, [][32]byte{{1}}, entries) })
+	measureScan("author", func() { opener.OpenOwnEntries([][32]byte{{1}}, entries) })
 }
 
 func BenchmarkEncryptRecord(b *testing.B) {

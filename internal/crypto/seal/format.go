@@ -2,16 +2,15 @@
 // read, and back. docs/records.md specifies the format.
 //
 // [Parties.EncryptRecord] and [Parties.EncryptPack] compress, sign, split and encrypt a
-// message: one record, or a pack of them. A recipient calls [OpenEntries] on every block,
-// joins the resulting fragments by their links, and passes a complete chain to
-// [AssembleMessage]. The package performs no I/O and draws no randomness: every key
+// message: one record, or a pack of them. A recipient calls [Opener.OpenEntries] on every
+// block, joins the resulting fragments by their links, and passes a complete chain to
+// [Opener.AssembleMessage]. The package performs no I/O and draws no randomness: every key
 // derives from the caller's seeds.
 package seal
 
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 
 	"meridian.example/meridian/ledger"
 )
@@ -69,29 +68,4 @@ func countEntries(length int) int {
 // the signature.
 func computeSignedDigest(bindings, stream []byte) ledger.Hash {
 	return ledger.ComputeHash("seal/signature", bindings, stream)
-}
-
-// RequestTag is equal for all repetitions of one request, and otherwise pseudorandom.
-type RequestTag [requestTagSize]byte
-
-// ComputeRequestTag returns the tag of the request with seed.
-func ComputeRequestTag(seed [32]byte) RequestTag {
-	mac := computeMAC(seed[:], "seal/request-tag")
-	return RequestTag(mac[:])
-}
-
-// ComputeRequestID is equal for records that one author sealed with one tag and body,
-// even if keys, packing or the compressor, and therefore all entries, differed.
-func ComputeRequestID(author uint32, tag RequestTag, body []byte) ledger.Hash {
-	return ledger.ComputeHash("seal/request-id", append(binary.BigEndian.AppendUint32(nil, author), tag[:]...), body)
-}
-
-// ComputePackedID returns the ID that a record has in any pack.
-func ComputePackedID(ledgerID ledger.Hash, author uint32, tag RequestTag, body []byte) ledger.Hash {
-	return ledger.ComputePackedID(computeLeaf(ledgerID, ComputeRequestID(author, tag, body)))
-}
-
-// computeLeaf returns a packed record's Merkle leaf. The request tag is its salt.
-func computeLeaf(ledgerID, requestID ledger.Hash) ledger.Hash {
-	return ledger.ComputeHash("seal/pack-leaf", ledgerID[:], requestID[:])
 }

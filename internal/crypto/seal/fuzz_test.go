@@ -54,10 +54,10 @@ func FuzzRoundTrip(f *testing.F) {
 }
 
 func FuzzParseContents(f *testing.F) {
-	contents, _ := fitContents(generateDrafts(0, 3))
-	f.Add(contents)
+	drafts := generateDrafts(0, 3)
+	f.Add(fitContents(drafts, 2, MaxEntryCount, nil).encode(drafts)[len(IDKey{}):])
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		records, _ := parseContents(contents, 4096)
+		records, _, _ := parseRecords(contents, 4096, nil)
 		size := 0
 		for _, record := range records {
 			size += len(record.Body)

@@ -22,8 +22,8 @@ func computeMAC(key []byte, label string, parts ...[]byte) [32]byte {
 
 func authenticateDigest(key []byte, digest ledger.Hash) [32]byte { return computeHMAC(key, digest[:]) }
 
-// computeHMAC is HMAC-SHA-256 for a key of at most 64 bytes. A trial decryption needs 13 of
-// them, for which crypto/hmac would allocate 6 KB.
+// computeHMAC is HMAC-SHA-256 for a key of at most 64 bytes. A trial decryption needs 29 of
+// them, and crypto/hmac would allocate for each.
 func computeHMAC(key, message []byte) [32]byte {
 	hashWithPad := func(pad, data []byte) [32]byte {
 		input := append(make([]byte, 0, 3*sha256.BlockSize), pad...)
@@ -45,11 +45,12 @@ func computeCiphertextDigest(binding ledger.Hash, ciphertext []byte) ledger.Hash
 // layer holds the labels of one of the two layers of encryption. The entry layer covers
 // each entry's plaintext. Inside it, the pack layer covers the records of a pack, so that
 // the entry keys can be disclosed without them.
-type layer struct{ authorLabel, masksLabel, cipherLabel string }
+type layer struct{ authorLabel, cipherLabel string }
 
 var (
-	entryLayer = layer{"seal/author-entry-key", "seal/slot-masks", "seal/cipher-key"}
-	packLayer  = layer{"seal/author-pack-key", "seal/pack-slot-masks", "seal/pack-cipher-key"}
+	entryLayer = layer{"seal/author-entry-key", "seal/cipher-key"}
+	packLayer  = layer{"seal/author-pack-key", "seal/pack-cipher-key"}
+	layers     = [...]layer{entryLayer, packLayer}
 )
 
 // Key is an entry key or a pack key.
@@ -59,6 +60,16 @@ type Key [entryKeySize]byte
 func (l layer) deriveAuthorKey(authorSecret [32]byte, ledgerID ledger.Hash, oneTimeKey ledger.PublicKey) Key {
 	mac := computeMAC(authorSecret[:], l.authorLabel, ledgerID[:], oneTimeKey[:])
 	return Key(mac[:])
+}
+
+// deriveKeys returns the keys of an entry whose slots hold the key of layer l. The entry key of a
+// pack is a one-way function of its pack key.
+func (l layer) deriveKeys(slotKey Key, binding ledger.Hash) Keys {
+	if l == entryLayer {
+		return Keys{Entry: slotKey}
+	}
+	mac := authenticateDigest(slotKey[:], binding)
+	return Keys{Entry: Key(mac[:]), Pack: slotKey}
 }
 
 // applyKeystream encrypts or decrypts text in place. The nonce is zero because a key
@@ -76,10 +87,16 @@ type agreement struct {
 	sharedSecret          x25519.Key
 }
 
+// The labels of the slots at the start of a payload, and of those inside a pack of version 1.
+const (
+	slotsLabel         = "seal/slot-masks"
+	version1SlotsLabel = "seal/pack-slot-masks"
+)
+
 // deriveSlotMasks returns one mask for each slot. The masks differ, so two members
 // that registered the same seal key do not produce equal slots.
-func (l layer) deriveSlotMasks(a *agreement) []byte {
-	info := ledger.ComputeHash(l.masksLabel, a.ledgerID[:], a.oneTimeKey[:], a.recipient[:])
+func (a *agreement) deriveSlotMasks(label string) []byte {
+	info := ledger.ComputeHash(label, a.ledgerID[:], a.oneTimeKey[:], a.recipient[:])
 	// HKDF-SHA-256 without a salt (RFC 5869).
 	key, masks := computeHMAC(nil, a.sharedSecret[:]), make([]byte, 0, slotsSize)
 	for counter := byte(1); len(masks) < slotsSize; counter++ {

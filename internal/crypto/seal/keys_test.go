@@ -40,9 +40,9 @@ func TestHMACAndHKDFMatchLibrary(t *testing.T) {
 			t.Fatalf("HMAC of %x under %x is %x, expected %x", message, key, actual, mac.Sum(nil))
 		}
 		exchange := agreement{sharedSecret: [32]byte(generateBytes(seed, 32))}
-		info := ledger.ComputeHash(packLayer.masksLabel, exchange.ledgerID[:], exchange.oneTimeKey[:], exchange.recipient[:])
+		info := ledger.ComputeHash(slotsLabel, exchange.ledgerID[:], exchange.oneTimeKey[:], exchange.recipient[:])
 		expected := must.Get(hkdf.Key(sha256.New, exchange.sharedSecret[:], nil, string(info[:]), slotsSize))
-		if actual := packLayer.deriveSlotMasks(&exchange); !bytes.Equal(actual, expected) {
+		if actual := exchange.deriveSlotMasks(slotsLabel); !bytes.Equal(actual, expected) {
 			t.Fatalf("masks are %x, expected %x", actual, expected)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cloudflare/circl/dh/x25519"
 
-	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/ledger"
 )
 
@@ -28,8 +27,8 @@ func newTrial(ledgerID ledger.Hash, entry ledger.Entry) (trial, bool) {
 	return trial{ledgerID, entry, binding, computeCiphertextDigest(binding, entry.Payload[slotsSize:macOffset])}, true
 }
 
-// tryKey returns the fragment, without a pack key, or nil if key is not the entry's key.
-func (t *trial) tryKey(key Key) *Fragment {
+// openEntryLayer returns the fragment without its pack layer, or nil if key is not the entry's key.
+func (t *trial) openEntryLayer(key Key) *Fragment {
 	// Unlike Poly1305 and GHASH, HMAC commits to its key: all recipients and verifiers that
 	// accept an entry obtain the same plaintext.
 	if mac := authenticateDigest(key[:], t.digest); !hmac.Equal(mac[:], t.entry.Payload[macOffset:]) {
@@ -37,10 +36,15 @@ func (t *trial) tryKey(key Key) *Fragment {
 	}
 	fragment := &Fragment{ID: t.entry.ID(), Binding: t.binding, Plaintext: Plaintext(t.entry.Payload[slotsSize:]), Keys: Keys{Entry: key}}
 	entryLayer.applyKeystream(key, t.binding, fragment.Plaintext[:])
-	if !fragment.hasValidHeader() {
+	if !fragment.hasValidHeader(formatVersion, MaxEntryCount) {
 		return nil
 	}
 	return fragment
+}
+
+// tryKey returns the fragment, or nil if the entry's slots do not hold slotKey for layer l.
+func (t *trial) tryKey(l layer, slotKey Key) *Fragment {
+	return t.openEntryLayer(l.deriveKeys(slotKey, t.binding).Entry)
 }
 
 // trySlots returns the fragment, or nil if no slot is for recipient. privateKey and
@@ -50,64 +54,79 @@ func (t *trial) trySlots(recipient ledger.PublicKey, privateKey, publicKey *x255
 	if !x25519.Shared(&exchange.sharedSecret, privateKey, publicKey) {
 		return nil // publicKey has small order.
 	}
-	candidates := entryLayer.deriveSlotMasks(&exchange)
+	candidates := exchange.deriveSlotMasks(slotsLabel)
 	subtle.XORBytes(candidates, candidates, t.entry.Payload)
 	for slot := range slotCount {
-		fragment := t.tryKey(Key(getSlot(candidates, slot)))
-		if fragment == nil {
-			continue
+		key := Key(getSlot(candidates, slot))
+		if fragment := t.tryKey(packLayer, key); fragment != nil {
+			return fragment.openPackLayer(key)
 		}
-		if fragment.IsFirst() {
-			subtle.XORBytes(fragment.Keys.Pack[:], getSlot(packLayer.deriveSlotMasks(&exchange), slot), getSlot(fragment.getData()[packSlotsOffset:], slot))
+		if fragment := t.tryKey(entryLayer, key); fragment != nil {
+			return fragment.openPackLayer(findVersion1PackKey(fragment, &exchange, slot))
 		}
-		return fragment
 	}
 	return nil
 }
 
-// OpenEntries returns the fragment of each entry that is sealed to one of keys, and nil for
-// the others. It costs one X25519 operation for each entry and key.
-func OpenEntries(ledgerID ledger.Hash, keys []*ecdh.PrivateKey, entries []ledger.Entry) []*Fragment {
-	fragments := make([]*Fragment, len(entries))
-	for index, oneTimeKey := range gate.All(convertPublicKeys(entries)) {
-		attempt, canBeSealed := newTrial(ledgerID, entries[index])
-		for _, key := range keys {
-			if canBeSealed && fragments[index] == nil {
-				fragments[index] = attempt.trySlots(ledger.PublicKey(key.PublicKey().Bytes()), (*x25519.Key)(key.Bytes()), &oneTimeKey)
-			}
+// tryAuthorSecret returns the fragment, or nil if secret is not the entry's Parties.AuthorSecret.
+func (t *trial) tryAuthorSecret(secret [32]byte) *Fragment {
+	for _, l := range layers {
+		if fragment := t.tryKey(l, l.deriveAuthorKey(secret, t.ledgerID, t.entry.PublicKey)); fragment != nil {
+			return fragment.openPackLayer(packLayer.deriveAuthorKey(secret, t.ledgerID, t.entry.PublicKey))
 		}
 	}
-	return fragments
+	return nil
+}
+
+// Opener decrypts the entries of one ledger.
+type Opener struct {
+	LedgerID ledger.Hash
+	Yield    Yield
+}
+
+// OpenEntries returns the fragment of each entry that is sealed to one of keys, and nil for
+// the others. It costs one X25519 operation for each entry and key.
+func (o Opener) OpenEntries(keys []*ecdh.PrivateKey, entries []ledger.Entry) []*Fragment {
+	oneTimeKeys := convertPublicKeys(entries)
+	return tryEntries(o, entries, keys, func(attempt trial, index int, key *ecdh.PrivateKey) *Fragment {
+		return attempt.trySlots(ledger.PublicKey(key.PublicKey().Bytes()), (*x25519.Key)(key.Bytes()), &oneTimeKeys[index])
+	})
 }
 
 // OpenOwnEntries returns the fragment of each entry whose Parties.AuthorSecret is one of
 // secrets, and nil for the others. It only computes hashes.
-func OpenOwnEntries(ledgerID ledger.Hash, secrets [][32]byte, entries []ledger.Entry) []*Fragment {
+func (o Opener) OpenOwnEntries(secrets [][32]byte, entries []ledger.Entry) []*Fragment {
+	return tryEntries(o, entries, secrets, func(attempt trial, _ int, secret [32]byte) *Fragment { return attempt.tryAuthorSecret(secret) })
+}
+
+// tryEntries returns, for each entry, the first fragment that open obtains with one of secrets.
+func tryEntries[Secret any](o Opener, entries []ledger.Entry, secrets []Secret, open func(attempt trial, entryIndex int, secret Secret) *Fragment) []*Fragment {
 	fragments := make([]*Fragment, len(entries))
-	for index, entry := range gate.All(entries) {
-		attempt, canBeSealed := newTrial(ledgerID, entry)
-		if !canBeSealed {
-			continue
-		}
+	for index, entry := range entries {
+		o.Yield.call()
+		attempt, canBeSealed := newTrial(o.LedgerID, entry)
 		for _, secret := range secrets {
-			if fragment := attempt.tryKey(entryLayer.deriveAuthorKey(secret, ledgerID, entry.PublicKey)); fragment != nil {
-				fragment.Keys.Pack = packLayer.deriveAuthorKey(secret, ledgerID, entry.PublicKey)
-				fragments[index] = fragment
+			if canBeSealed && fragments[index] == nil {
+				fragments[index] = open(attempt, index, secret)
 			}
 		}
 	}
 	return fragments
 }
 
-// OpenWithKeys returns the fragment of entry, or nil if keys.Entry is not its key.
-func OpenWithKeys(ledgerID ledger.Hash, entry ledger.Entry, keys Keys) (fragment *Fragment) {
-	if attempt, canBeSealed := newTrial(ledgerID, entry); canBeSealed {
-		fragment = attempt.tryKey(keys.Entry)
+// OpenEntryLayer returns what a disclosed key shows of entry, or nil if it is not its key. An
+// entry of a pack of version 2 is then a message by itself.
+func OpenEntryLayer(ledgerID ledger.Hash, entry ledger.Entry, key Key) *Fragment {
+	attempt, canBeSealed := newTrial(ledgerID, entry)
+	if !canBeSealed {
+		return nil
 	}
-	if fragment != nil {
-		fragment.Keys = keys
-	}
-	return fragment
+	return attempt.openEntryLayer(key)
+}
+
+// OpenWithKeys returns the fragment of entry that had keys, or nil if keys.Entry is not its key.
+func OpenWithKeys(ledgerID ledger.Hash, entry ledger.Entry, keys Keys) *Fragment {
+	return OpenEntryLayer(ledgerID, entry, keys.Entry).openPackLayer(keys.Pack)
 }
 
 // OpenWithKeySeed decrypts an entry as its author, from entry.KeySeed. It returns nil if
@@ -122,9 +141,10 @@ func OpenWithKeySeed(ledgerID ledger.Hash, entry Entry, recipient ledger.PublicK
 
 // RecoverRecord reverses EncryptRecord from the entries and their key seeds. recipients are
 // the seal keys among candidates that the record is sealed to; there must be one.
-func RecoverRecord(ledgerID ledger.Hash, entries []Entry, candidates []ledger.PublicKey) (body []byte, tag RequestTag, recipients []ledger.PublicKey, err error) {
-	for _, candidate := range gate.All(candidates) {
-		if len(entries) > 0 && OpenWithKeySeed(ledgerID, entries[0], candidate) != nil {
+func (o Opener) RecoverRecord(entries []Entry, candidates []ledger.PublicKey) (body []byte, tag RequestTag, recipients []ledger.PublicKey, err error) {
+	for _, candidate := range candidates {
+		o.Yield.call()
+		if len(entries) > 0 && OpenWithKeySeed(o.LedgerID, entries[0], candidate) != nil {
 			recipients = append(recipients, candidate)
 		}
 	}
@@ -132,13 +152,15 @@ func RecoverRecord(ledgerID ledger.Hash, entries []Entry, candidates []ledger.Pu
 		return nil, tag, nil, fmt.Errorf("record is sealed to none of the %d candidate keys", len(candidates))
 	}
 	fragments := make([]*Fragment, len(entries))
-	for index, entry := range gate.All(entries) {
-		fragments[index] = OpenWithKeySeed(ledgerID, entry, recipients[0])
+	for index, entry := range entries {
+		o.Yield.call()
+		fragments[index] = OpenWithKeySeed(o.LedgerID, entry, recipients[0])
 	}
-	message, err := AssembleMessage(ledgerID, fragments)
+	message, err := o.AssembleMessage(fragments)
 	if err != nil {
 		return nil, tag, nil, err
 	}
-	body, err = decodeBody(message.encoding, message.data)
-	return body, message.tag, recipients, err
+	signed := message.streams[0]
+	body, err = decodeBody(signed.encoding, signed.data, o.Yield)
+	return body, signed.tag, recipients, err
 }

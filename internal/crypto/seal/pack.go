@@ -2,182 +2,169 @@ package seal
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
-	"golang.org/x/crypto/cryptobyte"
-
-	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/ledger"
 )
 
-// The layout of a pack, which is a message with encodingPack and a zero request tag:
+// The layout of an entry of a pack. In the entry layer, it is a complete message of one entry
+// with encodingPack. Its data field and request tag hold a commitment and the pack layer:
 //
-//	data     = masked commitment || slots of the pack key || ChaCha20(contents)
-//	contents = record count || request tags || DEFLATE(size - 1 || body, for each record)
+//	data || request tag = masked commitment || ChaCha20(part)
+//	part                = header || ID of the next entry || contents   (every entry but the last)
+//	part                = header || contents || zeros                  (the last entry)
 //
-// The commitment is masked with the entry layer's keystream, so that it appears in the
-// first payload as it is, and a receipt can open it without any key.
+// Each entry is signed and commits to all records, so a receipt or a disclosure needs only one,
+// and shows neither the other entries nor their number. The commitment is masked with the entry
+// layer's keystream, so that it appears in the payload as it is, and a receipt needs no key.
 const (
-	packSlotsOffset    = len(ledger.Hash{})
-	packContentsOffset = packSlotsOffset + slotsSize
-	maxContentsSize    = (MaxEntryCount-1)*dataSize + lastDataSize - packContentsOffset
+	packVersion = 2
 
-	// integerSize is the size of the record count, and of each record's size.
-	integerSize = 2
-	// maxExpandedSize limits the decompressed part of a pack's contents.
-	maxExpandedSize = 1 << 20
+	commitmentSize   = len(ledger.Hash{})
+	partSize         = lastDataSize - commitmentSize + requestTagSize
+	partDataSize     = partSize - dataOffset
+	lastPartDataSize = partSize - headerSize
 )
 
-// getExpansionLimit returns how far a pack of entryCount entries may expand. No entry
-// expands further than one of a single record can.
-func getExpansionLimit(entryCount int) int {
-	return min(maxExpandedSize, entryCount*(integerSize+MaxRecordSize))
-}
+// MaxPackEntryCount limits the entries of a pack. It is a whole number of rounds' writes, and
+// enough for the largest record.
+const MaxPackEntryCount = 12 * ledger.MaxWriteCount
+
+// getPackCapacity returns the size of the contents that entryCount entries hold.
+func getPackCapacity(entryCount int) int { return (entryCount-1)*partDataSize + lastPartDataSize }
+
+// countParts returns the number of entries for contents of size bytes.
+func countParts(size int) int { return 1 + max(0, size-lastPartDataSize+partDataSize-1)/partDataSize }
 
 // Pack is the result of EncryptPack.
 type Pack struct {
 	Entries []Entry
-	// IDs[i] is the ID of drafts[i]. The further drafts did not fit.
+	// IDs[i] is the ID of drafts[i]. The further drafts did not fit, or have another IDKey.
 	IDs []ledger.Hash
 }
 
-// EncryptPack seals a nonempty prefix of drafts together. If drafts[0] fits no pack, it is
-// sealed as a single record.
+// EncryptPack compresses and seals a nonempty prefix of drafts together.
 func (p Parties) EncryptPack(drafts []Draft) (Pack, error) {
-	drafts = drafts[:min(len(drafts), ledger.MaxPackRecordCount)]
-	if len(drafts) == 0 {
-		return Pack{}, errors.New("pack has no records")
+	return p.encryptPrefix(drafts, len(drafts), MaxPackEntryCount)
+}
+
+// EncryptIsolatedPack is EncryptPack for records from different sources. It compresses each by
+// itself, so that the number of entries does not show whether they are similar. The pack exceeds
+// maxEntryCount entries only if drafts[0] alone does.
+func (p Parties) EncryptIsolatedPack(drafts []Draft, maxEntryCount int) (Pack, error) {
+	return p.encryptPrefix(drafts, 1, min(max(maxEntryCount, 1), MaxPackEntryCount))
+}
+
+// encryptPrefix compresses up to groupSize drafts together.
+func (p Parties) encryptPrefix(drafts []Draft, groupSize, maxEntryCount int) (Pack, error) {
+	drafts, err := selectDrafts(drafts)
+	if err != nil {
+		return Pack{}, err
 	}
-	for _, draft := range drafts {
-		if err := validateBodySize(len(draft.Body)); err != nil {
-			return Pack{}, err
-		}
-	}
-	contents, recordCount := fitContents(drafts)
-	if recordCount == 0 {
-		entries, err := p.EncryptRecord(drafts[0])
-		if err != nil {
-			return Pack{}, err
-		}
-		return Pack{Entries: entries, IDs: []ledger.Hash{entries[0].ID()}}, nil
+	contents := fitContents(drafts, groupSize, maxEntryCount, p.Yield)
+	if contents.recordCount == 0 {
+		contents = fitContents(drafts[:1], 1, MaxPackEntryCount, p.Yield)
 	}
 	var ids, leaves []ledger.Hash
-	for _, draft := range gate.All(drafts[:recordCount]) {
-		leaf := computeLeaf(p.LedgerID, ComputeRequestID(p.Author, draft.getTag(), draft.Body))
+	for _, draft := range drafts[:contents.recordCount] {
+		p.Yield.call()
+		leaf := draft.computeLeaf(p.LedgerID, p.Author)
 		ids, leaves = append(ids, ledger.ComputePackedID(leaf)), append(leaves, leaf)
 	}
-	entries, err := p.encryptContents(drafts[0].Seed, contents, leaves)
+	entries, err := p.encryptContents(drafts[0].Seed, contents.encode(drafts), leaves)
 	return Pack{Entries: entries, IDs: ids}, err
 }
 
-// fitContents encodes about as many of drafts as the limits of a pack permit.
-func fitContents(drafts []Draft) (contents []byte, recordCount int) {
-	var parts [][]byte
-	var tags []byte
-	expandedSizes := []int{0} // of each prefix of parts
-	for _, draft := range gate.All(drafts) {
-		size := expandedSizes[len(parts)] + integerSize + len(draft.Body)
-		if size > maxExpandedSize {
-			break
-		}
-		tag := draft.getTag()
-		tags, expandedSizes = append(tags, tag[:]...), append(expandedSizes, size)
-		parts = append(parts, append(binary.BigEndian.AppendUint16(nil, uint16(len(draft.Body)-1)), draft.Body...))
+// selectDrafts returns the prefix of drafts that one pack could hold at the best compression.
+func selectDrafts(drafts []Draft) ([]Draft, error) {
+	if len(drafts) == 0 {
+		return nil, errors.New("pack has no records")
 	}
-	for len(parts) > 0 {
-		compressed, count := compressParts(parts, maxContentsSize)
-		contents = slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(count)), tags[:count*requestTagSize], compressed)
-		limit := getExpansionLimit(countEntries(packContentsOffset + len(contents)))
-		if len(contents) <= maxContentsSize && expandedSizes[count] <= limit {
-			return contents, count
+	expandedSize := 0
+	for index, draft := range drafts {
+		if err := validateBodySize(len(draft.Body)); err != nil {
+			return nil, err
 		}
-		// The margin of 1% bounds the number of attempts when the records are uneven.
-		estimate := min(count*maxContentsSize/len(contents), count*limit/expandedSizes[count]) * 99 / 100
-		parts = parts[:min(count-1, max(estimate, 1))]
+		expandedSize += integerSize + len(draft.Body)
+		if index == ledger.MaxPackRecordCount || expandedSize > maxExpandedSize || draft.IDKey != drafts[0].IDKey {
+			return drafts[:index], nil
+		}
 	}
-	return nil, 0
+	return drafts, nil
 }
 
-// encryptContents returns the entries of a pack whose commitment has leaves.
+// encryptContents returns the entries of a pack whose commitments have leaves.
 func (p Parties) encryptContents(seed [32]byte, contents []byte, leaves []ledger.Hash) ([]Entry, error) {
-	m, err := p.prepareMessage(seed, p.buildStream(RequestTag{}, encodingPack, slices.Concat(make([]byte, packContentsOffset), contents)))
+	entryCount := countParts(len(contents))
+	// The leaves cover the author's index. No stream of a single record is as short as a hash.
+	digest := ledger.ComputeHash("seal/pack-contents", contents, leaves[0][:])
+	prepared, err := p.prepareEntries(packLayer, seed, digest[:], entryCount)
 	if err != nil {
 		return nil, err
 	}
-	first, slots := &m.entries[0], m.stream[packSlotsOffset:packContentsOffset]
-	var packKey Key
-	expandSeed(computeMAC(m.secret[:], "seal/pack-seed"), packKey[:], slots)
-	if p.AuthorSecret != [32]byte{} {
-		packKey = packLayer.deriveAuthorKey(p.AuthorSecret, p.LedgerID, first.PublicKey)
-	}
-	first.writeSlots(packLayer, slots, packKey)
-	packLayer.applyKeystream(packKey, first.binding, m.stream[packContentsOffset:][:len(contents)])
-	copy(m.stream, computeMaskedCommitment(first.key, m.bindings, newPackTree(packKey, leaves)))
-	return m.encryptEntries(p.AuthorKey), nil
+	root := buildPaddedTree(prepared[0].keys.Pack, leaves).getRoot()
+	padded := slices.Concat(contents, make([]byte, getPackCapacity(entryCount)-len(contents)))
+	return encryptChain(prepared, packVersion, padded, partDataSize, func(entry *preparedEntry, part []byte) Entry {
+		p.Yield.call()
+		return p.encryptPart(entry, part, root)
+	}), nil
 }
 
-// newPackTree salts the root, so that somebody who can guess every leaf still cannot
-// recognize the commitment.
-func newPackTree(packKey Key, leaves []ledger.Hash) *ledger.PackTree {
-	return &ledger.PackTree{Leaves: leaves, Salt: computeMAC(packKey[:], "seal/pack-salt")}
+// encryptPart applies both layers to part, which it overwrites.
+func (p Parties) encryptPart(entry *preparedEntry, part []byte, root ledger.Hash) Entry {
+	packLayer.applyKeystream(entry.keys.Pack, entry.binding, part)
+	tagOffset := partSize - requestTagSize
+	data := append(computeMaskedCommitment(entry.keys, entry.binding[:], ledger.MaxPackRecordCount, root), part[:tagOffset]...)
+	return p.encryptStream([]preparedEntry{*entry}, p.buildStream(RequestTag(part[tagOffset:]), encodingPack, data))[0]
 }
 
-// computeMaskedCommitment returns the data that firstKey encrypts to the commitment to tree.
-func computeMaskedCommitment(firstKey Key, bindings []byte, tree *ledger.PackTree) []byte {
-	commitment := ledger.ComputePackCommitment(bindings, len(tree.Leaves), ledger.ComputeEntriesRoot(tree.Leaves), tree.Salt)
+// computeCommitmentSalt keeps somebody who knows the root from recognizing an entry's commitment.
+func computeCommitmentSalt(packKey Key) ledger.Hash { return computeMAC(packKey[:], "seal/pack-salt") }
+
+// computeMaskedCommitment returns the data that keys encrypt to the commitment to root, in the
+// first of the entries with bindings.
+func computeMaskedCommitment(keys Keys, bindings []byte, leafCount int, root ledger.Hash) []byte {
+	commitment := ledger.ComputePackCommitment(bindings, leafCount, root, computeCommitmentSalt(keys.Pack))
 	offset := getDataOffset(len(bindings) == len(ledger.Hash{}))
 	text := slices.Concat(make([]byte, offset), commitment[:])
-	entryLayer.applyKeystream(firstKey, ledger.Hash(bindings), text)
+	entryLayer.applyKeystream(keys.Entry, ledger.Hash(bindings), text)
 	return text[offset:]
 }
 
-func (m *Message) decodePack() ([]Record, *ledger.PackTree, error) {
-	if len(m.data) < packContentsOffset {
-		return nil, nil, fmt.Errorf("pack has %d bytes, expected at least %d", len(m.data), packContentsOffset)
+func (m *Message) decodePack() ([]OpenedRecord, PackProver, error) {
+	var contents []byte
+	for _, fragment := range m.fragments {
+		contents = append(contents, fragment.getData()...)
 	}
-	contents := slices.Clone(m.data[packContentsOffset:])
-	packLayer.applyKeystream(m.first.Keys.Pack, m.first.Binding, contents)
-	records, err := parseContents(contents, getExpansionLimit(m.entryCount))
+	records, padding, err := parseRecords(contents[len(IDKey{}):], getExpansionLimit(len(m.fragments)), m.opener.Yield)
 	if err != nil {
 		return nil, nil, err
 	}
-	leaves := make([]ledger.Hash, len(records))
-	for index, record := range gate.All(records) {
-		records[index].RequestID = ComputeRequestID(m.Author, record.Tag, record.Body)
-		leaves[index] = computeLeaf(m.ledgerID, records[index].RequestID)
-		records[index].ID = ledger.ComputePackedID(leaves[index])
+	if !isZero(padding) {
+		return nil, nil, errors.New("pack padding is not zero")
 	}
-	tree := newPackTree(m.first.Keys.Pack, leaves)
-	if !bytes.HasPrefix(m.data, computeMaskedCommitment(m.first.Keys.Entry, m.bindings, tree)) {
-		return nil, nil, errors.New("pack's commitment does not match its records")
+	tree := buildPaddedTree(m.fragments[0].Keys.Pack, m.identifyRecords(records, IDKey(contents)))
+	for index, fragment := range m.fragments {
+		if !bytes.HasPrefix(m.streams[index].data, computeMaskedCommitment(fragment.Keys, fragment.Binding[:], ledger.MaxPackRecordCount, tree.getRoot())) {
+			return nil, nil, fmt.Errorf("commitment of entry %d does not match the pack's records", index)
+		}
 	}
-	return records, tree, nil
+	return records, func(recordIndex, entryIndex int) (*ledger.PackProof, error) {
+		return tree.proveLeaf(recordIndex, computeCommitmentSalt(m.fragments[entryIndex].Keys.Pack))
+	}, nil
 }
 
-// parseContents returns the tags and bodies of a pack.
-func parseContents(contents cryptobyte.String, expansionLimit int) ([]Record, error) {
-	var count uint16
-	var tags []byte
-	if !contents.ReadUint16(&count) || count < 1 || count > ledger.MaxPackRecordCount || !contents.ReadBytes(&tags, int(count)*requestTagSize) {
-		return nil, fmt.Errorf("pack has a record count of %d, expected 1 to %d with a request tag each", count, ledger.MaxPackRecordCount)
-	}
-	expanded, err := decompressData(contents, expansionLimit)
-	if err != nil {
-		return nil, err
-	}
-	input, records := cryptobyte.String(expanded), make([]Record, count)
+// identifyRecords sets the IDs of the records of a pack, and returns their leaves.
+func (m *Message) identifyRecords(records []OpenedRecord, key IDKey) []ledger.Hash {
+	leaves := make([]ledger.Hash, len(records))
 	for index := range records {
-		var size uint16
-		if !input.ReadUint16(&size) || !input.ReadBytes(&records[index].Body, int(size)+1) {
-			return nil, fmt.Errorf("record %d of the pack is truncated", index)
-		}
-		records[index].Tag = RequestTag(tags[index*requestTagSize:])
+		m.opener.Yield.call()
+		record := &records[index]
+		record.RequestID, record.IDSalt = ComputeRequestID(m.Author, record.Tag, record.Body), key.computeSalt(record.Tag)
+		leaves[index] = computeLeaf(m.opener.LedgerID, m.Author, record.IDSalt, record.Body)
+		record.ID = ledger.ComputePackedID(leaves[index])
 	}
-	if !input.Empty() {
-		return nil, fmt.Errorf("%d bytes follow the last record of the pack", len(input))
-	}
-	return records, nil
+	return leaves
 }

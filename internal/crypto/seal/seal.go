@@ -2,7 +2,6 @@ package seal
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -14,7 +13,6 @@ import (
 	"github.com/cloudflare/circl/dh/x25519"
 	"golang.org/x/crypto/cryptobyte"
 
-	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
@@ -32,18 +30,8 @@ type Parties struct {
 	Recipients []ledger.PublicKey
 	// Nonce changes every entry, but no request tag and no ID of a packed record.
 	Nonce [32]byte
+	Yield Yield
 }
-
-// Draft is a record to be sealed.
-type Draft struct {
-	// Seed is secret and uniformly random, or a pseudorandom function of the request.
-	Seed [32]byte
-	// Tag, unless zero, replaces ComputeRequestTag(Seed).
-	Tag  RequestTag
-	Body []byte
-}
-
-func (d Draft) getTag() RequestTag { return cmp.Or(d.Tag, ComputeRequestTag(d.Seed)) }
 
 // Entry is one entry of a sealed message.
 type Entry struct {
@@ -58,12 +46,17 @@ func (p Parties) EncryptRecord(draft Draft) ([]Entry, error) {
 	if err := validateBodySize(len(draft.Body)); err != nil {
 		return nil, err
 	}
-	encoding, encoded := encodeBody(draft.Body)
-	message, err := p.prepareMessage(draft.Seed, p.buildStream(draft.getTag(), encoding, encoded))
+	encoding, encoded := encodeBody(draft.Body, p.Yield)
+	return p.sealStream(draft.Seed, p.buildStream(draft.getTag(), encoding, encoded))
+}
+
+// sealStream returns the entries of a result of buildStream.
+func (p Parties) sealStream(seed [32]byte, stream []byte) ([]Entry, error) {
+	prepared, err := p.prepareEntries(entryLayer, seed, stream, (len(stream)+dataSize-1)/dataSize)
 	if err != nil {
 		return nil, err
 	}
-	return message.encryptEntries(p.AuthorKey), nil
+	return p.encryptStream(prepared, stream), nil
 }
 
 // buildStream returns the padded data and the trailer without its signature.
@@ -78,26 +71,15 @@ func (p Parties) buildStream(tag RequestTag, encoding uint8, data []byte) []byte
 	return builder.BytesOrPanic()
 }
 
-// preparedMessage has its keys and slots, and is not yet signed or encrypted.
-type preparedMessage struct {
-	stream   []byte
-	entries  []preparedEntry
-	bindings []byte
-	// secret is the source of all random values.
-	secret [32]byte
-}
-
+// preparedEntry has its keys and slots, and is not yet encrypted.
 type preparedEntry struct {
 	Entry
-	key     Key
+	keys    Keys
 	binding ledger.Hash
-	// Recipient i has agreements[i] and the slot slotIndexes[i].
-	agreements  []agreement
-	slotIndexes []int
 }
 
-// prepareMessage derives the keys for a result of buildStream.
-func (p Parties) prepareMessage(seed [32]byte, stream []byte) (*preparedMessage, error) {
+// prepareEntries derives the keys of a message that content determines. Its slots hold the keys of layer l.
+func (p Parties) prepareEntries(l layer, seed [32]byte, content []byte, entryCount int) ([]preparedEntry, error) {
 	if count := len(p.Recipients); count < 1 || count > MaxRecipientCount {
 		return nil, fmt.Errorf("record has %d recipients, expected 1 to %d", count, MaxRecipientCount)
 	}
@@ -107,77 +89,76 @@ func (p Parties) prepareMessage(seed [32]byte, stream []byte) (*preparedMessage,
 	// The secret covers every input of every payload. A repeated request therefore
 	// reuses no key after a key rotation or a change of the compressor's output.
 	authorKey := ledger.GetPublicKey(p.AuthorKey)
-	inputs := [][]byte{p.LedgerID[:], authorKey[:], stream}
+	inputs := [][]byte{p.LedgerID[:], authorKey[:], content}
 	for _, recipient := range p.Recipients {
 		inputs = append(inputs, recipient[:])
 	}
-	m := &preparedMessage{
-		stream: stream, entries: make([]preparedEntry, (len(stream)+dataSize-1)/dataSize),
-		secret: computeMAC(seed[:], "seal/record-secret", inputs...),
-	}
-	for index := range m.entries {
-		if err := m.entries[index].generateKeys(p, computeMAC(m.secret[:], "seal/entry-seed", []byte{byte(index)})); err != nil {
+	secret, entries := computeMAC(seed[:], "seal/record-secret", inputs...), make([]preparedEntry, entryCount)
+	for index := range entries {
+		if err := entries[index].generateKeys(p, l, computeMAC(secret[:], "seal/entry-seed", []byte{byte(index)})); err != nil {
 			return nil, err
 		}
-		m.bindings = append(m.bindings, m.entries[index].binding[:]...)
 	}
-	return m, nil
+	return entries, nil
 }
 
-// encryptEntries signs, splits and encrypts the stream.
-func (m *preparedMessage) encryptEntries(authorKey ed25519.PrivateKey) []Entry {
-	signature := ledger.Sign(authorKey, computeSignedDigest(m.bindings, m.stream))
-	remainder := slices.Concat(m.stream, signature[:])
-	entries := make([]Entry, len(m.entries))
+// encryptStream signs, splits and encrypts a result of buildStream.
+func (p Parties) encryptStream(prepared []preparedEntry, stream []byte) []Entry {
+	var bindings []byte
+	for index := range prepared {
+		bindings = append(bindings, prepared[index].binding[:]...)
+	}
+	signature := ledger.Sign(p.AuthorKey, computeSignedDigest(bindings, stream))
+	return encryptChain(prepared, formatVersion, slices.Concat(stream, signature[:]), dataSize, (*preparedEntry).encryptPlaintext)
+}
+
+// encryptChain passes encrypt each entry with its header, the next entry's ID and chunkSize bytes
+// of data. The last entry gets the remainder.
+func encryptChain(prepared []preparedEntry, version byte, data []byte, chunkSize int, encrypt func(*preparedEntry, []byte) Entry) []Entry {
+	entries := make([]Entry, len(prepared))
 	var nextID []byte
 	for index := range slices.Backward(entries) {
-		header := append([]byte{formatVersion, byte(index), byte(len(entries))}, m.bindings[:recordTagSize]...)
-		entries[index] = m.entries[index].encryptPlaintext(slices.Concat(header, nextID, remainder[index*dataSize:]))
+		header := append([]byte{version, byte(index), byte(len(entries))}, prepared[0].binding[:recordTagSize]...)
+		entries[index] = encrypt(&prepared[index], slices.Concat(header, nextID, data[index*chunkSize:]))
 		id := entries[index].ID()
-		nextID, remainder = id[:], remainder[:index*dataSize]
+		nextID, data = id[:], data[:index*chunkSize]
 	}
 	return entries
 }
 
 // generateKeys derives the entry's keys from seed and writes its slots. Unused slots
 // are random, and a random assignment hides the other recipients from each recipient.
-func (e *preparedEntry) generateKeys(p Parties, seed [32]byte) error {
+func (e *preparedEntry) generateKeys(p Parties, l layer, seed [32]byte) error {
 	e.Payload = make([]byte, ledger.MaxPayloadSize)
 	slots := e.Payload[:slotsSize]
+	var slotKey Key
 	var permutationSeed [32]byte
-	expandSeed(seed, e.KeySeed[:], e.key[:], slots, permutationSeed[:])
-	e.slotIndexes = rand.New(rand.NewChaCha8(permutationSeed)).Perm(slotCount)
+	expandSeed(seed, e.KeySeed[:], slotKey[:], slots, permutationSeed[:])
+	slotIndexes := rand.New(rand.NewChaCha8(permutationSeed)).Perm(slotCount)
 	e.PublicKey = ledger.GetPublicKey(ed25519.NewKeyFromSeed(e.KeySeed[:]))
 	if p.AuthorSecret != [32]byte{} {
-		e.key = entryLayer.deriveAuthorKey(p.AuthorSecret, p.LedgerID, e.PublicKey)
+		slotKey = l.deriveAuthorKey(p.AuthorSecret, p.LedgerID, e.PublicKey)
 	}
 	ephemeralKey := convertPrivateKey(e.KeySeed)
-	for _, recipient := range gate.All(p.Recipients) {
+	for index, recipient := range p.Recipients {
+		p.Yield.call()
 		exchange := agreement{ledgerID: p.LedgerID, oneTimeKey: e.PublicKey, recipient: recipient}
 		if !x25519.Shared(&exchange.sharedSecret, ephemeralKey, (*x25519.Key)(&recipient)) {
 			return fmt.Errorf("recipient seal key %s has small order", recipient)
 		}
-		e.agreements = append(e.agreements, exchange)
+		subtle.XORBytes(getSlot(slots, slotIndexes[index]), getSlot(exchange.deriveSlotMasks(slotsLabel), slotIndexes[index]), slotKey[:])
 	}
-	e.writeSlots(entryLayer, slots, e.key)
 	e.binding = ledger.ComputeSealBinding(p.LedgerID, e.PublicKey, slots)
+	e.keys = l.deriveKeys(slotKey, e.binding)
 	return nil
-}
-
-// writeSlots puts the masked key into each recipient's slot.
-func (e *preparedEntry) writeSlots(l layer, slots []byte, key Key) {
-	for index := range e.agreements {
-		slot := e.slotIndexes[index]
-		subtle.XORBytes(getSlot(slots, slot), getSlot(l.deriveSlotMasks(&e.agreements[index]), slot), key[:])
-	}
 }
 
 // encryptPlaintext completes the payload that generateKeys began.
 func (e *preparedEntry) encryptPlaintext(plaintext []byte) Entry {
 	ciphertext := e.Payload[slotsSize:macOffset]
 	copy(ciphertext, plaintext)
-	entryLayer.applyKeystream(e.key, e.binding, ciphertext)
-	mac := authenticateDigest(e.key[:], computeCiphertextDigest(e.binding, ciphertext))
+	entryLayer.applyKeystream(e.keys.Entry, e.binding, ciphertext)
+	mac := authenticateDigest(e.keys.Entry[:], computeCiphertextDigest(e.binding, ciphertext))
 	copy(e.Payload[macOffset:], mac[:])
 	return e.Entry
 }

@@ -19,6 +19,8 @@ import (
 
 var fixture = ledgertest.New(ledgertest.Options{MemberCount: 10})
 
+var opener = Opener{LedgerID: ledger.Hash{1}}
+
 type testRequest struct {
 	Parties
 	Draft
@@ -31,21 +33,21 @@ func buildStream(r testRequest, encoding uint8, data []byte) []byte {
 }
 
 func sealStream(r testRequest, stream []byte) []Entry {
-	return must.Get(r.prepareMessage(r.Seed, stream)).encryptEntries(r.AuthorKey)
+	return must.Get(r.sealStream(r.Seed, stream))
 }
 
-func decodeRecords(fragments []*Fragment) ([]Record, *ledger.PackTree, error) {
-	message, err := AssembleMessage(ledger.Hash{1}, fragments)
+func decodeRecords(fragments []*Fragment) ([]OpenedRecord, PackProver, error) {
+	message, err := opener.AssembleMessage(fragments)
 	if err != nil {
 		return nil, nil, err
 	}
 	return message.DecodeRecords()
 }
 
-func assembleRecord(fragments []*Fragment) (Record, error) {
+func assembleRecord(fragments []*Fragment) (OpenedRecord, error) {
 	records, _, err := decodeRecords(fragments)
 	if err != nil {
-		return Record{}, err
+		return OpenedRecord{}, err
 	}
 	return records[0], nil
 }
@@ -97,13 +99,13 @@ func newRequest(body []byte, recipients ...int) testRequest {
 
 // openEntries returns the fragments that member can decrypt.
 func openEntries(member int, entries []Entry) []*Fragment {
-	return removeUnopened(OpenEntries(ledger.Hash{1}, []*ecdh.PrivateKey{fixture.Members[member].SealKey}, listLedgerEntries(entries)))
+	return removeUnopened(opener.OpenEntries([]*ecdh.PrivateKey{fixture.Members[member].SealKey}, listLedgerEntries(entries)))
 }
 
 // isAuthentic reports whether fragments are a record that member 0 signed.
 func isAuthentic(fragments []*Fragment) bool {
-	message, err := AssembleMessage(ledger.Hash{1}, fragments)
-	return err == nil && message.Author == 0 && message.IsSignedBy(ledger.GetPublicKey(fixture.Members[0].SigningKey))
+	message, err := opener.AssembleMessage(fragments)
+	return err == nil && message.Author == 0 && message.isSignedBy(ledger.GetPublicKey(fixture.Members[0].SigningKey))
 }
 
 func TestRoundTrip(t *testing.T) {
@@ -258,7 +260,7 @@ func TestAlteredOrRepostedEntryDoesNotOpen(t *testing.T) {
 		}
 		entries[0].Payload[offset] ^= 1 << (offset % 8)
 	}
-	if OpenEntries(ledger.Hash{9}, []*ecdh.PrivateKey{fixture.Members[1].SealKey}, listLedgerEntries(entries))[0] != nil {
+	if (Opener{LedgerID: ledger.Hash{9}}).OpenEntries([]*ecdh.PrivateKey{fixture.Members[1].SealKey}, listLedgerEntries(entries))[0] != nil {
 		t.Error("entry opens on another ledger")
 	}
 	// The negated key has the same Montgomery form.
@@ -292,7 +294,7 @@ func TestCoRecipientCannotAlterOrRetargetRecord(t *testing.T) {
 // encryptPlaintext returns an entry for member 2 with the plaintext that build returns.
 func encryptPlaintext(t testing.TB, build func(recordTag []byte) []byte) []Entry {
 	var entry preparedEntry
-	if err := entry.generateKeys(newRequest(nil, 2).Parties, [32]byte{7}); err != nil {
+	if err := entry.generateKeys(newRequest(nil, 2).Parties, entryLayer, [32]byte{7}); err != nil {
 		t.Fatal(err)
 	}
 	return []Entry{entry.encryptPlaintext(build(entry.binding[:recordTagSize]))}
@@ -322,7 +324,7 @@ func TestCoRecipientCannotSubstituteEntry(t *testing.T) {
 func TestMalformedStreamsAreRefused(t *testing.T) {
 	request := newRequest(nil, 1)
 	compress := func(size int) []byte {
-		_, encoded := encodeBody(make([]byte, size))
+		_, encoded := encodeBody(make([]byte, size), nil)
 		return encoded
 	}
 	nonzeroPadding := buildStream(request, encodingIdentity, []byte("x"))
@@ -349,11 +351,11 @@ func TestAuthorOpensOwnEntries(t *testing.T) {
 	request := newRequest(generateBytes(1, 2000), 1)
 	for _, entries := range [][]Entry{must.Get(request.encrypt()), must.Get(request.EncryptPack(generateDrafts(0, 50))).Entries} {
 		expected, _, _ := decodeRecords(openEntries(1, entries))
-		actual, _, err := decodeRecords(OpenOwnEntries(request.LedgerID, [][32]byte{{8}, request.AuthorSecret, {9}}, listLedgerEntries(entries)))
+		actual, _, err := decodeRecords(opener.OpenOwnEntries([][32]byte{{8}, request.AuthorSecret, {9}}, listLedgerEntries(entries)))
 		if err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("author obtains %d records, expected the recipient's %d: %v", len(actual), len(expected), err)
 		}
-		if opened := removeUnopened(OpenOwnEntries(request.LedgerID, [][32]byte{{}, request.Seed}, listLedgerEntries(entries))); len(opened) > 0 {
+		if opened := removeUnopened(opener.OpenOwnEntries([][32]byte{{}, request.Seed}, listLedgerEntries(entries))); len(opened) > 0 {
 			t.Errorf("another secret opens %d entries", len(opened))
 		}
 	}
@@ -363,11 +365,20 @@ func TestRecoverRecord(t *testing.T) {
 	request := newRequest(generateBytes(1, 2000), 2, 4)
 	entries := must.Get(request.encrypt())
 	candidates := newRequest(nil, 1, 2, 3, 4).Recipients
-	body, tag, recipients, err := RecoverRecord(request.LedgerID, entries, candidates)
+	body, tag, recipients, err := opener.RecoverRecord(entries, candidates)
 	if err != nil || !bytes.Equal(body, request.Body) || tag != ComputeRequestTag(request.Seed) || !slices.Equal(recipients, request.Recipients) {
 		t.Errorf("recovered %d bytes for %v, expected 2000 for %v: %v", len(body), recipients, request.Recipients, err)
 	}
-	if _, _, _, err := RecoverRecord(request.LedgerID, entries, candidates[:1]); err == nil {
+	if _, _, _, err := opener.RecoverRecord(entries, candidates[:1]); err == nil {
 		t.Error("recovered a record without a recipient's key")
+	}
+}
+
+func TestKeyRotatedUnderVersion1ExpiresAfterUpgrade(t *testing.T) {
+	rotation := &ledger.Block{Header: ledger.Header{Height: 5, IsVersion1: true}, Change: &ledger.Change{Rotate: []ledger.Member{{Name: "carrier"}}}}
+	for header, expected := range map[ledger.Header]bool{{Height: 1005}: true, {Height: 1006}: false, {Height: 1006, IsVersion1: true}: true} {
+		if actual := AcceptsRetiredKey("carrier", []*ledger.Block{rotation}, &header); actual != expected {
+			t.Errorf("height %d, version 1 %t: accepted is %t, expected %t", header.Height, header.IsVersion1, actual, expected)
+		}
 	}
 }

@@ -65,11 +65,11 @@ func TestVectors(t *testing.T) {
 			t.Errorf("vector %d: sealing gives other entries", index)
 		}
 		for _, secret := range v.RecipientSecrets {
-			fragments := OpenEntries(v.LedgerID, []*ecdh.PrivateKey{must.Get(ecdh.X25519().NewPrivateKey(secret[:]))}, v.Entries)
-			message := must.Get(AssembleMessage(v.LedgerID, fragments))
+			fragments := Opener{LedgerID: v.LedgerID}.OpenEntries([]*ecdh.PrivateKey{must.Get(ecdh.X25519().NewPrivateKey(secret[:]))}, v.Entries)
+			message := must.Get(Opener{LedgerID: v.LedgerID}.AssembleMessage(fragments))
 			record, err := assembleRecord(fragments)
 			if err != nil || !bytes.Equal(record.Body, v.Body) || message.Author != v.Author ||
-				!message.IsSignedBy(ledger.GetPublicKey(ed25519.NewKeyFromSeed(v.AuthorKeySeed[:]))) {
+				!message.isSignedBy(ledger.GetPublicKey(ed25519.NewKeyFromSeed(v.AuthorKeySeed[:]))) {
 				t.Errorf("vector %d does not open: %v", index, err)
 			}
 		}
@@ -90,15 +90,27 @@ func TestPackVector(t *testing.T) {
 	const path = "testdata/pack.json"
 	if testutil.ShouldUpdate() {
 		request, bodies := newRequest(nil, 1, 2), [][]byte{[]byte("gate in"), generateBytes(1, 700), []byte("gate out")}
-		pack := must.Get(request.EncryptPack(newDrafts(bodies...)))
+		drafts := newDrafts(bodies...)
+		for index := range drafts {
+			drafts[index].IDKey = DeriveIDKey(request.AuthorSecret, request.LedgerID, []string{"member-1", "member-2"})
+		}
+		pack := must.Get(request.encryptPrefix(drafts, 2, MaxEntryCount))
 		v := packVector{request.LedgerID, request.AuthorSecret, ledger.Hash(fixture.Members[1].SealKey.Bytes()), pack.IDs, bodies, listLedgerEntries(pack.Entries)}
 		testutil.RequireSuccess(t, os.WriteFile(path, append(must.Get(json.MarshalIndent(v, "", "  ")), '\n'), 0o644))
 	}
+	checkPackVector(t, path)
+}
+
+// Release 1436264 wrote this vector.
+func TestVersion1PackVector(t *testing.T) { checkPackVector(t, "testdata/pack-version1.json") }
+
+func checkPackVector(t *testing.T, path string) {
+	t.Helper()
 	var v packVector
 	testutil.RequireSuccess(t, json.Unmarshal(must.Get(os.ReadFile(path)), &v))
 	for _, fragments := range [][]*Fragment{
-		OpenEntries(v.LedgerID, []*ecdh.PrivateKey{must.Get(ecdh.X25519().NewPrivateKey(v.RecipientSecret[:]))}, v.Entries),
-		OpenOwnEntries(v.LedgerID, [][32]byte{v.AuthorSecret}, v.Entries),
+		Opener{LedgerID: v.LedgerID}.OpenEntries([]*ecdh.PrivateKey{must.Get(ecdh.X25519().NewPrivateKey(v.RecipientSecret[:]))}, v.Entries),
+		Opener{LedgerID: v.LedgerID}.OpenOwnEntries([][32]byte{v.AuthorSecret}, v.Entries),
 	} {
 		records, _, err := decodeRecords(fragments)
 		testutil.RequireSuccess(t, err)

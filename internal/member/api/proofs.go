@@ -100,11 +100,13 @@ func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (*l
 	// The configuration is read first, so that the receipt's transitions lead to it.
 	configuration := h.store.Tip().Configuration
 	receipt, _, err := h.buildReceipt(id)
+	// Whoever has seen a packed record's receipt can commit to its ID in an entry of their own.
+	// The proof is therefore about the entry that the receipt shows, and not about that ID.
+	if err == nil && receipt.Record != nil && receipt.Record.Pack != nil {
+		receipt, _, err = h.buildReceipt(receipt.Record.GetLastEntry().ID())
+	}
 	if err != nil {
 		return nil, err
-	}
-	if receipt.Record != nil && receipt.Record.Pack != nil {
-		return nil, newError(http.StatusConflict, "record %s is packed with others, so only its disclosure proves the author", id)
 	}
 	oneTimeKey, err := h.node.Writer().GetOneTimeKey(receipt.ID())
 	if errors.Is(err, writer.ErrNotFound) {
@@ -125,23 +127,6 @@ func (h proofHandler) discloseRecord(r *request) error {
 	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
 		_, err := h.findArchivedRecord(id)
 		return newFinalAnswer(jsonStream(func(output io.Writer) error { return h.mergeArchives(componentsAll).DiscloseRecord(output, id) }), err)
-	})
-}
-
-func (h proofHandler) discloseRecords(r *request) error {
-	filter := r.parseFilter("counterparty")
-	if r.parseErr == nil && filter == (client.RecordFilter{}) {
-		return newError(http.StatusBadRequest, "no filter is set, which would disclose every record: pass query, counterparty, direction, since or until")
-	}
-	search := h.newRecordSearch(filter)
-	return h.serveRead(r, h.newRecordSource(search.components), func() (answer, error) {
-		return answer{value: jsonStream(func(output io.Writer) error {
-			err := search.getReader().WriteDisclosure(output, search.listRecords(r.Context()))
-			if errors.Is(err, archive.ErrNotFound) {
-				return newError(http.StatusNotFound, "no sealed record matches the filter")
-			}
-			return err
-		})}, nil
 	})
 }
 

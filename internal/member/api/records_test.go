@@ -139,11 +139,13 @@ func TestEveryInterfaceAgreesOnARecord(t *testing.T) {
 		if !slices.Equal(slices.Compact(locations), []string{expected}) {
 			t.Errorf("heights and times of %s are %q, expected %s", id, locations, expected)
 		}
-		if proof, err := author.Client.ProveAuthorship(ctx, id, "claim"); len(body) == len(long) {
-			must.Succeed(must.Get(proof, err).Verify(cluster.Chain.Genesis))
-		} else {
-			requireStatusCode(t, err, http.StatusConflict)
+		proof := must.Get(author.Client.ProveAuthorship(ctx, id, "claim"))
+		must.Succeed(proof.Verify(cluster.Chain.Genesis))
+		if proof.Authorship.MemberName != "member-0" || proof.Checkpoint.Header.Height != 3 || !slices.Contains(status.EntryIDs, proof.EntryID) {
+			t.Errorf("the proof of authorship of %s names %s and entry %s, expected member-0 and one of its entries", id, proof.Authorship.MemberName, proof.EntryID)
 		}
+		_, err := recipient.Client.ProveAuthorship(ctx, id, "claim")
+		requireStatusCode(t, err, http.StatusNotFound)
 		requireStatusCode(t, rival.Client.DiscloseRecord(ctx, new(bytes.Buffer), id), http.StatusNotFound)
 	}
 }

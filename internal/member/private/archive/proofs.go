@@ -12,17 +12,15 @@ import (
 	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
 // evidence proves one message.
 type evidence struct {
-	options   *Options
-	inclusion ledger.Inclusion
-	entryKeys [][]byte
-	// records and tree are set for a pack.
-	records []seal.Record
-	tree    *ledger.PackTree
+	source *snapshot
+	// entries holds all entries of the message, in the order in which they were sealed.
+	entries []*storedEntry
 }
 
 // findEvidence returns a record and the evidence of its message.
@@ -35,91 +33,128 @@ func (r Reader) findEvidence(id ledger.Hash) (*storedRecord, *evidence, error) {
 	if err != nil {
 		return nil, nil, source.checkResult(err)
 	}
-	e, err := source.readEvidence(message.EntryOffsets, stored.IsPacked)
+	e, err := source.readEvidence(message.EntryOffsets)
 	return stored, e, source.checkResult(err)
 }
 
-func (s *snapshot) readEvidence(entryOffsets []int64, isPack bool) (*evidence, error) {
+func (s *snapshot) readEvidence(entryOffsets []int64) (*evidence, error) {
 	entries, err := s.log.readEntries(entryOffsets)
 	if err != nil {
 		return nil, err
 	}
-	e, headerOffsets := &evidence{options: &s.archive.options}, map[uint64]int64{}
+	if slices.ContainsFunc(entries, func(entry *storedEntry) bool { return entry.Unproved != nil }) {
+		return nil, ErrNoProof
+	}
+	return &evidence{s, entries}, nil
+}
+
+// getLastEntry returns the entry that completed the message.
+func (e *evidence) getLastEntry() *storedEntry {
+	return slices.MaxFunc(e.entries, func(a, b *storedEntry) int { return a.getIncludedEntry().ComparePosition(b.getIncludedEntry()) })
+}
+
+// selectReceiptEntries returns the entry that gives a single record its ID and, if that is in an
+// earlier block, the one that gives it its time.
+func (e *evidence) selectReceiptEntries() []*storedEntry {
+	first, last := e.entries[0], e.getLastEntry()
+	if first.Location.Height == last.Location.Height {
+		return []*storedEntry{first}
+	}
+	return []*storedEntry{first, last}
+}
+
+// readInclusion returns some of e.entries with the headers of their blocks.
+func (e *evidence) readInclusion(entries []*storedEntry) (inclusion ledger.Inclusion, err error) {
+	headerOffsets := map[uint64]int64{}
 	for _, entry := range entries {
-		if entry.Unproved != nil {
-			return nil, ErrNoProof
-		}
-		e.inclusion.Entries, e.entryKeys = append(e.inclusion.Entries, entry.getIncludedEntry()), append(e.entryKeys, entry.EntryKey[:])
-		headerOffsets[entry.Location.Height] = entry.HeaderOffset
+		inclusion.Entries, headerOffsets[entry.Location.Height] = append(inclusion.Entries, entry.getIncludedEntry()), entry.HeaderOffset
 	}
 	for _, height := range slices.Sorted(maps.Keys(headerOffsets)) {
-		header, err := s.log.readHeader(headerOffsets[height])
+		header, err := e.source.log.readHeader(headerOffsets[height])
+		if err == nil && header.Header.Height != height {
+			err = fmt.Errorf("%w: the header at offset %d of its log has height %d, expected %d", ErrDamaged, headerOffsets[height], header.Header.Height, height)
+		}
 		if err != nil {
-			return nil, err
+			return inclusion, e.source.checkResult(err)
 		}
-		if header.Header.Height != height {
-			return nil, fmt.Errorf("%w: the header at offset %d of its log has height %d, expected %d", ErrDamaged, headerOffsets[height], header.Header.Height, height)
-		}
-		e.inclusion.Headers = append(e.inclusion.Headers, *header)
+		inclusion.Headers = append(inclusion.Headers, *header)
 	}
-	if !isPack {
-		return e, nil
-	}
-	message, err := assembleMessage(s.state.LedgerID, entries)
-	if err == nil {
-		e.records, e.tree, err = message.DecodeRecords()
-	}
-	return e, err
+	return inclusion, nil
 }
 
-// buildClaim returns the statement about a record of the message, with its proof if it is packed.
-func (e *evidence) buildClaim(record Record) (claim disclosure.Claim, err error) {
-	claim.Record = disclosure.Record{
-		ID: record.ID, Author: record.Author, IsAuthorKeyRetired: record.IsAuthorKeyRetired,
-		Height: record.Cursor.Height, Round: record.Round, Time: record.Time, Body: record.Body,
-	}
-	if index := int(record.Cursor.PackIndex); e.tree != nil {
-		if index >= len(e.records) {
-			return claim, fmt.Errorf("%w: a record has index %d in a pack of %d", ErrDamaged, index, len(e.records))
-		}
-		claim.RequestTag = e.records[index].Tag[:]
-		claim.Pack, err = e.tree.ProveRecord(index)
-	}
-	return claim, err
+// packEvidence proves the records of one pack.
+type packEvidence struct {
+	// entries holds those that a proof must show.
+	entries     []*storedEntry
+	records     []seal.OpenedRecord
+	proveRecord func(packIndex uint32) (*ledger.PackProof, error)
 }
 
-// listTransitions returns all known transitions. It fails if the ledger copy was replaced and
-// does not yet have those that the message needs.
-func (e *evidence) listTransitions() ([]*ledger.Block, error) {
-	header, height := &e.inclusion.GetLastHeader().Header, e.options.Ledger.Tip().Height
-	if height < header.Height {
-		return nil, fmt.Errorf("%w: the ledger copy has reached height %d, but the proof needs %d", ErrDamaged, height, header.Height)
-	}
-	return e.options.Ledger.GetTransitions(height), nil
-}
-
-func (e *evidence) buildReceipt(inclusion ledger.Inclusion, pack *ledger.PackProof) (*ledger.Receipt, error) {
-	transitions, err := e.listTransitions()
+// openPack selects the entry that completed the pack, whose block gives the records their time.
+func (e *evidence) openPack() (*packEvidence, error) {
+	message, err := assembleMessage(e.source.state.LedgerID, e.entries)
 	if err != nil {
 		return nil, err
 	}
-	return ledger.NewRecordReceipt(e.options.Ledger.Tip().LedgerID, transitions, inclusion, pack), nil
+	records, prove, err := message.DecodeRecords()
+	if err != nil {
+		return nil, err
+	}
+	last := e.getLastEntry()
+	pack := &packEvidence{entries: e.entries, records: records, proveRecord: func(packIndex uint32) (*ledger.PackProof, error) {
+		return prove(int(packIndex), slices.Index(e.entries, last))
+	}}
+	if message.IsProvedByOneEntry() {
+		pack.entries = []*storedEntry{last}
+	}
+	return pack, nil
 }
 
-// GetReceipt returns the receipt of the whole record id, or else of the archived entry id.
+// listTransitions returns all known transitions. It fails if the ledger copy was replaced and
+// does not yet have those that inclusion needs.
+func (e *evidence) listTransitions(inclusion ledger.Inclusion) ([]*ledger.Block, error) {
+	chain := e.source.archive.options.Ledger
+	header, height := &inclusion.GetLastHeader().Header, chain.Tip().Height
+	if height < header.Height {
+		return nil, fmt.Errorf("%w: the ledger copy has reached height %d, but the proof needs %d", ErrDamaged, height, header.Height)
+	}
+	return chain.GetTransitions(height), nil
+}
+
+func (e *evidence) buildReceipt(entries []*storedEntry, pack *ledger.PackProof) (*ledger.Receipt, error) {
+	inclusion, err := e.readInclusion(entries)
+	if err != nil {
+		return nil, err
+	}
+	transitions, err := e.listTransitions(inclusion)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.NewRecordReceipt(e.source.state.LedgerID, transitions, inclusion, pack), nil
+}
+
+// GetReceipt returns the receipt of the record id, or else of the archived entry id. It lists as
+// few entries as possible, since they tell in which rounds one member wrote.
 func (r Reader) GetReceipt(id ledger.Hash) (*ledger.Receipt, error) {
 	stored, e, err := r.findEvidence(id)
 	if errors.Is(err, ErrNotFound) {
 		e, err = r.findEntryEvidence(id)
 	}
-	var pack *ledger.PackProof
-	if err == nil && e.tree != nil {
-		pack, err = e.tree.ProveRecord(int(stored.Cursor.PackIndex))
-	}
 	if err != nil {
 		return nil, err
 	}
-	return e.buildReceipt(e.inclusion, pack)
+	if stored == nil || !stored.IsPacked {
+		return e.buildReceipt(e.selectReceiptEntries(), nil)
+	}
+	pack, err := e.openPack()
+	if err != nil {
+		return nil, err
+	}
+	proof, err := pack.proveRecord(stored.Cursor.PackIndex)
+	if err != nil {
+		return nil, err
+	}
+	return e.buildReceipt(pack.entries, proof)
 }
 
 func (r Reader) findEntryEvidence(id ledger.Hash) (e *evidence, err error) {
@@ -127,7 +162,7 @@ func (r Reader) findEntryEvidence(id ledger.Hash) (e *evidence, err error) {
 		source := a.current.Load()
 		value, offset, err := source.findItem(computeEntryKey(id))
 		if err == nil && value.Entry != nil {
-			e, err = source.readEvidence([]int64{offset}, false)
+			e, err = source.readEvidence([]int64{offset})
 		}
 		if err := source.checkResult(err); err != nil || e != nil {
 			return e, err
@@ -142,16 +177,38 @@ func (r Reader) ListEntryReceipts(id ledger.Hash) ([]*ledger.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipts := make([]*ledger.Receipt, len(e.inclusion.Entries))
-	for index, entry := range e.inclusion.Entries {
-		headerIndex := slices.IndexFunc(e.inclusion.Headers, func(h ledger.CertifiedHeader) bool { return h.Header.Height == entry.Height })
-		receipts[index], err = e.buildReceipt(ledger.Inclusion{Headers: e.inclusion.Headers[headerIndex:][:1], Entries: []ledger.IncludedEntry{entry}}, nil)
+	receipts := make([]*ledger.Receipt, len(e.entries))
+	for index := range e.entries {
+		receipts[index], err = e.buildReceipt(e.entries[index:][:1], nil)
 		if err != nil {
 			return nil, err
 		}
 	}
 	return receipts, nil
 }
+
+// CheckDisclosable returns ErrPublic or ErrNoProof if record, which r has returned, has no disclosure.
+func (r Reader) CheckDisclosable(record Record) error {
+	switch {
+	case record.IsPublic:
+		return ErrPublic
+	case slices.Contains(record.Locations, store.Location{}):
+		return ErrNoProof
+	case !record.IsAuthorKeyRetired:
+		return nil
+	}
+	_, err := r.buildMessage([]Record{record})
+	return err
+}
+
+// retiredKeyError is ErrNoProof for a record that an earlier release archived although nobody
+// can tell it from a forgery.
+type retiredKeyError struct{}
+
+func (retiredKeyError) Error() string {
+	return "the record's author cannot be proved: " + seal.ErrRetiredKey.Error()
+}
+func (retiredKeyError) Unwrap() error { return ErrNoProof }
 
 // DiscloseRecord writes the disclosure of the record id.
 func (r Reader) DiscloseRecord(output io.Writer, id ledger.Hash) error {
@@ -196,19 +253,63 @@ func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[Record, erro
 }
 
 func (r Reader) discloseMessage(writer *disclosure.Writer, records []Record) error {
-	_, e, err := r.findEvidence(records[0].ID)
-	if err == nil {
-		_, err = e.listTransitions()
-	}
+	message, err := r.buildMessage(records)
 	if err != nil {
 		return fmt.Errorf("disclose record %s of %s: %w", records[0].ID, records[0].Time.Format(time.RFC3339), err)
 	}
-	message := disclosure.Message{Inclusion: e.inclusion, Keys: e.entryKeys, Records: make([]disclosure.Claim, len(records))}
-	for index, record := range gate.All(records) {
-		message.Records[index], err = e.buildClaim(record)
+	return writer.WriteMessage(*message)
+}
+
+// buildMessage returns the disclosure of some records of one message.
+func (r Reader) buildMessage(records []Record) (*disclosure.Message, error) {
+	stored, e, err := r.findEvidence(records[0].ID)
+	if err != nil {
+		return nil, err
+	}
+	message, entries := &disclosure.Message{Records: buildClaims(records)}, e.entries
+	if stored.IsPacked {
+		entries, err = e.provePackedClaims(message.Records, records)
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return writer.WriteMessage(message)
+	for _, entry := range entries {
+		message.Keys = append(message.Keys, entry.EntryKey[:])
+	}
+	message.Inclusion, err = e.readInclusion(entries)
+	if err != nil {
+		return nil, err
+	}
+	transitions, err := e.listTransitions(message.Inclusion)
+	if err == nil && stored.IsAuthorKeyRetired && !seal.AcceptsRetiredKey(stored.Author, transitions, &message.GetLastHeader().Header) {
+		return nil, retiredKeyError{}
+	}
+	return message, err
+}
+
+func buildClaims(records []Record) []disclosure.Claim {
+	claims := make([]disclosure.Claim, len(records))
+	for index, record := range records {
+		claims[index].Record = disclosure.Record{
+			ID: record.ID, Author: record.Author, IsAuthorKeyRetired: record.IsAuthorKeyRetired,
+			Height: record.Cursor.Height, Round: record.Round, Time: record.Time, Body: record.Body,
+		}
+	}
+	return claims
+}
+
+// provePackedClaims completes the claims about records, and returns the entries that they need.
+func (e *evidence) provePackedClaims(claims []disclosure.Claim, records []Record) ([]*storedEntry, error) {
+	pack, err := e.openPack()
+	if err != nil {
+		return nil, err
+	}
+	for index, record := range gate.All(records) {
+		claims[index].Pack, err = pack.proveRecord(record.Cursor.PackIndex)
+		if err != nil {
+			return nil, err
+		}
+		claims[index].RequestTag = pack.records[record.Cursor.PackIndex].IDSalt[:]
+	}
+	return pack.entries, nil
 }

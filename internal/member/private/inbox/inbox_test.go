@@ -67,8 +67,9 @@ func TestShuffledEntriesArriveOnceInCompletionOrder(t *testing.T) {
 	}
 }
 
-func TestRecordsSurviveRotationAndRevocation(t *testing.T) {
+func TestRecordsOfVersion1BlocksSurviveRotationAndRevocation(t *testing.T) {
 	l := newTestLedger(t)
+	l.Version1Height = 8
 	before, queued, queuedByRevoked := l.saveRecords(0, 10), l.sealRecords(0, 1000), l.sealRecords(2, 10)
 	l.AppendBlock(queued.Entries[1])
 	l.RotateKeys(0, 1)

@@ -62,14 +62,15 @@ func (s *Scanner) openBlocks(firstHeight, lastHeight uint64) ([]*openedBlock, er
 	}
 	ledgerID, keyring := s.options.Ledger.Tip().LedgerID, s.options.Keyring
 	secrets := append([][32]byte{keyring.EntrySecret}, keyring.RetiredEntrySecrets...)
+	opener := seal.Opener{LedgerID: ledgerID, Yield: gate.Wait}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxParallelBlockCount)
 	for _, block := range blocks {
 		tasks.Go(func() error {
 			if s.isSent {
-				block.fragments = seal.OpenOwnEntries(ledgerID, secrets, block.Entries)
+				block.fragments = opener.OpenOwnEntries(secrets, block.Entries)
 			} else {
-				block.fragments = seal.OpenEntries(ledgerID, s.roster.ownKeys, block.Entries)
+				block.fragments = opener.OpenEntries(s.roster.ownKeys, block.Entries)
 			}
 			return nil
 		})

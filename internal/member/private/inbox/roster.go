@@ -9,8 +9,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// roster is the history of the members' keys up to some height. An old key never
-// expires, because an author's node can keep a sealed record queued for any time.
+// roster is the history of the members' keys up to some height. An old seal key never
+// expires, because the first release kept a sealed record queued for any time.
 type roster struct {
 	*ledger.History
 

@@ -95,7 +95,8 @@ func (s *Scanner) archiveFragment(transaction *archive.Transaction, block *opene
 	chains, err := transaction.AddFragment(block.Block, entry, block.fragments[entry.Index])
 	for _, chain := range chains {
 		// A member that has stolen a retired entry secret cannot add its own records to the sent ones.
-		if author, isKeyRetired, isSigned := s.roster.FindSigner(chain.Author, chain.IsSignedBy); isSigned && (!s.isSent || author == s.ownName) {
+		author, isKeyRetired, refusal := chain.VerifyAuthor(s.roster.History, s.options.Ledger.GetTransitions(entry.Height), &block.Header)
+		if refusal == nil && (!s.isSent || author == s.ownName) {
 			arrival.Author, arrival.IsAuthorKeyRetired = author, isKeyRetired
 			return transaction.AddRecords(chain, arrival)
 		}
