@@ -1,5 +1,7 @@
 # Packs, receipts and disclosures
 
+This describes packs of version 1. [pack-proofs.md](pack-proofs.md) says why their commitment, IDs and receipts were replaced.
+
 ## Problem
 
 A batch of 2,000 events took 2,000 entries and 250 s. Sealing records together fixes that, but the keys of a pack's entries would

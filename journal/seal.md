@@ -58,7 +58,7 @@ X25519 alone, three runs at a load average of 23: `crypto/ecdh` 63 to 70 us, `ed
 At a load average of 54, scanning a block of 40 foreign entries took 2.4 and 3.0 ms (0.24 to 0.30% of a core), and a trial
 with two keys 86 to 133 us. So the budget holds with one key and is reached or exceeded after a rotation. Expiring old keys
 would fix that, but would silently lose a record whose author was offline for longer than the expiry, so none expires. For the
-same reason a retired signing key is accepted, and the record is flagged.
+same reason a retired signing key was accepted, and the record flagged, [which was a mistake](retired-member-keys.md).
 
 ## Compression
 
