@@ -12,7 +12,7 @@ const (
 	AlarmExcluded = "excluded"
 	// AlarmDisconnected means that no worker of some group is reachable.
 	AlarmDisconnected = "disconnected"
-	// AlarmNoBlocks means that rounds are paused or void, or that blocks are withheld.
+	// AlarmNoBlocks means that rounds are void, or that blocks are withheld.
 	AlarmNoBlocks = "no_blocks"
 	// AlarmPaused means that rounds are paused because a group has no quorum.
 	AlarmPaused = "paused"

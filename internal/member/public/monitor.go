@@ -51,7 +51,9 @@ type monitor struct {
 	// stalledRounds those in which the chain stayed at stalledHeight.
 	disconnectedRounds, stalledRounds int
 	stalledHeight                     uint64
-	// stallHistory has bit i set if a block was overdue i rounds ago.
+	// pausedRounds is the part of stalledRounds that a pause explains.
+	pausedRounds int
+	// stallHistory has bit i set if a block was overdue i rounds ago, not counting pauses.
 	stallHistory uint16
 	// pausedGroups has bit g set if the chain is stalled and group g has no quorum.
 	pausedGroups uint8
@@ -136,15 +138,17 @@ func (m *monitor) checkConnections(pool *workerPool, fetchFailure string, now ti
 func (m *monitor) checkProgress(state *chainState, groupsWithoutQuorum uint8) {
 	m.stalledRounds, m.stalledHeight = countConsecutive(m.stalledRounds, state.tip.Height == m.stalledHeight), state.tip.Height
 	overdueCount := m.stalledRounds >> state.strideShift
-	m.stallHistory, m.pausedGroups = m.stallHistory<<1|uint16(min(overdueCount, 1)), 0
+	m.pausedGroups, m.pausedRounds = 0, min(m.pausedRounds, m.stalledRounds)
 	if overdueCount >= alarmRounds && groupsWithoutQuorum != 0 {
-		m.pausedGroups = groupsWithoutQuorum
+		m.pausedGroups, m.pausedRounds = groupsWithoutQuorum, m.stalledRounds
 		m.recordCondition(AlarmPaused, "rounds are paused, because most replicas of %s are unavailable; queued records are safe and are sent when rounds resume",
 			joinGroupNames(state.tip.Configuration, m.pausedGroups))
+		return
 	}
+	m.stallHistory = m.stallHistory<<1 | uint16(min(overdueCount, 1))
 	switch stallCount := bits.OnesCount16(m.stallHistory); {
 	case m.disconnectedRounds > alarmRounds:
-	case overdueCount > maxStalledRounds:
+	case (m.stalledRounds-m.pausedRounds)>>state.strideShift > maxStalledRounds:
 		m.recordCondition(AlarmNoBlocks, "no block has arrived for %d rounds", m.stalledRounds)
 	case stallCount >= alarmStallCount:
 		m.recordCondition(AlarmNoBlocks, "no block has arrived in %d of the last 16 rounds", stallCount)
