@@ -58,7 +58,8 @@ func RunServer(ctx context.Context, settings *config.ServerSettings) (err error)
 		return err
 	}
 	defer stopLogger()
-	options := server.Options{Logger: logger, Random: rand.Reader, BootstrapAddresses: settings.BootstrapAddresses, FanoutRate: settings.GetFanoutRate()}
+	options := server.Options{Logger: logger, Random: rand.Reader, BootstrapAddresses: settings.BootstrapAddresses}
+	options.FanoutRate, options.IsRateAssumed = settings.GetFanoutRate(), settings.FanoutMbitPerSecond == 0
 	options.Genesis, err = config.LoadTrustedGenesis(settings.Genesis, settings.TrustedCheckpoint)
 	if err != nil {
 		return err
@@ -80,12 +81,13 @@ func RunServer(ctx context.Context, settings *config.ServerSettings) (err error)
 }
 
 func serve(ctx context.Context, settings *config.ServerSettings, options server.Options) error {
+	transport.ReserveProcessors()
 	host := transport.NewHost()
 	defer host.Close()
-	tickRequests := make(chan struct{}, 1)
-	options.Host, options.RequestTick = host, func() {
+	stripeRequests := make(chan struct{}, 1)
+	options.Host, options.RequestStripes = host, func() {
 		select {
-		case tickRequests <- struct{}{}:
+		case stripeRequests <- struct{}{}:
 		default:
 		}
 	}
@@ -120,7 +122,10 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 	options.Logger.Info("server started", "listen_address", settings.ListenAddress, "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
 	tasks.Go(func() error { return logVersionMismatches(ctx, listener.GetStatistics, options.Logger) })
-	tasks.Go(func() error { return runTicks(ctx, tickRequests, node.Tick) })
+	tasks.Go(func() error { return runTicks(ctx, nil, node.Tick) })
+	tasks.Go(func() error {
+		return runTicks(ctx, stripeRequests, func() (time.Duration, error) { return node.SendStripes(), nil })
+	})
 	tasks.Go(func() error {
 		eraseRetiredKeys(ctx, settings.KeyFiles, func() *ledger.Configuration { return node.GetStatus().Tip.Configuration }, options.Logger)
 		return nil

@@ -43,12 +43,16 @@ type Connection interface {
 	Close()
 }
 
-// SendState describes the sending side of a connection.
+// SendState describes the sending side of a connection. It follows from the acknowledgments
+// of the peer's kernel, which do not depend on the load of the peer's process.
 type SendState struct {
-	// IsAcknowledged is true if the peer's kernel has accepted the connection and every frame.
-	IsAcknowledged bool
-	// RetransmittedBytes counts from the start of the connection.
-	RetransmittedBytes uint64
+	// IsConnected is true once the peer's kernel has accepted the connection.
+	IsConnected bool
+	// AcknowledgedBytes counts from the start of the connection. PendingBytes follow them.
+	AcknowledgedBytes, PendingBytes uint64
+	// SilentDuration is the time since the latest acknowledgment.
+	SilentDuration time.Duration
+	MinRoundTrip   time.Duration
 }
 
 // SendQueue is optionally implemented by a Connection.
@@ -76,6 +80,31 @@ type Handler interface {
 type InputPredictor interface {
 	// IsInputDue reports, after HandleFrame, whether another frame is about to arrive.
 	IsInputDue() bool
+}
+
+// Priority orders the work for untrusted peers on a busy host. Lower values go first.
+type Priority uint8
+
+// The values of Priority. Work for trusted peers precedes all of them.
+const (
+	// PriorityUrgent is for input that the current round waits for.
+	PriorityUrgent Priority = iota
+	// PriorityOutput is for all outgoing frames.
+	PriorityOutput
+	// PriorityNormal is for input of a later round.
+	PriorityNormal
+	// PriorityHandshake is for peers that are not authenticated yet.
+	PriorityHandshake
+	// PriorityCount is the number of priorities.
+	PriorityCount = iota
+)
+
+// Prioritizer is optionally implemented by the Handler of an accepted connection.
+type Prioritizer interface {
+	// GetPriority returns the priority of the next frame.
+	GetPriority() Priority
+	// CanBlock reports whether HandleFrame can wait for a disk or a long-held lock for kind.
+	CanBlock(kind Kind) bool
 }
 
 // TrustReporter is optionally implemented by the Handler of an accepted connection.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/ledger"
 )
@@ -28,8 +29,8 @@ type AuditList struct {
 	Worker uint8
 	// WitnessedHeight is the highest verified tip of a listed member.
 	WitnessedHeight uint64
-	// StrideShift is the stride that the worker asks for, as in ledger.Header.
-	StrideShift uint8
+	// DelayedMembers do not keep up with the rounds, or would not without a stride.
+	DelayedMembers []uint32
 	// PendingMembers are connected and await their activation. They are only displayed.
 	PendingMembers []uint32
 	// Items are encoded AuditItem values in strictly increasing member order.
@@ -64,8 +65,8 @@ func (l *AuditList) GetItem(index int) AuditItem {
 func (l *AuditList) ComputeHash(ledgerID ledger.Hash, configuration *ledger.Configuration, aggregator ledger.ServerID) ledger.Hash {
 	configurationHash := configuration.Hash()
 	position := binary.BigEndian.AppendUint64([]byte{aggregator.Group, aggregator.Index, l.Worker}, l.Round)
-	position = append(binary.BigEndian.AppendUint64(position, l.WitnessedHeight), l.StrideShift)
-	for _, member := range l.PendingMembers {
+	position = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(position, l.WitnessedHeight), uint32(len(l.DelayedMembers)))
+	for _, member := range slices.Concat(l.DelayedMembers, l.PendingMembers) {
 		position = binary.BigEndian.AppendUint32(position, member)
 	}
 	return ledger.ComputeHash("audit-list", ledgerID[:], configurationHash[:], position, l.Items)
@@ -80,9 +81,6 @@ func (l *AuditList) Verify(ledgerID ledger.Hash, configuration *ledger.Configura
 	}
 	if len(l.Items)%AuditItemSize != 0 {
 		return fmt.Errorf("audit list of %s has %d bytes of items, expected a multiple of %d", worker.Name, len(l.Items), AuditItemSize)
-	}
-	if l.StrideShift > ledger.MaxStrideShift {
-		return fmt.Errorf("audit list of %s has StrideShift %d, expected at most %d", worker.Name, l.StrideShift, ledger.MaxStrideShift)
 	}
 	previousMember := int64(-1)
 	for index := range l.CountItems() {

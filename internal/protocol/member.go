@@ -53,8 +53,8 @@ type SubmissionHeader struct {
 	ConfigurationSequence uint64
 	// Stripe is the part of each block that this worker should send.
 	Stripe delivery.Stripe
-	// ResendHeight is 0, or the first block that the member lacks when it starts to
-	// take stripes from this connection.
+	// ResendHeight is 0, or the first block that the member lacks after it has lost a
+	// source of stripes or skipped a round.
 	ResendHeight uint64
 	// Height is the member's verified tip. The member takes no part in a round of
 	// servers that lack it.
@@ -86,8 +86,6 @@ type Report struct {
 	// IsDuplicate means that the latest submission was ignored, because another process
 	// with the member's key submitted here before it and still does.
 	IsDuplicate bool
-	// StrideShift is the stride that the worker asks for. It applies while no block arrives.
-	StrideShift uint8
 	// LatePartsDuration is the time for which the late parts of one round occupy the worker's link.
 	LatePartsDuration time.Duration
 }
@@ -96,7 +94,7 @@ type Report struct {
 const (
 	WelcomeSize          = 17
 	SubmissionHeaderSize = 42
-	ReportSize           = 53
+	ReportSize           = 52
 )
 
 // FixedHeader is a header that is encoded as its big-endian fields in order.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
 )
@@ -45,6 +46,8 @@ type ServerStatus struct {
 	TrustedReplicas uint8
 	// HasHeardWitnesses is false while the sender, since its start, could be far behind without knowing.
 	HasHeardWitnesses bool
+	// ListedCount is the number of members in the sender's latest audit list.
+	ListedCount uint32
 }
 
 // Candidate is the result of one round before ordering and decryption.
@@ -61,10 +64,11 @@ type Candidate struct {
 	// WitnessedHeight is the highest verified tip of a participant. The candidate
 	// may only be ordered above it.
 	WitnessedHeight uint64
-	// Table and StrideShift are copied into the header. Table is ledger.TableAbsent in a
-	// candidate that only carries a configuration change.
-	Table       ledger.TableState
-	StrideShift uint8
+	// Table is copied into the header. It is ledger.TableAbsent in a candidate that only
+	// carries a configuration change.
+	Table ledger.TableState
+	// Load contributes to the header's stride.
+	Load admission.Load
 }
 
 // ComputeCandidateHash returns the digest that aggregators sign for an encoded

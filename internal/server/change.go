@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -34,7 +35,7 @@ func (s *Server) endorseChange(round uint64) {
 	if !s.replica.HasChange() || !s.isAggregator() || s.isSuspended() || !s.hasWaitedForWitnesses() {
 		return
 	}
-	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent, StrideShift: s.replica.GetStrideShift()}
+	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent, Load: admission.LoadNormal}
 	for group := range uint8(ledger.GroupCount) {
 		aggregator, isElected := s.detector.GetAggregator(group)
 		if !isElected {

@@ -2,8 +2,8 @@
 // replica also an aggregator and the ordering state.
 //
 // A Server is passive. Its environment delivers connections (connections.go) and
-// calls Tick. One mutex serializes everything except members' submissions and
-// catch-up reads. Disk writes happen under that mutex, so a server whose disk
+// calls Tick and SendStripes. One mutex serializes everything except members' submissions,
+// stripes and catch-up reads. Disk writes happen under that mutex, so a server whose disk
 // hangs stops sending heartbeats and is treated as crashed.
 package server
 
@@ -46,9 +46,7 @@ type Options struct {
 	Host               node.Host
 	Random             io.Reader
 	Logger             *slog.Logger
-	// FanoutRate and RequestTick are as in worker.Options.
-	FanoutRate  float64
-	RequestTick func()
+	worker.LinkOptions
 }
 
 // Status is a snapshot of a server.
@@ -140,7 +138,7 @@ func New(options Options) (*Server, error) {
 	s.detector = liveness.NewDetector(options.Host, s.clock, incarnation)
 	s.worker = worker.New(worker.Options{
 		Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send,
-		GetAggregator: s.detector.GetAggregator, FanoutRate: options.FanoutRate, RequestTick: options.RequestTick,
+		GetAggregator: s.detector.GetAggregator, LinkOptions: options.LinkOptions,
 	})
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: s.recorder.Logger, Keys: options.Keyring.SigningKeys,
@@ -213,6 +211,9 @@ func (s *Server) Tick() (time.Duration, error) {
 	s.deliverLoopback()
 	return s.worker.GetTickDelay(min(maxTickDelay, max(0, s.supervision.nextHeartbeatTime-s.options.Host.Now()))), err
 }
+
+// SendStripes is worker.Worker.SendStripes. It does not take the server's mutex.
+func (s *Server) SendStripes() time.Duration { return s.worker.SendStripes() }
 
 var errClosed = errors.New("the server is closed")
 

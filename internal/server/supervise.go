@@ -129,7 +129,7 @@ func (s *Server) updateReadiness() {
 		s.supervision.overdueRound = protocol.GetOverdueRound(s.tip.Configuration, s.clock.Now())
 		s.worker.Configure(s.identity, s.tip.Height)
 	}
-	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses}
+	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses, ListedCount: s.worker.CountListedMembers()}
 	s.detector.SetStatus(status)
 	if s.replica != nil {
 		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
@@ -206,7 +206,7 @@ func (s *Server) endRound(round uint64) error {
 	s.endorseChange(round)
 	if s.worker.IsRoundUsed(round) {
 		s.recordVoidRounds(round)
-		s.elector.EndRound(round)
+		s.elector.EndRound(round, s.lacksMembers())
 	}
 	damagedCount, err := s.repairer.ScanBlocks(scanBlocksPerRound)
 	if damagedCount > 0 {

@@ -59,3 +59,13 @@ func (s *Server) checkParticipation(verdict *protocol.Verdict) {
 			"%d consecutive rounds had fewer than the required %d of %d members: bring members back online, or revoke absent ones", count, c.MinParticipants(), c.CountActiveMembers()))
 	}
 }
+
+// lacksMembers reports whether the latest lists of this group's live workers have too few members
+// for a block. It relies on their heartbeats, and not on the aggregator.
+func (s *Server) lacksMembers() bool {
+	listedCount := 0
+	for _, id := range s.tip.Configuration.ListServers(s.identity.Self.Group) {
+		listedCount += int(s.detector.GetStatus(id).ListedCount)
+	}
+	return listedCount < s.tip.Configuration.MinParticipants()
+}

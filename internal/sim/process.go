@@ -128,7 +128,7 @@ func (p *process) openNode() (err error) {
 		return err
 	}
 	options := server.Options{Genesis: genesis, Keyring: &p.keyring, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger}
-	options.RequestTick = func() { p.scheduleTick(0) }
+	options.RequestStripes = func() { p.scheduleTick(0) }
 	if m.index%2 == 0 {
 		options.FanoutRate = fanoutRate
 	}
@@ -192,6 +192,7 @@ func (p *process) tick() (err error) {
 		delay, err = p.member.Tick()
 	} else {
 		delay, err = p.server.Tick()
+		delay = min(delay, p.server.SendStripes())
 		p.hasWrongStartClock = p.hasWrongStartClock && !p.server.GetStatus().IsReady
 	}
 	p.scheduleTick(delay)

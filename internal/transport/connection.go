@@ -101,12 +101,12 @@ func (c *connection) Send(frames ...node.Frame) {
 // GetSendState implements node.SendQueue.
 func (c *connection) GetSendState() (state node.SendState) {
 	c.mutex.Lock()
-	socket, isWritten := c.socket, c.frameCount == 0
+	socket, unwrittenBytes := c.socket, c.byteCount
 	c.mutex.Unlock()
 	if socket != nil {
 		state = socket.getSendState()
 	}
-	state.IsAcknowledged = state.IsAcknowledged && isWritten
+	state.PendingBytes += uint64(unwrittenBytes)
 	return state
 }
 
@@ -129,6 +129,8 @@ func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.C
 	c.mutex.Lock()
 	c.socket = socket
 	c.mutex.Unlock()
+	socket.slot = slot{scheduler: c.writers.scheduler, priority: node.PriorityHandshake}
+	defer socket.slot.release()
 	stream := newStream(socket, config)
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return err
@@ -152,13 +154,24 @@ func (c *connection) receiveFrames(handler node.Handler) error {
 		c.budget.addBytes(&c.input, size)
 		c.socket.expectBody(size)
 	}}
+	prioritizer, isScheduled := handler.(node.Prioritizer)
+	if !isScheduled || c.budget == nil {
+		c.socket.slot.scheduler = nil
+	}
+	defer c.socket.slot.release()
 	for c.ctx.Err() == nil {
+		if isScheduled {
+			c.socket.slot.priority = prioritizer.GetPriority()
+		}
 		kind, body, err := reader.readFrame()
 		if err != nil {
 			return err
 		}
 		c.socket.endFrame()
 		c.budget.releaseBytes(&c.input)
+		if isScheduled && prioritizer.CanBlock(kind) {
+			c.socket.slot.release()
+		}
 		if err := handler.HandleFrame(kind, body); err != nil {
 			return err
 		}

@@ -67,7 +67,7 @@ func Listen(address string, acceptor node.Acceptor) (*Listener, error) {
 
 func startListener(tcp net.Listener, acceptor node.Acceptor, limits connectionLimits) *Listener {
 	l := &Listener{tcp: tcp, acceptor: acceptor, config: newTLSConfig(acceptor.IsAuthorized), registry: newRegistry(limits)}
-	l.budget.maxSize = limits.maxBufferedBytes
+	l.budget.maxSize, l.writers.scheduler = limits.maxBufferedBytes, sharedScheduler.Load()
 	l.handshakeFailure.Store(new(string))
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
 	"meridian.example/meridian/internal/node"
 )
 
@@ -53,11 +54,15 @@ func (s *socket) restoreReceiveOptions() {
 	_ = setOption(s.raw, "TCP_QUICKACK", unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
 }
 
-// getSendState ignores one last segment, whose acknowledgment the peer may delay.
 func (s *socket) getSendState() (state node.SendState) {
 	_ = s.raw.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			state = node.SendState{IsAcknowledged: info.Unacked <= 1 && info.Notsent_bytes == 0 && info.Retransmits == 0, RetransmittedBytes: info.Bytes_retrans}
+		info, infoErr := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		pendingBytes, queueErr := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+		if infoErr == nil && queueErr == nil {
+			state = node.SendState{
+				IsConnected: true, AcknowledgedBytes: info.Bytes_acked, PendingBytes: uint64(pendingBytes),
+				SilentDuration: time.Duration(info.Last_ack_recv) * time.Millisecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+			}
 		}
 	})
 	return state

@@ -18,4 +18,4 @@ func (*socket) raiseLowWaterMark() error { return nil }
 
 func (*socket) restoreReceiveOptions() {}
 
-func (s *socket) getSendState() node.SendState { return node.SendState{IsAcknowledged: true} }
+func (s *socket) getSendState() node.SendState { return node.SendState{IsConnected: true} }

@@ -37,6 +37,7 @@ type socket struct {
 	isAuthenticated bool          // constant after the handshake
 
 	// The reader goroutine owns these fields.
+	slot            slot
 	readCallback    func(descriptor uintptr) bool // readAvailable, bound once
 	polledReader    polledReader
 	readError       error
@@ -110,6 +111,7 @@ func (s *socket) fillInput() error {
 
 // readAvailable reports false if the read would block.
 func (s *socket) readAvailable(descriptor uintptr) bool {
+	s.slot.acquire()
 	input := acquireScratch(readBufferSize)
 	read := readNonblocking
 	if s.polling != nil {
@@ -124,6 +126,7 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 		return true
 	}
 	releaseScratch(input)
+	s.slot.release()
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
 		return false

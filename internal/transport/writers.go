@@ -3,6 +3,8 @@ package transport
 import (
 	"runtime"
 	"sync"
+
+	"meridian.example/meridian/internal/node"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 // continues on a goroutine of its own. A Host and a Listener have separate pools, so
 // messages between servers do not wait for a fan-out.
 type writerPool struct {
+	// scheduler is nil except in a Listener. The readers of the pool's connections use it too.
+	scheduler *scheduler
+
 	mutex                    sync.Mutex
 	requests                 []writeRequest
 	backlogCost, writerCount int
@@ -41,7 +46,10 @@ func (p *writerPool) addConnection(c *connection) {
 }
 
 func (p *writerPool) runWriter() {
+	writerSlot := slot{scheduler: p.scheduler, priority: node.PriorityOutput}
+	defer writerSlot.release()
 	for c := p.takeConnection(); c != nil; c = p.takeConnection() {
+		writerSlot.acquire()
 		if c.stageBatch() {
 			c.socket.writeAvailable()
 			c.resumeWriter()

@@ -23,6 +23,10 @@ func TestSuppliersIgnoreAttemptWindowAndBarrier(t *testing.T) {
 	c := startCoalition(t, role{})
 	c.FilterSent(func(f *lockstep.Frame) {
 		f.IsDropped = f.Kind == protocol.KindStripe || f.Kind == protocol.KindBlockResponse
+		if f.Kind == protocol.KindSummary {
+			// A header alone would keep the attempt window open.
+			f.Body = f.Body[:protocol.ReportSize]
+		}
 	})
 	checkRounds := func(roundCount int) {
 		var entry lockstep.Entry

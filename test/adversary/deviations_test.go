@@ -48,8 +48,10 @@ func reportOutcome(outcome protocol.Outcome) deviation {
 	return func(c *coalition) { c.rewriteReports(func(report *protocol.Report) { report.Outcome = outcome }) }
 }
 
-func requestLongestStrideOfTarget(c *coalition) {
-	c.rewriteReports(func(report *protocol.Report) { report.StrideShift = ledger.MaxStrideShift })
+// reportStallToTarget tries to make the target skip the odd rounds.
+func reportStallToTarget(c *coalition) {
+	height := c.ReadLatestBlock().Header.Height
+	c.rewriteReports(func(report *protocol.Report) { report.Height = height })
 }
 
 func ignoreTarget(c *coalition) {

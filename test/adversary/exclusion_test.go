@@ -46,7 +46,7 @@ var scenarios = []scenario{
 	{name: "acceptance reported as omission by others", role: oneWorker, deviations: []deviation{blameOtherGroups}, memberAlarm: public.AlarmExcluded},
 	{name: "no response", role: oneWorker, deviations: []deviation{ignoreTarget}, memberAlarm: public.AlarmExcluded},
 	{name: "stale allowance", role: oneWorker, deviations: []deviation{enforceStaleAllowance}, memberAlarm: public.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
-	{name: "stride for the target", role: oneWorker, deviations: []deviation{requestLongestStrideOfTarget}, isHarmless: true},
+	{name: "stride for the target", role: oneWorker, deviations: []deviation{reportStallToTarget}, isHarmless: true},
 	{name: "withheld stripes", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true, twoGroupMissCount: 1},
 	{name: "withheld blocks", role: oneWorker, deviations: []deviation{withholdFrames(true)}, isHarmless: true, twoGroupMissCount: 1},
 	{name: "forged blocks", role: oneWorker, deviations: []deviation{forgeBlocks}, memberAlarm: public.AlarmInvalidFrame, serverAlarm: telemetry.AlarmInvalidMessage},

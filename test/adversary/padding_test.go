@@ -285,6 +285,11 @@ func TestDeviationFromPaddedRoundRevealsNoRealCount(t *testing.T) {
 			if d.groups != nil && !slices.Contains(d.groups, c.servers[0].Group) {
 				continue
 			}
+			// Void rounds in closer succession would cause a stride.
+			for range 2 {
+				c.RunRounds(1)
+				c.requirePaddedBlock(memberCount)
+			}
 			// The session of the next round has already started, and serves as the control.
 			rounds := [2]uint64{c.GetRound() + 2, c.GetRound() + 3}
 			editsByRound[rounds[0]], editsByRound[rounds[1]] = d.edits, d.edits
@@ -323,16 +328,32 @@ func TestWithheldResultsRaiseAlarm(t *testing.T) {
 	})
 }
 
-func TestForcedStrideKeepsPaddingAndRaisesAlarms(t *testing.T) {
-	runEachGroup(t, dishonest.SendHonestly, func(t *testing.T, c *paddedCoalition) {
+func TestOneGroupsListsCauseNoStride(t *testing.T) {
+	for groupCount, expectedShift := range map[int]uint8{1: 0, 2: 1} {
+		c := startCoalition(t, newGroupRole([]uint8{0, 1}[:groupCount]...))
 		c.rewriteSent(func(frame *lockstep.Frame) bool {
 			if list := frame.AuditList; list != nil {
-				list.StrideShift = ledger.MaxStrideShift
+				for member := range uint32(2 * memberCount) {
+					list.DelayedMembers = append(list.DelayedMembers, member)
+				}
 				c.forgeList(list, frame.To.Server, listItems(list))
 			}
 			return frame.AuditList != nil
 		})
-		const stride = 1 << ledger.MaxStrideShift
+		c.RunRounds(2)
+		testutil.RequireEqual(t, fmt.Sprintf("stride shift if %d groups name all members", groupCount), c.ReadLatestBlock().Header.StrideShift, expectedShift)
+	}
+}
+
+func TestForcedStrideKeepsPaddingAndRaisesAlarms(t *testing.T) {
+	runEachGroup(t, dishonest.SendHonestly, func(t *testing.T, c *paddedCoalition) {
+		const stride, blockInterval = 2, 6
+		isVoiding := true
+		c.dropSent(func(frame *lockstep.Frame) bool {
+			return isVoiding && frame.GroupSum != nil && frame.GroupSum.Round%blockInterval != 0
+		})
+		c.RunUntil(3*blockInterval, "a header has a stride", func() bool { return c.ReadLatestBlock().Header.StrideShift == 1 })
+		isVoiding = false
 		c.RunRounds(admission.Lag + 1)
 		c.RunUntil(stride, "the round is used", func() bool { return c.GetRound()%stride == 0 })
 		for _, entryCount := range []int{1, 4} {

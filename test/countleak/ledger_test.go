@@ -104,7 +104,7 @@ func drawPoisson(generator *rand.Rand, mean float64) (count int) {
 // startRound advances to the next round, and reports whether it is used.
 func (l *modelLedger) startRound(d deviation) bool {
 	l.round++
-	limits, isKnown := l.schedule.GetLimits(l.round, d.strideShift)
+	limits, isKnown := l.schedule.GetLimits(l.round)
 	if !isKnown {
 		limits.Rate = min(limits.Rate, ledger.RateOne)
 	}

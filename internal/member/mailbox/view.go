@@ -31,6 +31,9 @@ const (
 type View struct {
 	// Tip is verified, and may be ahead of the store.
 	Tip ledger.Tip
+	// HeaderRound is the round of the latest certified header. If that is above Tip, all rounds
+	// since Tip have had a decoded table, and their blocks have not arrived yet.
+	HeaderRound uint64
 	// Summaries holds consecutive heights that end at Tip. The heights between the
 	// store's tip and GetFirstHeight are a gap: certified, and not yet readable. The store
 	// fills a gap in ascending order. A gap can appear between any two views.
@@ -72,8 +75,8 @@ func (v *View) AllowsAttempts() bool {
 	return v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound && v.NextRound > v.Tip.Round && v.IsInAttemptWindow(v.NextRound)
 }
 
-// IsInAttemptWindow reports whether Tip is recent enough for an attempt in round. The
-// next process derives its barrier from this limit.
+// IsInAttemptWindow reports whether the latest header is recent enough for an attempt in round.
+// The next process derives its barrier from this limit.
 func (v *View) IsInAttemptWindow(round uint64) bool {
-	return round <= protocol.GetAttemptWindowEnd(v.Tip.Configuration.Parameters.RoundDuration, v.Tip.Round)
+	return round <= protocol.GetAttemptWindowEnd(v.Tip.Configuration.Parameters.RoundDuration, max(v.Tip.Round, v.HeaderRound))
 }

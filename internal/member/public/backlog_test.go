@@ -12,7 +12,10 @@ type fixedSendQueue struct {
 }
 
 func (q fixedSendQueue) GetSendState() node.SendState {
-	return node.SendState{IsAcknowledged: q.isAcknowledged}
+	if q.isAcknowledged {
+		return node.SendState{}
+	}
+	return node.SendState{PendingBytes: 2 * maxDelayedBytes}
 }
 
 func TestBacklogOnALossyPathActivatesTheStandby(t *testing.T) {

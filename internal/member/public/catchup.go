@@ -1,6 +1,7 @@
 package public
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
@@ -34,9 +35,8 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	defer l.mutex.Unlock()
 	now, roundDuration := l.host.Now(), l.pool.getRoundDuration()
 	timeout, isAnnounced := roundDuration*2/3, l.announcedHeight.Load() > state.tip.Height
-	if isAnnounced {
-		// The stripe is queued at a busy link, which a second copy would only load further. Another
-		// group must still deliver it within the attempt window, or withholding it would mute the member.
+	if l.isContentDue(state.tip.Height + 1) {
+		// The stripe is queued at a busy link, which a second copy would only load further.
 		timeout = min(2*timeout<<state.strideShift, stripeTimeoutRounds*roundDuration)
 	}
 	if l.claim.height > state.tip.Height && now-l.claim.time > timeout {
@@ -52,6 +52,14 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 		return false
 	}
 	return l.pool.identity.key == nil || roundCount > alarmRounds || roundCount > 0 && !l.pool.identity.isNewestKey || roundCount > 1 && l.pool.hasOnlyFailures()
+}
+
+// isContentDue reports whether a source of stripes has announced the block at height, or may have
+// that announcement in transit behind a stripe.
+func (l *links) isContentDue(height uint64) bool {
+	return slices.ContainsFunc(l.stripes.requested.sources[:], func(c *connection) bool {
+		return c != nil && c.isOpen() && c.firstHeight != 0 && c.firstHeight <= height
+	})
 }
 
 // isOnlySourceBelow reports whether the member takes whole blocks from a worker that says it lacks height.

@@ -66,12 +66,11 @@ type verifiedBlock struct {
 type chainState struct {
 	tip ledger.Tip
 	// summaries is mailbox.View.Summaries.
-	summaries        []*ledger.Summary
-	schedule         admission.Schedule
-	participantCount int
-	identity         *identity
-	strideShift      uint8
-	tables           tableHistory
+	summaries   []*ledger.Summary
+	headers     headerHistory
+	identity    *identity
+	strideShift uint8
+	tables      tableHistory
 }
 
 func newChain(blocks *store.Store, monitor *witness.Monitor, options Options, onChange func()) *chain {
@@ -82,7 +81,7 @@ func newChain(blocks *store.Store, monitor *witness.Monitor, options Options, on
 	}
 	c.transitions = blocks.GetTransitions(tip.Height)
 	state := &chainState{
-		tip: tip, schedule: admission.NewSchedule(tip.Configuration.Parameters),
+		tip: tip, headers: headerHistory{schedule: admission.NewSchedule(tip.Configuration.Parameters)},
 		identity: loadIdentity(options.Keys, options.Genesis, c.transitions, tip.Configuration),
 	}
 	// Without the latest headers, the member would not know which rounds are used.
@@ -104,22 +103,10 @@ func (c *chain) getStoreHeight() uint64 { return c.storeTip.Load().Height }
 // getEpoch returns mailbox.View.Epoch.
 func (s *chainState) getEpoch() uint64 { return s.tip.Configuration.StartRound }
 
-// getAdmission returns the limits for round. A member whose chain is too old to
-// know the allowance declares one write, which is always within it.
-func (s *chainState) getAdmission(round uint64) ledger.Admission {
-	inForce, isKnown := s.schedule.GetLimits(round, 0)
-	limits := inForce.GetAdmission()
-	if !isKnown {
-		limits.Allowance = 1
-	}
-	limits.Allowance = min(limits.Allowance, uint8(s.tip.Configuration.Parameters.WriteCount))
-	return limits
-}
-
 // extend returns a copy of s at tip, the position after header.
 func (s *chainState) extend(tip ledger.Tip, header *ledger.Header) *chainState {
 	extended := *s
-	extended.tip, extended.schedule, extended.participantCount = tip, s.schedule.Append(header), int(header.ParticipantCount)
+	extended.tip, extended.headers = tip, s.headers.appendHeader(header)
 	extended.identity, extended.strideShift = s.identity.applyConfiguration(tip.Configuration), header.StrideShift
 	extended.tables.addTable(header.Table)
 	return &extended

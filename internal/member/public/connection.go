@@ -1,6 +1,7 @@
 package public
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/ledger"
 )
+
+// maxDelayedBytes is the size of a last segment whose acknowledgment the peer may delay.
+const maxDelayedBytes = 1500
 
 // connection is the handler of one connection to a worker. The mutex of links
 // guards its fields.
@@ -30,6 +34,8 @@ type connection struct {
 	confirmedHeight uint64
 	// workerHeight is the height in the first welcome or the latest report.
 	workerHeight uint64
+	// firstHeight is the height in the first report, from which the worker sends every block.
+	firstHeight uint64
 	// waitTime is when the dial or the oldest unanswered submission left.
 	waitTime time.Duration
 	// answerTime is when the first welcome or the latest report arrived.
@@ -39,6 +45,8 @@ type connection struct {
 	sendTime  time.Duration
 	// answerDeadline is when the report for the oldest unanswered submission is overdue.
 	answerDeadline time.Duration
+	// graceEnd is the end of the time after a failover to this worker, in which its reports may be later.
+	graceEnd time.Duration
 	// isAccepted is true once any group has reported the acceptance of sentRound.
 	isAccepted bool
 	// backlogCount is the number of consecutive late parts on a lossy path that have left behind unacknowledged bytes.
@@ -64,13 +72,25 @@ func (c *connection) countOverdueAnswers(now time.Duration) int {
 	return c.unansweredCount
 }
 
+func (c *connection) isResponsive(now time.Duration) bool {
+	return c.isOpen() && c.countOverdueAnswers(now) == 0
+}
+
 // recordBacklog precedes a late part. The next submission avoids a connection whose congestion
 // window has become too small for one per round.
 func (c *connection) recordBacklog(path pathEstimate) {
 	c.backlogCount++
-	if queue, isMeasurable := c.Connection.(node.SendQueue); !path.hasLoss || !isMeasurable || queue.GetSendState().IsAcknowledged {
+	if !path.hasLoss || c.getSendState().PendingBytes <= maxDelayedBytes {
 		c.backlogCount = 0
 	}
+}
+
+// getSendState returns the zero value if the environment does not provide the state.
+func (c *connection) getSendState() node.SendState {
+	if queue, isMeasurable := c.Connection.(node.SendQueue); isMeasurable {
+		return queue.GetSendState()
+	}
+	return node.SendState{}
 }
 
 func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Duration) {
@@ -151,6 +171,11 @@ func (c *connection) handleWelcome(body []byte) error {
 		l.fetcher.ResetBackoff()
 	}
 	c.workerHeight = welcome.Height
+	l.stall.recordHeight(c.group, welcome.Height)
+	if c.worker.failureCount > 0 && l.pool.isReachable(c.group) {
+		// A server that returns has blocks to fetch and handshakes to finish.
+		c.worker.avoid(l.host.Now(), l.pool.getRoundDuration())
+	}
 	c.isWelcomed, c.answerTime, c.worker.failureCount = true, l.host.Now(), 0
 	l.timing.recordWelcome(l.clock, c.group, clock.NewBounds(welcome.SendTime, l.host.Now()).Narrow(welcome.SendTime, c.waitTime))
 	return nil
@@ -182,10 +207,8 @@ func (c *connection) applyReport(report protocol.Report) error {
 	if report.Outcome > protocol.OutcomeAccepted {
 		return fmt.Errorf("the outcome of round %d is %d, expected at most %d", report.Round, report.Outcome, protocol.OutcomeAccepted)
 	}
-	if report.StrideShift > ledger.MaxStrideShift {
-		return fmt.Errorf("the requested stride shift is %d, expected at most %d", report.StrideShift, ledger.MaxStrideShift)
-	}
-	l.requestedShifts[c.group], l.latePartsDurations[c.group] = report.StrideShift, report.LatePartsDuration
+	l.latePartsDurations[c.group] = report.LatePartsDuration
+	l.stall.recordHeight(c.group, report.Height)
 	l.history.recordArrival(c, report)
 	if report.Round != 0 || report.SubmissionRound == c.sentRound {
 		c.unansweredCount, c.answerTime = 0, l.host.Now()
@@ -197,7 +220,7 @@ func (c *connection) applyReport(report protocol.Report) error {
 		}
 		l.timing.bounds[c.group] = bounds
 	}
-	c.workerHeight = report.Height
+	c.workerHeight, c.firstHeight = report.Height, cmp.Or(c.firstHeight, report.Height)
 	c.recordOutcome(report)
 	c.recordLedgerState(report)
 	l.claim.recordHeight(report.Height, l.chain.getState(), l.host.Now())
@@ -213,10 +236,7 @@ func (c *connection) recordOutcome(report protocol.Report) {
 		return
 	}
 	for _, w := range l.history.recordOutcome(c, report.Round, report.Outcome, state.tip.Configuration.Sequence) {
-		w.recordMiss(l.host.Now(), l.pool.getRoundDuration())
-		if w.missLevel >= alarmMissLevel {
-			l.monitor.recordEvent(AlarmExcluded, "submissions through %s were repeatedly not accepted, last in round %d", w.server.Name, report.Round)
-		}
+		l.recordBlame(w, report.Round)
 	}
 }
 

@@ -72,7 +72,7 @@ func (n *Node) GetHealth() Health {
 		Name: state.identity.name, Membership: state.identity.membership,
 		Round: configuration.RoundAt(n.clock.Now()), ClockOffset: n.clock.GetWallOffset(),
 		TipHeight: state.tip.Height, StrideShift: state.strideShift,
-		ParticipantCount: state.participantCount, RosterSize: configuration.CountActiveMembers(),
+		ParticipantCount: state.headers.latest[0].participantCount, RosterSize: configuration.CountActiveMembers(),
 		Groups: links.groups, Alarms: slices.Clone(links.alarms), IsDuplicate: links.isDuplicate,
 		IsPaused:       slices.ContainsFunc(links.groups[:], func(g GroupHealth) bool { return g.IsPaused }),
 		SentRoundCount: traffic.sentRoundCount, UploadBytes: traffic.uploadBytes, DownloadBytes: traffic.downloadBytes,

@@ -24,7 +24,8 @@ type links struct {
 	onChange func()
 	state    atomic.Pointer[linkState]
 	receiver receiver
-	// announcedHeight is the latest height whose announcement came while it was the next one.
+	headers  headerFollower
+	// announcedHeight is the latest height that a source of stripes has announced.
 	announcedHeight atomic.Uint64
 
 	mutex     sync.Mutex
@@ -37,8 +38,8 @@ type links struct {
 	reports   groupReports
 	duplicate duplicateDetector
 	monitor   monitor
-	// requestedShifts[g] and latePartsDurations[g] are from the latest report of group g.
-	requestedShifts    [ledger.GroupCount]uint8
+	stall     stallDetector
+	// latePartsDurations[g] is from the latest report of group g.
 	latePartsDurations [ledger.GroupCount]time.Duration
 }
 
@@ -52,7 +53,6 @@ type linkState struct {
 	traffic           trafficTotals
 	alarms            []Alarm
 	isDuplicate       bool
-	requestedShift    uint8
 	latePartsDuration time.Duration
 	// isClockConfirmed is false while a correction of ledger time is pending.
 	isClockConfirmed bool
@@ -63,7 +63,7 @@ func (l *links) publishState() {
 	state := &linkState{
 		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), reports: l.reports,
 		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
-		isClockConfirmed: l.timing.isClockConfirmed(l.clock), requestedShift: slices.Max(l.requestedShifts[:]),
+		isClockConfirmed:  l.timing.isClockConfirmed(l.clock),
 		latePartsDuration: slices.Max(l.latePartsDurations[:]),
 	}
 	for group := range uint8(ledger.GroupCount) {
@@ -86,6 +86,7 @@ func (l *links) maintain(state *chainState) time.Duration {
 	l.pool.configure(state.identity)
 	correction := l.timing.correctClock(l.clock, l.pool.getRoundDuration())
 	l.barrier.updateRound(l.chain.getState().tip)
+	l.judgeMisses(state)
 	l.pool.replaceConnections(l.host.Now(), l.dialWorker)
 	l.checkHealth(state)
 	l.publishState()

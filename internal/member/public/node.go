@@ -111,9 +111,11 @@ func (n *Node) publishView() {
 	if !n.canWrite(chain, links) {
 		nextRound = 0
 	}
+	headers := n.links.headers.getHeaders(chain)
 	n.options.Mailbox.PublishView(mailbox.View{
-		Tip: chain.tip, Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
-		NextRound: nextRound, Admission: chain.getAdmission(nextRound), BarrierRound: links.barrierRound, AcceptedRounds: links.acceptedRounds,
+		Tip: chain.tip, HeaderRound: headers.latest[0].round, Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
+		NextRound: nextRound, Admission: headers.getAdmission(nextRound, chain.tip.Configuration.Parameters),
+		BarrierRound: links.barrierRound, AcceptedRounds: links.acceptedRounds,
 	})
 	n.options.OnChange()
 }

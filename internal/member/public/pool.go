@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
@@ -44,12 +44,12 @@ func (p *workerPool) configure(next *identity) {
 	for group, previous := range p.workers {
 		p.workers[group] = nil
 		servers := next.configuration.ListServers(uint8(group))
-		for _, index := range orderServers(next.index, &next.configuration.Groups[group]) {
+		for _, index := range protocol.OrderServers(next.index, next.configuration, uint8(group)) {
 			server, _ := next.configuration.GetServer(servers[index])
 			if known := slices.IndexFunc(previous, func(w *workerRecord) bool { return w.server == server }); known >= 0 && hasSameKey {
 				p.workers[group] = append(p.workers[group], previous[known])
 			} else if next.key != nil {
-				p.workers[group] = append(p.workers[group], &workerRecord{server: server, extraAvoidRounds: int(ledger.GetPublicKey(next.key)[0] % minAvoidRounds)})
+				p.workers[group] = append(p.workers[group], &workerRecord{server: server, jitter: int(ledger.GetPublicKey(next.key)[0])})
 			}
 		}
 		closeOthers(previous, p.workers[group])
@@ -111,8 +111,9 @@ func (p *workerPool) mayBeBusy(c *connection, now time.Duration) bool {
 	isServed := func(offset uint8) bool {
 		return hasHealthyConnection(p.workers[(c.group+offset)%ledger.GroupCount], now)
 	}
-	queue, isMeasurable := c.Connection.(node.SendQueue)
-	return isMeasurable && queue.GetSendState().IsAcknowledged && (isServed(0) || !isServed(1) || !isServed(2))
+	state := c.getSendState()
+	isReachable := state.IsConnected && (state.PendingBytes == 0 || state.SilentDuration < connectionTimeout)
+	return isReachable && (isServed(0) || !isServed(1) || !isServed(2))
 }
 
 // replaceConnections closes the connections that are silent or not needed, and dials the missing ones.

@@ -25,13 +25,12 @@ func (c *connection) handleAnnouncement(encoded []byte) error {
 	if err := l.chain.checkAnnouncement(&announcement.Block); err != nil {
 		return err
 	}
+	l.headers.addHeader(c.group, &announcement.Block)
 	if announcement.ContentID == (delivery.ContentID{}) {
 		return nil
 	}
 	c.announcedHeight = header.Height
-	if header.Height == l.chain.getState().tip.Height+1 {
-		l.announcedHeight.Store(header.Height)
-	}
+	l.announcedHeight.Store(header.Height)
 	return l.assembleBlocks(func(assembler *delivery.Assembler) error {
 		assembler.AddAnnouncement(c.group, announcement)
 		return nil

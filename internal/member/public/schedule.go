@@ -35,6 +35,8 @@ type sender struct {
 	checkedRound uint64
 	// earlyRound is the next used round, or 0 once its early parts are prepared.
 	earlyRound uint64
+	// skippedRound is the latest used round that the member has left out during a stall.
+	skippedRound uint64
 	// shares is nil between a submission and the preparation of the next one.
 	shares *roundShares
 	// targetLead is what lead moves toward.
@@ -60,6 +62,9 @@ func (n *Node) Tick() (time.Duration, error) {
 	s, host, state := n.sender, n.options.Host, n.chain.getState()
 	if s.epoch != state.getEpoch() {
 		n.renumberRounds(state.getEpoch())
+	}
+	if s.sendTime == 0 && n.links.headers.advance(state) {
+		n.publishView()
 	}
 	configuration := state.tip.Configuration
 	wakeTime, err := n.advanceSubmission(state)
@@ -90,7 +95,7 @@ func (n *Node) Tick() (time.Duration, error) {
 // far higher, and no share of its configuration can be used any more.
 func (n *Node) renumberRounds(epoch uint64) {
 	n.sender.lastRound, n.sender.takenRound, n.sender.epoch = 0, 0, epoch
-	n.sender.earlyRound = 0
+	n.sender.earlyRound, n.sender.skippedRound = 0, 0
 	n.options.Mailbox.ReopenRounds()
 }
 

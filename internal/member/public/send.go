@@ -1,101 +1,18 @@
 package public
 
 import (
-	"encoding/binary"
-	"fmt"
-	"sync"
 	"time"
 
-	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	shares "meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
-// roundShares is the submission for one round, from its early part to its late part.
-type roundShares struct {
-	header protocol.SubmissionHeader
-	// prepared is nil in a probe, whose parts are zeros.
-	prepared *shares.Prepared
-	// wallLead was the wall time minus the monotonic time when the early parts were made.
-	wallLead time.Duration
-	// lateParts are nil until the round's attempts are taken.
-	earlyParts, lateParts [ledger.GroupCount][]byte
-	// earlyConnections[g] has been sent earlyParts[g].
-	earlyConnections [ledger.GroupCount]*connection
-	uploadBytes      int
-}
-
-func (r *roundShares) erase() {
-	if r != nil && r.prepared != nil {
-		r.prepared.Erase()
-	}
-}
-
-// prepareShares makes n.sender.shares hold the early parts for round. It keeps those that
-// it has made before, unless the machine may have been restored from a snapshot since: two
-// late parts for one early part would reveal the writes.
-func (n *Node) prepareShares(state *chainState, round uint64, isProbe bool) error {
-	configuration, now := state.tip.Configuration, readInstant(n.options.Host)
-	header := protocol.SubmissionHeader{Round: round, ConfigurationSequence: configuration.Sequence, Incarnation: n.sender.incarnation}
-	if isProbe {
-		header.ConfigurationSequence = protocol.ProbeSequence
-	}
-	previous, wallLead := n.sender.shares, now.wall-now.monotonic
-	if previous != nil && previous.header == header && (wallLead-previous.wallLead).Abs() < configuration.Parameters.RoundDuration/4 {
-		return nil
-	}
-	previous.erase()
-	next, member := &roundShares{header: header, wallLead: wallLead}, state.identity.index
-	n.sender.shares = next
-	context := shares.Round{LedgerID: state.tip.LedgerID, Configuration: configuration, Number: round}
-	if isProbe {
-		// Workers answer a probe, so the member still gets time reports and notices a dead connection.
-		next.earlyParts = newZeroParts(shares.GetEarlySize(configuration.Parameters, shares.CountDecoys(context, member)))
-		return nil
-	}
-	entropy := ledger.ComputeHash("share-entropy", state.identity.key.Seed(), binary.BigEndian.AppendUint64(nil, uint64(now.wall)), state.tip.Hash[:])
-	var err error
-	next.prepared, err = shares.Prepare(context, member, int(state.getAdmission(round).Allowance), entropy[:], n.options.Random)
-	if err != nil {
-		return fmt.Errorf("generate the early parts of round %d: %w", round, err)
-	}
-	next.earlyParts = next.prepared.GetEarlyParts()
-	return nil
-}
-
-func newZeroParts(size int) [ledger.GroupCount][]byte {
-	zeros := make([]byte, size)
-	return [ledger.GroupCount][]byte{zeros, zeros, zeros}
-}
-
-var ciphertextPool = sync.Pool{New: func() any { return new(mailbox.Ciphertexts) }}
-
-// finishShares takes the round's ciphertexts from the mailbox and makes the late parts. It
-// is the only code of the public half that sees them, and its work does not depend on them.
-func (n *Node) finishShares(state *chainState) (err error) {
-	r, configuration := n.sender.shares, state.tip.Configuration
-	r.header.Height = state.tip.Height
-	if r.prepared == nil {
-		r.lateParts = newZeroParts(shares.GetLateSize(configuration.Parameters))
-		return nil
-	}
-	ciphertexts, count := ciphertextPool.Get().(*mailbox.Ciphertexts), 0
-	defer ciphertextPool.Put(ciphertexts)
-	defer clear(ciphertexts[:])
-	// A round beyond the attempt window has no attempts. Take would close all earlier
-	// rounds, to which ledger time can return.
-	if (&mailbox.View{Tip: state.tip}).IsInAttemptWindow(r.header.Round) {
-		count = n.options.Mailbox.Take(r.header.Round, configuration.Hash(), r.prepared.GetAllowance(), ciphertexts)
-		n.sender.takenRound = r.header.Round
-	}
-	r.lateParts, err = r.prepared.Finish(ciphertexts, count)
-	if err != nil {
-		return fmt.Errorf("generate the late parts of round %d: %w", r.header.Round, err)
-	}
-	return nil
-}
+const (
+	// After a failover, the new worker's reports may be graceDelayRounds later, for graceRounds. When
+	// all servers are slow, a member thus repeats its early part once, and not in every round.
+	graceRounds, graceDelayRounds = 16, 2
+)
 
 func (r *roundShares) newFrame(kind node.Kind, header protocol.SubmissionHeader, part []byte) node.Frame {
 	frame := node.Frame{Kind: kind, Prefix: protocol.EncodeHeader(header), Body: node.AcquireBuffer(len(part)), IsPooled: true}
@@ -120,6 +37,7 @@ func (r *roundShares) sendEarlyPart(c *connection) {
 func (l *links) sendEarlyParts(r *roundShares) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.judgeMisses(l.chain.getState())
 	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
 		if w != nil {
 			r.sendEarlyPart(w.connection)
@@ -129,9 +47,27 @@ func (l *links) sendEarlyParts(r *roundShares) {
 
 // canCompleteSubmission reports whether c, which has the early part, gets the late part even
 // if active is another worker. A worker waits for a missing late part until its deadline, which
-// delays every member. On a long path, active would also get the early part too late.
+// delays every member. On a long path, active would also get the early part too late. So the
+// member changes between the parts only if the worker has failed, or has excluded few members.
 func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstimate, now time.Duration) bool {
-	return active != nil && c.isOpen() && c.countOverdueAnswers(now) == 0 && (path.isLong || c.worker.avoidUntil <= max(now, active.avoidUntil))
+	return active != nil && c.isResponsive(now) && (path.isLong || c.worker.sharedMissCount > 0 || c.worker.avoidUntil <= max(now, active.avoidUntil))
+}
+
+// selectLateWorkers returns the worker of each group that gets the late part of r, or nil.
+func (l *links) selectLateWorkers(r *roundShares, path pathEstimate, now time.Duration) [ledger.GroupCount]*workerRecord {
+	l.judgeMisses(l.chain.getState())
+	workers, roundDuration := l.pool.selectActiveWorkers(now), l.pool.getRoundDuration()
+	for group, c := range r.earlyConnections {
+		switch {
+		case c == nil || workers[group] == nil || workers[group] == c.worker:
+		case c.canCompleteSubmission(workers[group], path, now):
+			workers[group] = c.worker
+		case c.isOpen() && !c.isResponsive(now):
+			c.worker.avoid(now, roundDuration)
+			workers[group].connection.graceEnd = now + graceRounds*roundDuration
+		}
+	}
+	return workers
 }
 
 // sendLateParts completes the submission r, whose send window opened lead before its round.
@@ -139,25 +75,23 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, header, configuration := l.host.Now(), r.header, l.pool.identity.configuration
+	path := l.history.estimatePath(configuration.Parameters)
 	sent := submission{
 		RoundTraffic: RoundTraffic{Round: header.Round}, sendTime: readInstant(l.host), windowTime: configuration.RoundStart(header.Round).Add(-lead),
-		workers: l.pool.selectActiveWorkers(now), sequence: header.ConfigurationSequence,
+		workers: l.selectLateWorkers(r, path, now), sequence: header.ConfigurationSequence,
 	}
-	path := l.history.estimatePath(configuration.Parameters)
-	for group, c := range r.earlyConnections {
-		if c != nil && c.canCompleteSubmission(sent.workers[group], path, now) {
-			sent.workers[group] = c.worker
-		}
-	}
-	request := l.stripes.selectStripes(&l.pool, sent.workers, path, now)
+	request, needsResend := l.stripes.selectStripes(&l.pool, sent.workers, path, now), l.stripes.hasLostStripes(now)
 	sendPart := func(c *connection, part []byte) {
 		header.Stripe, header.ResendHeight = request.getStripe(c), 0
-		if header.Stripe.Count > 0 && header.Stripe != l.stripes.requested.getStripe(c) {
+		if header.Stripe.Count > 0 && (r.followsSkippedRound || needsResend && header.Stripe != l.stripes.requested.getStripe(c)) {
 			header.ResendHeight = l.chain.getState().tip.Height + 1
 		}
 		c.recordBacklog(path)
 		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, now)
 		c.answerDeadline = c.waitTime + 2*lead + protocol.GetReportDeadline(configuration.Parameters)
+		if now < c.graceEnd {
+			c.answerDeadline += graceDelayRounds * configuration.Parameters.RoundDuration
+		}
 	}
 	for group, w := range sent.workers {
 		if w != nil {
@@ -172,7 +106,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 			sendPart(c, nil)
 		}
 	}
-	l.stripes.requested = request
+	l.stripes.requested, l.stripes.hasMissed = request, false
 	sent.UploadBytes = r.uploadBytes
 	l.history.addSubmission(sent)
 	l.publishState()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/ledger"
 )
@@ -24,8 +25,9 @@ type stripeSelector struct {
 	isSpread  bool
 	// slowUntil is sourceShiftRounds after the latest content that has not arrived in time.
 	slowUntil time.Duration
-	// requested is the latest request.
+	// requested is the latest request, and hasMissed is true if a content has failed since.
 	requested stripeRequest
+	hasMissed bool
 }
 
 // stripeRequest asks sources[i], unless it is nil, for stripe i of count.
@@ -51,6 +53,12 @@ func (r stripeRequest) findSource(group uint8) *connection {
 	return nil
 }
 
+// hasLostStripes reports whether stripes of the latest request may never arrive. Otherwise a
+// resend would only duplicate those in transit.
+func (s *stripeSelector) hasLostStripes(now time.Duration) bool {
+	return s.hasMissed || s.requested.count == 0 || slices.ContainsFunc(s.requested.sources[:], func(c *connection) bool { return c != nil && !c.isResponsive(now) })
+}
+
 // selectStripes returns a request that determines a block if any group has an active worker.
 func (s *stripeSelector) selectStripes(pool *workerPool, active [ledger.GroupCount]*workerRecord, path pathEstimate, now time.Duration) stripeRequest {
 	isSpread := path.hasLoss || path.isLong && now < s.slowUntil
@@ -58,12 +66,11 @@ func (s *stripeSelector) selectStripes(pool *workerPool, active [ledger.GroupCou
 		s.shift, s.isSpread = 0, isSpread
 	}
 	if isSpread {
-		if request := s.requested.spreadStripes(pool, s.shift); request.count > 1 {
+		if request := s.requested.spreadStripes(pool, s.shift, now); request.count > 1 {
 			return request
 		}
 	}
-	// The division decouples the group from the preferred worker.
-	firstGroup := int(pool.identity.index)/max(1, len(pool.workers[0])) + s.shift
+	firstGroup := int(protocol.GetContentGroup(pool.identity.index, pool.identity.configuration)) + s.shift
 	for offset := range ledger.GroupCount {
 		if w := active[(firstGroup+offset)%ledger.GroupCount]; w != nil {
 			return stripeRequest{count: 1, sources: [delivery.StripeIndexCount]*connection{w.connection}}
@@ -72,16 +79,16 @@ func (s *stripeSelector) selectStripes(pool *workerPool, active [ledger.GroupCou
 	return stripeRequest{}
 }
 
-// spreadStripes returns a request to all ready connections, standbys included. On a long path
+// spreadStripes returns a request to all responsive connections, standbys included. On a long path
 // with loss, one TCP connection carries less than the chain grows, and a block must not wait for
 // the slowest, or for any one group. A source of r keeps its index, so that stripes in transit stay useful.
-func (r stripeRequest) spreadStripes(pool *workerPool, shift int) stripeRequest {
+func (r stripeRequest) spreadStripes(pool *workerPool, shift int, now time.Duration) stripeRequest {
 	var connections []*connection
 	spareCount := 1
 	for group, workers := range pool.workers {
 		groupCount := 0
 		for _, w := range workers {
-			if w.isReady() && groupCount < connectionsPerGroup && (shift == 0 || group != (int(pool.identity.index)+shift)%ledger.GroupCount) {
+			if w.isReady() && w.connection.isResponsive(now) && groupCount < protocol.ConnectionsPerGroup && (shift == 0 || group != (int(pool.identity.index)+shift)%ledger.GroupCount) {
 				connections = append(connections, w.connection)
 				groupCount++
 			}
@@ -106,6 +113,7 @@ func (r stripeRequest) spreadStripes(pool *workerPool, shift int) stripeRequest 
 
 // recordMiss moves on to the next group.
 func (s *stripeSelector) recordMiss(now, roundDuration time.Duration) {
+	s.hasMissed = true
 	if !s.isSpread || s.shift == 0 || now-s.shiftTime >= transitRounds*roundDuration {
 		s.shift, s.shiftTime = s.shift+1, now
 	}

@@ -75,8 +75,7 @@ func (n *Node) announceRound(round uint64) {
 }
 
 func (n *Node) isRoundUsed(state *chainState, round uint64) bool {
-	limits, _ := state.schedule.GetLimits(round, n.links.state.Load().requestedShift)
-	return limits.IsUsed(round)
+	return n.links.headers.getHeaders(state).isRoundUsed(round) && (round > n.sender.skippedRound || round+1 < n.sender.skippedRound)
 }
 
 // scheduleEarlyParts selects the first used round after round, and the instants of its parts.
@@ -84,6 +83,9 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 	s, configuration, next := n.sender, state.tip.Configuration, round+1
 	for !n.isRoundUsed(state, next) {
 		next++
+	}
+	if s.shares != nil && s.shares.header.Round == next {
+		return
 	}
 	if s.earlyRound != next {
 		parameters := configuration.Parameters
@@ -101,6 +103,15 @@ func (n *Node) prepareEarlyParts(state *chainState) error {
 	s.lead.Add(int64(clock.LimitCorrection(s.targetLead-s.getLead(), configuration.Parameters.RoundDuration/20)))
 	canSubmit, canSendShares := n.links.beginRound(state.identity)
 	if !canSubmit || !n.isRoundUsed(state, round) {
+		return nil
+	}
+	if n.links.shouldSkipRound(round, configuration) {
+		s.skippedRound = round
+		if round%2 == 1 {
+			// The early parts of the even round need the time of both.
+			n.scheduleEarlyParts(state, round-1)
+		}
+		n.announceRound(n.links.headers.getHeaders(state).findUsedRound(round))
 		return nil
 	}
 	if err := n.prepareShares(state, round, !canSendShares || !s.canClaimRound(round)); err != nil {

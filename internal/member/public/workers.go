@@ -5,20 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
 const (
-	// connectionsPerGroup counts the active connection and the standby.
-	connectionsPerGroup = 2
 	// maxConnectionsPerGroup also counts dials of workers that failed before.
 	maxConnectionsPerGroup = 4
 	// minAvoidRounds is how long a worker is avoided after its first miss. The
 	// time doubles with each further miss, up to maxMissLevel.
 	minAvoidRounds = 4
 	maxMissLevel   = 10
-	// alarmMissLevel is the miss level of one worker that raises an alarm.
-	alarmMissLevel = 2
 	// disconnectMissLevel is the level from which an avoided worker is not even
 	// kept as the standby.
 	disconnectMissLevel = 3
@@ -42,46 +39,28 @@ type workerRecord struct {
 	// failure is the cause of the latest of them.
 	failure    string
 	redialTime time.Duration
-	// extraAvoidRounds varies with the member, so that the members who left an
-	// overloaded worker together do not return together.
-	extraAvoidRounds int
+	// jitter varies with the member, so that the members of an overloaded worker neither
+	// leave nor return together.
+	jitter int
+	// blamedRounds are the rounds of the misses that judgeMisses has yet to see.
+	blamedRounds []uint64
+	// sharedMissCount is the number of misses in small rounds since the last acceptance.
+	sharedMissCount int
 	// missLevel rises with each round for which the worker is blamed.
 	missLevel     int
 	avoidUntil    time.Duration
 	acceptedCount int
 }
 
-// orderWorkers returns the indices of workerCount workers in the order in which
-// member prefers them. First choices are spread evenly, and so are the second
-// choices of the members of one worker.
-func orderWorkers(member uint32, workerCount int) []int {
-	first, rotation := int(member)%workerCount, int(member)/workerCount
-	order := []int{first}
-	for step := range workerCount - 1 {
-		order = append(order, (first+1+(rotation+step)%(workerCount-1))%workerCount)
-	}
-	return order
-}
-
-// orderServers returns the indices of a group's servers in the order in which member
-// prefers them. Replicas come last once the group has twice as many stand-alone
-// workers, so that members' frames do not delay the lists and tables of a large group.
-func orderServers(member uint32, group *ledger.Group) []int {
-	replicaCount, workerCount := len(group.Replicas), len(group.Workers)
-	if workerCount < 2*replicaCount {
-		return orderWorkers(member, replicaCount+workerCount)
-	}
-	order := orderWorkers(member, workerCount)
-	for index := range order {
-		order[index] += replicaCount
-	}
-	return append(order, orderWorkers(member, replicaCount)...)
-}
-
 func (w *workerRecord) isReady() bool { return w.connection != nil && w.connection.isWelcomed }
 
+// avoid makes the member prefer other workers for a few rounds.
+func (w *workerRecord) avoid(now, roundDuration time.Duration) {
+	w.avoidUntil = max(w.avoidUntil, now+roundDuration*time.Duration(minAvoidRounds+w.jitter%minAvoidRounds))
+}
+
 func (w *workerRecord) recordMiss(now, roundDuration time.Duration) {
-	w.avoidUntil = now + roundDuration*time.Duration(minAvoidRounds+w.extraAvoidRounds)<<w.missLevel
+	w.avoid(now, roundDuration<<w.missLevel)
 	w.missLevel, w.acceptedCount = min(w.missLevel+1, maxMissLevel), 0
 }
 
@@ -89,7 +68,8 @@ func (w *workerRecord) recordAcceptance(round uint64) {
 	if w.connection != nil && w.connection.sentRound == round {
 		w.connection.isAccepted = true
 	}
-	if w.acceptedCount++; w.acceptedCount >= levelDecayRounds {
+	w.acceptedCount, w.sharedMissCount = w.acceptedCount+1, 0
+	if w.acceptedCount >= levelDecayRounds {
 		w.missLevel, w.acceptedCount = max(w.missLevel-1, 0), 0
 	}
 }
@@ -135,14 +115,14 @@ func selectConnected(workers []*workerRecord, now time.Duration) []*workerRecord
 	var selected []*workerRecord
 	workingCount := 0
 	for _, w := range ranked {
-		if workingCount == connectionsPerGroup {
+		if workingCount == protocol.ConnectionsPerGroup {
 			break
 		}
 		switch {
 		case w.failureCount == 0:
 			selected = append(selected, w)
 			workingCount++
-		case len(selected)-workingCount == maxConnectionsPerGroup-connectionsPerGroup:
+		case len(selected)-workingCount == maxConnectionsPerGroup-protocol.ConnectionsPerGroup:
 		case w.connection != nil || isCutOff || now >= w.redialTime:
 			selected = append(selected, w)
 		}

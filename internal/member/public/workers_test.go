@@ -7,27 +7,15 @@ import (
 
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/node/nodetest"
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
-func TestMembersOfOneWorkerSpreadOverAllOthers(t *testing.T) {
-	const workerCount, memberCount = 5, 6000
-	pairCounts := map[[2]int]int{}
-	for member := range uint32(memberCount) {
-		order := orderWorkers(member, workerCount)
-		if sorted := slices.Sorted(slices.Values(order)); !slices.Equal(sorted, []int{0, 1, 2, 3, 4}) {
-			t.Fatalf("order of member %d is %v, expected a permutation", member, order)
-		}
-		pairCounts[[2]int(order)]++
-	}
-	for pair, count := range pairCounts {
-		if expected := memberCount / (workerCount * (workerCount - 1)); count != expected {
-			t.Errorf("workers %v serve %d members as active and standby, expected %d", pair, count, expected)
-		}
-	}
+func newReadyWorker() *workerRecord {
+	w := new(workerRecord)
+	w.connection = &connection{worker: w, isWelcomed: true}
+	return w
 }
-
-func newReadyWorker() *workerRecord { return &workerRecord{connection: &connection{isWelcomed: true}} }
 
 func TestActiveWorkerChangesAfterSilenceOrMiss(t *testing.T) {
 	preferred, standby := newReadyWorker(), newReadyWorker()
@@ -67,22 +55,13 @@ func TestCutOffMemberTriesEveryWorker(t *testing.T) {
 	for index := range workers {
 		workers[index] = &workerRecord{failureCount: 1}
 	}
-	for range len(workers) / connectionsPerGroup {
+	for range len(workers) / protocol.ConnectionsPerGroup {
 		for _, w := range selectConnected(workers, 0) {
 			w.failureCount++
 		}
 	}
 	if index := slices.IndexFunc(workers, func(w *workerRecord) bool { return w.failureCount != 2 }); index >= 0 {
 		t.Errorf("worker %d was dialed %d times, expected once", index, workers[index].failureCount-1)
-	}
-}
-
-func TestLargeGroupPrefersStandAloneWorkers(t *testing.T) {
-	for workerCount, expected := range map[int][]int{5: {0, 1, 2, 3, 4, 5, 6, 7}, 6: {3, 4, 5, 6, 7, 8, 0, 1, 2}} {
-		group := &ledger.Group{Replicas: make([]ledger.Server, 3), Workers: make([]ledger.Server, workerCount)}
-		if actual := orderServers(0, group); !slices.Equal(actual, expected) {
-			t.Errorf("order with %d stand-alone workers is %v, expected %v", workerCount, actual, expected)
-		}
 	}
 }
 

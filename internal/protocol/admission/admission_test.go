@@ -76,7 +76,7 @@ func TestKnownLimitsAreFinal(t *testing.T) {
 		round += 1 + random.Uint64N(4)
 		schedule = schedule.Append(&ledger.Header{Height: height + 1, Round: round, Rate: 1 + random.Uint32N(8*one), StrideShift: uint8(random.UintN(3))})
 		for later := round + 1; later < round+20; later++ {
-			limits, isKnown := schedule.GetLimits(later, 0)
+			limits, isKnown := schedule.GetLimits(later)
 			if expected, isRepeated := known[later]; isKnown && isRepeated {
 				testutil.RequireEqual(t, fmt.Sprintf("limits of round %d at height %d", later, height+1), limits, expected)
 				comparedCount++

@@ -42,7 +42,7 @@ func GetEntryLimit(p ledger.Parameters, decodedCount, undecodedCellCount int) in
 // ComputeRate returns the rate for the header that follows s, whose round had a table in
 // state. It uses only integers, so every architecture computes the same header.
 func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.TableState) uint32 {
-	inForce, _ := s.GetLimits(round, 0)
+	inForce, _ := s.GetLimits(round)
 	rate := s.initial.Rate
 	if s.count > 0 {
 		rate = s.decisions[0].Rate

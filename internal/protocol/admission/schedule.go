@@ -1,9 +1,9 @@
 // Package admission keeps the number of real attempts within a table's fixed count,
 // without anybody knowing that number.
 //
-// Every block header carries a write rate and a stride. Replicas derive the rate with
-// Schedule.ComputeRate, and members and workers look up the limits in force with
-// Schedule.GetLimits. docs/protocol.md is the specification.
+// Every block header carries a write rate and a stride. Replicas derive them with
+// Schedule.ComputeRate and Schedule.ComputeStrideShift, and members and workers look up the
+// limits in force with Schedule.GetLimits. docs/protocol.md is the specification.
 package admission
 
 import "meridian.example/meridian/ledger"
@@ -68,17 +68,8 @@ func (s Schedule) Append(h *ledger.Header) Schedule {
 
 // GetLimits returns the limits in force in round according to the appended headers.
 // isKnown is false if a header that s lacks, newer or older, could decide them. A
-// member then declares one write, which every allowance permits. The stride is then
-// at least that of requestedShift, so that it can grow when overload prevents all blocks.
-func (s *Schedule) GetLimits(round uint64, requestedShift uint8) (limits Limits, isKnown bool) {
-	limits, isKnown = s.getCertifiedLimits(round)
-	if !isKnown {
-		limits.StrideShift = max(limits.StrideShift, requestedShift)
-	}
-	return limits, isKnown
-}
-
-func (s *Schedule) getCertifiedLimits(round uint64) (limits Limits, isKnown bool) {
+// member then declares one write, which every allowance permits.
+func (s *Schedule) GetLimits(round uint64) (limits Limits, isKnown bool) {
 	newest := s.decisions[0]
 	isCurrent := round <= newest.round+Lag<<newest.StrideShift
 	for _, d := range s.decisions[:s.count] {

@@ -119,6 +119,6 @@ func (a *Aggregator) sendVerdicts(r *round, bundles [ledger.GroupCount]*protocol
 	r.missingCounts = slices.Clone(r.holders)
 	a.Recorder.RecordStage(telemetry.StageAudit, a.Configuration, r.number)
 	a.checkExclusion(r)
-	a.checkStrideRequests(bundles)
+	r.load = a.classifyLoad(bundles)
 	a.recordPresence(r, bundles)
 }

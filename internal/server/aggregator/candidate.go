@@ -26,13 +26,12 @@ func (a *Aggregator) decodeAttempts(r *round, cells []byte) (ledger.TableState, 
 // sendEndorsement signs the candidate of r for all replicas.
 func (a *Aggregator) sendEndorsement(r *round, state ledger.TableState, ciphertexts [][]byte) {
 	candidate := &protocol.Candidate{
-		Round: r.number, ParticipantCount: uint32(r.audit.acceptedCount), Table: state, Aggregators: r.committee, Ciphertexts: ciphertexts,
+		Round: r.number, ParticipantCount: uint32(r.audit.acceptedCount), Table: state, Load: r.load, Aggregators: r.committee, Ciphertexts: ciphertexts,
 	}
 	for group, index := range r.committee {
 		for _, list := range r.bundles[ledger.ServerID{Group: uint8(group), Index: index}].Lists {
 			candidate.Workers[group] = append(candidate.Workers[group], list.Worker)
 			candidate.WitnessedHeight = max(candidate.WitnessedHeight, list.WitnessedHeight)
-			candidate.StrideShift = max(candidate.StrideShift, list.StrideShift)
 		}
 	}
 	a.EndorseCandidate(candidate, a.Send)

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -23,19 +22,6 @@ func (a *Aggregator) checkExclusion(r *round) {
 			a.Recorder.RaiseAlarm(telemetry.AlarmExclusion, other.Group, fmt.Sprintf(
 				"in round %d, %d of the %d members that this group listed were missing at group %s or failed the audit",
 				r.number, blameCount, listedCount, a.Configuration.Groups[other.Group].Name))
-		}
-	}
-}
-
-// checkStrideRequests names any other group that asks for longer rounds. Nobody can verify its reason.
-func (a *Aggregator) checkStrideRequests(bundles [ledger.GroupCount]*protocol.AuditBundle) {
-	for group := range uint8(ledger.GroupCount) {
-		for _, list := range bundles[group].Lists {
-			if list.StrideShift > 0 && group != a.Self.Group {
-				worker, _ := a.Configuration.GetServer(ledger.ServerID{Group: group, Index: list.Worker})
-				a.Recorder.RaiseAlarm(telemetry.AlarmLongerRounds, group, fmt.Sprintf(
-					"%s asks for one round in %d: records wait longer, and padding hides less", worker.Name, 1<<list.StrideShift))
-			}
 		}
 	}
 }

@@ -1,7 +1,10 @@
 package aggregator
 
 import (
+	"math/bits"
+
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -17,15 +20,33 @@ type Presence struct {
 // GetPresence returns the latest Presence, which is immutable.
 func (a *Aggregator) GetPresence() Presence { return a.presence }
 
-func (a *Aggregator) recordPresence(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
-	reachedGroups := map[uint32]uint8{}
+// findNamingGroups has bit g set for each member that listMembers returns for a list of group g.
+func findNamingGroups(bundles [ledger.GroupCount]*protocol.AuditBundle, listMembers func(*protocol.AuditList) []uint32) map[uint32]uint8 {
+	namingGroups := map[uint32]uint8{}
 	for group, bundle := range bundles {
-		for _, list := range bundle.Lists {
-			for _, member := range list.PendingMembers {
-				reachedGroups[member] |= 1 << group
+		for index := range bundle.Lists {
+			for _, member := range listMembers(&bundle.Lists[index]) {
+				namingGroups[member] |= 1 << group
 			}
 		}
 	}
+	return namingGroups
+}
+
+// classifyLoad counts the distinct active members that two groups find delayed, so that neither
+// one group nor a few members with many connections can cause a stride.
+func (a *Aggregator) classifyLoad(bundles [ledger.GroupCount]*protocol.AuditBundle) admission.Load {
+	members, delayedCount := a.Configuration.Members, 0
+	for member, groups := range findNamingGroups(bundles, func(list *protocol.AuditList) []uint32 { return list.DelayedMembers }) {
+		if bits.OnesCount8(groups) > 1 && int(member) < len(members) && members[member].IsActive() {
+			delayedCount++
+		}
+	}
+	return admission.ClassifyLoad(delayedCount, a.Configuration.CountActiveMembers())
+}
+
+func (a *Aggregator) recordPresence(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
+	reachedGroups := findNamingGroups(bundles, func(list *protocol.AuditList) []uint32 { return list.PendingMembers })
 	presence := Presence{Round: r.number}
 	for index := range uint32(len(a.Configuration.Members)) {
 		switch member := &a.Configuration.Members[index]; {

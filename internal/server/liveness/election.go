@@ -82,19 +82,27 @@ func (e *Elector) demoteReplica(index uint8, round uint64) {
 	e.candidateRound, e.hasMetDeadline = 0, false
 }
 
-// EndRound is called once at the report deadline of every round.
-func (e *Elector) EndRound(round uint64) {
+// EndRound is called once at the report deadline of every round. lacksMembers is true if the
+// group's workers have heard too few members for a block, which no aggregator can change.
+func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 	if round > e.demotionRound+demotionRounds {
 		e.demoted = 0
 	}
 	aggregator, ok := e.detector.GetAggregator(e.detector.identity.Self.Group)
 	if !ok || !e.detector.ownStatus.IsReady {
 		e.blocklessRounds, e.candidateRound, e.hasMetDeadline = 0, 0, false
-	} else if e.blocklessRounds++; e.blocklessRounds > maxBlocklessRounds {
+		return
+	}
+	if lacksMembers && e.candidateRound < round {
+		return
+	}
+	e.blocklessRounds++
+	switch {
+	case e.blocklessRounds > maxBlocklessRounds:
 		e.demoteReplica(aggregator.Index, round)
-	} else if e.candidateRound >= round {
+	case e.candidateRound >= round:
 		e.hasMetDeadline = true
-	} else if e.isDelayUnexplained() {
+	case e.isDelayUnexplained():
 		e.recordFault(round)
 	}
 }

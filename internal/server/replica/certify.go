@@ -92,7 +92,6 @@ func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.EntryKeys) {
 		EntryCount:            uint32(len(ids)),
 		ParticipantCount:      candidate.ParticipantCount,
 		Table:                 candidate.Table,
-		StrideShift:           candidate.StrideShift,
 		Proposer:              h.decision.Value.Proposer,
 		ConfigurationHash:     r.tip.Configuration.Hash(),
 		NextConfigurationHash: h.decided.nextConfiguration.Hash(),
@@ -109,6 +108,7 @@ func (r *Replica) setAdmission(header *ledger.Header, decided *decodedProposal) 
 		header.IsVersion1, header.Admission = true, decided.version1.ComputeAdmission(parameters, r.history.headers)
 		return
 	}
+	header.StrideShift = r.history.schedule.ComputeStrideShift(header.Round, decided.candidate.Load)
 	header.SetRate(r.history.schedule.ComputeRate(parameters, header.Round, header.Table))
 }
 

@@ -193,14 +193,6 @@ func (r *Replica) CommitBlock(block *ledger.Block, tip ledger.Tip) bool {
 	return true
 }
 
-// GetStrideShift returns that of the tip's header, or 0 if it is not loaded yet.
-func (r *Replica) GetStrideShift() uint8 {
-	if r.history == nil || len(r.history.headers) == 0 {
-		return 0
-	}
-	return r.history.headers[len(r.history.headers)-1].StrideShift
-}
-
 // HasChange reports whether a configuration change awaits ordering.
 func (r *Replica) HasChange() bool { return r.change != nil }
 

@@ -11,9 +11,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// stateVersion is the format version of durableState. Version 1 differs only in that its
-// candidate is always a version1.Candidate.
-const stateVersion = 2
+// stateVersion is the format version of durableState. Earlier ones differ only in their candidate:
+// version 1 always has a version1.Candidate, and version 2 a stride in its admission.Load.
+const stateVersion = 3
 
 // durableState is what a replica syncs to disk before it signs anything.
 type durableState struct {

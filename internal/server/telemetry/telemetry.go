@@ -3,6 +3,7 @@
 package telemetry
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -117,12 +118,12 @@ type Recorder struct {
 	// Registry holds the server's metrics.
 	Registry *prometheus.Registry
 
-	clock                        *clock.Clock
-	groups                       atomic.Pointer[groupNames]
-	stageSeconds, arrivalSeconds *prometheus.HistogramVec
-	shares, voidRounds, alarms   *prometheus.CounterVec
-	entries                      prometheus.Counter
-	participants, allowance      prometheus.Gauge
+	clock                           *clock.Clock
+	groups                          atomic.Pointer[groupNames]
+	stageSeconds, arrivalSeconds    *prometheus.HistogramVec
+	shares, voidRounds, alarms      *prometheus.CounterVec
+	entries                         prometheus.Counter
+	participants, allowance, stride prometheus.Gauge
 
 	mutex        sync.Mutex
 	latestAlarms []Alarm
@@ -149,6 +150,7 @@ func NewRecorder(logger *slog.Logger, ledgerClock *clock.Clock) *Recorder {
 		alarms:         newCounter("meridian_alarms_total", "Alarms raised.", "kind", "group"),
 		entries:        newCounter("meridian_entries_total", "Entries in the blocks applied since the process started.").WithLabelValues(),
 		participants:   factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_participants", Help: "Participant count of the latest block."}),
+		stride:         factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_stride", Help: "Distance between used rounds set by the latest block."}),
 		allowance:      factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_write_allowance", Help: "Write allowance set by the latest block."}),
 	}
 	r.groups.Store(&groupNames{own: UnknownGroup})
@@ -194,6 +196,13 @@ func (r *Recorder) RecordBlock(header *ledger.Header) {
 	r.entries.Add(float64(header.EntryCount))
 	r.participants.Set(float64(header.ParticipantCount))
 	r.allowance.Set(float64(header.Admission.Allowance))
+	r.stride.Set(float64(int(1) << header.StrideShift))
+	if header.StrideShift == 0 {
+		r.ClearAlarm(AlarmLongerRounds)
+		return
+	}
+	r.RaiseAlarm(AlarmLongerRounds, UnknownGroup, fmt.Sprintf(
+		"the ledger uses one round in %d, because rounds were void or over a third of the members fell behind: records wait longer, and padding hides less", 1<<header.StrideShift))
 }
 
 // RecordVoidRound records that round expired while it waited for group.

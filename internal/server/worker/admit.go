@@ -14,9 +14,6 @@ import (
 // duplicateRounds is how long a process counts as running after its latest share.
 const duplicateRounds = 4
 
-// settleRounds is the age from which a session's late parts count as overload.
-const settleRounds = 10
-
 // GetFrameLimit returns the largest valid size of an early or late frame.
 func (s *Session) GetFrameLimit() int {
 	s.worker.mutex.Lock()
@@ -43,8 +40,17 @@ func (s *Session) HandleFrame(kind node.Kind, frame []byte) error {
 		_ = target.AddLate(s.member, part, frame)
 		s.worker.recordArrival(header.Round, s.member)
 	}
+	s.isLatePartDue = target != nil && kind == protocol.KindEarlyPart
+	if err == nil && kind == protocol.KindLatePart && header.ResendHeight != 0 {
+		s.resendBlocks(header.ResendHeight)
+		s.worker.startStripes()
+	}
 	return err
 }
+
+// IsLatePartDue reports whether the latest frame was an early part of an open round. Only the
+// caller of HandleFrame may call it.
+func (s *Session) IsLatePartDue() bool { return s.isLatePartDue }
 
 // admitPart records the header of a frame. It returns no collection if the part is
 // premature, overdue, repeated, or made for another configuration.
@@ -66,7 +72,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	// A member sends over half a round ahead if any group reports a long delay, truly or not.
 	lastRound := protocol.GetOpenRound(configuration, now.Add(configuration.Parameters.RoundDuration/4))
 	if kind == protocol.KindLatePart {
-		s.checkPunctuality(header)
+		s.recordDelay(header)
 		s.header, s.arrivalTime, s.isUnanswered = header, now, true
 		s.arrivalRound = min(lastRound, max(header.Round, configuration.RoundAt(now)))
 		s.arrivalOffset = now.Sub(configuration.RoundStart(s.arrivalRound))
@@ -86,25 +92,8 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	if !r.admitPart(kind, s.member, header.Height, now) {
 		return nil, 0, nil
 	}
-	limits, _ := w.schedule.GetLimits(header.Round, 0)
+	limits, _ := w.schedule.GetLimits(header.Round)
 	return r.collection, int(limits.GetAdmission().Allowance), nil
-}
-
-// checkPunctuality counts the session as late, once per audit list, if the late part with header
-// has missed its round, or follows a used round that the member had no time for.
-func (s *Session) checkPunctuality(header protocol.SubmissionHeader) {
-	w, previousRound := s.worker, s.header.Round
-	isLate := header.Round <= w.closedRound
-	// A member that has left for another worker returns later than this.
-	for round := previousRound + 1; round < header.Round && header.Round <= previousRound+1<<ledger.MaxStrideShift; round++ {
-		isLate = isLate || w.IsRoundUsed(round)
-	}
-	// Handshakes delay the first rounds after many members start together.
-	isSettled := w.options.Host.Now()-s.openTime > settleRounds*w.identity.Configuration.Parameters.RoundDuration
-	if isLate && isSettled && previousRound != 0 && header.ConfigurationSequence != protocol.ProbeSequence && s.lateRound != w.listRound {
-		s.lateRound = w.listRound
-		w.lateCount++
-	}
 }
 
 // claimMember reports whether a frame with header speaks for the session's member. Of two

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -68,10 +69,11 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 func (w *Worker) buildAuditList(number uint64, r *round) {
 	configuration := w.identity.Configuration
 	r.items, r.listSignatures = r.collection.Close(), map[ledger.ServerID]ledger.Signature{}
-	w.latePartsDuration = w.getLatePartsDuration(len(r.members))
-	w.updateStride(number, r)
+	w.mutex.Lock()
+	w.latePartsDuration = w.fanout.stripes.getDuration(len(r.members) * submission.GetLateSize(configuration.Parameters))
+	w.mutex.Unlock()
 	r.list = &protocol.AuditList{
-		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, StrideShift: w.load.requestedShift,
+		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, DelayedMembers: w.listDelayedMembers(number),
 		PendingMembers: w.listPendingMembers(number), Items: make([]byte, 0, len(r.items)*protocol.AuditItemSize),
 	}
 	for _, item := range r.items {
@@ -82,16 +84,26 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 			r.list.WitnessedHeight = max(r.list.WitnessedHeight, state.height)
 		}
 	}
+	w.listedCount = uint32(r.list.CountItems())
 	w.options.Recorder.CountShares(telemetry.ShareMalformed, max(0, r.arrivedCount-len(r.items)))
 	w.options.Recorder.RecordStage(telemetry.StageCollect, configuration, number)
 }
 
+// CountListedMembers returns the number of members in the latest audit list.
+func (w *Worker) CountListedMembers() uint32 { return w.listedCount }
+
 // listPendingMembers returns the members that await activation and have sent a recent probe.
-func (w *Worker) listPendingMembers(number uint64) (members []uint32) {
+func (w *Worker) listPendingMembers(number uint64) []uint32 {
+	return w.listRecentMembers(number, func(s *Session) bool { return !w.identity.Configuration.Members[s.member].IsActive() })
+}
+
+// listRecentMembers returns the members of the sessions that have submitted shortly before
+// round number and satisfy isIncluded.
+func (w *Worker) listRecentMembers(number uint64, isIncluded func(*Session) bool) (members []uint32) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, session := range w.sessions {
-		if session.arrivalRound+1<<ledger.MaxStrideShift >= number && session.arrivalRound != 0 && !w.identity.Configuration.Members[session.member].IsActive() {
+		if session.arrivalRound+1<<ledger.MaxStrideShift >= number && session.arrivalRound != 0 && isIncluded(session) {
 			members = append(members, session.member)
 		}
 	}

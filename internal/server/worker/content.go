@@ -15,7 +15,7 @@ import (
 // ahead is optional: a member that lacks it at the release gets its stripe then.
 type earlyContent struct {
 	*protocol.EncryptedEntries
-	content *delivery.Content
+	content *sharedContent
 	// keys is nil until the candidate is decided and decrypted.
 	keys   *protocol.EntryKeys
 	isSent bool
@@ -33,9 +33,9 @@ func (w *Worker) HandleEncryptedEntries(encrypted *protocol.EncryptedEntries) {
 	}
 	f.contentRound = encrypted.Round
 	f.contents = appendBounded(f.contents, &earlyContent{
-		EncryptedEntries: encrypted, content: delivery.NewContent(configuration.Parameters, encrypted.Round, encrypted.Entries),
+		EncryptedEntries: encrypted, content: newSharedContent(configuration.Parameters, encrypted.Round, encrypted.Entries),
 	})
-	w.releaseNow()
+	w.releaseFrames(w.options.Clock.Now())
 }
 
 // HandleEntryKeys holds the keys of a candidate until its block is certified.
@@ -52,7 +52,7 @@ func (w *Worker) sendEarlyContents(now time.Time) {
 	for _, early := range w.fanout.contents {
 		if !early.isSent && !now.Before(w.getReleaseTime(early.Round)) {
 			early.isSent = true
-			w.visitRecipients(early.Round, func(session *Session) { session.queueStripe(early.content, early.Round) })
+			w.visitRecipients(early.Round, func(session *Session) { session.queueStripe(early.content, classRegular) })
 		}
 	}
 }

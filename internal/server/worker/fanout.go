@@ -9,7 +9,6 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
-	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -27,9 +26,9 @@ type fanout struct {
 	// contents are oldest first. contentRound is the highest round with a content or a block.
 	contents     []*earlyContent
 	contentRound uint64
-	// queue awaits release, and retained has been released. Both are oldest first.
-	queue, retained []*certifiedBlock
-	stripes         stripeQueue
+	// queue awaits release, oldest first.
+	queue   []*certifiedBlock
+	stripes stripeQueue
 	// reportedRound is the highest round whose outcome members have been sent.
 	reportedRound uint64
 	// lateAudits finished after their round's report and before the next one.
@@ -40,7 +39,7 @@ type fanout struct {
 type certifiedBlock struct {
 	round, height uint64
 	releaseTime   time.Time
-	content       *delivery.Content
+	content       *sharedContent
 	// announcement has the keys, and shortAnnouncement does not.
 	announcement, shortAnnouncement []byte
 }
@@ -67,26 +66,12 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	if early := w.fanout.takeContent(block); early != nil {
 		next.content, announcement.IsEncrypted, announcement.Keys = early.content, true, early.keys.Keys
 	} else {
-		next.content = delivery.NewContent(parameters, header.Round, must.Get(block.MarshalBinary()))
+		next.content = newSharedContent(parameters, header.Round, must.Get(block.MarshalBinary()))
 	}
 	announcement.ContentID = next.content.ID
 	next.announcement = announcement.Encode(parameters.GetAttemptCount())
 	w.fanout.queue = appendBounded(w.fanout.queue, next)
-	w.releaseNow()
-}
-
-// releaseNow is releaseFrames between two calls of Tick.
-func (w *Worker) releaseNow() {
 	w.releaseFrames(w.options.Clock.Now())
-	if w.fanout.stripes.isActive() && w.options.RequestTick != nil {
-		w.options.RequestTick()
-	}
-}
-
-// ReserveLink delays stripes by the link time of byteCount bytes for other servers.
-func (w *Worker) ReserveLink(byteCount int) {
-	q := &w.fanout.stripes
-	q.nextTime = min(max(q.nextTime, w.options.Host.Now())+q.link.getDuration(byteCount), w.options.Host.Now()+maxReservation)
 }
 
 // HasQueuedBlocks reports whether a block has yet to be released.
@@ -98,15 +83,17 @@ func (w *Worker) releaseFrames(now time.Time) {
 	f := &w.fanout
 	for len(f.queue) > 0 && !now.Before(f.queue[0].releaseTime) {
 		block := f.queue[0]
+		w.mutex.Lock()
+		w.retained = appendBounded(w.retained, block)
+		w.mutex.Unlock()
 		w.sendSummaries(block)
 		w.options.Recorder.RecordStage(telemetry.StageRelease, w.identity.Configuration, block.round)
-		f.queue, f.retained = slices.Delete(f.queue, 0, 1), appendBounded(f.retained, block)
+		f.queue = slices.Delete(f.queue, 0, 1)
 	}
 	if round := protocol.GetOverdueRound(w.identity.Configuration, now); round > f.reportedRound {
 		w.sendSummaries(&certifiedBlock{round: round, height: w.height})
 	}
 	w.sendEarlyContents(now)
-	f.stripes.sendDueStripes(w.options.Host.Now())
 }
 
 // sendSummaries sends the summary frames of block, and queues the stripes that have not
@@ -115,13 +102,12 @@ func (w *Worker) sendSummaries(block *certifiedBlock) {
 	isReport := block.round > w.fanout.reportedRound
 	w.fanout.reportedRound = max(w.fanout.reportedRound, block.round)
 	w.visitRecipients(block.round, func(session *Session) {
-		session.resendBlocks()
 		report := session.newReport(block.height)
 		if isReport {
 			report.Round, report.Outcome = w.selectOutcome(block.round, session.member)
 			session.isUnanswered = false
 		}
-		session.sendSummary(report, block)
+		session.sendSummary(report, block, classRegular)
 	})
 	if isReport && w.IsRoundUsed(block.round) {
 		w.fanout.lateAudits = nil
@@ -131,6 +117,7 @@ func (w *Worker) sendSummaries(block *certifiedBlock) {
 // visitRecipients calls visit, with the mutex held, for every member that submitted here
 // for round or has a submission without an answer. Those that submitted first have waited longest, and go first.
 func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
+	defer w.startStripes()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	recipients := slices.DeleteFunc(slices.Clone(w.sessions), func(session *Session) bool { return session.arrivalRound < round && !session.isUnanswered })
@@ -140,58 +127,39 @@ func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
 	}
 }
 
-// getLatePartsDuration returns how long the link takes for one round's late parts, if its
-// rate is the same in both directions.
-func (w *Worker) getLatePartsDuration(submitterCount int) time.Duration {
-	link, byteCount := &w.fanout.stripes.link, submitterCount*submission.GetLateSize(w.identity.Configuration.Parameters)
-	return max(link.getDuration(byteCount), link.getUsualDuration(byteCount))
-}
-
 func (s *Session) newReport(height uint64) protocol.Report {
 	w := s.worker
 	return protocol.Report{
 		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
 		PausedGroups: w.pausedGroups, IsNextBlockSigned: w.isNextBlockSigned, IsDuplicate: s.isDuplicate,
-		StrideShift: w.load.requestedShift, LatePartsDuration: w.latePartsDuration,
+		LatePartsDuration: w.latePartsDuration,
 	}
 }
 
-func (s *Session) sendSummary(report protocol.Report, block *certifiedBlock) {
+func (s *Session) sendSummary(report protocol.Report, block *certifiedBlock, class stripeClass) {
 	body := block.shortAnnouncement
 	if s.header.Stripe.Count > 0 && block.content != nil {
 		body = block.announcement
-		s.queueStripe(block.content, block.round)
+		s.queueStripe(block.content, class)
 	}
+	s.worker.ReserveLink(len(body))
 	s.connection.Send(node.Frame{Kind: protocol.KindSummary, Prefix: protocol.EncodeHeader(report), Body: body})
 }
 
-// resendBlocks answers the ResendHeight of the session's latest submission, so that
-// the members of a failed worker need no catch-up connection. A session gets each
-// block this way at most once, and none if it lacks a block that is no longer retained.
-func (s *Session) resendBlocks() {
-	fromHeight, retained := s.header.ResendHeight, s.worker.fanout.retained
-	s.header.ResendHeight = 0
-	if fromHeight == 0 || len(retained) == 0 || fromHeight < retained[0].height {
+// resendBlocks sends the retained blocks from fromHeight, so that the members of a failed
+// worker need no catch-up connection. A session gets each block this way at most once, and
+// none if it lacks a block that is no longer retained.
+func (s *Session) resendBlocks(fromHeight uint64) {
+	s.worker.mutex.Lock()
+	defer s.worker.mutex.Unlock()
+	retained := s.worker.retained
+	if s.worker.identity == nil || len(retained) == 0 || fromHeight < retained[0].height {
 		return
 	}
 	for _, block := range retained {
 		if block.height >= fromHeight && block.height > s.resentHeight {
 			s.resentHeight = block.height
-			s.sendSummary(s.newReport(block.height), block)
+			s.sendSummary(s.newReport(block.height), block, classSurplus)
 		}
 	}
-}
-
-// queueStripe queues the session's stripe of content, unless it has done so before.
-func (s *Session) queueStripe(content *delivery.Content, round uint64) {
-	queued := queuedStripe{content.ID, s.header.Stripe}
-	if queued.stripe.Count > 0 && !slices.Contains(s.queuedStripes, queued) {
-		s.queuedStripes = appendBounded(s.queuedStripes, queued)
-		s.worker.fanout.stripes.addStripe(pendingStripe{connection: s.connection, path: &s.path, content: content, round: round, body: content.EncodeStripe(queued.stripe)})
-	}
-}
-
-type queuedStripe struct {
-	contentID delivery.ContentID
-	stripe    delivery.Stripe
 }

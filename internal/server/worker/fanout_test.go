@@ -85,7 +85,7 @@ func TestRoundHasOneSizeWithAndWithoutEarlyContent(t *testing.T) {
 }
 
 func TestRetainedBlocksAreResentOnce(t *testing.T) {
-	for resendHeight, expected := range map[uint64]string{0: "70", 2: "70", 3: "3456700000", 6: "6700", 7: "70"} {
+	for resendHeight, expected := range map[uint64]string{0: "70", 2: "70", 3: "3456000070", 6: "6070", 7: "70"} {
 		f, header := newFanoutFixture(), protocol.SubmissionHeader{Stripe: delivery.Stripe{Count: 1}, ResendHeight: resendHeight}
 		other, _ := f.openSession(1)
 		for range 6 {

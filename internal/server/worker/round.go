@@ -80,8 +80,8 @@ func (w *Worker) reopenRounds(current uint64) {
 		session.arrivalRound = min(session.arrivalRound, current)
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
-	w.listRound, w.lateRound, w.load = 0, 0, strideRequest{}
-	w.fanout.contents, w.fanout.contentRound, w.fanout.stripes.round = nil, 0, 0
+	w.listRound, w.lateRound = 0, 0
+	w.fanout.contents, w.fanout.contentRound = nil, 0
 }
 
 // eraseRounds erases the shares of rounds that are finished and reported, which

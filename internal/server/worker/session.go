@@ -21,11 +21,15 @@ type Session struct {
 	openTime, shareTime time.Duration
 	// incarnation is that of the latest share.
 	incarnation uint64
-	// Only methods of Worker use path and queuedStripes, the latest stripes for this session.
-	path          pathEstimate
+	// queuedStripes are the latest stripes for this session.
 	queuedStripes []queuedStripe
-	// lateRound was the closed round when a late part last missed its own.
-	lateRound uint64
+	// delayCount is the length of the current run of delays, the latest at delayHeight.
+	delayCount  int
+	delayHeight uint64
+	// isPreferred is true if this worker is the member's first or second choice.
+	isPreferred bool
+	// isLatePartDue belongs to the caller of HandleFrame, and needs no mutex.
+	isLatePartDue bool
 	// resentHeight is the highest block that resendBlocks has sent.
 	resentHeight uint64
 
@@ -46,6 +50,7 @@ func (w *Worker) OpenSession(member uint32, key ledger.PublicKey, connection nod
 	session := &Session{worker: w, connection: connection, member: member, key: key, index: len(w.sessions), openTime: w.options.Host.Now()}
 	w.sessions, w.unconfirmedSessions = append(w.sessions, session), append(w.unconfirmedSessions, session)
 	if w.identity != nil {
+		session.updatePreference()
 		w.sendWelcome(session, w.height, false)
 	}
 	return session
@@ -81,4 +86,10 @@ func (s *Session) Close() {
 	w.sessions[s.index].index = s.index
 	w.sessions[lastIndex] = nil
 	w.sessions = w.sessions[:lastIndex]
+}
+
+func (s *Session) updatePreference() {
+	self := s.worker.identity.Self
+	order := protocol.OrderServers(s.member, s.worker.identity.Configuration, self.Group)
+	s.isPreferred = slices.Index(order, int(self.Index)) < protocol.ConnectionsPerGroup
 }

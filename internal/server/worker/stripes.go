@@ -2,6 +2,7 @@ package worker
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"meridian.example/meridian/internal/node"
@@ -14,73 +15,154 @@ const (
 	burstInterval = 2 * time.Millisecond
 	// maxBurstDuration bounds the link time that a late call makes up for.
 	maxBurstDuration = 4 * burstInterval
-	// maxReservation bounds the time for which messages between servers delay stripes.
+	// maxReservation bounds the time for which more urgent frames delay stripes.
 	maxReservation = 50 * time.Millisecond
+	// linkEfficiency is the share of a link's rate that packet headers and acknowledgments leave.
+	linkEfficiency = 0.92
+)
+
+// stripeClass orders stripes. Each class gets only the link time that the lower ones leave.
+type stripeClass int
+
+const (
+	// classRegular is the load that the link is provisioned for.
+	classRegular stripeClass = iota
+	// classSurplus is whatever members ask for beyond that, after a fault or without a cause.
+	classSurplus
+	classCount
 )
 
 type pendingStripe struct {
 	connection node.Connection
-	path       *pathEstimate
-	content    *delivery.Content
+	content    *sharedContent
 	round      uint64
 	body       []byte
+	queueTime  time.Duration
 }
 
-// stripeQueue spreads stripes over time, in order. Each fits in its connection's congestion
-// window, so TCP would send all at once. The slowest link would drop them, and with them
-// the messages between servers.
+// stripeQueue spreads stripes over time. Each fits in its connection's congestion window,
+// so TCP would send all at once. The link would drop them, and with them the messages
+// between servers. It is safe for concurrent use. All times are monotonic.
 type stripeQueue struct {
-	link    linkEstimate
-	pending []pendingStripe
-	// nextTime is the monotonic time at which pending[0] is due.
+	mutex sync.Mutex
+	// linkRate is in bytes per second, or 0 if there is no link to protect.
+	linkRate float64
+	pending  [classCount][]pendingStripe
+	window   stallWindow
+	// nextTime is when the next stripe is due.
 	nextTime time.Duration
-	// isIdle is true if the latest sendDueStripes left no stripe.
-	isIdle bool
-	// roundByteCount is the size of all stripes of round, the latest one with any.
-	round          uint64
-	roundByteCount int
-	// maxRoundDuration is the time between two used rounds. A round's stripes leave within it
-	// whatever the estimate is, so a wrong estimate cannot starve the members.
-	maxRoundDuration time.Duration
+	// isBusy is true if only the link's rate has ended the latest sendDueStripes.
+	isBusy bool
+	// round is the latest one with a stripe.
+	round uint64
+	// longestWait is that of a regular stripe since the latest takeLongestWait.
+	longestWait time.Duration
 }
 
-func (q *stripeQueue) addStripe(stripe pendingStripe) {
-	if stripe.round > q.round {
-		q.link.beginRound(q.roundByteCount, q.maxRoundDuration)
-		q.round, q.roundByteCount = stripe.round, 0
+func (q *stripeQueue) setLinkRate(linkRate float64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.linkRate = linkRate
+}
+
+// getDuration returns the link time of byteCount bytes. The caller holds the mutex, or is
+// the only one to call setLinkRate.
+func (q *stripeQueue) getDuration(byteCount int) time.Duration {
+	if q.linkRate == 0 {
+		return 0
+	}
+	return time.Duration(float64(byteCount) / (linkEfficiency * q.linkRate) * float64(time.Second))
+}
+
+func (q *stripeQueue) addStripe(class stripeClass, stripe pendingStripe) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if class == classRegular && stripe.round != q.round || stripe.round > q.round {
 		// Members hold a bounded number of announcements, so older stripes are of no use.
-		q.pending = slices.DeleteFunc(q.pending, func(old pendingStripe) bool { return old.round+delivery.MaxPendingCount < stripe.round })
+		q.round = stripe.round
+		q.deleteStripes(func(old pendingStripe) bool { return old.round+delivery.MaxPendingCount < stripe.round })
 	}
-	if stripe.round == q.round {
-		q.roundByteCount += len(stripe.body)
-	}
-	q.pending = append(q.pending, stripe)
+	q.pending[class] = append(q.pending[class], stripe)
 }
 
 // dropContent removes the stripes of a candidate that was not decided.
-func (q *stripeQueue) dropContent(content *delivery.Content) {
-	q.pending = slices.DeleteFunc(q.pending, func(stripe pendingStripe) bool { return stripe.content == content })
+func (q *stripeQueue) dropContent(content *sharedContent) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.deleteStripes(func(stripe pendingStripe) bool { return stripe.content == content })
 }
 
-// getRoundDuration returns how long the stripes of one round occupy the link.
-func (q *stripeQueue) getRoundDuration() time.Duration { return q.link.getDuration(q.roundByteCount) }
+func (q *stripeQueue) deleteStripes(isObsolete func(pendingStripe) bool) {
+	for class := range q.pending {
+		q.pending[class] = slices.DeleteFunc(q.pending[class], isObsolete)
+	}
+}
 
-// sendDueStripes sends the stripes that are due within burstInterval of the monotonic time now.
-func (q *stripeQueue) sendDueStripes(now time.Duration) {
-	q.link.checkDeliveries(now)
-	if q.isIdle {
+// reserveLink delays the stripes by the link time of byteCount other bytes.
+func (q *stripeQueue) reserveLink(byteCount int, now time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.nextTime = max(q.nextTime, min(max(q.nextTime, now)+q.getDuration(byteCount), now+maxReservation))
+}
+
+// sendDueStripes sends the stripes that are due within burstInterval of now, and reports whether any remain.
+func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isBusy {
 		q.nextTime = max(q.nextTime, now)
 	}
 	q.nextTime = max(q.nextTime, now-maxBurstDuration)
-	for len(q.pending) > 0 && q.nextTime <= now+burstInterval {
-		next := q.pending[0]
-		q.pending[0], q.pending = pendingStripe{}, q.pending[1:]
-		q.nextTime += min(q.link.getDuration(len(next.body)), q.maxRoundDuration*time.Duration(len(next.body))/time.Duration(q.roundByteCount))
-		next.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: next.body})
-		q.link.addDelivery(next, now)
+	isOpen := q.window.isOpen(now)
+	for class := range classCount {
+		pending := q.pending[class]
+		for isOpen && len(pending) > 0 && q.nextTime <= now+burstInterval {
+			q.sendStripe(class, pending[0], now)
+			pending[0], pending = pendingStripe{}, pending[1:]
+		}
+		q.pending[class], hasPending = pending, hasPending || len(pending) > 0
 	}
-	q.isIdle = len(q.pending) == 0
+	q.isBusy = isOpen && hasPending
+	return hasPending
 }
 
-// isActive reports whether sendDueStripes must be called again after burstInterval.
-func (q *stripeQueue) isActive() bool { return len(q.pending) > 0 }
+func (q *stripeQueue) sendStripe(class stripeClass, stripe pendingStripe, now time.Duration) {
+	duration := q.getDuration(len(stripe.body))
+	q.nextTime += duration
+	if class == classRegular {
+		q.longestWait = max(q.longestWait, now-stripe.queueTime)
+	}
+	q.window.addStripe(stripe.connection, duration, now)
+	stripe.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: stripe.body})
+}
+
+// takeLongestWait returns the longest time for which a regular stripe has waited since the previous call.
+func (q *stripeQueue) takeLongestWait() (wait time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	wait, q.longestWait = q.longestWait, 0
+	return wait
+}
+
+// SendStripes sends the stripes that are due, and returns the delay until its next call. Unlike
+// the other methods of Worker it is safe for concurrent use, so a busy server does not delay it.
+func (w *Worker) SendStripes() time.Duration {
+	if w.fanout.stripes.sendDueStripes(w.options.Host.Now()) {
+		return burstInterval
+	}
+	return time.Hour
+}
+
+// startStripes follows the queueing of stripes.
+func (w *Worker) startStripes() {
+	if w.options.RequestStripes != nil {
+		w.options.RequestStripes()
+	} else {
+		w.SendStripes()
+	}
+}
+
+// ReserveLink delays stripes by the link time of byteCount more urgent bytes.
+func (w *Worker) ReserveLink(byteCount int) {
+	w.fanout.stripes.reserveLink(byteCount, w.options.Host.Now())
+}

@@ -10,8 +10,8 @@
 //  5. Once the block is certified, send members its header and keys (fanout.go), with
 //     the outcome of their submission (outcome.go).
 //
-// Entries leave at the rate of the link (stripes.go, link.go). A worker that cannot keep
-// up asks for fewer rounds (stride.go).
+// Entries leave at the declared rate of the link (stripes.go), or slower while acknowledgments
+// stall (window.go). The audit list names the members that do not keep up (load.go).
 package worker
 
 import (
@@ -41,10 +41,18 @@ type Options struct {
 	Send     protocol.SendFunc
 	// GetAggregator returns the current aggregator of a group.
 	GetAggregator func(group uint8) (ledger.ServerID, bool)
-	// FanoutRate is the first estimate of the link's rate in bytes per second, or 0 for no pacing.
+	LinkOptions
+}
+
+// LinkOptions describe the link between a server and its members.
+type LinkOptions struct {
+	// FanoutRate is the link's rate in bytes per second, or 0 for no pacing.
 	FanoutRate float64
-	// RequestTick, unless nil, asks for an earlier call of Tick than GetTickDelay did.
-	RequestTick func()
+	// IsRateAssumed means that no operator has declared FanoutRate. The worker then raises it
+	// to the rate that the configuration requires.
+	IsRateAssumed bool
+	// RequestStripes asks for a call of SendStripes. It may be nil if FanoutRate is 0.
+	RequestStripes func()
 }
 
 // Worker serves members. The caller serializes calls of its methods. The methods
@@ -52,13 +60,9 @@ type Options struct {
 type Worker struct {
 	options Options
 	fanout  fanout
-	load    strideRequest
-	// latePartsDuration is that of the latest closed round.
-	latePartsDuration time.Duration
-	// witnessedHeight, pausedGroups and isNextBlockSigned are the arguments of their setters.
-	witnessedHeight   uint64
-	pausedGroups      uint8
-	isNextBlockSigned bool
+	// witnessedHeight is the argument of SetWitnessedHeight.
+	witnessedHeight uint64
+	listedCount     uint32
 
 	// mutex guards the fields below against sessions. Methods of Worker may read
 	// identity, height and closedRound without it, since only they write them.
@@ -83,16 +87,18 @@ type Worker struct {
 	listRound uint64
 	// lateRound is the latest round for which an early part arrived between the close and the deadline.
 	lateRound uint64
-	// lateCount is the number of members that have missed a round since the latest audit list.
-	lateCount int
+	// latePartsDuration is the link time of the late parts of the latest closed round.
+	latePartsDuration time.Duration
+	// pausedGroups and isNextBlockSigned are the arguments of SetLedgerState.
+	pausedGroups      uint8
+	isNextBlockSigned bool
+	// retained are the latest released blocks, oldest first.
+	retained []*certifiedBlock
 }
 
 // New returns a worker that serves nobody until Configure is called.
 func New(options Options) *Worker {
-	return &Worker{
-		options: options, fanout: fanout{stripes: stripeQueue{link: linkEstimate{rate: options.FanoutRate}}},
-		submitters: map[uint32]*Session{}, rounds: map[uint64]*round{},
-	}
+	return &Worker{options: options, submitters: map[uint32]*Session{}, rounds: map[uint64]*round{}}
 }
 
 // SetWitnessedHeight records that a certificate for height has been verified. Members up
@@ -101,6 +107,8 @@ func (w *Worker) SetWitnessedHeight(height uint64) { w.witnessedHeight = height 
 
 // SetLedgerState sets the fields of those names in later instances of protocol.Report.
 func (w *Worker) SetLedgerState(pausedGroups uint8, isNextBlockSigned bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.pausedGroups, w.isNextBlockSigned = pausedGroups, isNextBlockSigned
 }
 
@@ -125,7 +133,10 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 		return
 	}
 	parameters := identity.Configuration.Parameters
-	w.fanout.stripes.maxRoundDuration = parameters.RoundDuration
+	w.configureLink()
+	for _, session := range w.sessions {
+		session.updatePreference()
+	}
 	earlySize := submission.GetEarlySize(parameters, submission.GetMaxDecoyCount(identity.Configuration))
 	w.maxPartSize = max(w.maxPartSize, earlySize, submission.GetLateSize(parameters))
 	if previous == nil || previous.Self.Group != identity.Self.Group {
@@ -170,9 +181,6 @@ func (w *Worker) GetTickDelay(maxDelay time.Duration) time.Duration {
 	delay := min(maxDelay,
 		protocol.GetDelayUntilPhase(configuration, now, parameters.ReleaseOffset),
 		protocol.GetDelayUntilPhase(configuration, now, protocol.GetReportDeadline(parameters)))
-	if w.fanout.stripes.isActive() {
-		delay = min(delay, burstInterval)
-	}
 	if r := w.findRound(number); number > w.closedRound || number == w.listRound && r != nil && r.listSignatures == nil {
 		earliestClose := configuration.RoundStart(number).Add(min(parameters.SendWindow+parameters.ReleaseInterval, parameters.SubmissionDeadline))
 		delay = min(delay, max(earliestClose.Sub(now), closeCheckInterval))

@@ -1,0 +1,135 @@
+package public
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/ledger"
+)
+
+// minAbsentCount is the number of absent members up to which participation is always normal.
+const minAbsentCount = 8
+
+// headerHistory is what the latest certified headers say about the coming rounds. It is immutable.
+type headerHistory struct {
+	// latest has the newest header first. Elements before the first header are zero.
+	latest   [admission.HistoryLength]headerDigest
+	schedule admission.Schedule
+}
+
+type headerDigest struct {
+	height, round    uint64
+	participantCount int
+}
+
+func (h headerHistory) appendHeader(header *ledger.Header) headerHistory {
+	copy(h.latest[1:], h.latest[:])
+	h.latest[0], h.schedule = headerDigest{header.Height, header.Round, int(header.ParticipantCount)}, h.schedule.Append(header)
+	return h
+}
+
+func (h *headerHistory) isRoundUsed(round uint64) bool {
+	limits, _ := h.schedule.GetLimits(round)
+	return limits.IsUsed(round)
+}
+
+// findUsedRound returns the first used round after round.
+func (h *headerHistory) findUsedRound(round uint64) uint64 {
+	next := round + 1
+	for !h.isRoundUsed(next) {
+		next++
+	}
+	return next
+}
+
+// getAdmission returns the limits for round. A member whose headers are too old to
+// know the allowance declares one write, which is always within it.
+func (h *headerHistory) getAdmission(round uint64, parameters ledger.Parameters) ledger.Admission {
+	inForce, isKnown := h.schedule.GetLimits(round)
+	limits := inForce.GetAdmission()
+	if !isKnown {
+		limits.Allowance = 1
+	}
+	limits.Allowance = min(limits.Allowance, uint8(parameters.WriteCount))
+	return limits
+}
+
+// checkParticipation reports whether round has a recent block, and whether that has at least
+// seven eighths of the participants of the largest recent one.
+func (h *headerHistory) checkParticipation(round uint64) (hasBlock, isNormal bool) {
+	count, maxCount := 0, 0
+	for _, header := range h.latest {
+		maxCount = max(maxCount, header.participantCount)
+		if header.round == round {
+			hasBlock, count = true, header.participantCount
+		}
+	}
+	return hasBlock, maxCount-count <= max(minAbsentCount, maxCount/8)
+}
+
+// headerFollower extends the chain's headers by those of blocks whose contents have not arrived.
+// Every group sends each header, so a slow or withheld content does not stop the member's writing.
+// Nothing is saved, read or claimed because of these headers: only their blocks show the entries.
+type headerFollower struct {
+	// ahead is of use only while it is above the chain's tip.
+	ahead atomic.Pointer[headerHistory]
+
+	mutex sync.Mutex
+	// unverified[g] are the latest headers from group g.
+	unverified [ledger.GroupCount][]*ledger.Summary
+}
+
+func (f *headerFollower) addHeader(group uint8, block *ledger.Summary) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	queue := f.unverified[group]
+	f.unverified[group] = append(slices.Delete(queue, 0, max(0, len(queue)+1-maxTipLag)), block)
+}
+
+// takeHeader removes and returns an unverified header of height, or returns nil.
+func (f *headerFollower) takeHeader(height uint64) *ledger.Summary {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for group, queue := range f.unverified {
+		if index := slices.IndexFunc(queue, func(block *ledger.Summary) bool { return block.Header.Height == height }); index >= 0 {
+			block := queue[index]
+			f.unverified[group] = slices.Delete(queue, index, index+1)
+			return block
+		}
+	}
+	return nil
+}
+
+// getHeaders returns the longest verified history that includes the tip of state.
+func (f *headerFollower) getHeaders(state *chainState) *headerHistory {
+	if ahead := f.ahead.Load(); ahead != nil && ahead.latest[0].height > state.tip.Height {
+		return ahead
+	}
+	return &state.headers
+}
+
+// advance verifies the headers that follow those of getHeaders, and reports whether there were any.
+// It stops before a void, spoiled or changing round, to which the writer must react first, and
+// the writer follows only whole blocks. Calls are sequential.
+func (f *headerFollower) advance(state *chainState) (hasAdvanced bool) {
+	for {
+		headers := f.getHeaders(state)
+		height, round := max(headers.latest[0].height, state.tip.Height), max(headers.latest[0].round, state.tip.Round)
+		if height >= state.tip.Height+maxTipLag {
+			return hasAdvanced
+		}
+		next := f.takeHeader(height + 1)
+		if next == nil {
+			return hasAdvanced
+		}
+		if next.Header.Round != headers.findUsedRound(round) || next.Header.Table != ledger.TableDecoded || next.Header.HasChange() {
+			continue
+		}
+		if _, err := state.tip.SkipTo(&ledger.Checkpoint{Header: next.Header, Certificate: next.Certificate}); err == nil {
+			f.ahead.Store(new(headers.appendHeader(&next.Header)))
+			hasAdvanced = true
+		}
+	}
+}
