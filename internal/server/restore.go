@@ -32,10 +32,6 @@ type restoration struct {
 	missingHeight uint64
 	nextQueryTime time.Duration
 	isActive      bool
-	// endsWithChange is true if the last missing block has a change. Certificates above that cannot
-	// be verified before it, so the server then waits for the members' next proofs until proofDeadline.
-	endsWithChange bool
-	proofDeadline  time.Duration
 	// earlyBlocks are certified blocks that await their predecessors, by height.
 	earlyBlocks map[uint64]*ledger.Block
 	random      *rand.Rand
@@ -63,14 +59,9 @@ func (s *Server) updateRestoration(now time.Duration) {
 			s.recorder.ClearAlarm(telemetry.AlarmMissingBlocks)
 			clear(r.earlyBlocks)
 		}
-		if r.isActive && r.endsWithChange {
-			r.proofDeadline = now + (1<<ledger.MaxStrideShift+1)*s.tip.Configuration.Parameters.RoundDuration
-		}
 		r.missingHeight, r.isActive = 0, false
 		return
 	}
-	witnessed := s.monitor.GetWitnessed()
-	r.endsWithChange = witnessed != nil && witnessed.Header.HasChange()
 	if !r.isActive && r.missingHeight != firstHeight {
 		r.missingHeight, r.nextQueryTime = firstHeight, now+restoreDelay
 	}
@@ -139,7 +130,7 @@ func (s *Server) forwardUpload(body []byte) {
 // restoreBlock verifies an uploaded block without the mutex, and applies it once its
 // predecessors are. It ignores the blocks of later configurations, which are queried again.
 func (s *Server) restoreBlock(block *ledger.Block) error {
-	tip, header := s.GetStatus().Tip, witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate}
+	tip, header := s.GetStatus().Tip, witness.NewCertifiedHeader(block)
 	height, maxHeight := block.Header.Height, tip.Height+2*maxQueryCount*countUploadBlocks(tip.Configuration)
 	if height <= tip.Height || height > maxHeight || block.Header.ConfigurationHash != tip.Configuration.Hash() {
 		return nil

@@ -109,14 +109,14 @@ func (s *Server) updateReadiness() {
 	if !isInRounds || isQuorumLost {
 		s.supervision.stallTime = now
 	}
-	isCurrent := s.evidence.fork == nil && !s.restoration.isActive && now >= s.restoration.proofDeadline && s.getKnownHeight() <= s.tip.Height+maxReadyLag
+	isCurrent := s.checkWitnesses() && s.evidence.fork == nil && !s.restoration.isActive && s.getKnownHeight() <= s.tip.Height+maxReadyLag
 	s.supervision.pausedGroups = s.detector.GetGroupsWithoutQuorum()
 	if !isCurrent {
 		s.supervision.pausedGroups |= 1 << s.identity.Self.Group
 	}
 	// maxReadyLag only keeps a server ready.
 	hasCaughtUp := wasReady || !s.isSuspended() && s.getKnownHeight() <= s.tip.Height+1
-	s.isReady = s.checkWitnesses() && isInRounds && isCurrent && hasCaughtUp && (s.replica == nil || s.replica.HasIntactState())
+	s.isReady = isInRounds && isCurrent && hasCaughtUp && (s.replica == nil || s.replica.HasIntactState())
 	if s.isReady != wasReady {
 		s.recorder.Logger.Info("readiness changed", "ready", s.isReady, "height", s.tip.Height)
 	}

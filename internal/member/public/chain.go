@@ -114,8 +114,7 @@ func (s *chainState) extend(tip ledger.Tip, header *ledger.Header) *chainState {
 
 // addBlock verifies block if it follows the tip or is the first of the gap. It ignores other heights.
 func (c *chain) addBlock(block *ledger.Block) error {
-	c.checkDivergence(block)
-	c.witness.CheckHeader(witness.CertifiedHeader{Header: block.Header, Certificate: block.Certificate})
+	c.witness.CheckHeader(witness.NewCertifiedHeader(block))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.getState().tip
@@ -128,6 +127,7 @@ func (c *chain) addBlock(block *ledger.Block) error {
 	}
 	tip, summary, err := previous.ExtendAndSummarize(block)
 	if err != nil {
+		c.recordDivergence(block)
 		return err
 	}
 	if next := (verifiedBlock{tip: tip, summary: summary, block: block}); isNew {
@@ -142,7 +142,7 @@ func (c *chain) addBlock(block *ledger.Block) error {
 
 // advanceTip publishes next, the successor of the tip. The caller holds the mutex.
 func (c *chain) advanceTip(next verifiedBlock) {
-	c.witness.Advance(next.tip, witness.CertifiedHeader{Header: next.block.Header, Certificate: next.block.Certificate})
+	c.witness.Advance(next.tip, witness.NewCertifiedHeader(next.block))
 	state := c.getState().extend(next.tip, &next.block.Header)
 	keptCount := int(min(max(next.tip.Height-c.getStoreHeight(), minSummaryCount), maxSummaryCount)) - 1
 	state.summaries = append(slices.Clip(state.summaries[max(0, len(state.summaries)-keptCount):]), next.summary)

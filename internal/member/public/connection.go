@@ -250,7 +250,8 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	sendTime, state := l.history.submissions[index].sendTime, &l.reports[c.group]
 	holdDuration := min(max(time.Duration(report.SendTime-report.ArrivalTime), 0), l.host.Now()-sendTime.monotonic, l.pool.getRoundDuration())
 	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
-	if c.isConfirmed && report.PausedGroups&(1<<c.group) == 0 {
+	// This needs no second welcome, which does not come during a pause.
+	if report.PausedGroups&(1<<c.group) == 0 {
 		signedHeight := report.Height
 		if report.IsNextBlockSigned {
 			signedHeight++

@@ -19,7 +19,9 @@ const (
 	boundLifetimeMargin = 2 * time.Second
 	// boundCount is the number of bounds kept per group. The store lags the newest ones.
 	boundCount = 4
-	allGroups  = 1<<ledger.GroupCount - 1
+	// maxTransitCount is the number of certified blocks that a node may lack while they arrive.
+	maxTransitCount = 2
+	allGroups       = 1<<ledger.GroupCount - 1
 )
 
 // instant is a reading of both local clocks. The monotonic one stops while the machine is
@@ -72,14 +74,38 @@ func (r *groupReport) addBound(bound heightBound, storeHeight uint64) {
 	shifted[0] = bound
 }
 
-// ReadBarrier is the instant from which a reader expects to see every saved block.
-// The zero value accepts a delay of a few rounds, and the lack of a block whose certification a pause has interrupted.
+// ReadBarrier is the instant from which a reader expects to see every saved block. The zero
+// value accepts the lack of blocks that are in transit, and of one whose certification a pause
+// has interrupted.
 type ReadBarrier struct{ time time.Duration }
 
-// isConfirmed reports whether a chain of height had every block at minTime or later, and at
-// most lifetime before now. Two groups must say so, so that one can neither cause nor prevent
-// it. One suffices if the others have no quorum by its report, and state no bound themselves.
-func (r *groupReports) isConfirmed(height uint64, minTime, lifetime time.Duration, now instant) bool {
+// heightQuery asks whether a chain of height is current. Its times are monotonic.
+type heightQuery struct {
+	height uint64
+	// barrierTime is that of a ReadBarrier.
+	barrierTime time.Duration
+	// A bound from before resumeTime confirms nothing, because the node has not listened since.
+	resumeTime time.Duration
+	// A group that has stated no bound since overdueTime confirms nothing, because it is cut off.
+	overdueTime time.Duration
+}
+
+// confirmsHeight reports whether bound, which is one of r.bounds, answers query with yes.
+func (r *groupReport) confirmsHeight(bound heightBound, query heightQuery) bool {
+	newest := r.bounds[0]
+	if newest.time.monotonic < query.overdueTime || newest.knownHeight > query.height+maxTransitCount || bound.time.monotonic < query.resumeTime {
+		return false
+	}
+	if query.barrierTime == 0 {
+		return bound.knownHeight <= query.height
+	}
+	return bound.height <= query.height && bound.time.monotonic >= query.barrierTime
+}
+
+// isConfirmed answers query from the bounds that are at most lifetime old. Two groups must
+// confirm it, so that one can neither cause nor prevent the result. One suffices if the others
+// have no quorum by its report, and state no bound themselves.
+func (r *groupReports) isConfirmed(query heightQuery, lifetime time.Duration, now instant) bool {
 	var stating, confirming, paused uint8
 	for group := range r {
 		for _, bound := range r[group].bounds {
@@ -87,7 +113,7 @@ func (r *groupReports) isConfirmed(height uint64, minTime, lifetime time.Duratio
 				continue
 			}
 			stating |= 1 << group
-			if bound.height <= height && bound.time.monotonic >= minTime || bound.knownHeight <= height && minTime == 0 {
+			if r[group].confirmsHeight(bound, query) {
 				confirming, paused = confirming|1<<group, r[group].pausedGroups
 			}
 		}
@@ -126,10 +152,10 @@ func (s *chainState) getBoundLifetime() time.Duration {
 
 // GetCurrentTip returns the verified tip. The error matches mailbox.ErrBehind unless the
 // groups have confirmed within the last few rounds that no later block exists, which they
-// also do while the ledger is paused.
+// also do while the ledger is paused. A failover between workers does not cause that error.
 func (n *Node) GetCurrentTip() (ledger.Tip, error) {
 	state := n.chain.getState()
-	return state.tip, n.checkHeight(state, state.tip.Height, 0)
+	return state.tip, n.checkHeight(state, heightQuery{height: state.tip.Height})
 }
 
 // NewReadBarrier returns the barrier of a read that starts now.
@@ -137,15 +163,15 @@ func (n *Node) NewReadBarrier() ReadBarrier {
 	return ReadBarrier{time: n.options.Host.Now()}
 }
 
-// CheckCaughtUp is GetCurrentTip for the store. It also fails unless the store has every
-// block that was released before barrier.
+// CheckCaughtUp is GetCurrentTip for the store. It also fails if the groups' reports are
+// overdue, or if the store lacks a block that was released before barrier.
 func (n *Node) CheckCaughtUp(barrier ReadBarrier) error {
 	state, storeTip := n.chain.getState(), n.chain.storeTip.Load()
 	// The round is computed now, because the clock may have been corrected since the barrier.
 	if barrier.time != 0 && n.links.state.Load().isClockConfirmed && storeTip.Round >= n.getReleasedRound(state, n.options.Host.Now()-barrier.time) {
 		barrier.time = 0
 	}
-	return n.checkHeight(state, storeTip.Height, barrier.time)
+	return n.checkHeight(state, heightQuery{height: storeTip.Height, barrierTime: barrier.time, overdueTime: n.getOverdueSendTime(state, n.options.Host.Now())})
 }
 
 // getReleasedRound returns the latest round whose block another member can have had age ago.
@@ -153,15 +179,16 @@ func (n *Node) getReleasedRound(state *chainState, age time.Duration) uint64 {
 	return state.tip.Configuration.RoundAt(n.clock.Now().Add(-age - n.GetReplyDelay()))
 }
 
-func (n *Node) checkHeight(state *chainState, height uint64, minTime time.Duration) error {
+func (n *Node) checkHeight(state *chainState, query heightQuery) error {
 	if fork := n.chain.witness.GetFork(); fork != nil {
 		return fmt.Errorf("%w: %s", mailbox.ErrBehind, fork)
 	}
-	links := n.links.state.Load()
-	if links.reports.isConfirmed(height, minTime, state.getBoundLifetime(), readInstant(n.options.Host)) {
+	links, now := n.links.state.Load(), readInstant(n.options.Host)
+	query.resumeTime = n.getResumeTime(state, now.monotonic)
+	if links.reports.isConfirmed(query, state.getBoundLifetime(), now) {
 		return nil
 	}
-	return fmt.Errorf("%w: %s", mailbox.ErrBehind, links.describeLag(state, height))
+	return fmt.Errorf("%w: %s", mailbox.ErrBehind, links.describeLag(state, query.height))
 }
 
 func (s *linkState) describeLag(state *chainState, height uint64) string {

@@ -42,6 +42,7 @@ func (s *fixture) skipRounds(roundCount int) {
 func TestNodeThatFellBehindAnswersOnlyOnceItHasCaughtUp(t *testing.T) {
 	for name, fallBehind := range map[string]func(*fixture){
 		"frozen process": func(s *fixture) { s.skipRounds(60) },
+		"short freeze":   func(s *fixture) { s.skipRounds(2) },
 		"stopped disk":   func(s *fixture) { s.skipRounds(60); s.startNode(s.options.Keys[0]) },
 		"one block":      func(s *fixture) { s.skipRounds(2); s.startNode(s.options.Keys[0]) },
 		"empty disk":     func(s *fixture) { s.disk = memfs.New(2); s.startNode(s.options.Keys[0]) },
@@ -119,7 +120,7 @@ func TestOneGroupNeitherPreventsNorCausesCatchingUp(t *testing.T) {
 
 func TestReadBarrierWaitsForTheLatestRound(t *testing.T) {
 	s := newCurrentFixture(t)
-	s.skipRounds(2)
+	s.runUntilHeight(s.Ledger.Tip.Height+maxTransitCount, func() {})
 	barrier := s.NewReadBarrier()
 	s.requireCaughtUp(true)
 	testutil.RequireErrorContains(t, s.CheckCaughtUp(barrier), mailbox.ErrBehind.Error())
@@ -143,4 +144,60 @@ func TestPauseAfterSigningStopsReadsButNotSealing(t *testing.T) {
 	s.PausedGroups, s.Groups[1].IsSilent = 0, false
 	s.runRounds(3)
 	testutil.RequireSuccess(t, s.CheckCaughtUp(barrier))
+}
+
+// measureStaleTime returns how long the node goes on reporting that it has caught up without savedHeight.
+func (s *fixture) measureStaleTime(savedHeight uint64) time.Duration {
+	const step = 10 * time.Millisecond
+	startTime := s.Host.Elapsed
+	for s.CheckCaughtUp(ReadBarrier{}) == nil && s.Store().Tip().Height < savedHeight {
+		s.RunTick(func() (time.Duration, error) {
+			delay, err := s.Tick()
+			return min(delay, step), err
+		})
+		s.processIgnoringErrors()
+	}
+	return s.Host.Elapsed - startTime
+}
+
+// Neither clock of a virtual machine need advance while it is paused, so only the network shows the pause.
+func TestMachineThatResumesWithOldClocksNoticesAtItsNextSubmission(t *testing.T) {
+	for isSilent, maxStaleTime := range map[bool]time.Duration{false: 1100 * time.Millisecond, true: 2400 * time.Millisecond} {
+		s := newCurrentFixture(t)
+		for range 60 {
+			s.CertifyRound(s.Ledger.Tip.Round + 1)
+		}
+		s.WithholdsGap, s.Groups = true, [...]membertest.Group{{IsSilent: isSilent}, {IsSilent: isSilent}, {IsSilent: isSilent}}
+		if staleTime := s.measureStaleTime(s.Ledger.Tip.Height); staleTime > maxStaleTime {
+			t.Errorf("with isSilent = %t, the node claimed to have caught up for %v, expected at most %v", isSilent, staleTime, maxStaleTime)
+		}
+	}
+}
+
+func TestDistantMemberStaysCaughtUpThroughAVoidRound(t *testing.T) {
+	const roundTripTime = 250 * time.Millisecond
+	s := newCurrentFixture(t)
+	s.Groups = [...]membertest.Group{{IsSilent: true}, {IsSilent: true}, {IsSilent: true}}
+	for sentCount := s.GetHealth().SentRoundCount; s.GetHealth().SentRoundCount == sentCount; {
+		s.RunTick(s.Tick)
+	}
+	sendTime := s.links.history.listLatest(1)[0].sendTime.monotonic
+	s.measureStaleTime(s.Ledger.Tip.Height + 1)
+	if fillerDelay := protocol.GetReportDeadline(s.Ledger.Tip.Configuration.Parameters) + roundTripTime; s.Host.Elapsed-sendTime <= fillerDelay {
+		t.Errorf("the node waited %v for the reports, expected more than %v", s.Host.Elapsed-sendTime, fillerDelay)
+	}
+	_, err := s.GetCurrentTip()
+	testutil.RequireSuccess(t, err)
+}
+
+func TestReportsConfirmTheHeightWithoutASecondWelcome(t *testing.T) {
+	s := newCurrentFixture(t)
+	s.PausedGroups, s.Groups[1].IsSilent = 0b010, true
+	for _, dialed := range s.Host.Dialed {
+		if c, isWorker := dialed.Handler.(*connection); isWorker {
+			c.isConfirmed = false
+		}
+	}
+	s.runRounds(10)
+	s.requireCaughtUp(true)
 }

@@ -49,14 +49,15 @@ type Options struct {
 
 // Node is the public half of a member. It is passive, and safe for concurrent use.
 type Node struct {
-	options Options
-	clock   *clock.Clock
-	chain   *chain
-	links   *links
-	sender  *sender
+	options  Options
+	clock    *clock.Clock
+	chain    *chain
+	links    *links
+	sender   *sender
+	activity activityLog
 	// fetcher gets the blocks above the tip, and backfiller those below it.
 	fetcher    *catchup.Fetcher
-	backfiller *catchup.Backfiller
+	backfiller *gapFetcher
 	// viewMutex keeps an older view from replacing a newer one.
 	viewMutex sync.Mutex
 	// ledgerMutex serializes ProcessLedger and Close.
@@ -94,9 +95,7 @@ func Open(options Options) (*Node, error) {
 		ListResponsive: n.links.listResponsiveReplicas,
 		CanHedge:       func() bool { return !n.chain.getState().identity.isNewestKey },
 	})
-	n.backfiller = catchup.NewBackfiller(catchup.BackfillerOptions{
-		Host: options.Host, Seed: seed, ListResponsive: n.links.listResponsiveReplicas, GetGap: n.chain.getGap, Apply: n.chain.addBlock,
-	})
+	n.backfiller = newGapFetcher(n)
 	n.links.fetcher = n.fetcher
 	n.links.pool.configure(n.chain.getState().identity)
 	n.links.publishState()

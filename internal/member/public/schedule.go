@@ -58,7 +58,8 @@ func getPrepareLead(configuration *ledger.Configuration) time.Duration {
 
 // Tick does the public half's work that is due and returns the delay until the
 // next call. Calls are sequential. An error means that randomness is unavailable.
-func (n *Node) Tick() (time.Duration, error) {
+func (n *Node) Tick() (delay time.Duration, err error) {
+	defer func(startTime time.Duration) { n.recordTick(startTime, delay) }(n.options.Host.Now())
 	s, host, state := n.sender, n.options.Host, n.chain.getState()
 	if s.epoch != state.getEpoch() {
 		n.renumberRounds(state.getEpoch())
