@@ -40,7 +40,7 @@ var defaultMutations = []mutation{
 		"internal/server/replica/recovery.go", "r.recovery.replies.Finish(r.newConsensusOptions(), r.Storage.state.Consensus)", "r.Storage.state.Consensus, true",
 	)),
 	newMutation("member retries early", PropertyRetry, testutil.ReplaceSource(
-		"internal/member/private/writer/chain.go", "\tw.countCollisions()\n", "\tw.endAttempts(func(sent *attempt) bool { return sent.round+2 <= w.view.NextRound })\n",
+		"internal/member/private/writer/chain.go", "\ts.countCollisions()\n", "\ts.endAttempts(func(sent *attempt) bool { return sent.round+2 <= s.view.NextRound })\n",
 	)),
 }
 

@@ -14,8 +14,12 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// maxDelayedBytes is the size of a last segment whose acknowledgment the peer may delay.
-const maxDelayedBytes = 1500
+const (
+	// maxDelayedBytes is the size of a last segment whose acknowledgment the peer may delay.
+	maxDelayedBytes = 1500
+	// minSilentDuration exceeds two retransmission timeouts of a short path.
+	minSilentDuration = 700 * time.Millisecond
+)
 
 // connection is the handler of one connection to a worker. The mutex of links
 // guards its fields.
@@ -70,6 +74,18 @@ func (c *connection) countOverdueAnswers(now time.Duration) int {
 		return 0
 	}
 	return c.unansweredCount
+}
+
+// checkReachability makes the answer overdue at once if the worker's kernel has acknowledged
+// nothing for most of a round, and for longer than the retransmission of a lost segment takes.
+func (c *connection) checkReachability(now, roundDuration time.Duration) {
+	if c.unansweredCount == 0 || now < c.graceEnd {
+		return
+	}
+	state := c.getSendState()
+	if state.PendingBytes > 0 && min(state.SilentDuration, now-c.waitTime) > max(roundDuration*3/4, 3*state.MinRoundTrip, minSilentDuration) {
+		c.answerDeadline, c.isAccepted = min(c.answerDeadline, now), false
+	}
 }
 
 func (c *connection) isResponsive(now time.Duration) bool {

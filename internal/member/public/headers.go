@@ -10,7 +10,8 @@ import (
 )
 
 // minAbsentCount is the number of absent members up to which participation is always normal.
-const minAbsentCount = 8
+// So few members overload no worker by moving to it.
+const minAbsentCount = 16
 
 // headerHistory is what the latest certified headers say about the coming rounds. It is immutable.
 type headerHistory struct {
@@ -56,8 +57,8 @@ func (h *headerHistory) getAdmission(round uint64, parameters ledger.Parameters)
 	return limits
 }
 
-// checkParticipation reports whether round has a recent block, and whether that has at least
-// seven eighths of the participants of the largest recent one.
+// checkParticipation reports whether round has a recent block, and whether it had at least
+// seven eighths of the participants of the largest recent one. A void round has none.
 func (h *headerHistory) checkParticipation(round uint64) (hasBlock, isNormal bool) {
 	count, maxCount := 0, 0
 	for _, header := range h.latest {

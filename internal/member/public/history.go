@@ -30,6 +30,8 @@ type submission struct {
 	sequence uint64
 	// outcome is the union of the groups' reports.
 	outcome protocol.Outcome
+	// unlistedGroups has bit g set if the worker of group g has reported that only its own group lacked the share.
+	unlistedGroups uint8
 }
 
 // trafficTotals counts round frames since the start.
@@ -137,6 +139,9 @@ func (h *submissionHistory) recordOutcome(c *connection, round uint64, outcome p
 	if outcome != protocol.OutcomeAccepted && sent.sequence < sequence {
 		// A change voids the rounds in progress, which is no reason to leave a worker.
 		return nil
+	}
+	if outcome == protocol.BlameGroup(c.group) {
+		sent.unlistedGroups |= 1 << c.group
 	}
 	newBits := outcome &^ sent.outcome
 	sent.outcome |= outcome

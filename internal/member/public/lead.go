@@ -46,18 +46,22 @@ func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstim
 	maxDelay := slices.Max(append([]time.Duration{0}, delays[min(startSampleCount, len(delays)):]...))
 	slices.Sort(delays)
 	usualDelay, isLong := delays[len(delays)-1-len(delays)/leadOutlierInterval], delays[0] >= minLongPathDelay
-	if isLong {
-		// Too few samples show the repeated losses that cost a round.
+	hasLoss := isLong && maxDelay >= 3*delays[0]
+	switch {
+	case hasLoss || isLong && len(h.submissions) < leadSampleCount:
+		// A long path counts as lossy until a full sample shows otherwise.
+		usualDelay = maxLeadFactor * delays[0]
+	case isLong:
 		usualDelay += usualDelay - delays[0]
 	}
 	// No worker closes a round within ReleaseInterval of its send window.
 	lead := min(usualDelay, maxLeadFactor*delays[0]) - parameters.ReleaseInterval
-	return pathEstimate{lead: max(0, min(lead, getMaxLead(parameters))), isLong: isLong, hasLoss: isLong && maxDelay >= 3*delays[0], hasQueue: maxDelay >= delays[0]+parameters.ReleaseInterval}
+	return pathEstimate{lead: max(0, min(lead, getMaxLead(parameters))), isLong: isLong, hasLoss: hasLoss, hasQueue: maxDelay >= delays[0]+parameters.ReleaseInterval}
 }
 
-// getMaxLead is below the half round by which a worker takes a late part ahead.
+// getMaxLead is below the three quarters of a round by which a worker takes a late part ahead.
 func getMaxLead(parameters ledger.Parameters) time.Duration {
-	return parameters.RoundDuration * 48 / 100
+	return parameters.RoundDuration * 70 / 100
 }
 
 func (l *links) estimatePath(parameters ledger.Parameters) pathEstimate {

@@ -17,10 +17,10 @@ func TestSendLeadCoversThePathAndItsRetransmissions(t *testing.T) {
 		"next to a busy server":    {12, 300, 2, 0, false, false},
 		"short path":               {35, 55, 2, 0, false, false},
 		"long path":                {145, 145, 2, 75, true, false},
-		"long path with a stall":   {145, 900, 50, 75, true, true},
+		"long path with a stall":   {145, 900, 50, 575, true, true},
 		"long path with a queue":   {145, 320, 10, 425, true, false},
-		"long path with loss":      {145, 420, 10, 480, true, true},
-		"longer than a half round": {420, 1500, 10, 480, true, true},
+		"long path with loss":      {145, 420, 10, 575, true, true},
+		"longer than a half round": {420, 1500, 10, 700, true, true},
 	} {
 		var history submissionHistory
 		for index := range time.Duration(historyRounds) {

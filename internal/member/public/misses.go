@@ -1,6 +1,7 @@
 package public
 
 import (
+	"math/bits"
 	"slices"
 
 	"meridian.example/meridian/internal/protocol"
@@ -11,22 +12,39 @@ import (
 // many members, this one included. The number depends on the member's key.
 const minSharedMissCount, maxSharedMissCount = 2, 4
 
-// judgeMisses acts on the misses whose rounds the headers have reached. A void round, or one
-// that lacked many members, is more likely overload than exclusion. If all members left their
-// workers after it, they would overload the next ones. The caller holds the mutex.
+// judgeMisses leaves the workers that may have excluded the member. The caller holds the mutex.
 func (l *links) judgeMisses(state *chainState) {
-	headers := l.headers.getHeaders(state)
-	for _, workers := range l.pool.workers {
-		for _, w := range workers {
-			w.blamedRounds = slices.DeleteFunc(w.blamedRounds, func(round uint64) bool {
-				hasBlock, isNormal := headers.checkParticipation(round)
-				if hasBlock && (isNormal || w.countSharedMiss()) {
-					w.recordMiss(l.host.Now(), l.pool.getRoundDuration())
-				}
-				return round <= headers.latest[0].round
-			})
-		}
+	for _, w := range slices.Concat(l.pool.workers[:]...) {
+		w.blamedRounds = slices.DeleteFunc(w.blamedRounds, func(round uint64) bool {
+			isSuspect, isFinal := l.judgeMiss(w, round, l.headers.getHeaders(state))
+			if isSuspect {
+				w.recordMiss(l.host.Now(), l.pool.getRoundDuration())
+			}
+			return isFinal
+		})
 	}
+}
+
+// judgeMiss reports whether the miss in round is a reason to leave w, and whether that is known yet.
+// A void round, or one that lacked many members, is more likely overload than exclusion. If all
+// members left their workers after it, they would overload the next ones.
+func (l *links) judgeMiss(w *workerRecord, round uint64, headers *headerHistory) (isSuspect, isFinal bool) {
+	index, isFound := l.history.findRound(round)
+	if !isFound {
+		return false, true
+	}
+	sent := &l.history.submissions[index]
+	hasBlock, isNormal := headers.checkParticipation(round)
+	isFinal = round <= headers.latest[0].round
+	switch {
+	case sent.outcome&protocol.OutcomeAccepted != 0:
+		// The groups contradict each other.
+		return true, true
+	case bits.OnesCount8(sent.unlistedGroups) > 1 && (!hasBlock || index > 0 && l.history.submissions[index-1].IsAccepted):
+		// The member itself was late, once or together with all others.
+		return false, isFinal
+	}
+	return isFinal && isNormal || hasBlock && w.countSharedMiss(), isFinal
 }
 
 // recordBlame notes that a report blames w for a miss in round. The second recent miss raises an

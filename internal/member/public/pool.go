@@ -124,9 +124,12 @@ func (p *workerPool) replaceConnections(now time.Duration, dial func(w *workerRe
 			p.closeIfSilent(w, now)
 		}
 		selected := selectConnected(workers, now)
-		// A working connection is given up only once its replacement is ready.
+		// A working connection is given up only once its replacement is ready, and has taken over.
 		if !slices.ContainsFunc(selected, func(w *workerRecord) bool { return w.failureCount == 0 && !w.isReady() }) {
-			closeOthers(workers, selected)
+			busy := slices.DeleteFunc(slices.Clone(workers), func(w *workerRecord) bool {
+				return !w.isReady() || w.missLevel >= disconnectMissLevel || w.connection.unansweredCount == 0 && p.isIdleAt(w.connection, now)
+			})
+			closeOthers(workers, append(busy, selected...))
 		}
 		isStandbyDeferred := now < p.standbyDialTimes[group] && hasHealthyConnection(workers, now)
 		for _, w := range selected {

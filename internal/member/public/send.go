@@ -1,6 +1,7 @@
 package public
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/node"
@@ -12,6 +13,8 @@ const (
 	// After a failover, the new worker's reports may be graceDelayRounds later, for graceRounds. When
 	// all servers are slow, a member thus repeats its early part once, and not in every round.
 	graceRounds, graceDelayRounds = 16, 2
+	// maxReturnDelay is the longest one-way delay of a report.
+	maxReturnDelay = 400 * time.Millisecond
 )
 
 func (r *roundShares) newFrame(kind node.Kind, header protocol.SubmissionHeader, part []byte) node.Frame {
@@ -34,10 +37,20 @@ func (r *roundShares) sendEarlyPart(c *connection) {
 	}
 }
 
+// reviewWorkers precedes the choice of the workers for a part.
+func (l *links) reviewWorkers() {
+	l.judgeMisses(l.chain.getState())
+	for _, w := range slices.Concat(l.pool.workers[:]...) {
+		if w.isReady() {
+			w.connection.checkReachability(l.host.Now(), l.pool.getRoundDuration())
+		}
+	}
+}
+
 func (l *links) sendEarlyParts(r *roundShares) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.judgeMisses(l.chain.getState())
+	l.reviewWorkers()
 	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
 		if w != nil {
 			r.sendEarlyPart(w.connection)
@@ -55,7 +68,7 @@ func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstima
 
 // selectLateWorkers returns the worker of each group that gets the late part of r, or nil.
 func (l *links) selectLateWorkers(r *roundShares, path pathEstimate, now time.Duration) [ledger.GroupCount]*workerRecord {
-	l.judgeMisses(l.chain.getState())
+	l.reviewWorkers()
 	workers, roundDuration := l.pool.selectActiveWorkers(now), l.pool.getRoundDuration()
 	for group, c := range r.earlyConnections {
 		switch {
@@ -88,7 +101,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 		}
 		c.recordBacklog(path)
 		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, now)
-		c.answerDeadline = c.waitTime + 2*lead + protocol.GetReportDeadline(configuration.Parameters)
+		c.answerDeadline = c.waitTime + lead + min(lead, maxReturnDelay) + protocol.GetReportDeadline(configuration.Parameters)
 		if now < c.graceEnd {
 			c.answerDeadline += graceDelayRounds * configuration.Parameters.RoundDuration
 		}
@@ -107,6 +120,9 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 		}
 	}
 	l.stripes.requested, l.stripes.hasMissed = request, false
+	if !slices.Contains(sent.workers[:], nil) {
+		l.stall.submissionCount++
+	}
 	sent.UploadBytes = r.uploadBytes
 	l.history.addSubmission(sent)
 	l.publishState()

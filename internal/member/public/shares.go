@@ -78,7 +78,8 @@ var ciphertextPool = sync.Pool{New: func() any { return new(mailbox.Ciphertexts)
 // is the only code of the public half that sees them, and its work does not depend on them.
 func (n *Node) finishShares(state *chainState) (err error) {
 	r, configuration := n.sender.shares, state.tip.Configuration
-	r.header.Height, r.followsSkippedRound = state.tip.Height, n.sender.skippedRound != 0 && n.sender.skippedRound+1 == r.header.Round
+	r.header.Height = state.tip.Height
+	r.followsSkippedRound = n.sender.skippedRound != 0 && n.sender.skippedRound+1 == r.header.Round
 	if r.prepared == nil {
 		r.lateParts = newZeroParts(shares.GetLateSize(configuration.Parameters))
 		return nil

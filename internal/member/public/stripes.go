@@ -87,7 +87,7 @@ func (r stripeRequest) spreadStripes(pool *workerPool, shift int, now time.Durat
 	spareCount := 1
 	for group, workers := range pool.workers {
 		groupCount := 0
-		for _, w := range workers {
+		for _, w := range slices.SortedStableFunc(slices.Values(workers), func(a, b *workerRecord) int { return compareAvoidance(a, b, now) }) {
 			if w.isReady() && w.connection.isResponsive(now) && groupCount < protocol.ConnectionsPerGroup && (shift == 0 || group != (int(pool.identity.index)+shift)%ledger.GroupCount) {
 				connections = append(connections, w.connection)
 				groupCount++

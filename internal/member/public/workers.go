@@ -74,6 +74,11 @@ func (w *workerRecord) recordAcceptance(round uint64) {
 	}
 }
 
+// compareAvoidance orders workers by the end of their avoidance.
+func compareAvoidance(a, b *workerRecord, now time.Duration) int {
+	return cmp.Compare(max(a.avoidUntil, now), max(b.avoidUntil, now))
+}
+
 // selectActive returns the ready worker that gets the next submission: one that
 // has answered the previous one, then the one whose avoidance ends first, then
 // one without a backlog, then the preferred one. workers is in order of preference.
@@ -82,7 +87,7 @@ func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 	for _, w := range workers {
 		if w.isReady() && (best == nil || cmp.Or(
 			cmp.Compare(w.connection.countOverdueAnswers(now), best.connection.countOverdueAnswers(now)),
-			cmp.Compare(max(w.avoidUntil, now), max(best.avoidUntil, now)),
+			compareAvoidance(w, best, now),
 			cmp.Compare(w.connection.backlogCount, best.connection.backlogCount)) < 0) {
 			best = w
 		}

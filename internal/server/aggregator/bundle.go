@@ -26,6 +26,9 @@ func (a *Aggregator) HandleList(list *protocol.AuditList) error {
 	if err := list.Verify(a.LedgerID, a.Configuration, a.Self); err != nil {
 		return err
 	}
+	if len(r.lists) == 0 {
+		r.firstListTime = a.Clock.Now()
+	}
 	r.lists[list.Worker] = *list
 	a.exchangeBundles(r)
 	return nil
@@ -55,8 +58,10 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 		isComplete = isComplete && (ok || !a.IsReady(worker))
 	}
 	parameters := a.Configuration.Parameters
-	deadline := a.Configuration.RoundStart(r.number).Add(parameters.SubmissionDeadline + parameters.RoundDuration/4)
-	return len(r.lists) > 0 && isComplete || itemCount >= a.Configuration.MinParticipants() && a.Clock.Now().After(deadline)
+	// After a failover, each worker sends its list when it notices the change, which can be after the deadline.
+	now := a.Clock.Now()
+	waitDuration := min(now.Sub(a.Configuration.RoundStart(r.number))-parameters.SubmissionDeadline, now.Sub(r.firstListTime))
+	return len(r.lists) > 0 && isComplete || itemCount >= a.Configuration.MinParticipants() && waitDuration > parameters.RoundDuration/4
 }
 
 // exchangeBundles sends the group's bundle to the elected aggregators, and ends the audit

@@ -83,9 +83,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 		return nil, 0, nil
 	}
 	if header.Round <= w.closedRound {
-		if kind == protocol.KindEarlyPart && now.Sub(configuration.RoundStart(header.Round)) < configuration.Parameters.SubmissionDeadline {
-			w.lateRound = header.Round
-		}
+		w.recordStraggler(s.member, header.Round, now)
 		return nil, 0, nil
 	}
 	r := w.getRound(header.Round)
@@ -131,6 +129,9 @@ func (w *Worker) recordArrival(number uint64, member uint32) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if r := w.rounds[number]; r != nil && number > w.closedRound && r.members[member].hasLatePart {
+		state := r.members[member]
+		state.hasArrived = true
+		r.members[member] = state
 		r.arrivedCount++
 	}
 }

@@ -9,10 +9,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// lateMemberRounds is how many rounds stay open until the deadline after an early close has
-// excluded a member.
-const lateMemberRounds = 8
-
 // closeDueRound ends collection for the current round if it is due. The round's list
 // waits for any backlog of shares without blocking, which would stop the heartbeats.
 func (w *Worker) closeDueRound(now time.Time) {
@@ -36,8 +32,8 @@ func (w *Worker) closeDueRound(now time.Time) {
 	w.sendAuditList(r)
 }
 
-// isRoundDue reports whether round number can close at now: once every early part has its
-// late part, or after the deadline once parts have stopped arriving.
+// isRoundDue reports whether round number can close at now: once nearly every early part has
+// its late part, or after the deadline once parts have stopped arriving.
 func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	parameters := w.identity.Configuration.Parameters
 	elapsed := now.Sub(w.identity.Configuration.RoundStart(number))
@@ -51,16 +47,11 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 			return now.Sub(r.arrivalTime) >= 2*parameters.ReleaseInterval
 		}
 		return r == nil || now.Sub(r.arrivalTime) >= parameters.ReleaseInterval/2
-	case w.lateRound != 0 && number-w.lateRound <= lateMemberRounds:
-		// A member changes workers after a miss, so a slow one would be new to its
-		// worker, and too late, in every round.
-		return false
 	case r == nil:
-		return elapsed >= max(parameters.SendWindow, parameters.SubmissionDeadline/2)
+		return elapsed >= max(parameters.SendWindow, parameters.SubmissionDeadline/2) && w.canCloseEarly(number, new(round), elapsed)
 	default:
 		// Members that fail over send both parts together, so allow them time to appear.
-		return r.arrivedCount >= len(r.members) && elapsed >= parameters.SendWindow+parameters.ReleaseInterval &&
-			now.Sub(r.earlyPartTime) >= parameters.ReleaseInterval
+		return now.Sub(r.earlyPartTime) >= parameters.ReleaseInterval && w.canCloseEarly(number, r, elapsed)
 	}
 }
 

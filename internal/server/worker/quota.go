@@ -35,12 +35,21 @@ func (s *Session) queueStripe(content *sharedContent, class stripeClass) {
 	if queued.stripe.Count == 0 || copyCount == maxCopyCount || slices.Contains(s.queuedStripes, queued) {
 		return
 	}
-	isUsualSize := queued.stripe.Count >= ledger.GroupCount || protocol.GetContentGroup(s.member, w.identity.Configuration) == w.identity.Self.Group
-	if copyCount > 0 || !s.isPreferred || !isUsualSize {
+	if copyCount > 0 || !s.isUsualRequest() {
 		class = classSurplus
 	}
 	s.queuedStripes, content.copyCounts[s.member] = appendBounded(s.queuedStripes, queued), copyCount+1
 	w.fanout.stripes.addStripe(class, pendingStripe{
 		connection: s.connection, content: content, round: content.round, body: content.EncodeStripe(queued.stripe), queueTime: w.options.Host.Now(),
 	})
+}
+
+// isUsualRequest reports whether an honest member asks this worker for the session's stripe
+// while at most one server of the group has failed.
+func (s *Session) isUsualRequest() bool {
+	if s.header.Stripe.Count >= ledger.GroupCount {
+		return s.preferenceRank <= protocol.ConnectionsPerGroup
+	}
+	identity := s.worker.identity
+	return s.preferenceRank <= 1 && protocol.GetContentGroup(s.member, identity.Configuration) == identity.Self.Group
 }

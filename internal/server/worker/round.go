@@ -36,8 +36,9 @@ type round struct {
 
 type memberState struct {
 	// height is the member's verified tip at its late part.
-	height                uint64
-	hasLatePart, isListed bool
+	height uint64
+	// hasArrived follows hasLatePart once the collection has that part.
+	hasLatePart, hasArrived, isListed bool
 	// outcome is valid if isListed is true.
 	outcome protocol.Outcome
 }
@@ -80,7 +81,8 @@ func (w *Worker) reopenRounds(current uint64) {
 		session.arrivalRound = min(session.arrivalRound, current)
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
-	w.listRound, w.lateRound = 0, 0
+	w.listRound = 0
+	clear(w.stragglers)
 	w.fanout.contents, w.fanout.contentRound = nil, 0
 }
 

@@ -74,18 +74,6 @@ func TestWorkerIgnoresVerdictForAnotherList(t *testing.T) {
 	}
 }
 
-func TestLateShareDisablesEarlyClose(t *testing.T) {
-	fixture := ledgertest.New(ledgertest.Options{})
-	configuration := fixture.Genesis.Configuration
-	w := New(Options{})
-	w.identity, w.lateRound = protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]), 10
-	for number, expected := range map[uint64]bool{12: false, 10 + lateMemberRounds: false, 11 + lateMemberRounds: true} {
-		if actual := w.isRoundDue(number, configuration.RoundStart(number).Add(configuration.Parameters.SubmissionDeadline-1)); actual != expected {
-			t.Errorf("round %d is due before its deadline: %t, expected %t", number, actual, expected)
-		}
-	}
-}
-
 func TestStallAfterTheDeadlineKeepsAnIncompleteRoundOpen(t *testing.T) {
 	fixture := ledgertest.New(ledgertest.Options{})
 	configuration := fixture.Genesis.Configuration

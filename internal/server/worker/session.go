@@ -26,8 +26,8 @@ type Session struct {
 	// delayCount is the length of the current run of delays, the latest at delayHeight.
 	delayCount  int
 	delayHeight uint64
-	// isPreferred is true if this worker is the member's first or second choice.
-	isPreferred bool
+	// preferenceRank is 0 if this worker is the member's first choice.
+	preferenceRank int
 	// isLatePartDue belongs to the caller of HandleFrame, and needs no mutex.
 	isLatePartDue bool
 	// resentHeight is the highest block that resendBlocks has sent.
@@ -91,5 +91,5 @@ func (s *Session) Close() {
 func (s *Session) updatePreference() {
 	self := s.worker.identity.Self
 	order := protocol.OrderServers(s.member, s.worker.identity.Configuration, self.Group)
-	s.isPreferred = slices.Index(order, int(self.Index)) < protocol.ConnectionsPerGroup
+	s.preferenceRank = slices.Index(order, int(self.Index))
 }

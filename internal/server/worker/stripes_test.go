@@ -101,9 +101,9 @@ func TestSlowReceiversAndSurplusDelayNoRegularStripe(t *testing.T) {
 func TestSlowLinkGetsBoundedQueueAndLeavesNoMemory(t *testing.T) {
 	link := newMockLink()
 	expected := link.sendRound(0)
-	link.rate /= 4
+	link.rate *= 0.3
 	link.sendRound(0)
-	// Without the window, the last stripe would wait for 0.93 s.
+	// Without the window, the last stripe would wait for 0.72 s.
 	if link.longestDelay >= liveness.FailureTimeout {
 		t.Errorf("the link's queue reached %v, expected less than the %v that would lose a peer", link.longestDelay, liveness.FailureTimeout)
 	}

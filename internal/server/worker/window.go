@@ -11,7 +11,7 @@ const (
 	// acknowledges the start of a stripe. A kernel can hold an acknowledgment for 40 ms.
 	acknowledgmentDelay = 60 * time.Millisecond
 	// stallTimeout is how long a stalled stripe counts, so that no receiver can keep the window closed.
-	stallTimeout = 200 * time.Millisecond
+	stallTimeout = 150 * time.Millisecond
 	// maxStalledDuration is the link time of the stalled stripes that closes the window. At
 	// full rate that takes a fifth of the receivers.
 	maxStalledDuration = stallTimeout / 5

@@ -84,9 +84,8 @@ type Worker struct {
 	// No share for a round up to closedRound is accepted. Only reopenRounds lowers it.
 	closedRound uint64
 	// listRound is 0, or the latest round that was closed in time for an audit list.
-	listRound uint64
-	// lateRound is the latest round for which an early part arrived between the close and the deadline.
-	lateRound uint64
+	listRound  uint64
+	stragglers map[uint32]straggler
 	// latePartsDuration is the link time of the late parts of the latest closed round.
 	latePartsDuration time.Duration
 	// pausedGroups and isNextBlockSigned are the arguments of SetLedgerState.
@@ -98,7 +97,7 @@ type Worker struct {
 
 // New returns a worker that serves nobody until Configure is called.
 func New(options Options) *Worker {
-	return &Worker{options: options, submitters: map[uint32]*Session{}, rounds: map[uint64]*round{}}
+	return &Worker{options: options, submitters: map[uint32]*Session{}, rounds: map[uint64]*round{}, stragglers: map[uint32]straggler{}}
 }
 
 // SetWitnessedHeight records that a certificate for height has been verified. Members up

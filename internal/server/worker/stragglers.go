@@ -1,0 +1,48 @@
+package worker
+
+import "time"
+
+const (
+	// At the deadline, an early close would leave out one of maxStragglerDivisor members.
+	maxStragglerDivisor = 200
+	// stragglerRounds is how long a worker remembers a member that an early close has left out,
+	// and awaitedRounds how long it waits for that member even without its early part.
+	stragglerRounds, awaitedRounds = 64, 8
+)
+
+// straggler is a member whose parts have met the deadline and missed an early close.
+type straggler struct {
+	// round is the latest such round. isRepeated is true if there was another within stragglerRounds.
+	round      uint64
+	isRepeated bool
+}
+
+// recordStraggler notes a part for the closed round number. The caller holds the mutex.
+func (w *Worker) recordStraggler(member uint32, number uint64, now time.Time) {
+	configuration := w.identity.Configuration
+	previous, isKnown := w.stragglers[member]
+	if now.Sub(configuration.RoundStart(number)) < configuration.Parameters.SubmissionDeadline && previous.round != number {
+		w.stragglers[member] = straggler{round: number, isRepeated: isKnown}
+	}
+}
+
+// canCloseEarly reports whether r, the round number, can close at elapsed after its start. Among
+// thousands of members, one is nearly always slow, and waiting for it would delay all others. So
+// the share that may be missing grows with time. A member that this has hit twice is waited for.
+func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) bool {
+	parameters := w.identity.Configuration.Parameters
+	earliestClose := parameters.SendWindow + parameters.ReleaseInterval
+	missingCount, isAwaited := len(r.members)-r.arrivedCount, false
+	for member, s := range w.stragglers {
+		switch state, hasEarlyPart := r.members[member]; {
+		case number > s.round+stragglerRounds:
+			delete(w.stragglers, member)
+		case hasEarlyPart:
+			isAwaited = isAwaited || s.isRepeated && !state.hasArrived
+		case number <= s.round+awaitedRounds:
+			missingCount, isAwaited = missingCount+1, isAwaited || s.isRepeated
+		}
+	}
+	return !isAwaited && elapsed >= earliestClose &&
+		time.Duration(missingCount*maxStragglerDivisor)*(parameters.SubmissionDeadline-earliestClose) <= time.Duration(len(r.members))*(elapsed-earliestClose)
+}

@@ -1,0 +1,48 @@
+package worker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/testutil"
+)
+
+// newClosingWorker returns a worker, and a function that returns the time just before a round's deadline.
+func newClosingWorker() (*Worker, func(round uint64) time.Time) {
+	fixture, w := ledgertest.New(ledgertest.Options{}), New(Options{})
+	configuration := fixture.Genesis.Configuration
+	w.identity = protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0])
+	return w, func(round uint64) time.Time {
+		return configuration.RoundStart(round).Add(configuration.Parameters.SubmissionDeadline - 1)
+	}
+}
+
+func TestLateShareDisablesEarlyClose(t *testing.T) {
+	w, getLastInstant := newClosingWorker()
+	w.recordStraggler(0, 10, getLastInstant(10))
+	for number, expected := range map[uint64]bool{12: false, 10 + awaitedRounds: false, 11 + awaitedRounds: true} {
+		testutil.RequireEqual(t, fmt.Sprintf("round %d is due before its deadline", number), w.isRoundDue(number, getLastInstant(number)), expected)
+	}
+}
+
+func TestEarlyCloseLeavesOutFewMembersAndNoneThreeTimes(t *testing.T) {
+	w, getLastInstant := newClosingWorker()
+	canClose := func(memberCount, missingCount int, elapsed time.Duration) bool {
+		r := &round{members: map[uint32]memberState{}, arrivedCount: memberCount - missingCount}
+		for member := range memberCount {
+			r.members[uint32(member)] = memberState{hasArrived: member >= missingCount}
+		}
+		return w.canCloseEarly(20, r, elapsed*time.Millisecond)
+	}
+	testutil.RequireEqual(t, "complete at 70 ms", canClose(1200, 0, 70), true)
+	testutil.RequireEqual(t, "1 of 1,200 missing at 100 ms", canClose(1200, 1, 100), false)
+	testutil.RequireEqual(t, "6 of 1,200 missing at 399 ms", canClose(1200, 6, 399), false)
+	testutil.RequireEqual(t, "1 of 200 missing at 399 ms", canClose(200, 1, 399), false)
+	for round, expected := range []bool{true, true, false} {
+		testutil.RequireEqual(t, fmt.Sprintf("1 of 1,200 missing at 130 ms, after %d earlier misses", round), canClose(1200, 1, 130), expected)
+		w.recordStraggler(0, uint64(1+round), getLastInstant(uint64(1+round)))
+	}
+}
