@@ -10,7 +10,7 @@ SIMD_ENVIRONMENT := $(shell \
 TUNED_GO := $(SIMD_ENVIRONMENT) CGO_ENABLED=0 go
 TYPESCRIPT_VERSION := 5.9.3
 
-.PHONY: build test test-processes test-compute test-quick test-race test-planted lint install release
+.PHONY: build test test-processes test-compute test-quick test-race test-planted test-network lint install release
 
 build:
 	$(TUNED_GO) build -trimpath -o bin/meridian ./cmd/meridian
@@ -48,6 +48,11 @@ test-race:
 
 test-planted:
 	GOGC=400 $(TUNED_GO) test -timeout 60m ./internal/sim -sim.mutations
+
+# Real processes behind emulated links. SCENARIOS selects some (docs/benchmarking.md).
+test-network: build
+	$(TUNED_GO) build -o bin/network-test ./test/network
+	unshare --map-root-user --net bin/network-test $(SCENARIOS)
 
 lint:
 	go vet ./...

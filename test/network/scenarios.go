@@ -1,0 +1,127 @@
+//go:build linux
+
+package main
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/protocol/submission"
+	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/ledger"
+)
+
+// The deployment that the scenarios model.
+const (
+	fullMemberCount = 6000
+	fullEntryRate   = 40
+	// maxAuthorRate is the entries per second of the busiest member.
+	maxAuthorRate = 4.3
+)
+
+// Each of scaledMemberCount members supplies more decoys than one of fullMemberCount. With
+// scaledWriteCount writes its upload is about the same, which a lossy path requires.
+const scaledMemberCount, scaledWriteCount = 300, 4
+
+// topology is the machines of a scenario and their links.
+type topology struct {
+	memberCount, replicaCount int
+	linkMbitPerSecond         float64
+	// isScaled makes the members load each server's link as fullMemberCount members would.
+	isScaled          bool
+	nearPath, farPath path
+}
+
+// jumboMTU saves the router's processor time on the paths without random loss.
+const jumboMTU = 9000
+
+var (
+	lanPath = path{mtu: jumboMTU}
+
+	referenceTopology = topology{
+		memberCount: scaledMemberCount, replicaCount: 5, linkMbitPerSecond: 1000, isScaled: true,
+		nearPath: path{jumboMTU, 30 * time.Millisecond, 0}, farPath: path{1500, 250 * time.Millisecond, 0.005},
+	}
+	lanTopology    = topology{memberCount: scaledMemberCount, replicaCount: 3, linkMbitPerSecond: 2500, isScaled: true, nearPath: lanPath, farPath: lanPath}
+	smallTopology  = topology{memberCount: 12, replicaCount: 3, linkMbitPerSecond: 1000, nearPath: lanPath, farPath: lanPath}
+	mediumTopology = topology{memberCount: 300, replicaCount: 3, linkMbitPerSecond: 1000, nearPath: lanPath, farPath: lanPath}
+)
+
+func (t topology) splitRoster() (near, far devnet.MemberRange) {
+	nearCount := t.memberCount * 2 / 3
+	return devnet.MemberRange{Count: nearCount}, devnet.MemberRange{First: nearCount, Count: t.memberCount - nearCount}
+}
+
+func (t topology) getParameters() ledger.Parameters {
+	parameters := ledger.DefaultParameters().WithRosterSize(t.memberCount)
+	if t.isScaled {
+		parameters.WriteCount = scaledWriteCount
+	}
+	return parameters
+}
+
+// getLinkRates returns the rates of a server's links without a fault.
+func (t topology) getLinkRates() (egress, ingress linkRates) {
+	rate := t.linkMbitPerSecond * bytesPerMegabit
+	if !t.isScaled {
+		return linkRates{rate, rate}, linkRates{rate, rate}
+	}
+	egress = linkRates{rate * float64(t.memberCount) / fullMemberCount, rate}
+	return egress, linkRates{rate * t.computeGroupInputSize() / topology{memberCount: fullMemberCount}.computeGroupInputSize(), rate}
+}
+
+// computeGroupInputSize returns the bytes that the members send to a group in a round.
+// It is not proportional to memberCount, because any roster supplies the same number of decoys.
+func (t topology) computeGroupInputSize() (size float64) {
+	parameters := t.getParameters()
+	round := submission.Round{Configuration: &ledger.Configuration{Parameters: parameters, Members: make([]ledger.Member, t.memberCount)}}
+	for member := range uint32(t.memberCount) {
+		size += float64(submission.GetEarlySize(parameters, submission.CountDecoys(round, member)) + submission.GetLateSize(parameters))
+	}
+	return size
+}
+
+// getEntryRate returns the highest rate at which neither the table nor the busiest
+// member has a higher load than in the full deployment.
+func (t topology) getEntryRate() float64 {
+	var zipfRate float64
+	for rank := range t.memberCount {
+		zipfRate += maxAuthorRate / float64(rank+1)
+	}
+	own, full := t.getParameters(), ledger.DefaultParameters()
+	return min(zipfRate*float64(own.WriteCount)/float64(full.WriteCount), fullEntryRate*float64(own.RoundCapacity)/float64(full.RoundCapacity))
+}
+
+// scenario is a run and the limits that it must meet.
+type scenario struct {
+	name string
+	topology
+	duration time.Duration
+	faults   []fault
+	// limits are in seconds.
+	limits map[metric]float64
+}
+
+var overloadLimits = map[metric]float64{metricBlockGap: 8, metricDegradedP99: 6, metricRecovery: 30}
+
+// newLongFault returns a fault of 60 s in a load of 120 s.
+func newLongFault(inject injector) []fault {
+	return []fault{{15 * time.Second, 75 * time.Second, inject}}
+}
+
+var replicaLoss = fault{20 * time.Second, time.Minute, cutOffHosts(selectOtherReplicas)}
+
+var scenarios = []scenario{
+	{"reference", referenceTopology, time.Minute, nil, map[metric]float64{metricP99: 2.5, metricNearP99: 2, metricFarP99: 3}},
+	{"aggregators-cut", referenceTopology, 2 * time.Minute, newLongFault(cutOffHosts(selectAggregators)), map[metric]float64{metricP99: 3, metricMaximum: 8}},
+	{"far-members-cut", referenceTopology, 200 * time.Second, newLongFault(cutOffHosts(selectFarHost)), map[metric]float64{metricNearP99: 2.5, metricDrain: 120}},
+	{"lan", lanTopology, time.Minute, nil, map[metric]float64{metricP99: 1.5}},
+	{"lan-replicas-cut", lanTopology, time.Minute, []fault{replicaLoss}, map[metric]float64{metricP99: 2}},
+	{
+		"lan-stall", lanTopology, time.Minute, []fault{replicaLoss, {30 * time.Second, 35 * time.Second, limitProcessors(0.25)}},
+		map[metric]float64{metricP99: 15, metricRecovery: 3},
+	},
+	{"slow-links-12", smallTopology, 2 * time.Minute, newLongFault(limitLinks(0.6)), overloadLimits},
+	{"slow-links-300", mediumTopology, 2 * time.Minute, newLongFault(limitLinks(0.6)), overloadLimits},
+	{"slow-processors-12", smallTopology, 2 * time.Minute, newLongFault(limitProcessors(0.6)), overloadLimits},
+	{"slow-processors-300", mediumTopology, 2 * time.Minute, newLongFault(limitProcessors(0.6)), overloadLimits},
+}
