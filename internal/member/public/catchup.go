@@ -15,6 +15,9 @@ const catchUpInterval = 25 * time.Millisecond
 // stripeTimeoutRounds is the longest wait, at any stride, for the stripe of an announced block.
 const stripeTimeoutRounds = 1 << ledger.MaxStrideShift
 
+// maxQueuedCount is the number of blocks by which a source that delivers may keep the member behind.
+const maxQueuedCount = 4
+
 // heightClaim is a height above the member's blocks that a worker has claimed since time.
 type heightClaim struct {
 	height uint64
@@ -39,7 +42,12 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 		// The stripe is queued at a busy link, which a second copy would only load further.
 		timeout = min(2*timeout<<state.strideShift, stripeTimeoutRounds*roundDuration)
 	}
-	if l.claim.height > state.tip.Height && now-l.claim.time > timeout {
+	waitTime := l.claim.time
+	if max(l.claim.height, l.announcedHeight.Load()) <= state.tip.Height+maxQueuedCount {
+		// A source that still delivers is slow, and so is every other one when the servers are overloaded.
+		waitTime = max(waitTime, time.Duration(l.receiver.blockTime.Load()))
+	}
+	if l.claim.height > state.tip.Height && now-waitTime > timeout {
 		if isAnnounced || l.isOnlySourceBelow(l.claim.height) {
 			l.stripes.recordTimeout(now, roundDuration)
 		}

@@ -9,9 +9,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// minAbsentCount is the number of absent members up to which participation is always normal.
+// maxAbsentCount is the number of newly absent members up to which participation is normal.
 // So few members overload no worker by moving to it.
-const minAbsentCount = 16
+const maxAbsentCount = 16
 
 // headerHistory is what the latest certified headers say about the coming rounds. It is immutable.
 type headerHistory struct {
@@ -57,8 +57,8 @@ func (h *headerHistory) getAdmission(round uint64, parameters ledger.Parameters)
 	return limits
 }
 
-// checkParticipation reports whether round has a recent block, and whether it had at least
-// seven eighths of the participants of the largest recent one. A void round has none.
+// checkParticipation reports whether round has a recent block, and whether it had nearly
+// the participants of the largest recent one. A void round has none.
 func (h *headerHistory) checkParticipation(round uint64) (hasBlock, isNormal bool) {
 	count, maxCount := 0, 0
 	for _, header := range h.latest {
@@ -67,7 +67,7 @@ func (h *headerHistory) checkParticipation(round uint64) (hasBlock, isNormal boo
 			hasBlock, count = true, header.participantCount
 		}
 	}
-	return hasBlock, maxCount-count <= max(minAbsentCount, maxCount/8)
+	return hasBlock, maxCount-count <= maxAbsentCount
 }
 
 // headerFollower extends the chain's headers by those of blocks whose contents have not arrived.

@@ -12,39 +12,56 @@ import (
 // many members, this one included. The number depends on the member's key.
 const minSharedMissCount, maxSharedMissCount = 2, 4
 
+// missCause is the most likely reason for which a round lacked the member.
+type missCause int
+
+const (
+	// causeUnknown means that the round's header has not arrived yet.
+	causeUnknown missCause = iota
+	// causeNoWorker means that another worker would not have helped.
+	causeNoWorker
+	causeOverload
+	causeExclusion
+)
+
 // judgeMisses leaves the workers that may have excluded the member. The caller holds the mutex.
 func (l *links) judgeMisses(state *chainState) {
 	for _, w := range slices.Concat(l.pool.workers[:]...) {
 		w.blamedRounds = slices.DeleteFunc(w.blamedRounds, func(round uint64) bool {
-			isSuspect, isFinal := l.judgeMiss(w, round, l.headers.getHeaders(state))
-			if isSuspect {
+			cause := l.findMissCause(round, l.headers.getHeaders(state))
+			if cause == causeExclusion || cause == causeOverload && w.countSharedMiss() {
 				w.recordMiss(l.host.Now(), l.pool.getRoundDuration())
+				w.isOverloaded = cause == causeOverload
 			}
-			return isFinal
+			return cause != causeUnknown
 		})
 	}
 }
 
-// judgeMiss reports whether the miss in round is a reason to leave w, and whether that is known yet.
-// A void round, or one that lacked many members, is more likely overload than exclusion. If all
+// findMissCause takes a void round, or one that lacked many members, for overload. If all
 // members left their workers after it, they would overload the next ones.
-func (l *links) judgeMiss(w *workerRecord, round uint64, headers *headerHistory) (isSuspect, isFinal bool) {
+func (l *links) findMissCause(round uint64, headers *headerHistory) missCause {
 	index, isFound := l.history.findRound(round)
 	if !isFound {
-		return false, true
+		return causeNoWorker
 	}
 	sent := &l.history.submissions[index]
 	hasBlock, isNormal := headers.checkParticipation(round)
-	isFinal = round <= headers.latest[0].round
 	switch {
 	case sent.outcome&protocol.OutcomeAccepted != 0:
 		// The groups contradict each other.
-		return true, true
+		return causeExclusion
+	case round > headers.latest[0].round:
+		return causeUnknown
 	case bits.OnesCount8(sent.unlistedGroups) > 1 && (!hasBlock || index > 0 && l.history.submissions[index-1].IsAccepted):
 		// The member itself was late, once or together with all others.
-		return false, isFinal
+		return causeNoWorker
+	case isNormal:
+		return causeExclusion
+	case hasBlock:
+		return causeOverload
 	}
-	return isFinal && isNormal || hasBlock && w.countSharedMiss(), isFinal
+	return causeNoWorker
 }
 
 // recordBlame notes that a report blames w for a miss in round. The second recent miss raises an

@@ -3,6 +3,7 @@ package public
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
@@ -13,6 +14,8 @@ import (
 type receiver struct {
 	mutex     sync.Mutex
 	assembler delivery.Assembler
+	// blockTime is the monotonic time at which stripes last completed a block.
+	blockTime atomic.Int64
 }
 
 // handleAnnouncement handles the part of a summary frame that follows its report.
@@ -58,6 +61,9 @@ func (l *links) assembleBlocks(addFrame func(*delivery.Assembler) error) error {
 	for isAccepted := true; isAccepted; {
 		var errs [ledger.GroupCount]error
 		isAccepted, errs = l.receiver.assembler.AssembleBlock(l.chain.getState().tip.Height+1, l.chain.addBlock)
+		if isAccepted {
+			l.receiver.blockTime.Store(int64(l.host.Now()))
+		}
 		if errs != [ledger.GroupCount]error{} {
 			l.recordInvalidBlocks(errs)
 		}
@@ -70,6 +76,7 @@ func (l *links) recordInvalidBlocks(errs [ledger.GroupCount]error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.announcedHeight.Store(0)
+	l.stripes.hasMissed = true
 	l.stripes.recordMiss(l.host.Now(), l.pool.getRoundDuration())
 	for group, err := range errs {
 		switch c := l.stripes.requested.findSource(uint8(group)); {

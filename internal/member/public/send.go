@@ -63,7 +63,7 @@ func (l *links) sendEarlyParts(r *roundShares) {
 // delays every member. On a long path, active would also get the early part too late. So the
 // member changes between the parts only if the worker has failed, or has excluded few members.
 func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstimate, now time.Duration) bool {
-	return active != nil && c.isResponsive(now) && (path.isLong || c.worker.sharedMissCount > 0 || c.worker.avoidUntil <= max(now, active.avoidUntil))
+	return active != nil && c.isResponsive(now) && (path.isLong || c.worker.isOverloaded || c.worker.avoidUntil <= max(now, active.avoidUntil))
 }
 
 // selectLateWorkers returns the worker of each group that gets the late part of r, or nil.

@@ -25,7 +25,7 @@ type stripeSelector struct {
 	isSpread  bool
 	// slowUntil is sourceShiftRounds after the latest content that has not arrived in time.
 	slowUntil time.Duration
-	// requested is the latest request, and hasMissed is true if a content has failed since.
+	// requested is the latest request, and hasMissed is true if a content has been invalid since.
 	requested stripeRequest
 	hasMissed bool
 }
@@ -113,7 +113,6 @@ func (r stripeRequest) spreadStripes(pool *workerPool, shift int, now time.Durat
 
 // recordMiss moves on to the next group.
 func (s *stripeSelector) recordMiss(now, roundDuration time.Duration) {
-	s.hasMissed = true
 	if !s.isSpread || s.shift == 0 || now-s.shiftTime >= transitRounds*roundDuration {
 		s.shift, s.shiftTime = s.shift+1, now
 	}

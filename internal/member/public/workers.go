@@ -44,8 +44,10 @@ type workerRecord struct {
 	jitter int
 	// blamedRounds are the rounds of the misses that judgeMisses has yet to see.
 	blamedRounds []uint64
-	// sharedMissCount is the number of misses in small rounds since the last acceptance.
+	// sharedMissCount is the number of misses in rounds that lacked many members, since the
+	// latest change of missLevel. isOverloaded is true if those have caused the latest avoidance.
 	sharedMissCount int
+	isOverloaded    bool
 	// missLevel rises with each round for which the worker is blamed.
 	missLevel     int
 	avoidUntil    time.Duration
@@ -62,15 +64,16 @@ func (w *workerRecord) avoid(now, roundDuration time.Duration) {
 func (w *workerRecord) recordMiss(now, roundDuration time.Duration) {
 	w.avoid(now, roundDuration<<w.missLevel)
 	w.missLevel, w.acceptedCount = min(w.missLevel+1, maxMissLevel), 0
+	w.sharedMissCount, w.isOverloaded = 0, false
 }
 
 func (w *workerRecord) recordAcceptance(round uint64) {
 	if w.connection != nil && w.connection.sentRound == round {
 		w.connection.isAccepted = true
 	}
-	w.acceptedCount, w.sharedMissCount = w.acceptedCount+1, 0
+	w.acceptedCount++
 	if w.acceptedCount >= levelDecayRounds {
-		w.missLevel, w.acceptedCount = max(w.missLevel-1, 0), 0
+		w.missLevel, w.acceptedCount, w.sharedMissCount = max(w.missLevel-1, 0), 0, 0
 	}
 }
 
