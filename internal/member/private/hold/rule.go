@@ -121,6 +121,14 @@ func (r *Rule) RemoveEntries(queue QueueID, count int) {
 	}
 }
 
+// MoveEntries appends the entries of source, with their debts, to destination.
+func (r *Rule) MoveEntries(source, destination QueueID) {
+	if cohorts := r.queues[source]; source != destination && len(cohorts) > 0 {
+		r.queues[destination] = append(r.queues[destination], cohorts...)
+		delete(r.queues, source)
+	}
+}
+
 // CountReady returns the number of entries of queue that may be sent or in flight.
 func (r *Rule) CountReady(queue QueueID) int {
 	count := 0

@@ -31,6 +31,11 @@ func (o *Outbox) Replace(number uint64, replacements []*Request) error {
 	return o.commitChange(&change{removals: []uint64{number}, added: replacements})
 }
 
+// Merge durably replaces requests by one that holds all their submissions.
+func (o *Outbox) Merge(numbers []uint64, merged *Request) error {
+	return o.commitChange(&change{removals: numbers, added: []*Request{merged}})
+}
+
 // Cancel durably cancels a submission of a pending request, and adds tombstone unless it is nil or
 // MaxQueuedEntries of them are pending. After a disk error the cancellation can take
 // effect at a restart, until RepairLog has succeeded.

@@ -64,8 +64,7 @@ func (s *liveSet) addRequest(stored *Request, span extent) {
 	var orderingKeys []uint64
 	for index, submission := range stored.Submissions {
 		added.sequences[index] = submission.Sequence
-		orderingKey := cmp.Or(submission.OrderingKey, submission.ID)
-		orderingKeys = append(orderingKeys, binary.BigEndian.Uint64(orderingKey[:]))
+		orderingKeys = append(orderingKeys, TruncateOrderingKey(cmp.Or(submission.OrderingKey, submission.ID)))
 		for _, key := range stored.listKeys(index) {
 			s.byKey[shortKey(key[:])] = reference{added, index}
 		}
@@ -75,9 +74,13 @@ func (s *liveSet) addRequest(stored *Request, span extent) {
 	s.untaken = append(s.untaken, Pending{
 		Number: stored.Number, Order: stored.Order, Round: stored.Round, Kind: stored.Kind, IsBatch: stored.IsBatch,
 		Checks: stored.Checks, OrderingKeys: slices.Compact(orderingKeys), EntryIDs: stored.ListEntryIDs(),
+		Recipients: stored.Recipients, IsUnordered: len(stored.Submissions) > 0 && stored.Submissions[0].OrderingKey == NoOrderingKey,
 	})
 	s.countRequest(added, 1)
 }
+
+// TruncateOrderingKey returns the value of key in Pending.OrderingKeys.
+func TruncateOrderingKey(key ledger.Hash) uint64 { return binary.BigEndian.Uint64(key[:]) }
 
 // countRequest adds (sign 1) or subtracts (sign -1) a request from the totals.
 func (s *liveSet) countRequest(r *liveRequest, sign int) {

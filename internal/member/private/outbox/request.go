@@ -97,6 +97,8 @@ type Checks struct {
 	IsUnique bool
 	// NextSequence is 1 more than the latest configuration for which KeysHash is right, or 0.
 	NextSequence uint64
+	// IsMerged means that the hold rule already counts the entries, as those of the replaced requests.
+	IsMerged bool
 }
 
 // Entry is one ledger entry before encryption.
@@ -251,6 +253,9 @@ type Pending struct {
 	Kind                 Kind
 	IsBatch              bool
 	Checks               Checks
+	Recipients           []string
+	// IsUnordered means that the submissions have NoOrderingKey.
+	IsUnordered bool
 	// OrderingKeys holds the first 8 bytes of each distinct ordering key. The ID replaces NoOrderingKey.
 	OrderingKeys []uint64
 	// EntryIDs has zeros for the entries that have a location.

@@ -107,7 +107,8 @@ func findAuthorName(entries []seal.Entry, members []ledger.Member, tip ledger.Ti
 		for _, entry := range gate.All(entries) {
 			fragments = append(fragments, seal.OpenWithKeySeed(tip.LedgerID, entry, member.SealKey))
 		}
-		if message, err := seal.AssembleMessage(tip.LedgerID, fragments); err == nil && int(message.Author) < len(tip.Configuration.Members) {
+		opener := seal.Opener{LedgerID: tip.LedgerID, Yield: gate.Wait}
+		if message, err := opener.AssembleMessage(fragments); err == nil && int(message.Author) < len(tip.Configuration.Members) {
 			return tip.Configuration.Members[message.Author].Name
 		}
 	}
@@ -116,7 +117,8 @@ func findAuthorName(entries []seal.Entry, members []ledger.Member, tip ledger.Ti
 
 func (c *Checker) checkInbox(directory vfs.FS, blocks *store.Store) error {
 	entry, err := inbox.ReadLatestVersion1Entry(directory, blocks)
-	if entry == nil || seal.OpenEntries(c.Genesis.LedgerID(), c.Keyring.SealKeys, []ledger.Entry{*entry})[0] != nil {
+	opener := seal.Opener{LedgerID: c.Genesis.LedgerID(), Yield: gate.Wait}
+	if entry == nil || opener.OpenEntries(c.Keyring.SealKeys, []ledger.Entry{*entry})[0] != nil {
 		return err
 	}
 	members, ownName := c.listMembers(blocks)

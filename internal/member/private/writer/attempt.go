@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/member/mailbox"
@@ -16,6 +17,8 @@ import (
 // once: repeating them at every call would raise the probability of a write.
 type roundPlan struct {
 	round, epoch uint64
+	// startTime is when the view first named the round, which follows the previous take.
+	startTime time.Time
 	// Write i is usable if writeDraws[i] < Admission.Probability.
 	writeDraws []uint32
 	decoyCount int
@@ -41,7 +44,7 @@ func (s *sender) fillMailbox() error {
 	s.rule.StartRound(round, s.view.Tip.Configuration.CountActiveMembers())
 	if s.plan.round != round || s.plan.epoch != s.view.Epoch {
 		s.withdrawOffer()
-		s.plan = roundPlan{round: round, epoch: s.view.Epoch, writeDraws: s.plan.writeDraws[:0], decoyCount: s.takeDecoys(round)}
+		s.plan = roundPlan{round: round, epoch: s.view.Epoch, startTime: s.getTime(), writeDraws: s.plan.writeDraws[:0], decoyCount: s.takeDecoys(round)}
 	}
 	if s.plan.offer != nil && s.plan.offer.GetConfigurationHash() != s.view.Tip.Configuration.Hash() {
 		s.withdrawOffer()

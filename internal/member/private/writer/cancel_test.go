@@ -125,12 +125,14 @@ func TestRandomHistoriesDeliverEachRecordOnce(t *testing.T) {
 	for seed := range *historyCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomHistory(newHarnessOn(t, memfs.New(seed), memfs.New(seed)), rand.New(rand.NewPCG(seed, 0)))
+			for _, isPostedSingly := range []bool{false, true} {
+				runRandomHistory(newHarnessOn(t, memfs.New(seed), memfs.New(seed)), rand.New(rand.NewPCG(seed, 0)), isPostedSingly)
+			}
 		})
 	}
 }
 
-func runRandomHistory(h *harness, generator *rand.Rand) {
+func runRandomHistory(h *harness, generator *rand.Rand, isPostedSingly bool) {
 	var expected []Submission
 	recipientKeys, backup := newKeyring(h.chain.Members[1]), h.backUpOutbox()
 	for step := range 40 {
@@ -141,7 +143,11 @@ func runRandomHistory(h *harness, generator *rand.Rand) {
 			for index := range count {
 				expected = append(expected, newIncompressibleRecord(byte(4*step+index), 20+generator.IntN(1500)))
 			}
-			h.submitAll(expected[len(expected)-count:]...)
+			if added := expected[len(expected)-count:]; isPostedSingly {
+				h.submitSingly(added...)
+			} else {
+				h.submitAll(added...)
+			}
 		case 4, 5:
 			if index := len(expected) - 1 - generator.IntN(4); index >= 0 {
 				if _, err := h.writer.Cancel(h.submitAll(expected[index])[0]); err == nil {

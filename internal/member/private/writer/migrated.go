@@ -26,7 +26,7 @@ func (v *verification) convertMigratedRecord() error {
 		}
 	}
 	entries := listSealedEntries(stored)
-	_, _, retiredRecipients, _ := seal.RecoverRecord(v.keys.ledgerID, entries, retiredKeys) // fails if there is none
+	_, _, retiredRecipients, _ := v.migrated.opener.RecoverRecord(entries, retiredKeys) // fails if there is none
 	author, isAuthorRotated := &configuration.Members[v.roster.getTrace().index], false
 	v.roster.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) {
 		isAuthorRotated = isAuthorRotated || member.Name == author.Name && member.PublicKey != author.PublicKey
@@ -34,7 +34,7 @@ func (v *verification) convertMigratedRecord() error {
 	if len(retiredRecipients) == 0 && !isAuthorRotated && !stored.Progress.NeedsNewEntries {
 		return nil
 	}
-	body, tag, recipients, err := seal.RecoverRecord(v.keys.ledgerID, entries, slices.Collect(maps.Keys(names)))
+	body, tag, recipients, err := v.migrated.opener.RecoverRecord(entries, slices.Collect(maps.Keys(names)))
 	if err != nil {
 		return fmt.Errorf("decrypt a migrated record: %w", err)
 	}
@@ -50,8 +50,8 @@ func (v *verification) convertMigratedRecord() error {
 
 // migratedReader decrypts the bodies of migrated records.
 type migratedReader struct {
-	ledgerID ledger.Hash
-	roster   *roster
+	opener seal.Opener
+	roster *roster
 	// recentRecipients holds the seal keys that last opened a migrated record.
 	recentRecipients atomic.Pointer[[]ledger.PublicKey]
 }
@@ -60,12 +60,12 @@ type migratedReader struct {
 func (m *migratedReader) readBody(stored *outbox.Request) ([]byte, error) {
 	entries := listSealedEntries(stored)
 	if recent := m.recentRecipients.Load(); recent != nil {
-		if body, _, _, err := seal.RecoverRecord(m.ledgerID, entries, *recent); err == nil {
+		if body, _, _, err := m.opener.RecoverRecord(entries, *recent); err == nil {
 			return body, nil
 		}
 	}
 	candidates := slices.Collect(maps.Keys(m.roster.listSealKeyOwners(m.roster.store.Tip().Configuration)))
-	body, _, recipients, err := seal.RecoverRecord(m.ledgerID, entries, candidates)
+	body, _, recipients, err := m.opener.RecoverRecord(entries, candidates)
 	if err != nil {
 		return nil, fmt.Errorf("decrypt a migrated record: %w", err)
 	}

@@ -2,8 +2,10 @@ package writer
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"unique"
 
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
@@ -38,12 +40,16 @@ type request struct {
 	orderingKeys  []uint64
 	entryIDs      []ledger.Hash
 	states        []entryState
+	// packGroup is zero unless the request may be merged with others.
+	packGroup unique.Handle[packGroup]
 	// blockedCount counts the ordering keys that have an earlier request.
 	blockedCount                  int16
 	remainingCount, inFlightCount uint8
 	kind                          outbox.Kind
 	priority                      priority
 	isRemoved                     bool
+	// isFull means that the next request of its packGroup did not fit.
+	isFull bool
 }
 
 // entry names one entry of a request. The zero value is a decoy.
@@ -112,6 +118,9 @@ func (q *queue) newRequest(pending outbox.Pending) *request {
 	} else if pending.IsBatch {
 		r.priority = priorityBatch
 	}
+	if pending.Kind == outbox.KindPack && !pending.IsBatch {
+		r.packGroup = unique.Make(packGroup{fmt.Sprintf("%q", pending.Recipients), pending.IsUnordered})
+	}
 	for index, id := range r.entryIDs {
 		if id == (ledger.Hash{}) {
 			r.states[index] = entryCertified
@@ -119,7 +128,9 @@ func (q *queue) newRequest(pending outbox.Pending) *request {
 			r.remainingCount++
 		}
 	}
-	q.rule.AddEntries(hold.Arrival{Queue: r.getHoldQueue(), Round: pending.Round, Count: int(r.remainingCount), IsBatch: r.priority != prioritySingle})
+	if !pending.Checks.IsMerged {
+		q.rule.AddEntries(hold.Arrival{Queue: r.getHoldQueue(), Round: pending.Round, Count: int(r.remainingCount), IsBatch: r.priority != prioritySingle})
+	}
 	return r
 }
 
@@ -200,6 +211,21 @@ func (q *queue) removeRequest(r *request) {
 			q.addBlockedCount(list[0], -1)
 		}
 	}
+}
+
+// removeMergedRequests drops requests that a pack of entryCount entries replaces. The pack takes
+// over their debts, of which the hold rule loses those of the entries that packing has saved.
+func (q *queue) removeMergedRequests(requests []*request, entryCount int) {
+	holdQueue, surplusCount := requests[0].getHoldQueue(), -entryCount
+	for _, r := range requests {
+		holdQueue, surplusCount = min(holdQueue, r.getHoldQueue()), surplusCount+int(r.remainingCount)
+	}
+	for _, r := range requests {
+		q.rule.MoveEntries(r.getHoldQueue(), holdQueue)
+		r.remainingCount = 0
+		q.removeRequest(r)
+	}
+	q.rule.RemoveEntries(holdQueue, surplusCount)
 }
 
 // countReleased returns how many more entries of an eligible request the hold rule allows.

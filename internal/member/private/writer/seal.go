@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
@@ -29,7 +30,7 @@ type parties struct {
 
 // findParties fails if configuration has none of this member's signing keys.
 func (s *sealer) findParties(configuration *ledger.Configuration, recipients []string) (parties, error) {
-	found := parties{Parties: seal.Parties{LedgerID: s.keys.ledgerID, AuthorSecret: s.keyring.EntrySecret}}
+	found := parties{Parties: seal.Parties{LedgerID: s.keys.ledgerID, AuthorSecret: s.keyring.EntrySecret, Yield: gate.Wait}}
 	for _, key := range s.keyring.SigningKeys {
 		if index, isMember := configuration.FindMember(ledger.GetPublicKey(key)); isMember {
 			found.Author, found.AuthorKey = index, key
@@ -83,32 +84,47 @@ func (s *sealer) sealSubmissions(template *outbox.Request, p parties, policy non
 			return nil, err
 		}
 	}
-	drafts := make([]seal.Draft, len(template.Submissions))
-	for index := range template.Submissions {
-		drafts[index] = getSealDraft(&template.Submissions[index])
-	}
-	for start := 0; start < len(drafts); {
-		pack, err := encryptDrafts(p.Parties, template.Kind, drafts[start:min(len(drafts), start+outbox.MaxSubmissionCount)])
+	for remaining := template.Submissions; len(remaining) > 0; {
+		sealed, err := s.sealPrefix(template, remaining, p, outbox.MaxEntryCount)
 		if err != nil {
-			return nil, fmt.Errorf("seal a record: %w", err)
+			return nil, err
 		}
-		if policy == nonceIfDivisible && len(pack.Entries) > 1 {
+		if policy == nonceIfDivisible && len(sealed.Entries) > 1 {
 			return s.sealSubmissions(template, p, nonceAlways)
 		}
-		entries := make([]outbox.Entry, len(pack.Entries))
-		for index, entry := range pack.Entries {
-			entries[index] = outbox.Entry{ID: entry.ID(), KeySeed: entry.KeySeed, Payload: entry.Payload}
-		}
-		sealed := deriveRequest(template, entries, template.Submissions[start:start+len(pack.IDs)], pack.IDs...)
-		sealed.KeysHash = p.computeKeysHash()
-		requests, start = append(requests, sealed), start+len(pack.IDs)
+		requests, remaining = append(requests, sealed), remaining[len(sealed.Submissions):]
 	}
 	return requests, nil
 }
 
-func encryptDrafts(p seal.Parties, kind outbox.Kind, drafts []seal.Draft) (seal.Pack, error) {
-	if kind == outbox.KindPack {
+// sealPrefix returns a request like template for a nonempty prefix of submissions.
+// maxEntryCount limits a pack of single records, unless the first alone exceeds it.
+func (s *sealer) sealPrefix(template *outbox.Request, submissions []outbox.Submission, p parties, maxEntryCount int) (*outbox.Request, error) {
+	drafts := make([]seal.Draft, min(len(submissions), outbox.MaxSubmissionCount))
+	for index := range gate.All(drafts) {
+		drafts[index] = getSealDraft(&submissions[index])
+		drafts[index].IDKey = seal.FindIDKey(drafts[index], p.LedgerID, p.Author, submissions[index].RecordID, s.keys.secrets, template.Recipients)
+	}
+	pack, err := encryptDrafts(p.Parties, template, drafts, maxEntryCount)
+	if err != nil {
+		return nil, fmt.Errorf("seal a record: %w", err)
+	}
+	entries := make([]outbox.Entry, len(pack.Entries))
+	for index, entry := range pack.Entries {
+		entries[index] = outbox.Entry{ID: entry.ID(), KeySeed: entry.KeySeed, Payload: entry.Payload}
+	}
+	sealed := deriveRequest(template, entries, submissions[:len(pack.IDs)], pack.IDs...)
+	sealed.KeysHash = p.computeKeysHash()
+	return sealed, nil
+}
+
+func encryptDrafts(p seal.Parties, template *outbox.Request, drafts []seal.Draft, maxEntryCount int) (seal.Pack, error) {
+	switch {
+	case template.Kind == outbox.KindPack && template.IsBatch:
 		return p.EncryptPack(drafts)
+	case template.Kind == outbox.KindPack:
+		// With shared compression, the entry count would tell one client about the records of another.
+		return p.EncryptIsolatedPack(drafts, maxEntryCount)
 	}
 	entries, err := p.EncryptRecord(drafts[0])
 	if err != nil {

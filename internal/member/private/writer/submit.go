@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"meridian.example/meridian/internal/gate"
@@ -25,12 +26,17 @@ type intake struct {
 	sealer        *sealer
 	tracker       *tracker
 	sender        *sender
+	reviser       *reviser
 	getCurrentTip func() (ledger.Tip, error)
 	getTime       func() time.Time
 	startTime     time.Time
 	isPaused      func() bool
 
 	ordersRecordsWithoutKey bool
+
+	callMutex sync.Mutex
+	// callCounts counts the running calls of Submit with one submission, by its ordering key.
+	callCounts map[ledger.Hash]int
 }
 
 // Submit makes all submissions durable, or none, and returns their statuses. A repeated
@@ -50,6 +56,10 @@ func (in *intake) Submit(submissions []Submission) ([]Status, error) {
 		}
 		drafts[index] = created
 	}
+	if len(drafts) == 1 {
+		in.countCall(drafts[0].OrderingKey, 1)
+		defer in.countCall(drafts[0].OrderingKey, -1)
+	}
 	in.coverage.horizonMutex.RLock()
 	defer in.coverage.horizonMutex.RUnlock()
 	items, err := in.storeDrafts(drafts)
@@ -64,6 +74,7 @@ func (in *intake) Submit(submissions []Submission) ([]Status, error) {
 	for index := range items {
 		statuses[index] = in.tracker.buildStatus(&items[index])
 	}
+	_ = in.reviser.mergeRequests() // the next Advance repeats it and reports its error
 	return statuses, nil
 }
 
@@ -211,7 +222,11 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 		entry := newEntry(first.Seeds[len(first.Seeds)-1], first.Body)
 		return append(requests, deriveRequest(template, []outbox.Entry{entry}, template.Submissions, entry.ID)), nil
 	}
-	sealed, err := b.sealer.sealSubmissions(template, parties, b.getNoncePolicy(template))
+	sealSubmissions := b.sealer.sealSubmissions
+	if !template.IsBatch {
+		sealSubmissions = b.sealSingleRecord
+	}
+	sealed, err := sealSubmissions(template, parties, b.getNoncePolicy(template))
 	return append(requests, sealed...), err
 }
 

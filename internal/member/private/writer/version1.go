@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
@@ -42,7 +43,7 @@ func (t *tracker) listVersion1Parties(author uint32, recipients []string) (liste
 				members[index] = updates[found]
 			}
 		}
-		p := seal.Parties{LedgerID: t.keys.ledgerID, Author: author, AuthorKey: t.roster.keyring.FindSigningKey(members[0].PublicKey)}
+		p := seal.Parties{LedgerID: t.keys.ledgerID, Author: author, Yield: gate.Wait, AuthorKey: t.roster.keyring.FindSigningKey(members[0].PublicKey)}
 		for _, recipient := range members[1:] {
 			p.Recipients = append(p.Recipients, recipient.SealKey)
 		}

@@ -2,7 +2,7 @@
 //
 //   - intake (submit.go) accepts submissions, which sealer (seal.go) turns into entries.
 //   - sender (sender.go) makes attempts, and retries them until the chain has the entries.
-//   - reviser (verify.go, cancel.go) cancels and replaces queued requests.
+//   - reviser (verify.go, cancel.go, pack.go) replaces, cancels and merges queued requests.
 //   - tracker (tracker.go) answers what became of a submission.
 //   - lister (list.go) lists and searches submissions.
 //   - coverageMap (coverage.go, retention.go) knows the blocks that the outbox has missed.
@@ -24,6 +24,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
@@ -95,7 +97,7 @@ func Open(o Options) (*Writer, error) {
 	}
 	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, pruned: prunedIndex{parent: o.FS}, stored: box.GetCursor().Coverage}
 	coverage.openGap(box.GetCursor().Height + 1)
-	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys}, &migratedReader{ledgerID: keys.ledgerID, roster: members}
+	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, getTime: o.Now}
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
@@ -105,7 +107,7 @@ func Open(o Options) (*Writer, error) {
 	w.intake = &intake{
 		outbox: box, keys: keys, roster: members, coverage: coverage, sealer: sealing, tracker: w.tracker, sender: w.sender,
 		getCurrentTip: o.GetCurrentTip, getTime: o.Now, startTime: o.Now(), isPaused: o.IsPaused,
-		ordersRecordsWithoutKey: *cmp.Or(o.OrderRecordsWithoutKey, new(box.IsUpgraded())),
+		reviser: w.reviser, callCounts: map[ledger.Hash]int{}, ordersRecordsWithoutKey: *cmp.Or(o.OrderRecordsWithoutKey, new(box.IsUpgraded())),
 	}
 	w.loadRequests(seed)
 	return w, nil
@@ -124,7 +126,7 @@ func openOutbox(o *Options, timeline ledger.Timeline, sent *sentArchive) (*outbo
 
 // Advance applies a new view and refills the mailbox. Call it after every change
 // of the view or the store, and after every Take. It waits for an fsync only when
-// it replaces a request or compacts the outbox, and once at the start of a pause.
+// it replaces requests or compacts the outbox, and once at the start of a pause.
 // The call may be repeated after an error. The caller must keep sending: whether
 // Advance fails depends on the outbox.
 func (w *Writer) Advance(view mailbox.View) error {
@@ -135,6 +137,9 @@ func (w *Writer) Advance(view mailbox.View) error {
 	err := w.applyView(view)
 	if err == nil {
 		err = w.verifyRequests()
+	}
+	if err == nil {
+		err = w.mergeRequests()
 	}
 	w.outbox.FlushProgress()
 	// FlushProgress skips an idle outbox. A member without an archive has no client that cancels.

@@ -1,0 +1,172 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func newStreamRecord(seed, size int, orderingKey string, recipients ...string) Submission {
+	record := newIncompressibleRecord(byte(seed), size)
+	record.OrderingKey, record.Recipients = orderingKey, append(record.Recipients, recipients...)
+	return record
+}
+
+func (h *harness) submitSingly(submissions ...Submission) (ids []ledger.Hash) {
+	h.t.Helper()
+	for _, submission := range submissions {
+		ids = append(ids, h.submitAll(submission)...)
+	}
+	return ids
+}
+
+func newUnorderedHarness(t *testing.T) *harness {
+	h := newArchiveHarness(t)
+	h.orderSetting = nil
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	return h
+}
+
+func TestStreamOfSingleRecordsBuildsNoBacklog(t *testing.T) {
+	for name, newSubmission := range map[string]func(index int) Submission{
+		"one key":                    func(index int) Submission { return newStreamRecord(index, 1024, "key") },
+		"no key":                     func(index int) Submission { return newStreamRecord(index, 1024, "") },
+		"no key, varying recipients": func(index int) Submission { return newStreamRecord(index, 600, "", fmt.Sprint("member-", index%3)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newUnorderedHarness(t)
+			var submissions []Submission
+			var ids []ledger.Hash
+			for round := range 12 {
+				earlierIDs := ids
+				for range 4 + round%2 {
+					submissions = append(submissions, newSubmission(len(ids)))
+					ids = append(ids, h.submitAll(submissions[len(ids)])...)
+				}
+				h.runRounds(1)
+				for _, id := range earlierIDs {
+					testutil.RequireEqual(t, "record ID", h.expectState(id, StateSaved, "").RecordID, id)
+				}
+			}
+			if h.drainQueue(); submissions[0].OrderingKey != "" {
+				h.expectInbox(h.chain.Members[1], submissions...)
+			}
+		})
+	}
+}
+
+func TestOnlySingleSealedRecordsAreUnordered(t *testing.T) {
+	h := newUnorderedHarness(t)
+	h.submitSingly(newPublic("1", ""), newPublic("2", ""))
+	h.submitAll(newRecord("3", "member-1"), newRecord("4", "member-2"))
+	h.submitSingly(newRecord("5", "member-1"), newRecord("6", "member-2"))
+	testutil.RequireEqual(t, "entries of the first round", h.runRounds(1), 3)
+	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 3)
+}
+
+func TestPackingPassesNoRecordWithOtherRecipients(t *testing.T) {
+	h := newArchiveHarness(t)
+	records := []Submission{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("3", "member-1", "member-2"), newRecord("4", "member-1")}
+	h.submitSingly(records...)
+	testutil.RequireEqual(t, "rounds", h.drainQueue(), 4)
+	h.expectInbox(h.chain.Members[1], records...)
+	h.expectInbox(h.chain.Members[2], records[3])
+}
+
+func TestMergedRecordsShareNoCompression(t *testing.T) {
+	var entryCounts []int
+	for _, seedStep := range []int{0, 1} {
+		h := newArchiveHarness(t)
+		for index := range 5 {
+			record := newStreamRecord(index*seedStep, 1000, "key")
+			record.IdempotencyKey = ""
+			h.submitAll(record)
+		}
+		entryCounts = append(entryCounts, h.runRounds(2))
+		testutil.RequireEqual(t, "queued entries", h.writer.GetQueuedCount(), 0)
+	}
+	testutil.RequireEqual(t, "entries of equal bodies", entryCounts[0], entryCounts[1])
+}
+
+func TestMergedRecordsAreFoundAfterARestore(t *testing.T) {
+	h := newArchiveHarness(t)
+	records := []Submission{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
+	ids := h.submitSingly(records...)
+	backup := h.backUpOutbox()
+	h.runRounds(1)
+	must.Get(h.writer.Cancel(ids[3]))
+	testutil.RequireEqual(t, "entries of the pack and the tombstone", h.runRounds(3), 2)
+	for _, disk := range []*memfs.FS{backup, memfs.New(2)} {
+		h.loseDerivedData(nil)
+		h.restartMember(disk)
+		h.expectRepetition(ids[:3], records[:3]...)
+		testutil.RequireEqual(t, "ID of the cancelled record", h.expectState(h.submitAll(records[3])[0], StateCancelled, "").ID, ids[3])
+	}
+	h.expectInbox(h.chain.Members[1], records[:3]...)
+}
+
+func TestPackingReleasesNoHeldRecord(t *testing.T) {
+	h := newArchiveHarness(t)
+	var ids []ledger.Hash
+	h.view.NextRound += 5
+	for index := range 60 {
+		h.view.NextRound += uint64(index % 3 / 2)
+		h.advanceWriter()
+		ids = append(ids, h.submitAll(newRecord(fmt.Sprint(index), "member-1"))...)
+	}
+	h.runRounds(10) // The rule releases 1.8 records a round, and a small roster at most 1 more.
+	h.expectState(ids[15], StateSaved, "")
+	h.expectState(ids[30], StateQueued, ReasonOrderingKey)
+	h.drainQueue()
+	testutil.RequireEqual(t, "entries in the hold rule", h.writer.rule.CountReady(hold.QueueID(outbox.TruncateOrderingKey(ledger.ComputeHash("ordering-key", nil)))), 0)
+}
+
+func TestMergeAndTakeExcludeEachOther(t *testing.T) {
+	h := newArchiveHarness(t)
+	var records []Submission
+	for index := range 150 {
+		records = append(records, newStreamRecord(index, 100, "key"))
+	}
+	var isDone atomic.Bool
+	go func() {
+		defer isDone.Store(true)
+		h.submitSingly(records...)
+	}()
+	entryCount := 0
+	for !isDone.Load() || h.writer.GetQueuedCount() > 0 {
+		entryCount += h.runRounds(1)
+	}
+	entryIDs := map[ledger.Hash]bool{}
+	for _, record := range h.expectInbox(h.chain.Members[1], records...) {
+		for _, id := range record.EntryIDs {
+			entryIDs[id] = true
+		}
+	}
+	testutil.RequireEqual(t, "entries in the ledger", entryCount, len(entryIDs))
+}
+
+func TestRotatedEntrySecretChangesOnlyLaterPackedIDs(t *testing.T) {
+	h, later := newArchiveHarness(t), []Submission{newRecord("d", "member-1"), newRecord("e", "member-1")}
+	queuedIDs, unrotatedIDs := h.submitAll(mixedBatch[2:]...), newArchiveHarness(t).submitAll(later...)
+	member, keys := h.chain.NewMember("member-0", 1)
+	keys.EntrySecret = [32]byte{9}
+	h.sendRound()
+	h.view.Membership = mailbox.MembershipKeyReplaced
+	h.certifyChange(&ledger.Change{Rotate: []ledger.Member{member}})
+	h.requireSuccess(h.keyring.Rotate(newKeyring(keys)))
+	h.view.Membership = mailbox.MembershipActive
+	h.restartMember(h.disk)
+	testutil.RequireEqual(t, "the retired secret gives the ID", h.saveAll(later...)[0] == unrotatedIDs[0], false)
+	testutil.RequireEqual(t, "ID of a queued record", h.expectInbox(h.chain.Members[1], slices.Concat(mixedBatch[2:], later)...)[0].ID, queuedIDs[0])
+}
