@@ -123,6 +123,7 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 	}
 	m.startLoop(m.RunLedgerLoop)
 	m.startLoop(m.RunWriterLoop)
+	m.startLoop(m.RunIndexLoop)
 	return m, nil
 }
 

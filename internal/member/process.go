@@ -41,6 +41,16 @@ func (m *Member) RunWriterLoop(ctx context.Context) {
 	}
 }
 
+// RunIndexLoop keeps the entry index current until ctx ends. Only the private half looks up
+// entries, so the index is its work. A lookup repeats a step that has failed, and reports the error.
+func (m *Member) RunIndexLoop(ctx context.Context) {
+	for isRunning := m.Store().NeedsIndexUpdates(); isRunning && ctx.Err() == nil; {
+		changed := m.Changed()
+		hasMore, _ := m.Store().UpdateIndex()
+		isRunning = hasMore || waitForSignal(ctx, changed)
+	}
+}
+
 // waitForSignal returns false if ctx ends before channel receives a value.
 func waitForSignal(ctx context.Context, channel <-chan struct{}) bool {
 	select {

@@ -33,9 +33,7 @@ func (c *chain) publishGap() {
 	if retainedCount := c.retainedCount.Load(); retainedCount > 0 && gap.First+retainedCount < tipHeight {
 		gap.BytesPerSecond = slowFetchRate
 	}
-	if c.queue.size > c.queue.maxSize/fetchQueueDivisor {
-		gap.BytesPerSecond = 0
-	}
+	gap.IsBlocked = c.queue.size > c.queue.maxSize/2
 	c.gap.Store(&gap)
 }
 
@@ -58,10 +56,24 @@ func (c *chain) fillGap(next verifiedBlock) error {
 	return nil
 }
 
-func (c *chain) checkDivergence(block *ledger.Block) {
+// keepGapBlock implements catchup.BackfillerOptions.Keep.
+func (c *chain) keepGapBlock(fetched catchup.VerifiedBlock) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.recordDivergence(block)
+	previous, header := c.queue.tip, &fetched.Block.Header
+	if header.Height != previous.Height+1 {
+		return nil
+	}
+	if header.PreviousHash != previous.Hash || header.Round <= previous.Round {
+		c.recordDivergence(fetched.Block)
+		return fmt.Errorf("block %d has previous_hash %s and round %d, expected %s and more than %d", header.Height, header.PreviousHash, header.Round, previous.Hash, previous.Round)
+	}
+	if err := c.fillGap(verifiedBlock{tip: fetched.Tip, block: fetched.Block}); err != nil {
+		return err
+	}
+	c.queueHeldBlocks()
+	c.onChange()
+	return nil
 }
 
 // recordDivergence notes an untrusted block that is certified as the first of the gap, but follows
@@ -152,9 +164,7 @@ func (c *chain) isAwaitingAdmission() bool {
 // queueAdmission makes the empty store start after the block that admitted the named member.
 // It does nothing for a member of the genesis. The caller holds the mutex.
 func (c *chain) queueAdmission(transitions []*ledger.Block, name string) error {
-	index := slices.IndexFunc(transitions, func(block *ledger.Block) bool {
-		return slices.ContainsFunc(block.Change.Admit, func(m ledger.Member) bool { return m.Name == name })
-	})
+	index := findAdmission(transitions, name)
 	if index < 0 {
 		return nil
 	}
@@ -164,4 +174,11 @@ func (c *chain) queueAdmission(transitions []*ledger.Block, name string) error {
 		c.queueBlock(verifiedBlock{tip: tip, block: transitions[index], start: start})
 	}
 	return err
+}
+
+// findAdmission returns the index of the transition that admitted the named member, or -1.
+func findAdmission(transitions []*ledger.Block, name string) int {
+	return slices.IndexFunc(transitions, func(block *ledger.Block) bool {
+		return slices.ContainsFunc(block.Change.Admit, func(m ledger.Member) bool { return m.Name == name })
+	})
 }

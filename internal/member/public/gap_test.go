@@ -1,6 +1,8 @@
 package public
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/member/mailbox"
@@ -94,4 +96,41 @@ func TestCopyOnAnAbandonedBranchRaisesTheForkAlarmUntilItIsExtended(t *testing.T
 	testutil.RequireSuccess(t, s.chain.addBlock(s.Ledger.Blocks[1]))
 	s.links.maintain(s.chain.getState())
 	testutil.RequireEqual(t, "the alarm remains", s.hasAlarm(AlarmFork), false)
+}
+
+func TestLongGapIsFetchedAlikeWhileTheDiskHangs(t *testing.T) {
+	var traces [2][]string
+	for index, isHanging := range []bool{false, true} {
+		s := newCurrentFixture(t)
+		for _, name := range []string{"member-3", "member-4"} {
+			s.skipRounds(750)
+			s.Ledger.AppendChange(&ledger.Change{Revoke: []string{name}})
+		}
+		s.skipRounds(10)
+		s.startNode(s.options.Keys[0])
+		s.runUntilHeight(s.Ledger.Tip.Height+5, func() {
+			if !isHanging {
+				s.processIgnoringErrors()
+			}
+		})
+		s.runRounds(2)
+		s.requireCompleteStore()
+		traces[index] = s.Trace
+	}
+	testutil.RequireEqual(t, "the traces are equal", slices.Equal(traces[0], traces[1]), true)
+}
+
+func TestChangedRetentionApplies(t *testing.T) {
+	s := newChangingFixture(t)
+	s.runUntilHeight(60, s.processIgnoringErrors)
+	for _, retainedCount := range []uint64{10, 40, 0} {
+		s.retainedCount = retainedCount
+		s.startNode(s.options.Keys[0])
+		s.runRounds(4)
+		storedCount, expected := s.Ledger.Tip.Height+1-s.Store().FirstHeight(), cmp.Or(retainedCount, s.Ledger.Tip.Height)
+		if storedCount < expected || storedCount > expected+8 {
+			t.Fatalf("the store has %d blocks with RetainBlocks = %d, expected %d to %d", storedCount, retainedCount, expected, expected+8)
+		}
+	}
+	s.requireCompleteStore()
 }

@@ -8,11 +8,9 @@ import (
 )
 
 const (
-	// maxQueueSize bounds the bytes of the blocks that wait for the disk: over three minutes
-	// of padded blocks. Later blocks are verified, dropped and fetched again.
-	maxQueueSize = 32 << 20
-	// A gap is fetched only while the queue is below maxQueueSize/fetchQueueDivisor.
-	fetchQueueDivisor = 12
+	// maxQueueSize bounds the bytes of the blocks that wait for the disk: ten minutes of padded
+	// blocks, or two seconds of a gap. Later blocks are verified, dropped and fetched again.
+	maxQueueSize = 108 << 20
 	// blockOverhead and entryOverhead estimate the memory beyond the payloads.
 	blockOverhead, entryOverhead = 2048, 128
 	// scanRoundInterval and scanBlockCount are the rate of the scan for damaged blocks.
@@ -96,7 +94,7 @@ func (c *chain) storeBlock(next verifiedBlock) error {
 	if next.start != nil {
 		return c.store.SkipTo(next.start)
 	}
-	return c.store.AppendWithIDs(next.block, next.summary.EntryIDs, next.tip)
+	return c.store.Append(next.block, next.tip)
 }
 
 func (c *chain) copyStoreState() {
@@ -149,7 +147,7 @@ func (n *Node) ProcessLedger() error {
 	defer n.ledgerMutex.Unlock()
 	flushErr, repairErr := n.chain.flush(), n.chain.repairBlocks()
 	n.chain.uploader.ReadBlocks(n.chain.store.ReadEncoded)
-	diskErr := errors.Join(flushErr, n.chain.witness.SaveFork(n.options.ForkDirectory), n.chain.scanBlocks())
+	diskErr := errors.Join(flushErr, n.backfiller.extension.flush(), n.chain.witness.SaveFork(n.options.ForkDirectory), n.chain.scanBlocks())
 	if err := errors.Join(diskErr, repairErr); err == nil {
 		n.chain.storageErr.Store(nil)
 	} else if n.chain.storageErr.Swap(new(err)) == nil {

@@ -182,7 +182,7 @@ func TestSlowDiskRaisesTheStorageAlarm(t *testing.T) {
 		testutil.RequireEqual(t, "the alarm is overdue", height > 20, false)
 		if height%2 == 1 {
 			next, _ := s.chain.advanceQueue()
-			testutil.RequireSuccess(t, s.Store().AppendWithIDs(next.block, next.summary.EntryIDs, next.tip))
+			testutil.RequireSuccess(t, s.Store().Append(next.block, next.tip))
 			s.chain.storeTip.Store(&next.tip)
 		}
 		testutil.RequireSuccess(t, s.chain.addBlock(s.CertifyRound(s.Ledger.Tip.Round+2)))

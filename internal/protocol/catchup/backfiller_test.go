@@ -2,6 +2,8 @@ package catchup
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -34,34 +36,53 @@ func (p pendingResponse) deliver(t *testing.T) {
 	}
 }
 
-// runBackfill returns the time to fetch blockCount padded blocks. A block with a round is invalid.
-func runBackfill(t *testing.T, blockCount uint64, bytesPerSecond int, getModel func(ledger.ServerID) replicaModel) time.Duration {
-	fixture, host, entries := ledgertest.New(ledgertest.Options{Parameters: ledger.DefaultParameters()}), new(nodetest.Host), ledgertest.NewEntries("padding", 128, ledger.MaxPayloadSize)
-	gap := Gap{First: 1, Last: blockCount, BytesPerSecond: bytesPerSecond}
+// backfill is the transfer of a gap of padded blocks. A block with a round is invalid.
+type backfill struct {
+	gap      Gap
+	getModel func(ledger.ServerID) replicaModel
+	// isDropping, if not nil, reports whether the consumer has no memory at a time.
+	isDropping func(now time.Duration) bool
+	// trace lists the requests, and duration is the time until the gap is empty.
+	trace    []string
+	duration time.Duration
+}
+
+func (f *backfill) run(t *testing.T) *backfill {
+	fixture, host, entries := ledgertest.New(ledgertest.Options{Parameters: ledger.DefaultParameters()}), new(nodetest.Host), ledgertest.NewEntries("entry", 1, 1)
 	b := NewBackfiller(BackfillerOptions{
-		Host: host, ListResponsive: func() []ledger.Server { return nil }, GetGap: func() Gap { return gap },
-		Apply: func(block *ledger.Block) error {
+		Host: host, ListResponsive: func() []ledger.Server { return nil }, GetGap: func() Gap { return f.gap },
+		Verify: func(block *ledger.Block) (ledger.Tip, error) {
 			if block.Header.Round != 0 {
-				return errors.New("invalid block")
+				return ledger.Tip{}, errors.New("invalid block")
 			}
-			testutil.RequireEqual(t, "a block is missing", block.Header.Height > gap.First, false)
-			gap.First = max(gap.First, block.Header.Height+1)
+			return ledger.Tip{Height: block.Header.Height}, nil
+		},
+		Keep: func(block VerifiedBlock) error {
+			if block.Tip.Height == f.gap.First && !f.gap.IsBlocked {
+				f.gap.First, f.duration = f.gap.First+1, host.Elapsed
+			}
+			testutil.RequireEqual(t, "a block is missing", f.isDropping == nil && block.Tip.Height > f.gap.First, false)
 			return nil
 		},
 	})
 	var pending []pendingResponse
-	for ; b.Poll(fixture.Genesis.Configuration, fixture.Members[0].SigningKey) && host.Elapsed < time.Hour; host.Elapsed += 25 * time.Millisecond {
-		for _, connection := range host.Dialed {
+	// A connection carries one response at a time.
+	idleTimes := map[*nodetest.Connection]time.Duration{}
+	for ; (b.Poll(fixture.Genesis.Configuration, fixture.Members[0].SigningKey) || !f.gap.IsEmpty()) && host.Elapsed < time.Hour; host.Elapsed += 25 * time.Millisecond {
+		f.gap.IsBlocked = f.isDropping != nil && f.isDropping(host.Elapsed)
+		for index, connection := range host.Dialed {
 			for _, frame := range connection.Sent {
 				var request protocol.BlockRequest
 				testutil.RequireSuccess(t, codec.Unmarshal(frame.Body, &request))
+				f.trace = append(f.trace, fmt.Sprint(host.Elapsed, index, request))
 				var blocks []*ledger.Block
 				for index := range request.MaxCount {
 					blocks = append(blocks, &ledger.Block{Header: ledger.Header{Height: request.FromHeight + index}, Entries: entries})
 				}
 				id, _ := fixture.Genesis.Configuration.FindServer(connection.Endpoint.RemoteKey)
-				blocks, delay := getModel(id)(blocks)
-				pending = append(pending, pendingResponse{connection, blocks, host.Elapsed + delay})
+				blocks, delay := f.getModel(id)(blocks)
+				idleTimes[connection] = max(idleTimes[connection], host.Elapsed) + delay
+				pending = append(pending, pendingResponse{connection, blocks, idleTimes[connection]})
 			}
 			connection.Sent = nil
 		}
@@ -72,8 +93,13 @@ func runBackfill(t *testing.T, blockCount uint64, bytesPerSecond int, getModel f
 			return p.arrivalTime <= host.Elapsed
 		})
 	}
+	testutil.RequireEqual(t, "the gap is empty", f.gap.IsEmpty(), true)
 	testutil.RequireEqual(t, "a connection remains", slices.ContainsFunc(host.Dialed, func(c *nodetest.Connection) bool { return !c.IsClosed }), false)
-	return host.Elapsed
+	return f
+}
+
+func runBackfill(t *testing.T, blockCount uint64, bytesPerSecond int, getModel func(ledger.ServerID) replicaModel) time.Duration {
+	return (&backfill{gap: Gap{First: 1, Last: blockCount, BytesPerSecond: bytesPerSecond}, getModel: getModel}).run(t).duration
 }
 
 func newDelayModel(delay time.Duration) replicaModel {
@@ -105,8 +131,8 @@ func TestBackfillNeedsOnlyOneHonestGroup(t *testing.T) {
 }
 
 func TestBackfillRunsAtItsRateLimit(t *testing.T) {
-	// The 30 chunks are one burst of maxChunkCount, and 10 a second.
-	duration := runBackfill(t, 120, 10*chunkSize, func(ledger.ServerID) replicaModel { return newDelayModel(80 * time.Millisecond) })
+	// The 28 chunks are one burst of maxLaneCount, and 10 a second.
+	duration := runBackfill(t, 112, 10*chunkSize, func(ledger.ServerID) replicaModel { return newDelayModel(80 * time.Millisecond) })
 	if duration < 2*time.Second || duration > 2300*time.Millisecond {
 		t.Errorf("the transfer took %v, expected 2s to 2.3s", duration)
 	}
@@ -117,4 +143,37 @@ func TestBackfillOutrunsTheChainOnSlowConnections(t *testing.T) {
 	if duration := runBackfill(t, 128, 48<<20, func(ledger.ServerID) replicaModel { return newDelayModel(5500 * time.Millisecond) }); duration > 32*time.Second {
 		t.Errorf("the transfer of 128 blocks took %v, expected at most 32s", duration)
 	}
+}
+
+func requireSameTrace(t *testing.T, actual, expected []string) {
+	t.Helper()
+	for index := range min(len(actual), len(expected)) {
+		testutil.RequireEqual(t, "request", actual[index], expected[index])
+	}
+	testutil.RequireEqual(t, "request count", len(actual), len(expected))
+}
+
+// A busy node reads its responses late.
+func TestRequestsDoNotFollowTheResponseTimes(t *testing.T) {
+	gap, random := Gap{First: 1, Last: 2000, BytesPerSecond: 48 << 20}, rand.New(rand.NewPCG(1, 0))
+	idle := backfill{gap: gap, getModel: func(ledger.ServerID) replicaModel { return newDelayModel(0) }}
+	busy := backfill{gap: gap, getModel: func(ledger.ServerID) replicaModel {
+		return newDelayModel(time.Duration(random.IntN(120)) * time.Millisecond)
+	}}
+	requireSameTrace(t, busy.run(t).trace, idle.run(t).trace)
+}
+
+func TestDroppedBlocksRepeatTheirWholeSection(t *testing.T) {
+	runWithStall := func(start, end time.Duration) []string {
+		return (&backfill{
+			gap: Gap{First: 1, Last: 2*sectionLength + 100, BytesPerSecond: 48 << 20}, getModel: func(ledger.ServerID) replicaModel { return newDelayModel(0) },
+			isDropping: func(now time.Duration) bool { return now >= start && now < end },
+		}).run(t).trace
+	}
+	const requestsPerSection = sectionLength / 4
+	healthy, stalled := runWithStall(0, 0), runWithStall(time.Second, 2*time.Second)
+	requireSameTrace(t, stalled[:requestsPerSection], healthy[:requestsPerSection])
+	requireSameTrace(t, runWithStall(9*time.Second, 20*time.Second), stalled)
+	testutil.RequireEqual(t, "request count", len(stalled), len(healthy)+requestsPerSection)
+	testutil.RequireEqual(t, "request count after a long stall", len(runWithStall(time.Second, 5*time.Minute)), len(stalled))
 }

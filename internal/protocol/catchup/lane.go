@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,9 +16,9 @@ const (
 	// redialDelay follows a failed connection.
 	redialDelay = 2 * time.Second
 	// emptyResponseDelay follows the response of a replica that is behind or at its rate
-	// limit. After maxEmptyCount of them in a row, another replica gets the connection.
+	// limit, and doubles with each further one. After maxEmptyCount, another replica gets the connection.
 	emptyResponseDelay = 100 * time.Millisecond
-	maxEmptyCount      = 20
+	maxEmptyCount      = 6
 )
 
 // aliasedResponse is a protocol.BlockResponse whose blocks are slices of its frame.
@@ -42,25 +43,27 @@ type lane struct {
 	backfiller *Backfiller
 	replica    ledger.Server
 	connection node.Connection
-	// chunk is nil unless a request has been outstanding since requestTime, from firstHeight.
-	firstHeight uint64
-	chunk       *chunk
-	requestTime time.Duration
+	// pending are the unanswered requests, oldest first. The first has been awaited since waitTime.
+	pending  []*chunk
+	waitTime time.Duration
 	// responseDuration is that of the latest response. No request leaves before resumeTime.
 	responseDuration, resumeTime time.Duration
-	emptyCount                   int
+	// emptyCount is the number of consecutive responses without a block.
+	emptyCount int
 }
 
-// getHedgeDelay returns the age from which a request is repeated on l. A nil l is a new connection.
-func (l *lane) getHedgeDelay() time.Duration {
-	if l == nil {
-		return dialHedgeDelay
-	}
-	return max(minHedgeDelay, 2*l.responseDuration)
+func (l *lane) canTakeRequest(now time.Duration) bool {
+	return now >= l.resumeTime && len(l.pending) < maxPendingCount && (l.emptyCount == 0 || len(l.pending) == 0)
 }
 
 func (l *lane) requestChunk(c *chunk, now time.Duration) {
-	l.chunk, l.firstHeight, l.requestTime, c.requestTime = c, c.first, now, now
+	if len(l.pending) == 0 {
+		l.waitTime = now
+	}
+	b := l.backfiller
+	l.pending, c.requestTime, b.requestTime = append(l.pending, c), now, now
+	c.pendingCount++
+	b.lanes = append(slices.DeleteFunc(b.lanes, func(other *lane) bool { return other == l }), l)
 	l.connection.Send(node.Frame{Kind: protocol.KindBlockRequest, Body: codec.Marshal(&protocol.BlockRequest{FromHeight: c.first, MaxCount: c.count})})
 }
 
@@ -69,7 +72,10 @@ func (l *lane) close(delay time.Duration) {
 	b := l.backfiller
 	if index := slices.Index(b.lanes, l); index >= 0 {
 		l.connection.Close()
-		b.lanes, l.chunk = slices.Delete(b.lanes, index, index+1), nil
+		for _, c := range l.pending {
+			c.pendingCount--
+		}
+		b.lanes, l.pending = slices.Delete(b.lanes, index, index+1), nil
 		delete(b.redialTimes, l.replica)
 		if delay > 0 {
 			b.redialTimes[l.replica] = b.options.Host.Now() + delay
@@ -82,34 +88,54 @@ func (l *lane) HandleFrame(kind node.Kind, body []byte) error {
 	if kind != protocol.KindBlockResponse {
 		return nil
 	}
-	var response aliasedResponse
-	if err := codec.Unmarshal(body, &response); err != nil {
-		return err
-	}
 	b := l.backfiller
+	blocks, err := b.verifyResponse(body)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	c, now := l.chunk, b.options.Host.Now()
-	if c == nil {
+	if len(l.pending) == 0 {
 		return errors.New("a block response has no request")
 	}
-	l.chunk, l.responseDuration = nil, now-l.requestTime
-	if len(response.Blocks) == 0 {
-		l.emptyCount++
-		// Every connection that has delivered is preferred.
-		l.resumeTime, l.responseDuration = now+emptyResponseDelay, maxTimeout
-		if l.emptyCount >= maxEmptyCount {
-			l.close(redialDelay)
-		}
+	c, now := l.pending[0], b.options.Host.Now()
+	if err != nil || len(blocks) > 0 && blocks[0].Tip.Height != c.first {
+		l.close(maxTimeout)
+		return nil //nolint:nilerr // The connection is closed already.
+	}
+	c.pendingCount--
+	l.pending, l.responseDuration, l.waitTime = slices.Delete(l.pending, 0, 1), now-l.waitTime, now
+	if len(blocks) > 0 {
+		l.emptyCount = 0
+		b.addResponse(c, blocks, l)
 		return nil
 	}
-	l.emptyCount = 0
-	// A hedged request may have delivered the chunk, or a part of it.
-	if c.blocks == nil && c.first == l.firstHeight {
-		c.blocks, c.source = response.Blocks[:min(uint64(len(response.Blocks)), c.count)], l
-		b.applyChunks()
+	l.resumeTime = now + emptyResponseDelay<<l.emptyCount
+	l.emptyCount++
+	if l.emptyCount >= maxEmptyCount {
+		l.close(redialDelay)
 	}
 	return nil
+}
+
+// verifyResponse returns the consecutive blocks of an encoded response, which they alias.
+func (b *Backfiller) verifyResponse(body []byte) (blocks []VerifiedBlock, err error) {
+	var response aliasedResponse
+	if err := codec.Unmarshal(body, &response); err != nil {
+		return nil, err
+	}
+	for index, encoded := range response.Blocks {
+		block := new(ledger.Block)
+		if err := block.UnmarshalBinaryNoCopy(encoded.data); err != nil {
+			return nil, err
+		}
+		if index > 0 && block.Header.Height != blocks[index-1].Tip.Height+1 {
+			return nil, fmt.Errorf("block has height %d, expected %d", block.Header.Height, blocks[index-1].Tip.Height+1)
+		}
+		tip, err := b.options.Verify(block)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, VerifiedBlock{block, tip})
+	}
+	return blocks, nil
 }
 
 // HandleClose implements node.Handler.

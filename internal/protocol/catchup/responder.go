@@ -70,7 +70,7 @@ func (r *Responder) BuildResponse(requester *Requester, encodedRequest []byte) (
 		return node.Frame{}, err
 	}
 	if requester.limiter == nil {
-		requester.limiter = rate.NewLimiter(requestsPerSecond, 2)
+		requester.limiter = rate.NewLimiter(requestsPerSecond, maxPendingCount)
 	}
 	response := protocol.BlockResponse{Height: cmp.Or(requester.RetirementHeight, r.store.Tip().Height)}
 	isRecent := request.FromHeight+recentBlockCount > response.Height

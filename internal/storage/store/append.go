@@ -29,13 +29,7 @@ func appendBlockFrame(buffer []byte, format framing.Format, block *ledger.Block)
 // Append stores the successor of Tip, which the caller has verified; tip is the
 // position after it. The block is durable after the next Sync. An error that does
 // not match ErrFailed leaves the store unchanged.
-func (s *Store) Append(block *ledger.Block, tip ledger.Tip) error {
-	return s.AppendWithIDs(block, nil, tip)
-}
-
-// AppendWithIDs is Append for a caller that has the verified IDs of the block's
-// entries, which saves hashing them again. entryIDs may be nil.
-func (s *Store) AppendWithIDs(block *ledger.Block, entryIDs []ledger.Hash, tip ledger.Tip) (err error) {
+func (s *Store) Append(block *ledger.Block, tip ledger.Tip) (err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if err := s.getWriteError(); err != nil {
@@ -57,7 +51,7 @@ func (s *Store) AppendWithIDs(block *ledger.Block, entryIDs []ledger.Hash, tip l
 		return s.recordFailure(err)
 	}
 	// Later calls catch up on maintenance that lacked a descriptor.
-	if err := s.maintainFiles(block, entryIDs); !isOutOfDescriptors(err) {
+	if err := s.maintainFiles(); !isOutOfDescriptors(err) {
 		return s.recordFailure(err)
 	}
 	return nil
@@ -86,12 +80,11 @@ func (s *Store) writeBlock(block *ledger.Block, tip ledger.Tip, frame []byte) er
 		s.transitionsSize = transitionsSize
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.tailPage.moveTo(s.segments[len(s.segments)-1], tip.Height)
 	s.tailPage.setOffset(tip.Height, s.activeSize)
 	s.activeSize += int64(len(frame))
 	s.tip, s.tipBlock, s.transitions = tip, copyCertifiedHeader(block), transitions
+	s.publishContents()
 	return nil
 }
 
@@ -110,9 +103,7 @@ func (s *Store) openActiveFile(height uint64) (err error) {
 			span -= s.options.SegmentPhase % minSegmentSpan
 		}
 		s.activeSize, s.rollbackSize = 0, 0
-		s.mutex.Lock()
 		s.segments = append(s.segments, segment{height, height + span - 1})
-		s.mutex.Unlock()
 	}
 	if s.activeFile == nil {
 		s.hasUnsyncedMetadata = true
@@ -131,10 +122,10 @@ func (s *Store) closeActiveFile() error {
 }
 
 // maintainFiles does a bounded amount of work on derived and obsolete files.
-func (s *Store) maintainFiles(block *ledger.Block, entryIDs []ledger.Hash) error {
+func (s *Store) maintainFiles() error {
 	active, height := s.segments[len(s.segments)-1], s.tip.Height
 	if height == active.last || (height+1-active.first)%offsetsPerPage == 0 {
-		if err := s.writeOffsetPage(active, s.getTailPage()); err != nil {
+		if err := s.writeOffsetPage(active, s.tailPage); err != nil {
 			return err
 		}
 	}
@@ -150,7 +141,7 @@ func (s *Store) maintainFiles(block *ledger.Block, entryIDs []ledger.Hash) error
 			s.obsoleteNames = s.obsoleteNames[1:]
 		}
 	}
-	return s.indexAppendedBlock(block, entryIDs)
+	return nil
 }
 
 // Sync makes all blocks durable, including those that an earlier process

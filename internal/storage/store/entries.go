@@ -28,10 +28,10 @@ type Location struct {
 }
 
 // FindEntry returns the location of the newest entry with id from FirstHeight to
-// the tip. If the index is incomplete, the call first rebuilds it, while appends
+// the tip. The call first indexes the blocks that UpdateIndex has not, while appends
 // continue. It returns ErrCorrupt if the answer depends on a damaged block.
 func (s *Store) FindEntry(id ledger.Hash) (Location, bool, error) {
-	if s.index == nil {
+	if !s.options.IndexEntries {
 		return Location{}, false, errors.New("the store was opened without Options.IndexEntries")
 	}
 	tipHeight := s.Tip().Height
@@ -66,11 +66,9 @@ var errIndexIncomplete = errors.New("entry index is incomplete")
 func (s *Store) searchIndex(id ledger.Hash, tipHeight uint64) (uint64, bool, error) {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
-	// A lookup may remove damaged files, which must not happen after Close.
-	if err := s.getWriteError(); errors.Is(err, ErrReadOnly) {
+	if err := s.alignIndex(); err != nil {
 		return 0, false, err
 	}
-	s.index.Prune(s.FirstHeight() - 1)
 	previousCursor := s.index.GetCursor()
 	switch err := s.replayBlocks(tipHeight); {
 	case err != nil:
@@ -83,6 +81,24 @@ func (s *Store) searchIndex(id ledger.Hash, tipHeight uint64) (uint64, bool, err
 	return 0, false, errIndexIncomplete
 }
 
+// alignIndex makes the index start at FirstHeight. The caller holds indexMutex.
+func (s *Store) alignIndex() error {
+	// The index may remove damaged files, which must not happen after Close.
+	if err := s.getWriteError(); errors.Is(err, ErrReadOnly) {
+		return err
+	}
+	if s.FirstHeight() < s.indexedFirstHeight {
+		return s.openIndex()
+	}
+	s.pruneIndex()
+	return nil
+}
+
+func (s *Store) pruneIndex() {
+	s.indexedFirstHeight = max(s.indexedFirstHeight, s.FirstHeight())
+	s.index.Prune(s.indexedFirstHeight - 1)
+}
+
 func (s *Store) openIndex() error {
 	if !s.options.IndexEntries {
 		return nil
@@ -92,30 +108,34 @@ func (s *Store) openIndex() error {
 		return err
 	}
 	// The span bounds the obsolete entries and the output of a merge to a quarter of the index each.
-	s.index, err = hashindex.Open(directory, hashindex.Options{FirstCursor: s.firstHeight - 1, MaxMergeSpan: (s.GetRetainBlocks() + 3) / 4})
+	firstHeight := s.FirstHeight()
+	index, err := hashindex.Open(directory, hashindex.Options{FirstCursor: firstHeight - 1, MaxMergeSpan: (s.GetRetainBlocks() + 3) / 4})
 	if err != nil {
 		return err
 	}
-	return s.index.Truncate(s.tip.Height)
+	s.index, s.indexedFirstHeight = index, firstHeight
+	return index.Truncate(s.Tip().Height)
 }
 
-// indexAppendedBlock indexes the new tip, or does one replay step if the index lags.
-// It never waits for a lookup: the next append or lookup indexes the block instead.
-func (s *Store) indexAppendedBlock(block *ledger.Block, entryIDs []ledger.Hash) error {
-	isOnDemand := s.options.RetainBlocks > 0 && s.options.RetainBlocks <= maxOnDemandBlockCount
-	if s.index == nil || isOnDemand || !s.indexMutex.TryLock() {
-		return nil
+// UpdateIndex indexes a few of the appended blocks, so that FindEntry need not, and reports
+// whether more remain.
+func (s *Store) UpdateIndex() (hasMore bool, err error) {
+	if !s.NeedsIndexUpdates() {
+		return false, nil
 	}
+	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
-	s.index.Prune(s.firstHeight - 1)
-	if s.index.GetCursor()+1 == block.Header.Height {
-		return s.indexBlock(block, entryIDs)
+	if err := s.alignIndex(); err != nil {
+		return false, err
 	}
-	// An unreadable block only suspends the replay.
-	if err := s.replayBlocks(block.Header.Height); errors.Is(err, ErrFailed) {
-		return err
-	}
-	return nil
+	previousCursor, tipHeight := s.index.GetCursor(), s.Tip().Height
+	err = s.replayBlocks(tipHeight)
+	return err == nil && s.index.GetCursor() > previousCursor && s.index.GetCursor() < tipHeight, err
+}
+
+// NeedsIndexUpdates reports whether UpdateIndex ever has work.
+func (s *Store) NeedsIndexUpdates() bool {
+	return s.options.IndexEntries && (s.options.RetainBlocks == 0 || s.options.RetainBlocks > maxOnDemandBlockCount)
 }
 
 // replayBlocks indexes at most replayBlockCount blocks up to lastHeight.
@@ -126,27 +146,24 @@ func (s *Store) replayBlocks(lastHeight uint64) error {
 		}
 		block, err := s.ReadBlock(s.index.GetCursor() + 1)
 		if errors.Is(err, ErrPruned) {
-			s.index.Prune(s.FirstHeight() - 1)
+			s.pruneIndex()
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		if err := s.indexBlock(block, nil); err != nil {
+		if err := s.indexBlock(block); err != nil {
 			return s.recordFailure(err)
 		}
 	}
 	return nil
 }
 
-func (s *Store) indexBlock(block *ledger.Block, entryIDs []ledger.Hash) error {
-	if entryIDs == nil {
-		entryIDs = block.Summarize().EntryIDs
-	}
+func (s *Store) indexBlock(block *ledger.Block) error {
 	// This capacity keeps the entries of a default-sized block on the stack.
 	entries := make([]hashindex.Entry, 0, 160)
-	for index, id := range entryIDs {
-		entries = append(entries, hashindex.Entry{Key: id, Value: block.Header.Height<<entryIndexBitCount | uint64(index)})
+	for index, entry := range block.Entries {
+		entries = append(entries, hashindex.Entry{Key: entry.ID(), Value: block.Header.Height<<entryIndexBitCount | uint64(index)})
 	}
 	return s.index.Add(entries, block.Header.Height)
 }

@@ -56,7 +56,18 @@ func openStore(t testing.TB, directory vfs.FS, options Options) *Store {
 
 func appendNextBlock(s *Store) error {
 	index := s.Tip().Height
-	return s.Append(getChain().Blocks[index], getChain().Tips[index])
+	return appendAndIndex(s, getChain().Blocks[index], getChain().Tips[index])
+}
+
+func appendAndIndex(s *Store, block *ledger.Block, tip ledger.Tip) error {
+	if err := s.Append(block, tip); err != nil {
+		return err
+	}
+	// An unreadable block only suspends the index.
+	if _, err := s.UpdateIndex(); errors.Is(err, ErrFailed) {
+		return err
+	}
+	return nil
 }
 
 func appendBlocks(t testing.TB, s *Store, lastHeight uint64) {

@@ -48,18 +48,12 @@ func isDamage(err error) bool {
 	return errors.Is(err, framing.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
 
-func (s *Store) getTailPage() offsetPage {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.tailPage
-}
-
 // loadOffsetPage returns what is known of the page of height. An unreadable page
 // is an empty one.
 func (s *Store) loadOffsetPage(g segment, height uint64) (page offsetPage) {
 	page.moveTo(g, height)
-	if tail := s.getTailPage(); tail.firstHeight == page.firstHeight {
-		page = tail
+	if tail := &s.published.Load().tailPage; tail.firstHeight == page.firstHeight {
+		page = *tail
 	} else if g.hasOffsetsFile() {
 		s.readOffsetPage(g, &page)
 	}

@@ -14,8 +14,24 @@ import (
 
 // Open opens or creates the store in directory. The tip is the last intact block;
 // a torn tail after it is dropped, and damage before it is left to Scrub and
-// Repair. Open reads the file names, the transitions and the last few blocks.
+// Repair. Open reads the file names, the transitions and the last few blocks. After
+// the retention was lowered, it also copies the retained blocks once.
 func Open(directory vfs.FS, options Options) (*Store, error) {
+	s, err := openWritable(directory, options)
+	if err != nil || len(s.listLongSegments()) == 0 {
+		return s, err
+	}
+	for _, g := range s.listLongSegments() {
+		// Damage or a full disk only defers pruning until the whole segment has expired.
+		_ = s.splitSegment(g)
+	}
+	if err := s.Close(); err != nil {
+		return nil, err
+	}
+	return openWritable(directory, options)
+}
+
+func openWritable(directory vfs.FS, options Options) (*Store, error) {
 	s, names, err := recoverStore(directory, options)
 	if err != nil {
 		return nil, err
@@ -36,7 +52,8 @@ func OpenReadOnly(directory vfs.FS, genesis *ledger.Genesis) (*Store, error) {
 
 // prepareWrites makes the files, whose names are given, match the recovered state.
 func (s *Store) prepareWrites(names []string) error {
-	s.writeErr, s.hasUnsyncedMetadata, s.rollbackSize = nil, true, s.activeSize
+	s.writeErr.Store(nil)
+	s.hasUnsyncedMetadata, s.rollbackSize = true, s.activeSize
 	s.hasHeaderVersionFile = slices.Contains(names, s.getHeaderVersionName())
 	if err := s.removeUnusedFiles(names); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,11 +53,21 @@ func TestWritesDoNotWaitForReaders(t *testing.T) {
 	}
 }
 
+func TestReadsTakeNoLockOfTheWriter(t *testing.T) {
+	t.Parallel()
+	s := openStore(t, createDisk(t, Options{}, 100), Options{IndexEntries: true, HasPrivateReads: true})
+	for _, mutex := range []*sync.Mutex{&s.verifierMutex, &s.writeMutex, &s.scrubberMutex} {
+		mutex.Lock()
+		defer mutex.Unlock()
+	}
+	testutil.RequireEqual(t, "damaged block count", checkAnswers(t, s), 0)
+}
+
 func requireWritesReturn(t *testing.T, s *Store) {
 	result := make(chan error, 1)
 	go func() {
 		_, err := s.Scrub(200)
-		result <- errors.Join(err, appendNextBlock(s), s.Sync(), s.Repair(getChain().Blocks[9]))
+		result <- errors.Join(err, s.Append(getChain().Blocks[180], getChain().Tips[180]), s.Sync(), s.Repair(getChain().Blocks[9]))
 	}()
 	select {
 	case err := <-result:

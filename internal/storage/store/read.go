@@ -83,15 +83,14 @@ func (s *Store) classifyError(height uint64, err error, isReported bool) error {
 }
 
 func (s *Store) findSegment(height uint64) (segment, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if height == 0 || height > s.tip.Height {
-		return segment{}, fmt.Errorf("%w: height is %d, the tip is at %d", ErrNotFound, height, s.tip.Height)
+	c := s.published.Load()
+	if height == 0 || height > c.tip.Height {
+		return segment{}, fmt.Errorf("%w: height is %d, the tip is at %d", ErrNotFound, height, c.tip.Height)
 	}
-	if height < s.firstHeight {
-		return segment{}, fmt.Errorf("%w: height is %d, the store starts at %d", ErrPruned, height, s.firstHeight)
+	if height < c.firstHeight {
+		return segment{}, fmt.Errorf("%w: height is %d, the store starts at %d", ErrPruned, height, c.firstHeight)
 	}
-	return s.segments[sort.Search(len(s.segments), func(index int) bool { return s.segments[index].last >= height })], nil
+	return c.segments[sort.Search(len(c.segments), func(index int) bool { return c.segments[index].last >= height })], nil
 }
 
 // blockReader reads frames without holding a lock. Consecutive heights share an

@@ -28,11 +28,15 @@ func recoverStore(directory vfs.FS, options Options) (*Store, []string, error) {
 	}
 	prefix := formatPrefix(options.Genesis.LedgerID())
 	r := recovery{position: options.Genesis.Tip(), Store: &Store{
-		directory: directory, options: options, prefix: prefix, writeErr: ErrReadOnly,
+		directory: directory, options: options, prefix: prefix,
 		verifier:     blockVerifier{genesis: options.Genesis},
 		firstMarker:  marker{prefix: prefix, suffix: firstSuffix},
 		syncedMarker: marker{prefix: prefix, suffix: syncedSuffix},
 	}}
+	r.writeErr.Store(&ErrReadOnly)
+	// Recovery reads blocks while it changes the contents, and has no concurrent reader.
+	r.published.Store(&r.contents)
+	defer r.publishContents()
 	names, err := directory.List()
 	if err == nil {
 		err = r.loadNames(names)

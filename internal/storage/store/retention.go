@@ -45,9 +45,8 @@ func (s *Store) countFittingBlocks() uint64 {
 	if s.maxSize == 0 {
 		return 0
 	}
-	s.mutex.Lock()
-	tipHeight, transitions := s.tip.Height, s.transitions
-	s.mutex.Unlock()
+	c := s.published.Load()
+	tipHeight, transitions := c.tip.Height, c.transitions
 	remainingSize, height, parameters := uint64(s.maxSize), tipHeight, &s.options.Genesis.Configuration.Parameters
 	for _, transition := range slices.Backward(transitions) {
 		changed := transition.Change.Parameters
@@ -77,11 +76,25 @@ func (s *Store) GetRetainBlocks() uint64 {
 	return s.options.RetainBlocks
 }
 
+// GetFirstRetainedHeight returns the lowest height that the options ask the store to have.
+func (s *Store) GetFirstRetainedHeight() uint64 {
+	tipHeight, count := s.Tip().Height, s.GetRetainBlocks()
+	switch {
+	case count > 0:
+		return tipHeight + 1 - min(count, tipHeight)
+	case s.options.SizeLimit.MaxSize > 0:
+		return s.FirstHeight() // A default that does not apply asks for nothing.
+	}
+	return 1
+}
+
 func clampSegmentSpan(span uint64) uint64 { return min(max(span, minSegmentSpan), maxSegmentSpan) }
 
 // getSegmentSpan returns the number of blocks of a new segment.
 func (s *Store) getSegmentSpan() uint64 {
 	switch {
+	case s.options.segmentSpan > 0:
+		return s.options.segmentSpan
 	case s.maxSize > 0:
 		return clampSegmentSpan(min(s.countFittingBlocks(), uint64(s.maxSize)/getMaxStoredSize(&s.tip.Configuration.Parameters)) / windowSegmentCount)
 	case s.options.RetainBlocks > 0:
@@ -106,9 +119,8 @@ func (s *Store) pruneSegments() error {
 		if oldest.hasOffsetsFile() {
 			s.obsoleteNames = append(s.obsoleteNames, s.getSegmentName(oldest, offsetsSuffix))
 		}
-		s.mutex.Lock()
 		s.segments, s.firstHeight = s.segments[1:], oldest.last+1
-		s.mutex.Unlock()
+		s.publishContents()
 	}
 	return s.firstMarker.storeHeight(s.directory, s.firstHeight)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
@@ -36,13 +37,13 @@ func TestSizeLimitHoldsAcrossCapacityChanges(t *testing.T) {
 		s, parameters := openStore(t, disk, options), chain.Tip.Configuration.Parameters
 		parameters.RoundCapacity = capacity
 		block := chain.AppendChange(&ledger.Change{Parameters: &parameters})
-		testutil.RequireSuccess(t, s.Append(block, chain.Tip))
+		testutil.RequireSuccess(t, appendAndIndex(s, block, chain.Tip))
 		for range 4000 / capacity {
 			for _, entry := range entries {
 				binary.BigEndian.PutUint64(entry.Payload, chain.Tip.Height)
 			}
 			block = chain.AppendBlock(entries[:capacity]...)
-			testutil.RequireSuccess(t, s.Append(block, chain.Tip))
+			testutil.RequireSuccess(t, appendAndIndex(s, block, chain.Tip))
 			if size := disk.GetUsage().ByteCount; size > maxSize {
 				t.Fatalf("the store has %d bytes at height %d, expected at most %d", size, chain.Tip.Height, maxSize)
 			}
@@ -86,5 +87,73 @@ func TestSkipToSurvivesEachFault(t *testing.T) {
 		testutil.RequireEqual(t, "heights", [2]uint64{s.FirstHeight(), s.Tip().Height}, [2]uint64{86, 90})
 		testutil.RequireEqual(t, "damaged block count after the power loss", checkAnswers(t, s), 0)
 		testutil.RequireErrorContains(t, s.SkipTo(checkpoint), "expected 0")
+	}
+}
+
+// repeatWithFailures runs action on copies of original, and fails each of its disk calls in turn.
+// It passes the disk to check after a power loss.
+func repeatWithFailures(original *memfs.FS, action, check func(disk *memfs.FS)) {
+	for skipCount, callCount := 0, 1; skipCount <= callCount; skipCount++ {
+		disk := original.Clone()
+		callCount = 0
+		disk.SetInjector(func(call memfs.Call) memfs.Fault {
+			if call.Operation != memfs.OperationRead {
+				callCount++
+			}
+			if callCount > skipCount {
+				return memfs.FaultLost
+			}
+			return memfs.FaultNone
+		})
+		action(disk)
+		disk.SetInjector(nil)
+		disk.LosePower()
+		check(disk)
+	}
+}
+
+func TestLoweredRetentionPrunesAtOnce(t *testing.T) {
+	t.Parallel()
+	options := Options{Genesis: getChain().Genesis, RetainBlocks: 32}
+	repeatWithFailures(createDisk(t, Options{}, 208), func(disk *memfs.FS) { _, _ = Open(disk, options) }, func(disk *memfs.FS) {
+		s := openStore(t, disk, options)
+		testutil.RequireEqual(t, "height", s.Tip().Height, 208)
+		testutil.RequireEqual(t, "first height", s.FirstHeight(), 177)
+		appendBlocks(t, s, 220)
+		testutil.RequireEqual(t, "first height after 12 more blocks", s.FirstHeight(), 185)
+		testutil.RequireEqual(t, "damaged block count", checkAnswers(t, s), 0)
+	})
+}
+
+func extendStore(s *Store) error {
+	extension, err := s.OpenExtension(s.GetFirstRetainedHeight())
+	for err == nil && extension != nil && !extension.IsComplete() {
+		index := extension.GetNextHeight() - 1
+		err = extension.Append(getChain().Blocks[index], getChain().Tips[index])
+	}
+	if err != nil || extension == nil {
+		return err
+	}
+	return extension.Commit()
+}
+
+func TestRaisedRetentionExtendsTheStore(t *testing.T) {
+	t.Parallel()
+	for retainedCount, expectedFirstHeight := range map[uint64]uint64{0: 1, 31: 6, 20: 17} {
+		options := Options{Genesis: getChain().Genesis, IndexEntries: true, RetainBlocks: retainedCount}
+		repeatWithFailures(createDisk(t, Options{IndexEntries: true, RetainBlocks: 9}, 36), func(disk *memfs.FS) {
+			if s, err := Open(disk, options); err == nil {
+				_ = extendStore(s)
+			}
+		}, func(disk *memfs.FS) {
+			for range 2 {
+				s := openStore(t, disk, options)
+				testutil.RequireSuccess(t, extendStore(s))
+				testutil.RequireEqual(t, "first height", s.FirstHeight(), expectedFirstHeight)
+				// The power loss may have torn blocks that the extension had not synced.
+				repairStore(t, s)
+				testutil.RequireSuccess(t, errors.Join(s.Sync(), s.Close()))
+			}
+		})
 	}
 }

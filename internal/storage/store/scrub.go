@@ -69,19 +69,19 @@ func (s *Store) Scrub(blockCount int) (damagedHeights []uint64, err error) {
 			}
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.scrubberMutex.Lock()
+	defer s.scrubberMutex.Unlock()
 	damagedHeights, s.scrubber.damagedHeights = s.scrubber.damagedHeights, nil
-	return slices.DeleteFunc(damagedHeights, func(height uint64) bool { return height < s.firstHeight }), nil
+	return slices.DeleteFunc(damagedHeights, func(height uint64) bool { return height < s.FirstHeight() }), nil
 }
 
 func (s *Store) advanceScrubber() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.scrubber.nextHeight > s.tip.Height {
+	s.scrubberMutex.Lock()
+	defer s.scrubberMutex.Unlock()
+	if s.scrubber.nextHeight > s.Tip().Height {
 		s.scrubber.nextHeight, s.scrubber.restartHeight = s.scrubber.restartHeight, 0
 	}
-	height := max(s.scrubber.nextHeight, s.firstHeight)
+	height := max(s.scrubber.nextHeight, s.FirstHeight())
 	s.scrubber.nextHeight = height + 1
 	return height
 }
@@ -100,8 +100,8 @@ func (s *Store) queueDamage(height uint64, cause error) {
 	if headerErr, isHeaderErr := errors.AsType[*damagedHeaderError](cause); isHeaderErr {
 		s.queueDamage(headerErr.height, nil)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.scrubberMutex.Lock()
+	defer s.scrubberMutex.Unlock()
 	heights := s.scrubber.damagedHeights
 	if index, isQueued := slices.BinarySearch(heights, height); !isQueued {
 		s.scrubber.damagedHeights = slices.Insert(heights, index, height)[:min(len(heights)+1, maxQueuedDamageCount)]
@@ -131,8 +131,8 @@ func (s *Store) Repair(block *ledger.Block) error {
 	} else if stored.Header != block.Header {
 		return fmt.Errorf("block %d has hash %s, but the stored certified block has hash %s", height, block.Header.Hash(), stored.Header.Hash())
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.scrubberMutex.Lock()
+	defer s.scrubberMutex.Unlock()
 	s.scrubber.damagedHeights = slices.DeleteFunc(s.scrubber.damagedHeights, func(queued uint64) bool { return queued == height })
 	return nil
 }

@@ -30,9 +30,8 @@ func (s *Store) SkipTo(checkpoint *ledger.Checkpoint) error {
 	if err := cmp.Or(s.firstMarker.storeHeight(s.directory, tip.Height+1), s.directory.Sync()); err != nil {
 		return s.recordFailure(err)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.tip, s.tipBlock = tip, &ledger.Block{Header: checkpoint.Header, Certificate: slices.Clone(checkpoint.Certificate)}
 	s.firstHeight, s.segments, s.transitions = tip.Height+1, nil, slices.Clone(checkpoint.Transitions)
+	s.publishContents()
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"meridian.example/meridian/internal/storage/hashindex"
@@ -65,10 +66,13 @@ type Options struct {
 	// more, even after a crash. Later blocks are kept whatever the retention is. Open
 	// and Append call it, so it must not block.
 	GetPruneLimit func() uint64
+	// segmentSpan, unless 0, replaces the span that follows from the retention.
+	segmentSpan uint64
 }
 
 // Store is a gap-free range of a chain. It is safe for concurrent use, and holds
-// one descriptor between calls. Locks are taken in the order of the fields.
+// one descriptor between calls. Reads of blocks take no lock, and the entry index shares none
+// with writes of blocks. Locks are taken in the order of the fields.
 type Store struct {
 	directory vfs.FS
 	options   Options
@@ -95,15 +99,27 @@ type Store struct {
 	firstMarker, syncedMarker marker
 	obsoleteNames             []string
 	hasHeaderVersionFile      bool
+	// earlier is nil, or the store of the latest Extension.
+	earlier *Store
+	// contents is the writer's copy, which publishContents shows to readers.
+	contents
 
-	// indexMutex is held by FindEntry during I/O, so appends only try to lock it.
-	indexMutex sync.Mutex
-	index      *hashindex.Index
+	scrubberMutex sync.Mutex
+	scrubber      scrubber
 
-	// mutex guards the remaining fields and is never held during I/O. Writers of
-	// those up to transitions hold writeMutex too.
-	mutex sync.Mutex
-	tip   ledger.Tip
+	// indexMutex guards index, which began at indexedFirstHeight or was pruned to it.
+	indexMutex         sync.Mutex
+	index              *hashindex.Index
+	indexedFirstHeight uint64
+
+	published atomic.Pointer[contents]
+	// writeErr is nil, or the reason why writes are refused.
+	writeErr atomic.Pointer[error]
+}
+
+// contents describes the stored blocks. The elements of its slices are never modified.
+type contents struct {
+	tip ledger.Tip
 	// tipBlock has only a header and a certificate. It is nil at height 0.
 	tipBlock *ledger.Block
 	// firstHeight <= tip.Height+1, with equality if the store is empty.
@@ -114,41 +130,34 @@ type Store struct {
 	transitions []*ledger.Block
 	// tailPage is the offset page of the tip.
 	tailPage offsetPage
-	scrubber scrubber
-	// writeErr is the reason why writes are refused.
-	writeErr error
 }
+
+// publishContents follows each change of s.contents. The caller holds writeMutex.
+func (s *Store) publishContents() { s.published.Store(new(s.contents)) }
 
 // Tip returns the position after the last block.
-func (s *Store) Tip() ledger.Tip {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.tip
-}
+func (s *Store) Tip() ledger.Tip { return s.published.Load().tip }
 
 // FirstHeight returns the lowest stored height, or Tip().Height+1 if there is none.
-func (s *Store) FirstHeight() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.firstHeight
-}
+// Pruning raises it, and an Extension lowers it.
+func (s *Store) FirstHeight() uint64 { return s.published.Load().firstHeight }
+
+// Genesis returns Options.Genesis.
+func (s *Store) Genesis() *ledger.Genesis { return s.options.Genesis }
 
 // GetTransitions returns every block with a change up to and including height,
 // without entries, whether pruned or not. The caller must not modify them.
 func (s *Store) GetTransitions(height uint64) []*ledger.Block {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Clone(selectTransitions(s.transitions, height))
+	return slices.Clone(selectTransitions(s.published.Load().transitions, height))
 }
 
 // GetCheckpoint returns the checkpoint of the tip, or ErrNotFound at height 0.
 func (s *Store) GetCheckpoint() (*ledger.Checkpoint, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.tipBlock == nil {
+	c := s.published.Load()
+	if c.tipBlock == nil {
 		return nil, fmt.Errorf("%w: the ledger is empty", ErrNotFound)
 	}
-	return &ledger.Checkpoint{Transitions: slices.Clone(s.transitions), Header: s.tipBlock.Header, Certificate: s.tipBlock.Certificate}, nil
+	return &ledger.Checkpoint{Transitions: slices.Clone(c.transitions), Header: c.tipBlock.Header, Certificate: c.tipBlock.Certificate}, nil
 }
 
 // Close ends all writes and releases the descriptor. It does not call Sync.
@@ -157,16 +166,18 @@ func (s *Store) Close() error {
 	defer s.writeMutex.Unlock()
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
-	s.mutex.Lock()
-	s.writeErr = ErrReadOnly
-	s.mutex.Unlock()
+	s.writeErr.Store(&ErrReadOnly)
+	if s.earlier != nil {
+		return errors.Join(s.closeActiveFile(), s.earlier.Close())
+	}
 	return s.closeActiveFile()
 }
 
 func (s *Store) getWriteError() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.writeErr
+	if err := s.writeErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // isOutOfDescriptors identifies an error that has left the disk unchanged.
@@ -182,10 +193,6 @@ func (s *Store) recordFailure(err error) error {
 	if err = fmt.Errorf("%w: %w", ErrFailed, err); s.options.AllowsRetries {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.writeErr == nil {
-		s.writeErr = err
-	}
-	return s.writeErr
+	s.writeErr.CompareAndSwap(nil, new(err))
+	return s.getWriteError()
 }

@@ -76,9 +76,9 @@ func BenchmarkSwarmAppend(b *testing.B) {
 			var processorTime int64
 			for b.Loop() {
 				block := chain.AppendBlock(entries...)
-				entryIDs, startTime := block.Summarize().EntryIDs, getProcessorTime()
+				startTime := getProcessorTime()
 				for _, blocks := range stores {
-					testutil.RequireSuccess(b, blocks.AppendWithIDs(block, entryIDs, chain.Tip))
+					testutil.RequireSuccess(b, blocks.Append(block, chain.Tip))
 				}
 				processorTime += getProcessorTime() - startTime
 			}
