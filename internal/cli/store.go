@@ -9,18 +9,20 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/daemon"
 	"meridian.example/meridian/internal/storage/store/backup"
-	"meridian.example/meridian/ledger"
 )
 
 // exitCodeDamagedStore means that a store command completed and found damage.
 const exitCodeDamagedStore = 2
 
 func newStoreCommand() *cobra.Command {
-	check := func(ctx context.Context, paths []string, genesis *ledger.Genesis) (*backup.Report, error) {
-		return backup.Check(ctx, paths[0], genesis)
+	check := func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
+		return layout.Check(ctx, paths[0])
 	}
-	restore := func(ctx context.Context, paths []string, genesis *ledger.Genesis) (*backup.Report, error) {
-		return backup.Restore(ctx, paths[0], paths[1], genesis)
+	restore := func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
+		return layout.Restore(ctx, paths[0], paths[1])
+	}
+	importBlocks := func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
+		return layout.Import(ctx, paths[0], paths[1])
 	}
 	return newParentCommand("store", "Initialize, check, back up and restore data directories",
 		newStoreInitCommand(),
@@ -35,6 +37,11 @@ func newStoreCommand() *cobra.Command {
 			Short: "Copy a backup to the empty data directory of a stopped node and verify the copy",
 			Args:  cobra.ExactArgs(2),
 		}),
+		configureStoreCommand(importBlocks, &cobra.Command{
+			Use:   "import --genesis FILE SOURCE_DIR DATA_DIR",
+			Short: "Verify the later blocks of any node's data directory or backup, and append them to a stopped node's ledger",
+			Args:  cobra.ExactArgs(2),
+		}),
 	)
 }
 
@@ -45,14 +52,14 @@ func newStoreBackupCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	basePath := command.Flags().String("base", "", "earlier backup `DIR` on the same file system; what it holds is hard-linked instead of copied")
-	return configureStoreCommand(func(ctx context.Context, paths []string, genesis *ledger.Genesis) (*backup.Report, error) {
-		return backup.Create(ctx, paths[0], *basePath, paths[1], genesis)
+	return configureStoreCommand(func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
+		return layout.Create(ctx, paths[0], *basePath, paths[1])
 	}, command)
 }
 
 // configureStoreCommand makes command print the report of run, which describes the
 // directory in its last argument.
-func configureStoreCommand(run func(context.Context, []string, *ledger.Genesis) (*backup.Report, error), command *cobra.Command) *cobra.Command {
+func configureStoreCommand(run func(context.Context, []string, backup.Layout) (*backup.Report, error), command *cobra.Command) *cobra.Command {
 	var genesisPath string
 	addGenesisFlag(command, &genesisPath)
 	printResult := addReportFormatFlag(command)
@@ -62,7 +69,7 @@ func configureStoreCommand(run func(context.Context, []string, *ledger.Genesis) 
 		if err != nil {
 			return err
 		}
-		report, err := run(command.Context(), paths, genesis)
+		report, err := run(command.Context(), paths, newStoreLayout(genesis))
 		if err != nil {
 			return err
 		}
@@ -85,6 +92,9 @@ func formatStoreReport(path string, report *backup.Report) string {
 	}
 	if report.QueuedEntryCount > 0 {
 		text += fmt.Sprintf("Outbox:\t%d queued entries\n", report.QueuedEntryCount)
+	}
+	if report.BaseProblem != "" {
+		text += fmt.Sprintf("Damaged base:\t%s; this backup has its own copy of that block and all later ones\n", report.BaseProblem)
 	}
 	for _, problem := range report.Problems {
 		text += fmt.Sprintf("Damaged:\t%s\n", problem)

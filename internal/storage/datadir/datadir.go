@@ -28,6 +28,8 @@ const (
 	SentName      = "sent"
 	// StagingName is the subdirectory that holds a backup or a restore until it is complete.
 	StagingName = "incomplete"
+	// ManifestName lists the private files of a backup. It is void once a node uses the directory.
+	ManifestName = "manifest-v1.json"
 	// PartInfix is in the names of the parts into which a backup splits a large file.
 	PartInfix = ".part-v1-"
 )
@@ -197,6 +199,9 @@ func (d *boundDirectory) bindRoot() error {
 		return fmt.Errorf("subdirectory %s: %w", LedgerName, err)
 	}
 	err = errors.Join(d.owner.writeMarkers(d.FS), d.owner.writeMarkers(directory))
+	if err == nil && d.hasEntry(ManifestName) {
+		err = d.Remove(ManifestName)
+	}
 	d.isBound = err == nil
 	return err
 }

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -19,6 +20,21 @@ const (
 
 // IsMarker reports whether the named file states the owner of its directory.
 func IsMarker(name string) bool { return strings.HasPrefix(name, markerPrefix) }
+
+// FindRole returns the role of the node that wrote the data directory or backup at path, and
+// whether a marker states it.
+func FindRole(path string) (role Role, isMarked bool) {
+	entries, _ := os.ReadDir(path)
+	for _, entry := range entries {
+		if fields := strings.Split(entry.Name(), "-"); IsMarker(entry.Name()) && len(fields) == 5 {
+			return Role(fields[3]), true
+		}
+	}
+	if (&boundDirectory{path: path}).hasPrivateDirectories() {
+		return RoleMember, false
+	}
+	return RoleReplica, false
+}
 
 func (o *Owner) formatMarker(key ledger.PublicKey) string {
 	return fmt.Sprintf("%s%s-%.16s-%s-%s", markerPrefix, markerVersion, o.Genesis.LedgerID(), o.Role, key)

@@ -9,21 +9,37 @@ import (
 )
 
 // FindSharedHeight returns the end of the complete segments, from the first on, that base
-// holds too, or 0.
-func (s *Store) FindSharedHeight(base *Store) (sharedHeight uint64) {
-	for height := s.FirstHeight(); ; height = sharedHeight + 1 {
+// holds intact, or 0. It reads all of them. The error matches ErrCorrupt if the next one is damaged in base.
+func (s *Store) FindSharedHeight(ctx context.Context, base *Store) (sharedHeight uint64, err error) {
+	for height := s.FirstHeight(); ctx.Err() == nil; height = sharedHeight + 1 {
 		own, ownErr := s.findSegment(height)
 		other, otherErr := base.findSegment(height)
 		if ownErr != nil || otherErr != nil || own != other || own.last >= min(s.Tip().Height, base.Tip().Height) {
-			return sharedHeight
+			break
+		}
+		if err := base.checkSegment(own); err != nil {
+			return sharedHeight, err
 		}
 		ownBlock, ownErr := s.loadBlock(own.last)
 		otherBlock, otherErr := base.loadBlock(own.last)
 		if ownErr != nil || otherErr != nil || ownBlock.Header != otherBlock.Header {
-			return sharedHeight
+			break
 		}
 		sharedHeight = own.last
 	}
+	return sharedHeight, ctx.Err()
+}
+
+// checkSegment verifies the checksum of each block of a complete segment.
+func (s *Store) checkSegment(g segment) (err error) {
+	reader := blockReader{store: s}
+	defer reader.closeFile()
+	var buffer []byte
+	for height := g.first; height <= g.last && err == nil; height++ {
+		buffer, err = reader.readEncoded(height, buffer)
+		err = s.classifyReadError(height, err)
+	}
+	return err
 }
 
 // CopyFiles durably copies the store, without its entry index, to the empty directory

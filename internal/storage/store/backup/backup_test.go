@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
@@ -18,6 +19,17 @@ import (
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
+
+func newLayout(genesis *ledger.Genesis) Layout {
+	checkOutbox := func(directory vfs.FS, _ *Report) error {
+		_, err := outbox.CheckLog(directory, genesis.LedgerID())
+		return err
+	}
+	return Layout{genesis, []PrivateDirectory{
+		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, Check: checkOutbox},
+		{Name: datadir.InboxName, CommitFileNames: []string{archive.CommitFileName}, Check: func(directory vfs.FS, _ *Report) error { return archive.CheckLog(directory) }},
+	}}
+}
 
 // memberStorage is the open data directory of a member.
 type memberStorage struct {
@@ -71,7 +83,7 @@ func TestCopyWhileMemberWritesAndPrunes(t *testing.T) {
 			result <- err
 		}()
 		copyPath := t.TempDir()
-		report, err := Create(t.Context(), path, "", copyPath, chain.Genesis)
+		report, err := newLayout(chain.Genesis).Create(t.Context(), path, "", copyPath)
 		if err := errors.Join(err, <-result); err != nil || len(report.Problems) > 0 || report.Ledger.Height < acknowledgedCount {
 			t.Fatalf("after %d rounds: report %+v, error %v", acknowledgedCount, report, err)
 		}
@@ -84,7 +96,6 @@ func TestCopyWhileMemberWritesAndPrunes(t *testing.T) {
 			}
 		}
 	}
-	must.Get(os.Stat(filepath.Join(path, memberDirectories[0].name, memberDirectories[0].commitFileNames[0])))
 }
 
 func createMemberDirectory(t *testing.T) (string, *ledger.Genesis) {
@@ -108,12 +119,12 @@ func TestCheckFindsDamageInBackup(t *testing.T) {
 		{"outbox/log", func(data []byte) { clear(data[200:400]); clear(data[4096+200 : 4096+400]) }},
 	} {
 		copyPath := t.TempDir()
-		must.Get(Create(t.Context(), path, "", copyPath, genesis))
+		must.Get(newLayout(genesis).Create(t.Context(), path, "", copyPath))
 		filePath := must.Get(filepath.Glob(filepath.Join(copyPath, test.pattern)))[0]
 		data := must.Get(os.ReadFile(filePath))
 		test.damageData(data)
-		err := os.WriteFile(filePath, data, 0o600)
-		if report := must.Get(Check(t.Context(), copyPath, genesis)); len(report.Problems) != 1 {
+		err := errors.Join(os.WriteFile(filePath, data, 0o600), os.Remove(filepath.Join(copyPath, datadir.ManifestName)))
+		if report := must.Get(newLayout(genesis).Check(t.Context(), copyPath)); len(report.Problems) != 1 {
 			t.Errorf("%s: problems are %q, expected one; error %v", test.pattern, report.Problems, err)
 		}
 	}
@@ -124,19 +135,40 @@ func TestInterruptedCopyIsRefusedAndRepeatable(t *testing.T) {
 	copyPath := t.TempDir()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Create(ctx, path, "", copyPath, genesis); !errors.Is(err, context.Canceled) {
+	if _, err := newLayout(genesis).Create(ctx, path, "", copyPath); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected context.Canceled", err)
 	}
 	if err := os.MkdirAll(filepath.Join(copyPath, datadir.StagingName, datadir.LedgerName), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Restore(t.Context(), copyPath, t.TempDir(), genesis); err == nil {
+	if _, err := newLayout(genesis).Restore(t.Context(), copyPath, t.TempDir()); err == nil {
 		t.Fatal("an incomplete backup was restored")
 	}
-	if report := must.Get(Create(t.Context(), path, "", copyPath, genesis)); report.Ledger.BlockCount != 5 {
+	if report := must.Get(newLayout(genesis).Create(t.Context(), path, "", copyPath)); report.Ledger.BlockCount != 5 {
 		t.Fatalf("report is %+v, expected 5 blocks", report)
 	}
-	if _, err := Restore(t.Context(), copyPath, path, genesis); !errors.Is(err, vfs.ErrLocked) {
+	if _, err := newLayout(genesis).Restore(t.Context(), copyPath, path); !errors.Is(err, vfs.ErrLocked) {
 		t.Fatalf("restoring over a running node returned %v, expected ErrLocked", err)
+	}
+}
+
+func TestIncompleteBackupIsDamaged(t *testing.T) {
+	path, genesis := createMemberDirectory(t)
+	layout := newLayout(genesis)
+	must.Succeed(os.WriteFile(filepath.Join(path, "outbox/other"), []byte("contents"), 0o600))
+	// A backup by an earlier release has no manifest.
+	for _, removedNames := range [][]string{
+		{"outbox/other"}, {"inbox", datadir.ManifestName}, {"inbox/commit", datadir.ManifestName}, {"outbox/log", datadir.ManifestName},
+	} {
+		copyPath := t.TempDir()
+		must.Get(layout.Create(t.Context(), path, "", copyPath))
+		for _, name := range removedNames {
+			must.Succeed(os.RemoveAll(filepath.Join(copyPath, name)))
+		}
+		for _, report := range []*Report{must.Get(layout.Check(t.Context(), copyPath)), must.Get(layout.Restore(t.Context(), copyPath, t.TempDir()))} {
+			if len(report.Problems) != 1 {
+				t.Errorf("without %q, the problems are %q, expected one", removedNames, report.Problems)
+			}
+		}
 	}
 }

@@ -6,15 +6,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"slices"
 
-	"meridian.example/meridian/internal/member/private/archive"
-	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
+
+// Layout describes the data directories of one ledger.
+type Layout struct {
+	Genesis *ledger.Genesis
+	// PrivateDirectories are a member's, in the order in which they must be copied.
+	PrivateDirectories []PrivateDirectory
+}
+
+// PrivateDirectory is a subdirectory that only a member has. One file commits the lengths of the
+// others, which only grow, so copying it first gives a consistent result.
+type PrivateDirectory struct {
+	Name string
+	// CommitFileNames has the name of that file in each format version.
+	CommitFileNames []string
+	// Check returns the damage in directory, which has that file, and may add to report.
+	Check func(directory vfs.FS, report *Report) error
+	// IsAbsentInFirstRelease means that a data directory without owner markers need not have it.
+	IsAbsentInFirstRelease bool
+}
 
 // Report describes a data directory.
 type Report struct {
@@ -25,6 +42,8 @@ type Report struct {
 	QueuedEntryCount int `json:"queued_entry_count"`
 	// Problems has one message per damaged part.
 	Problems []string `json:"problems"`
+	// BaseProblem, unless empty, is damage in the base of a backup, which the backup does not share.
+	BaseProblem string `json:"base_problem,omitempty"`
 }
 
 // openSource opens a data directory that may be in use, and its ledger.
@@ -47,19 +66,36 @@ func openSource(path string, genesis *ledger.Genesis) (vfs.FS, *store.Store, err
 	return root, blocks, nil
 }
 
-// Check verifies the chain at path against genesis, and the checksums of the
-// consensus state and a member's logs. It modifies nothing, so the node may run.
-func Check(ctx context.Context, path string, genesis *ledger.Genesis) (*Report, error) {
-	return checkFrom(ctx, path, genesis, 1)
+// Check verifies the chain at path against the genesis, and the checksums of the
+// consensus state and a member's files. It modifies nothing, so the node may run.
+func (l Layout) Check(ctx context.Context, path string) (*Report, error) {
+	return l.checkFrom(ctx, path, 1)
 }
 
 // checkFrom is Check without the blocks below fromHeight.
-func checkFrom(ctx context.Context, path string, genesis *ledger.Genesis, fromHeight uint64) (*Report, error) {
-	root, blocks, err := openSource(path, genesis)
+func (l Layout) checkFrom(ctx context.Context, path string, fromHeight uint64) (*Report, error) {
+	root, blocks, err := openSource(path, l.Genesis)
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{Problems: []string{}}
+	report, err := checkLedger(ctx, blocks, fromHeight)
+	if err != nil {
+		return nil, err
+	}
+	report.addProblem(datadir.ConsensusName, vfs.IgnoreNotExist(report.checkConsensusState(root)))
+	role, isMarked := datadir.FindRole(path)
+	for _, private := range l.PrivateDirectories {
+		if _, err := root.Sub(private.Name); role == datadir.RoleMember && (err == nil || isMarked || !private.IsAbsentInFirstRelease) {
+			report.addProblem(private.Name, private.checkFiles(root, report))
+		}
+	}
+	problems, err := l.checkManifest(ctx, root)
+	report.Problems = append(report.Problems, problems...)
+	return report, err
+}
+
+func checkLedger(ctx context.Context, blocks *store.Store, fromHeight uint64) (report *Report, err error) {
+	report = &Report{Problems: []string{}}
 	report.Ledger, err = blocks.VerifyFrom(ctx, fromHeight)
 	if err != nil {
 		return nil, err
@@ -67,17 +103,11 @@ func checkFrom(ctx context.Context, path string, genesis *ledger.Genesis, fromHe
 	for _, damage := range report.Ledger.Damage {
 		report.Problems = append(report.Problems, fmt.Sprintf("%s: blocks %d to %d: %s", datadir.LedgerName, damage.FirstHeight, damage.LastHeight, damage.Cause))
 	}
-	report.addProblem(datadir.ConsensusName, report.checkConsensusState(root))
-	report.addProblem(datadir.OutboxName, report.checkOutbox(root, genesis))
-	for _, name := range []string{datadir.InboxName, datadir.SentName} {
-		report.addProblem(name, checkArchive(root, name))
-	}
 	return report, nil
 }
 
-// addProblem ignores a part that this kind of node lacks.
 func (r *Report) addProblem(name string, err error) {
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		r.Problems = append(r.Problems, fmt.Sprintf("%s: %v", name, err))
 	}
 }
@@ -90,19 +120,21 @@ func (r *Report) checkConsensusState(root vfs.FS) error {
 	return err
 }
 
-func (r *Report) checkOutbox(root vfs.FS, genesis *ledger.Genesis) error {
-	directory, err := root.Sub(datadir.OutboxName)
+func (d PrivateDirectory) checkFiles(root vfs.FS, report *Report) error {
+	directory, err := root.Sub(d.Name)
+	if err != nil {
+		return fmt.Errorf("a member needs this subdirectory: %w", err)
+	}
+	names, err := directory.List()
 	if err != nil {
 		return err
 	}
-	r.QueuedEntryCount, err = outbox.CheckLog(directory, genesis.LedgerID())
-	return err
+	if !slices.ContainsFunc(names, d.isCommitFile) {
+		return fmt.Errorf("file %q is missing", d.CommitFileNames[0])
+	}
+	return d.Check(joinedDirectory{directory}, report)
 }
 
-func checkArchive(root vfs.FS, name string) error {
-	directory, err := root.Sub(name)
-	if err != nil {
-		return err
-	}
-	return archive.CheckLog(joinedDirectory{directory})
+func (d PrivateDirectory) isCommitFile(name string) bool {
+	return slices.Contains(d.CommitFileNames, name)
 }

@@ -9,59 +9,49 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
-	"meridian.example/meridian/ledger"
 )
 
 // verifiedName is an empty file in a backup whose check found no damage.
 const verifiedName = "verified-v1"
 
-// memberDirectories lists a member's private directories. In each, one file commits the
-// lengths of the others, which only grow, so copying it first gives a consistent result.
-// The outbox precedes the sent records, because it drops the bodies that those hold.
-var memberDirectories = []struct {
-	name            string
-	commitFileNames []string
-}{
-	{datadir.OutboxName, []string{"log"}},
-	{datadir.InboxName, []string{archive.CommitFileName, "state"}}, // The latter is of format version 1.
-	{datadir.SentName, []string{archive.CommitFileName}},
-}
-
 // copier copies a data directory or a backup. The fields are as in directoryCopier.
 type copier struct {
-	genesis                               *ledger.Genesis
+	layout                                Layout
 	sourcePath, basePath, destinationPath string
 	partSize                              int64
 }
 
 // Create copies the data directory at sourcePath, whose node may run, to the empty or absent
 // directory destinationPath, and returns the result of checking the copy. basePath is "" or an
-// earlier backup: what that holds is hard-linked, and its blocks are not verified again.
+// earlier backup: what that holds is hard-linked, and only the checksums of its blocks are verified again.
 //
 // It omits the consensus state. Old votes would make a restored replica claim
 // knowledge that it has lost; without them it recovers like one with a new disk.
-func Create(ctx context.Context, sourcePath, basePath, destinationPath string, genesis *ledger.Genesis) (*Report, error) {
-	return copier{genesis, sourcePath, basePath, destinationPath, defaultPartSize}.copyAndCheck(ctx)
+func (l Layout) Create(ctx context.Context, sourcePath, basePath, destinationPath string) (*Report, error) {
+	return copier{l, sourcePath, basePath, destinationPath, defaultPartSize}.copyAndCheck(ctx)
 }
 
 // Restore copies the backup at sourcePath to the empty or absent data directory
 // destinationPath, and returns the result of checking that.
-func Restore(ctx context.Context, sourcePath, destinationPath string, genesis *ledger.Genesis) (*Report, error) {
-	return copier{genesis: genesis, sourcePath: sourcePath, destinationPath: destinationPath}.copyAndCheck(ctx)
+func (l Layout) Restore(ctx context.Context, sourcePath, destinationPath string) (*Report, error) {
+	return copier{layout: l, sourcePath: sourcePath, destinationPath: destinationPath}.copyAndCheck(ctx)
 }
 
 func (c copier) getStagingPath() string { return filepath.Join(c.destinationPath, datadir.StagingName) }
 
 func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
-	source, blocks, err := openSource(c.sourcePath, c.genesis)
+	source, blocks, err := openSource(c.sourcePath, c.layout.Genesis)
 	if err != nil {
 		return nil, err
 	}
-	sharedHeight, err := c.findSharedHeight(blocks)
+	sourceProblems, err := c.layout.checkManifest(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	sharedHeight, baseProblem, err := c.findSharedHeight(ctx, blocks)
 	if err != nil {
 		return nil, err
 	}
@@ -75,29 +65,34 @@ func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
 	}
 	var report *Report
 	if err = c.stageCopy(ctx, source, blocks, sharedHeight); err == nil {
-		report, err = checkFrom(ctx, c.getStagingPath(), c.genesis, sharedHeight+1)
+		report, err = c.layout.checkFrom(ctx, c.getStagingPath(), sharedHeight+1)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(c.getStagingPath()))
 	}
+	report.Problems, report.BaseProblem = append(report.Problems, sourceProblems...), baseProblem
 	if err = c.publishCopy(); err == nil && c.partSize > 0 && len(report.Problems) == 0 {
-		err = vfs.WriteFile(destination, verifiedName, nil)
+		err = errors.Join(c.layout.writeManifest(ctx, destination, c.destinationPath), vfs.WriteFile(destination, verifiedName, nil))
 	}
 	return report, errors.Join(err, destination.Sync())
 }
 
-func (c copier) findSharedHeight(blocks *store.Store) (uint64, error) {
+func (c copier) findSharedHeight(ctx context.Context, blocks *store.Store) (sharedHeight uint64, baseProblem string, err error) {
 	if c.basePath == "" {
-		return 0, nil
+		return 0, "", nil
 	}
-	_, base, err := openSource(c.basePath, c.genesis)
+	_, base, err := openSource(c.basePath, c.layout.Genesis)
 	if err != nil {
-		return 0, fmt.Errorf("base: %w", err)
+		return 0, "", fmt.Errorf("base: %w", err)
 	}
 	if _, err := os.Stat(filepath.Join(c.basePath, verifiedName)); err != nil {
-		return 0, fmt.Errorf("base %s is not a backup that was created without damage; make a backup without a base: %w", c.basePath, err)
+		return 0, "", fmt.Errorf("base %s is not a backup that was created without damage; make a backup without a base: %w", c.basePath, err)
 	}
-	return blocks.FindSharedHeight(base), nil
+	sharedHeight, err = blocks.FindSharedHeight(ctx, base)
+	if errors.Is(err, store.ErrCorrupt) {
+		return sharedHeight, err.Error(), nil
+	}
+	return sharedHeight, "", err
 }
 
 func checkEmpty(path string) error {
@@ -140,9 +135,9 @@ func (c copier) stageCopy(ctx context.Context, source vfs.FS, blocks *store.Stor
 	err = root.copySubdirectory(datadir.LedgerName, func(d *directoryCopier) error {
 		return errors.Join(blocks.CopyFiles(ctx, d.destination, sharedHeight, d.linkFile), d.copySelectedFiles(ctx, datadir.IsMarker))
 	})
-	for _, private := range memberDirectories {
+	for _, private := range c.layout.PrivateDirectories {
 		if err == nil {
-			err = root.copySubdirectory(private.name, func(d *directoryCopier) error { return d.copyPrivateFiles(ctx, private.commitFileNames) })
+			err = root.copySubdirectory(private.Name, func(d *directoryCopier) error { return d.copyPrivateFiles(ctx, private.CommitFileNames) })
 		}
 	}
 	return err

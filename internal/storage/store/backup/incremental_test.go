@@ -36,13 +36,18 @@ func TestIncrementalBackup(t *testing.T) {
 	blocks := must.Get(store.Open(must.Get(root.Sub(datadir.LedgerName)), store.Options{Genesis: chain.Genesis, RetainBlocks: 32}))
 	defer blocks.Close()
 	sent, log := must.Get(root.Sub(datadir.SentName)), ""
+	testutil.RequireSuccess(t, vfs.WriteFile(sent, "commit", nil))
+	layout := Layout{chain.Genesis, []PrivateDirectory{{Name: datadir.SentName, CommitFileNames: []string{"commit"}, Check: func(directory vfs.FS, _ *Report) error {
+		testutil.RequireEqual(t, "log as Check reads it", string(must.Get(vfs.ReadFile(directory, "log"))), log)
+		return nil
+	}}}}
 	createBackup := func(blockCount int, basePath, destinationPath string) *Report {
 		for range blockCount {
 			block := chain.AppendBlock()
 			log += chain.Tip.Hash.String()
 			testutil.RequireSuccess(t, errors.Join(blocks.Append(block, chain.Tip), vfs.WriteFile(sent, "log", []byte(log))))
 		}
-		return must.Get(copier{chain.Genesis, path, basePath, destinationPath, 500}.copyAndCheck(ctx))
+		return must.Get(copier{layout, path, basePath, destinationPath, 500}.copyAndCheck(ctx))
 	}
 	testutil.RequireSuccess(t, vfs.WriteFile(root, "fork-1.json", []byte("evidence")))
 	createBackup(30, "", firstPath)
@@ -50,8 +55,15 @@ func TestIncrementalBackup(t *testing.T) {
 	testutil.RequireEqual(t, "verified blocks, from height 25 to 45", report.Ledger.BlockCount, 21)
 	testutil.RequireEqual(t, "shared segments, from height 9 to 24", countSharedFiles(firstPath, secondPath, "ledger/*.blocks"), 2)
 	testutil.RequireEqual(t, "shared parts", countSharedFiles(firstPath, secondPath, "sent/log*"), 30*64/500)
-	_, err := Create(ctx, path, path, t.TempDir(), chain.Genesis)
+	_, err := layout.Create(ctx, path, path, t.TempDir())
 	testutil.RequireErrorContains(t, err, "is not a backup")
+
+	damagedPath, thirdPath := t.TempDir(), t.TempDir()
+	createBackup(0, "", damagedPath)
+	segmentName := filepath.Base(must.Get(filepath.Glob(damagedPath + "/ledger/*17-*24.blocks"))[0])
+	testutil.RequireSuccess(t, vfs.WriteFileAt(must.Get(vfs.OpenDirectory(damagedPath+"/ledger")), segmentName, []byte("damage"), 100))
+	testutil.RequireEqual(t, "the base is reported", strings.Contains(createBackup(0, damagedPath, thirdPath).BaseProblem, "height 17"), true)
+	testutil.RequireEqual(t, "problems after a damaged base", len(must.Get(layout.Check(ctx, thirdPath)).Problems), 0)
 
 	joined, buffer := must.Get(joinedDirectory{must.Get(vfs.OpenReadOnly(secondPath + "/sent"))}.Open("log")), make([]byte, len(log)-7)
 	defer joined.Close()
@@ -62,7 +74,7 @@ func TestIncrementalBackup(t *testing.T) {
 	testutil.RequireErrorContains(t, err, "store restore")
 	testutil.RequireSuccess(t, errors.Join(unrestored.Close(), os.RemoveAll(firstPath)))
 
-	report = must.Get(Restore(ctx, secondPath, restoredPath, chain.Genesis))
+	report = must.Get(layout.Restore(ctx, secondPath, restoredPath))
 	testutil.RequireEqual(t, "restored blocks, from height 9 to 45", report.Ledger.BlockCount, 37)
 	testutil.RequireEqual(t, "restored log", testutil.ReadFile(t, restoredPath+"/sent/log"), log)
 	testutil.RequireEqual(t, "restored evidence", testutil.ReadFile(t, restoredPath+"/fork-1.json"), "evidence")
@@ -71,6 +83,6 @@ func TestIncrementalBackup(t *testing.T) {
 	}
 
 	testutil.RequireSuccess(t, os.Remove(secondPath+"/sent/"+formatPartName("log", 500)))
-	_, err = Restore(ctx, secondPath, t.TempDir(), chain.Genesis)
+	_, err = layout.Restore(ctx, secondPath, t.TempDir())
 	testutil.RequireErrorContains(t, err, "is missing")
 }

@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
-// joinedDirectory opens the parts of a split file as one file, which supports only ReadAt and Close.
+// joinedDirectory opens the parts of a split file as one file, which supports only ReadAt, Size and Close.
 type joinedDirectory struct{ vfs.FS }
 
 type joinedFile struct {
@@ -44,4 +44,15 @@ func (f joinedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		err = io.EOF
 	}
 	return count, err
+}
+
+func (f joinedFile) Size() (size int64, err error) {
+	for partSize := f.partSize; partSize == f.partSize && err == nil; size += partSize {
+		partSize = 0
+		err = vfs.ReadSection(f.directory, formatPartName(f.name, size), func(part *io.SectionReader) error {
+			partSize = part.Size()
+			return nil
+		})
+	}
+	return size, vfs.IgnoreNotExist(err)
 }
