@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/ledger"
@@ -96,6 +97,17 @@ func (k *Keyring) Rotate(generated *Keyring) error {
 		k.RetiredEntrySecrets, k.EntrySecret = append(k.RetiredEntrySecrets, k.EntrySecret), generated.EntrySecret
 	}
 	return k.Merge(generated)
+}
+
+// HasKeysOf reports whether k holds every key and the entry secret of other.
+func (k *Keyring) HasKeysOf(other *Keyring) bool {
+	lacksSigningKey := func(key ed25519.PrivateKey) bool { return k.FindSigningKey(ledger.GetPublicKey(key)) == nil }
+	lacksGroupKey := func(key *envelope.SecretKey) bool { return k.FindGroupKey(key.PublicKey()) == nil }
+	lacksSealKey := func(key *ecdh.PrivateKey) bool {
+		return !slices.ContainsFunc(k.SealKeys, func(own *ecdh.PrivateKey) bool { return own.Equal(key) })
+	}
+	return k.EntrySecret == other.EntrySecret && !slices.ContainsFunc(other.SigningKeys, lacksSigningKey) &&
+		!slices.ContainsFunc(other.GroupKeys, lacksGroupKey) && !slices.ContainsFunc(other.SealKeys, lacksSealKey)
 }
 
 // FindSigningKey returns the private half of publicKey, or nil.

@@ -41,7 +41,8 @@ type ServerSettings struct {
 	// genesis no longer exist.
 	BootstrapAddresses []string `toml:"bootstrap_addresses,omitempty"`
 	LogLevel           string   `toml:"log_level,omitempty"`
-	// FanoutMbitPerSecond is the first estimate of the rate at which a block can go to members; 0 selects the default.
+	// FanoutMbitPerSecond declares the rate of the link to the members. If it is 0, the server
+	// assumes the slowest usual rate that carries its load.
 	FanoutMbitPerSecond uint32 `toml:"fanout_mbit_per_second,omitempty"`
 }
 
@@ -81,6 +82,9 @@ type MemberSettings struct {
 	RetainBlocks *uint64 `toml:"retain_blocks,omitempty"`
 	// MaxQueuedEntries bounds the outbox; 0 selects the default.
 	MaxQueuedEntries int `toml:"max_queued_entries,omitempty"`
+	// OrderRecordsWithoutKey saves single sealed records without an ordering key in order. The
+	// default is true only for an outbox from a release that always did.
+	OrderRecordsWithoutKey *bool `toml:"order_records_without_key,omitempty"`
 	// BootstrapAddresses is as in ServerSettings.
 	BootstrapAddresses []string `toml:"bootstrap_addresses,omitempty"`
 	LogLevel           string   `toml:"log_level,omitempty"`

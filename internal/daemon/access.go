@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/member/api"
 )
 
@@ -36,19 +35,17 @@ func loadTokens(settings *config.MemberSettings) (map[string]api.Permission, err
 	return tokens, nil
 }
 
-// loadTLSConfig returns nil if the API is unencrypted.
-func loadTLSConfig(settings *config.MemberSettings) (*tls.Config, error) {
+// loadCertificate returns nil if the API is unencrypted.
+func loadCertificate(settings *config.MemberSettings) (*tls.Certificate, error) {
 	if settings.APITLSKeyFile == "" {
 		return nil, nil
 	}
 	if err := config.CheckSecretFile(settings.APITLSKeyFile); err != nil {
 		return nil, fmt.Errorf("api_tls_key_file: %w", err)
 	}
-	tlsConfig, err := httpserver.NewTLSConfig(func() (tls.Certificate, error) {
-		return tls.LoadX509KeyPair(settings.APITLSCertificateFile, settings.APITLSKeyFile)
-	})
+	certificate, err := tls.LoadX509KeyPair(settings.APITLSCertificateFile, settings.APITLSKeyFile)
 	if err != nil {
 		return nil, fmt.Errorf("api_tls_certificate_file and api_tls_key_file: %w", err)
 	}
-	return tlsConfig, nil
+	return &certificate, nil
 }

@@ -21,6 +21,7 @@ const openRetryInterval = time.Second
 func loadMemberOptions(settings *config.MemberSettings) (options MemberOptions, err error) {
 	options = MemberOptions{
 		DataDirectory: settings.DataDirectory, MaxQueuedEntries: settings.MaxQueuedEntries, BootstrapAddresses: settings.BootstrapAddresses,
+		OrderRecordsWithoutKey: settings.OrderRecordsWithoutKey,
 	}
 	options.setRetention(settings)
 	options.Genesis, err = config.LoadTrustedGenesis(settings.Genesis, cmp.Or(settings.TrustedCheckpoint, settings.Checkpoint))
@@ -50,9 +51,8 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	}
 	defer stopLogger()
 	options.Logger = logger
-	tokens, tokenErr := loadTokens(settings)
-	tlsConfig, tlsErr := loadTLSConfig(settings)
-	if err := errors.Join(tokenErr, tlsErr, disableCoreDumps()); err != nil {
+	secrets, err := watchMemberSecrets(settings, options.Keyring)
+	if err := errors.Join(err, disableCoreDumps()); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", settings.APIAddress)
@@ -66,12 +66,18 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	}
 	service := api.New(api.Options{
 		Node: m, Genesis: options.Genesis, Keyring: options.Keyring,
-		GetTokens: func() map[string]api.Permission { return tokens }, TLS: tlsConfig, AllowRemote: settings.AllowRemoteAPI, Logger: logger, Console: console.NewHandler(),
+		GetTokens: secrets.getTokens, TLS: secrets.getTLSConfig(), AllowRemote: settings.AllowRemoteAPI, Logger: logger, Console: console.NewHandler(),
 	})
 	logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
 	m.startLoop(m.openPrivateStores)
 	m.tasks.Go(func() error { return httpserver.Serve(m.ctx, listener, service.GetServerOptions()) })
+	m.tasks.Go(func() error {
+		return runTicks(m.ctx, nil, func() (time.Duration, error) {
+			m.ReportFailure(alarmSecretFile, secrets.checkFiles())
+			return keyCheckInterval, nil
+		})
+	})
 	select {
 	case <-ctx.Done():
 	case <-m.Done():

@@ -35,6 +35,8 @@ type MemberOptions struct {
 	SizeLimit          store.SizeLimit
 	MaxQueuedEntries   int
 	BootstrapAddresses []string
+	// OrderRecordsWithoutKey is as in member.Options.
+	OrderRecordsWithoutKey *bool
 	// WrapDirectory, if not nil, returns the directory to use in place of the open data directory.
 	WrapDirectory func(vfs.FS) vfs.FS
 	// Logger may be nil.
@@ -97,7 +99,7 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 	}
 	m.Member, err = member.OpenPublicHalf(member.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keyring: options.Keyring, Directory: directory,
-		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit,
+		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, OrderRecordsWithoutKey: options.OrderRecordsWithoutKey,
 		MaxQueuedEntries: options.MaxQueuedEntries, BootstrapAddresses: options.BootstrapAddresses,
 		Host: host, Random: rand.Reader, Logger: options.Logger,
 	})

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,5 +142,17 @@ func TestCheckpointAndRetention(t *testing.T) {
 			t.Error(alarm.Message)
 		}
 	}
+
+	d.stopNodes("terminal", "customs")
+	d.writeFile("terminal/settings.toml", strings.Replace(d.readFile("terminal/settings.toml"), "retain_blocks = 1", "retain_blocks = 0", 1))
+	d.addSettings("customs", "retain_blocks = 16")
+	d.startNodes("terminal", "customs")
+	d.waitUntilPruned("customs", record.Height)
+	d.waitUntil(func() error {
+		_, err := d.nodes["terminal"].client.GetBlock(d.Context(), 1)
+		return err
+	})
+	d.runCommand("store check --genesis genesis.json terminal/data")
 	d.checkLedger()
+	d.expectReplacedToken("carrier")
 }
