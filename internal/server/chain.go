@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/server/aggregator"
 	"meridian.example/meridian/internal/server/liveness"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
 
@@ -65,6 +66,7 @@ func (s *Server) setTip(tip ledger.Tip) {
 	if isChanged {
 		// Certificates above the change could not be verified until now.
 		s.evidence.hasHeardWitnesses, s.evidence.changeHeight = false, tip.Height
+		s.recorder.ClearAlarm(telemetry.AlarmMissingBlocks)
 		s.applyConfiguration()
 	}
 	s.publishStatus()

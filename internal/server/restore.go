@@ -49,6 +49,10 @@ func countUploadBlocks(configuration *ledger.Configuration) uint64 {
 // updateRestoration runs once per heartbeat. Restoration needs a live quorum, which shows that
 // the keys of the tip's configuration are not retired, so that they sign no forged upload.
 func (s *Server) updateRestoration(now time.Duration) {
+	if s.identity == nil {
+		s.checkUnnamedReplica(now)
+		return
+	}
 	r := &s.restoration
 	firstHeight, lastHeight := s.detector.GetHighestHeight()+1, s.monitor.GetWitnessedHeight()
 	if s.replica != nil {
@@ -70,8 +74,18 @@ func (s *Server) updateRestoration(now time.Duration) {
 	}
 	r.isActive, r.nextQueryTime = true, now+queryRounds*s.tip.Configuration.Parameters.RoundDuration
 	s.recorder.RaiseAlarm(telemetry.AlarmMissingBlocks, telemetry.UnknownGroup, fmt.Sprintf(
-		"blocks %d to %d are certified, and no reachable replica has them: rounds pause until members upload them, or a replica with them returns", firstHeight, lastHeight))
+		"blocks %d to %d are certified, and no reachable replica has them: rounds pause until members upload them, a replica with them returns, or an operator runs `meridian store import`", firstHeight, lastHeight))
 	s.queryMembers(firstHeight, lastHeight)
+}
+
+// checkUnnamedReplica raises the alarm for a replica that was rolled back to before the change that
+// names its key. It has no quorum, so it cannot rule out uploads that retired keys have forged.
+func (s *Server) checkUnnamedReplica(now time.Duration) {
+	if lastHeight := s.monitor.GetWitnessedHeight(); lastHeight > s.tip.Height && now-s.supervision.stallTime >= witnessRounds*time.Second {
+		s.recorder.RaiseAlarm(telemetry.AlarmMissingBlocks, telemetry.UnknownGroup, fmt.Sprintf(
+			"blocks %d to %d are certified, no reachable replica has them, and configuration %d names none of this server's keys: stop it, and run `meridian store import` with a backup of any node that has them",
+			s.tip.Height+1, lastHeight, s.tip.Configuration.Sequence))
+	}
 }
 
 // queryMembers tells all members that blocks are missing, and divides the first of them

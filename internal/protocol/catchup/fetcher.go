@@ -5,7 +5,6 @@ package catchup
 import (
 	"cmp"
 	"crypto/ed25519"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +23,11 @@ const (
 	// maxTimeout, each time that every replica has failed in turn.
 	minTimeout = time.Second
 	maxTimeout = 32 * time.Second
+	// The timeout grows by setupRoundTrips for the handshakes and their retransmissions, and once a
+	// response has begun, by transferRoundTrips: eight padded blocks at 0.5% loss. A round trip
+	// counts as at most maxRoundTrip, because the replica can lengthen it.
+	setupRoundTrips, transferRoundTrips = 12, 48
+	maxRoundTrip                        = 500 * time.Millisecond
 	// hedgeDelay is the time after which a request may also go to the next replica.
 	hedgeDelay = 250 * time.Millisecond
 	// maxSourceDuration is how long one replica gets requests. A replica that is no
@@ -52,6 +56,9 @@ type FetcherOptions struct {
 	// CanHedge, if set, reports whether a request may go to several replicas at once. It must
 	// be false for most members, who could overload them. Poll calls it without the mutex.
 	CanHedge func() bool
+	// GetEvidence, if set, is witness.Monitor.GetEvidence. Replicas that were rolled back across the
+	// rotation of their keys are reachable only by a fetcher, so it presents them the node's tip.
+	GetEvidence func(peerHeight uint64) []node.Frame
 	// Apply verifies and stores a response. It runs on the connection's goroutine.
 	Apply func(response *protocol.BlockResponse) error
 }
@@ -77,6 +84,8 @@ type Fetcher struct {
 	preferredDialCount int
 	// dialCount is the number of connections since the start.
 	dialCount uint64
+	// lagHeight is nil, or the height in the latest response if that was below the node's own.
+	lagHeight *uint64
 }
 
 // NewFetcher returns an idle fetcher.
@@ -137,11 +146,11 @@ func (f *Fetcher) Poll(configuration *ledger.Configuration, request *protocol.Bl
 	}
 	f.closeHedged(now)
 	if s := f.current; s != nil {
-		if s.isApplying || now < s.deadline {
+		if s.isApplying || s.deadline != 0 && now < s.deadline+s.getPathDelay() {
 			return
 		}
 		if s.deadline != 0 {
-			s.recordFailure(fmt.Errorf("no answer within %v", s.timeout))
+			s.recordTimeout()
 		}
 		// A repeated request means that the previous response was useless.
 		if s.deadline != 0 || request == nil || *request == s.request || now-s.dialTime >= maxSourceDuration {
@@ -155,6 +164,9 @@ func (f *Fetcher) Poll(configuration *ledger.Configuration, request *protocol.Bl
 		isPreferred := f.skipToPreferred(configuration.ListReplicas(), request.FromHeight)
 		f.dialReplica(configuration, responsive)
 		f.current.isPreferred = isPreferred
+		if f.lagHeight != nil && f.options.GetEvidence != nil {
+			f.current.connection.Send(f.options.GetEvidence(*f.lagHeight)...)
+		}
 	}
 	f.current.request, f.current.deadline = *request, now+f.current.timeout
 	f.current.connection.Send(node.Frame{Kind: protocol.KindBlockRequest, Body: codec.Marshal(request)})
@@ -170,8 +182,8 @@ func (f *Fetcher) isHedgeDue(replicaCount int, now time.Duration) bool {
 // closeHedged ends the connections of f.hedged whose deadline is at most limit.
 func (f *Fetcher) closeHedged(limit time.Duration) {
 	for _, s := range slices.Clone(f.hedged) {
-		if s.deadline <= limit {
-			s.recordFailure(fmt.Errorf("no answer within %v", s.timeout))
+		if s.deadline+s.getPathDelay() <= limit {
+			s.recordTimeout()
 			s.close()
 		}
 	}

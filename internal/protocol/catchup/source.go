@@ -3,6 +3,7 @@ package catchup
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/codec"
@@ -25,6 +26,31 @@ type source struct {
 	request     protocol.BlockRequest
 	// height is the certified height that the replica last claimed.
 	height uint64
+	// isReceiving is true from the header of a response until its end. It needs no mutex.
+	isReceiving atomic.Bool
+}
+
+// getPathDelay returns the time by which the distance of the replica extends the deadline.
+func (s *source) getPathDelay() time.Duration {
+	queue, isMeasurable := s.connection.(node.SendQueue)
+	if !isMeasurable {
+		return 0
+	}
+	roundTrip := min(queue.GetSendState().MinRoundTrip, maxRoundTrip)
+	if s.isReceiving.Load() {
+		return (setupRoundTrips + transferRoundTrips) * roundTrip
+	}
+	return setupRoundTrips * roundTrip
+}
+
+// GetFrameLimit implements node.Handler.
+func (s *source) GetFrameLimit(kind node.Kind) int {
+	s.isReceiving.Store(kind == protocol.KindBlockResponse)
+	return s.responseLimits.GetFrameLimit(kind)
+}
+
+func (s *source) recordTimeout() {
+	s.recordFailure(fmt.Errorf("no answer within %v", (s.timeout + s.getPathDelay()).Round(time.Second)))
 }
 
 func (s *source) recordFailure(cause error) {
@@ -84,6 +110,7 @@ func (s *source) HandleFrame(kind node.Kind, body []byte) error {
 	if !s.beginApplying() {
 		return nil
 	}
+	s.isReceiving.Store(false)
 	err := f.options.Apply(&response)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -92,7 +119,10 @@ func (s *source) HandleFrame(kind node.Kind, body []byte) error {
 		f.options.Logger.Warn("catch-up response was not applied", "error", err)
 		return err
 	}
-	f.failureCount = 0
+	f.failureCount, f.lagHeight = 0, nil
+	if response.Height+1 < s.request.FromHeight {
+		f.lagHeight = new(response.Height)
+	}
 	f.failure.Store(nil)
 	if len(response.Blocks) == 0 && response.Checkpoint == nil {
 		s.close()
