@@ -12,7 +12,6 @@ import (
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/sequence"
-	"meridian.example/meridian/internal/storage/store"
 )
 
 // discloseMatches proves the sealed matches of a filter that it can, and reports the others in a header.
@@ -74,20 +73,10 @@ func (search recordSearch) checkDisclosure(r *request) ([]client.Omission, error
 // listProvableRecords passes the other sealed matches to skip.
 func (search recordSearch) listProvableRecords(r *request, skip func(_ archive.Record, cause error)) recordSequence {
 	return sequence.FilterMap(search.listRecords(r.Context()), func(record archive.Record) (archive.Record, bool, error) {
-		err := checkDisclosable(record)
+		err := search.getReader().CheckDisclosable(record)
 		if err != nil && !errors.Is(err, archive.ErrPublic) {
 			skip(record, err)
 		}
 		return record, err == nil, nil
 	})
-}
-
-func checkDisclosable(record archive.Record) error {
-	switch {
-	case record.IsPublic:
-		return archive.ErrPublic
-	case len(record.Locations) == 0 || slices.Contains(record.Locations, store.Location{}):
-		return archive.ErrNoProof
-	}
-	return nil
 }

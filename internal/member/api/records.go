@@ -84,7 +84,7 @@ func (h recordHandler) fillRecordPage(page *client.RecordPage, records recordSeq
 func (h recordHandler) describeRecord(archived archive.Record) (client.Record, error) {
 	record := client.Record{ID: archived.ID, Direction: client.DirectionReceived}
 	if archived.IsSent {
-		status, err := h.findOutboxStatus(archived.ID)
+		status, err := h.findStatus(archived.ID)
 		if err != nil {
 			return record, err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -190,7 +191,7 @@ func assembleMessage(ledgerID ledger.Hash, entries []*storedEntry) (*seal.Messag
 	for index, entry := range entries {
 		fragments[index] = entry.openFragment(ledgerID)
 	}
-	return seal.AssembleMessage(ledgerID, fragments)
+	return seal.Opener{LedgerID: ledgerID, Yield: gate.Wait}.AssembleMessage(fragments)
 }
 
 func (e *storedEntry) openFragment(ledgerID ledger.Hash) *seal.Fragment {

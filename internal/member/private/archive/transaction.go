@@ -248,10 +248,10 @@ func (t *Transaction) AddPublicEntry(block *ledger.Block, entry ledger.IncludedE
 		return err
 	}
 	return t.appendRecords(newStoredMessage([]int64{offset}, []*storedEntry{stored}), arrival, storedRecord{IsPublic: true},
-		[]seal.Record{{ID: stored.ID, RequestID: stored.ID, Body: entry.Payload}})
+		[]seal.OpenedRecord{{ID: stored.ID, RequestID: stored.ID, Body: entry.Payload}})
 }
 
-func (t *Transaction) appendRecords(message storedMessage, arrival Arrival, stored storedRecord, records []seal.Record) (err error) {
+func (t *Transaction) appendRecords(message storedMessage, arrival Arrival, stored storedRecord, records []seal.OpenedRecord) (err error) {
 	stored.Author, stored.IsAuthorKeyRetired = arrival.Author, arrival.IsAuthorKeyRetired
 	stored.Cursor, stored.Round, stored.UnixNanoseconds = arrival.Cursor, arrival.Round, arrival.Time.UnixNano()
 	stored.MessageOffset, err = t.appendItem(item{Message: &message})
@@ -264,6 +264,10 @@ func (t *Transaction) appendRecords(message storedMessage, arrival Arrival, stor
 
 func (t *Transaction) appendRecord(stored *storedRecord) error {
 	original, offset, err := t.findItem(stored.RequestID)
+	if err == nil && original.Record == nil && stored.IsPacked {
+		// A dishonest author can give two requests one ID.
+		original, offset, err = t.findItem(stored.ID)
+	}
 	switch {
 	case err != nil:
 	case original.Record == nil:

@@ -131,7 +131,7 @@ func (i *importer) importFragment(transaction *archive.Transaction, fragment *se
 	}
 	var opened *seal.Fragment
 	if block != nil {
-		opened = seal.OpenEntries(i.options.Ledger.Tip().LedgerID, i.options.Keyring.SealKeys, block.Entries[index:][:1])[0]
+		opened = seal.Opener{LedgerID: i.options.Ledger.Tip().LedgerID}.OpenEntries(i.options.Keyring.SealKeys, block.Entries[index:][:1])[0]
 	}
 	if opened == nil {
 		_, err := transaction.AddUnprovedFragment(fragment)

@@ -135,6 +135,8 @@ type selection struct {
 	cursor       listCursor
 	// isSearch means that the archive supplies the submissions that it has.
 	isSearch bool
+	// hasUnresolved means that a submission may be in State although the outbox has it as pending.
+	hasUnresolved bool
 }
 
 func newStoredFilter(f Filter) outbox.Filter {
@@ -166,6 +168,7 @@ func (l *lister) newSelection(ctx context.Context, f Filter) (s *selection, err 
 		return nil, err
 	}
 	l.sender.locateLoadedRequests()
+	s.hasUnresolved = f.State != "" && l.sender.hasUnresolvedRequests()
 	s.isSearch = f.Query != "" || s.cursor.splitHeight > 0
 	// A record that only the archive has cannot match a recipient.
 	if sent, _ := l.getSearchedArchive(f.State); sent != nil && !s.isSearch && s.cursor == (listCursor{}) && f.Recipient == "" {
@@ -213,7 +216,10 @@ func (l *lister) CountItemsBefore(ctx context.Context, f Filter, cursor string) 
 	if s.isSearch {
 		return l.countMatches(ctx, s)
 	}
-	s.stored.Refine, s.stored.EndSequence = l.getStateTest(f.State), s.cursor.sequence
+	if s.hasUnresolved {
+		return sequence.Count(l.selectItems(ctx, s))
+	}
+	s.stored.Refine, s.stored.EndSequence = l.getStateTest(s), s.cursor.sequence
 	count, err := l.outbox.CountItems(s.stored)
 	if err != nil || f.Recipient == "" {
 		return count, err
@@ -226,13 +232,13 @@ func (l *lister) CountItemsBefore(ctx context.Context, f Filter, cursor string) 
 }
 
 // getStateTest returns the outbox.Filter.Refine for the states that depend on more than the outcome.
-func (l *lister) getStateTest(state State) func(outbox.Outcome, *outbox.Progress) bool {
-	if state == "" {
+func (l *lister) getStateTest(s *selection) func(outbox.Outcome, *outbox.Progress) bool {
+	if s.State == "" {
 		return nil
 	}
 	storeHeight := l.store.Tip().Height
 	return func(outcome outbox.Outcome, progress *outbox.Progress) bool {
-		return computeState(outcome, progress, storeHeight) == state
+		return computeState(outcome, progress, storeHeight) == s.State || s.hasUnresolved && outcome == outbox.OutcomePending
 	}
 }
 
@@ -246,7 +252,7 @@ func (l *lister) selectItems(ctx context.Context, s *selection) iter.Seq2[listed
 // listStoredItems yields the submissions of the outbox that s.stored and isIncluded select.
 func (l *lister) listStoredItems(ctx context.Context, s *selection, isIncluded func(*outbox.Item) bool) iter.Seq2[listedItem, error] {
 	filter := s.stored
-	filter.Refine, filter.HasBody = l.getStateTest(s.State), s.isSearch
+	filter.Refine, filter.HasBody = l.getStateTest(s), s.isSearch
 	candidates := l.listCandidates(s, filter)
 	if s.isSearch {
 		candidates = s.mergeItems(candidates, l.listItemsWithoutBody(ctx, s))

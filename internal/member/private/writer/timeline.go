@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/sequence"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
@@ -32,7 +33,7 @@ func (l *lister) ResolveRecordID(text string) ledger.Hash {
 }
 
 // SearchUnarchived yields the saved submissions that the archive lacks, as it would. They have
-// neither Author nor Locations. recipient may be empty.
+// no Author, and zero Locations. recipient may be empty.
 func (l *lister) SearchUnarchived(ctx context.Context, query archive.Query, recipient string) iter.Seq2[archive.Record, error] {
 	rows, err := l.listUnarchivedRows(ctx)
 	s := l.compileFilter(Filter{Query: query.Text, Recipient: recipient, Since: query.Since, Until: query.Until})
@@ -48,6 +49,7 @@ func (l *lister) SearchUnarchived(ctx context.Context, query archive.Query, reci
 		return archive.Record{
 			ID: stored.RecordID, Body: append([]byte{}, item.Body...), Cursor: row.cursor, Round: stored.Request.Progress.GetLastLocation().Round,
 			Time: toTime(row.unixMilliseconds), IsSent: true, IsPublic: item.IsPublic, EntryIDs: stored.Request.ListEntryIDs(),
+			Locations: make([]store.Location, len(stored.Request.Entries)),
 		}, isMatch, err
 	})
 }
