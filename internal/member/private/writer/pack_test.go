@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
@@ -162,10 +162,8 @@ func TestRotatedEntrySecretChangesOnlyLaterPackedIDs(t *testing.T) {
 	member, keys := h.chain.NewMember("member-0", 1)
 	keys.EntrySecret = [32]byte{9}
 	h.sendRound()
-	h.view.Membership = mailbox.MembershipKeyReplaced
-	h.certifyChange(&ledger.Change{Rotate: []ledger.Member{member}})
+	h.chain.CommitBlock(ledgertest.BuildBlock(h.chain.Tip, 2, nil, h.chain.SignChange(h.chain.Tip.Configuration, &ledger.Change{Rotate: []ledger.Member{member}})))
 	h.requireSuccess(h.keyring.Rotate(newKeyring(keys)))
-	h.view.Membership = mailbox.MembershipActive
 	h.restartMember(h.disk)
 	testutil.RequireEqual(t, "the retired secret gives the ID", h.saveAll(later...)[0] == unrotatedIDs[0], false)
 	testutil.RequireEqual(t, "ID of a queued record", h.expectInbox(h.chain.Members[1], slices.Concat(mixedBatch[2:], later)...)[0].ID, queuedIDs[0])
