@@ -160,3 +160,18 @@ func TestOnlyAuthorCanAddAuthorshipToRecordReceipt(t *testing.T) {
 	receipt.AddAuthorship(ed25519.NewKeyFromSeed(pack.Entries[0].KeySeed[:]), l.Members[0].SigningKey, "member-0", "")
 	testutil.RequireErrorContains(t, receipt.Verify(l.Genesis), "only a disclosure")
 }
+
+func TestSecondRecordWithOneIDIsDropped(t *testing.T) {
+	l := inboxtest.NewLedger()
+	saveDraft := func(draft seal.Draft) ledger.Hash {
+		pack := must.Get(l.GetParties(0, 1).EncryptPack([]seal.Draft{draft}))
+		l.AppendBlock(pack.Entries[0].Entry)
+		return pack.IDs[0]
+	}
+	id := saveDraft(seal.Draft{IDKey: seal.IDKey{1}, Body: []byte("gate in")})
+	salt := parseMessages(discloseRecord(l.ScanSent(t, 0, memfs.New(1)).Reader, id))[0].Records[0].RequestTag
+	testutil.RequireEqual(t, "second ID", saveDraft(seal.Draft{Tag: seal.RequestTag(salt), Body: []byte("gate in")}), id)
+	records, err := verifyFile(l.Genesis, discloseSearch(t, l.ScanReceived(t, 1, memfs.New(1)).Reader, ""))
+	testutil.RequireSuccess(t, err)
+	testutil.RequireEqual(t, "record count", len(records), 1)
+}

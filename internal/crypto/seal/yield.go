@@ -3,19 +3,15 @@ package seal
 import (
 	"io"
 	"slices"
-
-	"meridian.example/meridian/internal/gate"
 )
 
 // Yield is called between the steps of a long computation, and may block to keep the
-// processor free. A nil Yield waits for the gate.
+// processor free. A nil Yield does nothing.
 type Yield func()
 
 func (y Yield) call() {
 	if y != nil {
 		y()
-	} else {
-		gate.Wait()
 	}
 }
 
