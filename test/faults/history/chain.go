@@ -174,7 +174,7 @@ func (c *checker) checkProofs() {
 		if err := event.Receipt.Verify(c.genesis); err != nil {
 			c.reportViolation(RuleReceipt, "receipt of %s: %v", event.Key, err)
 		}
-		if r := c.requestsByKey[event.Key]; r == nil || r.id != event.Receipt.EntryID {
+		if r := c.requestsByKey[event.Key]; r == nil || !c.isProvedBy(r, event.Receipt) {
 			c.reportViolation(RuleReceipt, "receipt of %s proves another entry, %s", event.Key, event.Receipt.EntryID)
 		} else if !c.mayBeUnarchived(r, event) {
 			c.checkDate(event, r, event.Receipt.Checkpoint.Header.Height, event.Receipt.GetTime(c.genesis))
@@ -187,6 +187,12 @@ func (c *checker) checkProofs() {
 		}
 		c.checkHeader(event.Node, event.Receipt.Checkpoint.Header)
 	}
+}
+
+// isProvedBy reports whether receipt has the ID of r. A packed record's proof of authorship
+// instead has that of the entry that completed its pack.
+func (c *checker) isProvedBy(r *request, receipt *ledger.Receipt) bool {
+	return receipt.EntryID == r.id || receipt.Authorship != nil && r.isSaved && r.isPacked() && c.idPositions[receipt.EntryID] == r.last
 }
 
 // checkHeader binds a block's content to its signed hash. The API's blocks omit
