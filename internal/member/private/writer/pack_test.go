@@ -138,6 +138,8 @@ func TestMergeAndTakeExcludeEachOther(t *testing.T) {
 	for index := range 150 {
 		records = append(records, newStreamRecord(index, 100, "key"))
 	}
+	tip := h.chain.Tip // runRounds changes it
+	h.writer.intake.getCurrentTip = func() (ledger.Tip, error) { return tip, nil }
 	var isDone atomic.Bool
 	go func() {
 		defer isDone.Store(true)
