@@ -83,7 +83,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 		return nil, 0, nil
 	}
 	if header.Round <= w.closedRound {
-		w.recordStraggler(s.member, header.Round, now)
+		w.recordStraggler(s.member, kind, header.Round, now)
 		return nil, 0, nil
 	}
 	r := w.getRound(header.Round)

@@ -1,6 +1,11 @@
 package worker
 
-import "time"
+import (
+	"time"
+
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol"
+)
 
 const (
 	// At the deadline, an early close would leave out one of maxStragglerDivisor members.
@@ -15,14 +20,16 @@ type straggler struct {
 	// round is the latest such round. isRepeated is true if there was another within stragglerRounds.
 	round      uint64
 	isRepeated bool
+	// lackedEarlyPart is true if the worker could not know then that it should wait.
+	lackedEarlyPart bool
 }
 
 // recordStraggler notes a part for the closed round number. The caller holds the mutex.
-func (w *Worker) recordStraggler(member uint32, number uint64, now time.Time) {
+func (w *Worker) recordStraggler(member uint32, kind node.Kind, number uint64, now time.Time) {
 	configuration := w.identity.Configuration
 	previous, isKnown := w.stragglers[member]
 	if now.Sub(configuration.RoundStart(number)) < configuration.Parameters.SubmissionDeadline && previous.round != number {
-		w.stragglers[member] = straggler{round: number, isRepeated: isKnown}
+		w.stragglers[member] = straggler{round: number, isRepeated: isKnown, lackedEarlyPart: kind == protocol.KindEarlyPart}
 	}
 }
 
@@ -39,7 +46,7 @@ func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) b
 			delete(w.stragglers, member)
 		case hasEarlyPart:
 			isAwaited = isAwaited || s.isRepeated && !state.hasArrived
-		case number <= s.round+awaitedRounds:
+		case s.lackedEarlyPart && number <= s.round+awaitedRounds:
 			missingCount, isAwaited = missingCount+1, isAwaited || s.isRepeated
 		}
 	}

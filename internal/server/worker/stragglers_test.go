@@ -22,7 +22,7 @@ func newClosingWorker() (*Worker, func(round uint64) time.Time) {
 
 func TestLateShareDisablesEarlyClose(t *testing.T) {
 	w, getLastInstant := newClosingWorker()
-	w.recordStraggler(0, 10, getLastInstant(10))
+	w.recordStraggler(0, protocol.KindEarlyPart, 10, getLastInstant(10))
 	for number, expected := range map[uint64]bool{12: false, 10 + awaitedRounds: false, 11 + awaitedRounds: true} {
 		testutil.RequireEqual(t, fmt.Sprintf("round %d is due before its deadline", number), w.isRoundDue(number, getLastInstant(number)), expected)
 	}
@@ -43,6 +43,6 @@ func TestEarlyCloseLeavesOutFewMembersAndNoneThreeTimes(t *testing.T) {
 	testutil.RequireEqual(t, "1 of 200 missing at 399 ms", canClose(200, 1, 399), false)
 	for round, expected := range []bool{true, true, false} {
 		testutil.RequireEqual(t, fmt.Sprintf("1 of 1,200 missing at 130 ms, after %d earlier misses", round), canClose(1200, 1, 130), expected)
-		w.recordStraggler(0, uint64(1+round), getLastInstant(uint64(1+round)))
+		w.recordStraggler(0, protocol.KindEarlyPart, uint64(1+round), getLastInstant(uint64(1+round)))
 	}
 }
