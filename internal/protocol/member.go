@@ -40,6 +40,9 @@ type Welcome struct {
 	// IsConfirmed means that no block above Height had been certified when the
 	// connection opened, according to a majority of the group's replicas.
 	IsConfirmed bool
+	// IsFirstHeight means that the worker's process has confirmed no lower height. A member of
+	// the previous wire version may then have made attempts after that block.
+	IsFirstHeight bool
 }
 
 // ProbeSequence is the ConfigurationSequence of a submission that has zeros instead of
@@ -92,7 +95,7 @@ type Report struct {
 
 // The encoded sizes of the fixed-layout headers.
 const (
-	WelcomeSize          = 17
+	WelcomeSize          = 18
 	SubmissionHeaderSize = 42
 	ReportSize           = 52
 )

@@ -45,9 +45,9 @@ func GetExpiredRound(configuration *ledger.Configuration, now time.Time) uint64 
 }
 
 // GetAttemptWindowEnd returns the last round for which a member may send attempts if its
-// latest block has blockRound. The window always reaches the next round of the longest stride.
+// latest block has blockRound.
 func GetAttemptWindowEnd(roundDuration time.Duration, blockRound uint64) uint64 {
-	return max(blockRound+GetAttemptWindow(roundDuration), (blockRound>>ledger.MaxStrideShift+1)<<ledger.MaxStrideShift)
+	return blockRound + GetAttemptWindow(roundDuration)
 }
 
 // GetAttemptWindow returns the least number of rounds after its latest block for which a

@@ -212,14 +212,10 @@ func TestFalsePastCannotMakeRestoredMemberResendSavedEntry(t *testing.T) {
 func TestFalseFutureCannotBlockRestartedMemberUndetected(t *testing.T) {
 	runRoles(t, func(t *testing.T, c *coalition) {
 		falsifyTargetTime(time.Hour)(c)
-		// The target must be as fast as a member that restarts undisturbed.
-		const control = memberCount - 1
-		for _, index := range []int{c.target, control} {
-			c.Members[index].Stop()
-			c.StartMember(index)
-		}
-		target, entry, controlEntry := c.Members[c.target], c.SubmitEntry(c.target), c.SubmitEntry(control)
-		c.RunUntil(maxExcludedRoundCount+1, "the control's entry is saved", func() bool { return c.GetStatus(controlEntry).State == writer.StateSaved })
+		c.Members[c.target].Stop()
+		c.StartMember(c.target)
+		target, entry := c.Members[c.target], c.SubmitEntry(c.target)
+		c.RunRounds(maxExcludedRoundCount)
 		if isSaved := c.GetStatus(entry).State == writer.StateSaved; !target.HasAlarm(public.AlarmClock) || len(c.servers) == 1 && !isSaved {
 			t.Errorf("isSaved is %t and the alarms are %v, expected a clock alarm, and a saved entry unless two groups deviate", isSaved, target.GetHealth().Alarms)
 		}

@@ -31,8 +31,6 @@ type scenario struct {
 	deviations []deviation
 	// isHarmless means that the target must be in every round, also with two groups.
 	isHarmless bool
-	// twoGroupMissCount excuses the rounds in which the target tries the second dishonest source of blocks.
-	twoGroupMissCount int
 	// The alarms that the target and an honest server must show, unless empty.
 	memberAlarm string
 	serverAlarm telemetry.AlarmKind
@@ -47,8 +45,8 @@ var scenarios = []scenario{
 	{name: "no response", role: oneWorker, deviations: []deviation{ignoreTarget}, memberAlarm: public.AlarmExcluded},
 	{name: "stale allowance", role: oneWorker, deviations: []deviation{enforceStaleAllowance}, memberAlarm: public.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
 	{name: "stride for the target", role: oneWorker, deviations: []deviation{reportStallToTarget}, isHarmless: true},
-	{name: "withheld stripes", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true, twoGroupMissCount: 1},
-	{name: "withheld blocks", role: oneWorker, deviations: []deviation{withholdFrames(true)}, isHarmless: true, twoGroupMissCount: 1},
+	{name: "withheld stripes", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true},
+	{name: "withheld blocks", role: oneWorker, deviations: []deviation{withholdFrames(true)}, isHarmless: true},
 	{name: "forged blocks", role: oneWorker, deviations: []deviation{forgeBlocks}, memberAlarm: public.AlarmInvalidFrame, serverAlarm: telemetry.AlarmInvalidMessage},
 	{name: "false block signatures", role: oneAggregator, deviations: []deviation{falsifyBlockSignatures}},
 	{name: "future time for the target", role: oneWorker, deviations: []deviation{falsifyTargetTime(time.Hour)}, memberAlarm: public.AlarmClock},
@@ -67,8 +65,7 @@ var aggregatorScenarios = []scenario{
 	{name: "copied listing", deviations: []deviation{copyTargetItem}, serverAlarm: telemetry.AlarmFailedPadding},
 	{name: "omitted worker", deviations: []deviation{omitTarget, omitTargetWorker}, memberAlarm: public.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
 	{name: "omission alternating with void rounds", deviations: []deviation{omitTarget, voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
-	// A demotion can end this one after one miss at each worker, which raises no alarm.
-	{name: "late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}},
+	{name: "late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
 	{name: "very late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
 	{name: "very late omission of a worker", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), omitTargetWorker}, memberAlarm: public.AlarmExcluded},
 }
@@ -147,8 +144,7 @@ func (s scenario) checkExclusion(t *testing.T, c *coalition) {
 	unacceptedRun := computeLongestRun(records, func(r roundRecord) bool { return r.isAccepted }, nil)
 	undetectedRun := computeLongestRun(records, func(r roundRecord) bool { return r.isServed || r.hasAlarm }, hasBlock)
 	t.Logf("longest runs: %d excluded, %d reported as not accepted, %d without an alarm; lag %d", excludedRun, unacceptedRun, undetectedRun, maxLag)
-	missCount := len(slices.DeleteFunc(slices.Clone(records), isServed))
-	if s.isHarmless && (isOneServer && missCount > 0 || missCount > s.twoGroupMissCount) || isOneServer && max(excludedRun, unacceptedRun) > maxExcludedRoundCount ||
+	if s.isHarmless && excludedRun > 0 || isOneServer && max(excludedRun, unacceptedRun) > maxExcludedRoundCount ||
 		undetectedRun > maxExcludedRoundCount || maxLag > maxExcludedRoundCount {
 		t.Errorf("a run or the lag exceeds its limit; rounds: %v", records)
 	}
@@ -230,9 +226,9 @@ func TestAlwaysLateLedgerKeepsItsAggregator(t *testing.T) {
 	d, firstRound := recordDisclosures(c), c.GetRound()+1
 	delayAudit(90)(c)
 	reportOutcome(protocol.OutcomeUnknown)(c)
-	records, _ := c.recordRounds(oneServerRoundCount + 1)
+	records, _ := c.recordRounds(oneServerRoundCount)
 	var aggregators []uint8
-	for index, record := range records[:len(records)-2] {
+	for index, record := range records[:len(records)-1] {
 		if record != normalRound {
 			t.Fatalf("round %d is %+v, expected %+v", index, record, normalRound)
 		}

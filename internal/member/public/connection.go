@@ -178,7 +178,7 @@ func (c *connection) handleWelcome(body []byte) error {
 	l.claim.recordHeight(welcome.Height, l.chain.getState(), l.host.Now())
 	if welcome.IsConfirmed {
 		c.isConfirmed, c.confirmedHeight = true, max(c.confirmedHeight, welcome.Height)
-		l.barrier.recordHeight(c.group, c.confirmedHeight)
+		l.barrier.recordHeight(c.group, c.confirmedHeight, welcome.IsFirstHeight)
 		l.barrier.updateRound(l.chain.getState().tip)
 		c.addBound(c.confirmedHeight, c.dialTime)
 		return nil

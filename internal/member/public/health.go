@@ -35,6 +35,8 @@ type Health struct {
 	Alarms                       []Alarm
 	// ClockOffset is ledger time minus the machine's clock.
 	ClockOffset time.Duration
+	// SendLead is how long before a round's start its send window opens.
+	SendLead time.Duration
 	// IsWritable is true once the chain has passed every round that an earlier
 	// process of this member may have submitted for, if the node sends shares.
 	IsWritable bool
@@ -62,6 +64,9 @@ type RoundTraffic struct {
 	Round                      uint64
 	UploadBytes, DownloadBytes int
 	IsAccepted                 bool
+	// AbandonedPartCount counts the early parts that no late part followed on their connection,
+	// and StripeRequestCount the requests to standbys.
+	AbandonedPartCount, StripeRequestCount uint8
 }
 
 // GetHealth returns the current state of the public half. It takes no lock.
@@ -70,7 +75,7 @@ func (n *Node) GetHealth() Health {
 	configuration, traffic := state.tip.Configuration, &links.traffic
 	health := Health{
 		Name: state.identity.name, Membership: state.identity.membership,
-		Round: configuration.RoundAt(n.clock.Now()), ClockOffset: n.clock.GetWallOffset(),
+		Round: configuration.RoundAt(n.clock.Now()), ClockOffset: n.clock.GetWallOffset(), SendLead: n.sender.getLead(),
 		TipHeight: state.tip.Height, StrideShift: state.strideShift,
 		ParticipantCount: state.headers.latest[0].participantCount, RosterSize: configuration.CountActiveMembers(),
 		Groups: links.groups, Alarms: slices.Clone(links.alarms), IsDuplicate: links.isDuplicate,

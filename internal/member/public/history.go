@@ -147,6 +147,10 @@ func (h *submissionHistory) recordOutcome(c *connection, round uint64, outcome p
 	sent.outcome |= outcome
 	// One group's claim of acceptance does not outweigh another group's blame.
 	sent.IsAccepted = sent.outcome == protocol.OutcomeAccepted
+	if index < len(h.totals.earlier) && h.totals.earlier[index] != sent.RoundTraffic {
+		h.totals.earlier = slices.Clone(h.totals.earlier)
+		h.totals.earlier[index] = sent.RoundTraffic
+	}
 	// A worker that reports two consecutive misses may be lying about the others.
 	isReporterSuspect := newBits&protocol.OutcomeMismatch != 0 && !slices.Contains(sent.workers[:], nil) && index > 0 &&
 		h.submissions[index-1].outcome&protocol.OutcomeMismatch != 0 && h.submissions[index-1].workers[c.group] == c.worker

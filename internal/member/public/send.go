@@ -107,6 +107,9 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 		}
 	}
 	for group, w := range sent.workers {
+		if early := r.earlyConnections[group]; early != nil && (w == nil || w.connection != early) {
+			sent.AbandonedPartCount++
+		}
 		if w != nil {
 			r.sendEarlyPart(w.connection)
 			sendPart(w.connection, r.lateParts[group])
@@ -117,6 +120,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 	for _, c := range request.sources {
 		if c != nil && c.worker != sent.workers[c.group] {
 			sendPart(c, nil)
+			sent.StripeRequestCount++
 		}
 	}
 	l.stripes.requested, l.stripes.hasMissed = request, false

@@ -69,6 +69,12 @@ func (w *Worker) ConfirmHeight(height uint64, confirmationTime time.Duration) {
 
 func (w *Worker) sendWelcome(session *Session, height uint64, isConfirmed bool) {
 	welcome := protocol.Welcome{SendTime: w.options.Clock.Now().UnixNano(), Height: height, IsConfirmed: isConfirmed}
+	if isConfirmed {
+		if w.firstConfirmedHeight == nil {
+			w.firstConfirmedHeight = new(height)
+		}
+		welcome.IsFirstHeight = height <= *w.firstConfirmedHeight
+	}
 	session.connection.Send(node.Frame{Kind: protocol.KindWelcome, Body: protocol.EncodeHeader(welcome)})
 }
 

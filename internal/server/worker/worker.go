@@ -78,6 +78,8 @@ type Worker struct {
 	sessions    []*Session
 	// submitters has, for each member, the session of its latest share.
 	submitters map[uint32]*Session
+	// firstConfirmedHeight is nil until a welcome has confirmed a height.
+	firstConfirmedHeight *uint64
 	// unconfirmedSessions await their second welcome, oldest first.
 	unconfirmedSessions []*Session
 	rounds              map[uint64]*round
