@@ -122,6 +122,7 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 	options.Logger.Info("server started", "listen_address", settings.ListenAddress, "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
 	tasks.Go(func() error { return logVersionMismatches(ctx, listener.GetStatistics, options.Logger) })
+	tasks.Go(func() error { return logReplacedKeys(ctx, options.Keyring, settings.KeyFiles, options.Logger) })
 	tasks.Go(func() error { return runTicks(ctx, nil, node.Tick) })
 	tasks.Go(func() error {
 		return runTicks(ctx, stripeRequests, func() (time.Duration, error) { return node.SendStripes(), nil })

@@ -52,8 +52,8 @@ func (s *Server) supervise() error {
 	if now >= s.supervision.nextHeartbeatTime {
 		s.supervision.nextHeartbeatTime = now + liveness.HeartbeatInterval
 		s.fetcher.Poll(s.tip.Configuration, s.buildBlockRequest(now))
+		s.updateRestoration(now)
 		if s.identity != nil {
-			s.updateRestoration(now)
 			s.updateReadiness()
 			s.maintainLinks(now)
 			s.supervision.peerHeight = s.detector.GetHighestHeight()

@@ -159,3 +159,43 @@ func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 	d.waitForAlarm("fork", true, witness)
 	d.saveEntry("carrier", "after the fork")
 }
+
+func TestRollbackAcrossARotationOfAllReplicaKeys(t *testing.T) {
+	t.Parallel()
+	d, replicas := startDeployment(t), listReplicaNames(groupNames...)
+	flags := "--allow-pause"
+	for _, name := range replicas {
+		d.runCommand("store backup --genesis genesis.json %[1]s/data %[1]s/backup", name)
+		d.runCommand("key rotate %s/node.key", name)
+		d.copyFile(name+"/node.key", name+"/both.key")
+		flags += " --update " + name + "/node.pub"
+	}
+	d.waitForLogText("takes effect only when this node restarts", replicas...)
+	d.stopNodes(replicas...)
+	d.startNodes(replicas...)
+	d.waitForAllNodes()
+	d.applyChange(flags)
+	d.waitForLogText("erased retired keys", replicas...)
+
+	// The backup of a key file may still have the retired key.
+	for _, keyFile := range []string{"node.key", "both.key"} {
+		d.expectSameChain("the restore with "+keyFile, func() {
+			d.stopNodes(replicas...)
+			d.destroyDisks(replicas...)
+			for _, name := range replicas {
+				d.runCommand("store restore --genesis genesis.json %[1]s/backup %[1]s/data", name)
+				d.copyFile(name+"/"+keyFile, name+"/node.key")
+			}
+			d.startNodes(replicas...)
+			d.waitForAlarm("missing_blocks", true, replicas...)
+			for _, name := range replicas {
+				d.stopNodes(name)
+				d.runCommand("store import --genesis genesis.json %s/data %s/data", observerName, name)
+				d.startNodes(name)
+			}
+			d.waitForAllNodes()
+			d.waitForAlarm("missing_blocks", false, replicas...)
+		})
+	}
+	d.checkLedger()
+}

@@ -92,8 +92,8 @@ func Open(options Options) (*Node, error) {
 	n.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: options.Logger, Keys: options.Keys,
 		BootstrapAddresses: options.BootstrapAddresses, Seed: seed, Apply: n.links.applyResponse,
-		ListResponsive: n.links.listResponsiveReplicas,
-		CanHedge:       func() bool { return !n.chain.getState().identity.isNewestKey },
+		ListResponsive: n.links.listResponsiveReplicas, GetEvidence: monitor.GetEvidence,
+		CanHedge: func() bool { return !n.chain.getState().identity.isNewestKey },
 	})
 	n.backfiller = newGapFetcher(n)
 	n.links.fetcher = n.fetcher
