@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -112,12 +113,7 @@ func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 
 // reportStatuses prints the outcome of a run that ended with err, and returns the command's error.
 func (f *submitFlags) reportStatuses(s *memberSession, sources []string, statuses []client.EntryStatus, err error) error {
-	for index, status := range statuses {
-		state := formatState(client.EntryStatus{State: status.State, Height: status.Height})
-		if err := s.printResult(submitOutput{status, sources[index]}, fmt.Sprintf("%s  %s  %s\n", status.ID, state, display.EscapeLine(sources[index]))); err != nil {
-			return err
-		}
-	}
+	err = cmp.Or(err, printStatuses(s, sources, statuses))
 	if len(statuses) > 0 {
 		audience := "readable by every member"
 		if !f.IsPublic {
@@ -137,6 +133,25 @@ func (f *submitFlags) reportStatuses(s *memberSession, sources []string, statuse
 		s.printNotice("Run the same command again to resume.")
 	}
 	return err
+}
+
+// printStatuses prints every status, even if the node stops answering. With --json it fetches
+// the entry IDs of packed records, which a list of statuses omits.
+func printStatuses(s *memberSession, sources []string, statuses []client.EntryStatus) (fetchErr error) {
+	staleClient := *s.client
+	staleClient.AllowsStaleReads = true
+	for index, status := range statuses {
+		if s.isJSON && len(status.EntryIDs) == 0 && fetchErr == nil {
+			var single client.EntryStatus
+			single, fetchErr = staleClient.GetEntry(s.ctx, status.ID, 0)
+			status.EntryIDs = single.EntryIDs
+		}
+		state := formatState(client.EntryStatus{State: status.State, Height: status.Height})
+		if err := s.printResult(submitOutput{status, sources[index]}, fmt.Sprintf("%s  %s  %s\n", status.ID, state, display.EscapeLine(sources[index]))); err != nil {
+			return err
+		}
+	}
+	return fetchErr
 }
 
 // isBlockedStatus reports whether a submission waits for more than its turn.

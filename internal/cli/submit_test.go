@@ -44,6 +44,15 @@ func TestModificationTimeNeverMakesARequestNewer(parent *testing.T) {
 	}
 }
 
+func TestJSONOutputHasEntryIDsOfPackedRecords(parent *testing.T) {
+	t := newMemberTest(parent)
+	t.standardInput = "1\n2\n"
+	results := decodeOutputLines[submitOutput](t, t.runCommand("submit --to member-1 --jsonl --json"))
+	if len(results) != 2 || len(results[0].EntryIDs) == 0 || len(results[1].EntryIDs) == 0 {
+		t.Errorf("results are %+v, expected 2 with entry IDs", results)
+	}
+}
+
 func TestDryRunShowsWhatSubmitPosts(parent *testing.T) {
 	t := newMemberTest(parent)
 	t.writeFile("list.csv", "Vessel:;NORD STAR\r\nNo.;kg\r\nTSTU4100237;21450\r\nTSTU4100242;3900\r\nTotal;25350\r\n")
