@@ -34,3 +34,21 @@ or it would reveal records that arrived after the user decided.
 
 One loop fetched health and then the view, with a timeout of 15 s. A shorter timeout [A] would fail slow searches and slow
 links. Health now has its own loop, and marks the node after 2 s without aborting the request.
+
+## Readers inherited from another post
+
+The reset to sealed left the previous post's recipients in the form, so the retry of a failed public post went to them.
+Staying public after a failure [A] publishes the next, unrelated record. The fault was the leftover list, and it could also
+misdirect the retry of a sealed post after another one. The form now clears its recipients after every post, at the cost of typing them again.
+
+## Back and reload
+
+"The newest page" named no cursor, so it had other rows after Back. A cursor in the URL [A] would make a bookmark of the inbox
+show old records for ever. The page's anchor, the scroll offset and the open blocks are instead in the history entry's state,
+which Back and a reload keep and a link does not.
+
+A token that can only post has no outbox, so its posts are listed from session storage. That has their IDs and recipients. It has no
+bodies, because browsers write it to disk.
+
+"No new blocks" after a pause was the node's fault: it counted the paused rounds among the last 16. The console had hidden that
+alarm during the pause, so its count was also one too high. It now shows exactly the node's alarms.

@@ -49,22 +49,18 @@ func testAlarmTexts(f *fixture) {
 		alarms = append(alarms, client.Alarm{Kind: kind, Message: "<b>cause</b>"})
 	}
 	f.openConsole(0)
-	// The alarm paused hides no_blocks, which precedes it.
-	pausedIndex := slices.IndexFunc(alarms, func(alarm client.Alarm) bool { return alarm.Kind == "paused" })
+	modifyResponses(f.proxy, "/v1/health", func(health *client.Health) { health.Alarms = alarms })
 	kindsByTitle := map[string]string{}
-	for _, active := range [][]client.Alarm{alarms[:pausedIndex], alarms[pausedIndex:]} {
-		modifyResponses(f.proxy, "/v1/health", func(health *client.Health) { health.Alarms = active })
-		for index, alarm := range active {
-			notice := fmt.Sprintf("#alarms > :nth-child(%d)", index+1)
-			f.waitForExactText(notice+" small", alarm.Kind+": "+alarm.Message)
-			title := f.getText(notice + " strong")
-			if title == "" || kindsByTitle[title] != "" || strings.Contains(title, "unknown alarm") != (alarm.Kind == unknownKind) {
-				f.Errorf("alarm %s has the title %q, expected one of its own in ALARM_TEXTS", alarm.Kind, title)
-			}
-			kindsByTitle[title] = alarm.Kind
+	for index, alarm := range alarms {
+		notice := fmt.Sprintf("#alarms > :nth-child(%d)", index+1)
+		f.waitForExactText(notice+" small", alarm.Kind+": "+alarm.Message)
+		title := f.getText(notice + " strong")
+		if title == "" || kindsByTitle[title] != "" || strings.Contains(title, "unknown alarm") != (alarm.Kind == unknownKind) {
+			f.Errorf("alarm %s has the title %q, expected one of its own in ALARM_TEXTS", alarm.Kind, title)
 		}
-		f.waitForExactText("#node-state", "Alarm")
+		kindsByTitle[title] = alarm.Kind
 	}
+	f.waitForExactText("#node-state, #alarm-count", fmt.Sprint("Alarm|", len(alarms)))
 	f.checkLayout("alarms")
 	f.proxy.clearHandlers()
 	f.waitForExactText("#node-state, #alarms p", "Ready")
@@ -133,11 +129,14 @@ func testPausedRounds(f *fixture) {
 	defer f.signalReplicas(2, (*devnet.Process).Resume)
 	f.waitForText("#alarms", "Rounds are paused. Too few servers of "+f.cluster.Genesis.Configuration.Groups[1].Name+" are working. Your records are safe")
 	f.waitForExactText("#node-state, #groups .badge", "Paused|Connected|Pausing rounds|Connected")
+	f.expectPostsAfterReload()
+	f.openConsole(0)
 	for _, body := range []string{"Pause: release the cargo", "Pause: wrong consignee"} {
 		f.postText("member-1", body)
 		f.waitForExactText(latestPost+" pre", body)
 	}
 	f.checkLayout("paused")
+	f.runScript(`new MutationObserver(() => window.alarmLog += document.querySelector("#alarms").textContent).observe(document.body, {childList: true, subtree: true})`)
 	f.runScript(`location.hash = "outbox?query=Pause:&state=queued"`)
 	f.waitForExactText("#records .status", "QueuedRounds are paused, or the node is disconnected.|QueuedRounds are paused, or the node is disconnected.")
 	f.checkLayout("outbox")
@@ -148,6 +147,7 @@ func testPausedRounds(f *fixture) {
 		f.waitForExactText("#records :is(.badge, .cancel)", "Cancelled|Saved")
 		f.waitForCondition(`!document.querySelector("#alarms").textContent.includes("Rounds are paused")`)
 	})
+	f.expectTrue(`alarmLog.includes("Rounds are paused") && !alarmLog.includes("No new blocks")`)
 	if state := f.requireSubmissions(0, "wrong consignee", 1)[0].State; state != client.StateCancelled {
 		f.Errorf("state is %s, expected %s", state, client.StateCancelled)
 	}
@@ -189,7 +189,7 @@ func testStoppedProcesses(f *fixture) {
 	f.openView("inbox")
 	f.waitForText("#view-error", "until it has caught up")
 	f.clickElement("#records-stale")
-	f.waitForText("#records-warning", "Later records may be missing")
+	f.waitForText("#records-warning", "This list may be incomplete")
 	f.checkLayout("disconnected")
 
 	testutil.RequireSuccess(f.T, f.cluster.Members[1].Kill())

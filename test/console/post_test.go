@@ -35,6 +35,13 @@ func (f *fixture) postText(recipients, text string) {
 	f.clickElement("#post-button")
 }
 
+// postFile is postText for the result of chooseFile.
+func (f *fixture) postFile(recipients string) {
+	f.Helper()
+	f.setValue("#recipients", recipients)
+	f.clickElement("#post-button")
+}
+
 func (f *fixture) downloadReceipt(rowSelector string) *ledger.Receipt {
 	f.Helper()
 	receipt, err := ledger.ParseReceipt(f.downloadFile(rowSelector+" .receipt", "receipt-*.json"))
@@ -55,7 +62,7 @@ func testSealedRecord(f *fixture) {
 	runAction(f.tab, chromedp.KeyEvent(strings.Repeat("\t", 8)+"member-\t"+htmlBody+"\t\t\r"))
 	f.waitForText("#post-error", `"member-" is not a member`)
 	f.waitForExactText("#unconfirmed", "")
-	f.typeText("#recipients", "1\r")
+	f.typeText("#recipients", "1\t\t\t\r")
 	f.waitForExactText(latestPost+" :is(strong, .badge)", "To member-1|Saved")
 
 	f.reloadPage()
@@ -118,20 +125,67 @@ func testPublishing(f *fixture) {
 	f.waitForCondition(fmt.Sprintf(`document.querySelectorAll("#block-list .receipt").length === %d`, len(block.Entries)))
 }
 
-func testFilesAndChart(f *fixture) {
-	f.openConsole(3)
-	f.waitForExactText("#posts-summary", "0 entries")
+func testEnterDoesNotPost(f *fixture) {
+	f.openConsole(2)
+	f.typeText("#body", "for both recipients")
+	f.typeText("#recipients", "member-2,\r")
+	f.clickElement("#post-options summary")
+	for _, selector := range []string{"#ordering-key", "#is-public", "#ordering-key", "#is-sealed"} {
+		f.typeText(selector, " \r")
+	}
+	f.postText("member-2, member-3", "for both recipients")
+	f.waitForExactText(latestPost+" strong", "To member-2, member-3")
+	f.requireSubmissions(2, "for both recipients", 1)
+}
+
+func testFailedPublicPost(f *fixture) {
+	const body = "Berth 4 is closed"
+	f.openConsole(2)
+	f.postText("member-3", "earlier sealed post")
+	f.waitForExactText(latestPost+" pre", "earlier sealed post")
+	f.expectTrue(`document.querySelector("#recipients").value === ""`)
+	f.proxy.setHandler("/v1/batch", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	f.clickElement("#is-public")
+	f.postText("member-3", body)
+	f.waitForText("#unconfirmed", "is not confirmed")
+	f.proxy.clearHandlers()
+	f.clickElement("#post-button")
+	f.waitForText("#republish-hint", "was public")
+	f.expectTrue(`document.activeElement.matches("#recipients:invalid")`)
+	f.checkLayout("failed-public")
+	f.clickElement("#is-public")
+	f.clickElement("#post-button")
+	f.waitForExactText("#republish-hint, #unconfirmed p, "+latestPost+" :is(strong, pre)", "Published to every member|"+body)
+	f.requireSubmissions(2, body, 1)
+}
+
+func generateLargestFile() []byte {
 	content := make([]byte, client.MaxRecordSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return content
+}
+
+// testFilePosts does not wait for the 11 rounds that save its files. testSavedFiles checks them later.
+func testFilePosts(f *fixture) {
+	f.openConsole(3)
+	f.waitForExactText("#posts-summary", "0 entries")
+	content := generateLargestFile()
 	f.chooseFile("scan.bin", content)
 	f.clickElement("#is-public")
 	f.clickElement("#post-button")
 	f.waitForText("#post-error", "has 65,536 bytes, and the limit is 1,024")
 	f.clickElement("#is-sealed")
-	f.typeText("#recipients", "member-3\r")
+	f.postFile("member-3")
 	f.waitForText(latestPost, "Binary data, 65,536 bytes")
 	f.chooseFile("photo.bin", content[:5_200])
-	f.typeText("#ordering-key", "photo\r")
+	f.typeText("#ordering-key", "photo")
+	f.postFile("member-3")
+	f.waitForText(latestPost, "Binary data, 5,200 bytes")
+	f.waitForCondition(`document.querySelector("#posts-summary").textContent !== "0 entries"`)
+}
+
+func testSavedFiles(f *fixture) {
+	f.openConsole(3)
 	f.waitForExactText("#submissions .badge", "Saved|Saved")
 	records := f.requireSubmissions(3, "", 2)
 	if entryCount := len(records[0].EntryIDs) + len(records[1].EntryIDs); entryCount != 87 {
@@ -143,7 +197,7 @@ func testFilesAndChart(f *fixture) {
 	f.expectTrue(`new Set([...document.querySelectorAll("#upload-chart div")].map((bar) => bar.style.height).filter((h) => h !== "0%")).size === 1`)
 	f.checkLayout("overview")
 	f.openView("inbox")
-	if !bytes.Equal(f.downloadFile(selectRow(records[0].ID)+" .download", "record-"+records[0].ID.String()), content) {
+	if !bytes.Equal(f.downloadFile(selectRow(records[0].ID)+" .download", "record-"+records[0].ID.String()), generateLargestFile()) {
 		f.Error("the downloaded record differs from the posted file")
 	}
 }
@@ -158,7 +212,7 @@ func testChangedFile(f *fixture) {
 	f.clickElement("#is-sealed")
 	testutil.RequireSuccess(f.T, os.WriteFile(path, []byte("second version"), 0o600))
 	testutil.RequireSuccess(f.T, os.Chtimes(path, time.Time{}, time.Now().Add(time.Minute)))
-	f.typeText("#recipients", "member-2\r")
+	f.postFile("member-2")
 	f.waitForText("#post-error", "The file was changed")
 	f.chooseFile("manifest-2.csv", []byte("second version"))
 	f.waitForExactText("#post-error", "")
@@ -183,15 +237,15 @@ func testSlowPost(f *fixture) {
 	f.waitForExactText(latestPost+" pre", "slow text")
 
 	f.chooseFile("first.txt", []byte("slow file"))
-	f.clickElement("#post-button")
+	f.postFile("member-2")
 	f.chooseFile("second.txt", []byte("next file"))
-	f.typeText("#recipients", "\r")
+	f.typeText("#post-button", "\r")
 	release <- struct{}{}
 	f.waitForExactText(latestPost+" pre", "slow file")
 	f.waitForExactText("#post-button:not([aria-busy])", "Post second.txt")
 	f.expectTrue(`document.querySelector("#body").value === "next text"`)
 	release <- struct{}{}
-	f.clickElement("#post-button")
+	f.postFile("member-2")
 	f.waitForExactText("#post-button, "+latestPost+" pre", "Post|next file")
 	f.requireSubmissions(2, "next file", 1)
 }

@@ -53,7 +53,11 @@ func (p *faultProxy) clearHandlers() { p.handlersByPath.Clear() }
 
 // modifyResponses applies modify to every successful response for path.
 func modifyResponses[T any](p *faultProxy, path string, modify func(*T)) {
-	p.setHandler(path, func(w http.ResponseWriter, r *http.Request) {
+	p.setHandler(path, newResponseModifier(p, modify))
+}
+
+func newResponseModifier[T any](p *faultProxy, modify func(*T)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		response := httptest.NewRecorder()
 		p.upstream.ServeHTTP(response, r)
 		w.WriteHeader(response.Code)
@@ -64,5 +68,5 @@ func modifyResponses[T any](p *faultProxy, path string, modify func(*T)) {
 		}
 		modify(&value)
 		_ = json.NewEncoder(w).Encode(value)
-	})
+	}
 }

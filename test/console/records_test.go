@@ -3,6 +3,7 @@ package console_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -42,10 +43,7 @@ func (f *fixture) expectDisclosure(selector string, expected ...string) {
 }
 
 func testStablePages(f *fixture) {
-	var bodies []string
-	for index := range 40 {
-		bodies = append(bodies, fmt.Sprint("pallet ", index))
-	}
+	bodies := listBodies("pallet ", 40)
 	waitForPage := func(newestIndex, oldestIndex int) {
 		f.Helper()
 		expected := slices.Clone(bodies[oldestIndex : newestIndex+1])
@@ -68,6 +66,7 @@ func testStablePages(f *fixture) {
 	waitForPage(14, 5)
 	f.reloadPage()
 	waitForPage(14, 5)
+	f.waitForExactText("#page-position", ", showing 26 to 35")
 	for _, page := range [][2]int{{24, 15}, {34, 25}, {39, 35}} {
 		f.clickElement("#records-newer")
 		waitForPage(page[0], page[1])
@@ -120,6 +119,16 @@ func testSearchAndDisclosure(f *fixture) {
 	applyFilter("#query", "a&limit=0#?%+")
 	applyFilter("#query", " msku9070323 ", claimed, loaded)
 	f.expectDisclosure("#search-disclosure", "member-0: "+loaded, "member-2: "+claimed)
+	// A filter that is typed but not applied, even a partial date, blocks the disclosure.
+	for selector, text := range map[string]string{"#counterparty": "member-2", "#until": "12"} {
+		f.proxy.setHandler("/v1/disclosure", func(http.ResponseWriter, *http.Request) { f.Errorf("a disclosure ignored %s", selector) })
+		f.typeText(selector, text)
+		f.runScript(`document.querySelector("#search-disclosure").click()`)
+		f.waitForText(`#search-disclosure[aria-disabled="true"]:not([aria-busy]) + span`, "Choose Search first")
+		f.reloadPage()
+		f.waitForText("#disclosure-hint", "of 2 matches")
+	}
+	f.proxy.clearHandlers()
 	applyFilter("#since", formatDate(last.Time, 1))
 	applyFilter("#since", "", claimed, loaded)
 	applyFilter("#until", formatDate(first.Time, -1))
@@ -138,6 +147,7 @@ func testSearchAndDisclosure(f *fixture) {
 	f.saveRecords(0, 1, "MSKU9070323 confidential settlement")
 	f.waitForText("#arrival-notice", "1 new record")
 	f.checkLayout("timeline")
+	f.reloadPage()
 	f.expectDisclosure("#search-disclosure", "member-0: "+loaded, "member-1: "+discharged, "member-2: "+claimed)
 	applyFilter("#counterparty", "member-2", discharged, claimed)
 	applyFilter("#direction", "sent", discharged)

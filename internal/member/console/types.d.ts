@@ -52,12 +52,25 @@ export interface EntryStatus {
   time?: string;
 }
 
+/** The offsets of a match. `end` is exclusive. */
+export interface MatchRange {
+  start: number;
+  end: number;
+}
+
+/** Records that may match a filter, and that an answer lacks. */
+export interface Omission {
+  kind: string;
+  detail: string;
+}
+
 export interface LedgerRecord extends EntryStatus {
   direction: "sent" | "received";
   author: string;
   to?: string[];
   public?: boolean;
   body: string | null;
+  matches?: MatchRange[];
   submission_time?: string;
   is_author_key_retired: boolean;
   cursor: string;
@@ -67,7 +80,8 @@ export interface RecordPage {
   records: LedgerRecord[];
   cursor: string;
   count?: number;
-  missed_height?: number;
+  older_count?: number;
+  omissions?: Omission[];
 }
 
 export interface Entry {

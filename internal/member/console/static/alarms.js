@@ -16,7 +16,7 @@ const ALARM_TEXTS = {
   fork: ["The servers have signed two different versions of the ledger.", "The node has stopped posting and answering. Keep its data, which holds the proof, and tell all three operators now."],
   inbox: ["The node cannot open its inbox.", "Received records cannot be shown, but posts are still sent. Tell your node's administrator."],
   inbox_damaged: ["Some of your stored records are damaged.", "Have your node's administrator restore them from a backup."],
-  inbox_gap: ["Some records may be missing from your lists.", "Blocks were deleted from this node before it had searched them. Tell your node's administrator."],
+  inbox_gap: ["Some records may be missing from your lists.", "The node could not search some blocks for your records. Tell your node's administrator."],
   inbox_stalled: ["New records are not reaching your lists.", "They are safe in the ledger. Tell your node's administrator."],
   invalid_frame: ["A server sent data that failed verification.", "The node ignored it. Tell all three operators."],
   no_blocks: ["No new blocks are arriving.", `${QUEUE_IS_SAFE} If it lasts, tell the ledger's operators.`],
@@ -34,9 +34,7 @@ const ALARM_TEXTS = {
 /** @param {Alarm[]} alarms @param {Group[]} groups */
 export function createAlarmNotices(alarms, groups) {
   const pausingNames = groups.filter((group) => group.is_pausing_rounds).map((group) => group.name).join(" and ");
-  const isPaused = alarms.some(({ kind }) => kind === "paused");
-  // During a pause, no_blocks only repeats its effect.
-  return alarms.filter(({ kind }) => !isPaused || kind !== "no_blocks").map(({ kind, message }) => {
+  return alarms.map(({ kind, message }) => {
     const [title, explanation] = ALARM_TEXTS[kind] ?? ["The node reports an unknown alarm.", "Tell your node's administrator."];
     const cause = kind === "paused" && pausingNames ? `Too few servers of ${pausingNames} are working. ` : "";
     return createNotice("bad", title, cause + explanation, `${kind}: ${message}`);

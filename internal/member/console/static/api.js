@@ -58,11 +58,11 @@ export function getNodeTime() {
  */
 
 /**
- * Returns the whole response body. Throws an ApiError, a ConnectionError, or the reason of `signal`.
+ * Returns the headers and the whole body. Throws an ApiError, a ConnectionError, or the reason of `signal`.
  * @param {string} path relative to /v1/
  * @param {RequestOptions} options
  */
-export async function fetchBlob(path, { body, method = body ? "POST" : "GET", permission = "read", token, signal, timeoutMs = REQUEST_TIMEOUT_MS }) {
+export async function fetchResponse(path, { body, method = body ? "POST" : "GET", permission = "read", token, signal, timeoutMs = REQUEST_TIMEOUT_MS }) {
   token ??= findToken(permission) ?? getTokens()[0];
   if (/[^!-~]/.test(token)) throw new ApiError(401, "token is not printable ASCII");
   let refusal;
@@ -75,7 +75,7 @@ export async function fetchBlob(path, { body, method = body ? "POST" : "GET", pe
       signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), ...(signal ? [signal] : [])]),
     });
     nodeTime = new Date(response.headers.get("Date") ?? Date.now());
-    if (response.ok) return await response.blob();
+    if (response.ok) return { headers: response.headers, content: await response.blob() };
     // The error page of a reverse proxy is not JSON, and so becomes a ConnectionError.
     refusal = new ApiError(response.status, (await response.json()).error);
   } catch (cause) {
@@ -87,7 +87,7 @@ export async function fetchBlob(path, { body, method = body ? "POST" : "GET", pe
 
 /** @template T @param {string} path @param {RequestOptions} [options] @returns {Promise<T>} */
 export async function fetchJson(path, options = {}) {
-  const text = await (await fetchBlob(path, options)).text();
+  const text = await (await fetchResponse(path, options)).content.text();
   options.signal?.throwIfAborted();
   return JSON.parse(text);
 }

@@ -7,6 +7,7 @@ import { createElement, getElement, getTypedElement, handleClicks, handleSubmiss
 import { createActionButton, createErrorOutput, createReceiptButton } from "./download.js";
 import { formatCount, formatTime } from "./format.js";
 import { getRoute, pushRoute } from "./route.js";
+import { getViewState, updateViewState } from "./view-state.js";
 
 /** @import {Block, Entry, Status} from "../types" */
 
@@ -36,7 +37,7 @@ export function initializeBlocks() {
   // New blocks would move the row that is being read.
   for (const type of ["focusin", "pointerdown"]) {
     list.addEventListener(type, () => {
-      if (!getRequestedHeight()) history.replaceState(null, "", appendQuery("#blocks", { top: getTopHeight() }));
+      if (!getRequestedHeight()) history.replaceState(history.state, "", appendQuery("#blocks", { top: getTopHeight() }));
     });
   }
 }
@@ -66,10 +67,10 @@ export async function refreshBlocks(signal) {
     setContent("blocks-error", absence);
     if (absence) return;
     const fetched = await fetchBlocks(Math.max(height - PAGE_LENGTH + 1, firstHeight), height, signal);
+    const entryLists = await Promise.all(fetched.map((block) => getDetailLevel(block.height) === "all" ? fetchAllEntries(block.height, signal) : block.entries));
     if (requestedHeight !== getRequestedHeight()) return;
     blocks = fetched;
-    updateRows(list, blocks.toReversed(), (block) => String(block.height), createBlockRow);
-    if (getRoute().parameters.height) list.querySelector("details")?.setAttribute("open", "");
+    updateRows(list, blocks.toReversed(), (block) => String(block.height), (block) => createBlockRow(block, entryLists[blocks.indexOf(block)]));
   }
   setEnabled("blocks-newer", height < status.height);
   setEnabled("blocks-older", height - PAGE_LENGTH >= firstHeight);
@@ -100,14 +101,39 @@ async function fetchBlocks(firstHeight, lastHeight, signal) {
   return result;
 }
 
-/** @param {Block} block */
-function createBlockRow(block) {
+/** @param {number} height @param {AbortSignal} [signal] */
+async function fetchAllEntries(height, signal) {
+  /** @type {Block} */
+  const { entries } = await fetchJson(`blocks/${height}`, { signal });
+  return entries;
+}
+
+/** @param {number} height */
+function getDetailLevel(height) {
+  return getViewState().blockDetails?.[height] ?? (Number(getRoute().parameters.height) === height ? "readable" : "closed");
+}
+
+/** @param {number} height @param {ReturnType<typeof getDetailLevel>} level */
+function setDetailLevel(height, level) {
+  updateViewState({ blockDetails: { ...getViewState().blockDetails, [height]: level } });
+}
+
+/** @param {Block} block @param {Entry[]} entries shown if the row starts open */
+function createBlockRow(block, entries) {
   const details = createElement("details", "block", createElement("summary", "",
     createElement("strong", "", `Block ${block.height}`),
     createElement("span", "", formatTime(block.time)),
     createElement("span", block.entries.length > 0 ? "readable" : "hint", formatCount(block.entries.length, "readable entry", "readable entries")),
     createElement("span", "hint", `${block.entry_count - block.entries.length} sealed or decoy`)));
-  details.addEventListener("toggle", () => details.append(createHeaderList(block), ...createEntryList(block)), { once: true });
+  const summary = details.children[0];
+  details.open = getDetailLevel(block.height) !== "closed";
+  if (details.open) details.append(createHeaderList(block), ...createEntryList(block, entries));
+  // The click precedes the change of details.open.
+  summary.addEventListener("click", () => {
+    setDetailLevel(block.height, details.open ? "closed" : "readable");
+    while (summary.nextSibling) summary.nextSibling.remove();
+    if (!details.open) details.append(createHeaderList(block), ...createEntryList(block, block.entries));
+  });
   return createElement("li", "", details);
 }
 
@@ -123,16 +149,17 @@ function createHeaderList(block) {
   return createElement("dl", "", ...Object.entries(fields).flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
 }
 
-/** @param {Block} block */
-function createEntryList(block) {
-  const entryList = createElement("ul", "rows", ...block.entries.map(createEntryRow));
-  if (block.entry_count === block.entries.length) return [entryList];
+/** @param {Block} block @param {Entry[]} entries */
+function createEntryList(block, entries) {
+  const entryList = createElement("ul", "rows", ...entries.map(createEntryRow));
+  if (block.entry_count === entries.length) return [entryList];
   const errorOutput = createErrorOutput();
   const toolbar = createElement("p", "toolbar", createElement("span", "hint", "Sealed entries and decoys look alike, and are hidden."));
   toolbar.append(createActionButton("Show", "Lists every entry of the block.", errorOutput, async () => {
-    /** @type {Block} */
-    const { entries } = await fetchJson(`blocks/${block.height}`);
-    entryList.replaceChildren(...entries.map(createEntryRow));
+    const allEntries = await fetchAllEntries(block.height);
+    if (!entryList.isConnected) return;
+    setDetailLevel(block.height, "all");
+    entryList.replaceChildren(...allEntries.map(createEntryRow));
     toolbar.remove();
   }));
   return [entryList, toolbar, errorOutput];
@@ -141,5 +168,5 @@ function createEntryList(block) {
 /** @param {Entry} entry */
 function createEntryRow(entry) {
   const errorOutput = createErrorOutput();
-  return createElement("li", "toolbar", createElement("code", "", entry.id), createReceiptButton(entry.id, errorOutput), createBodyView(entry.payload), errorOutput);
+  return createElement("li", "toolbar", createElement("code", "", entry.id), createReceiptButton(entry.id, errorOutput), ...createBodyView(entry.payload), errorOutput);
 }

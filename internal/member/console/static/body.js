@@ -2,61 +2,91 @@
 
 import { appendQuery } from "./api.js";
 import { createElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatNumber } from "./format.js";
+import { decodeText, escapeCharacter, isBinaryData } from "./text.js";
 
-/** Matches a multi-byte sequence of RFC 3629, or captures one byte that is in none. */
-const NON_ASCII_PATTERN = /(?:[\xc2-\xdf]|\xe0[\xa0-\xbf]|\xed[\x80-\x9f]|(?:[\xe1-\xec\xee\xef]|\xf0[\x90-\xbf]|[\xf1-\xf3][\x80-\xbf]|\xf4[\x80-\x8f])[\x80-\xbf])[\x80-\xbf]|([\x80-\xff])/g;
-/** An invalid byte is decoded to this lone surrogate plus its value, as in Python's surrogateescape. */
-const INVALID_BYTE_OFFSET = 0xdc00;
-/** Excludes 0x1a, which ends DOS files, and the EDIFACT separators 0x1c to 0x1f. */
-const BINARY_CONTROL_PATTERN = /[\x00-\x08\x0e-\x19]/;
+/** @import {MatchRange} from "../types" */
+
 /** Excludes the directional marks, which right-to-left text needs and which cannot reverse letters. */
 const UNPRINTABLE_PATTERN = /((?:(?![\n\t\u200e\u200f\u061c])[\p{Cc}\p{Cs}\p{Bidi_Control}])+)/u;
-/** A container number of ISO 6346. */
-const CONTAINER_PATTERN = /\b([A-Z]{3}[UJZ]\d{7})\b/;
+/** A container number of ISO 6346, also with the separators of "TSTU 410023-7". */
+const CONTAINER_PATTERN = /\b[A-Z]{3}[UJZ][ -]?\d{6}[ -]?\d\b/u;
+const TOKEN_PATTERN = new RegExp(`${UNPRINTABLE_PATTERN.source}|${CONTAINER_PATTERN.source}`, "gu");
 
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
-
-/** @param {string} binary has one character per byte */
-export function convertToBytes(binary) {
-  return Uint8Array.from(binary, (character) => character.charCodeAt(0));
+/**
+ * Returns the text from `start` to `end`, with a mark element for each part in `ranges`.
+ * @param {string} text @param {MatchRange[]} ranges @param {number} start @param {number} end
+ * @param {(part: string) => string} formatPart
+ */
+function markMatches(text, ranges, start, end, formatPart = (part) => part) {
+  /** @type {(Node | string)[]} */
+  const nodes = [];
+  ranges.forEach((range, index) => {
+    const [markStart, markEnd] = [Math.max(range.start, start), Math.min(range.end, end)];
+    if (markStart >= markEnd) return;
+    nodes.push(formatPart(text.slice(start, markStart)), createElement("mark", `match-${index}`, formatPart(text.slice(markStart, markEnd))));
+    start = markEnd;
+  });
+  return [...nodes, formatPart(text.slice(start, end))];
 }
 
-/** @param {string} binary has one character per byte */
-function decodeText(binary) {
-  return binary.replace(NON_ASCII_PATTERN, (sequence, invalidByte) =>
-    invalidByte ? String.fromCharCode(INVALID_BYTE_OFFSET + invalidByte.charCodeAt(0)) : decoder.decode(convertToBytes(sequence)));
-}
-
-/** @param {string} character */
-function escapeCharacter(character) {
-  const code = character.charCodeAt(0);
-  return code > INVALID_BYTE_OFFSET ? `\\x${(code - INVALID_BYTE_OFFSET).toString(16)}` : `\\u${code.toString(16).padStart(4, "0")}`;
+/** @param {string} text @param {MatchRange[]} ranges in code units of `text` */
+function createTextView(text, ranges) {
+  const view = Object.assign(createElement("pre", ""), { tabIndex: 0 });
+  let offset = 0;
+  for (const { 0: token, 1: unprintable, index } of text.matchAll(TOKEN_PATTERN)) {
+    view.append(...markMatches(text, ranges, offset, index));
+    offset = index + token.length;
+    if (unprintable) {
+      // The element isolates the escape sequences, whose Latin letters would change the direction of their line.
+      view.append(createElement("bdi", "escape", ...markMatches(text, ranges, index, offset, (part) => Array.from(part, escapeCharacter).join(""))));
+    } else {
+      const link = createElement("a", "", ...markMatches(text, ranges, index, offset));
+      view.append(Object.assign(link, { href: appendQuery("#timeline", { query: token }), title: `Timeline of ${token}` }));
+    }
+  }
+  view.append(...markMatches(text, ranges, offset, text.length));
+  return view;
 }
 
 /**
- * Isolates the escape sequences, whose Latin letters would change the direction of their line.
- * @param {string} text
+ * Returns a line that names the match to which `view` is scrolled, and moves to the next.
+ * @param {HTMLElement} view @param {string} text @param {MatchRange[]} ranges in code units of `text`
  */
-function createEscapes(text) {
-  return createElement("bdi", "escape", Array.from(text, escapeCharacter).join(""));
-}
-
-/** @param {string} text */
-function linkContainers(text) {
-  return text.split(CONTAINER_PATTERN).map((part, index) => index % 2 === 0 ? part :
-    Object.assign(createElement("a", "", part), { href: appendQuery("#timeline", { query: part }), title: `Timeline of ${part}` }));
+function createMatchNavigator(view, text, ranges) {
+  const label = createElement("span", "hint");
+  const button = Object.assign(createElement("button", "next-match", "Next match"), { hidden: ranges.length === 1 });
+  /** @param {string} part */
+  const formatLineCount = (part) => formatNumber(part.split("\n").length);
+  let index = 0;
+  const showMatch = () => {
+    label.textContent = `Match in line ${formatLineCount(text.slice(0, ranges[index].start))} of ${formatLineCount(text.trimEnd())}`;
+    const mark = view.querySelector(`.match-${index}`);
+    if (mark) view.scrollTop += mark.getBoundingClientRect().top - view.getBoundingClientRect().top - view.clientHeight / 2;
+  };
+  button.addEventListener("click", () => {
+    index = (index + 1) % ranges.length;
+    showMatch();
+  });
+  const toolbar = createElement("div", "toolbar matches", label, button);
+  // `view` has a size only after the caller has inserted it.
+  queueMicrotask(() => {
+    toolbar.hidden = view.scrollHeight <= view.clientHeight;
+    showMatch();
+  });
+  return toolbar;
 }
 
 /**
  * Shows text with control characters and invalid UTF-8 escaped, and only the size of binary data.
- * @param {string} base64
+ * @param {string} base64 @param {MatchRange[]} matches in bytes, ascending
+ * @returns {HTMLElement[]}
  */
-export function createBodyView(base64) {
+export function createBodyView(base64, matches = []) {
   const binary = atob(base64);
-  const text = decodeText(binary).replaceAll("\r\n", "\n");
-  if (/\p{Cs}/u.test(text) && BINARY_CONTROL_PATTERN.test(text)) return createElement("pre", "hint", `Binary data, ${formatCount(binary.length, "byte")}`);
-  const view = Object.assign(createElement("pre", ""), { tabIndex: 0 });
-  text.split(UNPRINTABLE_PATTERN).forEach((part, index) => view.append(...(index % 2 === 0 ? linkContainers(part) : [createEscapes(part)])));
-  return view;
+  if (isBinaryData(binary)) return [createElement("pre", "hint", `Binary data, ${formatCount(binary.length, "byte")}`)];
+  const text = decodeText(binary);
+  const ranges = matches.map(({ start, end }) => ({ start: decodeText(binary.slice(0, start)).length, end: decodeText(binary.slice(0, end)).length }));
+  const view = createTextView(text, ranges);
+  return ranges.length > 0 ? [view, createMatchNavigator(view, text, ranges)] : [view];
 }

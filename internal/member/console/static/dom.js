@@ -1,7 +1,5 @@
 // DOM construction. Every string becomes a text node, never markup.
 
-const SHORT_HASH_LENGTH = 8;
-
 /** @template {HTMLElement} T @param {string} id @param {new () => T} type */
 export function getTypedElement(id, type) {
   const element = document.getElementById(id);
@@ -81,11 +79,6 @@ export function handleSubmissions(id, handler) {
 /** @param {"neutral" | "good" | "warning" | "bad"} severity @param {string} text */
 export function createBadge(severity, text) {
   return createElement("span", `badge ${severity}`, text);
-}
-
-/** @param {string} hash */
-export function createShortHash(hash) {
-  return Object.assign(createElement("code", "hint", hash.slice(0, SHORT_HASH_LENGTH)), { title: hash });
 }
 
 /**

@@ -1,8 +1,9 @@
 // Downloads, and the buttons of a row.
 
-import { fetchBlob } from "./api.js";
+import { fetchResponse } from "./api.js";
 import { createElement } from "./dom.js";
 import { runAction } from "./errors.js";
+import { formatOmissions } from "./format.js";
 
 const DOWNLOAD_TIMEOUT_MS = 600_000;
 const DOWNLOAD_URL_LIFETIME_MS = 60_000;
@@ -14,9 +15,15 @@ export function downloadFile(fileName, content) {
   setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_URL_LIFETIME_MS);
 }
 
-/** @param {string} fileName @param {string} path */
-export async function downloadResponse(fileName, path) {
-  downloadFile(fileName, await fetchBlob(path, { timeoutMs: DOWNLOAD_TIMEOUT_MS }));
+/**
+ * Saves a JSON response. If the node reports omissions, the file's name says so, and an error follows.
+ * @param {string} baseName @param {string} path
+ */
+export async function downloadResponse(baseName, path) {
+  const { headers, content } = await fetchResponse(path, { timeoutMs: DOWNLOAD_TIMEOUT_MS });
+  const omissions = formatOmissions(JSON.parse(headers.get("Meridian-Omissions") ?? "[]"));
+  downloadFile(`${baseName}${omissions ? "-incomplete" : ""}.json`, content);
+  if (omissions) throw new Error(`The file is valid, but may be incomplete. ${omissions}`);
 }
 
 export function createErrorOutput() {
@@ -33,5 +40,5 @@ export function createActionButton(label, title, errorOutput, action) {
 /** @param {string} id @param {HTMLElement} errorOutput */
 export function createReceiptButton(id, errorOutput) {
   return createActionButton("Receipt", "Proves when this was saved. It reveals neither the author nor sealed content.", errorOutput,
-    () => downloadResponse(`receipt-${id}.json`, `entries/${id}/receipt`));
+    () => downloadResponse(`receipt-${id}`, `entries/${id}/receipt`));
 }

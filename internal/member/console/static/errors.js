@@ -5,13 +5,21 @@ import { formatSentence } from "./format.js";
 
 const MIN_DISPLAY_DURATION_MS = 3000;
 
-/** The time at which each element began to show an outage. @type {Map<HTMLElement, number>} */
-const outageTimes = new Map();
+/**
+ * The elements that show an outage. If `isAlarmPossible`, an active alarm may be its cause.
+ * @type {Map<HTMLElement, {startTime: number, isAlarmPossible: boolean}>}
+ */
+const outages = new Map();
 let isNodeCaughtUp = true;
 
 /** @param {unknown} error */
+function isUnavailableError(error) {
+  return error instanceof ApiError && error.statusCode === 503;
+}
+
+/** @param {unknown} error */
 export function isBehindError(error) {
-  return error instanceof ApiError && error.statusCode === 503 && !isNodeCaughtUp;
+  return isUnavailableError(error) && !isNodeCaughtUp;
 }
 
 /** @param {unknown} error */
@@ -36,7 +44,9 @@ export async function runAction(button, output, action) {
     await action();
   } catch (error) {
     output.textContent = describeError(error);
-    if (error instanceof ConnectionError || isBehindError(error)) outageTimes.set(output, performance.now());
+    if (error instanceof ConnectionError || isUnavailableError(error)) {
+      outages.set(output, { startTime: performance.now(), isAlarmPossible: isUnavailableError(error) && !isBehindError(error) });
+    }
   }
   button.ariaBusy = null;
 }
@@ -44,16 +54,17 @@ export async function runAction(button, output, action) {
 /** @param {HTMLElement} output */
 export function clearError(output) {
   output.textContent = "";
-  outageTimes.delete(output);
+  outages.delete(output);
 }
 
 /**
  * Takes the result of a health request, and clears the errors of an outage that has ended.
- * @param {boolean} isCaughtUp
+ * @param {import("../types").Health} health
  */
-export function updateOutageErrors(isCaughtUp) {
-  isNodeCaughtUp = isCaughtUp;
-  for (const [output, time] of outageTimes) {
-    if (isCaughtUp && performance.now() - time > MIN_DISPLAY_DURATION_MS) clearError(output);
+export function updateOutageErrors(health) {
+  isNodeCaughtUp = health.is_caught_up;
+  for (const [output, { startTime, isAlarmPossible }] of outages) {
+    const hasEnded = health.is_caught_up && !(isAlarmPossible && health.alarms.length > 0);
+    if (hasEnded && performance.now() - startTime > MIN_DISPLAY_DURATION_MS) clearError(output);
   }
 }

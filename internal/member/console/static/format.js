@@ -1,8 +1,13 @@
 // Text formats of numbers and times.
 
+/** @param {number} value */
+export function formatNumber(value) {
+  return value.toLocaleString("en");
+}
+
 /** @param {number} count @param {string} singular */
 export function formatCount(count, singular, plural = `${singular}s`) {
-  return `${count.toLocaleString("en")} ${count === 1 ? singular : plural}`;
+  return `${formatNumber(count)} ${count === 1 ? singular : plural}`;
 }
 
 /**
@@ -16,4 +21,9 @@ export function formatTime(time) {
 /** @param {string} message from the node */
 export function formatSentence(message) {
   return message.charAt(0).toUpperCase() + message.slice(1).replace(/(?<=[^.])$/, ".");
+}
+
+/** @param {import("../types").Omission[]} omissions */
+export function formatOmissions(omissions) {
+  return omissions.map(({ detail }) => formatSentence(detail)).join(" ");
 }

@@ -2,7 +2,7 @@
 
 import { createAlarmNotices } from "./alarms.js";
 import { createBadge, createElement, createNotice, setContent } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatNumber } from "./format.js";
 
 /** @import {Group, Health} from "../types" */
 
@@ -12,7 +12,7 @@ export function renderHealth(health) {
   setContent("member-name", health.name);
   setContent("node-state", createNodeBadge(health));
   setContent("alarms", ...createAlarmNotices(health.alarms, health.groups), ...createStateNotices(health));
-  setContent("participant-count", health.participant_count.toLocaleString("en"));
+  setContent("participant-count", formatNumber(health.participant_count));
   setContent("roster-size", `of ${formatCount(health.roster_size, "member")}`);
   setContent("alarm-count", String(health.alarms.length || "None"));
   setContent("clock-offset", `clock offset ${Math.round(health.clock_offset_seconds * 1000)} ms`);
@@ -22,6 +22,7 @@ export function renderHealth(health) {
 /** Marks the last health as out of date. @param {string} detail */
 export function renderUnreachable(detail = "") {
   document.body.classList.add("stale");
+  setContent("alarm-count", "–");
   setContent("node-state", createBadge("bad", "Not answering"));
   setContent("alarms", createNotice("bad", "The node does not answer.",
     "It may be stopped, overloaded or cut off from this computer, so this page may be out of date. The console keeps trying.", detail));

@@ -6,11 +6,12 @@ import { initializeBlocks, openBlocks, refreshBlocks } from "./blocks.js";
 import { getElement, getTypedElement, handleClicks, handleSubmissions, setContent } from "./dom.js";
 import { describeError, updateOutageErrors } from "./errors.js";
 import { renderHealth, renderUnreachable } from "./health.js";
-import { openOverview, refreshOverview } from "./overview.js";
+import { clearTabPosts, openOverview, refreshOverview } from "./overview.js";
 import { initializePostForm } from "./post.js";
 import { initializeRecords, openRecords, refreshRecords } from "./records.js";
 import { getRoute } from "./route.js";
 import { renderTraffic } from "./traffic.js";
+import { clearViewState, initializeScrollTracking, resumeScrollTracking, suspendScrollTracking } from "./view-state.js";
 
 const POLL_INTERVAL_MS = 500;
 /** A health request that takes longer marks the node as unreachable, but is not aborted. */
@@ -58,7 +59,7 @@ async function refreshHealth(signal) {
     if (!hasPermission("read") && !hasPermission("post")) return startSession([], "This token is only for metrics. Use one that can read or post.");
     renderHealth(health);
     renderTraffic(health);
-    updateOutageErrors(health.is_caught_up);
+    updateOutageErrors(health);
     if (!isSignedIn) {
       isSignedIn = true;
       showCurrentView();
@@ -74,6 +75,7 @@ async function refreshHealth(signal) {
 
 /** @param {string[]} tokens empty to show the sign-in form */
 function startSession(tokens, errorMessage = "") {
+  if (tokens.join() !== getTokens().join()) clearTabPosts();
   setTokens(tokens);
   isSignedIn = false;
   healthController.abort();
@@ -89,6 +91,7 @@ function startSession(tokens, errorMessage = "") {
 
 function showCurrentView() {
   viewController.abort();
+  suspendScrollTracking();
   setContent("view-error");
   const requestedName = getRoute().view;
   const name = Object.hasOwn(VIEWS, requestedName) && hasPermission("read") ? requestedName : "overview";
@@ -102,7 +105,9 @@ function showCurrentView() {
   view.open();
   viewController = startPolling(async (signal) => {
     const message = await view.refresh(signal).then(() => "", describeError);
-    if (!signal.aborted) setContent("view-error", message);
+    if (signal.aborted) return;
+    setContent("view-error", message);
+    if (!message) resumeScrollTracking();
   });
 }
 
@@ -121,7 +126,7 @@ handleSubmissions("sign-in", () => {
   form.reset();
 });
 handleClicks("sign-out", () => {
-  setTokens([]);
+  startSession([]);
   location.reload();
 });
 addEventListener("hashchange", () => {
@@ -131,8 +136,11 @@ addEventListener("hashchange", () => {
 });
 // A link to the current URL causes no hashchange event.
 getElement("navigation").addEventListener("click", ({ target }) => {
-  if (target instanceof HTMLAnchorElement && target.hash === location.hash) showCurrentView();
+  if (!(target instanceof HTMLAnchorElement) || target.hash !== location.hash) return;
+  clearViewState();
+  showCurrentView();
 });
+initializeScrollTracking();
 initializePostForm();
 initializeRecords();
 initializeBlocks();

@@ -1,13 +1,16 @@
 // The overview's ledger position and latest posts.
 
-import { fetchJson, hasPermission } from "./api.js";
+import { fetchJson, fetchStatuses, hasPermission } from "./api.js";
 import { getElement, setContent } from "./dom.js";
-import { formatTime } from "./format.js";
-import { RecordRow, refreshStatuses } from "./record-row.js";
+import { formatNumber, formatTime } from "./format.js";
+import { RecordRow, refreshStatuses, renderOmissions } from "./record-row.js";
 
 /** @import {LedgerRecord, RecordPage, Status} from "../types" */
 
 const RECENT_POST_COUNT = 5;
+/** Without the permission to read the outbox, this list is the only way to cancel a post. */
+const TAB_POST_COUNT = 100;
+const TAB_POSTS_STORAGE_KEY = "meridian-tab-posts-v1";
 
 /** Newest first. Only the user's own actions add a row, so that none moves unexpectedly. @type {RecordRow[]} */
 let rows = [];
@@ -15,18 +18,46 @@ let isLoaded = false;
 
 /** @param {RecordRow[]} newRows */
 function setRows(newRows) {
-  rows = newRows.slice(0, RECENT_POST_COUNT);
+  rows = newRows.slice(0, hasPermission("read") ? RECENT_POST_COUNT : TAB_POST_COUNT);
   getElement("submissions").replaceChildren(...rows.map((row) => row.element));
+}
+
+/** Returns the posts of this tab, newest first and without their bodies. @returns {LedgerRecord[]} */
+function loadTabPosts() {
+  return JSON.parse(sessionStorage.getItem(TAB_POSTS_STORAGE_KEY) ?? "[]");
+}
+
+export function clearTabPosts() {
+  sessionStorage.removeItem(TAB_POSTS_STORAGE_KEY);
+  setRows([]);
 }
 
 /** @param {LedgerRecord} record */
 export function addRecentPost(record) {
   setRows([new RecordRow(record), ...rows.filter((row) => row.id !== record.id)]);
+  if (hasPermission("read")) return;
+  // Browsers write session storage to disk, so it gets no body.
+  const posts = [{ ...record, body: null }, ...loadTabPosts().filter(({ id }) => id !== record.id)];
+  sessionStorage.setItem(TAB_POSTS_STORAGE_KEY, JSON.stringify(posts.slice(0, TAB_POST_COUNT)));
+}
+
+/** @param {AbortSignal} signal @returns {Promise<LedgerRecord[]>} */
+async function fetchRecentPosts(signal) {
+  if (hasPermission("read")) {
+    /** @type {RecordPage} */
+    const { records, omissions = [] } = await fetchJson(`outbox?before=end&limit=${RECENT_POST_COUNT}`, { signal });
+    renderOmissions("submissions-warning", omissions);
+    return records;
+  }
+  const posts = loadTabPosts();
+  const statuses = await fetchStatuses(posts.map(({ id }) => id), signal);
+  return posts.map((post, index) => ({ ...post, reason: undefined, detail: undefined, ...statuses[index] }));
 }
 
 export function openOverview() {
   isLoaded = false;
-  if (hasPermission("read")) setRows([]);
+  setRows([]);
+  setContent("submissions-warning");
 }
 
 /** @param {AbortSignal} signal */
@@ -35,11 +66,10 @@ export async function refreshOverview(signal) {
   const status = await fetchJson("status?stale=true", { signal });
   setContent("height", String(status.height));
   setContent("ledger-time", status.time ? formatTime(status.time) : "");
-  setContent("queued-count", status.queued_count < 0 ? "–" : status.queued_count.toLocaleString("en"));
-  if (isLoaded || !hasPermission("read")) return refreshStatuses(rows, signal);
+  setContent("queued-count", status.queued_count < 0 ? "–" : formatNumber(status.queued_count));
+  if (isLoaded) return refreshStatuses(rows, signal);
   const previousRows = rows;
-  /** @type {RecordPage} */
-  const { records } = await fetchJson(`outbox?before=end&limit=${RECENT_POST_COUNT}`, { signal });
+  const records = await fetchRecentPosts(signal);
   // The response may lack a post that was acknowledged meanwhile.
   if (rows !== previousRows) return;
   setRows(records.map((record) => new RecordRow(record)));

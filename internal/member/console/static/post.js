@@ -13,6 +13,7 @@ import { renderUnconfirmed, sendIdempotently } from "./unconfirmed.js";
 const MAX_ENTRY_SIZE = 1024;
 const MAX_RECORD_SIZE = 65_536;
 
+const form = getTypedElement("post-form", HTMLFormElement);
 const sealedInput = getTypedElement("is-sealed", HTMLInputElement);
 const publicInput = getTypedElement("is-public", HTMLInputElement);
 const recipientsInput = getTypedElement("recipients", HTMLInputElement);
@@ -25,13 +26,15 @@ let unreadableFile;
 
 export function initializePostForm() {
   suggestMemberNames("recipients");
-  getElement("post-form").addEventListener("input", handleEdit);
+  form.addEventListener("input", handleEdit);
   handleClicks("remove-file", removeFile);
   // Choosing the path that is already selected would not replace its File object.
   fileInput.addEventListener("click", () => {
     if (unreadableFile && fileInput.files?.[0] === unreadableFile) removeFile();
   });
-  handleSubmissions("post-form", () => runAction(getElement("post-button"), errorOutput, postRecord));
+  // Only the button posts. Enter in a field, which also accepts a suggested name, does nothing.
+  handleSubmissions("post-form", () => {});
+  handleClicks("post-button", () => form.reportValidity() && runAction(getElement("post-button"), errorOutput, postRecord));
   addEventListener("storage", renderUnconfirmed);
   renderUnconfirmed();
   renderForm();
@@ -58,6 +61,7 @@ function renderForm() {
   const isPublic = publicInput.checked;
   getElement("recipient-field").hidden = recipientsInput.disabled = isPublic;
   getElement("public-warning").hidden = !isPublic;
+  if (isPublic) getElement("republish-hint").hidden = true;
   getElement("remove-file").hidden = !file;
   bodyInput.disabled = Boolean(file);
   setContent("body-hint", `${isPublic ? "not encrypted" : "encrypted"}, up to ${formatCount(getMaxSize(), "byte")}`);
@@ -80,19 +84,27 @@ async function postRecord() {
   // Every field is read before the first await, since the form stays editable.
   const file = fileInput.files?.[0];
   const text = bodyInput.value;
-  const audience = publicInput.checked ? { public: true } : { to: [...new Set(recipientsInput.value.split(/[,\s]+/).filter(Boolean))].sort() };
+  const recipients = recipientsInput.value;
+  const audience = publicInput.checked ? { public: true } : { to: [...new Set(recipients.split(/[,\s]+/).filter(Boolean))].sort() };
   const orderingKey = getTypedElement("ordering-key", HTMLInputElement).value.trim();
   setContent("post-result");
   if (audience.to?.length === 0) throw new Error("Name at least one recipient.");
   const content = { ...audience, payload: await readPayload(file ?? new Blob([text])) };
-  // The reset precedes the request, whose response may be slow or lost.
+  // No post inherits the readers of another. A public post resets them before its request, whose
+  // response may be slow or lost. A sealed post keeps them for a retry until it is acknowledged.
+  if (audience.public) recipientsInput.value = "";
   sealedInput.checked = true;
+  getElement("republish-hint").hidden = true;
   renderForm();
   const { response, firstSubmissionTime } = await sendIdempotently(content, async (identity) => {
     /** @type {{statuses: EntryStatus[]}} */
     const { statuses } = await fetchJson("batch", { permission: "post", body: { items: [{ ...content, ...identity, ordering_key: orderingKey }] } });
     return { ...statuses[0], submission_time: identity.first_submission_time };
+  }).catch((error) => {
+    getElement("republish-hint").hidden = !audience.public;
+    throw error;
   });
+  if (!audience.public && recipientsInput.value === recipients) recipientsInput.value = "";
   if (file && fileInput.files?.[0] === file) fileInput.value = "";
   if (!file && bodyInput.value === text) bodyInput.value = "";
   renderForm();

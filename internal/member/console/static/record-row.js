@@ -1,12 +1,14 @@
 // The row of one sent or received record.
 
 import { appendQuery, fetchJson, fetchStatuses, hasPermission } from "./api.js";
-import { convertToBytes, createBodyView } from "./body.js";
-import { createBadge, createElement, createNotice, createShortHash } from "./dom.js";
+import { createBodyView } from "./body.js";
+import { createBadge, createElement, createNotice, setContent } from "./dom.js";
 import { createActionButton, createErrorOutput, createReceiptButton, downloadFile, downloadResponse } from "./download.js";
-import { formatSentence, formatTime } from "./format.js";
+import { clearError } from "./errors.js";
+import { formatOmissions, formatSentence, formatTime } from "./format.js";
+import { convertToBytes } from "./text.js";
 
-/** @import {EntryStatus, LedgerRecord} from "../types" */
+/** @import {EntryStatus, LedgerRecord, Omission} from "../types" */
 
 const STATE_BADGES = /** @type {const} */ ({
   queued: ["warning", "Queued"],
@@ -21,6 +23,7 @@ const STATE_BADGES = /** @type {const} */ ({
 /** Why a submission is pending. @type {Record<string, string | undefined>} */
 const REASON_TEXTS = {
   backlog: "Waiting behind your earlier posts.",
+  cancelling: "Being cancelled, unless it was saved before.",
   held: "Held briefly after a disruption, to hide who posts.",
   in_flight: "Sent, and waiting for its block.",
   next_round: "Leaves in the next round.",
@@ -41,9 +44,11 @@ function isPending({ state }) {
 function describeStatus({ state, reason = "", detail = "", height, time }) {
   if (state === "cancelled") return ["It will never be saved."];
   if (state === "unknown") return ["It is no longer in the node's outbox."];
+  if (state === "failed") return [`It will never be saved. ${formatSentence(detail)}`];
+  if (state === "unverifiable") return [`It may have been saved, so it is not sent again: ask its readers. ${formatSentence(detail)}`];
   if (state !== "saved") return [REASON_TEXTS[reason] ?? formatSentence(detail)];
   const link = Object.assign(createElement("a", "", `block ${height}`), { href: appendQuery("#blocks", { height }) });
-  return [time ? `${formatTime(time)}, ` : "", link];
+  return [time ? `${formatTime(time)}, ` : "", hasPermission("read") ? link : link.text];
 }
 
 /** @param {LedgerRecord} record */
@@ -58,36 +63,47 @@ export class RecordRow {
   #statusLine = createElement("p", "status");
   #proofButtons;
   #cancelButton;
+  #errorOutput = createErrorOutput();
+  #isCancellationRequested = false;
   isPending = true;
 
   /** @param {LedgerRecord} record */
   constructor(record) {
     const { id, body } = record;
-    const errorOutput = createErrorOutput();
+    const errorOutput = this.#errorOutput;
     const downloadButton = createActionButton("Download", "Saves the exact content as a file.", errorOutput,
       async () => downloadFile(`record-${id}`, convertToBytes(atob(body ?? ""))));
     downloadButton.hidden = !body;
     this.#proofButtons = hasPermission("read") ? [createReceiptButton(id, errorOutput)] : [];
     if (hasPermission("read") && !record.public) {
       this.#proofButtons.push(createActionButton("Disclosure", "Proves author, time and content. Whoever gets the file can read the record.", errorOutput,
-        () => downloadResponse(`disclosure-${id}.json`, `records/${id}/disclosure`)));
+        () => downloadResponse(`disclosure-${id}`, `records/${id}/disclosure`)));
     }
-    this.#cancelButton = createActionButton("Cancel", "Withdraws this post, unless it may already be saved.", errorOutput,
-      async () => this.renderStatus(await fetchJson(`entries/${id}`, { method: "DELETE", permission: "post" })));
+    this.#cancelButton = createActionButton("Cancel", "Withdraws this post, unless it may already be saved.", errorOutput, () => this.#cancelPost());
     this.#cancelButton.hidden = !hasPermission("post") || !isPending(record);
     this.id = id;
     this.element = createElement("li", "record",
       createElement("p", "toolbar",
         createElement("strong", "", describeParties(record)),
         record.submission_time ? createElement("span", "hint", `posted ${formatTime(record.submission_time)}`) : "",
-        createShortHash(id)),
+        createElement("code", "hint id", id)),
       this.#statusLine,
       record.is_author_key_retired ? createNotice("bad", "Confirm this record with its author.", "Its signing key was retired before it was saved.") : "",
-      body ? createBodyView(body) : "",
+      ...(body ? createBodyView(body, record.matches) : []),
       createElement("div", "toolbar actions", downloadButton, ...this.#proofButtons, this.#cancelButton),
       errorOutput);
     this.element.dataset.id = id;
     this.renderStatus(record);
+  }
+
+  async #cancelPost() {
+    this.#isCancellationRequested = true;
+    try {
+      this.renderStatus(await fetchJson(`entries/${this.id}`, { method: "DELETE", permission: "post" }));
+    } catch (error) {
+      // A final state that arrived meanwhile supersedes the refusal.
+      if (this.isPending) throw error;
+    }
   }
 
   /** @param {EntryStatus} status ignored after a final state, since responses can be reordered */
@@ -95,10 +111,12 @@ export class RecordRow {
     if (!this.isPending) return;
     this.isPending = isPending(status);
     const [severity, label] = STATE_BADGES[status.state];
-    this.#statusLine.replaceChildren(createBadge(severity, label), createElement("span", "", ...describeStatus(status)));
+    const remark = this.#isCancellationRequested && status.state === "saved" ? ". Too late to cancel." : "";
+    this.#statusLine.replaceChildren(createBadge(severity, label), createElement("span", "", ...describeStatus(status), remark));
     this.#statusLine.title = status.detail ?? "";
     for (const button of this.#proofButtons) button.ariaDisabled = String(status.state !== "saved");
     this.#cancelButton.style.visibility = this.isPending ? "" : "hidden";
+    if (!this.isPending) clearError(this.#errorOutput);
   }
 }
 
@@ -107,4 +125,9 @@ export async function refreshStatuses(rows, signal) {
   const pendingRows = rows.filter((row) => row.isPending);
   const statuses = await fetchStatuses(pendingRows.map((row) => row.id), signal);
   statuses.forEach((status, index) => pendingRows[index].renderStatus(status));
+}
+
+/** Shows in #id what a list of rows lacks. @param {string} id @param {Omission[]} omissions */
+export function renderOmissions(id, omissions) {
+  setContent(id, omissions.length > 0 ? createNotice("warning", "This list may be incomplete.", formatOmissions(omissions)) : "");
 }

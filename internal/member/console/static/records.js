@@ -1,16 +1,19 @@
-// The inbox, outbox and timeline views. A page is loaded once per navigation: later
+// The inbox, outbox and timeline views. A page is loaded once per history entry: later
 // records only add a notice, so that no row moves.
 
 import { appendQuery, fetchJson } from "./api.js";
-import { getElement, getTypedElement, handleClicks, handleSubmissions, setContent, setEnabled } from "./dom.js";
+import { getElement, handleClicks, handleSubmissions, setContent, setEnabled } from "./dom.js";
 import { downloadResponse } from "./download.js";
 import { clearError, isBehindError, runAction } from "./errors.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatNumber } from "./format.js";
 import { suggestMemberNames } from "./members.js";
-import { RecordRow, refreshStatuses } from "./record-row.js";
+import { countMatches, loadPage } from "./record-page.js";
+import { RecordRow, refreshStatuses, renderOmissions } from "./record-row.js";
 import { getRoute, pushRoute } from "./route.js";
+import { convertDates, fillSearchForm, hasCondition, isShownInForm, readFilter } from "./search-form.js";
+import { getViewState, updateViewState } from "./view-state.js";
 
-/** @import {LedgerRecord, RecordPage} from "../types" */
+/** @import {LoadedPage, PageFetcher} from "./record-page.js" */
 /** @import {RouteParameters} from "./route.js" */
 
 const PAGE_LENGTH = 10;
@@ -25,20 +28,10 @@ const LISTS = {
   timeline: { title: "Sent and received, oldest first", path: "records", counterpartyParameter: "counterparty", counterpartyLabel: "From or to" },
 };
 
-const form = getTypedElement("search-form", HTMLFormElement);
-const fields = [...form.querySelectorAll("input"), ...form.querySelectorAll("select")];
-
-/**
- * @typedef {object} LoadedPage
- * @property {LedgerRecord[]} records oldest first
- * @property {RecordRow[]} rows
- * @property {string} [latestTime] of the newest match on any page, at the time of loading
- * @property {string} [arrivalCursor] of the newest match that has been counted
- * @property {number} arrivalCount matches since the time of loading
- */
-
 /** @type {LoadedPage | undefined} */
 let page;
+/** @type {RecordRow[]} */
+let rows = [];
 /** The applied filter, which the form's fields may no longer show. @type {RouteParameters} */
 let filter = {};
 let nextSearchTime = 0;
@@ -46,6 +39,7 @@ let nextSearchTime = 0;
 export function initializeRecords() {
   suggestMemberNames("counterparty");
   handleSubmissions("search-form", () => pushRoute(readFilter()));
+  getElement("search-form").addEventListener("input", renderDisclosureToolbar);
   handleClicks("search-clear", () => pushRoute({}));
   handleClicks("records-stale", () => pushRoute({ ...getRoute().parameters, stale: "true" }));
   handleClicks("records-latest", () => pushRoute({ ...filter, before: "end" }));
@@ -54,105 +48,107 @@ export function initializeRecords() {
   handleClicks("search-disclosure", () => runAction(getElement("search-disclosure"), getElement("search-error"), downloadDisclosure));
 }
 
-/** @returns {RouteParameters} */
-function readFilter() {
-  const values = fields.filter((field) => !field.closest("label")?.hidden).map((field) => [field.name, field.value.trim()]);
-  return { ...Object.fromEntries(values), stale: getRoute().parameters.stale };
-}
-
-function hasFilter() {
-  return fields.some((field) => filter[field.name]);
-}
-
-/** Returns `filter` with its dates as the bounds of UTC days. @returns {RouteParameters} */
-function convertFilter() {
-  return { ...filter, since: filter.since && `${filter.since}T00:00:00Z`, until: filter.until && `${filter.until}T23:59:59.999999999Z` };
+/** A disclosure is offered only while the form, the list and the file have the same filter. */
+function renderDisclosureToolbar() {
+  const matchCount = page?.matchCount ?? 0;
+  getElement("disclosure-toolbar").hidden = getRoute().view === "outbox" || !hasCondition(filter) || matchCount === 0;
+  setEnabled("search-disclosure", isShownInForm(filter));
+  setContent("disclosure-hint", isShownInForm(filter)
+    ? `One file that proves author, time and content of ${formatCount(matchCount, "match", "matches")}, except public posts. Whoever gets it can read them.`
+    : "The filter has changed. Choose Search first, to see which records the file would reveal.");
 }
 
 /** Excludes the records that arrived after the displayed count. */
-function downloadDisclosure() {
+async function downloadDisclosure() {
+  // Not every change of a field causes an input event.
+  renderDisclosureToolbar();
+  if (!isShownInForm(filter) || !page?.anchor) return;
   const direction = getRoute().view === "inbox" ? "received" : filter.direction;
-  return downloadResponse("disclosure-search.json", appendQuery("disclosure", { ...convertFilter(), direction, until: page?.latestTime }));
+  await downloadResponse("disclosure-search", appendQuery("disclosure", { ...convertDates(filter), direction, through: page.anchor.latestCursor }));
 }
 
 export function openRecords() {
-  const { view, parameters } = getRoute();
+  const { view } = getRoute();
   page = undefined;
+  rows = [];
   nextSearchTime = 0;
   getElement("records-view").dataset.view = view;
-  getElement("state-field").hidden = view !== "outbox";
-  getElement("direction-field").hidden = view !== "timeline";
-  getElement("records-stale").hidden = getElement("disclosure-toolbar").hidden = true;
-  for (const field of fields) field.value = parameters[field.name] ?? "";
+  getElement("records-stale").hidden = true;
+  fillSearchForm();
   filter = readFilter();
+  renderDisclosureToolbar();
   setContent("records-title", LISTS[view].title);
   setContent("counterparty-label", LISTS[view].counterpartyLabel);
   setContent("record-count", "Loading…");
-  for (const id of ["records", "arrival-notice", "records-warning"]) setContent(id);
+  for (const id of ["records", "page-position", "arrival-notice", "records-warning"]) setContent(id);
   for (const id of ["records-latest", "records-newer", "records-older"]) setEnabled(id, false);
   clearError(getElement("search-error"));
 }
 
 /** @param {AbortSignal} signal */
 export async function refreshRecords(signal) {
-  if (page) await refreshStatuses(page.rows, signal);
+  await refreshStatuses(rows, signal);
   const startTime = performance.now();
   if (startTime < nextSearchTime) return;
   try {
-    await (page?.arrivalCursor ? countArrivals(page, signal) : loadPage(signal));
-    if (hasFilter()) nextSearchTime = performance.now() + Math.min((performance.now() - startTime) * SEARCH_DELAY_FACTOR, MAX_SEARCH_DELAY_MS);
+    const fetchPage = createPageFetcher(signal);
+    await (page?.anchor ? refreshArrivals(fetchPage, page.anchor.latestCursor) : showPage(fetchPage));
+    nextSearchTime = performance.now() + Math.min((performance.now() - startTime) * SEARCH_DELAY_FACTOR, MAX_SEARCH_DELAY_MS);
     getElement("records-stale").hidden = true;
   } catch (error) {
-    if (signal.aborted || page?.arrivalCursor) throw error;
+    if (signal.aborted || page?.anchor) throw error;
     setContent("record-count", "Not available");
     getElement("records-stale").hidden = !isBehindError(error) || Boolean(filter.stale);
     throw error;
   }
 }
 
-/**
- * @param {{after?: string, before?: string, limit?: number, count?: boolean}} position
- * @param {AbortSignal} signal @returns {Promise<RecordPage>}
- */
-function fetchPage(position, signal) {
+/** @param {AbortSignal} signal @returns {PageFetcher} */
+function createPageFetcher(signal) {
   const { path, counterpartyParameter } = LISTS[getRoute().view];
-  const { counterparty, ...parameters } = convertFilter();
-  return fetchJson(appendQuery(path, { ...parameters, [counterpartyParameter]: counterparty, ...position }), { signal });
+  const { counterparty, ...parameters } = convertDates(filter);
+  return (query) => fetchJson(appendQuery(path, { ...parameters, [counterpartyParameter]: counterparty, ...query }), { signal });
 }
 
-/** @param {AbortSignal} signal */
-async function loadPage(signal) {
+/** @param {PageFetcher} fetchPage */
+async function showPage(fetchPage) {
   const { view, parameters } = getRoute();
   const { after, before = after || view === "timeline" ? undefined : "end" } = parameters;
-  const requested = await fetchPage({ after, before, limit: PAGE_LENGTH, count: before === "end" }, signal);
-  const latest = before === "end" ? requested : await fetchPage({ before: "end", limit: 1, count: true }, signal);
-  const records = before ? requested.records.toReversed() : requested.records;
-  const count = latest.count ?? 0;
-  // The first match can arrive between the search and the count. The next refresh loads it.
-  if (records.length === 0 && count > 0 && !after && (before ?? "end") === "end") return;
-  const hasOlder = records.length > 0 && count > records.length && (await fetchPage({ before: records[0].cursor, limit: 1 }, signal)).records.length > 0;
-  const latestRecord = latest.records.at(0);
-  const hasNewer = latestRecord?.cursor !== records.at(-1)?.cursor;
-  const rows = (view === "timeline" ? records : records.toReversed()).map((record) => new RecordRow(record));
-  page = { records, rows, latestTime: latestRecord?.time, arrivalCursor: latestRecord?.cursor, arrivalCount: 0 };
+  const { anchor } = getViewState();
+  const restored = anchor && await loadPage(fetchPage, anchor);
+  // The records of an anchor can leave the list, such as that of queued posts.
+  page = restored?.records.length ? restored : await loadPage(fetchPage, { after, before, limit: PAGE_LENGTH });
+  if (page.records.length > 0) updateViewState({ anchor: page.anchor });
+  rows = (view === "timeline" ? page.records : page.records.toReversed()).map((record) => new RecordRow(record));
   getElement("records").replaceChildren(...rows.map((row) => row.element));
-  setContent("record-count", formatCount(count, hasFilter() ? "matching record" : "record"));
-  setContent("records-warning",
-    filter.stale ? "This list has only what the node had verified when it was loaded. Later records may be missing. " : "",
-    latest.missed_height ? `The node could not search some blocks, from block ${latest.missed_height}. Their records are missing.` : "");
-  setEnabled("records-latest", hasNewer);
-  setEnabled("records-newer", hasNewer && records.length > 0);
-  setEnabled("records-older", hasOlder);
-  getElement("disclosure-toolbar").hidden = view === "outbox" || !hasFilter() || count === 0;
+  renderPosition(page);
+  renderArrivals(page.arrivalCount);
+  renderDisclosureToolbar();
+  renderOmissions("records-warning", page.omissions);
 }
 
-/** @param {LoadedPage} loaded @param {AbortSignal} signal */
-async function countArrivals(loaded, signal) {
-  const { records, cursor } = await fetchPage({ after: loaded.arrivalCursor }, signal);
-  loaded.arrivalCursor = cursor;
-  if (records.length === 0) return;
-  loaded.arrivalCount += records.length;
-  setContent("arrival-notice", `${formatCount(loaded.arrivalCount, "new record")}: choose Latest.`);
+/** @param {LoadedPage} loaded */
+function renderPosition({ records, matchCount, olderCount, omissions }) {
+  const newerCount = Math.max(matchCount - olderCount - records.length, 0);
+  const precedingCount = getRoute().view === "timeline" ? olderCount : newerCount;
+  const isPartial = records.length > 0 && records.length < matchCount;
+  setContent("record-count", formatCount(matchCount, hasCondition(filter) ? "matching record" : "record"), omissions.length > 0 ? " found" : "");
+  setContent("page-position", isPartial ? `, showing ${formatNumber(precedingCount + 1)} to ${formatNumber(precedingCount + records.length)}` : "");
+  setEnabled("records-latest", records.length > 0 ? newerCount > 0 : matchCount > 0);
+  setEnabled("records-newer", records.length > 0 && newerCount > 0);
+  setEnabled("records-older", records.length > 0 && olderCount > 0);
+}
+
+/** @param {number} arrivalCount */
+function renderArrivals(arrivalCount) {
+  setContent("arrival-notice", arrivalCount > 0 ? `${formatCount(arrivalCount, "new record")}: choose Latest.` : "");
+  if (arrivalCount === 0) return;
   setEnabled("records-latest", true);
-  setEnabled("records-newer", loaded.records.length > 0);
+  setEnabled("records-newer", rows.length > 0);
+}
+
+/** Counts only if there is an arrival, since a count can read every record. @param {PageFetcher} fetchPage @param {string} latestCursor */
+async function refreshArrivals(fetchPage, latestCursor) {
+  const { records } = await fetchPage({ after: latestCursor, limit: 1 });
+  renderArrivals(records.length > 0 ? (await countMatches(fetchPage, latestCursor)).arrivalCount : 0);
 }

@@ -60,7 +60,7 @@ export function renderUnconfirmed() {
 function createUnconfirmedNotice(storageKey) {
   const time = loadIdentity(storageKey)?.first_submission_time;
   const notice = createNotice("warning", `Your post${time ? ` of ${formatTime(time)}` : ""} is not confirmed.`,
-    "Post the same content for the same readers again: it is saved only once. After you dismiss this notice, the same content counts as a new record.");
+    "Choose the same readers and post the same content again: it is saved only once. After you dismiss this notice, the same content counts as a new record.");
   const button = Object.assign(createElement("button", "", "Dismiss"), { type: "button" });
   button.addEventListener("click", () => {
     localStorage.removeItem(storageKey);

@@ -1,0 +1,46 @@
+// Loading one page of a list, with its position among the matches.
+
+/** @import {LedgerRecord, Omission, RecordPage} from "../types" */
+/** @import {PageAnchor} from "./view-state.js" */
+
+/** @typedef {{after?: string, before?: string, limit: number, count?: boolean}} PageQuery */
+/** @typedef {(query: PageQuery) => Promise<RecordPage>} PageFetcher */
+
+/**
+ * @typedef {object} LoadedPage
+ * @property {LedgerRecord[]} records oldest first
+ * @property {PageAnchor} [anchor] selects the same records again; absent if nothing matches
+ * @property {number} matchCount matches up to anchor.latestCursor
+ * @property {number} olderCount matches before `records`
+ * @property {number} arrivalCount matches after anchor.latestCursor
+ * @property {Omission[]} omissions
+ */
+
+/**
+ * Counts the matches on both sides of `latestCursor` in one response.
+ * @param {PageFetcher} fetchPage @param {string} latestCursor
+ */
+export async function countMatches(fetchPage, latestCursor) {
+  const { records, count = 0, older_count: olderCount = 0 } = await fetchPage({ after: latestCursor, limit: 1, count: true });
+  return records.length > 0 ? { matchCount: olderCount, arrivalCount: count - olderCount } : { matchCount: count, arrivalCount: 0 };
+}
+
+/**
+ * @param {PageFetcher} fetchPage
+ * @param {PageQuery & {latestCursor?: string}} position a PageAnchor, or the query of a new page
+ * @returns {Promise<LoadedPage>}
+ */
+export async function loadPage(fetchPage, { latestCursor, ...query }) {
+  const response = await fetchPage({ ...query, count: true });
+  const records = query.before ? response.records.toReversed() : response.records;
+  const page = { records, matchCount: response.count ?? 0, olderCount: response.older_count ?? 0, arrivalCount: 0, omissions: response.omissions ?? [] };
+  if (page.matchCount === 0) return page;
+  const newestCursor = page.olderCount + records.length >= page.matchCount ? records.at(-1)?.cursor : undefined;
+  /** @param {string} before */
+  const findCursorBefore = async (before) => (await fetchPage({ before, limit: 1 })).records.at(0)?.cursor;
+  latestCursor ??= newestCursor ?? await findCursorBefore("end");
+  if (!latestCursor) return page;
+  const after = query.before && records.length > 0 && page.olderCount > 0 ? await findCursorBefore(records[0].cursor) : query.after;
+  const counts = latestCursor === newestCursor ? {} : await countMatches(fetchPage, latestCursor);
+  return { ...page, ...counts, anchor: { after, limit: records.length, latestCursor } };
+}
