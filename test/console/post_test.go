@@ -133,20 +133,20 @@ func testEnterDoesNotPost(f *fixture) {
 	for _, selector := range []string{"#ordering-key", "#is-public", "#ordering-key", "#is-sealed"} {
 		f.typeText(selector, " \r")
 	}
-	f.postText("member-2, member-3", "for both recipients")
-	f.waitForExactText(latestPost+" strong", "To member-2, member-3")
+	f.postText("member-0, member-2", "for both recipients")
+	f.waitForExactText(latestPost+" strong", "To member-0, member-2")
 	f.requireSubmissions(2, "for both recipients", 1)
 }
 
 func testFailedPublicPost(f *fixture) {
 	const body = "Berth 4 is closed"
 	f.openConsole(2)
-	f.postText("member-3", "earlier sealed post")
+	f.postText("member-0", "earlier sealed post")
 	f.waitForExactText(latestPost+" pre", "earlier sealed post")
 	f.expectTrue(`document.querySelector("#recipients").value === ""`)
 	f.proxy.setHandler("/v1/batch", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	f.clickElement("#is-public")
-	f.postText("member-3", body)
+	f.postText("member-0", body)
 	f.waitForText("#unconfirmed", "is not confirmed")
 	f.proxy.clearHandlers()
 	f.clickElement("#post-button")
