@@ -134,7 +134,7 @@ func testEnterDoesNotPost(f *fixture) {
 		f.typeText(selector, " \r")
 	}
 	f.postText("member-0, member-2", "for both recipients")
-	f.waitForExactText(latestPost+" strong", "To member-0, member-2")
+	f.waitForExactText(latestPost+" :is(strong, pre)", "To member-0, member-2|for both recipients")
 	f.requireSubmissions(2, "for both recipients", 1)
 }
 

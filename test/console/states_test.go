@@ -14,6 +14,11 @@ func (f *fixture) overrideStatuses(status client.EntryStatus) {
 			actual.State, actual.Reason, actual.Detail = status.State, status.Reason, status.Detail
 		}
 	})
+	modifyResponses(f.proxy, "/v1/outbox", func(page *client.RecordPage) {
+		for index := range page.Records {
+			page.Records[index].State = client.StateQueued // so that the console requests its status
+		}
+	})
 }
 
 func testRefusedCancellation(f *fixture) {
