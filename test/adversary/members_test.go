@@ -1,12 +1,14 @@
 package adversary
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -55,20 +57,31 @@ func TestInvalidSubmissionsInEveryRoundDelayNoHonestEntry(t *testing.T) {
 	c.CheckLedger()
 }
 
-// These are one fifth of 256 cells, a capacity of 160, 60 jammers and 40 entries a round.
+// These are one fifth of 181 cells, a capacity of 160, 60 jammers and 40 entries a round.
 // Each honest member writes once in four rounds.
-const jammedCellCount, jammedCapacity, jammerCount, jammedEntryRate, jammedHonestCount = 51, 32, 12, 8, 32
+const jammedCellCount, jammedCapacity, jammerCount, jammedEntryRate, jammedHonestCount = 36, 32, 12, 8, 32
 
-func startJammedCluster(t *testing.T) (*lockstep.Cluster, []*dishonest.Host) {
+func startJammedCluster(t *testing.T, cellCount int) (*lockstep.Cluster, []*dishonest.Host) {
 	parameters := ledgertest.GetVectorParameters()
-	parameters.CellCount, parameters.RoundCapacity = jammedCellCount, jammedCapacity
+	parameters.CellCount, parameters.RoundCapacity = cellCount, jammedCapacity
 	return startDishonestMembers(t, lockstep.Options{MemberCount: jammedHonestCount + jammerCount, Parameters: parameters}, jammerCount, dishonest.SendGarbage)
 }
 
+// The jammers destroy admission.Lag tables before the allowance falls. The hold rule releases those
+// rounds' entries five times slower if the later tables are damaged, as most with jammedCellCount are.
 func TestJammersOnlyDelayHonestEntries(t *testing.T) {
 	t.Parallel()
+	for cellCount, heldRoundCount := range map[int]int{jammedCellCount: admission.Lag, 51: 0} {
+		t.Run(fmt.Sprint(cellCount, " cells"), func(t *testing.T) {
+			t.Parallel()
+			checkLatencyUnderJamming(t, cellCount, heldRoundCount)
+		})
+	}
+}
+
+func checkLatencyUnderJamming(t *testing.T, cellCount, heldRoundCount int) {
 	const roundCount, maxP99RoundCount = 25, 10
-	c, _ := startJammedCluster(t)
+	c, _ := startJammedCluster(t, cellCount)
 	firstRound := c.GetRound()
 	var entries []lockstep.Entry
 	for range roundCount {
@@ -81,11 +94,14 @@ func TestJammersOnlyDelayHonestEntries(t *testing.T) {
 		}
 	}
 	c.CheckLedger()
-	latencies, collisionCount := make([]int, len(entries)), 0
+	var latencies []int
+	collisionCount := 0
 	for index, entry := range entries {
-		status := c.GetStatus(entry)
-		latencies[index] = int(status.Location.Round-firstRound) - index/jammedEntryRate
-		collisionCount += status.Collisions
+		status, roundIndex := c.GetStatus(entry), index/jammedEntryRate
+		// The jamming began one round before the first entries.
+		debt := max(0, heldRoundCount-1-roundIndex)
+		latency := int(status.Location.Round-firstRound) - roundIndex - 5*debt
+		latencies, collisionCount = append(latencies, latency), collisionCount+status.Collisions
 	}
 	slices.Sort(latencies)
 	p99 := latencies[len(latencies)*99/100-1]
@@ -97,7 +113,7 @@ func TestJammersOnlyDelayHonestEntries(t *testing.T) {
 
 func TestTwoGroupsCannotGrantJammerStaleAllowance(t *testing.T) {
 	t.Parallel()
-	cluster, hosts := startJammedCluster(t)
+	cluster, hosts := startJammedCluster(t, jammedCellCount)
 	c := newCoalition(t, twoGroups, cluster)
 	c.target = len(c.Members) - 1
 	c.RunRounds(3)

@@ -24,6 +24,7 @@ type deviation struct {
 	isPaused, isCancelled           bool
 	corruption                      corruption
 	garbageCount                    int
+	jamKind                         jamKind
 	strideShift                     uint8
 	isSuspectCut, isSuspectExcluded bool
 	// isStale means that withheld blocks keep all members from sending attempts.
@@ -171,13 +172,13 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 	}
 	peeled := &peeledTable{state: ledger.TableOverflowed}
 	if !l.getSelection(realCount).isOverflow {
-		peeled = l.getTable(tableShape{l.countAttempts(realCount), d.garbageCount, sampleIndex, d.corruption})
+		peeled = l.getTable(tableShape{l.countAttempts(realCount), d.garbageCount, sampleIndex, d.jamKind, d.corruption})
 	}
 	l.tip = ledger.Header{
 		Height: l.tip.Height + 1, Round: l.round, Table: peeled.state, StrideShift: d.strideShift, EntryCount: uint32(peeled.entryCount),
 		ParticipantCount: uint32(l.rosterSize * int(100-d.excludedPercent) / 100),
 	}
-	l.tip.SetRate(l.schedule.ComputeRate(l.parameters, l.round, peeled.state))
+	l.tip.SetRate(l.schedule.ComputeRate(l.parameters, l.round, peeled.state, admission.LoadNormal))
 	l.schedule, l.previous = l.schedule.Append(&l.tip), *d
 	l.idleRules[false].ObserveBlock(&l.tip, d.getParticipation(false), &l.parameters)
 	l.idleRules[true].ObserveBlock(&l.tip, d.getParticipation(d.excludedPercent > 0), &l.parameters)

@@ -150,9 +150,21 @@ func (p *primitives) runPaddingSessions(sums [ledger.GroupCount]count.Sum, rando
 // forgedPercent of those cells get valid attempts instead of garbage.
 type corruption struct{ cellPercent, forgedPercent int }
 
-// tableShape identifies a table with random slots, to which members add garbageCount invalid values.
+// jamKind selects what a jammer writes.
+type jamKind int
+
+const (
+	jamGarbage jamKind = iota
+	// jamValid writes valid attempts, which compete for the round's capacity.
+	jamValid
+	// jamDisjoint writes garbage into cells that no other jammer uses.
+	jamDisjoint
+)
+
+// tableShape identifies a table with random slots, to which members add garbageCount values of jamKind.
 type tableShape struct {
 	attemptCount, garbageCount, sampleIndex int
+	jamKind                                 jamKind
 	corruption
 }
 
@@ -170,8 +182,11 @@ func peelTable(parameters ledger.Parameters, shape tableShape) *peeledTable {
 	}
 	for index := range shape.attemptCount + shape.garbageCount {
 		slot := table.GenerateSlot(geometry, source)
+		for projection := range selectIf(index >= shape.attemptCount && shape.jamKind == jamDisjoint, geometry.ProjectionCount) {
+			slot[projection] = uint16(index % geometry.CellCount)
+		}
 		value := table.EncodeCell(context, slot, binary.BigEndian.AppendUint16(nil, uint16(index)))
-		if index >= shape.attemptCount {
+		if index >= shape.attemptCount && shape.jamKind != jamValid {
 			binary.BigEndian.PutUint64(value[dpf.CellSize/2:], source.Uint64())
 		}
 		for projection := range geometry.ProjectionCount {

@@ -1,6 +1,7 @@
 package countleak
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -16,9 +17,16 @@ type workload struct {
 	faultRoundCount, roundCount uint64
 	// voidRoundCount rounds at the start of the fault are void as well.
 	voidRoundCount uint64
+	// From the fault's start on, the load is laterRate unless that is 0.
+	laterRate float64
+	// At the fault's start, each of burstMemberCount members submits burstSize entries.
+	burstMemberCount, burstSize int
 	// jammerCount members use their whole allowance for garbage, and claim it if isClaimed.
 	jammerCount int
 	isClaimed   bool
+	// Jammers write nothing while the allowance is below minJamAllowance.
+	minJamAllowance uint8
+	jamKind         jamKind
 }
 
 // savedEntry is a single submission. savedRound is the last round of the run if it was never saved.
@@ -31,6 +39,7 @@ type serviceResult struct {
 	entries                                []savedEntry
 	realCounts                             []int // by round; 0 unless a table was opened
 	overflowCount, maxConsecutiveOverflows int
+	attemptCount, throttledRoundCount      int
 }
 
 func (w *workload) getFaultEnd() uint64 { return attackRound + w.faultRoundCount }
@@ -42,13 +51,19 @@ func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
 		hasFault := l.round+1 >= attackRound && l.round+1 < w.getFaultEnd()
 		isUsed := l.startRound(selectIf(hasFault, w.fault))
 		l.deviation.isCancelled = hasFault && l.round < attackRound+w.voidRoundCount
-		l.submitArrivals(w.rate, 0)
+		l.submitArrivals(cmp.Or(selectIf(l.round >= attackRound, w.laterRate), w.rate), 0)
+		for index := range selectIf(l.round == attackRound, w.burstMemberCount) {
+			l.getMember(p.rosterSize-1-index).submitSingles(l.round, l.round, w.burstSize)
+		}
 		l.refillBatches(w.batchCount)
 		if !isUsed {
 			continue
 		}
-		l.deviation.garbageCount = selectIf(hasFault, w.jammerCount*int(l.limits.GetAdmission().Allowance))
+		allowance := l.limits.GetAdmission().Allowance
+		l.deviation.garbageCount, l.deviation.jamKind = selectIf(hasFault && allowance >= w.minJamAllowance, w.jammerCount*int(allowance)), w.jamKind
 		entryCount, decoyCount := l.sendAttempts()
+		r.attemptCount += entryCount
+		r.throttledRoundCount += selectIf(int(allowance) < p.parameters.WriteCount, 1)
 		l.finishRound(entryCount+decoyCount+selectIf(w.isClaimed, l.deviation.garbageCount), nil)
 		switch {
 		case l.tip.Round != l.round:
@@ -70,10 +85,10 @@ func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
 	return r
 }
 
-// At peak, the Zipf authors from these indices on post less than 2 and 0.01 entries a second.
+// At peak, the Zipf authors from these indices on post less than 2 and 0.25 entries a second.
 const (
 	firstModerateAuthor = 2
-	firstQuietAuthor    = 431
+	firstQuietAuthor    = 17
 )
 
 // computeLatency returns a percentile, in whole seconds, for the entries that the authors from
@@ -179,38 +194,23 @@ func TestPauseAtPeakDrains(t *testing.T) {
 	}
 }
 
-func TestQuietMembersUnderJamming(t *testing.T) {
-	for _, l := range []load{meanLoad, {name: "peak", rate: peakRate}} {
-		for _, isClaimed := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s/claimed=%t", l.name, isClaimed), func(t *testing.T) {
-				w := workload{load: l, jammerCount: 60, isClaimed: isClaimed, faultRoundCount: 300, roundCount: 310}
-				results := w.runSeeds(getPrimitives(fullRosterSize))
-				results.checkMaximum(t, "median latency", 10, func(r *serviceResult) int { return r.computeLatency(50, firstQuietAuthor, attackRound, 210) })
-				results.checkMaximum(t, "p99 latency", 60, func(r *serviceResult) int { return r.computeLatency(99, firstQuietAuthor, attackRound, 210) })
-			})
-		}
-	}
-}
-
 func TestServiceUnderStride(t *testing.T) {
 	for _, l := range []load{{name: "peak", rate: peakRate}, {"peak with batches", peakRate, 3}} {
-		for shift := uint8(1); shift <= ledger.MaxStrideShift; shift++ {
-			t.Run(fmt.Sprintf("%s/stride=%d", l.name, 1<<shift), func(t *testing.T) {
-				w := workload{load: l, fault: deviation{strideShift: shift}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
-				results, end := w.runSeeds(getPrimitives(fullRosterSize)), w.getFaultEnd()
-				results.reportMetric(t, "overflow count", (*serviceResult).getOverflowCount)
-				results.reportMetric(t, "consecutive overflows", func(r *serviceResult) int { return r.maxConsecutiveOverflows })
-				results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(attackRound, end) })
-				results.reportMetric(t, "p99 of the backlog", func(r *serviceResult) int {
-					return r.computeLatency(99, firstModerateAuthor, attackRound, attackRound+6)
-				})
-				_, during := results.reportMetric(t, "p99 latency", func(r *serviceResult) int { return r.computeLatency(99, firstModerateAuthor, attackRound+10, end) })
-				_, after := results.reportMetric(t, "p99 latency from 30 s after the stride", func(r *serviceResult) int { return r.computeLatency(99, firstModerateAuthor, end+30, end+90) })
-				if shift == 1 && (during > 6 || after > 1) { // a stride of 4 cannot carry the peak
-					t.Error("expected at most 6 s during the stride, and 1 s after it")
-				}
+		t.Run(l.name, func(t *testing.T) {
+			w := workload{load: l, fault: deviation{strideShift: 1}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
+			results, end := w.runSeeds(getPrimitives(fullRosterSize)), w.getFaultEnd()
+			results.reportMetric(t, "overflow count", (*serviceResult).getOverflowCount)
+			results.reportMetric(t, "consecutive overflows", func(r *serviceResult) int { return r.maxConsecutiveOverflows })
+			results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(attackRound, end) })
+			results.reportMetric(t, "p99 of the backlog", func(r *serviceResult) int {
+				return r.computeLatency(99, firstModerateAuthor, attackRound, attackRound+6)
 			})
-		}
+			_, during := results.reportMetric(t, "p99 latency", func(r *serviceResult) int { return r.computeLatency(99, firstModerateAuthor, attackRound+10, end) })
+			_, after := results.reportMetric(t, "p99 latency from 30 s after the stride", func(r *serviceResult) int { return r.computeLatency(99, firstModerateAuthor, end+30, end+90) })
+			if during > 6 || after > 1 {
+				t.Error("expected at most 6 s during the stride, and 1 s after it")
+			}
+		})
 	}
 }
 

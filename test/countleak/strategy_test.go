@@ -105,7 +105,6 @@ var (
 		newCutStrategy("stride 2 and pause", cutRoundCount, func(elapsed uint64) deviation {
 			return deviation{strideShift: 1, isPaused: elapsed < pauseRoundCount}
 		}),
-		newCutStrategy("stride 4", cutRoundCount, func(uint64) deviation { return deviation{strideShift: 2} }),
 	}
 
 	batchStrategies = []strategy{

@@ -18,10 +18,11 @@ var parameters = ledger.Parameters{ProjectionCount: 2, CellCount: 256, WriteCoun
 type chain struct {
 	admission.Schedule
 	height uint64
+	load   admission.Load
 }
 
 func newChain(blockCount uint64) *chain {
-	c := &chain{Schedule: admission.NewSchedule(parameters)}
+	c := &chain{Schedule: admission.NewSchedule(parameters), load: admission.LoadNormal}
 	for round := range blockCount {
 		c.appendBlock(round+1, ledger.TableDecoded, 0)
 	}
@@ -30,9 +31,15 @@ func newChain(blockCount uint64) *chain {
 
 func (c *chain) appendBlock(round uint64, state ledger.TableState, strideShift uint8) uint32 {
 	c.height++
-	header := &ledger.Header{Height: c.height, Round: round, Table: state, StrideShift: strideShift, Rate: c.ComputeRate(parameters, round, state)}
+	header := &ledger.Header{Height: c.height, Round: round, Table: state, StrideShift: strideShift, Rate: c.ComputeRate(parameters, round, state, c.load)}
 	c.Schedule = c.Append(header)
 	return header.Rate
+}
+
+func TestStoredCandidateKeepsItsRate(t *testing.T) {
+	c := newChain(8)
+	c.load = 0
+	testutil.RequireEqual(t, "rate after an overflow", c.appendBlock(9, ledger.TableOverflowed, 0), 4*one)
 }
 
 func TestRateAfterSpoiledTables(t *testing.T) {
@@ -42,7 +49,7 @@ func TestRateAfterSpoiledTables(t *testing.T) {
 		expected    []uint32
 		floor       uint32
 	}{
-		{ledger.TableOverflowed, 0, []uint32{4 * one, 2 * one, one, one, one, one / 2, one / 2, one / 2, one / 4}, one / 100},
+		{ledger.TableOverflowed, 0, []uint32{one, one, one, one / 2, one / 2, one / 2, one / 4}, one / 100},
 		{ledger.TableOverflowed, 2, []uint32{one / 2, one / 2, one / 2, one / 4}, one / 100},
 		{ledger.TableDamaged, 0, []uint32{one}, one},
 	} {

@@ -31,9 +31,10 @@ func AllowsRetries(p ledger.Parameters, header *ledger.Header) bool {
 
 // GetEntryLimit returns the most attempts to keep of a table with the counts of ClassifyTable. A
 // group can forge attempts in place of those that it destroys, so only the undecoded cells and the
-// attempts beyond the capacity bound the loss. If they are many, the limit makes AllowsRetries false.
+// decoded attempts together bound the loss. If they are many, the limit makes AllowsRetries false.
 func GetEntryLimit(p ledger.Parameters, decodedCount, undecodedCellCount int) int {
-	if 2*undecodedCellCount+5*max(0, decodedCount-p.RoundCapacity) > p.ProjectionCount*p.CellCount {
+	missingCount, excessCount := max(0, p.GetAttemptCount()-decodedCount), max(0, decodedCount-p.RoundCapacity)
+	if 2*(undecodedCellCount-missingCount)+5*excessCount > p.ProjectionCount*p.CellCount {
 		return getMinRetryCount(p) - 1
 	}
 	return p.RoundCapacity
@@ -41,7 +42,7 @@ func GetEntryLimit(p ledger.Parameters, decodedCount, undecodedCellCount int) in
 
 // ComputeRate returns the rate for the header that follows s, whose round had a table in
 // state. It uses only integers, so every architecture computes the same header.
-func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.TableState) uint32 {
+func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.TableState, load Load) uint32 {
 	inForce, _ := s.GetLimits(round)
 	rate := s.initial.Rate
 	if s.count > 0 {
@@ -50,9 +51,12 @@ func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.T
 	switch {
 	case state == ledger.TableOverflowed && inForce.StrideShift == ledger.MaxStrideShift:
 		rate = min(rate, min(inForce.Rate, ledger.RateOne)/2) // one write each does not fit at peak
+	case state == ledger.TableOverflowed && load < LoadNormal:
+		// Replicas may have signed the header of a stored candidate under this earlier rule.
+		rate = min(rate, max(ledger.RateOne, rate/2), inForce.Rate/2)
 	case state == ledger.TableOverflowed:
 		// Below one write, which few members exceed, a decrease waits for the effect of the previous one.
-		rate = min(rate, max(ledger.RateOne, rate/2), inForce.Rate/2)
+		rate = min(rate, ledger.RateOne, inForce.Rate/2)
 	case state == ledger.TableDamaged:
 		rate = min(rate, ledger.RateOne)
 	case state != ledger.TableAbsent:

@@ -109,7 +109,7 @@ func (r *Replica) setAdmission(header *ledger.Header, decided *decodedProposal) 
 		return
 	}
 	header.StrideShift = r.history.schedule.ComputeStrideShift(header.Round, decided.candidate.Load)
-	header.SetRate(r.history.schedule.ComputeRate(parameters, header.Round, header.Table))
+	header.SetRate(r.history.schedule.ComputeRate(parameters, header.Round, header.Table, decided.candidate.Load))
 }
 
 // signBlock syncs the block to disk and then sends this replica's signature.
