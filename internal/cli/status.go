@@ -70,6 +70,18 @@ func (s *memberSession) fetchStatuses(ids []ledger.Hash, shouldWait bool) (statu
 	return statuses, err
 }
 
+// fillEntryIDs fetches, for --json, the entry IDs of a packed record, which a list of statuses omits.
+func (s *memberSession) fillEntryIDs(status *client.EntryStatus) error {
+	if !s.isJSON || len(status.EntryIDs) > 0 || !status.State.IsPending() && status.State != client.StateSaved {
+		return nil
+	}
+	staleClient := *s.client
+	staleClient.AllowsStaleReads = true
+	single, err := staleClient.GetEntry(s.ctx, status.ID, 0)
+	status.EntryIDs = single.EntryIDs
+	return err
+}
+
 func (s *memberSession) printEntryStatus(status client.EntryStatus) error {
 	return s.printResult(status, fmt.Sprintf("%s  %s\n", status.ID, formatState(status)))
 }
@@ -77,6 +89,9 @@ func (s *memberSession) printEntryStatus(status client.EntryStatus) error {
 func (s *memberSession) printEntryStatuses(ids []ledger.Hash, shouldWait bool) error {
 	statuses, err := s.fetchStatuses(ids, shouldWait)
 	for _, status := range statuses {
+		if err == nil {
+			err = s.fillEntryIDs(&status)
+		}
 		err = cmp.Or(err, s.printEntryStatus(status))
 	}
 	if err != nil {

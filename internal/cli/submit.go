@@ -135,16 +135,11 @@ func (f *submitFlags) reportStatuses(s *memberSession, sources []string, statuse
 	return err
 }
 
-// printStatuses prints every status, even if the node stops answering. With --json it fetches
-// the entry IDs of packed records, which a list of statuses omits.
+// printStatuses prints every status, even if the node stops answering.
 func printStatuses(s *memberSession, sources []string, statuses []client.EntryStatus) (fetchErr error) {
-	staleClient := *s.client
-	staleClient.AllowsStaleReads = true
 	for index, status := range statuses {
-		if s.isJSON && len(status.EntryIDs) == 0 && fetchErr == nil {
-			var single client.EntryStatus
-			single, fetchErr = staleClient.GetEntry(s.ctx, status.ID, 0)
-			status.EntryIDs = single.EntryIDs
+		if fetchErr == nil {
+			fetchErr = s.fillEntryIDs(&status)
 		}
 		state := formatState(client.EntryStatus{State: status.State, Height: status.Height})
 		if err := s.printResult(submitOutput{status, sources[index]}, fmt.Sprintf("%s  %s  %s\n", status.ID, state, display.EscapeLine(sources[index]))); err != nil {

@@ -49,8 +49,10 @@ func TestJSONOutputHasEntryIDsOfPackedRecords(parent *testing.T) {
 	t.standardInput = "1\n2\n"
 	results := decodeOutputLines[submitOutput](t, t.runCommand("submit --to member-1 --jsonl --json"))
 	if len(results) != 2 || len(results[0].EntryIDs) == 0 || len(results[1].EntryIDs) == 0 {
-		t.Errorf("results are %+v, expected 2 with entry IDs", results)
+		t.Fatalf("results are %+v, expected 2 with entry IDs", results)
 	}
+	t.cluster.SaveQueuedEntries()
+	t.expectText(t.runCommand("status --json --wait %s", results[0].ID), results[0].EntryIDs[0].String())
 }
 
 func TestDryRunShowsWhatSubmitPosts(parent *testing.T) {
