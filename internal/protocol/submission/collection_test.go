@@ -144,10 +144,14 @@ func TestUnconstrainedContentIsAccepted(t *testing.T) {
 
 // A member that fails over leaves an early part at one worker, and both parts at another.
 func TestEarlyPartWithoutLatePartLeavesNoTrace(t *testing.T) {
-	f := newFixture(t, newRound(10, 4))
-	parts, _ := f.buildParts(0, 1)
+	// One chunk of the parts is expanded, and the others never are.
+	const memberCount = 20
+	f := newFixture(t, newRound(memberCount, 4))
 	collection := f.collections[0]
-	testutil.RequireSuccess(t, collection.AddEarly(0, testAllowance, parts.Early[0], nil))
+	for member := range uint32(memberCount) {
+		parts, _ := f.buildParts(member, 1)
+		testutil.RequireSuccess(t, collection.AddEarly(member, testAllowance, parts.Early[0], nil))
+	}
 	f.auditRound(nil, 0)
 	cells, err := collection.TakeTable(nil)
 	testutil.RequireSuccess(t, err)
