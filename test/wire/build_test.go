@@ -19,11 +19,10 @@ var wireEdits = []testutil.Edit{
 	testutil.AddSource("internal/transport/injected.go", `package transport; import ("net"; "os")
 		var sourceAddress = net.ParseIP(os.Getenv("`+sourceAddressVariable+`"))`),
 
-	// The planted leak delays a late part that carries an attempt. The phase delays all, and
-	// the send lead must not compensate for either.
+	// The planted leak delays a late part that carries an attempt. The phase moves the send window.
 	testutil.ReplaceSource("internal/member/public/shares.go", "r.header.Height = ", "n.sender.sendTime += sendPhase\n$0"),
 	testutil.ReplaceSource("internal/member/public/shares.go", "r.lateParts, err = r.prepared.Finish(", "if plantedDelay > 0 && count > 0 { n.sender.sendTime += plantedDelay }\n$0"),
-	testutil.ReplaceSource("internal/member/public/lead.go", "len(delays) < minLeadSampleCount", "plantedDelay > 0 || $0"),
+	testutil.ReplaceSource("internal/member/public/send.go", ".Add(-lead)", ".Add(sendPhase-lead)"),
 	testutil.AddSource("internal/member/public/injected.go", `package public; import ("os"; "time")
 		var plantedDelay, _ = time.ParseDuration(os.Getenv("`+plantedDelayVariable+`"))
 		var sendPhase, _ = time.ParseDuration(os.Getenv("`+sendPhaseVariable+`"))`),

@@ -191,7 +191,9 @@ func (b *testbed) runTrial(workloads []workload, f fault, roundCount int) {
 		})
 	}
 	<-ctx.Done()
-	testutil.RequireSuccess(b.t, tasks.Wait())
+	if err := tasks.Wait(); err != nil {
+		b.t.Errorf("trial %d with fault %q: %v", b.trialCount, f.name, err)
+	}
 	b.collectResults(subjects, f, schedule)
 	b.trialCount++
 }

@@ -24,9 +24,8 @@ import (
 const (
 	// maxControlSegmentSize exceeds a TLS handshake flight and a block request.
 	maxControlSegmentSize = 2500
-	// maxCoalescedCount is the number of rounds, with two frames each, that a connection may
-	// merge when it stalls or gets resent blocks.
-	maxCoalescedCount = 6
+	// maxCoalescedCount is the number of rounds, with two frames each, that a stalled connection may merge.
+	maxCoalescedCount = 4
 	// minSplitSize is below the first segment of any write that TCP splits on loopback.
 	minSplitSize    = 16 << 10
 	maxWelcomeCount = 2
@@ -123,7 +122,7 @@ func (d *direction) addBytes(types []frameType, size int) ([]frameType, error) {
 		return frames, nil
 	}
 	largest := slices.MaxFunc(types, func(a, b frameType) int { return cmp.Compare(a.size, b.size) })
-	if d.pendingSize < minSplitSize || d.pendingSize > (maxCoalescedCount+1)*largest.size {
+	if d.pendingSize < minSplitSize || d.pendingSize > maxCoalescedCount*(largest.size+maxControlSegmentSize) {
 		return nil, fmt.Errorf("a write has %d bytes, expected frames of %v", d.pendingSize, types)
 	}
 	return nil, nil

@@ -44,7 +44,7 @@ var (
 	searchWorkload    = workload{name: "search", clientCount: 1, batchSize: 100, intervalRounds: 4, hasSearch: true}
 	oneCoreWorkload   = workload{name: "one core", clientCount: 2, batchSize: 500, intervalRounds: 0.5, isOneCore: true}
 
-	mixedWorkloads = []workload{steadyWorkload, batchWorkload, fullWorkload, restartWorkload, oneCoreWorkload, steadyWorkload, searchWorkload, catchUpWorkload}
+	mixedWorkloads = []workload{steadyWorkload, batchWorkload, fullWorkload, restartWorkload, oneCoreWorkload, steadyWorkload, searchWorkload, catchUpWorkload, batchWorkload, restartWorkload}
 )
 
 // subject is one member in one trial.
@@ -83,10 +83,10 @@ func (s *subject) postBatch(ctx context.Context) error {
 	return nil
 }
 
-// isUnexpected excuses the errors of a node that is down or catching up.
+// isUnexpected excuses the errors of a node that is down.
 func (s *subject) isUnexpected(ctx context.Context, err error) bool {
 	code := client.GetStatusCode(err)
-	return err != nil && code != http.StatusServiceUnavailable && (code != 0 || ctx.Err() == nil && s.outageRounds == 0)
+	return err != nil && (code != 0 || ctx.Err() == nil && s.outageRounds == 0)
 }
 
 func (s *subject) searchRecords(ctx context.Context) error {
