@@ -50,8 +50,8 @@ type testbed struct {
 // result is a pair and the evidence that its active member did write.
 type result struct {
 	leakcheck.Pair
-	scenario                                                string
-	attemptCount, collisionCount, refusalCount, searchCount int
+	scenario                                                              string
+	attemptCount, collisionCount, refusalCount, searchCount, catchUpCount int
 	// regularCounts are the active and the idle rounds with exactly the expected bytes.
 	regularCounts [2]int
 }
@@ -222,6 +222,7 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 			}
 			if s.isActive {
 				r.Active, r.regularCounts[0] = period, regularCount
+				r.catchUpCount = b.sizes.countCatchUpConnections(packets)
 				b.countAttempts(s, &r)
 			} else {
 				r.Idle, r.regularCounts[1] = period, regularCount

@@ -24,6 +24,8 @@ import (
 const (
 	// maxControlSegmentSize exceeds a TLS handshake flight and a block request.
 	maxControlSegmentSize = 2500
+	// minResponseRatio is below the size of a block divided by that of its request.
+	minResponseRatio = 200
 	// maxCoalescedCount is the number of rounds, with two frames each, that a stalled connection may merge.
 	maxCoalescedCount = 4
 	// minSplitSize is below the first segment of any write that TCP splits on loopback.
@@ -145,13 +147,34 @@ func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (parts []sentP
 		} else {
 			c.err = cmp.Or(c.err, s.checkDownload(c, c.download.AddPacket(packet)))
 		}
-		// A connection without a submission may be one for catch-up.
-		if c.err != nil && c.hasSubmitted {
-			err = errors.Join(err, fmt.Errorf("connection %v: %w", packet.Flow, c.err))
+		if cause := c.getError(); cause != nil {
+			err = errors.Join(err, fmt.Errorf("connection %v: %w", packet.Flow, cause))
 			delete(s.connections, packet.Flow)
 		}
 	}
 	return parts, err
+}
+
+// getError applies the frame sizes only to a connection with a submission. Any other is a standby
+// or one for catch-up, and may upload only its handshake, a proof and requests for what it gets.
+func (c *connectionState) getError() error {
+	if c.hasSubmitted {
+		return c.err
+	}
+	if limit := 3*maxControlSegmentSize/2 + c.download.Size/minResponseRatio; c.upload.Size > limit {
+		return fmt.Errorf("%d bytes were uploaded without a submission, expected at most %d", c.upload.Size, limit)
+	}
+	return nil
+}
+
+// countCatchUpConnections counts the dials in packets, which are checked, that got blocks without a submission.
+func (s *sizeChecker) countCatchUpConnections(packets []leakcheck.Packet) (count int) {
+	for _, packet := range packets {
+		if c := s.connections[packet.Flow]; packet.IsDial() && c != nil && !c.hasSubmitted && c.download.Size > minSplitSize {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *sizeChecker) checkUpload(c *connectionState, size int) []frameType {
@@ -245,6 +268,8 @@ func TestSizeCheck(t *testing.T) {
 		"two stripes a round":       {repeatAfterStart(4, stripe, stripe, summary), false},
 		"extra late parts":          {repeatAfterStart(6, late), false},
 		"extra early parts":         {repeatAfterStart(4, early), false},
+		"upload of a standby":       {[]int{welcome, -1000, -1000}, false},
+		"five coalesced rounds":     {[]int{welcome, late, 10 * s.report.size}, false},
 		"third welcome":             {[]int{welcome, welcome, late, summary, welcome}, false},
 		"coalesced third welcome":   {[]int{2 * welcome, late, summary + welcome}, false},
 		"early third welcome":       {[]int{welcome, welcome, welcome, late}, false},

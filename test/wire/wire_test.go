@@ -32,14 +32,14 @@ var (
 	faultCycle        = []fault{noFault, noFault, failoverFault, noFault, pauseFault}
 )
 
-func prepareExecutable(t *testing.T) string {
+func prepareExecutable(t *testing.T, edits ...testutil.Edit) string {
 	capture, err := leakcheck.StartCapture("lo", nil, nil)
 	if errors.Is(err, leakcheck.ErrCaptureUnavailable) && os.Getenv("CI") == "" {
 		t.Skipf("traffic is NOT checked for leaks: %v", err)
 	}
 	testutil.RequireSuccess(t, err)
 	testutil.RequireSuccess(t, capture.Close())
-	return testutil.BuildExecutable(t, wireEdits...)
+	return testutil.BuildExecutable(t, slices.Concat(wireEdits, edits)...)
 }
 
 func TestWire(t *testing.T) {
@@ -64,6 +64,7 @@ func sumResults(results []result) (total result, pairs []leakcheck.Pair) {
 		total.collisionCount += r.collisionCount
 		total.refusalCount += r.refusalCount
 		total.searchCount += r.searchCount
+		total.catchUpCount += r.catchUpCount
 		total.regularCounts[0] += r.regularCounts[0]
 		total.regularCounts[1] += r.regularCounts[1]
 	}
@@ -93,10 +94,10 @@ func analyzeScenarios(t *testing.T, results []result) (leaking []string) {
 	return leaking
 }
 
-// hasCoverage reports whether results include collisions, searches, a full outbox and regular rounds.
+// hasCoverage reports whether results include collisions, searches, catch-up connections, a full outbox and regular rounds.
 func hasCoverage(results []result) bool {
 	total, _ := sumResults(results)
-	return min(total.collisionCount, total.searchCount, total.refusalCount, total.regularCounts[0], total.regularCounts[1]) > 0
+	return min(total.collisionCount, total.searchCount, total.catchUpCount, total.refusalCount, total.regularCounts[0], total.regularCounts[1]) > 0
 }
 
 func checkScenariosShort(t *testing.T, executable string) {
