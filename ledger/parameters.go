@@ -57,11 +57,17 @@ func DefaultParameters() Parameters {
 // WithRosterSize returns p with the default table and capacity for memberCount active
 // members. A small roster gets less, because few members supply all of a round's decoys.
 func (p Parameters) WithRosterSize(memberCount int) Parameters {
-	p.ProjectionCount, p.CellCount, p.RoundCapacity = 3, 16, 20
-	for _, threshold := range []int{8, 50, 200} {
-		if memberCount >= threshold {
-			p.CellCount, p.RoundCapacity = 2*p.CellCount, 2*p.RoundCapacity
-		}
+	p.ProjectionCount = 3
+	switch {
+	case memberCount < 8:
+		p.CellCount, p.RoundCapacity = 16, 20
+	case memberCount < 50:
+		p.CellCount, p.RoundCapacity = 32, 40
+	case memberCount < 200:
+		p.CellCount, p.RoundCapacity = 64, 80
+	default:
+		// With less, four colluding members reach an overflow at peak; see journal/overflow-leak.md.
+		p.CellCount, p.RoundCapacity = 128, 170
 	}
 	return p
 }

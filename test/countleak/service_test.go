@@ -219,7 +219,7 @@ func TestReportAttemptCounts(t *testing.T) {
 	for _, attemptCount := range []int{96, 128, 160} {
 		t.Run(fmt.Sprint("K=", attemptCount), func(t *testing.T) {
 			parameters := ledger.DefaultParameters()
-			parameters.CellCount, parameters.RoundCapacity = parameters.CellCount*attemptCount/parameters.GetAttemptCount(), attemptCount*5/4
+			parameters.CellCount, parameters.RoundCapacity = attemptCount, attemptCount*5/4
 			p := newPrimitives(parameters, fullRosterSize)
 			overload.runSeeds(p).reportMetric(t, "entries a second under overload", func(r *serviceResult) int { return r.computeGoodput(1, 301) })
 			results := pause.runSeeds(p)

@@ -55,9 +55,10 @@ func (p *Proposal) BuildChange(state State) (*ledger.Change, error) {
 	return change, err
 }
 
-// isDefaultTable also recognizes the default of releases without padding.
+// isDefaultTable also recognizes the defaults of earlier releases.
 func isDefaultTable(p ledger.Parameters, memberCount int) bool {
-	return p == p.WithRosterSize(memberCount) || p.ProjectionCount == 2 && p.CellCount == 181 && p.RoundCapacity == 80
+	table, preferred := [3]int{p.ProjectionCount, p.CellCount, p.RoundCapacity}, p.WithRosterSize(memberCount)
+	return p == preferred || table == [3]int{2, 181, 80} || table == [3]int{3, 128, 160} && p.CellCount == preferred.CellCount
 }
 
 func findPendingMembers(c *ledger.Configuration, names []string) (indices []uint32, err error) {

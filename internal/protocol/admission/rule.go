@@ -33,8 +33,11 @@ func AllowsRetries(p ledger.Parameters, header *ledger.Header) bool {
 // group can forge attempts in place of those that it destroys, so only the undecoded cells and the
 // decoded attempts together bound the loss. If they are many, the limit makes AllowsRetries false.
 func GetEntryLimit(p ledger.Parameters, decodedCount, undecodedCellCount int) int {
-	missingCount, excessCount := max(0, p.GetAttemptCount()-decodedCount), max(0, decodedCount-p.RoundCapacity)
-	if 2*(undecodedCellCount-missingCount)+5*excessCount > p.ProjectionCount*p.CellCount {
+	// The number of forged attempts that decode depends on the cells, and not on the capacity.
+	cellCount := p.ProjectionCount * p.CellCount
+	plausibleCount := min(p.RoundCapacity, max(p.GetAttemptCount(), cellCount*5/12))
+	missingCount, excessCount := max(0, p.GetAttemptCount()-decodedCount), max(0, decodedCount-plausibleCount)
+	if 2*(undecodedCellCount-missingCount)+5*excessCount > cellCount {
 		return getMinRetryCount(p) - 1
 	}
 	return p.RoundCapacity

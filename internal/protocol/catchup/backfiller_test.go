@@ -172,7 +172,8 @@ func TestDroppedBlocksRepeatTheirWholeSection(t *testing.T) {
 	}
 	const requestsPerSection = sectionLength / 4
 	healthy, stalled := runWithStall(0, 0), runWithStall(time.Second, 2*time.Second)
-	requireSameTrace(t, stalled[:requestsPerSection], healthy[:requestsPerSection])
+	firstSection := backfill{gap: Gap{First: 1, Last: sectionLength, BytesPerSecond: 48 << 20}, getModel: func(ledger.ServerID) replicaModel { return newDelayModel(0) }}
+	requireSameTrace(t, stalled[:requestsPerSection], firstSection.run(t).trace)
 	requireSameTrace(t, runWithStall(9*time.Second, 20*time.Second), stalled)
 	testutil.RequireEqual(t, "request count", len(stalled), len(healthy)+requestsPerSection)
 	testutil.RequireEqual(t, "request count after a long stall", len(runWithStall(time.Second, 5*time.Minute)), len(stalled))

@@ -1,0 +1,21 @@
+package ceremony
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func TestChangeReplacesOnlyAFormerDefaultCapacity(t *testing.T) {
+	for _, test := range []struct{ memberCount, capacity, expected int }{{200, 160, 170}, {200, 150, 150}, {50, 160, 160}} {
+		parameters := ledger.DefaultParameters()
+		parameters.RoundCapacity = test.capacity
+		base := ledgertest.New(ledgertest.Options{MemberCount: test.memberCount, Parameters: parameters}).Genesis.Configuration
+		proposal := Proposal{OverrideParameters: func(defaults ledger.Parameters) (ledger.Parameters, error) { return defaults, nil }}
+		next := must.Get(base.PreviewChange(must.Get(proposal.BuildChange(State{Configuration: base})), base.StartRound))
+		testutil.RequireEqual(t, "round_capacity", next.Parameters.RoundCapacity, test.expected)
+	}
+}
