@@ -36,20 +36,23 @@ const passShareCount = 64
 type correctionPass struct {
 	// These fields are the kernels' working memory. The tables come first so that they are
 	// aligned to a cache line.
-	table          correctionTable
-	stripeSums     [stripePartCount]stripeSums
-	stripeControls [][stripePartCount]byte
-	matrices       []tileMatrices
-	tileControls   []uint64
+	table        correctionTable
+	columnSums   [2]columnSums
+	matrices     []tileMatrices
+	tileControls []uint64
 
 	parts []latePart
 	cells []byte // n*CellSize bytes
 }
 
-// stripeSums is a correctionTable for 128 consecutive bytes of a cell. stripePartCount of them take 16 KB.
-type stripeSums [2][1 << nibbleBitCount][128]byte
+// A column is the same columnSize consecutive bytes of every cell.
+const columnSize = 256
 
-const stripePartCount = 4
+// columnPart is one cell's part of a column.
+type columnPart [columnSize]byte
+
+// columnSums is a correctionTable for one column. It takes 8 KB.
+type columnSums [2][1 << nibbleBitCount]columnPart
 
 // tileMatrices holds an 8 x 8 bit matrix for each of 32 consecutive bytes of a cell.
 type tileMatrices [4][8]uint64

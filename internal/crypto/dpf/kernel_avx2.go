@@ -2,10 +2,7 @@
 
 package dpf
 
-import (
-	"simd/archsimd"
-	"slices"
-)
+import "simd/archsimd"
 
 // This kernel runs on CPUs without AVX-512, so it must not compile to any
 // EVEX-encoded instruction. TestKernelMachineCode checks that.
@@ -18,10 +15,7 @@ type (
 	states256    struct{ a, b, c, d archsimd.Uint8x32 }
 )
 
-var (
-	laneIndices256 = [8]uint32{7: counterUnit}
-	counterUnit256 = [8]uint32{3: counterUnit, 7: counterUnit}
-)
+var counterUnit256 = [8]uint32{3: counterUnit, 7: counterUnit}
 
 // expandAVX2 implements expansion with 256-bit VAES instructions.
 func expandAVX2(e *expansion) {
@@ -29,34 +23,43 @@ func expandAVX2(e *expansion) {
 	cellCount := len(e.pairs) / pairSize
 	for start := 0; start < cellCount; start += chunkCellCount {
 		end := min(start+chunkCellCount, cellCount)
-		for index := start; index < end; index++ {
-			scheduleKeys256(&keys[index-start], (*[pairSize]byte)(e.pairs[index*pairSize:]), (*[blockSize]byte)(e.hashes[index*blockSize:]))
+		for index := start; index < end; index += 2 {
+			scheduleKeys256((*[2]roundKeys256)(keys[index-start:]), e, index, min(index+1, end-1))
 		}
 		for index := start; index < end && e.cells != nil; index++ {
 			low, high := e.corrections.getSums(e.controls[index])
-			expandCell256(&keys[index-start], &e.counter, (*Cell)(e.cells[index*CellSize:]), low, high)
+			expandCell256(keys[index-start][:], &e.counter, (*Cell)(e.cells[index*CellSize:]), low, high)
 		}
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-// scheduleKeys256 computes the round keys and the hash of one cell.
-func scheduleKeys256(keys *roundKeys256, pair *[pairSize]byte, hash *[blockSize]byte) {
+// scheduleKeys256 computes the round keys and the hashes of two cells, which may be the
+// same. One schedule alone would be limited by its latency.
+func scheduleKeys256(keys *[2]roundKeys256, e *expansion, xIndex, yIndex int) {
+	xHash, yHash := (*[blockSize]byte)(e.hashes[xIndex*blockSize:]), (*[blockSize]byte)(e.hashes[yIndex*blockSize:])
+	x, y := archsimd.LoadUint8x32Slice(e.pairs[xIndex*pairSize:]), archsimd.LoadUint8x32Slice(e.pairs[yIndex*pairSize:])
+	x.AsUint32x8().Store(&keys[0][0])
+	y.AsUint32x8().Store(&keys[1][0])
+	xState, yState := broadcastBlock256(xHash).Xor(x), broadcastBlock256(yHash).Xor(y)
 	rotate, carry := archsimd.LoadInt8x32Slice(rotateShuffle[:]), archsimd.LoadInt8x32Slice(carryShuffle[:])
-	key := archsimd.LoadUint8x32(pair)
-	key.AsUint32x8().Store(&keys[0])
-	state := broadcastBlock256(hash).Xor(key)
-	for round := 1; round <= roundCount; round++ {
-		substituted := key.PermuteOrZeroGrouped(rotate).AESEncryptLastRound(archsimd.BroadcastUint32x8(roundConstants[round-1]))
+	advanceKey := func(key archsimd.Uint8x32, constant archsimd.Uint32x8) archsimd.Uint8x32 {
+		substituted := key.PermuteOrZeroGrouped(rotate).AESEncryptLastRound(constant)
 		key = key.Xor(key.AsUint64x4().ShiftAllLeft(32).AsUint8x32())
-		key = key.Xor(key.PermuteOrZeroGrouped(carry)).Xor(substituted)
-		key.AsUint32x8().Store(&keys[round])
+		return key.Xor(key.PermuteOrZeroGrouped(carry)).Xor(substituted)
+	}
+	for round := 1; round <= roundCount; round++ {
+		constant := archsimd.LoadUint32x8Slice(roundConstants[round-1][:])
+		x, y = advanceKey(x, constant), advanceKey(y, constant)
+		x.AsUint32x8().Store(&keys[0][round])
+		y.AsUint32x8().Store(&keys[1][round])
 		if round < roundCount {
-			state = state.AESEncryptOneRound(key.AsUint32x8())
+			xState, yState = xState.AESEncryptOneRound(x.AsUint32x8()), yState.AESEncryptOneRound(y.AsUint32x8())
 		}
 	}
-	state = state.AESEncryptLastRound(key.AsUint32x8())
-	state.GetLo().Xor(state.GetHi()).Store(hash)
+	xState, yState = xState.AESEncryptLastRound(x.AsUint32x8()), yState.AESEncryptLastRound(y.AsUint32x8())
+	xState.GetLo().Xor(xState.GetHi()).Store(xHash)
+	yState.GetLo().Xor(yState.GetHi()).Store(yHash)
 }
 
 func broadcastBlock256(source *[blockSize]byte) archsimd.Uint8x32 {
@@ -64,20 +67,23 @@ func broadcastBlock256(source *[blockSize]byte) archsimd.Uint8x32 {
 	return archsimd.Uint8x32{}.SetLo(lane).SetHi(lane)
 }
 
-func expandCell256(keys *roundKeys256, counter *[blockSize]byte, cell, low, high *Cell) {
-	counters := broadcastBlock256(counter).AsUint32x8().Xor(archsimd.LoadUint32x8(&laneIndices256))
+// expandCell256 is expandCell512 with two lanes per vector.
+func expandCell256(keys [][8]uint32, counter *[blockSize]byte, cell, low, high *Cell) {
+	first := broadcastBlock256(counter).Xor(archsimd.LoadUint32x8(&keys[0]).AsUint8x32())
+	swapped := first.Xor(archsimd.LoadUint32x8(&counterUnit256).AsUint8x32())
+	lastKeys := archsimd.LoadUint32x8(&keys[:roundCount+1][roundCount])
+	lastKeys = lastKeys.Xor(lastKeys.Select128FromPair(1, 0, lastKeys))
+	indices := (*Cell)(blockIndices)
 	for offset := 0; offset <= CellSize-stripeSize256; offset += stripeSize256 {
-		counters = expandStripe256(keys[:], counters, (*stripe256)(cell[offset:]), (*stripe256)(low[offset:]), (*stripe256)(high[offset:]))
+		expandStripe256(keys, first, swapped, lastKeys,
+			(*stripe256)(indices[offset:]), (*stripe256)(cell[offset:]), (*stripe256)(low[offset:]), (*stripe256)(high[offset:]))
 	}
 }
 
-// expandStripe256 is expandStripe512 with two lanes per vector.
-func expandStripe256(keys [][8]uint32, counters archsimd.Uint32x8, cell, low, high *stripe256) archsimd.Uint32x8 {
-	unit := archsimd.LoadUint32x8(&counterUnit256)
-	one, two, four := unit.AsUint8x32(), unit.ShiftAllLeft(1).AsUint8x32(), unit.ShiftAllLeft(2).AsUint8x32()
-	first := counters.Xor(archsimd.LoadUint32x8(&keys[0])).AsUint8x32()
-	x := states256{first, first.Xor(two), first.Xor(four), first.Xor(two).Xor(four)}
-	y := states256{x.a.Xor(one), x.b.Xor(one), x.c.Xor(one), x.d.Xor(one)}
+func expandStripe256(keys [][8]uint32, first, swapped archsimd.Uint8x32, lastKeys archsimd.Uint32x8, indices, cell, low, high *stripe256) {
+	x := loadStripe256(indices)
+	y := x.xor(states256{swapped, swapped, swapped, swapped})
+	x = x.xor(states256{first, first, first, first})
 	key := archsimd.LoadUint32x8(&keys[1])
 	x, y = x.encryptRound(key), y.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[2])
@@ -96,69 +102,73 @@ func expandStripe256(keys [][8]uint32, counters archsimd.Uint32x8, cell, low, hi
 	x, y = x.encryptRound(key), y.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[9])
 	x, y = x.encryptRound(key), y.encryptRound(key)
-	lastKeys := archsimd.LoadUint32x8(&keys[roundCount])
-	lastKeys = lastKeys.Xor(lastKeys.Select128FromPair(1, 0, lastKeys))
 	finishVector := func(x, y archsimd.Uint8x32, offset int) {
 		sum := archsimd.LoadUint8x32Slice(cell[offset:]).
 			Xor(archsimd.LoadUint8x32Slice(low[offset:])).
 			Xor(archsimd.LoadUint8x32Slice(high[offset:]))
-		y = y.AESEncryptLastRound(lastKeys)
-		x.AESEncryptLastRound(sum.AsUint32x8()).Xor(y.Select128FromPair(1, 0, y)).StoreSlice(cell[offset:])
+		last := y.AESEncryptLastRound(lastKeys).AsUint32x8()
+		x.AESEncryptLastRound(sum.AsUint32x8()).Xor(last.Select128FromPair(1, 0, last).AsUint8x32()).StoreSlice(cell[offset:])
 	}
 	finishVector(x.a, y.a, 0)
 	finishVector(x.b, y.b, 32)
 	finishVector(x.c, y.c, 64)
 	finishVector(x.d, y.d, 96)
-	return counters.Add(unit.ShiftAllLeft(3))
 }
 
 func (s states256) encryptRound(key archsimd.Uint32x8) states256 {
 	return states256{s.a.AESEncryptOneRound(key), s.b.AESEncryptOneRound(key), s.c.AESEncryptOneRound(key), s.d.AESEncryptOneRound(key)}
 }
 
-// correctAVX2 implements correctionPass with 256-bit vectors. It adds stripePartCount parts to
-// one stripe of all cells at a time, so that their subset sums stay in the L1 cache.
+// correctAVX2 implements correctionPass with 256-bit vectors. It completes one column of the
+// table at a time, which stays in the L2 cache, while the subset sums stay in the L1 cache.
 func correctAVX2(pass *correctionPass) {
-	cellCount := len(pass.cells) / CellSize
-	pass.stripeControls = slices.Grow(pass.stripeControls[:0], cellCount)[:cellCount]
-	for parts := range slices.Chunk(pass.parts, stripePartCount) {
-		clear(pass.stripeControls)
-		for partIndex, part := range parts {
-			for index, control := range part.controls {
-				pass.stripeControls[index][partIndex] = control
+	for offset := 0; offset < CellSize; offset += columnSize {
+		for index := 0; index < len(pass.parts); index += 2 {
+			first, second := &pass.parts[index], &pass.parts[min(index+1, len(pass.parts)-1)]
+			setColumnSums256(&pass.columnSums[0], first.words, offset)
+			secondSums := &zeroColumnSums
+			if second != first {
+				secondSums = &pass.columnSums[1]
+				setColumnSums256(secondSums, second.words, offset)
 			}
+			correctColumn256(pass.cells[offset:], &pass.columnSums[0], secondSums, first.controls, second.controls)
 		}
-		for offset := 0; offset < CellSize; offset += stripeSize256 {
-			for index := range parts {
-				setStripeSums256(&pass.stripeSums[index], parts[index].words, offset)
-			}
-			correctStripe256(pass, offset)
-		}
-		archsimd.ClearAVXUpperBits()
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
-// setStripeSums256 is correctionTable.setWords for the stripe at offset.
-func setStripeSums256(table *stripeSums, words []byte, offset int) {
+// zeroColumnSums is read-only.
+var zeroColumnSums columnSums
+
+// setColumnSums256 is correctionTable.setWords for the column at offset.
+func setColumnSums256(table *columnSums, words []byte, offset int) {
 	for point := range len(words) / CellSize {
-		sums, bit, word := &table[point/nibbleBitCount], 1<<(point%nibbleBitCount), loadStripe256((*stripe256)(words[point*CellSize+offset:]))
+		sums, bit, word := &table[point/nibbleBitCount], 1<<(point%nibbleBitCount), (*columnPart)(words[point*CellSize+offset:])
+		left, right := word.loadLeft(), word.loadRight()
 		for subset := range bit {
-			word.xor(loadStripe256(&sums[subset])).store(&sums[bit+subset])
+			source, target := &sums[subset], &sums[bit+subset]
+			left.xor(source.loadLeft()).store((*stripe256)(target[:]))
+			right.xor(source.loadRight()).store((*stripe256)(target[stripeSize256:]))
 		}
 	}
 }
 
-func correctStripe256(pass *correctionPass, offset int) {
-	for index := range pass.stripeControls {
-		cell, controls := (*stripe256)(pass.cells[index*CellSize+offset:]), &pass.stripeControls[index]
-		sum := loadStripe256(cell)
-		for part, control := range controls {
-			table := &pass.stripeSums[part]
-			sum = sum.xor(loadStripe256(&table[0][control%(1<<nibbleBitCount)]).xor(loadStripe256(&table[1][control>>nibbleBitCount])))
-		}
-		sum.store(cell)
+// correctColumn256 adds two parts to the column at the start of cells.
+func correctColumn256(cells []byte, first, second *columnSums, firstControls, secondControls []byte) {
+	const nibbleMask = 1<<nibbleBitCount - 1
+	for index, x := range firstControls {
+		y := secondControls[index]
+		addColumnSums256((*columnPart)(cells[index*CellSize:]), &first[0][x&nibbleMask], &first[1][x>>nibbleBitCount], &second[0][y&nibbleMask], &second[1][y>>nibbleBitCount])
 	}
 }
+
+func addColumnSums256(target, a, b, c, d *columnPart) {
+	target.loadLeft().xor(a.loadLeft()).xor(b.loadLeft()).xor(c.loadLeft()).xor(d.loadLeft()).store((*stripe256)(target[:]))
+	target.loadRight().xor(a.loadRight()).xor(b.loadRight()).xor(c.loadRight()).xor(d.loadRight()).store((*stripe256)(target[stripeSize256:]))
+}
+
+func (p *columnPart) loadLeft() states256  { return loadStripe256((*stripe256)(p[:])) }
+func (p *columnPart) loadRight() states256 { return loadStripe256((*stripe256)(p[stripeSize256:])) }
 
 func loadStripe256(s *stripe256) states256 {
 	return states256{

@@ -35,9 +35,25 @@ var (
 	rotateShuffle = [64]int8(slices.Repeat([]int8{13, 14, 15, 12}, 16))
 	// carryShuffle copies word 1 to words 2 and 3 and clears words 0 and 1. It
 	// completes the prefix XOR after a 32-bit shift within each 64-bit half.
-	carryShuffle   = [64]int8(slices.Repeat([]int8{-1, -1, -1, -1, -1, -1, -1, -1, 4, 5, 6, 7, 4, 5, 6, 7}, 4))
-	roundConstants = [roundCount]uint32{0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36}
+	carryShuffle = [64]int8(slices.Repeat([]int8{-1, -1, -1, -1, -1, -1, -1, -1, 4, 5, 6, 7, 4, 5, 6, 7}, 4))
+	// roundConstants has each constant in every word of a vector.
+	roundConstants = func() (vectors [roundCount][16]uint32) {
+		for round, constant := range [...]uint32{0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36} {
+			vectors[round] = [16]uint32(slices.Repeat([]uint32{constant}, 16))
+		}
+		return vectors
+	}()
 )
+
+// blockIndices has the index of each block of a cell in that block's last byte. The heap
+// aligns it to a cache line.
+var blockIndices = func() []byte {
+	indices := make([]byte, CellSize)
+	for index := range CellSize / blockSize {
+		indices[(index+1)*blockSize-1] = byte(index)
+	}
+	return indices
+}()
 
 // listVectorKernels returns the vector kernels that this CPU supports, fastest first.
 func listVectorKernels() []kernel {
