@@ -49,3 +49,6 @@ records in one entry need 40 KB of index and metadata.
 
 An automatic rebuild used to need only the blocks. With a replaced key file it would have discarded the records of the lost key, so
 it now needs every key too.
+
+A scan of a day of foreign entries on 4 cores took 148 to 231 s in release 1436264, extrapolated from 256 blocks in memory
+(`BenchmarkCatchUp` in `inbox`).

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +54,7 @@ func (m *Member) inspectOutbox() *inbox.OutboxState {
 	}
 	if directory, err := m.options.Directory.Sub("outbox"); err == nil {
 		names, err := directory.List()
-		state.IsNew = err == nil && len(names) == 0
+		state.IsNew = err == nil && !slices.Contains(names, "log")
 	}
 	return state
 }

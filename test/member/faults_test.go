@@ -51,6 +51,8 @@ func (t *memberTest) saveChange(flags string) {
 func TestNodesThatMissedARevocation(parent *testing.T) {
 	revoked, stopped, emptied := newMemberTest(parent, 6), newMemberTest(parent, 4), newMemberTest(parent, 5)
 	record := client.Submission{Payload: []byte("while stopped"), Recipients: []string{"member-4", "member-5", "member-6"}}
+	// Only the member's participation in earlier rounds shows that it has lost this entry.
+	emptied.saveSubmission(emptied.node.Client, client.Submission{Payload: []byte("before the lost disk"), IsPublic: true})
 	revoked.requireSuccess(errors.Join(stopped.node.Stop(), emptied.node.Stop(), os.RemoveAll(emptied.node.DataDirectory)))
 	saved := revoked.saveSubmission(cluster.Members[0].Client, record)
 	revoked.saveChange("--revoke member-6")
@@ -85,4 +87,6 @@ func TestNodesThatMissedARevocation(parent *testing.T) {
 			t.Errorf("the export of %s ends with %v, and must have entry %s", t.node.Name, err, saved.ID)
 		}
 	}
+	stopped.runCommand("outbox")
+	emptied.expectExit(6, "the outbox of that time was lost", "outbox")
 }

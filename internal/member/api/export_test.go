@@ -3,8 +3,9 @@ package api
 import "strings"
 
 var (
-	MaxLongPollCount = classLimits[classLongPoll].RequestCount
-	MaxStreamCount   = classLimits[classStream].RequestCount
+	MaxLongPollCount     = classLimits[classLongPoll].RequestCount
+	MaxFilteredPollCount = classLimits[classFilteredPoll].RequestCount
+	MaxStreamCount       = classLimits[classStream].RequestCount
 )
 
 // ListOperations returns the query parameters of every route by "METHOD PATH".

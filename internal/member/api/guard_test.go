@@ -130,7 +130,7 @@ func TestSaturatedClassesStarveNoOther(t *testing.T) {
 	defer handlers.Wait()
 	defer cancel()
 	const stalledUploadCount = 12
-	responses := make(chan *httptest.ResponseRecorder, api.MaxStreamCount+api.MaxLongPollCount+2+stalledUploadCount)
+	responses := make(chan *httptest.ResponseRecorder, api.MaxStreamCount+api.MaxLongPollCount+api.MaxFilteredPollCount+3+stalledUploadCount)
 	startRequest := func(r *http.Request) {
 		handlers.Go(func() {
 			response := httptest.NewRecorder()
@@ -138,7 +138,10 @@ func TestSaturatedClassesStarveNoOther(t *testing.T) {
 			responses <- response
 		})
 	}
-	for line, limit := range map[string]int{"GET /v1/events": api.MaxStreamCount, "GET /v1/entries/" + id.String() + "?wait=10m": api.MaxLongPollCount} {
+	for line, limit := range map[string]int{
+		"GET /v1/events": api.MaxStreamCount, "GET /v1/entries/" + id.String() + "?wait=10m": api.MaxLongPollCount,
+		"GET /v1/inbox?author=member-1&wait=10m": api.MaxFilteredPollCount,
+	} {
 		for range limit + 1 {
 			startRequest(newRequest(line, ""))
 		}
@@ -151,7 +154,7 @@ func TestSaturatedClassesStarveNoOther(t *testing.T) {
 		startRequest(r)
 		must.Get(upload.Write([]byte(`{"items":[{"payload":"eA==","public":true}]}`)))
 	}
-	for range 2 {
+	for range 3 {
 		if response := <-responses; response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
 			t.Errorf("request above the limit: response is %+v, expected 503 with Retry-After", response)
 		}
@@ -163,7 +166,7 @@ func TestSaturatedClassesStarveNoOther(t *testing.T) {
 	}
 	must.Get(node.Client.Submit(ctx, submission))
 	must.Get(node.Client.SubmitBatch(ctx, []client.Submission{submission}))
-	for _, path := range []string{"/metrics", "/healthz", "/v1/health", "/v1/status", "/v1/inbox", "/v1/entries/" + id.String()} {
+	for _, path := range []string{"/metrics", "/healthz", "/v1/health", "/v1/status", "/v1/inbox", "/v1/inbox?query=a", "/v1/entries/" + id.String()} {
 		if code := serveRequest(t, node, newRequest("GET "+path, "")).Code; code != http.StatusOK {
 			t.Errorf("%s: status is %d, expected 200", path, code)
 		}

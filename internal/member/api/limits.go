@@ -25,6 +25,7 @@ const (
 	classRead
 	classSearch
 	classLongPoll
+	classFilteredPoll
 	classProof
 	classBulkProof
 	classStream
@@ -37,26 +38,29 @@ const (
 
 var classLimits = [classCount]httpserver.Limits{
 	// Concurrent submissions share one sync of the outbox.
-	classSubmission:  {Name: "submissions", RequestCount: 1024, WorkerCount: 16, BufferSize: 128 * client.MaxRecordSize},
-	classBatch:       {Name: "batches", RequestCount: 32, WorkerCount: 2, BufferSize: 3 * client.MaxBatchBodySize},
-	classBatchStatus: {Name: "batch status requests", RequestCount: 64, WorkerCount: 2, BufferSize: 64 * maxJSONBodySize},
-	classRead:        {Name: "reads", RequestCount: 256, WorkerCount: 4, BufferSize: 4 << 20},
-	classSearch:      {Name: "searches", RequestCount: 64, WorkerCount: 4, BufferSize: 4 << 20},
-	classLongPoll:    {Name: "long polls", RequestCount: 1024, WorkerCount: 4, BufferSize: 4 << 20},
-	classProof:       {Name: "requests for proofs", RequestCount: 64, WorkerCount: 2, BufferSize: 4 << 20},
-	classBulkProof:   {Name: "disclosures of searches", RequestCount: 4, WorkerCount: 1, BufferSize: 4 << 20},
-	classStream:      {Name: "event streams", RequestCount: 64, WorkerCount: 2, BufferSize: 4 << 20},
-	classStatus:      {Name: "status requests", RequestCount: 64, WorkerCount: 2, BufferSize: 1 << 20},
-	classHealth:      {Name: "health requests", RequestCount: 32, WorkerCount: 2, BufferSize: 1 << 20},
-	classMetrics:     {Name: "requests for metrics", RequestCount: 16, WorkerCount: 1, BufferSize: 1 << 20},
-	classProbe:       {Name: "probes", RequestCount: 16, WorkerCount: 1, BufferSize: 1 << 20},
+	classSubmission:   {Name: "submissions", RequestCount: 1024, WorkerCount: 16, BufferSize: 128 * client.MaxRecordSize},
+	classBatch:        {Name: "batches", RequestCount: 32, WorkerCount: 2, BufferSize: 3 * client.MaxBatchBodySize},
+	classBatchStatus:  {Name: "batch status requests", RequestCount: 64, WorkerCount: 2, BufferSize: 64 * maxJSONBodySize},
+	classRead:         {Name: "reads", RequestCount: 256, WorkerCount: 4, BufferSize: 4 << 20},
+	classSearch:       {Name: "searches", RequestCount: 64, WorkerCount: 4, BufferSize: 4 << 20},
+	classLongPoll:     {Name: "long polls", RequestCount: 1024, WorkerCount: 4, BufferSize: 4 << 20},
+	classFilteredPoll: {Name: "long polls with a filter", RequestCount: 256, WorkerCount: 2, BufferSize: 4 << 20},
+	classProof:        {Name: "requests for proofs", RequestCount: 64, WorkerCount: 2, BufferSize: 4 << 20},
+	classBulkProof:    {Name: "disclosures of searches", RequestCount: 4, WorkerCount: 1, BufferSize: 4 << 20},
+	classStream:       {Name: "event streams", RequestCount: 64, WorkerCount: 2, BufferSize: 4 << 20},
+	classStatus:       {Name: "status requests", RequestCount: 64, WorkerCount: 2, BufferSize: 1 << 20},
+	classHealth:       {Name: "health requests", RequestCount: 32, WorkerCount: 2, BufferSize: 1 << 20},
+	classMetrics:      {Name: "requests for metrics", RequestCount: 16, WorkerCount: 1, BufferSize: 1 << 20},
+	classProbe:        {Name: "probes", RequestCount: 16, WorkerCount: 1, BufferSize: 1 << 20},
 }
 
 // selectClass separates the reads that can take long from the others.
 func selectClass(class requestClass, query url.Values) requestClass {
-	switch {
+	switch isSearch := slices.ContainsFunc([]string{"query", "author", "to", "counterparty", "state", "count"}, query.Has); {
 	case class != classRead:
-	case slices.ContainsFunc([]string{"query", "author", "to", "counterparty", "state", "count"}, query.Has):
+	case isSearch && query.Has("wait"):
+		return classFilteredPoll
+	case isSearch:
 		return classSearch
 	case query.Has("wait"):
 		return classLongPoll

@@ -1,13 +1,18 @@
 package archive_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"path/filepath"
 	"testing"
 
 	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/archive/textindex"
+	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -42,4 +47,26 @@ func TestEveryArchivedEntryHasReceipt(t *testing.T) {
 	l.Chain.Tip = l.Tips[0]
 	_, err := received.GetReceipt(message.IDs[0])
 	testutil.RequireErrorContains(t, err, "the proof needs 2")
+}
+
+func TestCommitFileOfVersion2Opens(t *testing.T) {
+	l, disk := inboxtest.NewLedger(), memfs.New(1)
+	for _, name := range []string{archive.CommitFileName, "log"} {
+		testutil.RequireSuccess(t, vfs.WriteFile(disk, name, []byte(testutil.ReadFile(t, "testdata/v2/"+name))))
+		l.PrunedHeight = l.AppendBlock().Header.Height
+	}
+	received := l.ScanReceived(t, ownIndex, disk)
+	testutil.RequireEqual(t, "progress", received.GetProgress(), archive.Progress{Height: 2, RecordCount: 1})
+	testutil.RequireEqual(t, "gaps", received.GetGaps(), archive.Gaps{})
+}
+
+func TestTextIndexOfVersion2IsReplacedWithoutAnError(t *testing.T) {
+	l, _ := getTraffic()
+	disk := memfs.New(1)
+	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, disk).Close())
+	index, format := must.Get(disk.Sub("index")), framing.Format{Kind: 'X', Version: archive.FormatVersion, MaxPayloadSize: 1 << 20}
+	extent := must.Get(format.Decode(must.Get(vfs.ReadFile(index, "extent")))).Payload
+	extent[bytes.Index(extent, []byte(textindex.Version))] = '2'
+	testutil.RequireSuccess(t, errors.Join(vfs.WriteFile(index, "extent", format.Append(nil, 0, extent)), vfs.WriteFile(index, "text", []byte("other segments"))))
+	testutil.RequireSuccess(t, checkAnswers(t, must.Get(inbox.OpenReceived(l.GetOptions(ownIndex, disk))).Reader))
 }
