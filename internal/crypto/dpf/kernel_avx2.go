@@ -17,6 +17,16 @@ type (
 
 var counterUnit256 = [8]uint32{3: counterUnit, 7: counterUnit}
 
+// blockIndices has the index of each block of a cell in that block's last byte. The heap
+// aligns it to a cache line.
+var blockIndices = func() []byte {
+	indices := make([]byte, CellSize)
+	for index := range CellSize / blockSize {
+		indices[(index+1)*blockSize-1] = byte(index)
+	}
+	return indices
+}()
+
 // expandAVX2 implements expansion with 256-bit VAES instructions.
 func expandAVX2(e *expansion) {
 	var keys [chunkCellCount]roundKeys256
@@ -67,7 +77,6 @@ func broadcastBlock256(source *[blockSize]byte) archsimd.Uint8x32 {
 	return archsimd.Uint8x32{}.SetLo(lane).SetHi(lane)
 }
 
-// expandCell256 is expandCell512 with two lanes per vector.
 func expandCell256(keys [][8]uint32, counter *[blockSize]byte, cell, low, high *Cell) {
 	first := broadcastBlock256(counter).Xor(archsimd.LoadUint32x8(&keys[0]).AsUint8x32())
 	swapped := first.Xor(archsimd.LoadUint32x8(&counterUnit256).AsUint8x32())
@@ -80,6 +89,8 @@ func expandCell256(keys [][8]uint32, counter *[blockSize]byte, cell, low, high *
 	}
 }
 
+// expandStripe256 is expandStripe512 with two lanes per vector. first and swapped are counter
+// blocks 0 and 1, XORed with the first round keys.
 func expandStripe256(keys [][8]uint32, first, swapped archsimd.Uint8x32, lastKeys archsimd.Uint32x8, indices, cell, low, high *stripe256) {
 	x := loadStripe256(indices)
 	y := x.xor(states256{swapped, swapped, swapped, swapped})
@@ -162,6 +173,7 @@ func correctColumn256(cells []byte, first, second *columnSums, firstControls, se
 	}
 }
 
+// addColumnSums256 is a separate function because the compiler folds no variable offset into a vector load.
 func addColumnSums256(target, a, b, c, d *columnPart) {
 	target.loadLeft().xor(a.loadLeft()).xor(b.loadLeft()).xor(c.loadLeft()).xor(d.loadLeft()).store((*stripe256)(target[:]))
 	target.loadRight().xor(a.loadRight()).xor(b.loadRight()).xor(c.loadRight()).xor(d.loadRight()).store((*stripe256)(target[stripeSize256:]))

@@ -20,6 +20,7 @@ var (
 	packEvenLanes512  = [16]uint32{0, 1, 2, 3, 8, 9, 10, 11}
 	swapLanes512      = [16]uint32{4, 5, 6, 7, 0, 1, 2, 3, 12, 13, 14, 15, 8, 9, 10, 11}
 
+	laneIndices512 = [16]uint32{7: counterUnit, 11: 2 * counterUnit, 15: 3 * counterUnit}
 	counterUnit512 = [16]uint32{3: counterUnit, 7: counterUnit, 11: counterUnit, 15: counterUnit}
 )
 
@@ -38,7 +39,7 @@ func expandAVX512(e *expansion) {
 		}
 		for index := start; index < end && e.cells != nil; index++ {
 			low, high := e.corrections.getSums(e.controls[index])
-			expandCell512(keys[index-start][:], &e.counter, (*Cell)(e.cells[index*CellSize:]), low, high)
+			expandCell512(&keys[index-start], &e.counter, (*Cell)(e.cells[index*CellSize:]), low, high)
 		}
 	}
 	archsimd.ClearAVXUpperBits()
@@ -82,27 +83,23 @@ func scheduleKeys512(keys *[2]roundKeys512, pairs *[2 * pairSize]byte, hashes *[
 	sums.Permute(archsimd.LoadUint32x16(&packEvenLanes512)).AsUint8x64().GetLo().Store(hashes)
 }
 
-// expandCell512 XORs both keystreams, low and high into cell.
-func expandCell512(keys [][16]uint32, counter *[blockSize]byte, cell, low, high *Cell) {
+func expandCell512(keys *roundKeys512, counter *[blockSize]byte, cell, low, high *Cell) {
 	lane := archsimd.LoadUint8x16(counter).AsUint32x4()
-	half, swap := archsimd.Uint32x8{}.SetLo(lane).SetHi(lane), archsimd.LoadUint32x16(&swapLanes512)
-	first := archsimd.Uint32x16{}.SetLo(half).SetHi(half).Xor(archsimd.LoadUint32x16(&keys[0])).AsUint8x64()
-	swapped := first.Xor(archsimd.LoadUint32x16(&counterUnit512).AsUint8x64())
-	lastKeys := archsimd.LoadUint32x16(&keys[:roundCount+1][roundCount])
-	lastKeys = lastKeys.Xor(lastKeys.Permute(swap))
-	indices := (*Cell)(blockIndices)
+	half := archsimd.Uint32x8{}.SetLo(lane).SetHi(lane)
+	counters := archsimd.Uint32x16{}.SetLo(half).SetHi(half).Xor(archsimd.LoadUint32x16(&laneIndices512))
 	for offset := 0; offset <= CellSize-stripeSize512; offset += stripeSize512 {
-		expandStripe512(keys, first, swapped, lastKeys,
-			(*stripe512)(indices[offset:]), (*stripe512)(cell[offset:]), (*stripe512)(low[offset:]), (*stripe512)(high[offset:]))
+		counters = expandStripe512(keys[:], counters, (*stripe512)(cell[offset:]), (*stripe512)(low[offset:]), (*stripe512)(high[offset:]))
 	}
 }
 
-// expandStripe512 is a separate function because the compiler folds no variable offset into a
-// vector load. first and swapped are counter blocks 0 and 1, XORed with the first round keys.
-func expandStripe512(keys [][16]uint32, first, swapped archsimd.Uint8x64, lastKeys archsimd.Uint32x16, indices, cell, low, high *stripe512) {
-	x := loadStripe512(indices)
-	y := x.xor(states512{swapped, swapped, swapped, swapped})
-	x = x.xor(states512{first, first, first, first})
+// expandStripe512 XORs both keystreams, low and high into cell. It takes the
+// stripe's first four counter blocks and returns those of the next stripe.
+func expandStripe512(keys [][16]uint32, counters archsimd.Uint32x16, cell, low, high *stripe512) archsimd.Uint32x16 {
+	unit := archsimd.LoadUint32x16(&counterUnit512)
+	one, four, eight := unit.AsUint8x64(), unit.ShiftAllLeft(2).AsUint8x64(), unit.ShiftAllLeft(3).AsUint8x64()
+	first := counters.Xor(archsimd.LoadUint32x16(&keys[0])).AsUint8x64()
+	x := states512{first, first.Xor(four), first.Xor(eight), first.Xor(four).Xor(eight)}
+	y := states512{x.a.Xor(one), x.b.Xor(one), x.c.Xor(one), x.d.Xor(one)}
 	// The rounds are unrolled because a busy sibling thread halves the instruction rate.
 	// The bounds checks of keys keep the compiler from hoisting and spilling the loads.
 	key := archsimd.LoadUint32x16(&keys[1])
@@ -126,25 +123,20 @@ func expandStripe512(keys [][16]uint32, first, swapped archsimd.Uint8x64, lastKe
 	// AESENCLAST ends in an XOR with its operand. The x states use it to add the cell
 	// and the corrections, and the y states to add the last round keys of both seeds.
 	swap := archsimd.LoadUint32x16(&swapLanes512)
+	lastKeys := archsimd.LoadUint32x16(&keys[roundCount])
+	lastKeys = lastKeys.Xor(lastKeys.Permute(swap))
 	finishVector := func(x, y archsimd.Uint8x64, offset int) {
 		sum := archsimd.LoadUint8x64Slice(cell[offset:]).
 			Xor(archsimd.LoadUint8x64Slice(low[offset:])).
 			Xor(archsimd.LoadUint8x64Slice(high[offset:]))
-		last := y.AESEncryptLastRound(lastKeys).AsUint32x16()
-		x.AESEncryptLastRound(sum.AsUint32x16()).Xor(last.Permute(swap).AsUint8x64()).StoreSlice(cell[offset:])
+		y = y.AESEncryptLastRound(lastKeys).AsUint32x16().Permute(swap).AsUint8x64()
+		x.AESEncryptLastRound(sum.AsUint32x16()).Xor(y).StoreSlice(cell[offset:])
 	}
 	finishVector(x.a, y.a, 0)
 	finishVector(x.b, y.b, 64)
 	finishVector(x.c, y.c, 128)
 	finishVector(x.d, y.d, 192)
-}
-
-func loadStripe512(s *stripe512) states512 {
-	return states512{archsimd.LoadUint8x64Slice(s[:]), archsimd.LoadUint8x64Slice(s[64:]), archsimd.LoadUint8x64Slice(s[128:]), archsimd.LoadUint8x64Slice(s[192:])}
-}
-
-func (s states512) xor(other states512) states512 {
-	return states512{s.a.Xor(other.a), s.b.Xor(other.b), s.c.Xor(other.c), s.d.Xor(other.d)}
+	return counters.Add(unit.ShiftAllLeft(4))
 }
 
 func (s states512) encryptRound(key archsimd.Uint32x16) states512 {

@@ -45,16 +45,6 @@ var (
 	}()
 )
 
-// blockIndices has the index of each block of a cell in that block's last byte. The heap
-// aligns it to a cache line.
-var blockIndices = func() []byte {
-	indices := make([]byte, CellSize)
-	for index := range CellSize / blockSize {
-		indices[(index+1)*blockSize-1] = byte(index)
-	}
-	return indices
-}()
-
 // listVectorKernels returns the vector kernels that this CPU supports, fastest first.
 func listVectorKernels() []kernel {
 	if !archsimd.X86.AVX2() || !archsimd.X86.AVXAES() || !archsimd.X86.VAES() {
