@@ -84,11 +84,11 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 	tasks.Wait()
 
 	report := h.checkHistory()
-	if report.ChangeCount != 1 || report.RecordCount == report.PackedCount || report.PackedCount == 0 || report.OrderedPairs == 0 {
-		t.Error("the history lacks a configuration change, single or packed records, or overlapping ordered requests")
+	if report.ChangeCount != 1 || report.RecordCount == report.PackedCount || min(report.PackedCount, report.MergedCount, report.UnorderedCount, report.OrderedPairs) == 0 {
+		t.Error("the history lacks a configuration change, single, packed, merged or unordered records, or overlapping ordered requests")
 	}
 	for _, rule := range []history.Rule{
-		history.RuleReceipt, history.RulePadding, history.RuleTraffic, history.RulePublished, history.RuleCancelled, history.RuleListing,
+		history.RuleReceipt, history.RulePadding, history.RuleTraffic, history.RulePublished, history.RuleCancelled, history.RuleListing, history.RuleOmission,
 		history.RuleDisclosure, history.RuleTime, history.RuleBehind, history.RuleRotated, history.RuleRevoked, history.RuleStale, history.RuleBatch,
 	} {
 		if report.CaseCounts[rule] == 0 {

@@ -44,6 +44,7 @@ const (
 	RulePublished    Rule = "published"
 	RuleCancelled    Rule = "cancelled"
 	RuleListing      Rule = "listing"
+	RuleOmission     Rule = "omission"
 	RuleDisclosure   Rule = "disclosure"
 	RuleTime         Rule = "time"
 	RuleBehind       Rule = "behind"
@@ -61,7 +62,7 @@ var allRules = []Rule{
 	RuleLost, RuleQueued, RuleAltered, RuleDuplicated, RuleMisordered, RuleForeign, RuleFork, RuleCertificate, RuleParticipants,
 	RuleRetracted, RuleMisreported, RuleIdempotency, RuleStream, RuleReceipt, RuleInbox, RuleDisclosed, RuleLinkable,
 	RuleTraffic, RuleAllowance, RuleQuorum, RuleAlarm, RuleStale, RuleUnheld, RuleOverheld, RuleBatch, RuleCollision,
-	RulePadding, RulePublished, RuleCancelled, RuleListing, RuleDisclosure, RuleTime, RuleBehind, RuleRotated, RuleRevoked,
+	RulePadding, RulePublished, RuleCancelled, RuleListing, RuleOmission, RuleDisclosure, RuleTime, RuleBehind, RuleRotated, RuleRevoked,
 	RuleChange, RuleFailure, RuleProgress, RuleIncomplete,
 }
 
@@ -92,6 +93,10 @@ type Report struct {
 	PackedCount   int `json:"packed_record_count"`
 	ResealedCount int `json:"resealed_record_count"`
 	FailedCount   int `json:"failed_record_count"`
+	// MergedCount counts the packed records that were submitted alone and share their pack, and
+	// UnorderedCount the saved records with Request.IsUnordered.
+	MergedCount    int `json:"merged_record_count"`
+	UnorderedCount int `json:"unordered_record_count"`
 	// TableCounts has the number of blocks for each table state.
 	TableCounts map[string]int `json:"table_counts"`
 	// CaseCounts has the number of cases that each rule evaluated. A rule with 0 passed vacuously.
@@ -177,6 +182,7 @@ func Check(genesis *ledger.Genesis, events []Event) *Report {
 	c.checkRequests()
 	c.checkOrder()
 	c.checkProofs()
+	c.checkUnsavedReceipts()
 	c.checkInboxes()
 	c.checkListings()
 	c.checkDisclosures()

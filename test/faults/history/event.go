@@ -37,10 +37,12 @@ const (
 	KindCheckpoint Kind = "checkpoint"
 	// KindInbox is the next page of the reader Stream, which began without a cursor.
 	KindInbox Kind = "inbox"
-	// KindListing is all Records of the list that Query selects.
+	// KindListing is all Records of the list that Query selects, and the Omissions of its pages.
 	KindListing Kind = "listing"
 	// KindDisclosure is the Disclosure that a node returned for the only one of Records.
 	KindDisclosure Kind = "disclosure"
+	// KindUnsavedReceipt is the status 409 for the receipt of Key.
+	KindUnsavedReceipt Kind = "unsaved_receipt"
 	// KindAbsentBlock is the status 404 for the block at FromHeight.
 	KindAbsentBlock Kind = "absent_block"
 	// KindLedgerLoss declares that the node may have lost blocks of its ledger copy.
@@ -89,6 +91,7 @@ type Event struct {
 	Checkpoint    *ledger.Checkpoint  `json:"checkpoint,omitempty"`
 	Records       []Record            `json:"records,omitempty"`
 	Query         *Query              `json:"query,omitempty"`
+	Omissions     []client.Omission   `json:"omissions,omitempty"`
 	Disclosure    []byte              `json:"disclosure,omitempty"`
 	IsStale       bool                `json:"is_stale,omitempty"`
 	IsFinalPoll   bool                `json:"is_final_poll,omitempty"`
@@ -108,6 +111,8 @@ type Request struct {
 	BodyHash   ledger.Hash `json:"body_hash"`
 	// Label is text that follows BodyPrefix, and occurs nowhere else in any body.
 	Label string `json:"label,omitempty"`
+	// IsUnordered reports a sealed record without an ordering key that is submitted alone.
+	IsUnordered bool `json:"is_unordered,omitempty"`
 	// HasNoAudience reports that the request is a batch item with neither "to" nor "public".
 	HasNoAudience bool `json:"has_no_audience,omitempty"`
 	// IsInInvalidBatch reports that another item of the request's batch is invalid.

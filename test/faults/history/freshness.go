@@ -34,6 +34,15 @@ func (c *checker) getKnownHeight(event *Event) (height uint64) {
 	return height
 }
 
+// checkUnsavedReceipts requires that a member calls no request unsaved that is in a block of any member.
+func (c *checker) checkUnsavedReceipts() {
+	for _, event := range c.events[KindUnsavedReceipt] {
+		if r := c.requestsByKey[event.Key]; r != nil && r.isSaved && r.last.height <= c.getKnownHeight(event) {
+			c.reportViolation(RuleBehind, "%s refused the receipt of %s, which is at %+v: %s", event.Node, r.Key, r.last, event.Error)
+		}
+	}
+}
+
 // checkFreshness requires that a member claims no end of its inbox or of the chain below a
 // block that any member has, whatever happened to its disk. It must answer 503 instead.
 func (c *checker) checkFreshness() {

@@ -78,7 +78,12 @@ func (t *timeline) countReadyEntries() []readyCount {
 	readyCounts, queues, isCounted := make([]readyCount, len(t.steps)), map[string][]*request{}, map[position]bool{}
 	for _, r := range t.ownRequests {
 		if r.isSaved && !isCounted[r.last] {
-			queues[r.Request.OrderingKey], isCounted[r.last] = append(queues[r.Request.OrderingKey], r), true
+			key := r.Request.OrderingKey
+			// An upgraded data directory keeps the order of records without an ordering key.
+			if r.Request.IsUnordered && t.upgradeTime == 0 {
+				key = r.Key
+			}
+			queues[key], isCounted[r.last] = append(queues[key], r), true
 		}
 	}
 	for _, queue := range queues {

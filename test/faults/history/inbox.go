@@ -1,20 +1,52 @@
 package history
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"meridian.example/meridian/ledger"
+)
 
 // computeInboxes returns each member's saved records in order of completion, and within a
-// pack in order of submission.
+// pack in the order of their first delivery.
 func (c *checker) computeInboxes() map[string][]*request {
-	inboxes := map[string][]*request{}
-	for _, r := range slices.SortedStableFunc(slices.Values(c.requests), func(a, b *request) int { return comparePositions(a.last, b.last) }) {
-		if r.isSealed() && r.isSaved {
-			c.RecordCount++
-			for _, recipient := range r.Request.Recipients {
-				inboxes[recipient] = append(inboxes[recipient], r)
-			}
+	deliveryNumbers := map[ledger.Hash]int{}
+	for _, event := range c.events[KindInbox] {
+		for _, record := range event.Records {
+			deliveryNumbers[record.BodyHash] = cmp.Or(deliveryNumbers[record.BodyHash], len(deliveryNumbers)+1)
 		}
 	}
+	getNumber := func(r *request) int { return cmp.Or(deliveryNumbers[r.Request.BodyHash], math.MaxInt) }
+	records := slices.DeleteFunc(slices.Clone(c.requests), func(r *request) bool { return !r.isSealed() || !r.isSaved })
+	slices.SortStableFunc(records, func(a, b *request) int {
+		return cmp.Or(comparePositions(a.last, b.last), cmp.Compare(getNumber(a), getNumber(b)))
+	})
+	inboxes := map[string][]*request{}
+	for index, r := range records {
+		if index > 0 && records[index-1].last == r.last {
+			c.checkPackOrder(records[index-1], r)
+		}
+		for _, recipient := range r.Request.Recipients {
+			inboxes[recipient] = append(inboxes[recipient], r)
+		}
+	}
+	c.RecordCount = len(records)
 	return inboxes
+}
+
+// checkPackOrder requires that two consecutive records of a pack are in order of submission. A
+// single record that was lost with its outbox is repeated after later ones.
+func (c *checker) checkPackOrder(first, second *request) {
+	if second.batch == 0 {
+		c.MergedCount++
+		if first.Request.IsUnordered || second.Request.IsUnordered || c.hasLoss(KindOutboxLoss, second.Node, second.StartTime, second.savedTime) {
+			return
+		}
+	}
+	if second.EndTime < first.EndTime {
+		c.reportViolation(RuleInbox, "the pack at %+v delivers %s before %s, which was submitted first", first.last, first.Key, second.Key)
+	}
 }
 
 // checkInboxes requires that each reader got a prefix of the expected inbox, and

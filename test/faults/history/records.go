@@ -54,6 +54,22 @@ func (c *checker) mayBeUnarchived(r *request, event *Event) bool {
 	return r.StartTime < c.upgradeTime && c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
 }
 
+// isOmitted reports whether the list of event says that it may lack r, and only the lost outbox identified r.
+func (c *checker) isOmitted(r *request, event *Event) bool {
+	isUnidentifiable := c.mayBeUnarchived(r, event) || !r.isSealed() && c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
+	return event.Query.List != ListInbox && isUnidentifiable && slices.ContainsFunc(event.Omissions, func(o client.Omission) bool {
+		return o.Kind == client.OmissionLostOutbox && o.FirstHeight <= r.last.height && r.last.height <= o.LastHeight
+	})
+}
+
+// checkOmissions requires a complete list from a member with an intact disk, since no recorded member prunes.
+func (c *checker) checkOmissions(event *Event) {
+	c.countCase(RuleOmission)
+	if len(event.Omissions) > 0 && c.upgradeTime == 0 && !c.hasLoss(KindOutboxLoss, event.Node, 0, event.EndTime) && !c.hasLoss(KindLedgerLoss, event.Node, 0, event.EndTime) {
+		c.reportViolation(RuleOmission, "the list %+v of %s has the omissions %+v, expected none without a loss", *event.Query, event.Node, event.Omissions)
+	}
+}
+
 // matches reports whether r belongs in the list of node, once it is saved.
 func (q *Query) matches(node string, r *request) bool {
 	if q.Text != "" && !strings.EqualFold(q.Text, r.Request.Label) {
@@ -66,7 +82,7 @@ func (q *Query) matches(node string, r *request) bool {
 }
 
 // checkListings requires that each list has only matching records, each once, and all those
-// that were saved or, in an outbox, acknowledged before it was requested.
+// that were saved or, in an outbox, acknowledged before it was requested, unless it says that it lacks them.
 func (c *checker) checkListings() {
 	for _, event := range c.events[KindListing] {
 		query, isListed := event.Query, map[*request]bool{}
@@ -82,6 +98,7 @@ func (c *checker) checkListings() {
 				c.checkDate(event, r, record.Height, record.Time)
 			}
 		}
+		c.checkOmissions(event)
 		knownHeight := c.getKnownHeight(event)
 		for _, r := range c.requests {
 			if !query.matches(event.Node, r) {
@@ -89,9 +106,9 @@ func (c *checker) checkListings() {
 			}
 			isRequired := r.isSaved && r.last.height <= knownHeight && !c.getBlockTime(r.last.height).Before(query.Since)
 			if query.List == ListOutbox {
-				isRequired = r.acknowledgedTime < event.StartTime && !c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
+				isRequired = isRequired || r.acknowledgedTime < event.StartTime && !c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
 			}
-			if !isRequired || query.List == ListSent && c.mayBeUnarchived(r, event) {
+			if !isRequired || c.isOmitted(r, event) {
 				continue
 			}
 			c.countCase(RuleListing)

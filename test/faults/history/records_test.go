@@ -77,6 +77,20 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 		s.deliverBlock(s.chain.AppendBlock(s.addDecoys(newEntry(payload))...))
 	}
 	getListing := func(s *scenario) *Event { return s.findEvent(KindListing, 0) }
+	// The list lacks the public entry b at height 2.
+	listAfterLoss := func(omissions ...client.Omission) func(*scenario) {
+		return func(s *scenario) {
+			event := Event{Kind: KindListing, Node: author, Query: &Query{List: ListOutbox}, Omissions: omissions}
+			for _, key := range []string{"a", "r", "s", "p", "q"} {
+				event.Records = append(event.Records, Record{Author: author, BodyHash: HashBody([]byte(key))})
+			}
+			s.addEvent(Event{Kind: KindOutboxLoss, Node: author})
+			s.addEvent(event)
+		}
+	}
+	omitUpTo := func(height uint64) client.Omission {
+		return client.Omission{Kind: client.OmissionLostOutbox, FirstHeight: 1, LastHeight: height}
+	}
 	for name, test := range map[string]struct {
 		expected Rule
 		mutate   func(*scenario)
@@ -95,15 +109,34 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 			status := &client.EntryStatus{ID: getListing(s).Records[0].ID, EntryIDs: []ledger.Hash{getID("s2")}, State: client.StateQueued}
 			s.addEvent(Event{Kind: KindStatus, Node: author, Key: "p", Status: status})
 		}},
-		"other block time":   {RuleTime, func(s *scenario) { s.findBlock(0).Time = getRoundStart(2) }},
-		"other inbox height": {RuleTime, func(s *scenario) { s.findEvent(KindInbox, 0).Records[0].Height-- }},
-		"other listed time":  {RuleTime, func(s *scenario) { getListing(s).Records[0].Time = getRoundStart(3) }},
-		"missing match":      {RuleListing, func(s *scenario) { getListing(s).Records = nil }},
-		"repeated match":     {RuleListing, func(s *scenario) { getListing(s).Records = slices.Repeat(getListing(s).Records, 2) }},
-		"false match":        {RuleListing, func(s *scenario) { getListing(s).Query.Text = "other" }},
-		"match before since": {RuleListing, func(s *scenario) { getListing(s).Query.Since = getRoundStart(5) }},
-		"other recipients":   {RuleListing, func(s *scenario) { getListing(s).Records[0].Recipients = toRevoked.Recipients }},
-		"incomplete outbox":  {RuleListing, func(s *scenario) { getListing(s).Query = &Query{List: ListOutbox} }},
+		"other block time":     {RuleTime, func(s *scenario) { s.findBlock(0).Time = getRoundStart(2) }},
+		"other inbox height":   {RuleTime, func(s *scenario) { s.findEvent(KindInbox, 0).Records[0].Height-- }},
+		"other listed time":    {RuleTime, func(s *scenario) { getListing(s).Records[0].Time = getRoundStart(3) }},
+		"missing match":        {RuleListing, func(s *scenario) { getListing(s).Records = nil }},
+		"repeated match":       {RuleListing, func(s *scenario) { getListing(s).Records = slices.Repeat(getListing(s).Records, 2) }},
+		"false match":          {RuleListing, func(s *scenario) { getListing(s).Query.Text = "other" }},
+		"match before since":   {RuleListing, func(s *scenario) { getListing(s).Query.Since = getRoundStart(5) }},
+		"other recipients":     {RuleListing, func(s *scenario) { getListing(s).Records[0].Recipients = toRevoked.Recipients }},
+		"incomplete outbox":    {RuleListing, func(s *scenario) { getListing(s).Query = &Query{List: ListOutbox} }},
+		"declared omission":    {"", listAfterLoss(omitUpTo(2))},
+		"silent omission":      {RuleListing, listAfterLoss()},
+		"understated omission": {RuleListing, listAfterLoss(omitUpTo(1))},
+		"omitted sealed record": {RuleListing, func(s *scenario) {
+			listAfterLoss(omitUpTo(4))(s)
+			s.findEvent(KindListing, 1).Records = nil
+		}},
+		"omission without a loss": {RuleOmission, func(s *scenario) { getListing(s).Omissions = []client.Omission{omitUpTo(1)} }},
+		"reversed unordered records": {"", func(s *scenario) {
+			s.findEvent(KindRequest, 4).Request.IsUnordered = true
+			slices.Reverse(s.findEvent(KindInbox, 2).Records)
+		}},
+		"409 for a saved record": {RuleBehind, func(s *scenario) { s.addEvent(Event{Kind: KindUnsavedReceipt, Node: author, Key: "p"}) }},
+		"saved record refused after a revocation": {RuleIdempotency, func(s *scenario) {
+			s.addRequest("r3", toRevoked, client.StateQueued)
+			saveEntry(s, "r3")
+			revoke(s)
+			s.addEvent(Event{Kind: KindResponse, Node: author, Key: "r3", StatusCode: http.StatusBadRequest})
+		}},
 		"altered disclosure": {RuleDisclosure, func(s *scenario) {
 			event := s.findEvent(KindDisclosure, 0)
 			event.Disclosure = bytes.ReplaceAll(event.Disclosure, []byte(author), []byte(recipient))

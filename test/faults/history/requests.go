@@ -17,6 +17,8 @@ type request struct {
 	*Event
 	// observations are the acknowledgments and polled statuses, sorted by EndTime.
 	observations []*Event
+	// refusals are the responses that rightly refuse the request unless it is saved.
+	refusals []*Event
 	// identities has the entry IDs, if known, of each ID that a node reported. A record that
 	// is sealed or packed again has several.
 	identities []identity
@@ -90,7 +92,8 @@ func (c *checker) loadRequests() {
 			if event.Status.State != client.StateUnknown {
 				r.addIdentity(cmp.Or(event.Status.RecordID, event.Status.ID), event.Status.EntryIDs)
 			}
-		case r.Request.IsInInvalidBatch, r.Request.HasNoAudience, event.StatusCode == http.StatusBadRequest && c.hasRevokedParty(r): // The refusal is correct.
+		case r.Request.IsInInvalidBatch, r.Request.HasNoAudience, event.StatusCode == http.StatusBadRequest && c.hasRevokedParty(r):
+			r.refusals = append(r.refusals, event)
 		case event.StatusCode == http.StatusConflict:
 			c.reportViolation(RuleIdempotency, "an unchanged repetition of %s was refused: %s", r.Key, event.Error)
 		case event.StatusCode/100 == 4 && event.StatusCode != http.StatusTooManyRequests:
@@ -127,6 +130,9 @@ func (c *checker) checkRequests() {
 		c.checkIDs(r)
 		c.locateRequest(r)
 		c.checkObservations(r)
+		if r.isSaved && slices.ContainsFunc(r.refusals, func(event *Event) bool { return r.last.height <= c.getKnownHeight(event) }) {
+			c.reportViolation(RuleIdempotency, "a repetition of %s was refused after it was saved at %+v", r.Key, r.last)
+		}
 		for _, id := range r.entryIDs {
 			delete(unclaimed, id)
 		}
@@ -237,6 +243,10 @@ func (c *checker) checkOrder() {
 	queues := map[[2]string][]*request{}
 	for _, r := range c.requests {
 		if !r.isSaved {
+			continue
+		}
+		if r.Request.IsUnordered {
+			c.UnorderedCount++
 			continue
 		}
 		queue := [2]string{r.Node, r.Request.OrderingKey}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,6 +58,7 @@ func (d *driver) readList(ctx context.Context, query history.Query) ([]history.R
 		if err != nil {
 			return nil, fmt.Errorf("read the list %+v: %w", query, err)
 		}
+		event.Omissions = slices.Compact(append(event.Omissions, page.Omissions...))
 		if len(page.Records) == 0 {
 			d.recordEvent(event)
 			return event.Records, nil

@@ -150,6 +150,8 @@ func (d *driver) readReceipt(ctx context.Context, r *request, statement string) 
 	})
 	if err == nil {
 		d.recordEvent(history.Event{Kind: history.KindReceipt, StartTime: startTime, Key: r.key, Receipt: receipt, Statement: statement})
+	} else if statement == "" && client.GetStatusCode(err) == http.StatusConflict {
+		d.recordEvent(history.Event{Kind: history.KindUnsavedReceipt, StartTime: startTime, Key: r.key, Error: err.Error()})
 	}
 	return err
 }

@@ -25,8 +25,10 @@ const (
 	maxRecordSize     = 2400
 	entriesPerRequest = 1 + sealedShare
 	// After every packInterval requests a member also submits packRecordCount short records
-	// for the same recipients in one batch.
+	// for the same recipients in one batch, and as many one at a time, which the node may merge.
 	packInterval, packRecordCount, maxPackedRecordSize = 40, 6, 400
+	// unorderedShare of the other sealed records have no ordering key.
+	unorderedShare = 0.3
 	// revocableShare of the sealed records are also sealed to the member that the change revokes.
 	revocableShare = 0.1
 	// The client tries to cancel cancelledShare of the requests, straight after their acknowledgment.
@@ -42,7 +44,7 @@ const (
 )
 
 // These ordering keys have a fixed sender: a revoked recipient would make a whole batch invalid.
-const packOrderingKey, revocableOrderingKey = "pack", "revocable"
+const packOrderingKey, mergeOrderingKey, revocableOrderingKey = "pack", "merge", "revocable"
 
 // stateRefused is the client's own state for a request to a revoked recipient.
 const stateRefused client.State = "refused"
@@ -129,15 +131,22 @@ func (d *driver) generateRequests(ctx context.Context, loadEnd <-chan struct{}) 
 			d.submitUnrepeatedBatch(ctx, drawRequests(unrepeatedBatchSize), arrivalCount/interval%2 == 1)
 			d.submitWithoutAudience(ctx, drawRequests(1)[0])
 		}
-		if arrivalCount%packInterval == packInterval/2 {
-			pack, recipients := drawRequests(packRecordCount), d.drawRecipients(random)
-			for _, r := range pack {
-				r.OrderingKey = packOrderingKey
-				r.makeSealed(random, recipients, maxPackedRecordSize)
-			}
-			d.addRequests(pack...)
+		switch arrivalCount % packInterval {
+		case packInterval / 2:
+			d.addShortRecords(random, drawRequests(packRecordCount), packOrderingKey)
+		case packInterval / 4:
+			d.addShortRecords(random, drawRequests(packRecordCount), mergeOrderingKey)
 		}
 	}
+}
+
+func (d *driver) addShortRecords(random *rand.Rand, requests []*request, orderingKey string) {
+	recipients := d.drawRecipients(random)
+	for _, r := range requests {
+		r.OrderingKey = orderingKey
+		r.makeSealed(random, recipients, maxPackedRecordSize)
+	}
+	d.addRequests(requests...)
 }
 
 func (d *driver) drawRequest(random *rand.Rand, key string) *request {
@@ -148,6 +157,8 @@ func (d *driver) drawRequest(random *rand.Rand, key string) *request {
 		r.makeSealed(random, d.drawRecipients(random), maxRecordSize)
 		if revoked := listRevokedMembers(d.Layout); len(revoked) > 0 && random.Float64() < revocableShare {
 			r.OrderingKey, r.Recipients = revocableOrderingKey, append(r.Recipients, revoked...)
+		} else if random.Float64() < unorderedShare {
+			r.OrderingKey, r.IsUnordered = "", true
 		}
 	}
 	return r
@@ -178,6 +189,8 @@ func (r *request) getSender() int {
 	switch r.OrderingKey {
 	case packOrderingKey:
 		return batchSender
+	case "", mergeOrderingKey:
+		return batchSender + 2
 	case revocableOrderingKey:
 		return batchSender + 1
 	}
