@@ -17,12 +17,14 @@
  */
 
 /**
- * Counts the matches on both sides of `latestCursor` in one response.
+ * Counts the matches on both sides of `latestCursor` in one response. Since a count can read
+ * every record, it returns undefined if no match follows `latestCursor`.
  * @param {PageFetcher} fetchPage @param {string} latestCursor
  */
-export async function countMatches(fetchPage, latestCursor) {
+export async function countArrivals(fetchPage, latestCursor) {
+  if ((await fetchPage({ after: latestCursor, limit: 1 })).records.length === 0) return undefined;
   const { records, count = 0, older_count: olderCount = 0 } = await fetchPage({ after: latestCursor, limit: 1, count: true });
-  return records.length > 0 ? { matchCount: olderCount, arrivalCount: count - olderCount } : { matchCount: count, arrivalCount: 0 };
+  return records.length > 0 ? { matchCount: olderCount, arrivalCount: count - olderCount } : undefined;
 }
 
 /**
@@ -31,16 +33,15 @@ export async function countMatches(fetchPage, latestCursor) {
  * @returns {Promise<LoadedPage>}
  */
 export async function loadPage(fetchPage, { latestCursor, ...query }) {
+  /** @param {string} before */
+  const findCursorBefore = async (before) => (await fetchPage({ before, limit: 1 })).records.at(0)?.cursor;
+  // The cursor precedes the count, so a match that arrives in between is an arrival.
+  if (query.before !== "end") latestCursor ??= await findCursorBefore("end");
   const response = await fetchPage({ ...query, count: true });
   const records = query.before ? response.records.toReversed() : response.records;
   const page = { records, matchCount: response.count ?? 0, olderCount: response.older_count ?? 0, arrivalCount: 0, omissions: response.omissions ?? [] };
-  if (page.matchCount === 0) return page;
-  const newestCursor = page.olderCount + records.length >= page.matchCount ? records.at(-1)?.cursor : undefined;
-  /** @param {string} before */
-  const findCursorBefore = async (before) => (await fetchPage({ before, limit: 1 })).records.at(0)?.cursor;
-  latestCursor ??= newestCursor ?? await findCursorBefore("end");
+  if (query.before === "end") latestCursor = records.at(-1)?.cursor;
   if (!latestCursor) return page;
   const after = query.before && records.length > 0 && page.olderCount > 0 ? await findCursorBefore(records[0].cursor) : query.after;
-  const counts = latestCursor === newestCursor ? {} : await countMatches(fetchPage, latestCursor);
-  return { ...page, ...counts, anchor: { after, limit: records.length, latestCursor } };
+  return { ...page, ...await countArrivals(fetchPage, latestCursor), anchor: { after, limit: records.length, latestCursor } };
 }

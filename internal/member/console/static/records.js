@@ -7,7 +7,7 @@ import { downloadResponse } from "./download.js";
 import { clearError, isBehindError, runAction } from "./errors.js";
 import { formatCount, formatNumber } from "./format.js";
 import { suggestMemberNames } from "./members.js";
-import { countMatches, loadPage } from "./record-page.js";
+import { countArrivals, loadPage } from "./record-page.js";
 import { RecordRow, refreshStatuses, renderOmissions } from "./record-row.js";
 import { getRoute, pushRoute } from "./route.js";
 import { convertDates, fillSearchForm, hasCondition, isShownInForm, readFilter } from "./search-form.js";
@@ -92,7 +92,8 @@ export async function refreshRecords(signal) {
   if (startTime < nextSearchTime) return;
   try {
     const fetchPage = createPageFetcher(signal);
-    await (page?.anchor ? refreshArrivals(fetchPage, page.anchor.latestCursor) : showPage(fetchPage));
+    if (page?.anchor) renderArrivals((await countArrivals(fetchPage, page.anchor.latestCursor))?.arrivalCount ?? 0);
+    else await showPage(fetchPage);
     nextSearchTime = performance.now() + Math.min((performance.now() - startTime) * SEARCH_DELAY_FACTOR, MAX_SEARCH_DELAY_MS);
     getElement("records-stale").hidden = true;
   } catch (error) {
@@ -145,10 +146,4 @@ function renderArrivals(arrivalCount) {
   if (arrivalCount === 0) return;
   setEnabled("records-latest", true);
   setEnabled("records-newer", rows.length > 0);
-}
-
-/** Counts only if there is an arrival, since a count can read every record. @param {PageFetcher} fetchPage @param {string} latestCursor */
-async function refreshArrivals(fetchPage, latestCursor) {
-  const { records } = await fetchPage({ after: latestCursor, limit: 1 });
-  renderArrivals(records.length > 0 ? (await countMatches(fetchPage, latestCursor)).arrivalCount : 0);
 }
