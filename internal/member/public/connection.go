@@ -49,6 +49,8 @@ type connection struct {
 	sendTime  time.Duration
 	// answerDeadline is when the report for the oldest unanswered submission is overdue.
 	answerDeadline time.Duration
+	// holdDuration is the time that the worker took for its latest report, by its own clock.
+	holdDuration time.Duration
 	// graceEnd is the end of the time after a failover to this worker, in which its reports may be later.
 	graceEnd time.Duration
 	// isAccepted is true once any group has reported the acceptance of sentRound.
@@ -228,6 +230,7 @@ func (c *connection) applyReport(report protocol.Report) error {
 	l.history.recordArrival(c, report)
 	if report.Round != 0 || report.SubmissionRound == c.sentRound {
 		c.unansweredCount, c.answerTime = 0, l.host.Now()
+		c.holdDuration = time.Duration(report.SendTime - report.ArrivalTime)
 	}
 	if l.history.isActive(c) {
 		bounds := clock.NewBounds(report.SendTime, l.host.Now())

@@ -66,6 +66,19 @@ func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstima
 	return active != nil && c.isResponsive(now) && (path.isLong || c.worker.isOverloaded || c.worker.avoidUntil <= max(now, active.avoidUntil))
 }
 
+// getAnswerTimeout returns the time from a late part until its report is overdue. A worker that
+// was slow in the previous round is more likely busy than frozen.
+func (c *connection) getAnswerTimeout(parameters ledger.Parameters, lead, now time.Duration) time.Duration {
+	timeout := lead + min(lead, maxReturnDelay) + protocol.GetReportDeadline(parameters)
+	if now < c.graceEnd {
+		return timeout + graceDelayRounds*parameters.RoundDuration
+	}
+	if c.holdDuration > lead+parameters.RoundDuration/3 {
+		timeout += parameters.RoundDuration / 2
+	}
+	return timeout
+}
+
 // selectLateWorkers returns the worker of each group that gets the late part of r, or nil.
 func (l *links) selectLateWorkers(r *roundShares, path pathEstimate, now time.Duration) [ledger.GroupCount]*workerRecord {
 	l.reviewWorkers()
@@ -101,10 +114,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 		}
 		c.recordBacklog(path)
 		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, now)
-		c.answerDeadline = c.waitTime + lead + min(lead, maxReturnDelay) + protocol.GetReportDeadline(configuration.Parameters)
-		if now < c.graceEnd {
-			c.answerDeadline += graceDelayRounds * configuration.Parameters.RoundDuration
-		}
+		c.answerDeadline = c.waitTime + c.getAnswerTimeout(configuration.Parameters, lead, now)
 	}
 	for group, w := range sent.workers {
 		if early := r.earlyConnections[group]; early != nil && (w == nil || w.connection != early) {
