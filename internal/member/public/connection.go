@@ -86,7 +86,7 @@ func (c *connection) checkReachability(now, roundDuration time.Duration) {
 	}
 	state := c.getSendState()
 	if state.PendingBytes > 0 && min(state.SilentDuration, now-c.waitTime) > max(roundDuration*3/4, 3*state.MinRoundTrip, minSilentDuration) {
-		c.answerDeadline, c.isAccepted = min(c.answerDeadline, now), false
+		c.answerDeadline, c.isAccepted = 0, false
 	}
 }
 

@@ -30,8 +30,9 @@ type submission struct {
 	sequence uint64
 	// outcome is the union of the groups' reports.
 	outcome protocol.Outcome
-	// unlistedGroups has bit g set if the worker of group g has reported that only its own group lacked the share.
-	unlistedGroups uint8
+	// tardyGroups has bit g set if the worker of group g has reported that it lacked the share, or
+	// got it after the round could have closed.
+	tardyGroups uint8
 }
 
 // trafficTotals counts round frames since the start.
@@ -76,6 +77,10 @@ func (h *submissionHistory) recordArrival(c *connection, report protocol.Report)
 	if index, isFound := h.findSubmission(c, report.SubmissionRound); isFound {
 		sent := &h.submissions[index]
 		sent.arrivalDelay = max(sent.arrivalDelay, time.Unix(0, report.ArrivalTime).Sub(sent.windowTime), 1)
+		configuration := c.links.pool.identity.configuration
+		if time.Unix(0, report.ArrivalTime).Sub(configuration.RoundStart(sent.Round)) > configuration.Parameters.SendWindow+configuration.Parameters.ReleaseInterval {
+			sent.tardyGroups |= 1 << c.group
+		}
 	}
 }
 
@@ -141,7 +146,7 @@ func (h *submissionHistory) recordOutcome(c *connection, round uint64, outcome p
 		return nil
 	}
 	if outcome == protocol.BlameGroup(c.group) {
-		sent.unlistedGroups |= 1 << c.group
+		sent.tardyGroups |= 1 << c.group
 	}
 	newBits := outcome &^ sent.outcome
 	sent.outcome |= outcome

@@ -46,17 +46,14 @@ func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstim
 	maxDelay := slices.Max(append([]time.Duration{0}, delays[min(startSampleCount, len(delays)):]...))
 	slices.Sort(delays)
 	usualDelay, isLong := delays[len(delays)-1-len(delays)/leadOutlierInterval], delays[0] >= minLongPathDelay
-	hasLoss := isLong && maxDelay >= 3*delays[0]
-	switch {
-	case hasLoss || isLong && len(h.submissions) < leadSampleCount:
-		// A long path counts as lossy until a full sample shows otherwise.
+	hasQueue := maxDelay >= delays[0]+parameters.ReleaseInterval
+	if isLong && (hasQueue || len(h.submissions) < leadSampleCount) {
+		// Losses are too rare to show in every sample, so only a full and even one shortens the lead.
 		usualDelay = maxLeadFactor * delays[0]
-	case isLong:
-		usualDelay += usualDelay - delays[0]
 	}
 	// No worker closes a round within ReleaseInterval of its send window.
 	lead := min(usualDelay, maxLeadFactor*delays[0]) - parameters.ReleaseInterval
-	return pathEstimate{lead: max(0, min(lead, getMaxLead(parameters))), isLong: isLong, hasLoss: hasLoss, hasQueue: maxDelay >= delays[0]+parameters.ReleaseInterval}
+	return pathEstimate{lead: max(0, min(lead, getMaxLead(parameters))), isLong: isLong, hasLoss: isLong && maxDelay >= 3*delays[0], hasQueue: hasQueue}
 }
 
 // getMaxLead is below the three quarters of a round by which a worker takes a late part ahead.

@@ -18,7 +18,7 @@ func TestSendLeadCoversThePathAndItsRetransmissions(t *testing.T) {
 		"short path":               {35, 55, 2, 0, false, false},
 		"long path":                {145, 145, 2, 75, true, false},
 		"long path with a stall":   {145, 900, 50, 575, true, true},
-		"long path with a queue":   {145, 320, 10, 425, true, false},
+		"long path with a queue":   {145, 320, 10, 575, true, false},
 		"long path with loss":      {145, 420, 10, 575, true, true},
 		"longer than a half round": {420, 1500, 10, 700, true, true},
 	} {

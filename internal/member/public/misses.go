@@ -38,8 +38,8 @@ func (l *links) judgeMisses(state *chainState) {
 	}
 }
 
-// findMissCause takes a void round, or one that lacked many members, for overload. If all
-// members left their workers after it, they would overload the next ones.
+// findMissCause takes a void round, one that lacked many members, or a delay at several groups
+// for overload. If all members left their workers after it, they would overload the next ones.
 func (l *links) findMissCause(round uint64, headers *headerHistory) missCause {
 	index, isFound := l.history.findRound(round)
 	if !isFound {
@@ -53,10 +53,7 @@ func (l *links) findMissCause(round uint64, headers *headerHistory) missCause {
 		return causeExclusion
 	case round > headers.latest[0].round:
 		return causeUnknown
-	case bits.OnesCount8(sent.unlistedGroups) > 1 && (!hasBlock || index > 0 && l.history.submissions[index-1].IsAccepted):
-		// The member itself was late, once or together with all others.
-		return causeNoWorker
-	case isNormal:
+	case isNormal && bits.OnesCount8(sent.tardyGroups) <= 1:
 		return causeExclusion
 	case hasBlock:
 		return causeOverload

@@ -23,7 +23,7 @@ func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEs
 		// previous late part it has the most time, and reveals the loss of that one's last segment to TCP.
 		return sendOffsets{
 			earlyLead: previousLead + interval - parameters.SendWindow - duration/14,
-			lateLead:  min(path.lead, getMaxLead(parameters)-lateSpread) + lateSpread*position/positionCount,
+			lateLead:  max(path.lead, lateSpread) - lateSpread*position/positionCount,
 		}
 	}
 	earlySpread := min(max(interval*45/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
