@@ -21,8 +21,6 @@ func (v nodeView) findStatus(id ledger.Hash) (writer.Status, error) {
 	return status, err
 }
 
-func (v nodeView) findOutboxStatus(id ledger.Hash) (writer.Status, error) { return v.findStatus(id) }
-
 // newProgressAnswer returns an answer about statuses that lacks only its value.
 func newProgressAnswer(statuses ...writer.Status) answer {
 	result := answer{validity: validUnlessForked}

@@ -79,11 +79,22 @@ func (h submissionHandler) queueSubmissions(r *request, items ...client.Submissi
 		_ = h.waitForCheck(r, h.newRecordSource(componentSent).checkCurrent)
 	}
 	statuses, err := outbox.Submit(submissions)
-	if errors.Is(err, mailbox.ErrBehind) {
+	switch {
+	case errors.Is(err, mailbox.ErrBehind):
 		_ = h.waitForCheck(r, h.checkRoster)
-		return outbox.Submit(submissions)
+	case slices.ContainsFunc(statuses, func(status writer.Status) bool { return status.Reason == writer.ReasonCancelling }):
+		_ = h.waitForCheck(r, h.checkStarted)
+	default:
+		return statuses, err
 	}
-	return statuses, err
+	return outbox.Submit(submissions)
+}
+
+func (h submissionHandler) checkStarted() error {
+	if h.node.Writer().IsStarting() {
+		return errStarting
+	}
+	return nil
 }
 
 func (h submissionHandler) submitBatch(r *request) error {

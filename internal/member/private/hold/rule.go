@@ -27,7 +27,8 @@ const (
 	ParticipationUnknown Participation = iota // not yet reported
 	ParticipationAccepted
 	ParticipationMissed
-	ParticipationStale // accepted, but the member could send no attempt, as when blocks are withheld
+	ParticipationStale   // accepted, but the member could send no attempt, as when blocks are withheld
+	ParticipationDelayed // accepted, but the block arrived too late for the next round to carry a backlog
 )
 
 // QueueID names a list of entries that are sent in order. The rule releases a number of
@@ -171,6 +172,8 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 		r.countBadRounds(header.Round, shift, causeVoid)
 	case participation == ParticipationUnknown:
 		return false
+	case participation == ParticipationDelayed:
+		r.state.countGoodRound(header.Round, 0, r.listIndebtedRounds())
 	case participation != ParticipationAccepted:
 		r.countBadRounds(header.Round, shift, absenceCause)
 	default:

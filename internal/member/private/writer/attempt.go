@@ -22,6 +22,8 @@ type roundPlan struct {
 	// Write i is usable if writeDraws[i] < Admission.Probability.
 	writeDraws []uint32
 	decoyCount int
+	// startHeight is that of the view's tip at startTime.
+	startHeight uint64
 	// offer is nil or was published; prepared lists its attempts, decoys last.
 	offer    *mailbox.Offer
 	prepared []preparedAttempt
@@ -44,7 +46,10 @@ func (s *sender) fillMailbox() error {
 	s.rule.StartRound(round, s.view.Tip.Configuration.CountActiveMembers())
 	if s.plan.round != round || s.plan.epoch != s.view.Epoch {
 		s.withdrawOffer()
-		s.plan = roundPlan{round: round, epoch: s.view.Epoch, startTime: s.getTime(), writeDraws: s.plan.writeDraws[:0], decoyCount: s.takeDecoys(round)}
+		s.plan = roundPlan{
+			round: round, epoch: s.view.Epoch, startTime: s.getTime(), startHeight: s.view.Tip.Height,
+			writeDraws: s.plan.writeDraws[:0], decoyCount: s.takeDecoys(round),
+		}
 	}
 	if s.plan.offer != nil && s.plan.offer.GetConfigurationHash() != s.view.Tip.Configuration.Hash() {
 		s.withdrawOffer()

@@ -11,6 +11,9 @@ const (
 	// maxHeaderCount bounds the headers that one call of observeHeaders reads. The rule
 	// counts earlier blocks as missed, since the writer has offered nothing for them.
 	maxHeaderCount = 8
+	// maxCreditedBlockCount bounds the blocks that lower the debts within one round. Attempts
+	// continue while only headers arrive, and the delayed blocks must not release a burst.
+	maxCreditedBlockCount = 3
 	// maxDecoyBacklogRounds bounds the void rounds of one pause for which decoys are drawn.
 	maxDecoyBacklogRounds = 3600
 )
@@ -32,6 +35,9 @@ func (s *sender) observeHeaders() {
 		}
 		if participation == hold.ParticipationAccepted && s.plan.round != 0 && s.plan.epoch == s.view.Epoch && header.Round > s.plan.round {
 			participation = hold.ParticipationStale
+		}
+		if participation == hold.ParticipationAccepted && s.plan.round != 0 && height > s.plan.startHeight+maxCreditedBlockCount {
+			participation = hold.ParticipationDelayed
 		}
 		s.queueDecoysOfVoidRounds(header)
 		s.rule.ObserveBlock(header, participation, &s.view.Tip.Configuration.Parameters)

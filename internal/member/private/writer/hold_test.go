@@ -144,3 +144,21 @@ func TestStatusNamesTheReasonForWaiting(t *testing.T) {
 	h.advanceWriter()
 	h.expectState(other, StateQueued, ReasonStarting)
 }
+
+func TestBlocksThatTrailTheirHeadersReleaseNoBurst(t *testing.T) {
+	h := newHarness(t)
+	h.submitUnorderedEntries("backlog", 10)
+	h.skipRounds(60, true)
+	h.runRounds(3)
+	debt, firstRound := h.writer.rule.GetState().Debts[0].Debt, h.view.NextRound
+	for range 6 {
+		h.sendRound()
+		h.view.HeaderRound = h.view.NextRound - 1
+		h.view.AcceptedRounds = append(h.view.AcceptedRounds, h.view.HeaderRound)
+	}
+	for round := firstRound; round < h.view.NextRound; round++ {
+		h.appendBlock(round)
+	}
+	h.advanceWriter()
+	testutil.RequireEqual(t, "credit in fifths of a round", debt-h.writer.rule.GetState().Debts[0].Debt, 9)
+}
