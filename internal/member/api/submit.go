@@ -56,7 +56,7 @@ func (h submissionHandler) submitBody(r *request, submission client.Submission) 
 	if err != nil {
 		return err
 	}
-	statuses, err := h.queueSubmissions(r, submission)
+	statuses, err := h.queueSubmissions(r, false, submission)
 	if err != nil {
 		return err
 	}
@@ -66,10 +66,10 @@ func (h submissionHandler) submitBody(r *request, submission client.Submission) 
 
 // queueSubmissions gives a node that has just started the time to learn the current roster, or that
 // rounds are paused. Submit is right whether or not a wait succeeds.
-func (h submissionHandler) queueSubmissions(r *request, items ...client.Submission) ([]writer.Status, error) {
+func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...client.Submission) ([]writer.Status, error) {
 	submissions := convertSlice(items, func(item client.Submission) writer.Submission {
 		return writer.Submission{
-			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload,
+			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload, IsBatchItem: isBatch,
 			IdempotencyKey: item.IdempotencyKey, OrderingKey: item.OrderingKey, FirstSubmittedAt: item.FirstSubmissionTime,
 		}
 	})
@@ -106,7 +106,7 @@ func (h submissionHandler) submitBatch(r *request) error {
 	if err != nil {
 		return err
 	}
-	statuses, err := h.queueSubmissions(r, items...)
+	statuses, err := h.queueSubmissions(r, true, items...)
 	if failure, isItem := errors.AsType[*writer.ItemError](err); isItem {
 		return fmt.Errorf("items[%d]: %w", failure.Index, err)
 	} else if err != nil {

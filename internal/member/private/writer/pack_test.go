@@ -70,9 +70,10 @@ func TestOnlySingleSealedRecordsAreUnordered(t *testing.T) {
 	h := newUnorderedHarness(t)
 	h.submitSingly(newPublic("1", ""), newPublic("2", ""))
 	h.submitAll(newRecord("3", "member-1"), newRecord("4", "member-2"))
+	h.submitAll(Submission{Recipients: []string{"member-1"}, Body: []byte("end of the file"), IsBatchItem: true})
 	h.submitSingly(newRecord("5", "member-1"), newRecord("6", "member-2"))
 	testutil.RequireEqual(t, "entries of the first round", h.runRounds(1), 3)
-	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 3)
+	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 4)
 }
 
 func TestPackingPassesNoRecordWithOtherRecipients(t *testing.T) {

@@ -52,6 +52,8 @@ type Submission struct {
 	// conflict otherwise. Submissions with one OrderingKey, which may be empty, are saved in order,
 	// except as Options.OrderRecordsWithoutKey says.
 	IdempotencyKey, OrderingKey string
+	// IsBatchItem keeps the order of a batch that has only this submission, such as the end of a file.
+	IsBatchItem bool
 	// FirstSubmittedAt, if not zero, is no later than the first use of IdempotencyKey.
 	FirstSubmittedAt time.Time
 }

@@ -51,7 +51,7 @@ func (in *intake) Submit(submissions []Submission) ([]Status, error) {
 			return nil, &ItemError{index, err}
 		}
 		created.Position = index
-		if len(submissions) == 1 && !submission.IsPublic && submission.OrderingKey == "" && !in.ordersRecordsWithoutKey {
+		if len(submissions) == 1 && !submission.IsBatchItem && !submission.IsPublic && submission.OrderingKey == "" && !in.ordersRecordsWithoutKey {
 			created.OrderingKey = outbox.NoOrderingKey
 		}
 		drafts[index] = created
