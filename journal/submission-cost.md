@@ -52,4 +52,5 @@ a local check of that, one expansion takes 50 us: 5.4 ms of processor time for a
 ## Expansion in chunks
 
 Expanding 16 early parts per turn, to keep a table in one core's cache, gained nothing on four threads: 25 to 28 us per
-part against 24 to 29. It also leaves work for the close. Each part is expanded on arrival.
+part against 24 to 29. It also leaves work for the close. Each part was therefore expanded on arrival, until
+[a profile of a running server](round-cost.md) showed otherwise.
