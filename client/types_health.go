@@ -60,6 +60,8 @@ type Health struct {
 	Alarms           []Alarm       `json:"alarms"`
 	// ClockOffsetSeconds is the correction that the node applies to its clock.
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
+	// SendLeadSeconds is how long before a round's start a distant node sends.
+	SendLeadSeconds float64 `json:"send_lead_seconds,omitempty"`
 	// IsWritable is false until the node may send entries after a start.
 	IsWritable bool `json:"is_writable"`
 	// Traffic lists the most recent rounds, oldest first.
@@ -95,6 +97,11 @@ type RoundTraffic struct {
 	UploadBytes   int    `json:"upload_bytes"`
 	DownloadBytes int    `json:"download_bytes"`
 	IsAccepted    bool   `json:"is_accepted"`
+	// AbandonedPartCount is the number of groups whose connection the node left after it had sent
+	// the early part of the round. The new connection gets that part again.
+	AbandonedPartCount int `json:"abandoned_part_count,omitempty"`
+	// StripeRequestCount is the number of standby connections that were asked for a part of the block.
+	StripeRequestCount int `json:"stripe_request_count,omitempty"`
 	// SavedEntryCount is the number of the member's own entries in the round's block. It
 	// is 0 for a token without the permission "read".
 	SavedEntryCount int `json:"saved_entry_count"`

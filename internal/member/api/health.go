@@ -50,7 +50,7 @@ func (h statusHandler) collectHealth(showsActivity bool) client.Health {
 		Name: health.Name, Membership: client.Membership(health.Membership), Version: version.Get(), Alarms: h.listAlarms(health.Alarms, showsActivity),
 		Round: health.Round, Height: health.TipHeight, IsCaughtUp: !health.IsCatchingUp, BehindCause: health.BehindCause,
 		ParticipantCount: health.ParticipantCount, RosterSize: health.RosterSize,
-		ClockOffsetSeconds: health.ClockOffset.Seconds(), IsWritable: health.IsWritable,
+		ClockOffsetSeconds: health.ClockOffset.Seconds(), SendLeadSeconds: health.SendLead.Seconds(), IsWritable: health.IsWritable,
 		SentRoundCount: health.SentRoundCount, UploadBytes: health.UploadBytes, DownloadBytes: health.DownloadBytes,
 		Groups: convertSlice(health.Groups[:], convertGroup), Traffic: convertSlice(health.Traffic, convertTraffic),
 	}
@@ -64,7 +64,10 @@ func convertGroup(group public.GroupHealth) client.GroupHealth {
 }
 
 func convertTraffic(traffic public.RoundTraffic) client.RoundTraffic {
-	return client.RoundTraffic{Round: traffic.Round, UploadBytes: traffic.UploadBytes, DownloadBytes: traffic.DownloadBytes, IsAccepted: traffic.IsAccepted}
+	return client.RoundTraffic{
+		Round: traffic.Round, UploadBytes: traffic.UploadBytes, DownloadBytes: traffic.DownloadBytes, IsAccepted: traffic.IsAccepted,
+		AbandonedPartCount: int(traffic.AbandonedPartCount), StripeRequestCount: int(traffic.StripeRequestCount),
+	}
 }
 
 func (h statusHandler) getLiveness(r *request) error { return r.WriteJSON(http.StatusOK, struct{}{}) }

@@ -658,6 +658,7 @@ components:
         participant_count: {$ref: "#/components/schemas/Unsigned"}
         roster_size: {$ref: "#/components/schemas/Unsigned"}
         clock_offset_seconds: {type: number}
+        send_lead_seconds: {type: number}
         is_writable: {type: boolean}
         sent_round_count: {$ref: "#/components/schemas/Unsigned"}
         upload_bytes: {$ref: "#/components/schemas/Unsigned"}
@@ -691,4 +692,6 @@ components:
               upload_bytes: {$ref: "#/components/schemas/Unsigned"}
               download_bytes: {$ref: "#/components/schemas/Unsigned"}
               is_accepted: {type: boolean}
+              abandoned_part_count: {$ref: "#/components/schemas/Unsigned"}
+              stripe_request_count: {$ref: "#/components/schemas/Unsigned"}
               saved_entry_count: {$ref: "#/components/schemas/Unsigned"}
