@@ -200,7 +200,7 @@ func (b *Backfiller) addChunk(gap Gap, chunkLength uint64) bool {
 // chunk goes only to an idle connection.
 func (b *Backfiller) selectLane(c *chunk, now time.Duration, dialLane func() *lane) *lane {
 	isHedge := c.pendingCount > 0
-	if isHedge && now-c.requestTime < minHedgeDelay {
+	if age := now - c.requestTime; isHedge && (age < minHedgeDelay || age < b.getHedgeDelay(c)) {
 		return nil
 	}
 	if l := dialLane(); l != nil {
@@ -212,6 +212,19 @@ func (b *Backfiller) selectLane(c *chunk, now time.Duration, dialLane func() *la
 		}
 	}
 	return nil
+}
+
+// getHedgeDelay allows for the transfer of c over a long path, and doubles with each pending
+// request. If a congested link delays a response, further copies delay all others. It takes the
+// shortest round trip, because a replica can lengthen its own.
+func (b *Backfiller) getHedgeDelay(c *chunk) time.Duration {
+	var roundTrip time.Duration
+	for _, l := range b.lanes {
+		if measured := getRoundTrip(l.connection); measured > 0 {
+			roundTrip = min(cmp.Or(roundTrip, measured), measured)
+		}
+	}
+	return (minHedgeDelay + transferRoundTrips*roundTrip) << (c.pendingCount - 1)
 }
 
 // dialLane connects to a further replica, or returns nil if there is none.

@@ -30,13 +30,17 @@ type source struct {
 	isReceiving atomic.Bool
 }
 
+// getRoundTrip returns 0 if the environment does not measure it.
+func getRoundTrip(connection node.Connection) time.Duration {
+	if queue, isMeasurable := connection.(node.SendQueue); isMeasurable {
+		return min(queue.GetSendState().MinRoundTrip, maxRoundTrip)
+	}
+	return 0
+}
+
 // getPathDelay returns the time by which the distance of the replica extends the deadline.
 func (s *source) getPathDelay() time.Duration {
-	queue, isMeasurable := s.connection.(node.SendQueue)
-	if !isMeasurable {
-		return 0
-	}
-	roundTrip := min(queue.GetSendState().MinRoundTrip, maxRoundTrip)
+	roundTrip := getRoundTrip(s.connection)
 	if s.isReceiving.Load() {
 		return (setupRoundTrips + transferRoundTrips) * roundTrip
 	}
