@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -153,6 +154,11 @@ func (c Change) MarshalJSON() ([]byte, error) {
 
 // UnmarshalJSON implements [json.Unmarshaler].
 func (c *Change) UnmarshalJSON(data []byte) error {
+	// Every list element takes countSize bytes or more in the binary form. Decoded, the three bytes
+	// of an empty one would take a hundred.
+	if count := bytes.Count(data, []byte(",")); count > MaxChangeSize/countSize {
+		return fmt.Errorf("decode change: it has %d values, expected at most %d", count, MaxChangeSize/countSize)
+	}
 	var form changeJSON
 	if err := decodeDocument("change", data, &form, &form.Version, activationVersion); err != nil {
 		return err

@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// applicationProtocol is the ALPN name, and the version of the frame format.
-const applicationProtocol = "meridian/3"
+// ApplicationProtocol is the ALPN name, and the version of the frame format.
+const ApplicationProtocol = "meridian/3"
 
 type publicKey = [ed25519.PublicKeySize]byte
 
@@ -22,14 +22,14 @@ type publicKey = [ed25519.PublicKeySize]byte
 func newTLSConfig(isAuthorized func(publicKey) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{applicationProtocol},
+		NextProtos:                  []string{ApplicationProtocol},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != applicationProtocol {
-				return fmt.Errorf("ALPN protocol is %q, expected %q", state.NegotiatedProtocol, applicationProtocol)
+			if state.NegotiatedProtocol != ApplicationProtocol {
+				return fmt.Errorf("ALPN protocol is %q, expected %q", state.NegotiatedProtocol, ApplicationProtocol)
 			}
 			key, err := getPeerKey(state)
 			if err == nil && !isAuthorized(key) {

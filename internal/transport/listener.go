@@ -150,7 +150,7 @@ func (l *Listener) authenticate(tcp *net.TCPConn, incoming *registration) (node.
 	c := incoming.connection
 	config, isOtherVersion := l.config.Clone(), false
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		isOtherVersion = len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] != applicationProtocol && strings.HasPrefix(hello.SupportedProtos[0], "meridian/")
+		isOtherVersion = len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] != ApplicationProtocol && strings.HasPrefix(hello.SupportedProtos[0], "meridian/")
 		return l.config, nil
 	}
 	if err := c.establish(tcp, tls.Server, config); err != nil {

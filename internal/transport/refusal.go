@@ -16,7 +16,7 @@ const (
 
 var (
 	// ErrVersionMismatch means that the two programs have no wire protocol in common.
-	ErrVersionMismatch = errors.New("the peer does not speak wire protocol " + applicationProtocol + ": upgrade the older of the two programs")
+	ErrVersionMismatch = errors.New("the peer does not speak wire protocol " + ApplicationProtocol + ": upgrade the older of the two programs")
 	// ErrKeyRefused means that the peer does not authorize the local key.
 	ErrKeyRefused = errors.New("the peer refuses this node's key: in the peer's configuration it is revoked, replaced or not yet admitted")
 )

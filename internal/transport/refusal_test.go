@@ -21,7 +21,7 @@ func TestListenerNamesAnOutdatedPeer(t *testing.T) {
 	}
 	waitUntil(t, func() bool { return server.GetStatistics().FailedHandshakeCount == 1 })
 	statistics := server.GetStatistics()
-	for _, expected := range []string{tcp.LocalAddr().String(), "meridian/1", applicationProtocol, "upgrade"} {
+	for _, expected := range []string{tcp.LocalAddr().String(), "meridian/1", ApplicationProtocol, "upgrade"} {
 		if !strings.Contains(statistics.HandshakeFailure, expected) || statistics.VersionMismatchCount != 1 {
 			t.Errorf("statistics are %+v, expected one version mismatch with %q", statistics, expected)
 		}

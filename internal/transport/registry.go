@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxHandshakes bounds the unauthenticated connections of a Listener.
-	MaxHandshakes = 4096
+	// MaxHandshakes bounds the unauthenticated connections of a Listener. Each can take 30 KB.
+	MaxHandshakes = 1024
 	// maxReservedDescriptors are left for files and outgoing connections.
 	maxReservedDescriptors = 2048
 )
