@@ -24,7 +24,7 @@ func newStoreLayout(genesis *ledger.Genesis) backup.Layout {
 		return err
 	}
 	return backup.Layout{Genesis: genesis, PrivateDirectories: []backup.PrivateDirectory{
-		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, Check: checkOutbox},
+		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, Check: checkOutbox, IsEmptyUntilUsed: true},
 		{Name: datadir.InboxName, CommitFileNames: []string{archive.CommitFileName, version1InboxStateName}, Check: checkArchiveFiles},
 		{Name: datadir.SentName, CommitFileNames: []string{archive.CommitFileName}, Check: checkArchiveFiles, IsAbsentInFirstRelease: true},
 	}}

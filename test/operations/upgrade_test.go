@@ -19,29 +19,46 @@ import (
 )
 
 const (
-	previousReleaseCommit = "edd0bbd"
-	// The last group of the previous release decides a block with uncertifiedPayload, logs
+	// The last group of an earlier release decides a block with uncertifiedPayload, logs
 	// that payload, and does not sign.
 	uncertifiedPayload = "decided but uncertified"
 	blockBuilding      = "block, keys = r.buildBlock(h)\n"
 	signatureRefusal   = `for _, entry := range block.Entries {
-		if r.identity.Self.Group == 2 && string(entry.Payload) == "` + uncertifiedPayload + `" { println(string(entry.Payload)); return }
+		if r.identity.Self.Group == 2 && string(entry.Payload) == "` + uncertifiedPayload + `" { println(string(entry.Payload)); h.block = block; return }
 	}
 `
 )
 
-// buildPreviousRelease builds that program from the repository's history.
-func buildPreviousRelease(t *testing.T) string {
+// release is an earlier version of the program.
+type release struct {
+	commit string
+	// certifyPath is the source file with blockBuilding.
+	certifyPath string
+	// refusalText is what its member shows, at logLevel, when current servers refuse it.
+	logLevel, refusalText string
+	// hasLargeTable is true if its default table ignores the size of the roster.
+	hasLargeTable bool
+}
+
+const upgradeAdvice = "upgrade the older of the two programs"
+
+var releases = []release{
+	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true},
+	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false},
+}
+
+// buildProgram builds the release from the repository's history.
+func (r release) buildProgram(t *testing.T) string {
 	directory := t.TempDir()
 	archive, program := filepath.Join(directory, "source.tar"), filepath.Join(directory, "meridian")
-	output, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--output", archive, previousReleaseCommit).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--output", archive, r.commit).CombinedOutput()
 	if err != nil && os.Getenv("CI") != "true" {
-		t.Skipf("the source of commit %s is unavailable: %v: %s", previousReleaseCommit, err, output)
+		t.Skipf("the source of commit %s is unavailable: %v: %s", r.commit, err, output)
 	} else if err != nil {
-		t.Fatalf("git archive %s: %v: %s", previousReleaseCommit, err, output)
+		t.Fatalf("git archive %s: %v: %s", r.commit, err, output)
 	}
 	testutil.RequireSuccess(t, exec.CommandContext(t.Context(), "tar", "-xf", archive, "-C", directory).Run())
-	path := filepath.Join(directory, "internal/replica/certify.go")
+	path := filepath.Join(directory, r.certifyPath)
 	testutil.RequireSuccess(t, os.WriteFile(path, []byte(strings.Replace(testutil.ReadFile(t, path), blockBuilding, blockBuilding+signatureRefusal, 1)), 0o600))
 	testutil.RunGo(t, "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", program, "./cmd/meridian")
 	return program
@@ -92,8 +109,16 @@ func (d *deployment) expectDisclosure(member string, id ledger.Hash, author, bod
 
 func TestUpgradeContinuesTheChain(t *testing.T) {
 	t.Parallel()
-	previous := buildPreviousRelease(t)
+	for _, earlier := range releases {
+		t.Run(earlier.commit, earlier.checkUpgrade)
+	}
+}
+
+func (r release) checkUpgrade(t *testing.T) {
+	t.Parallel()
+	previous := r.buildProgram(t)
 	d, replicas := createDeploymentWith(t, previous, 2*roundDuration), listReplicaNames(groupNames...)
+	d.addSettings("terminal", "log_level = '"+r.logLevel+"'")
 	d.startFoundingNodes()
 	var longBody string
 	for len(longBody) < 3*ledger.MaxPayloadSize {
@@ -119,10 +144,21 @@ func TestUpgradeContinuesTheChain(t *testing.T) {
 	queued := d.submitEntry("carrier", "queued record", "customs")
 	d.submitEntry("forwarder", "queued entry")
 
+	// The member forwarder is upgraded before the servers.
+	d.stopNodes("forwarder")
+	d.installProgram(executable, "forwarder")
+	d.startNodes("forwarder")
+	d.waitForLogText(upgradeAdvice, "forwarder")
+	d.runCommand("store backup --genesis genesis.json customs/data customs/backup")
+
 	// The member terminal misses the upgrade.
 	upgraded := slices.Concat(replicas, foundingMemberNames[:4])
 	d.stopNodes(upgraded...)
 	d.executable = executable
+	d.runCommand("store restore --genesis genesis.json customs/backup customs/restored")
+	for _, name := range upgraded {
+		d.runCommand("store check --genesis genesis.json %s/data", name)
+	}
 	d.installProgram(executable, upgraded...)
 	d.startNodes(upgraded...)
 	d.waitForHeight(oldTip.Height + 1)
@@ -132,13 +168,22 @@ func TestUpgradeContinuesTheChain(t *testing.T) {
 	testutil.RequireEqual(t, "it has the decided entry", slices.ContainsFunc(next.Entries, func(e client.Entry) bool { return e.ID == uncertified.ID }), true)
 
 	d.waitForAlarm("disconnected", true, "terminal")
+	d.waitUntil(func() error {
+		health, err := d.nodes["terminal"].fetchText("/v1/health")
+		if err == nil && !strings.Contains(health+d.readFile("terminal/log"), r.refusalText) {
+			return fmt.Errorf("the health and the log of terminal lack %q", r.refusalText)
+		}
+		return err
+	})
 	d.submitEntry("terminal", "queued by a refused program")
 	testutil.RequireEqual(t, "servers count version mismatches", d.sumSeries("meridian_version_mismatches_total", replicas) > 0, true)
 	d.stopNodes("terminal")
 	d.installProgram(executable, "terminal")
 	d.startNodes("terminal")
 	d.waitForAllNodes()
-	d.applyChange("")
+	if r.hasLargeTable {
+		d.applyChange("")
+	}
 	if actual, limit := d.getBlock(d.getHeight()).EntryCount, ledger.DefaultParameters().WithRosterSize(len(foundingMemberNames)).GetAttemptCount(); actual > limit {
 		t.Errorf("a block after a change without flags has %d entries, expected at most the default of %d", actual, limit)
 	}

@@ -199,6 +199,9 @@ func (d *boundDirectory) bindRoot() error {
 		return fmt.Errorf("subdirectory %s: %w", LedgerName, err)
 	}
 	err = errors.Join(d.owner.writeMarkers(d.FS), d.owner.writeMarkers(directory))
+	if err == nil && !d.hasEntry(releaseMarkerName) {
+		err = vfs.WriteFile(d.FS, releaseMarkerName, nil)
+	}
 	if err == nil && d.hasEntry(ManifestName) {
 		err = d.Remove(ManifestName)
 	}

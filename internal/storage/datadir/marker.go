@@ -16,6 +16,9 @@ import (
 const (
 	markerPrefix  = "owner-"
 	markerVersion = "v1"
+	// releaseMarkerName is an empty file that makes the release with wire protocol meridian/2 refuse
+	// a data directory, instead of taking its newer formats for damage.
+	releaseMarkerName = markerPrefix + "requires-meridian3"
 )
 
 // IsMarker reports whether the named file states the owner of its directory.
@@ -45,7 +48,7 @@ func (o *Owner) formatMarker(key ledger.PublicKey) string {
 func (o *Owner) readMarkers(directory vfs.FS) (keys []ledger.PublicKey, err error) {
 	names, err := directory.List()
 	for _, name := range names {
-		if !IsMarker(name) {
+		if !IsMarker(name) || name == releaseMarkerName {
 			continue
 		}
 		var key ledger.PublicKey

@@ -31,6 +31,8 @@ type PrivateDirectory struct {
 	Check func(directory vfs.FS, report *Report) error
 	// IsAbsentInFirstRelease means that a data directory without owner markers need not have it.
 	IsAbsentInFirstRelease bool
+	// IsEmptyUntilUsed means that only a manifest can show the loss of all its files.
+	IsEmptyUntilUsed bool
 }
 
 // Report describes a data directory.
@@ -128,6 +130,9 @@ func (d PrivateDirectory) checkFiles(root vfs.FS, report *Report) error {
 	names, err := directory.List()
 	if err != nil {
 		return err
+	}
+	if d.IsEmptyUntilUsed && len(slices.DeleteFunc(slices.Clone(names), datadir.IsMarker)) == 0 {
+		return nil
 	}
 	if !slices.ContainsFunc(names, d.isCommitFile) {
 		return fmt.Errorf("file %q is missing", d.CommitFileNames[0])
