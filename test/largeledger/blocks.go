@@ -99,6 +99,9 @@ func (g *generator) appendBatch(blocks *store.Store, firstBlockIndex int) error 
 		if err := blocks.Append(block, tip); err != nil {
 			return err
 		}
+		if _, err := blocks.UpdateIndex(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

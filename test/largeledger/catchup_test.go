@@ -3,14 +3,13 @@ package main
 import (
 	"context"
 	"flag"
-	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/must"
@@ -67,7 +66,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		_, err := member.Client.ReadInbox(ctx, client.InboxQuery{Before: client.InboxEnd, Limit: 1})
 		return err == nil
 	})
-	processStatus := must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", member.GetPID())))
-	peakKiB := must.Get(strconv.ParseFloat(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(processStatus)[1]), 64))
-	b.ReportMetric(peakKiB*1024/1e6, "peak-MB")
+	process := must.Get(procfs.NewProc(member.GetPID()))
+	b.ReportMetric(float64(must.Get(process.NewStatus()).VmHWM)/1e6, "peak-MB")
+	b.ReportMetric(must.Get(process.Stat()).CPUTime(), "s-processor")
 }
