@@ -92,22 +92,27 @@ func (c *checker) checkMissingCounts(p ledger.Parameters, missingCounts []int) {
 	}
 }
 
-// countParts splits an upload into the early and late parts whose sizes follow from the
-// configuration, the round and the member's index. After a failover, a group gets its early
-// part again. On a long path, each standby gets a header that requests its stripe.
-func (c *checker) countParts(configuration *ledger.Configuration, name string, traffic client.RoundTraffic) (earlyCount, lateCount int, isValid bool) {
+// computeUploadSize returns the bytes of a submission to groupCount groups. The sizes of its parts
+// follow from the configuration, the round and the member's index.
+func (c *checker) computeUploadSize(configuration *ledger.Configuration, name string, traffic client.RoundTraffic, groupCount int) int {
 	const overhead = node.FrameHeaderSize + protocol.SubmissionHeaderSize
 	member, _ := configuration.FindMemberByName(name)
 	round := submission.Round{LedgerID: c.tips[0].LedgerID, Configuration: configuration, Number: traffic.Round}
 	earlySize := overhead + submission.GetEarlySize(configuration.Parameters, submission.CountDecoys(round, member))
-	for lateCount := ledger.GroupCount; lateCount >= 0; lateCount-- {
-		rest := traffic.UploadBytes - lateCount*(overhead+submission.GetLateSize(configuration.Parameters))
-		earlyCount, requestSize := rest/earlySize, rest%earlySize
-		if requestSize%overhead == 0 && requestSize <= ledger.GroupCount*overhead && lateCount <= earlyCount && earlyCount <= lateCount+ledger.GroupCount {
-			return earlyCount, lateCount, true
+	lateSize := overhead + submission.GetLateSize(configuration.Parameters)
+	return groupCount*(earlySize+lateSize) + traffic.AbandonedPartCount*earlySize + traffic.StripeRequestCount*overhead
+}
+
+// isPossibleUpload reports whether traffic is that of any number of groups under any configuration.
+func (c *checker) isPossibleUpload(name string, traffic client.RoundTraffic) bool {
+	for _, tip := range c.tips {
+		for groupCount := range ledger.GroupCount + 1 {
+			if traffic.UploadBytes == c.computeUploadSize(tip.Configuration, name, traffic, groupCount) {
+				return max(traffic.AbandonedPartCount, traffic.StripeRequestCount) <= ledger.GroupCount
+			}
 		}
 	}
-	return 0, 0, false
+	return false
 }
 
 // checkTraffic requires that a member's upload follows from public state. A submission that
@@ -120,14 +125,12 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 	for _, event := range c.listHealthSamples() {
 		for _, traffic := range event.Health.Traffic {
 			key, configuration := memberRound{event.Node, traffic.Round}, configurations[traffic.Round]
-			isValid := slices.ContainsFunc(c.tips, func(tip ledger.Tip) bool {
-				_, _, isValid := c.countParts(tip.Configuration, event.Node, traffic)
-				return isValid
-			})
+			isValid := c.isPossibleUpload(event.Node, traffic)
 			if configuration != nil && traffic.IsAccepted {
-				earlyCount, lateCount, _ := c.countParts(configuration, event.Node, traffic)
-				isValid = lateCount == ledger.GroupCount && (earlyCount == lateCount || !c.hasNoFault(configuration, traffic.Round-1, traffic.Round))
-				if !isCompared[key] && earlyCount > lateCount {
+				hasFailover := traffic.AbandonedPartCount > 0
+				isValid = isValid && traffic.UploadBytes == c.computeUploadSize(configuration, event.Node, traffic, ledger.GroupCount) &&
+					(!hasFailover || !c.hasNoFault(configuration, traffic.Round-1, traffic.Round))
+				if !isCompared[key] && hasFailover {
 					c.FailoverRoundCount++
 				}
 				isCompared[key] = true

@@ -23,14 +23,27 @@ func (s *scenario) addHealth(health client.Health) {
 	s.addEvent(Event{Kind: KindTip, Node: author, Tip: s.getTip(3), Health: &health})
 }
 
+const frameOverhead = node.FrameHeaderSize + protocol.SubmissionHeaderSize
+
 // addUpload reports earlyCount early parts, lateCount late parts and extraSize bytes in round 2.
 func addUpload(earlyCount, lateCount, extraSize int, isAccepted bool) func(*scenario) {
-	const overhead, decoyCount = node.FrameHeaderSize + protocol.SubmissionHeaderSize, 40
+	return addTraffic(earlyCount, lateCount, client.RoundTraffic{UploadBytes: extraSize, IsAccepted: isAccepted})
+}
+
+func addTraffic(earlyCount, lateCount int, traffic client.RoundTraffic) func(*scenario) {
+	const decoyCount = 40
 	p := fixture.Genesis.Configuration.Parameters
-	size := earlyCount*(overhead+submission.GetEarlySize(p, decoyCount)) + lateCount*(overhead+submission.GetLateSize(p)) + extraSize
-	return func(s *scenario) {
-		s.addHealth(client.Health{Traffic: []client.RoundTraffic{{Round: 2, UploadBytes: size, IsAccepted: isAccepted}}})
-	}
+	traffic.Round = 2
+	traffic.UploadBytes += earlyCount*(frameOverhead+submission.GetEarlySize(p, decoyCount)) + lateCount*(frameOverhead+submission.GetLateSize(p))
+	return func(s *scenario) { s.addHealth(client.Health{Traffic: []client.RoundTraffic{traffic}}) }
+}
+
+func addFailover(earlyCount, abandonedCount int) func(*scenario) {
+	return addTraffic(earlyCount, 3, client.RoundTraffic{IsAccepted: true, AbandonedPartCount: abandonedCount})
+}
+
+func addStripeRequests(count int) func(*scenario) {
+	return addTraffic(3, 3, client.RoundTraffic{IsAccepted: true, UploadBytes: count * frameOverhead, StripeRequestCount: count})
 }
 
 func addStall(roundCount uint64, alarms ...client.Alarm) func(*scenario) {
@@ -75,17 +88,20 @@ func TestCheckPrivacyAndOutages(t *testing.T) {
 		expected Rule
 		mutate   func(*scenario)
 	}{
-		"scheduled upload":        {"", addUpload(3, 3, 0, true)},
-		"requests to standbys":    {"", addUpload(3, 3, 3*(node.FrameHeaderSize+protocol.SubmissionHeaderSize), true)},
-		"fourth request":          {RuleTraffic, addUpload(3, 3, 4*(node.FrameHeaderSize+protocol.SubmissionHeaderSize), true)},
-		"one more byte":           {RuleTraffic, addUpload(3, 3, 1, true)},
-		"smaller accepted upload": {RuleTraffic, addUpload(2, 2, 0, true)},
-		"unreachable group":       {"", addUpload(2, 2, 0, false)},
-		"partial share":           {RuleTraffic, addUpload(2, 2, 50, false)},
-		"fourth share":            {RuleTraffic, addUpload(4, 4, 0, false)},
-		"failover":                {"", addUpload(4, 3, 0, true)},
+		"scheduled upload":         {"", addUpload(3, 3, 0, true)},
+		"requests to standbys":     {"", addStripeRequests(3)},
+		"fourth request":           {RuleTraffic, addStripeRequests(4)},
+		"undeclared request":       {RuleTraffic, addUpload(3, 3, frameOverhead, true)},
+		"repetition to one worker": {RuleTraffic, addFailover(4, 0)},
+		"second repetition":        {RuleTraffic, addFailover(5, 1)},
+		"one more byte":            {RuleTraffic, addUpload(3, 3, 1, true)},
+		"smaller accepted upload":  {RuleTraffic, addUpload(2, 2, 0, true)},
+		"unreachable group":        {"", addUpload(2, 2, 0, false)},
+		"partial share":            {RuleTraffic, addUpload(2, 2, 50, false)},
+		"fourth share":             {RuleTraffic, addUpload(4, 4, 0, false)},
+		"failover":                 {"", addFailover(4, 1)},
 		"failover without a fault": {RuleTraffic, func(s *scenario) {
-			addUpload(4, 3, 0, true)(s)
+			addFailover(4, 1)(s)
 			s.events = append(s.events, Event{Kind: KindNoFault, EndTime: math.MaxInt64})
 		}},
 		"short stall":              {"", addStall(alarmRoundCount - 1)},
