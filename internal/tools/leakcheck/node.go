@@ -55,9 +55,10 @@ type nodeObserver struct {
 	NodeOptions
 	api           *client.Client
 	configuration *ledger.Configuration
-	clockOffset   time.Duration
-	groups        map[netip.AddrPort]uint8
-	ports         []uint16
+	// clockOffset includes the send lead, so that a round of the schedule starts with its late parts.
+	clockOffset time.Duration
+	groups      map[netip.AddrPort]uint8
+	ports       []uint16
 
 	schedule   Schedule
 	firstRound uint64
@@ -117,7 +118,7 @@ func (o *nodeObserver) readNodeState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	o.configuration, o.clockOffset = tip.Configuration, time.Duration(health.ClockOffsetSeconds*float64(time.Second))
+	o.configuration, o.clockOffset = tip.Configuration, time.Duration((health.ClockOffsetSeconds+health.SendLeadSeconds)*float64(time.Second))
 	for group := range uint8(ledger.GroupCount) {
 		for _, id := range o.configuration.ListServers(group) {
 			// The configuration is validated, and the node cannot dial an unresolvable name either.
