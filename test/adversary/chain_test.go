@@ -6,9 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
-	"errors"
 	mathrand "math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -173,14 +171,13 @@ func TestReplayedCiphertextsAndEntriesAreDropped(t *testing.T) {
 // A second attempt of a saved entry would identify its author as the restarted member.
 func TestFalsePastCannotMakeRestoredMemberResendSavedEntry(t *testing.T) {
 	runRoles(t, func(t *testing.T, c *coalition) {
-		target, backupDirectory := c.Members[c.target], t.TempDir()+"/backup"
-		entry := c.SubmitEntry(c.target)
-		c.Require(os.CopyFS(backupDirectory, os.DirFS(target.DataDirectory)))
+		target, entry := c.Members[c.target], c.SubmitEntry(c.target)
+		backup := target.Directory.Clone()
 		withholdFrames(true)(c)
 		const rewindRoundCount = 4
 		c.RunRounds(rewindRoundCount)
 		target.Stop()
-		c.Require(errors.Join(os.RemoveAll(target.DataDirectory), os.Rename(backupDirectory, target.DataDirectory)))
+		target.Directory = backup
 
 		falsifyTargetTime(-(rewindRoundCount + 2) * c.Configuration.Parameters.RoundDuration)(c)
 		// The network also blocks catch-up, so only the start-up barrier protects the member.

@@ -54,6 +54,18 @@ func reportStallToTarget(c *coalition) {
 	c.rewriteReports(func(report *protocol.Report) { report.Height = height })
 }
 
+func reportAllMembersDelayed(c *coalition) {
+	c.rewriteSent(func(frame *lockstep.Frame) bool {
+		if list := frame.AuditList; list != nil {
+			for member := range uint32(2 * memberCount) {
+				list.DelayedMembers = append(list.DelayedMembers, member)
+			}
+			c.forgeList(list, frame.To.Server, listItems(list))
+		}
+		return frame.AuditList != nil
+	})
+}
+
 func ignoreTarget(c *coalition) {
 	c.rewriteReceived(func(frame *lockstep.Frame) bool {
 		frame.IsDropped = frame.From.Member == c.target

@@ -331,15 +331,7 @@ func TestWithheldResultsRaiseAlarm(t *testing.T) {
 func TestOneGroupsListsCauseNoStride(t *testing.T) {
 	for groupCount, expectedShift := range map[int]uint8{1: 0, 2: 1} {
 		c := startCoalition(t, newGroupRole([]uint8{0, 1}[:groupCount]...))
-		c.rewriteSent(func(frame *lockstep.Frame) bool {
-			if list := frame.AuditList; list != nil {
-				for member := range uint32(2 * memberCount) {
-					list.DelayedMembers = append(list.DelayedMembers, member)
-				}
-				c.forgeList(list, frame.To.Server, listItems(list))
-			}
-			return frame.AuditList != nil
-		})
+		reportAllMembersDelayed(c)
 		c.RunRounds(2)
 		testutil.RequireEqual(t, fmt.Sprintf("stride shift if %d groups name all members", groupCount), c.ReadLatestBlock().Header.StrideShift, expectedShift)
 	}

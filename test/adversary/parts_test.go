@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -71,4 +72,32 @@ func TestFalseArrivalTimesExcludeNoMember(t *testing.T) {
 			t.Errorf("the target's send lead is %v, expected the false reports to raise it to at least 300ms", lead)
 		}
 	}, eachGroup[0])
+}
+
+// Workers that have lost a configuration change close each connection at its early part. A
+// distant member at a stride has the most time to dial again before the late part is due.
+func TestRefusedEarlyPartIsRepeatedOnlyWithTheLatePart(t *testing.T) {
+	t.Parallel()
+	c := startCoalition(t, twoGroups)
+	isRefused, earlyCounts := false, map[[2]uint64]int{} // by round and group
+	c.FilterSent(func(f *lockstep.Frame) {
+		switch id, _, _ := f.GetSubmission(); {
+		case f.From.Member != c.target:
+		case f.Kind == protocol.KindLatePart:
+			f.IsDropped = true
+			c.Schedule(c.GetTime().Add(100*time.Millisecond), f.Send)
+		case f.Kind == protocol.KindEarlyPart && isRefused:
+			earlyCounts[[2]uint64{id.Round, uint64(f.To.Server.Group)}]++
+			f.Body = slices.Repeat(f.Body, 2)
+		}
+	})
+	c.Members[c.target].Stop()
+	c.StartMember(c.target)
+	c.RunRounds(5)
+	reportAllMembersDelayed(c)
+	c.RunRounds(6)
+	isRefused = true
+	c.RunRounds(6)
+	testutil.RequireEqual(t, "stride shift", c.ReadLatestBlock().Header.StrideShift, 1)
+	testutil.RequireEqual(t, "most early parts for one round and group", slices.Max(slices.Collect(maps.Values(earlyCounts))), 2)
 }

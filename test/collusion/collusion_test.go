@@ -3,8 +3,6 @@
 package collusion
 
 import (
-	"errors"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -116,11 +114,10 @@ func TestStaleServerCausesNoAttemptOfSavedEntry(t *testing.T) {
 		return visibleHeight >= staleHeight+5
 	})
 	entry, backupTime := c.SubmitEntry(suspect), c.GetTime()
-	dataDirectory, backupDirectory := c.Members[suspect].DataDirectory, t.TempDir()+"/backup"
-	c.Require(os.CopyFS(backupDirectory, os.DirFS(dataDirectory)))
+	backup := c.Members[suspect].Directory.Clone()
 	c.RunUntil(10, "the entry is saved", func() bool { return c.GetStatus(entry).State == writer.StateSaved })
 	c.Members[suspect].Stop()
-	c.Require(errors.Join(os.RemoveAll(dataDirectory), os.Rename(backupDirectory, dataDirectory)))
+	c.Members[suspect].Directory = backup
 
 	rewind = c.GetTime().Sub(backupTime) + 2*c.Configuration.Parameters.RoundDuration
 	c.StartMember(suspect)

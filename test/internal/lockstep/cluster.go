@@ -1,5 +1,5 @@
 // Package lockstep runs production servers and members on the test's goroutine, with
-// in-memory connections and real files, and lets the test filter their frames.
+// in-memory connections and files, and lets the test filter their frames.
 //
 // The nodes share a clock that advances only while no frame is in flight. A round
 // therefore misses a deadline only if a filter causes it, however busy the machine
@@ -10,10 +10,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
-	"errors"
-	"fmt"
 	"log/slog"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
@@ -28,6 +25,7 @@ import (
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/replica"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
@@ -78,6 +76,7 @@ type Server struct {
 	// Log holds the JSON log records of all levels.
 	Log       bytes.Buffer
 	host      *host
+	directory vfs.FS
 	stop      func()
 	isStopped bool
 }
@@ -85,7 +84,8 @@ type Server struct {
 // Member is a member of the cluster.
 type Member struct {
 	*member.Member
-	DataDirectory string
+	// Directory is the data directory of the next start.
+	Directory *memfs.FS
 	// Stop closes the member's connections and files. It is idempotent.
 	Stop      func()
 	isStopped bool
@@ -115,7 +115,11 @@ func Start(t *testing.T, options Options) *Cluster {
 	for _, files := range c.layout.Servers {
 		keyring, err := c.layout.DeriveServerKeyring(files.ID)
 		c.Require(err)
-		c.startServer(files, keyring)
+		var directory vfs.FS = memfs.New(0)
+		if options.WrapServerDirectory != nil {
+			directory = options.WrapServerDirectory(directory)
+		}
+		c.startServer(files, keyring, directory)
 	}
 	c.Members = make([]*Member, options.MemberCount)
 	for index := range c.Members {
@@ -138,17 +142,14 @@ func (c *Cluster) Require(err error) {
 // ListServers returns the IDs of all servers.
 func (c *Cluster) ListServers() []ledger.ServerID { return c.Configuration.ListReplicas() }
 
-func (c *Cluster) startServer(files *devnet.Server, keyring *config.Keyring) {
-	var directory vfs.FS
-	directory, err := vfs.OpenDirectory(files.DataDirectory)
-	c.Require(err)
-	if c.options.WrapServerDirectory != nil {
-		directory = c.options.WrapServerDirectory(directory)
-	}
+func (c *Cluster) startServer(files *devnet.Server, keyring *config.Keyring, directory vfs.FS) {
 	storage, err := replica.OpenStorage(directory, c.Genesis)
 	c.Require(err)
+	if c.Servers[files.ID] == nil {
+		c.Require(storage.Initialize())
+	}
 	h := &host{cluster: c, self: NewServerPeer(files.ID)}
-	s := &Server{Key: keyring.SigningKeys[0], host: h}
+	s := &Server{Key: keyring.SigningKeys[0], host: h, directory: directory}
 	s.Options = server.Options{
 		Genesis: c.Genesis, Keyring: keyring, Storage: storage, Host: h, Random: rand.Reader,
 		Logger: slog.New(slog.NewJSONHandler(&s.Log, &slog.HandlerOptions{Level: slog.LevelDebug})),
@@ -159,7 +160,7 @@ func (c *Cluster) startServer(files *devnet.Server, keyring *config.Keyring) {
 		s.isStopped = true
 		h.Close()
 		s.Close()
-		c.Require(errors.Join(storage.Close(), directory.Close()))
+		c.Require(storage.Close())
 	})
 	c.t.Cleanup(s.stop)
 	c.Servers[files.ID] = s
@@ -171,20 +172,21 @@ func (c *Cluster) RestartGroup(group uint8) {
 	for _, files := range c.layout.Servers {
 		if s := c.Servers[files.ID]; files.ID.Group == group {
 			s.stop()
-			c.startServer(files, s.Options.Keyring)
+			c.startServer(files, s.Options.Keyring, s.directory)
 		}
 	}
 }
 
 // StartMember starts a stopped member on its data directory.
 func (c *Cluster) StartMember(index int) {
-	m := &Member{DataDirectory: filepath.Join(c.layout.Directory, fmt.Sprint("member-", index))}
+	m := &Member{Directory: memfs.New(0)}
+	if previous := c.Members[index]; previous != nil {
+		m.Directory = previous.Directory
+	}
 	keyring, err := c.layout.DeriveMemberKeyring(index)
 	c.Require(err)
-	directory, err := vfs.OpenDirectory(m.DataDirectory)
-	c.Require(err)
 	h := &host{cluster: c, self: Peer{Member: index}}
-	options := member.Options{Genesis: c.Genesis, Keyring: keyring, Directory: directory, Host: h, Random: rand.Reader, Logger: slog.New(slog.DiscardHandler)}
+	options := member.Options{Genesis: c.Genesis, Keyring: keyring, Directory: m.Directory, Host: h, Random: rand.Reader, Logger: slog.New(slog.DiscardHandler)}
 	if c.options.WrapMemberHost != nil {
 		options.Host = c.options.WrapMemberHost(c.Genesis, index, h)
 	}
@@ -196,7 +198,7 @@ func (c *Cluster) StartMember(index int) {
 	m.Stop = sync.OnceFunc(func() {
 		m.isStopped = true
 		h.Close()
-		c.Require(errors.Join(m.Close(), directory.Close()))
+		c.Require(m.Close())
 	})
 	c.t.Cleanup(m.Stop)
 	c.Members[index] = m
