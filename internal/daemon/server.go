@@ -82,6 +82,7 @@ func RunServer(ctx context.Context, settings *config.ServerSettings) (err error)
 
 func serve(ctx context.Context, settings *config.ServerSettings, options server.Options) error {
 	transport.ReserveProcessors()
+	options.GetBusyDuration = transport.GetBusyDuration
 	host := transport.NewHost()
 	defer host.Close()
 	stripeRequests := make(chan struct{}, 1)

@@ -6,6 +6,10 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// MaxBacklogRounds is the number of rounds for which a member waits for a worker that still
+// sends reports to read its submission.
+const MaxBacklogRounds = 6
+
 // GetOpenRound returns the round whose start is nearest to now. Aggregators and
 // replicas accept no message for a later round.
 func GetOpenRound(configuration *ledger.Configuration, now time.Time) uint64 {

@@ -47,6 +47,8 @@ type Options struct {
 	Random             io.Reader
 	Logger             *slog.Logger
 	worker.LinkOptions
+	// GetBusyDuration, if not nil, returns the total time per core that work for members has taken.
+	GetBusyDuration func() time.Duration
 }
 
 // Status is a snapshot of a server.
@@ -116,6 +118,7 @@ type Server struct {
 	links      []*link
 	// loopback holds the messages that the server has sent to itself.
 	loopback []*protocol.Message
+	busy     busyMeter
 	// isServing becomes true when the server first takes part in rounds, and stays true
 	// through pauses, so that members' traffic continues. isReady is Status.IsReady.
 	isServing, isReady bool
@@ -138,7 +141,7 @@ func New(options Options) (*Server, error) {
 	s.detector = liveness.NewDetector(options.Host, s.clock, incarnation)
 	s.worker = worker.New(worker.Options{
 		Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send,
-		GetAggregator: s.detector.GetAggregator, LinkOptions: options.LinkOptions,
+		GetAggregator: s.detector.GetAggregator, IsSaturated: s.isSaturated, LinkOptions: options.LinkOptions,
 	})
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: s.recorder.Logger, Keys: options.Keyring.SigningKeys,
@@ -182,7 +185,7 @@ func (s *Server) startReplica() {
 	s.replica = replica.New(replica.Options{
 		Storage: s.options.Storage, Repairer: s.repairer, FindGroupKey: s.options.Keyring.FindGroupKey,
 		Host: s.options.Host, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder,
-		IsReady: s.detector.IsOrdering,
+		IsReady: s.detector.IsOrdering, GetEchoTime: s.detector.GetEchoTime, IsCongested: s.detector.IsCongested,
 	}, s.identity)
 }
 

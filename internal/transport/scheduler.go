@@ -16,9 +16,9 @@ const maxOvertakeCount = 32
 // The Go scheduler has no priorities: with thousands of members runnable, heartbeats and votes
 // would wait for all of them. A nil scheduler has no limit.
 type scheduler struct {
-	mutex     sync.Mutex
-	freeCount int
-	queues    [node.PriorityCount]struct {
+	mutex                sync.Mutex
+	slotCount, freeCount int
+	queues               [node.PriorityCount]struct {
 		waiters       []chan struct{}
 		overtakeCount int
 	}
@@ -104,5 +104,14 @@ const reservedProcessorCount = 2
 var ReserveProcessors = sync.OnceFunc(func() {
 	coreCount := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(coreCount + reservedProcessorCount)
-	sharedScheduler.Store(&scheduler{freeCount: coreCount})
+	sharedScheduler.Store(&scheduler{slotCount: coreCount, freeCount: coreCount})
 })
+
+// GetBusyDuration returns the total time per core that work for untrusted peers has taken.
+// It must follow ReserveProcessors.
+func GetBusyDuration() time.Duration {
+	s := sharedScheduler.Load()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.busyDuration / time.Duration(s.slotCount)
+}

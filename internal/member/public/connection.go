@@ -53,6 +53,8 @@ type connection struct {
 	holdDuration time.Duration
 	// graceEnd is the end of the time after a failover to this worker, in which its reports may be later.
 	graceEnd time.Duration
+	// backlogDeadline is 0 unless the latest report shows a backlog. Then it is when the next one is overdue.
+	backlogDeadline time.Duration
 	// isAccepted is true once any group has reported the acceptance of sentRound.
 	isAccepted bool
 	// backlogCount is the number of consecutive late parts on a lossy path that have left behind unacknowledged bytes.
@@ -228,6 +230,7 @@ func (c *connection) applyReport(report protocol.Report) error {
 	l.latePartsDurations[c.group] = report.LatePartsDuration
 	l.stall.recordHeight(c.group, report.Height)
 	l.history.recordArrival(c, report)
+	c.recordUnreadParts(report)
 	if report.Round != 0 || report.SubmissionRound == c.sentRound {
 		c.unansweredCount, c.answerTime = 0, l.host.Now()
 		c.holdDuration = time.Duration(report.SendTime - report.ArrivalTime)

@@ -35,8 +35,8 @@ type sender struct {
 	checkedRound uint64
 	// earlyRound is the next used round, or 0 once its early parts are prepared.
 	earlyRound uint64
-	// skippedRound is the latest used round that the member has left out during a stall.
-	skippedRound uint64
+	// skippedRounds are the latest used rounds that the member has left out during a stall.
+	skippedRounds [maxSkippedCount]uint64
 	// shares is nil between a submission and the preparation of the next one.
 	shares *roundShares
 	// targetLead is what lead moves toward.
@@ -96,7 +96,8 @@ func (n *Node) Tick() (delay time.Duration, err error) {
 // far higher, and no share of its configuration can be used any more.
 func (n *Node) renumberRounds(epoch uint64) {
 	n.sender.lastRound, n.sender.takenRound, n.sender.epoch = 0, 0, epoch
-	n.sender.earlyRound, n.sender.skippedRound = 0, 0
+	n.sender.earlyRound = 0
+	clear(n.sender.skippedRounds[:])
 	n.options.Mailbox.ReopenRounds()
 }
 

@@ -114,7 +114,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 		}
 		c.recordBacklog(path)
 		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, now)
-		c.answerDeadline = c.waitTime + c.getAnswerTimeout(configuration.Parameters, lead, now)
+		c.answerDeadline = max(c.waitTime+c.getAnswerTimeout(configuration.Parameters, lead, now), c.backlogDeadline)
 	}
 	for group, w := range sent.workers {
 		if early := r.earlyConnections[group]; early != nil && (w == nil || w.connection != early) {

@@ -79,7 +79,7 @@ var ciphertextPool = sync.Pool{New: func() any { return new(mailbox.Ciphertexts)
 func (n *Node) finishShares(state *chainState) (err error) {
 	r, configuration := n.sender.shares, state.tip.Configuration
 	r.header.Height = state.tip.Height
-	r.followsSkippedRound = n.sender.skippedRound != 0 && n.sender.skippedRound+1 == r.header.Round
+	r.followsSkippedRound = n.sender.isSkipped(r.header.Round - 1)
 	if r.prepared == nil {
 		r.lateParts = newZeroParts(shares.GetLateSize(configuration.Parameters))
 		return nil

@@ -17,6 +17,10 @@ func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEs
 	const positionCount, earlyToLateRatio = 1000, 4
 	duration, position := parameters.RoundDuration, time.Duration(seed>>32%positionCount)
 	interval := time.Duration(stride) * duration
+	if stride > 1 && !path.isLong {
+		// The workers may have half of the capacity that they need, whatever they have declared.
+		latePartsDuration = interval
+	}
 	lateSpread := min(max(latePartsDuration, 0), interval/5, duration/3) * 9 / 8
 	if path.isLong {
 		// An early part takes several round trips, and would delay its late part. Directly behind the

@@ -2,6 +2,7 @@ package public
 
 import (
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	shares "meridian.example/meridian/internal/protocol/submission"
@@ -17,34 +18,82 @@ type stallDetector struct {
 	heights [ledger.GroupCount]uint64
 	// submissionCount is the number of submissions to all groups since a height last changed.
 	submissionCount uint64
+	// isOverloaded is true if the member has since skipped a round because of a backlog.
+	isOverloaded bool
 }
 
 func (d *stallDetector) recordHeight(group uint8, height uint64) {
 	if height != d.heights[group] {
-		d.heights[group], d.submissionCount = height, 0
+		d.heights[group], d.submissionCount, d.isOverloaded = height, 0, false
 	}
+}
+
+// maxSkippedCount is the number of consecutive rounds of which a member remembers whether it skips them.
+const maxSkippedCount = 4
+
+func (s *sender) skipRound(round uint64) { s.skippedRounds[round%maxSkippedCount] = round }
+
+func (s *sender) isSkipped(round uint64) bool {
+	return round != 0 && s.skippedRounds[round%maxSkippedCount] == round
+}
+
+// restoreSkippedRound uses the next round after all, if a block has ended the stall in time.
+func (n *Node) restoreSkippedRound(state *chainState) {
+	s := n.sender
+	if next := s.checkedRound + 1; s.shares == nil && s.isSkipped(next) && n.links.getStall().submissionCount == 0 {
+		s.skippedRounds[next%maxSkippedCount] = 0
+		n.announceRound(n.scheduleEarlyParts(state, s.checkedRound))
+	}
+}
+
+// recordUnreadParts gives a worker that runs, but is behind, more time for its answer.
+func (c *connection) recordUnreadParts(report protocol.Report) {
+	l, configuration := c.links, c.links.pool.identity.configuration
+	roundDuration, overdueRound := configuration.Parameters.RoundDuration, protocol.GetOverdueRound(configuration, time.Unix(0, report.SendTime))
+	hasBacklog := slices.ContainsFunc(l.history.listLatest(protocol.MaxBacklogRounds), func(sent submission) bool {
+		isJustRead := sent.Round == report.SubmissionRound && time.Duration(report.SendTime-report.ArrivalTime) < roundDuration/4
+		return sent.workers[c.group] == c.worker && sent.Round <= overdueRound && (sent.Round > report.SubmissionRound || isJustRead)
+	})
+	c.backlogDeadline = 0
+	if hasBacklog {
+		c.backlogDeadline = min(l.host.Now()+roundDuration*3/2, c.waitTime+protocol.MaxBacklogRounds*roundDuration)
+		c.answerDeadline = max(c.answerDeadline, c.backlogDeadline)
+	}
+}
+
+func (l *links) getStall() stallDetector {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.stall
 }
 
 // shouldSkipRound reports whether the member leaves out round, whose early parts are due. Overload
 // can prevent the very block that would set a stride. During a stall members therefore use only
-// even rounds, and add no parts behind those that the links have not carried.
-func (l *links) shouldSkipRound(round uint64, configuration *ledger.Configuration) bool {
+// even rounds, and add no parts behind those that two groups have yet to read.
+func (l *links) shouldSkipRound(round uint64, parameters ledger.Parameters) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	parameters, isOdd := configuration.Parameters, round%2 == 1
-	if l.stall.submissionCount < minStallCount {
+	if l.stall.submissionCount == 0 {
 		return false
 	}
-	if isOdd && l.stall.submissionCount > protocol.GetAttemptWindow(parameters.RoundDuration) {
+	backlogCount := 0
+	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
+		if w != nil && l.hasBacklog(w.connection, parameters) {
+			backlogCount++
+		}
+	}
+	l.stall.isOverloaded = l.stall.isOverloaded || backlogCount > 1
+	return backlogCount > 1 || round%2 == 1 && l.stall.submissionCount > protocol.GetAttemptWindow(parameters.RoundDuration)
+}
+
+func (l *links) hasBacklog(c *connection, parameters ledger.Parameters) bool {
+	switch now := l.host.Now(); {
+	case now < c.backlogDeadline:
 		return true
+	case now-c.sendTime > parameters.RoundDuration/2:
+		return c.getSendState().PendingBytes > maxDelayedBytes
+	default:
+		// The latest late part may still be in flight.
+		return l.stall.submissionCount > minStallCount && c.getSendState().PendingBytes > uint64(2*shares.GetLateSize(parameters))
 	}
-	// On a long path, the previous late part is still in flight.
-	maxPendingBytes := 2 * shares.GetLateSize(parameters)
-	if !isOdd {
-		maxPendingBytes += shares.GetEarlySize(parameters, shares.GetMaxDecoyCount(configuration))
-	}
-	active := l.pool.selectActiveWorkers(l.host.Now())
-	return slices.ContainsFunc(active[:], func(w *workerRecord) bool {
-		return w != nil && w.connection.getSendState().PendingBytes > uint64(maxPendingBytes)
-	})
 }

@@ -16,6 +16,7 @@ func (n *Node) advanceSubmission(state *chainState) (wakeTime time.Duration, err
 	s, host, configuration := n.sender, n.options.Host, state.tip.Configuration
 	now, prepareLead := n.clock.Now(), getPrepareLead(configuration)
 	s.hasSubmitted = false
+	n.restoreSkippedRound(state)
 	switch round := configuration.RoundAt(now.Add(s.getLead() + prepareLead)); {
 	case s.sendTime != 0:
 	case round != s.checkedRound:
@@ -75,17 +76,22 @@ func (n *Node) announceRound(round uint64) {
 }
 
 func (n *Node) isRoundUsed(state *chainState, round uint64) bool {
-	return n.links.headers.getHeaders(state).isRoundUsed(round) && (round > n.sender.skippedRound || round+1 < n.sender.skippedRound)
+	return n.links.headers.getHeaders(state).isRoundUsed(round) && !n.sender.isSkipped(round)
 }
 
-// scheduleEarlyParts selects the first used round after round, and the instants of its parts.
-func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
+// scheduleEarlyParts returns the first used round after round, and selects the instants of its parts.
+func (n *Node) scheduleEarlyParts(state *chainState, round uint64) uint64 {
 	s, configuration, next := n.sender, state.tip.Configuration, round+1
 	for !n.isRoundUsed(state, next) {
 		next++
 	}
 	if s.shares != nil && s.shares.header.Round == next {
-		return
+		return next
+	}
+	if next%2 == 1 && n.links.getStall().isOverloaded {
+		// The early parts of the even round need the time of both.
+		s.skipRound(next)
+		next++
 	}
 	if s.earlyRound != next {
 		parameters := configuration.Parameters
@@ -94,6 +100,7 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())
 	}
 	s.earlyRound = next
+	return next
 }
 
 func (n *Node) prepareEarlyParts(state *chainState) error {
@@ -105,10 +112,9 @@ func (n *Node) prepareEarlyParts(state *chainState) error {
 	if !canSubmit || !n.isRoundUsed(state, round) {
 		return nil
 	}
-	if n.links.shouldSkipRound(round, configuration) {
-		s.skippedRound = round
+	if n.links.shouldSkipRound(round, configuration.Parameters) {
+		s.skipRound(round)
 		if round%2 == 1 {
-			// The early parts of the even round need the time of both.
 			n.scheduleEarlyParts(state, round-1)
 		}
 		n.announceRound(n.links.headers.getHeaders(state).findUsedRound(round))
@@ -135,13 +141,13 @@ func (l *links) beginRound(self *identity) (canSubmit, canSendShares bool) {
 func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error {
 	s, configuration := n.sender, state.tip.Configuration
 	canSubmit, canSendShares := n.links.beginRound(state.identity)
-	n.scheduleEarlyParts(state, round)
+	nextRound := n.scheduleEarlyParts(state, round)
 	switch {
 	case !canSubmit:
 		n.announceRound(0)
 		return nil
 	case !n.isRoundUsed(state, round):
-		n.announceRound(s.earlyRound)
+		n.announceRound(nextRound)
 		return nil
 	case round == 0 || now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline:
 		return nil

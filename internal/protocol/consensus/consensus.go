@@ -37,6 +37,8 @@ type Options struct {
 	IsValid func(data []byte) bool
 	// IsSuspected is the failure detector. It affects only latency.
 	IsSuspected func(ledger.ServerID) bool
+	// IsCongested, if not nil, reports whether messages are slow. Steps then get the longest timeout.
+	IsCongested func() bool
 	// BaseTimeout is the timeout of each step of view 0. It must be positive.
 	BaseTimeout time.Duration
 }

@@ -147,6 +147,9 @@ func (i *Instance) voteTimeout() {
 
 // getStepTimeout returns BaseTimeout plus half of it per view, up to the cap.
 func (i *Instance) getStepTimeout() time.Duration {
+	if i.options.IsCongested != nil && i.options.IsCongested() {
+		return maxTimeoutFactor * i.options.BaseTimeout
+	}
 	return i.options.BaseTimeout * min(2+time.Duration(i.state.View), 2*maxTimeoutFactor) / 2
 }
 

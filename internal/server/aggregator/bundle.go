@@ -77,6 +77,10 @@ func (a *Aggregator) exchangeBundles(r *round) {
 	} else if !isMember {
 		return
 	}
+	r.isDropped = r.isDropped || r.bundles[a.Self] == nil && a.hasCongestedRound(committee)
+	if r.isDropped {
+		return
+	}
 	r.committee = committee
 	if r.bundles[a.Self] == nil {
 		lists := slices.SortedFunc(maps.Values(r.lists), func(a, b protocol.AuditList) int { return cmp.Compare(a.Worker, b.Worker) })
@@ -94,6 +98,18 @@ func (a *Aggregator) exchangeBundles(r *round) {
 	if !slices.Contains(bundles[:], nil) {
 		a.sendVerdicts(r, bundles)
 	}
+}
+
+// hasCongestedRound reports whether committee still exchanges a round's tables over congested
+// links. With those of a second round in the same queues, both would expire.
+func (a *Aggregator) hasCongestedRound(committee protocol.Committee) bool {
+	for _, r := range a.rounds {
+		hasLostHolder := slices.ContainsFunc(r.holders, func(worker ledger.ServerID) bool { return !a.IsReady(worker) })
+		if r.audit != nil && r.failure == "" && !r.isEndorsed && r.committee == committee && !hasLostHolder {
+			return a.IsCongested != nil && a.IsCongested()
+		}
+	}
+	return false
 }
 
 // canKeepFirstCommittee reports whether the first committee of r can still end its audit. Its

@@ -46,8 +46,9 @@ type peer struct {
 	startTime time.Duration
 	// liveUntil moves only when the echo advances, which shows that the link
 	// works in both directions, whatever its round-trip time.
-	liveUntil time.Duration
-	bounds    clock.Bounds
+	liveUntil      time.Duration
+	bounds         clock.Bounds
+	congestedUntil time.Duration
 }
 
 // NewDetector returns a detector that has heard from nobody. incarnation must be
@@ -94,8 +95,9 @@ func (d *Detector) HandleHeartbeat(sender ledger.PublicKey, heartbeat *protocol.
 		d.peers[sender] = p
 	}
 	now := d.source.Now()
+	p.recordDelay(heartbeat, now)
 	if heartbeat.Echo.Incarnation == d.incarnation && heartbeat.Echo != p.latest.Echo {
-		p.liveUntil = now + FailureTimeout
+		p.liveUntil = now + d.getFailureTimeout(p)
 		p.bounds = clock.NewBounds(heartbeat.LedgerTime, now).Narrow(heartbeat.LedgerTime-int64(heartbeat.EchoDelay), heartbeat.Echo.Time)
 	}
 	if heartbeat.Sent.Incarnation != p.latest.Sent.Incarnation {
@@ -114,8 +116,7 @@ func (d *Detector) GetStartTime(key ledger.PublicKey) time.Duration {
 }
 
 func (d *Detector) findLivePeer(id ledger.ServerID) *peer {
-	server, _ := d.identity.Configuration.GetServer(id)
-	if p := d.peers[server.PublicKey]; p != nil && d.source.Now() < p.liveUntil {
+	if p := d.findPeer(id); p != nil && d.source.Now() < p.liveUntil {
 		return p
 	}
 	return nil

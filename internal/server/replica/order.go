@@ -31,6 +31,7 @@ type height struct {
 	unverifiedShares     map[ledger.ServerID][]byte
 	unverifiedSignatures map[ledger.ServerID]ledger.Signature
 	nextResendTime       time.Duration
+	sendTimes            map[repeatKey]time.Duration
 }
 
 func (r *Replica) newConsensusOptions() consensus.Options {
@@ -43,6 +44,7 @@ func (r *Replica) newConsensusOptions() consensus.Options {
 		Key:              r.identity.Key,
 		PreviousProposer: r.history.proposer,
 		BaseTimeout:      baseTimeout,
+		IsCongested:      r.IsCongested,
 		IsSuspected:      func(id ledger.ServerID) bool { return id != r.identity.Self && !r.IsReady(id) },
 		IsValid: func(data []byte) bool {
 			_, err := verifyProposal(tip, data)
@@ -55,6 +57,7 @@ func (r *Replica) startHeight() {
 	h := &height{
 		instance:             consensus.NewInstance(r.newConsensusOptions(), r.Storage.state.Consensus, r.Host.Now()),
 		signatures:           map[ledger.ServerID]ledger.Signature{},
+		sendTimes:            map[repeatKey]time.Duration{},
 		unverifiedShares:     map[ledger.ServerID][]byte{},
 		unverifiedSignatures: map[ledger.ServerID]ledger.Signature{},
 	}
@@ -100,12 +103,11 @@ func (r *Replica) applyConsensusOutput(h *height) bool {
 		return true
 	}
 	for _, e := range output.Messages {
-		message := &protocol.Message{Height: &protocol.HeightMessage{Height: r.tip.Height + 1, Consensus: e.Message}}
-		if e.To == nil {
-			r.broadcast(message)
-		} else {
-			r.send(message, *e.To)
+		recipients := r.tip.Configuration.ListReplicas()
+		if e.To != nil {
+			recipients = []ledger.ServerID{*e.To}
 		}
+		r.sendHeightMessage(h, &protocol.HeightMessage{Consensus: e.Message}, e.To != nil || e.Message.IsResend, recipients)
 	}
 	if output.Decision != nil {
 		h.decision = output.Decision

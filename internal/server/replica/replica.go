@@ -39,6 +39,9 @@ type Options struct {
 	FindGroupKey func(publicKey envelope.PublicKey) *envelope.SecretKey
 	// IsReady reports whether a replica is expected to take part in ordering.
 	IsReady func(replica ledger.ServerID) bool
+	// GetEchoTime and IsCongested are the methods of liveness.Detector.
+	GetEchoTime func(replica ledger.ServerID) time.Duration
+	IsCongested func() bool
 }
 
 // Replica is the ordering state of one server. It is not safe for concurrent use.

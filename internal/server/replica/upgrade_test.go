@@ -68,6 +68,7 @@ func openVersion1Cluster(t *testing.T, files map[string][]byte, stage string) *c
 			Recorder:     telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
 			FindGroupKey: func(envelope.PublicKey) *envelope.SecretKey { return keys.GroupKeys[id.Group] },
 			IsReady:      func(ledger.ServerID) bool { return true },
+			GetEchoTime:  func(ledger.ServerID) time.Duration { return c.host.Now() },
 		}, &protocol.Identity{LedgerID: genesis.LedgerID(), Configuration: genesis.Configuration, Self: id, Key: keys.GetServerKey(id)})
 	}
 	return c

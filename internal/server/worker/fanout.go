@@ -31,6 +31,8 @@ type fanout struct {
 	stripes stripeQueue
 	// reportedRound is the highest round whose outcome members have been sent.
 	reportedRound uint64
+	// notifiedRound is the argument of the latest notifyMissingMembers.
+	notifiedRound uint64
 	// lateAudits finished after their round's report and before the next one.
 	lateAudits []lateAudit
 }
@@ -90,10 +92,32 @@ func (w *Worker) releaseFrames(now time.Time) {
 		w.options.Recorder.RecordStage(telemetry.StageRelease, w.identity.Configuration, block.round)
 		f.queue = slices.Delete(f.queue, 0, 1)
 	}
-	if round := protocol.GetOverdueRound(w.identity.Configuration, now); round > f.reportedRound {
+	round := protocol.GetOverdueRound(w.identity.Configuration, now)
+	if round != f.notifiedRound {
+		f.notifiedRound = round
+		w.notifyMissingMembers(round)
+	}
+	if round > f.reportedRound {
 		w.sendSummaries(&certifiedBlock{round: round, height: w.height})
 	}
 	w.sendEarlyContents(now)
+}
+
+// notifyMissingMembers sends a report without an outcome to each recent member whose late part
+// is overdue at the report deadline of round. If that part waits at an overloaded link or
+// processor, the member would otherwise take the worker for dead and load another one too.
+func (w *Worker) notifyMissingMembers(round uint64) {
+	usedRound := round
+	for !w.IsRoundUsed(usedRound) {
+		usedRound--
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, s := range w.sessions {
+		if w.submitters[s.member] == s && s.arrivalRound < usedRound && round <= s.arrivalRound+protocol.MaxBacklogRounds {
+			s.sendSummary(s.newReport(w.height), new(certifiedBlock), classRegular)
+		}
+	}
 }
 
 // sendSummaries sends the summary frames of block, and queues the stripes that have not

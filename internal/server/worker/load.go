@@ -35,7 +35,8 @@ func (s *Session) recordDelay(header protocol.SubmissionHeader) {
 // stride that is all members, if the server has needed over a round duration for their round.
 func (w *Worker) listDelayedMembers(number uint64) (members []uint32) {
 	limits, _ := w.schedule.GetLimits(number)
-	isSaturated := w.fanout.stripes.takeLongestWait() > w.identity.Configuration.Parameters.RoundDuration && limits.StrideShift > 0
+	isSaturated := w.options.IsSaturated != nil && w.options.IsSaturated()
+	isSaturated = (w.fanout.stripes.takeLongestWait() > w.identity.Configuration.Parameters.RoundDuration || isSaturated) && limits.StrideShift > 0
 	return w.listRecentMembers(number, func(s *Session) bool { return isSaturated || s.delayCount >= minDelayCount })
 }
 

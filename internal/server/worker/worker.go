@@ -41,6 +41,8 @@ type Options struct {
 	Send     protocol.SendFunc
 	// GetAggregator returns the current aggregator of a group.
 	GetAggregator func(group uint8) (ledger.ServerID, bool)
+	// IsSaturated, if not nil, reports whether the server could not have carried twice its load since the previous call.
+	IsSaturated func() bool
 	LinkOptions
 }
 
