@@ -47,6 +47,13 @@ type machine struct {
 	// isRetired is true once the node is to leave the configuration.
 	isRetired bool
 
+	// The resources and the path matter only if network.hasPackets is set. The processor serves received bytes.
+	egress, ingress, processor resource
+	pathDelay                  time.Duration
+	lossProbability            float64
+	// declaredRate is the bytes per second at which a server sends stripes, or 0 for no pacing.
+	declaredRate float64
+
 	wallOffset time.Duration
 	// The node reads no frame before readTime.
 	readTime time.Duration
@@ -79,6 +86,9 @@ func (s *simulation) addMachine(role Role, name string, key ed25519.PrivateKey) 
 func (s *simulation) addServer(role Role, group uint8, identity ledger.Server) *machine {
 	m := s.addMachine(role, identity.Name, s.fixture.GetSigningKey(identity.PublicKey))
 	m.address, m.group = identity.Address, group
+	if m.index%2 == 0 {
+		m.declaredRate = fanoutRate
+	}
 	if role == RoleReplica {
 		m.keyring.GroupKeys, m.hasLostVotes = s.operator.groupKeys[group], true
 	}

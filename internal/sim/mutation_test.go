@@ -135,6 +135,15 @@ var otherMutations = []mutation{
 		"internal/protocol/consensus/recovery.go", "\treturn state, true\n",
 		"if l := state.Lock; l != nil { state.Decision = &Decision{Value: l.Value, View: l.View, Precommits: l.Prevotes} }; return state, true\n",
 	)),
+	newMutation("replica repeats values that are in transit", PropertyRecovery, testutil.ReplaceSource(
+		"internal/server/replica/repeat.go", "isRepeat &&", "false &&",
+	)).withScenario("TestLoadScenarios/slow_links_of_a_small_roster_decide"),
+	newMutation("worker is silent while it has a backlog", PropertyRecovery, testutil.ReplaceSource(
+		"internal/server/worker/fanout.go", "w.notifyMissingMembers(round)", "",
+	)).withScenario("TestLoadScenarios/stall_moves_no_members"),
+	newMutation("member skips no round", PropertyRecovery, testutil.ReplaceSource(
+		"internal/member/public/stall.go", "l.stall.submissionCount == 0", "true",
+	)).withScenario("TestLoadScenarios/slow_processors_use_even_rounds"),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
 		"internal/member/public/submit.go", " && round > s.getLastRound(round)", "",
 	)),
@@ -152,8 +161,11 @@ func TestMutationIsDetected(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			binaryPath := filepath.Join(t.TempDir(), "sim.test")
 			buildBinary(t, binaryPath, m.edits...)
-			output, _ := runBinary(t, binaryPath, "-test.run=^"+cmp.Or(m.scenario, "TestSeeds")+"$",
-				"-sim.count=2000", "-sim.until="+string(m.property), "-sim.unsynced="+string(m.unsyncedRole))
+			arguments := []string{"-test.run=^" + cmp.Or(m.scenario, "TestSeeds") + "$", "-sim.count=2000", "-sim.until=" + string(m.property), "-sim.unsynced=" + string(m.unsyncedRole)}
+			if m.property == PropertyRecovery {
+				arguments = append(arguments, "-sim.load", "-sim.count=1")
+			}
+			output, _ := runBinary(t, binaryPath, arguments...)
 			violation := regexp.MustCompile(fmt.Sprintf(`seed \d+: property %q.*`, m.property)).FindString(output)
 			if violation == "" {
 				t.Fatalf("no seed violated the property %q:\n%s", m.property, output)

@@ -30,6 +30,10 @@ type network struct {
 	// maxQueuedFrames bounds a send queue. Only a low bound is reached in a short run.
 	maxQueuedFrames int
 	faults          []pathFault
+	// hasPackets sends frames as packets through the machines' links.
+	hasPackets bool
+	// isScaled applies serverLoadDivisor.
+	isScaled bool
 }
 
 // machineSet has bit i set if it contains the machine with index i.
@@ -64,7 +68,7 @@ func (n *network) drawDelay(source, destination *machine) time.Duration {
 			maxDelay = max(maxDelay, min(f.maxDelay, f.endTime-source.sim.now))
 		}
 	}
-	return source.sim.drawDuration(maxDelay/4, maxDelay)
+	return source.pathDelay + destination.pathDelay + source.sim.drawDuration(maxDelay/4, maxDelay)
 }
 
 // Dial implements node.Host.
@@ -102,6 +106,7 @@ func (c *socket) connect(endpoint node.Endpoint, deadline time.Duration) {
 		s.countEventIf(endpoint.RemoteKey == ledger.PublicKey{}, "network/unpinned catch-up")
 		accepted := listener.openSocket(local)
 		c.peer, accepted.peer = accepted, c
+		c.packets.fillWindow()
 		c.scheduleDelivery(s.now)
 		listener.runStep(func() (err error) {
 			if accepted.handler, err = listener.server.Accept(localKey, accepted); err != nil {

@@ -129,9 +129,7 @@ func (p *process) openNode() (err error) {
 	}
 	options := server.Options{Genesis: genesis, Keyring: &p.keyring, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger}
 	options.RequestStripes = func() { p.scheduleTick(0) }
-	if m.index%2 == 0 {
-		options.FanoutRate = fanoutRate
-	}
+	options.FanoutRate, options.GetBusyDuration = m.declaredRate, func() time.Duration { return m.processor.busyDuration }
 	if m.role == RoleReplica {
 		if options.Storage, err = replica.OpenStorage(m.disk, genesis); err != nil {
 			return err

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -25,11 +24,7 @@ func runScenario(t *testing.T, injectFaults func(*simulation) (stopped []*machin
 func runScenarioWithWaits(t *testing.T, expectedWaitCount int, injectFaults func(*simulation) (stopped []*machine)) {
 	t.Parallel()
 	for seed := range uint64(2) {
-		options := Options{Seed: seed, LogsFrames: *logLevel > 1}
-		if *logLevel > 0 {
-			options.Log = os.Stdout
-		}
-		result := runSchedule(options, func(s *simulation) {
+		result := runSchedule(newOptions(seed), func(s *simulation) {
 			s.buildCluster(ledgertest.Options{Seed: seed, ReplicaCount: 3, MemberCount: 3, Parameters: s.drawTable(ledger.DefaultParameters())})
 			s.scheduleRequests()
 			stopped := injectFaults(s)

@@ -4,7 +4,8 @@
 // A run injects faults (faults.go) and configuration changes (operator.go) while
 // clients submit entries (client.go). The safety checks (check_*.go) see every
 // frame and every stored block. When the faults end, progress.go requires rounds
-// to resume and all nodes to converge. docs/simulation.md describes the model.
+// to resume and all nodes to converge. Other runs (load.go) have limited links and
+// processors, and bound the cost of a recovery. docs/simulation.md describes the model.
 package sim
 
 import (
@@ -44,6 +45,9 @@ type Result struct {
 	// ResumeDelay is the time from the end of the faults to the first block of a
 	// later round, scaled down if rounds last over 1 s. It is 0 after a clock fault.
 	ResumeDelay time.Duration
+	// Scenario and Recovery are set only by RunLoad.
+	Scenario string
+	Recovery RecoveryCost
 }
 
 // Property names a promise that the simulation checks.
@@ -67,6 +71,7 @@ const (
 	PropertyProgress     Property = "convergence"
 	PropertyRestoration  Property = "restoration"
 	PropertyDetection    Property = "fork detection"
+	PropertyRecovery     Property = "recovery"
 	PropertyRepair       Property = "repair"
 )
 
@@ -97,6 +102,7 @@ type simulation struct {
 	chain    chainChecker
 	votes    voteChecker
 	rounds   roundChecker
+	recovery *recoveryMeter
 }
 
 // Run simulates one seed on the calling goroutine. Concurrent runs are independent.

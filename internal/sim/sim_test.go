@@ -30,6 +30,7 @@ var (
 	logLevel     = flag.Int("sim.log", 0, "1 prints faults, blocks and node logs, and 2 also frames; use it with -sim.count=1")
 	stopProperty = flag.String("sim.until", "", "start no further seed after a violation of this property")
 	unsyncedRole = flag.String("sim.unsynced", "", "replica or member: the role whose disks ignore fsync")
+	hasLoad      = flag.Bool("sim.load", false, "limit links and processors, and check the cost of a recovery")
 	outputPath   = flag.String("sim.output", "", "absolute path at which TestBuildBinary writes the memoizing test binary")
 )
 
@@ -37,6 +38,15 @@ func TestMain(m *testing.M) {
 	// A run has a small live heap and allocates quickly.
 	debug.SetGCPercent(400)
 	m.Run()
+}
+
+// newOptions returns the options that the flags select for seed.
+func newOptions(seed uint64) Options {
+	options := Options{Seed: seed, LogsFrames: *logLevel > 1, UnsyncedRole: Role(*unsyncedRole)}
+	if *logLevel > 0 {
+		options.Log = os.Stdout
+	}
+	return options
 }
 
 // summary combines the results of a range of seeds, in any order.
@@ -62,7 +72,7 @@ func (s *summary) addResult(result Result) {
 }
 
 // runSeeds runs count seeds from first.Seed on all cores.
-func runSeeds(t *testing.T, first Options, count int) *summary {
+func runSeeds(t *testing.T, first Options, count int, runSeed func(Options) Result) *summary {
 	total := &summary{coverage: map[string]int{}}
 	parallel.ForEach(count, func(index int) {
 		if total.isStopped.Load() {
@@ -70,12 +80,16 @@ func runSeeds(t *testing.T, first Options, count int) *summary {
 		}
 		options := first
 		options.Seed += uint64(index)
-		result := Run(options)
+		result := runSeed(options)
+		if result.Scenario != "" {
+			t.Logf("seed %d: %s: %v", options.Seed, result.Scenario, result.Recovery)
+		}
 		if result.Coverage[hiddenDecisionEvent] > 0 {
 			// A replica that recovers too slowly from a lost disk also causes this wait.
 			t.Logf("seed %d: %s", options.Seed, hiddenDecisionEvent)
 		}
-		if total.addResult(result); result.Violation != nil {
+		total.addResult(result)
+		if result.Violation != nil {
 			t.Errorf("seed %d: %v", options.Seed, result.Violation)
 			total.isStopped.CompareAndSwap(false, result.Violation.Property == Property(*stopProperty))
 		}
@@ -88,11 +102,11 @@ func TestSeeds(t *testing.T) {
 	if *seedCount == 0 {
 		t.Skip("-sim.count is not set")
 	}
-	options := Options{Seed: *firstSeed, LogsFrames: *logLevel > 1, UnsyncedRole: Role(*unsyncedRole)}
-	if *logLevel > 0 {
-		options.Log = os.Stdout
+	if *hasLoad {
+		runSeeds(t, newOptions(*firstSeed), *seedCount, RunLoad)
+		return
 	}
-	total := runSeeds(t, options, *seedCount)
+	total := runSeeds(t, newOptions(*firstSeed), *seedCount, Run)
 	for _, name := range slices.Sorted(maps.Keys(total.coverage)) {
 		t.Logf("%9d %s", total.coverage[name], name)
 	}
@@ -110,16 +124,21 @@ func TestDefaultRange(t *testing.T) {
 	binaryPath := filepath.Join(t.TempDir(), "sim.test")
 	buildBinary(t, binaryPath)
 
-	t.Run("properties hold", func(t *testing.T) {
-		output, err := runBinary(t, binaryPath, "-sim.count="+strconv.Itoa(defaultSeedCount))
-		if t.Log(output); err != nil {
-			t.Error(err)
-		}
-	})
+	for name, arguments := range map[string][]string{
+		"properties hold":     {"-sim.count=" + strconv.Itoa(defaultSeedCount)},
+		"recovery is bounded": {"-sim.load", "-test.run=^TestLoadScenarios$"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			output, err := runBinary(t, binaryPath, arguments...)
+			if t.Log(output); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 	// The two runs differ in their process, memoization, logging and core count.
 	t.Run("seed determines trace", func(t *testing.T) {
 		const count = 6
-		expected := runSeeds(t, Options{Log: io.Discard}, count).traceHash
+		expected := runSeeds(t, Options{Log: io.Discard}, count, Run).traceHash
 		if output, _ := runBinary(t, binaryPath, "-test.cpu=1", "-sim.count="+strconv.Itoa(count)); expected == (ledger.Hash{}) || !strings.Contains(output, expected.String()) {
 			t.Errorf("expected the nonzero trace hash %s in the output:\n%s", expected, output)
 		}

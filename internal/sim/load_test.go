@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// withLimits returns recoveryLimits with a lower delay, and with limits on gaps and strides.
+func withLimits(delay, maxBlockGap time.Duration, strideBlockCount int) RecoveryCost {
+	limits := recoveryLimits
+	limits.Delay, limits.MaxBlockGap, limits.StrideBlockCount = delay, maxBlockGap, strideBlockCount
+	return limits
+}
+
+// A failover costs the members of the lost server one change of worker, and its return another.
+var failoverLimits = RecoveryCost{Delay: 3 * time.Second, MaxBlockGap: 4 * time.Second, WorkerChanges: 1, ExtraRounds: 1}
+
+var loadScenarios = map[string]loadScenario{
+	"failover adds no load":               {5, scaledMemberCount, true, aggregatorLoss, 8 * time.Second, failoverLimits},
+	"one slow link causes no stride":      {3, scaledMemberCount, false, oneSlowLink, 12 * time.Second, withLimits(3*time.Second, 8*time.Second, 0)},
+	"returning members stop no rounds":    {5, scaledMemberCount, true, memberLoss, 20 * time.Second, withLimits(recoveryLimits.Delay, 4*time.Second, 0)},
+	"stall moves no members":              {3, scaledMemberCount, false, processorStall, 5 * time.Second, RecoveryCost{4 * time.Second, 10 * time.Second, 0, 0.5, 0.5}},
+	"slow processors use even rounds":     {3, scaledMemberCount, false, slowProcessors, 20 * time.Second, withLimits(recoveryLimits.Delay, 10*time.Second, unlimitedCount)},
+	"slow links of a large roster decide": {3, scaledMemberCount, false, slowLinks, 24 * time.Second, withLimits(recoveryLimits.Delay, 16*time.Second, unlimitedCount)},
+	"slow links of a small roster decide": {3, 12, false, slowLinks, 30 * time.Second, withLimits(recoveryLimits.Delay, 16*time.Second, unlimitedCount)},
+}
+
+// TestLoadScenarios runs in the memoizing binary.
+func TestLoadScenarios(t *testing.T) {
+	if !*hasLoad {
+		t.Skip("-sim.load is not set")
+	}
+	for name, scenario := range loadScenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runSeeds(t, newOptions(*firstSeed), max(*seedCount, 1), func(options Options) Result {
+				return runSchedule(options, func(s *simulation) { s.runLoadScenario(scenario) })
+			})
+		})
+	}
+}
