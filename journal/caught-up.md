@@ -36,3 +36,21 @@ bound, so a pause that begins between signing and certification gives 503, also 
 
 A revoked member used to be refused before it had the block that revokes it. A TLS alert is one server's word, so replicas now let a retired
 key fetch the chain up to its retirement, under a separate rate limit.
+
+## Freezes, and paused virtual machines
+
+Bounds stayed valid for five seconds, so a member that was frozen for 2 to 4 s was ready while it lacked blocks.
+
+| Option | Verdict |
+| --- | --- |
+| A lifetime of two rounds plus the round trip | A member that uses only even rounds in a pause exceeds it |
+| Require the block that the clock makes due | Distant members would fail whenever content is a second late, and a report that waited in a socket would pass |
+| Void the bounds on evidence | **Chosen** |
+
+There are three kinds of evidence: the send loop is over half a round late; a group has left a submission unanswered for half a round beyond the
+report deadline and the round trip; or a group's newest bound is over two blocks ahead. Sealing ignores the second, since a failover would otherwise delay it.
+
+A virtual machine that resumes with both clocks unchanged now notices within 1.1 s, or within 2.4 s if its network is silent, on a simulated clock.
+Closing that window would make every read wait for the next report, about a second. A hardware clock could show the pause at once, but our machines have none to test.
+
+A member that restarted during a pause got no bound at all, because reports counted only after the second welcome, which needs a ready quorum. They now count without it.

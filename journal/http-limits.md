@@ -32,3 +32,13 @@ The loads ran in this order on one process. A time covers the load's start, five
 
 **Followers.** A silence timeout would have fixed the event stream's hang, but not a proxy that buffers it. The Go client
 therefore repeats long polls of 5 s, and its event parser is gone.
+
+**Servers.** The same kinds of load, in this order on one replica with a roster of 200, found two faults.
+
+| Load | Peak before | Fix | Peak after |
+| --- | --- | --- | --- |
+| Changes of 8 MB with 2.8 million empty members | 1,095 MB | Count the values before decoding | 140 MB |
+| 1,200 member connections with an incomplete part | 196 MB, with that fix | | 207 MB |
+| Incomplete TLS handshakes up to the limit | 273 MB | 1,024 instead of 4,096 | 225 MB |
+
+With 3,600 such member connections the peak was 353 MB, or 263 MB with `GOMEMLIMIT=200MiB`, before any handshake. A server's memory grows with its members.

@@ -49,4 +49,14 @@ The same runs found three faults of the padded round:
 ## What remains
 
 A block that is certified but has reached no member, 150 ms or so of each round, has no witness. If its signers are then rolled back or
-silent, it becomes a fork, now with an alarm. Members cannot reach replicas that are rolled back across the rotation of their keys.
+silent, it becomes a fork, now with an alarm.
+
+## Across a change
+
+A server cannot verify a certificate above a change that it lacks. The first fix waited after a change that members had uploaded, and missed one that came from a peer.
+Every change now resets the same wait that follows a start.
+
+Replicas that are rolled back across the rotation of their keys present keys that members refuse, or serve nobody, so no proof reached them. Catch-up connections accept any
+key, and now carry the proof. Automatic uploads were rejected: such a replica has no quorum to show that the keys of its configuration are not retired. The documented copy
+of a member's `ledger/` failed on its owner marker, and would have replaced a replica's whole history by a member's window. `store import` appends instead.
+
