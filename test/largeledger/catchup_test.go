@@ -29,7 +29,8 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	ctx, cancel := context.WithTimeout(b.Context(), time.Hour)
 	defer cancel()
-	cluster := must.Get(devnet.Open(*clusterDirectory, devnet.Options{Executable: testutil.BuildExecutable(b)}))
+	cluster, err := devnet.Open(*clusterDirectory, devnet.Options{Executable: testutil.BuildExecutable(b)})
+	testutil.RequireSuccess(b, err)
 	defer cluster.Close()
 	testutil.RequireSuccess(b, cluster.Start())
 	testutil.RequireSuccess(b, cluster.WaitUntilReady(ctx))

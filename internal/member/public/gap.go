@@ -19,7 +19,7 @@ const (
 	// A gap is fetched at fastFetchRate, in bytes per second: a day in four minutes. Blocks
 	// below the retained window come at slowFetchRate, which one core can scan, so that they
 	// are pruned as fast as they arrive. Neither rate depends on the progress of a scan.
-	fastFetchRate = 48 << 20
+	fastFetchRate = 56 << 20
 	slowFetchRate = 12 << 20
 )
 

@@ -19,7 +19,7 @@ const (
 	// maxLaneCount bounds the connections. At 250 ms and 0.5% loss, one carries less
 	// than the chain grows.
 	maxLaneCount = 8
-	// maxPendingCount bounds the unanswered requests of one connection. At 48 MiB/s, a
+	// maxPendingCount bounds the unanswered requests of one connection. At 56 MiB/s, a
 	// response can thus be a third of a second late without delaying any request.
 	maxPendingCount = 4
 	// maxChunkCount bounds the responses that are requested or wait for an earlier one.

@@ -98,7 +98,7 @@ func (l *lane) HandleFrame(kind node.Kind, body []byte) error {
 	c, now := l.pending[0], b.options.Host.Now()
 	if err != nil || len(blocks) > 0 && blocks[0].Tip.Height != c.first {
 		l.close(maxTimeout)
-		return nil //nolint:nilerr // The connection is closed already.
+		return nil
 	}
 	c.pendingCount--
 	l.pending, l.responseDuration, l.waitTime = slices.Delete(l.pending, 0, 1), now-l.waitTime, now

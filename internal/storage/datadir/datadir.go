@@ -196,7 +196,7 @@ func (d *boundDirectory) bindRoot() error {
 		return err
 	}
 	if err := cmp.Or(ignoreUnknownOwner(d.checkMarkers(directory)), store.CheckLedger(directory, d.owner.Genesis)); err != nil {
-		return fmt.Errorf("subdirectory %s: %w", LedgerName, err)
+		return fmt.Errorf("subdirectory %s: %w (`meridian store import` takes blocks from another node of the ledger)", LedgerName, err)
 	}
 	err = errors.Join(d.owner.writeMarkers(d.FS), d.owner.writeMarkers(directory))
 	if err == nil && !d.hasEntry(releaseMarkerName) {

@@ -144,7 +144,7 @@ func (s *Store) replayBlocks(lastHeight uint64) error {
 		if err := s.getWriteError(); err != nil {
 			return err
 		}
-		block, err := s.ReadBlock(s.index.GetCursor() + 1)
+		block, err := s.ReadSummary(s.index.GetCursor() + 1)
 		if errors.Is(err, ErrPruned) {
 			s.pruneIndex()
 			continue
@@ -159,11 +159,11 @@ func (s *Store) replayBlocks(lastHeight uint64) error {
 	return nil
 }
 
-func (s *Store) indexBlock(block *ledger.Block) error {
+func (s *Store) indexBlock(block *ledger.Summary) error {
 	// This capacity keeps the entries of a default-sized block on the stack.
 	entries := make([]hashindex.Entry, 0, 160)
-	for index, entry := range block.Entries {
-		entries = append(entries, hashindex.Entry{Key: entry.ID(), Value: block.Header.Height<<entryIndexBitCount | uint64(index)})
+	for index, id := range block.EntryIDs {
+		entries = append(entries, hashindex.Entry{Key: id, Value: block.Header.Height<<entryIndexBitCount | uint64(index)})
 	}
 	return s.index.Add(entries, block.Header.Height)
 }

@@ -17,6 +17,19 @@ func (s *Store) ReadBlock(height uint64) (*ledger.Block, error) {
 	return block, s.classifyReadError(height, err)
 }
 
+// ReadSummary is ReadBlock followed by Block.Summarize, but copies no payload.
+func (s *Store) ReadSummary(height uint64) (summary *ledger.Summary, err error) {
+	err = s.useEncoded(height, func(encoded []byte) error {
+		block := new(ledger.Block)
+		if err := checkDecoded(block, height, block.UnmarshalBinaryNoCopy(encoded)); err != nil {
+			return err
+		}
+		summary = block.Summarize()
+		return nil
+	})
+	return summary, s.classifyReadError(height, err)
+}
+
 // ReadEncoded returns the encodings of consecutive blocks from height from: the
 // first, and then as many as fit maxBytes in total. It stops before a block that
 // it cannot read, and fails like ReadBlock if that is the first. The result is
@@ -39,28 +52,42 @@ func (s *Store) ReadEncoded(from uint64, maxBytes int) ([][]byte, error) {
 }
 
 // loadBlock is ReadBlock with unclassified errors.
-func (s *Store) loadBlock(height uint64) (*ledger.Block, error) {
+func (s *Store) loadBlock(height uint64) (block *ledger.Block, err error) {
+	err = s.useEncoded(height, func(encoded []byte) (err error) {
+		block, err = decodeBlock(encoded, height)
+		return err
+	})
+	return block, err
+}
+
+// useEncoded passes the encoding of the block of height to use, which must not retain it.
+func (s *Store) useEncoded(height uint64, use func(encoded []byte) error) error {
 	reader := blockReader{store: s}
 	defer reader.closeFile()
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	encoded, err := reader.readEncoded(height, *buffer)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	*buffer = encoded
-	return decodeBlock(encoded, height)
+	return use(encoded)
 }
 
 func decodeBlock(encoded []byte, height uint64) (*ledger.Block, error) {
 	block := new(ledger.Block)
-	if err := block.UnmarshalBinary(encoded); err != nil {
-		return nil, fmt.Errorf("%w: %w", framing.ErrCorrupt, err)
-	}
-	if err := checkSequence(block.Header.Height, height); err != nil {
+	if err := checkDecoded(block, height, block.UnmarshalBinary(encoded)); err != nil {
 		return nil, err
 	}
 	return block, nil
+}
+
+// checkDecoded takes the result of decoding the stored block of height.
+func checkDecoded(block *ledger.Block, height uint64, decodeErr error) error {
+	if decodeErr != nil {
+		return fmt.Errorf("%w: %w", framing.ErrCorrupt, decodeErr)
+	}
+	return checkSequence(block.Header.Height, height)
 }
 
 func (s *Store) classifyReadError(height uint64, err error) error {
