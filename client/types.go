@@ -74,8 +74,9 @@ type Submission struct {
 	// A node that has lost its outbox and lacks the blocks since then fails with
 	// status 409, where it could otherwise save a duplicate.
 	FirstSubmissionTime time.Time `json:"first_submission_time,omitzero"`
-	// OrderingKey selects a queue. Submissions with equal keys, the empty key
-	// included, are saved in order; different keys proceed in parallel.
+	// OrderingKey selects a queue. Submissions with equal keys are saved in order; different
+	// keys proceed in parallel. Batches and public entries without one share the empty key. A
+	// single sealed record without one is unordered, unless the node sets order_records_without_key.
 	OrderingKey string `json:"ordering_key,omitempty"`
 }
 

@@ -154,7 +154,7 @@ paths:
   /v1/entries/{id}/receipt:
     get:
       operationId: getReceipt
-      summary: Get a proof that an entry of any author, or a whole record of this member, is saved.
+      summary: Get a proof that an entry of any author, or a record of this member, is saved.
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Stale"
@@ -170,6 +170,7 @@ paths:
     post:
       operationId: proveAuthorship
       summary: Get a receipt that discloses this member as the entry's author.
+      description: For a packed record, it is the receipt of the entry that completed its pack, and has that entry's ID.
       parameters:
         - $ref: "#/components/parameters/ID"
       requestBody:
@@ -457,7 +458,9 @@ components:
     OrderingKey:
       name: Ordering-Key
       in: header
-      description: Submissions with equal keys, the empty default included, are saved in order.
+      description: >-
+        Submissions with equal keys are saved in order. Batches and public entries without one share the empty key.
+        A single sealed record without one is unordered, unless the node sets `order_records_without_key`.
       schema: {$ref: "#/components/schemas/Key"}
   responses:
     Error:
@@ -619,7 +622,7 @@ components:
         index: {$ref: "#/components/schemas/Unsigned"}
         proof: {$ref: "#/components/schemas/Hashes"}
         checkpoint: {$ref: "#/components/schemas/Checkpoint"}
-        record: {type: object, description: All entries of a long or packed record.}
+        record: {type: object, description: One or two entries of a long or packed record.}
         authorship:
           type: object
           additionalProperties: true

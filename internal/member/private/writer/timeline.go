@@ -62,6 +62,7 @@ func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, rec
 		queries, err := l.narrowQuery(s, query)
 		if err != nil {
 			yield(archive.Record{}, err)
+			return
 		}
 		for _, query := range queries {
 			for record, err := range l.sent.getArchive().Search(ctx, query) {
@@ -85,6 +86,9 @@ func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, rec
 // narrowQuery returns query for each block that may have a record to a rare recipient, in the
 // query's order, and otherwise query itself.
 func (l *lister) narrowQuery(s *selection, query archive.Query) (queries []archive.Query, _ error) {
+	if count, err := l.outbox.CountItems(s.stored); err != nil || count > maxRareRecordCount {
+		return []archive.Query{query}, err
+	}
 	var times []int64
 	for stored, err := range l.listCandidates(s, s.stored) {
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/outbox"
 )
 
 // maxExaminedMatchCount bounds the matches of a text that CountUndecided looks up in the outbox.
@@ -70,16 +71,15 @@ func (l *lister) countUnaddressedMatches(ctx context.Context, sent *archive.Arch
 // countArchiveOnlyRecords counts the sent records between two times that the outbox lacks, because
 // it was lost or restored from a backup.
 func (l *lister) countArchiveOnlyRecords(ctx context.Context, sent *archive.Archive, since, until time.Time) (int, error) {
-	latest, err := sent.ReadPage(ctx, archive.Query{Since: since, Until: until, IsDescending: true}, 1, maxPageSize)
-	if err != nil || len(latest.Records) == 0 {
-		return 0, err
-	}
-	until = latest.Records[0].Time
-	archivedCount, err := sent.CountRecords(ctx, archive.Query{Since: since, Until: until})
+	height := sent.GetProgress().Height
+	archivedCount, err := sent.CountRecords(ctx, archive.Query{Since: since, Until: until, End: archive.Cursor{Height: height + 1}})
 	if err != nil {
 		return 0, err
 	}
-	saved := Filter{State: StateSaved, Since: since, Until: until}
+	saved := newStoredFilter(Filter{State: StateSaved, Since: since, Until: until})
+	saved.Refine = func(outcome outbox.Outcome, progress *outbox.Progress) bool {
+		return computeState(outcome, progress, height) == StateSaved
+	}
 	sharedCount, err := l.countArchivedSubmissions(ctx, saved)
 	if err == nil && sharedCount < archivedCount {
 		l.sender.refreshState() // The archive can scan a block before the writer does.
@@ -88,9 +88,8 @@ func (l *lister) countArchiveOnlyRecords(ctx context.Context, sent *archive.Arch
 	return max(archivedCount-sharedCount, 0), err
 }
 
-// countArchivedSubmissions counts the submissions between the times of saved that the archive also has.
-func (l *lister) countArchivedSubmissions(ctx context.Context, saved Filter) (int, error) {
-	filter := newStoredFilter(saved)
+// countArchivedSubmissions counts the saved submissions of filter that the archive also has.
+func (l *lister) countArchivedSubmissions(ctx context.Context, filter outbox.Filter) (int, error) {
 	count, err := l.outbox.CountItems(filter)
 	if err != nil {
 		return 0, err
