@@ -107,7 +107,8 @@ func (r stripeRequest) spreadStripes(pool *workerPool, shift int, now time.Durat
 			r.sources[slices.Index(r.sources[:], nil)] = c
 		}
 	}
-	r.count = uint8(max(0, len(connections)-spareCount))
+	// After the loss of a source, a lower count would enlarge all other stripes.
+	r.count = uint8(max(0, len(connections)-spareCount, min(int(r.count), len(connections)-1)))
 	return r
 }
 

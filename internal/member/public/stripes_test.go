@@ -40,7 +40,7 @@ func TestStripeRequestsOfALongPath(t *testing.T) {
 
 	lost := pool.workers[0][0].connection
 	pool.workers[0][0].connection = nil
-	requireRequest("without one connection", lossy, 0, "3 of 1-0122")
+	requireRequest("without one connection", lossy, 0, "4 of 1-0122")
 	pool.workers[0][0].connection = lost
 
 	selector.recordMiss(0, time.Second)
