@@ -46,6 +46,10 @@ func (s State) countConnected(next *ledger.Configuration) (count int) {
 				isListed[name] = true
 			}
 		}
+		// One late round must not change the result of a review.
+		for _, name := range s.Presence.BrieflyAbsent {
+			delete(isListed, name)
+		}
 	}
 	for index, before := range s.Configuration.Members {
 		after := next.Members[index]

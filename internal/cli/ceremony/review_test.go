@@ -18,3 +18,12 @@ func TestOnlyAChangeThatWorsensAPauseIsARisk(t *testing.T) {
 		testutil.RequireEqual(t, "risk count of revoking "+name, len(listPauseRisks(state, next)), expectedCount)
 	}
 }
+
+func TestBrieflyAbsentMembersAreNoRisk(t *testing.T) {
+	base, late := ledgertest.New(ledgertest.Options{MemberCount: 5}).Genesis.Configuration, []string{"member-3", "member-4"}
+	next := must.Get(base.PreviewChange(&ledger.Change{BaseHash: base.Hash(), Revoke: []string{"member-0"}}, base.StartRound))
+	for briefCount, expectedCount := range []int{1, 0} {
+		state := State{base, &admin.Presence{Absent: late, BrieflyAbsent: late[:briefCount]}}
+		testutil.RequireEqual(t, "risk count", len(listPauseRisks(state, next)), expectedCount)
+	}
+}

@@ -16,6 +16,8 @@ type Presence struct {
 	ConfigurationSequence uint64 `json:"configuration_sequence"`
 	// Absent names the active members that did not take part in Round.
 	Absent []string `json:"absent"`
+	// BrieflyAbsent names those of Absent that have missed only a few rounds.
+	BrieflyAbsent []string `json:"briefly_absent"`
 	// ConnectedPending names the pending members that are connected.
 	ConnectedPending []string `json:"connected_pending"`
 }
@@ -33,6 +35,7 @@ func (e *endpoint) getPresence(*httpserver.Request) (int, any) {
 	return http.StatusOK, Presence{
 		Round: presence.Round, ConfigurationSequence: configuration.Sequence,
 		Absent: listNames(configuration, presence.AbsentMembers), ConnectedPending: listNames(configuration, presence.ConnectedPendingMembers),
+		BrieflyAbsent: listNames(configuration, presence.BrieflyAbsentMembers),
 	}
 }
 

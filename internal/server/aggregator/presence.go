@@ -8,6 +8,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// maxBriefMissCount is the most consecutive rounds that a running member misses in a failover or a stall.
+const maxBriefMissCount = 4
+
 // Presence describes who took part in the latest round that a replica audited.
 type Presence struct {
 	// Round is 0 before the first audit.
@@ -15,6 +18,9 @@ type Presence struct {
 	// AbsentMembers are the active members that were not accepted, and ConnectedPendingMembers
 	// the pending ones that reached all three groups. Both are in roster order.
 	AbsentMembers, ConnectedPendingMembers []uint32
+	// BrieflyAbsentMembers are the AbsentMembers that have missed at most maxBriefMissCount audits.
+	BrieflyAbsentMembers []uint32
+	missCounts           map[uint32]int
 }
 
 // GetPresence returns the latest Presence, which is immutable.
@@ -47,12 +53,16 @@ func (a *Aggregator) classifyLoad(bundles [ledger.GroupCount]*protocol.AuditBund
 
 func (a *Aggregator) recordPresence(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
 	reachedGroups := findNamingGroups(bundles, func(list *protocol.AuditList) []uint32 { return list.PendingMembers })
-	presence := Presence{Round: r.number}
+	presence := Presence{Round: r.number, missCounts: map[uint32]int{}}
 	for index := range uint32(len(a.Configuration.Members)) {
 		switch member := &a.Configuration.Members[index]; {
 		case r.audit.members[index].isAccepted || member.Revoked:
 		case member.IsActive():
 			presence.AbsentMembers = append(presence.AbsentMembers, index)
+			presence.missCounts[index] = a.presence.missCounts[index] + 1
+			if presence.missCounts[index] <= maxBriefMissCount {
+				presence.BrieflyAbsentMembers = append(presence.BrieflyAbsentMembers, index)
+			}
 		case reachedGroups[index] == 1<<ledger.GroupCount-1:
 			presence.ConnectedPendingMembers = append(presence.ConnectedPendingMembers, index)
 		}
