@@ -37,8 +37,8 @@ func (r *Replica) releaseShares(h *height) {
 }
 
 func (r *Replica) sendCertification(h *height, message *protocol.HeightMessage) {
-	message.Height, h.nextResendTime = r.tip.Height+1, r.Host.Now()+resendInterval
-	r.broadcast(&protocol.Message{Height: message})
+	h.nextResendTime = r.Host.Now() + resendInterval
+	r.sendHeightMessage(h, message, false, r.tip.Configuration.ListReplicas())
 }
 
 func (r *Replica) resendCertification(h *height) {
@@ -49,7 +49,8 @@ func (r *Replica) resendCertification(h *height) {
 	if signature, ok := h.signatures[r.identity.Self]; ok {
 		message.Signature = &signature
 	}
-	r.sendCertification(h, message)
+	h.nextResendTime = r.Host.Now() + resendInterval
+	r.sendHeightMessage(h, message, true, r.tip.Configuration.ListReplicas())
 }
 
 // collectShares verifies the shares that are still needed, and reports whether

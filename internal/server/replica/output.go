@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
@@ -38,10 +36,6 @@ func (r *Replica) TakeOutput() (output Output, isFound bool) {
 
 func (r *Replica) send(message *protocol.Message, recipients ...ledger.ServerID) {
 	r.output.Messages = append(r.output.Messages, Envelope{message, recipients})
-}
-
-func (r *Replica) broadcast(message *protocol.Message) {
-	r.send(message, slices.DeleteFunc(r.tip.Configuration.ListReplicas(), func(id ledger.ServerID) bool { return id == r.identity.Self })...)
 }
 
 func (r *Replica) sendToWorkers(message *protocol.Message) {
