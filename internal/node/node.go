@@ -87,12 +87,10 @@ type Priority uint8
 
 // The values of Priority. Work for trusted peers precedes all of them.
 const (
-	// PriorityUrgent is for input that the current round waits for, and for small outgoing frames.
+	// PriorityUrgent is for input that the current round waits for, and for outgoing frames.
 	PriorityUrgent Priority = iota
 	// PriorityNormal is for input of a later round.
 	PriorityNormal
-	// PriorityBulk is for large outgoing frames.
-	PriorityBulk
 	// PriorityHandshake is for peers that are not authenticated yet.
 	PriorityHandshake
 	// PriorityCount is the number of priorities.

@@ -12,21 +12,16 @@ const (
 	writeOverhead = 16 << 10
 	// costPerWriter is the backlog, about 3 ms of work, that starts another goroutine.
 	costPerWriter = 4 << 20
-	// minBulkSize is the size from which a write has node.PriorityBulk.
-	minBulkSize = 16 << 10
 )
 
-// writerPool writes the queues of many connections on a few goroutines. It never waits for a
-// peer: a connection whose socket buffer is full continues on a goroutine of its own. A Host
-// and a Listener have separate pools, so messages between servers do not wait for a fan-out.
+// writerPool writes the queues of many connections on a few goroutines, in the order of
+// the requests. It never waits for a peer: a connection whose socket buffer is full
+// continues on a goroutine of its own. A Host and a Listener have separate pools, so
+// messages between servers do not wait for a fan-out.
 type writerPool struct {
 	// scheduler is nil except in a Listener. The readers of the pool's connections use it too.
-	scheduler    *scheduler
-	urgent, bulk writeQueue
-}
+	scheduler *scheduler
 
-// writeQueue holds the requests of one priority, in order.
-type writeQueue struct {
 	mutex                    sync.Mutex
 	requests                 []writeRequest
 	backlogCost, writerCount int
@@ -39,31 +34,21 @@ type writeRequest struct {
 
 // addConnection schedules the queue of c, whose mutex the caller holds.
 func (p *writerPool) addConnection(c *connection) {
-	queue, priority := &p.urgent, node.PriorityUrgent
-	if p.scheduler != nil && c.byteCount >= minBulkSize {
-		queue, priority = &p.bulk, node.PriorityBulk
-	}
-	if queue.addRequest(writeRequest{c, writeOverhead + c.byteCount}) {
-		go queue.runWriter(slot{scheduler: p.scheduler, priority: priority})
+	request := writeRequest{c, writeOverhead + c.byteCount}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.requests = append(p.requests, request)
+	p.backlogCost += request.cost
+	if p.writerCount == 0 || p.backlogCost > p.writerCount*costPerWriter && p.writerCount < runtime.GOMAXPROCS(0) {
+		p.writerCount++
+		go p.runWriter()
 	}
 }
 
-// addRequest reports whether the caller must start another writer.
-func (q *writeQueue) addRequest(request writeRequest) (needsWriter bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.requests = append(q.requests, request)
-	q.backlogCost += request.cost
-	needsWriter = q.writerCount == 0 || q.backlogCost > q.writerCount*costPerWriter && q.writerCount < runtime.GOMAXPROCS(0)
-	if needsWriter {
-		q.writerCount++
-	}
-	return needsWriter
-}
-
-func (q *writeQueue) runWriter(writerSlot slot) {
+func (p *writerPool) runWriter() {
+	writerSlot := slot{scheduler: p.scheduler, priority: node.PriorityUrgent}
 	defer writerSlot.release()
-	for c := q.takeConnection(); c != nil; c = q.takeConnection() {
+	for c := p.takeConnection(); c != nil; c = p.takeConnection() {
 		writerSlot.acquire()
 		if c.stageBatch() {
 			c.socket.writeAvailable()
@@ -73,15 +58,15 @@ func (q *writeQueue) runWriter(writerSlot slot) {
 }
 
 // takeConnection returns nil if the calling writer must end.
-func (q *writeQueue) takeConnection() *connection {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.requests) == 0 {
-		q.writerCount--
+func (p *writerPool) takeConnection() *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.requests) == 0 {
+		p.writerCount--
 		return nil
 	}
-	request := q.requests[0]
-	q.requests[0], q.requests = writeRequest{}, q.requests[1:]
-	q.backlogCost -= request.cost
+	request := p.requests[0]
+	p.requests[0], p.requests = writeRequest{}, p.requests[1:]
+	p.backlogCost -= request.cost
 	return request.connection
 }
