@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/capacity"
 	"meridian.example/meridian/ledger"
 )
 
@@ -150,7 +151,8 @@ func (p *workerPool) recordClose(c *connection, now time.Duration, cause error) 
 
 func (p *workerPool) recordFailure(w *workerRecord, now time.Duration, cause error) {
 	if c := w.connection; c.isWelcomed {
-		delayRounds := ledger.GetPublicKey(p.identity.key)[1+c.group] % standbySpreadRounds
+		spreadRounds := max(standbySpreadRounds, int(capacity.GetMemberCount(p.identity.configuration, c.group, 1))/membersPerSpreadRound)
+		delayRounds := int(ledger.GetPublicKey(p.identity.key)[1+c.group]) % spreadRounds
 		p.standbyDialTimes[c.group] = now + p.getRoundDuration()*time.Duration(delayRounds)
 	}
 	w.redialTime = now + p.getRoundDuration()*time.Duration(min(w.failureCount, maxRedialRounds))

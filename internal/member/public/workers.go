@@ -23,9 +23,10 @@ const (
 	levelDecayRounds = 30
 	// maxRedialRounds bounds the backoff between dials of one worker.
 	maxRedialRounds = 4
-	// standbySpreadRounds is the number of rounds over which the members of a failed
-	// worker dial a new standby, so that their handshakes do not delay collection.
-	standbySpreadRounds = 8
+	// standbySpreadRounds is the least number of rounds over which the members of a failed
+	// worker dial a new standby. With one round per membersPerSpreadRound members of a worker,
+	// their handshakes add about 2% to its load.
+	standbySpreadRounds, membersPerSpreadRound = 8, 64
 )
 
 // workerRecord is the member's experience with one worker. All of it is public:
