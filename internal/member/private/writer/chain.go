@@ -135,11 +135,11 @@ func (s *sender) getSummary(height uint64) (*ledger.Summary, error) {
 	if summary := s.view.FindSummary(height); summary != nil {
 		return summary, nil
 	}
-	block, err := s.store.ReadBlock(height)
+	summary, err := s.store.ReadSummary(height)
 	if err != nil {
 		return nil, fmt.Errorf("scan block %d for pending entries: %w", height, err)
 	}
-	return block.Summarize(), nil
+	return summary, nil
 }
 
 // scanSummary marks the block's entries, and ends the attempts up to its round if no block
