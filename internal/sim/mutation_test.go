@@ -152,6 +152,12 @@ var otherMutations = []mutation{
 	)),
 }
 
+func TestMutationsMatchTheSource(t *testing.T) {
+	for _, m := range otherMutations {
+		t.Run(m.name, func(t *testing.T) { testutil.WriteOverlay(t, m.edits...) })
+	}
+}
+
 func TestMutationIsDetected(t *testing.T) {
 	mutations := defaultMutations
 	if *runsAllMutations {
