@@ -13,6 +13,8 @@ const (
 	maxQueueDelay = 50 * time.Millisecond
 	// delayLineCapacity exceeds the packets that one path or queue can hold.
 	delayLineCapacity = 1 << 14
+	// maxBurstSize is about the largest frame for a member.
+	maxBurstSize = 150_000
 	// bytesPerMegabit converts Mbit/s to bytes per second.
 	bytesPerMegabit = 1e6 / 8
 )
@@ -35,10 +37,11 @@ func (c linkCounters) subtract(earlier linkCounters) linkCounters {
 // link is one direction of a host's connection to the network: a tail-drop queue that all
 // its connections share.
 type link struct {
-	mutex    sync.Mutex
-	rates    linkRates
-	idleTime time.Time
-	counters linkCounters
+	mutex sync.Mutex
+	rates linkRates
+	// idleTime is the end of the queue, and serverIdleTime that of its packets between servers.
+	idleTime, serverIdleTime time.Time
+	counters                 linkCounters
 }
 
 func (l *link) setRates(rates linkRates) {
@@ -53,27 +56,38 @@ func (l *link) getCounters() linkCounters {
 	return l.counters
 }
 
+func getSendDuration(size int, rate float64) time.Duration {
+	if rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(size) * float64(time.Second) / rate)
+}
+
 // enqueuePacket returns when a packet of size bytes that arrives at now has been sent, or
 // false if the queue is full.
 func (l *link) enqueuePacket(now time.Time, size int, isBetweenServers bool) (sentTime time.Time, isQueued bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// At a lower memberRate one frame stands for several, which would not have arrived at once.
+	// Its additional time therefore neither fills the queue nor delays the servers.
+	burstExcess := getSendDuration(maxBurstSize, l.rates.memberRate) - getSendDuration(maxBurstSize, l.rates.serverRate)
 	queueDelay := max(l.idleTime.Sub(now), 0)
-	if queueDelay > maxQueueDelay {
+	if queueDelay-burstExcess > maxQueueDelay {
 		l.counters.droppedBytes += int64(size)
 		return time.Time{}, false
 	}
-	rate, duration := l.rates.memberRate, time.Duration(0)
+	duration := getSendDuration(size, l.rates.memberRate)
 	if isBetweenServers {
-		rate = l.rates.serverRate
-	}
-	if rate > 0 {
-		duration = time.Duration(float64(size) * float64(time.Second) / rate)
+		duration = getSendDuration(size, l.rates.serverRate)
 	}
 	l.idleTime = now.Add(queueDelay + duration)
 	l.counters.sentBytes += int64(size)
 	l.counters.busyDuration += duration
-	return l.idleTime, true
+	if !isBetweenServers {
+		return l.idleTime, true
+	}
+	l.serverIdleTime = now.Add(max(l.serverIdleTime.Sub(now), queueDelay-burstExcess, 0) + duration)
+	return l.serverIdleTime, true
 }
 
 // packet is an IP packet that waits until dueTime.

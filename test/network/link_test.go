@@ -10,18 +10,20 @@ import (
 )
 
 func TestLinkSharesOneBoundedQueue(t *testing.T) {
-	l, start := &link{rates: linkRates{memberRate: 1e5, serverRate: 1e6}}, time.Now()
+	// A burst takes 15 ms longer at the members' rate.
+	l, start := &link{rates: linkRates{memberRate: 5e6, serverRate: 1e7}}, time.Now()
 	for _, step := range []struct {
 		arrivalOffset    time.Duration
 		size             int
 		isBetweenServers bool
 		expectedOffset   time.Duration // 0 if the packet is dropped
 	}{
-		{0, 4000, false, 40 * time.Millisecond},
-		{0, 1000, true, 41 * time.Millisecond},
-		{0, 1000, false, 51 * time.Millisecond},
+		{0, 200_000, false, 40 * time.Millisecond},
+		{0, 10_000, true, 26 * time.Millisecond},
+		{0, 125_000, false, 66 * time.Millisecond},
 		{0, 500, true, 0},
-		{time.Second, 1000, true, 1001 * time.Millisecond},
+		{time.Second, 10_000, true, 1001 * time.Millisecond},
+		{time.Second, 10_000, true, 1002 * time.Millisecond},
 	} {
 		sentTime, isQueued := l.enqueuePacket(start.Add(step.arrivalOffset), step.size, step.isBetweenServers)
 		testutil.RequireEqual(t, "isQueued", isQueued, step.expectedOffset > 0)
@@ -29,5 +31,5 @@ func TestLinkSharesOneBoundedQueue(t *testing.T) {
 			testutil.RequireEqual(t, "offset of the departure", sentTime.Sub(start), step.expectedOffset)
 		}
 	}
-	testutil.RequireEqual(t, "counters", l.getCounters(), linkCounters{7000, 500, 52 * time.Millisecond})
+	testutil.RequireEqual(t, "counters", l.getCounters(), linkCounters{355_000, 500, 68 * time.Millisecond})
 }

@@ -30,8 +30,6 @@ type host struct {
 	egress, ingress link
 	// isCutOff drops all packets from and to the host, without an ICMP message.
 	isCutOff atomic.Bool
-	// deliverPacket takes the packets that have passed ingress.
-	deliverPacket func(packet)
 }
 
 // router forwards packets between hosts. A packet passes the egress of its source, the
@@ -50,9 +48,6 @@ func (r *router) addHost(hostPath path, isServer bool) (_ *host, err error) {
 
 // start forwards packets until ctx ends.
 func (r *router) start(ctx context.Context) {
-	for _, h := range r.hosts {
-		h.deliverPacket = startDelayLine(ctx, func(next packet) { _, _ = h.device.Write(next.data) }) // An error is a lost packet.
-	}
 	for _, h := range r.hosts {
 		go r.forwardPackets(ctx, h)
 	}
@@ -80,12 +75,13 @@ func (r *router) forwardPackets(ctx context.Context, source *host) {
 
 func startRoute(ctx context.Context, source, destination *host) (sendPacket func([]byte)) {
 	isBetweenServers, delay := source.isServer && destination.isServer, (source.roundTrip+destination.roundTrip)/2
+	deliverPacket := startDelayLine(ctx, func(next packet) { _, _ = destination.device.Write(next.data) }) // An error is a lost packet.
 	enterPath := startDelayLine(ctx, func(next packet) {
 		if source.isCutOff.Load() || destination.isCutOff.Load() || rand.Float64() < source.lossProbability+destination.lossProbability {
 			return
 		}
 		if sentTime, isQueued := destination.ingress.enqueuePacket(time.Now(), len(next.data), isBetweenServers); isQueued {
-			destination.deliverPacket(packet{next.data, sentTime})
+			deliverPacket(packet{next.data, sentTime})
 		}
 	})
 	return func(data []byte) {
