@@ -46,10 +46,16 @@ func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) b
 			delete(w.stragglers, member)
 		case hasEarlyPart:
 			isAwaited = isAwaited || s.isRepeated && !state.hasArrived
-		case s.lackedEarlyPart && number <= s.round+awaitedRounds:
+		case s.lackedEarlyPart && number <= s.round+awaitedRounds && !w.hasLeft(member, number):
 			missingCount, isAwaited = missingCount+1, isAwaited || s.isRepeated
 		}
 	}
 	return !isAwaited && elapsed >= earliestClose &&
 		time.Duration(missingCount*maxStragglerDivisor)*(parameters.SubmissionDeadline-earliestClose) <= time.Duration(len(r.members))*(elapsed-earliestClose)
+}
+
+// hasLeft reports whether member has submitted here, but not in the two rounds before number.
+func (w *Worker) hasLeft(member uint32, number uint64) bool {
+	session := w.submitters[member]
+	return session != nil && session.arrivalRound+2 < number
 }
