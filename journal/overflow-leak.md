@@ -71,7 +71,7 @@ The slow drain under a stride is the price of closing that case. A credit of 0.3
 | 128 | 71/s | 104 s | 0.50 | 0.56 | 0.50 | 0.83 |
 | 160 | 91/s | 104 s | 0.50 | 0.53 | 0.50 | 0.53 |
 
-These have 62 pairs, and are good to 0.07. K = 160 had no overflow even with four colluders, for a quarter more storage and traffic. K stays 128.
+These have 62 pairs, and are good to 0.07. K = 160 had no overflow even with four colluders, for a quarter more storage and traffic. K stayed 128, [until the miss below](#closing-the-miss-with-four-colluders).
 
 ## Failures and wrong guesses
 
@@ -87,3 +87,39 @@ These have 62 pairs, and are good to 0.07. K = 160 had no overflow even with fou
 - The model overstated that miss: its queues could save a later entry before that of a void round, which the writer cannot. Correcting that took the
   1.6 overflows above to 0.8. The AUC was then 0.57 on the tuning seeds, but 0.60 on the final ones. The pause, K and combined rows, except stride 4 at peak, predate the correction.
 - Stride 4 stays open. It cannot carry the peak, so admission keeps probing the capacity. Its backlog takes more than 30 s to clear: p99 is then still 34 to 52 s.
+
+## Closing the miss with four colluders
+
+Cancelled tables at peak gave a group with four members 0.601 at 0.5 entries a second, against a target of 0.55.
+
+**Cause.** Colluders can probe any round in which the other members' entries reach about 93. We counted such rounds in 100 trials: 0.01 a trial for
+a plain cut, 0.09 with a pause, 0.26 with withheld blocks and 0.63 with cancelled tables. Our guess above, that the failover exemption accounts for
+the miss, was half wrong. Its few rounds have a mean load of 81, but hundreds of drain rounds have 70, and their tail counts as much.
+
+Each variant has 400 pairs of trials from seed 1, and is good to 0.02, or to 0.01 below 0.54. They were switches in a scratch copy, and none is kept.
+
+| Change | AUC | Overflows a trial | Cost |
+| --- | --- | --- | --- |
+| None | 0.605 | 0.76 | |
+| One exempt failover in 3,600 rounds | 0.600 | 0.54 | Slower repeated failovers |
+| Credit 0.55 | 0.588 | 0.53 | Drains take 9% longer |
+| Allowance 6 after a void round | 0.583 | 0.53 | The lag lets the retries of a failover pass first |
+| No failover exemption | 0.573 | 0.42 | Every failover is slower |
+| No batch write during a drain | 0.570 | 0.46 | Batches stop |
+| Credit 0.4 for the last 6 rounds of debt | 0.566 | 0.30 | Slower short drains |
+| Half of the new entries wait one round behind a failover's retries | 0.558 | 0.42 | Up to two rounds' entries take a second more |
+| No batch write, and credit 0.4 | 0.567 | 0.28 | |
+| No batch write, and waiting entries | 0.532 | 0.13 | |
+| The same with credit 0.4; with credit 0.55 | 0.529; 0.521 | 0.02; 0.06 | |
+| K = 132 | 0.542 | 0.20 | 3% more storage and download |
+| **K = 136** | 0.527 | 0.07 | 6% more |
+| K = 144 | 0.521 | 0.005 | 12% more |
+
+Every hold rule that meets the target delays entries at a failover, which is the number that the project exists to keep low. A larger K costs bytes only, and helps
+against every strategy. We chose K = 136, a `round_capacity` of 170. The table keeps its 3 x 128 cells, so a member's own writes cost what they did. We did not measure
+the effect of the larger blocks on latency.
+
+With 1,000 pairs from seed 1,000, cancelled tables now give 0.529 ± 0.006, and every target holds. The worst strategy is silencing suppliers, at 0.531, which
+needs no overflow. Goodput under tenfold overload is 75 to 78 a second, and a 60 s pause still drains in 104 s. Stride 2 with four colluders falls from 0.83 to 0.75, and stays open.
+
+The larger capacity at first let a table of forged attempts pass as fit for retries, in 11 of 20 samples. That bound now follows the number of cells.

@@ -145,6 +145,20 @@ func TestOneGroupObservesNoDifference(t *testing.T) {
 	})
 }
 
+// Every overflow that colluders can cause tests the real count against a threshold. This strategy
+// gives them the most, and TestTargets needs fewer than about one in four trials.
+func TestFourColludersRarelyCauseAnOverflow(t *testing.T) {
+	const seedCount = 16
+	index := slices.IndexFunc(singleStrategies, func(s strategy) bool { return s.name == "cancelled tables" })
+	e, overflowCount := experiment{getPrimitives(fullRosterSize), singleStrategies[index], peakLoad}, 0
+	for seed := range uint64(seedCount) {
+		overflowCount += e.runTrial(*firstSeed+seed, []variant{{fourColluders, 0.5, false}})[0].alarm.overflowCount
+	}
+	if 4*overflowCount >= seedCount {
+		t.Errorf("%d overflows in %d trials, expected fewer than one in four", overflowCount, seedCount)
+	}
+}
+
 func TestTargets(t *testing.T) {
 	skipUnlessLong(t)
 	runExperiments(t, getPrimitives(fullRosterSize), singleStrategies, bothLoads, func(t *testing.T, e experiment) {
