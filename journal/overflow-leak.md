@@ -115,7 +115,7 @@ Each variant has 400 pairs of trials from seed 1, and is good to 0.02, or to 0.0
 | **K = 136** | 0.527 | 0.07 | 6% more |
 | K = 144 | 0.521 | 0.005 | 12% more |
 
-Every hold rule that meets the target delays entries at a failover, which is the number that the project exists to keep low. A larger K costs bytes only, and helps
+Every hold rule of these that meets the target delays entries at a failover, which is the number that the project exists to keep low. A larger K costs bytes only, and helps
 against every strategy. We chose K = 136, a `round_capacity` of 170. The table keeps its 3 x 128 cells, so a member's own writes cost what they did. We did not measure
 the effect of the larger blocks on latency.
 
