@@ -32,11 +32,25 @@ groups:
         annotations:
           summary: No majority of group {{ $labels.group }} is reachable, so rounds are paused.
       - alert: MeridianReplicaUnreachable
-        expr: max by (group) (meridian_live_replicas / meridian_replicas) < 1
+        expr: min by (group, server) (meridian_server_reachable) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A replica of group {{ $labels.group }} is unreachable. Its operator must restore or replace it.
+          summary: Server {{ $labels.server }} of group {{ $labels.group }} is unreachable. GET /v1/servers gives the cause.
+      - alert: MeridianNoSpareCapacity
+        expr: avg_over_time((meridian_use_after_loss_ratio >= 0)[5m:]) > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            After the loss of another server, {{ $labels.server }} would use {{ $value | humanizePercentage }}
+            of its {{ $labels.resource }}. Add workers to its group.
+      - alert: MeridianNearCapacity
+        expr: avg_over_time((meridian_use_ratio >= 0)[1m:]) > 0.8
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Server {{ $labels.server }} uses {{ $value | humanizePercentage }} of its {{ $labels.resource }}. Rounds are about to fail.
       - alert: MeridianVoidRounds
         expr: max by (reason, group) (increase(meridian_void_rounds_total{reason!="see_aggregator"}[10m])) > 10
         labels: {severity: warning}
@@ -57,14 +71,15 @@ groups:
         expr: min_over_time(max(meridian_participants / meridian_roster_size > 0)[2m:]) < 0.75
         labels: {severity: warning}
         annotations:
-          summary: Fewer than 75% of the members took part. Rounds pause at 50%. `meridian configuration absent` lists the others.
+          summary: Fewer than 75% of the members took part. Rounds pause at 50%. Unless an alarm names an overloaded server, see `meridian configuration absent`.
       - alert: MeridianFork
         expr: increase(meridian_alarms_total{kind="fork"}[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: The server holds two certified blocks of one height, and has stopped. Keep its data directory and contact the other operators.
+      # MeridianReplicaUnreachable reports unreachable_server, and allows time for a restart.
       - alert: MeridianServerAlarm
-        expr: increase(meridian_alarms_total{kind!="fork"}[5m]) > 0
+        expr: increase(meridian_alarms_total{kind!~"fork|unreachable_server"}[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: Alarm {{ $labels.kind }} about group {{ $labels.group }}. GET /v1/status has the details.

@@ -12,6 +12,9 @@ tests:
       - {series: meridian_height, values: 0+60x20 1200+0x20}
       - {series: 'meridian_replicas{group="north"}', values: 4+0x41}
       - {series: 'meridian_live_replicas{group="north"}', values: 4+0x20 2+0x20}
+      - {series: 'meridian_server_reachable{group="north", server="north-2"}', values: 1+0x20 0+0x20}
+      - {series: 'meridian_use_ratio{resource="link"}', values: 0.5+0x20 0.9+0x20}
+      - {series: 'meridian_use_after_loss_ratio{resource="processors"}', values: 0.6+0x20 0.8+0x20}
       - {series: 'meridian_void_rounds_total{reason="no_quorum", group="north"}', values: 0+0x20 60+60x20}
       - {series: 'meridian_stage_end_seconds_bucket{stage="release", le="0.5"}', values: 0+60x20 1200+0x20}
       - {series: 'meridian_stage_end_seconds_bucket{stage="release", le="2"}', values: 0+60x41}
@@ -40,6 +43,8 @@ tests:
           - {labels: '{alertname="MeridianLedgerStalled"}', value: 1}
           - {labels: '{alertname="MeridianQuorumLost"}', value: 1}
           - {labels: '{alertname="MeridianReplicaUnreachable"}', value: 1}
+          - {labels: '{alertname="MeridianNoSpareCapacity"}', value: 1}
+          - {labels: '{alertname="MeridianNearCapacity"}', value: 1}
           - {labels: '{alertname="MeridianVoidRounds"}', value: 1}
           - {labels: '{alertname="MeridianSlowRounds"}', value: 1}
           - {labels: '{alertname="MeridianSmallAnonymitySet"}', value: 1}
@@ -79,3 +84,25 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="MeridianSlowRounds", group="north"}', value: 1}
+  - name: a link without spare capacity, beside one busy moment, an unknown rate and a restart
+    interval: 15s
+    input_series:
+      - {series: 'meridian_use_ratio{server="north-1", resource="link"}', values: 0.6+0x60}
+      - {series: 'meridian_use_after_loss_ratio{server="north-1", resource="link"}', values: NaN 0.85+0x60}
+      - {series: 'meridian_use_ratio{server="north-1", resource="processors"}', values: 0.3+0x21 1 0.3+0x40}
+      - {series: 'meridian_use_after_loss_ratio{server="north-1", resource="processors"}', values: 0.45+0x21 1.5 0.45+0x40}
+      - {series: 'meridian_use_after_loss_ratio{server="north-2", resource="link"}', values: NaN+0x60}
+      - {series: 'meridian_server_reachable{group="north", server="north-3"}', values: 1+0x16 0+0x3 1+0x40}
+      - {series: 'meridian_alarms_total{kind="unreachable_server", group="north"}', values: 0+0x16 15+15x3 60+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="MeridianNoSpareCapacity"}', value: 1}
+    alert_rule_test:
+      - alertname: MeridianNoSpareCapacity
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, server: north-1, resource: link}
+            exp_annotations:
+              summary: After the loss of another server, north-1 would use 85% of its link. Add workers to its group.

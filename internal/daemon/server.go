@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/meter"
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/server/replica"
@@ -81,8 +83,10 @@ func RunServer(ctx context.Context, settings *config.ServerSettings) (err error)
 }
 
 func serve(ctx context.Context, settings *config.ServerSettings, options server.Options) error {
+	// GOMAXPROCS follows the affinity mask and the processor quota until ReserveProcessors raises it.
+	resourceMeter := meter.New(runtime.GOMAXPROCS(0))
 	transport.ReserveProcessors()
-	options.GetBusyDuration = transport.GetBusyDuration
+	options.GetBusyDuration, options.MeasureResources = transport.GetBusyDuration, resourceMeter.Measure
 	host := transport.NewHost()
 	defer host.Close()
 	stripeRequests := make(chan struct{}, 1)
@@ -125,6 +129,9 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 	tasks.Go(func() error { return logVersionMismatches(ctx, listener.GetStatistics, options.Logger) })
 	tasks.Go(func() error { return logReplacedKeys(ctx, options.Keyring, settings.KeyFiles, options.Logger) })
 	tasks.Go(func() error { return runTicks(ctx, nil, node.Tick) })
+	tasks.Go(func() error {
+		return runTicks(ctx, nil, func() (time.Duration, error) { return resourceMeter.DetectStall(), nil })
+	})
 	tasks.Go(func() error {
 		return runTicks(ctx, stripeRequests, func() (time.Duration, error) { return node.SendStripes(), nil })
 	})

@@ -28,6 +28,7 @@ type Heartbeat struct {
 	// LedgerTime is the sender's ledger time in Unix nanoseconds.
 	LedgerTime int64
 	Status     ServerStatus
+	Load       ServerLoad
 }
 
 // ServerStatus is what a server reports about itself in heartbeats.

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/ledger"
 )
 
@@ -16,6 +18,11 @@ const (
 	// silenceTimeout is how long a connection to a peer that is not live is kept.
 	// After a partition a new connection is faster than TCP's retransmission.
 	silenceTimeout = 2 * time.Second
+	// unreachableTimeout is the time without a heartbeat after which an alarm names a peer. By
+	// then a new connection has failed too, which gives the cause.
+	unreachableTimeout = 2*silenceTimeout + liveness.FailureTimeout
+	// firstContactTimeout replaces it for a peer that may still be starting.
+	firstContactTimeout = 15 * time.Second
 )
 
 // link is the sending side toward one peer. The peer sends on a connection of its own.
@@ -27,12 +34,19 @@ type link struct {
 	dialTime time.Duration
 	// liveTime is the latest of dialTime and the last time that the peer was live.
 	liveTime time.Duration
+	// alarmTime is when the peer counts as unreachable, unless it is live again by then.
+	alarmTime time.Duration
+	// failure is why the latest connection since the peer was live has ended.
+	failure error
+	// isReported is true while an alarm names the peer as unreachable.
+	isReported bool
 }
 
 // outbound is the handler of a connection that only sends.
 type outbound struct {
 	connection node.Connection
-	isClosed   atomic.Bool
+	// closeCause is nil while the connection is open.
+	closeCause atomic.Pointer[error]
 }
 
 // GetFrameLimit implements node.Handler.
@@ -42,7 +56,23 @@ func (o *outbound) GetFrameLimit(node.Kind) int { return -1 }
 func (o *outbound) HandleFrame(node.Kind, []byte) error { return nil }
 
 // HandleClose implements node.Handler.
-func (o *outbound) HandleClose(error) { o.isClosed.Store(true) }
+func (o *outbound) HandleClose(cause error) { o.closeCause.Store(&cause) }
+
+var (
+	errNoAnswer    = errors.New("connection attempts get no answer: its machine is down, or a firewall or the network drops the packets")
+	errNoHeartbeat = errors.New("it accepts connections but answers no heartbeat: its process or disk hangs, or it cannot dial this server")
+)
+
+// getFailure returns why a connection to a peer that is not live has been of no use.
+func (o *outbound) getFailure() error {
+	if cause := o.closeCause.Load(); cause != nil {
+		return *cause
+	}
+	if queue, hasState := o.connection.(node.SendQueue); hasState && !queue.GetSendState().IsConnected {
+		return errNoAnswer
+	}
+	return errNoHeartbeat
+}
 
 func (l *link) close() {
 	if l.outbound != nil {
@@ -89,7 +119,7 @@ func (s *Server) configureLinks(previous *protocol.Identity) {
 	s.links = nil
 	for _, id := range listPeers(s.identity) {
 		peer, _ := s.tip.Configuration.GetServer(id)
-		l := &link{peer: peer}
+		l := &link{peer: peer, alarmTime: s.options.Host.Now() + firstContactTimeout}
 		if index := slices.IndexFunc(obsolete, func(l *link) bool { return l.peer == peer }); index >= 0 && previous.Key.Equal(s.identity.Key) {
 			l = obsolete[index]
 			obsolete = slices.Delete(obsolete, index, index+1)
@@ -104,17 +134,23 @@ func (s *Server) configureLinks(previous *protocol.Identity) {
 
 // maintainLinks dials where needed and sends every peer a heartbeat.
 func (s *Server) maintainLinks(now time.Duration) {
+	s.updateDiagnostics(now)
 	for _, l := range s.links {
 		if s.detector.IsLive(l.id) {
-			l.liveTime = now
+			l.liveTime, l.alarmTime, l.failure = now, now+unreachableTimeout, nil
 		}
 		// A connection from before the peer's start is half-open or waits to retransmit.
 		isObsolete := s.detector.GetStartTime(l.peer.PublicKey)-l.liveTime >= redialInterval
-		if isObsolete || l.outbound == nil || l.outbound.isClosed.Load() && now-l.dialTime >= redialInterval || now-l.liveTime >= silenceTimeout {
+		if isObsolete || l.outbound == nil || l.outbound.closeCause.Load() != nil && now-l.dialTime >= redialInterval || now-l.liveTime >= silenceTimeout {
+			if l.outbound != nil {
+				l.failure = l.outbound.getFailure()
+			}
 			l.close()
 			l.outbound, l.dialTime, l.liveTime = &outbound{}, now, now
 			l.outbound.connection = s.options.Host.Dial(node.Endpoint{Address: l.peer.Address, LocalKey: s.identity.Key, RemoteKey: l.peer.PublicKey}, l.outbound)
 		}
-		s.send(&protocol.Message{Heartbeat: s.detector.BuildHeartbeat(l.peer.PublicKey)}, l.id)
+		heartbeat := s.detector.BuildHeartbeat(l.peer.PublicKey)
+		heartbeat.Load = s.diagnostics.load
+		s.send(&protocol.Message{Heartbeat: heartbeat}, l.id)
 	}
 }

@@ -49,6 +49,8 @@ type Options struct {
 	worker.LinkOptions
 	// GetBusyDuration, if not nil, returns the total time per core that work for members has taken.
 	GetBusyDuration func() time.Duration
+	// MeasureResources, if not nil, returns the means since its previous call.
+	MeasureResources func() protocol.ResourceUse
 }
 
 // Status is a snapshot of a server.
@@ -125,6 +127,7 @@ type Server struct {
 	supervision        supervision
 	evidence           evidenceState
 	restoration        restoration
+	diagnostics        diagnostics
 }
 
 // New returns a server that has no connection yet.

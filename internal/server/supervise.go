@@ -132,6 +132,7 @@ func (s *Server) updateReadiness() {
 	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses, ListedCount: s.worker.CountListedMembers()}
 	s.detector.SetStatus(status)
 	if s.replica != nil {
+		s.elector.RecordReadiness()
 		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
 		status.SignedHeight = s.replica.GetSignedHeight()
 		if s.replica.IsRecovered() && s.evidence.fork == nil {
@@ -223,8 +224,8 @@ func (s *Server) checkCandidate(candidate *protocol.Candidate) {
 	}
 	group := s.identity.Self.Group
 	for _, id := range s.elector.CheckCandidate(candidate) {
-		omitted, _ := s.tip.Configuration.GetServer(id)
+		names := protocol.ListServerNames(s.tip.Configuration, ledger.ServerID{Group: group, Index: candidate.Aggregators[group]}, id)
 		s.recorder.RaiseAlarm(telemetry.AlarmOmittedWorker, group, fmt.Sprintf(
-			"replica %d aggregated round %d without the ready worker %s, and is demoted", candidate.Aggregators[group], candidate.Round, omitted.Name))
+			"%s aggregated round %d without the ready worker %s, and is demoted", names[0], candidate.Round, names[1]))
 	}
 }

@@ -3,18 +3,34 @@
 package capacity
 
 import (
+	"time"
+
+	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
-// MaxLinkUse is the share of a link that rounds should fill after the loss of one server.
-// The rest carries packet headers, messages between servers, and recovery.
-const MaxLinkUse = 0.7
+// MaxUse is the share of a link or of the processors that rounds should fill after the loss of
+// one server. The rest is for packet headers, messages between servers, bursts and recovery.
+const MaxUse = 0.7
+
+// The processor time of a submission on one EPYC core, with the default parameters and
+// referenceMemberCount members. Three quarters of transferCost are the kernel's network work outside the process.
+const (
+	expansionCost = 130 * time.Microsecond
+	transferCost  = 570 * time.Microsecond
+	fixedCost     = 160 * time.Microsecond
+
+	referenceMemberCount = 6000
+)
 
 // standardLinkRates are 1, 2.5, 10, 25 and 100 Gbit/s, in bytes per second.
-var standardLinkRates = [...]float64{125e6, 312.5e6, 1250e6, 3125e6, 12500e6}
+var standardLinkRates = []float64{125e6, 312.5e6, 1250e6, 3125e6, 12500e6}
+
+// ToMbitPerSecond converts a rate in bytes per second.
+func ToMbitPerSecond(rate float64) float64 { return rate * 8 / 1e6 }
 
 // GetMemberCount returns the mean number of members of a server of group after lostCount
 // of its servers have failed.
@@ -22,22 +38,53 @@ func GetMemberCount(configuration *ledger.Configuration, group uint8, lostCount 
 	return float64(configuration.CountActiveMembers()) / float64(max(1, protocol.CountPreferredServers(&configuration.Groups[group])-lostCount))
 }
 
-// GetLinkLoad returns the bytes per second that those members need in the busier direction.
+// getTransferSizes returns the bytes that one of activeCount members exchanges with one group in a round.
+func getTransferSizes(parameters ledger.Parameters, activeCount int) (uploadSize, downloadSize float64) {
+	return submission.GetMeanUploadSize(parameters, activeCount),
+		float64(delivery.GetStripeSize(parameters, ledger.GroupCount) + delivery.GetAnnouncementSize(parameters.GetAttemptCount()/ledger.GroupCount))
+}
+
+// Need is what members require of a server.
+type Need struct {
+	// LinkRate is for the busier direction.
+	LinkRate float64 `json:"link_bytes_per_second"`
+	// CoreCount is an estimate for EPYC cores.
+	CoreCount float64 `json:"core_count"`
+}
+
+// GetNeed returns the need of memberCount members that use every round.
+func GetNeed(configuration *ledger.Configuration, memberCount float64) Need {
+	parameters, defaults := configuration.Parameters, ledger.DefaultParameters()
+	uploadSize, downloadSize := getTransferSizes(parameters, configuration.CountActiveMembers())
+	defaultUploadSize, defaultDownloadSize := getTransferSizes(defaults, referenceMemberCount)
+	seconds := fixedCost.Seconds() + transferCost.Seconds()*(uploadSize+downloadSize)/(defaultUploadSize+defaultDownloadSize) +
+		expansionCost.Seconds()*float64(table.NewGeometry(parameters).TableSize())/float64(table.NewGeometry(defaults).TableSize())
+	submissionRate := memberCount / parameters.RoundDuration.Seconds()
+	return Need{submissionRate * max(uploadSize, downloadSize), submissionRate * seconds}
+}
+
+// GetNeedAfterLoss returns the need at a server of group after another one has failed.
+func GetNeedAfterLoss(configuration *ledger.Configuration, group uint8) Need {
+	return GetNeed(configuration, GetMemberCount(configuration, group, 1))
+}
+
+// GetLinkLoad returns Need.LinkRate for the members of GetMemberCount.
 func GetLinkLoad(configuration *ledger.Configuration, group uint8, lostCount int) float64 {
-	parameters := configuration.Parameters
-	uploadSize := submission.GetEarlySize(parameters, 0) + submission.GetLateSize(parameters)
-	downloadSize := delivery.GetStripeSize(parameters, ledger.GroupCount) + delivery.GetAnnouncementSize(parameters.GetAttemptCount()/ledger.GroupCount)
-	return GetMemberCount(configuration, group, lostCount) * float64(max(uploadSize, downloadSize)) / parameters.RoundDuration.Seconds()
+	return GetNeed(configuration, GetMemberCount(configuration, group, lostCount)).LinkRate
 }
 
 // GetRequiredLinkRate returns the slowest standard link, in bytes per second, that a server of
-// group fills to at most MaxLinkUse after another one has failed.
-func GetRequiredLinkRate(configuration *ledger.Configuration, group uint8) (rate float64) {
-	load := GetLinkLoad(configuration, group, 1)
-	for _, rate = range standardLinkRates {
-		if load <= MaxLinkUse*rate {
+// group fills to at most MaxUse after another one has failed.
+func GetRequiredLinkRate(configuration *ledger.Configuration, group uint8) float64 {
+	return selectCapacity(standardLinkRates, GetNeedAfterLoss(configuration, group).LinkRate)
+}
+
+// selectCapacity returns the first of capacities that need fills to at most MaxUse, or else the last.
+func selectCapacity(capacities []float64, need float64) (capacity float64) {
+	for _, capacity = range capacities {
+		if need <= MaxUse*capacity {
 			break
 		}
 	}
-	return rate
+	return capacity
 }

@@ -62,6 +62,7 @@ func NewEndpoint(s *server.Server, options server.Options) httpserver.Options {
 		"GET /v1/status":     jsonHandler(e.getStatus).serveRequest,
 		"GET /v1/checkpoint": jsonHandler(e.getCheckpoint).serveRequest,
 		"GET /v1/presence":   jsonHandler(e.getPresence).serveRequest,
+		"GET /v1/servers":    jsonHandler(e.getServers).serveRequest,
 		"POST /v1/changes":   jsonHandler(e.submitChange).serveRequest,
 	}
 	mux := http.NewServeMux()
@@ -158,7 +159,8 @@ func toGauge(condition bool) float64 {
 }
 
 func (e *endpoint) registerGauges(registry *prometheus.Registry) {
-	registry.MustRegister(replicaCollector{e.server}, version.NewCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(replicaCollector{e.server}, prometheus.CollectorFunc(e.collectCapacity))
+	registry.MustRegister(version.NewCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	addGauge := func(name, help string, read func(status *server.Status) float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(e.server.GetStatus()) }))
 	}

@@ -9,23 +9,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// checkExclusion raises an alarm if more than max(2, 5%) of the members that this
-// group listed were not accepted.
-func (a *Aggregator) checkExclusion(r *round) {
-	listedCount := r.audit.listedCounts[a.Self.Group]
-	excludedCount := listedCount - r.audit.acceptedCount
-	if excludedCount <= max(2, listedCount/20) {
-		return
-	}
-	for _, other := range a.listPeers(r.committee) {
-		if blameCount := r.audit.blameCounts[a.Self.Group][other.Group]; 2*blameCount >= excludedCount {
-			a.Recorder.RaiseAlarm(telemetry.AlarmExclusion, other.Group, fmt.Sprintf(
-				"in round %d, %d of the %d members that this group listed were missing at group %s or failed the audit",
-				r.number, blameCount, listedCount, a.Configuration.Groups[other.Group].Name))
-		}
-	}
-}
-
 // checkStall raises an alarm if r, an expired round, was left unfinished after its audit, and
 // that persists. A group can learn of an overflow, or read a table, and then withhold the result.
 func (a *Aggregator) checkStall(r *round) {
@@ -50,6 +33,8 @@ func (a *Aggregator) checkStall(r *round) {
 func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, group uint8) {
 	r := a.rounds[number]
 	switch {
+	case r != nil && r.isDropped:
+		return telemetry.VoidCongested, telemetry.UnknownGroup
 	case r == nil || r.bundles[a.Self] == nil:
 		for group := range uint8(ledger.GroupCount) {
 			if _, isElected := a.GetAggregator(group); !isElected {
@@ -75,6 +60,27 @@ func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, 
 	// A group that has committed is waiting for the one that has not.
 	index := slices.IndexFunc(r.sums.missingSums, func(peer ledger.ServerID) bool { return !r.hasCommitted(peer) })
 	return telemetry.VoidMissingSum, r.sums.missingSums[max(index, 0)].Group
+}
+
+// ListAwaitedServers returns the servers whose message the step of DiagnoseRound lacks, if they are known.
+func (a *Aggregator) ListAwaitedServers(number uint64) []ledger.ServerID {
+	r := a.rounds[number]
+	switch {
+	case r == nil || r.isDropped || r.failure != "" || r.isEndorsed:
+		return nil
+	case r.bundles[a.Self] == nil:
+		return slices.DeleteFunc(a.Configuration.ListServers(a.Self.Group), func(worker ledger.ServerID) bool {
+			_, hasList := r.lists[worker.Index]
+			return hasList || !a.IsReady(worker)
+		})
+	case r.audit == nil:
+		return slices.DeleteFunc(a.listPeers(r.committee), func(peer ledger.ServerID) bool { return r.bundles[peer] != nil })
+	case r.sums == nil:
+		return r.missingCounts
+	case len(r.sums.missingTables) > 0:
+		return r.sums.missingTables
+	}
+	return r.sums.missingSums
 }
 
 // findShortGroup returns the group that listed the fewest members, if only some groups

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
@@ -16,6 +17,9 @@ const (
 	faultWindowRounds = 10
 	// demotionRounds is how long demotions last after the latest one.
 	demotionRounds = 3600
+	// reconnectionDuration is the time in which a server that has become ready, and so reaches
+	// a quorum, has also replaced its dead connections to all other peers.
+	reconnectionDuration = 3 * time.Second
 )
 
 // GetAggregator returns the first ready replica of group that a majority of the
@@ -50,10 +54,36 @@ type Elector struct {
 	aggregators    [ledger.GroupCount]uint8
 	// hasMetDeadline is true if a round has since been decided by its report deadline.
 	hasMetDeadline bool
+	// unreadyTimes has the servers of the group that have been ready, each with the latest
+	// monotonic time since then at which it was not, or 0.
+	unreadyTimes map[ledger.ServerID]time.Duration
 }
 
 // NewElector returns an elector that trusts every ready replica.
-func NewElector(detector *Detector) *Elector { return &Elector{detector: detector} }
+func NewElector(detector *Detector) *Elector {
+	return &Elector{detector: detector, unreadyTimes: map[ledger.ServerID]time.Duration{}}
+}
+
+// RecordReadiness is called once per HeartbeatInterval.
+func (e *Elector) RecordReadiness() {
+	for _, id := range e.detector.identity.Configuration.ListServers(e.detector.identity.Self.Group) {
+		switch _, wasReady := e.unreadyTimes[id]; {
+		case wasReady && !e.detector.IsReady(id):
+			e.unreadyTimes[id] = e.detector.source.Now()
+		case !wasReady && e.detector.IsReady(id):
+			e.unreadyTimes[id] = 0
+		}
+	}
+}
+
+// wasReadyForRound reports whether server id is ready, and has not returned shortly before round. An
+// aggregator cannot change that, since it follows from the server's own heartbeats.
+func (e *Elector) wasReadyForRound(id ledger.ServerID, round uint64) bool {
+	d := e.detector
+	unreadyTime := e.unreadyTimes[id]
+	roundAge := d.clock.Now().Sub(d.identity.Configuration.RoundStart(round))
+	return d.IsReady(id) && (unreadyTime == 0 || d.source.Now()-unreadyTime >= roundAge+reconnectionDuration)
+}
 
 func (e *Elector) getReadyReplicas() uint8 {
 	var ready uint8
@@ -75,7 +105,8 @@ func (e *Elector) GetTrustedReplicas() uint8 {
 }
 
 func (e *Elector) demoteReplica(index uint8, round uint64) {
-	if e.demoted |= 1 << index; e.getReadyReplicas()&^e.demoted == 0 {
+	e.demoted |= 1 << index
+	if e.getReadyReplicas()&^e.demoted == 0 {
 		e.demoted = 1 << index
 	}
 	e.demotionRound, e.blocklessRounds, e.faultRound = round, 0, 0
@@ -102,7 +133,7 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 		e.demoteReplica(aggregator.Index, round)
 	case e.candidateRound >= round:
 		e.hasMetDeadline = true
-	case e.isDelayUnexplained():
+	case e.isDelayUnexplained() && e.wasReadyForRound(e.detector.identity.Self, round):
 		e.recordFault(round)
 	}
 }
@@ -123,7 +154,8 @@ func (e *Elector) isDelayUnexplained() bool {
 // recordFault reports whether the fault demotes the latest candidate's aggregator.
 func (e *Elector) recordFault(round uint64) (isDemoted bool) {
 	isDemoted = e.faultRound != 0 && round <= e.faultRound+faultWindowRounds
-	if e.faultRound = round; isDemoted {
+	e.faultRound = round
+	if isDemoted {
 		e.demoteReplica(e.aggregators[e.detector.identity.Self.Group], round)
 	}
 	return isDemoted
@@ -137,7 +169,7 @@ func (e *Elector) RecordBlock() { e.blocklessRounds = 0 }
 func (e *Elector) CheckCandidate(candidate *protocol.Candidate) (omitted []ledger.ServerID) {
 	group := e.detector.identity.Self.Group
 	for _, worker := range e.detector.identity.Configuration.ListServers(group) {
-		if e.detector.IsReady(worker) && !slices.Contains(candidate.Workers[group], worker.Index) {
+		if e.wasReadyForRound(worker, candidate.Round) && !slices.Contains(candidate.Workers[group], worker.Index) {
 			omitted = append(omitted, worker)
 		}
 	}

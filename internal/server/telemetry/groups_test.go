@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
@@ -36,4 +37,17 @@ func TestAlarmsLogsAndStageTimesNameTheGroup(t *testing.T) {
 			t.Errorf("output lacks %q:\n%s", expected, &output)
 		}
 	}
+}
+
+func TestVoidRoundsOfOneCauseShareALogRecord(t *testing.T) {
+	var output strings.Builder
+	host := &nodetest.Host{StartTime: time.Unix(1e9, 0)}
+	r := NewRecorder(slog.New(slog.NewTextHandler(&output, nil)), clock.New(host))
+	for round := range uint64(15) {
+		r.RecordVoidRound(round, VoidMissingLists, 0, "north-2")
+		host.Elapsed += time.Second
+	}
+	r.RecordVoidRound(15, VoidNoQuorum, 0)
+	testutil.RequireEqual(t, "log records", strings.Count(output.String(), "\n"), 3)
+	testutil.RequireEqual(t, "records of 10 rounds", strings.Count(output.String(), "round_count=10 reason=missing_lists servers=north-2"), 1)
 }

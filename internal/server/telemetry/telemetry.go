@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,13 +58,14 @@ const (
 	VoidMissingTable       VoidReason = "missing_table"
 	VoidMissingSum         VoidReason = "missing_sum"
 	VoidNotOrdered         VoidReason = "not_ordered"
+	VoidCongested          VoidReason = "congested"
 	// VoidSeeAggregator is reported by replicas that did not aggregate the round.
 	VoidSeeAggregator VoidReason = "see_aggregator"
 )
 
 var voidReasons = []VoidReason{
 	VoidNoQuorum, VoidMissingLists, VoidMissingBundle, VoidTooFewParticipants, VoidTooFewDecoys, VoidFailedCheck,
-	VoidMissingSelection, VoidMissingTable, VoidMissingSum, VoidNotOrdered, VoidSeeAggregator,
+	VoidMissingSelection, VoidMissingTable, VoidMissingSum, VoidNotOrdered, VoidCongested, VoidSeeAggregator,
 }
 
 // AlarmKind classifies a condition that an operator must look at.
@@ -85,11 +87,16 @@ const (
 	AlarmDamagedTables      AlarmKind = "damaged_tables"
 	AlarmShortTables        AlarmKind = "short_tables"
 	AlarmLongerRounds       AlarmKind = "longer_rounds"
+	AlarmFailover           AlarmKind = "failover"
+	AlarmUnreachableServer  AlarmKind = "unreachable_server"
+	AlarmLinkOverload       AlarmKind = "link_overload"
+	AlarmProcessorOverload  AlarmKind = "processor_overload"
 )
 
 var alarmKinds = []AlarmKind{
 	AlarmExclusion, AlarmOmittedWorker, AlarmInvalidMessage, AlarmClockSkew, AlarmDamagedStore, AlarmMissingKey,
 	AlarmFork, AlarmMissingBlocks, AlarmTooFewParticipants, AlarmFailedPadding, AlarmOverflowedTables, AlarmDamagedTables, AlarmShortTables, AlarmLongerRounds,
+	AlarmFailover, AlarmUnreachableServer, AlarmLinkOverload, AlarmProcessorOverload,
 }
 
 // UnknownGroup stands for the group of an event that cannot be attributed.
@@ -98,7 +105,7 @@ const UnknownGroup uint8 = ledger.GroupCount
 const (
 	// alarmLifetime is how long an alarm stays active after it was last raised.
 	alarmLifetime = 5 * time.Minute
-	// alarmLogInterval is the least time between two log records of one alarm.
+	// alarmLogInterval is the least time between two log records of one alarm, or of one cause of void rounds.
 	alarmLogInterval = 10 * time.Second
 )
 
@@ -127,6 +134,7 @@ type Recorder struct {
 
 	mutex        sync.Mutex
 	latestAlarms []Alarm
+	voidLogs     map[voidCause]voidLog
 }
 
 // NewRecorder returns a recorder that times events by ledgerClock.
@@ -143,6 +151,7 @@ func NewRecorder(logger *slog.Logger, ledgerClock *clock.Clock) *Recorder {
 	r := &Recorder{
 		Registry:       registry,
 		clock:          ledgerClock,
+		voidLogs:       map[voidCause]voidLog{},
 		stageSeconds:   newHistogram("meridian_stage_end_seconds", "Time from the start of a round to the end of each of its stages on this server."),
 		arrivalSeconds: newHistogram("meridian_stage_arrival_seconds", "Time from the start of a round to the arrival of each group's result of a stage."),
 		shares:         newCounter("meridian_shares_total", "Shares that reached this worker in time.", "result"),
@@ -205,10 +214,32 @@ func (r *Recorder) RecordBlock(header *ledger.Header) {
 		"the ledger uses one round in %d, because rounds were void or over a third of the members fell behind: records wait longer, and padding hides less", 1<<header.StrideShift))
 }
 
-// RecordVoidRound records that round expired while it waited for group.
-func (r *Recorder) RecordVoidRound(round uint64, reason VoidReason, group uint8) {
+// voidCause is what a void round waited for.
+type voidCause struct {
+	reason VoidReason
+	group  uint8
+}
+
+// voidLog limits the log records of one voidCause.
+type voidLog struct {
+	logTime       time.Time
+	unloggedCount int
+}
+
+// RecordVoidRound records that round expired while it waited for group, and there for
+// serverNames if those are known.
+func (r *Recorder) RecordVoidRound(round uint64, reason VoidReason, group uint8, serverNames ...string) {
 	r.voidRounds.WithLabelValues(string(reason), r.formatGroup(group)).Inc()
-	r.Logger.Warn("round is void", "round", round, "reason", reason, "group", r.formatGroup(group))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	cause, now := voidCause{reason, group}, r.clock.Now()
+	log := r.voidLogs[cause]
+	log.unloggedCount++
+	if now.Sub(log.logTime).Abs() >= alarmLogInterval {
+		r.Logger.Warn("round is void", "round", round, "round_count", log.unloggedCount, "reason", reason, "servers", strings.Join(serverNames, ","), "group", r.formatGroup(group))
+		log = voidLog{logTime: now}
+	}
+	r.voidLogs[cause] = log
 }
 
 // RaiseAlarm records an alarm about group.
@@ -232,9 +263,19 @@ func (r *Recorder) RaiseAlarm(kind AlarmKind, group uint8, message string) {
 
 // ClearAlarm ends the alarms of kind, whose condition is known to be over.
 func (r *Recorder) ClearAlarm(kind AlarmKind) {
+	r.deleteAlarms(func(a Alarm) bool { return a.Kind == kind })
+}
+
+// ClearGroupAlarm is ClearAlarm for one group.
+func (r *Recorder) ClearGroupAlarm(kind AlarmKind, group uint8) {
+	label := r.formatGroup(group)
+	r.deleteAlarms(func(a Alarm) bool { return a.Kind == kind && a.Group == label })
+}
+
+func (r *Recorder) deleteAlarms(isOver func(Alarm) bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.latestAlarms = slices.DeleteFunc(r.latestAlarms, func(a Alarm) bool { return a.Kind == kind })
+	r.latestAlarms = slices.DeleteFunc(r.latestAlarms, isOver)
 }
 
 // ListAlarms returns the alarms that were raised in the last five minutes.

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package meter
+
+import "time"
+
+func readCounters() counters { return counters{time: time.Now()} }

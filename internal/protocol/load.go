@@ -1,0 +1,38 @@
+package protocol
+
+// Resource is a part of a server that can be overloaded.
+type Resource uint8
+
+// The values of Resource.
+const (
+	ResourceNone Resource = iota
+	ResourceLink
+	ResourceProcessors
+)
+
+// ResourceUse has the means of a few seconds.
+type ResourceUse struct {
+	// Throughput is that of the busiest network interface and direction.
+	Throughput uint64 `json:"throughput_bytes_per_second"`
+	CoreCount  uint32 `json:"core_count"`
+	// BusyMillicores is the part of CoreCount that the server, the kernel, other processes and stalls take.
+	BusyMillicores uint32 `json:"busy_millicores"`
+	// StalledPercent is the share of the time in which the process could not run.
+	StalledPercent uint8 `json:"stalled_percent"`
+}
+
+// ServerLoad is what a server reports about its resources. Only diagnoses and forecasts read it,
+// and no field depends on what members write.
+type ServerLoad struct {
+	_ struct{} `cbor:",toarray"`
+	ResourceUse
+	// LinkRate is declared or assumed, and 0 on loopback.
+	LinkRate uint64 `json:"link_bytes_per_second"`
+	// MemberCount members submit to the server, and LateCount of them do not keep up.
+	MemberCount uint32 `json:"member_count"`
+	LateCount   uint32 `json:"late_member_count"`
+	// StrideShift was in force during the measurement.
+	StrideShift uint8 `json:"stride_shift"`
+	// Bottleneck is ResourceNone unless the server is overloaded.
+	Bottleneck Resource `cbor:"bottleneck" json:"-"`
+}
