@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/protocol/capacity"
 	"meridian.example/meridian/ledger"
 )
 
@@ -48,7 +49,7 @@ func (s changeSteps) configureCommand(command *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		review, err := ceremony.ReviewChange(state, change)
+		review, err := ceremony.ReviewChange(state, source.fetchLoads(command.Context()), change)
 		if errors.Is(err, ledger.ErrStaleChange) {
 			return fmt.Errorf("%w; pass --admin or a current --checkpoint, or propose the change again", err)
 		} else if err != nil {
@@ -65,6 +66,15 @@ func (s changeSteps) configureCommand(command *cobra.Command) *cobra.Command {
 		return printResult(review, formatReview(review))
 	}
 	return command
+}
+
+// fetchLoads returns none without --admin.
+func (s *tipSource) fetchLoads(ctx context.Context) ceremony.Loads {
+	client, err := s.newAdminClient()
+	if err != nil {
+		return nil
+	}
+	return client.FetchLoads(ctx)
 }
 
 func newChangeProposeCommand() *cobra.Command {
@@ -159,6 +169,7 @@ func newChangeSubmitCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
+		command.PrintErr(formatCapacityRisks(client.FetchCapacityRisks(ctx, change)))
 		height, err := client.SubmitChange(ctx, change, changeRetryInterval)
 		if err != nil {
 			return err
@@ -189,6 +200,17 @@ func formatReview(review *ceremony.Review) string {
 	}
 	if len(review.PauseRisks) > 0 {
 		text += "Warning: rounds stop until new or updated nodes are online: " + strings.Join(review.PauseRisks, "; ") + "\n"
+	}
+	for _, need := range review.Needs {
+		text += fmt.Sprintf("With one server lost, each server of group %s needs %.1f Mbit/s and about %.2f cores for members, instead of %.1f and %.2f.\n",
+			need.Group, capacity.ToMbitPerSecond(need.New.LinkRate), need.New.CoreCount, capacity.ToMbitPerSecond(need.Old.LinkRate), need.Old.CoreCount)
+	}
+	return text + formatCapacityRisks(review.CapacityRisks)
+}
+
+func formatCapacityRisks(risks []string) (text string) {
+	for _, risk := range risks {
+		text += "Warning: the change exceeds capacity: " + risk + ". Add workers first.\n"
 	}
 	return text
 }

@@ -8,6 +8,8 @@ import (
 	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/ledger"
 )
 
@@ -110,6 +112,23 @@ func TestInvalidProposalsWriteNothing(parent *testing.T) {
 	t.expectFailure("change propose a.key --revoke member-0"+online, "already exists")
 	t.expectFailure("checkpoint export -o a.key"+online, "is not a checkpoint")
 	t.expectFailure("checkpoint export"+online, "has no checkpoint")
+}
+
+func TestChangeThatExceedsCapacitySaysSo(parent *testing.T) {
+	t, endpoint := newOperatorTest(parent), &mockAdminEndpoint{savedStatus: http.StatusAccepted}
+	endpoint.servers.Servers = []server.Report{
+		{Name: "server-1-2", Load: &protocol.ServerLoad{LinkRate: 1e6 / 8, ResourceUse: protocol.ResourceUse{CoreCount: 4}}},
+		{Name: "server-2-0", Load: &protocol.ServerLoad{ResourceUse: protocol.ResourceUse{CoreCount: 2, BusyMillicores: 1399}}},
+	}
+	online := t.startEndpoint(endpoint)
+	warnings := []string{"exceeds capacity", "of the 1 Mbit/s link of server-1-2", "of the 2 cores of server-2-0"}
+	t.expectText(t.runCommand("change propose faster.json --round-duration 500ms --projection-count 2 --cell-count 181 --round-capacity 80 %s", online), warnings...)
+	for index := range ledger.GroupCount {
+		t.expectText(t.runCommand("change sign faster.json --key operator-%d.key %s", index, online), warnings...)
+	}
+	t.runCommand("change submit faster.json %s", online)
+	t.expectText(t.standardError.String(), warnings...)
+	t.expectText(t.runCommand("change propose slower.json --round-duration 600ms --json %s", online), `"capacity_risks":[]`)
 }
 
 func TestChangeSubmitMergesSignaturesAndRetries(parent *testing.T) {

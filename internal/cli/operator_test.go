@@ -21,6 +21,7 @@ import (
 type operatorTest struct {
 	*testing.T
 	standardInput string
+	standardError strings.Builder
 }
 
 func newOperatorTest(t *testing.T) *operatorTest {
@@ -34,6 +35,7 @@ func (t *operatorTest) executeCommand(line string) (string, error) {
 	root.SetArgs(strings.Fields(line))
 	root.SetIn(strings.NewReader(t.standardInput))
 	root.SetOut(&output)
+	root.SetErr(&t.standardError)
 	err := root.ExecuteContext(t.Context())
 	return output.String(), err
 }
@@ -92,6 +94,7 @@ type mockAdminEndpoint struct {
 	// savedStatus answers a post whose change is saved.
 	savedStatus int
 	presence    *admin.Presence
+	servers     admin.Servers
 }
 
 func (m *mockAdminEndpoint) setPresence(presence *admin.Presence) {
@@ -109,6 +112,8 @@ func (m *mockAdminEndpoint) ServeHTTP(response http.ResponseWriter, request *htt
 		_ = json.NewEncoder(response).Encode(m.chain.GetCheckpoint(tip.Height))
 	case route == "GET /v1/presence" && m.presence != nil:
 		_ = json.NewEncoder(response).Encode(m.presence)
+	case route == "GET /v1/servers":
+		_ = json.NewEncoder(response).Encode(m.servers)
 	case route != "POST /v1/changes":
 		http.NotFound(response, request)
 	case len(m.discardStatuses) > 0:

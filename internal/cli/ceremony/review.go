@@ -76,12 +76,15 @@ type Review struct {
 	PauseRisks []string `json:"pause_risks"`
 	// IsPresenceKnown is false if PauseRisks assumes that every member is connected.
 	IsPresenceKnown bool `json:"presence_known"`
+	// Needs are those that the change alters, and CapacityRisks say where it leaves too little reserve.
+	Needs         []GroupNeed `json:"needs"`
+	CapacityRisks []string    `json:"capacity_risks"`
 	// MissingSignatures names the groups whose operators have not signed.
 	MissingSignatures []string `json:"missing_signatures"`
 }
 
 // ReviewChange checks that replicas will accept change once it is signed, and describes it.
-func ReviewChange(state State, change *ledger.Change) (*Review, error) {
+func ReviewChange(state State, loads Loads, change *ledger.Change) (*Review, error) {
 	base := state.Configuration
 	next, err := base.PreviewChange(change, base.StartRound)
 	if err != nil {
@@ -90,6 +93,7 @@ func ReviewChange(state State, change *ledger.Change) (*Review, error) {
 	review := &Review{
 		Effect: describeChange(base, next, change), PauseRisks: listPauseRisks(state, next),
 		IsPresenceKnown: state.Presence != nil, MissingSignatures: []string{},
+		Needs: listChangedNeeds(base, next), CapacityRisks: listCapacityRisks(loads, base, next),
 	}
 	if len(review.Removed)+len(review.Added)+len(review.Activated) == 0 && base.Parameters == next.Parameters {
 		return nil, errors.New("change has no effect")
