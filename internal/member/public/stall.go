@@ -76,6 +76,7 @@ func (l *links) shouldSkipRound(round uint64, parameters ledger.Parameters) bool
 	if l.stall.submissionCount == 0 {
 		return false
 	}
+	l.reviewWorkers()
 	backlogCount := 0
 	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
 		if w != nil && l.hasBacklog(w.connection, parameters) {
@@ -91,7 +92,9 @@ func (l *links) hasBacklog(c *connection, parameters ledger.Parameters) bool {
 	case now < c.backlogDeadline:
 		return true
 	case now-c.sendTime > parameters.RoundDuration/2:
-		return c.getSendState().PendingBytes > maxDelayedBytes
+		// A worker that has acknowledged nothing may be cut off, and then the standby can take the round.
+		state := c.getSendState()
+		return state.PendingBytes > maxDelayedBytes && (state.SilentDuration < now-c.sendTime || l.stall.submissionCount >= minStallCount)
 	default:
 		// The latest late part may still be in flight.
 		return l.stall.submissionCount > minStallCount && c.getSendState().PendingBytes > uint64(2*shares.GetLateSize(parameters))
