@@ -33,7 +33,7 @@ func suspendCollector() {
 	defer collector.mutex.Unlock()
 	if collector.suspendCount++; collector.suspendCount == 1 {
 		// GOMEMLIMIT starts collections whatever the percentage is.
-		collector.memoryLimit = debug.SetMemoryLimit(math.MaxInt64)
+		collector.memoryLimit = swapMemoryLimit(math.MaxInt64)
 		collector.gcPercent = debug.SetGCPercent(-1)
 	}
 }
@@ -43,8 +43,22 @@ func resumeCollector() {
 	defer collector.mutex.Unlock()
 	if collector.suspendCount--; collector.suspendCount == 0 {
 		debug.SetGCPercent(collector.gcPercent)
-		debug.SetMemoryLimit(collector.memoryLimit)
+		swapMemoryLimit(collector.memoryLimit)
 	}
+}
+
+// swapMemoryLimit is debug.SetMemoryLimit, but stops the world only if limit is a change.
+func swapMemoryLimit(limit int64) (previousLimit int64) {
+	if readRuntimeMetric("/gc/gomemlimit:bytes") == uint64(limit) {
+		return limit
+	}
+	return debug.SetMemoryLimit(limit)
+}
+
+func readRuntimeMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 // setGCPercent is debug.SetGCPercent, but leaves a suspended collector suspended.
@@ -58,10 +72,8 @@ func setGCPercent(percent int) {
 
 // adaptGCPercent selects the percentage for the live heap, now and after every collection.
 func adaptGCPercent(previousPercent int) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
 	percent := largeHeapGCPercent
-	if samples[0].Value.Uint64() <= maxSmallHeapSize {
+	if readRuntimeMetric("/gc/heap/live:bytes") <= maxSmallHeapSize {
 		percent = smallHeapGCPercent
 	} else if isCatchingUp.Load() {
 		percent = catchUpGCPercent

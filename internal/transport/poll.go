@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,6 +33,8 @@ type pollSchedule struct {
 	isInputDue bool
 	// replyLags are the times from replyTime to the latest replies, newest first.
 	replyLags [4]time.Duration
+	// pollTime is the monotonic time of the next poll.
+	pollTime time.Duration
 }
 
 // expectReply records a write whose reply can first arrive at replyTime.
@@ -78,18 +79,26 @@ func (s *socket) enablePolling(host *ShapedHost) error {
 
 // pollInput is like s.raw.Read, but does not depend on readiness notifications.
 func (s *socket) pollInput() error {
-	isDone := false
-	readOnce := func(descriptor uintptr) bool {
+	if !s.pollOnce() {
+		if err := s.polling.host.poller.waitForInput(s); err != nil {
+			return err
+		}
+	}
+	s.polling.recordInput(s.polling.host.Now())
+	return s.readError
+}
+
+// pollOnce reports whether it has obtained input or set readError. Otherwise it sets the next poll's time.
+func (s *socket) pollOnce() (isDone bool) {
+	err := s.raw.Read(func(descriptor uintptr) bool {
 		isDone = s.readAvailable(descriptor)
 		return true
+	})
+	if err != nil {
+		s.readError = err
+		return true
 	}
-	for {
-		err := s.raw.Read(readOnce)
-		now := s.polling.host.Now()
-		if err != nil || isDone {
-			s.polling.recordInput(now)
-			return cmp.Or(err, s.readError)
-		}
-		time.Sleep(s.polling.getDelay(now, s.isInsideFrame || s.records.headerSize > 0))
-	}
+	now := s.polling.host.Now()
+	s.polling.pollTime = now + s.polling.getDelay(now, s.isInsideFrame || s.records.headerSize > 0)
+	return isDone
 }

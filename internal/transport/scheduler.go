@@ -50,9 +50,11 @@ func (s *slot) acquire() {
 	s.startTime = time.Now()
 }
 
+func (s *slot) isHeld() bool { return !s.startTime.IsZero() }
+
 // release is idempotent.
 func (s *slot) release() {
-	if !s.startTime.IsZero() {
+	if s.isHeld() {
 		s.scheduler.grantNext(time.Since(s.startTime))
 		s.startTime = time.Time{}
 	}

@@ -35,6 +35,7 @@ type ShapedHost struct {
 	dialPauseEnd atomic.Int64
 	replyDelay   atomic.Int64
 	flushRandom  *rand.Rand
+	poller       poller
 
 	pendingMutex sync.Mutex
 	// pending lists the connections whose writer starts at the next Flush.
@@ -42,7 +43,10 @@ type ShapedHost struct {
 }
 
 // NewShapedHost returns a ShapedHost without connections.
-func NewShapedHost() *ShapedHost { return &ShapedHost{Host: NewHost(), flushRandom: newSecureRandom()} }
+func NewShapedHost() *ShapedHost {
+	host := NewHost()
+	return &ShapedHost{Host: host, flushRandom: newSecureRandom(), poller: poller{host: host}}
+}
 
 // Dial implements node.Host.
 func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {

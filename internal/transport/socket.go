@@ -111,6 +111,11 @@ func (s *socket) fillInput() error {
 
 // readAvailable reports false if the read would block.
 func (s *socket) readAvailable(descriptor uintptr) bool {
+	if s.slot.isHeld() && isInputEmpty(int(descriptor)) {
+		// This is usual after a frame. Queueing for the slot again would cost two goroutine switches.
+		s.slot.release()
+		return false
+	}
 	s.slot.acquire()
 	input := acquireScratch(readBufferSize)
 	read := readNonblocking

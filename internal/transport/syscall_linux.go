@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"time"
 	"unsafe"
 
@@ -51,6 +52,13 @@ func hasPeerClosed(descriptor int) bool {
 
 func receiveNonblocking(descriptor int, buffer []byte, flags uintptr) (int, error) {
 	return transferNonblocking(unix.SYS_RECVFROM, descriptor, buffer, flags)
+}
+
+// isInputEmpty reports whether a read would block.
+func isInputEmpty(descriptor int) bool {
+	var buffer [1]byte
+	_, err := receiveNonblocking(descriptor, buffer[:], unix.MSG_PEEK)
+	return errors.Is(err, unix.EAGAIN)
 }
 
 func readNonblocking(descriptor int, buffer []byte) (int, error) {
