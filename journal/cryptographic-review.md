@@ -137,3 +137,31 @@ two fixes, which [a third model reviewed](test-review.md). [TCP and files](kerne
 
 `docs/dpf.md` matches the code in its offsets, hashes, order of randomness, local checks and tag. It lacked the limits of P and N.
 `docs/leakcheck.md` called the test one-sided, counted the round index as a packet feature, and gave one remedy for two causes of exit code 1.
+
+## Master seeds and two verifiers
+
+A language model that wrote neither commit read 2995f26 and b2b845b against P5, P6, `docs/dpf.md` and `docs/padding.md`. It found
+no fault, and both stay. This is reasoning, not a proof.
+
+| Question | Answer |
+| --- | --- |
+| Do two keys show a target? | No. Roles 0 and 1 never read the targets. With role 2, the common seed has an independent uniform position in each key. Role 2's other seed and its control byte are fresh, or masked by the third key's stream |
+| Do they show a value? | No. Each target has one seed outside both keys. The relation `b = d ^ difference` is known only to role 1, which holds both seeds anyway |
+| Is a stream used twice? | No. Each key of each function has its own master seed. The segment, projection and block index occupy different bytes of the counter |
+| Can a member change a seed after the challenge? | No. The commitment covers the key's index, `w` and the whole encoding, and decoding reads nothing else |
+| Do both holders of a decoy key expand the same seeds? | Yes. The role follows the key's index and not its holder, and both check one commitment. So the audited key is the one that is added |
+| Does a degenerate master seed help? | No. Equal halves give zero seeds, which a member could already send. `AddDecoy` is also correct for a pair of equal seeds, and for equal pairs |
+| Can one group shift the count? | No. An honest group verifies every accepted proof, and the audit digest makes it the same proof in all groups |
+
+**Two groups could already shift the count, without a member.** Nothing binds an input of the selection circuit to its commitment, except
+that two groups know it and check each other. Groups 0 and 1 can encode any total, and either of them with group 2 any value of their mask.
+They could thus remove the padding, or open an overflowing table. The change only lets one worker in each group do what needed
+their aggregators, and P5 already assumes that they control every machine of both. The honest group releases the sum of
+the same writes whatever the total is.
+
+**The shift cannot depend on a victim's count.** Without a range proof, a member could submit a large multiple of a victim's commitments, so that the
+total would show that member's count. It would need the victim's share for the honest group, which still checks every opening and sums
+only the shares that it has received.
+
+Five planted defects each failed a test: equal order bits for roles 1 and 2, derived control bits beyond `w`, no commitment check for a decoy's second key,
+no check of a key's padding, and no share check in the skipping group.
