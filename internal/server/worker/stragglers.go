@@ -17,7 +17,7 @@ const (
 
 // straggler is a member whose parts have met the deadline and missed an early close.
 type straggler struct {
-	// round is the latest such round. isRepeated is true if there was another within stragglerRounds.
+	// round is the latest such round. isRepeated is true once two were within awaitedRounds.
 	round      uint64
 	isRepeated bool
 	// lackedEarlyPart is true if the worker could not know then that it should wait.
@@ -29,7 +29,7 @@ func (w *Worker) recordStraggler(member uint32, kind node.Kind, number uint64, n
 	configuration := w.identity.Configuration
 	previous, isKnown := w.stragglers[member]
 	if now.Sub(configuration.RoundStart(number)) < configuration.Parameters.SubmissionDeadline && previous.round != number {
-		w.stragglers[member] = straggler{round: number, isRepeated: isKnown, lackedEarlyPart: kind == protocol.KindEarlyPart}
+		w.stragglers[member] = straggler{round: number, isRepeated: previous.isRepeated || isKnown && number <= previous.round+awaitedRounds, lackedEarlyPart: kind == protocol.KindEarlyPart}
 	}
 }
 
