@@ -8,6 +8,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -21,7 +22,11 @@ import (
 	"meridian.example/meridian/test/faults/workload"
 )
 
-var holdRoundDuration = flag.Duration("hold-round", 400*time.Millisecond, "round duration of the hold rule's test")
+// roundProcessorTime is what a padded round of the test's 30 nodes needs, with a quarter to spare.
+const roundProcessorTime = 800 * time.Millisecond
+
+var holdRoundDuration = flag.Duration("hold-round", max(125*time.Millisecond, (roundProcessorTime/time.Duration(runtime.GOMAXPROCS(0))).Round(25*time.Millisecond)),
+	"round duration of the hold rule's test")
 
 const (
 	// entriesPerRound is about one for each member.
@@ -48,10 +53,12 @@ func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
 	}{
 		{entriesPerRound, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, 0); c.losePower(true) }},
 		{entriesPerRound, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, 0) }},
+		{entriesPerRound, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, 0); c.killMember(0) }},
 		{0, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, heldBacklogSize); c.killMember(0) }},
 		{0, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, heldBacklogSize); c.losePower(false) }},
 		{0, newBacklogSize, func(c *holdCase) { c.killMember(longOutageBlockCount); c.waitForReturn() }},
 		{entriesPerRound, newBacklogSize, func(c *holdCase) { c.disconnectMember(shortOutageBlockCount, 0) }},
+		{entriesPerRound, newBacklogSize, func(c *holdCase) { c.waitForBlocks(longOutageBlockCount); c.losePower(true) }},
 		{0, newBacklogSize, (*holdCase).loseDisk},
 	}
 	shape := devnet.DefaultShape()
