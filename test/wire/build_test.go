@@ -10,6 +10,7 @@ import (
 const (
 	sourceAddressVariable = "WIRE_SOURCE_ADDRESS"
 	plantedDelayVariable  = "WIRE_PLANTED_DELAY"
+	sendLeadVariable      = "WIRE_SEND_LEAD"
 	sendPhaseVariable     = "WIRE_SEND_PHASE"
 )
 
@@ -23,7 +24,10 @@ var wireEdits = []testutil.Edit{
 	testutil.ReplaceSource("internal/member/public/shares.go", "r.header.Height = ", "n.sender.sendTime += sendPhase\n$0"),
 	testutil.ReplaceSource("internal/member/public/shares.go", "r.lateParts, err = r.prepared.Finish(", "if plantedDelay > 0 && count > 0 { n.sender.sendTime += plantedDelay }\n$0"),
 	testutil.ReplaceSource("internal/member/public/send.go", ".Add(-lead)", ".Add(sendPhase-lead)"),
+	// A minimum lead imitates a distant member.
+	testutil.ReplaceSource("internal/member/public/lead.go", "lead: max(0, ", "lead: max(minSendLead, "),
 	testutil.AddSource("internal/member/public/injected.go", `package public; import ("os"; "time")
 		var plantedDelay, _ = time.ParseDuration(os.Getenv("`+plantedDelayVariable+`"))
+		var minSendLead, _ = time.ParseDuration(os.Getenv("`+sendLeadVariable+`"))
 		var sendPhase, _ = time.ParseDuration(os.Getenv("`+sendPhaseVariable+`"))`),
 }

@@ -180,6 +180,7 @@ func checkPlantedDelayShort(t *testing.T, executable string) {
 	// The command checks the unpaired member meanwhile, with far less data.
 	unpaired := b.Members[len(b.Members)-1:]
 	plantDelay(unpaired, 50*time.Millisecond)
+	unpaired[0].Environment = append(unpaired[0].Environment, sendLeadVariable+"=100ms")
 	b.prepareSubjects([]workload{steadyWorkload})
 	var command sync.WaitGroup
 	defer command.Wait()

@@ -55,11 +55,12 @@ type nodeObserver struct {
 	NodeOptions
 	api           *client.Client
 	configuration *ledger.Configuration
-	// clockOffset includes the send lead, so that a round of the schedule starts with its late parts.
-	clockOffset time.Duration
-	groups      map[netip.AddrPort]uint8
-	ports       []uint16
+	clockOffset   time.Duration
+	groups        map[netip.AddrPort]uint8
+	ports         []uint16
 
+	// A round of schedule starts sendLead before the ledger's, and so with the node's late parts.
+	sendLead   time.Duration
 	schedule   Schedule
 	firstRound uint64
 	// The entry ids[i] was posted for the round writeIndices[i] of schedule.
@@ -118,7 +119,7 @@ func (o *nodeObserver) readNodeState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	o.configuration, o.clockOffset = tip.Configuration, time.Duration((health.ClockOffsetSeconds+health.SendLeadSeconds)*float64(time.Second))
+	o.configuration, o.clockOffset = tip.Configuration, time.Duration(health.ClockOffsetSeconds*float64(time.Second))
 	for group := range uint8(ledger.GroupCount) {
 		for _, id := range o.configuration.ListServers(group) {
 			// The configuration is validated, and the node cannot dial an unresolvable name either.
@@ -147,6 +148,9 @@ func (o *nodeObserver) runRounds(ctx context.Context, tracker *flowTracker) (pac
 	defer capture.Close()
 	o.firstRound = o.configuration.RoundAt(time.Now().Add(o.clockOffset)) + 2
 	o.schedule = Schedule{o.configuration.RoundStart(o.firstRound).Add(-o.clockOffset), o.configuration.Parameters.RoundDuration, o.RoundCount &^ 1}
+	if err := o.followSendLead(ctx); err != nil {
+		return nil, err
+	}
 	for index := 0; index < o.schedule.RoundCount; index += 2 {
 		o.writeIndices = append(o.writeIndices, index+mathrand.IntN(2))
 	}
@@ -167,6 +171,7 @@ func (o *nodeObserver) runRounds(ctx context.Context, tracker *flowTracker) (pac
 		}
 		if index%flowRefreshRounds == 0 {
 			collector.TryGo(collectPackets)
+			err = cmp.Or(err, o.followSendLead(ctx))
 		}
 	}
 	if err == nil {
@@ -174,6 +179,17 @@ func (o *nodeObserver) runRounds(ctx context.Context, tracker *flowTracker) (pac
 	}
 	err = cmp.Or(collector.Wait(), err, collectPackets())
 	return packets, err
+}
+
+// followSendLead moves the schedule to the longest send lead so far.
+func (o *nodeObserver) followSendLead(ctx context.Context) error {
+	health, err := o.api.GetHealth(ctx)
+	if err != nil {
+		return fmt.Errorf("query the node's send lead: %w", err)
+	}
+	lead := max(o.sendLead, time.Duration(health.SendLeadSeconds*float64(time.Second)))
+	o.schedule.Start, o.sendLead = o.schedule.Start.Add(o.sendLead-lead), lead
+	return nil
 }
 
 // postEntry submits an entry that looks like a decoy or a sealed record.
