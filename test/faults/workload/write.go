@@ -143,7 +143,7 @@ func (d *driver) generateRequests(ctx context.Context, loadEnd <-chan struct{}) 
 func (d *driver) addShortRecords(random *rand.Rand, requests []*request, orderingKey string) {
 	recipients := d.drawRecipients(random)
 	for _, r := range requests {
-		r.OrderingKey = orderingKey
+		r.OrderingKey, r.IsUnordered = orderingKey, false
 		r.makeSealed(random, recipients, maxPackedRecordSize)
 	}
 	d.addRequests(requests...)
