@@ -91,9 +91,9 @@ const (
 	firstQuietAuthor    = 17
 )
 
-// computeLatency returns a percentile, in whole seconds, for the entries that the authors from
+// computeP99 returns the 99th percentile of latency, in whole seconds, for the entries that the authors from
 // firstAuthor on submitted in [firstRound, endRound). An entry that is saved at once has 1.
-func (r *serviceResult) computeLatency(percent, firstAuthor int, firstRound, endRound uint64) int {
+func (r *serviceResult) computeP99(firstAuthor int, firstRound, endRound uint64) int {
 	var latencies []int
 	for _, e := range r.entries {
 		if e.author >= firstAuthor && e.submissionRound >= firstRound && e.submissionRound < endRound {
@@ -101,7 +101,7 @@ func (r *serviceResult) computeLatency(percent, firstAuthor int, firstRound, end
 		}
 	}
 	slices.Sort(latencies)
-	return latencies[(len(latencies)-1)*percent/100]
+	return latencies[(len(latencies)-1)*99/100]
 }
 
 // computeGoodput returns the entries saved per second in [firstRound, endRound).
@@ -203,10 +203,10 @@ func TestServiceUnderStride(t *testing.T) {
 			results.reportMetric(t, "consecutive overflows", func(r *serviceResult) int { return r.maxConsecutiveOverflows })
 			results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(attackRound, end) })
 			results.reportMetric(t, "p99 of the backlog", func(r *serviceResult) int {
-				return r.computeLatency(99, firstModerateAuthor, attackRound, attackRound+6)
+				return r.computeP99(firstModerateAuthor, attackRound, attackRound+6)
 			})
-			_, during := results.reportMetric(t, "p99 latency", func(r *serviceResult) int { return r.computeLatency(99, firstModerateAuthor, attackRound+10, end) })
-			_, after := results.reportMetric(t, "p99 latency from 30 s after the stride", func(r *serviceResult) int { return r.computeLatency(99, firstModerateAuthor, end+30, end+90) })
+			_, during := results.reportMetric(t, "p99 latency", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, attackRound+10, end) })
+			_, after := results.reportMetric(t, "p99 latency from 30 s after the stride", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, end+30, end+90) })
 			if during > 6 || after > 1 {
 				t.Error("expected at most 6 s during the stride, and 1 s after it")
 			}

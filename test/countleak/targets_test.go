@@ -27,7 +27,7 @@ func (m metric) requireAtLeast(minimum int) metric {
 
 // newP99 leaves 60 rounds for the last entries to be saved.
 func newP99(name string, firstAuthor int) metric {
-	return metric{name: name, compute: func(w *workload, r *serviceResult) int { return r.computeLatency(99, firstAuthor, 0, w.roundCount-60) }}
+	return metric{name: name, compute: func(w *workload, r *serviceResult) int { return r.computeP99(firstAuthor, 0, w.roundCount-60) }}
 }
 
 // newRecoveryTime counts the seconds from the fault's end until the authors from firstAuthor
@@ -125,7 +125,7 @@ func TestServiceUnderJamming(t *testing.T) {
 		metrics []metric
 	}{
 		"20 with garbage":          {workload{jammerCount: 20}, served},
-		"60 with garbage":          {workload{jammerCount: 60}, served},
+		"60 with garbage":          {workload{jammerCount: 60, jamKind: jamGarbage}, served},
 		"60 with valid attempts":   {workload{jammerCount: 60, jamKind: jamValid}, served},
 		"60 in disjoint cells":     {workload{jammerCount: 60, jamKind: jamDisjoint}, []metric{quietP99.limitTo(10)}},
 		"60 intermittent":          {workload{jammerCount: 60, minJamAllowance: 4}, served},
