@@ -18,31 +18,13 @@ func (d *deployment) getAdminFlags(group string) string {
 	return "--genesis genesis.json --admin " + d.nodes[group+"-3"].httpAddress
 }
 
-// runReview repeats a command while it fails for the members that the latest round lacked,
-// or because another replica is the aggregator. A busy machine causes both.
-func (d *deployment) runReview(format string, arguments ...any) {
-	d.Helper()
-	d.waitUntil(func() error {
-		line := fmt.Sprintf(format, arguments...)
-		output, code := d.executeCommand(line)
-		if code == 0 {
-			return nil
-		}
-		err := fmt.Errorf("meridian %s has exit code %d: %s", line, code, output)
-		if !strings.Contains(output, "are connected") {
-			d.Fatal(err)
-		}
-		return err
-	})
-}
-
 // saveChange proposes a change, has each operator sign a copy against its own
 // replica, and submits the copies. It returns the height of the change.
 func (d *deployment) saveChange(flags string) uint64 {
 	d.Helper()
 	d.sequence++
 	proposal := fmt.Sprintf("change-%d.json", d.sequence)
-	d.runReview("change propose %s %s %s", proposal, d.getAdminFlags("north"), flags)
+	d.runCommand("change propose %s %s %s", proposal, d.getAdminFlags("north"), flags)
 	var copies []string
 	isPauseAllowed := strings.Contains(flags, "--allow-pause")
 	for _, group := range groupNames {
@@ -53,7 +35,7 @@ func (d *deployment) saveChange(flags string) uint64 {
 		}
 		signedCopy := group + "/" + proposal
 		d.copyFile(proposal, signedCopy)
-		d.runReview("change sign %s --key %s/operator.key --allow-pause=%t %s", signedCopy, group, isPauseAllowed, d.getAdminFlags(group))
+		d.runCommand("change sign %s --key %s/operator.key --allow-pause=%t %s", signedCopy, group, isPauseAllowed, d.getAdminFlags(group))
 		copies = append(copies, signedCopy)
 	}
 	var result struct{ Height uint64 }
