@@ -88,7 +88,7 @@ func TestDefaultParametersMeetServiceTargets(t *testing.T) {
 	t.Parallel()
 	peak, spoiled := load{rate: peakRate}, deviation{corruption: corruption{cellPercent: 100}}
 	// Members cannot know the load, so a pause takes as long to drain at any load as at peak.
-	drained := []metric{drainTime.limitTo(120), overflowCount.limitTo(0)}
+	drained := []metric{drainTime.limitTo(105), overflowCount.limitTo(0)}
 	for name, test := range map[string]struct {
 		workload
 		metrics []metric
@@ -96,7 +96,7 @@ func TestDefaultParametersMeetServiceTargets(t *testing.T) {
 		"peak":                     {workload{load: peak, roundCount: 660}, []metric{retryRate.limitTo(30), overallP99.limitTo(1), throttledRoundCount.limitTo(0)}},
 		"batch of 500":             {workload{load: peak, burstMemberCount: 1, burstSize: 500, roundCount: 150}, []metric{drainTime.limitTo(69), throttledRoundCount.limitTo(0)}},
 		"tenfold overload":         {workload{load: peak, laterRate: 10 * peakRate, roundCount: 130}, []metric{sustainedGoodput.requireAtLeast(60)}},
-		"3,000 entries at once":    {workload{load: peak, burstMemberCount: 3000, burstSize: 1, roundCount: 130}, []metric{sustainedGoodput.requireAtLeast(55)}},
+		"3,000 entries at once":    {workload{load: peak, burstMemberCount: 3000, burstSize: 1, roundCount: 130}, []metric{sustainedGoodput.requireAtLeast(60)}},
 		"pause of 2 s":             {newPause(peakRate, 0, 2), []metric{drainTime.limitTo(5)}},
 		"pause at mean load":       {newPause(meanRate, 0, pauseRoundCount), drained},
 		"pause with rising load":   {newPause(peakRate/2, peakRate, pauseRoundCount), drained},
@@ -129,7 +129,7 @@ func TestServiceUnderJamming(t *testing.T) {
 		"60 with valid attempts":   {workload{jammerCount: 60, jamKind: jamValid}, served},
 		"60 in disjoint cells":     {workload{jammerCount: 60, jamKind: jamDisjoint}, []metric{quietP99.limitTo(10)}},
 		"60 intermittent":          {workload{jammerCount: 60, minJamAllowance: 4}, served},
-		"130 with garbage":         {workload{jammerCount: 130}, []metric{sustainedGoodput.requireAtLeast(15)}},
+		"130 with garbage":         {workload{jammerCount: 130}, []metric{sustainedGoodput.requireAtLeast(17)}},
 		"20 with claimed garbage":  {workload{jammerCount: 20, isClaimed: true}, served},
 		"60 with claimed garbage":  {workload{jammerCount: 60, isClaimed: true}, served},
 		"60 with claimed attempts": {workload{jammerCount: 60, jamKind: jamValid, isClaimed: true}, served},
