@@ -1,5 +1,4 @@
-// Package cluster tests the main job on running clusters: as separate processes
-// through the HTTP API, and in lockstep where a test needs to control one round.
+// Package cluster tests the main job on separate processes, through the HTTP API.
 package cluster
 
 import (

@@ -1,4 +1,4 @@
-package cluster
+package adversary
 
 import (
 	"bytes"
