@@ -413,3 +413,14 @@ No rule on forks, duplicates, alterations, order, retractions or receipts was vi
 
 **Simulator.** 83,350 seeds at 9626fb5 found a false `duplicate_key` alarm, a catch-up that dialed only 2 of 20 addresses, two slow resumptions, and a check that rejected
 requests to standbys. After the fixes, one of 100,000 seeds resumes too slowly.
+
+### What became of those violations
+
+| Violations | Outcome |
+| --- | --- |
+| `traffic` | A fault of the product fits them. At a stride a member sent its early part again in every unused round, if its connection had changed. Workers that have lost a change close each connection at that part. In lockstep, 1436264 then uploaded 15 early parts and no late part for one round: a multiple of one part's size, as recorded. The original histories no longer exist. `TestRefusedEarlyPartIsRepeatedOnlyWithTheLatePart` fails without the fix |
+| `unheld` | Both errors of the checker are reproduced and fixed (`TestTruncatedHistoryViolatesNoHoldRule`) |
+| `lost`, `inbox`, `time` | A recorder that gives up now polls its pending requests and still reads the ledger. The new rule `queued` reports those that the node still has |
+
+**`TestLostQuorumPausesRoundsUntilItReturns` with 4 replicas** failed once under load, and its output was not kept. We could not reproduce that: not in 6 runs at a load
+average of 300 to 560, and not with every process stopped for half of the time in random intervals of up to 1.5 s (20 runs, and 25 at 1436264).

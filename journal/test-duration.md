@@ -30,3 +30,7 @@ Not tried: more clusters at once, since `test/operations` already uses 1.6 cores
 
 At 9626fb5, `make test` needed 1,173 s on two cores before its last group of packages, with 2,284 s of processor time. A timeout of 120 s is part of that. Two tests failed, and both are
 fixed: a member lost its fork alarm, and a test raced with the latest early part. The target of ten minutes is missed.
+
+Lockstep clusters now keep their files in memory, since none loses power. `test/adversary` went from 163 s to 144 s on two cores, with several more tests
+(one simultaneous pair of runs). Its 250 s of processor time did not fall, and are mostly curve arithmetic. The lockstep tests of `test/cluster` moved there too,
+so that they run at idle priority and not beside real-time clusters.

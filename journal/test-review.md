@@ -148,3 +148,64 @@ Found by reading, and left:
 - A member's close at the key limit follows a plain timer, so its time is not shaped. That is one packet per connection in three months or more.
 - The larger receive buffer reserves no memory. Its bound, the maximum of `tcp_rmem`, is the one that autotuning had.
 - A read-only `/proc` prevents the start, with an error that names the file. A refused write to `coredump_filter` is ignored, and piped dumps still contain registers.
+
+## Every test change since edd0bbd
+
+Commit 1436264 had loosened fault tests. A model that wrote none of those changes restored them and traced their causes.
+
+**Method.** It read the diffs of the process, wire and exclusion tests, and the history checker's rules. For all other tests a script compared
+each declaration, and listed those that lost a number, lost an assertion, gained a skip or disappeared. Those were read as excerpts. A change that
+keeps every number and assertion can escape that script. Of 539 such tests at edd0bbd, 305 were unchanged at 1436264 and 85 had lost their name.
+The same comparison from 1436264 to ab6bd42 found 786 of 893 unchanged, and 9 names lost.
+
+### Restored
+
+| Loosening | Cause | Fix |
+| --- | --- | --- |
+| Withholding groups may cost a round | Attempts needed whole blocks | Any group's header opens the attempt window |
+| One late omission raises no alarm | The alarm needed two misses at one worker | Two recent misses at any workers raise it |
+| A restart may take 6 rounds, not 5 | The attempt window reached the next multiple of 4 | It is 3 rounds again. The barrier keeps the longer one only at a worker's first confirmed height, which a member of the previous release may have had |
+| The always-late ledger excuses another round | A member's health showed a late acceptance only after its next submission | It shows it at once |
+| p99 under jamming 60 s, not 10 s | [Five overflows at the onset, and no retries in disjoint cells](jamming.md) | At most 8 s in nine scenarios |
+| Change commands retry | The review took one late round for absent members | An absence of up to four rounds does not count |
+| The traffic rule accepts repeated early parts | A member did not report its failovers | It does, and the rule computes each upload to the byte |
+| The full-speed rule exempts batches above 750 members | It had no model of the roster's drain | It has one |
+| The planted delay runs without the send lead | The lead compensated for the test's own phases | The phase moves the send window. This showed that `meridian leakcheck` put a distant node's late parts into the wrong round, which is fixed |
+| The wire test merges 6 rounds, not 4, excuses 503, and has fewer batches and restarts | None remains | Restored. Its dropped bound on other uploads is now one per connection |
+| Most malformed cases have 32 cells, not 260 | Test duration | Restored |
+| The hold test lacks a power loss without an outage, and a kill under load | None | Restored |
+| The simulator's resumption takes up to 20 s, not 5 s | Workers' stride requests | They are deleted |
+
+### Replaced, and awaiting an independent check
+
+These old expectations cannot hold with padding. The first three follow from the protocol. The others follow from the present rules and table,
+so a different design might meet them. K was 128 when the bounds were derived.
+
+| At edd0bbd | Why it fails | Now |
+| --- | --- | --- |
+| An off-peak or falling load drains a 60 s pause in 15 or 20 s | [Members cannot know the load](off-peak-drain.md) | 105 s at every load, without an overflow |
+| Under overload, any 5 s carry 60 entries a second | An overflow is the only signal, saves nothing, and repeats for the lag of 3 rounds. Two tables in 5 s carry at most 0.4 K a second | A mean of 60 from 10 s on |
+| The main fault test uses its roster's default table | That has 32 attempts for 40 entries a second | The old capacity of 80, in 192 cells instead of 362 |
+| 60 jammers leave 35 entries a second | At one write each, the authors offer 35.0, and some collide | 34 |
+| 130 jammers leave 20 a second | They destroy about 60% of the attempts, at which [retries leak](jamming.md) | 17 |
+| A pause with 60 jammers drains in 60 s | A damaged table repays a fifth of a round | 320 s |
+| After 5 spoiled rounds, under 40 entries wait within 20 s | The rate needs 27 rounds to exceed the busiest member's again | 20 s for members under 2 a second, and 60 s for all |
+| Jammers on 2 x 36 cells delay p99 by 10 rounds | The entries of the first three tables have debts, repaid at a fifth. p99 was 7 to 13 | Those entries get 5 rounds per round of debt, and all others the old limit. The case with 2 x 51 cells has no allowance |
+| The hold test has 125 ms rounds | They now need 4.7 cores instead of 1.6. On two, queues made no progress for two minutes | 125 ms from 6 processors on, and 400 ms on two |
+| A table of 32,000 cells; goodput on tables with capacities up to 800 | [The limits](configuration-limits.md) refuse the largest. The six smaller geometries' goodput test was not ported | The largest permitted table runs |
+
+### Other changes
+
+| Change | Verdict |
+| --- | --- |
+| Tests of pacing, drains, presence logging and density estimates are deleted | So is their code. Those of the hold rule and `test/countleak` replace them. The writer's new property test has 12 histories where pacing's had 60 |
+| Other lost names | By their names, the fault tests among them have successors in the moved packages. `TestSumBeforeLastBundle` has none, since no sum now leaves before all commitments |
+| Numbers in format, vector, size and geometry tests | They follow new versions and sizes |
+| The retention test has 8 attempts a table | As strict: it searches for every one of them |
+| The simulator's tables have 16 to 20 cells, not 4 to 12 | They are nearly the smallest valid ones, and always full |
+| Two more control rounds between deviations from the padded round | As strict. They are checked too, and keep the ledger out of a stride |
+| Suppliers' test withholds headers too; a forced stride comes from void rounds | As strict: the assertions are unchanged |
+| "Stride for the target" reports a stalled height | As strict: that is now a worker's only means |
+| Tests of the link estimate and of stride requests are deleted | So is their code |
+| `TestReadBarrierWaitsForTheLatestRound` no longer freezes its member | A freeze of two rounds now makes it not caught up, which a new case requires |
+| A packed record's proof of authorship | The proposed rule accepted any entry if the pack's were unknown. It now requires the entry that completed the pack |

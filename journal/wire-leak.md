@@ -164,3 +164,19 @@ one-core members reached 0.536 per round and 0.897 per member in the first run.
 The long test passed, but this scenario had 0.534 [0.512, 0.558]. Alone, five runs gave 0.508, 0.509, 0.518, 0.513 and 0.517, which suggested a regression.
 Alternating runs refuted that: f98893d gave 0.502, 0.522 and 0.524, and 749990e gave 0.483, 0.505 and 0.500. All twelve average 0.511, so a small effect is likely in both.
 Its feature is not identified. Each of the shorter runs fails the test's requirements on sample size and coverage, and reports no leak.
+
+## The 0.511 is within the estimator's noise
+
+We recorded every feature of 45 trials of the collision scenario, on edd0bbd and on 1436264. The load average was 30 to 320.
+
+| Commit | Member-rounds | AUC of all trials | 15 runs of three trials |
+| --- | --- | --- | --- |
+| edd0bbd, 48 members | 138,240 | 0.495 | 0.474 to 0.549, mean 0.498, standard deviation 0.018 |
+| 1436264, 24 members | 69,120 | 0.493 [0.478, 0.505] | 0.433 to 0.516 |
+
+A classifier should gain from 15 times the data if there is a signal, and this one did not. We also compared each feature within pairs, by its AUC
+and three quantiles. The largest of about 150 scores was 2.6 standard errors, for a time that the servers choose.
+
+The twelve earlier runs had the size of the first row's. Their mean thus has a standard error of 0.005, and includes the 0.534 that drew attention to the
+scenario. Without it the mean is 0.509, or 1.7 standard errors. The wrong guess was to trust each run's bootstrap interval, which ignores the variance of the fitted model.
+A busy host can hide an effect that a quiet one shows, so this does not prove that there is none.
