@@ -36,3 +36,19 @@ The first version peaked at 70 MB. Blocks now stay in their frame, two buffers a
 were measured only together. After run 2, that setting also applies to a process's first five seconds.
 
 At 250 ms, 0.5% loss each way and MTU 1,500, with BBR, one run was writable within 10 s and closed a gap of 627 blocks within 21 s.
+
+## The scan
+
+A profile of the member showed its scan waiting for the collector: five readers each allocated every block, on a heap with 15% headroom. The entry index and the
+outbox now read summaries without copying payloads. Each row is then one run of 20,000 blocks of 136 entries, on an idle machine. A day in 300 s needs 69 s.
+
+| Processors | Collector's headroom | Scanned, s | Processor time, s | Peak, MB |
+| --- | --- | --- | --- | --- |
+| 4 | 15% | 117 | 301 | 43 |
+| 4 | 50% | 87 | 245 | 42 |
+| 4 | 100% | 78 | 224 | 49 |
+| 8 | 15% | 82 | 315 | 39 |
+| 8 | 50% | **60** | 251 | 42 |
+
+The last row was chosen, and the special setting is gone. The fetch took 55 s in each, at 56 MiB/s instead of 48. Four cores still miss the target: trial decryption takes 7 ms a block, 5 of them
+in X25519. A vector ladder might halve that, but would replace a library's primitive by our own, and was not built.

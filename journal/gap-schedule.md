@@ -31,6 +31,10 @@ On captured packets, a gap of 69 MB took 1.297 s, and 1.302 s at a member whose 
 **Wrong guess.** A fixed delay of 500 ms before a second request made distant members ask eight replicas for one chunk. In the simulator they were sent 60 MB
 for 8.6 MB of blocks. The delay now grows with the round trip, and doubles with each copy.
 
+**Another.** Twelve live blocks in memory seemed enough above a gap. When 2,000 distant members returned together, their gaps took over a minute, so they fetched again
+the blocks that they had received meanwhile, and never gained. Up to 220 now stay above a short gap. While most replicas answer that they are at their rate limit, a member
+sends no second request and keeps its connections.
+
 ## What remains
 
 No finite memory hides every stall. One of over two seconds during a fast fetch shows as a repeated section. Requests have the size for full blocks, so

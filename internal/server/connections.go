@@ -191,6 +191,7 @@ func (in *inbound) HandleFrame(kind node.Kind, body []byte) error {
 	case protocol.KindBlockRequest:
 		response, err := in.server.responder.BuildResponse(&in.requester, body)
 		if err == nil {
+			in.server.worker.ReserveLink(response.Size())
 			in.connection.Send(response)
 		}
 		return err

@@ -13,9 +13,11 @@ import (
 const (
 	// maxTipLag is the number of missing blocks above which the tip skips them.
 	maxTipLag = stripeTimeoutRounds + 2
-	// maxHeldCount bounds the latest blocks that stay in memory above a gap, so that the
-	// gap can close while the chain grows.
-	maxHeldCount = 12
+	// maxHeldCount bounds the latest blocks that stay in memory above a gap, so that they are not
+	// fetched again. Above a gap of longGapLength, they would add little to its transfer, and
+	// only minHeldCount stay: enough for the gap to close while the chain grows.
+	minHeldCount, maxHeldCount = 12, 220
+	longGapLength              = 10 * maxHeldCount
 	// A gap is fetched at fastFetchRate, in bytes per second: a day in four minutes. Blocks
 	// below the retained window come at slowFetchRate, which one core can scan, so that they
 	// are pruned as fast as they arrive. Neither rate depends on the progress of a scan.
@@ -91,6 +93,9 @@ func (c *chain) queueHeldBlocks() {
 	for len(c.held) > 0 && c.held[0].tip.Height == c.queue.tip.Height+1 && !c.queue.isFull() {
 		c.queueBlock(c.held[0])
 		c.held = slices.Delete(c.held, 0, 1)
+	}
+	if c.getState().tip.Height > c.queue.tip.Height+longGapLength {
+		c.held = slices.Delete(c.held, 0, max(0, len(c.held)-minHeldCount))
 	}
 	c.publishGap()
 }

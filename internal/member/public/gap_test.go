@@ -30,7 +30,9 @@ func TestNodeWritesAtTheTipBeforeItHasTheGap(t *testing.T) {
 		testutil.RequireEqual(t, "entries of the tip", len(view.FindSummary(tip.Height).EntryIDs), 2)
 		testutil.RequireErrorContains(t, s.CheckCaughtUp(ReadBarrier{}), mailbox.ErrBehind.Error())
 
-		s.runRounds(maxHeldCount)
+		gapEnd := s.chain.getGap().Last
+		s.runRounds(3 * minHeldCount)
+		testutil.RequireEqual(t, "last height of the gap after further blocks", s.chain.getGap().Last, gapEnd)
 		s.requireNoAlarm()
 		s.WithholdsGap = false
 		s.runRounds(3)

@@ -200,7 +200,7 @@ func (b *Backfiller) addChunk(gap Gap, chunkLength uint64) bool {
 // chunk goes only to an idle connection.
 func (b *Backfiller) selectLane(c *chunk, now time.Duration, dialLane func() *lane) *lane {
 	isHedge := c.pendingCount > 0
-	if age := now - c.requestTime; isHedge && (age < minHedgeDelay || age < b.getHedgeDelay(c)) {
+	if age := now - c.requestTime; isHedge && (age < minHedgeDelay || b.isRateLimited() || age < b.getHedgeDelay(c)) {
 		return nil
 	}
 	if l := dialLane(); l != nil {
@@ -212,6 +212,16 @@ func (b *Backfiller) selectLane(c *chunk, now time.Duration, dialLane func() *la
 		}
 	}
 	return nil
+}
+
+// isRateLimited reports whether most connections have had an empty response last. A second copy
+// of a chunk would then displace another member's first.
+func (b *Backfiller) isRateLimited() bool {
+	limitedCount := 0
+	for _, l := range b.lanes {
+		limitedCount += min(l.emptyCount, 1)
+	}
+	return 2*limitedCount > len(b.lanes)
 }
 
 // getHedgeDelay allows for the transfer of c over a long path, and doubles with each pending

@@ -178,3 +178,18 @@ func TestDroppedBlocksRepeatTheirWholeSection(t *testing.T) {
 	testutil.RequireEqual(t, "request count", len(stalled), len(healthy)+requestsPerSection)
 	testutil.RequireEqual(t, "request count after a long stall", len(runWithStall(time.Second, 5*time.Minute)), len(stalled))
 }
+
+func TestRateLimitedReplicasSendNoChunkTwice(t *testing.T) {
+	const blockCount = 40
+	sentCount := 0
+	runBackfill(t, blockCount, 48<<20, func(id ledger.ServerID) replicaModel {
+		return func(blocks []*ledger.Block) ([]*ledger.Block, time.Duration) {
+			if id.Group < 2 {
+				return nil, 0
+			}
+			sentCount += len(blocks)
+			return blocks, time.Duration(id.Index) * 3 * time.Second
+		}
+	})
+	testutil.RequireEqual(t, "sent blocks", sentCount, blockCount)
+}

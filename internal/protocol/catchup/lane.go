@@ -16,9 +16,10 @@ const (
 	// redialDelay follows a failed connection.
 	redialDelay = 2 * time.Second
 	// emptyResponseDelay follows the response of a replica that is behind or at its rate
-	// limit, and doubles with each further one. After maxEmptyCount, another replica gets the connection.
-	emptyResponseDelay = 100 * time.Millisecond
-	maxEmptyCount      = 6
+	// limit, and doubles with each further one up to maxEmptyDelay. After maxEmptyCount, another
+	// replica gets the connection. That is rare, since handshakes would add to the replicas' load.
+	emptyResponseDelay, maxEmptyDelay = 100 * time.Millisecond, 2 * time.Second
+	maxEmptyCount                     = 20
 )
 
 // aliasedResponse is a protocol.BlockResponse whose blocks are slices of its frame.
@@ -107,7 +108,7 @@ func (l *lane) HandleFrame(kind node.Kind, body []byte) error {
 		b.addResponse(c, blocks, l)
 		return nil
 	}
-	l.resumeTime = now + emptyResponseDelay<<l.emptyCount
+	l.resumeTime = now + min(emptyResponseDelay<<l.emptyCount, maxEmptyDelay)
 	l.emptyCount++
 	if l.emptyCount >= maxEmptyCount {
 		l.close(redialDelay)
