@@ -197,6 +197,8 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.output == nil && !s.isAuthenticated {
+		// The peer's window decides how long this takes.
+		s.slot.release()
 		return s.writeWithTimeout(data)
 	}
 	if s.output == nil || len(data) > s.missingSize {
