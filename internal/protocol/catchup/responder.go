@@ -24,7 +24,7 @@ const (
 	// The rate limits are in bytes per second. A member that is far behind uses several
 	// replicas, so each leaves most of a 1 Gbit/s link to the live rounds.
 	urgentRate     = 48 << 20
-	historicalRate = 18 << 20
+	historicalRate = 32 << 20
 	retiredRate    = 2 << 20
 	// requestsPerSecond is the rate limit of one connection.
 	requestsPerSecond = 50
@@ -82,7 +82,7 @@ func (r *Responder) BuildResponse(requester *Requester, encodedRequest []byte) (
 		if needsCheckpoint {
 			response.Checkpoint = r.getCheckpoint(requester, request.FromHeight)
 		} else {
-			response.Blocks = r.readBlocks(request.FromHeight, min(cmp.Or(request.MaxCount, maxBatchLength), maxBatchLength, response.Height+1-request.FromHeight))
+			response.Blocks = r.readBlocks(request.FromHeight, limiter.Burst()/2, min(cmp.Or(request.MaxCount, maxBatchLength), maxBatchLength, response.Height+1-request.FromHeight))
 		}
 	}
 	// A pooled body counts toward the listener's bound on memory.
@@ -119,10 +119,13 @@ func (r *Responder) getCheckpoint(requester *Requester, fromHeight uint64) *ledg
 	return checkpoint
 }
 
-// readBlocks returns at most maxCount blocks, and reads few more than that.
-func (r *Responder) readBlocks(from, maxCount uint64) [][]byte {
-	blockSize := ledger.MaxBlockSize(r.store.Tip().Configuration.Parameters.RoundCapacity)
-	blocks, err := r.store.ReadEncoded(from, min(maxBatchSize, int(maxCount)*blockSize))
+func (r *Responder) getBlockSize() int {
+	return ledger.MaxBlockSize(r.store.Tip().Configuration.Parameters.RoundCapacity)
+}
+
+// readBlocks returns at most maxCount blocks of about maxSize bytes, and reads few more than that.
+func (r *Responder) readBlocks(from uint64, maxSize int, maxCount uint64) [][]byte {
+	blocks, err := r.store.ReadEncoded(from, min(maxBatchSize, maxSize, int(maxCount)*r.getBlockSize()))
 	if err != nil {
 		return nil
 	}

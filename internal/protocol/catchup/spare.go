@@ -11,8 +11,8 @@ import (
 func (r *Responder) SetSpareRate(spareRate float64) {
 	now := time.Unix(0, 0).Add(r.clock.Now())
 	for limiter, maxRate := range map[*rate.Limiter]float64{r.recentLimiter: urgentRate, r.historicalLimiter: historicalRate} {
-		limit := min(max(spareRate/2, retiredRate), maxRate)
+		limit := min(spareRate/2, maxRate)
 		limiter.SetLimitAt(now, rate.Limit(limit))
-		limiter.SetBurstAt(now, max(int(limit)/2, 2*maxBatchSize))
+		limiter.SetBurstAt(now, max(int(limit)/4, 2*r.getBlockSize()))
 	}
 }
