@@ -55,7 +55,7 @@ func (s *Server) applyConfiguration() {
 	if s.options.Storage != nil {
 		s.aggregator = aggregator.New(aggregator.Options{
 			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
-			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsCongested: s.detector.IsCongested,
+			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, WasCongested: s.detector.WasCongested,
 		})
 	}
 }

@@ -131,6 +131,7 @@ func (s *Server) updateReadiness() {
 	}
 	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses, ListedCount: s.worker.CountListedMembers()}
 	s.detector.SetStatus(status)
+	s.worker.SetLiveCount(s.detector.CountLiveServers())
 	if s.replica != nil {
 		s.elector.RecordReadiness()
 		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()

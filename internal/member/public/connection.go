@@ -42,6 +42,8 @@ type connection struct {
 	firstHeight uint64
 	// waitTime is when the dial or the oldest unanswered submission left.
 	waitTime time.Duration
+	// pendingTime is waitTime, or the preceding earlyTime if that early part was still unacknowledged.
+	pendingTime, earlyTime time.Duration
 	// answerTime is when the first welcome or the latest report arrived.
 	answerTime time.Duration
 	// sentRound is the latest submitted round, and sendTime is when it left.
@@ -87,7 +89,7 @@ func (c *connection) checkReachability(now, roundDuration time.Duration) {
 		return
 	}
 	state := c.getSendState()
-	if state.PendingBytes > 0 && min(state.SilentDuration, now-c.waitTime) > max(roundDuration*3/4, 3*state.MinRoundTrip, minSilentDuration) {
+	if state.PendingBytes > 0 && min(state.SilentDuration, now-c.pendingTime) > max(roundDuration*3/4, 3*state.MinRoundTrip, minSilentDuration) {
 		c.answerDeadline, c.isAccepted = 0, false
 	}
 }
@@ -113,9 +115,21 @@ func (c *connection) getSendState() node.SendState {
 	return node.SendState{}
 }
 
+// Send implements node.Connection.
+func (c *connection) Send(frames ...node.Frame) {
+	if len(frames) > 0 && frames[0].Kind == protocol.KindEarlyPart {
+		c.earlyTime = c.links.host.Now()
+	}
+	c.Connection.Send(frames...)
+}
+
 func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Duration) {
 	c.unansweredCount++
 	if c.unansweredCount == 1 {
+		c.pendingTime = now
+		if c.earlyTime > c.sendTime && c.getSendState().PendingBytes > maxDelayedBytes {
+			c.pendingTime = c.earlyTime
+		}
 		c.waitTime = now
 	}
 	c.sentRound, c.sendTime, c.isAccepted = round, now, false

@@ -18,6 +18,8 @@ type stallDetector struct {
 	heights [ledger.GroupCount]uint64
 	// submissionCount is the number of submissions to all groups since a height last changed.
 	submissionCount uint64
+	// reportedCount was submissionCount at the latest report. Workers that are cut off report no height.
+	reportedCount uint64
 	// isOverloaded is true if the member has since skipped a round because of a backlog.
 	isOverloaded bool
 }
@@ -26,6 +28,12 @@ func (d *stallDetector) recordHeight(group uint8, height uint64) {
 	if height != d.heights[group] {
 		d.heights[group], d.submissionCount, d.isOverloaded = height, 0, false
 	}
+	d.reportedCount = d.submissionCount
+}
+
+// exceeds reports whether over count submissions have had no block, as far as the reports confirm.
+func (d *stallDetector) exceeds(count uint64) bool {
+	return d.submissionCount > count && d.reportedCount >= minStallCount
 }
 
 // maxSkippedCount is the number of consecutive rounds of which a member remembers whether it skips them.
@@ -54,6 +62,9 @@ func (c *connection) recordUnreadParts(report protocol.Report) {
 		isJustRead := sent.Round == report.SubmissionRound && time.Duration(report.SendTime-report.ArrivalTime) < roundDuration/4
 		return sent.workers[c.group] == c.worker && sent.Round <= overdueRound && (sent.Round > report.SubmissionRound || isJustRead)
 	})
+	if c.countOverdueAnswers(l.host.Now()) > 0 && (l.stall.submissionCount > minStallCount || l.chain.getState().strideShift > 0) {
+		c.graceEnd = l.host.Now() + graceRounds*roundDuration
+	}
 	c.backlogDeadline = 0
 	if hasBacklog {
 		c.backlogDeadline = min(l.host.Now()+roundDuration*3/2, c.waitTime+protocol.MaxBacklogRounds*roundDuration)
@@ -84,7 +95,10 @@ func (l *links) shouldSkipRound(round uint64, parameters ledger.Parameters) bool
 		}
 	}
 	l.stall.isOverloaded = l.stall.isOverloaded || backlogCount > 1
-	return backlogCount > 1 || round%2 == 1 && l.stall.submissionCount > protocol.GetAttemptWindow(parameters.RoundDuration)
+	// A member that still looks for a running worker would find it half as fast.
+	latest := l.history.listLatest(2)
+	isSettled := latest[0].workers == latest[len(latest)-1].workers
+	return backlogCount > 1 || round%2 == 1 && isSettled && l.stall.exceeds(protocol.GetAttemptWindow(parameters.RoundDuration))
 }
 
 func (l *links) hasBacklog(c *connection, parameters ledger.Parameters) bool {
@@ -97,6 +111,6 @@ func (l *links) hasBacklog(c *connection, parameters ledger.Parameters) bool {
 		return state.PendingBytes > maxDelayedBytes && (state.SilentDuration < now-c.sendTime || l.stall.submissionCount >= minStallCount)
 	default:
 		// The latest late part may still be in flight.
-		return l.stall.submissionCount > minStallCount && c.getSendState().PendingBytes > uint64(2*shares.GetLateSize(parameters))
+		return l.stall.exceeds(minStallCount) && c.getSendState().PendingBytes > uint64(2*shares.GetLateSize(parameters))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/submission"
@@ -106,7 +107,8 @@ func (a *Aggregator) hasCongestedRound(committee protocol.Committee) bool {
 	for _, r := range a.rounds {
 		hasLostHolder := slices.ContainsFunc(r.holders, func(worker ledger.ServerID) bool { return !a.IsReady(worker) })
 		if r.audit != nil && r.failure == "" && !r.isEndorsed && r.committee == committee && !hasLostHolder {
-			return a.IsCongested != nil && a.IsCongested()
+			// Without a delay just now, the round has more likely lost a message, and will not finish.
+			return a.WasCongested != nil && a.WasCongested(time.Second)
 		}
 	}
 	return false

@@ -34,11 +34,14 @@ func (d *Detector) findPeer(id ledger.ServerID) *peer {
 
 // IsCongested reports whether messages have recently waited in a queue, from this server's
 // group or from both others. One group alone could pretend that.
-func (d *Detector) IsCongested() bool {
+func (d *Detector) IsCongested() bool { return d.WasCongested(congestionDuration) }
+
+// WasCongested is IsCongested for the last duration, which is at most congestionDuration.
+func (d *Detector) WasCongested(duration time.Duration) bool {
 	isDelayed := func(offset uint8) bool {
 		return slices.ContainsFunc(d.identity.Configuration.ListServers((d.identity.Self.Group+offset)%ledger.GroupCount), func(id ledger.ServerID) bool {
 			p := d.findPeer(id)
-			return p != nil && d.source.Now() < p.congestedUntil
+			return p != nil && d.source.Now() < p.congestedUntil-congestionDuration+duration && p.congestedUntil != 0
 		})
 	}
 	return isDelayed(0) || isDelayed(1) && isDelayed(2)

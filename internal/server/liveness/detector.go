@@ -138,6 +138,16 @@ func (d *Detector) IsLive(id ledger.ServerID) bool {
 	return id == d.identity.Self || d.findLivePeer(id) != nil
 }
 
+// CountLiveServers returns the number of servers of this server's group for which IsLive holds.
+func (d *Detector) CountLiveServers() (count int) {
+	for _, id := range d.identity.Configuration.ListServers(d.identity.Self.Group) {
+		if d.IsLive(id) {
+			count++
+		}
+	}
+	return count
+}
+
 // IsReady reports whether server id is live and takes part in rounds.
 func (d *Detector) IsReady(id ledger.ServerID) bool { return d.GetStatus(id).IsReady }
 

@@ -32,6 +32,18 @@ func (w *Worker) closeDueRound(now time.Time) {
 	w.sendAuditList(r)
 }
 
+// failoverRounds is the number of rounds within which the members of a failed server arrive.
+const failoverRounds = 2
+
+// SetLiveCount takes the number of live servers of the group. After it has fallen, rounds stay
+// open longer, because a member that fails over needs several round trips for its early part.
+func (w *Worker) SetLiveCount(liveCount int) {
+	if w.identity != nil && liveCount < w.liveCount {
+		w.failoverRound = w.identity.Configuration.RoundAt(w.options.Clock.Now()) + failoverRounds
+	}
+	w.liveCount = liveCount
+}
+
 // isRoundDue reports whether round number can close at now: once nearly every early part has
 // its late part, or after the deadline once parts have stopped arriving.
 func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
@@ -47,6 +59,8 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 			return now.Sub(r.arrivalTime) >= 2*parameters.ReleaseInterval
 		}
 		return r == nil || now.Sub(r.arrivalTime) >= parameters.ReleaseInterval/2
+	case number <= w.failoverRound && elapsed < parameters.SubmissionDeadline/2:
+		return false
 	case r == nil:
 		return elapsed >= max(parameters.SendWindow, parameters.SubmissionDeadline/2) && w.canCloseEarly(number, new(round), elapsed)
 	default:

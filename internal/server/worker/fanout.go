@@ -60,6 +60,7 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	header, parameters := &block.Header, w.identity.Configuration.Parameters
 	w.mutex.Lock()
 	w.height, w.schedule = header.Height, w.schedule.Append(header)
+	w.overload.recordHeader(header)
 	w.mutex.Unlock()
 
 	next := &certifiedBlock{round: header.Round, height: header.Height, releaseTime: w.getReleaseTime(header.Round)}

@@ -2,9 +2,11 @@ package worker
 
 import (
 	"math"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/capacity"
+	"meridian.example/meridian/ledger"
 )
 
 const (
@@ -12,7 +14,29 @@ const (
 	maxUsualLag = 2
 	// minDelayCount is the number of consecutive submissions that make a delay lasting.
 	minDelayCount = 4
+	// minSpareShare is the share of a link that catch-up gets even if rounds need all of it.
+	minSpareShare = 1.0 / 30
+	// probeInterval is the number of rounds of a stride after which stripes try the declared rate again.
+	probeInterval = 10
+	// minOverloadGap is the number of rounds without a block that no failover explains.
+	minOverloadGap = 5
 )
+
+// overloadState selects the pace of stripes during an overload. The worker's mutex guards it.
+type overloadState struct {
+	// blockRound and hasStride describe the latest header. overdueCount late parts have missed their round since.
+	blockRound   uint64
+	hasStride    bool
+	overdueCount int
+	// Under a stride, the stripes of the rounds from probeRound on leave at the declared rate.
+	probeRound uint64
+	// spreadDuration is that of new stripes.
+	spreadDuration time.Duration
+}
+
+func (o *overloadState) recordHeader(header *ledger.Header) {
+	o.blockRound, o.hasStride, o.overdueCount = header.Round, header.StrideShift > 0, 0
+}
 
 // IsRoundUsed reports whether the certified stride lets members submit in round number.
 func (w *Worker) IsRoundUsed(number uint64) bool {
@@ -23,7 +47,11 @@ func (w *Worker) IsRoundUsed(number uint64) bool {
 // recordDelay counts the consecutive blocks at which the session's late part, the latest of
 // which has header, was overdue or showed that its member lags. The caller holds the mutex.
 func (s *Session) recordDelay(header protocol.SubmissionHeader) {
-	switch w := s.worker; {
+	w := s.worker
+	if header.Round <= w.closedRound {
+		w.overload.overdueCount++
+	}
+	switch {
 	case header.Round > w.closedRound && header.Height+maxUsualLag >= w.height:
 		s.delayCount = 0
 	case s.delayHeight != w.height:
@@ -31,12 +59,31 @@ func (s *Session) recordDelay(header protocol.SubmissionHeader) {
 	}
 }
 
-// listDelayedMembers returns the value of AuditList.DelayedMembers for round number. Under a
-// stride that is all members, if the server has needed over a round duration for their round.
-func (w *Worker) listDelayedMembers(number uint64) (members []uint32) {
-	limits, _ := w.schedule.GetLimits(number)
+// updateOverload runs at the close of round number, and reports whether a stride should go on.
+// The link may then carry half of what rounds need, so stripes take nearly two rounds. If they
+// left at the declared rate, it would drop the messages between servers too.
+func (w *Worker) updateOverload(number uint64) (needsStride bool) {
+	o, roundDuration := &w.overload, w.identity.Configuration.Parameters.RoundDuration
 	isSaturated := w.options.IsSaturated != nil && w.options.IsSaturated()
-	isSaturated = (w.fanout.stripes.takeLongestWait() > w.identity.Configuration.Parameters.RoundDuration || isSaturated) && limits.StrideShift > 0
+	isSaturated = w.fanout.stripes.takeLongestWait() > roundDuration || isSaturated
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	limits, _ := w.schedule.GetLimits(number)
+	hasStride := o.hasStride || limits.StrideShift > 0
+	if !hasStride || isSaturated && number > o.probeRound || o.probeRound > number+probeInterval {
+		o.probeRound = number + probeInterval
+	}
+	o.spreadDuration = 0
+	if hasStride && number < o.probeRound || number >= o.blockRound+minOverloadGap && 3*o.overdueCount > len(w.submitters) {
+		o.spreadDuration = roundDuration * 19 / 10
+	}
+	return hasStride && (isSaturated || w.fanout.contentRound < o.probeRound)
+}
+
+// listDelayedMembers returns the value of AuditList.DelayedMembers for round number. Under a
+// stride that is all members, until the server has shown that it can carry every round.
+func (w *Worker) listDelayedMembers(number uint64) (members []uint32) {
+	isSaturated := w.updateOverload(number)
 	return w.listRecentMembers(number, func(s *Session) bool { return isSaturated || s.delayCount >= minDelayCount })
 }
 
@@ -58,5 +105,8 @@ func (w *Worker) GetSpareRate() float64 {
 	if w.identity == nil || w.GetLinkRate() == 0 {
 		return math.Inf(1)
 	}
-	return linkEfficiency*w.GetLinkRate() - capacity.GetLinkLoad(w.identity.Configuration, w.identity.Self.Group, 1)
+	if w.overload.hasStride {
+		return minSpareShare * w.GetLinkRate()
+	}
+	return max(linkEfficiency*w.GetLinkRate()-capacity.GetLinkLoad(w.identity.Configuration, w.identity.Self.Group, 1), minSpareShare*w.GetLinkRate())
 }

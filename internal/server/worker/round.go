@@ -81,7 +81,7 @@ func (w *Worker) reopenRounds(current uint64) {
 		session.arrivalRound = min(session.arrivalRound, current)
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
-	w.listRound = 0
+	w.listRound, w.failoverRound = 0, 0
 	clear(w.stragglers)
 	w.fanout.contents, w.fanout.contentRound = nil, 0
 }

@@ -38,6 +38,8 @@ type pendingStripe struct {
 	round      uint64
 	body       []byte
 	queueTime  time.Duration
+	// spreadDuration, unless 0, is the least time over which this stripe and all pending ones leave.
+	spreadDuration time.Duration
 }
 
 // stripeQueue spreads stripes over time. Each fits in its connection's congestion window,
@@ -49,6 +51,9 @@ type stripeQueue struct {
 	linkRate float64
 	pending  [classCount][]pendingStripe
 	window   stallWindow
+	// pendingSize bytes leave no faster than evenly until spreadEnd.
+	pendingSize int
+	spreadEnd   time.Duration
 	// nextTime is when the next stripe is due.
 	nextTime time.Duration
 	// isBusy is true if only the link's rate has ended the latest sendDueStripes.
@@ -82,7 +87,10 @@ func (q *stripeQueue) addStripe(class stripeClass, stripe pendingStripe) {
 		q.round = stripe.round
 		q.deleteStripes(func(old pendingStripe) bool { return old.round+delivery.MaxPendingCount < stripe.round })
 	}
-	q.pending[class] = append(q.pending[class], stripe)
+	if class == classRegular {
+		q.spreadEnd = stripe.queueTime + stripe.spreadDuration
+	}
+	q.pending[class], q.pendingSize = append(q.pending[class], stripe), q.pendingSize+len(stripe.body)
 }
 
 // dropContent removes the stripes of a candidate that was not decided.
@@ -93,8 +101,12 @@ func (q *stripeQueue) dropContent(content *sharedContent) {
 }
 
 func (q *stripeQueue) deleteStripes(isObsolete func(pendingStripe) bool) {
+	q.pendingSize = 0
 	for class := range q.pending {
 		q.pending[class] = slices.DeleteFunc(q.pending[class], isObsolete)
+		for _, stripe := range q.pending[class] {
+			q.pendingSize += len(stripe.body)
+		}
 	}
 }
 
@@ -128,15 +140,17 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 
 func (q *stripeQueue) sendStripe(class stripeClass, stripe pendingStripe, now time.Duration) {
 	duration := q.getDuration(len(stripe.body))
-	q.nextTime += duration
-	if class == classRegular {
+	q.nextTime += max(duration, max(q.spreadEnd-q.nextTime, 0)*time.Duration(len(stripe.body))/time.Duration(max(q.pendingSize, 1)))
+	q.pendingSize -= len(stripe.body)
+	if class == classRegular && stripe.spreadDuration == 0 {
 		q.longestWait = max(q.longestWait, now-stripe.queueTime)
 	}
 	q.window.addStripe(stripe.connection, duration, now)
 	stripe.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: stripe.body})
 }
 
-// takeLongestWait returns the longest time for which a regular stripe has waited since the previous call.
+// takeLongestWait returns the longest time for which a regular stripe has waited for the link
+// since the previous call.
 func (q *stripeQueue) takeLongestWait() (wait time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

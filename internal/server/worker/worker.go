@@ -64,7 +64,10 @@ type Worker struct {
 	fanout  fanout
 	// witnessedHeight is the argument of SetWitnessedHeight.
 	witnessedHeight uint64
-	listedCount     uint32
+	// liveCount and failoverRound follow from SetLiveCount.
+	liveCount     int
+	failoverRound uint64
+	listedCount   uint32
 
 	// mutex guards the fields below against sessions. Methods of Worker may read
 	// identity, height and closedRound without it, since only they write them.
@@ -97,6 +100,7 @@ type Worker struct {
 	isNextBlockSigned bool
 	// retained are the latest released blocks, oldest first.
 	retained []*certifiedBlock
+	overload overloadState
 }
 
 // New returns a worker that serves nobody until Configure is called.
