@@ -25,6 +25,8 @@ type roundChecker struct {
 type roundRecord struct {
 	// startTime is when the first submission of the proposed candidate was sent.
 	startTime time.Duration
+	// participants are the submissions of that candidate.
+	participants []*sentSubmission
 	// submissions is keyed by audit digest.
 	submissions map[[32]byte]*sentSubmission
 	// bundles[g] holds, for each distinct bundle of group g, the submissions that it lists.
@@ -164,6 +166,7 @@ func (c *roundChecker) checkCandidate(candidate *protocol.Candidate) {
 	}
 	c.sim.countEvent("round/table " + candidate.Table.String())
 	c.sim.countEventIf(candidate.Load == admission.LoadExcessive, "round/excessive load")
+	c.getRound(candidate.Round).participants = accepted
 	c.getRound(candidate.Round).startTime = slices.MinFunc(accepted, func(a, b *sentSubmission) int { return cmp.Compare(a.sendTime, b.sendTime) }).sendTime
 }
 

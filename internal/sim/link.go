@@ -108,7 +108,12 @@ func (t *packetSender) handleArrival(p *packet) {
 	c.scheduleDelivery(0)
 	s.scheduleAfter(s.network.drawDelay(c.remote, c.owner.machine), func() {
 		t.inFlightCount--
-		t.acknowledgedBytes, t.acknowledgmentTime, t.window = t.acknowledgedBytes+uint64(p.size), s.now, min(t.window+1/t.window, maxWindow)
+		t.acknowledgedBytes, t.acknowledgmentTime = t.acknowledgedBytes+uint64(p.size), s.now
+		growth := 1 / t.window
+		if t.recoveryEndTime == 0 {
+			growth = 1 // slow start
+		}
+		t.window = min(t.window+growth, maxWindow)
 		t.fillWindow()
 	})
 }

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -30,12 +32,47 @@ func TestLoadScenarios(t *testing.T) {
 	if !*hasLoad {
 		t.Skip("-sim.load is not set")
 	}
-	for name, scenario := range loadScenarios {
+	runSubtest := func(name string, schedule func(*simulation)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runSeeds(t, newOptions(*firstSeed), max(*seedCount, 1), func(options Options) Result {
-				return runSchedule(options, func(s *simulation) { s.runLoadScenario(scenario) })
-			})
+			runSeeds(t, newOptions(*firstSeed), max(*seedCount, 1), func(options Options) Result { return runSchedule(options, schedule) })
 		})
+	}
+	for name, scenario := range loadScenarios {
+		runSubtest(name, func(s *simulation) { s.runLoadScenario(scenario) })
+	}
+	for phase := time.Duration(0); phase < time.Second; phase += 100 * time.Millisecond {
+		runSubtest(fmt.Sprintf("silent cut at %v", phase), func(s *simulation) { s.checkSilentCut(phase) })
+	}
+}
+
+// checkSilentCut cuts off the replicas with one index at phase of a round. A near member may
+// then miss one round, and a far member two.
+func (s *simulation) checkSilentCut(phase time.Duration) {
+	const duration = 6 * time.Second
+	s.buildLoadCluster(loadScenario{replicaCount: 3, memberCount: 12, isWorldwide: true})
+	for _, m := range s.machines {
+		m.lossProbability = 0
+	}
+	s.runUntil(2*startupDuration + phase) // The far members have reached their lead.
+	for _, m := range s.listByIndex((int(s.options.Seed%3) + int(phase.Milliseconds())) % 3) {
+		injectIsolation(m, never)
+	}
+	start := s.chain.getTip()
+	s.runUntil(s.now + duration)
+	for _, m := range s.listByRole(RoleMember) {
+		missedCount, limit := int(duration/time.Second)-1, 1
+		lastRound := start.Round + uint64(missedCount)
+		for _, tip := range s.chain.tips[start.Height+1:] {
+			if tip.Round <= lastRound && slices.ContainsFunc(s.rounds.getRound(tip.Round).participants, func(sent *sentSubmission) bool { return sent.getAuthor() == m.name }) {
+				missedCount--
+			}
+		}
+		if slices.Contains(s.listFarMembers(), m) {
+			limit++
+		}
+		if missedCount > limit {
+			s.reportViolation(PropertyRecovery, "%s has missed %d rounds, limit is %d", m.name, missedCount, limit)
+		}
 	}
 }

@@ -95,12 +95,14 @@ func limitLinks(fraction float64) injector {
 		if err != nil {
 			return err
 		}
-		var rate float64
+		var factor float64
 		for _, counters := range links {
-			rate = max(rate, fraction*float64(counters.sentBytes)/needInterval.Seconds())
+			factor = max(factor, fraction*counters.busyDuration.Seconds()/needInterval.Seconds())
 		}
-		fmt.Printf("  Each server's link is limited to %.1f Mbit/s\n", rate/bytesPerMegabit)
-		c.setLinkRates(linkRates{rate, rate}, linkRates{rate, rate})
+		fmt.Printf("  Each server's link is limited to %.1f Mbit/s\n", factor*c.scenario.linkMbitPerSecond)
+		limited := c.scenario.topology
+		limited.linkMbitPerSecond *= factor
+		c.setLinkRates(limited.getLinkRates())
 		defer c.setLinkRates(c.scenario.getLinkRates())
 		return devnet.SleepUntil(ctx, endTime)
 	}

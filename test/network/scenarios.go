@@ -120,6 +120,7 @@ var scenarios = []scenario{
 		"lan-stall", lanTopology, time.Minute, []fault{replicaLoss, {30 * time.Second, 35 * time.Second, limitProcessors(0.25)}},
 		map[metric]float64{metricP99: 15, metricRecovery: 3},
 	},
+	{"slow-links-reference", referenceTopology, 2 * time.Minute, newLongFault(limitLinks(0.6)), overloadLimits},
 	{"slow-links-12", smallTopology, 2 * time.Minute, newLongFault(limitLinks(0.6)), overloadLimits},
 	{"slow-links-300", mediumTopology, 2 * time.Minute, newLongFault(limitLinks(0.6)), overloadLimits},
 	{"slow-processors-12", smallTopology, 2 * time.Minute, newLongFault(limitProcessors(0.6)), overloadLimits},
