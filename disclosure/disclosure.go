@@ -30,7 +30,9 @@ type Record struct {
 	// IsAuthorKeyRetired reports that the signing key had been replaced or revoked when the
 	// record was saved. Only a record of the first release can be valid in spite of that.
 	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
-	// Height, Round and Time are those of the block that completed the record.
+	// Height, Round and Time are those of a block by which the author had committed to the body. A
+	// node discloses the block that completed the record, but any block with an entry of its pack
+	// verifies. No field proves that a recipient has received the record.
 	Height uint64    `json:"height"`
 	Round  uint64    `json:"round"`
 	Time   time.Time `json:"time"`

@@ -53,7 +53,7 @@ func (v proofVerifier) verifyDisclosure(input io.Reader) error {
 func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, certification ledger.Certification) (err error) {
 	ledgerID := v.genesis.LedgerID()
 	if !v.isJSON {
-		err = printReport(v.command, fmt.Sprintf("The disclosure is valid.\nLedger ID:\t%s\nRecords:\t%d\n%s\n", ledgerID, recordCount, formatCertification(certification)))
+		err = printReport(v.command, fmt.Sprintf("The disclosure is valid.\nIt proves that each author had committed to the body by that time, but not who received it.\nLedger ID:\t%s\nRecords:\t%d\n%s\n", ledgerID, recordCount, formatCertification(certification)))
 	}
 	output := bufio.NewWriter(v.command.OutOrStdout())
 	for index := 0; index < recordCount && err == nil; index++ {

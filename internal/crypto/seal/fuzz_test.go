@@ -55,9 +55,9 @@ func FuzzRoundTrip(f *testing.F) {
 
 func FuzzParseContents(f *testing.F) {
 	drafts := generateDrafts(0, 3)
-	f.Add(fitContents(drafts, 2, MaxEntryCount, nil).encode(drafts)[len(IDKey{}):])
+	f.Add(fitContents(drafts, 2, MaxEntryCount, nil).encode(drafts))
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		records, _, _ := parseRecords(contents, 4096, nil)
+		records, _, _ := parseRecords(contents, len(IDKey{}), 4096, nil)
 		size := 0
 		for _, record := range records {
 			size += len(record.Body)

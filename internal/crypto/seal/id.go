@@ -3,7 +3,6 @@ package seal
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"meridian.example/meridian/ledger"
 )
@@ -23,35 +22,16 @@ func ComputeRequestID(author uint32, tag RequestTag, body []byte) ledger.Hash {
 	return ledger.ComputeHash("seal/request-id", append(binary.BigEndian.AppendUint32(nil, author), tag[:]...), body)
 }
 
-// IDKey turns the request tags of a pack into the salts of its records' IDs. A request tag
-// survives a key rotation and an ID key does not, so a retired key file cannot compute later IDs.
-// The zero value, which packs of version 1 use, leaves the tags as they are.
+// IDKey turns the request tags of records that were submitted together into the salts of their
+// IDs. A request tag survives a key rotation and an ID key does not, so a retired key file cannot
+// compute later IDs. The zero value, which packs of version 1 use, leaves the tags as they are.
 type IDKey [16]byte
 
-// DeriveIDKey returns the ID key for records to the members recipientNames, in ascending order.
-// A recipient thus learns only the keys of records that it receives.
-func DeriveIDKey(authorSecret [32]byte, ledgerID ledger.Hash, recipientNames []string) IDKey {
-	inputs := [][]byte{ledgerID[:]}
-	for _, name := range recipientNames {
-		inputs = append(inputs, []byte(name))
-	}
-	mac := computeMAC(authorSecret[:], "seal/id-key", inputs...)
-	return IDKey(mac[:])
-}
-
-// FindIDKey returns the key under which draft has the packed ID id. If there is none, it
-// returns that of the current secret, which is the last of authorSecrets.
-func FindIDKey(draft Draft, ledgerID ledger.Hash, author uint32, id ledger.Hash, authorSecrets [][32]byte, recipientNames []string) IDKey {
-	keys := []IDKey{{}}
-	for _, secret := range authorSecrets {
-		keys = append(keys, DeriveIDKey(secret, ledgerID, recipientNames))
-	}
-	for _, draft.IDKey = range slices.Backward(keys[:len(keys)-1]) {
-		if id != (ledger.Hash{}) && draft.ComputePackedID(ledgerID, author) == id {
-			return draft.IDKey
-		}
-	}
-	return keys[len(keys)-1]
+// DeriveIDSeed returns the value whose start is the ID key of the records that are submitted
+// together with the request of firstSeed. Recipients see the key, so no other submission shares it:
+// a key for each list of recipients would show them which records have the same other recipients.
+func DeriveIDSeed(authorSecret, firstSeed [32]byte) [32]byte {
+	return computeMAC(authorSecret[:], "seal/id-key", firstSeed[:])
 }
 
 // IDSalt hides a packed record's author and body in its ID. A disclosure reveals it.

@@ -41,7 +41,7 @@ func countParts(size int) int { return 1 + max(0, size-lastPartDataSize+partData
 // Pack is the result of EncryptPack.
 type Pack struct {
 	Entries []Entry
-	// IDs[i] is the ID of drafts[i]. The further drafts did not fit, or have another IDKey.
+	// IDs[i] is the ID of drafts[i]. The further drafts did not fit.
 	IDs []ledger.Hash
 }
 
@@ -88,7 +88,7 @@ func selectDrafts(drafts []Draft) ([]Draft, error) {
 			return nil, err
 		}
 		expandedSize += integerSize + len(draft.Body)
-		if index == ledger.MaxPackRecordCount || expandedSize > maxExpandedSize || draft.IDKey != drafts[0].IDKey {
+		if index == ledger.MaxPackRecordCount || expandedSize > maxExpandedSize {
 			return drafts[:index], nil
 		}
 	}
@@ -138,14 +138,14 @@ func (m *Message) decodePack() ([]OpenedRecord, PackProver, error) {
 	for _, fragment := range m.fragments {
 		contents = append(contents, fragment.getData()...)
 	}
-	records, padding, err := parseRecords(contents[len(IDKey{}):], getExpansionLimit(len(m.fragments)), m.opener.Yield)
+	records, padding, err := parseRecords(contents, len(IDKey{}), getExpansionLimit(len(m.fragments)), m.opener.Yield)
 	if err != nil {
 		return nil, nil, err
 	}
 	if !isZero(padding) {
 		return nil, nil, errors.New("pack padding is not zero")
 	}
-	tree := buildPaddedTree(m.fragments[0].Keys.Pack, m.identifyRecords(records, IDKey(contents)))
+	tree := buildPaddedTree(m.fragments[0].Keys.Pack, m.identifyRecords(records))
 	for index, fragment := range m.fragments {
 		if !bytes.HasPrefix(m.streams[index].data, computeMaskedCommitment(fragment.Keys, fragment.Binding[:], ledger.MaxPackRecordCount, tree.getRoot())) {
 			return nil, nil, fmt.Errorf("commitment of entry %d does not match the pack's records", index)
@@ -157,12 +157,12 @@ func (m *Message) decodePack() ([]OpenedRecord, PackProver, error) {
 }
 
 // identifyRecords sets the IDs of the records of a pack, and returns their leaves.
-func (m *Message) identifyRecords(records []OpenedRecord, key IDKey) []ledger.Hash {
+func (m *Message) identifyRecords(records []OpenedRecord) []ledger.Hash {
 	leaves := make([]ledger.Hash, len(records))
 	for index := range records {
 		m.opener.Yield.call()
 		record := &records[index]
-		record.RequestID, record.IDSalt = ComputeRequestID(m.Author, record.Tag, record.Body), key.computeSalt(record.Tag)
+		record.RequestID = ComputeRequestID(m.Author, record.Tag, record.Body)
 		leaves[index] = computeLeaf(m.opener.LedgerID, m.Author, record.IDSalt, record.Body)
 		record.ID = ledger.ComputePackedID(leaves[index])
 	}

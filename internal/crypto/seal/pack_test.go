@@ -100,14 +100,19 @@ func TestPackedIDDependsOnlyOnRecord(t *testing.T) {
 	testutil.RequireEqual(t, "ID in another pack", must.Get(other.EncryptPack(generateDrafts(4, 20))).IDs[1], expected)
 }
 
+func deriveIDKey(authorSecret [32]byte, first Draft) IDKey {
+	seed := DeriveIDSeed(authorSecret, first.Seed)
+	return IDKey(seed[:])
+}
+
 func TestRetiredSecretDoesNotDeterminePackedID(t *testing.T) {
-	retired, current, names := [32]byte{1}, [32]byte{2}, []string{"member-1"}
+	retired, current := [32]byte{1}, [32]byte{2}
 	draft := generateDrafts(0, 1)[0] // The holder of the retired secret can compute its seed.
 	keys := map[string]IDKey{
-		"version 1":        {},
-		"retired secret":   DeriveIDKey(retired, opener.LedgerID, names),
-		"current secret":   DeriveIDKey(current, opener.LedgerID, names),
-		"other recipients": DeriveIDKey(current, opener.LedgerID, []string{"member-2"}),
+		"version 1":      {},
+		"retired secret": deriveIDKey(retired, draft),
+		"current secret": deriveIDKey(current, draft),
+		"another batch":  deriveIDKey(current, generateDrafts(1, 2)[0]),
 	}
 	ids := map[ledger.Hash]bool{}
 	for name, key := range keys {
@@ -116,18 +121,16 @@ func TestRetiredSecretDoesNotDeterminePackedID(t *testing.T) {
 		ids[record.ID] = true
 		testutil.RequireEqual(t, "ID with "+name, record.ID, draft.ComputePackedID(opener.LedgerID, 0))
 		testutil.RequireEqual(t, "request ID with "+name, record.RequestID, ComputeRequestID(0, draft.getTag(), draft.Body))
-		if name == "other recipients" {
-			key = keys["current secret"]
-		}
-		testutil.RequireEqual(t, "key found for "+name, FindIDKey(draft, opener.LedgerID, 0, record.ID, [][32]byte{retired, current}, names), key)
 	}
 	testutil.RequireEqual(t, "distinct IDs", len(ids), len(keys))
 }
 
-func TestPackEndsWhereIDKeyChanges(t *testing.T) {
-	drafts := generateDrafts(0, 3)
+func TestRecordsOfOnePackKeepTheirIDKeys(t *testing.T) {
+	drafts := generateDrafts(0, 4)
 	drafts[2].IDKey = IDKey{1}
-	testutil.RequireEqual(t, "record count", len(must.Get(newRequest(nil, 1).EncryptPack(drafts)).IDs), 2)
+	pack := must.Get(newRequest(nil, 1).EncryptPack(drafts))
+	testutil.RequireEqual(t, "record count", len(pack.IDs), len(drafts))
+	checkPack(t, pack, openEntries(1, pack.Entries), drafts)
 }
 
 func TestIsolatedPackHidesSimilarityAndFillsItsEntries(t *testing.T) {
@@ -221,10 +224,10 @@ func TestPackWithOneUnprovableEntryIsRefused(t *testing.T) {
 
 func TestPacksOfDishonestAuthorAreRefused(t *testing.T) {
 	buildContents := func(count int, groups ...[]byte) []byte {
-		contents := slices.Concat(make([]byte, len(IDKey{})), binary.BigEndian.AppendUint16(nil, uint16(count)), make([]byte, count*requestTagSize))
+		contents := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(count)), make([]byte, count*requestTagSize))
 		for _, group := range groups {
 			compressed, _ := compressParts([][]byte{group}, 0, nil)
-			contents = append(contents, compressed...)
+			contents = slices.Concat(contents, make([]byte, len(IDKey{})), compressed)
 		}
 		return contents
 	}

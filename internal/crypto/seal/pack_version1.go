@@ -34,14 +34,14 @@ func (m *Message) decodeVersion1Pack() ([]OpenedRecord, PackProver, error) {
 	}
 	contents := slices.Clone(signed.data[version1ContentsOffset:])
 	packLayer.applyKeystream(first.Keys.Pack, first.Binding, contents)
-	records, remainder, err := parseRecords(contents, getExpansionLimit(len(m.fragments)), m.opener.Yield)
+	records, remainder, err := parseRecords(contents, 0, getExpansionLimit(len(m.fragments)), m.opener.Yield)
 	if err != nil {
 		return nil, nil, err
 	}
 	if len(remainder) > 0 {
 		return nil, nil, fmt.Errorf("%d bytes follow the last record of the pack", len(remainder))
 	}
-	tree := &ledger.PackTree{Leaves: m.identifyRecords(records, IDKey{}), Salt: computeCommitmentSalt(first.Keys.Pack)}
+	tree := &ledger.PackTree{Leaves: m.identifyRecords(records), Salt: computeCommitmentSalt(first.Keys.Pack)}
 	if !bytes.HasPrefix(signed.data, computeMaskedCommitment(first.Keys, signed.bindings, len(records), ledger.ComputeEntriesRoot(tree.Leaves))) {
 		return nil, nil, errors.New("pack's commitment does not match its records")
 	}

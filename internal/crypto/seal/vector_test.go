@@ -92,7 +92,7 @@ func TestPackVector(t *testing.T) {
 		request, bodies := newRequest(nil, 1, 2), [][]byte{[]byte("gate in"), generateBytes(1, 700), []byte("gate out")}
 		drafts := newDrafts(bodies...)
 		for index := range drafts {
-			drafts[index].IDKey = DeriveIDKey(request.AuthorSecret, request.LedgerID, []string{"member-1", "member-2"})
+			drafts[index].IDKey = deriveIDKey(request.AuthorSecret, drafts[index/2*2])
 		}
 		pack := must.Get(request.encryptPrefix(drafts, 2, MaxEntryCount))
 		v := packVector{request.LedgerID, request.AuthorSecret, ledger.Hash(fixture.Members[1].SealKey.Bytes()), pack.IDs, bodies, listLedgerEntries(pack.Entries)}

@@ -137,8 +137,14 @@ func (r *Request) removePayloads(removesBodies bool) {
 	for index := range r.Entries {
 		r.Entries[index].Payload = nil
 	}
-	for index := 0; removesBodies && index < len(r.Submissions); index++ {
-		r.Submissions[index].Body = nil
+	for index := range r.Submissions {
+		submission := &r.Submissions[index]
+		if removesBodies {
+			submission.Body = nil
+		}
+		if r.Kind != KindPublic {
+			submission.Seeds = submission.Seeds[:min(len(submission.Seeds), 1)]
+		}
 	}
 }
 

@@ -123,8 +123,8 @@ type Submission struct {
 	IdempotencyKey, OrderingKey ledger.Hash
 	// Fingerprint is a hash of the body and the recipients.
 	Fingerprint ledger.Hash
-	// Seeds holds the seed of a sealed submission, or those of a public one under each of
-	// the member's entry secrets.
+	// Seeds holds the seeds of a public submission under each of the member's entry secrets. A
+	// sealed one has its seed and, from format version 3 until it is finished, that of its ID key.
 	Seeds [][32]byte
 	// RequestTag replaces the tag that the seed gives, for a migrated record that is sealed again.
 	RequestTag []byte

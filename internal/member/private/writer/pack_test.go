@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
@@ -170,4 +171,21 @@ func TestRotatedEntrySecretChangesOnlyLaterPackedIDs(t *testing.T) {
 	h.restartMember(h.disk)
 	testutil.RequireEqual(t, "the retired secret gives the ID", h.saveAll(later...)[0] == unrotatedIDs[0], false)
 	testutil.RequireEqual(t, "ID of a queued record", h.expectInbox(h.chain.Members[1], slices.Concat(mixedBatch[2:], later)...)[0].ID, queuedIDs[0])
+}
+
+// A recipient sees the ID keys. If they were equal for equal recipients, it could tell which of its
+// records also went to somebody else.
+func TestSeparateSubmissionsShareNoIDKey(t *testing.T) {
+	h, keys := newArchiveHarness(t), map[seal.IDKey]bool{}
+	for _, id := range slices.Concat(
+		h.submitAll(newRecord("a", "member-1"), newRecord("b", "member-1")),
+		h.submitAll(newRecord("c", "member-1"), newRecord("d", "member-1")),
+		h.submitSingly(newRecord("e", "member-1"), newRecord("f", "member-1")),
+	) {
+		item := must.Get(h.writer.outbox.FindItem(id))
+		draft := getSealDraft(&item.Submission)
+		testutil.RequireEqual(t, "ID with the stored key", draft.ComputePackedID(h.chain.Tip.LedgerID, 0), id)
+		keys[draft.IDKey] = true
+	}
+	testutil.RequireEqual(t, "distinct ID keys", len(keys), 4)
 }

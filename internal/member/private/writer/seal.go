@@ -103,7 +103,6 @@ func (s *sealer) sealPrefix(template *outbox.Request, submissions []outbox.Submi
 	drafts := make([]seal.Draft, min(len(submissions), outbox.MaxSubmissionCount))
 	for index := range gate.All(drafts) {
 		drafts[index] = getSealDraft(&submissions[index])
-		drafts[index].IDKey = seal.FindIDKey(drafts[index], p.LedgerID, p.Author, submissions[index].RecordID, s.keys.secrets, template.Recipients)
 	}
 	pack, err := encryptDrafts(p.Parties, template, drafts, maxEntryCount)
 	if err != nil {
@@ -136,6 +135,9 @@ func encryptDrafts(p seal.Parties, template *outbox.Request, drafts []seal.Draft
 func getSealDraft(submission *outbox.Submission) seal.Draft {
 	converted := seal.Draft{Seed: submission.Seeds[0], Body: submission.Body, Tag: seal.ComputeRequestTag(submission.Seeds[0])}
 	copy(converted.Tag[:], submission.RequestTag)
+	if len(submission.Seeds) > 1 {
+		converted.IDKey = seal.IDKey(submission.Seeds[1][:])
+	}
 	return converted
 }
 

@@ -78,9 +78,6 @@ func (in *intake) newDraft(submission Submission) (draft, error) {
 		created.IdempotencyKey = ledger.ComputeHash("idempotency-key", []byte(submission.IdempotencyKey))
 	}
 	created.Seeds, err = in.keys.deriveSeeds(created.Fingerprint, submission.IdempotencyKey)
-	if err == nil && recipients != nil {
-		created.Seeds = created.Seeds[:1]
-	}
 	return created, err
 }
 

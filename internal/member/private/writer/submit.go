@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -190,8 +191,13 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 		Kind: outbox.KindPublic, IsBatch: len(b.drafts) > 1, Recipients: first.recipients, Round: b.round, SubmittedAt: b.now.UnixMilli(),
 		Checks: outbox.Checks{IsNew: true, NextSequence: math.MaxUint64},
 	}
+	idSeed := seal.DeriveIDSeed(b.sealer.keyring.EntrySecret, first.Seeds[0])
 	for _, member := range group {
-		template.Submissions = append(template.Submissions, member.Submission)
+		submission := member.Submission
+		if member.recipients != nil {
+			submission.Seeds = [][32]byte{member.Seeds[0], idSeed}
+		}
+		template.Submissions = append(template.Submissions, submission)
 		// A stated time can be wrong, and no nonce hides that a public entry is a repetition.
 		canSkipScan := member.recipients != nil || !hasIdempotencyKey(&member.Submission)
 		template.Checks.IsNew = template.Checks.IsNew && canSkipScan && b.isKnownNew(member)
