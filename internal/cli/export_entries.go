@@ -69,7 +69,10 @@ func (f *exportFlags) writeEntryRows(s *memberSession, output io.Writer) error {
 	}
 	s.printNotice("Exported heights %d to %d.", firstHeight, lastHeight)
 	if f.fromHeight == 0 && firstHeight > 1 {
-		s.printNotice("Omitted heights 1 to %d, which the node does not retain.", firstHeight-1)
+		f.listing.omissions = append(f.listing.omissions, client.Omission{
+			Kind: client.OmissionUnscannedBlocks, FirstHeight: 1, LastHeight: firstHeight - 1,
+			Detail: fmt.Sprintf("The node does not retain heights 1 to %d; --from-height selects only later ones.", firstHeight-1),
+		})
 	}
 	if count := omittedCount.Load(); count > 0 {
 		s.printNotice("Omitted %d entries that look random, which are decoys or sealed; --all includes them.", count)

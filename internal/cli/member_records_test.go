@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 )
 
@@ -68,4 +69,14 @@ func TestNoCommandSucceedsWithTruncatedOutput(parent *testing.T) {
 		t.expectExitCode(exitCodeIncomplete, line+" --timeout 50ms", "has elapsed")
 		t.runCommand("%s --stale", line)
 	}
+}
+
+func TestExportOfEntriesReportsTheHeightsThatTheNodeLacks(parent *testing.T) {
+	t := newMemberTest(parent)
+	t.cluster.PublishBlock(t.cluster.Chain.AppendBlock())
+	t.cluster.Checkpoint = must.Get(t.node.Client.GetCheckpoint(t.Context()))
+	line := "export entries --token-file api.token --url " + t.cluster.StartNode(1).Server.URL
+	t.cluster.PublishBlock(t.cluster.Chain.AppendBlock())
+	t.expectExitCode(exitCodeAlarm, line, "does not retain heights 1 to 1")
+	t.runCommand("%s --from-height 2", line)
 }
