@@ -1,6 +1,11 @@
 package client
 
-import "strings"
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+)
 
 // OmissionsHeader is the header of a disclosure's response that holds its omissions as a JSON array.
 const OmissionsHeader = "Meridian-Omissions"
@@ -37,6 +42,11 @@ type Omission struct {
 	// FirstHeight and LastHeight, unless 0, bound the blocks that may hold them.
 	FirstHeight uint64 `json:"first_height,omitempty"`
 	LastHeight  uint64 `json:"last_height,omitempty"`
+}
+
+// DismissOutboxLoss stops the reports of [OmissionLostOutbox] for past losses. It needs the full token.
+func (c *Client) DismissOutboxLoss(ctx context.Context) error {
+	return c.copyResponse(ctx, io.Discard, request{method: http.MethodDelete, path: "/v1/omissions/" + string(OmissionLostOutbox)})
 }
 
 // IncompleteError reports an answer that is valid, but may lack records.

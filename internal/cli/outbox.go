@@ -24,6 +24,23 @@ func newOutboxCommand() *cobra.Command {
 	listing.addFlags(command, setMemberAction(command, func(s *memberSession, _ []string) error {
 		return listing.printRecords(s, s.printExcerpt)
 	}))
+	command.AddCommand(newDismissLossCommand())
+	return command
+}
+
+func newDismissLossCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "dismiss-loss",
+		Short: "Stop reporting a past loss of the outbox",
+		Long: `After the loss of the outbox, lists may lack earlier public entries, and exit with 6. Run this
+once you have repeated those requests, or do not need them listed. A later loss is reported again.`,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	setMemberAction(command, func(s *memberSession, _ []string) error {
+		_, err := callNode(s, func() (struct{}, error) { return struct{}{}, s.client.DismissOutboxLoss(s.ctx) })
+		return err
+	})
 	return command
 }
 

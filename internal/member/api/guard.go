@@ -67,10 +67,10 @@ const (
 	PermissionRead
 	// PermissionPost submits and cancels, and reads the roster and the state of a known ID.
 	PermissionPost
-	// permissionSign signs a statement with the member's key.
-	permissionSign
+	// permissionOwner signs a statement with the member's key, and dismisses a loss.
+	permissionOwner
 	// PermissionAll is the set of all rights.
-	PermissionAll = PermissionMetrics | PermissionRead | PermissionPost | permissionSign
+	PermissionAll = PermissionMetrics | PermissionRead | PermissionPost | permissionOwner
 )
 
 // findPermissions returns the rights of the request's token. It compares digests in

@@ -24,8 +24,28 @@ var gapDescriptions = [len(archive.Gaps{})]struct {
 	archive.GapPruned:         {client.OmissionUnscannedBlocks, "Records", "those blocks were pruned before the node scanned them"},
 	archive.GapPartial:        {client.OmissionUnscannedBlocks, "Records", "some of their entries can be in earlier blocks that the node did not scan"},
 	archive.GapKeyless:        {client.OmissionMissingKey, "Records", "the key file lacks the member's key of that time"},
-	archive.GapOutbox:         {client.OmissionLostOutbox, "Public entries", "the outbox of that time was lost, so only repeated requests are listed"},
+	archive.GapOutbox:         {client.OmissionLostOutbox, "Public entries", "the outbox of that time was lost, so only repeated requests are listed; 'meridian outbox dismiss-loss' ends this report"},
 	archive.GapOutboxVersion1: {client.OmissionLostOutbox, "Sealed records", "the outbox of that time was lost, and the first release sealed them without a key for their author"},
+}
+
+// dismissOutboxLoss durably ends the omissions of a lost outbox, which no restore may be able to fill.
+func (h recordHandler) dismissOutboxLoss(r *request) error {
+	from, sent := h.newRecordSource(componentSent), h.node.Sent()
+	err := h.waitForCheck(r, func() error {
+		if err := from.checkCurrent(); err != nil {
+			return err
+		}
+		height := sent.GetGaps()[archive.GapOutbox].LastHeight
+		if height == 0 {
+			return nil
+		}
+		sent.DismissOutboxLoss(height)
+		return fmt.Errorf("the node has yet to store the dismissal of the loss up to height %d", height)
+	})
+	if err != nil {
+		return err
+	}
+	return r.WriteJSON(http.StatusOK, struct{}{})
 }
 
 // checkCounterparty refuses a misspelled name, which would match no record. Names are never

@@ -77,6 +77,18 @@ func TestParticipationRevealsALostOutboxOfPublicEntries(t *testing.T) {
 	expectLists(t, startNode(t, cluster, 0), client.RecordFilter{}, "", " lost_outbox", " lost_outbox")
 }
 
+func TestDismissalOfALostOutboxIsDurableAndHidesNoLaterLoss(t *testing.T) {
+	cluster := newCluster(t)
+	saveInitials(t, cluster, startNode(t, cluster, 0), "aB", "member-1")
+	emptied := startNode(t, cluster, 0)
+	saveInitials(t, cluster, emptied, "cde", "member-1")
+	testutil.RequireSuccess(t, emptied.Client.DismissOutboxLoss(t.Context()))
+	backup := emptied.Clone()
+	expectLists(t, cluster.RestoreNode(0, backup), client.RecordFilter{}, "", "acde", "acde")
+	saveInitials(t, cluster, emptied, "f", "member-1")
+	expectLists(t, cluster.RestoreNode(0, backup), client.RecordFilter{}, "", "acdef lost_outbox", "acdef lost_outbox")
+}
+
 func TestAnswersReportTheBlocksThatLostArchivesCovered(t *testing.T) {
 	ctx, cluster := t.Context(), newCluster(t)
 	intact, partner := startNode(t, cluster, 0), startNode(t, cluster, 1)

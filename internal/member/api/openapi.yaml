@@ -279,6 +279,15 @@ paths:
         - $ref: "#/components/parameters/Until"
         - $ref: "#/components/parameters/Stale"
       responses: *recordResponses
+  /v1/omissions/lost_outbox:
+    delete:
+      operationId: dismissOutboxLoss
+      summary: Stop reporting the omission `lost_outbox` for past losses. It needs the full token.
+      responses:
+        "200":
+          description: The dismissal is durable.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/blocks:
     get:
       operationId: listBlocks
@@ -470,7 +479,7 @@ components:
           schema: {type: object, required: [error], properties: {error: {type: string, minLength: 1}}}
     NotFound: {description: The node does not know the ID or height., content: *errorContent}
     KeyConflict: {description: "The idempotency key was used with other content, or the node cannot know whether the request is saved.", content: *errorContent}
-    NotCancellable: {description: "The submission is saved, or may be.", content: *errorContent}
+    NotCancellable: {description: "The submission is saved, or may be. If its reason is now `cancelling`, it is not sent again.", content: *errorContent}
     NotSaved: {description: "The submission is not saved, or is public and has no disclosure.", content: *errorContent}
     Pruned: {description: The block is below the first height that the node retains., content: *errorContent}
     TooLarge: {description: The request exceeds a limit., content: *errorContent}

@@ -48,12 +48,13 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/outbox", records.readOutbox, read, classRead, outbox, paging + "state to" + filter},
 		{get, "/v1/records", records.readTimeline, read, classRead, all, paging + "direction counterparty" + filter},
 		{get, "/v1/records/{id}", records.getRecord, read, classRead, all, "stale"},
+		{http.MethodDelete, "/v1/omissions/lost_outbox", records.dismissOutboxLoss, permissionOwner, classRead, componentSent, ""},
 
 		{get, "/v1/records/{id}/disclosure", proofs.discloseRecord, read, classProof, all, "stale"},
 		{get, "/v1/disclosure", records.discloseMatches, read, classBulkProof, all, "through direction counterparty" + filter},
 		{get, "/v1/entries/{id}/receipt", proofs.getReceipt, read, classProof, all, "stale"},
 		{get, "/v1/records/{id}/receipts", proofs.listRecordReceipts, read, classProof, all, "stale"},
-		{post, "/v1/entries/{id}/authorship", proofs.proveAuthorship, permissionSign, classProof, all, ""},
+		{post, "/v1/entries/{id}/authorship", proofs.proveAuthorship, permissionOwner, classProof, all, ""},
 		{get, "/v1/checkpoint", proofs.getCheckpoint, read, classProof, 0, "stale"},
 
 		{get, "/v1/blocks", blocks.listBlocks, read, classRead, 0, "from limit readable wait stale"},

@@ -139,6 +139,8 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.He
 type downtime struct {
 	blocks, version1Blocks archive.Gap
 	isOutboxLost, isOver   bool
+	// Up to storedHeight, the member may have run with this data directory and submitted nothing.
+	storedHeight uint64
 }
 
 // coverDowntime makes the downtime a gap if it shows that the member was running, with an outbox
@@ -164,7 +166,7 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, added
 	}
 	block.LastRound = startRound + inFlightRoundCount
 	d.blocks.Extend(block)
-	if box.IsNew && header.Round+inFlightRoundCount < startRound && s.hasParticipated(header) {
+	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.hasParticipated(header) {
 		d.isOutboxLost = true
 	}
 	if !d.isOutboxLost && added.LastRecordID != (ledger.Hash{}) {
@@ -179,6 +181,15 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, added
 		gaps[archive.GapOutboxVersion1].Extend(d.version1Blocks)
 	}
 	return nil
+}
+
+// DismissOutboxLoss makes the next scan remove the gaps of a lost outbox that end at or below height.
+func (s *Scanner) DismissOutboxLoss(height uint64) { s.dismissedHeight.Store(height) }
+
+func (s *Scanner) removeDismissedGaps(gaps *archive.Gaps) {
+	if gaps[archive.GapOutbox].LastHeight <= s.dismissedHeight.Load() && s.downtime.isOver {
+		gaps[archive.GapOutbox], gaps[archive.GapOutboxVersion1] = archive.Gap{}, archive.Gap{}
+	}
 }
 
 // hasParticipated reports whether the member is active, and every active member took part in the round.

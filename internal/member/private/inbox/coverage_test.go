@@ -2,9 +2,12 @@ package inbox_test
 
 import (
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -58,4 +61,25 @@ func TestScanWithoutAnEarlierKeyIsAGapUntilItReturns(t *testing.T) {
 	b = l.openInbox(emptied)
 	requireRecords(t, b, sent)
 	testutil.RequireEqual(t, "gaps", b.GetGaps(), archive.Gaps{})
+}
+
+func TestParticipationShowsALostOutboxOnlyBeyondTheStoredBlocks(t *testing.T) {
+	for _, isStoredAtStart := range []bool{false, true} {
+		l := newTestLedger(t)
+		appendBlocks := func() {
+			for l.Chain.Tip.Height < 5 {
+				l.AppendBlock()
+			}
+		}
+		if isStoredAtStart {
+			appendBlocks()
+		}
+		sent := must.Get(inbox.OpenSent(inbox.Options{
+			FS: memfs.New(1), Ledger: l, Genesis: l.Genesis, Keyring: l.Keyrings[ownIndex],
+			Outbox: &inbox.OutboxState{IsNew: true, GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(20) }},
+		}))
+		appendBlocks()
+		testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(sent))
+		testutil.RequireEqual(t, "has a gap", sent.GetGaps() != archive.Gaps{}, !isStoredAtStart)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/client"
@@ -50,7 +51,7 @@ type Options struct {
 
 // OutboxState describes the outbox at the start of this process.
 type OutboxState struct {
-	// IsNew means that it did not exist.
+	// IsNew means that it had no log, which the first submission creates.
 	IsNew bool
 	// GetStartTime returns the ledger time of that start.
 	GetStartTime func() time.Time
@@ -68,6 +69,8 @@ type Scanner struct {
 	roster     *roster
 	membership *membership
 	downtime   downtime
+	// dismissedHeight is the argument of DismissOutboxLoss.
+	dismissedHeight atomic.Uint64
 	// importer is not nil while the directory holds an inbox of version 1.
 	importer *importer
 	// ownName is the name of the member, or "" before its admission.
@@ -90,6 +93,9 @@ func openScanner(options Options, isSent bool) (s *Scanner, err error) {
 		return nil, err
 	}
 	s.traceMembership()
+	if tip := options.Ledger.Tip(); tip.Height >= max(options.Ledger.FirstHeight(), 1) {
+		s.downtime.storedHeight = tip.Height + inFlightRoundCount
+	}
 	archiveOptions := archive.Options{FS: options.FS, Ledger: options.Ledger, IsSent: isSent}
 	s.Archive, err = archive.Open(archiveOptions)
 	if errors.Is(err, archive.ErrDamaged) {

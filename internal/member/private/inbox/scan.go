@@ -38,6 +38,7 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 
 func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 	s.skipPrunedBlocks(&transaction.Coverage)
+	s.removeDismissedGaps(&transaction.Coverage.Gaps)
 	tip, height := s.options.Ledger.Tip(), transaction.Coverage.Height
 	if height >= tip.Height {
 		return nil
