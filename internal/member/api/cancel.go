@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 
-	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/writer"
 )
 
@@ -17,13 +16,18 @@ func (h submissionHandler) cancelEntry(r *request) error {
 	var err error
 	cancelSubmission := func() error {
 		status, err = h.node.Writer().Cancel(id)
-		if errors.Is(err, mailbox.ErrBehind) {
+		if errors.Is(err, writer.ErrUnconfirmed) {
 			return err
 		}
 		return nil
 	}
 	if cancelSubmission() != nil {
 		_ = h.waitForCheck(r, cancelSubmission) // err has the result
+	}
+	if errors.Is(err, writer.ErrUnconfirmed) {
+		if behindErr := h.checkCaughtUp(); behindErr != nil {
+			return newError(http.StatusServiceUnavailable, "%v; %v", behindErr, err)
+		}
 	}
 	if errors.Is(err, writer.ErrNotFound) {
 		// The outbox may have been lost, and the submission not yet found in the ledger.

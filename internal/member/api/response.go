@@ -27,6 +27,7 @@ var statusCodes = []struct {
 	{store.ErrNotFound, http.StatusNotFound},
 	{writer.ErrConflict, http.StatusConflict},
 	{writer.ErrNotCancellable, http.StatusConflict},
+	{writer.ErrUnconfirmed, http.StatusConflict},
 	{writer.ErrUnverifiable, http.StatusConflict},
 	{archive.ErrPublic, http.StatusConflict},
 	{archive.ErrNoProof, http.StatusGone},

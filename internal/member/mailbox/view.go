@@ -50,6 +50,8 @@ type View struct {
 	// BarrierRound bounds the rounds in which a previous process of this member
 	// can have sent. No attempt is made while it is 0 or above Tip.Round.
 	BarrierRound uint64
+	// IsDuplicate is true while the node stands down for another process with its key.
+	IsDuplicate bool
 	// AcceptedRounds lists the recent rounds in which the groups reported this
 	// member's share accepted.
 	AcceptedRounds []uint64

@@ -19,6 +19,12 @@ func (a *sentArchive) getArchive() *archive.Archive {
 	return a.getOpened()
 }
 
+// isFailing reports whether the member has an archive, and that is not open or cannot advance.
+func (a *sentArchive) isFailing() bool {
+	sent := a.getArchive()
+	return a.getOpened != nil && (sent == nil || sent.GetProgress().Err != nil)
+}
+
 // findRecord returns the sent record that has key as its ID or request ID.
 func (a *sentArchive) findRecord(key ledger.Hash) (archive.Record, error) {
 	sent := a.getArchive()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
@@ -15,7 +14,7 @@ import (
 // cancelling a submission that has failed, succeeds and changes nothing.
 //
 // If the node cannot know yet whether an earlier process has saved the submission, Cancel durably
-// stops its attempts, and the error matches mailbox.ErrBehind.
+// stops its attempts, and the error matches ErrUnconfirmed.
 func (re *reviser) Cancel(id ledger.Hash) (Status, error) {
 	re.mutex.Lock()
 	defer re.mutex.Unlock()
@@ -76,5 +75,5 @@ func (re *reviser) cancelPending(item *outbox.Item) error {
 	if tombstone != nil {
 		err = re.outbox.Append([]*outbox.Request{tombstone})
 	}
-	return cmp.Or(err, fmt.Errorf("%w; %s", mailbox.ErrBehind, waitingDetails[ReasonCancelling]))
+	return cmp.Or(err, fmt.Errorf("%w; %s", ErrUnconfirmed, waitingDetails[ReasonCancelling]))
 }

@@ -38,6 +38,8 @@ type coverageMap struct {
 	// barrierHeight is 0 until the start-up barrier is passed. No later block can hold an
 	// entry that an earlier process has sent.
 	barrierHeight atomic.Uint64
+	// Up to accountedHeight, the outbox is known to have every sealed record of the stored gaps.
+	accountedHeight atomic.Uint64
 	// hasOnlyLaterGaps caches that hasVersion1Gap is false.
 	hasOnlyLaterGaps atomic.Bool
 
@@ -65,7 +67,7 @@ func getLastTime(gap outbox.Gap) int64    { return cmp.Or(gap.LastTime, math.Max
 func (c *coverageMap) passBarrier(v *mailbox.View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isPassed := v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound || v.Membership == mailbox.MembershipRevoked
+	isPassed := v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound && !v.IsDuplicate || v.Membership == mailbox.MembershipRevoked
 	if !isPassed || c.barrierHeight.Load() > 0 {
 		return
 	}
@@ -77,6 +79,16 @@ func (c *coverageMap) passBarrier(v *mailbox.View) {
 	}
 	c.stored.Gaps = gaps
 	c.barrierHeight.Store(v.Tip.Height)
+}
+
+// reopenGap undoes passBarrier, because another process has written with this member's key since.
+func (c *coverageMap) reopenGap() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if height := c.barrierHeight.Swap(0); height > 0 {
+		c.openGap(height + 1)
+		c.accountedHeight.Store(0)
+	}
 }
 
 // skipPrunedBlocks handles a store that starts above blocks which this outbox has not
@@ -179,6 +191,7 @@ func (c *coverageMap) getScanStateAt(height uint64) scanState {
 	if sent := c.sent.getArchive(); sent != nil {
 		state.isArchiveComplete = sent.GetProgress().Height >= height
 	}
+	state.isArchiveComplete = state.isArchiveComplete || c.accountedHeight.Load() >= height
 	return state
 }
 

@@ -45,6 +45,8 @@ type harness struct {
 	isStorePaused      bool
 	gapHeight          uint64
 	isBehind, isPaused bool
+	// isArchiveUnopenable hides sent from the writer.
+	isArchiveUnopenable bool
 	// orderSetting is Options.OrderRecordsWithoutKey. It starts as true, so that tests can expect an order.
 	orderSetting *bool
 	// retainBlocks applies from the next replaceStore.
@@ -112,7 +114,12 @@ func (h *harness) openWriter() (err error) {
 			FS: h.sentDisk, Ledger: h.store, Genesis: h.chain.Genesis, Keyring: h.keyring, Logger: slog.New(slog.DiscardHandler),
 			FindOwnEntries: func(block *ledger.Block) ([]archive.OwnEntry, error) { return h.writer.FindOwnEntries(block) },
 		}))
-		options.GetArchive = func() *archive.Archive { return h.sent.Archive }
+		options.GetArchive = func() *archive.Archive {
+			if h.sent == nil || h.isArchiveUnopenable {
+				return nil
+			}
+			return h.sent.Archive
+		}
 	}
 	h.writer, err = Open(options)
 	if err == nil {

@@ -36,8 +36,8 @@ func (h *harness) resumeRounds() {
 
 func (h *harness) expectUnconfirmedCancellation(id ledger.Hash) {
 	h.t.Helper()
-	if _, err := h.writer.Cancel(id); !errors.Is(err, mailbox.ErrBehind) {
-		h.t.Fatalf("Cancel returns %v, expected ErrBehind", err)
+	if _, err := h.writer.Cancel(id); !errors.Is(err, ErrUnconfirmed) {
+		h.t.Fatalf("Cancel returns %v, expected ErrUnconfirmed", err)
 	}
 	h.expectState(id, must.Get(h.writer.GetStatus(id)).State, ReasonCancelling)
 }
@@ -128,6 +128,13 @@ func TestCancellationInAPauseAfterARestart(t *testing.T) {
 	h.expectInbox(h.chain.Members[1], newRecord("saved", "member-1"))
 }
 
+func TestCancellationInAPauseAfterACleanStopWithAnUnusedOutbox(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.requireSuccess(h.writer.Close())
+	h.restartInPause(h.disk)
+	testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(h.submitAll(newRecord("a", "member-1"))[0])).State, StateCancelled)
+}
+
 // The backup precedes an attempt whose round is certified only after the pause.
 func TestUnconfirmedCancellationStopsAttemptsAndHidesNoSavedRecord(t *testing.T) {
 	h := newArchiveHarness(t)
@@ -169,4 +176,47 @@ func TestTombstoneIsNotDelayedByABatch(t *testing.T) {
 	h.runRounds(1)
 	h.restartMember(memfs.New(2))
 	h.expectState(h.submitAll(mixedBatch[1])[0], StateCancelled, "")
+}
+
+func TestKeyedRecordsWaitForAnUnopenableArchiveOnlyIfTheOutboxLacksARecord(t *testing.T) {
+	h, saved := newArchiveHarness(t), []Submission{newRecord("a", "member-1"), newRecord("b", "member-1")}
+	h.restartMember(h.disk)
+	h.submitAll(saved...)
+	backup := h.backUpOutbox() // Its gap will hold a pack that it has.
+	h.drainQueue()
+	h.isArchiveUnopenable = true
+	h.restartMember(backup)
+	ids := h.submitSingly(newRecord("cancelled", "member-1"), newRecord("new", "member-1"))
+	testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(ids[0])).State, StateCancelled)
+	h.drainQueue()
+
+	h.restartMember(memfs.New(2))
+	id := h.submitAll(saved[0])[0]
+	testutil.RequireEqual(t, "entries after the loss of the outbox", h.runRounds(3), 0)
+	h.isArchiveUnopenable = false
+	h.expectState(id, StateSaved, "")
+	h.expectInbox(h.chain.Members[1], append(saved, newRecord("new", "member-1"))...)
+}
+
+func TestCopyThatTakesOverSendsNothingThatTheFirstNodeCancelledOrPacked(t *testing.T) {
+	h := newArchiveHarness(t)
+	records := []Submission{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
+	ids := h.submitSingly(records...)
+	first := h.writer
+	h.disk = h.backUpOutbox()
+	h.requireSuccess(h.openWriter())
+	second := h.writer
+	h.advanceWriter() // It passes its barrier before any worker reports the first node.
+	standingDown := h.view
+	standingDown.IsDuplicate, standingDown.NextRound = true, 0
+	h.requireSuccess(second.Advance(standingDown))
+
+	h.writer = first
+	must.Get(first.Cancel(ids[3]))
+	h.runRounds(4)
+	h.writer = second
+	testutil.RequireEqual(t, "entries after the takeover", h.runRounds(20), 0)
+	h.expectState(ids[2], StateSaved, "")
+	h.expectState(ids[3], StateCancelled, "")
+	h.saveAll(newRecord("later", "member-1"))
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
@@ -48,6 +49,8 @@ type sender struct {
 	tombstoneIDs map[shortID]bool
 	// pausedHeight is outbox.Cursor.PausedHeight.
 	pausedHeight uint64
+	// takeoverRound is the barrier that follows standDown, or 0.
+	takeoverRound uint64
 
 	plan     roundPlan
 	inFlight []attempt
@@ -75,8 +78,28 @@ func (s *sender) applyView(view mailbox.View) error {
 	if view.Tip.Configuration.Sequence != s.view.Tip.Configuration.Sequence || view.Membership != s.view.Membership {
 		s.unverified = s.queue.listRequests()
 	}
+	if view.IsDuplicate {
+		s.standDown(&view)
+	}
+	if view.BarrierRound != 0 {
+		view.BarrierRound = max(view.BarrierRound, s.takeoverRound)
+	}
 	s.view = view
 	return s.updateState()
+}
+
+// standDown treats the time in which another process has this member's key like downtime. That
+// process may have a copy of the outbox, and cancel its submissions or save them in other entries.
+func (s *sender) standDown(view *mailbox.View) {
+	s.takeoverRound = protocol.GetAttemptWindowEnd(view.Tip.Configuration.Parameters.RoundDuration, max(view.Tip.Round, view.HeaderRound))
+	if s.view.IsDuplicate {
+		return
+	}
+	s.coverage.reopenGap()
+	s.unverified = s.queue.listRequests()
+	for _, r := range slices.Concat(s.unverified, s.unqueued) {
+		r.checks.IsNew, r.checks.IsUnique = false, false
+	}
 }
 
 func (s *sender) getView() mailbox.View {

@@ -27,6 +27,9 @@ var (
 	ErrRevoked = errors.New("this node can no longer write to the ledger")
 	// ErrNotCancellable reports a submission that is or may be saved (HTTP 409).
 	ErrNotCancellable = errors.New("the submission cannot be cancelled")
+	// ErrUnconfirmed reports a stored cancellation whose outcome is not known yet (HTTP 409, or 503
+	// from a node that is behind).
+	ErrUnconfirmed = errors.New("the node cannot confirm yet that the submission will never be saved")
 
 	ErrFull     = outbox.ErrFull
 	ErrNotFound = outbox.ErrNotFound

@@ -74,6 +74,7 @@ type Writer struct {
 	outbox   *outbox.Outbox
 	store    *store.Store
 	coverage *coverageMap
+	gaps     gapScanner
 	getTime  func() time.Time
 }
 
@@ -99,7 +100,7 @@ func Open(o Options) (*Writer, error) {
 	coverage.openGap(box.GetCursor().Height + 1)
 	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
 
-	w := &Writer{outbox: box, store: o.Store, coverage: coverage, getTime: o.Now}
+	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
 	w.tracker = &tracker{outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = newLister(w.tracker)
@@ -136,20 +137,25 @@ func (w *Writer) Advance(view mailbox.View) error {
 	pausedHeight := w.outbox.GetCursor().PausedHeight
 	err := w.applyView(view)
 	if err == nil {
-		err = w.verifyRequests()
+		err = errors.Join(w.gaps.scanGaps(), w.verifyRequests())
 	}
 	if err == nil {
 		err = w.mergeRequests()
 	}
 	w.outbox.FlushProgress()
-	// FlushProgress skips an idle outbox. A member without an archive has no client that cancels.
-	if w.outbox.GetCursor().PausedHeight > pausedHeight && w.coverage.sent.getOpened != nil {
-		_ = w.outbox.Sync() // without it, a cancellation after a restart is only confirmed later
-	}
+	w.syncPause(pausedHeight)
 	if errors.Is(err, store.ErrCorrupt) {
 		return nil // attempts resume once the member has repaired the block
 	}
 	return err
+}
+
+// syncPause stores a pause above previousHeight, which FlushProgress and Close skip for an idle or
+// unused outbox. A member without an archive has no client that cancels.
+func (w *Writer) syncPause(previousHeight uint64) {
+	if w.outbox.GetCursor().PausedHeight > previousHeight && w.coverage.sent.getOpened != nil {
+		_ = w.outbox.Sync() // without it, a cancellation after a restart is only confirmed later
+	}
 }
 
 // ReleaseBlocks prepares for the pruning of the blocks up to height. It returns a height,
@@ -170,5 +176,6 @@ func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
 // Close empties the mailbox and closes the outbox.
 func (w *Writer) Close() error {
 	w.stopSending()
+	w.syncPause(0)
 	return w.outbox.Close()
 }
