@@ -12,19 +12,24 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [The split share and the decoy keys](split-share.md)
 - [What overflows reveal, and the rules that prevent them](overflow-leak.md)
 - [The hold rule](hold-rule.md)
+- [Why an off-peak backlog drains slowly](off-peak-drain.md)
 - [Admission control](admission.md)
+- [Service under jamming](jamming.md)
 - [The pacing state across restarts](pacing-state.md)
 
 ## Cryptography
 
 - [The DPF construction](construction.md)
+- [Master seeds: deriving half of each DPF key](master-seeds.md)
 - [The audit](audit.md)
 - [Table geometry and peeling](table.md)
 - [Attempt encryption](envelope.md)
 - [Sealed records and the inbox](seal.md)
 - [Packs, receipts and disclosures](packs.md)
+- [Proofs that show one entry of a pack](pack-proofs.md)
 - [One curve library](curve-library.md)
 - [Retired keys](retired-keys.md)
+- [When a member's old signing key still counts](retired-member-keys.md)
 
 ## Ordering and recovery
 
@@ -34,6 +39,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Failover of a member's worker](failover.md)
 - [The start-up barrier without a clock](restart-barrier.md)
 - [Catching up with padded blocks](catch-up.md)
+- [Fetching a gap on a public schedule](gap-schedule.md)
 - [Has this node caught up?](caught-up.md)
 - [Ledger formats, receipts and operator procedures](ledger-formats.md)
 - [Limits of a configuration, and growing a roster](configuration-limits.md)
@@ -43,7 +49,11 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [The boundary between a member's halves](member-boundary.md)
 - [A member's traffic and its disk](member-disk.md)
 - [The outbox and the writer](outbox.md)
+- [Unordered and packed single records](single-records.md)
+- [Repeats and cancellations when the outbox may be old](restored-outbox.md)
 - [The archive and its search](archive.md)
+- [Answers that say what they lack](incomplete-answers.md)
+- [Files that can be read in two ways](input-files.md)
 - [Resuming a batch](batch-resume.md)
 - [Answers of a node that is behind](fresh-reads.md)
 - [Bounding an HTTP listener](http-limits.md)
@@ -55,12 +65,14 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Storage with full blocks](padded-storage.md)
 - [Binding directories to their node](directory-ownership.md)
 - [Operations: void rounds, diagnosis and pruning](operations.md)
+- [Capacity forecasts, and diagnoses that name a server](capacity.md)
 
 ## Speed
 
 - [Servers on 1 Gbit/s links, and overload](server-links.md)
 - [Members on long lossy links and on slow links](lossy-links.md)
 - [Processor time outside the DPF](processor-time.md)
+- [The cost of a round](round-cost.md)
 - [The cost of a submission](submission-cost.md)
 - [The expansion kernel](kernel.md)
 - [The portable build at 6,000 members](portable-kernel.md)
@@ -89,6 +101,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 
 - [Review of the padded round](padded-round-review.md)
 - [Review of the cryptographic code](cryptographic-review.md)
+- [Review of sealed records](seal-review.md)
 - [Assumptions about TCP and files, read against Linux](kernel-assumptions.md)
 - [Structure review](structure-review.md)
 - [Review of changed fault tests and of security fixes](test-review.md)

@@ -1,5 +1,8 @@
 # The outbox and the writer
 
+This page explains format 2. The current [format 3](../docs/outbox.md#files-format-version-3) keeps its layout, and also records whether an outbox was upgraded.
+[Single records](single-records.md) and [restored outboxes](restored-outbox.md) have later rules for order, repeats and cancellations.
+
 ## Problem
 
 The outbox is the only member data that cannot be fetched again. It must survive power loss and a lost sector, keep a
@@ -43,7 +46,7 @@ AMD EPYC, 32 cores, at a load average of 20 to 60 from other jobs. On `meridian 
 | 20 records with their own ordering keys, from the start of a new member; after 10 minutes stopped; frozen (one run each) | 8.1 s; 6.4 s; 7.2 s |
 | Peak resident memory: idle; filled with 10,000 entries; restarted so | 30 MB; 42 MB; 41 MB |
 
-The events need 151 entries, so 19 rounds are the floor.
+In packs of version 1 the events needed 151 entries, so 19 rounds were the floor.
 
 | Benchmark | Result |
 | --- | --- |
