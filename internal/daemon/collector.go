@@ -14,8 +14,6 @@ const (
 	maxSmallHeapSize   = 5 << 20
 	smallHeapGCPercent = 150
 	largeHeapGCPercent = 50
-	// Blocks hold few pointers, so frequent collections are cheap during catch-up.
-	catchUpGCPercent = 15
 )
 
 // collector is the state of the garbage collector, which all gates of a process share.
@@ -75,8 +73,6 @@ func adaptGCPercent(previousPercent int) {
 	percent := largeHeapGCPercent
 	if readRuntimeMetric("/gc/heap/live:bytes") <= maxSmallHeapSize {
 		percent = smallHeapGCPercent
-	} else if isCatchingUp.Load() {
-		percent = catchUpGCPercent
 	}
 	if percent != previousPercent {
 		setGCPercent(percent)

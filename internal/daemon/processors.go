@@ -10,21 +10,16 @@ import (
 )
 
 const (
-	steadyProcessorCount, catchUpProcessorCount = 2, 4
+	steadyProcessorCount, catchUpProcessorCount = 2, 8
 	// minCatchUpCount is the number of missing blocks from which a member uses more processors.
 	minCatchUpCount        = 256
 	processorCheckInterval = 2 * time.Second
-	// startDuration is how long a new process may take to find a gap.
-	startDuration = 5 * time.Second
 	// scanDurationFactor is how many times as long as the fetch of a gap its scan may take.
 	scanDurationFactor = 4
 )
 
 // availableProcessorCount is GOMAXPROCS before limitProcessors, or 0 without that call.
 var availableProcessorCount atomic.Int64
-
-// isCatchingUp is true while adaptProcessorCount expects the fetch or the scan of a gap.
-var isCatchingUp atomic.Bool
 
 func limitProcessors() {
 	availableProcessorCount.CompareAndSwap(0, int64(runtime.GOMAXPROCS(0)))
@@ -38,8 +33,6 @@ func setProcessorCount(count int) {
 // adaptProcessorCount gives the scan of a gap more processors. The count affects the timing
 // of packets, so it follows the fetch and not the scan.
 func (m *Member) adaptProcessorCount(ctx context.Context) {
-	startTime := time.Now()
-	isCatchingUp.Store(true)
 	for remainingChecks := 0; ; remainingChecks = max(0, remainingChecks-1) {
 		select {
 		case <-ctx.Done():
@@ -50,7 +43,6 @@ func (m *Member) adaptProcessorCount(ctx context.Context) {
 		if m.GetHealth().TipHeight >= m.Store().Tip().Height+minCatchUpCount {
 			remainingChecks += scanDurationFactor
 		}
-		isCatchingUp.Store(remainingChecks > 0 || time.Since(startTime) < startDuration)
 		if remainingChecks > 0 {
 			setProcessorCount(catchUpProcessorCount)
 		} else {
