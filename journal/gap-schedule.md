@@ -44,6 +44,6 @@ the small blocks of the first release come no faster than padded ones, a day in 
 
 The same transfer fetches the earlier blocks when the retention is raised. They go to a second store, which is renamed into the first when it is complete.
 Treating them as damaged blocks would have cost an fsync each, and stopped every lookup meanwhile. Fetching the whole copy again would have stopped all reads.
-The fetch ends at the old start of the copy, so it shows once if a slow scan had delayed pruning.
+A review by another model found that a fetch that ends at the old start of the copy shows whether the outbox had delayed pruning. It now goes on to the tip, and discards the rest.
 
 Lowering the retention pruned nothing, because a segment of 16,384 blocks is pruned whole. The store now splits such segments when it opens, where no reader can race with it.

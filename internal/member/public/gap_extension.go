@@ -1,6 +1,7 @@
 package public
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,8 +14,9 @@ import (
 // extensionQueue passes to the store the earlier blocks that it lacks after its retention was raised.
 type extensionQueue struct {
 	chain *chain
-	// firstHeight is where the ledger copy should start.
-	firstHeight uint64
+	// firstHeight is where the ledger copy should start. The fetch goes on to lastHeight, the tip at
+	// the node's start, because the outbox and the archives decide where the store begins.
+	firstHeight, lastHeight uint64
 	// Only ProcessLedger uses isOpen and extension, which is nil if no block is missing.
 	isOpen    bool
 	extension *store.Extension
@@ -25,6 +27,8 @@ type extensionQueue struct {
 	blocks []verifiedBlock
 	size   int
 	gap    catchup.Gap
+	// Fetched blocks from storedHeight on are discarded.
+	storedHeight uint64
 }
 
 // newExtensionQueue derives the start of the ledger copy from the settings and the stored tip.
@@ -37,7 +41,7 @@ func newExtensionQueue(c *chain, checkpoint *ledger.Checkpoint) *extensionQueue 
 	if index := findAdmission(c.transitions, c.getState().identity.name); index >= 0 && c.startsAtAdmission {
 		firstHeight = max(firstHeight, c.transitions[index].Header.Height+1)
 	}
-	return &extensionQueue{chain: c, firstHeight: firstHeight, gap: catchup.Gap{First: 1}}
+	return &extensionQueue{chain: c, firstHeight: firstHeight, lastHeight: c.getStoreHeight(), gap: catchup.Gap{First: 1}}
 }
 
 func (q *extensionQueue) getGap() catchup.Gap {
@@ -52,8 +56,13 @@ func (q *extensionQueue) getGap() catchup.Gap {
 func (q *extensionQueue) keepBlock(fetched catchup.VerifiedBlock) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if next := (verifiedBlock{tip: fetched.Tip, block: fetched.Block}); next.tip.Height == q.gap.First && q.size < maxQueueSize {
-		q.blocks, q.size, q.gap.First = append(q.blocks, next), q.size+next.estimateSize(), q.gap.First+1
+	next := verifiedBlock{tip: fetched.Tip, block: fetched.Block}
+	if next.tip.Height != q.gap.First || q.size >= maxQueueSize {
+		return nil
+	}
+	q.gap.First++
+	if next.tip.Height < q.storedHeight {
+		q.blocks, q.size = append(q.blocks, next), q.size+next.estimateSize()
 		q.chain.signalStorage()
 	}
 	return nil
@@ -64,7 +73,8 @@ func (q *extensionQueue) advanceQueue() (next verifiedBlock, isFound bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	nextHeight := q.extension.GetNextHeight()
-	q.gap.First, q.gap.Last = max(q.gap.First, nextHeight), q.chain.store.FirstHeight()-1
+	q.gap.First, q.gap.Last = max(q.gap.First, nextHeight), q.lastHeight
+	q.storedHeight = cmp.Or(q.storedHeight, q.chain.store.FirstHeight())
 	if len(q.blocks) > 0 && q.blocks[0].tip.Height < nextHeight {
 		q.size -= q.blocks[0].estimateSize()
 		q.blocks = slices.Delete(q.blocks, 0, 1)

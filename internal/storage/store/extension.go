@@ -21,6 +21,8 @@ type Extension struct {
 	// earlier holds the blocks from firstHeight on.
 	earlier     *Store
 	firstHeight uint64
+	// endHeight was the FirstHeight of target when the extension was opened.
+	endHeight uint64
 }
 
 // OpenExtension starts or resumes the extension of the store down to firstHeight. It returns nil
@@ -44,7 +46,7 @@ func (s *Store) OpenExtension(firstHeight uint64) (*Extension, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.earlier = earlier
-	return &Extension{target: s, earlier: earlier, firstHeight: firstHeight}, nil
+	return &Extension{target: s, earlier: earlier, firstHeight: firstHeight, endHeight: s.firstHeight}, nil
 }
 
 // GetNextHeight returns the height that Append takes. The first is the predecessor of the
@@ -65,14 +67,15 @@ func (e *Extension) Append(block *ledger.Block, tip ledger.Tip) error {
 }
 
 // IsComplete reports whether the extension has every block below the store.
-func (e *Extension) IsComplete() bool { return e.GetNextHeight() >= e.target.FirstHeight() }
+func (e *Extension) IsComplete() bool { return e.GetNextHeight() >= e.endHeight }
 
-// Commit makes a complete extension a part of the store. It may be repeated after an error.
+// Commit makes a complete extension a part of the store, or deletes it if the store has been
+// pruned meanwhile. It may be repeated after an error.
 func (e *Extension) Commit() error {
 	s := e.target
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.firstHeight > e.earlier.firstHeight {
+	if s.firstHeight == e.endHeight {
 		if err := cmp.Or(s.getWriteError(), e.checkLink(), e.earlier.Sync(), e.earlier.closeActiveFile()); err != nil {
 			return err
 		}
