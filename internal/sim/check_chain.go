@@ -77,6 +77,7 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	}
 	s.logf("block %d: round %d, %d participants, %d entries, configuration %d", height, tip.Round, block.Header.ParticipantCount, len(block.Entries), tip.Configuration.Sequence)
 	s.countEvent("chain/block")
+	s.countEventIf(block.Header.StrideShift > 0, "chain/stride")
 	s.countEventIf(height > 1 && tip.Round > previous.Round+1, "chain/skipped round")
 	s.recovery.recordBlock(&block.Header)
 	c.tips = append(c.tips, tip)

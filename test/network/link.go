@@ -12,7 +12,7 @@ const (
 	// maxQueueDelay is the length of a link's queue, beyond which it drops packets.
 	maxQueueDelay = 50 * time.Millisecond
 	// delayLineCapacity exceeds the packets that one path or queue can hold.
-	delayLineCapacity = 1 << 14
+	delayLineCapacity = 1 << 11
 	// maxBurstSize is about the largest frame for a member.
 	maxBurstSize = 150_000
 	// bytesPerMegabit converts Mbit/s to bytes per second.
