@@ -112,6 +112,9 @@ func (h *Host) connect(c *connection, endpoint node.Endpoint) error {
 		return err
 	}
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: setUserTimeout}
+	if endpoint.IsPeriodic {
+		dialer.Control = setPeriodicOptions
+	}
 	tcp, err := dialer.DialContext(c.ctx, "tcp", endpoint.Address)
 	if err != nil {
 		return err

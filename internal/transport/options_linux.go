@@ -32,6 +32,16 @@ func setUserTimeout(_, _ string, raw syscall.RawConn) error {
 	return setOption(raw, "TCP_USER_TIMEOUT", unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
 }
 
+// setPeriodicOptions also selects CUBIC. On a long, lossy path BBR's estimate of a sender that is
+// mostly idle falls below one submission a round (journal/datagrams.md).
+func setPeriodicOptions(network, address string, raw syscall.RawConn) error {
+	err := raw.Control(func(descriptor uintptr) {
+		// A system that does not permit CUBIC keeps its default.
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	})
+	return errors.Join(err, setUserTimeout(network, address, raw))
+}
+
 // maximizeReceiveBuffer enlarges the receive buffer to the limit of autotuning, which
 // follows the pace of reads and overwrites the window clamp whenever it adds space.
 // SO_RCVBUF has a lower limit than SO_RCVLOWAT. The call must precede all input, which

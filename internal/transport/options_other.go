@@ -12,6 +12,8 @@ import (
 // Keepalive probes and the write timeout detect a dead peer.
 func setUserTimeout(_, _ string, _ syscall.RawConn) error { return nil }
 
+func setPeriodicOptions(_, _ string, _ syscall.RawConn) error { return nil }
+
 func (*socket) maximizeReceiveBuffer() error { return nil }
 
 func (*socket) raiseLowWaterMark() error { return nil }
