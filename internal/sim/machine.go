@@ -114,6 +114,13 @@ func (s *simulation) listByGroup(group uint8, roles ...Role) []*machine {
 	return s.listMachines(func(m *machine) bool { return m.group == group && slices.Contains(roles, m.role) })
 }
 
+func (s *simulation) listByIndex(index int) (replicas []*machine) {
+	for group := range uint8(ledger.GroupCount) {
+		replicas = append(replicas, s.listByGroup(group, RoleReplica)[index])
+	}
+	return replicas
+}
+
 func (m *machine) initializeDisk() {
 	storage := must.Get(replica.OpenStorage(m.disk, m.sim.fixture.Genesis))
 	must.Succeed(storage.Initialize())

@@ -25,13 +25,6 @@ func (s *simulation) rollBackBlocks(t *testing.T, machines []*machine, prepare f
 	s.restoreSnapshot(taken, s.now)
 }
 
-func (s *simulation) listByIndex(index int) (replicas []*machine) {
-	for group := range uint8(ledger.GroupCount) {
-		replicas = append(replicas, s.listByGroup(group, RoleReplica)[index])
-	}
-	return replicas
-}
-
 func TestRolledBackQuorumContinuesTheChain(t *testing.T) {
 	runScenario(t, func(s *simulation) []*machine {
 		s.rollBackBlocks(t, slices.Concat(s.listByIndex(1), s.listByIndex(2)), func(*snapshot) { s.stopReplicas(2) })
