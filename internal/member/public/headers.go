@@ -21,13 +21,14 @@ type headerHistory struct {
 }
 
 type headerDigest struct {
-	height, round    uint64
-	participantCount int
+	height, round      uint64
+	previousHash, hash ledger.Hash
+	participantCount   int
 }
 
 func (h headerHistory) appendHeader(header *ledger.Header) headerHistory {
 	copy(h.latest[1:], h.latest[:])
-	h.latest[0], h.schedule = headerDigest{header.Height, header.Round, int(header.ParticipantCount)}, h.schedule.Append(header)
+	h.latest[0], h.schedule = headerDigest{header.Height, header.Round, header.PreviousHash, header.Hash(), int(header.ParticipantCount)}, h.schedule.Append(header)
 	return h
 }
 
@@ -89,23 +90,26 @@ func (f *headerFollower) addHeader(group uint8, block *ledger.Summary) {
 	f.unverified[group] = append(slices.Delete(queue, 0, max(0, len(queue)+1-maxTipLag)), block)
 }
 
-// takeHeader removes and returns an unverified header of height, or returns nil.
-func (f *headerFollower) takeHeader(height uint64) *ledger.Summary {
+// takeHeaders removes the unverified headers of height, and returns the first of each group.
+// A group that streams invalid headers thus cannot keep the send loop busy.
+func (f *headerFollower) takeHeaders(height uint64) (taken []*ledger.Summary) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	hasHeight := func(block *ledger.Summary) bool { return block.Header.Height == height }
 	for group, queue := range f.unverified {
-		if index := slices.IndexFunc(queue, func(block *ledger.Summary) bool { return block.Header.Height == height }); index >= 0 {
-			block := queue[index]
-			f.unverified[group] = slices.Delete(queue, index, index+1)
-			return block
+		if index := slices.IndexFunc(queue, hasHeight); index >= 0 {
+			taken = append(taken, queue[index])
+			f.unverified[group] = slices.DeleteFunc(queue, hasHeight)
 		}
 	}
-	return nil
+	return taken
 }
 
-// getHeaders returns the longest verified history that includes the tip of state.
+// getHeaders returns the longest verified history that includes the tip of state. After a
+// rollback of the servers, the headers above the previous tip can be of an abandoned branch.
 func (f *headerFollower) getHeaders(state *chainState) *headerHistory {
-	if ahead := f.ahead.Load(); ahead != nil && ahead.latest[0].height > state.tip.Height {
+	isTipSuccessor := func(header headerDigest) bool { return header.previousHash == state.tip.Hash }
+	if ahead := f.ahead.Load(); ahead != nil && slices.ContainsFunc(ahead.latest[:], isTipSuccessor) {
 		return ahead
 	}
 	return &state.headers
@@ -121,16 +125,20 @@ func (f *headerFollower) advance(state *chainState) (hasAdvanced bool) {
 		if height >= state.tip.Height+maxTipLag {
 			return hasAdvanced
 		}
-		next := f.takeHeader(height + 1)
-		if next == nil {
+		candidates := f.takeHeaders(height + 1)
+		index := slices.IndexFunc(candidates, func(next *ledger.Summary) bool {
+			header := &next.Header
+			isSuccessor := height == state.tip.Height || header.PreviousHash == headers.latest[0].hash
+			if !isSuccessor || header.Round != headers.findUsedRound(round) || header.Table != ledger.TableDecoded || header.HasChange() {
+				return false
+			}
+			_, err := state.tip.SkipTo(&ledger.Checkpoint{Header: *header, Certificate: next.Certificate})
+			return err == nil
+		})
+		if index < 0 {
 			return hasAdvanced
 		}
-		if next.Header.Round != headers.findUsedRound(round) || next.Header.Table != ledger.TableDecoded || next.Header.HasChange() {
-			continue
-		}
-		if _, err := state.tip.SkipTo(&ledger.Checkpoint{Header: next.Header, Certificate: next.Certificate}); err == nil {
-			f.ahead.Store(new(headers.appendHeader(&next.Header)))
-			hasAdvanced = true
-		}
+		f.ahead.Store(new(headers.appendHeader(&candidates[index].Header)))
+		hasAdvanced = true
 	}
 }

@@ -50,7 +50,7 @@ func (n *Node) restoreSkippedRound(state *chainState) {
 	s := n.sender
 	if next := s.checkedRound + 1; s.shares == nil && s.isSkipped(next) && n.links.getStall().submissionCount == 0 {
 		s.skippedRounds[next%maxSkippedCount] = 0
-		n.announceRound(n.scheduleEarlyParts(state, s.checkedRound))
+		n.scheduleEarlyParts(state, s.checkedRound)
 	}
 }
 

@@ -29,7 +29,7 @@ func (n *Node) advanceSubmission(state *chainState) (wakeTime time.Duration, err
 		return s.sendTime, err
 	}
 	if s.sendTime != 0 {
-		n.sendParts()
+		n.sendParts(state)
 	}
 	now = n.clock.Now()
 	delay := protocol.GetDelayUntilPhase(configuration, now, -s.getLead()-prepareLead)
@@ -56,7 +56,7 @@ func (n *Node) scheduleSend(windowTime time.Time, window time.Duration) error {
 	return nil
 }
 
-func (n *Node) sendParts() {
+func (n *Node) sendParts(state *chainState) {
 	s := n.sender
 	s.sendTime = 0
 	if s.shares.lateParts[0] == nil {
@@ -66,7 +66,13 @@ func (n *Node) sendParts() {
 	n.links.sendLateParts(s.shares, s.getLead())
 	s.shares.erase()
 	s.shares, s.hasSubmitted = nil, true
-	n.announceRound(s.earlyRound)
+	n.announceRoundAfter(state, s.checkedRound)
+}
+
+// announceRoundAfter names the next round even if the member plans to skip it. That round can be
+// restored at its last instant, and a share that the writer could not fill is known to be empty.
+func (n *Node) announceRoundAfter(state *chainState, round uint64) {
+	n.announceRound(n.links.headers.getHeaders(state).findUsedRound(round))
 }
 
 // announceRound tells the writer which round to prepare.
@@ -79,14 +85,14 @@ func (n *Node) isRoundUsed(state *chainState, round uint64) bool {
 	return n.links.headers.getHeaders(state).isRoundUsed(round) && !n.sender.isSkipped(round)
 }
 
-// scheduleEarlyParts returns the first used round after round, and selects the instants of its parts.
-func (n *Node) scheduleEarlyParts(state *chainState, round uint64) uint64 {
+// scheduleEarlyParts selects the instants of the parts of the first used round after round.
+func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 	s, configuration, next := n.sender, state.tip.Configuration, round+1
 	for !n.isRoundUsed(state, next) {
 		next++
 	}
 	if s.shares != nil && s.shares.header.Round == next {
-		return next
+		return
 	}
 	if next%2 == 1 && n.links.getStall().isOverloaded {
 		// The early parts of the even round need the time of both.
@@ -100,7 +106,6 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) uint64 {
 		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())
 	}
 	s.earlyRound = next
-	return next
 }
 
 func (n *Node) prepareEarlyParts(state *chainState) error {
@@ -117,7 +122,6 @@ func (n *Node) prepareEarlyParts(state *chainState) error {
 		if round%2 == 1 {
 			n.scheduleEarlyParts(state, round-1)
 		}
-		n.announceRound(n.links.headers.getHeaders(state).findUsedRound(round))
 		return nil
 	}
 	if err := n.prepareShares(state, round, !canSendShares || !s.canClaimRound(round)); err != nil {
@@ -141,13 +145,13 @@ func (l *links) beginRound(self *identity) (canSubmit, canSendShares bool) {
 func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error {
 	s, configuration := n.sender, state.tip.Configuration
 	canSubmit, canSendShares := n.links.beginRound(state.identity)
-	nextRound := n.scheduleEarlyParts(state, round)
+	n.scheduleEarlyParts(state, round)
 	switch {
 	case !canSubmit:
 		n.announceRound(0)
 		return nil
 	case !n.isRoundUsed(state, round):
-		n.announceRound(nextRound)
+		n.announceRoundAfter(state, round)
 		return nil
 	case round == 0 || now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline:
 		return nil

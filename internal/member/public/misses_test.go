@@ -1,0 +1,71 @@
+package public
+
+import (
+	"fmt"
+	"testing"
+
+	"meridian.example/meridian/internal/member/membertest"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func TestMissCauseFollowsCertifiedParticipation(t *testing.T) {
+	const normalRound, voidRound, smallRound, futureRound = 2, 3, 4, 5
+	var headers headerHistory
+	for _, header := range []ledger.Header{
+		{Height: 1, Round: 1, ParticipantCount: 6000},
+		{Height: 2, Round: normalRound, ParticipantCount: 6000 - maxAbsentCount},
+		{Height: 3, Round: smallRound, ParticipantCount: 6000 - maxAbsentCount - 1},
+	} {
+		headers = headers.appendHeader(&header)
+	}
+	for name, test := range map[string]struct {
+		round    uint64
+		sent     submission
+		expected missCause
+	}{
+		"few absent members":  {normalRound, submission{}, causeExclusion},
+		"delay at one group":  {normalRound, submission{tardyGroups: 0b001}, causeExclusion},
+		"delay at two groups": {normalRound, submission{tardyGroups: 0b101}, causeOverload},
+		"many absent members": {smallRound, submission{}, causeOverload},
+		"void round":          {voidRound, submission{}, causeNoWorker},
+		"no header":           {futureRound, submission{}, causeUnknown},
+		"contradiction":       {futureRound, submission{outcome: protocol.OutcomeAccepted}, causeExclusion},
+	} {
+		var l links
+		test.sent.Round = test.round
+		l.history.addSubmission(test.sent)
+		testutil.RequireEqual(t, name, l.findMissCause(test.round, &headers), test.expected)
+	}
+}
+
+func TestMembersLeaveAnOverloadedWorkerAfterDifferentMissCounts(t *testing.T) {
+	for jitter, expected := range []int{2, 3, 4, 2} {
+		w, missCount := workerRecord{jitter: jitter}, 1
+		for !w.countSharedMiss() {
+			missCount++
+		}
+		testutil.RequireEqual(t, fmt.Sprint("misses with jitter ", jitter), missCount, expected)
+	}
+}
+
+func TestExclusionAmongManyAbsentMembersRaisesAnAlarmAndEnds(t *testing.T) {
+	s := newFixture(t)
+	s.runRounds(10)
+	s.BuildBlock = func(tip ledger.Tip, round uint64) *ledger.Block {
+		block := membertest.BuildBlock(tip, round, nil)
+		block.Header.ParticipantCount -= maxAbsentCount + 1
+		return block
+	}
+	for group := range s.Groups {
+		s.Groups[group].EditReport = func(report *protocol.Report) { report.Outcome = protocol.BlameGroup(1) }
+	}
+	excluding := s.links.pool.selectActiveWorkers(s.Host.Now())[1]
+	excluding.jitter = maxSharedMissCount - minSharedMissCount
+	for missCount := range maxSharedMissCount + 1 {
+		testutil.RequireEqual(t, fmt.Sprintf("alarm after %d misses", missCount), s.hasAlarm(AlarmExcluded), missCount >= 2)
+		s.runUntilHeight(s.Ledger.Tip.Height+1, s.processIgnoringErrors)
+		testutil.RequireEqual(t, fmt.Sprintf("isActive after %d misses", missCount), s.links.history.isActive(excluding.connection), missCount < maxSharedMissCount)
+	}
+}
