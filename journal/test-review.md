@@ -168,7 +168,7 @@ The same comparison from 1436264 to ab6bd42 found 786 of 893 unchanged, and 9 na
 | The always-late ledger excuses another round | A member's health showed a late acceptance only after its next submission | It shows it at once |
 | p99 under jamming 60 s, not 10 s | [Five overflows at the onset, and no retries in disjoint cells](jamming.md) | At most 8 s in nine scenarios |
 | Change commands retry | The review took one late round for absent members | An absence of up to four rounds does not count |
-| The traffic rule accepts repeated early parts | A member did not report its failovers | It does, and the rule computes each upload to the byte |
+| The traffic rule accepts repeated early parts | A member did not report its failovers | It does, and the rule computes each upload to the byte. It also refuses failovers that follow writing or idleness: a planted one at every write failed the hold test narrowly, but not the main test, which has few idle rounds. The harness declares no interval without faults, because a busy machine causes real failovers at any time |
 | The full-speed rule exempts batches above 750 members | It had no model of the roster's drain | It has one |
 | The planted delay runs without the send lead | The lead compensated for the test's own phases | The phase moves the send window. This showed that `meridian leakcheck` put a distant node's late parts into the wrong round, which is fixed |
 | The wire test merges 6 rounds, not 4, excuses 503, and has fewer batches and restarts | None remains | Restored. Its dropped bound on other uploads is now one per connection |
@@ -176,9 +176,10 @@ The same comparison from 1436264 to ab6bd42 found 786 of 893 unchanged, and 9 na
 | The hold test lacks a power loss without an outage, and a kill under load | None | Restored |
 | The simulator's resumption takes up to 20 s, not 5 s | Workers' stride requests | They are deleted |
 
-### Replaced, and awaiting an independent check
+### Missed, and replaced
 
-These old expectations cannot hold with padding. The first three follow from the protocol. The others follow from the present rules and table,
+These old expectations do not hold with padding, and their replacements are looser. Another model (overload-review.md) has checked the restored tests,
+and the rows on the off-peak drain, the main fault test, 2 x 36 cells and the hold test. The other six rows have had no independent check. The first three follow from the protocol. The others follow from the present rules and table,
 so a different design might meet them. K was 128 when the bounds were derived.
 
 | At edd0bbd | Why it fails | Now |

@@ -5,10 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/node"
-	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -90,59 +86,4 @@ func (c *checker) checkMissingCounts(p ledger.Parameters, missingCounts []int) {
 			return
 		}
 	}
-}
-
-// computeUploadSize returns the bytes of a submission to groupCount groups. The sizes of its parts
-// follow from the configuration, the round and the member's index.
-func (c *checker) computeUploadSize(configuration *ledger.Configuration, name string, traffic client.RoundTraffic, groupCount int) int {
-	const overhead = node.FrameHeaderSize + protocol.SubmissionHeaderSize
-	member, _ := configuration.FindMemberByName(name)
-	round := submission.Round{LedgerID: c.tips[0].LedgerID, Configuration: configuration, Number: traffic.Round}
-	earlySize := overhead + submission.GetEarlySize(configuration.Parameters, submission.CountDecoys(round, member))
-	lateSize := overhead + submission.GetLateSize(configuration.Parameters)
-	return groupCount*(earlySize+lateSize) + traffic.AbandonedPartCount*earlySize + traffic.StripeRequestCount*overhead
-}
-
-// isPossibleUpload reports whether traffic is that of any number of groups under any configuration.
-func (c *checker) isPossibleUpload(name string, traffic client.RoundTraffic) bool {
-	for _, tip := range c.tips {
-		for groupCount := range ledger.GroupCount + 1 {
-			if traffic.UploadBytes == c.computeUploadSize(tip.Configuration, name, traffic, groupCount) {
-				return max(traffic.AbandonedPartCount, traffic.StripeRequestCount) <= ledger.GroupCount
-			}
-		}
-	}
-	return false
-}
-
-// checkTraffic requires that a member's upload follows from public state. A submission that
-// was not accepted may lack the parts of unreachable groups, or be of another configuration.
-func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
-	configurations, isCompared := map[uint64]*ledger.Configuration{}, map[memberRound]bool{} // by round
-	for height, block := range c.blocks {
-		configurations[block.Round] = c.getConfiguration(height)
-	}
-	for _, event := range c.listHealthSamples() {
-		for _, traffic := range event.Health.Traffic {
-			key, configuration := memberRound{event.Node, traffic.Round}, configurations[traffic.Round]
-			isValid := c.isPossibleUpload(event.Node, traffic)
-			if configuration != nil && traffic.IsAccepted {
-				hasFailover := traffic.AbandonedPartCount > 0
-				isValid = isValid && traffic.UploadBytes == c.computeUploadSize(configuration, event.Node, traffic, ledger.GroupCount) &&
-					(!hasFailover || !c.hasNoFault(configuration, traffic.Round-1, traffic.Round))
-				if !isCompared[key] && hasFailover {
-					c.FailoverRoundCount++
-				}
-				isCompared[key] = true
-			}
-			if !isValid {
-				c.reportViolation(RuleTraffic, "%s has the traffic %+v, which is not that of its scheduled parts", event.Node, traffic)
-			}
-		}
-	}
-	for key := range isCompared {
-		c.WritingRoundCount += min(1, entryCounts[key])
-	}
-	c.CaseCounts[RuleTraffic] = len(isCompared)
-	c.IdleRoundCount = len(isCompared) - c.WritingRoundCount
 }

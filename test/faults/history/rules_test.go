@@ -46,6 +46,23 @@ func addStripeRequests(count int) func(*scenario) {
 	return addTraffic(3, 3, client.RoundTraffic{IsAccepted: true, UploadBytes: count * frameOverhead, StripeRequestCount: count})
 }
 
+func TestFailoversMustNotFollowWrites(t *testing.T) {
+	// Members 0 and 1 write in every round, and members 2 and 3 never.
+	for failingMembers, expectedCount := range map[[2]int]int{{0, 1}: 1, {2, 3}: 1, {1, 2}: 0} {
+		hasFailovers, entryCounts := map[memberRound]bool{}, map[memberRound]int{}
+		for index := range 120 {
+			member := index % 4
+			key := memberRound{fmt.Sprint(member), uint64(index / 4)}
+			hasFailovers[key], entryCounts[key] = slices.Contains(failingMembers[:], member), 1-member/2
+		}
+		c := newChecker(fixture.Genesis, nil)
+		c.checkFailovers(hasFailovers, entryCounts)
+		if count := c.ViolationCounts[RuleTraffic]; count != expectedCount {
+			t.Errorf("failovers of members %v give %d violations, expected %d", failingMembers, count, expectedCount)
+		}
+	}
+}
+
 func addStall(roundCount uint64, alarms ...client.Alarm) func(*scenario) {
 	return func(s *scenario) {
 		s.addHealth(client.Health{})
