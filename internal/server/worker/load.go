@@ -24,10 +24,10 @@ const (
 
 // overloadState selects the pace of stripes during an overload. The worker's mutex guards it.
 type overloadState struct {
-	// blockRound and hasStride describe the latest header. overdueCount late parts have missed their round since.
-	blockRound   uint64
-	hasStride    bool
-	overdueCount int
+	// blockRound and hasStride describe the latest header. overdueMembers have missed a round since.
+	blockRound     uint64
+	hasStride      bool
+	overdueMembers map[uint32]bool
 	// Under a stride, the stripes of the rounds from probeRound on leave at the declared rate.
 	probeRound uint64
 	// spreadDuration is that of new stripes.
@@ -35,7 +35,14 @@ type overloadState struct {
 }
 
 func (o *overloadState) recordHeader(header *ledger.Header) {
-	o.blockRound, o.hasStride, o.overdueCount = header.Round, header.StrideShift > 0, 0
+	o.blockRound, o.hasStride, o.overdueMembers = header.Round, header.StrideShift > 0, nil
+}
+
+func (o *overloadState) recordOverduePart(member uint32) {
+	if o.overdueMembers == nil {
+		o.overdueMembers = map[uint32]bool{}
+	}
+	o.overdueMembers[member] = true
 }
 
 // IsRoundUsed reports whether the certified stride lets members submit in round number.
@@ -49,7 +56,7 @@ func (w *Worker) IsRoundUsed(number uint64) bool {
 func (s *Session) recordDelay(header protocol.SubmissionHeader) {
 	w := s.worker
 	if header.Round <= w.closedRound {
-		w.overload.overdueCount++
+		w.overload.recordOverduePart(s.member)
 	}
 	switch {
 	case header.Round > w.closedRound && header.Height+maxUsualLag >= w.height:
@@ -74,7 +81,7 @@ func (w *Worker) updateOverload(number uint64) (needsStride bool) {
 		o.probeRound = number + probeInterval
 	}
 	o.spreadDuration = 0
-	if hasStride && number < o.probeRound || number >= o.blockRound+minOverloadGap && 3*o.overdueCount > len(w.submitters) {
+	if hasStride && number < o.probeRound || number >= o.blockRound+minOverloadGap && 3*len(o.overdueMembers) > len(w.submitters) {
 		o.spreadDuration = roundDuration * 19 / 10
 	}
 	return hasStride && (isSaturated || w.fanout.contentRound < o.probeRound)
