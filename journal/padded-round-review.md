@@ -15,7 +15,7 @@ No flaw was found that gives one group the real count, or two groups an author. 
 | The evaluator learns `n > K` first, and the last group to reveal reads the table first. Either could then void the round without an alarm | `TestWithheldResultsRaiseAlarm` | Two such rounds of 16 raise `failed_padding`. The write rate still does not fall, so colluders can probe the threshold in every round |
 | Only the server that asked for a longer stride raised the servers' alarm | `TestForcedStrideKeepsPaddingAndRaisesAlarms` | The other aggregators name that server |
 | An aggregator that destroyed whole tables was demoted after two, below the alarm's threshold of four | The scenario "corrupted sums" | A damaged table without any attempt raises the alarm at once |
-| A needless demotion voided the round if the other aggregators had finished their audit | `TestAlwaysLateLedgerKeepsItsAggregator` | The first committee ends the audit if it still can |
+| A needless demotion voided the round if the other aggregators had finished their audit | `TestAlwaysOverdueLedgerKeepsItsAggregator` | The first committee ends the audit if it still can |
 | Jammers made every table damaged, although most attempts decoded | `TestJammersOnlyDelayHonestEntries` | A table is damaged above a quarter of its cells, and sets the rate to 1 at once; see below |
 | `count.Prove` left its seed, bits and nonces in memory | Reading | They are overwritten |
 

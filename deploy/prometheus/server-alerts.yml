@@ -66,7 +66,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: More than 1% of the blocks of group {{ $labels.group }} are late. meridian_stage_arrival_seconds shows which group it waits for.
+          summary: More than 1% of the blocks of group {{ $labels.group }} are overdue. meridian_stage_arrival_seconds shows which group it waits for.
       - alert: MeridianSmallAnonymitySet
         expr: min_over_time(max(meridian_participants / meridian_roster_size > 0)[2m:]) < 0.75
         labels: {severity: warning}

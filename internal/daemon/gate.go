@@ -9,7 +9,7 @@ import (
 const maxGateDuration = 100 * time.Millisecond
 
 // sendGate excludes private work from the time between the preparation of a round
-// and its last write, even if that write is late. Garbage collection counts as private
+// and its last write, even if that write is overdue. Garbage collection counts as private
 // work, because its frequency follows the load on the API. One goroutine calls acquire
 // and release, which are idempotent.
 type sendGate struct {

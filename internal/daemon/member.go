@@ -138,7 +138,7 @@ func (m *Member) startPrivateHalf() error {
 }
 
 // runPublicHalf sends the frames of each Tick flushDelay after the Tick was due,
-// however late it ran within that time. It closes the connections when it ends, so
+// whenever it ran within that time. It closes the connections when it ends, so
 // that the time of the last packet does not depend on the private half.
 func (m *Member) runPublicHalf(isShaped bool) error {
 	defer m.host.Close()

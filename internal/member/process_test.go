@@ -54,7 +54,7 @@ func recordTraffic(t *testing.T, hang outboxHang) []string {
 		if hang.hasRequest {
 			// The outbox caches one request, so only the retries of two read the disk.
 			submitEntry(m)
-			must.Get(m.Writer().Submit([]writer.Submission{{IsPublic: true, Body: []byte("other"), OrderingKey: "other"}}))
+			must.Get(m.Writer().Submit([]writer.SubmissionInput{{IsPublic: true, Body: []byte("other"), OrderingKey: "other"}}))
 		}
 		m.RunWriterLoop(t.Context())
 	}()
@@ -95,7 +95,7 @@ func newOptions(servers *membertest.Servers, disk *memfs.FS) Options {
 }
 
 func submitEntry(m *Member) ledger.Hash {
-	return must.Get(m.Writer().Submit([]writer.Submission{{IsPublic: true, Body: []byte("payload")}}))[0].ID
+	return must.Get(m.Writer().Submit([]writer.SubmissionInput{{IsPublic: true, Body: []byte("payload")}}))[0].ID
 }
 
 // runUntilHeight calls runWork after every Tick until the ledger has height.

@@ -76,7 +76,7 @@ type Handler interface {
 }
 
 // InputPredictor is optionally implemented by the Handler of a periodic connection,
-// whose host may otherwise read late whatever follows the first reply to a write.
+// whose host may otherwise postpone reading whatever follows the first reply to a write.
 type InputPredictor interface {
 	// IsInputDue reports, after HandleFrame, whether another frame is about to arrive.
 	IsInputDue() bool

@@ -28,9 +28,9 @@ type ServerLoad struct {
 	ResourceUse
 	// LinkRate is declared or assumed, and 0 on loopback.
 	LinkRate uint64 `json:"link_bytes_per_second"`
-	// MemberCount members submit to the server, and LateCount of them do not keep up.
-	MemberCount uint32 `json:"member_count"`
-	LateCount   uint32 `json:"late_member_count"`
+	// MemberCount members submit to the server, and OverdueCount of them do not keep up.
+	MemberCount  uint32 `json:"member_count"`
+	OverdueCount uint32 `json:"overdue_member_count"`
 	// StrideShift was in force during the measurement.
 	StrideShift uint8 `json:"stride_shift"`
 	// Bottleneck is ResourceNone unless the server is overloaded.

@@ -41,7 +41,7 @@ func (s *Server) measureLoad(now time.Duration) {
 		return
 	}
 	m.round, m.load.LinkRate = round, uint64(s.worker.GetLinkRate())
-	m.load.MemberCount, m.load.LateCount = s.worker.CountMembers(round)
+	m.load.MemberCount, m.load.OverdueCount = s.worker.CountMembers(round)
 	if s.options.MeasureResources != nil && now-m.measurementTime >= minMeasurementDuration {
 		m.load.ResourceUse = s.options.MeasureResources()
 		m.measurementTime, m.load.StrideShift = now, s.getStrideShift(round)
@@ -53,7 +53,7 @@ func (s *Server) measureLoad(now time.Duration) {
 // isLedgerSlow means that rounds are overdue or skipped.
 func (m *loadMonitor) updateBottleneck(isLedgerSlow, isCongested bool) {
 	processorUse := capacity.GetUse(m.load).Processors
-	hasSymptom := m.load.LateCount > max(1, m.load.MemberCount/3) || isLedgerSlow && (isCongested || processorUse >= saturatedUse)
+	hasSymptom := m.load.OverdueCount > max(1, m.load.MemberCount/3) || isLedgerSlow && (isCongested || processorUse >= saturatedUse)
 	m.symptoms <<= 1
 	if hasSymptom {
 		m.symptoms |= 1
@@ -76,8 +76,8 @@ func (m *loadMonitor) updateBottleneck(isLedgerSlow, isCongested bool) {
 func describeOverload(report Report) string {
 	load := *report.Load
 	symptom := "messages from other servers are delayed"
-	if load.LateCount > 0 {
-		symptom = fmt.Sprintf("%d of its %d members are running but late", load.LateCount, load.MemberCount)
+	if load.OverdueCount > 0 {
+		symptom = fmt.Sprintf("%d of its %d members are running but overdue", load.OverdueCount, load.MemberCount)
 	}
 	if load.Bottleneck == protocol.ResourceProcessors {
 		return fmt.Sprintf("the processors of %s are overloaded: its %d cores are %.0f%% busy, it cannot run for %d%% of the time, and %s; check its quota and other processes, or add cores or workers",

@@ -10,19 +10,19 @@ import (
 func TestBottleneckNamesTheResource(t *testing.T) {
 	for name, test := range map[string]struct {
 		use                       protocol.ResourceUse
-		lateCount                 uint32
+		overdueCount              uint32
 		isLedgerSlow, isCongested bool
 		expected                  protocol.Resource
 	}{
-		"a late third":                 {lateCount: 30},
+		"an overdue third":             {overdueCount: 30},
 		"busy processors that keep up": {use: protocol.ResourceUse{BusyMillicores: 4000}},
-		"late members":                 {lateCount: 31, expected: protocol.ResourceLink},
+		"overdue members":              {overdueCount: 31, expected: protocol.ResourceLink},
 		"queued heartbeats":            {isLedgerSlow: true, isCongested: true, expected: protocol.ResourceLink},
-		"late members and stalls":      {use: protocol.ResourceUse{StalledPercent: 20}, lateCount: 31, expected: protocol.ResourceProcessors},
+		"overdue members and stalls":   {use: protocol.ResourceUse{StalledPercent: 20}, overdueCount: 31, expected: protocol.ResourceProcessors},
 		"busy processors":              {use: protocol.ResourceUse{BusyMillicores: 4000}, isLedgerSlow: true, expected: protocol.ResourceProcessors},
 	} {
 		test.use.CoreCount = 4
-		m := loadMonitor{load: protocol.ServerLoad{ResourceUse: test.use, MemberCount: 90, LateCount: test.lateCount}}
+		m := loadMonitor{load: protocol.ServerLoad{ResourceUse: test.use, MemberCount: 90, OverdueCount: test.overdueCount}}
 		for range overloadRoundCount {
 			testutil.RequireEqual(t, "bottleneck after a few rounds with "+name, m.load.Bottleneck, protocol.ResourceNone)
 			m.updateBottleneck(test.isLedgerSlow, test.isCongested)

@@ -88,7 +88,7 @@ func (s *Server) explainMissingMembers() string {
 	}
 	group := slices.Index(memberCounts[:], slices.Max(memberCounts[:]))
 	if memberCounts[group] >= s.tip.Configuration.MinParticipants() {
-		return fmt.Sprintf("enough are running and reach group %s, but their submissions are late, missing at another group, or invalid: check the servers' links",
+		return fmt.Sprintf("enough are running and reach group %s, but their submissions are overdue, missing at another group, or invalid: check the servers' links",
 			s.tip.Configuration.Groups[group].Name)
 	}
 	return fmt.Sprintf("no group hears from more than %d: check that members can reach the servers, and bring them back online or revoke absent ones", memberCounts[group])

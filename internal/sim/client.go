@@ -71,7 +71,7 @@ func (m *machine) submitRequests() error {
 		}
 		r.id, s.chain.requests[id] = id, r
 		s.countEventIf(r.location.Height > 0, "client/saved request repeated")
-		statuses, err := p.member.Writer().Submit([]writer.Submission{{IsPublic: true, Body: []byte(r.payload), IdempotencyKey: r.name, OrderingKey: r.orderingKey}})
+		statuses, err := p.member.Writer().Submit([]writer.SubmissionInput{{IsPublic: true, Body: []byte(r.payload), IdempotencyKey: r.name, OrderingKey: r.orderingKey}})
 		s.logf("%s: submit %s: error %v", m.name, r.name, err)
 		if err != nil && !p.hasDiskError {
 			return err

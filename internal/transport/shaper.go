@@ -73,7 +73,7 @@ func (h *ShapedHost) WaitForDials() {
 }
 
 // SetReplyDelay sets the least expected time from a write on a periodic connection
-// to its reply. An earlier reply is read late.
+// to its reply. An earlier reply is read with a delay.
 func (h *ShapedHost) SetReplyDelay(delay time.Duration) { h.replyDelay.Store(int64(max(delay, 0))) }
 
 func (h *ShapedHost) getReplyDelay() time.Duration { return time.Duration(h.replyDelay.Load()) }
@@ -109,7 +109,7 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration, expectsReply bool) {
 		}
 		h.waitUntil(sendTime)
 		s.writeAvailable()
-		// After a late write the next gap is random too.
+		// After an overdue write the next gap is random too.
 		sendTime = max(sendTime+minWriteGap, h.Now())
 		remainingCount := time.Duration(max(1, len(sockets)-1-index))
 		sendTime += drawDuration(h.flushRandom, max(minWriteGapRange, (endTime-sendTime)/remainingCount))

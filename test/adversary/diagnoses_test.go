@@ -52,7 +52,7 @@ func TestFailedServerExcusesNoLastingExclusion(t *testing.T) {
 	testutil.RequireEqual(t, "an honest server has the alarm", c.hasServerAlarm(telemetry.AlarmExclusion), true)
 }
 
-func TestLateMembersAreNotCalledAbsent(t *testing.T) {
+func TestOverdueMembersAreNotCalledAbsent(t *testing.T) {
 	t.Parallel()
 	c := startCoalition(t, role{})
 	c.RunRounds(2)
@@ -65,6 +65,6 @@ func TestLateMembersAreNotCalledAbsent(t *testing.T) {
 	c.RunRounds(10)
 	for _, id := range c.ListServers() {
 		c.expectAlarmText(id, telemetry.AlarmLinkOverload, "the link of replica-1-")
-		c.expectAlarmText(id, telemetry.AlarmTooFewParticipants, "running but late")
+		c.expectAlarmText(id, telemetry.AlarmTooFewParticipants, "running but overdue")
 	}
 }

@@ -54,8 +54,8 @@ var scenarios = []scenario{
 	{name: "future time for servers", role: oneAggregator, deviations: []deviation{falsifyHeartbeatTime}},
 	{name: "replayed frames", role: oneAggregator, deviations: []deviation{replayFrames}, isHarmless: true},
 	{name: "omission audited after the report deadline", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(90)}, memberAlarm: public.AlarmExcluded},
-	{name: "omission audited two rounds late", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(190)}, memberAlarm: public.AlarmExcluded},
-	{name: "late omission blamed on others", role: oneAggregator, deviations: []deviation{omitTarget, blameOtherGroups, delayAudit(90)}, memberAlarm: public.AlarmExcluded},
+	{name: "omission in an audit two rounds overdue", role: oneAggregator, deviations: []deviation{omitTarget, claimAcceptance, delayAudit(190)}, memberAlarm: public.AlarmExcluded},
+	{name: "overdue omission blamed on others", role: oneAggregator, deviations: []deviation{omitTarget, blameOtherGroups, delayAudit(90)}, memberAlarm: public.AlarmExcluded},
 	{name: "equivocated bundles", role: oneAggregator, deviations: []deviation{equivocateBundles}, serverAlarm: telemetry.AlarmFailedPadding},
 	{name: "corrupted sums", role: oneAggregator, deviations: []deviation{corruptSums}, serverAlarm: telemetry.AlarmDamagedTables},
 }
@@ -65,9 +65,9 @@ var aggregatorScenarios = []scenario{
 	{name: "copied listing", deviations: []deviation{copyTargetItem}, serverAlarm: telemetry.AlarmFailedPadding},
 	{name: "omitted worker", deviations: []deviation{omitTarget, omitTargetWorker}, memberAlarm: public.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
 	{name: "omission alternating with void rounds", deviations: []deviation{omitTarget, voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
-	{name: "late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
-	{name: "very late omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
-	{name: "very late omission of a worker", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), omitTargetWorker}, memberAlarm: public.AlarmExcluded},
+	{name: "overdue omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
+	{name: "long overdue omission alternating with void rounds", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
+	{name: "long overdue omission of a worker", deviations: []deviation{selectStandbyTarget, omitTarget, claimAcceptance, delayAudit(190), omitTargetWorker}, memberAlarm: public.AlarmExcluded},
 }
 
 // roundRecord is the target's experience of one round.
@@ -201,8 +201,8 @@ func TestSelectiveHaltRaisesAlarmsAndYieldsFewBlocks(t *testing.T) {
 }
 
 // A worker that delays its tables becomes the aggregator of a ledger that is always
-// late. Lateness is then no fault, and only the bound in blocks remains.
-func TestAlwaysLateAggregatorExcludesFromFewBlocks(t *testing.T) {
+// overdue. A delay is then no fault, and only the bound in blocks remains.
+func TestAlwaysOverdueAggregatorExcludesFromFewBlocks(t *testing.T) {
 	t.Parallel()
 	c := startCoalition(t, oneWorker)
 	delayFrames(c, 90, func(frame *lockstep.Frame) bool { return frame.WorkerTable != nil })
@@ -220,7 +220,7 @@ func TestAlwaysLateAggregatorExcludesFromFewBlocks(t *testing.T) {
 }
 
 // An overloaded ledger looks like this one. The defences above must not harm it.
-func TestAlwaysLateLedgerKeepsItsAggregator(t *testing.T) {
+func TestAlwaysOverdueLedgerKeepsItsAggregator(t *testing.T) {
 	t.Parallel()
 	c := startCoalition(t, twoGroups)
 	d, firstRound := recordDisclosures(c), c.GetRound()+1

@@ -41,7 +41,7 @@ func BenchmarkArchive(b *testing.B) {
 		return 0, useArchives(layout, *clusterDirectory, 0, func(_, _ *inbox.Scanner) error { return nil })
 	})
 	testutil.RequireSuccess(b, useArchives(layout, *clusterDirectory, 0, func(received, sent *inbox.Scanner) error {
-		var middle archive.Record
+		var middle archive.SavedRecord
 		for record, err := range received.Search(b.Context(), archive.Query{Cursor: archive.Cursor{Height: received.GetProgress().Height / 2}}) {
 			middle = must.Get(record, err)
 			break
@@ -69,7 +69,7 @@ func measureOperation(b *testing.B, name string, run func() (recordCount int, er
 	})
 }
 
-func measureSearches(b *testing.B, reader archive.Reader, middle archive.Record) {
+func measureSearches(b *testing.B, reader archive.Reader, middle archive.SavedRecord) {
 	index := 0
 	getNextContainer := func() string {
 		index = (index + 7919) % 1_000_000
@@ -93,7 +93,7 @@ func measureSearches(b *testing.B, reader archive.Reader, middle archive.Record)
 	measureQuery("author-and-date", func() archive.Query { return archive.Query{Author: "member-1", Since: middle.Time} })
 }
 
-func measureProofs(b *testing.B, reader archive.Reader, middle archive.Record) {
+func measureProofs(b *testing.B, reader archive.Reader, middle archive.SavedRecord) {
 	measureOperation(b, "record", func() (int, error) {
 		_, err := reader.GetRecord(middle.ID)
 		return 1, err

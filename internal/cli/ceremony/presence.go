@@ -46,7 +46,7 @@ func (s State) countConnected(next *ledger.Configuration) (count int) {
 				isListed[name] = true
 			}
 		}
-		// One late round must not change the result of a review.
+		// One missed round must not change the result of a review.
 		for _, name := range s.Presence.BrieflyAbsent {
 			delete(isListed, name)
 		}

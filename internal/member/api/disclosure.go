@@ -44,14 +44,14 @@ func (h recordHandler) discloseMatches(r *request) error {
 		r.GetResponseHeader().Set(client.OmissionsHeader, string(must.Get(json.Marshal(all))))
 	}
 	return r.writeValue(http.StatusOK, jsonStream(func(output io.Writer) error {
-		return search.getReader().WriteDisclosure(output, search.listProvableRecords(r, func(archive.Record, error) {}))
+		return search.getReader().WriteDisclosure(output, search.listProvableRecords(r, func(archive.SavedRecord, error) {}))
 	}))
 }
 
 // checkDisclosure returns the omissions of the search's disclosure, and fails if that would be empty.
 func (search recordSearch) checkDisclosure(r *request) ([]client.Omission, error) {
 	var unprovable client.Omission
-	provableCount, err := sequence.Count(search.listProvableRecords(r, func(record archive.Record, cause error) {
+	provableCount, err := sequence.Count(search.listProvableRecords(r, func(record archive.SavedRecord, cause error) {
 		unprovable.Count++
 		unprovable.Detail = cmp.Or(unprovable.Detail, record.ID.String()+": "+cause.Error())
 	}))
@@ -71,8 +71,8 @@ func (search recordSearch) checkDisclosure(r *request) ([]client.Omission, error
 }
 
 // listProvableRecords passes the other sealed matches to skip.
-func (search recordSearch) listProvableRecords(r *request, skip func(_ archive.Record, cause error)) recordSequence {
-	return sequence.FilterMap(search.listRecords(r.Context()), func(record archive.Record) (archive.Record, bool, error) {
+func (search recordSearch) listProvableRecords(r *request, skip func(_ archive.SavedRecord, cause error)) recordSequence {
+	return sequence.FilterMap(search.listRecords(r.Context()), func(record archive.SavedRecord) (archive.SavedRecord, bool, error) {
 		err := search.getReader().CheckDisclosable(record)
 		if err != nil && !errors.Is(err, archive.ErrPublic) {
 			skip(record, err)

@@ -90,7 +90,7 @@ func (v nodeView) readBlock(height uint64) (*ledger.Block, error) {
 	return v.store.ReadBlock(height)
 }
 
-func (v nodeView) findArchivedRecord(id ledger.Hash) (archive.Record, error) {
+func (v nodeView) findArchivedRecord(id ledger.Hash) (archive.SavedRecord, error) {
 	record, err := v.mergeArchives(componentsAll).GetRecord(id)
 	if errors.Is(err, archive.ErrNotFound) {
 		err = newError(http.StatusNotFound, "record %s is neither in this node's outbox nor in its inbox", id)

@@ -81,7 +81,7 @@ func (h recordHandler) fillRecordPage(page *client.RecordPage, records recordSeq
 }
 
 // describeRecord adds what the outbox knows about a sent record.
-func (h recordHandler) describeRecord(archived archive.Record) (client.Record, error) {
+func (h recordHandler) describeRecord(archived archive.SavedRecord) (client.Record, error) {
 	record := client.Record{ID: archived.ID, Direction: client.DirectionReceived}
 	if archived.IsSent {
 		status, err := h.findStatus(archived.ID)

@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/sequence"
 )
 
-type recordSequence = iter.Seq2[archive.Record, error]
+type recordSequence = iter.Seq2[archive.SavedRecord, error]
 
 // recordSearch is a filter that is bound to the stores of its directions.
 type recordSearch struct {
@@ -104,11 +104,11 @@ func (search recordSearch) listArchivedRecords(ctx context.Context) recordSequen
 // listUnarchivedRecords yields the sent records that only the outbox has.
 func (search recordSearch) listUnarchivedRecords(ctx context.Context) recordSequence {
 	if search.components&componentSent == 0 {
-		return sequence.FromSlice[archive.Record](nil, false, nil)
+		return sequence.FromSlice[archive.SavedRecord](nil, false, nil)
 	}
 	records := search.view.node.Writer().SearchUnarchived(ctx, search.query, search.counterparty)
 	name := search.view.node.GetHealth().Name
-	return sequence.FilterMap(records, func(record archive.Record) (archive.Record, bool, error) {
+	return sequence.FilterMap(records, func(record archive.SavedRecord) (archive.SavedRecord, bool, error) {
 		record.Author = name
 		_, err := search.getReader().GetRecord(record.ID) // The inbox has a record to oneself.
 		if errors.Is(err, archive.ErrNotFound) {
@@ -119,5 +119,5 @@ func (search recordSearch) listUnarchivedRecords(ctx context.Context) recordSequ
 }
 
 func (search recordSearch) mergeRecords(first, second recordSequence) recordSequence {
-	return sequence.Merge(first, second, search.query.IsDescending, func(a, b archive.Record) int { return a.Cursor.Compare(b.Cursor) })
+	return sequence.Merge(first, second, search.query.IsDescending, func(a, b archive.SavedRecord) int { return a.Cursor.Compare(b.Cursor) })
 }

@@ -67,8 +67,8 @@ func (h submissionHandler) submitBody(r *request, submission client.Submission) 
 // queueSubmissions gives a node that has just started the time to learn the current roster, or that
 // rounds are paused. Submit is right whether or not a wait succeeds.
 func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...client.Submission) ([]writer.Status, error) {
-	submissions := convertSlice(items, func(item client.Submission) writer.Submission {
-		return writer.Submission{
+	submissions := convertSlice(items, func(item client.Submission) writer.SubmissionInput {
+		return writer.SubmissionInput{
 			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload, IsBatchItem: isBatch,
 			IdempotencyKey: item.IdempotencyKey, OrderingKey: item.OrderingKey, FirstSubmittedAt: item.FirstSubmissionTime,
 		}

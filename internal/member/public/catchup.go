@@ -48,7 +48,7 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 		waitTime = max(waitTime, time.Duration(l.receiver.blockTime.Load()))
 	}
 	if l.claim.height > state.tip.Height && now-waitTime > timeout {
-		// Another group serves the member only after its own, so one late content is no reason to change.
+		// Another group serves the member only after its own, so one overdue content is no reason to change.
 		isLasting := now-time.Duration(l.receiver.blockTime.Load()) > stripeTimeoutRounds*roundDuration
 		if isAnnounced && isLasting || l.isOnlySourceBelow(l.claim.height) {
 			l.stripes.recordTimeout(now, roundDuration)

@@ -16,7 +16,7 @@ import (
 // newSubmittedConnection returns a connection of s that has submitted round 5 under configuration 0.
 func newSubmittedConnection(s *fixture) *connection {
 	c := &connection{links: s.links, worker: new(workerRecord), sentRound: 5}
-	s.links.history.addSubmission(submission{RoundTraffic: RoundTraffic{Round: 5}, workers: [ledger.GroupCount]*workerRecord{c.worker}})
+	s.links.history.addSubmission(submittedRound{RoundTraffic: RoundTraffic{Round: 5}, workers: [ledger.GroupCount]*workerRecord{c.worker}})
 	return c
 }
 

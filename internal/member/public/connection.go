@@ -67,8 +67,8 @@ type connection struct {
 	isAwaitingKeys bool
 	// announcedHeight is the latest block of which the worker sends a stripe.
 	announcedHeight uint64
-	// isBlockLate is true if the latest summary frame was the filler of a round that passed its audit.
-	isBlockLate bool
+	// isBlockOverdue is true if the latest summary frame was the filler of a round that passed its audit.
+	isBlockOverdue bool
 }
 
 func (c *connection) isOpen() bool { return c.worker.connection == c }
@@ -224,7 +224,7 @@ func (c *connection) handleSummary(body []byte) error {
 		return err
 	}
 	c.isAwaitingKeys = false
-	c.isBlockLate = len(announcement) == 0 && report.Outcome == protocol.OutcomeAccepted
+	c.isBlockOverdue = len(announcement) == 0 && report.Outcome == protocol.OutcomeAccepted
 	if len(announcement) == 0 {
 		return nil
 	}
@@ -305,7 +305,7 @@ func (c *connection) addBound(height uint64, time instant) {
 
 // IsInputDue implements node.InputPredictor.
 func (c *connection) IsInputDue() bool {
-	return c.announcedHeight > c.links.chain.getState().tip.Height || c.isAwaitingKeys || c.isBlockLate
+	return c.announcedHeight > c.links.chain.getState().tip.Height || c.isAwaitingKeys || c.isBlockOverdue
 }
 
 // HandleClose implements node.Handler.

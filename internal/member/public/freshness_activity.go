@@ -13,14 +13,14 @@ const sendTimeCount = 8
 // activityLog records when the send loop ran, so that a reader can tell which height bounds
 // predate an interruption. Only Tick writes to it. All times are monotonic.
 type activityLog struct {
-	// dueTime is that of the next Tick, and resumeTime that of the latest one that was late.
+	// dueTime is that of the next Tick, and resumeTime that of the latest one that was overdue.
 	dueTime, resumeTime atomic.Int64
 	// sendTimes is a ring of the latest submissions, and sendCount counts all of them.
 	sendTimes [sendTimeCount]atomic.Int64
 	sendCount int
 }
 
-// getDelayTolerance returns how late a Tick or a report may be without counting as an interruption.
+// getDelayTolerance returns how overdue a Tick or a report may be without counting as an interruption.
 func (s *chainState) getDelayTolerance() time.Duration {
 	return max(s.tip.Configuration.Parameters.RoundDuration, time.Second) / 2
 }
@@ -37,7 +37,7 @@ func (n *Node) recordTick(startTime, delay time.Duration) {
 }
 
 // getResumeTime returns the end of the latest period in which the process did not run. That is
-// now if the send loop is late, as it is for a request that has waited for a frozen process.
+// now if the send loop is overdue, as it is for a request that has waited for a frozen process.
 func (n *Node) getResumeTime(state *chainState, now time.Duration) time.Duration {
 	if dueTime := time.Duration(n.activity.dueTime.Load()); dueTime != 0 && now-dueTime > state.getDelayTolerance() {
 		return now

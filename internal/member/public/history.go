@@ -16,8 +16,8 @@ const (
 	acceptedRoundCount = 8
 )
 
-// submission describes one sent round.
-type submission struct {
+// submittedRound describes one sent round.
+type submittedRound struct {
 	RoundTraffic
 	sendTime instant
 	// windowTime is the ledger time at which the send window opened. The last reported late
@@ -45,13 +45,13 @@ type trafficTotals struct {
 
 // submissionHistory holds the latest submissions in the order of their rounds.
 type submissionHistory struct {
-	submissions []submission
+	submissions []submittedRound
 	totals      trafficTotals
 }
 
 // addSubmission replaces any submissions that are not older than sent, which a backward
 // step of the clock or a renumbering leaves.
-func (h *submissionHistory) addSubmission(sent submission) {
+func (h *submissionHistory) addSubmission(sent submittedRound) {
 	end, _ := h.findRound(sent.Round)
 	h.submissions = slices.Delete(h.submissions[:end], 0, max(0, end+1-historyRounds))
 	h.totals.earlier = make([]RoundTraffic, len(h.submissions))
@@ -64,7 +64,7 @@ func (h *submissionHistory) addSubmission(sent submission) {
 }
 
 func (h *submissionHistory) findRound(round uint64) (index int, isFound bool) {
-	return slices.BinarySearchFunc(h.submissions, round, func(s submission, round uint64) int { return cmp.Compare(s.Round, round) })
+	return slices.BinarySearchFunc(h.submissions, round, func(s submittedRound, round uint64) int { return cmp.Compare(s.Round, round) })
 }
 
 // findSubmission returns the index of the submission for round, if it went to the worker of c.
@@ -85,7 +85,7 @@ func (h *submissionHistory) recordArrival(c *connection, report protocol.Report)
 }
 
 // listLatest returns the last count submissions, or all if there are fewer.
-func (h *submissionHistory) listLatest(count int) []submission {
+func (h *submissionHistory) listLatest(count int) []submittedRound {
 	return h.submissions[max(0, len(h.submissions)-count):]
 }
 
@@ -130,7 +130,7 @@ func (h *submissionHistory) countMisses(group uint8) (missCount int) {
 
 // hasOnlyMismatches reports whether none of the last count submissions was accepted.
 func (h *submissionHistory) hasOnlyMismatches(count int) bool {
-	return len(h.submissions) >= count && !slices.ContainsFunc(h.listLatest(count), func(s submission) bool { return s.outcome&protocol.OutcomeMismatch == 0 })
+	return len(h.submissions) >= count && !slices.ContainsFunc(h.listLatest(count), func(s submittedRound) bool { return s.outcome&protocol.OutcomeMismatch == 0 })
 }
 
 // recordOutcome applies the report of the worker behind c about one round, and returns the

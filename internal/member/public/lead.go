@@ -9,7 +9,7 @@ import (
 
 const (
 	// leadSampleCount is the number of submissions that the send lead depends on. The slowest
-	// of every leadOutlierInterval may be late.
+	// of every leadOutlierInterval may be overdue.
 	leadSampleCount, leadOutlierInterval = 96, 32
 	// minLeadSampleCount keeps the slow first submissions of a connection from deciding alone.
 	minLeadSampleCount = 3

@@ -24,7 +24,7 @@ func TestSendLeadCoversThePathAndItsRetransmissions(t *testing.T) {
 	} {
 		var history submissionHistory
 		for index := range time.Duration(historyRounds) {
-			sent := submission{RoundTraffic: RoundTraffic{Round: uint64(index)}, arrivalDelay: test.usualDelay * time.Millisecond}
+			sent := submittedRound{RoundTraffic: RoundTraffic{Round: uint64(index)}, arrivalDelay: test.usualDelay * time.Millisecond}
 			if index%test.slowInterval == 0 {
 				sent.arrivalDelay = test.slowDelay * time.Millisecond
 			}

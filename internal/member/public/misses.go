@@ -65,7 +65,7 @@ func (l *links) findMissCause(round uint64, headers *headerHistory) missCause {
 // alarm, whatever becomes of the rounds.
 func (l *links) recordBlame(w *workerRecord, round uint64) {
 	w.blamedRounds = append(slices.Delete(w.blamedRounds, 0, max(0, len(w.blamedRounds)+1-admission.HistoryLength)), round)
-	if slices.ContainsFunc(l.history.listLatest(levelDecayRounds), func(s submission) bool { return s.Round != round && s.outcome&protocol.OutcomeMismatch != 0 }) || w.missLevel > 0 {
+	if slices.ContainsFunc(l.history.listLatest(levelDecayRounds), func(s submittedRound) bool { return s.Round != round && s.outcome&protocol.OutcomeMismatch != 0 }) || w.missLevel > 0 {
 		l.monitor.recordEvent(AlarmExcluded, "submissions were repeatedly not accepted, last in round %d through %s", round, w.server.Name)
 	}
 }

@@ -22,16 +22,16 @@ func TestMissCauseFollowsCertifiedParticipation(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		round    uint64
-		sent     submission
+		sent     submittedRound
 		expected missCause
 	}{
-		"few absent members":  {normalRound, submission{}, causeExclusion},
-		"delay at one group":  {normalRound, submission{tardyGroups: 0b001}, causeExclusion},
-		"delay at two groups": {normalRound, submission{tardyGroups: 0b101}, causeOverload},
-		"many absent members": {smallRound, submission{}, causeOverload},
-		"void round":          {voidRound, submission{}, causeNoWorker},
-		"no header":           {futureRound, submission{}, causeUnknown},
-		"contradiction":       {futureRound, submission{outcome: protocol.OutcomeAccepted}, causeExclusion},
+		"few absent members":  {normalRound, submittedRound{}, causeExclusion},
+		"delay at one group":  {normalRound, submittedRound{tardyGroups: 0b001}, causeExclusion},
+		"delay at two groups": {normalRound, submittedRound{tardyGroups: 0b101}, causeOverload},
+		"many absent members": {smallRound, submittedRound{}, causeOverload},
+		"void round":          {voidRound, submittedRound{}, causeNoWorker},
+		"no header":           {futureRound, submittedRound{}, causeUnknown},
+		"contradiction":       {futureRound, submittedRound{outcome: protocol.OutcomeAccepted}, causeExclusion},
 	} {
 		var l links
 		test.sent.Round = test.round

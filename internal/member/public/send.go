@@ -60,7 +60,7 @@ func (l *links) sendEarlyParts(r *roundShares) {
 
 // canCompleteSubmission reports whether c, which has the early part, gets the late part even
 // if active is another worker. A worker waits for a missing late part until its deadline, which
-// delays every member. On a long path, active would also get the early part too late. So the
+// delays every member. On a long path, active would not get the early part in time. So the
 // member changes between the parts only if the worker has failed, or has excluded few members.
 func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstimate, now time.Duration) bool {
 	return active != nil && c.isResponsive(now) && (path.isLong || c.worker.isOverloaded || c.worker.avoidUntil <= max(now, active.avoidUntil))
@@ -102,7 +102,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 	defer l.mutex.Unlock()
 	now, header, configuration := l.host.Now(), r.header, l.pool.identity.configuration
 	path := l.history.estimatePath(configuration.Parameters)
-	sent := submission{
+	sent := submittedRound{
 		RoundTraffic: RoundTraffic{Round: header.Round}, sendTime: readInstant(l.host), windowTime: configuration.RoundStart(header.Round).Add(-lead),
 		workers: l.selectLateWorkers(r, path, now), sequence: header.ConfigurationSequence,
 	}

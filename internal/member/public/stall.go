@@ -58,7 +58,7 @@ func (n *Node) restoreSkippedRound(state *chainState) {
 func (c *connection) recordUnreadParts(report protocol.Report) {
 	l, configuration := c.links, c.links.pool.identity.configuration
 	roundDuration, overdueRound := configuration.Parameters.RoundDuration, protocol.GetOverdueRound(configuration, time.Unix(0, report.SendTime))
-	hasBacklog := slices.ContainsFunc(l.history.listLatest(protocol.MaxBacklogRounds), func(sent submission) bool {
+	hasBacklog := slices.ContainsFunc(l.history.listLatest(protocol.MaxBacklogRounds), func(sent submittedRound) bool {
 		isJustRead := sent.Round == report.SubmissionRound && time.Duration(report.SendTime-report.ArrivalTime) < roundDuration/4
 		return sent.workers[c.group] == c.worker && sent.Round <= overdueRound && (sent.Round > report.SubmissionRound || isJustRead)
 	})

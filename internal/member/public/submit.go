@@ -141,7 +141,7 @@ func (l *links) beginRound(self *identity) (canSubmit, canSendShares bool) {
 		l.timing.isSynchronized && self.membership == mailbox.MembershipActive && l.history.totals.sentRoundCount > 0 && !l.duplicate.isStandingDown()
 }
 
-// beginRound prepares the submission for round unless it is too late for it.
+// beginRound prepares the submission for round unless its deadline has passed.
 func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error {
 	s, configuration := n.sender, state.tip.Configuration
 	canSubmit, canSendShares := n.links.beginRound(state.identity)

@@ -20,7 +20,7 @@ const (
 	// than the chain grows.
 	maxLaneCount = 8
 	// maxPendingCount bounds the unanswered requests of one connection. At 56 MiB/s, a
-	// response can thus be a third of a second late without delaying any request.
+	// response can thus take a third of a second without delaying any request.
 	maxPendingCount = 4
 	// maxChunkCount bounds the responses that are requested or wait for an earlier one.
 	maxChunkCount = 2 * maxLaneCount * maxPendingCount

@@ -18,7 +18,7 @@ const (
 )
 
 // recordDelay precedes the replacement of p.latest by heartbeat. A heartbeat that left in time
-// and arrives late has waited in a queue. After a crash, a pause or a new connection, the
+// and is overdue has waited in a queue. After a crash, a pause or a new connection, the
 // sender's times have a gap too.
 func (p *peer) recordDelay(heartbeat *protocol.Heartbeat, now time.Duration) {
 	isConsecutive := heartbeat.Sent.Incarnation == p.latest.Sent.Incarnation && heartbeat.Sent.Time-p.latest.Sent.Time < 2*HeartbeatInterval

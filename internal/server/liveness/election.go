@@ -13,7 +13,7 @@ const (
 	// without a block after which the aggregator is demoted.
 	maxBlocklessRounds = 3
 	// faultWindowRounds is the distance within which two faults demote an aggregator.
-	// A fault is a faulty candidate, or a void or late round.
+	// A fault is a faulty candidate, or a void or overdue round.
 	faultWindowRounds = 10
 	// demotionRounds is how long demotions last after the latest one.
 	demotionRounds = 3600
@@ -140,7 +140,7 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 
 // isDelayUnexplained reports whether a round that is undecided at its report deadline
 // is a fault. Otherwise an aggregator could void the rounds in which it cannot exclude
-// a member, and delay the others. A ledger that is always late, or another group's
+// a member, and delay the others. A ledger that is always overdue, or another group's
 // failover, is no reason to change the aggregator.
 func (e *Elector) isDelayUnexplained() bool {
 	for group, index := range e.aggregators {

@@ -33,8 +33,8 @@ type fanout struct {
 	reportedRound uint64
 	// notifiedRound is the argument of the latest notifyMissingMembers.
 	notifiedRound uint64
-	// lateAudits finished after their round's report and before the next one.
-	lateAudits []lateAudit
+	// overdueAudits finished after their round's report and before the next one.
+	overdueAudits []overdueAudit
 }
 
 // certifiedBlock holds the frames of one block that all members share.
@@ -135,7 +135,7 @@ func (w *Worker) sendSummaries(block *certifiedBlock) {
 		session.sendSummary(report, block, classRegular)
 	})
 	if isReport && w.IsRoundUsed(block.round) {
-		w.fanout.lateAudits = nil
+		w.fanout.overdueAudits = nil
 	}
 }
 

@@ -20,7 +20,7 @@ func newClosingWorker() (*Worker, func(round uint64) time.Time) {
 	}
 }
 
-func TestLateShareDisablesEarlyClose(t *testing.T) {
+func TestOverdueShareDisablesEarlyClose(t *testing.T) {
 	w, getLastInstant := newClosingWorker()
 	w.recordStraggler(0, protocol.KindEarlyPart, 10, getLastInstant(10))
 	for number, expected := range map[uint64]bool{12: false, 10 + awaitedRounds: false, 11 + awaitedRounds: true} {

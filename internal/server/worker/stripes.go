@@ -13,7 +13,7 @@ import (
 const (
 	// burstInterval separates two bursts of stripes.
 	burstInterval = 2 * time.Millisecond
-	// maxBurstDuration bounds the link time that a late call makes up for.
+	// maxBurstDuration bounds the link time that an overdue call makes up for.
 	maxBurstDuration = 4 * burstInterval
 	// maxReservation bounds the time for which more urgent frames delay stripes.
 	maxReservation = 50 * time.Millisecond

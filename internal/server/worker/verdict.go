@@ -24,7 +24,7 @@ func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict
 	isAccepted, acceptedCount := r.applyOutcomes(verdict.Outcomes)
 	r.items, r.list = nil, nil
 	if verdict.Round <= w.fanout.reportedRound {
-		w.fanout.lateAudits = append(w.fanout.lateAudits, lateAudit{verdict.Round, r.members})
+		w.fanout.overdueAudits = append(w.fanout.overdueAudits, overdueAudit{verdict.Round, r.members})
 	}
 	w.options.Recorder.CountShares(telemetry.ShareAccepted, acceptedCount)
 	w.options.Recorder.CountShares(telemetry.ShareExcluded, len(verdict.Outcomes)-acceptedCount)

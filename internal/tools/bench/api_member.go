@@ -112,7 +112,7 @@ func (r *apiRun) runLoad(ctx context.Context) error {
 	if err := devnet.SleepUntil(ctx, r.workload.startTime); err != nil {
 		return err
 	}
-	r.result.Members[0] = memberRecord{Index: r.member, IsLate: !r.isWritable(ctx)}
+	r.result.Members[0] = memberRecord{Index: r.member, IsOverdue: !r.isWritable(ctx)}
 	// A process that has started late may not listen yet.
 	if err := devnet.WaitUntil(ctx, func() bool { _, err := r.client.GetHealth(ctx); return err == nil }); err != nil {
 		return err

@@ -68,7 +68,7 @@ func (g *loadGenerator) runAuthor(ctx context.Context, member *daemon.Member, qu
 
 func (g *loadGenerator) submitEntry(outbox *writer.Writer, record *entryOutcome) error {
 	orderingKey := strconv.Itoa(g.workload.arrivals[record.Index].orderingKey)
-	statuses, err := outbox.Submit([]writer.Submission{{
+	statuses, err := outbox.Submit([]writer.SubmissionInput{{
 		IsPublic: true, Body: g.workload.generatePayload(record.Index), IdempotencyKey: strconv.Itoa(record.Index), OrderingKey: orderingKey,
 	}})
 	if err == nil {

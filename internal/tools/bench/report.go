@@ -24,9 +24,9 @@ type Report struct {
 	Seed            uint64  `json:"seed"`
 	Kernel          string  `json:"kernel"`
 	Verdict
-	LateMembers int `json:"late_members"`
-	Attempts    int `json:"attempts"`
-	Collisions  int `json:"collisions"`
+	OverdueMembers int `json:"late_members"`
+	Attempts       int `json:"attempts"`
+	Collisions     int `json:"collisions"`
 
 	LatencyP50                float64 `json:"latency_p50_ms"`
 	LatencyP99                float64 `json:"latency_p99_ms"`
@@ -178,8 +178,8 @@ func (r *Report) measureMembers(merged *result) {
 		uploadBytes += member.UploadBytes
 		downloadBytes += member.DownloadBytes
 		r.WorkerChanges += member.WorkerChangeCount
-		if member.IsLate {
-			r.LateMembers++
+		if member.IsOverdue {
+			r.OverdueMembers++
 		}
 	}
 	r.UploadBytes, r.DownloadBytes = uploadBytes/max(roundCount, 1), downloadBytes/max(roundCount, 1)

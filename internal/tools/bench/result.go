@@ -41,7 +41,7 @@ type memberRecord struct {
 	Index          int         `json:"index"`
 	Height         uint64      `json:"height"`
 	Hash           ledger.Hash `json:"hash"`
-	IsLate         bool        `json:"is_late,omitempty"` // not writable at StartTime
+	IsOverdue      bool        `json:"is_late,omitempty"` // not writable at StartTime
 	SentRoundCount uint64      `json:"sent_rounds"`
 	UploadBytes    uint64      `json:"upload_bytes"`
 	DownloadBytes  uint64      `json:"download_bytes"`

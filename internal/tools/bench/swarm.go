@@ -99,7 +99,7 @@ func (r *swarmRun) measureUsage(ctx context.Context) error {
 	for offset, member := range r.swarm.Members {
 		health := member.GetHealth()
 		r.result.Members[offset] = memberRecord{
-			Index: r.members.First + offset, IsLate: !health.IsWritable,
+			Index: r.members.First + offset, IsOverdue: !health.IsWritable,
 			SentRoundCount: health.SentRoundCount, UploadBytes: health.UploadBytes, DownloadBytes: health.DownloadBytes,
 		}
 	}

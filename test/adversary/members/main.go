@@ -53,9 +53,9 @@ var modes = map[string]mode{
 	"garbage-decoys": {strategy: dishonest.SendGarbageDecoys, isAccepted: true},
 	"false-counts":   {strategy: dishonest.ClaimFullAllowance, isAccepted: true},
 	"stale":          newUntimelyMode(timingStale),
-	"late":           newUntimelyMode(timingLate),
+	"overdue":        newUntimelyMode(timingOverdue),
 	"partial":        newUntimelyMode(timingPartial),
-	"untimely":       newUntimelyMode(timingStale, timingLate, timingPartial),
+	"untimely":       newUntimelyMode(timingStale, timingOverdue, timingPartial),
 }
 
 func newUntimelyMode(timings ...timing) mode {
@@ -79,9 +79,9 @@ bad-decoys      decoys that fail the audit
 garbage-decoys  well-formed decoys that hold no attempt
 false-counts    claims of the full allowance, without writes
 stale           headers of a closed round and an old height, on all connections
-late            late parts after the deadline, on all connections
+overdue         late parts after the deadline, on all connections
 partial         early parts only, on all connections
-untimely        stale, late or partial, by member`
+untimely        stale, overdue or partial, by member`
 
 func main() {
 	var members devnet.MemberRange

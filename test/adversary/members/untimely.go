@@ -16,8 +16,8 @@ type timing int
 const (
 	// timingStale names a closed round and an old height in both parts.
 	timingStale timing = iota
-	// timingLate sends the late part after the submission deadline.
-	timingLate
+	// timingOverdue sends the late part after the submission deadline.
+	timingOverdue
 	// timingPartial sends no late part.
 	timingPartial
 )
@@ -89,7 +89,7 @@ func (c *untimelyConnection) sendPart(kind node.Kind, header protocol.Submission
 		send()
 	case kind == protocol.KindEarlyPart:
 		send()
-	case c.host.timing == timingLate:
+	case c.host.timing == timingOverdue:
 		time.AfterFunc(time.Until(configuration.RoundStart(header.Round).Add(configuration.Parameters.SubmissionDeadline*9/8)), send)
 	}
 }

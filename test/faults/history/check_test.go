@@ -86,7 +86,7 @@ func convertBlock(block *ledger.Block) *client.Block {
 
 func newScenario(blocks [][]string) *scenario {
 	s := &scenario{chain: &inboxtest.Ledger{Chain: fixture.NewChain(), Random: rand.NewChaCha8([32]byte{})}}
-	var records []Record
+	var records []ListedRecord
 	for _, payloads := range [][]string{{"a"}, {"b"}, {"r", "r2"}, {"s"}} {
 		key := payloads[0]
 		request := &Request{BodyHash: HashBody([]byte(key))}
@@ -97,7 +97,7 @@ func newScenario(blocks [][]string) *scenario {
 		if key >= "r" {
 			request.OrderingKey, request.Recipients = key, []string{recipient}
 			height := uint64(2 + len(records))
-			records = append(records, Record{Height: height, Time: getRoundStart(height), ID: status.ID, EntryIDs: status.EntryIDs, Author: author, BodyHash: request.BodyHash})
+			records = append(records, ListedRecord{Height: height, Time: getRoundStart(height), ID: status.ID, EntryIDs: status.EntryIDs, Author: author, BodyHash: request.BodyHash})
 		}
 		s.addEvent(Event{Kind: KindRequest, Node: author, Key: key, Request: request})
 		s.addEvent(Event{Kind: KindResponse, Node: author, Key: key, Status: status})

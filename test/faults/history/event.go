@@ -89,7 +89,7 @@ type Event struct {
 	Statement     string              `json:"statement,omitempty"`
 	Receipt       *ledger.Receipt     `json:"receipt,omitempty"`
 	Checkpoint    *ledger.Checkpoint  `json:"checkpoint,omitempty"`
-	Records       []Record            `json:"records,omitempty"`
+	Records       []ListedRecord      `json:"records,omitempty"`
 	Query         *Query              `json:"query,omitempty"`
 	Omissions     []client.Omission   `json:"omissions,omitempty"`
 	Disclosure    []byte              `json:"disclosure,omitempty"`
@@ -139,8 +139,8 @@ type Query struct {
 	Since  time.Time `json:"since,omitzero"`
 }
 
-// Record describes a record of a list.
-type Record struct {
+// ListedRecord describes a record of a list.
+type ListedRecord struct {
 	ID                 ledger.Hash   `json:"id"`
 	EntryIDs           []ledger.Hash `json:"entry_ids,omitempty"`
 	Author             string        `json:"author"`
@@ -153,9 +153,9 @@ type Record struct {
 }
 
 // DescribeRecords converts the records of a page.
-func DescribeRecords(records []client.Record) (described []Record) {
+func DescribeRecords(records []client.Record) (described []ListedRecord) {
 	for _, r := range records {
-		described = append(described, Record{r.ID, r.EntryIDs, r.Author, HashBody(r.Body), r.State, r.Recipients, r.Height, r.Time, r.IsAuthorKeyRetired})
+		described = append(described, ListedRecord{r.ID, r.EntryIDs, r.Author, HashBody(r.Body), r.State, r.Recipients, r.Height, r.Time, r.IsAuthorKeyRetired})
 	}
 	return described
 }

@@ -53,21 +53,21 @@ func (s *scenario) addRequest(key string, request Request, states ...client.Stat
 func (s *scenario) savePack(t *testing.T) {
 	s.chain.Keyrings = inboxtest.NewLedger().Keyrings
 	pack := s.chain.SealMessage(0, 1, []byte("p"), []byte("q"))
-	var records []Record
+	var records []ListedRecord
 	for index, body := range pack.Bodies {
 		request := &Request{OrderingKey: "pack", Recipients: []string{recipient}, BodyHash: HashBody(body), Label: packLabel}
 		s.addEvent(Event{Kind: KindRequest, Node: author, Key: string(body), Request: request})
 		s.addEvent(Event{Kind: KindResponse, Node: author, Key: string(body), Status: &client.EntryStatus{
 			ID: pack.IDs[index], EntryIDs: []ledger.Hash{pack.Entries[0].ID()}, State: client.StateQueued,
 		}})
-		records = append(records, Record{ID: pack.IDs[index], Author: author, BodyHash: request.BodyHash, State: client.StateSaved, Height: 4, Time: getRoundStart(4)})
+		records = append(records, ListedRecord{ID: pack.IDs[index], Author: author, BodyHash: request.BodyHash, State: client.StateSaved, Height: 4, Time: getRoundStart(4)})
 	}
 	s.deliverBlock(s.chain.AppendBlock(s.addDecoys(pack.Entries...)...))
 	s.addEvent(Event{Kind: KindInbox, Node: recipient, Records: records})
 	s.addEvent(Event{Kind: KindListing, Node: author, Query: &Query{List: ListSent, Text: "tstu0000001"}, Records: slices.Clone(records)})
 	var file bytes.Buffer
 	testutil.RequireSuccess(t, s.chain.ScanReceived(t, 1, memfs.New(1)).DiscloseRecord(&file, pack.IDs[1]))
-	s.addEvent(Event{Kind: KindDisclosure, Node: recipient, Records: []Record{records[1]}, Disclosure: file.Bytes()})
+	s.addEvent(Event{Kind: KindDisclosure, Node: recipient, Records: []ListedRecord{records[1]}, Disclosure: file.Bytes()})
 }
 
 func TestCheckRecordsAndPadding(t *testing.T) {
@@ -82,7 +82,7 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 		return func(s *scenario) {
 			event := Event{Kind: KindListing, Node: author, Query: &Query{List: ListOutbox}, Omissions: omissions}
 			for _, key := range []string{"a", "r", "s", "p", "q"} {
-				event.Records = append(event.Records, Record{Author: author, BodyHash: HashBody([]byte(key))})
+				event.Records = append(event.Records, ListedRecord{Author: author, BodyHash: HashBody([]byte(key))})
 			}
 			s.addEvent(Event{Kind: KindOutboxLoss, Node: author})
 			s.addEvent(event)

@@ -37,13 +37,13 @@ func (d *driver) searchRecords(ctx context.Context, random *rand.Rand) error {
 	record := records[random.IntN(len(records))]
 	err = d.readDisclosure(ctx, record)
 	if code := client.GetStatusCode(err); code/100 == 4 && code != http.StatusTooManyRequests {
-		d.recordEvent(history.Event{Kind: history.KindDisclosure, Records: []history.Record{record}, Error: err.Error()})
+		d.recordEvent(history.Event{Kind: history.KindDisclosure, Records: []history.ListedRecord{record}, Error: err.Error()})
 	}
 	return err
 }
 
 // readList records all pages of a list.
-func (d *driver) readList(ctx context.Context, query history.Query) ([]history.Record, error) {
+func (d *driver) readList(ctx context.Context, query history.Query) ([]history.ListedRecord, error) {
 	readPage, pageQuery := d.member.Client.ReadInbox, client.RecordQuery{Filter: client.RecordFilter{Text: query.Text, Counterparty: query.Author, Since: query.Since}}
 	switch query.List {
 	case history.ListOutbox:
@@ -67,14 +67,14 @@ func (d *driver) readList(ctx context.Context, query history.Query) ([]history.R
 	}
 }
 
-func (d *driver) readDisclosure(ctx context.Context, record history.Record) error {
+func (d *driver) readDisclosure(ctx context.Context, record history.ListedRecord) error {
 	file, startTime, err := callAPI(ctx, d, func(ctx context.Context) ([]byte, error) {
 		var output bytes.Buffer
 		err := d.member.Client.DiscloseRecord(ctx, &output, record.ID)
 		return output.Bytes(), err
 	})
 	if err == nil {
-		d.recordEvent(history.Event{Kind: history.KindDisclosure, StartTime: startTime, Records: []history.Record{record}, Disclosure: file})
+		d.recordEvent(history.Event{Kind: history.KindDisclosure, StartTime: startTime, Records: []history.ListedRecord{record}, Disclosure: file})
 	}
 	return err
 }

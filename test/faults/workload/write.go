@@ -358,7 +358,7 @@ func (d *driver) pollMember(ctx context.Context, random *rand.Rand) error {
 		sealed := slices.DeleteFunc(saved, func(r *request) bool { return len(r.Recipients) == 0 })
 		if len(sealed) > 0 {
 			r := sealed[random.IntN(len(sealed))]
-			return d.readDisclosure(ctx, history.Record{ID: d.listIDs(r)[0], BodyHash: r.BodyHash})
+			return d.readDisclosure(ctx, history.ListedRecord{ID: d.listIDs(r)[0], BodyHash: r.BodyHash})
 		}
 	case 4:
 		return d.probeBlock(ctx, d.streamHeight.Load())

@@ -24,11 +24,11 @@ type Entry struct {
 
 // SubmitEntries gives author entryCount random entries with distinct ordering keys.
 func (c *Cluster) SubmitEntries(author, entryCount int) []Entry {
-	entries, submissions := make([]Entry, entryCount), make([]writer.Submission, entryCount)
+	entries, submissions := make([]Entry, entryCount), make([]writer.SubmissionInput, entryCount)
 	for index := range entries {
 		payload := make([]byte, ledger.MaxPayloadSize)
 		rand.Read(payload)
-		entries[index], submissions[index] = Entry{Author: author, Payload: payload}, writer.Submission{IsPublic: true, Body: payload, OrderingKey: rand.Text()}
+		entries[index], submissions[index] = Entry{Author: author, Payload: payload}, writer.SubmissionInput{IsPublic: true, Body: payload, OrderingKey: rand.Text()}
 	}
 	statuses, err := c.Members[author].Writer().Submit(submissions)
 	c.Require(err)

@@ -106,7 +106,7 @@ func TestReadsDuringScanAndReset(t *testing.T) {
 				expected = expected[:min(len(expected), len(page.Records))]
 				shortPageCount++
 			}
-			isEqual := slices.EqualFunc(page.Records, expected, func(record archive.Record, id ledger.Hash) bool { return record.ID == id })
+			isEqual := slices.EqualFunc(page.Records, expected, func(record archive.SavedRecord, id ledger.Hash) bool { return record.ID == id })
 			if !errors.Is(err, archive.ErrDamaged) && (err != nil || !isEqual || shortPageCount > 1) {
 				t.Errorf("search up to height %d has %d results, expected %d: %v", page.ScannedHeight, len(page.Records), len(expected), err)
 				return

@@ -188,7 +188,7 @@ func (r Reader) ListEntryReceipts(id ledger.Hash) ([]*ledger.Receipt, error) {
 }
 
 // CheckDisclosable returns ErrPublic or ErrNoProof if record, which r has returned, has no disclosure.
-func (r Reader) CheckDisclosable(record Record) error {
+func (r Reader) CheckDisclosable(record SavedRecord) error {
 	switch {
 	case record.IsPublic:
 		return ErrPublic
@@ -197,7 +197,7 @@ func (r Reader) CheckDisclosable(record Record) error {
 	case !record.IsAuthorKeyRetired:
 		return nil
 	}
-	_, err := r.buildMessage([]Record{record})
+	_, err := r.buildMessage([]SavedRecord{record})
 	return err
 }
 
@@ -216,16 +216,16 @@ func (r Reader) DiscloseRecord(output io.Writer, id ledger.Hash) error {
 	if err == nil && record.IsPublic {
 		return ErrPublic
 	}
-	return r.WriteDisclosure(output, func(yield func(Record, error) bool) { yield(record, err) })
+	return r.WriteDisclosure(output, func(yield func(SavedRecord, error) bool) { yield(record, err) })
 }
 
 // WriteDisclosure writes one disclosure of records, which r has returned, in ascending order of
 // their cursors. It skips public entries. It writes nothing before the first record is proved,
 // and an error leaves a file that does not verify.
-func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[Record, error]) error {
+func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[SavedRecord, error]) error {
 	chain := r.archives[0].options.Ledger
 	writer := disclosure.NewWriter(output, chain.Tip().LedgerID, chain.GetTransitions)
-	var group []Record // of one message
+	var group []SavedRecord // of one message
 	var previous Cursor
 	for record, err := range records {
 		switch {
@@ -252,7 +252,7 @@ func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[Record, erro
 	return writer.Close()
 }
 
-func (r Reader) discloseMessage(writer *disclosure.Writer, records []Record) error {
+func (r Reader) discloseMessage(writer *disclosure.Writer, records []SavedRecord) error {
 	message, err := r.buildMessage(records)
 	if err != nil {
 		return fmt.Errorf("disclose record %s of %s: %w", records[0].ID, records[0].Time.Format(time.RFC3339), err)
@@ -261,7 +261,7 @@ func (r Reader) discloseMessage(writer *disclosure.Writer, records []Record) err
 }
 
 // buildMessage returns the disclosure of some records of one message.
-func (r Reader) buildMessage(records []Record) (*disclosure.Message, error) {
+func (r Reader) buildMessage(records []SavedRecord) (*disclosure.Message, error) {
 	stored, e, err := r.findEvidence(records[0].ID)
 	if err != nil {
 		return nil, err
@@ -287,7 +287,7 @@ func (r Reader) buildMessage(records []Record) (*disclosure.Message, error) {
 	return message, err
 }
 
-func buildClaims(records []Record) []disclosure.Claim {
+func buildClaims(records []SavedRecord) []disclosure.Claim {
 	claims := make([]disclosure.Claim, len(records))
 	for index, record := range records {
 		claims[index].Record = disclosure.Record{
@@ -299,7 +299,7 @@ func buildClaims(records []Record) []disclosure.Claim {
 }
 
 // provePackedClaims completes the claims about records, and returns the entries that they need.
-func (e *evidence) provePackedClaims(claims []disclosure.Claim, records []Record) ([]*storedEntry, error) {
+func (e *evidence) provePackedClaims(claims []disclosure.Claim, records []SavedRecord) ([]*storedEntry, error) {
 	pack, err := e.openPack()
 	if err != nil {
 		return nil, err

@@ -13,8 +13,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// Record is a saved record, or a public entry that this member sent.
-type Record struct {
+// SavedRecord is a saved record, or a public entry that this member sent.
+type SavedRecord struct {
 	ID ledger.Hash
 	// RequestID is seal.ComputeRequestID, or ID for a public entry.
 	RequestID ledger.Hash
@@ -71,7 +71,7 @@ func (q *Query) endsBefore(cursor Cursor) bool {
 
 // Page is a part of the results of a query.
 type Page struct {
-	Records []Record
+	Records []SavedRecord
 	// Cursor is that of the last record, or of the query if there is none.
 	Cursor  Cursor
 	HasMore bool
@@ -93,10 +93,10 @@ type Reader struct{ archives []*Archive }
 func Merge(archives ...*Archive) Reader { return Reader{archives} }
 
 // GetRecord returns the record whose ID or RequestID is id, or that id repeated.
-func (r Reader) GetRecord(id ledger.Hash) (Record, error) {
+func (r Reader) GetRecord(id ledger.Hash) (SavedRecord, error) {
 	source, stored, err := r.findRecord(id)
 	if err != nil {
-		return Record{}, err
+		return SavedRecord{}, err
 	}
 	record, err := (&recordConverter{source: source}).convertRecord(stored)
 	return record, source.checkResult(err)
@@ -137,10 +137,10 @@ func (r Reader) startSearch(query Query) *mergedSearch {
 }
 
 // Search returns the results of query, as of the start of each iteration. An error ends the sequence.
-func (r Reader) Search(ctx context.Context, query Query) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
+func (r Reader) Search(ctx context.Context, query Query) iter.Seq2[SavedRecord, error] {
+	return func(yield func(SavedRecord, error) bool) {
 		for match, err := range r.startSearch(query).findMatches(ctx) {
-			var record Record
+			var record SavedRecord
 			if err == nil {
 				record, err = match.readRecord()
 			}
@@ -155,9 +155,9 @@ func (r Reader) Search(ctx context.Context, query Query) iter.Seq2[Record, error
 // maxSize bytes, and before a record that is unreadable, which the next page reports.
 func (r Reader) ReadPage(ctx context.Context, query Query, maxCount, maxSize int) (Page, error) {
 	merged := r.startSearch(query)
-	page, size := Page{Records: []Record{}, Cursor: query.Cursor, ScannedHeight: merged.height}, 0
+	page, size := Page{Records: []SavedRecord{}, Cursor: query.Cursor, ScannedHeight: merged.height}, 0
 	for match, err := range merged.findMatches(ctx) {
-		var record Record
+		var record SavedRecord
 		page.HasMore = len(page.Records) >= maxCount || size >= maxSize
 		if err == nil && !page.HasMore {
 			record, err = match.readRecord()

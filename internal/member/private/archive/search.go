@@ -149,7 +149,7 @@ func (s *search) prefetchCandidates(segment int) error {
 }
 
 // readRecord returns the current result.
-func (s *search) readRecord() (record Record, err error) {
+func (s *search) readRecord() (record SavedRecord, err error) {
 	stored, err := s.log.readRecord(s.row.recordOffset)
 	if err == nil {
 		record, err = s.converter.convertRecord(stored)

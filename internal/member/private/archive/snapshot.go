@@ -71,18 +71,18 @@ type recordConverter struct {
 	locations     []store.Location
 }
 
-func (c *recordConverter) convertRecord(stored *storedRecord) (Record, error) {
+func (c *recordConverter) convertRecord(stored *storedRecord) (SavedRecord, error) {
 	if c.entryIDs == nil || c.messageOffset != stored.MessageOffset {
 		message, err := c.source.log.readMessage(stored.MessageOffset)
 		if err != nil {
-			return Record{}, err
+			return SavedRecord{}, err
 		}
 		c.messageOffset, c.entryIDs, c.locations = stored.MessageOffset, message.EntryIDs, nil
 		for _, location := range message.Locations {
 			c.locations = append(c.locations, store.Location{Height: location.Height, Round: location.Round, Index: location.Index})
 		}
 	}
-	return Record{
+	return SavedRecord{
 		ID: stored.ID, RequestID: stored.RequestID, Author: stored.Author, Body: stored.Body,
 		Cursor: stored.Cursor, Round: stored.Round, Time: time.Unix(0, stored.UnixNanoseconds).UTC(),
 		IsSent: c.source.state.IsSent, IsPublic: stored.IsPublic, IsPacked: stored.IsPacked, IsAuthorKeyRetired: stored.IsAuthorKeyRetired,

@@ -28,7 +28,7 @@ const (
 	ParticipationAccepted
 	ParticipationMissed
 	ParticipationStale   // accepted, but the member could send no attempt, as when blocks are withheld
-	ParticipationDelayed // accepted, but the block arrived too late for the next round to carry a backlog
+	ParticipationDelayed // accepted, but the block did not arrive in time for the next round to carry a backlog
 )
 
 // QueueID names a list of entries that are sent in order. The rule releases a number of

@@ -144,7 +144,7 @@ type downtime struct {
 }
 
 // coverDowntime makes the downtime a gap if it shows that the member was running, with an outbox
-// that is now lost. Without such evidence, a lost outbox looks like a late first start, and a
+// that is now lost. Without such evidence, a lost outbox looks like a delayed first start, and a
 // restored one like a restart.
 func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, added archive.BlockSummary) error {
 	box, configuration, d := s.options.Outbox, s.roster.GetConfiguration(), &s.downtime

@@ -41,7 +41,7 @@ func (l testLedger) openInbox(disk vfs.FS) *inbox.Scanner {
 	return l.ScanReceived(l.t, ownIndex, disk)
 }
 
-func readAllRecords(t testing.TB, b *inbox.Scanner) (records []archive.Record, err error) {
+func readAllRecords(t testing.TB, b *inbox.Scanner) (records []archive.SavedRecord, err error) {
 	for page := (archive.Page{HasMore: true}); page.HasMore; {
 		page, err = b.ReadPage(t.Context(), archive.Query{Cursor: page.Cursor}, 3, 4000)
 		records = append(records, page.Records...)
@@ -50,7 +50,7 @@ func readAllRecords(t testing.TB, b *inbox.Scanner) (records []archive.Record, e
 }
 
 // requireRecords checks that the archive holds exactly the records of messages, in order.
-func requireRecords(t testing.TB, b *inbox.Scanner, messages ...inboxtest.Message) []archive.Record {
+func requireRecords(t testing.TB, b *inbox.Scanner, messages ...inboxtest.Message) []archive.SavedRecord {
 	t.Helper()
 	records, err := readAllRecords(t, b)
 	testutil.RequireSuccess(t, err)

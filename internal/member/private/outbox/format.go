@@ -23,7 +23,7 @@ type content struct {
 	Request      *Request            `cbor:"2,keyasint,omitempty"`
 	Update       *storedUpdate       `cbor:"3,keyasint,omitempty"`
 	Commit       *storedCommit       `cbor:"4,keyasint,omitempty"`
-	Submission   *Submission         `cbor:"5,keyasint,omitempty"`
+	Submission   *StoredSubmission   `cbor:"5,keyasint,omitempty"`
 	Cancellation *storedCancellation `cbor:"6,keyasint,omitempty"`
 	// Removal is the number of a request that the following requests replace.
 	Removal    uint64            `cbor:"7,keyasint,omitempty"`
@@ -77,7 +77,7 @@ type storedCommit struct {
 	Cursor     Cursor
 }
 
-// counters holds the latest Request.Number and Submission.Sequence.
+// counters holds the latest Request.Number and StoredSubmission.Sequence.
 type counters struct {
 	_                struct{} `cbor:",toarray"`
 	Number, Sequence uint64
@@ -85,7 +85,7 @@ type counters struct {
 
 // assignNumbers fills the fields of new requests that the outbox owns.
 func (c *counters) assignNumbers(requests ...*Request) {
-	var unnumbered []*Submission
+	var unnumbered []*StoredSubmission
 	for _, added := range requests {
 		c.Number++
 		added.Number, added.Order, added.SubmissionCount = c.Number, cmp.Or(added.Order, c.Number), len(added.Submissions)
@@ -100,7 +100,7 @@ func (c *counters) assignNumbers(requests ...*Request) {
 			}
 		}
 	}
-	slices.SortStableFunc(unnumbered, func(a, b *Submission) int { return cmp.Compare(a.Position, b.Position) })
+	slices.SortStableFunc(unnumbered, func(a, b *StoredSubmission) int { return cmp.Compare(a.Position, b.Position) })
 	for _, submission := range unnumbered {
 		c.Sequence++
 		submission.Sequence = c.Sequence

@@ -137,5 +137,5 @@ func (h *history) findItem(key ledger.Hash) (Item, error) {
 		}
 		h.cached, h.cachedOffset = requestFrame.Request, requestOffset
 	}
-	return Item{Submission: *read.Submission, Request: h.cached}, nil
+	return Item{StoredSubmission: *read.Submission, Request: h.cached}, nil
 }

@@ -64,11 +64,11 @@ func (o *Outbox) decodeVersion1Content(data []byte) (*content, error) {
 	converted := &content{Header: old.Header}
 	if r := old.Request; r != nil && len(r.Entries) > 0 {
 		first, kind := r.Entries[0], KindMigrated
-		submission := Submission{ID: first.ID, RecordID: first.ID, IdempotencyKey: r.IdempotencyKey, OrderingKey: r.OrderingKey, Fingerprint: r.Fingerprint}
+		submission := StoredSubmission{ID: first.ID, RecordID: first.ID, IdempotencyKey: r.IdempotencyKey, OrderingKey: r.OrderingKey, Fingerprint: r.Fingerprint}
 		if ComputePublicFingerprint(first.Payload) == r.Fingerprint {
 			kind, submission.Body = KindPublic, first.Payload
 		}
-		converted.Request = &Request{Kind: kind, Entries: r.Entries, SubmissionCount: 1, Submissions: []Submission{submission}, Progress: o.convertProgress(r.Progress)}
+		converted.Request = &Request{Kind: kind, Entries: r.Entries, SubmissionCount: 1, Submissions: []StoredSubmission{submission}, Progress: o.convertProgress(r.Progress)}
 	}
 	if old.Update != nil {
 		converted.Update = &storedUpdate{entryID: old.Update.EntryID, Progress: o.convertProgress(old.Update.Progress)}

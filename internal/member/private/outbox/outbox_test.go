@@ -31,7 +31,7 @@ func newRequest(number int) *Request {
 	id, body := getEntryID(number), fmt.Append(nil, "request ", number)
 	return &Request{
 		Entries:     []Entry{{ID: id, KeySeed: id, Payload: body}},
-		Submissions: []Submission{{ID: id, RecordID: id, IdempotencyKey: ledger.ComputeHash("test-key", body), Body: body}},
+		Submissions: []StoredSubmission{{ID: id, RecordID: id, IdempotencyKey: ledger.ComputeHash("test-key", body), Body: body}},
 	}
 }
 

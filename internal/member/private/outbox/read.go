@@ -65,7 +65,7 @@ func (o *Outbox) readLiveItem(find func() (reference, bool)) (Item, error) {
 	if err != nil {
 		return Item{}, err
 	}
-	return Item{Submission: *read.Submission, Request: request}, nil
+	return Item{StoredSubmission: *read.Submission, Request: request}, nil
 }
 
 func (o *Outbox) readLogFrame(offset int64, isExpected func(*content) bool) (frame, error) {

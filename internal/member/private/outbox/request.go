@@ -27,7 +27,7 @@ var (
 	ErrDamaged = errors.New("outbox is damaged beyond repair; restore its directory from a backup of any age, or move it away")
 )
 
-// NoOrderingKey is the Submission.OrderingKey of one that neither waits for another nor delays one.
+// NoOrderingKey is the StoredSubmission.OrderingKey of one that neither waits for another nor delays one.
 var NoOrderingKey ledger.Hash
 
 // Kind tells what the entries of a request contain.
@@ -84,7 +84,7 @@ type Request struct {
 	Progress  Progress
 
 	// Submissions are stored as the following frames.
-	Submissions []Submission `cbor:"-"`
+	Submissions []StoredSubmission `cbor:"-"`
 	// Checks is passed to TakePending, and not stored.
 	Checks Checks `cbor:"-"`
 }
@@ -112,8 +112,8 @@ type Entry struct {
 	Payload []byte
 }
 
-// Submission is one document that a client has submitted.
-type Submission struct {
+// StoredSubmission is one document that a client has submitted.
+type StoredSubmission struct {
 	_ struct{} `cbor:",toarray"`
 	// Sequence numbers the submissions from 1. The outbox assigns it if it is 0.
 	Sequence uint64
@@ -142,7 +142,7 @@ type Submission struct {
 	Position int `cbor:"-"`
 }
 
-// ComputePublicFingerprint returns the Submission.Fingerprint of a public body.
+// ComputePublicFingerprint returns the StoredSubmission.Fingerprint of a public body.
 func ComputePublicFingerprint(body []byte) ledger.Hash {
 	return ledger.ComputeHash("entry-request", body)
 }
@@ -212,7 +212,7 @@ func (r *Request) ListEntryIDs() []ledger.Hash {
 // Item is a snapshot of a submission and its request, whose Submissions is not filled.
 // The caller must not modify the request's slices.
 type Item struct {
-	Submission
+	StoredSubmission
 	Request *Request
 }
 

@@ -26,10 +26,10 @@ func (a *sentArchive) isFailing() bool {
 }
 
 // findRecord returns the sent record that has key as its ID or request ID.
-func (a *sentArchive) findRecord(key ledger.Hash) (archive.Record, error) {
+func (a *sentArchive) findRecord(key ledger.Hash) (archive.SavedRecord, error) {
 	sent := a.getArchive()
 	if sent == nil {
-		return archive.Record{}, archive.ErrNotFound
+		return archive.SavedRecord{}, archive.ErrNotFound
 	}
 	return sent.GetRecord(key)
 }

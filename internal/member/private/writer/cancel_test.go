@@ -133,7 +133,7 @@ func TestRandomHistoriesDeliverEachRecordOnce(t *testing.T) {
 }
 
 func runRandomHistory(h *harness, generator *rand.Rand, isPostedSingly bool) {
-	var expected []Submission
+	var expected []SubmissionInput
 	recipientKeys, backup := newKeyring(h.chain.Members[1]), h.backUpOutbox()
 	for step := range 40 {
 		var change *ledger.Change

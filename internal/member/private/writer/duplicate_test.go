@@ -15,16 +15,16 @@ import (
 )
 
 // mixedBatch becomes a public entry, a single record and a pack.
-var mixedBatch = []Submission{newPublic("public", ""), newRecord("single", "member-2"), newRecord("a", "member-1"), newRecord("b", "member-1"), newRecord("c", "member-1")}
+var mixedBatch = []SubmissionInput{newPublic("public", ""), newRecord("single", "member-2"), newRecord("a", "member-1"), newRecord("b", "member-1"), newRecord("c", "member-1")}
 
-func (h *harness) saveAll(submissions ...Submission) []ledger.Hash {
+func (h *harness) saveAll(submissions ...SubmissionInput) []ledger.Hash {
 	ids := h.submitAll(submissions...)
 	h.drainQueue()
 	return ids
 }
 
 // expectRepetition requires that submissions are saved under ids without any new entry.
-func (h *harness) expectRepetition(ids []ledger.Hash, submissions ...Submission) {
+func (h *harness) expectRepetition(ids []ledger.Hash, submissions ...SubmissionInput) {
 	h.t.Helper()
 	if repeatedIDs := h.submitAll(submissions...); !slices.Equal(repeatedIDs, ids) {
 		h.t.Fatalf("the repetition has the IDs %v, expected %v", repeatedIDs, ids)
@@ -42,7 +42,7 @@ func (h *harness) pruneBlocks() {
 	}
 }
 
-func stateTime(submission Submission, firstSubmittedAt time.Time) Submission {
+func stateTime(submission SubmissionInput, firstSubmittedAt time.Time) SubmissionInput {
 	submission.FirstSubmittedAt = firstSubmittedAt
 	return submission
 }
@@ -142,7 +142,7 @@ func TestReplacedKeyFileRefusesWhatItCannotRecognize(t *testing.T) {
 		h.expectRefusal(ErrUnverifiable, "entry secret", repeated)
 	}
 	h.expectRepetition(knownIDs, newRecord("before the backup", "member-1"))
-	h.saveAll(stateTime(newRecord("new", "member-1"), h.getTime()), Submission{IsPublic: true, Body: []byte("without a key")})
+	h.saveAll(stateTime(newRecord("new", "member-1"), h.getTime()), SubmissionInput{IsPublic: true, Body: []byte("without a key")})
 }
 
 func TestRotatedEntrySecretKeepsIdempotencyAndHidesLaterEntries(t *testing.T) {
@@ -206,7 +206,7 @@ func TestOnlyNewSubmissionsAreSentBeforeTheGapIsScanned(t *testing.T) {
 
 	h.submitAll(mixedBatch[:4]...) // another pack than before
 	unknownID := h.submitEntry("with a key", "2")
-	h.submitAll(Submission{IsPublic: true, Body: []byte("without a key"), OrderingKey: "3"})
+	h.submitAll(SubmissionInput{IsPublic: true, Body: []byte("without a key"), OrderingKey: "3"})
 	h.submitAll(stateTime(newPublic("with a time", "4"), h.getTime()))
 	h.certifyRound(h.expectRound("without a key")...)
 	h.expectState(unknownID, StateQueued, ReasonScanning)
@@ -281,7 +281,7 @@ func TestSubmissionBeforeTheFirstViewSurvivesARestartAtACheckpoint(t *testing.T)
 	h := newHarness(t)
 	h.replaceStore(h.chain.GetCheckpoint(1))
 	h.requireSuccess(h.openWriter())
-	h.submitAll(Submission{IsPublic: true, Body: []byte("a")})
+	h.submitAll(SubmissionInput{IsPublic: true, Body: []byte("a")})
 	h.restartMember(h.disk)
 	h.expectRound("a")
 }

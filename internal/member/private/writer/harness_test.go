@@ -176,22 +176,22 @@ func scanAllBlocks(scanner *inbox.Scanner) {
 }
 
 // newPublic and newRecord use the body as the idempotency key.
-func newPublic(body, orderingKey string) Submission {
-	return Submission{IsPublic: true, Body: []byte(body), IdempotencyKey: body, OrderingKey: orderingKey}
+func newPublic(body, orderingKey string) SubmissionInput {
+	return SubmissionInput{IsPublic: true, Body: []byte(body), IdempotencyKey: body, OrderingKey: orderingKey}
 }
 
-func newRecord(body string, recipients ...string) Submission {
-	return Submission{Recipients: recipients, Body: []byte(body), IdempotencyKey: body}
+func newRecord(body string, recipients ...string) SubmissionInput {
+	return SubmissionInput{Recipients: recipients, Body: []byte(body), IdempotencyKey: body}
 }
 
 // newIncompressibleRecord returns a record for member-1 of about size/800 entries.
-func newIncompressibleRecord(seed byte, size int) Submission {
+func newIncompressibleRecord(seed byte, size int) SubmissionInput {
 	body := make([]byte, size)
 	must.Get(rand.NewChaCha8([32]byte{seed}).Read(body))
 	return newRecord(string(body), "member-1")
 }
 
-func (h *harness) submitAll(submissions ...Submission) (ids []ledger.Hash) {
+func (h *harness) submitAll(submissions ...SubmissionInput) (ids []ledger.Hash) {
 	h.t.Helper()
 	statuses, err := h.writer.Submit(submissions)
 	h.requireSuccess(err)
@@ -309,12 +309,12 @@ func (h *harness) expectState(id ledger.Hash, state State, reason Reason) Item {
 
 // expectInbox requires that no entry is in the chain twice, and that a member with keys
 // receives exactly the bodies of expected, in order.
-func (h *harness) expectInbox(keys ledgertest.MemberKeys, expected ...Submission) []archive.Record {
+func (h *harness) expectInbox(keys ledgertest.MemberKeys, expected ...SubmissionInput) []archive.SavedRecord {
 	h.t.Helper()
 	return h.expectInboxOf(newKeyring(keys), expected...)
 }
 
-func (h *harness) expectInboxOf(keyring *config.Keyring, expected ...Submission) (records []archive.Record) {
+func (h *harness) expectInboxOf(keyring *config.Keyring, expected ...SubmissionInput) (records []archive.SavedRecord) {
 	h.t.Helper()
 	blocks, isSaved := must.Get(store.Open(memfs.New(1), store.Options{Genesis: h.chain.Genesis})), map[ledger.Hash]bool{}
 	for index, block := range h.chain.Blocks {
@@ -332,7 +332,7 @@ func (h *harness) expectInboxOf(keyring *config.Keyring, expected ...Submission)
 		h.requireSuccess(err)
 		records = append(records, record)
 	}
-	if !slices.EqualFunc(records, expected, func(r archive.Record, s Submission) bool { return slices.Equal(r.Body, s.Body) }) {
+	if !slices.EqualFunc(records, expected, func(r archive.SavedRecord, s SubmissionInput) bool { return slices.Equal(r.Body, s.Body) }) {
 		h.t.Fatalf("the inbox has %d records, which differ from the expected %d", len(records), len(expected))
 	}
 	return records

@@ -27,7 +27,7 @@ func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
 	var ids []ledger.Hash
 	var bodies []string
 	for step := range 6 {
-		var submissions []Submission
+		var submissions []SubmissionInput
 		for index := range 10 {
 			body := fmt.Sprintf("event %d/%d of MSKU%07d", step, index, index%2)
 			submissions, bodies = append(submissions, newRecord(body, fmt.Sprint("member-", 1+index/5))), append(bodies, body)
@@ -115,7 +115,7 @@ func TestSavedRecordsAreListedAfterTheLossOfTheOutbox(t *testing.T) {
 		h := newArchiveHarness(t)
 		backup := h.backUpOutbox()
 		var ids []ledger.Hash
-		for step, submission := range []Submission{newRecord("a", "member-1"), newPublic("b", ""), newRecord("c", "member-2")} {
+		for step, submission := range []SubmissionInput{newRecord("a", "member-1"), newPublic("b", ""), newRecord("c", "member-2")} {
 			if step == backupStep {
 				backup = h.backUpOutbox()
 			}

@@ -12,7 +12,7 @@ import (
 
 // migratedSubmissions are those of testdata/v1/log, which the release of format version 1
 // wrote. The first two are saved, and so is one of the two entries of the third.
-var migratedSubmissions = []Submission{
+var migratedSubmissions = []SubmissionInput{
 	newPublic("saved entry", ""), newRecord("saved record", "member-1"),
 	{Recipients: []string{"member-1"}, Body: newIncompressibleRecord(0, 1000).Body, IdempotencyKey: "partly saved"},
 	newPublic("queued entry", ""), newRecord("to member-1 and member-2", "member-1", "member-2"), newRecord("to member-3", "member-3"),

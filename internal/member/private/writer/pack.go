@@ -244,6 +244,6 @@ func combineRequests(sources []*outbox.Request) (combined *outbox.Request, entry
 		progress.MayBeSaved = progress.MayBeSaved || source.Progress.MayBeSaved
 		combined.Submissions, entryCount = append(combined.Submissions, source.Submissions...), entryCount+len(source.Entries)
 	}
-	slices.SortFunc(combined.Submissions, func(a, b outbox.Submission) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	slices.SortFunc(combined.Submissions, func(a, b outbox.StoredSubmission) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return combined, entryCount
 }

@@ -16,13 +16,13 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-func newStreamRecord(seed, size int, orderingKey string, recipients ...string) Submission {
+func newStreamRecord(seed, size int, orderingKey string, recipients ...string) SubmissionInput {
 	record := newIncompressibleRecord(byte(seed), size)
 	record.OrderingKey, record.Recipients = orderingKey, append(record.Recipients, recipients...)
 	return record
 }
 
-func (h *harness) submitSingly(submissions ...Submission) (ids []ledger.Hash) {
+func (h *harness) submitSingly(submissions ...SubmissionInput) (ids []ledger.Hash) {
 	h.t.Helper()
 	for _, submission := range submissions {
 		ids = append(ids, h.submitAll(submission)...)
@@ -39,15 +39,17 @@ func newUnorderedHarness(t *testing.T) *harness {
 }
 
 func TestStreamOfSingleRecordsBuildsNoBacklog(t *testing.T) {
-	for name, newSubmission := range map[string]func(index int) Submission{
-		"one key":                    func(index int) Submission { return newStreamRecord(index, 1024, "key") },
-		"no key":                     func(index int) Submission { return newStreamRecord(index, 1024, "") },
-		"no key, varying recipients": func(index int) Submission { return newStreamRecord(index, 600, "", fmt.Sprint("member-", index%3)) },
+	for name, newSubmission := range map[string]func(index int) SubmissionInput{
+		"one key": func(index int) SubmissionInput { return newStreamRecord(index, 1024, "key") },
+		"no key":  func(index int) SubmissionInput { return newStreamRecord(index, 1024, "") },
+		"no key, varying recipients": func(index int) SubmissionInput {
+			return newStreamRecord(index, 600, "", fmt.Sprint("member-", index%3))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := newUnorderedHarness(t)
-			var submissions []Submission
+			var submissions []SubmissionInput
 			var ids []ledger.Hash
 			for round := range 12 {
 				earlierIDs := ids
@@ -71,7 +73,7 @@ func TestOnlySingleSealedRecordsAreUnordered(t *testing.T) {
 	h := newUnorderedHarness(t)
 	h.submitSingly(newPublic("1", ""), newPublic("2", ""))
 	h.submitAll(newRecord("3", "member-1"), newRecord("4", "member-2"))
-	h.submitAll(Submission{Recipients: []string{"member-1"}, Body: []byte("end of the file"), IsBatchItem: true})
+	h.submitAll(SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("end of the file"), IsBatchItem: true})
 	h.submitSingly(newRecord("5", "member-1"), newRecord("6", "member-2"))
 	testutil.RequireEqual(t, "entries of the first round", h.runRounds(1), 3)
 	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 4)
@@ -79,7 +81,7 @@ func TestOnlySingleSealedRecordsAreUnordered(t *testing.T) {
 
 func TestPackingPassesNoRecordWithOtherRecipients(t *testing.T) {
 	h := newArchiveHarness(t)
-	records := []Submission{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("3", "member-1", "member-2"), newRecord("4", "member-1")}
+	records := []SubmissionInput{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("3", "member-1", "member-2"), newRecord("4", "member-1")}
 	h.submitSingly(records...)
 	testutil.RequireEqual(t, "rounds", h.drainQueue(), 4)
 	h.expectInbox(h.chain.Members[1], records...)
@@ -103,7 +105,7 @@ func TestMergedRecordsShareNoCompression(t *testing.T) {
 
 func TestMergedRecordsAreFoundAfterARestore(t *testing.T) {
 	h := newArchiveHarness(t)
-	records := []Submission{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
+	records := []SubmissionInput{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
 	ids := h.submitSingly(records...)
 	backup := h.backUpOutbox()
 	h.runRounds(1)
@@ -136,7 +138,7 @@ func TestPackingReleasesNoHeldRecord(t *testing.T) {
 
 func TestMergeAndTakeExcludeEachOther(t *testing.T) {
 	h := newArchiveHarness(t)
-	var records []Submission
+	var records []SubmissionInput
 	for index := range 150 {
 		records = append(records, newStreamRecord(index, 100, "key"))
 	}
@@ -161,7 +163,7 @@ func TestMergeAndTakeExcludeEachOther(t *testing.T) {
 }
 
 func TestRotatedEntrySecretChangesOnlyLaterPackedIDs(t *testing.T) {
-	h, later := newArchiveHarness(t), []Submission{newRecord("d", "member-1"), newRecord("e", "member-1")}
+	h, later := newArchiveHarness(t), []SubmissionInput{newRecord("d", "member-1"), newRecord("e", "member-1")}
 	queuedIDs, unrotatedIDs := h.submitAll(mixedBatch[2:]...), newArchiveHarness(t).submitAll(later...)
 	member, keys := h.chain.NewMember("member-0", 1)
 	keys.EntrySecret = [32]byte{9}
@@ -183,7 +185,7 @@ func TestSeparateSubmissionsShareNoIDKey(t *testing.T) {
 		h.submitSingly(newRecord("e", "member-1"), newRecord("f", "member-1")),
 	) {
 		item := must.Get(h.writer.outbox.FindItem(id))
-		draft := getSealDraft(&item.Submission)
+		draft := getSealDraft(&item.StoredSubmission)
 		testutil.RequireEqual(t, "ID with the stored key", draft.ComputePackedID(h.chain.Tip.LedgerID, 0), id)
 		keys[draft.IDKey] = true
 	}

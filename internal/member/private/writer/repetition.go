@@ -16,7 +16,7 @@ func (t *tracker) extractSaved(template *outbox.Request, author uint32) (request
 	if template.Kind == outbox.KindPublic {
 		return t.extractSavedEntry(template)
 	}
-	var remaining []outbox.Submission
+	var remaining []outbox.StoredSubmission
 	listVersion1Parties := sync.OnceValue(func() []seal.Parties { return t.listVersion1Parties(author, template.Recipients) })
 	for _, submission := range template.Submissions {
 		if !mayBeRepeated(&submission) {
@@ -51,11 +51,11 @@ func (t *tracker) extractSaved(template *outbox.Request, author uint32) (request
 }
 
 // mayBeRepeated is false for a submission that has random seeds and was never stored.
-func mayBeRepeated(submission *outbox.Submission) bool {
+func mayBeRepeated(submission *outbox.StoredSubmission) bool {
 	return hasIdempotencyKey(submission) || submission.Sequence > 0
 }
 
-func newArchivedRequest(template *outbox.Request, record *archive.Record) *outbox.Request {
+func newArchivedRequest(template *outbox.Request, record *archive.SavedRecord) *outbox.Request {
 	created := deriveRequest(template, nil, nil)
 	created.Progress.Time = record.Time.UnixMilli()
 	for index, id := range record.EntryIDs {
@@ -101,21 +101,21 @@ func (t *tracker) resolveItem(item *outbox.Item) (resolved *outbox.Item, isCance
 	}
 	isConclusive := t.isLookupConclusive(item) // read first, since the sources only advance
 	probe := *item.Request
-	probe.Submissions = []outbox.Submission{item.Submission}
+	probe.Submissions = []outbox.StoredSubmission{item.StoredSubmission}
 	var saved []*outbox.Request
 	var lookupErr error
 	if probe.Kind != outbox.KindMigrated {
 		saved, lookupErr = t.extractSaved(&probe, t.roster.getTrace().index)
 	}
 	if len(saved) > 0 {
-		return &outbox.Item{Submission: saved[0].Submissions[0], Request: saved[0]}, false, nil
+		return &outbox.Item{StoredSubmission: saved[0].Submissions[0], Request: saved[0]}, false, nil
 	}
-	hasTombstone, err := t.hasTombstone(&item.Submission)
+	hasTombstone, err := t.hasTombstone(&item.StoredSubmission)
 	if !hasTombstone || !isConclusive || lookupErr != nil {
 		return item, hasTombstone, cmp.Or(lookupErr, err)
 	}
 	probe.Cancelled = []uint16{item.Index}
-	return &outbox.Item{Submission: item.Submission, Request: &probe}, false, nil
+	return &outbox.Item{StoredSubmission: item.StoredSubmission, Request: &probe}, false, nil
 }
 
 // isLookupConclusive reports whether no earlier process can have saved a pending item, now or

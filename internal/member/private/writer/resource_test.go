@@ -18,7 +18,7 @@ func newDiskHarness(t testing.TB, entryCount int) *harness {
 	}
 	h := newHarnessOn(t, directory, nil)
 	t.Cleanup(func() { h.requireSuccess(errors.Join(h.writer.Close(), directory.Close())) })
-	var submissions []Submission
+	var submissions []SubmissionInput
 	for index := range entryCount {
 		submissions = append(submissions, newPublic(fmt.Sprintf("%1024d", index), fmt.Sprint(index)))
 		if len(submissions) == 500 || index == entryCount-1 {
@@ -45,11 +45,11 @@ func TestFullOutboxHasBoundedMemory(t *testing.T) {
 	if byteCount > maxByteCount {
 		t.Errorf("expected at most %d bytes", maxByteCount)
 	}
-	if _, err := h.writer.Submit([]Submission{newPublic("a", ""), newPublic("b", "")}); !errors.Is(err, ErrFull) {
+	if _, err := h.writer.Submit([]SubmissionInput{newPublic("a", ""), newPublic("b", "")}); !errors.Is(err, ErrFull) {
 		t.Errorf("Submit of a batch to a full outbox: %v", err)
 	}
 	h.submitUnorderedEntries("reserve", outbox.DefaultMaxQueuedEntries/100)
-	if _, err := h.writer.Submit([]Submission{newPublic("excess", "")}); !errors.Is(err, ErrFull) {
+	if _, err := h.writer.Submit([]SubmissionInput{newPublic("excess", "")}); !errors.Is(err, ErrFull) {
 		t.Errorf("Submit to a full outbox: %v", err)
 	}
 }

@@ -46,7 +46,7 @@ func TestWrongStatedTimeRepeatsNoEntry(t *testing.T) {
 	h := newArchiveHarness(t)
 	h.saveAll(mixedBatch...)
 	h.restartBehind(memfs.New(2))
-	var repeated []Submission
+	var repeated []SubmissionInput
 	for index, submission := range mixedBatch {
 		submission.OrderingKey = fmt.Sprint(min(index, 2))
 		repeated = append(repeated, stateTime(submission, h.getTime()))
@@ -179,7 +179,7 @@ func TestTombstoneIsNotDelayedByABatch(t *testing.T) {
 }
 
 func TestKeyedRecordsWaitForAnUnopenableArchiveOnlyIfTheOutboxLacksARecord(t *testing.T) {
-	h, saved := newArchiveHarness(t), []Submission{newRecord("a", "member-1"), newRecord("b", "member-1")}
+	h, saved := newArchiveHarness(t), []SubmissionInput{newRecord("a", "member-1"), newRecord("b", "member-1")}
 	h.restartMember(h.disk)
 	h.submitAll(saved...)
 	backup := h.backUpOutbox() // Its gap will hold a pack that it has.
@@ -200,7 +200,7 @@ func TestKeyedRecordsWaitForAnUnopenableArchiveOnlyIfTheOutboxLacksARecord(t *te
 
 func TestCopyThatTakesOverSendsNothingThatTheFirstNodeCancelledOrPacked(t *testing.T) {
 	h := newArchiveHarness(t)
-	records := []Submission{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
+	records := []SubmissionInput{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
 	ids := h.submitSingly(records...)
 	first := h.writer
 	h.disk = h.backUpOutbox()

@@ -99,7 +99,7 @@ func (s *sealer) sealSubmissions(template *outbox.Request, p parties, policy non
 
 // sealPrefix returns a request like template for a nonempty prefix of submissions.
 // maxEntryCount limits a pack of single records, unless the first alone exceeds it.
-func (s *sealer) sealPrefix(template *outbox.Request, submissions []outbox.Submission, p parties, maxEntryCount int) (*outbox.Request, error) {
+func (s *sealer) sealPrefix(template *outbox.Request, submissions []outbox.StoredSubmission, p parties, maxEntryCount int) (*outbox.Request, error) {
 	drafts := make([]seal.Draft, min(len(submissions), outbox.MaxSubmissionCount))
 	for index := range gate.All(drafts) {
 		drafts[index] = getSealDraft(&submissions[index])
@@ -132,7 +132,7 @@ func encryptDrafts(p seal.Parties, template *outbox.Request, drafts []seal.Draft
 	return seal.Pack{Entries: entries, IDs: []ledger.Hash{entries[0].ID()}}, nil
 }
 
-func getSealDraft(submission *outbox.Submission) seal.Draft {
+func getSealDraft(submission *outbox.StoredSubmission) seal.Draft {
 	converted := seal.Draft{Seed: submission.Seeds[0], Body: submission.Body, Tag: seal.ComputeRequestTag(submission.Seeds[0])}
 	copy(converted.Tag[:], submission.RequestTag)
 	if len(submission.Seeds) > 1 {
@@ -143,7 +143,7 @@ func getSealDraft(submission *outbox.Submission) seal.Draft {
 
 // deriveRequest returns a copy of template with other entries and submissions. recordIDs,
 // if given, are the IDs of the submissions in those entries.
-func deriveRequest(template *outbox.Request, entries []outbox.Entry, submissions []outbox.Submission, recordIDs ...ledger.Hash) *outbox.Request {
+func deriveRequest(template *outbox.Request, entries []outbox.Entry, submissions []outbox.StoredSubmission, recordIDs ...ledger.Hash) *outbox.Request {
 	derived := *template
 	derived.Entries, derived.Submissions, derived.Cancelled = entries, slices.Clone(submissions), nil
 	derived.Progress.Locations, derived.Progress.Time, derived.Progress.NeedsNewEntries = nil, 0, false
@@ -154,6 +154,6 @@ func deriveRequest(template *outbox.Request, entries []outbox.Entry, submissions
 }
 
 // assignRecordID keeps an ID that the client has been given.
-func assignRecordID(submission *outbox.Submission, id ledger.Hash) {
+func assignRecordID(submission *outbox.StoredSubmission, id ledger.Hash) {
 	submission.ID, submission.RecordID = cmp.Or(submission.ID, id), id
 }

@@ -14,7 +14,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-func (h *harness) expectRefusal(expected error, text string, submissions ...Submission) {
+func (h *harness) expectRefusal(expected error, text string, submissions ...SubmissionInput) {
 	h.t.Helper()
 	queuedCount := h.writer.GetQueuedCount()
 	_, err := h.writer.Submit(submissions)
@@ -31,7 +31,7 @@ func TestInvalidSubmissionRefusesItsBatch(t *testing.T) {
 	h.certifyChange(&ledger.Change{Revoke: []string{"member-2"}})
 	h.submitEntry("stored", "")
 	h.expectRefusal(ErrInvalidRequest, "either recipients or public", valid, newRecord("secret"))
-	h.expectRefusal(ErrInvalidRequest, "either recipients or public", valid, Submission{IsPublic: true, Recipients: valid.Recipients, Body: valid.Body})
+	h.expectRefusal(ErrInvalidRequest, "either recipients or public", valid, SubmissionInput{IsPublic: true, Recipients: valid.Recipients, Body: valid.Body})
 	h.expectRefusal(ErrInvalidRequest, "empty", valid, newPublic("", ""))
 	h.expectRefusal(ErrInvalidRequest, "9 recipients", valid, newRecord("a", strings.Split("123456789", "")...))
 	h.expectRefusal(ErrInvalidRequest, `"other" is not a member`, valid, newRecord("a", "other"))
@@ -53,7 +53,7 @@ func TestNothingIsSealedToAStaleRoster(t *testing.T) {
 
 func TestQueuedRecordFollowsARotation(t *testing.T) {
 	large := newIncompressibleRecord(0, 15000)
-	for name, submissions := range map[string][]Submission{"record": {large}, "pack": {large, newRecord("second", "member-1")}} {
+	for name, submissions := range map[string][]SubmissionInput{"record": {large}, "pack": {large, newRecord("second", "member-1")}} {
 		for _, earlierRoundCount := range []int{0, 1} {
 			t.Run(fmt.Sprint(name, " after ", earlierRoundCount, " rounds"), func(t *testing.T) {
 				h, later := newArchiveHarness(t), newRecord("later", "member-1")
@@ -118,9 +118,9 @@ func TestRevokedMemberIsRefused(t *testing.T) {
 func TestPackedBatchIsSavedQuicklyAndYieldsToASingleRecord(t *testing.T) {
 	for _, keyCount := range []int{1, 200} {
 		h := newArchiveHarness(t)
-		var events []Submission
+		var events []SubmissionInput
 		for index := range 2000 {
-			events = append(events, Submission{Recipients: []string{"member-1"}, Body: sealtest.GenerateEvent(index), IdempotencyKey: fmt.Sprint(index), OrderingKey: fmt.Sprint(index % keyCount)})
+			events = append(events, SubmissionInput{Recipients: []string{"member-1"}, Body: sealtest.GenerateEvent(index), IdempotencyKey: fmt.Sprint(index), OrderingKey: fmt.Sprint(index % keyCount)})
 		}
 		ids := append(h.submitAll(events[:1000]...), h.submitAll(events[1000:]...)...)
 		h.runRounds(1)
@@ -140,7 +140,7 @@ func TestPackedBatchIsSavedQuicklyAndYieldsToASingleRecord(t *testing.T) {
 
 func TestPackingKeepsTheOrderOfEachKey(t *testing.T) {
 	h := newHarness(t)
-	var submissions []Submission
+	var submissions []SubmissionInput
 	for index := range 60 {
 		next := newRecord(fmt.Sprint(index), fmt.Sprint("member-", 1+h.random.Uint64()%2))
 		if index%13 == 0 {
@@ -178,7 +178,7 @@ func TestSingleSubmissionsLeaveOneWriteToBatches(t *testing.T) {
 
 func TestConcurrentOverlappingBatchesQueueEachRecordOnce(t *testing.T) {
 	h := newHarness(t)
-	var records []Submission
+	var records []SubmissionInput
 	for index := range 12 {
 		records = append(records, newRecord(fmt.Sprint(index), "member-1"))
 	}

@@ -56,7 +56,7 @@ func (l *lister) searchArchive(ctx context.Context, s *selection, sent *archive.
 	if sent == nil {
 		return sequence.FromSlice[listedItem](nil, false, nil)
 	}
-	return sequence.FilterMap(sent.Search(ctx, s.getArchiveQuery(archivedHeight+1)), func(record archive.Record) (listedItem, bool, error) {
+	return sequence.FilterMap(sent.Search(ctx, s.getArchiveQuery(archivedHeight+1)), func(record archive.SavedRecord) (listedItem, bool, error) {
 		return l.describeRecord(s, &record)
 	})
 }
@@ -70,7 +70,7 @@ func (s *selection) getArchiveQuery(endHeight uint64) archive.Query {
 }
 
 // describeRecord adds what the outbox knows about record, and applies the recipient of s.
-func (l *lister) describeRecord(s *selection, record *archive.Record) (_ listedItem, isMatch bool, _ error) {
+func (l *lister) describeRecord(s *selection, record *archive.SavedRecord) (_ listedItem, isMatch bool, _ error) {
 	listed := listedItem{Item: Item{Status: Status{ID: record.ID}, Body: record.Body}, cursor: listCursor{archived: record.Cursor}}
 	stored, err := l.outbox.FindItem(record.ID)
 	switch {

@@ -125,7 +125,7 @@ type Item struct {
 }
 
 // markArchived sets the fields that the archive knows about a saved record.
-func (s *Status) markArchived(record *archive.Record) {
+func (s *Status) markArchived(record *archive.SavedRecord) {
 	s.State, s.Reason, s.Detail, s.IsPublic, s.Time = StateSaved, "", "", record.IsPublic, record.Time
 	s.RecordID, s.EntryIDs = record.ID, record.EntryIDs
 	s.Location = store.Location{Height: record.Cursor.Height, Round: record.Round, Index: int(record.Cursor.Index)}

@@ -45,8 +45,8 @@ type ItemError struct {
 func (e *ItemError) Error() string { return e.Err.Error() }
 func (e *ItemError) Unwrap() error { return e.Err }
 
-// Submission is a document to be saved. It either is public or has recipients.
-type Submission struct {
+// SubmissionInput is a document to be saved. It either is public or has recipients.
+type SubmissionInput struct {
 	IsPublic bool
 	// Recipients holds member names, in any order.
 	Recipients []string
@@ -61,19 +61,19 @@ type Submission struct {
 	FirstSubmittedAt time.Time
 }
 
-// draft is a valid Submission in the form that the outbox stores.
+// draft is a valid SubmissionInput in the form that the outbox stores.
 type draft struct {
-	outbox.Submission
+	outbox.StoredSubmission
 	recipients       []string // sorted; nil if public
 	firstSubmittedAt time.Time
 }
 
-func (in *intake) newDraft(submission Submission) (draft, error) {
+func (in *intake) newDraft(submission SubmissionInput) (draft, error) {
 	recipients, err := submission.validate()
 	if err != nil {
 		return draft{}, err
 	}
-	created := draft{recipients: recipients, firstSubmittedAt: submission.FirstSubmittedAt, Submission: outbox.Submission{
+	created := draft{recipients: recipients, firstSubmittedAt: submission.FirstSubmittedAt, StoredSubmission: outbox.StoredSubmission{
 		Body: submission.Body, Fingerprint: computeFingerprint(submission.Body, recipients),
 		OrderingKey: ledger.ComputeHash("ordering-key", []byte(submission.OrderingKey)),
 	}}
@@ -85,7 +85,7 @@ func (in *intake) newDraft(submission Submission) (draft, error) {
 }
 
 // validate returns the distinct recipients in ascending order.
-func (s *Submission) validate() (recipients []string, err error) {
+func (s *SubmissionInput) validate() (recipients []string, err error) {
 	if s.IsPublic == (len(s.Recipients) > 0) {
 		return nil, fmt.Errorf("%w: public is %t with %d recipients, expected either recipients or public", ErrInvalidRequest, s.IsPublic, len(s.Recipients))
 	}
@@ -122,6 +122,6 @@ func computeFingerprint(body []byte, recipients []string) ledger.Hash {
 	return ledger.ComputeHash("record-request", inputs...)
 }
 
-func hasIdempotencyKey(submission *outbox.Submission) bool {
+func hasIdempotencyKey(submission *outbox.StoredSubmission) bool {
 	return submission.IdempotencyKey != ledger.Hash{}
 }

@@ -44,7 +44,7 @@ type intake struct {
 // submission returns the status of the original. Several submissions are a batch: they
 // are packed where their order allows, and sent after single submissions. Concurrent calls
 // share one fsync. The refusal of one submission is an *ItemError.
-func (in *intake) Submit(submissions []Submission) ([]Status, error) {
+func (in *intake) Submit(submissions []SubmissionInput) ([]Status, error) {
 	drafts := make([]draft, len(submissions))
 	for index, submission := range gate.All(submissions) {
 		created, err := in.newDraft(submission)
@@ -115,7 +115,7 @@ func (in *intake) storeDrafts(drafts []draft) ([]outbox.Item, error) {
 	}
 	for _, stored := range requests {
 		for _, submission := range stored.Submissions {
-			items[submission.Position] = outbox.Item{Submission: submission, Request: stored}
+			items[submission.Position] = outbox.Item{StoredSubmission: submission, Request: stored}
 		}
 	}
 	for index := range items {
@@ -142,11 +142,11 @@ func (in *intake) mayHaveTombstone(built *outbox.Request) bool {
 // findOriginal returns the submission that has the idempotency key of next, or ErrNotFound.
 // The result has no Request if it is one of drafts.
 func (in *intake) findOriginal(next *draft, drafts []draft, firstIndexes map[ledger.Hash]int) (outbox.Item, error) {
-	if !hasIdempotencyKey(&next.Submission) {
+	if !hasIdempotencyKey(&next.StoredSubmission) {
 		return outbox.Item{}, ErrNotFound
 	}
 	if index, isRepeated := firstIndexes[next.IdempotencyKey]; isRepeated {
-		return outbox.Item{Submission: drafts[index].Submission}, nil
+		return outbox.Item{StoredSubmission: drafts[index].StoredSubmission}, nil
 	}
 	return in.outbox.FindItem(next.IdempotencyKey)
 }
@@ -193,13 +193,13 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	}
 	idSeed := seal.DeriveIDSeed(b.sealer.keyring.EntrySecret, first.Seeds[0])
 	for _, member := range group {
-		submission := member.Submission
+		submission := member.StoredSubmission
 		if member.recipients != nil {
 			submission.Seeds = [][32]byte{member.Seeds[0], idSeed}
 		}
 		template.Submissions = append(template.Submissions, submission)
 		// A stated time can be wrong, and no nonce hides that a public entry is a repetition.
-		canSkipScan := member.recipients != nil || !hasIdempotencyKey(&member.Submission)
+		canSkipScan := member.recipients != nil || !hasIdempotencyKey(&member.StoredSubmission)
 		template.Checks.IsNew = template.Checks.IsNew && canSkipScan && b.isKnownNew(member)
 	}
 	parties, err := b.selectParties(template)
@@ -281,13 +281,13 @@ const maxClientClockLead = 2 * time.Second
 
 // isKnownNew reports whether no earlier process can have received d, if its stated time is right.
 func (b *intakeBatch) isKnownNew(d *draft) bool {
-	return !hasIdempotencyKey(&d.Submission) || d.firstSubmittedAt.After(b.startTime) && d.firstSubmittedAt.Before(b.now.Add(maxClientClockLead))
+	return !hasIdempotencyKey(&d.StoredSubmission) || d.firstSubmittedAt.After(b.startTime) && d.firstSubmittedAt.Before(b.now.Add(maxClientClockLead))
 }
 
 // checkCoverage refuses a submission that the outbox lacks if it may be saved where the
 // member cannot find it. If the store does not name the member's key yet, it leaves a part
 // of the check to the verification.
-func (b *intakeBatch) checkCoverage(submission *outbox.Submission, progress *outbox.Progress) error {
+func (b *intakeBatch) checkCoverage(submission *outbox.StoredSubmission, progress *outbox.Progress) error {
 	d := &b.drafts[submission.Position]
 	if b.isKnownNew(d) {
 		return nil

@@ -34,19 +34,19 @@ func (l *lister) ResolveRecordID(text string) ledger.Hash {
 
 // SearchUnarchived yields the saved submissions that the archive lacks, as it would. They have
 // no Author, and zero Locations. recipient may be empty.
-func (l *lister) SearchUnarchived(ctx context.Context, query archive.Query, recipient string) iter.Seq2[archive.Record, error] {
+func (l *lister) SearchUnarchived(ctx context.Context, query archive.Query, recipient string) iter.Seq2[archive.SavedRecord, error] {
 	rows, err := l.listUnarchivedRows(ctx)
 	s := l.compileFilter(Filter{Query: query.Text, Recipient: recipient, Since: query.Since, Until: query.Until})
-	return sequence.FilterMap(sequence.FromSlice(rows, query.IsDescending, err), func(row unarchivedRow) (archive.Record, bool, error) {
+	return sequence.FilterMap(sequence.FromSlice(rows, query.IsDescending, err), func(row unarchivedRow) (archive.SavedRecord, bool, error) {
 		if !row.mayMatch(&s.stored) || !query.ContainsCursor(row.cursor) || !row.hasBody && s.Query != "" && s.id == (ledger.Hash{}) {
-			return archive.Record{}, false, ctx.Err()
+			return archive.SavedRecord{}, false, ctx.Err()
 		}
 		stored, err := l.outbox.FindItem(row.id)
 		if err != nil {
-			return archive.Record{}, false, err
+			return archive.SavedRecord{}, false, err
 		}
 		item, isMatch, err := l.matchItem(s, &stored)
-		return archive.Record{
+		return archive.SavedRecord{
 			ID: stored.RecordID, Body: append([]byte{}, item.Body...), Cursor: row.cursor, Round: stored.Request.Progress.GetLastLocation().Round,
 			Time: toTime(row.unixMilliseconds), IsSent: true, IsPublic: item.IsPublic, EntryIDs: stored.Request.ListEntryIDs(),
 			Locations: make([]store.Location, len(stored.Request.Entries)),
@@ -56,12 +56,12 @@ func (l *lister) SearchUnarchived(ctx context.Context, query archive.Query, reci
 
 // SearchByRecipient yields the archive's results of query that are known to be sealed to recipient.
 // The archive must be open.
-func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, recipient string) iter.Seq2[archive.Record, error] {
+func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, recipient string) iter.Seq2[archive.SavedRecord, error] {
 	s := l.compileFilter(Filter{State: StateSaved, Recipient: recipient, Since: query.Since, Until: query.Until})
-	candidates := func(yield func(archive.Record, error) bool) {
+	candidates := func(yield func(archive.SavedRecord, error) bool) {
 		queries, err := l.narrowQuery(s, query)
 		if err != nil {
-			yield(archive.Record{}, err)
+			yield(archive.SavedRecord{}, err)
 			return
 		}
 		for _, query := range queries {
@@ -72,7 +72,7 @@ func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, rec
 			}
 		}
 	}
-	return sequence.FilterMap(candidates, func(record archive.Record) (_ archive.Record, isMatch bool, _ error) {
+	return sequence.FilterMap(candidates, func(record archive.SavedRecord) (_ archive.SavedRecord, isMatch bool, _ error) {
 		stored, err := l.outbox.FindItem(record.ID)
 		if errors.Is(err, ErrNotFound) {
 			return record, false, nil // CountUndecided reports it.

@@ -18,7 +18,7 @@ import (
 
 // computeTombstoneKey uses the request and not its ID, which changes with the keys and the nonce.
 // isPacked lets a repetition take the form, and thus the ID, of the original.
-func computeTombstoneKey(submission *outbox.Submission, isPacked bool) ledger.Hash {
+func computeTombstoneKey(submission *outbox.StoredSubmission, isPacked bool) ledger.Hash {
 	if !hasIdempotencyKey(submission) {
 		return submission.ID
 	}
@@ -38,7 +38,7 @@ func (k *keySource) deriveTombstones(key ledger.Hash) []outbox.Entry {
 }
 
 func (k *keySource) newTombstoneRequest(item *outbox.Item) *outbox.Request {
-	tombstones := k.deriveTombstones(computeTombstoneKey(&item.Submission, item.Request.Kind == outbox.KindPack))
+	tombstones := k.deriveTombstones(computeTombstoneKey(&item.StoredSubmission, item.Request.Kind == outbox.KindPack))
 	return &outbox.Request{
 		Kind: outbox.KindTombstone, Entries: tombstones[len(tombstones)-1:], Round: item.Request.Round,
 		Checks: outbox.Checks{IsUnique: true, NextSequence: math.MaxUint64},
@@ -46,7 +46,7 @@ func (k *keySource) newTombstoneRequest(item *outbox.Item) *outbox.Request {
 }
 
 // hasTombstone also tries the ID, which was the key of every tombstone in outbox format version 2.
-func (t *tracker) hasTombstone(submission *outbox.Submission) (bool, error) {
+func (t *tracker) hasTombstone(submission *outbox.StoredSubmission) (bool, error) {
 	return t.hasTombstoneKey(computeTombstoneKey(submission, false), computeTombstoneKey(submission, true), submission.ID)
 }
 

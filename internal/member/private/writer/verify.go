@@ -136,8 +136,8 @@ func (v *verification) buildReplacements() error {
 }
 
 // extractSubmissions removes and returns the submissions whose Index is among the sorted indexes.
-func (v *verification) extractSubmissions(indexes []uint16) (extracted []outbox.Submission) {
-	v.stored.Submissions = slices.DeleteFunc(v.stored.Submissions, func(submission outbox.Submission) bool {
+func (v *verification) extractSubmissions(indexes []uint16) (extracted []outbox.StoredSubmission) {
+	v.stored.Submissions = slices.DeleteFunc(v.stored.Submissions, func(submission outbox.StoredSubmission) bool {
 		_, isListed := slices.BinarySearch(indexes, submission.Index)
 		if isListed {
 			extracted = append(extracted, submission)
@@ -182,13 +182,13 @@ func (v *verification) extractTombstoned() error {
 // extractUnverifiable moves the submissions that Submit would have refused, had it known
 // that the key file was replaced.
 func (v *verification) extractUnverifiable() {
-	v.stored.Submissions = slices.DeleteFunc(v.stored.Submissions, func(submission outbox.Submission) bool {
+	v.stored.Submissions = slices.DeleteFunc(v.stored.Submissions, func(submission outbox.StoredSubmission) bool {
 		if submission.UncheckedTime == 0 {
 			return false
 		}
 		err := v.coverage.checkKeyHorizon(submission.UncheckedTime, v.stored.Kind != outbox.KindPublic)
 		if err != nil {
-			v.addFailure([]outbox.Submission{submission}, outbox.OutcomeUnverifiable, ReasonKeyFileReplaced, err.Error())
+			v.addFailure([]outbox.StoredSubmission{submission}, outbox.OutcomeUnverifiable, ReasonKeyFileReplaced, err.Error())
 		}
 		return err != nil
 	})
@@ -222,7 +222,7 @@ func (v *verification) failSubmissions(reason Reason, detail string) {
 	v.addFailure(v.stored.Submissions, outcome, reason, detail)
 }
 
-func (v *verification) addFailure(submissions []outbox.Submission, outcome outbox.Outcome, reason Reason, detail string) {
+func (v *verification) addFailure(submissions []outbox.StoredSubmission, outcome outbox.Outcome, reason Reason, detail string) {
 	failed := deriveRequest(v.stored, nil, submissions)
 	failed.Failure = &outbox.Failure{Outcome: outcome, Reason: string(reason), Detail: detail}
 	v.replacements, v.failedCount = append(v.replacements, failed), v.failedCount+len(submissions)

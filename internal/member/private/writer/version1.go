@@ -62,13 +62,13 @@ func (t *tracker) listVersion1Parties(author uint32, recipients []string) (liste
 
 // findVersion1Record returns a certified request for submission if the ledger copy has all
 // entries that it gets with one of candidates, and otherwise nil.
-func (t *tracker) findVersion1Record(template *outbox.Request, submission outbox.Submission, candidates []seal.Parties) (saved *outbox.Request, err error) {
+func (t *tracker) findVersion1Record(template *outbox.Request, submission outbox.StoredSubmission, candidates []seal.Parties) (saved *outbox.Request, err error) {
 	for _, p := range candidates {
 		entries, err := p.EncryptRecord(getSealDraft(&submission))
 		if err != nil {
 			return nil, err
 		}
-		found := deriveRequest(template, nil, []outbox.Submission{submission}, entries[0].ID())
+		found := deriveRequest(template, nil, []outbox.StoredSubmission{submission}, entries[0].ID())
 		for _, entry := range entries {
 			location, isFound, err := t.coverage.findEntry(entry.ID())
 			if err != nil {

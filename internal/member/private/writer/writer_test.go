@@ -73,7 +73,7 @@ func TestSummaryReleasesOrderingKey(t *testing.T) {
 	h := newHarness(t)
 	h.isStorePaused = true
 	h.submitAll(newIncompressibleRecord(0, 1000))
-	for _, submission := range []Submission{newPublic("b", ""), newPublic("x", "key"), newPublic("c", ""), newPublic("y", "key")} {
+	for _, submission := range []SubmissionInput{newPublic("b", ""), newPublic("x", "key"), newPublic("c", ""), newPublic("y", "key")} {
 		h.submitAll(submission)
 	}
 	sent := h.sendRound()
@@ -209,7 +209,7 @@ func TestSeedDerivation(t *testing.T) {
 	const expectedID = "2db98bed91f572f3ba6ab96b19049678193e0bb8335fc0aab610848786f5bd39"
 	testutil.RequireEqual(t, "ID", h.submitEntry("a", "").String(), expectedID)
 	testutil.RequireEqual(t, "computed ID", h.writer.ComputePublicID([]byte("a"), "a").String(), expectedID)
-	withoutKey := Submission{IsPublic: true, Body: []byte("a")}
+	withoutKey := SubmissionInput{IsPublic: true, Body: []byte("a")}
 	if ids := h.submitAll(withoutKey, withoutKey); ids[0] == ids[1] {
 		t.Error("two submissions without an idempotency key have one ID")
 	}

@@ -57,7 +57,7 @@ func openMemberStorage(t *testing.T, path string, genesis *ledger.Genesis, retai
 func (m memberStorage) runRound(chain *ledgertest.Chain) (ledger.Hash, error) {
 	entry := ledgertest.NewEntry(fmt.Sprint(chain.Tip.Height))
 	id := entry.ID()
-	request := &outbox.Request{Entries: []outbox.Entry{{ID: id, Payload: entry.Payload}}, Submissions: []outbox.Submission{{ID: id, RecordID: id}}}
+	request := &outbox.Request{Entries: []outbox.Entry{{ID: id, Payload: entry.Payload}}, Submissions: []outbox.StoredSubmission{{ID: id, RecordID: id}}}
 	must.Succeed(m.outbox.Append([]*outbox.Request{request}))
 	block := chain.AppendBlock(entry)
 	m.outbox.UpdateProgress(request.Number, func(p *outbox.Progress) { p.Locations[0].Height = chain.Tip.Height })
