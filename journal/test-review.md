@@ -166,7 +166,7 @@ The same comparison from 1436264 to ab6bd42 found 786 of 893 unchanged, and 9 na
 | One late omission raises no alarm | The alarm needed two misses at one worker | Two recent misses at any workers raise it |
 | A restart may take 6 rounds, not 5 | The attempt window reached the next multiple of 4 | It is 3 rounds again. The barrier keeps the longer one only at a worker's first confirmed height, which a member of the previous release may have had |
 | The always-late ledger excuses another round | A member's health showed a late acceptance only after its next submission | It shows it at once |
-| p99 under jamming 60 s, not 10 s | [Five overflows at the onset, and no retries in disjoint cells](jamming.md) | At most 8 s in nine scenarios |
+| p99 under jamming 60 s, not 10 s | [Five overflows at the onset, and no retries in disjoint cells](jamming.md) | At most 8 s in ten scenarios |
 | Change commands retry | The review took one late round for absent members | An absence of up to four rounds does not count |
 | The traffic rule accepts repeated early parts | A member did not report its failovers | It does, and the rule computes each upload to the byte. It also refuses failovers that follow writing or idleness: a planted one at every write failed the hold test narrowly, but not the main test, which has few idle rounds. The harness declares no interval without faults, because a busy machine causes real failovers at any time |
 | The full-speed rule exempts batches above 750 members | It had no model of the roster's drain | It has one |
@@ -178,8 +178,8 @@ The same comparison from 1436264 to ab6bd42 found 786 of 893 unchanged, and 9 na
 
 ### Missed, and replaced
 
-These old expectations do not hold with padding, and their replacements are looser. Another model (overload-review.md) has checked the restored tests,
-and the rows on the off-peak drain, the main fault test, 2 x 36 cells and the hold test. The other six rows have had no independent check. The first three follow from the protocol. The others follow from the present rules and table,
+These old expectations do not hold with padding, and their replacements are looser. Another model (overload-review.md) has checked the restored tests
+and these rows by reading. The first three follow from the protocol. The others follow from the present rules and table,
 so a different design might meet them. K was 128 when the bounds were derived.
 
 | At edd0bbd | Why it fails | Now |
@@ -199,7 +199,7 @@ so a different design might meet them. K was 128 when the bounds were derived.
 
 | Change | Verdict |
 | --- | --- |
-| Tests of pacing, drains, presence logging and density estimates are deleted | So is their code. Those of the hold rule and `test/countleak` replace them. The writer's new property test has 12 histories where pacing's had 60 |
+| Tests of pacing, drains, presence logging and density estimates are deleted | So is their code. Those of the hold rule and `test/countleak` replace them. The writer's new property test has 12 histories where pacing's had 60, which is a smaller workload |
 | Other lost names | By their names, the fault tests among them have successors in the moved packages. `TestSumBeforeLastBundle` has none, since no sum now leaves before all commitments |
 | Numbers in format, vector, size and geometry tests | They follow new versions and sizes |
 | The retention test has 8 attempts a table | As strict: it searches for every one of them |

@@ -159,6 +159,8 @@ const (
 	jamValid
 	// jamDisjoint writes garbage into cells that no other jammer uses.
 	jamDisjoint
+	// jamPartial writes another valid attempt into each projection.
+	jamPartial
 )
 
 // tableShape identifies a table with random slots, to which members add garbageCount values of jamKind.
@@ -190,6 +192,10 @@ func peelTable(parameters ledger.Parameters, shape tableShape) *peeledTable {
 			binary.BigEndian.PutUint64(value[dpf.CellSize/2:], source.Uint64())
 		}
 		for projection := range geometry.ProjectionCount {
+			if index >= shape.attemptCount && shape.jamKind == jamPartial {
+				slot = table.GenerateSlot(geometry, source)
+				value = table.EncodeCell(context, slot, binary.BigEndian.AppendUint16(nil, uint16(index)))
+			}
 			cell := getCell(projection, int(slot[projection]))
 			subtle.XORBytes(cell, cell, value[:])
 		}

@@ -128,6 +128,7 @@ func TestServiceUnderJamming(t *testing.T) {
 		"60 with garbage":          {workload{jammerCount: 60, jamKind: jamGarbage}, served},
 		"60 with valid attempts":   {workload{jammerCount: 60, jamKind: jamValid}, served},
 		"60 in disjoint cells":     {workload{jammerCount: 60, jamKind: jamDisjoint}, []metric{quietP99.limitTo(10)}},
+		"60 with partial attempts": {workload{jammerCount: 60, jamKind: jamPartial}, []metric{quietP99.limitTo(10)}},
 		"60 intermittent":          {workload{jammerCount: 60, minJamAllowance: 4}, served},
 		"130 with garbage":         {workload{jammerCount: 130}, []metric{sustainedGoodput.requireAtLeast(17)}},
 		"20 with claimed garbage":  {workload{jammerCount: 20, isClaimed: true}, served},
