@@ -45,7 +45,7 @@ func TestEarlyPartFollowsThePreviousLatePartOnALongPath(t *testing.T) {
 }
 
 func TestQueueMovesTheEarlyPartAheadUnlessTheWorkerNeedsTheTime(t *testing.T) {
-	for latePartsDuration, expected := range map[time.Duration]time.Duration{0: 360 * time.Millisecond, 150 * time.Millisecond: 0} {
+	for latePartsDuration, expected := range map[time.Duration]time.Duration{0: 280 * time.Millisecond, 150 * time.Millisecond: 0} {
 		getEarlyLead := func(hasQueue bool) time.Duration {
 			return computeSendOffsets(ledger.DefaultParameters(), 1, pathEstimate{hasQueue: hasQueue}, 0, latePartsDuration, 0).earlyLead
 		}

@@ -30,7 +30,7 @@ func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEs
 			lateLead:  max(path.lead, lateSpread) - lateSpread*position/positionCount,
 		}
 	}
-	earlySpread := min(max(interval*45/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
+	earlySpread := min(max(interval*35/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
 	var margin time.Duration
 	if path.hasQueue {
 		// A slow link needs longer for the early parts. The remaining spread suffices for all members.
