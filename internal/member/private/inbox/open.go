@@ -15,7 +15,7 @@ const (
 	// maxScanCost bounds the blocks in memory; each block and each entry costs 1.
 	maxScanCost = 2048
 	// maxParallelBlockCount bounds the cores that a scan uses while it catches up.
-	maxParallelBlockCount = 4
+	maxParallelBlockCount = 8
 )
 
 // openedBlock is a block and the member's entries in it.
