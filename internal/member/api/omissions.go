@@ -24,7 +24,7 @@ var gapDescriptions = [len(archive.Gaps{})]struct {
 	archive.GapPruned:         {client.OmissionUnscannedBlocks, "Records", "those blocks were pruned before the node scanned them"},
 	archive.GapPartial:        {client.OmissionUnscannedBlocks, "Records", "some of their entries can be in earlier blocks that the node did not scan"},
 	archive.GapKeyless:        {client.OmissionMissingKey, "Records", "the key file lacks the member's key of that time"},
-	archive.GapOutbox:         {client.OmissionLostOutbox, "Public entries", "the outbox of that time was lost, so only repeated requests are listed; 'meridian outbox dismiss-loss' ends this report"},
+	archive.GapOutbox:         {client.OmissionLostOutbox, "Public entries", "the outbox of that time was lost or never existed, so only repeated requests are listed; 'meridian outbox dismiss-loss' ends this report"},
 	archive.GapOutboxVersion1: {client.OmissionLostOutbox, "Sealed records", "the outbox of that time was lost, and the first release sealed them without a key for their author"},
 }
 

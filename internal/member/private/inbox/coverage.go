@@ -16,6 +16,8 @@ const (
 	maxRecordSpan = 3600
 	// inFlightRoundCount is the number of rounds after its end in which a process's entries are saved.
 	inFlightRoundCount = 2
+	// maxFirstStartDelayRounds is the time after its activation from which a member counts as having run.
+	maxFirstStartDelayRounds = 3600
 )
 
 // membership is what the stored configurations tell about the member of the key file.
@@ -166,7 +168,7 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, added
 	}
 	block.LastRound = startRound + inFlightRoundCount
 	d.blocks.Extend(block)
-	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.hasParticipated(header) {
+	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
 		d.isOutboxLost = true
 	}
 	if !d.isOutboxLost && added.LastRecordID != (ledger.Hash{}) {
@@ -192,8 +194,10 @@ func (s *Scanner) removeDismissedGaps(gaps *archive.Gaps) {
 	}
 }
 
-// hasParticipated reports whether the member is active, and every active member took part in the round.
-func (s *Scanner) hasParticipated(header *ledger.Header) bool {
+// isPresumedRunning reports whether the member was active in a round in which every active member
+// took part, or which is long before startRound.
+func (s *Scanner) isPresumedRunning(header *ledger.Header, startRound uint64) bool {
 	configuration := s.roster.GetConfiguration()
-	return len(s.roster.ownKeys) > 0 && configuration.Members[s.roster.ownIndex].IsActive() && int(header.ParticipantCount) == configuration.CountActiveMembers()
+	isActive := len(s.roster.ownKeys) > 0 && configuration.Members[s.roster.ownIndex].IsActive()
+	return isActive && (int(header.ParticipantCount) == configuration.CountActiveMembers() || header.Round+maxFirstStartDelayRounds < startRound)
 }

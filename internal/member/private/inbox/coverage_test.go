@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
@@ -63,23 +64,32 @@ func TestScanWithoutAnEarlierKeyIsAGapUntilItReturns(t *testing.T) {
 	testutil.RequireEqual(t, "gaps", b.GetGaps(), archive.Gaps{})
 }
 
-func TestParticipationShowsALostOutboxOnlyBeyondTheStoredBlocks(t *testing.T) {
-	for _, isStoredAtStart := range []bool{false, true} {
+func TestOutboxWithoutALogIsLostOnlyIfTheMemberRanWithAnotherDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		isStoredAtStart bool
+		absentCount     uint32
+		startRound      uint64
+		expected        bool
+	}{
+		"idle member":         {true, 0, 4000, false},
+		"full participation":  {false, 0, 20, true},
+		"delayed first start": {false, 1, 20, false},
+		"active for an hour":  {false, 1, 4000, true},
+	} {
 		l := newTestLedger(t)
-		appendBlocks := func() {
-			for l.Chain.Tip.Height < 5 {
-				l.AppendBlock()
-			}
-		}
-		if isStoredAtStart {
-			appendBlocks()
+		block := ledgertest.BuildBlock(l.Chain.Tip, 1, nil, nil)
+		block.Header.ParticipantCount -= test.absentCount
+		if test.isStoredAtStart {
+			l.CommitBlock(block)
 		}
 		sent := must.Get(inbox.OpenSent(inbox.Options{
 			FS: memfs.New(1), Ledger: l, Genesis: l.Genesis, Keyring: l.Keyrings[ownIndex],
-			Outbox: &inbox.OutboxState{IsNew: true, GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(20) }},
+			Outbox: &inbox.OutboxState{IsNew: true, GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(test.startRound) }},
 		}))
-		appendBlocks()
+		if !test.isStoredAtStart {
+			l.CommitBlock(block)
+		}
 		testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(sent))
-		testutil.RequireEqual(t, "has a gap", sent.GetGaps() != archive.Gaps{}, !isStoredAtStart)
+		testutil.RequireEqual(t, name+" has a gap", sent.GetGaps() != archive.Gaps{}, test.expected)
 	}
 }
