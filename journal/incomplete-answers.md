@@ -35,6 +35,11 @@ The second sign is rare with 6,000 members, so a member that posts only public e
 version never saw that sign at all: it took an empty directory for a new outbox, but the directory already had its owner marker. Only
 a run on real processes showed that, and a process test now covers it.
 
+A later review found the opposite error. An outbox has no log before its first submission, so an idle member that was killed reported
+a loss for ever. Blocks that the ledger copy already has are now no sign. The owner can also dismiss the report, which makes a third sign
+affordable: a new outbox of a member that has been active for 3,600 rounds. One-time keys that their author can recognize would need no
+sign at all. Searching for a key with 10 marked bits would take about 20 ms an entry and still claim one foreign entry in 1,000, so we did not build it.
+
 ## Making the outbox and the timeline agree
 
 The archive is in ledger order and cannot take a record late. Scanning again for each repeated request needs every block, which

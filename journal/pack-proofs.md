@@ -56,10 +56,11 @@ The request tag must survive a rotation, or recipients would get a repeated requ
 | A salt for each record, from the current secret | 45 more entries |
 | Salts from the pack key | The ID would change whenever the record is packed again |
 | One ID key for each entry secret | Any recipient of any record who also holds the retired key file could confirm all guesses |
-| One ID key for each entry secret and list of recipients | Chosen. 16 bytes a pack |
+| One ID key for each entry secret and list of recipients | Built first, and wrong: [the review](seal-review.md#second-review) showed that the key is a pseudonym of the other recipients |
+| One ID key for each submission | Chosen. 16 bytes for a batch, or for each merged record |
 
-A record that is sealed again keeps its ID key, which the node finds by trying its secrets. An attacker with the author's retired key file
-and any key that opens a later pack to the same recipients can still confirm guesses for those recipients.
+The outbox stores the key until the record is saved, so a record that is sealed again keeps its ID. An unsaved record that is repeated in
+another batch after a lost disk gets another ID.
 
 ## Proofs of authorship
 

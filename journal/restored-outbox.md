@@ -26,6 +26,8 @@ For a cancellation in a pause there were three options:
 | Refuse until the barrier | The record is delivered against the clerk's will |
 | **Prove it where possible; otherwise stop all attempts and answer 503** | Never wrong, and the node never sends it |
 
+A caught-up node now answers 409 in place of that 503, since the API promises 200 or 409. It still stores the cancellation.
+
 The proof is one stored number. A process whose attempt window closes, or that stops cleanly, records the tip's height. While
 the ledger stays at that height, no process can have made a further attempt. The unconfirmed case needs no new state: the queued tombstone is the stored intent. In return, a
 tombstone no longer proves that its record is unsaved, so the archive is read first, and a record that may be in pruned blocks becomes `unverifiable`.
