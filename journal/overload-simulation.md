@@ -65,6 +65,7 @@ Rejected: keeping a member with its new worker during an overload. The members w
 | No entries under a stride | A member whose early part had left told its writer round 0 | A test of the forced stride found it |
 | A silent cut cost up to three rounds | Silence counted as a stall; an unacknowledged early part did not count as silence; the standby closed after 70 ms | One round near and two far, in 90 runs |
 | Resumption after 5.02 s (seed 2801) | A member that skipped odd rounds tried its dead workers half as fast | It skips none just after a change of worker |
+| Resumption after 5.08 s (seed 10540) | A member returned to a worker that had died, and waited longer because its last answer, seconds earlier, had been slow | 3.06 s |
 | Resumption after 5.3 s (seed 2059254 at 60ad8b9) | A restored member lacked a change. Another block's announcement doubled its wait before catching up, past its next poll | Only a source that sent the missing height extends the wait |
 
 On 6,000 members, stripes at the declared rate made a capped link drop server messages. Under a stride they now take 1.9 rounds, and every tenth

@@ -73,7 +73,8 @@ func (c *connection) getAnswerTimeout(parameters ledger.Parameters, lead, now ti
 	if now < c.graceEnd {
 		return timeout + graceDelayRounds*parameters.RoundDuration
 	}
-	if c.holdDuration > lead+parameters.RoundDuration/3 {
+	wasUsed := c.links.history.isActive(c) || c.links.stripes.requested.getStripe(c).Count > 0
+	if wasUsed && c.holdDuration > lead+parameters.RoundDuration/3 {
 		timeout += parameters.RoundDuration / 2
 	}
 	return timeout
