@@ -10,44 +10,69 @@ SIMD_ENVIRONMENT := $(shell \
 TUNED_GO := $(SIMD_ENVIRONMENT) CGO_ENABLED=0 go
 TYPESCRIPT_VERSION := 5.9.3
 
-.PHONY: build test test-processes test-compute test-quick test-race test-planted test-network lint install release
+.PHONY: build test test-full test-processes test-compute test-quick test-race test-planted test-network lint install release
 
 build:
 	$(TUNED_GO) build -trimpath -o bin/meridian ./cmd/meridian
 
+# Tests also build executables, including both releases. With -trimpath those builds share their
+# compiled dependencies. Tests need no debug information, and the target lint runs go vet.
+TEST_ENVIRONMENT := CGO_ENABLED=0 GOFLAGS='$(shell go env GOFLAGS) -trimpath -vet=off -gcflags=all=-dwarf=false -ldflags=-w'
+TEST_GO := $(TEST_ENVIRONMENT) $(SIMD_ENVIRONMENT) go
+# Go's cache of test results does not notice a change in the source of those executables.
+RUN_TESTS = $(TEST_GO) test -count=1 -timeout 60m
+IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice -n 19) env GOGC=400
+join_patterns = '$(shell echo $(1) | tr ' ' '|')'
+
 # Process tests run clusters in real time, so they run one at a time. Compute tests have
 # no real-time timeout, so they can use just the processor time that those leave idle.
-PROCESS_TESTS := $(addprefix ./test/,cluster console faults member operations wire)
-COMPUTE_TESTS := ./ledger $(addprefix ./test/,adversary collusion countleak) \
-	$(addprefix ./internal/,sim storage/... crypto/... member/private/... protocol/...)
-OTHER_TESTS = $(filter-out $(shell go list $(PROCESS_TESTS) $(COMPUTE_TESTS)),$(shell go list ./...))
-IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice -n 19)
+PROCESS_PACKAGES := $(addprefix ./test/,cluster console faults member wire)
+COMPUTE_PACKAGES := ./ledger $(addprefix ./test/,adversary collusion countleak faults/history) \
+	$(addprefix ./internal/,sim sequence storage/... crypto/... member/private/... protocol/...)
+OTHER_PACKAGES = $(filter-out $(shell go list ./test/operations $(PROCESS_PACKAGES) $(COMPUTE_PACKAGES)),$(shell go list ./...))
+
+# To take about ten minutes on two cores, the target test leaves the longest runs to test-full.
+# It runs QUICK_CASES of them, and three of the operator procedures (journal/test-duration.md).
+LONG_TESTS := TestDefaultRange/properties_hold TestDefaultRange/recovery_is_bounded TestMutationIsDetected \
+	TestResumptionWithoutIntactDisksForks TestDishonestServersCannotExcludeMemberUndetected \
+	TestOnlyBacklogsOfOutagesAreHeld TestWire/planted_delay TestLongGapDoesNotShowADiskStall \
+	TestNoKindOfClientStarvesAnother TestReleasedClientsStillWork
+QUICK_OPERATIONS := TestDiskLoss TestRolledBackReplicasLoseNothing TestRosterMoreThanDoublesInTwoChanges
+QUICK_CASES := TestMutationIsDetected/replica_skips_fsync TestDishonestServersCannotExcludeMemberUndetected/false_tag
+SKIP_FLAG = -skip $(call join_patterns,$(SKIPPED_TESTS))
 
 test:
-	GOGC=400 $(TUNED_GO) build ./...
+	@$(MAKE) --no-print-directory test-packages SKIPPED_TESTS='$(LONG_TESTS)' OPERATIONS_TESTS='$(QUICK_OPERATIONS)'
+	@GOGC=400 $(RUN_TESTS) -run $(call join_patterns,$(QUICK_CASES)) ./internal/sim ./test/adversary
+
+# Every test, and those of the kernels again in a build without the simd experiment.
+test-full: test-packages
+	GOGC=400 $(TEST_ENVIRONMENT) go test -timeout 60m $(addprefix ./internal/crypto/,dpf/... curve count)
+
+test-packages:
+	GOGC=400 $(TEST_GO) build ./...
 	@$(MAKE) --no-print-directory --jobs=2 test-processes test-compute
-	@GOGC=400 $(TUNED_GO) test -timeout 30m $(OTHER_TESTS)
+	@GOGC=400 $(RUN_TESTS) $(OTHER_PACKAGES)
 
 test-processes:
-	$(TUNED_GO) test -p 1 -timeout 30m $(PROCESS_TESTS)
+	@$(RUN_TESTS) -p 1 $(SKIP_FLAG) $(PROCESS_PACKAGES)
+	@$(RUN_TESTS) -run $(call join_patterns,$(OPERATIONS_TESTS)) ./test/operations
 
 test-compute:
-	GOGC=400 $(IDLE_PRIORITY) env $(TUNED_GO) test -timeout 60m $(COMPUTE_TESTS)
-	GOGC=400 $(IDLE_PRIORITY) go test -timeout 60m $(addprefix ./internal/crypto/,dpf/... curve count)
+	@$(IDLE_PRIORITY) $(RUN_TESTS) $(SKIP_FLAG) $(COMPUTE_PACKAGES)
 
 # The packages that start no cluster and no simulation.
 test-quick:
-	GOGC=400 $(TUNED_GO) test ./client ./disclosure ./ledger \
-		$(addprefix ./internal/,crypto/... server/... protocol protocol/admission protocol/delivery member/mailbox)
+	GOGC=400 $(TEST_GO) test ./client ./disclosure ./ledger \
+		$(addprefix ./internal/,crypto/... server/... protocol protocol/admission protocol/capacity protocol/delivery member/mailbox sequence)
 
 # The race detector needs cgo, which the product does not use.
 test-race:
-	$(SIMD_ENVIRONMENT) go test -race -timeout 30m ./client $(addprefix ./internal/,daemon gate httpserver parallel transport \
-		member member/api member/mailbox member/public member/private/archive member/private/inbox member/private/outbox \
-		member/private/writer protocol/catchup protocol/submission protocol/witness server/... storage/store storage/hashindex)
+	$(SIMD_ENVIRONMENT) go test -race -timeout 30m ./client ./ledger $(addprefix ./internal/,cli/... crypto/count daemon gate \
+		httpserver member/... meter parallel protocol/... server/... storage/... transport)
 
 test-planted:
-	GOGC=400 $(TUNED_GO) test -timeout 60m ./internal/sim -sim.mutations
+	GOGC=400 $(RUN_TESTS) -run TestMutationIsDetected ./internal/sim -sim.mutations
 
 # Real processes behind emulated links. SCENARIOS selects some (docs/benchmarking.md).
 test-network: build
