@@ -90,6 +90,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Checking each promise against a recorded run](promise-check.md)
 - [The fault harness and its checker](fault-harness.md)
 - [Deterministic simulation](simulation.md)
+- [Reproducing overload on one machine](overload-simulation.md)
 - [The Spin model: fitting an exhaustive search into five minutes](model.md)
 - [What a member's packets show](wire-leak.md)
 - [Curious servers](curious-servers.md)
@@ -101,6 +102,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 
 - [Review of the padded round](padded-round-review.md)
 - [Review of the cryptographic code](cryptographic-review.md)
+- [Review of the overload design](overload-review.md)
 - [Review of sealed records](seal-review.md)
 - [Assumptions about TCP and files, read against Linux](kernel-assumptions.md)
 - [Structure review](structure-review.md)
