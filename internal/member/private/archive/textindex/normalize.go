@@ -24,6 +24,8 @@ const (
 	variantUnescaped variant = 1 << iota
 	// variantDigraphs applies digraphs.
 	variantDigraphs
+	// variantBytes ignores a byte order mark, with which binary data can start by chance.
+	variantBytes
 )
 
 // digraphs are the spellings of messages that are limited to ASCII, such as MUELLER in EDIFACT.
@@ -77,11 +79,19 @@ func (n *normalizer) normalizeText(text []byte, selected variant) (applicable va
 	}
 	n.output, n.sources = n.output[:0], n.sources[:0]
 	input := newDecoder(text)
+	if selected&variantBytes != 0 {
+		input = decoder{text: text}
+	} else if input.order != nil {
+		applicable |= variantBytes
+	}
 	for previous := rune(0); input.offset < len(text); {
 		start := input.offset
 		character := input.readRune()
 		if selected&variantUnescaped != 0 && (character == '\\' || character == '&') {
 			character = input.readEscape(character)
+		}
+		if selected&variantBytes != 0 && character == 0 {
+			character = utf8.RuneError // As a separator, the zero byte of UTF-16 would end every number.
 		}
 		character = foldCase(character)
 		if character < utf8.RuneSelf {
