@@ -120,6 +120,7 @@ func (b *tab) runScript(script string) {
 
 func (b *tab) setValue(selector, value string) {
 	b.Helper()
+	b.waitForCondition(fmt.Sprintf(`!!document.querySelector(%q)`, selector))
 	b.runScript(fmt.Sprintf(`document.querySelector(%q).value = %q`, selector, value))
 }
 
