@@ -10,7 +10,7 @@ SIMD_ENVIRONMENT := $(shell \
 TUNED_GO := $(SIMD_ENVIRONMENT) CGO_ENABLED=0 go
 TYPESCRIPT_VERSION := 5.9.3
 
-.PHONY: build test test-full test-processes test-compute test-quick test-race test-planted test-network lint install release
+.PHONY: build test test-full test-packages test-processes test-compute test-quick test-race test-planted test-network lint install release
 
 build:
 	$(TUNED_GO) build -trimpath -o bin/meridian ./cmd/meridian
@@ -52,11 +52,11 @@ test-full: test-packages
 test-packages:
 	GOGC=400 $(TEST_GO) build ./...
 	@$(MAKE) --no-print-directory --jobs=2 test-processes test-compute
-	@GOGC=400 $(RUN_TESTS) $(OTHER_PACKAGES)
 
 test-processes:
 	@$(RUN_TESTS) -p 1 $(SKIP_FLAG) $(PROCESS_PACKAGES)
 	@$(RUN_TESTS) -run $(call join_patterns,$(OPERATIONS_TESTS)) ./test/operations
+	@GOGC=400 $(RUN_TESTS) $(OTHER_PACKAGES)
 
 test-compute:
 	@$(IDLE_PRIORITY) $(RUN_TESTS) $(SKIP_FLAG) $(COMPUTE_PACKAGES)

@@ -69,6 +69,9 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 
 ## Speed
 
+- [Constant work: a failure must not add load](constant-work.md)
+- [Datagrams or TCP for distant members](datagrams.md)
+- [A member's wake-ups](member-wakeups.md)
 - [Servers on 1 Gbit/s links, and overload](server-links.md)
 - [Members on long lossy links and on slow links](lossy-links.md)
 - [Processor time outside the DPF](processor-time.md)
