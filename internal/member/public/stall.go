@@ -62,9 +62,6 @@ func (c *connection) recordUnreadParts(report protocol.Report) {
 		isJustRead := sent.Round == report.SubmissionRound && time.Duration(report.SendTime-report.ArrivalTime) < roundDuration/4
 		return sent.workers[c.group] == c.worker && sent.Round <= overdueRound && (sent.Round > report.SubmissionRound || isJustRead)
 	})
-	if c.countOverdueAnswers(l.host.Now()) > 0 && (l.stall.submissionCount > minStallCount || l.chain.getState().strideShift > 0) {
-		c.graceEnd = l.host.Now() + graceRounds*roundDuration
-	}
 	c.backlogDeadline = 0
 	if hasBacklog {
 		c.backlogDeadline = min(l.host.Now()+roundDuration*3/2, c.waitTime+protocol.MaxBacklogRounds*roundDuration)
