@@ -25,6 +25,9 @@ The two changes were measured only together.
 The scheduler's share fell to 13%. We had expected twice the gain, but the monitor thread kept 10%. After an ordinary system call or a stop of the
 world it wakes up to 60 times while a processor is held, which happens in both flushes and in the trial decryption.
 
+**The target is still missed with AVX2.** On a quiet EPYC machine of family 25, three alternating runs of 12 s gave means of 2.12, 2.16 and 2.26% at 3dc877f,
+against 1.98, 2.02 and 2.66% at 1436264. That shows no gain over the release. We did not trace which of the changes between them take it back.
+
 ## Not built
 
 | Option | Why not |

@@ -81,7 +81,7 @@ Both follow from opening the keys at all. We found two ways to keep them shared,
 
 A member process takes 2.2% of a core, before and after: the medians of three runs of `meridian dev` with 704 members on the quiet machine. **The target of 2% is missed.**
 On a busy machine, the Go scheduler and its monitor thread took 43% of that time, at 460 context switches a second. Trial decryption took 24%, and building the submission 4%.
-Only fewer wake-ups can close the gap.
+[member-wakeups.md](member-wakeups.md) continues from here.
 
 ## Patches
 
