@@ -11,9 +11,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// duplicateRounds is how long a process counts as running after its latest share.
-const duplicateRounds = 4
-
 // GetFrameLimit returns the largest valid size of an early or late frame.
 func (s *Session) GetFrameLimit() int {
 	s.worker.mutex.Lock()
@@ -92,21 +89,6 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	}
 	limits, _ := w.schedule.GetLimits(header.Round)
 	return r.collection, int(limits.GetAdmission().Allowance), nil
-}
-
-// claimMember reports whether a frame with header speaks for the session's member. Of two
-// processes with one key, the one that submitted here first keeps that right while it runs.
-func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) bool {
-	w := s.worker
-	holder, now := w.submitters[s.member], w.options.Host.Now()
-	s.isDuplicate = holder != nil && holder.incarnation != header.Incarnation && holder.shareTime > s.openTime &&
-		now-holder.shareTime <= duplicateRounds*w.identity.Configuration.Parameters.RoundDuration
-	// Any other part may have been delayed since before a restart.
-	isCurrent := kind == protocol.KindLatePart && header.Round > w.closedRound && header.Round >= w.identity.Configuration.RoundAt(w.options.Clock.Now())
-	if !s.isDuplicate && isCurrent && header.ConfigurationSequence != protocol.ProbeSequence {
-		w.submitters[s.member], s.shareTime, s.incarnation = s, now, header.Incarnation
-	}
-	return !s.isDuplicate
 }
 
 // admitPart reports whether member may add a part of kind to r. It may add each once.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -41,4 +42,48 @@ func TestPartThatWaitedForAPausedWorkerShowsNoRunningProcess(t *testing.T) {
 	older.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round - 1, Incarnation: 1})
 	isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: 2})
 	testutil.RequireEqual(t, "the newer process speaks for the member", isClaimed, true)
+}
+
+// manualClock is a clock whose monotonic time the test sets.
+type manualClock struct {
+	node.Clock
+	now time.Duration
+}
+
+func (c *manualClock) Now() time.Duration { return c.now }
+
+func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
+	const first, second = 0, 1
+	// share is a late part for round that arrives in arrivalRound. The second process connects in round 0.
+	type share struct {
+		process, round, arrivalRound uint64
+		isDuplicate                  bool
+	}
+	for name, shares := range map[string][]share{
+		"one overdue round":       {{second, 2, 2, false}, {first, 1, 2, false}, {first, 2, 2, false}, {second, 3, 3, true}, {first, 3, 3, false}},
+		"only overdue rounds":     {{first, 2, 3, false}, {second, 3, 3, true}, {first, 6, 7, false}, {second, 7, 7, true}},
+		"overdue after takeover":  {{second, 2, 2, false}, {first, 2, 3, false}, {second, 3, 3, true}},
+		"part of a dead process":  {{second, 2, 2, false}, {first, 1, 2, false}, {second, 3, 3, false}},
+		"return after a long gap": {{second, 2, 2, false}, {second, 6, 6, false}, {first, 6, 6, true}, {second, 7, 7, false}},
+	} {
+		f := newFanoutFixture()
+		host := &manualClock{Clock: f.options.Host}
+		f.options.Host = host
+		advanceTo := func(now time.Duration) {
+			f.options.Clock.Adjust(now - host.now)
+			host.now = now
+		}
+		const startTime = 10 * time.Second
+		advanceTo(startTime)
+		startRound := f.identity.Configuration.RoundAt(f.options.Clock.Now())
+		var sessions [2]*Session
+		sessions[first], _ = f.openSession(0)
+		sessions[first].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound, Incarnation: first})
+		sessions[second], _ = f.openSession(0)
+		for index, s := range shares {
+			advanceTo(startTime + time.Duration(s.arrivalRound)*time.Second)
+			isClaimed := sessions[s.process].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound + s.round, Incarnation: s.process})
+			testutil.RequireEqual(t, fmt.Sprintf("%s: share %d is a duplicate", name, index), !isClaimed, s.isDuplicate)
+		}
+	}
 }

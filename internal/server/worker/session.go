@@ -17,10 +17,11 @@ type Session struct {
 	key        ledger.PublicKey
 	// index is the session's position in worker.sessions.
 	index int
-	// openTime and shareTime, the arrival of the latest share, are monotonic.
-	openTime, shareTime time.Duration
-	// incarnation is that of the latest share.
-	incarnation uint64
+	// openTime is monotonic.
+	openTime time.Duration
+	// process sent the latest share. predecessor is the process that it replaced, or nil.
+	process     memberProcess
+	predecessor *memberProcess
 	// queuedStripes are the latest stripes for this session.
 	queuedStripes []queuedStripe
 	// delayCount is the length of the current run of delays, the latest at delayHeight.
