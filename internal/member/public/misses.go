@@ -61,13 +61,14 @@ func (l *links) findMissCause(round uint64, headers *headerHistory) missCause {
 	return causeNoWorker
 }
 
-// recordBlame notes that a report blames w for a miss in round. The second recent miss raises an
-// alarm, whatever becomes of the rounds.
+// recordBlame notes that a report blames w for a miss in round. Whatever becomes of the rounds, it
+// raises an alarm if the history has another miss, or if w has not made up for its earlier ones.
 func (l *links) recordBlame(w *workerRecord, round uint64) {
 	w.blamedRounds = append(slices.Delete(w.blamedRounds, 0, max(0, len(w.blamedRounds)+1-admission.HistoryLength)), round)
-	if slices.ContainsFunc(l.history.listLatest(levelDecayRounds), func(s submittedRound) bool { return s.Round != round && s.outcome&protocol.OutcomeMismatch != 0 }) || w.missLevel > 0 {
+	if slices.ContainsFunc(l.history.submissions, func(s submittedRound) bool { return s.Round != round && s.outcome&protocol.OutcomeMismatch != 0 }) || w.blameLevel > 0 {
 		l.monitor.recordEvent(AlarmExcluded, "submissions were repeatedly not accepted, last in round %d through %s", round, w.server.Name)
 	}
+	w.blameLevel, w.acceptedCount = min(w.blameLevel+1, maxMissLevel), 0
 }
 
 // countSharedMiss reports whether it is the member's turn to leave w.

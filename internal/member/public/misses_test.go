@@ -69,3 +69,37 @@ func TestExclusionAmongManyAbsentMembersRaisesAnAlarmAndEnds(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprintf("isActive after %d misses", missCount), s.links.history.isActive(excluding.connection), missCount < maxSharedMissCount)
 	}
 }
+
+func TestRareExclusionsRaiseAnAlarm(t *testing.T) {
+	for interval, expected := range map[int]bool{30: true, 31: true, historyRounds - 1: true, 2 * historyRounds: false} {
+		s := newFixture(t)
+		s.runRounds(10)
+		firstRound := s.Ledger.Tip.Round + 2
+		for missCount := range 2 {
+			s.requireNoAlarm()
+			missedRound := firstRound + uint64(missCount*interval)
+			for group := range s.Groups {
+				s.Groups[group].EditReport = func(report *protocol.Report) {
+					if report.Round == missedRound {
+						report.Outcome = protocol.BlameGroup(uint8(missCount))
+					}
+				}
+			}
+			for s.Ledger.Tip.Round <= missedRound {
+				s.runRounds(1)
+			}
+		}
+		testutil.RequireEqual(t, fmt.Sprintf("alarm after two misses %d rounds apart", interval), s.hasAlarm(AlarmExcluded), expected)
+	}
+}
+
+func TestUnusedWorkerDoesNotMakeUpForAMiss(t *testing.T) {
+	s := newFixture(t)
+	var w workerRecord
+	for missCount := range 2 {
+		s.runRounds(historyRounds)
+		s.links.recordBlame(&w, s.Ledger.Tip.Round)
+		s.runRounds(1)
+		testutil.RequireEqual(t, "alarm", s.hasAlarm(AlarmExcluded), missCount > 0)
+	}
+}

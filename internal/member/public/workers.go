@@ -49,10 +49,11 @@ type workerRecord struct {
 	// latest change of missLevel. isOverloaded is true if those have caused the latest avoidance.
 	sharedMissCount int
 	isOverloaded    bool
-	// missLevel rises with each round for which the worker is blamed.
-	missLevel     int
-	avoidUntil    time.Duration
-	acceptedCount int
+	// blameLevel rises with each round for which the worker is blamed, and missLevel with each for
+	// which the member leaves it.
+	blameLevel, missLevel int
+	avoidUntil            time.Duration
+	acceptedCount         int
 }
 
 func (w *workerRecord) isReady() bool { return w.connection != nil && w.connection.isWelcomed }
@@ -75,6 +76,7 @@ func (w *workerRecord) recordAcceptance(round uint64) {
 	w.acceptedCount++
 	if w.acceptedCount >= levelDecayRounds {
 		w.missLevel, w.acceptedCount, w.sharedMissCount = max(w.missLevel-1, 0), 0, 0
+		w.blameLevel = max(w.blameLevel-1, 0)
 	}
 }
 
