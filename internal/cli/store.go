@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +19,6 @@ func newStoreCommand() *cobra.Command {
 	check := func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
 		return layout.Check(ctx, paths[0])
 	}
-	restore := func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
-		return layout.Restore(ctx, paths[0], paths[1])
-	}
 	importBlocks := func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
 		return layout.Import(ctx, paths[0], paths[1])
 	}
@@ -32,11 +30,7 @@ func newStoreCommand() *cobra.Command {
 			Args:  cobra.ExactArgs(1),
 		}),
 		newStoreBackupCommand(),
-		configureStoreCommand(restore, &cobra.Command{
-			Use:   "restore --genesis FILE BACKUP_DIR DATA_DIR",
-			Short: "Copy a backup to the empty data directory of a stopped node and verify the copy",
-			Args:  cobra.ExactArgs(2),
-		}),
+		newStoreRestoreCommand(),
 		configureStoreCommand(importBlocks, &cobra.Command{
 			Use:   "import --genesis FILE SOURCE_DIR DATA_DIR",
 			Short: "Verify the later blocks of any node's data directory or backup, and append them to a stopped node's ledger",
@@ -54,6 +48,26 @@ func newStoreBackupCommand() *cobra.Command {
 	basePath := command.Flags().String("base", "", "earlier backup `DIR` on the same file system; what it holds is hard-linked instead of copied")
 	return configureStoreCommand(func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
 		return layout.Create(ctx, paths[0], *basePath, paths[1])
+	}, command)
+}
+
+func newStoreRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --genesis FILE [--allow-damage] BACKUP_DIR DATA_DIR",
+		Short: "Copy a backup to the empty data directory of a stopped node and verify the copy",
+		Args:  cobra.ExactArgs(2),
+	}
+	isDamageAllowed := command.Flags().Bool("allow-damage", false, "keep the copy of a damaged backup; use it only if no intact backup exists")
+	return configureStoreCommand(func(ctx context.Context, paths []string, layout backup.Layout) (*backup.Report, error) {
+		if *isDamageAllowed {
+			return layout.RestoreDamaged(ctx, paths[0], paths[1])
+		}
+		report, err := layout.Restore(ctx, paths[0], paths[1])
+		if err == nil && len(report.Problems) > 0 {
+			err = &exitError{exitCodeDamagedStore, fmt.Errorf("nothing was restored, because %s is damaged (%s): use an intact backup, or --allow-damage if none exists",
+				paths[0], strings.Join(report.Problems, "; "))}
+		}
+		return report, err
 	}, command)
 }
 

@@ -165,7 +165,13 @@ func TestIncompleteBackupIsDamaged(t *testing.T) {
 		for _, name := range removedNames {
 			must.Succeed(os.RemoveAll(filepath.Join(copyPath, name)))
 		}
-		for _, report := range []*Report{must.Get(layout.Check(t.Context(), copyPath)), must.Get(layout.Restore(t.Context(), copyPath, t.TempDir()))} {
+		// RestoreDamaged fails unless Restore has left the directory empty.
+		ctx, restoredPath := t.Context(), t.TempDir()
+		reports := []*Report{must.Get(layout.Check(ctx, copyPath)), must.Get(layout.Restore(ctx, copyPath, restoredPath)), must.Get(layout.RestoreDamaged(ctx, copyPath, restoredPath))}
+		if report := must.Get(layout.Check(ctx, restoredPath)); report.Ledger.BlockCount != 5 {
+			t.Errorf("without %q, the damaged copy has the report %+v, expected 5 blocks", removedNames, report)
+		}
+		for _, report := range reports {
 			if len(report.Problems) != 1 {
 				t.Errorf("without %q, the problems are %q, expected one", removedNames, report.Problems)
 			}

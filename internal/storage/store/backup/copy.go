@@ -22,6 +22,8 @@ type copier struct {
 	layout                                Layout
 	sourcePath, basePath, destinationPath string
 	partSize                              int64
+	// isDamageRefused discards a copy that has a problem.
+	isDamageRefused bool
 }
 
 // Create copies the data directory at sourcePath, whose node may run, to the empty or absent
@@ -31,12 +33,18 @@ type copier struct {
 // It omits the consensus state. Old votes would make a restored replica claim
 // knowledge that it has lost; without them it recovers like one with a new disk.
 func (l Layout) Create(ctx context.Context, sourcePath, basePath, destinationPath string) (*Report, error) {
-	return copier{l, sourcePath, basePath, destinationPath, defaultPartSize}.copyAndCheck(ctx)
+	return copier{l, sourcePath, basePath, destinationPath, defaultPartSize, false}.copyAndCheck(ctx)
 }
 
 // Restore copies the backup at sourcePath to the empty or absent data directory
-// destinationPath, and returns the result of checking that.
+// destinationPath, and returns the result of checking that. If the report has a problem, the
+// directory stays empty.
 func (l Layout) Restore(ctx context.Context, sourcePath, destinationPath string) (*Report, error) {
+	return copier{layout: l, sourcePath: sourcePath, destinationPath: destinationPath, isDamageRefused: true}.copyAndCheck(ctx)
+}
+
+// RestoreDamaged is like Restore, but keeps a copy with problems. It is for a node's only backup.
+func (l Layout) RestoreDamaged(ctx context.Context, sourcePath, destinationPath string) (*Report, error) {
 	return copier{layout: l, sourcePath: sourcePath, destinationPath: destinationPath}.copyAndCheck(ctx)
 }
 
@@ -71,6 +79,9 @@ func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
 		return nil, errors.Join(err, os.RemoveAll(c.getStagingPath()))
 	}
 	report.Problems, report.BaseProblem = append(report.Problems, sourceProblems...), baseProblem
+	if c.isDamageRefused && len(report.Problems) > 0 {
+		return report, errors.Join(os.RemoveAll(c.getStagingPath()), destination.Sync())
+	}
 	if err = c.publishCopy(); err == nil && c.partSize > 0 && len(report.Problems) == 0 {
 		err = errors.Join(c.layout.writeManifest(ctx, destination, c.destinationPath), vfs.WriteFile(destination, verifiedName, nil))
 	}

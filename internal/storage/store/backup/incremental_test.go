@@ -47,7 +47,7 @@ func TestIncrementalBackup(t *testing.T) {
 			log += chain.Tip.Hash.String()
 			testutil.RequireSuccess(t, errors.Join(blocks.Append(block, chain.Tip), vfs.WriteFile(sent, "log", []byte(log))))
 		}
-		return must.Get(copier{layout, path, basePath, destinationPath, 500}.copyAndCheck(ctx))
+		return must.Get(copier{layout, path, basePath, destinationPath, 500, false}.copyAndCheck(ctx))
 	}
 	testutil.RequireSuccess(t, vfs.WriteFile(root, "fork-1.json", []byte("evidence")))
 	createBackup(30, "", firstPath)
