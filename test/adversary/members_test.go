@@ -8,7 +8,6 @@ import (
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -67,11 +66,12 @@ func startJammedCluster(t *testing.T, cellCount int) (*lockstep.Cluster, []*dish
 	return startDishonestMembers(t, lockstep.Options{MemberCount: jammedHonestCount + jammerCount, Parameters: parameters}, jammerCount, dishonest.SendGarbage)
 }
 
-// The jammers destroy admission.Lag tables before the allowance falls. The hold rule releases those
-// rounds' entries five times slower if the later tables are damaged, as most with jammedCellCount are.
+// The jammers destroy the tables before the allowance falls, so the first round's entries owe two
+// rounds. Most tables with jammedCellCount are damaged and repay a fifth of a round, so the hold rule
+// alone can take the whole limit. Those entries get the time for one of the two rounds in addition.
 func TestJammersOnlyDelayHonestEntries(t *testing.T) {
 	t.Parallel()
-	for cellCount, heldRoundCount := range map[int]int{jammedCellCount: admission.Lag, 51: 0} {
+	for cellCount, heldRoundCount := range map[int]int{jammedCellCount: 5, 51: 0} {
 		t.Run(fmt.Sprint(cellCount, " cells"), func(t *testing.T) {
 			t.Parallel()
 			checkLatencyUnderJamming(t, cellCount, heldRoundCount)
@@ -98,9 +98,10 @@ func checkLatencyUnderJamming(t *testing.T, cellCount, heldRoundCount int) {
 	collisionCount := 0
 	for index, entry := range entries {
 		status, roundIndex := c.GetStatus(entry), index/jammedEntryRate
-		// The jamming began one round before the first entries.
-		debt := max(0, heldRoundCount-1-roundIndex)
-		latency := int(status.Location.Round-firstRound) - roundIndex - 5*debt
+		latency := int(status.Location.Round-firstRound) - roundIndex
+		if roundIndex == 0 {
+			latency -= heldRoundCount
+		}
 		latencies, collisionCount = append(latencies, latency), collisionCount+status.Collisions
 	}
 	slices.Sort(latencies)

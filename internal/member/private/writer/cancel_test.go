@@ -16,7 +16,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-var historyCount = flag.Uint64("history-count", 12, "number of random histories in TestRandomHistoriesDeliverEachRecordOnce")
+var historyCount = flag.Uint64("history-count", 60, "number of random histories in TestRandomHistoriesDeliverEachRecordOnce")
 
 func (h *harness) expectNotCancellable(id ledger.Hash, text string) {
 	h.t.Helper()
