@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
@@ -86,10 +87,16 @@ func startHarness(t *testing.T, executable, directory string, shape devnet.Shape
 		}
 		n := h.addNode(role, server.Process, server.DataDirectory)
 		n.server, h.groups[server.ID.Group] = server, append(h.groups[server.ID.Group], n)
-		go h.network.serveProxy(t.Context(), listeners[server.ID], n)
 	}
+	h.network.recorders = map[string]*disturbanceRecorder{}
 	for _, member := range h.cluster.Members {
-		h.addNode(&h.members, member.Process, member.DataDirectory)
+		n := h.addNode(&h.members, member.Process, member.DataDirectory)
+		h.network.recorders[n.sourceAddress] = &disturbanceRecorder{
+			history: h.history, name: n.Name, answerTimeout: protocol.GetReportDeadline(shape.Parameters), endTime: history.GetTime(),
+		}
+	}
+	for _, n := range slices.Concat(h.replicas, h.workers) {
+		go h.network.serveProxy(t.Context(), listeners[n.server.ID], n)
 	}
 	for _, swarm := range h.cluster.Swarms {
 		h.addNode(&h.swarms, swarm, filepath.Join(h.cluster.Directory, swarm.Name))

@@ -30,7 +30,7 @@ var (
 	overlapCount    = flag.Int("overlap", 4, "largest number of simultaneous faults")
 	maxDuration     = flag.Duration("max-duration", 2*time.Second, "longest duration of a fault")
 	replicaCount    = flag.Int("replicas", 3, "replicas per group")
-	tableRosterSize = flag.Int("table-roster", workload.MinTableRosterSize, "roster size whose default table is used")
+	tableRosterSize = flag.Int("table-roster", 0, "larger roster size whose default table is used")
 	outputDirectory = flag.String("output", "", "existing directory that keeps data, logs and histories")
 )
 
@@ -63,7 +63,7 @@ func createClusterDirectory(t *testing.T, name string) string {
 func runCluster(t *testing.T, executable string, seed uint64) {
 	shape := devnet.DefaultShape()
 	shape.ReplicaCount, shape.WorkerCount, shape.SwarmMemberCount = *replicaCount, 1, 4
-	shape.Parameters = shape.Parameters.WithRosterSize(*tableRosterSize)
+	shape.Parameters = shape.Parameters.WithRosterSize(max(shape.GetRosterSize(), *tableRosterSize))
 	h := startHarness(t, executable, createClusterDirectory(t, fmt.Sprint("seed-", seed)), shape, seed)
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -87,6 +87,9 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 	if report.ChangeCount != 1 || report.RecordCount == report.PackedCount || min(report.PackedCount, report.MergedCount, report.UnorderedCount, report.OrderedPairs) == 0 {
 		t.Error("the history lacks a configuration change, single, packed, merged or unordered records, or overlapping ordered requests")
 	}
+	if report.UndisturbedRoundCount == 0 {
+		t.Error("the history lacks a round in which a member had no cause for a failover")
+	}
 	for _, rule := range []history.Rule{
 		history.RuleReceipt, history.RulePadding, history.RuleTraffic, history.RulePublished, history.RuleCancelled, history.RuleListing, history.RuleOmission,
 		history.RuleDisclosure, history.RuleTime, history.RuleBehind, history.RuleRotated, history.RuleRevoked, history.RuleStale, history.RuleBatch,
@@ -100,6 +103,9 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 // checkHistory closes the history, and ends the test if it violates a rule.
 func (h *harness) checkHistory() *history.Report {
 	t := h.t
+	for _, recorder := range h.network.recorders {
+		recorder.beginDisturbance() // This declares the last interval.
+	}
 	testutil.RequireSuccess(t, h.history.Close())
 	events, err := history.ReadFiles(h.getHistoryPath())
 	testutil.RequireSuccess(t, err)

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -41,6 +42,8 @@ type network struct {
 	mutex  sync.Mutex
 	rules  []*linkRule
 	random *rand.Rand
+	// recorders has an element for the source address of each member. It does not change once a node runs.
+	recorders map[string]*disturbanceRecorder
 }
 
 func (n *network) addRules(rules ...*linkRule) (removeRules func()) {
@@ -88,24 +91,29 @@ func (n *network) serveProxy(ctx context.Context, listener net.Listener, server 
 			defer outgoing.Close()
 			ctx, cancel := context.WithCancel(ctx)
 			dialer := incoming.RemoteAddr().(*net.TCPAddr).IP.String()
-			go func() { n.forwardStream(ctx, incoming, outgoing, dialer, server.sourceAddress); cancel() }()
-			go func() { n.forwardStream(ctx, outgoing, incoming, server.sourceAddress, dialer); cancel() }()
-			<-ctx.Done()
+			deliveries := make(chan bool)
+			go func() { n.forwardStream(ctx, incoming, outgoing, dialer, server.sourceAddress, deliveries); cancel() }()
+			go func() { n.forwardStream(ctx, outgoing, incoming, server.sourceAddress, dialer, deliveries); cancel() }()
+			n.recorders[dialer].watchAnswers(deliveries, ctx.Done())
 		}()
 	}
 }
 
-func (n *network) forwardStream(ctx context.Context, input, output net.Conn, source, destination string) {
+func (n *network) forwardStream(ctx context.Context, input, output net.Conn, source, destination string, deliveries chan<- bool) {
 	type chunk struct {
 		data         []byte // empty at the end of the stream
 		deliveryTime time.Time
 	}
+	recorder, isUpload := cmp.Or(n.recorders[source], n.recorders[destination]), n.recorders[source] != nil
 	chunks := make(chan chunk, queuedChunkCount)
 	_ = input.(*net.TCPConn).SetReadBuffer(2 * chunkSize) // A failure surfaces in Read.
 	go func() {
 		for buffer := make([]byte, chunkSize); ; {
 			count, _ := input.Read(buffer)
 			delay, _, isReset := n.sampleLink(source, destination)
+			if delay > 0 {
+				recorder.recordDisturbance()
+			}
 			if isReset {
 				count = 0
 			}
@@ -129,9 +137,16 @@ func (n *network) forwardStream(ctx context.Context, input, output net.Conn, sou
 				return
 			}
 			_, isBlocked, _ = n.sampleLink(source, destination)
+			if isBlocked {
+				recorder.recordDisturbance()
+			}
 		}
 		if count, err := output.Write(next.data); count == 0 || err != nil {
 			return
+		}
+		select {
+		case deliveries <- isUpload:
+		case <-ctx.Done():
 		}
 	}
 }

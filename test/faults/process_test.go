@@ -82,6 +82,7 @@ func (f *fault) terminateTargets() {
 func (f *fault) pauseTargets() {
 	defer f.lockTargets()()
 	for _, n := range f.targets {
+		defer f.network.recorders[n.sourceAddress].beginDisturbance()()
 		// A node that an earlier fault made exit needs no pause.
 		if n.Pause() == nil {
 			defer func() { _ = n.Resume() }()

@@ -86,6 +86,8 @@ type Report struct {
 	IdleRoundCount    int `json:"idle_round_count"`
 	// FailoverRoundCount counts those among them in which an early part was sent twice.
 	FailoverRoundCount int `json:"failover_round_count"`
+	// UndisturbedRoundCount counts those in which that would have been a violation.
+	UndisturbedRoundCount int `json:"undisturbed_round_count"`
 	// HeldRestartCount counts the cases of RuleUnheld in which a restart or another
 	// short outage interrupted the release.
 	HeldRestartCount int `json:"held_restart_count"`

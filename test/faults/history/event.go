@@ -53,7 +53,7 @@ const (
 	// after. It needs the same clocks as KindQuorumLoss.
 	KindUpgrade Kind = "upgrade"
 	// KindNoFault declares that no fault was active from StartTime to EndTime. It
-	// needs the same clocks as KindQuorumLoss.
+	// needs the same clocks as KindQuorumLoss. With a Node, it covers only that member and its connections.
 	KindNoFault Kind = "no_fault"
 	// KindQuorumLoss declares that no quorum could communicate from StartTime to
 	// EndTime. It needs all clocks to be within one round of ledger time.

@@ -78,7 +78,7 @@ func (c *checker) checkChanges() {
 			continue
 		}
 		dueRound := block.Round + 1 + maxVoidRoundCount
-		if c.hasNoFault(tip.Configuration, block.Round+1, dueRound) {
+		if c.hasNoFault("", tip.Configuration, block.Round+1, dueRound) {
 			if c.countCase(RuleChange); next.Round > dueRound {
 				c.reportViolation(RuleChange, "%d void rounds follow the change at height %d, expected at most %d", next.Round-block.Round-1, tip.Height, maxVoidRoundCount)
 			}
@@ -86,9 +86,11 @@ func (c *checker) checkChanges() {
 	}
 }
 
-// hasNoFault reports whether the history declares that no fault was active from firstRound to lastRound.
-func (c *checker) hasNoFault(configuration *ledger.Configuration, firstRound, lastRound uint64) bool {
+// hasNoFault reports whether the history declares that no fault was active from firstRound to
+// lastRound, in the whole cluster or for the member name.
+func (c *checker) hasNoFault(name string, configuration *ledger.Configuration, firstRound, lastRound uint64) bool {
 	return slices.ContainsFunc(c.events[KindNoFault], func(event *Event) bool {
-		return event.StartTime <= configuration.RoundStart(firstRound).UnixNano() && configuration.RoundStart(lastRound+1).UnixNano() <= event.EndTime
+		return (event.Node == "" || event.Node == name) &&
+			event.StartTime <= configuration.RoundStart(firstRound).UnixNano() && configuration.RoundStart(lastRound+1).UnixNano() <= event.EndTime
 	})
 }

@@ -63,6 +63,32 @@ func TestFailoversMustNotFollowWrites(t *testing.T) {
 	}
 }
 
+func TestFailoverNeedsAnObservedCause(t *testing.T) {
+	const round = 9
+	for name, test := range map[string]struct {
+		undisturbedMember       string
+		firstRound, missedRound uint64
+		expected                bool
+	}{
+		"no disturbance":       {author, round - 1, 0, false},
+		"recent disturbance":   {author, round, 0, true},
+		"another member's log": {"other", 1, 0, true},
+		"recent miss":          {author, 1, round - 2, true},
+		"old miss":             {author, 1, round - 3, false},
+		"miss without a fault": {"", 1, round - 1, false},
+	} {
+		c := newChecker(fixture.Genesis, []Event{{Kind: KindNoFault, Node: test.undisturbedMember, StartTime: getRoundStart(test.firstRound).UnixNano(), EndTime: math.MaxInt64}})
+		accepted := map[memberRound]bool{}
+		for number := range uint64(round) {
+			accepted[memberRound{author, number}] = false
+		}
+		delete(accepted, memberRound{author, test.missedRound})
+		if hasCause := c.hasFailoverCause(memberRound{author, round}, fixture.Genesis.Configuration, accepted); hasCause != test.expected {
+			t.Errorf("%s: hasFailoverCause is %t, expected %t", name, hasCause, test.expected)
+		}
+	}
+}
+
 func addStall(roundCount uint64, alarms ...client.Alarm) func(*scenario) {
 	return func(s *scenario) {
 		s.addHealth(client.Health{})

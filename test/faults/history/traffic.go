@@ -46,8 +46,7 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 			isValid := c.isPossibleUpload(event.Node, traffic)
 			if configuration != nil && traffic.IsAccepted {
 				hasFailover := traffic.AbandonedPartCount > 0
-				isValid = isValid && traffic.UploadBytes == c.computeUploadSize(configuration, event.Node, traffic, ledger.GroupCount) &&
-					(!hasFailover || !c.hasNoFault(configuration, traffic.Round-1, traffic.Round))
+				isValid = isValid && traffic.UploadBytes == c.computeUploadSize(configuration, event.Node, traffic, ledger.GroupCount)
 				if !hasFailovers[key] && hasFailover {
 					c.FailoverRoundCount++
 				}
@@ -59,11 +58,30 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 		}
 	}
 	c.checkFailovers(hasFailovers, entryCounts)
-	for key := range hasFailovers {
+	for key, hasFailover := range hasFailovers {
 		c.WritingRoundCount += min(1, entryCounts[key])
+		if !c.hasFailoverCause(key, configurations[key.round], hasFailovers) {
+			c.UndisturbedRoundCount++
+			if hasFailover {
+				c.reportViolation(RuleTraffic, "%s repeated an early part in round %d without a cause", key.node, key.round)
+			}
+		}
 	}
 	c.CaseCounts[RuleTraffic] = len(hasFailovers)
 	c.IdleRoundCount = len(hasFailovers) - c.WritingRoundCount
+}
+
+// hasFailoverCause reports whether a fault, or a submission that is not among the keys of accepted,
+// may have made a member leave its worker in the round of key.
+func (c *checker) hasFailoverCause(key memberRound, configuration *ledger.Configuration, accepted map[memberRound]bool) bool {
+	// A member judges a miss once it has that round's header.
+	const maxMissAge = 2
+	for round := key.round - min(key.round, maxMissAge); round < key.round; round++ {
+		if _, isAccepted := accepted[memberRound{key.node, round}]; !isAccepted {
+			return !c.hasNoFault("", configuration, key.round-1, key.round)
+		}
+	}
+	return !c.hasNoFault(key.node, configuration, key.round-1, key.round)
 }
 
 // checkFailovers requires that failovers, which members report themselves, spare neither the idle

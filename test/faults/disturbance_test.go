@@ -1,0 +1,69 @@
+//go:build linux
+
+package faults
+
+import (
+	"sync"
+	"time"
+
+	"meridian.example/meridian/test/faults/history"
+)
+
+// disturbanceRecorder declares the intervals in which a member had no cause for a failover: it ran,
+// and none of its connections closed, was impaired or lacked an answer. The proxies observe that,
+// so it does not depend on the member's reports. A nil recorder, that of a server, does nothing.
+type disturbanceRecorder struct {
+	history *history.Writer
+	name    string
+	// answerTimeout is the time after which an unanswered upload is a disturbance.
+	answerTimeout time.Duration
+
+	mutex       sync.Mutex
+	activeCount int
+	// endTime is that of the latest disturbance.
+	endTime int64
+}
+
+func (r *disturbanceRecorder) beginDisturbance() (endDisturbance func()) {
+	if r == nil {
+		return func() {}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.activeCount == 0 && time.Duration(history.GetTime()-r.endTime) > r.answerTimeout {
+		r.history.Append(history.Event{Kind: history.KindNoFault, Node: r.name, StartTime: r.endTime})
+	}
+	r.activeCount++
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.activeCount--
+		r.endTime = history.GetTime()
+	}
+}
+
+func (r *disturbanceRecorder) recordDisturbance() { r.beginDisturbance()() }
+
+// watchAnswers records the unanswered uploads of one connection, and its end when done closes.
+// deliveries has one value for each forwarded chunk, which is true for an upload.
+func (r *disturbanceRecorder) watchAnswers(deliveries <-chan bool, done <-chan struct{}) {
+	var timeout <-chan time.Time
+	endDisturbance := func() {}
+	for {
+		select {
+		case isUpload := <-deliveries:
+			if !isUpload {
+				endDisturbance()
+				timeout, endDisturbance = nil, func() {}
+			} else if timeout == nil && r != nil {
+				timeout = time.After(r.answerTimeout)
+			}
+		case <-timeout:
+			endDisturbance = r.beginDisturbance()
+		case <-done:
+			r.recordDisturbance()
+			endDisturbance()
+			return
+		}
+	}
+}
