@@ -52,3 +52,6 @@ outbox now read summaries without copying payloads. Each row is then one run of 
 
 The last row was chosen, and the special setting is gone. The fetch took 55 s in each, at 56 MiB/s instead of 48. Four cores still miss the target: trial decryption takes 7 ms a block, 5 of them
 in X25519. A vector ladder might halve that, but would replace a library's primitive by our own, and was not built.
+
+The whole day was run once with that row's settings, on a machine with a load average of 50 to 165: fetched in 235 s and scanned in 479 s, with 1,008 s of processor time
+and a peak of 97 MB. It has not been run on an idle machine.
