@@ -62,6 +62,10 @@ func (c *connection) recordUnreadParts(report protocol.Report) {
 		isJustRead := sent.Round == report.SubmissionRound && time.Duration(report.SendTime-report.ArrivalTime) < roundDuration/4
 		return sent.workers[c.group] == c.worker && sent.Round <= overdueRound && (sent.Round > report.SubmissionRound || isJustRead)
 	})
+	if !hasBacklog && l.stall.submissionCount > minStallCount {
+		// The worker keeps up although no block comes, so its silence would show a failure.
+		c.graceEnd = 0
+	}
 	c.backlogDeadline = 0
 	if hasBacklog {
 		c.backlogDeadline = min(l.host.Now()+roundDuration*3/2, c.waitTime+protocol.MaxBacklogRounds*roundDuration)
