@@ -66,12 +66,32 @@ Rejected: keeping a member with its new worker during an overload. The members w
 | A silent cut cost up to three rounds | Silence counted as a stall; an unacknowledged early part did not count as silence; the standby closed after 70 ms | One round near and two far, in 90 runs |
 | Resumption after 5.02 s (seed 2801) | A member that skipped odd rounds tried its dead workers half as fast | It skips none just after a change of worker |
 | Resumption after 5.08 s (seed 10540) | A member returned to a worker that had died, and waited longer because its last answer, seconds earlier, had been slow | 3.06 s |
+| Resumption after 6.12 s (seed 20080) | To save changes of worker, we had given a worker two more rounds after one late answer | Removed: 4.12 s |
+| Resumption after 5.66 s (seed 20823) | The two more rounds after a failover still applied when the new worker died | A timely report during a stall ends them: 3.72 s |
 | Resumption after 5.3 s (seed 2059254 at 60ad8b9) | A restored member lacked a change. Another block's announcement doubled its wait before catching up, past its next poll | Only a source that sent the missing height extends the wait |
 
 On 6,000 members, stripes at the declared rate made a capped link drop server messages. Under a stride they now take 1.9 rounds, and every tenth
 round probes the declared rate. Entering a stride at the first long gap was rejected: a 5 s stall leaves the same gap of 7 rounds as a lasting overload.
 
+## Real processes
+
+One run each, on a machine that other work kept busy. Times are in seconds.
+
+| Scenario | 1436264 | Afterwards |
+| --- | --- | --- |
+| `lan-replicas-cut` | p99 3.20; 436 changes of worker | p99 1.71; 300 changes. An earlier build had 3.00 |
+| `lan-stall` | p99 43.8; recovery 23.3 | p99 16.3; recovery 0 |
+| `slow-links-12` | gap 62.3; p99 129 | gap 15.9; p99 146 |
+| `slow-processors-12` | gap 3.3; p99 96 | gap 3.4; p99 91 |
+| `aggregators-cut` | not run | p99 5.16, maximum 20.7, before the fixes of the silent cut |
+| `far-members-cut` | not run | After the return, participation varied from 161 to 296 of 300 for five minutes, with strides. Stopped; cause unknown |
+
 ## Still missed
 
 With 12 members on capped links a round's serial exchange takes about 4 s, which is also its expiry. Blocks come, but too late for the attempt window, so
 almost no entry is saved until the overload ends. With capped processors entries are saved, but the hold rule delays those of the first gaps for over a minute.
+
+With 6,000 members on capped links, the first two gaps last 8 and 12 s, and each probe voids one or two even rounds. A smaller probe after the certificate is untried.
+
+Seed 20851 resumes after 5.18 s: a member that is needed must first fetch three changes, and a further change then voids a round. In seed 21094 (5.12 s),
+one group's replicas disagreed on their aggregator for two rounds, for an unknown reason.
