@@ -27,10 +27,6 @@ func newBenchPrepareCommand() *cobra.Command {
 	addDirectoryFlag(command, &directory, "layout", "output directory")
 	command.Flags().StringArrayVar(&groups, "servers", nil, "HOST:PORT,... of one group's replicas, then its workers; give it once per group")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		shape, plan, err := flags.resolve(command)
-		if err != nil {
-			return err
-		}
 		var servers [ledger.GroupCount][]string
 		if len(groups) != len(servers) {
 			return fmt.Errorf("--servers is given %d times, expected once for each of %d groups", len(groups), len(servers))
@@ -39,7 +35,11 @@ func newBenchPrepareCommand() *cobra.Command {
 			servers[group] = strings.Split(groups[group], ",")
 		}
 		if !flags.Changed("workers") {
-			shape.WorkerCount = max(0, len(servers[0])-shape.ReplicaCount)
+			flags.shape.WorkerCount = max(0, len(servers[0])-flags.shape.ReplicaCount)
+		}
+		shape, plan, err := flags.resolve(command)
+		if err != nil {
+			return err
 		}
 		setup, err := bench.Prepare(directory, shape, servers, plan)
 		if err == nil {
