@@ -27,7 +27,7 @@ func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEs
 		// previous late part it has the most time, and reveals the loss of that one's last segment to TCP.
 		return sendOffsets{
 			earlyLead: previousLead + interval - parameters.SendWindow - duration/14,
-			lateLead:  max(path.lead, lateSpread) - lateSpread*position/positionCount,
+			lateLead:  min(path.lead+lateSpread, getMaxLead(parameters)) - lateSpread*position/positionCount,
 		}
 	}
 	earlySpread := min(max(interval*35/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
