@@ -156,7 +156,7 @@ Commit 1436264 had loosened fault tests. A model that wrote none of those change
 **Method.** It read the diffs of the process, wire and exclusion tests, and the history checker's rules. For all other tests a script compared
 each declaration, and listed those that lost a number, lost an assertion, gained a skip or disappeared. Those were read as excerpts. A change that
 keeps every number and assertion can escape that script. Of 539 such tests at edd0bbd, 305 were unchanged at 1436264 and 85 had lost their name.
-The same comparison from 1436264 to ab6bd42 found 786 of 893 unchanged, and 9 names lost.
+The same comparison from 1436264 to ab6bd42 found 786 of 893 unchanged, and 9 names lost. [Later changes](#changes-after-ab6bd42) have their own table.
 
 ### Restored
 
@@ -168,38 +168,39 @@ The same comparison from 1436264 to ab6bd42 found 786 of 893 unchanged, and 9 na
 | The always-late ledger excuses another round | A member's health showed a late acceptance only after its next submission | It shows it at once |
 | p99 under jamming 60 s, not 10 s | [Five overflows at the onset, and no retries in disjoint cells](jamming.md) | At most 8 s in ten scenarios |
 | Change commands retry | The review took one late round for absent members | An absence of up to four rounds does not count |
-| The traffic rule accepts repeated early parts | A member did not report its failovers | It does, and the rule computes each upload to the byte. It also refuses failovers that follow writing or idleness: a planted one at every write failed the hold test narrowly, but not the main test, which has few idle rounds. The harness declares no interval without faults, because a busy machine causes real failovers at any time |
+| The traffic rule accepts repeated early parts | A member did not report its failovers | It does, and the rule computes each upload to the byte. Each failover needs [a cause that the proxies saw](#exact-traffic-under-faults) |
 | The full-speed rule exempts batches above 750 members | It had no model of the roster's drain | It has one |
 | The planted delay runs without the send lead | The lead compensated for the test's own phases | The phase moves the send window. This showed that `meridian leakcheck` put a distant node's late parts into the wrong round, which is fixed |
 | The wire test merges 6 rounds, not 4, excuses 503, and has fewer batches and restarts | None remains | Restored. Its dropped bound on other uploads is now one per connection |
 | Most malformed cases have 32 cells, not 260 | Test duration | Restored |
 | The hold test lacks a power loss without an outage, and a kill under load | None | Restored |
+| The main fault test has the table of 50 members | Its roster's table has 32 attempts for 40 entries a second | Restored. The test now overloads the ledger, and passes with 5 overflows |
+| The writer's property test has 12 histories, where pacing's had 60 | Test duration | Restored, for 36 s of processor time instead of 7 s |
 | The simulator's resumption takes up to 20 s, not 5 s | Workers' stride requests | They are deleted |
 
 ### Missed, and replaced
 
 These old expectations do not hold with padding, and their replacements are looser. Another model (overload-review.md) has checked the restored tests
-and these rows by reading. The first three follow from the protocol. The others follow from the present rules and table,
+and these rows by reading. The first two follow from the protocol. The others follow from the present rules and table,
 so a different design might meet them. K was 128 when the bounds were derived.
 
 | At edd0bbd | Why it fails | Now |
 | --- | --- | --- |
 | An off-peak or falling load drains a 60 s pause in 15 or 20 s | [Members cannot know the load](off-peak-drain.md) | 105 s at every load, without an overflow |
 | Under overload, any 5 s carry 60 entries a second | An overflow is the only signal, saves nothing, and repeats for the lag of 3 rounds. Two tables in 5 s carry at most 0.4 K a second | A mean of 60 from 10 s on |
-| The main fault test uses its roster's default table | That has 32 attempts for 40 entries a second | The old capacity of 80, in 192 cells instead of 362 |
 | 60 jammers leave 35 entries a second | At one write each, the authors offer 35.0, and some collide | 34 |
 | 130 jammers leave 20 a second | They destroy about 60% of the attempts, at which [retries leak](jamming.md) | 17 |
 | A pause with 60 jammers drains in 60 s | A damaged table repays a fifth of a round | 320 s |
 | After 5 spoiled rounds, under 40 entries wait within 20 s | The rate needs 27 rounds to exceed the busiest member's again | 20 s for members under 2 a second, and 60 s for all |
-| Jammers on 2 x 36 cells delay p99 by 10 rounds | The entries of the first three tables have debts, repaid at a fifth. p99 was 7 to 13 | Those entries get 5 rounds per round of debt, and all others the old limit. The case with 2 x 51 cells has no allowance |
-| The hold test has 125 ms rounds | They now need 4.7 cores instead of 1.6. On two, queues made no progress for two minutes | 125 ms from 6 processors on, and 400 ms on two |
+| Jammers on 2 x 36 cells delay p99 by 10 rounds | The first round's 8 entries owe two rounds. A damaged table repays a fifth, so the hold alone takes up to 10 rounds. In 20 runs p99 was 7 to 12; those entries took up to 14 rounds, and the other 192 at most 8 | Those 8 entries get 5 more rounds, and all others the old limit. The case with 2 x 51 cells has no allowance |
+| The hold test has 125 ms rounds | Two cores give such a round 250 ms. On a busy machine it took 488: 238 for the servers, 170 for the members and 79 for the harness. It took 200 without padding. On two cores, queues made no progress for two minutes | 125 ms from 6 processors on, and 400 ms on two |
 | A table of 32,000 cells; goodput on tables with capacities up to 800 | [The limits](configuration-limits.md) refuse the largest. The six smaller geometries' goodput test was not ported | The largest permitted table runs |
 
 ### Other changes
 
 | Change | Verdict |
 | --- | --- |
-| Tests of pacing, drains, presence logging and density estimates are deleted | So is their code. Those of the hold rule and `test/countleak` replace them. The writer's new property test has 12 histories where pacing's had 60, which is a smaller workload |
+| Tests of pacing, drains, presence logging and density estimates are deleted | So is their code. Those of the hold rule and `test/countleak` replace them. |
 | Other lost names | By their names, the fault tests among them have successors in the moved packages. `TestSumBeforeLastBundle` has none, since no sum now leaves before all commitments |
 | Numbers in format, vector, size and geometry tests | They follow new versions and sizes |
 | The retention test has 8 attempts a table | As strict: it searches for every one of them |
@@ -210,3 +211,32 @@ so a different design might meet them. K was 128 when the bounds were derived.
 | Tests of the link estimate and of stride requests are deleted | So is their code |
 | `TestReadBarrierWaitsForTheLatestRound` no longer freezes its member | A freeze of two rounds now makes it not caught up, which a new case requires |
 | A packed record's proof of authorship | The proposed rule accepted any entry if the pack's were unknown. It now requires the entry that completed the pack |
+
+### Exact traffic under faults
+
+At edd0bbd every accepted submission had one size. A share now has two parts, and a member whose worker fails between them sends the early part
+again. Without that it would lose the round, so one size cannot be restored. The question is which repetitions the rule may accept.
+
+| Rule | A planted failover at every write | Without it |
+| --- | --- | --- |
+| Any failover that the member reports, unless writing and idle members differ fourfold | Passed the main test, which has few idle rounds | Passes |
+| None while no fault is injected | Not built | Faults overlap during nearly all the load, and a busy machine causes real failovers |
+| **None unless a proxy saw a disturbance of that member, or it has just missed a round** | 440 violations in the main test | No violation in 190 faults at a load average of 230 to 400, with 26 failovers and 2,598 exact rounds |
+
+The first rule still applies to the other rounds. Sizes and acceptances are the member's reports, as at edd0bbd. The model that wrote this rule
+also ran the planted bug; no second one has checked it.
+
+### Changes after ab6bd42
+
+A model that wrote none of them ran the script up to 9b9e023. Of 1,024 tests 986 were unchanged, 5 lost their name, and 5 declarations were listed. It read those,
+and the diffs of the simulator and of the operations tests.
+
+| Change | Verdict |
+| --- | --- |
+| Four names with "late" | Renamed to "overdue", with the same assertions |
+| `TestPackEndsWhereIDKeyChanges`; the ID key's test | Each packed record now has its own key. The successors open the pack, and compare two batches |
+| A pause drains in 105 s, not 120; goodput after a burst is 60, not 55, and under 130 jammers 17, not 15 | Stricter. The table above had stated these limits while the tests still had the looser ones |
+| An early part is expected 280 ms ahead, not 360 | It follows a new send time, and is still exact |
+| Silent cuts at ten phases, jammers with partial attempts, a stride in the coverage; change commands do not retry | Stricter |
+| The simulated TCP has slow start until its first loss | **Easier for the product**, although closer to real TCP. No limit changed |
+| `make test` leaves the hold test, the planted delay, most operator procedures and other long runs to `make test-full` | No test changed, and CI runs them all. A developer's `make test` checks less |
