@@ -11,6 +11,7 @@
 package hold
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -69,6 +70,8 @@ type Rule struct {
 	// unapplied is the outage, if any, whose entries the next StartRound holds.
 	unapplied    outage
 	startedRound uint64
+	// firstArrivalRound is the lowest round of any Arrival so far.
+	firstArrivalRound uint64
 	// extraCredit, in [0, 1), accumulates the member's share of extraReleaseRate.
 	extraCredit float64
 	rosterSize  int
@@ -81,7 +84,7 @@ type Rule struct {
 // NewRule returns a rule without entries. state is zero or a result of GetState, in which
 // case the caller adds the queued entries again before any other call.
 func NewRule(generator *rand.Rand, state State) *Rule {
-	return &Rule{generator: generator, state: state, queues: map[QueueID][]cohort{}, extraCredit: generator.Float64()}
+	return &Rule{generator: generator, state: state, queues: map[QueueID][]cohort{}, extraCredit: generator.Float64(), firstArrivalRound: math.MaxUint64}
 }
 
 // GetState returns the durable state. Later calls do not change the result.
@@ -92,6 +95,7 @@ func (r *Rule) AddEntries(arrival Arrival) {
 	if arrival.Count == 0 {
 		return
 	}
+	r.firstArrivalRound = min(r.firstArrivalRound, arrival.Round)
 	added := cohort{round: arrival.Round, readyCount: int16(arrival.Count)}
 	if !arrival.IsBatch {
 		added.spanDebt = badRoundDebt << r.state.getStrideShift()
@@ -172,7 +176,7 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 		r.countBadRounds(header.Round, shift, causeVoid)
 	case participation == ParticipationUnknown:
 		return false
-	case participation == ParticipationDelayed:
+	case participation == ParticipationDelayed || participation == ParticipationMissed && r.precedesBacklog(header.Round):
 		r.state.countGoodRound(header.Round, 0, r.listIndebtedRounds())
 	case participation != ParticipationAccepted:
 		r.countBadRounds(header.Round, shift, absenceCause)
@@ -181,6 +185,13 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 	}
 	r.state.addHeader(header)
 	return true
+}
+
+// precedesBacklog reports whether a process that has just started has no entry of round or before.
+// It cannot know whether its predecessor missed such a round, which adds to no entry's debt. Counting
+// it would make even the shortest restart longer than a failover.
+func (r *Rule) precedesBacklog(round uint64) bool {
+	return r.startedRound == 0 && round < r.firstArrivalRound
 }
 
 func (r *Rule) getCredit() uint32 {
