@@ -28,7 +28,8 @@ const (
 	OmissionMissingBodies OmissionKind = "missing_bodies"
 	// OmissionUnprovableRecords means that a disclosure lacks matches for which the node has no proof.
 	OmissionUnprovableRecords OmissionKind = "unprovable_records"
-	// OmissionBehind means that the node may lack the latest blocks. Only a stale read has it.
+	// OmissionBehind means that the node may lack the latest blocks. A stale read has it, and
+	// so does the outbox of a node that is cut off.
 	OmissionBehind OmissionKind = "behind"
 )
 

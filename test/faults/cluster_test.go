@@ -91,8 +91,8 @@ func startHarness(t *testing.T, executable, directory string, shape devnet.Shape
 	h.network.recorders = map[string]*disturbanceRecorder{}
 	for _, member := range h.cluster.Members {
 		n := h.addNode(&h.members, member.Process, member.DataDirectory)
-		h.network.recorders[n.sourceAddress] = &disturbanceRecorder{
-			history: h.history, name: n.Name, answerTimeout: protocol.GetReportDeadline(shape.Parameters), endTime: history.GetTime(),
+		if timeout := protocol.GetReportDeadline(shape.Parameters); shape.Parameters.RoundDuration-timeout >= minObservationMargin {
+			h.network.recorders[n.sourceAddress] = &disturbanceRecorder{history: h.history, name: n.Name, answerTimeout: timeout, endTime: history.GetTime()}
 		}
 	}
 	for _, n := range slices.Concat(h.replicas, h.workers) {

@@ -9,9 +9,13 @@ import (
 	"meridian.example/meridian/test/faults/history"
 )
 
+// minObservationMargin is the least time from a report's deadline to the next round at which a proxy
+// can tell whether the member had the report. The scheduler delays both of them.
+const minObservationMargin = 150 * time.Millisecond
+
 // disturbanceRecorder declares the intervals in which a member had no cause for a failover: it ran,
 // and none of its connections closed, was impaired or lacked an answer. The proxies observe that,
-// so it does not depend on the member's reports. A nil recorder, that of a server, does nothing.
+// so it does not depend on the member's reports. A nil recorder does nothing.
 type disturbanceRecorder struct {
 	history *history.Writer
 	name    string

@@ -75,9 +75,17 @@ func listStaleOmission(r *request, from source) []client.Omission {
 		return nil
 	}
 	if err := from.checkCurrent(); err != nil {
-		return []client.Omission{{Kind: client.OmissionBehind, Detail: fmt.Sprintf("The latest records may be missing: %v.", err)}}
+		return []client.Omission{newBehindOmission(err)}
 	}
 	return nil
+}
+
+func newBehindOmission(err error) client.Omission {
+	return client.Omission{Kind: client.OmissionBehind, Detail: fmt.Sprintf("The latest records may be missing: %v.", err)}
+}
+
+func newClosedArchiveOmission(err error) client.Omission {
+	return client.Omission{Kind: client.OmissionMissingBodies, Detail: fmt.Sprintf("Saved records or their bodies may be missing: %v.", err)}
 }
 
 // listOmissions describes the matches from minHeight on that the search cannot find. Unless
@@ -91,7 +99,7 @@ func (search recordSearch) listOmissions(ctx context.Context, minHeight uint64, 
 		return omissions, nil
 	}
 	if err := search.view.checkOpen(componentSent); err != nil {
-		return append(omissions, client.Omission{Kind: client.OmissionMissingBodies, Detail: fmt.Sprintf("Saved records or their bodies may be missing: %v.", err)}), nil
+		return append(omissions, newClosedArchiveOmission(err)), nil
 	}
 	sent := search.view.node.Sent()
 	gaps := sent.GetGaps()

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/private/writer"
@@ -19,7 +20,8 @@ func (h recordHandler) readOutbox(r *request) error {
 		State: writer.State(query.Filter.State), Query: query.Filter.Text, Recipient: query.Filter.Counterparty,
 		Since: query.Filter.Since, Until: query.Filter.Until, Cursor: selectCursor(query), IsDescending: query.Before != "", Limit: query.Limit,
 	}}
-	from := h.newOutboxSource(includesSaved)
+	coverage := &outboxCoverage{freshReader: h.freshReader, includesSaved: includesSaved}
+	from := source{coverage.checkCurrent, h.node.Changed}
 	return h.serveRead(r, from, func() (answer, error) {
 		page := h.newRecordPage(componentSent, cmp.Or(query.After, query.Before), listStaleOmission(r, from))
 		listed, err := list.outbox.ListItems(r.Context(), list.filter)
@@ -36,21 +38,37 @@ func (h recordHandler) readOutbox(r *request) error {
 			omissions, err = h.newRecordSearch(query.Filter).listOmissions(r.Context(), 0, true)
 		}
 		if err == nil {
-			err = completePage(r.Context(), &page, query, list, omissions)
+			err = completePage(r.Context(), &page, query, list, slices.Compact(append(coverage.omissions, omissions...)))
 		}
 		return answer{value: page}, err
 	})
 }
 
-// newOutboxSource returns the source for lists of submissions. They describe the node's own
-// progress, but the bodies of the saved ones are in an archive. If that does not open, the list has an omission.
-func (h recordHandler) newOutboxSource(includesSaved bool) source {
-	return source{getChanged: h.node.Changed, checkCurrent: func() error {
-		if err := h.checkNotCatchingUp(); err != nil || !includesSaved || h.node.Sent() == nil {
-			return err
-		}
-		return h.checkScanned(componentSent)
-	}}
+// outboxCoverage decides when a list of submissions can be read. It describes the node's own
+// progress, but the saved ones may be only in the sent archive, or in blocks that the node lacks.
+type outboxCoverage struct {
+	freshReader
+	includesSaved bool
+	// omissions has what the latest check tolerated. A later look could miss it, since the archive can
+	// open and the node can reconnect during the read.
+	omissions []client.Omission
+}
+
+func (c *outboxCoverage) checkCurrent() error {
+	c.omissions = nil
+	behindErr := c.checkCaughtUp()
+	if err := c.checkNotCatchingUp(); err != nil || !c.includesSaved {
+		return err
+	}
+	// A node that is cut off cannot tell whether it has started from an old or empty disk.
+	if behindErr != nil && c.checkCaughtUp() != nil {
+		c.omissions = append(c.omissions, newBehindOmission(behindErr))
+	}
+	if err := c.checkOpen(componentSent); err != nil {
+		c.omissions = append(c.omissions, newClosedArchiveOmission(err))
+		return nil
+	}
+	return c.checkScanned(componentSent)
 }
 
 // outboxList is the recordCounter of GET /v1/outbox.

@@ -54,18 +54,30 @@ func (c *checker) mayBeUnarchived(r *request, event *Event) bool {
 	return r.StartTime < c.upgradeTime && c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
 }
 
-// isOmitted reports whether the list of event says that it may lack r, and only the lost outbox identified r.
+// isOmitted reports whether the list of event says that it may lack r, and a lost outbox or a closed archive explains that.
 func (c *checker) isOmitted(r *request, event *Event) bool {
+	if slices.ContainsFunc(event.Omissions, func(o client.Omission) bool {
+		return c.isTemporary(o, event) && (o.Kind == client.OmissionMissingBodies && r.isSaved || c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime))
+	}) {
+		return true
+	}
 	isUnidentifiable := c.mayBeUnarchived(r, event) || !r.isSealed() && c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
 	return event.Query.List != ListInbox && isUnidentifiable && slices.ContainsFunc(event.Omissions, func(o client.Omission) bool {
 		return o.Kind == client.OmissionLostOutbox && o.FirstHeight <= r.last.height && r.last.height <= o.LastHeight
 	})
 }
 
+// isTemporary reports whether omission is one with which an outbox still answers while its node is
+// cut off, or while the sent archive does not open.
+func (c *checker) isTemporary(omission client.Omission, event *Event) bool {
+	return event.Query.List == ListOutbox && (omission.Kind == client.OmissionBehind || omission.Kind == client.OmissionMissingBodies && omission.Count == 0)
+}
+
 // checkOmissions requires a complete list from a member with an intact disk, since no recorded member prunes.
 func (c *checker) checkOmissions(event *Event) {
 	c.countCase(RuleOmission)
-	if len(event.Omissions) > 0 && c.upgradeTime == 0 && !c.hasLoss(KindOutboxLoss, event.Node, 0, event.EndTime) && !c.hasLoss(KindLedgerLoss, event.Node, 0, event.EndTime) {
+	hasLastingOmission := slices.ContainsFunc(event.Omissions, func(o client.Omission) bool { return !c.isTemporary(o, event) })
+	if hasLastingOmission && c.upgradeTime == 0 && !c.hasLoss(KindOutboxLoss, event.Node, 0, event.EndTime) && !c.hasLoss(KindLedgerLoss, event.Node, 0, event.EndTime) {
 		c.reportViolation(RuleOmission, "the list %+v of %s has the omissions %+v, expected none without a loss", *event.Query, event.Node, event.Omissions)
 	}
 }

@@ -119,6 +119,7 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 		"other recipients":     {RuleListing, func(s *scenario) { getListing(s).Records[0].Recipients = toRevoked.Recipients }},
 		"incomplete outbox":    {RuleListing, func(s *scenario) { getListing(s).Query = &Query{List: ListOutbox} }},
 		"declared omission":    {"", listAfterLoss(omitUpTo(2))},
+		"cut off after a loss": {"", listAfterLoss(client.Omission{Kind: client.OmissionBehind})},
 		"silent omission":      {RuleListing, listAfterLoss()},
 		"understated omission": {RuleListing, listAfterLoss(omitUpTo(1))},
 		"omitted sealed record": {RuleListing, func(s *scenario) {
