@@ -32,6 +32,8 @@ type recordListing struct {
 	isNewestFirst bool
 	// omissions holds those of all pages so far.
 	omissions []client.Omission
+	// allowsStale is true if the user accepts an answer from a node that is behind.
+	allowsStale bool
 }
 
 func (l *recordListing) addFlags(command *cobra.Command, location *nodeLocation) {
@@ -46,6 +48,7 @@ func (l *recordListing) addFlags(command *cobra.Command, location *nodeLocation)
 
 func (l *recordListing) fetchPage(s *memberSession, query client.RecordQuery) (client.RecordPage, error) {
 	page, err := callNode(s, func() (client.RecordPage, error) { return l.readPage(s.client, s.ctx, query) })
+	l.allowsStale = s.client.AllowsStaleReads
 	for _, omission := range page.Omissions {
 		// A count or a height in Detail can grow between two pages.
 		isRepeated := func(known client.Omission) bool {
@@ -55,7 +58,7 @@ func (l *recordListing) fetchPage(s *memberSession, query client.RecordQuery) (c
 			continue
 		}
 		l.omissions = append(l.omissions, omission)
-		if isAcceptedByStale(omission) {
+		if l.allowsStale && isAcceptedByStale(omission) {
 			s.printNotice("%s", omission.Detail)
 		}
 	}
@@ -95,10 +98,18 @@ func (l *recordListing) visitRecords(s *memberSession, visit func(client.Record)
 func isAcceptedByStale(omission client.Omission) bool { return omission.Kind == client.OmissionBehind }
 
 // checkComplete fails if the node may lack some of the selected records.
-func (l *recordListing) checkComplete() error { return checkOmissions(l.omissions) }
+func (l *recordListing) checkComplete() error {
+	if l.allowsStale {
+		return checkOmissions(l.omissions)
+	}
+	return checkNoOmission(l.omissions)
+}
 
 func checkOmissions(omissions []client.Omission) error {
-	omissions = slices.DeleteFunc(slices.Clone(omissions), isAcceptedByStale)
+	return checkNoOmission(slices.DeleteFunc(slices.Clone(omissions), isAcceptedByStale))
+}
+
+func checkNoOmission(omissions []client.Omission) error {
 	if len(omissions) == 0 {
 		return nil
 	}

@@ -69,6 +69,8 @@ func TestNoCommandSucceedsWithTruncatedOutput(parent *testing.T) {
 		t.expectExitCode(exitCodeIncomplete, line+" --timeout 50ms", "has elapsed")
 		t.runCommand("%s --stale", line)
 	}
+	t.expectExitCode(exitCodeAlarm, "outbox", "may be missing")
+	t.runCommand("outbox --stale")
 }
 
 func TestExportOfEntriesReportsTheHeightsThatTheNodeLacks(parent *testing.T) {
