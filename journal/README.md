@@ -71,6 +71,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 
 - [Constant work: a failure must not add load](constant-work.md)
 - [Datagrams or TCP for distant members](datagrams.md)
+- [When early parts leave](early-part-phase.md)
 - [A member's wake-ups](member-wakeups.md)
 - [Servers on 1 Gbit/s links, and overload](server-links.md)
 - [Members on long lossy links and on slow links](lossy-links.md)

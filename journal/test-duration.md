@@ -34,3 +34,42 @@ fixed: a member lost its fork alarm, and a test raced with the latest early part
 Lockstep clusters now keep their files in memory, since none loses power. `test/adversary` went from 163 s to 144 s on two cores, with several more tests
 (one simultaneous pair of runs). Its 250 s of processor time did not fall, and are mostly curve arithmetic. The lockstep tests of `test/cluster` moved there too,
 so that they run at idle priority and not beside real-time clusters.
+
+## Two targets
+
+At 9ecfdd7 the tests took 2,470 s of processor time, and compiling them from an empty cache 495 s: at least 25 minutes on two cores. Each package
+ran once with `GOMAXPROCS=2`, at a load average of 130 to 230 on 32 cores.
+
+| Package | Processor time, s | Wall time, s |
+| --- | --- | --- |
+| `internal/sim` | 544 | 506 |
+| `test/operations` | 526 | 235 |
+| `test/faults` | 452 | 195 |
+| `test/adversary` | 279 | 321 |
+| `test/wire` | 230 | 164 |
+| `test/member` | 102 | 79 |
+| `test/console` | 88 | 107 |
+| `test/cluster` | 58 | 46 |
+| All others | 191 | |
+
+Some work was repeated. The upgrade test builds the releases with `-trimpath`, which compiled every dependency again, and `go test` repeated the
+`go vet` of `make lint`. All test builds now use `-trimpath`, and have neither that vet nor debug information.
+
+| Processor time from an empty cache, s | Before | After |
+| --- | --- | --- |
+| Packages | 140 | 123 |
+| Test binaries | 186 | 134 |
+| One release | 118 | 24 |
+| Kernel tests without the simd experiment | 51 | 45 |
+
+That is far from enough, and a smaller workload would loosen the fault tests. No test changed, but the longest ones now run only in `make test-full`,
+which CI calls. `make test` keeps the main fault test, the wire scenarios, the simulator's fixed scenarios and six seeds, one planted bug, one kind of
+exclusion and three operator procedures. It has no case of the upgrade test, the hold test on real processes or the planted delay. Sharing clusters
+between the operator procedures was not tried, since most of them destroy disks or change the configuration.
+
+Two runs of `make test` had an empty cache, and two cores that other programs used too. **Neither passed**, so about 11 minutes is an estimate.
+
+| Load average | Result |
+| --- | --- |
+| 50 to 260 | 580 s and 1,063 s of processor time, without about 200 s of processor time that two failures cut off. Both are fixed. The browser test set a field before the form existed. The fault test drew a body that starts with `FE FF`, which search read only as UTF-16 |
+| 220 to 500 | 1,105 s. The fault test passed, but took 623 s instead of 169: void rounds and a stride gave the backlogs debts, which the hold rule released at about 0.2 entries a second. The wire test failed, because no round was regular |
