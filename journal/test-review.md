@@ -224,7 +224,8 @@ again. Without that it would lose the round, so one size cannot be restored. The
 | **None unless a proxy saw a disturbance of that member, or it has just missed a round** | 440 violations in the main test | No violation in 190 faults at a load average of 230 to 400, with 26 failovers and 2,598 exact rounds |
 
 The first rule still applies to the other rounds, and to the hold test. With its 125 ms rounds, only 19 ms separate a report's deadline from the next round,
-and at a load average of 400 the proxies missed the cause of 3 of 119 failovers. Sizes and acceptances are the member's reports, as at edd0bbd. The model that wrote this rule
+and at a load average of 400 the proxies missed the cause of 3 of 119 failovers. These figures are for a miss within two rounds. A later run showed a member that judged
+its miss after three, during a stall of consensus, so the rule now looks back eight. Sizes and acceptances are the member's reports, as at edd0bbd. The model that wrote this rule
 also ran the planted bug; no second one has checked it.
 
 ### Changes after ab6bd42

@@ -64,7 +64,7 @@ func TestFailoversMustNotFollowWrites(t *testing.T) {
 }
 
 func TestFailoverNeedsAnObservedCause(t *testing.T) {
-	const round = 9
+	const round = 20
 	for name, test := range map[string]struct {
 		undisturbedMember       string
 		firstRound, missedRound uint64
@@ -73,8 +73,8 @@ func TestFailoverNeedsAnObservedCause(t *testing.T) {
 		"no disturbance":       {author, round - 1, 0, false},
 		"recent disturbance":   {author, round, 0, true},
 		"another member's log": {"other", 1, 0, true},
-		"recent miss":          {author, 1, round - 2, true},
-		"old miss":             {author, 1, round - 3, false},
+		"recent miss":          {author, 1, round - 8, true},
+		"old miss":             {author, 1, round - 9, false},
 		"miss without a fault": {"", 1, round - 1, false},
 	} {
 		c := newChecker(fixture.Genesis, []Event{{Kind: KindNoFault, Node: test.undisturbedMember, StartTime: getRoundStart(test.firstRound).UnixNano(), EndTime: math.MaxInt64}})

@@ -74,8 +74,8 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 // hasFailoverCause reports whether a fault, or a submission that is not among the keys of accepted,
 // may have made a member leave its worker in the round of key.
 func (c *checker) hasFailoverCause(key memberRound, configuration *ledger.Configuration, accepted map[memberRound]bool) bool {
-	// A member judges a miss once it has that round's header.
-	const maxMissAge = 2
+	// A member judges a miss once it has that round's header, which a stalled consensus delays.
+	const maxMissAge = 8
 	for round := key.round - min(key.round, maxMissAge); round < key.round; round++ {
 		if _, isAccepted := accepted[memberRound{key.node, round}]; !isAccepted {
 			return !c.hasNoFault("", configuration, key.round-1, key.round)
