@@ -424,3 +424,41 @@ requests to standbys. After the fixes, one of 100,000 seeds resumes too slowly.
 
 **`TestLostQuorumPausesRoundsUntilItReturns` with 4 replicas** failed once under load, and its output was not kept. We could not reproduce that: not in 6 runs at a load
 average of 300 to 560, and not with every process stopped for half of the time in random intervals of up to 1.5 s (20 runs, and 25 at 1436264).
+
+## After the overload design
+
+A model that had written none of the code compared the [rules](../docs/fault-testing.md#promises) with the initial design's promises, and searched the user
+documentation for others. It recorded 16 clusters on one 32-core machine that other work overloaded, with a load average of 200 to 800.
+It then wrote the fixes below, so they have had no independent review.
+
+| Seeds | Code | Faults | Blocks; void rounds | Violations |
+| --- | --- | --- | --- | --- |
+| 7101 to 7104 | 2aeb1db | 652 | 1,476; 1,367 | **2 `listing`**, 48 `progress`, 19,899 `queued`, 299 `inbox`, 185 `time` |
+| 7105 to 7107 | Before c4b213f, with its traffic rule | 190 | 614; 107 | None |
+| 7111 to 7114 | c4b213f | 471 | 1,394; 1,170 | **4 `listing`**, 38 `progress`, 4,582 `queued` |
+| 7121 to 7123 | 5ecb2c9, with the fixes | 201 | 1,166; 470 | None. Two members took over 10 s to exit at a load average of about 800, which failed two clusters and ended their faults early |
+| 7131, 7132 | b21fdfc | 110 | 168; 64 | 1 `traffic` |
+
+| Promise | Rules | Result |
+| --- | --- | --- |
+| P1, durable and one chain | `lost`, `altered`, `retracted`, `fork`, `certificate`, `stale` | Held |
+| P2, exactly once | `duplicated`, `idempotency`, `cancelled`, `batch` | Held |
+| P3, constant traffic | `traffic`; `test/wire` at 2aeb1db | Held |
+| P4, order and pauses | `misordered`; `test/cluster`. `quorum` and `change` had no case | Held |
+| P5, anonymity | `participants`, `padding`, `linkable`. `unheld` had a case only in the hold test | Held |
+| P6, audited writes | `test/adversary` | Held |
+| Complete answers, or a stated omission | `listing`, `omission`, `behind` | **Broken twice, and fixed** |
+| Queues drain after the faults | `progress`, `queued` | **Missed in 8 of 16 clusters** |
+
+| Finding | Outcome |
+| --- | --- |
+| A member with an empty disk that could not catch up listed an empty outbox, with status 200 and no omission (5 violations) | The outbox of a node that is cut off has the omission `behind` |
+| A member restarted during a failing fsync, and its list lacked a saved record. The log fits a sent archive that opened between the read and the look for omissions | A list reports what was closed before its read. The checker now accepts these two omissions in an outbox list, also from an intact disk |
+| Queues stood for two minutes. Nearly half of the rounds had no block, and the four members that we traced missed 18 to 31% of theirs | **Not fixed.** At stride 2 a bad round adds the debt that ten good ones repay, so a backlog barely moves while over one used round in eleven is bad. Seeds 7121 to 7123 drained once the load fell |
+| `inbox` and `time` named packs for which the checker had no position | The one that we traced was saved after its client had given up, and only a status shows a pack's entries |
+| A failover followed its missed round by three rounds, during a stall of consensus | The new rule looked back two. With eight, both histories have no violation |
+| `TestFalseFutureCannotBlockRestartedMemberUndetected` failed 7 of 40 runs. A new process counted the rounds before its start as missed, so the hold rule delayed its first entry at random | Its outage begins with its oldest entry. 48 of 48 runs pass |
+
+`test/wire`, `test/operations` and `test/cluster` passed at 2aeb1db, and the last two at b21fdfc. In between, at a load average of about 800, up to 97% of the rounds were void
+and nine of their tests failed. Five timed out, the second node's test among them. Three found a text from standard error before the JSON that they read.
+`TestLostQuorumPausesRoundsUntilItReturns` had a block in the first round of its pause. None of its entries was saved during the pause; a late detection of the loss fits that, but we did not show it.
