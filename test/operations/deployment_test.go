@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -261,7 +262,12 @@ func (d *deployment) executeCommand(line string) (output string, exitCode int) {
 	defer cancel()
 	command := exec.CommandContext(ctx, d.executable, strings.Fields(line)...)
 	command.Dir = d.directory
-	text, err := command.CombinedOutput()
+	var diagnostics bytes.Buffer
+	command.Stderr = &diagnostics
+	text, err := command.Output()
+	if err != nil || !slices.Contains(command.Args, "--json") {
+		text = append(text, diagnostics.Bytes()...)
+	}
 	if command.ProcessState.ExitCode() < 0 {
 		text = fmt.Append(text, err)
 	}
