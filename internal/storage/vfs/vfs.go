@@ -12,6 +12,9 @@ import (
 	"io/fs"
 )
 
+// TemporarySuffix ends the name of a file that is not yet complete.
+const TemporarySuffix = ".tmp"
+
 // ErrLocked reports that another process or FS holds the directory's lock.
 var ErrLocked = errors.New("directory is locked by another process")
 
@@ -89,9 +92,9 @@ func WriteFile(directory FS, name string, data []byte) error {
 }
 
 // ReplaceFile atomically and durably replaces the named file with data, by way
-// of the temporary file name+".tmp".
+// of the temporary file name+TemporarySuffix.
 func ReplaceFile(directory FS, name string, data []byte) error {
-	temporaryName := name + ".tmp"
+	temporaryName := name + TemporarySuffix
 	if err := writeFile(directory, temporaryName, data, true); err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	temporaryLogFileName = logFileName + ".tmp"
+	temporaryLogFileName = logFileName + vfs.TemporarySuffix
 
 	// The log is compacted once it has minFinishedCount finished submissions, and half as
 	// many as queued ones; or minGarbageSize bytes of garbage, and more than of requests.

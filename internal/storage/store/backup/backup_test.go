@@ -26,7 +26,7 @@ func newLayout(genesis *ledger.Genesis) Layout {
 		return err
 	}
 	return Layout{genesis, []PrivateDirectory{
-		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, Check: checkOutbox},
+		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, Check: checkOutbox, IsEmptyUntilUsed: true},
 		{Name: datadir.InboxName, CommitFileNames: []string{archive.CommitFileName}, Check: func(directory vfs.FS, _ *Report) error { return archive.CheckLog(directory) }},
 	}}
 }

@@ -134,6 +134,16 @@ func (c *directoryCopier) copySelectedFiles(ctx context.Context, isSelected func
 
 // copyPrivateFiles omits subdirectories, which hold only rebuildable indexes.
 func (c *directoryCopier) copyPrivateFiles(ctx context.Context, commitFileNames []string) error {
+	names, err := c.source.List()
+	if err != nil {
+		return err
+	}
+	// Files that a running node creates from now on would be copied without their commit file.
+	if !slices.ContainsFunc(names, func(name string) bool {
+		return !datadir.IsMarker(name) && !strings.HasSuffix(name, vfs.TemporarySuffix)
+	}) {
+		return c.copySelectedFiles(ctx, datadir.IsMarker)
+	}
 	for _, name := range commitFileNames {
 		if err := vfs.IgnoreNotExist(vfs.CopyFile(c.source, c.destination, name)); err != nil {
 			return err
