@@ -56,6 +56,10 @@ row shows less than the count that its change was aimed at.
 | A worker that was slow gets more time for its report; cheaper submissions | 2.18 without the failover | Repeated early parts fell from 5,845 to 79 |
 | Contents at the priority of summaries again | 2.35 | 1.86 s instead of 2.07 s, in alternating intervals of one run |
 
+Far members had been staggered within their lead, which left the last of them 440 to 550 ms. Staggering them ahead of it gave 610 ms, and about two misses
+a round among 2,000. [Performance](../docs/performance.md) has the runs of the resulting commit. One more LAN run declared 4 Gbit/s instead of the default 2.5: it had
+several times the retransmissions, one void round and a p99 of 3.46 s.
+
 ## Where the initial design was wrong
 
 - **Low participation is no sign of overload.** It was to count toward a stride. Then the loss of the far third, or a failover that lasts two rounds,
@@ -72,6 +76,7 @@ row shows less than the count that its change was aimed at.
 
 - Pausing stripes during collection: 2.86 s against 2.33 s without the pause. The processors idle, and the content is later.
 - Pacing a fifth slower, disabling the stall window, and leaving out four times as many stragglers: no difference beyond the noise.
+- Other spreads of the early parts, and twice the spread of the late parts: no difference beyond the noise.
 - A worker waited eight rounds for each straggler, also after it had left. That kept the deadline in force nearly always.
 - The first check for an unreachable worker never fired. It set a deadline from a clock reading later than the one that it was compared with.
 - A far member's lead shrank after 96 rounds without a loss. Its misses then rose about tenfold.
@@ -81,3 +86,12 @@ row shows less than the count that its change was aimed at.
 
 With 3,000 members, a four-core server needs 2.3 to 3.1 cores, over half of them in the kernel and the test network's tunnel. So the 3 x 3 result follows the slowest
 machine. The failover itself costs a third of one round's entries two more rounds, which is about a third of the slowest percent of a run of 120 s.
+
+**Stride 2 keeps blocks coming, but not entries.** With 3 x 3 replicas on 1 Gbit/s and one of each group cut off, every second round had a block after 14 s,
+yet 60 entries were saved in 28 s, and the run counted 245 collisions. We did not trace whether the attempt window or an overflow is the cause.
+The hold rule then spread the backlog over 80 s. This is the largest remaining gap. A [promise check](promise-check.md) on an overloaded machine also found backlogs that did not drain at stride 2.
+
+The return of the three former aggregators voided a round in one of eight runs with a cut of 60 s, with `missing_selection` among the reasons.
+
+Each worker decides alone which of two processes with one key came first. On a saturated machine the first process changed workers, met the second there, and stood down.
+It raised its alarm and kept its queue. An order on which all workers agree would prevent that.

@@ -73,3 +73,7 @@ Two runs of `make test` had an empty cache, and two cores that other programs us
 | --- | --- |
 | 50 to 260 | 580 s and 1,063 s of processor time, without about 200 s of processor time that two failures cut off. Both are fixed. The browser test set a field before the form existed. The fault test drew a body that starts with `FE FF`, which search read only as UTF-16 |
 | 220 to 500 | 1,105 s. The fault test passed, but took 623 s instead of 169: void rounds and a stride gave the backlogs debts, which the hold rule released at about 0.2 entries a second. The wire test failed, because no round was regular |
+
+On two idle cores, `make test` reached the wire test after about 6 minutes, and **failed there** in both runs. The scenarios saturate two cores. At first no round was
+regular, so a light trial now comes first. Since then three runs have failed the size check, which passes on 30 cores. It found five blocks in one segment, where it allows
+four: a worker resends up to four, and a new one can join them. It also found up to 36 frames in one segment on all connections of one member, which we did not trace.
