@@ -91,7 +91,7 @@ machine. The failover itself costs a third of one round's entries two more round
 yet 60 entries were saved in 28 s, and the run counted 245 collisions. We did not trace whether the attempt window or an overflow is the cause.
 The hold rule then spread the backlog over 80 s. This is the largest remaining gap. A [promise check](promise-check.md) on an overloaded machine also found backlogs that did not drain at stride 2.
 
-The return of the three former aggregators voided a round in one of eight runs with a cut of 60 s, with `missing_selection` among the reasons.
+The return of the three former aggregators voided a round in one of the last eight runs with a cut of 60 s, with `missing_selection` among the reasons.
 
 Each worker decides alone which of two processes with one key came first. On a saturated machine the first process changed workers, met the second there, and stood down.
 It raised its alarm and kept its queue. An order on which all workers agree would prevent that.

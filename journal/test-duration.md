@@ -76,4 +76,5 @@ Two runs of `make test` had an empty cache, and two cores that other programs us
 
 On two idle cores, `make test` reached the wire test after about 6 minutes, and **failed there** in both runs. The scenarios saturate two cores. At first no round was
 regular, so a light trial now comes first. Since then three runs have failed the size check, which passes on 30 cores. It found five blocks in one segment, where it allows
-four: a worker resends up to four, and a new one can join them. It also found up to 36 frames in one segment on all connections of one member, which we did not trace.
+four: a worker resends up to four, and a new one can join them. It also found frames of exactly one and two quarter stripes, and summaries on standby connections. So a restarted
+member had taken the delays of the saturated machine for a long, lossy path. The check was left as strict as it is.
