@@ -39,8 +39,6 @@ LONG_TESTS := TestDefaultRange/properties_hold TestDefaultRange/recovery_is_boun
 	TestNoKindOfClientStarvesAnother TestReleasedClientsStillWork
 QUICK_OPERATIONS := TestDiskLoss TestRolledBackReplicasLoseNothing TestRosterMoreThanDoublesInTwoChanges
 QUICK_CASES := TestMutationIsDetected/replica_skips_fsync TestDishonestServersCannotExcludeMemberUndetected/false_tag
-# The cluster of an operator procedure misses its 250 ms rounds unless it has several cores.
-OPERATIONS_PARALLELISM := $(shell echo $$((2 + $$(nproc) / 10)))
 SKIP_FLAG = -skip $(call join_patterns,$(SKIPPED_TESTS))
 
 test:
@@ -57,7 +55,7 @@ test-packages:
 
 test-processes:
 	@$(RUN_TESTS) -p 1 $(SKIP_FLAG) $(PROCESS_PACKAGES)
-	@$(RUN_TESTS) -parallel $(OPERATIONS_PARALLELISM) -run $(call join_patterns,$(OPERATIONS_TESTS)) ./test/operations
+	@$(RUN_TESTS) -run $(call join_patterns,$(OPERATIONS_TESTS)) ./test/operations
 	@GOGC=400 $(RUN_TESTS) $(OTHER_PACKAGES)
 
 test-compute:

@@ -94,4 +94,4 @@ The hold rule then spread the backlog over 80 s. This is the largest remaining g
 The return of the three former aggregators voided a round in one of the last eight runs with a cut of 60 s, with `missing_selection` among the reasons.
 
 Each worker decides alone which of two processes with one key came first. On a saturated machine the first process changed workers, met the second there, and stood down.
-It raised its alarm and kept its queue. An order on which all workers agree would prevent that.
+It raised its alarm and kept its queue. An order on which all workers agree would prevent that. Running fewer operator tests at once only hid the fault, and was undone.

@@ -75,6 +75,6 @@ Two runs of `make test` had an empty cache, and two cores that other programs us
 | 220 to 500 | 1,105 s. The fault test passed, but took 623 s instead of 169: void rounds and a stride gave the backlogs debts, which the hold rule released at about 0.2 entries a second. The wire test failed, because no round was regular |
 
 On two idle cores, `make test` reached the wire test after about 6 minutes, and **failed there** in both runs. The scenarios saturate two cores. At first no round was
-regular, so a light trial now comes first. Since then three runs have failed the size check, which passes on 30 cores. It found five blocks in one segment, where it allows
+regular. A light first trial was tried and removed, because it alone satisfied that coverage check. With it, three runs failed the size check, which passes on 30 cores. It found five blocks in one segment, where it allows
 four: a worker resends up to four, and a new one can join them. It also found frames of exactly one and two quarter stripes, and summaries on standby connections. So a restarted
 member had taken the delays of the saturated machine for a long, lossy path. The check was left as strict as it is.

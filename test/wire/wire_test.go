@@ -102,8 +102,6 @@ func hasCoverage(results []result) bool {
 
 func checkScenariosShort(t *testing.T, executable string) {
 	b := openTestbed(t, executable, shortMemberCount, newParameters(defaultSendWindow, true))
-	// The other workloads can saturate two cores, and then leave no round regular.
-	b.runTrial([]workload{steadyWorkload}, noFault, 2*shortRoundCount)
 	for _, f := range faultCycle {
 		b.runTrial(mixedWorkloads, f, shortRoundCount)
 	}
