@@ -65,7 +65,8 @@ func (h submissionHandler) submitBody(r *request, submission client.Submission) 
 }
 
 // queueSubmissions gives a node that has just started the time to learn the current roster, or that
-// rounds are paused. Submit is right whether or not a wait succeeds.
+// rounds are paused. Submit makes its own checks, so a wait may fail. It succeeds at most once,
+// because each success queues the items without an idempotency key.
 func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...client.Submission) ([]writer.Status, error) {
 	submissions := convertSlice(items, func(item client.Submission) writer.SubmissionInput {
 		return writer.SubmissionInput{
@@ -79,15 +80,19 @@ func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...c
 		_ = h.waitForCheck(r, h.newRecordSource(componentSent).checkCurrent)
 	}
 	statuses, err := outbox.Submit(submissions)
-	switch {
-	case errors.Is(err, mailbox.ErrBehind):
+	if errors.Is(err, mailbox.ErrBehind) { // a refused call has queued nothing
 		_ = h.waitForCheck(r, h.checkRoster)
-	case slices.ContainsFunc(statuses, func(status writer.Status) bool { return status.Reason == writer.ReasonCancelling }):
-		_ = h.waitForCheck(r, h.checkStarted)
-	default:
-		return statuses, err
+		statuses, err = outbox.Submit(submissions)
 	}
-	return outbox.Submit(submissions)
+	if slices.ContainsFunc(statuses, func(status writer.Status) bool { return status.Reason == writer.ReasonCancelling }) {
+		_ = h.waitForCheck(r, h.checkStarted)
+		for index, status := range statuses {
+			if current, err := outbox.GetStatus(status.ID); err == nil { // the submissions are durable, so an error must not be the answer
+				statuses[index] = current
+			}
+		}
+	}
+	return statuses, err
 }
 
 func (h submissionHandler) checkStarted() error {
