@@ -75,8 +75,8 @@ type Submission struct {
 	// status 409, where it could otherwise save a duplicate.
 	FirstSubmissionTime time.Time `json:"first_submission_time,omitzero"`
 	// OrderingKey selects a queue. Submissions with equal keys are saved in order; different
-	// keys proceed in parallel. Batches and public entries without one share the empty key. A
-	// single sealed record without one is unordered, unless the node sets order_records_without_key.
+	// keys proceed in parallel. Batches and public entries without one share the empty key. Sealed
+	// records without one reach each recipient in order, unless the node sets order_records_without_key to false.
 	OrderingKey string `json:"ordering_key,omitempty"`
 }
 

@@ -82,8 +82,8 @@ type MemberSettings struct {
 	RetainBlocks *uint64 `toml:"retain_blocks,omitempty"`
 	// MaxQueuedEntries bounds the outbox; 0 selects the default.
 	MaxQueuedEntries int `toml:"max_queued_entries,omitempty"`
-	// OrderRecordsWithoutKey saves single sealed records without an ordering key in order. The
-	// default is true only for an outbox from a release that always did.
+	// OrderRecordsWithoutKey gives single sealed records without an ordering key one order if true,
+	// and none if false. By default they are ordered per recipient.
 	OrderRecordsWithoutKey *bool `toml:"order_records_without_key,omitempty"`
 	// BootstrapAddresses is as in ServerSettings.
 	BootstrapAddresses []string `toml:"bootstrap_addresses,omitempty"`

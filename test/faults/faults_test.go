@@ -84,8 +84,8 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 	tasks.Wait()
 
 	report := h.checkHistory()
-	if report.ChangeCount != 1 || report.RecordCount == report.PackedCount || min(report.PackedCount, report.MergedCount, report.UnorderedCount, report.OrderedPairs) == 0 {
-		t.Error("the history lacks a configuration change, single, packed, merged or unordered records, or overlapping ordered requests")
+	if report.ChangeCount != 1 || report.RecordCount == report.PackedCount || min(report.PackedCount, report.MergedCount, report.KeylessCount, report.OrderedPairs) == 0 {
+		t.Error("the history lacks a configuration change, single, packed, merged or keyless records, or overlapping ordered requests")
 	}
 	if report.UndisturbedRoundCount == 0 {
 		t.Error("the history lacks a round in which a member had no cause for a failover")

@@ -469,7 +469,7 @@ components:
       in: header
       description: >-
         Submissions with equal keys are saved in order. Batches and public entries without one share the empty key.
-        A single sealed record without one is unordered, unless the node sets `order_records_without_key`.
+        Sealed records without one reach each recipient in order, unless the node sets `order_records_without_key = false`.
       schema: {$ref: "#/components/schemas/Key"}
   responses:
     Error:

@@ -96,9 +96,9 @@ type Report struct {
 	ResealedCount int `json:"resealed_record_count"`
 	FailedCount   int `json:"failed_record_count"`
 	// MergedCount counts the packed records that were submitted alone and share their pack, and
-	// UnorderedCount the saved records with Request.IsUnordered.
-	MergedCount    int `json:"merged_record_count"`
-	UnorderedCount int `json:"unordered_record_count"`
+	// KeylessCount the saved records with Request.IsKeyless.
+	MergedCount  int `json:"merged_record_count"`
+	KeylessCount int `json:"keyless_record_count"`
 	// TableCounts has the number of blocks for each table state.
 	TableCounts map[string]int `json:"table_counts"`
 	// CaseCounts has the number of cases that each rule evaluated. A rule with 0 passed vacuously.

@@ -111,8 +111,8 @@ type Request struct {
 	BodyHash   ledger.Hash `json:"body_hash"`
 	// Label is text that follows BodyPrefix, and occurs nowhere else in any body.
 	Label string `json:"label,omitempty"`
-	// IsUnordered reports a sealed record without an ordering key that is submitted alone.
-	IsUnordered bool `json:"is_unordered,omitempty"`
+	// IsKeyless reports a sealed record without an ordering key that is submitted alone.
+	IsKeyless bool `json:"is_keyless,omitempty"`
 	// HasNoAudience reports that the request is a batch item with neither "to" nor "public".
 	HasNoAudience bool `json:"has_no_audience,omitempty"`
 	// IsInInvalidBatch reports that another item of the request's batch is invalid.

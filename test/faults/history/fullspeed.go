@@ -72,39 +72,46 @@ func (t *timeline) listBatchLimits() []int {
 // readyCount counts the entries of single submissions and of batches.
 type readyCount struct{ singleCount, batchCount int }
 
+// queueTail describes the latest saved request of a queue.
+type queueTail struct {
+	round int
+	// startTime is that of the oldest request whose debt it can have inherited.
+	startTime int64
+}
+
 // countReadyEntries returns, for each step, the number of entries that were queued and
-// that neither a debt nor another request of their ordering key can have blocked.
+// that neither a debt nor another request of their queues can have blocked.
 func (t *timeline) countReadyEntries() []readyCount {
-	readyCounts, queues, isCounted := make([]readyCount, len(t.steps)), map[string][]*request{}, map[position]bool{}
-	for _, r := range t.ownRequests {
-		if r.isSaved && !isCounted[r.last] {
-			key := r.Request.OrderingKey
-			// An upgraded data directory keeps the order of records without an ordering key.
-			if r.Request.IsUnordered && t.upgradeTime == 0 {
-				key = r.Key
-			}
-			queues[key], isCounted[r.last] = append(queues[key], r), true
+	readyCounts, tails := make([]readyCount, len(t.steps)), map[queueID]queueTail{}
+	saved := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return !r.isSaved })
+	slices.SortStableFunc(saved, func(a, b *request) int { return comparePositions(a.last, b.last) })
+	for _, r := range slices.CompactFunc(saved, func(a, b *request) bool { return a.last == b.last }) {
+		queues := r.listQueues()
+		// In an upgraded data directory, all records without an ordering key can share the empty one.
+		if r.Request.IsKeyless && t.upgradeTime != 0 {
+			queues = append(queues, queueID{})
 		}
-	}
-	for _, queue := range queues {
-		slices.SortFunc(queue, func(a, b *request) int { return comparePositions(a.last, b.last) })
-		predecessorRound, startTime := 0, queue[0].StartTime
-		for _, r := range queue {
-			// An ordering key sends its oldest entries first, so r can inherit a predecessor's debt.
-			if t.getRound(r.StartTime) > predecessorRound+sendDelay || r.StartTime < startTime {
-				startTime = r.StartTime
+		predecessorRound, startTime := 0, r.StartTime
+		for _, queue := range queues {
+			tail, isFound := tails[queue]
+			predecessorRound = max(predecessorRound, tail.round)
+			// A queue sends its oldest entries first, so r can inherit a predecessor's debt.
+			if isFound && t.getRound(r.StartTime) <= tail.round+sendDelay {
+				startTime = min(startTime, tail.startTime)
 			}
-			readyRound := max(predecessorRound, t.computeReleaseRound(startTime, r), t.getQueuedRound(r))
-			for _, location := range r.positions {
-				for index := t.findStepAfter(int(t.blocks[location.height].Round)) - 1; index >= 0 && t.steps[index].round-sendDelay >= readyRound; index-- {
-					if r.batch != 0 {
-						readyCounts[index].batchCount++
-					} else {
-						readyCounts[index].singleCount++
-					}
+		}
+		readyRound := max(predecessorRound, t.computeReleaseRound(startTime, r), t.getQueuedRound(r))
+		for _, location := range r.positions {
+			for index := t.findStepAfter(int(t.blocks[location.height].Round)) - 1; index >= 0 && t.steps[index].round-sendDelay >= readyRound; index-- {
+				if r.batch != 0 {
+					readyCounts[index].batchCount++
+				} else {
+					readyCounts[index].singleCount++
 				}
 			}
-			predecessorRound = int(t.blocks[r.last.height].Round)
+		}
+		for _, queue := range queues {
+			tails[queue] = queueTail{int(t.blocks[r.last.height].Round), startTime}
 		}
 	}
 	return readyCounts

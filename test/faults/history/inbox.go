@@ -40,7 +40,7 @@ func (c *checker) computeInboxes() map[string][]*request {
 func (c *checker) checkPackOrder(first, second *request) {
 	if second.batch == 0 {
 		c.MergedCount++
-		if first.Request.IsUnordered || second.Request.IsUnordered || c.hasLoss(KindOutboxLoss, second.Node, second.StartTime, second.savedTime) {
+		if c.isUnordered(first) || c.isUnordered(second) || c.hasLoss(KindOutboxLoss, second.Node, second.StartTime, second.savedTime) {
 			return
 		}
 	}

@@ -127,8 +127,8 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 			s.findEvent(KindListing, 1).Records = nil
 		}},
 		"omission without a loss": {RuleOmission, func(s *scenario) { getListing(s).Omissions = []client.Omission{omitUpTo(1)} }},
-		"reversed unordered records": {"", func(s *scenario) {
-			s.findEvent(KindRequest, 4).Request.IsUnordered = true
+		"reversed records without a key": {RuleInbox, func(s *scenario) {
+			s.findEvent(KindRequest, 4).Request.IsKeyless = true
 			slices.Reverse(s.findEvent(KindInbox, 2).Records)
 		}},
 		"409 for a saved record": {RuleBehind, func(s *scenario) { s.addEvent(Event{Kind: KindUnsavedReceipt, Node: author, Key: "p"}) }},

@@ -236,7 +236,33 @@ func (c *checker) checkSavedPosition(r *request, event *Event) {
 	}
 }
 
-// checkOrder compares each request with those of its ordering key that were
+// isUnordered reports whether r has no ordering key, and went to a release that may not order it.
+func (c *checker) isUnordered(r *request) bool {
+	return r.Request.IsKeyless && r.StartTime < c.upgradeTime
+}
+
+// queueID names the requests of a member that have one ordering key, or none and one recipient.
+type queueID struct{ orderingKey, recipient string }
+
+// listQueues returns the queues in which r keeps its order.
+func (r *request) listQueues() (queues []queueID) {
+	if !r.Request.IsKeyless {
+		queues = append(queues, queueID{orderingKey: r.Request.OrderingKey})
+	}
+	if r.Request.OrderingKey == "" {
+		for _, name := range r.Request.Recipients {
+			queues = append(queues, queueID{recipient: name})
+		}
+	}
+	return queues
+}
+
+func (r *request) sharesQueue(other *request) bool {
+	otherQueues := other.listQueues()
+	return slices.ContainsFunc(r.listQueues(), func(queue queueID) bool { return slices.Contains(otherQueues, queue) })
+}
+
+// checkOrder compares each request with those of its queues that were
 // acknowledged before it was sent, or precede it in its batch. A request that may
 // have been lost with its outbox before it was saved constrains no later one.
 func (c *checker) checkOrder() {
@@ -245,13 +271,15 @@ func (c *checker) checkOrder() {
 		if !r.isSaved {
 			continue
 		}
-		if r.Request.IsUnordered {
-			c.UnorderedCount++
+		if r.Request.IsKeyless {
+			c.KeylessCount++
+		}
+		if c.isUnordered(r) {
 			continue
 		}
 		queue := [2]string{r.Node, r.Request.OrderingKey}
 		for _, earlier := range queues[queue] {
-			if earlier.acknowledgedTime > r.StartTime && (r.batch == 0 || r.batch != earlier.batch) {
+			if earlier.acknowledgedTime > r.StartTime && (r.batch == 0 || r.batch != earlier.batch) || !r.sharesQueue(earlier) {
 				continue
 			}
 			if earlier.savedTime > r.StartTime {

@@ -27,8 +27,8 @@ const (
 	// After every packInterval requests a member also submits packRecordCount short records
 	// for the same recipients in one batch, and as many one at a time, which the node may merge.
 	packInterval, packRecordCount, maxPackedRecordSize = 40, 6, 400
-	// unorderedShare of the other sealed records have no ordering key.
-	unorderedShare = 0.3
+	// keylessShare of the other sealed records have no ordering key.
+	keylessShare = 0.3
 	// revocableShare of the sealed records are also sealed to the member that the change revokes.
 	revocableShare = 0.1
 	// The client tries to cancel cancelledShare of the requests, straight after their acknowledgment.
@@ -143,7 +143,7 @@ func (d *driver) generateRequests(ctx context.Context, loadEnd <-chan struct{}) 
 func (d *driver) addShortRecords(random *rand.Rand, requests []*request, orderingKey string) {
 	recipients := d.drawRecipients(random)
 	for _, r := range requests {
-		r.OrderingKey, r.IsUnordered = orderingKey, false
+		r.OrderingKey, r.IsKeyless = orderingKey, false
 		r.makeSealed(random, recipients, maxPackedRecordSize)
 	}
 	d.addRequests(requests...)
@@ -157,8 +157,8 @@ func (d *driver) drawRequest(random *rand.Rand, key string) *request {
 		r.makeSealed(random, d.drawRecipients(random), maxRecordSize)
 		if revoked := listRevokedMembers(d.Layout); len(revoked) > 0 && random.Float64() < revocableShare {
 			r.OrderingKey, r.Recipients = revocableOrderingKey, append(r.Recipients, revoked...)
-		} else if random.Float64() < unorderedShare {
-			r.OrderingKey, r.IsUnordered = "", true
+		} else if random.Float64() < keylessShare {
+			r.OrderingKey, r.IsKeyless = "", true
 		}
 	}
 	return r

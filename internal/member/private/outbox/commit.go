@@ -139,8 +139,8 @@ func (o *Outbox) stageChange(t *transaction, c *change) error {
 		}
 	}
 	if excessCount := queuedCount - o.options.MaxQueuedEntries; len(c.added) > 0 && excessCount > 0 && (c.added[0].IsBatch || excessCount > t.reserveCount) {
-		return fmt.Errorf("%w: %d entries are queued, and the new ones would exceed max_queued_entries = %d",
-			ErrFull, t.queuedCount, o.options.MaxQueuedEntries)
+		return fmt.Errorf("%w: %d entries are queued, and the new ones would exceed max_queued_entries = %d; %s",
+			ErrFull, t.queuedCount, o.options.MaxQueuedEntries, OrderingRemedy)
 	}
 	maps.Copy(t.keys, keys)
 	t.changes, t.queuedCount = append(t.changes, c), queuedCount

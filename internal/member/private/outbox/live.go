@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -44,6 +43,9 @@ type reference struct {
 
 // liveSet holds the requests in the log.
 type liveSet struct {
+	// skipsRecipientOrder is Options.SkipsRecipientOrder. It never changes, so it needs no lock.
+	skipsRecipientOrder bool
+
 	requests []*liveRequest // ascending in number, including removed ones
 	byKey    map[shortKey]reference
 	untaken  []Pending      // with all entry IDs
@@ -61,26 +63,15 @@ func (s *liveSet) addRequest(stored *Request, span extent) {
 		extent: span, number: stored.Number, submittedAt: stored.SubmittedAt, isBatch: stored.IsBatch, recipients: stored.Recipients,
 		sequences: make([]uint64, len(stored.Submissions)), cancelled: stored.Cancelled, failure: stored.Failure, progress: stored.Progress.clone(),
 	}
-	var orderingKeys []uint64
 	for index, submission := range stored.Submissions {
 		added.sequences[index] = submission.Sequence
-		orderingKeys = append(orderingKeys, TruncateOrderingKey(cmp.Or(submission.OrderingKey, submission.ID)))
 		for _, key := range stored.listKeys(index) {
 			s.byKey[shortKey(key[:])] = reference{added, index}
 		}
 	}
-	slices.Sort(orderingKeys)
-	s.requests = append(s.requests, added)
-	s.untaken = append(s.untaken, Pending{
-		Number: stored.Number, Order: stored.Order, Round: stored.Round, Kind: stored.Kind, IsBatch: stored.IsBatch,
-		Checks: stored.Checks, OrderingKeys: slices.Compact(orderingKeys), EntryIDs: stored.ListEntryIDs(),
-		Recipients: stored.Recipients, IsUnordered: len(stored.Submissions) > 0 && stored.Submissions[0].OrderingKey == NoOrderingKey,
-	})
+	s.requests, s.untaken = append(s.requests, added), append(s.untaken, s.newPending(stored))
 	s.countRequest(added, 1)
 }
-
-// TruncateOrderingKey returns the value of key in Pending.OrderingKeys.
-func TruncateOrderingKey(key ledger.Hash) uint64 { return binary.BigEndian.Uint64(key[:]) }
 
 // countRequest adds (sign 1) or subtracts (sign -1) a request from the totals.
 func (s *liveSet) countRequest(r *liveRequest, sign int) {

@@ -31,6 +31,8 @@ type Options struct {
 	// MaxQueuedEntries is 0 for DefaultMaxQueuedEntries. A pack counts as its number of
 	// submissions if that is higher.
 	MaxQueuedEntries int
+	// SkipsRecipientOrder omits the recipients' keys from ListSharedKeys.
+	SkipsRecipientOrder bool
 	// IsArchived, if not nil, reports whether the archive has the record, so that the
 	// history need not keep its body. No lock is held during a call.
 	IsArchived func(recordID ledger.Hash) bool
@@ -82,7 +84,7 @@ type Outbox struct {
 }
 
 func newOutbox(options Options) *Outbox {
-	o := &Outbox{options: options, history: &history{directory: options.FS}, live: liveSet{byKey: map[shortKey]reference{}}}
+	o := &Outbox{options: options, history: &history{directory: options.FS}, live: liveSet{skipsRecipientOrder: options.SkipsRecipientOrder, byKey: map[shortKey]reference{}}}
 	o.writeDone.L = &o.mutex
 	return o
 }

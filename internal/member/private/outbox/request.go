@@ -27,9 +27,6 @@ var (
 	ErrDamaged = errors.New("outbox is damaged beyond repair; restore its directory from a backup of any age, or move it away")
 )
 
-// NoOrderingKey is the StoredSubmission.OrderingKey of one that neither waits for another nor delays one.
-var NoOrderingKey ledger.Hash
-
 // Kind tells what the entries of a request contain.
 type Kind uint8
 
@@ -254,9 +251,12 @@ type Pending struct {
 	IsBatch              bool
 	Checks               Checks
 	Recipients           []string
-	// IsUnordered means that the submissions have NoOrderingKey.
+	// FirstSequence is the Sequence of the first submission, or 0 without one. It orders the
+	// parts of a replaced request, which have one Order.
+	FirstSequence uint64
+	// IsUnordered means that the request shares no key with another.
 	IsUnordered bool
-	// OrderingKeys holds the first 8 bytes of each distinct ordering key. The ID replaces NoOrderingKey.
+	// OrderingKeys is the result of ListSharedKeys, or the truncated IDs if IsUnordered.
 	OrderingKeys []uint64
 	// EntryIDs has zeros for the entries that have a location.
 	EntryIDs []ledger.Hash

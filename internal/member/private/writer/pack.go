@@ -41,7 +41,8 @@ func (b *intakeBatch) sealSingleRecord(template *outbox.Request, p parties, poli
 	if entryCount > maxMergedEntryCount || b.coverage.sent.getOpened == nil {
 		return sealed, nil
 	}
-	isPacked := b.hasConcurrentCall(submission.OrderingKey) || b.sender.hasBacklog(submission.OrderingKey, entryCount)
+	sharedKeys := b.outbox.ListSharedKeys(template.Submissions, template.Recipients)
+	isPacked := b.hasConcurrentCall(sharedKeys) || b.sender.hasBacklog(sharedKeys, entryCount)
 	if hasIdempotencyKey(submission) { // The repetition of a cancelled record keeps its ID.
 		hasOtherForm, _ := b.tracker.hasTombstoneKey(computeTombstoneKey(submission, !isPacked))
 		isPacked = isPacked != hasOtherForm
@@ -53,30 +54,32 @@ func (b *intakeBatch) sealSingleRecord(template *outbox.Request, p parties, poli
 	return b.sealer.sealSubmissions(template, p, policy)
 }
 
-// countCall adds delta to the number of running calls of Submit with orderingKey.
-func (in *intake) countCall(orderingKey ledger.Hash, delta int) {
+// countCall adds delta to the number of running calls of Submit with each of sharedKeys.
+func (in *intake) countCall(sharedKeys []uint64, delta int) {
 	in.callMutex.Lock()
 	defer in.callMutex.Unlock()
-	in.callCounts[orderingKey] += delta
-	if in.callCounts[orderingKey] == 0 {
-		delete(in.callCounts, orderingKey)
+	for _, key := range sharedKeys {
+		in.callCounts[key] += delta
+		if in.callCounts[key] == 0 {
+			delete(in.callCounts, key)
+		}
 	}
 }
 
-func (in *intake) hasConcurrentCall(orderingKey ledger.Hash) bool {
+func (in *intake) hasConcurrentCall(sharedKeys []uint64) bool {
 	in.callMutex.Lock()
 	defer in.callMutex.Unlock()
-	return orderingKey != outbox.NoOrderingKey && in.callCounts[orderingKey] > 1
+	return slices.ContainsFunc(sharedKeys, func(key uint64) bool { return in.callCounts[key] > 1 })
 }
 
 // hasBacklog reports whether a new record of entryCount entries would be saved sooner in a pack.
-// Without an ordering key, that is so once the unsent entries exceed the writes of a round. Records
+// Without sharedKeys, that is so once the unsent entries exceed the writes of a round. Records
 // of several entries start at half of that, to leave writes for their pack.
-func (s *sender) hasBacklog(orderingKey ledger.Hash, entryCount int) bool {
+func (s *sender) hasBacklog(sharedKeys []uint64, entryCount int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if orderingKey != outbox.NoOrderingKey {
-		return len(s.queue.lists[outbox.TruncateOrderingKey(orderingKey)]) > 0
+	if len(sharedKeys) > 0 {
+		return slices.ContainsFunc(sharedKeys, func(key uint64) bool { return len(s.queue.lists[key]) > 0 })
 	}
 	limit := ledger.MaxWriteCount / min(entryCount, 2)
 	for _, r := range s.queue.eligible[prioritySingle] {
@@ -94,7 +97,7 @@ func (s *sender) isMergeable(r *request) bool {
 }
 
 // listMergeable returns head and the later requests that may join it, or nil. The hold rule has
-// released all of them.
+// released all of them, and no other request lies between them under any key.
 func (s *sender) listMergeable(head *request) (listed []*request) {
 	if !s.isMergeable(head) || head.isFull {
 		return nil
@@ -104,12 +107,13 @@ func (s *sender) listMergeable(head *request) (listed []*request) {
 		candidates = s.queue.eligible[prioritySingle]
 		candidates = candidates[slices.Index(candidates, head):]
 	}
-	for _, r := range candidates[:min(len(candidates), maxMergedRequestCount)] {
+	for index, r := range candidates[:min(len(candidates), maxMergedRequestCount)] {
 		if isUnordered {
 			entryCount = 0 // r has its own queue in the hold rule
 		}
 		entryCount += len(r.states)
-		if r.packGroup == head.packGroup && s.isMergeable(r) && entryCount <= s.queue.countReleased(r) {
+		isAdjacent := isUnordered || slices.Equal(r.orderingKeys, head.orderingKeys) && s.queue.hasIndexInAllLists(r, index)
+		if isAdjacent && r.packGroup == head.packGroup && s.isMergeable(r) && entryCount <= s.queue.countReleased(r) {
 			listed = append(listed, r)
 		} else if !isUnordered || r == head {
 			break

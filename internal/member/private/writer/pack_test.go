@@ -30,9 +30,11 @@ func (h *harness) submitSingly(submissions ...SubmissionInput) (ids []ledger.Has
 	return ids
 }
 
-func newUnorderedHarness(t *testing.T) *harness {
+func newUnorderedHarness(t *testing.T) *harness { return newHarnessWithOrderSetting(t, new(false)) }
+
+func newHarnessWithOrderSetting(t *testing.T, orderSetting *bool) *harness {
 	h := newArchiveHarness(t)
-	h.orderSetting = nil
+	h.orderSetting = orderSetting
 	h.requireSuccess(h.openWriter())
 	h.advanceWriter()
 	return h
@@ -69,7 +71,7 @@ func TestStreamOfSingleRecordsBuildsNoBacklog(t *testing.T) {
 	}
 }
 
-func TestOnlySingleSealedRecordsAreUnordered(t *testing.T) {
+func TestSettingLeavesOnlySingleSealedRecordsUnordered(t *testing.T) {
 	h := newUnorderedHarness(t)
 	h.submitSingly(newPublic("1", ""), newPublic("2", ""))
 	h.submitAll(newRecord("3", "member-1"), newRecord("4", "member-2"))

@@ -36,6 +36,7 @@ const (
 // request is the memory of an outbox.Request that has uncertified entries.
 type request struct {
 	number, order uint64
+	firstSequence uint64
 	checks        outbox.Checks
 	orderingKeys  []uint64
 	entryIDs      []ledger.Hash
@@ -58,8 +59,10 @@ type entry struct {
 	index   int
 }
 
+// compareOrder is the order of submission. number only separates a request from its replacement:
+// it changes whenever a part of a pack is sealed again.
 func compareOrder(a, b *request) int {
-	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.number, b.number))
+	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.firstSequence, b.firstSequence), cmp.Compare(a.number, b.number))
 }
 
 func comparePriority(a, b *request) int {
@@ -110,7 +113,7 @@ func newQueue(rule *hold.Rule) *queue {
 // before it sees another block. addRequest follows once they are looked up in the store.
 func (q *queue) newRequest(pending outbox.Pending) *request {
 	r := &request{
-		number: pending.Number, order: pending.Order, checks: pending.Checks, kind: pending.Kind,
+		number: pending.Number, order: pending.Order, firstSequence: pending.FirstSequence, checks: pending.Checks, kind: pending.Kind,
 		orderingKeys: pending.OrderingKeys, entryIDs: pending.EntryIDs, states: make([]entryState, len(pending.EntryIDs)),
 	}
 	if pending.Kind == outbox.KindTombstone {
@@ -226,6 +229,11 @@ func (q *queue) removeMergedRequests(requests []*request, entryCount int) {
 		q.removeRequest(r)
 	}
 	q.rule.RemoveEntries(holdQueue, surplusCount)
+}
+
+// hasIndexInAllLists reports whether exactly index requests precede r under each of its keys.
+func (q *queue) hasIndexInAllLists(r *request, index int) bool {
+	return !slices.ContainsFunc(r.orderingKeys, func(key uint64) bool { return index >= len(q.lists[key]) || q.lists[key][index] != r })
 }
 
 // countReleased returns how many more entries of an eligible request the hold rule allows.

@@ -58,7 +58,7 @@ var waitingDetails = map[Reason]string{
 	ReasonStarting:    "the node has just started, and waits for the rounds that its previous process can have used",
 	ReasonPaused:      "the node has no recent block: rounds are paused, or it is cut off",
 	ReasonScanning:    "the node is checking that the submission is not saved already and that its keys are current; for a record, that needs a readable archive of sent records",
-	ReasonOrderingKey: "an earlier submission with the same ordering key is not saved yet",
+	ReasonOrderingKey: "an earlier submission with the same ordering key is not saved yet; " + outbox.OrderingRemedy,
 	ReasonInFlight:    "it was sent, and waits for the block of its round",
 	ReasonNextRound:   "it is sent in the next round",
 	ReasonHeld:        "after failed or missed rounds, queued submissions are released gradually",

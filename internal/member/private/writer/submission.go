@@ -52,8 +52,8 @@ type SubmissionInput struct {
 	Recipients []string
 	Body       []byte
 	// A known IdempotencyKey is a repetition if the body and the recipients are equal, and a
-	// conflict otherwise. Submissions with one OrderingKey, which may be empty, are saved in order,
-	// except as Options.OrderRecordsWithoutKey says.
+	// conflict otherwise. Submissions with one OrderingKey are saved in order. Options.OrderRecordsWithoutKey
+	// describes the empty one.
 	IdempotencyKey, OrderingKey string
 	// IsBatchItem keeps the order of a batch that has only this submission, such as the end of a file.
 	IsBatchItem bool
@@ -75,7 +75,7 @@ func (in *intake) newDraft(submission SubmissionInput) (draft, error) {
 	}
 	created := draft{recipients: recipients, firstSubmittedAt: submission.FirstSubmittedAt, StoredSubmission: outbox.StoredSubmission{
 		Body: submission.Body, Fingerprint: computeFingerprint(submission.Body, recipients),
-		OrderingKey: ledger.ComputeHash("ordering-key", []byte(submission.OrderingKey)),
+		OrderingKey: outbox.HashOrderingKey(submission.OrderingKey),
 	}}
 	if submission.IdempotencyKey != "" {
 		created.IdempotencyKey = ledger.ComputeHash("idempotency-key", []byte(submission.IdempotencyKey))

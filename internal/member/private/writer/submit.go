@@ -36,8 +36,8 @@ type intake struct {
 	ordersRecordsWithoutKey bool
 
 	callMutex sync.Mutex
-	// callCounts counts the running calls of Submit with one submission, by its ordering key.
-	callCounts map[ledger.Hash]int
+	// callCounts counts the running calls of Submit with one submission, by each of its shared keys.
+	callCounts map[uint64]int
 }
 
 // Submit makes all submissions durable, or none, and returns their statuses. A repeated
@@ -58,8 +58,9 @@ func (in *intake) Submit(submissions []SubmissionInput) ([]Status, error) {
 		drafts[index] = created
 	}
 	if len(drafts) == 1 {
-		in.countCall(drafts[0].OrderingKey, 1)
-		defer in.countCall(drafts[0].OrderingKey, -1)
+		sharedKeys := in.outbox.ListSharedKeys([]outbox.StoredSubmission{drafts[0].StoredSubmission}, drafts[0].recipients)
+		in.countCall(sharedKeys, 1)
+		defer in.countCall(sharedKeys, -1)
 	}
 	in.coverage.horizonMutex.RLock()
 	defer in.coverage.horizonMutex.RUnlock()

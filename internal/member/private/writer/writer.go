@@ -55,10 +55,9 @@ type Options struct {
 	Random io.Reader
 	// MaxQueuedEntries limits the outbox; 0 selects outbox.DefaultMaxQueuedEntries.
 	MaxQueuedEntries int
-	// OrderRecordsWithoutKey makes single sealed records without an ordering key share the empty
-	// one. nil selects true for an outbox that an earlier release created, and otherwise false.
-	// Set it for clients that rely on that order. It is off because records with different
-	// recipients are then saved at one a round (journal/single-records.md).
+	// OrderRecordsWithoutKey concerns single sealed records without an ordering key. With true they
+	// share the empty key of batches and public entries, and with false they are unordered. nil
+	// orders all records without a key per recipient, and is true for an outbox that IsUpgraded.
 	OrderRecordsWithoutKey *bool
 }
 
@@ -108,7 +107,7 @@ func Open(o Options) (*Writer, error) {
 	w.intake = &intake{
 		outbox: box, keys: keys, roster: members, coverage: coverage, sealer: sealing, tracker: w.tracker, sender: w.sender,
 		getCurrentTip: o.GetCurrentTip, getTime: o.Now, startTime: o.Now(), isPaused: o.IsPaused,
-		reviser: w.reviser, callCounts: map[ledger.Hash]int{}, ordersRecordsWithoutKey: *cmp.Or(o.OrderRecordsWithoutKey, new(box.IsUpgraded())),
+		reviser: w.reviser, callCounts: map[uint64]int{}, ordersRecordsWithoutKey: *cmp.Or(o.OrderRecordsWithoutKey, new(box.IsUpgraded())),
 	}
 	w.loadRequests(seed)
 	return w, nil
@@ -117,7 +116,8 @@ func Open(o Options) (*Writer, error) {
 func openOutbox(o *Options, timeline ledger.Timeline, sent *sentArchive) (*outbox.Outbox, error) {
 	options := outbox.Options{
 		FS: o.FS, LedgerID: o.Genesis.LedgerID(), MaxQueuedEntries: o.MaxQueuedEntries,
-		GetRoundTime: func(round uint64) int64 { return timeline.GetTime(round).UnixMilli() },
+		SkipsRecipientOrder: o.OrderRecordsWithoutKey != nil && !*o.OrderRecordsWithoutKey,
+		GetRoundTime:        func(round uint64) int64 { return timeline.GetTime(round).UnixMilli() },
 	}
 	if o.GetArchive != nil {
 		options.IsArchived = sent.hasRecord

@@ -1,0 +1,19 @@
+# Records without an ordering key arrived out of order
+
+**Found by** an independent tester of the clients. With default settings and no fault, 24 single records to one recipient arrived with 10 inversions.
+
+**Cause.** [An earlier decision](single-records.md) left such records unordered to gain throughput. Entries of one round are shuffled and collide
+independently, so order exists only where one request at a time is in flight. The product promises that entries are never misordered.
+
+**Fix.** A request with a keyless submission has one queue key per recipient (`outbox/order.go`). The keys derive from the stored recipients, so no format
+changes, and records that are queued during the upgrade become ordered too. Keyless batches have these keys besides the empty one. A merge takes only
+requests that are adjacent under every key. `order_records_without_key = false` still means unordered. Sequence numbers in the seal were rejected: a
+cancellation would leave a hole, and a counter shows a recipient the author's volume.
+
+**Tests.** `TestRecordsWithoutKeyReachEachRecipientInOrder` (seeded: singles, batches, collisions, cancellations, restores) and
+`TestMergeOvertakesNoRecordOfEitherRecipient`. The fault tests' checker now demands the order per recipient, and no longer expects a record to be sent while an
+earlier one to its recipient waits. The two tests that asserted unordered records keep their assertions under the explicit `false`, and
+`TestOrderedStreamWithoutKeyBuildsNoBacklog` holds the default to the same backlog limit.
+
+**Cost.** Records whose recipient sets overlap but differ cannot be packed, so few are saved per round until the client sends an `Ordering-Key` per
+container. The waiting reason and the 429 say so. A single record waits behind a keyless batch to the same recipient.
