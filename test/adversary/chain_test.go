@@ -2,7 +2,6 @@ package adversary
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
@@ -144,10 +143,10 @@ func TestReplayedCiphertextsAndEntriesAreDropped(t *testing.T) {
 		c.SubmitEntry(c.target)
 		c.RunRounds(1)
 		saved, savedCiphertext := c.ReadLatestBlock().Entries[0], d.decodeCandidate(c.GetRound()).Ciphertexts[0]
-		_, ownKey, err := ed25519.GenerateKey(nil)
+		_, ownKey, err := ed25519.GenerateKey(c.Random)
 		c.Require(err)
 		encryptEntry := func(key ed25519.PrivateKey) []byte {
-			ciphertext, err := envelope.Encrypt(c.GetEnvelopeContext(c.GetRound()+1), key, saved.Payload, rand.Reader)
+			ciphertext, err := envelope.Encrypt(c.GetEnvelopeContext(c.GetRound()+1), key, saved.Payload, c.Random)
 			c.Require(err)
 			return ciphertext
 		}

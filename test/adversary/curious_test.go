@@ -219,10 +219,11 @@ var plantedLeaks = []struct {
 	}},
 	{"an author's entries avoid each other's cells", "same author from shared cell", func(o *observation) {
 		isUsed, cellCount := map[int]bool{}, transcriptGeometry.CellCount
+		random := rand.New(rand.NewChaCha8(sha256.Sum256(o.views[0].salt)))
 		for _, a := range o.attempts {
 			for projection := range a.cells {
 				for isUsed[a.cells[projection]] {
-					a.cells[projection] = projection*cellCount + rand.IntN(cellCount)
+					a.cells[projection] = projection*cellCount + random.IntN(cellCount)
 				}
 				isUsed[a.cells[projection]] = true
 			}

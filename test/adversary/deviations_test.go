@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"crypto/rand"
 	"slices"
 	"time"
 
@@ -209,7 +208,7 @@ func equivocateBundles(c *coalition) {
 func corruptSums(c *coalition) {
 	c.rewriteReceived(func(frame *lockstep.Frame) bool {
 		if frame.WorkerTable != nil {
-			rand.Read(frame.WorkerTable.Cells)
+			must.Get(c.Random.Read(frame.WorkerTable.Cells))
 		}
 		return frame.WorkerTable != nil
 	})

@@ -19,7 +19,7 @@ func startDishonestMembers(t *testing.T, options lockstep.Options, dishonestCoun
 		if index < options.MemberCount-dishonestCount {
 			return host
 		}
-		hosts = append(hosts, dishonest.NewHost(host, genesis.Tip(), index, strategy))
+		hosts = append(hosts, dishonest.NewHost(host, genesis.Tip(), index, strategy, lockstep.NewRandomSource(t, "strategy", index)))
 		return hosts[len(hosts)-1]
 	}
 	c = lockstep.Start(t, options)

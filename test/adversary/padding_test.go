@@ -2,7 +2,6 @@ package adversary
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/subtle"
 	"fmt"
 	"slices"
@@ -38,9 +37,9 @@ func writeAttempts(author dishonest.Author, attemptCount, claimedCount int) dish
 	context := envelope.Context{LedgerID: author.Round.LedgerID, Round: author.Round.Number, Key: author.Round.Configuration.JointKey()}
 	ciphertexts := make([][]byte, attemptCount)
 	for index := range ciphertexts {
-		_, key, err := ed25519.GenerateKey(nil)
+		_, key, err := ed25519.GenerateKey(author.Random)
 		must.Succeed(err)
-		ciphertexts[index] = must.Get(envelope.Encrypt(context, key, []byte("scripted entry"), rand.Reader))
+		ciphertexts[index] = must.Get(envelope.Encrypt(context, key, []byte("scripted entry"), author.Random))
 	}
 	return dishonest.NewPlan(author.BuildFalseCount(ciphertexts, claimedCount))
 }

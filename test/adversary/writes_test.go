@@ -3,7 +3,6 @@ package adversary
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/rand"
 	"slices"
 	"testing"
 	"time"
@@ -22,11 +21,11 @@ import (
 // buildCollidingParts returns a submission of collider with a new attempt in the slot of the only attempt in cells.
 func buildCollidingParts(c *lockstep.Cluster, collider lockstep.SubmissionID, cells []byte) dishonest.Parts {
 	slot := table.GetSlot((*dpf.Cell)(bytes.TrimLeft(cells, "\x00")))
-	_, key, err := ed25519.GenerateKey(nil)
+	_, key, err := ed25519.GenerateKey(c.Random)
 	c.Require(err)
-	ciphertext, err := envelope.Encrypt(c.GetEnvelopeContext(collider.Round), key, []byte("colliding entry"), rand.Reader)
+	ciphertext, err := envelope.Encrypt(c.GetEnvelopeContext(collider.Round), key, []byte("colliding entry"), c.Random)
 	c.Require(err)
-	author := dishonest.Author{Round: c.GetSubmissionRound(collider.Round), Member: uint32(collider.Member), Allowance: 1, Random: rand.Reader}
+	author := dishonest.Author{Round: c.GetSubmissionRound(collider.Round), Member: uint32(collider.Member), Allowance: 1, Random: c.Random}
 	parts, err := author.BuildPoints([]dpf.Point{{Slot: slot, Value: table.EncodeCell(c.GetTableContext(collider.Round), slot, ciphertext)}}, 1)
 	c.Require(err)
 	return parts
@@ -34,9 +33,20 @@ func buildCollidingParts(c *lockstep.Cluster, collider lockstep.SubmissionID, ce
 
 func TestForcedCollisionIsReportedAndSavedOnceOnRetry(t *testing.T) {
 	t.Parallel()
+	checkForcedCollision(t, lockstep.Start(t, lockstep.Options{MemberCount: 4}), 4)
+}
+
+func TestForcedCollisionAmongInvalidSubmissionsCostsOneRound(t *testing.T) {
+	t.Parallel()
+	const honestCount, dishonestCount = 12, 9
+	c, _ := startDishonestMembers(t, lockstep.Options{MemberCount: honestCount + dishonestCount}, dishonestCount, dishonest.SendMixture)
+	checkForcedCollision(t, c, honestCount+dishonestCount/3)
+}
+
+// checkForcedCollision has member 1 write into the slot of an attempt of member 0.
+func checkForcedCollision(t *testing.T, c *lockstep.Cluster, participantCount uint32) {
 	const author, collider = 0, 1
-	parameters := lockstep.NewSmallParameters()
-	c := lockstep.Start(t, lockstep.Options{MemberCount: 4, Parameters: parameters})
+	parameters := c.Configuration.Parameters
 	round, submissions := c.GetRound()+2, c.RecordSubmissions()
 
 	// The collider's frames wait until the author's three shares have revealed its slot.
@@ -62,8 +72,8 @@ func TestForcedCollisionIsReportedAndSavedOnceOnRetry(t *testing.T) {
 	c.RunRounds(1)
 	entry := c.SubmitEntry(author)
 	c.RunRounds(1)
-	if header := c.ReadLatestBlock().Header; header.Round != round || header.ParticipantCount != 4 || int(header.EntryCount) != parameters.GetAttemptCount()-2 {
-		t.Fatalf("header is %+v, expected round %d with 4 participants and only its decoys", header, round)
+	if header := c.ReadLatestBlock().Header; header.Round != round || header.ParticipantCount != participantCount || int(header.EntryCount) != parameters.GetAttemptCount()-2 {
+		t.Fatalf("header is %+v, expected round %d with %d participants and only its decoys", header, round, participantCount)
 	}
 	if status := c.GetStatus(entry); status.State != writer.StateSubmitted || status.Collisions != 1 {
 		t.Fatalf("status after the collision is %+v, expected submitted with 1 collision", status)
@@ -97,7 +107,7 @@ func startDeviationTest(t *testing.T) *deviationTest {
 			if index < honestMemberCount {
 				return host
 			}
-			d.host = dishonest.NewHost(host, genesis.Tip(), index, dishonest.SendHonestly)
+			d.host = dishonest.NewHost(host, genesis.Tip(), index, dishonest.SendHonestly, lockstep.NewRandomSource(t, "strategy"))
 			return d.host
 		},
 	})

@@ -110,6 +110,16 @@ type Layout struct {
 	Addresses Addresses   `json:"addresses"`
 }
 
+// DeriveLayout returns the layout that its arguments determine. It has no directory.
+func DeriveLayout(shape Shape, addresses Addresses, seed ledger.Hash, startTime time.Time) (l *Layout, err error) {
+	l = &Layout{Version: layoutVersion, Seed: seed, Shape: shape, Addresses: addresses}
+	if err := l.validate(); err != nil {
+		return nil, err
+	}
+	l.Genesis, err = l.deriveGenesis(startTime)
+	return l, err
+}
+
 // CreateLayout generates a new ledger and saves it in directory, which must not
 // contain one.
 func CreateLayout(directory string, shape Shape, addresses Addresses) (*Layout, error) {
@@ -117,16 +127,15 @@ func CreateLayout(directory string, shape Shape, addresses Addresses) (*Layout, 
 	if err != nil {
 		return nil, err
 	}
-	l := &Layout{Directory: directory, Version: layoutVersion, Shape: shape, Addresses: addresses}
-	if err := l.validate(); err != nil {
+	var seed ledger.Hash
+	rand.Read(seed[:])
+	l, err := DeriveLayout(shape, addresses, seed, time.Now().UTC().Truncate(time.Second))
+	if err != nil {
 		return nil, err
 	}
+	l.Directory = directory
 	if FileExists(l.GetGenesisPath()) {
 		return nil, fmt.Errorf("directory %s already contains %s; choose another directory", directory, genesisFileName)
-	}
-	rand.Read(l.Seed[:])
-	if l.Genesis, err = l.deriveGenesis(time.Now().UTC().Truncate(time.Second)); err != nil {
-		return nil, err
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err

@@ -67,7 +67,7 @@ func (m mode) newHost(sockets node.Host, tip ledger.Tip, index int) *dishonest.H
 	if len(m.timings) > 0 {
 		sockets = &untimelyHost{Host: sockets, configuration: tip.Configuration, timing: m.timings[index%len(m.timings)]}
 	}
-	return dishonest.NewHost(sockets, tip, index, m.strategy)
+	return dishonest.NewHost(sockets, tip, index, m.strategy, rand.Reader)
 }
 
 const modeUsage = `one of:

@@ -6,7 +6,7 @@ package dishonest
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
+	"io"
 	"slices"
 	"sync"
 
@@ -37,6 +37,7 @@ type Host struct {
 
 	mutex       sync.Mutex
 	strategy    Strategy
+	random      io.Reader
 	connections []*connection
 	// firstRound and planRound are the first and the latest round with a plan.
 	firstRound, planRound uint64
@@ -45,8 +46,8 @@ type Host struct {
 }
 
 // NewHost wraps host for the member with a roster index. tip is that of the genesis.
-func NewHost(host node.Host, tip ledger.Tip, index int, strategy Strategy) *Host {
-	return &Host{Host: host, tip: tip, member: uint32(index), strategy: strategy}
+func NewHost(host node.Host, tip ledger.Tip, index int, strategy Strategy, random io.Reader) *Host {
+	return &Host{Host: host, tip: tip, member: uint32(index), strategy: strategy, random: random}
 }
 
 // SetStrategy replaces the strategy from the next early part on.
@@ -105,7 +106,7 @@ func (c *connection) Send(frames ...node.Frame) {
 			h.firstRound, h.planRound = cmp.Or(h.firstRound, header.Round), header.Round
 			h.plan = h.strategy(Author{
 				Round:  submission.Round{LedgerID: h.tip.LedgerID, Configuration: h.tip.Configuration, Number: header.Round},
-				Member: h.member, Allowance: int(frame.Body[PointCountOffset]), Random: rand.Reader,
+				Member: h.member, Allowance: int(frame.Body[PointCountOffset]), Random: h.random,
 			})
 			// An oversized part closes a connection, and its replacement takes several rounds.
 			if h.plan.Standby.Early[0] != nil && len(h.connections) < 2*ledger.GroupCount {

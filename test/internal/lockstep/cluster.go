@@ -3,14 +3,15 @@
 //
 // The nodes share a clock that advances only while no frame is in flight. A round
 // therefore misses a deadline only if a filter causes it, however busy the machine
-// is, and a test can assert exact round counts.
+// is, and a test can assert exact round counts. Keys, entries and slots derive from the
+// test's name and the flag -lockstep.seed.
 package lockstep
 
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/rand"
 	"log/slog"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
@@ -51,11 +52,14 @@ type Cluster struct {
 	Configuration *ledger.Configuration
 	Servers       map[ledger.ServerID]*Server
 	Members       []*Member
+	// Random is the stream of the test and its filters. Each node has its own.
+	Random *rand.ChaCha8
 
 	network
-	t       *testing.T
-	options Options
-	layout  *devnet.Cluster
+	t           *testing.T
+	options     Options
+	layout      *devnet.Layout
+	startCounts map[Peer]int
 	// elapsed is the time since the start of round 1.
 	elapsed time.Duration
 	// events is sorted by time.
@@ -105,21 +109,20 @@ func Start(t *testing.T, options Options) *Cluster {
 	if options.Parameters == (ledger.Parameters{}) {
 		options.Parameters = NewSmallParameters()
 	}
-	c := &Cluster{t: t, options: options, Servers: map[ledger.ServerID]*Server{}}
+	c := &Cluster{t: t, options: options, Servers: map[ledger.ServerID]*Server{}, Random: NewRandomSource(t, "test"), startCounts: map[Peer]int{}}
 	c.elapsed, c.serverLinks = time.Millisecond, map[[2]Peer]*linkEnd{}
 	var err error
-	c.layout, err = devnet.Open(t.TempDir(), devnet.Options{Shape: devnet.Shape{SwarmMemberCount: options.MemberCount, ReplicaCount: 3, Parameters: options.Parameters}})
+	c.layout, err = deriveLayout(t, options)
 	c.Require(err)
-	t.Cleanup(func() { c.Require(c.layout.Close()) })
 	c.Genesis, c.LedgerID, c.Configuration = c.layout.Genesis, c.layout.Genesis.LedgerID(), c.layout.Genesis.Configuration
-	for _, files := range c.layout.Servers {
-		keyring, err := c.layout.DeriveServerKeyring(files.ID)
+	for _, id := range c.ListServers() {
+		keyring, err := c.layout.DeriveServerKeyring(id)
 		c.Require(err)
 		var directory vfs.FS = memfs.New(0)
 		if options.WrapServerDirectory != nil {
 			directory = options.WrapServerDirectory(directory)
 		}
-		c.startServer(files, keyring, directory)
+		c.startServer(id, keyring, directory)
 	}
 	c.Members = make([]*Member, options.MemberCount)
 	for index := range c.Members {
@@ -142,16 +145,16 @@ func (c *Cluster) Require(err error) {
 // ListServers returns the IDs of all servers.
 func (c *Cluster) ListServers() []ledger.ServerID { return c.Configuration.ListReplicas() }
 
-func (c *Cluster) startServer(files *devnet.Server, keyring *config.Keyring, directory vfs.FS) {
+func (c *Cluster) startServer(id ledger.ServerID, keyring *config.Keyring, directory vfs.FS) {
 	storage, err := replica.OpenStorage(directory, c.Genesis)
 	c.Require(err)
-	if c.Servers[files.ID] == nil {
+	if c.Servers[id] == nil {
 		c.Require(storage.Initialize())
 	}
-	h := &host{cluster: c, self: NewServerPeer(files.ID)}
+	h := &host{cluster: c, self: NewServerPeer(id)}
 	s := &Server{Key: keyring.SigningKeys[0], host: h, directory: directory}
 	s.Options = server.Options{
-		Genesis: c.Genesis, Keyring: keyring, Storage: storage, Host: h, Random: rand.Reader,
+		Genesis: c.Genesis, Keyring: keyring, Storage: storage, Host: h, Random: c.newNodeRandomSource(h.self),
 		Logger: slog.New(slog.NewJSONHandler(&s.Log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	}
 	s.Server, err = server.New(s.Options)
@@ -163,16 +166,16 @@ func (c *Cluster) startServer(files *devnet.Server, keyring *config.Keyring, dir
 		c.Require(storage.Close())
 	})
 	c.t.Cleanup(s.stop)
-	c.Servers[files.ID] = s
+	c.Servers[id] = s
 	c.scheduleTicks(0, s.Tick, &s.isStopped)
 }
 
 // RestartGroup stops each server of group and starts it on its data directory.
 func (c *Cluster) RestartGroup(group uint8) {
-	for _, files := range c.layout.Servers {
-		if s := c.Servers[files.ID]; files.ID.Group == group {
+	for _, id := range c.ListServers() {
+		if s := c.Servers[id]; id.Group == group {
 			s.stop()
-			c.startServer(files, s.Options.Keyring, s.directory)
+			c.startServer(id, s.Options.Keyring, s.directory)
 		}
 	}
 }
@@ -186,7 +189,7 @@ func (c *Cluster) StartMember(index int) {
 	keyring, err := c.layout.DeriveMemberKeyring(index)
 	c.Require(err)
 	h := &host{cluster: c, self: Peer{Member: index}}
-	options := member.Options{Genesis: c.Genesis, Keyring: keyring, Directory: m.Directory, Host: h, Random: rand.Reader, Logger: slog.New(slog.DiscardHandler)}
+	options := member.Options{Genesis: c.Genesis, Keyring: keyring, Directory: m.Directory, Host: h, Random: c.newNodeRandomSource(h.self), Logger: slog.New(slog.DiscardHandler)}
 	if c.options.WrapMemberHost != nil {
 		options.Host = c.options.WrapMemberHost(c.Genesis, index, h)
 	}

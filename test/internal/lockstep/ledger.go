@@ -2,12 +2,13 @@ package lockstep
 
 import (
 	"bytes"
-	"crypto/rand"
+	"fmt"
 	"slices"
 
 	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
@@ -27,8 +28,8 @@ func (c *Cluster) SubmitEntries(author, entryCount int) []Entry {
 	entries, submissions := make([]Entry, entryCount), make([]writer.SubmissionInput, entryCount)
 	for index := range entries {
 		payload := make([]byte, ledger.MaxPayloadSize)
-		rand.Read(payload)
-		entries[index], submissions[index] = Entry{Author: author, Payload: payload}, writer.SubmissionInput{IsPublic: true, Body: payload, OrderingKey: rand.Text()}
+		must.Get(c.Random.Read(payload))
+		entries[index], submissions[index] = Entry{Author: author, Payload: payload}, writer.SubmissionInput{IsPublic: true, Body: payload, OrderingKey: fmt.Sprintf("%x", c.Random.Uint64())}
 	}
 	statuses, err := c.Members[author].Writer().Submit(submissions)
 	c.Require(err)
