@@ -1,7 +1,9 @@
 package adversary
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
@@ -31,5 +33,51 @@ func TestSilentReplicasCostOneRoundAndNoCatchUp(t *testing.T) {
 		for _, m := range c.Members {
 			testutil.RequireEqual(t, "height of a member", m.Store().Tip().Height, header.Height)
 		}
+	}
+}
+
+// Consensus keeps the first candidate that it cannot decide, and saves it after the pause. A surviving
+// aggregator combines rounds until the failure timeout and the grace period have passed.
+func TestLostQuorumVoidsRounds(t *testing.T) {
+	t.Parallel()
+	const pauseRoundCount = 8
+	for name, test := range map[string]struct {
+		survivorIndex uint8
+		// voidRoundCount rounds after the loss have no submissions.
+		voidRoundCount uint64
+		// expectedRounds are those of the pause that get a block, counted from the loss.
+		expectedRounds []uint64
+	}{
+		"aggregator is lost": {1, 0, nil},
+		// The first round lacks the members of the lost workers.
+		"aggregator survives":                {0, 0, []uint64{2}},
+		"aggregator survives, 3 void rounds": {0, 3, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := lockstep.Start(t, lockstep.Options{MemberCount: 3, Parameters: lockstep.NewSmallParameters().WithRoundDuration(500 * time.Millisecond)})
+			c.RunRounds(3)
+			lossRound, lossHeight := c.GetRound(), c.ReadLatestBlock().Header.Height
+			isLost := func(peer lockstep.Peer) bool {
+				return peer.IsServer && peer.Server.Group == 1 && peer.Server.Index != test.survivorIndex && c.GetRound() <= lossRound+pauseRoundCount
+			}
+			c.FilterSent(func(f *lockstep.Frame) {
+				id, _, _ := f.GetSubmission()
+				f.IsDropped = isLost(f.From) || isLost(f.To) || f.Kind == protocol.KindLatePart && id.Round <= lossRound+test.voidRoundCount
+			})
+			c.SubmitEntry(0)
+			c.RunRounds(pauseRoundCount)
+			testutil.RequireEqual(t, "height without a quorum", c.ReadLatestBlock().Header.Height, lossHeight)
+			c.RunUntil(10, "rounds resume", func() bool { return c.ReadLatestBlock().Header.Round > lossRound+pauseRoundCount })
+			var rounds []uint64
+			for _, block := range c.CheckLedger()[lossHeight:] {
+				if round := block.Header.Round - lossRound; round <= pauseRoundCount {
+					rounds = append(rounds, round)
+				}
+			}
+			if !slices.Equal(rounds, test.expectedRounds) {
+				t.Errorf("rounds %v of the pause have a block, expected %v", rounds, test.expectedRounds)
+			}
+		})
 	}
 }

@@ -41,10 +41,11 @@ func TestLostQuorumPausesRoundsUntilItReturns(t *testing.T) {
 			c.checkLedger()
 
 			c.killServers(1, 0)
-			// A candidate that precedes the detection of the loss can be decided after the pause.
 			firstPausedRound := c.getHealth().Round + 2
 			c.waitForRounds(2)
 			queued := c.submitEntries()
+			c.waitUntilUnready(1)
+			detectionRound := c.getHealth().Round
 			c.waitForRounds(6)
 			for _, entry := range queued {
 				status, err := entry.author.GetEntry(c.ctx, entry.id, 0)
@@ -54,8 +55,13 @@ func TestLostQuorumPausesRoundsUntilItReturns(t *testing.T) {
 			}
 			lastPausedRound := c.getHealth().Round - 1
 			c.requireSuccess(c.Start())
+			var previousRound uint64
 			for _, block := range c.checkLedger() {
-				if block.Round >= firstPausedRound && block.Round <= lastPausedRound {
+				// Consensus keeps its first undecided candidate. After void rounds, that can be of any round
+				// before the detection. TestLostQuorumVoidsRounds in package adversary has the exact limits.
+				isFirstCandidate := previousRound+1 < firstPausedRound && block.Round <= detectionRound
+				previousRound = block.Round
+				if block.Round >= firstPausedRound && block.Round <= lastPausedRound && !isFirstCandidate {
 					t.Errorf("round %d has a block, expected none from round %d to %d", block.Round, firstPausedRound, lastPausedRound)
 				}
 				if expected := ledger.GroupCount * (replicaCount/2 + 1); len(block.Certificate) != expected {

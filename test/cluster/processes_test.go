@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,6 +92,21 @@ func (c *processCluster) killServers(group uint8, indices ...uint8) {
 			c.t.Fatalf("%s is not running: %v", server.Name, server.GetFailure())
 		}
 		c.requireSuccess(server.Kill())
+	}
+}
+
+// waitUntilUnready waits until each running server of group has reported that it is not ready.
+func (c *processCluster) waitUntilUnready(group uint8) {
+	for _, server := range c.Servers {
+		if server.ID.Group != group || !server.IsRunning() {
+			continue
+		}
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+server.Addresses.Admin+"/readyz", nil)
+		c.requireSuccess(err)
+		c.waitUntil(func() bool {
+			response, err := http.DefaultClient.Do(request)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable
+		})
 	}
 }
 
