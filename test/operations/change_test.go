@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
 )
@@ -18,13 +19,37 @@ func (d *deployment) getAdminFlags(group string) string {
 	return "--genesis genesis.json --admin " + d.nodes[group+"-3"].httpAddress
 }
 
+// proposeChange writes the file proposal. Only a group's aggregator knows the connected members, and
+// that role can move at any time. With --activate-connected it therefore asks each replica in turn.
+// Any other refusal fails the test.
+func (d *deployment) proposeChange(proposal, flags string) {
+	d.Helper()
+	if !strings.Contains(flags, "--activate-connected") {
+		d.runCommand("change propose %s %s %s", proposal, d.getAdminFlags("north"), flags)
+		return
+	}
+	d.waitUntil(func() (err error) {
+		for _, name := range slices.Backward(listReplicaNames("north")) {
+			output, code := d.executeCommand(fmt.Sprintf("change propose %s --genesis genesis.json --admin %s %s", proposal, d.nodes[name].httpAddress, flags))
+			if code == 0 {
+				return nil
+			}
+			err = fmt.Errorf("change propose at %s has exit code %d: %s", name, code, output)
+			if code != 1 || !strings.Contains(output, ceremony.ErrNoPresence.Error()) {
+				d.Fatal(err)
+			}
+		}
+		return err
+	})
+}
+
 // saveChange proposes a change, has each operator sign a copy against its own
 // replica, and submits the copies. It returns the height of the change.
 func (d *deployment) saveChange(flags string) uint64 {
 	d.Helper()
 	d.sequence++
 	proposal := fmt.Sprintf("change-%d.json", d.sequence)
-	d.runCommand("change propose %s %s %s", proposal, d.getAdminFlags("north"), flags)
+	d.proposeChange(proposal, flags)
 	var copies []string
 	isPauseAllowed := strings.Contains(flags, "--allow-pause")
 	for _, group := range groupNames {

@@ -70,7 +70,7 @@ func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
 		t.Error("the ledger has an entry of a pending member")
 	}
 
-	d.applyChange("--activate-connected --admin " + d.findAggregator("north").httpAddress)
+	d.applyChange("--activate-connected")
 	d.waitUntil(func() error {
 		_, err := d.nodes[observerName].fetchText("/v1/entries/" + queued.ID.String() + "/receipt")
 		return err
