@@ -34,17 +34,21 @@ type release struct {
 	commit string
 	// certifyPath is the source file with blockBuilding.
 	certifyPath string
-	// refusalText is what its member shows, at logLevel, when current servers refuse it.
+	// refusalText is what its member shows, at logLevel, when current servers refuse it. It is empty
+	// if the release has the current wire protocol.
 	logLevel, refusalText string
 	// hasLargeTable is true if its default table ignores the size of the roster.
 	hasLargeTable bool
+	// migratedNodes have stored formats, after the upgrade, that the release must refuse.
+	migratedNodes []string
 }
 
 const upgradeAdvice = "upgrade the older of the two programs"
 
 var releases = []release{
-	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true},
-	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false},
+	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true, []string{"carrier", "east-1"}},
+	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false, []string{"carrier", "east-1"}},
+	{"359ac9d", "internal/server/replica/certify.go", "info", "", false, nil},
 }
 
 // buildProgram builds the release from the repository's history.
@@ -148,7 +152,13 @@ func (r release) checkUpgrade(t *testing.T) {
 	d.stopNodes("forwarder")
 	d.installProgram(executable, "forwarder")
 	d.startNodes("forwarder")
-	d.waitForLogText(upgradeAdvice, "forwarder")
+	if r.refusalText != "" {
+		d.waitForLogText(upgradeAdvice, "forwarder")
+	}
+	d.waitUntil(func() error {
+		_, err := d.nodes["forwarder"].fetchStatus()
+		return err
+	})
 	d.runCommand("store backup --genesis genesis.json customs/data customs/backup")
 
 	// The member terminal misses the upgrade.
@@ -162,21 +172,11 @@ func (r release) checkUpgrade(t *testing.T) {
 	d.installProgram(executable, upgraded...)
 	d.startNodes(upgraded...)
 	d.waitForHeight(oldTip.Height + 1)
-	d.waitForParticipants(4)
 	next := d.getBlock(oldTip.Height + 1)
 	testutil.RequireEqual(t, "previous hash of the first new block", next.PreviousHash, oldTip.Hash)
 	testutil.RequireEqual(t, "it has the decided entry", slices.ContainsFunc(next.Entries, func(e client.Entry) bool { return e.ID == uncertified.ID }), true)
 
-	d.waitForAlarm("disconnected", true, "terminal")
-	d.waitUntil(func() error {
-		health, err := d.nodes["terminal"].fetchText("/v1/health")
-		if err == nil && !strings.Contains(health+d.readFile("terminal/log"), r.refusalText) {
-			return fmt.Errorf("the health and the log of terminal lack %q", r.refusalText)
-		}
-		return err
-	})
-	d.submitEntry("terminal", "queued by a refused program")
-	testutil.RequireEqual(t, "servers count version mismatches", d.sumSeries("meridian_version_mismatches_total", replicas) > 0, true)
+	r.checkOutdatedMember(d)
 	d.stopNodes("terminal")
 	d.installProgram(executable, "terminal")
 	d.startNodes("terminal")
@@ -194,7 +194,7 @@ func (r release) checkUpgrade(t *testing.T) {
 	}
 	payloads := slices.DeleteFunc(d.listPayloads(), func(payload string) bool { return len(payload) == ledger.MaxPayloadSize })
 	slices.Sort(payloads)
-	testutil.RequireEqual(t, "public entries", strings.Join(payloads, ","), "before the upgrade,"+uncertifiedPayload+",queued by a refused program,queued entry")
+	testutil.RequireEqual(t, "public entries", strings.Join(payloads, ","), "before the upgrade,"+uncertifiedPayload+",queued by an earlier program,queued entry")
 	d.expectInbox("customs", "carrier: "+longBody, "carrier: queued record")
 	page, err := d.nodes["customs"].client.ReadInbox(t.Context(), client.InboxQuery{After: oldPage.Cursor})
 	if err != nil || len(page.Records) != 1 || page.Records[0].ID != queued.ID {
@@ -207,11 +207,31 @@ func (r release) checkUpgrade(t *testing.T) {
 	}
 	d.expectDisclosure("carrier", queued.ID, "carrier", "queued record")
 
-	for _, name := range []string{"carrier", "east-1"} {
+	for _, name := range r.migratedNodes {
 		d.expectRefusedDowngrade(previous, name)
 	}
 	d.waitForAllNodes()
 	d.checkLedger()
+}
+
+// checkOutdatedMember submits an entry at terminal, which runs the release among current servers.
+func (r release) checkOutdatedMember(d *deployment) {
+	if r.refusalText == "" {
+		d.waitForParticipants(len(foundingMemberNames))
+		d.saveEntry("terminal", "queued by an earlier program")
+		return
+	}
+	d.waitForParticipants(len(foundingMemberNames) - 1)
+	d.waitForAlarm("disconnected", true, "terminal")
+	d.waitUntil(func() error {
+		health, err := d.nodes["terminal"].fetchText("/v1/health")
+		if err == nil && !strings.Contains(health+d.readFile("terminal/log"), r.refusalText) {
+			return fmt.Errorf("the health and the log of terminal lack %q", r.refusalText)
+		}
+		return err
+	})
+	d.submitEntry("terminal", "queued by an earlier program")
+	testutil.RequireEqual(d, "servers count version mismatches", d.sumSeries("meridian_version_mismatches_total", listReplicaNames(groupNames...)) > 0, true)
 }
 
 // expectRefusedDowngrade requires that program exits on a node's directory and alters no file.
