@@ -59,6 +59,9 @@ func TestSystemdUnits(t *testing.T) {
 	for _, name := range []string{"meridian-server.service", "meridian-member.service"} {
 		// The verifier requires that the executable exists.
 		unit := copyWithReplacement(t, "systemd/"+name, "/usr/local/bin/meridian", "/bin/true")
+		if !strings.Contains(testutil.ReadFile(t, unit), "\nRestart=always\n") {
+			t.Errorf("%s lacks Restart=always, so a signal that systemd counts as clean leaves the node stopped", name)
+		}
 		// An unknown key or an invalid value is only a warning with a line number.
 		if output := runTool(t, "systemd-analyze", "verify", unit); regexp.MustCompile(name + `:\d`).MatchString(output) {
 			t.Error(output)

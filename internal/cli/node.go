@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +26,8 @@ func newNodeCommand[Settings any](name, summary string, load func(path string) (
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// A node has nothing to reload on SIGHUP, and systemd counts an exit by it as a success.
+			signal.Ignore(syscall.SIGHUP)
 			settings, err := load(path)
 			if err != nil {
 				return err
