@@ -153,11 +153,20 @@ func (d *osDirectory) List() ([]string, error) {
 	}
 	names := make([]string, 0, len(entries))
 	for _, entry := range entries {
-		if !entry.IsDir() && entry.Name() != LockFileName {
+		if !d.isSubdirectory(entry) && entry.Name() != LockFileName {
 			names = append(names, entry.Name())
 		}
 	}
 	return names, nil
+}
+
+// isSubdirectory follows a symbolic link, as Sub does.
+func (d *osDirectory) isSubdirectory(entry fs.DirEntry) bool {
+	if entry.Type() != fs.ModeSymlink {
+		return entry.IsDir()
+	}
+	target, err := os.Stat(filepath.Join(d.path, entry.Name()))
+	return err == nil && target.IsDir()
 }
 
 func (d *osDirectory) Sync() error {
@@ -170,8 +179,11 @@ func (d *osDirectory) syncNames() error {
 		if current.isLinked.Load() {
 			continue
 		}
-		// The parent of a data directory may deny reading to the node's user.
-		if err := syncDirectory(filepath.Dir(current.path)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		// The directory above the node's own may deny reading to its user, or be on a file system
+		// without fsync for directories, such as squashfs or autofs.
+		err := syncDirectory(filepath.Dir(current.path))
+		isUnsyncable := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
+		if err != nil && (current.parent != nil || !isUnsyncable) {
 			return err
 		}
 		current.isLinked.Store(true)
