@@ -92,7 +92,7 @@ func configureStoreCommand(run func(context.Context, []string, backup.Layout) (*
 			return err
 		}
 		return &exitError{exitCodeDamagedStore, fmt.Errorf(
-			"%s is damaged: a running node fetches damaged blocks from its peers, but a damaged outbox or archive may need an intact backup", path)}
+			"%s is damaged: a running node fetches damaged blocks from its peers, but a damaged outbox or archive may need an intact backup", paths[0])}
 	}
 	return command
 }

@@ -2,12 +2,11 @@ package cli
 
 import (
 	"errors"
-	"io/fs"
 
 	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/datadir"
-	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/store/backup"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -21,19 +20,18 @@ const version1InboxStateName = "state"
 func newStoreLayout(genesis *ledger.Genesis) backup.Layout {
 	checkOutbox := func(directory vfs.FS, report *backup.Report) (err error) {
 		report.QueuedEntryCount, err = outbox.CheckLog(directory, genesis.LedgerID())
-		return err
+		if err != nil {
+			return err
+		}
+		return outbox.CheckHistory(directory, genesis.LedgerID())
+	}
+	// An inbox of format version 1 has no commit file of an archive until its import begins.
+	checkArchiveFiles := func(directory vfs.FS, _ *backup.Report) error {
+		return errors.Join(vfs.IgnoreNotExist(archive.CheckLog(directory)), inbox.CheckVersion1(directory, genesis.LedgerID()))
 	}
 	return backup.Layout{Genesis: genesis, PrivateDirectories: []backup.PrivateDirectory{
-		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, Check: checkOutbox, IsEmptyUntilUsed: true},
+		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, IndexNames: []string{datadir.PrunedIndexName}, Check: checkOutbox, IsEmptyUntilUsed: true},
 		{Name: datadir.InboxName, CommitFileNames: []string{archive.CommitFileName, version1InboxStateName}, Check: checkArchiveFiles},
 		{Name: datadir.SentName, CommitFileNames: []string{archive.CommitFileName}, Check: checkArchiveFiles, IsAbsentInFirstRelease: true},
 	}}
-}
-
-func checkArchiveFiles(directory vfs.FS, _ *backup.Report) error {
-	err := archive.CheckLog(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		_, err = store.ReadStateFile(directory, version1InboxStateName)
-	}
-	return err
 }

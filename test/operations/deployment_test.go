@@ -225,6 +225,7 @@ func (d *deployment) close() {
 		}
 	}
 	d.requireSuccess(d.listProcesses().Stop())
+	d.checkBackupPolicies()
 }
 
 // waitUntil polls check until it returns nil. It fails the test if a node fails or

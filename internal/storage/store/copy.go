@@ -8,8 +8,8 @@ import (
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
-// FindSharedHeight returns the end of the complete segments, from the first on, that base
-// holds intact, or 0. It reads all of them. The error matches ErrCorrupt if the next one is damaged in base.
+// FindSharedHeight returns the end of the complete segments, from the first on, that both stores
+// hold intact, or 0. It reads all of them. The error matches ErrCorrupt if the next one is damaged in base.
 func (s *Store) FindSharedHeight(ctx context.Context, base *Store) (sharedHeight uint64, err error) {
 	for height := s.FirstHeight(); ctx.Err() == nil; height = sharedHeight + 1 {
 		own, ownErr := s.findSegment(height)
@@ -22,7 +22,7 @@ func (s *Store) FindSharedHeight(ctx context.Context, base *Store) (sharedHeight
 		}
 		ownBlock, ownErr := s.loadBlock(own.last)
 		otherBlock, otherErr := base.loadBlock(own.last)
-		if ownErr != nil || otherErr != nil || ownBlock.Header != otherBlock.Header {
+		if ownErr != nil || otherErr != nil || ownBlock.Header != otherBlock.Header || s.checkSegment(own) != nil {
 			break
 		}
 		sharedHeight = own.last
@@ -76,7 +76,9 @@ func (s *Store) CopyFiles(ctx context.Context, destination vfs.FS, sharedHeight 
 	}
 	first := marker{prefix: s.prefix, suffix: firstSuffix}
 	synced := marker{prefix: s.prefix, suffix: syncedSuffix}
-	return errors.Join(first.storeHeight(destination, firstHeight), synced.storeHeight(destination, s.Tip().Height), destination.Sync())
+	// A marker above the tip is the only evidence of lost blocks, so the copy keeps it.
+	syncedHeight := max(s.Tip().Height, s.getSyncedHeight())
+	return errors.Join(first.storeHeight(destination, firstHeight), synced.storeHeight(destination, syncedHeight), destination.Sync())
 }
 
 // readFirstHeight is FirstHeight after any pruning by another process.

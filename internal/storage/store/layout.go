@@ -68,6 +68,9 @@ func (s *Store) parseSegmentName(name, suffix string) (g segment, isValid bool) 
 // IsSegmentName reports whether the named file of a store holds blocks, one per write.
 func IsSegmentName(name string) bool { return strings.HasSuffix(name, blocksSuffix) }
 
+// IsSyncedMarkerName reports whether the named file of a store states a height that it must have.
+func IsSyncedMarkerName(name string) bool { return strings.HasSuffix(name, syncedSuffix) }
+
 // DecodeBlockHeader returns the header of the block in one frame of a segment.
 func DecodeBlockHeader(frame []byte) (header ledger.Header, err error) {
 	if len(frame) < framing.HeaderSize+ledger.HeaderSize {

@@ -26,7 +26,7 @@ func newLayout(genesis *ledger.Genesis) Layout {
 		return err
 	}
 	return Layout{genesis, []PrivateDirectory{
-		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, Check: checkOutbox, IsEmptyUntilUsed: true},
+		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, IndexNames: []string{datadir.PrunedIndexName}, Check: checkOutbox, IsEmptyUntilUsed: true},
 		{Name: datadir.InboxName, CommitFileNames: []string{archive.CommitFileName}, Check: func(directory vfs.FS, _ *Report) error { return archive.CheckLog(directory) }},
 	}}
 }
@@ -155,10 +155,10 @@ func TestInterruptedCopyIsRefusedAndRepeatable(t *testing.T) {
 func TestIncompleteBackupIsDamaged(t *testing.T) {
 	path, genesis := createMemberDirectory(t)
 	layout := newLayout(genesis)
-	must.Succeed(os.WriteFile(filepath.Join(path, "outbox/other"), []byte("contents"), 0o600))
+	must.Succeed(os.WriteFile(filepath.Join(path, "outbox/finished"), []byte("contents"), 0o600))
 	// A backup by an earlier release has no manifest.
 	for _, removedNames := range [][]string{
-		{"outbox/other"}, {"inbox", datadir.ManifestName}, {"inbox/commit", datadir.ManifestName}, {"outbox/log", datadir.ManifestName},
+		{"outbox/finished"}, {"inbox", datadir.ManifestName}, {"inbox/commit", datadir.ManifestName}, {"outbox/log", datadir.ManifestName},
 	} {
 		copyPath := t.TempDir()
 		must.Get(layout.Create(t.Context(), path, "", copyPath))

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"meridian.example/meridian/internal/storage/datadir"
@@ -27,6 +29,8 @@ type PrivateDirectory struct {
 	Name string
 	// CommitFileNames has the name of that file in each format version.
 	CommitFileNames []string
+	// IndexNames has the subdirectories that hold a hashindex which cannot be rebuilt.
+	IndexNames []string
 	// Check returns the damage in directory, which has that file, and may add to report.
 	Check func(directory vfs.FS, report *Report) error
 	// IsAbsentInFirstRelease means that a data directory without owner markers need not have it.
@@ -48,14 +52,22 @@ type Report struct {
 	BaseProblem string `json:"base_problem,omitempty"`
 }
 
+// checkFinished refuses the destination of an interrupted copy.
+func checkFinished(path string) error {
+	if _, err := os.Stat(filepath.Join(path, datadir.StagingName)); err == nil {
+		return fmt.Errorf("%s has the subdirectory %q of an interrupted backup or restore: repeat that command", path, datadir.StagingName)
+	}
+	return nil
+}
+
 // openSource opens a data directory that may be in use, and its ledger.
 func openSource(path string, genesis *ledger.Genesis) (vfs.FS, *store.Store, error) {
 	root, err := vfs.OpenReadOnly(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, err := root.Sub(datadir.StagingName); err == nil {
-		return nil, nil, fmt.Errorf("%s has the subdirectory %q of an interrupted backup or restore: repeat that command", path, datadir.StagingName)
+	if err := checkFinished(path); err != nil {
+		return nil, nil, err
 	}
 	directory, err := root.Sub(datadir.LedgerName)
 	if err != nil {
@@ -84,16 +96,21 @@ func (l Layout) checkFrom(ctx context.Context, path string, fromHeight uint64) (
 	if err != nil {
 		return nil, err
 	}
-	report.addProblem(datadir.ConsensusName, vfs.IgnoreNotExist(report.checkConsensusState(root)))
 	role, isMarked := datadir.FindRole(path)
 	for _, private := range l.PrivateDirectories {
 		if _, err := root.Sub(private.Name); role == datadir.RoleMember && (err == nil || isMarked || !private.IsAbsentInFirstRelease) {
 			report.addProblem(private.Name, private.checkFiles(root, report))
 		}
 	}
+	return report, l.checkUncopiedFiles(ctx, root, report)
+}
+
+// checkUncopiedFiles is the part of Check whose evidence a copy of root lacks.
+func (l Layout) checkUncopiedFiles(ctx context.Context, root vfs.FS, report *Report) error {
+	report.addProblem(datadir.ConsensusName, vfs.IgnoreNotExist(report.checkConsensusState(root)))
 	problems, err := l.checkManifest(ctx, root)
 	report.Problems = append(report.Problems, problems...)
-	return report, err
+	return err
 }
 
 func checkLedger(ctx context.Context, blocks *store.Store, fromHeight uint64) (report *Report, err error) {
@@ -123,16 +140,16 @@ func (r *Report) checkConsensusState(root vfs.FS) error {
 }
 
 func (d PrivateDirectory) checkFiles(root vfs.FS, report *Report) error {
-	directory, err := root.Sub(d.Name)
+	directory, err := storedDirectory{FS: root}.openSubdirectory(d.Name)
 	if err != nil {
 		return fmt.Errorf("a member needs this subdirectory: %w", err)
+	}
+	if isUsed, err := directory.hasCompletedWrite(); err != nil || d.IsEmptyUntilUsed && !isUsed {
+		return err
 	}
 	names, err := directory.List()
 	if err != nil {
 		return err
-	}
-	if d.IsEmptyUntilUsed && len(slices.DeleteFunc(slices.Clone(names), datadir.IsMarker)) == 0 {
-		return nil
 	}
 	if !slices.ContainsFunc(names, d.isCommitFile) {
 		return fmt.Errorf("file %q is missing", d.CommitFileNames[0])

@@ -2,14 +2,17 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -20,11 +23,39 @@ const (
 	// grow, so the next backup can link all parts but the last.
 	defaultPartSize      = 64 << 20
 	comparisonBufferSize = 1 << 20
+	maxIndexPassCount    = 1000
 )
+
+// storedDirectory is a data directory or a backup, or a subdirectory of one.
+type storedDirectory struct {
+	vfs.FS
+	// relativePath is empty for the root.
+	relativePath string
+}
+
+func (d storedDirectory) openSubdirectory(name string) (storedDirectory, error) {
+	directory, err := d.Sub(name)
+	return storedDirectory{directory, path.Join(d.relativePath, name)}, err
+}
+
+// listCopiedFiles returns the sorted names of the files that belong in a backup.
+func (d storedDirectory) listCopiedFiles() ([]string, error) {
+	names, err := d.List()
+	return slices.DeleteFunc(names, func(name string) bool {
+		return datadir.GetBackupPolicy(path.Join(d.relativePath, name)) != datadir.PolicyCopied
+	}), err
+}
+
+// hasCompletedWrite reports whether a private directory has more than its owner markers.
+func (d storedDirectory) hasCompletedWrite() (bool, error) {
+	names, err := d.listCopiedFiles()
+	return len(slices.DeleteFunc(names, datadir.IsMarker)) > 0, err
+}
 
 // directoryCopier copies the files of one directory.
 type directoryCopier struct {
-	source, destination vfs.FS
+	source      storedDirectory
+	destination vfs.FS
 	// basePath is the same directory in the previous backup, or "".
 	basePath, destinationPath string
 	// partSize is 0 in a restore, which joins parts.
@@ -42,20 +73,15 @@ func (c *directoryCopier) linkFile(name string) error {
 	return nil
 }
 
-// copyFiles skips the files that a running node removes meanwhile. Parts must be in order.
+// copyFiles skips the files that a running node removes meanwhile. A missing part leaves zeros,
+// which the check of the copy reports.
 func (c *directoryCopier) copyFiles(ctx context.Context, names []string) error {
-	joinedSizes := map[string]int64{}
 	for _, name := range names {
 		err := vfs.ReadSection(c.source, name, func(input *io.SectionReader) error {
 			if c.partSize > 0 {
 				return c.splitFile(ctx, name, input)
 			}
-			joinedName, _, isPart := strings.Cut(name, datadir.PartInfix)
-			offset := joinedSizes[joinedName]
-			if expectedName := formatPartName(joinedName, offset); isPart && name != expectedName {
-				return fmt.Errorf("file %s is missing", expectedName)
-			}
-			joinedSizes[joinedName] += input.Size()
+			joinedName, offset := datadir.ParsePartName(name)
 			return vfs.WriteSection(c.destination, joinedName, offset, input)
 		})
 		if err := errors.Join(ctx.Err(), vfs.IgnoreNotExist(err)); err != nil {
@@ -106,7 +132,7 @@ func hasContents(path string, expected *io.SectionReader) bool {
 
 // copySubdirectory calls copyContents unless the source lacks the named subdirectory.
 func (c *directoryCopier) copySubdirectory(name string, copyContents func(*directoryCopier) error) error {
-	source, err := c.source.Sub(name)
+	source, err := c.source.openSubdirectory(name)
 	if err != nil {
 		return vfs.IgnoreNotExist(err)
 	}
@@ -125,29 +151,64 @@ func (c *directoryCopier) copySubdirectory(name string, copyContents func(*direc
 }
 
 func (c *directoryCopier) copySelectedFiles(ctx context.Context, isSelected func(name string) bool) error {
-	names, err := c.source.List()
+	names, err := c.source.listCopiedFiles()
 	if err != nil {
 		return err
 	}
 	return c.copyFiles(ctx, slices.DeleteFunc(names, func(name string) bool { return !isSelected(name) }))
 }
 
-// copyPrivateFiles omits subdirectories, which hold only rebuildable indexes.
-func (c *directoryCopier) copyPrivateFiles(ctx context.Context, commitFileNames []string) error {
-	names, err := c.source.List()
-	if err != nil {
-		return err
-	}
+func (c *directoryCopier) copyPrivateFiles(ctx context.Context, private PrivateDirectory) error {
 	// Files that a running node creates from now on would be copied without their commit file.
-	if !slices.ContainsFunc(names, func(name string) bool {
-		return !datadir.IsMarker(name) && !strings.HasSuffix(name, vfs.TemporarySuffix)
-	}) {
-		return c.copySelectedFiles(ctx, datadir.IsMarker)
+	if isUsed, err := c.source.hasCompletedWrite(); !isUsed {
+		return cmp.Or(err, c.copySelectedFiles(ctx, datadir.IsMarker))
 	}
-	for _, name := range commitFileNames {
+	for _, name := range private.CommitFileNames {
 		if err := vfs.IgnoreNotExist(vfs.CopyFile(c.source, c.destination, name)); err != nil {
 			return err
 		}
 	}
-	return c.copySelectedFiles(ctx, func(name string) bool { return !slices.Contains(commitFileNames, name) })
+	err := c.copySelectedFiles(ctx, func(name string) bool { return !private.isCommitFile(name) })
+	for _, name := range private.IndexNames {
+		if err == nil {
+			err = c.copySubdirectory(name, func(index *directoryCopier) error { return index.copyIndex(ctx) })
+		}
+	}
+	return err
+}
+
+// copyIndex copies a hashindex, whose files a running node merges and removes meanwhile. It copies
+// the changes again until there are none, so the result is the directory of one instant.
+func (c *directoryCopier) copyIndex(ctx context.Context) error {
+	copiedSizes := map[string]int64{}
+	for range maxIndexPassCount {
+		names, err := c.source.listCopiedFiles()
+		if err != nil {
+			return err
+		}
+		previousSizes, hasMissingFile := maps.Clone(copiedSizes), false
+		for _, name := range slices.AppendSeq(names, maps.Keys(previousSizes)) {
+			err := vfs.ReadSection(c.source, name, func(input *io.SectionReader) error {
+				if size, isCopied := copiedSizes[name]; isCopied && size == input.Size() {
+					return nil
+				}
+				copiedSizes[name] = input.Size()
+				if err := vfs.IgnoreNotExist(c.destination.Remove(name)); err != nil {
+					return err
+				}
+				return c.storeSection(name, input)
+			})
+			if errors.Is(err, fs.ErrNotExist) {
+				delete(copiedSizes, name)
+				hasMissingFile, err = true, vfs.IgnoreNotExist(c.destination.Remove(name))
+			}
+			if err := errors.Join(ctx.Err(), err); err != nil {
+				return err
+			}
+		}
+		if !hasMissingFile && maps.Equal(previousSizes, copiedSizes) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the index changed during each of %d passes: repeat the command, or stop the node", maxIndexPassCount)
 }

@@ -4,15 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
-// Import verifies the later blocks of any node's data directory or backup at sourcePath, and
-// appends them to the data directory of a stopped node. The report covers those blocks.
+// Import checks any node's data directory or backup at sourcePath, and appends its later blocks, up to
+// the first damaged one, to the data directory of a stopped node. The report covers those blocks, and
+// has the problems of the source.
 func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) (*Report, error) {
+	if err := checkFinished(destinationPath); err != nil {
+		return nil, err
+	}
 	_, source, err := openSource(sourcePath, l.Genesis)
 	if err != nil {
 		return nil, err
@@ -30,14 +35,38 @@ func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) 
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", destinationPath, err)
 	}
-	fromHeight := destination.Tip().Height + 1
-	if err := errors.Join(appendLaterBlocks(ctx, source, destination), destination.Sync(), destination.Close()); err != nil {
-		return nil, fmt.Errorf("import block %d from %s: %w", destination.Tip().Height+1, sourcePath, err)
+	if err := vfs.IgnoreNotExist(root.Remove(datadir.ManifestName)); err != nil { // it names the last height
+		return nil, errors.Join(err, destination.Close())
 	}
-	return checkLedger(ctx, destination, fromHeight)
+	fromHeight := destination.Tip().Height + 1
+	importErr := appendLaterBlocks(ctx, source, destination)
+	if err := errors.Join(destination.Sync(), destination.Close()); err != nil {
+		return nil, fmt.Errorf("%s: %w", destinationPath, errors.Join(importErr, err))
+	}
+	sourceReport, err := l.Check(ctx, sourcePath)
+	if err != nil {
+		return nil, err
+	}
+	nextHeight := destination.Tip().Height + 1
+	isNextDamaged := slices.ContainsFunc(sourceReport.Ledger.Damage, func(d store.Damage) bool { return d.FirstHeight <= nextHeight && nextHeight <= d.LastHeight })
+	if importErr != nil && !isNextDamaged {
+		return nil, fmt.Errorf("import block %d from %s: %w", nextHeight, sourcePath, importErr)
+	}
+	report, err := checkLedger(ctx, destination, fromHeight)
+	if err != nil {
+		return nil, err
+	}
+	for _, problem := range sourceReport.Problems {
+		report.Problems = append(report.Problems, fmt.Sprintf("source %s: %s", sourcePath, problem))
+	}
+	return report, nil
 }
 
 func appendLaterBlocks(ctx context.Context, source, destination *store.Store) error {
+	// Extend makes this comparison if the source is ahead.
+	if block, err := destination.ReadBlock(source.Tip().Height); err == nil && block.Header.Hash() != source.Tip().Hash {
+		return fmt.Errorf("the source is on another branch: its block %d has hash %s, expected %s", source.Tip().Height, source.Tip().Hash, block.Header.Hash())
+	}
 	for ctx.Err() == nil && destination.Tip().Height < source.Tip().Height {
 		block, err := source.ReadBlock(destination.Tip().Height + 1)
 		if err != nil {

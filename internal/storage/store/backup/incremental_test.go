@@ -38,7 +38,9 @@ func TestIncrementalBackup(t *testing.T) {
 	sent, log := must.Get(root.Sub(datadir.SentName)), ""
 	testutil.RequireSuccess(t, vfs.WriteFile(sent, "commit", nil))
 	layout := Layout{chain.Genesis, []PrivateDirectory{{Name: datadir.SentName, CommitFileNames: []string{"commit"}, Check: func(directory vfs.FS, _ *Report) error {
-		testutil.RequireEqual(t, "log as Check reads it", string(must.Get(vfs.ReadFile(directory, "log"))), log)
+		if string(must.Get(vfs.ReadFile(directory, "log"))) != log {
+			return errors.New("the log differs")
+		}
 		return nil
 	}}}}
 	createBackup := func(blockCount int, basePath, destinationPath string) *Report {
@@ -47,7 +49,7 @@ func TestIncrementalBackup(t *testing.T) {
 			log += chain.Tip.Hash.String()
 			testutil.RequireSuccess(t, errors.Join(blocks.Append(block, chain.Tip), vfs.WriteFile(sent, "log", []byte(log))))
 		}
-		return must.Get(copier{layout, path, basePath, destinationPath, 500, false}.copyAndCheck(ctx))
+		return requireIntact(t, must.Get(copier{layout, path, basePath, destinationPath, 500, false}.copyAndCheck(ctx)))
 	}
 	testutil.RequireSuccess(t, vfs.WriteFile(root, "fork-1.json", []byte("evidence")))
 	createBackup(30, "", firstPath)
@@ -74,7 +76,7 @@ func TestIncrementalBackup(t *testing.T) {
 	testutil.RequireErrorContains(t, err, "store restore")
 	testutil.RequireSuccess(t, errors.Join(unrestored.Close(), os.RemoveAll(firstPath)))
 
-	report = must.Get(layout.Restore(ctx, secondPath, restoredPath))
+	report = requireIntact(t, must.Get(layout.Restore(ctx, secondPath, restoredPath)))
 	testutil.RequireEqual(t, "restored blocks, from height 9 to 45", report.Ledger.BlockCount, 37)
 	testutil.RequireEqual(t, "restored log", testutil.ReadFile(t, restoredPath+"/sent/log"), log)
 	testutil.RequireEqual(t, "restored evidence", testutil.ReadFile(t, restoredPath+"/fork-1.json"), "evidence")
@@ -83,6 +85,12 @@ func TestIncrementalBackup(t *testing.T) {
 	}
 
 	testutil.RequireSuccess(t, os.Remove(secondPath+"/sent/"+formatPartName("log", 500)))
-	_, err = layout.Restore(ctx, secondPath, t.TempDir())
-	testutil.RequireErrorContains(t, err, "is missing")
+	partialPath := t.TempDir()
+	testutil.RequireEqual(t, "problems of the manifest and of the log", len(must.Get(layout.Restore(ctx, secondPath, partialPath)).Problems), 2)
+	must.Get(layout.RestoreDamaged(ctx, secondPath, partialPath))
+	testutil.RequireEqual(t, "log after the missing part", testutil.ReadFile(t, partialPath+"/sent/log")[1000:], log[1000:])
+
+	testutil.RequireSuccess(t, vfs.WriteFileAt(must.Get(root.Sub(datadir.LedgerName)), segmentName, []byte("damage"), 100))
+	report = must.Get(layout.Create(ctx, path, thirdPath, t.TempDir()))
+	testutil.RequireEqual(t, "problems of a source whose base is intact", len(report.Problems), 1)
 }

@@ -1,0 +1,33 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+// CheckHistory reads every finished request in directory, which must have a log. It modifies nothing.
+func CheckHistory(directory vfs.FS, ledgerID ledger.Hash) (err error) {
+	o := newOutbox(Options{FS: directory, LedgerID: ledgerID})
+	if o.log, err = directory.Open(logFileName); err != nil {
+		return err
+	}
+	if err := errors.Join(o.readHeader(), o.closeLog()); err != nil || o.history.size.Load() == 0 {
+		return err
+	}
+	name, newReader := historyFileName, newFrameReader
+	if o.reader.format == version1Format {
+		name, newReader = version1HistoryFileName, o.newVersion1Reader
+	}
+	file, err := directory.Open(name)
+	if err != nil {
+		return fmt.Errorf("%w: %w", err, ErrDamaged)
+	}
+	defer file.Close()
+	for span := (extent{}); span.end < o.history.size.Load() && err == nil; {
+		_, span, err = newReader(file, name).readRequest(span.end)
+	}
+	return err
+}
