@@ -166,32 +166,37 @@ func (b *testbed) prepareSubjects(workloads []workload) (subjects []*subject) {
 	return subjects
 }
 
-// runTrial observes every pair for roundCount rounds and appends to b.results.
+// runTrial observes every pair for roundCount rounds, or until the events of its workloads have
+// occurred if that takes longer. It appends to b.results.
 func (b *testbed) runTrial(workloads []workload, f fault, roundCount int) {
 	subjects, configuration := b.prepareSubjects(workloads), b.Genesis.Configuration
 	schedule := leakcheck.Schedule{Start: configuration.RoundStart(configuration.RoundAt(time.Now()) + 2), RoundDuration: roundDuration, RoundCount: roundCount}
-	ctx, cancel := context.WithDeadline(b.t.Context(), schedule.GetTime(float64(roundCount)))
+	ctx, cancel := context.WithCancel(b.t.Context())
 	defer cancel()
-	var tasks errgroup.Group
+	var clients, tasks errgroup.Group
 	for pair := range slices.Chunk(subjects, 2) {
 		crashRound := 1 + 3*rand.Float64()
 		for _, s := range pair {
 			if s.isActive {
-				s.startClients(ctx, &tasks)
+				s.startClients(ctx, &clients)
 			}
 			if s.outageRounds > 0 {
-				tasks.Go(func() error { return crashRepeatedly(s.Process, schedule, crashRound, s.outageRounds) })
+				tasks.Go(func() error { return b.crashSubject(s, schedule, crashRound) })
 			}
 		}
 	}
 	group := uint8(rand.IntN(ledger.GroupCount))
 	for index := range uint8(f.replicaCount) {
 		tasks.Go(func() error {
-			return crashRepeatedly(b.GetServer(ledger.ServerID{Group: group, Index: index}).Process, schedule, 1+rand.Float64(), 5)
+			return crashRepeatedly(b.GetServer(ledger.ServerID{Group: group, Index: index}).Process, schedule, 1+rand.Float64(), 5, nil)
 		})
 	}
-	<-ctx.Done()
-	if err := tasks.Wait(); err != nil {
+	tasks.Go(b.waitForClientEvents)
+	eventErr := tasks.Wait()
+	schedule.RoundCount = max(roundCount, int(time.Since(schedule.Start)/roundDuration)+1)
+	time.Sleep(time.Until(schedule.GetTime(float64(schedule.RoundCount))))
+	cancel()
+	if err := errors.Join(eventErr, clients.Wait()); err != nil {
 		b.t.Errorf("trial %d with fault %q: %v", b.trialCount, f.name, err)
 	}
 	b.collectResults(subjects, f, schedule)
@@ -222,7 +227,9 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 			}
 			if s.isActive {
 				r.Active, r.regularCounts[0] = period, regularCount
-				r.catchUpCount = b.sizes.countCatchUpConnections(packets)
+				if s.needsCatchUp {
+					r.catchUpCount = b.sizes.countCatchUpConnections(packets, schedule.Start)
+				}
 				b.countAttempts(s, &r)
 			} else {
 				r.Idle, r.regularCounts[1] = period, regularCount
@@ -233,18 +240,10 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 }
 
 func (b *testbed) countAttempts(s *subject, r *result) {
-	r.refusalCount, r.searchCount = s.refusalCount, s.searchCount
-	if len(s.ids) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(b.t.Context(), readyTimeout)
-	defer cancel()
-	testutil.RequireSuccess(b.t, b.ListProcesses().WaitUntil(ctx, func() bool {
-		statuses, err := s.Client.GetEntries(ctx, s.ids, 0)
-		for _, status := range statuses {
-			r.attemptCount += status.Attempts
-			r.collisionCount += status.Collisions
-		}
+	r.refusalCount, r.searchCount = int(s.refusalCount.Load()), int(s.searchCount.Load())
+	testutil.RequireSuccess(b.t, b.waitForEvent("the entry statuses of "+s.Name, func(ctx context.Context) bool {
+		var err error
+		r.attemptCount, r.collisionCount, err = s.countAttempts(ctx)
 		return err == nil
 	}))
 }

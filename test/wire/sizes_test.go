@@ -167,10 +167,11 @@ func (c *connectionState) getError() error {
 	return nil
 }
 
-// countCatchUpConnections counts the dials in packets, which are checked, that got blocks without a submission.
-func (s *sizeChecker) countCatchUpConnections(packets []leakcheck.Packet) (count int) {
+// countCatchUpConnections counts the dials in packets, which are checked, since startTime that
+// got blocks without a submission.
+func (s *sizeChecker) countCatchUpConnections(packets []leakcheck.Packet, startTime time.Time) (count int) {
 	for _, packet := range packets {
-		if c := s.connections[packet.Flow]; packet.IsDial() && c != nil && !c.hasSubmitted && c.download.Size > minSplitSize {
+		if c := s.connections[packet.Flow]; packet.IsDial() && packet.Time >= startTime.UnixNano() && c != nil && !c.hasSubmitted && c.download.Size > minSplitSize {
 			count++
 		}
 	}

@@ -94,10 +94,19 @@ func analyzeScenarios(t *testing.T, results []result) (leaking []string) {
 	return leaking
 }
 
-// hasCoverage reports whether results include collisions, searches, catch-up connections, a full outbox and regular rounds.
-func hasCoverage(results []result) bool {
+// checkCoverage requires that results include every kind of event that could leak.
+func checkCoverage(t *testing.T, results []result) {
 	total, _ := sumResults(results)
-	return min(total.collisionCount, total.searchCount, total.catchUpCount, total.refusalCount, total.regularCounts[0], total.regularCounts[1]) > 0
+	counts := map[string]int{
+		"collisions": total.collisionCount, "searches": total.searchCount, "catch-up connections": total.catchUpCount,
+		"refused batches": total.refusalCount, "regular active rounds": total.regularCounts[0], "regular idle rounds": total.regularCounts[1],
+	}
+	t.Logf("coverage: %v", counts)
+	for name, count := range counts {
+		if count == 0 {
+			t.Errorf("the trials have no %s", name)
+		}
+	}
 }
 
 func checkScenariosShort(t *testing.T, executable string) {
@@ -105,9 +114,13 @@ func checkScenariosShort(t *testing.T, executable string) {
 	for _, f := range faultCycle {
 		b.runTrial(mixedWorkloads, f, shortRoundCount)
 	}
-	b.runTrial([]workload{collisionWorkload, catchUpWorkload}, noFault, 2*shortRoundCount)
-	if report := analyzeResults(t, "all scenarios", b.results); report.HasLeak || !hasCoverage(b.results) {
-		t.Errorf("leak is %t and coverage is %t, expected coverage and no leak", report.HasLeak, hasCoverage(b.results))
+	// Half of the members crash in this trial, so its rounds are void and leave no gap.
+	withoutGap := catchUpWorkload
+	withoutGap.needsCatchUp = false
+	b.runTrial([]workload{collisionWorkload, withoutGap}, noFault, 2*shortRoundCount)
+	checkCoverage(t, b.results)
+	if analyzeResults(t, "all scenarios", b.results).HasLeak {
+		t.Error("the traffic depends on the members' activity")
 	}
 }
 
@@ -130,10 +143,11 @@ func checkScenariosLong(t *testing.T, executable string) {
 	if leaking := analyzeScenarios(t, results); len(leaking) > 0 {
 		t.Errorf("scenarios %q leak", leaking)
 	}
+	checkCoverage(t, results)
 	report := analyzeResults(t, "all scenarios", results)
-	if report.HasLeak || report.RoundAUC.High > leakcheck.MaxAUC || report.SampleCount < 100_000 || !hasCoverage(results) {
-		t.Errorf("AUC is %v over %d member-rounds, leak is %t and coverage is %t; expected at most %v over 100,000, coverage and no leak",
-			report.RoundAUC, report.SampleCount, report.HasLeak, hasCoverage(results), leakcheck.MaxAUC)
+	if report.HasLeak || report.RoundAUC.High > leakcheck.MaxAUC || report.SampleCount < 100_000 {
+		t.Errorf("AUC is %v over %d member-rounds and leak is %t; expected at most %v over 100,000 and no leak",
+			report.RoundAUC, report.SampleCount, report.HasLeak, leakcheck.MaxAUC)
 	}
 }
 

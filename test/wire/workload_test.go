@@ -8,7 +8,9 @@ import (
 	"crypto/rand"
 	mathrand "math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,15 +34,18 @@ type workload struct {
 	outageRounds float64
 	// With hasSearch, a further client searches the records continuously.
 	isOneCore, hasSearch bool
+	// With needsCatchUp, an outage also lasts until only a catch-up connection can supply the missed blocks.
+	// With needsCollision, the trial lasts until an attempt of some member has collided.
+	needsCatchUp, needsCollision bool
 }
 
 var (
 	steadyWorkload    = workload{name: "steady", clientCount: 1, batchSize: 1, intervalRounds: 0.5}
 	batchWorkload     = workload{name: "batch", clientCount: 1, batchSize: 500, intervalRounds: 8}
-	collisionWorkload = workload{name: "collision", clientCount: 1, batchSize: 8, intervalRounds: 1}
+	collisionWorkload = workload{name: "collision", clientCount: 1, batchSize: 8, intervalRounds: 1, needsCollision: true}
 	fullWorkload      = workload{name: "full outbox", clientCount: 1, batchSize: 100, intervalRounds: 1, maxQueuedEntries: 200}
 	restartWorkload   = workload{name: "restart", clientCount: 1, batchSize: 500, intervalRounds: 8, outageRounds: 1.5}
-	catchUpWorkload   = workload{name: "catch-up", clientCount: 1, batchSize: 500, intervalRounds: 2, outageRounds: 9}
+	catchUpWorkload   = workload{name: "catch-up", clientCount: 1, batchSize: 500, intervalRounds: 2, outageRounds: 9, needsCatchUp: true}
 	searchWorkload    = workload{name: "search", clientCount: 1, batchSize: 100, intervalRounds: 4, hasSearch: true}
 	oneCoreWorkload   = workload{name: "one core", clientCount: 2, batchSize: 500, intervalRounds: 0.5, isOneCore: true}
 
@@ -55,8 +60,9 @@ type subject struct {
 
 	mutex sync.Mutex
 	// ids holds the first submissions, which are the first to be sent.
-	ids                       []ledger.Hash
-	refusalCount, searchCount int
+	ids []ledger.Hash
+
+	refusalCount, searchCount atomic.Int64
 }
 
 func (s *subject) postBatch(ctx context.Context) error {
@@ -76,11 +82,27 @@ func (s *subject) postBatch(ctx context.Context) error {
 	}
 	switch code := client.GetStatusCode(err); {
 	case code == http.StatusTooManyRequests:
-		s.refusalCount++
+		s.refusalCount.Add(1)
 	case s.isUnexpected(ctx, err):
 		return err
 	}
 	return nil
+}
+
+// countAttempts returns the attempts and the collisions of s.ids.
+func (s *subject) countAttempts(ctx context.Context) (attemptCount, collisionCount int, err error) {
+	s.mutex.Lock()
+	ids := slices.Clone(s.ids)
+	s.mutex.Unlock()
+	if len(ids) == 0 {
+		return 0, 0, nil
+	}
+	statuses, err := s.Client.GetEntries(ctx, ids, 0)
+	for _, status := range statuses {
+		attemptCount += status.Attempts
+		collisionCount += status.Collisions
+	}
+	return attemptCount, collisionCount, err
 }
 
 // isUnexpected excuses the errors of a node that is down.
@@ -97,7 +119,7 @@ func (s *subject) searchRecords(ctx context.Context) error {
 		if err := cmp.Or(timelineErr, outboxErr); s.isUnexpected(ctx, err) {
 			return err
 		} else if err == nil {
-			s.searchCount++
+			s.searchCount.Add(1)
 		}
 		time.Sleep(roundDuration / 50)
 	}
@@ -124,12 +146,18 @@ func (s *subject) startClients(ctx context.Context, tasks *errgroup.Group) {
 }
 
 // crashRepeatedly kills process at firstRound of schedule and every 16 rounds from
-// then on, and starts it again after outageRounds.
-func crashRepeatedly(process *devnet.Process, schedule leakcheck.Schedule, firstRound, outageRounds float64) error {
-	for round := firstRound; round+outageRounds+4 < float64(schedule.RoundCount); round += 16 {
+// then on while schedule has room. It starts it again after outageRounds, and after extendOutage
+// has returned, unless that is nil.
+func crashRepeatedly(process *devnet.Process, schedule leakcheck.Schedule, firstRound, outageRounds float64, extendOutage func() error) error {
+	for round := firstRound; round == firstRound || round+outageRounds+4 < float64(schedule.RoundCount); round += 16 {
 		time.Sleep(time.Until(schedule.GetTime(round)))
 		if err := process.Kill(); err != nil {
 			return err
+		}
+		if extendOutage != nil {
+			if err := extendOutage(); err != nil {
+				return err
+			}
 		}
 		time.Sleep(time.Until(schedule.GetTime(round + outageRounds)))
 		if err := process.Start(); err != nil {
