@@ -25,7 +25,7 @@ const assumedRequestAge = 24 * time.Hour
 
 // flagNamesByFormat has the flags that apply to only one value of --split.
 var flagNamesByFormat = map[batch.Format][]string{
-	batch.FormatCSV:  {"delimiter", "header-line", "columns", "summary-rows", "pad-rows"},
+	batch.FormatCSV:  {"delimiter", "quotes", "header-line", "columns", "summary-rows", "pad-rows"},
 	batch.FormatJSON: {"envelope"},
 }
 
@@ -35,6 +35,7 @@ func (f *submitFlags) addInputFlags(command *cobra.Command) {
 	flags.BoolVar(&f.isJSONLines, "jsonl", false, "the same as --split jsonl")
 	command.MarkFlagsMutuallyExclusive("split", "jsonl")
 	flags.Func("delimiter", "for csv: `CHARACTER` between cells (default: the comma, semicolon, tab or | that fits the rows)", f.setDelimiter)
+	addChoiceFlag(command, (*string)(&f.CSV.Quotes), "quotes", "for csv: `MODE` of doubtful quotes, which enclose cells or are all text", "enclose", "text")
 	flags.Func("header-line", "for csv: line `NUMBER` of the header, or 0 for none; earlier lines are omitted", f.setHeaderLine)
 	flags.StringSliceVar(&f.CSV.Columns, "columns", nil, "for csv: comma-separated `NAMES` for a file without a header, or in place of those in --header-line")
 	addChoiceFlag(command, (*string)(&f.CSV.SummaryRows), "summary-rows", "for csv: `ACTION` for rows that may be totals, notes or units", "keep", "omit")

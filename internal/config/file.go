@@ -6,12 +6,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -21,25 +17,6 @@ const (
 	publicFileMode fs.FileMode = 0o644
 	secretFileMode fs.FileMode = 0o600
 )
-
-// NewTextReader removes a leading byte order mark, and converts to UTF-8 if the
-// mark announces UTF-16. Input without a mark is passed through unchanged.
-func NewTextReader(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
-}
-
-// ReadText reads input through NewTextReader and refuses more than maxSize
-// bytes of text.
-func ReadText(input io.Reader, maxSize int64) ([]byte, error) {
-	text, err := io.ReadAll(io.LimitReader(NewTextReader(input), maxSize+1))
-	if err != nil {
-		return nil, err
-	}
-	if int64(len(text)) > maxSize {
-		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxSize)
-	}
-	return text, nil
-}
 
 // ReadTextFile is ReadText for the file at path.
 func ReadTextFile(path string, maxSize int64) ([]byte, error) {

@@ -3,21 +3,17 @@ package batch
 // The rows of a CSV file, and their delimiter.
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/csv"
-	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 const (
-	csvDelimiters = ",;\t|"
+	// csvDelimiters starts with the character that cells most often have as text.
+	csvDelimiters = ",;|\t"
 	// sampleRowCount is the number of rows that determine the delimiter and the header.
 	sampleRowCount = 200
 	// maxLineSize bounds the memory for one row's cells. It is far above the size of a record.
@@ -31,6 +27,8 @@ var separatorLinePattern = regexp.MustCompile(`^"?sep=([^"\r\n])"?\r?`)
 type csvRow struct {
 	lineNumber int
 	cells      []string
+	// textCellCount is the number of cells that a row of one line has with QuotesText, or 0.
+	textCellCount int
 }
 
 // getCell returns "" beyond the row's end.
@@ -66,23 +64,33 @@ func (r csvRow) String() string {
 
 // csvText is a CSV file without its first skippedLineCount lines.
 type csvText struct {
-	text             []byte
+	csvSyntax
+	text             string
 	skippedLineCount int
-	delimiter        rune
+}
+
+// lineEndPattern matches the first line end outside quotes.
+var lineEndPattern = regexp.MustCompile(`^(?:[^"\r\n]|"[^"]*")*(\r*\n|\r)`)
+
+// hasCRLineEnds reports whether rows end with CR alone, as in "CSV (Macintosh)".
+func hasCRLineEnds(text string) bool {
+	if match := lineEndPattern.FindStringSubmatch(text[:min(len(text), maxLineSize)]); match != nil {
+		return match[1] == "\r"
+	}
+	return !strings.Contains(text, "\n")
 }
 
 // newCSVText skips the lines above options.HeaderLine.
-func newCSVText(text []byte, options CSVOptions) (t csvText, err error) {
-	// "CSV (Macintosh)" ends rows with CR alone.
-	if index := bytes.IndexAny(text, "\r\n"); index >= 0 && !bytes.HasPrefix(bytes.TrimLeft(text[index:], "\r"), []byte("\n")) {
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+func newCSVText(text string, options CSVOptions) (t csvText, err error) {
+	if hasCRLineEnds(text) {
+		text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 	}
-	t = csvText{text: text, delimiter: options.Delimiter}
-	if match := separatorLinePattern.FindSubmatch(text); match != nil {
-		t.text, t.delimiter = text[len(match[0]):], cmp.Or(t.delimiter, bytes.Runes(match[1])[0])
+	t = csvText{csvSyntax: csvSyntax{options.Delimiter, options.Quotes}, text: text}
+	if match := separatorLinePattern.FindStringSubmatch(text); match != nil {
+		t.text, t.delimiter = text[len(match[0]):], cmp.Or(t.delimiter, []rune(match[1])[0])
 	}
 	lineNumber := 0
-	for line := range bytes.Lines(t.text) {
+	for line := range strings.Lines(t.text) {
 		lineNumber++
 		if len(line) > maxLineSize {
 			return t, fmt.Errorf("line %d has %d bytes, limit is %d", lineNumber, len(line), maxLineSize)
@@ -99,26 +107,23 @@ func newCSVText(text []byte, options CSVOptions) (t csvText, err error) {
 // readRows yields the nonblank rows, up to the first error.
 func (t csvText) readRows() iter.Seq2[csvRow, error] {
 	return func(yield func(csvRow, error) bool) {
-		reader := csv.NewReader(bytes.NewReader(t.text))
-		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = t.delimiter, -1, !unicode.IsSpace(t.delimiter)
-		for {
-			cells, err := reader.Read()
-			if syntax, isSyntax := errors.AsType[*csv.ParseError](err); isSyntax {
-				err = fmt.Errorf(`line %d: %w: enclose the cell in quotes, and double each " in it`, t.skippedLineCount+syntax.StartLine, syntax.Err)
+		for text, lineNumber := t.text, t.skippedLineCount+1; text != ""; {
+			cells, rest, err := t.parseRow(text)
+			rowText := strings.TrimSuffix(text[:len(text)-len(rest)], "\n")
+			row, lastLineNumber := csvRow{lineNumber: lineNumber, cells: cells}, lineNumber+strings.Count(rowText, "\n")
+			if lastLineNumber == lineNumber {
+				row.textCellCount = 1 + strings.Count(rowText, string(t.delimiter))
+			} else if err == nil && t.quotes == "" && t.mayBeSeveralRows(rowText, cells) {
+				err = fmt.Errorf(`quotes join it with the lines up to %d, which may be rows: pass --quotes enclose if they are one row, or --quotes text if every " is text`, lastLineNumber)
 			}
 			if err != nil {
-				if !errors.Is(err, io.EOF) {
-					yield(csvRow{}, err)
-				}
+				yield(csvRow{}, fmt.Errorf("line %d: %w", lineNumber, err))
 				return
 			}
-			for index, cell := range cells {
-				cells[index] = strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff"))
-			}
-			lineNumber, _ := reader.FieldPos(0)
-			if slices.ContainsFunc(cells, isFilled) && !yield(csvRow{t.skippedLineCount + lineNumber, cells}, nil) {
+			if slices.ContainsFunc(cells, isFilled) && !yield(row, nil) {
 				return
 			}
+			text, lineNumber = rest, lastLineNumber+1
 		}
 	}
 }
@@ -134,35 +139,57 @@ func (t csvText) readSample() (rows []csvRow, _ error) {
 	return rows, nil
 }
 
-// detectDelimiter returns the delimiter that splits the most rows into equally many cells.
-func (t csvText) detectDelimiter() (rune, error) {
-	var best []rune
-	var bestScore, rowCount int
-	var syntaxErr error
-	for _, t.delimiter = range csvDelimiters {
-		rows, err := t.readSample()
-		syntaxErr, rowCount = cmp.Or(syntaxErr, err), max(rowCount, len(rows))
-		score, rowCountsByWidth := 0, map[int]int{}
-		for _, row := range rows {
-			if width := len(row.cells); width > 1 {
-				rowCountsByWidth[width]++
-				score = max(score, rowCountsByWidth[width])
-			}
-		}
-		if score > bestScore {
-			best, bestScore = nil, score
-		}
-		if score == bestScore {
-			best = append(best, t.delimiter)
+// delimiterFit describes the first rows under one delimiter.
+type delimiterFit struct {
+	delimiter rune
+	// score is the highest number of rows that have equally many cells, and more than one.
+	score                               int
+	rowCount, splitRowCount, firstWidth int
+	firstLineNumber                     int
+	err                                 error
+}
+
+func (t csvText) measureFit(delimiter rune) delimiterFit {
+	t.delimiter, t.quotes = delimiter, cmp.Or(t.quotes, QuotesEnclose)
+	rows, err := t.readSample()
+	fit, rowCountsByWidth := delimiterFit{delimiter: delimiter, rowCount: len(rows), err: err}, map[int]int{}
+	for _, row := range slices.Backward(rows) {
+		fit.firstWidth, fit.firstLineNumber = len(row.cells), row.lineNumber
+		if width := len(row.cells); width > 1 {
+			rowCountsByWidth[width]++
+			fit.score, fit.splitRowCount = max(fit.score, rowCountsByWidth[width]), fit.splitRowCount+1
 		}
 	}
-	switch {
-	case len(best) == 1:
-		return best[0], nil
-	case rowCount == 0:
-		return best[0], syntaxErr
-	case bestScore == 0:
+	return fit
+}
+
+// isAlternativeTo reports whether f is plausible although best has at least its score. Rows may
+// lack their last cells, so a delimiter that splits the first row and another one is plausible, unless
+// it gives no more columns than best and is more usual as text.
+func (f delimiterFit) isAlternativeTo(best delimiterFit) bool {
+	isRarerAsText := strings.IndexRune(csvDelimiters, f.delimiter) > strings.IndexRune(csvDelimiters, best.delimiter)
+	splitsTable := f.firstWidth > 1 && (f.splitRowCount > 1 || f.err != nil && best.firstWidth > 1)
+	return f.score == best.score || splitsTable && (isRarerAsText || f.firstWidth > max(best.firstWidth, 2))
+}
+
+// detectDelimiter returns the delimiter that splits the most rows into equally many cells, unless
+// another one is plausible too.
+func (t csvText) detectDelimiter() (rune, error) {
+	var fits []delimiterFit
+	for _, delimiter := range csvDelimiters {
+		fits = append(fits, t.measureFit(delimiter))
+	}
+	best := slices.MaxFunc(fits, func(a, b delimiterFit) int { return cmp.Compare(a.score, b.score) })
+	for _, fit := range fits {
+		if best.score == 0 && fit.err != nil {
+			return 0, fit.err
+		}
+		if best.score > 0 && fit.delimiter != best.delimiter && fit.isAlternativeTo(best) {
+			return 0, fmt.Errorf("line %d: both %q and %q may be the delimiter: pass --delimiter %[2]q or --delimiter %[3]q", best.firstLineNumber, best.delimiter, fit.delimiter)
+		}
+	}
+	if best.score == 0 && best.rowCount > 0 {
 		return 0, fmt.Errorf("no row has one of the delimiters %q: pass --delimiter CHARACTER, or --delimiter , for a single column", csvDelimiters)
 	}
-	return 0, fmt.Errorf("the delimiters %q fit equally many rows: pass --delimiter CHARACTER", best)
+	return best.delimiter, nil
 }

@@ -11,6 +11,13 @@ import (
 // totalLabelPattern matches the label of a total. Other labels are recognized by the sum beside them.
 var totalLabelPattern = regexp.MustCompile(`(?i)^[^\pL\d]*((grand|sub)[ -]?)?(total[es]?|totaal|sum|summe|gesamt(summe)?|zwischensumme|suma|toplam|итого|всего|[合总小][计計]|합계)(\PL|$)`)
 
+var (
+	// countLabelPattern matches the label of a row count.
+	countLabelPattern = regexp.MustCompile(`(?i)^[^\pL\d]*((number of |row |record |line )?(count|rows?|records?|lines|items)|anzahl|aantal)\PL*$`)
+	// countPattern captures the only number of a cell, if that is an integer and a word of its own.
+	countPattern = regexp.MustCompile(`^(?:\D*[^\pL\d])?(\d+(?:[.,]\d{3})*)(?:[^\pL\d]\D*)?$`)
+)
+
 // sumTolerance covers the rounding of float64 sums, relative to the sum.
 const sumTolerance = 1e-9
 
@@ -23,10 +30,10 @@ type columnSum struct {
 // summaryDetector compares a row with the records before it.
 type summaryDetector struct {
 	// keyColumn is the first named column, and keyPatterns has the patterns of its cells in records.
-	keyColumn   int
-	keyPatterns map[string]bool
-	nameCount   int
-	sums        []columnSum
+	keyColumn              int
+	keyPatterns            map[string]bool
+	nameCount, recordCount int
+	sums                   []columnSum
 	// secondRow is compared with the first row, which has no record before it.
 	secondRow csvRow
 }
@@ -57,18 +64,22 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 	hasUnusualKey := !d.keyPatterns[keyPattern]
 	filledCount, quantityCount := row.countCells(isFilled), row.countCells(isQuantity)
 	isSparse := quantityCount >= filledCount-1 || hasUnusualKey && filledCount < d.nameCount
-	hasTotalLabel := isSparse && totalLabelPattern.MatchString(row.getCell(max(slices.IndexFunc(row.cells, hasLetter), 0)))
+	label := row.getCell(max(slices.IndexFunc(row.cells, hasLetter), 0))
+	hasTotalLabel := isSparse && totalLabelPattern.MatchString(label)
 	switch {
 	case hasTotalLabel && (hasUnusualKey || hasLetter(row.getCell(d.keyColumn))),
 		(hasTotalLabel || hasUnusualKey) && d.hasSum(row),
 		hasUnusualKey && keyPattern == "" && quantityCount == filledCount:
 		return "a total"
-	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && quantityCount == 0:
+	case (hasUnusualKey && filledCount < max(2, d.nameCount) || countLabelPattern.MatchString(label)) && slices.ContainsFunc(row.cells, d.isRecordCount):
+		return "a row count"
+	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && (quantityCount == 0 || hasLetter(label)):
 		return "a note"
 	case hasUnusualKey && quantityCount == 0 && d.hasTextAboveQuantity(row):
 		return "a row of units"
 	}
 	d.keyPatterns[keyPattern] = true
+	d.recordCount++
 	for column := range d.sums {
 		if sum, cell := &d.sums[column], row.getCell(column); isQuantity(cell) {
 			sum.termCount++
@@ -78,6 +89,11 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 		}
 	}
 	return ""
+}
+
+func (d *summaryDetector) isRecordCount(cell string) bool {
+	match := countPattern.FindStringSubmatch(cell)
+	return match != nil && d.recordCount > 0 && parseQuantity(match[1], 0) == float64(d.recordCount)
 }
 
 // hasSum reports whether a cell of row equals the sum of two or more quantities above it.

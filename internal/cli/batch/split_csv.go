@@ -2,17 +2,18 @@ package batch
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // CSVOptions resolve what a CSV file leaves ambiguous. With the zero value, an ambiguity is an error.
 type CSVOptions struct {
 	// Delimiter separates cells. If it is 0, the first rows determine it.
 	Delimiter rune
+	Quotes    QuoteMode
 	// HeaderLine is the line number of the header, or 0 if there is none. Earlier lines are omitted.
 	HeaderLine *int
 	// Columns are the names of the columns. They replace those in HeaderLine, if that is set.
@@ -25,6 +26,8 @@ type CSVOptions struct {
 
 func (o CSVOptions) validate() error {
 	switch {
+	case strings.ContainsRune("\"\r\n\ufffd", o.Delimiter):
+		return fmt.Errorf("--delimiter is %q, expected a valid character other than a quote or a line end", o.Delimiter)
 	case o.HeaderLine != nil && *o.HeaderLine == 0 && o.Columns == nil:
 		return errors.New("--header-line 0 needs --columns")
 	case o.Columns != nil && (len(o.Columns) == 0 || slices.Contains(o.Columns, "") || findRepeatedName(o.Columns) != ""):
@@ -47,7 +50,7 @@ func findRepeatedName(names []string) string {
 // splitCSV adds each row as a JSON object that maps the column names to strings. It trims
 // cells, and skips blank rows, blank columns without a name, and repetitions of the header.
 func splitCSV(text []byte, options Options, sink recordSink) error {
-	table, err := newCSVText(text, options.CSV)
+	table, err := newCSVText(string(text), options.CSV)
 	if err != nil {
 		return err
 	}
@@ -59,7 +62,7 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 	if err != nil {
 		return err
 	}
-	names := csvRow{header.lineNumber, header.getUsedCells()}
+	names := csvRow{lineNumber: header.lineNumber, cells: header.getUsedCells()}
 	if options.CSV.Columns != nil {
 		names.cells = options.CSV.Columns
 	} else if name := findRepeatedName(names.cells); name != "" {
@@ -71,7 +74,7 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 	if header.lineNumber > 0 {
 		sample = sample[1:]
 	}
-	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), sink}
+	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells), sink}
 	for row, err := range table.readRows() {
 		if err == nil && !slices.Equal(row.getUsedCells(), header.getUsedCells()) {
 			err = converter.convertRow(row)
@@ -89,20 +92,35 @@ type rowConverter struct {
 	// names has "" for a column without a name.
 	names    []string
 	detector *summaryDetector
+	headers  *headerDetector
 	sink     recordSink
 }
 
 func (c rowConverter) convertRow(row csvRow) error {
-	if kind := c.detector.classifyRow(row); kind != "" && c.options.SummaryRows != PolicyKeep {
+	if len(row.cells) < len(c.names) && row.textCellCount == len(c.names) && c.options.Quotes == "" {
+		return fmt.Errorf(`%v has all %d cells only if its quotes are text: pass --quotes text if every " is, or else --quotes enclose`, row, len(c.names))
+	}
+	var kind string
+	switch {
+	case c.options.SummaryRows == PolicyKeep:
+	case c.headers.repeatsNames(row):
+		kind = "a repetition of the header"
+	case c.headers.mayBeOtherHeader(row):
+		return fmt.Errorf("%v may be the header of another table: submit each table as its own file, or pass --summary-rows keep if it is a record", row)
+	default:
+		kind = c.detector.classifyRow(row)
+	}
+	if kind != "" {
 		if c.options.SummaryRows != PolicyOmit {
 			return fmt.Errorf("%v may be %s: pass --summary-rows omit to leave such rows out, or --summary-rows keep to post them", row, kind)
 		}
 		c.sink.reportOmission(row.String())
 		return nil
 	}
-	if err := cmp.Or(c.checkWidth(row), c.checkNotHeader(row)); err != nil {
+	if err := c.checkWidth(row); err != nil {
 		return err
 	}
+	c.headers.addRecord(row)
 	payload := c.encodeRow(row)
 	return c.sink.addRecord("line", row.lineNumber, payload, payload)
 }
@@ -113,19 +131,10 @@ func (c rowConverter) checkWidth(row csvRow) error {
 	}
 	for column, cell := range row.cells {
 		if cell != "" && (column >= len(c.names) || c.names[column] == "") {
-			return fmt.Errorf("%v has a value in column %d, which has no name: quote cells that contain the delimiter, or pass --header-line or --columns", row, column+1)
+			return fmt.Errorf("%v has a value in column %d, which has no name: quote cells that contain the delimiter, end all lines alike, or pass --header-line or --columns", row, column+1)
 		}
 	}
 	return nil
-}
-
-// checkNotHeader refuses the header of an appended table with other columns.
-func (c rowConverter) checkNotHeader(row csvRow) error {
-	isValue := func(cell string) bool { return cell != "" && !slices.Contains(c.names, cell) }
-	if c.options.SummaryRows == PolicyKeep || slices.ContainsFunc(row.cells, isValue) || row.countCells(isFilled) < 2 {
-		return nil
-	}
-	return fmt.Errorf("%v may be the header of another table: submit each table as its own file, or pass --summary-rows keep if it is a record", row)
 }
 
 func (c rowConverter) encodeRow(row csvRow) []byte {

@@ -67,9 +67,13 @@ func splitJSON(text []byte, options Options, sink recordSink) error {
 	}
 	prefix, suffix := document.Raw[:list.Index+1], document.Raw[list.Index+len(list.Raw)-1:]
 	context, elementNumber := document.Get(`\@context`), 0
+	contexts := appendContexts(nil, context)
 	for _, element := range list.ForEach {
 		elementNumber++
-		event := []byte(inheritContext(element, context))
+		event := []byte(element.Raw)
+		if element.IsObject() && context.Exists() {
+			event = []byte(inheritContexts(element, contexts))
+		}
 		payload := event
 		if options.Envelope == PolicyKeep && document.IsObject() {
 			payload = []byte(prefix + element.Raw + suffix)
@@ -97,22 +101,26 @@ func listEnvelopePaths(parent, list gjson.Result, pathPrefix string) (paths []st
 	return paths
 }
 
-// inheritContext gives an event the JSON-LD context of its document, which defines the
-// prefixes of its extension fields. The event's own context follows it. The EPCIS schema
-// forbids repetitions, so only the last one stays, which is the one that takes precedence.
-func inheritContext(event, context gjson.Result) string {
-	if !event.IsObject() || !context.Exists() {
-		return event.Raw
+// appendContexts returns earlier and the elements of context. The EPCIS schema forbids repetitions,
+// so only the last one stays, which is the one that takes precedence.
+func appendContexts(earlier []string, context gjson.Result) (contexts []string) {
+	all, isListed := slices.Clone(earlier), map[string]bool{}
+	for _, element := range context.Array() {
+		all = append(all, element.Raw)
 	}
-	var contexts, fields []string
-	isListed := map[string]bool{}
-	for _, element := range slices.Backward(append(context.Array(), event.Get(`\@context`).Array()...)) {
-		if !isListed[element.Raw] {
-			contexts, isListed[element.Raw] = append(contexts, element.Raw), true
+	for _, element := range slices.Backward(all) {
+		if !isListed[element] {
+			contexts, isListed[element] = append(contexts, element), true
 		}
 	}
 	slices.Reverse(contexts)
-	fields = append(fields, `"@context":[`+strings.Join(contexts, ",")+"]")
+	return contexts
+}
+
+// inheritContexts gives an event the JSON-LD contexts of its document, which define the
+// prefixes of its extension fields. The event's own context follows them.
+func inheritContexts(event gjson.Result, contexts []string) string {
+	fields := []string{`"@context":[` + strings.Join(appendContexts(contexts, event.Get(`\@context`)), ",") + "]"}
 	for name, value := range event.ForEach {
 		if name.Str != "@context" {
 			fields = append(fields, name.Raw+":"+value.Raw)

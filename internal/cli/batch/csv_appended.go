@@ -1,0 +1,82 @@
+package batch
+
+// The header of a table that is appended to another. Its columns may have another order.
+
+import (
+	"strings"
+	"unicode"
+)
+
+// foldName keeps the letters and digits of a column name, in lower case.
+func foldName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
+}
+
+// columnContent counts the nonempty cells of a column's records.
+type columnContent struct{ cellCount, digitCellCount int }
+
+// headerDetector compares a row with the column names, and with the records before it.
+type headerDetector struct {
+	foldedNames []string
+	isName      map[string]bool
+	columns     []columnContent
+}
+
+func newHeaderDetector(names []string) *headerDetector {
+	d := &headerDetector{isName: map[string]bool{}, columns: make([]columnContent, len(names))}
+	for _, name := range names {
+		folded := foldName(name)
+		d.foldedNames, d.isName[folded] = append(d.foldedNames, folded), folded != ""
+	}
+	return d
+}
+
+func (d *headerDetector) addRecord(row csvRow) {
+	for column := range d.columns {
+		if cell := row.getCell(column); cell != "" {
+			d.columns[column].cellCount++
+			if hasDigit(cell) {
+				d.columns[column].digitCellCount++
+			}
+		}
+	}
+}
+
+// hasMostlyDigits reports whether most values of a column have a digit.
+func (d *headerDetector) hasMostlyDigits(column int) bool {
+	return column < len(d.columns) && 2*d.columns[column].digitCellCount > d.columns[column].cellCount
+}
+
+// repeatsNames reports whether each of at least two filled cells spells the name of its own column.
+func (d *headerDetector) repeatsNames(row csvRow) bool {
+	for column, cell := range row.cells {
+		if cell != "" && (column >= len(d.foldedNames) || foldName(cell) != d.foldedNames[column]) {
+			return false
+		}
+	}
+	return row.countCells(isFilled) >= min(2, len(d.foldedNames))
+}
+
+// mayBeOtherHeader reports whether two different cells of row are column names or words in a column
+// of numbers, and none is a number or an identifier other than a column name.
+func (d *headerDetector) mayBeOtherHeader(row csvRow) bool {
+	firstName, hasSecondName := "", false
+	for column, cell := range row.cells {
+		folded := foldName(cell)
+		if !d.isName[folded] && hasDigit(cell) && (!hasLetter(cell) || valuePattern.MatchString(cell)) {
+			return false
+		}
+		if d.isName[folded] || hasLetter(cell) && !hasDigit(cell) && d.hasMostlyDigits(column) {
+			if firstName == "" {
+				firstName = folded
+			}
+			hasSecondName = hasSecondName || folded != firstName
+		}
+	}
+	return hasSecondName
+}

@@ -1,0 +1,140 @@
+package batch
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
+)
+
+func TestSecondPlausibleDelimiterIsRefused(t *testing.T) {
+	const text = "id~weight, t~remark\nA1~21,5~dented\nA2~18,2\nA3~19,7~wet\n"
+	for _, delimiter := range ";\t|" {
+		text := strings.ReplaceAll(text, "~", string(delimiter))
+		expectError(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, text, "--delimiter")
+		expectRecords(t, Options{CSV: CSVOptions{Delimiter: delimiter, ShouldPadRows: true}}, FormatCSV, text,
+			`{"id":"A1","weight, t":"21,5","remark":"dented"} {"id":"A2","weight, t":"18,2","remark":""} {"id":"A3","weight, t":"19,7","remark":"wet"}`)
+	}
+	expectRecords(t, Options{}, FormatCSV, "id,tags\nA1,x|y\nA2,x;y", `{"id":"A1","tags":"x|y"} {"id":"A2","tags":"x;y"}`)
+}
+
+// encodeTextRows returns the records of rows under the header id~note~kg, with quotes as text.
+func encodeTextRows(rows string) string {
+	var records []string
+	for row := range strings.FieldsFuncSeq(rows, func(character rune) bool { return character == '\n' }) {
+		cells := append(strings.Split(row, "~"), "")
+		records = append(records, fmt.Sprintf(`{"id":%q,"note":%q,"kg":%q}`, cells[0], cells[1], cells[2]))
+	}
+	return strings.Join(records, " ")
+}
+
+func TestQuotesThatMayBeTextAreRefused(t *testing.T) {
+	for _, rows := range []string{
+		"A2~\"~200\nA3~\"~350",
+		"A2~x~\"\nA3~y~\"",
+		"A2~\"~200\nA3~y~\"",
+		"A2~x~\"\nA3~\"~350",
+		"\"~x~200\n\"~y~350",
+		"A2~\"~\"",
+		"A2~\"Big~200\nA3~y~300\n\nA4~40\"~350",
+		"A2~\"Big\nA3~y~300\nA4~40\"",
+		"Acme~\"Big~200\nBolt~40\"~350",
+		"A2~\"~200",
+	} {
+		rows = "A1~Acme~100\n" + rows + "\nA9~Bolt~400\n"
+		for _, delimiter := range csvDelimiters {
+			text, options := strings.ReplaceAll("id~note~kg\n"+rows, "~", string(delimiter)), Options{CSV: CSVOptions{ShouldPadRows: true}}
+			expectError(t, options, FormatCSV, text, "--quotes text")
+			expectError(t, options, FormatCSV, text, "line 3")
+			options.CSV.Quotes = QuotesText
+			expectRecords(t, options, FormatCSV, text, encodeTextRows(rows))
+		}
+	}
+	const address = "id,note,kg\nA1,\"Acme, Inc\nSpringfield, IL\",100"
+	expectError(t, Options{}, FormatCSV, address, "--quotes enclose")
+	expectRecords(t, Options{CSV: CSVOptions{Quotes: QuotesEnclose}}, FormatCSV, address, `{"id":"A1","note":"Acme, Inc\nSpringfield, IL","kg":"100"}`)
+	expectError(t, Options{}, FormatCSV, "id,note,kg\nA1,x,1\nA2,marked \"wet, torn\"", "line 3")
+}
+
+func TestQuotesWithOneReadingNeedNoFlag(t *testing.T) {
+	const rows = "A1~40\" reefer~100\nA2~9'6\"~8\"\nA3~marked \"wet\"~300\nA4~\"Nord Star\" voyage~400\n"
+	for _, delimiter := range csvDelimiters {
+		expectRecords(t, Options{}, FormatCSV, strings.ReplaceAll("id~note~kg\n"+rows, "~", string(delimiter)), encodeTextRows(rows))
+	}
+	expectRecords(t, Options{}, FormatCSV, "id,note,kg\nA1, \"Acme, Inc\n1 Main St, Springfield, IL\nUSA\" ,100", `{"id":"A1","note":"Acme, Inc\n1 Main St, Springfield, IL\nUSA","kg":"100"}`)
+	expectRecords(t, Options{}, FormatCSV, strings.Repeat("\ufeff\"id\",\"kg\"\r\n\"A1\",\"5\"\r\n", 2), `{"id":"A1","kg":"5"} {"id":"A1","kg":"5"}`)
+}
+
+func TestLineBreakInAHeaderCellEndsNoRow(t *testing.T) {
+	expectRecords(t, Options{}, FormatCSV, "id,\"gross\rkg\",note\r\nA1,5,\"dent\r\ndoor\"\r\n", `{"id":"A1","gross\rkg":"5","note":"dent\ndoor"}`)
+	expectRecords(t, Options{}, FormatCSV, "id,\"gross\nkg\",note\rA1,5,\"dent\r\ndoor\"\r", `{"id":"A1","gross\nkg":"5","note":"dent\ndoor"}`)
+}
+
+func TestAppendedTableWithOtherColumnsIsRefused(t *testing.T) {
+	table := "container,gross,tare\n" + strings.Repeat("TSTU1000001,21000,2200\n", 250)
+	for _, header := range []string{"Container,Tare,Gross", "Container No.,Tare kg,Gross kg", "Behälter,Tara,Brutto", "container,volume m3,GROSS"} {
+		expectError(t, Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV, table+header+"\nTSTU1000002,2250,19000", "header of another table")
+	}
+	const respelled = "id,gross kg\nA1,5\nID,Gross_kg\nA2,6"
+	expectError(t, Options{CSV: CSVOptions{HeaderLine: new(1)}}, FormatCSV, respelled, "--summary-rows omit")
+	expectRecords(t, Options{CSV: CSVOptions{HeaderLine: new(1), SummaryRows: PolicyOmit}}, FormatCSV, respelled, `{"id":"A1","gross kg":"5"} {"id":"A2","gross kg":"6"}`)
+	testutil.RequireEqual(t, "records", len(must.Get(buildSubmissions(Options{}, FormatCSV, table+"TSTU1000002,unknown,n/a"))), 251)
+}
+
+func TestRowCountIsNotARecord(t *testing.T) {
+	for _, footer := range []string{"2 containers,,", "(2 rows)", "2,,", "Count,2,", "2,containers,", "TRL,000002,", "Rows:,2,complete"} {
+		text := "id,note,kg\nA1,x,100\nA2,y,200\n" + footer
+		expectError(t, Options{}, FormatCSV, text, "--summary-rows omit")
+		expectRecords(t, Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV, text, encodeTextRows("A1~x~100\nA2~y~200"))
+	}
+	expectError(t, Options{CSV: CSVOptions{Delimiter: ','}}, FormatCSV, "id\nA1\nA2\n(2 rows)", "--summary-rows omit")
+	expectRecords(t, Options{}, FormatCSV, "line,ships\nNord,5\nSued,7\nMSX,2", `{"line":"Nord","ships":"5"} {"line":"Sued","ships":"7"} {"line":"MSX","ships":"2"}`)
+}
+
+func TestInvalidUTF16IsRefused(t *testing.T) {
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		text := must.Get(unicode.UTF16(order, unicode.UseBOM).NewEncoder().String("id,kg\nA1\ufffd😀,18250"))
+		expectRecords(t, Options{}, FormatCSV, text, "{\"id\":\"A1\ufffd😀\",\"kg\":\"18250\"}")
+		for _, damaged := range []string{text[:len(text)-1], text + "\xd8\xd8", text + "\xdc\xdc" + text[2:]} {
+			expectError(t, Options{}, FormatCSV, damaged, "line 2: the UTF-16 text is cut short")
+		}
+	}
+}
+
+func measureAllocatedSize(run func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestSplittingAllocatesInProportionToItsInput(t *testing.T) {
+	longRow := "id,kg\n" + strings.Repeat(strings.Repeat(",", 1000)+"\"\n\"", 4000)
+	contexts := `{"@context":[` + strings.Repeat(`"a",`, 2000) + `"a"],"events":[` + strings.Repeat("{},", 2000) + "{}]}"
+	for name, size := range map[string]uint64{
+		"one row of 4 MB":   measureAllocatedSize(func() { expectError(t, Options{CSV: CSVOptions{Delimiter: ','}}, FormatCSV, longRow, "line 2") }),
+		"repeated contexts": measureAllocatedSize(func() { must.Get(buildSubmissions(Options{}, FormatJSON, contexts)) }),
+	} {
+		if size > 100<<20 {
+			t.Errorf("%s: %d MiB were allocated, expected at most 100", name, size>>20)
+		}
+	}
+}
+
+// The same bytes are also a table with the columns TBN, NLRTM and unknown.
+func TestKnownIssueFirstRowOfWordsIsTakenForAHeader(t *testing.T) {
+	errFirstRowLost := errors.New("the first record became the header")
+	submissions, err := buildSubmissions(Options{}, FormatCSV, "TBN,NLRTM,unknown\nTSTU1000001,DEHAM,18500\nTSTU1000002,BEANR,9000")
+	var result error
+	if err == nil && len(submissions) == 2 {
+		result = errFirstRowLost
+	}
+	testutil.ExpectFailure(t, errFirstRowLost, result)
+}

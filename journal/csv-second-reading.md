@@ -1,0 +1,22 @@
+# CSV rows were misread without a notice
+
+**Found by** an independent tester of records. `submit --split csv` exited with 0 after it had split a TSV at its decimal commas, joined two rows between ditto
+marks, or posted an appended table with swapped columns.
+
+**Cause.** Each check returned its best guess as the only reading. Delimiters were ambiguous only at an exact tie, a quote always enclosed a cell, and a later
+header had to repeat the names exactly.
+
+**Fix.** A second plausible reading is refused.
+
+- Another delimiter is plausible if it splits the first row and one more, and is rarer as text or gives more columns.
+- Quotes are doubtful if the lines that they join also read as rows. `--quotes` decides. `encoding/csv` could not do this: it refuses an inch mark, or with
+  `LazyQuotes` lets one quote take the rest of the file. `csv_syntax.go` replaces it, and also bounds a row that spans lines, which could take 80 times its size.
+- A row may be another header if two of its cells are column names in any spelling, or words in columns of numbers.
+
+A first row of words above numbers stays undecidable: the same bytes are an ordinary table with a header. `TestKnownIssueFirstRowOfWordsIsTakenForAHeader` shows it.
+The same tester saw a JSON document with repeated `@context` values take quadratic time; they are now removed once.
+
+**Tests.** `TestSecondPlausibleDelimiterIsRefused`, `TestQuotesThatMayBeTextAreRefused`, `TestQuotesWithOneReadingNeedNoFlag`,
+`TestAppendedTableWithOtherColumnsIsRefused`, `TestSplittingAllocatesInProportionToItsInput`. Of 73 generated variants of one table, none was misread.
+
+**Cost.** Some correct files now need a flag, such as a quoted address whose two lines each have as many cells as a row.
