@@ -36,7 +36,7 @@ func (h recordHandler) discloseMatches(r *request) error {
 		last.PackIndex++
 		search.query.End = last
 	}
-	omissions, err := search.checkDisclosure(r)
+	omissions, err := search.checkDisclosure(r, from.scans)
 	if err != nil {
 		return err
 	}
@@ -44,14 +44,14 @@ func (h recordHandler) discloseMatches(r *request) error {
 		r.GetResponseHeader().Set(client.OmissionsHeader, string(must.Get(json.Marshal(all))))
 	}
 	return r.writeValue(http.StatusOK, jsonStream(func(output io.Writer) error {
-		return search.getReader().WriteDisclosure(output, search.listProvableRecords(r, func(archive.SavedRecord, error) {}))
+		return search.getReader().WriteDisclosure(output, search.listProvableRecords(r, from.scans, func(archive.SavedRecord, error) {}))
 	}))
 }
 
 // checkDisclosure returns the omissions of the search's disclosure, and fails if that would be empty.
-func (search recordSearch) checkDisclosure(r *request) ([]client.Omission, error) {
+func (search recordSearch) checkDisclosure(r *request, scans *scanCheck) ([]client.Omission, error) {
 	var unprovable client.Omission
-	provableCount, err := sequence.Count(search.listProvableRecords(r, func(record archive.SavedRecord, cause error) {
+	provableCount, err := sequence.Count(search.listProvableRecords(r, scans, func(record archive.SavedRecord, cause error) {
 		unprovable.Count++
 		unprovable.Detail = cmp.Or(unprovable.Detail, record.ID.String()+": "+cause.Error())
 	}))
@@ -70,13 +70,24 @@ func (search recordSearch) checkDisclosure(r *request) ([]client.Omission, error
 	return nil, newError(http.StatusNotFound, "no sealed record matches the filter")
 }
 
-// listProvableRecords passes the other sealed matches to skip.
-func (search recordSearch) listProvableRecords(r *request, skip func(_ archive.SavedRecord, cause error)) recordSequence {
-	return sequence.FilterMap(search.listRecords(r.Context()), func(record archive.SavedRecord) (archive.SavedRecord, bool, error) {
+// listProvableRecords passes the other sealed matches to skip. It ends with an error if an archive
+// was reset after scans checked it.
+func (search recordSearch) listProvableRecords(r *request, scans *scanCheck, skip func(_ archive.SavedRecord, cause error)) recordSequence {
+	records := sequence.FilterMap(search.listRecords(r.Context()), func(record archive.SavedRecord) (archive.SavedRecord, bool, error) {
 		err := search.getReader().CheckDisclosable(record)
 		if err != nil && !errors.Is(err, archive.ErrPublic) {
 			skip(record, err)
 		}
 		return record, err == nil, nil
 	})
+	return func(yield func(archive.SavedRecord, error) bool) {
+		for record, err := range records {
+			if !yield(record, err) || err != nil {
+				return
+			}
+		}
+		if scans.takeReset() {
+			yield(archive.SavedRecord{}, newError(http.StatusServiceUnavailable, "an archive was rebuilt during the request; repeat it"))
+		}
+	}
 }

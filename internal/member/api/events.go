@@ -18,7 +18,7 @@ func (h blockHandler) streamEvents(r *request) error {
 		sentHeight = r.parseHeight("header Last-Event-ID", lastID)
 	}
 	// A later error ends the stream, and is reported here when the client resumes.
-	_, err := h.readFresh(r, source{h.checkCaughtUp, h.node.Changed}, func() (_ answer, err error) {
+	_, err := h.readFresh(r, source{checkCurrent: h.checkCaughtUp, getChanged: h.node.Changed}, func() (_ answer, err error) {
 		if tipHeight := h.store.Tip().Height; from == "" && lastID == "" {
 			sentHeight = tipHeight
 			return answer{}, nil

@@ -4,8 +4,8 @@ package api
 // the node fell behind.
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -37,6 +37,8 @@ type source struct {
 	checkCurrent func() error
 	// getChanged returns a channel that is closed at the source's next change.
 	getChanged func() <-chan struct{}
+	// scans is the part of checkCurrent that concerns archives, or nil.
+	scans *scanCheck
 }
 
 // validity tells when an answer is right.
@@ -90,15 +92,20 @@ func (f freshReader) readFresh(r *request, from source, read func() (answer, err
 	if r.parseErr != nil {
 		return nil, r.parseErr
 	}
-	checks := [validityCount]func() error{from.checkCurrent, f.checkNotCatchingUp, f.checkNotForked}
+	allChecks := [validityCount]func() error{from.checkCurrent, f.checkNotCatchingUp, f.checkBranch}
+	checks := allChecks
 	for {
-		// The checks precede the read, since a source only advances.
+		// The checks precede the read, since a source only advances unless it is reset.
 		changed := from.getChanged()
 		var failures [validityCount]error
 		for index, check := range checks {
 			failures[index] = check()
 		}
 		result, err := read()
+		if from.scans.takeReset() {
+			checks = allChecks
+			continue
+		}
 		if err != nil && !slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusGone}, convertError(err).StatusCode) {
 			return nil, err
 		} else if err != nil {
@@ -162,6 +169,11 @@ func (f freshReader) checkAlarms(kinds ...string) error {
 func (f freshReader) isCutOff() bool        { return f.checkAlarms(cutOffAlarms...) != nil }
 func (f freshReader) checkNotForked() error { return f.checkAlarms(public.AlarmFork) }
 
+// checkBranch fails while the node's records may be those of a discarded branch.
+func (f freshReader) checkBranch() error {
+	return cmp.Or(f.checkNotForked(), f.checkBranchVerified(componentsAll))
+}
+
 func (f freshReader) checkNotCatchingUp() error {
 	if f.isCutOff() {
 		return f.checkNotForked()
@@ -172,17 +184,17 @@ func (f freshReader) checkNotCatchingUp() error {
 // newLedgerSource returns the source for the stored blocks.
 func (f freshReader) newLedgerSource() source {
 	barrier := f.node.NewReadBarrier()
-	return source{func() error { return f.node.CheckCaughtUp(barrier) }, f.node.Changed}
+	return source{checkCurrent: func() error { return f.node.CheckCaughtUp(barrier) }, getChanged: f.node.Changed}
 }
 
 // newRecordSource returns the source for the outbox and the archives among components.
 func (f freshReader) newRecordSource(components component) source {
-	blocks := f.newLedgerSource()
-	from := source{getChanged: f.node.Changed, checkCurrent: func() error {
+	blocks, scans := f.newLedgerSource(), &scanCheck{view: f.nodeView, components: components}
+	from := source{getChanged: f.node.Changed, scans: scans, checkCurrent: func() error {
 		if err := blocks.checkCurrent(); err != nil && !f.hasFinalBlock() {
 			return err
 		}
-		return f.checkScanned(components)
+		return scans.checkScanned()
 	}}
 	if components == componentReceived {
 		from.getChanged = f.node.Received().Changed
@@ -195,19 +207,6 @@ func (f freshReader) newRecordSource(components component) source {
 func (f freshReader) hasFinalBlock() bool {
 	health := f.node.GetHealth()
 	return health.Membership == mailbox.MembershipRevoked && health.TipHeight == f.store.Tip().Height
-}
-
-func (f freshReader) checkScanned(components component) error {
-	if err := f.checkOpen(components); err != nil {
-		return err
-	}
-	height := f.store.Tip().Height
-	for _, scanner := range f.listScanners(components) {
-		if progress := scanner.GetProgress(); progress.Height < height {
-			return errors.Join(fmt.Errorf("the node has scanned its blocks for records up to height %d of %d", progress.Height, height), progress.Err)
-		}
-	}
-	return nil
 }
 
 // waitUntilOpen fails with status 503 unless all of components are open, or open soon.

@@ -93,7 +93,7 @@ func (v nodeView) readBlock(height uint64) (*ledger.Block, error) {
 func (v nodeView) findArchivedRecord(id ledger.Hash) (archive.SavedRecord, error) {
 	record, err := v.mergeArchives(componentsAll).GetRecord(id)
 	if errors.Is(err, archive.ErrNotFound) {
-		err = newError(http.StatusNotFound, "record %s is neither in this node's outbox nor in its inbox", id)
+		err = newError(http.StatusNotFound, "record %s is neither in this node's outbox nor in its inbox%s", id, v.describeUnsearchedBlocks(componentsAll))
 	}
 	return record, err
 }

@@ -15,6 +15,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+const partialGapCause = "some of their entries can be in earlier blocks that the node did not scan"
+
 // gapDescriptions says what each kind of gap hides, and why.
 var gapDescriptions = [len(archive.Gaps{})]struct {
 	kind           client.OmissionKind
@@ -22,7 +24,8 @@ var gapDescriptions = [len(archive.Gaps{})]struct {
 }{
 	archive.GapInitial:        {client.OmissionUnscannedBlocks, "Records", "the node lacks those blocks, and its archive is not known to cover them"},
 	archive.GapPruned:         {client.OmissionUnscannedBlocks, "Records", "those blocks were pruned before the node scanned them"},
-	archive.GapPartial:        {client.OmissionUnscannedBlocks, "Records", "some of their entries can be in earlier blocks that the node did not scan"},
+	archive.GapPartial:        {client.OmissionUnscannedBlocks, "Records", partialGapCause},
+	archive.GapExpiredPartial: {client.OmissionUnscannedBlocks, "Records", partialGapCause},
 	archive.GapKeyless:        {client.OmissionMissingKey, "Records", "the key file lacks the member's key of that time"},
 	archive.GapOutbox:         {client.OmissionLostOutbox, "Public entries", "the outbox of that time was lost or never existed, so only repeated requests are listed; 'meridian outbox dismiss-loss' ends this report"},
 	archive.GapOutboxVersion1: {client.OmissionLostOutbox, "Sealed records", "the outbox of that time was lost, and the first release sealed them without a key for their author"},
@@ -103,9 +106,6 @@ func (search recordSearch) listOmissions(ctx context.Context, minHeight uint64, 
 	}
 	sent := search.view.node.Sent()
 	gaps := sent.GetGaps()
-	if round := gaps[archive.GapKeyless].LastRound; round > 0 && gaps[archive.GapOutbox].LastHeight == 0 && search.view.node.Writer().HasSubmissionsUpTo(round) {
-		gaps[archive.GapKeyless] = archive.Gap{} // The outbox has outlived the key, and lists what it sent.
-	}
 	if !includesPublic || search.counterparty != "" {
 		gaps[archive.GapOutbox] = archive.Gap{}
 	}
@@ -115,6 +115,21 @@ func (search recordSearch) listOmissions(ctx context.Context, minHeight uint64, 
 		"The recipients of some sent records (at most %d) are unknown, so a filter by recipient omits them. Search without that filter.")
 	return appendCount(omissions, client.OmissionMissingBodies, undecided.MissingBodyCount,
 		"The node lacks the bodies of some saved submissions (%d), so no text matches them."), err
+}
+
+// describeUnsearchedBlocks returns the suffix for a message that an ID was not found in the archives
+// among components. It is empty unless they have a gap.
+func (v nodeView) describeUnsearchedBlocks(components component) string {
+	var unsearched archive.Gap
+	for _, scanner := range v.listScanners(components) {
+		for _, gap := range scanner.GetGaps() {
+			unsearched.Extend(gap)
+		}
+	}
+	if unsearched.LastHeight == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", but it may be saved in blocks %d to %d, for which GET /v1/records reports an omission", unsearched.FirstHeight, unsearched.LastHeight)
 }
 
 // appendCount appends an omission unless count is 0. format has one verb for count.

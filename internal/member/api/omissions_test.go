@@ -8,12 +8,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/api/apitest"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
 // saveInitials saves one keyed submission per letter, each in its own block: a public entry for
@@ -142,4 +146,41 @@ func TestSearchFindsAnIDAndLocatesText(t *testing.T) {
 	expectLists(t, node, client.RecordFilter{Text: strings.ToUpper(second.ID.String())}, "b", "bd", "bd")
 	file := serveRequest(t, node, newRequest("GET /v1/disclosure?query=TSTU4100237&through="+second.Cursor, "")).Body
 	testutil.RequireEqual(t, "disclosed records", len(verifyDisclosure(cluster, file)), 2)
+}
+
+func TestRecordWithALostBodyIsAnError(t *testing.T) {
+	ctx, cluster := t.Context(), newCluster(t)
+	intact := startNode(t, cluster, 0)
+	id := submitRecord(t, intact, "bill of lading", "member-1")
+	cluster.SaveQueuedEntries()
+	must.Get(intact.Writer().ReleaseBlocks(1))
+	// The first commit of a process compacts the outbox, which drops the bodies that are archived.
+	restarted := cluster.RestoreNode(0, apitest.Disks{OutboxDisk: intact.OutboxDisk})
+	expectLists(t, restarted, client.RecordFilter{}, "", "b", "b")
+	submitRecord(t, restarted, "later", "member-1")
+
+	cluster.Checkpoint = must.Get(intact.Client.GetCheckpoint(ctx))
+	_, err := cluster.RestoreNode(0, apitest.Disks{OutboxDisk: restarted.OutboxDisk}).Client.GetRecord(ctx, id)
+	requireStatusCode(t, err, http.StatusGone)
+	_, err = startNode(t, cluster, 1).Client.GetRecord(ctx, id)
+	testutil.RequireErrorContains(t, err, "may be saved in blocks 1 to 1")
+}
+
+func TestSentListsReportTheBlocksOfALostKey(t *testing.T) {
+	cluster := newCluster(t)
+	intact := startNode(t, cluster, 0)
+	saveInitials(t, cluster, intact, "a", "member-1")
+	expectLists(t, intact, client.RecordFilter{}, "", "a", "a")
+	backup := intact.Clone()
+	saveInitials(t, cluster, intact, "bc", "member-1")
+	member, _ := cluster.Chain.NewMember("member-0", 1)
+	// The rotation must follow the wall time of the submissions.
+	current := ledgertest.BuildBlock(cluster.Chain.Tip, cluster.Chain.Tip.Configuration.RoundAt(time.Now())+10, nil, nil)
+	cluster.PublishBlock(cluster.Chain.CommitBlock(current))
+	cluster.PublishBlock(cluster.Chain.AppendChange(&ledger.Change{Rotate: []ledger.Member{member}}))
+	restored := cluster.RestoreNode(0, backup, func(options *api.Options) {
+		keyring := options.Keyring
+		keyring.SigningKeys, keyring.SealKeys, keyring.EntrySecret = keyring.SigningKeys[1:], keyring.SealKeys[1:], [32]byte{1}
+	})
+	expectLists(t, restored, client.RecordFilter{}, " missing_key", "a missing_key", "a missing_key")
 }

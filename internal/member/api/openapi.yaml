@@ -208,6 +208,7 @@ paths:
     get:
       operationId: getRecord
       summary: Get one submission or received record.
+      description: The status is 410 if the outbox lists the submission, but its body was only in a lost archive.
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Stale"

@@ -20,8 +20,8 @@ func (h recordHandler) readOutbox(r *request) error {
 		State: writer.State(query.Filter.State), Query: query.Filter.Text, Recipient: query.Filter.Counterparty,
 		Since: query.Filter.Since, Until: query.Filter.Until, Cursor: selectCursor(query), IsDescending: query.Before != "", Limit: query.Limit,
 	}}
-	coverage := &outboxCoverage{freshReader: h.freshReader, includesSaved: includesSaved}
-	from := source{coverage.checkCurrent, h.node.Changed}
+	coverage := &outboxCoverage{freshReader: h.freshReader, includesSaved: includesSaved, scans: scanCheck{view: h.nodeView, components: componentSent}}
+	from := source{coverage.checkCurrent, h.node.Changed, &coverage.scans}
 	return h.serveRead(r, from, func() (answer, error) {
 		page := h.newRecordPage(componentSent, cmp.Or(query.After, query.Before), listStaleOmission(r, from))
 		listed, err := list.outbox.ListItems(r.Context(), list.filter)
@@ -49,6 +49,7 @@ func (h recordHandler) readOutbox(r *request) error {
 type outboxCoverage struct {
 	freshReader
 	includesSaved bool
+	scans         scanCheck
 	// omissions has what the latest check tolerated. A later look could miss it, since the archive can
 	// open and the node can reconnect during the read.
 	omissions []client.Omission
@@ -68,7 +69,7 @@ func (c *outboxCoverage) checkCurrent() error {
 		c.omissions = append(c.omissions, newClosedArchiveOmission(err))
 		return nil
 	}
-	return c.checkScanned(componentSent)
+	return c.scans.checkScanned()
 }
 
 // outboxList is the recordCounter of GET /v1/outbox.

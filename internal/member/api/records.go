@@ -101,6 +101,9 @@ func (h recordHandler) getRecord(r *request) error {
 	id := r.parseID()
 	return h.serveRead(r, h.newRecordSource(componentsAll), func() (answer, error) {
 		item, err := h.node.Writer().GetItem(id)
+		if err == nil && len(item.Body) == 0 {
+			item.Body, err = h.findLostBody(item.Status)
+		}
 		if !errors.Is(err, writer.ErrNotFound) {
 			result := newProgressAnswer(item.Status)
 			result.value = convertItem(item, h.node.GetHealth().Name)
@@ -112,4 +115,13 @@ func (h recordHandler) getRecord(r *request) error {
 		}
 		return newFinalAnswer(h.describeRecord(archived))
 	})
+}
+
+// findLostBody looks in the archives for a body that the outbox lacks. No submission is empty.
+func (h recordHandler) findLostBody(status writer.Status) ([]byte, error) {
+	archived, err := h.mergeArchives(componentsAll).GetRecord(status.RecordID)
+	if errors.Is(err, archive.ErrNotFound) {
+		err = newError(http.StatusGone, `%s is %s, but this node no longer has its body: restore the directory "sent"; GET /v1/entries/{id} has its status`, status.ID, status.State)
+	}
+	return archived.Body, err
 }

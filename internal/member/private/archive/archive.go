@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"meridian.example/meridian/internal/member/private/branch"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -47,9 +48,9 @@ var (
 	errIndexDamaged = fmt.Errorf("%w from its log", errRebuilding)
 )
 
-// Ledger is the part of *store.Store that proofs need. It is never pruned.
+// Ledger is the part of *store.Store that an archive needs. Transitions are never pruned.
 type Ledger interface {
-	Tip() ledger.Tip
+	branch.Ledger
 	GetTransitions(height uint64) []*ledger.Block
 }
 
@@ -70,6 +71,8 @@ type Progress struct {
 	MissedHeight uint64
 	// SkippedHeight is the last height below Height that was never scanned, or 0.
 	SkippedHeight uint64
+	// IsBranchUnverified means that the ledger copy has yet to show that it has the scanned blocks.
+	IsBranchUnverified bool
 	// Err is the error of the latest scan.
 	Err error
 }
@@ -86,6 +89,8 @@ type Archive struct {
 	admissionHeight atomic.Uint64
 	logDamage       atomic.Pointer[error]
 	isIndexDamaged  atomic.Bool
+	// isBranchUnverified is set only by Open, since the chain of an open ledger copy only grows.
+	isBranchUnverified atomic.Bool
 
 	// The remaining fields belong to the writing goroutine. state differs from commit.saved at
 	// most in the scanned height.
@@ -106,6 +111,8 @@ func Open(options Options) (*Archive, error) {
 	if err := a.openFiles(); err != nil {
 		return nil, errors.Join(err, a.closeFiles())
 	}
+	relation, _ := a.compareBranch() // VerifyBranch repeats the comparison and reports its error.
+	a.isBranchUnverified.Store(relation == branch.RelationPending || relation == branch.RelationDiverged)
 	// Damage is left to the scan, which may be able to repair it.
 	if _, err := a.updateIndex(); err != nil && !errors.Is(a.reportDamage(err), ErrDamaged) {
 		return nil, errors.Join(err, a.closeFiles())
@@ -167,8 +174,8 @@ func SetLogAside(directory vfs.FS) error {
 // Update completes it.
 func (a *Archive) Reset() error {
 	a.isResetPending, a.isExtentLoaded = true, false
-	clear(a.state.Coverage.Gaps[:GapOutbox]) // No scan restores the outbox.
-	a.state.Coverage, a.state.LogSize = Coverage{Gaps: a.state.Coverage.Gaps}, 0
+	gaps := a.state.Coverage.Gaps // No scan restores the outbox.
+	a.state.Coverage, a.state.LogSize = Coverage{Gaps: Gaps{GapOutbox: gaps[GapOutbox], GapOutboxVersion1: gaps[GapOutboxVersion1]}}, 0
 	a.invalidateSnapshots()
 	if err := a.saveState(a.state); err != nil {
 		return err
@@ -231,6 +238,9 @@ func (a *Archive) commitTransaction(transaction *Transaction) error {
 	}
 	advanced := a.commit.saved
 	advanced.Coverage.Height = min(next.Coverage.Height, advanced.Coverage.Height+maxUnsavedBlockCount-1)
+	if advanced.Coverage.Hash != (ledger.Hash{}) {
+		advanced.Coverage.Hash = next.Coverage.Hash
+	}
 	if next != advanced {
 		if err := a.saveState(next); err != nil {
 			return err
@@ -312,10 +322,11 @@ func (a *Archive) Changed() <-chan struct{} { return a.current.Load().changed }
 
 // GetProgress returns the state of the scan.
 func (a *Archive) GetProgress() Progress {
+	isBranchUnverified := a.isBranchUnverified.Load() // A rollback clears it after replacing the snapshot.
 	current := a.current.Load()
 	coverage := current.state.Coverage
 	return Progress{
-		Height: coverage.Height, RecordCount: uint64(current.extent.RecordCount), Err: current.scanErr,
+		Height: coverage.Height, RecordCount: uint64(current.extent.RecordCount), IsBranchUnverified: isBranchUnverified, Err: current.scanErr,
 		MissedHeight: coverage.Gaps[GapPruned].FirstHeight, SkippedHeight: max(coverage.Gaps[GapInitial].LastHeight, coverage.Gaps[GapPruned].LastHeight),
 	}
 }

@@ -9,8 +9,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// commitVersion is the version of the commit file. Version 2 recorded only unscanned blocks.
-const commitVersion = 3
+// commitVersion is the version of the commit file. Version 2 recorded only unscanned blocks, and
+// version 3 neither a hash nor incomplete blocks.
+const commitVersion = 4
 
 // state is the content of the commit file. Whatever follows LogSize in the log is left from
 // an interrupted transaction, and is overwritten.
@@ -39,7 +40,20 @@ type version2State struct {
 	LogSize int64
 }
 
-// decodeState also converts version 2.
+type version3State struct {
+	_        struct{} `cbor:",toarray"`
+	Version  uint8
+	LedgerID ledger.Hash
+	IsSent   bool
+	Coverage struct {
+		_                   struct{} `cbor:",toarray"`
+		FirstHeight, Height uint64
+		Gaps                [GapExpiredPartial]Gap
+	}
+	LogSize int64
+}
+
+// decodeState also converts versions 2 and 3.
 func decodeState(data []byte) (decoded state, _ error) {
 	var old version2State
 	if codec.Unmarshal(data, &old) == nil && old.Version == 2 {
@@ -48,11 +62,18 @@ func decodeState(data []byte) (decoded state, _ error) {
 		coverage.Gaps[GapPruned].Extend(Gap{FirstHeight: old.Coverage.MissedHeight, LastHeight: old.Coverage.LastMissedHeight})
 		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: coverage, LogSize: old.LogSize}, nil
 	}
+	var previous version3State
+	if codec.Unmarshal(data, &previous) == nil && previous.Version == 3 {
+		coverage := Coverage{FirstHeight: previous.Coverage.FirstHeight, Height: previous.Coverage.Height}
+		copy(coverage.Gaps[:], previous.Coverage.Gaps[:])
+		coverage.Gaps[GapExpiredPartial], coverage.Gaps[GapPartial] = coverage.Gaps[GapPartial], Gap{}
+		return state{Version: commitVersion, LedgerID: previous.LedgerID, IsSent: previous.IsSent, Coverage: coverage, LogSize: previous.LogSize}, nil
+	}
 	if err := codec.Unmarshal(data, &decoded); err != nil {
-		return decoded, fmt.Errorf("archive's file %q is not in format version 2 or %d: %w", CommitFileName, commitVersion, err)
+		return decoded, fmt.Errorf("archive's file %q is not in format version 2 to %d: %w", CommitFileName, commitVersion, err)
 	}
 	if decoded.Version != commitVersion {
-		return decoded, fmt.Errorf("archive's file %q has format version %d, expected 2 or %d", CommitFileName, decoded.Version, commitVersion)
+		return decoded, fmt.Errorf("archive's file %q has format version %d, expected 2 to %d", CommitFileName, decoded.Version, commitVersion)
 	}
 	return decoded, nil
 }

@@ -16,7 +16,8 @@ const (
 	GapInitial GapKind = iota
 	// GapPruned was pruned between two scans.
 	GapPruned
-	// GapPartial follows one of those, and may complete records that began there.
+	// GapPartial follows one of those, and may complete records that began there. It shrinks when
+	// they turn out to be complete (incomplete.go).
 	GapPartial
 	// GapKeyless was scanned without the member's key of that time.
 	GapKeyless
@@ -26,6 +27,8 @@ const (
 	// GapOutboxVersion1 is the part of GapOutbox with headers of version 1, where it also hides
 	// sealed records.
 	GapOutboxVersion1
+	// GapExpiredPartial is the former part of GapPartial that can no longer shrink.
+	GapExpiredPartial
 	gapKindCount
 )
 
@@ -63,6 +66,10 @@ type Coverage struct {
 	// The archive has records from FirstHeight to Height; both are 0 before the scan starts.
 	FirstHeight, Height uint64
 	Gaps                Gaps
+	// Hash is that of the block at Height, or zero if it is unknown.
+	Hash ledger.Hash
+	// IncompleteBlocks holds the blocks of GapPartial in ascending order, followed by zeros.
+	IncompleteBlocks [maxIncompleteBlockCount]incompleteBlock
 }
 
 // GetCoverage returns the coverage of the latest transaction. Only the writing goroutine calls it.

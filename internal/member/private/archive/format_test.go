@@ -28,7 +28,7 @@ func TestFileFormats(t *testing.T) {
 		l.AppendBlock(inboxtest.SealDrafts(parties, drafts...).Entries...)
 	}
 	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, disk).Close())
-	for name, version := range map[string]string{archive.CommitFileName: "v3", "log": "v2"} {
+	for name, version := range map[string]string{archive.CommitFileName: "v4", "log": "v2"} {
 		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), must.Get(vfs.ReadFile(disk, name)))
 	}
 }
@@ -69,4 +69,16 @@ func TestTextIndexOfVersion2IsReplacedWithoutAnError(t *testing.T) {
 	extent[bytes.Index(extent, []byte(textindex.Version))] = '2'
 	testutil.RequireSuccess(t, errors.Join(vfs.WriteFile(index, "extent", format.Append(nil, 0, extent)), vfs.WriteFile(index, "text", []byte("other segments"))))
 	testutil.RequireSuccess(t, checkAnswers(t, must.Get(inbox.OpenReceived(l.GetOptions(ownIndex, disk))).Reader))
+}
+
+func TestCommitFileOfVersion3Opens(t *testing.T) {
+	l, disk := inboxtest.NewLedger(), memfs.New(1)
+	for _, path := range []string{"testdata/v3/commit", "testdata/v2/log"} {
+		testutil.RequireSuccess(t, vfs.WriteFile(disk, filepath.Base(path), []byte(testutil.ReadFile(t, path))))
+		l.PrunedHeight = l.AppendBlock().Header.Height
+	}
+	l.SaveMessage(0, ownIndex, l.GenerateBytes(10))
+	received := l.ScanReceived(t, ownIndex, disk)
+	testutil.RequireEqual(t, "progress", received.GetProgress(), archive.Progress{Height: 3, RecordCount: 2})
+	testutil.RequireEqual(t, "coverage", received.GetCoverage(), archive.Coverage{FirstHeight: 1, Height: 3, Hash: l.Tip().Hash})
 }

@@ -99,6 +99,9 @@ func (r Reader) GetRecord(id ledger.Hash) (SavedRecord, error) {
 		return SavedRecord{}, err
 	}
 	record, err := (&recordConverter{source: source}).convertRecord(stored)
+	if err == nil {
+		err = source.archive.checkBranch(&record)
+	}
 	return record, source.checkResult(err)
 }
 

@@ -56,19 +56,20 @@ func newTransaction(a *Archive) *Transaction {
 	return &Transaction{Coverage: a.state.Coverage, base: a.current.Load(), logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{}}
 }
 
-// BlockSummary describes what one block has added to an archive.
-type BlockSummary struct {
-	// LastRecordID is zero if the block has completed no record.
-	LastRecordID ledger.Hash
-	// HasIncompleteRecord means that one of its entries belongs to no complete record yet.
-	HasIncompleteRecord bool
-}
-
-// FinishBlock summarizes the additions since its previous call.
-func (t *Transaction) FinishBlock() BlockSummary {
-	summary := BlockSummary{t.lastRecordID, len(t.unusedOffsets) > 0}
-	t.unusedOffsets, t.lastRecordID = nil, ledger.Hash{}
-	return summary
+// FinishBlock extends the coverage to the block of header, whose entries have been added.
+// followsGap means that one of its records may have begun in an unscanned block. The result is
+// zero if the block has completed no record.
+func (t *Transaction) FinishBlock(header *ledger.Header, followsGap bool) (lastRecordID ledger.Hash) {
+	t.Coverage.Height, t.Coverage.Hash = header.Height, header.Hash()
+	if followsGap {
+		block := incompleteBlock{Height: header.Height, Round: header.Round}
+		for _, offset := range t.unusedOffsets {
+			block.OffsetSum += offset
+		}
+		t.Coverage.addIncompleteBlock(block)
+	}
+	lastRecordID, t.unusedOffsets, t.lastRecordID = t.lastRecordID, nil, ledger.Hash{}
+	return lastRecordID
 }
 
 // IsFull reports that the transaction should be committed, to bound its memory and the delay
@@ -87,6 +88,7 @@ func (t *Transaction) appendItem(value item) (offset int64, err error) {
 	case value.Entry != nil:
 		t.unusedOffsets = append(t.unusedOffsets, offset)
 	case value.Message != nil:
+		t.Coverage.completeEntries(value.Message)
 		t.unusedOffsets = slices.DeleteFunc(t.unusedOffsets, func(entryOffset int64) bool { return slices.Contains(value.Message.EntryOffsets, entryOffset) })
 	case value.Record != nil:
 		t.lastRecordID = value.Record.ID

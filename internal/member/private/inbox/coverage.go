@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// maxRecordSpan is the number of blocks after a gap in which an incomplete record counts as
-	// having begun in that gap.
-	maxRecordSpan = 3600
 	// inFlightRoundCount is the number of rounds after its end in which a process's entries are saved.
 	inFlightRoundCount = 2
 	// maxFirstStartDelayRounds is the time after its activation from which a member counts as having run.
@@ -107,24 +104,21 @@ func (s *Scanner) skipPrunedBlocks(coverage *archive.Coverage) {
 	default:
 		return
 	}
-	coverage.Height, s.roster = firstHeight-1, nil
+	coverage.Height, coverage.Hash, s.roster = firstHeight-1, ledger.Hash{}, nil
 }
 
 // coverBlock adds the block whose entries transaction has just archived to its coverage. s.roster
 // is the one in force for that block.
 func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.Header) error {
-	transaction.Coverage.Height = header.Height
-	gaps, added := &transaction.Coverage.Gaps, transaction.FinishBlock()
+	gaps := &transaction.Coverage.Gaps
+	skippedHeight := max(gaps[archive.GapInitial].LastHeight, gaps[archive.GapPruned].LastHeight)
+	lastRecordID := transaction.FinishBlock(header, skippedHeight > s.membership.admissionHeight)
 	for kind, gap := range gaps {
 		if gap.LastHeight > 0 && gap.LastRound == 0 {
 			gaps[kind].LastRound = header.Round - (header.Height - gap.LastHeight)
 		}
 	}
 	block := archive.Gap{FirstHeight: header.Height, LastHeight: header.Height, LastRound: header.Round}
-	skippedHeight := max(gaps[archive.GapInitial].LastHeight, gaps[archive.GapPruned].LastHeight)
-	if added.HasIncompleteRecord && skippedHeight > s.membership.admissionHeight && header.Height <= skippedHeight+maxRecordSpan {
-		gaps[archive.GapPartial].Extend(block)
-	}
 	if len(s.roster.ownKeys) == 0 || !s.membership.hasKeyOf(s.roster.GetConfiguration().Members[s.roster.ownIndex]) {
 		if height := s.membership.admissionHeight; gaps[archive.GapKeyless].LastHeight <= height && height < header.Height {
 			gaps[archive.GapKeyless] = archive.Gap{}
@@ -134,7 +128,7 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.He
 	if s.options.Outbox == nil || s.downtime.isOver {
 		return nil
 	}
-	return s.coverDowntime(gaps, header, added)
+	return s.coverDowntime(gaps, header, lastRecordID)
 }
 
 // downtime is the scanned blocks that precede the start of this process.
@@ -148,7 +142,7 @@ type downtime struct {
 // coverDowntime makes the downtime a gap if it shows that the member was running, with an outbox
 // that is now lost. Without such evidence, a lost outbox looks like a delayed first start, and a
 // restored one like a restart.
-func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, added archive.BlockSummary) error {
+func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastRecordID ledger.Hash) error {
 	box, configuration, d := s.options.Outbox, s.roster.GetConfiguration(), &s.downtime
 	// An earlier process may have found the evidence, and stopped before the end of its downtime.
 	isInGap := header.Round <= gaps[archive.GapOutbox].LastRound
@@ -171,8 +165,8 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, added
 	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
 		d.isOutboxLost = true
 	}
-	if !d.isOutboxLost && added.LastRecordID != (ledger.Hash{}) {
-		wasKnown, err := box.HadRecordAtStart(added.LastRecordID)
+	if !d.isOutboxLost && lastRecordID != (ledger.Hash{}) {
+		wasKnown, err := box.HadRecordAtStart(lastRecordID)
 		if err != nil {
 			return err
 		}

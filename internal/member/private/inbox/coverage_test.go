@@ -93,3 +93,37 @@ func TestOutboxWithoutALogIsLostOnlyIfTheMemberRanWithAnotherDisk(t *testing.T) 
 		testutil.RequireEqual(t, name+" has a gap", sent.GetGaps() != archive.Gaps{}, test.expected)
 	}
 }
+
+func TestRecordThatBeganInAGapIsReportedAfterAnyDelay(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	late, split := l.sealRecords(0, 1000), l.sealRecords(0, 1000)
+	l.PrunedHeight = l.AppendBlock(late.Entries[0]).Header.Height
+	for range 3601 {
+		l.AppendBlock()
+	}
+	appendEntry := func(entry ledger.Entry) archive.Gap {
+		header := l.AppendBlock(entry).Header
+		return archive.Gap{FirstHeight: header.Height, LastHeight: header.Height, LastRound: header.Round}
+	}
+	requirePartialGap := func(expected archive.Gap) {
+		t.Helper()
+		b := l.openInbox(disk)
+		testutil.RequireEqual(t, "gaps", b.GetGaps(), archive.Gaps{archive.GapInitial: {FirstHeight: 1, LastHeight: 1, LastRound: 1}, archive.GapPartial: expected})
+		testutil.RequireSuccess(t, b.Close())
+	}
+	requirePartialGap(appendEntry(split.Entries[0]))
+	appendEntry(split.Entries[1])
+	requirePartialGap(archive.Gap{})
+	requirePartialGap(appendEntry(late.Entries[1]))
+}
+
+func TestEveryBlockWithAnIncompleteRecordStaysInAGap(t *testing.T) {
+	l := newTestLedger(t)
+	l.PrunedHeight = l.AppendBlock().Header.Height
+	for range 70 {
+		l.AppendBlock(l.sealRecords(0, 1000).Entries[1])
+	}
+	gaps := l.openInbox(memfs.New(1)).GetGaps()
+	testutil.RequireEqual(t, "expired blocks", gaps[archive.GapExpiredPartial], archive.Gap{FirstHeight: 2, LastHeight: 7, LastRound: 7})
+	testutil.RequireEqual(t, "incomplete blocks", gaps[archive.GapPartial], archive.Gap{FirstHeight: 8, LastHeight: 71, LastRound: 71})
+}

@@ -28,8 +28,6 @@ const retryInterval = time.Second
 // Ledger is the part of *store.Store that a scanner reads.
 type Ledger interface {
 	archive.Ledger
-	FirstHeight() uint64
-	ReadBlock(height uint64) (*ledger.Block, error)
 	FindEntry(id ledger.Hash) (store.Location, bool, error)
 }
 

@@ -32,7 +32,16 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 			return false, err
 		}
 	}
-	isCommitted, err := s.Update(s.scanNextBlocks)
+	isVerified, err := s.VerifyBranch()
+	if err != nil {
+		return false, err
+	}
+	isCommitted, err := s.Update(func(transaction *archive.Transaction) error {
+		if !isVerified {
+			return nil // Update still builds the index.
+		}
+		return s.scanNextBlocks(transaction)
+	})
 	return !isCommitted || s.IsIndexing() || s.GetCoverage().Height < s.options.Ledger.Tip().Height, err
 }
 

@@ -31,9 +31,3 @@ func (l *lister) HadRecordAtStart(id ledger.Hash) (bool, error) {
 	}
 	return item.Sequence <= l.loadedSequence, err
 }
-
-// HasSubmissionsUpTo reports whether the outbox is known to have existed in round.
-func (l *lister) HasSubmissionsUpTo(round uint64) bool {
-	first, err := l.outbox.FindSequence(1)
-	return err == nil && first.Request.SubmittedAt <= l.tracker.roster.getTimeline().GetTime(round).UnixMilli()
-}

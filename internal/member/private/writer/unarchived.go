@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -61,7 +62,9 @@ func (l *lister) listUnarchivedRows(ctx context.Context) ([]unarchivedRow, error
 	if err := scan.examineRetainedBodies(ctx); err != nil {
 		return nil, err
 	}
-	for _, gap := range sent.GetGaps() {
+	gaps := sent.GetGaps()
+	maps.DeleteFunc(set.gapCounts, func(gap archive.Gap, _ int) bool { return !slices.Contains(gaps[:], gap) })
+	for _, gap := range gaps {
 		if gap.LastHeight == 0 {
 			continue
 		}

@@ -1,0 +1,86 @@
+// Package branch tells whether a member's private data was derived from the chain in its ledger
+// copy. After a fork is resolved, the same heights can hold other blocks.
+package branch
+
+import (
+	"errors"
+	"fmt"
+
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
+)
+
+// ErrForkPointPruned reports private data that cannot be rolled back, because the ledger copy does
+// not show how much of it belongs to the discarded branch.
+var ErrForkPointPruned = errors.New(`it has data of a discarded branch, and the ledger copy lacks the blocks that show which; ` +
+	`move "ledger" away and fetch it again without retention or checkpoint, or restore "outbox", "inbox" and "sent" from before the fork`)
+
+// Ledger is the part of *store.Store that this package reads.
+type Ledger interface {
+	Tip() ledger.Tip
+	FirstHeight() uint64
+	ReadBlock(height uint64) (*ledger.Block, error)
+}
+
+// Position identifies a block, and thereby all earlier ones. Hash is zero if it is unknown.
+type Position struct {
+	_      struct{} `cbor:",toarray"`
+	Height uint64
+	Hash   ledger.Hash
+}
+
+// Relation is the result of Compare.
+type Relation int
+
+const (
+	// RelationPending means that the ledger copy has yet to reach the position.
+	RelationPending Relation = iota
+	// RelationSame means that the ledger copy has the position's block.
+	RelationSame
+	// RelationDiverged means that the ledger copy has another block at that height.
+	RelationDiverged
+	// RelationUnknown means that one of the two hashes will never be available.
+	RelationUnknown
+)
+
+// Compare relates p to the chain in blocks. After an error the result is RelationPending.
+func (p Position) Compare(blocks Ledger) (Relation, error) {
+	tip := blocks.Tip()
+	hash := tip.Hash
+	switch {
+	case p.Hash == ledger.Hash{} || p.Height+1 < blocks.FirstHeight():
+		return RelationUnknown, nil
+	case p.Height > tip.Height:
+		return RelationPending, nil
+	case p.Height < tip.Height:
+		// The block itself may be pruned once it is scanned, but not its successor.
+		successor, err := blocks.ReadBlock(p.Height + 1)
+		if err != nil {
+			return RelationPending, fmt.Errorf("compare the hash of block %d: %w", p.Height, err)
+		}
+		hash = successor.Header.PreviousHash
+	}
+	if hash != p.Hash {
+		return RelationDiverged, nil
+	}
+	return RelationSame, nil
+}
+
+// IsEntryDiscarded reports whether blocks has a readable block at height that lacks the entry id.
+func IsEntryDiscarded(blocks Ledger, height uint64, id ledger.Hash) (bool, error) {
+	if height == 0 || height > blocks.Tip().Height {
+		return false, nil
+	}
+	block, err := blocks.ReadBlock(height)
+	if errors.Is(err, store.ErrPruned) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("look up an entry in block %d: %w", height, err)
+	}
+	for _, entry := range block.Entries {
+		if entry.ID() == id {
+			return false, nil
+		}
+	}
+	return true, nil
+}
