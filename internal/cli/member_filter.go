@@ -11,6 +11,8 @@ import (
 	"meridian.example/meridian/client"
 )
 
+const consoleTimeLayout = time.DateTime + " UTC"
+
 // timeFlag is the pflag.Value of a time.
 type timeFlag struct {
 	value *time.Time
@@ -23,7 +25,7 @@ func (f timeFlag) Set(text string) error {
 		*f.value = time.Now()
 		return nil
 	}
-	for _, layout := range []string{time.RFC3339, time.DateTime, time.DateOnly} {
+	for _, layout := range []string{time.RFC3339, time.DateTime, consoleTimeLayout, time.DateOnly} {
 		if value, err := time.Parse(layout, text); err == nil {
 			if layout == time.DateOnly && f.isEndOfDay {
 				value = value.Add(24*time.Hour - 1)
@@ -38,11 +40,12 @@ func (f timeFlag) Set(text string) error {
 func (timeFlag) String() string { return "" }
 func (timeFlag) Type() string   { return "time" }
 
+// formatLedgerTime keeps a fraction of a second, so that the result selects its record as a value of timeFlag.
 func formatLedgerTime(value time.Time) string {
 	if value.IsZero() {
 		return "unknown time"
 	}
-	return value.UTC().Format(time.RFC3339)
+	return value.UTC().Format(time.RFC3339Nano)
 }
 
 // addFilterFlags adds the flags that select records.

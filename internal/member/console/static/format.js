@@ -11,11 +11,12 @@ export function formatCount(count, singular, plural = `${singular}s`) {
 }
 
 /**
- * Uses UTC, so that all parties to a record read the same time.
+ * Uses UTC, so that all parties to a record read the same time. Keeps a fraction of a second,
+ * so that the result selects its record as a value of `--until`.
  * @param {string} time in RFC 3339
  */
 export function formatTime(time) {
-  return new Date(time).toISOString().replace("T", " ").replace(/\.\d+Z$/, " UTC");
+  return new Date(time).toISOString().replace("T", " ").replace(/(\.000)?Z$/, " UTC");
 }
 
 /** @param {string} message from the node */
