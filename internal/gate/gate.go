@@ -4,7 +4,7 @@
 // Private work starts with input and ends with output, so the daemon puts the gate into
 // every resource that the private half has: its directory (WrapFS) and its listener
 // (WrapListener). Private code does not call the gate, except that a computation of over
-// a millisecond without I/O iterates with All or writes through WrapWriter.
+// a millisecond without I/O iterates with All, writes through WrapWriter or uses a StepCounter.
 //
 // There is one gate per process, like the scheduler and the collector that it protects.
 // It is always open in a process that has called no Register.
@@ -80,4 +80,19 @@ func (w writer) Write(data []byte) (writtenCount int, err error) {
 		}
 	}
 	return writtenCount, nil
+}
+
+// maxStepCount is the number of steps that a StepCounter allows between two waits.
+const maxStepCount = 512
+
+// StepCounter gates a loop whose steps take less than a microsecond, which is too short for a
+// wait before each. The zero value is ready for use. It is not safe for concurrent use.
+type StepCounter struct{ count int }
+
+// AddSteps counts stepCount steps, and waits once maxStepCount have accumulated.
+func (c *StepCounter) AddSteps(stepCount int) {
+	if c.count += stepCount; c.count >= maxStepCount {
+		c.count = 0
+		Wait()
+	}
 }

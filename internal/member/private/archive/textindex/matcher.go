@@ -21,7 +21,7 @@ import (
 
 // Version identifies the layout of segments, the normalization and the Unicode tables behind it.
 // Segments of another version must be built again.
-const Version = "3/" + unicode.Version + "/" + norm.Version
+const Version = "4/" + unicode.Version + "/" + norm.Version
 
 // Range is the bytes from Start to End, exclusive.
 type Range struct{ Start, End int }
@@ -32,7 +32,9 @@ type Range struct{ Start, End int }
 // It is not safe for concurrent use.
 type Matcher struct {
 	// patterns are the variants of the query; any of them may match.
-	patterns   []pattern
+	patterns []*pattern
+	// indexKeys has the results of computeQueryKey for patterns.
+	indexKeys  [][]byte
 	normalizer normalizer
 }
 
@@ -42,14 +44,12 @@ var byteEscape = regexp.MustCompile(`(?i)\\x[89a-f][0-9a-f]`)
 func NewMatcher(query string) *Matcher {
 	m := new(Matcher)
 	unescaped := byteEscape.ReplaceAllFunc([]byte(query), func(escape []byte) []byte { return must.Get(hex.AppendDecode(nil, escape[2:])) })
-	for _, text := range [][]byte{[]byte(query), unescaped} {
-		for _, selected := range []variant{0, variantDigraphs} {
-			m.normalizer.normalizeText(text, selected)
-			literal := bytes.Clone(m.normalizer.output)
-			// A query of which nothing remains, such as one accent, must not match every document.
-			if (len(literal) > 0 || query == "") && !slices.ContainsFunc(m.patterns, func(p pattern) bool { return bytes.Equal(p.literal, literal) }) {
-				m.patterns = append(m.patterns, newPattern(literal))
-			}
+	for _, text := range slices.CompactFunc([][]byte{[]byte(query), unescaped}, bytes.Equal) {
+		m.normalizer.normalizeText(text, 0)
+		// A query of which nothing remains, such as one accent, must not match every document.
+		if normalized := bytes.Clone(m.normalizer.output); len(normalized) > 0 || query == "" {
+			m.patterns = append(m.patterns, compilePatterns(normalized)...)
+			m.indexKeys = append(m.indexKeys, computeQueryKey(normalized))
 		}
 	}
 	return m
@@ -59,9 +59,7 @@ func NewMatcher(query string) *Matcher {
 func (m *Matcher) Matches(document []byte) (isFound bool) {
 	m.normalizer.hasSources = false
 	m.normalizer.visitVariants(document, func() bool {
-		isFound = slices.ContainsFunc(m.patterns, func(p pattern) bool {
-			return !p.visitMatches(m.normalizer.output, func(Range) bool { return false })
-		})
+		isFound = slices.ContainsFunc(m.patterns, func(p *pattern) bool { return p.matchesText(m.normalizer.output) })
 		return !isFound
 	})
 	return isFound
@@ -73,12 +71,7 @@ func (m *Matcher) FindMatches(document []byte, maxCount int) (disjoint []Range) 
 	m.normalizer.hasSources = true
 	m.normalizer.visitVariants(document, func() bool {
 		for _, p := range m.patterns {
-			p.visitMatches(m.normalizer.output, func(match Range) bool {
-				if match.End > 0 {
-					matches = append(matches, Range{m.normalizer.sources[match.Start].Start, m.normalizer.sources[match.End-1].End})
-				}
-				return match.End > 0
-			})
+			matches = append(matches, m.findPatternMatches(p, maxCount)...)
 		}
 		return true
 	})
@@ -89,4 +82,22 @@ func (m *Matcher) FindMatches(document []byte, maxCount int) (disjoint []Range) 
 		}
 	}
 	return disjoint
+}
+
+// findPatternMatches returns the sources of the disjoint matches of p in the normalizer's output.
+// It stops once it has more than maxCount.
+func (m *Matcher) findPatternMatches(p *pattern, maxCount int) (matches []Range) {
+	p.visitMatches(m.normalizer.output, func(match Range) bool {
+		if match.End == 0 {
+			return false
+		}
+		source, last := Range{m.normalizer.sources[match.Start].Start, m.normalizer.sources[match.End-1].End}, len(matches)-1
+		if last < 0 || source.Start >= matches[last].End {
+			matches = append(matches, source)
+		} else if source.Start == matches[last].Start {
+			matches[last] = source
+		}
+		return len(matches) <= maxCount
+	})
+	return matches
 }

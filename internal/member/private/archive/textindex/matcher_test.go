@@ -37,7 +37,25 @@ var spellings = map[string][]string{
 	" member-1 ":    {"«member-1»", "a member-10 ", "nonmember-1 "},
 	`"kg":12.500`:   {`{«"kg":12.500»}`, `{"kg":12500}`},
 	"부사":            {"부산"},
-	"\u0301":        {"e\u0301"},
+
+	"Kühne Nagel Göteborg": {"NAD+CN+++«KUEHNE NAGEL GOTEBORG»'", "«KUHNE+NAGEL, GOETEBORG»"},
+	"Søren Müller":         {"«SOREN MUELLER»", "«Soeren Muller»", "«Sören Mueller»"},
+	"Buehler Goteborg":     {"«Bühler Göteborg»", "Buhler Göteborg", "Bühler Goeteborg"},
+	"Bøe":                  {"«BOE», «BOEE», «Böe»", "BO"},
+	"Malmö":                {"«MALMOE»", "«MALMO» E 5"},
+	"Ålesund Tromsø":       {"«AALESUND TROMSO»", "«ALESUND-TROMSOE»"},
+	"Eller":                {"Müller"},
+	"Nuku'alofa":           {"«Nuku\u02bbalofa»", "«NUKUALOFA»", "«Nuku‘alofa»"},
+	"D\u02bcOr":            {"«D'Or», «d’or», «D´OR»"},
+	"12500 kg":             {"«12 500 kg»", "«12500KG»", "1250.0 kg", "12.500 kg", "1250,0 kg", "0.12500kg", "-12500kg"},
+	"gross weight 12500":   {"«Gross weight: 12500»", "gross weight 1250,0", "gross weight -12500", "gross weight .12500"},
+	"1250.0 kg":            {"«1250,0 KG»", "12500 kg", "125.00 kg", "1250 0 kg"},
+	"1.250 kg":             {"«1.250kg»", "1,250 kg"},
+	"-18.5 degC":           {"«\u221218.5 degC»", "-«18,5degC»", `"18.5 degC"`, "+18.5 degC"},
+	"+18.5 degC":           {"-18.5 degC"},
+	"84713000":             {"HS «8471.30.00»", "847130.00"},
+	"BK 100234-7":          {"«BK100234 7»", "BK100234 75 kg"},
+	"\u0301":               {"e\u0301"},
 }
 
 // encodeDocument converts a document of spellings with encode.
@@ -88,6 +106,7 @@ func BenchmarkMatches(b *testing.B) {
 	event := string(sealtest.GenerateEvent(1))
 	for name, document := range map[string]string{
 		"ascii": event, "umlaut": event + "Müller", "escaped": strings.ReplaceAll(event, `"`, `\"`), "chinese": strings.Repeat("上海洋山港", len(event)/15),
+		"binary": string(generateBinaryDocument()),
 	} {
 		b.Run(name, func(b *testing.B) {
 			matcher, body := NewMatcher("TSTU4100237"), []byte(document)
@@ -95,5 +114,26 @@ func BenchmarkMatches(b *testing.B) {
 				matcher.Matches(body)
 			}
 		})
+	}
+}
+
+func TestContainerNumberSpellingsMatchTheSameDocuments(t *testing.T) {
+	queries := []string{
+		"TSTU4100237", "TSTU 410023-7", "tstu 410023 7", "TSTU410023 7", "TSTU 410 023 [7]", "TSTU-410.023/7", "TSTU 410023.7", "TSTU,410023,7", "TSTU*4100237", " TSTU4100237\n",
+	}
+	documents := map[string]bool{
+		"D20270109TSTU410023745G1NLRTM024500": true, "TSTU4100237,5": true, "TSTU 410023-7,5": true, "TSTU,410023,7,5": true, "TSTU 410023 7.": true,
+		"TSTU 410023 7,22G1": true, "TSTU 410023 7,21500": true, "TSTU 410023 7,21.5": true, "TSTU 410023 7,40HC,NLRTM": true,
+		"TSTU410023 75 kg": false, "TSTU410023 7.5 t": false, "TSTU410023 7,5 t": false, "TSTU410023;7,5t": false, "TSTU410023,7.5": false, "TSTU410023 -7 degC": false,
+	}
+	for _, query := range queries {
+		documents[query] = true
+	}
+	for _, query := range queries {
+		for document, expected := range documents {
+			if actual := NewMatcher(query).Matches([]byte(document)); actual != expected {
+				t.Errorf("%q contains %q: %t, expected %t", document, query, actual, expected)
+			}
+		}
 	}
 }

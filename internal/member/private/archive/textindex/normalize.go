@@ -3,17 +3,13 @@ package textindex
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
-	"html"
-	"regexp"
+	"sync/atomic"
 	"unicode"
-	"unicode/utf16"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 
-	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/gate"
 )
 
 // variant is a set of optional conversions. A text is compared in every variant that changes it.
@@ -22,17 +18,21 @@ type variant uint8
 const (
 	// variantUnescaped decodes the escapes of JSON and XML.
 	variantUnescaped variant = 1 << iota
-	// variantDigraphs applies digraphs.
-	variantDigraphs
 	// variantBytes ignores a byte order mark, with which binary data can start by chance.
 	variantBytes
 )
 
-// digraphs are the spellings of messages that are limited to ASCII, such as MUELLER in EDIFACT.
-var digraphs = map[rune]string{'ä': "ae", 'ö': "oe", 'ü': "ue", 'ø': "oe", 'å': "aa"}
+// Messages that are limited to ASCII spell Müller as MULLER or MUELLER. A normalized text has the
+// second letter of such a digraph in upper case, as in muEller, and a match may omit that letter.
+const optionalA, optionalE = 'A', 'E'
 
-// baseLetters covers the Latin letters that Unicode does not decompose.
-var baseLetters = map[rune]string{'ß': "ss", 'æ': "ae", 'œ': "oe", 'ø': "o", 'ł': "l", 'đ': "d", 'ð': "d", 'þ': "th", 'ħ': "h"}
+// replacements covers the Latin letters that Unicode does not decompose, the forms of the
+// apostrophe, some of which Unicode classifies as letters, and the Arabic decimal mark.
+var replacements = map[rune]string{
+	'ß': "ss", 'æ': "ae", 'œ': "oe", 'ø': "o" + string(optionalE), 'ł': "l", 'đ': "d", 'ð': "d", 'þ': "th", 'ħ': "h",
+	'ʹ': "'", 'ʻ': "'", 'ʼ': "'", 'ʽ': "'", 'ʾ': "'", 'ʿ': "'", '‘': "'", '’': "'", '′': "'", 'ꞌ': "'",
+	'٫': ".",
+}
 
 // optionalMarks are accents, the vowel points of Hebrew and Arabic, and the Arabic tatweel. The
 // marks of other scripts distinguish words, and are kept.
@@ -41,17 +41,15 @@ var optionalMarks = &unicode.RangeTable{R16: []unicode.Range16{
 	{Lo: 0x640, Hi: 0x640, Stride: 1}, {Lo: 0x64b, Hi: 0x65f, Stride: 1},
 }}
 
-// leadingEscape matches a surrogate pair as a whole.
-var leadingEscape = regexp.MustCompile(`^(?:\\u(?i:d[89ab][0-9a-f]{2})\\u(?i:d[c-f][0-9a-f]{2})|\\u[0-9a-fA-F]{4}|\\["\\/bfnrt]|&#?\w{1,8};)`)
-
 // normalizer converts a text to the form in which it is compared: UTF-8 in lower case, with
-// compatibility characters decomposed and without optionalMarks.
+// compatibility characters decomposed, replacements applied, one form of dash and no optionalMarks.
 type normalizer struct {
 	// output is the result of the latest normalizeText.
 	output []byte
 	// If hasSources, byte i of output stems from the part sources[i] of the text.
 	hasSources bool
 	sources    []Range
+	steps      gate.StepCounter
 }
 
 // visitVariants sets output to each variant of text, until visit returns false.
@@ -84,8 +82,8 @@ func (n *normalizer) normalizeText(text []byte, selected variant) (applicable va
 	} else if input.order != nil {
 		applicable |= variantBytes
 	}
-	for previous := rune(0); input.offset < len(text); {
-		start := input.offset
+	for input.offset < len(text) {
+		start, previousSize := input.offset, len(n.output)
 		character := input.readRune()
 		if selected&variantUnescaped != 0 && (character == '\\' || character == '&') {
 			character = input.readEscape(character)
@@ -93,16 +91,11 @@ func (n *normalizer) normalizeText(text []byte, selected variant) (applicable va
 		if selected&variantBytes != 0 && character == 0 {
 			character = utf8.RuneError // As a separator, the zero byte of UTF-16 would end every number.
 		}
-		character = foldCase(character)
-		if character < utf8.RuneSelf {
-			n.output = append(n.output, byte(character))
-		} else {
-			applicable |= n.appendNonASCII(previous, character, selected)
-		}
+		n.output = appendNormalized(n.output, character)
 		if n.hasSources {
 			n.appendSource(Range{start, input.offset})
 		}
-		previous = character
+		n.steps.AddSteps(max(1, len(n.output)-previousSize))
 	}
 	return applicable
 }
@@ -120,36 +113,48 @@ func (n *normalizer) appendSource(source Range) {
 // foldCase, unlike Unicode's case folding, also equates the Turkish forms of i.
 func foldCase(character rune) rune { return unicode.ToLower(unicode.ToUpper(character)) }
 
-func (n *normalizer) appendNonASCII(previous, character rune, selected variant) (applicable variant) {
-	digraph := digraphs[character]
-	if unicode.Is(optionalMarks, character) {
-		composed, _ := utf8.DecodeRuneInString(norm.NFC.String(string([]rune{previous, character})))
-		digraph = digraphs[composed][len(digraphs[composed])/2:] // The first letter is already written.
+// normalizedForms caches appendDecomposed up to the last character of Windows-1252, as which half
+// of the bytes of a binary document are read.
+var normalizedForms ['™' + 1]atomic.Pointer[string]
+
+// appendNormalized appends the normalized form of character to the normalized text output.
+func appendNormalized(output []byte, character rune) []byte {
+	// The form of an accent depends on output.
+	if int(character) >= len(normalizedForms) || character >= '\u0300' && character <= '\u036f' {
+		return appendDecomposed(output, character)
 	}
-	if digraph != "" {
-		applicable = variantDigraphs
+	form := normalizedForms[character].Load()
+	if form == nil {
+		form = new(string(appendDecomposed(nil, character)))
+		normalizedForms[character].Store(form)
 	}
-	if selected&applicable != 0 {
-		n.output = append(n.output, digraph...)
-	} else {
-		n.appendDecomposed(character)
-	}
-	return applicable
+	return append(output, *form...)
 }
 
-func (n *normalizer) appendDecomposed(character rune) {
-	const arabicZero, persianZero = '٠', '۰'
+func appendDecomposed(output []byte, character rune) []byte {
+	const arabicZero, persianZero, diaeresis, ring = '٠', '۰', '\u0308', '\u030a'
+	if character == '´' { // It is typed as an apostrophe, but decomposes into a space and an accent.
+		character = '\''
+	}
 	for _, part := range norm.NFKD.String(string(character)) {
 		part = foldCase(part)
-		switch letters := baseLetters[part]; {
-		case letters != "":
-			n.output = append(n.output, letters...)
+		previous, _ := utf8.DecodeLastRune(output)
+		switch replacement := replacements[part]; {
+		case replacement != "":
+			output = append(output, replacement...)
+		case part == diaeresis && (previous == 'a' || previous == 'o' || previous == 'u'):
+			output = append(output, optionalE)
+		case part == ring && previous == 'a':
+			output = append(output, optionalA)
 		case part >= arabicZero && part <= arabicZero+9 || part >= persianZero && part <= persianZero+9:
-			n.output = append(n.output, '0'+byte(part%16))
+			output = append(output, '0'+byte(part%16))
+		case unicode.Is(unicode.Dash, part):
+			output = append(output, '-')
 		case !unicode.Is(optionalMarks, part):
-			n.output = utf8.AppendRune(n.output, part)
+			output = utf8.AppendRune(output, part)
 		}
 	}
+	return output
 }
 
 // convertASCIIToLower converts text in place, 8 bytes at a time. len(text) is a multiple of 8.
@@ -164,61 +169,4 @@ func convertASCIIToLower(text []byte) (isASCII bool) {
 		allBits |= word
 	}
 	return allBits&highBits == 0
-}
-
-// decoder reads UTF-16 after a byte order mark. Otherwise it reads UTF-8, and each invalid byte
-// as Windows-1252. The decoders of package encoding do not report the offset of a character.
-type decoder struct {
-	text   []byte
-	offset int
-	// order is nil for UTF-8.
-	order binary.ByteOrder
-}
-
-func newDecoder(text []byte) decoder {
-	for _, order := range []binary.ByteOrder{binary.LittleEndian, binary.BigEndian} {
-		if len(text) >= 2 && order.Uint16(text) == '\ufeff' {
-			return decoder{text, 2, order}
-		}
-	}
-	return decoder{text: text}
-}
-
-// readRune requires that offset is less than len(text).
-func (d *decoder) readRune() rune {
-	rest := d.text[d.offset:]
-	character, size := utf8.DecodeRune(rest)
-	switch {
-	case d.order != nil && len(rest) >= 4 && utf16.IsSurrogate(rune(d.order.Uint16(rest))):
-		character, size = utf16.DecodeRune(rune(d.order.Uint16(rest)), rune(d.order.Uint16(rest[2:]))), 4
-	case d.order != nil && len(rest) >= 2:
-		character, size = rune(d.order.Uint16(rest)), 2
-	case character == utf8.RuneError && size == 1:
-		character = charmap.Windows1252.DecodeByte(rest[0])
-	}
-	d.offset += size
-	return character
-}
-
-// readEscape returns the character of the escape that begins with first, which is already read.
-// If there is no such escape, it returns first.
-func (d *decoder) readEscape(first rune) rune {
-	const maxEscapeLength = len(`\ud842\udfb7`)
-	ahead := utf8.AppendRune(make([]byte, 0, maxEscapeLength+utf8.UTFMax), first)
-	for next := *d; len(ahead) < maxEscapeLength && next.offset < len(next.text); {
-		ahead = utf8.AppendRune(ahead, next.readRune())
-	}
-	escape := string(leadingEscape.Find(ahead))
-	decoded := html.UnescapeString(escape)
-	if first == '\\' {
-		must.Succeed(json.Unmarshal([]byte(`"`+escape+`"`), &decoded))
-	}
-	if utf8.RuneCountInString(decoded) != 1 {
-		return first
-	}
-	for range len(escape) - 1 {
-		d.readRune()
-	}
-	character, _ := utf8.DecodeRuneInString(decoded)
-	return character
 }

@@ -2,9 +2,10 @@ package textindex
 
 import (
 	"bytes"
-	"strings"
-	"unicode"
+	"regexp"
 	"unicode/utf8"
+
+	"meridian.example/meridian/internal/gate"
 )
 
 const (
@@ -19,168 +20,205 @@ const (
 	syntaxCharacters = `"=<>{}`
 )
 
-// class is the role of a character. Letters and digits are significant, and the rest are separators.
-type class uint8
+// containerNumber matches a normalized number of ISO 6346 without separators.
+var containerNumber = regexp.MustCompile(`^[a-z]{3}[ujz][0-9]{7}$`)
 
-const (
-	classSpace class = iota
-	// classJoiner is punctuation within an identifier or a name.
-	classJoiner
-	// classDelimiter is any other separator, which may end a field.
-	classDelimiter
-	classLetter
-	classDigit
-)
-
-func computeClass(character rune) class {
-	switch {
-	case unicode.IsDigit(character):
-		return classDigit
-	case unicode.In(character, unicode.L, unicode.M, unicode.So):
-		return classLetter
-	case unicode.In(character, unicode.Zs, unicode.Cf):
-		return classSpace
-	case unicode.Is(unicode.Dash, character) || strings.ContainsRune("./_()[]'’", character):
-		return classJoiner
-	}
-	return classDelimiter
-}
-
-var asciiClasses = func() (classes [utf8.RuneSelf]class) {
-	for character := range classes {
-		classes[character] = computeClass(rune(character))
-	}
-	return classes
-}()
-
-// readClass classifies the first character of text. The end of a text is a delimiter.
-func readClass(text []byte) (_ class, size int) {
-	switch {
-	case len(text) == 0:
-		return classDelimiter, 0
-	case text[0] < utf8.RuneSelf:
-		return asciiClasses[text[0]], 1
-	}
-	character, size := utf8.DecodeRune(text)
-	return computeClass(character), size
-}
-
-// appendSignificant appends text without its separators.
-func appendSignificant(buffer, text []byte) []byte {
-	for len(text) > 0 {
-		kind, size := readClass(text)
-		if kind >= classLetter {
-			buffer = append(buffer, text[:size]...)
-		}
-		text = text[size:]
-	}
-	return buffer
-}
-
-// pattern is a normalized query. It matches itself as a substring. An identifier or a name also
-// matches a respaced form: the same letters and digits with other separators, as in TSTU 410023-7.
-// Such a form must end where a number or word ends if it divides one differently, so that
-// TSTU4100237 does not match TSTU410023 75 kg.
+// pattern is a normalized query. A literal pattern matches itself as a substring. A respaced one
+// matches the same letters and digits with other separators, as in TSTU 410023-7, but with the
+// same signs and decimal marks. Such a form must end where a number or word ends if it divides
+// one differently, so that TSTU4100237 does not match TSTU410023 75 kg.
+//
+// The query and the text can both have optional letters, so a pattern is a nondeterministic
+// automaton. It takes at most 2*len(tokens) steps for each character of the text.
 type pattern struct {
-	literal []byte
-	// significant is literal without its separators.
-	significant []byte
-	// characters is nil unless the pattern matches respaced forms.
-	characters []patternCharacter
+	tokens []token
+	// prefix starts every match.
+	prefix                        []byte
+	isRespaced, isContainerNumber bool
 	// endsWithSeparator requires a separator after a respaced form.
 	endsWithSeparator bool
+
+	// states are the partial matches after the latest token of the text, in the order of their start.
+	states, previousStates []matchState
+	// generation counts the tokens of all texts. stateGenerations has its value at which each state was last added.
+	generation       int
+	stateGenerations []int
+	steps            gate.StepCounter
 }
 
-type patternCharacter struct {
-	encoded          []byte
-	class            class
-	followsSeparator bool
+// matchState is a match of the first tokenCount tokens of a pattern, from the offset start on.
+type matchState struct {
+	start, tokenCount    int
+	isDividedDifferently bool
 }
 
-func newPattern(literal []byte) pattern {
-	p := pattern{literal: literal, significant: appendSignificant(nil, literal)}
-	for rest := literal; len(rest) > 0; {
-		kind, size := readClass(rest)
-		if kind >= classLetter {
-			p.characters = append(p.characters, patternCharacter{rest[:size], kind, p.endsWithSeparator})
+// compilePatterns returns the patterns of a normalized query, of which any may match. All
+// spellings of a container number have the same pattern.
+func compilePatterns(query []byte) []*pattern {
+	literal, respaced := newPattern(query, false), newPattern(query, true)
+	if len(respaced.tokens) < minRespacedLength || bytes.ContainsAny(query, syntaxCharacters) {
+		return []*pattern{literal}
+	}
+	var significant []byte
+	for _, t := range respaced.tokens {
+		significant = append(significant, query[t.Start:t.End]...)
+	}
+	if containerNumber.Match(significant) {
+		container := newPattern(significant, true)
+		container.isContainerNumber = true
+		if container.matchesText(query) {
+			return []*pattern{container}
 		}
-		p.endsWithSeparator, rest = kind < classLetter, rest[size:]
 	}
-	if len(p.characters) < minRespacedLength || bytes.ContainsAny(literal, syntaxCharacters) {
-		p.characters = nil
+	return []*pattern{literal, respaced}
+}
+
+func newPattern(query []byte, isRespaced bool) *pattern {
+	p := &pattern{prefix: query, isRespaced: isRespaced, endsWithSeparator: !endsWithSignificant(query)}
+	for next := (token{}); next.End < len(query); {
+		if next.readToken(query, next.End, isRespaced, &p.steps); next.Start < next.End {
+			p.tokens = append(p.tokens, next)
+		}
 	}
+	if isRespaced && len(p.tokens) > 0 {
+		p.prefix = query[p.tokens[0].Start:p.tokens[0].End]
+	} else if index := bytes.IndexAny(query, "aou"); index >= 0 {
+		p.prefix = query[:index+1] // An optional letter may follow.
+	}
+	p.stateGenerations = make([]int, 2*(len(p.tokens)+1))
 	return p
 }
 
-// visitMatches visits the literal matches in the normalized text, and then the respaced ones. It
-// returns false as soon as visit does.
+func (p *pattern) matchesText(text []byte) bool {
+	return !p.visitMatches(text, func(Range) bool { return false })
+}
+
+// visitMatches visits the matches in the normalized text in the order of their end. It returns
+// false as soon as visit does.
 func (p *pattern) visitMatches(text []byte, visit func(Range) bool) bool {
-	for start := findFrom(text, p.literal, 0); start >= 0; start = findFrom(text, p.literal, start+1) {
-		if end := start + len(p.literal); (end == 0 || !continuesSyllable(text[end:])) && !visit(Range{start, end}) {
-			return false
+	if len(p.tokens) == 0 {
+		return visit(Range{})
+	}
+	p.states = p.states[:0]
+	for actual := (token{}); actual.End < len(text); {
+		offset := actual.End
+		if len(p.states) == 0 {
+			if offset = p.findStart(text, offset); offset < 0 {
+				break
+			}
 		}
-	}
-	if p.characters == nil {
-		return true
-	}
-	first := p.characters[0].encoded
-	for start := findFrom(text, first, 0); start >= 0; start = findFrom(text, first, start+1) {
-		if end, isMatch := p.matchRespaced(text, start); isMatch && !visit(Range{start, end}) {
-			return false
+		if actual.readToken(text, offset, p.isRespaced, &p.steps); actual.Start == actual.End {
+			break
+		}
+		p.advanceStates(text, &actual)
+		for _, state := range p.states {
+			if state.tokenCount == len(p.tokens) && p.canEndAt(text, actual.End, state) && !visit(Range{state.start, actual.End}) {
+				return false
+			}
 		}
 	}
 	return true
 }
 
-// findFrom returns the lowest index of substring in text that is at least start, or -1.
-func findFrom(text, substring []byte, start int) int {
-	if distance := bytes.Index(text[start:], substring); distance >= 0 {
-		return start + distance
+// findStart returns the next offset at which a match may start, or -1.
+func (p *pattern) findStart(text []byte, offset int) int {
+	for ; ; offset++ {
+		p.steps.AddSteps(1)
+		distance := bytes.Index(text[offset:], p.prefix)
+		if distance < 0 {
+			return -1
+		}
+		offset += distance
+		next := offset + len(p.prefix)
+		if !p.isRespaced || p.tokens[1].isOptional || next == len(text) {
+			return offset
+		}
+		// The prefix is one character, so most of its occurrences precede another letter or digit.
+		if isRequired := text[next] >= 'a' && text[next] <= 'z' || isDigitAt(text, next); !isRequired || rune(text[next]) == p.tokens[1].character {
+			return offset
+		}
 	}
-	return -1
+}
+
+// advanceStates consumes the token actual of text.
+func (p *pattern) advanceStates(text []byte, actual *token) {
+	p.generation++
+	p.states, p.previousStates = p.previousStates[:0], p.states
+	for _, state := range p.previousStates {
+		p.steps.AddSteps(1)
+		if actual.isOptional {
+			p.addState(state)
+		}
+		if state.tokenCount == len(p.tokens) || p.tokens[state.tokenCount].character != actual.character {
+			continue
+		}
+		if isAllowed, dividesDifferently := p.compareSeparators(state.tokenCount, actual); isAllowed {
+			p.addState(matchState{state.start, state.tokenCount + 1, state.isDividedDifferently || dividesDifferently})
+		}
+	}
+	if p.canStartAt(text, actual) {
+		p.addState(matchState{start: actual.Start, tokenCount: 1})
+	}
+}
+
+// addState adds state unless one with an earlier start equals it, and the state that omits an optional letter.
+func (p *pattern) addState(state matchState) {
+	index := 2 * state.tokenCount
+	if state.isDividedDifferently {
+		index++
+	}
+	if p.stateGenerations[index] == p.generation {
+		return
+	}
+	p.stateGenerations[index], p.states = p.generation, append(p.states, state)
+	if state.tokenCount < len(p.tokens) && p.tokens[state.tokenCount].isOptional {
+		state.tokenCount++
+		p.addState(state)
+	}
+}
+
+// compareSeparators compares the separators before actual with those before tokens[index], for an index above 0.
+func (p *pattern) compareSeparators(index int, actual *token) (isAllowed, dividesDifferently bool) {
+	expected := &p.tokens[index]
+	if bytes.Equal(expected.separators, actual.separators) {
+		return true, false
+	}
+	isSameClass := expected.class == p.tokens[index-1].class
+	isSameNumber := expected.mark.hasSameSign(actual.mark) && expected.mark.hasSamePoint(actual.mark)
+	if p.isContainerNumber { // Its digits are no quantity, as in TSTU -410.023,7.
+		isSameNumber = !isSameClass || !actual.mark.isSign
+	}
+	joinsOrSplits := isSameClass && (len(expected.separators) == 0 || len(actual.separators) == 0)
+	crossesField := joinsOrSplits && actual.hasDelimiter
+	isAllowed = isSameNumber && !expected.isOptional && !actual.isOptional && actual.punctuationCount <= maxPunctuationCount &&
+		(!crossesField || len(p.tokens) >= minCrossFieldLength)
+	return isAllowed, joinsOrSplits || isSameClass && expected.class == classDigit
+}
+
+func (p *pattern) canStartAt(text []byte, actual *token) bool {
+	expected, mark := &p.tokens[0], actual.mark
+	if mark.point == ',' { // It may be the delimiter of CSV.
+		mark = numberMark{}
+	}
+	return actual.character == expected.character && !actual.isOptional && expected.mark.hasSameSign(mark) && expected.mark.hasSamePoint(mark) &&
+		(len(expected.separators) == 0 || !endsWithSignificant(text[:actual.Start]))
+}
+
+func (p *pattern) canEndAt(text []byte, end int, state matchState) bool {
+	following, _ := readClass(text[end:])
+	switch {
+	case continuesSyllable(text[end:]):
+		return false
+	case p.isRespaced && p.endsWithSeparator:
+		return following < classLetter && !hasFractionAt(text, end)
+	case state.isDividedDifferently:
+		return following != p.tokens[len(p.tokens)-1].class && !hasFractionAt(text, end)
+	}
+	return true
 }
 
 // continuesSyllable reports whether text starts inside a decomposed syllable of Hangul or kana.
 func continuesSyllable(text []byte) bool {
 	character, _ := utf8.DecodeRune(text)
 	return character >= '\u1160' && character <= '\u11ff' || character == '\u3099' || character == '\u309a'
-}
-
-// matchRespaced tests for a respaced form whose first character is at start.
-func (p *pattern) matchRespaced(text []byte, start int) (end int, isMatch bool) {
-	previous, isDividedDifferently := p.characters[0], false
-	end = start + len(previous.encoded)
-	for _, character := range p.characters[1:] {
-		size, hasDelimiter := measureSeparators(text[end:])
-		if !bytes.HasPrefix(text[end+size:], character.encoded) {
-			return 0, false
-		}
-		if character.class == previous.class && character.followsSeparator != (size > 0) {
-			if hasDelimiter && len(p.characters) < minCrossFieldLength {
-				return 0, false
-			}
-			isDividedDifferently = true
-		}
-		previous, end = character, end+size+len(character.encoded)
-	}
-	preceding, size := utf8.DecodeLastRune(text[:start])
-	following, _ := readClass(text[end:])
-	isStartValid := !p.characters[0].followsSeparator || size == 0 || computeClass(preceding) < classLetter
-	isEndValid := following < classLetter || !p.endsWithSeparator && (!isDividedDifferently || following != previous.class)
-	return end, isStartValid && isEndValid && !continuesSyllable(text[end:])
-}
-
-// measureSeparators returns the size of the separators at the start of text that a match may skip.
-func measureSeparators(text []byte) (totalSize int, hasDelimiter bool) {
-	for punctuationCount := 0; totalSize < len(text); {
-		kind, size := readClass(text[totalSize:])
-		if kind != classSpace {
-			punctuationCount++
-		}
-		if kind >= classLetter || punctuationCount > maxPunctuationCount {
-			break
-		}
-		totalSize, hasDelimiter = totalSize+size, hasDelimiter || kind == classDelimiter
-	}
-	return totalSize, hasDelimiter
 }

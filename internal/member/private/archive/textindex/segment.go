@@ -1,6 +1,7 @@
 package textindex
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -8,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/storage/framing"
 )
 
@@ -73,6 +75,26 @@ func (s Segment) computeChecksum(column int, data []byte) uint32 {
 	return crc32.Update(uint32(s.getOffset(column))^versionChecksum, castagnoliTable, data[:bitmapSize])
 }
 
+// appendIndexKey appends what all spellings of the normalized text have in common: its letters
+// and digits, without any run of a and e after a, o or u, which may belong to a digraph.
+func appendIndexKey(buffer, text []byte) []byte {
+	var steps gate.StepCounter
+	for followsVowel := false; len(text) > 0; steps.AddSteps(1) {
+		kind, size := readClass(text)
+		first := text[0]
+		mayEndDigraph := followsVowel && (first == 'a' || first == 'e' || first == optionalA || first == optionalE)
+		if kind >= classLetter && !mayEndDigraph {
+			buffer, followsVowel = append(buffer, text[:size]...), first == 'a' || first == 'o' || first == 'u'
+		}
+		text = text[size:]
+	}
+	return buffer
+}
+
+// computeQueryKey returns a substring of the index key of every document that contains the
+// normalized query. Whether that key has a leading a or e depends on the preceding text.
+func computeQueryKey(query []byte) []byte { return bytes.TrimLeft(appendIndexKey(nil, query), "ae") }
+
 // Builder collects the documents of a segment, in 2 MB of memory.
 type Builder struct {
 	segment    Segment
@@ -92,11 +114,13 @@ func (b *Builder) getColumn(column int) *bitmap { return (*bitmap)(b.data[column
 func (b *Builder) AddDocument(document []byte) bool {
 	b.buffer = b.buffer[:0]
 	b.normalizer.visitVariants(document, func() bool {
-		b.buffer = appendSignificant(b.buffer, b.normalizer.output)
+		b.buffer = appendIndexKey(b.buffer, b.normalizer.output)
 		return true
 	})
+	var steps gate.StepCounter
 	row, weight := b.rowCount, 0
 	for offset := 0; offset+trigramSize <= len(b.buffer) && row < MaxDocumentCount; offset++ {
+		steps.AddSteps(1)
 		column := b.getColumn(b.segment.computeColumn(b.buffer[offset:]))
 		if !column.hasBit(row) {
 			column.setBit(row)
@@ -128,7 +152,9 @@ func (b *Builder) AddUnknownDocument() bool {
 
 // WriteSegment writes the segment without syncing it.
 func (b *Builder) WriteSegment() error {
+	var steps gate.StepCounter
 	for column := range startColumn + 1 {
+		steps.AddSteps(1)
 		data := b.data[column*columnSize:]
 		binary.BigEndian.PutUint32(data[bitmapSize:], b.segment.computeChecksum(column, data))
 	}
@@ -151,8 +177,8 @@ func (c *Candidates) Contains(index int) bool { return c.documents.hasBit(index)
 // share matcher. Damage gives an error that matches framing.ErrCorrupt.
 func (s Segment) FindCandidates(matcher *Matcher) (*Candidates, error) {
 	candidates, reader := new(Candidates), &columnReader{segment: s}
-	for _, pattern := range matcher.patterns {
-		for index, value := range reader.findDocuments(pattern.significant) {
+	for _, key := range matcher.indexKeys {
+		for index, value := range reader.findDocuments(key) {
 			candidates.documents[index] |= value
 		}
 	}

@@ -1,0 +1,79 @@
+package textindex
+
+import (
+	"bytes"
+	"regexp"
+)
+
+// numberMark describes the punctuation directly before a digit.
+type numberMark struct {
+	hasDash bool
+	// point is a period, a comma or 0. It follows the dash, as in -.5.
+	point byte
+	// isSign and isDecimal mean that the punctuation is part of the number. The dash in BK-18 and
+	// the periods in No.5 and 8471.30.00 are not.
+	isSign, isDecimal bool
+	// mayGroupThousands means that exactly three digits follow a decimal mark.
+	mayGroupThousands bool
+}
+
+func isDigitAt(text []byte, offset int) bool {
+	return offset >= 0 && offset < len(text) && text[offset] >= '0' && text[offset] <= '9'
+}
+
+func hasByteAt(text []byte, offset int, value byte) bool {
+	return offset >= 0 && offset < len(text) && text[offset] == value
+}
+
+// skipDigits returns the first offset without a digit, from offset on in the direction 1 or -1.
+func skipDigits(text []byte, offset, direction int) int {
+	for isDigitAt(text, offset) {
+		offset += direction
+	}
+	return offset
+}
+
+// readNumberMark returns the mark before the digit at offset of the normalized text.
+func readNumberMark(text []byte, offset int) (mark numberMark) {
+	// A repeated character is a rule or an ellipsis.
+	startsNumber := func(offset int) bool {
+		return !endsWithSignificant(text[:offset]) && !hasByteAt(text, offset-1, text[offset])
+	}
+	if hasByteAt(text, offset-1, '.') || hasByteAt(text, offset-1, ',') && isDigitAt(text, offset-2) {
+		offset--
+		mark.point, mark.isDecimal = text[offset], startsNumber(offset)
+		if isDigitAt(text, offset-1) {
+			before, after := skipDigits(text, offset-1, -1), skipDigits(text, offset+1, 1)
+			isRepeated := hasByteAt(text, before, mark.point) && isDigitAt(text, before-1) || hasByteAt(text, after, mark.point) && isDigitAt(text, after+1)
+			mark.isDecimal, mark.mayGroupThousands = !isRepeated, after-offset == len(",000")
+		}
+	}
+	mark.hasDash = hasByteAt(text, offset-1, '-')
+	mark.isSign = mark.hasDash && startsNumber(offset-1)
+	return mark
+}
+
+// hasSameSign reports whether both marks have a dash, if one of them is a sign.
+func (m numberMark) hasSameSign(other numberMark) bool {
+	return m.hasDash == other.hasDash || !m.isSign && !other.isSign
+}
+
+// hasSamePoint reports whether both marks have a point, if one of them is a decimal mark.
+// 18.5 equals 18,5, but 1.250 may differ from 1,250.
+func (m numberMark) hasSamePoint(other numberMark) bool {
+	return m.point == other.point || m.isDecimal == other.isDecimal && (!m.isDecimal || !m.mayGroupThousands && !other.mayGroupThousands)
+}
+
+// commaFraction matches a comma, up to three digits and a unit, unless a further field or number adjoins.
+var commaFraction = regexp.MustCompile(`^,\d{1,3}\pL{0,3}[.,]?(?:$|[^\pL\d.,/:-])`)
+
+// hasFractionAt reports whether the number before offset continues with a decimal mark. A comma
+// is also the delimiter of CSV, as in 410023-7,5 and 7,22G1, so it counts only within a separate quantity.
+func hasFractionAt(text []byte, offset int) bool {
+	if !isDigitAt(text, offset-1) || !isDigitAt(text, offset+1) || !readNumberMark(text, offset+1).isDecimal {
+		return false
+	}
+	before := text[:skipDigits(text, offset-1, -1)+1]
+	isJoined := len(bytes.TrimRight(before, "-./_,")) < len(before)
+	return text[offset] == '.' || !isJoined && commaFraction.Match(text[offset:])
+}
