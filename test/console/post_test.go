@@ -25,7 +25,9 @@ const (
 	latestPost = "#submissions > :first-child"
 )
 
-func formatTime(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" }
+func formatTime(value time.Time) string {
+	return strings.TrimSuffix(value.UTC().Format(time.DateTime+".000"), ".000") + " UTC"
+}
 
 // postText submits the form, and does not wait for the response.
 func (f *fixture) postText(recipients, text string) {
