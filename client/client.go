@@ -5,9 +5,9 @@
 // and call [Client.WaitUntilSaved]. Recipients read and search records with
 // [Client.ReadInbox]. [Client.FollowInbox] and [Client.FollowBlocks] wait for new ones.
 //
-// A method returns an [*Error] if the node refused the request. After any other
-// error the outcome of a submission is unknown: repeat it with the same idempotency
-// key, and it is saved exactly once.
+// A method returns an [*Error] if the node refused the request. After any other error, such as
+// the node's status 500 or a proxy's 502, the outcome of a submission is unknown: repeat it
+// with the same idempotency key, and it is saved exactly once.
 package client
 
 import (
@@ -33,9 +33,6 @@ type Error struct {
 	// succeed later.
 	StatusCode int    `json:"-"`
 	Message    string `json:"error"`
-
-	// isForeign marks the response of a proxy or of another server.
-	isForeign bool
 }
 
 // Error implements the error interface.
@@ -43,10 +40,29 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode)
 }
 
-// GetStatusCode returns the HTTP status code of the [*Error] in err's chain, or 0.
+// ErrForeignResponse reports an error response of a proxy or of another server. It says nothing
+// about the request, which may have reached the node.
+var ErrForeignResponse = errors.New("the response is not from a Meridian member node")
+
+// unknownOutcomeError is an error response that is not the node's refusal.
+type unknownOutcomeError struct {
+	statusCode int
+	cause      error
+}
+
+func (e *unknownOutcomeError) Error() string {
+	return fmt.Sprintf("%v (HTTP %d)", e.cause, e.statusCode)
+}
+func (e *unknownOutcomeError) Unwrap() error { return e.cause }
+
+// GetStatusCode returns the HTTP status code of the response that caused err, or 0. That
+// includes responses which are no [*Error].
 func GetStatusCode(err error) int {
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		return refusal.StatusCode
+	}
+	if failure, ok := errors.AsType[*unknownOutcomeError](err); ok {
+		return failure.statusCode
 	}
 	return 0
 }

@@ -91,12 +91,11 @@ func followPages[T any](ctx context.Context, c Client, yield func(T, error) bool
 			}
 		}
 		refusal, isRefusal := errors.AsType[*Error](err)
-		isFromNode := isRefusal && !refusal.isForeign
-		hasAnswered = hasAnswered || err == nil || isFromNode
+		hasAnswered = hasAnswered || err == nil || GetStatusCode(err) != 0 && !errors.Is(err, ErrForeignResponse)
 		if err == nil {
 			continue
 		}
-		isPermanent := errors.Is(err, errOtherChain) || isFromNode && refusal.StatusCode < http.StatusInternalServerError &&
+		isPermanent := errors.Is(err, errOtherChain) || isRefusal && refusal.StatusCode < http.StatusInternalServerError &&
 			refusal.StatusCode != http.StatusTooManyRequests && refusal.StatusCode != http.StatusRequestTimeout
 		if hasAnswered && !isPermanent {
 			if c.OnRetry != nil && ctx.Err() == nil {

@@ -85,15 +85,37 @@ func (c *Client) copyResponse(ctx context.Context, output io.Writer, r request) 
 		if r.onHeader != nil {
 			r.onHeader(response.Header)
 		}
-		_, err = io.Copy(output, body)
-		return err
+		return copyJSON(output, body)
 	}
 	refusal := &Error{StatusCode: response.StatusCode}
-	if json.NewDecoder(io.LimitReader(body, maxErrorBodySize)).Decode(refusal) != nil || refusal.Message == "" {
-		refusal.isForeign = true
-		refusal.Message = fmt.Sprintf("%s %s: the response is not from a Meridian member node", httpRequest.Method, body.url)
+	hasMessage := json.NewDecoder(io.LimitReader(body, maxErrorBodySize)).Decode(refusal) == nil && refusal.Message != ""
+	switch code := response.StatusCode; {
+	case !hasMessage || code > http.StatusInternalServerError && code != http.StatusServiceUnavailable:
+		return &unknownOutcomeError{code, fmt.Errorf("%s %s: %w", httpRequest.Method, body.url, ErrForeignResponse)}
+	case code == http.StatusInternalServerError: // A write that failed may still have reached the disk.
+		return &unknownOutcomeError{code, errors.New(refusal.Message)}
 	}
 	return refusal
+}
+
+// copyJSON fails unless body starts with a whole JSON value. HTTP does not always show that a
+// response was cut: a proxy that speaks HTTP/1.0 to the node takes a closed connection for its end.
+func copyJSON(output io.Writer, body timedReader) error {
+	decoder := json.NewDecoder(io.TeeReader(body, output))
+	for depth, isWhole := 0, false; !isWhole; isWhole = depth == 0 {
+		switch token, err := decoder.Token(); {
+		case err == io.EOF || err == io.ErrUnexpectedEOF: //nolint:errorlint // An error that wraps these is one of body.
+			return &url.Error{Op: "Read", URL: body.url, Err: fmt.Errorf("the response was cut short: %w", io.ErrUnexpectedEOF)}
+		case err != nil:
+			return fmt.Errorf("copy the response of %s: %w", body.url, err)
+		case token == json.Delim('{') || token == json.Delim('['):
+			depth++
+		case token == json.Delim('}') || token == json.Delim(']'):
+			depth--
+		}
+	}
+	_, err := io.Copy(output, body)
+	return err
 }
 
 // timedReader runs timer only during reads, so a slow consumer is not taken for silence.

@@ -100,7 +100,7 @@ func (c *Client) GetEntries(ctx context.Context, ids []ledger.Hash, wait time.Du
 }
 
 // ErrNotSaved reports a submission that the node has stopped trying to save.
-var ErrNotSaved = errors.New("the submission is not saved")
+var ErrNotSaved = errors.New("the node has stopped trying to save the submission")
 
 // WaitUntilSaved blocks until the submission is saved, a request fails or ctx is done. Any
 // other final state is returned with an error that matches [ErrNotSaved].

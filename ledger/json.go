@@ -7,18 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
+
+	"meridian.example/meridian/internal/strictjson"
 )
 
 // MaxDocumentSize is the size limit, in bytes, of an encoded genesis,
 // checkpoint or receipt.
 const MaxDocumentSize = 128 << 20
-
-const (
-	maxJSONDepth      = 16
-	maxJSONFieldCount = 32
-)
 
 // decodeObject decodes part of a document and refuses unknown fields.
 func decodeObject(data []byte, value any) error {
@@ -48,7 +43,7 @@ func checkDocumentSyntax(data []byte) error {
 		return err
 	}
 	input := json.NewDecoder(bytes.NewReader(data))
-	if err := checkFieldNames(input, 0); errors.Is(err, io.EOF) {
+	if err := strictjson.CheckFieldNames(input); errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
 	} else if err != nil {
 		return err
@@ -57,41 +52,6 @@ func checkDocumentSyntax(data []byte) error {
 		return fmt.Errorf("trailing data at offset %d", offset)
 	}
 	return nil
-}
-
-// checkFieldNames consumes one value and refuses field names that repeat or are
-// not lower case. encoding/json accepts both, so a document could otherwise
-// show one value to its reader and another to the verifier.
-func checkFieldNames(input *json.Decoder, depth int) error {
-	token, err := input.Token()
-	delimiter, isContainer := token.(json.Delim)
-	if !isContainer {
-		return err
-	}
-	if depth == maxJSONDepth {
-		return fmt.Errorf("nesting depth exceeds %d", maxJSONDepth)
-	}
-	names := make([]string, 0, maxJSONFieldCount)
-	for input.More() {
-		if delimiter == '{' {
-			if token, err = input.Token(); err != nil {
-				return err
-			}
-			name, _ := token.(string)
-			if slices.Contains(names, name) {
-				return fmt.Errorf("duplicate field %.64q", name)
-			}
-			if len(names) == maxJSONFieldCount || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_") != "" {
-				return fmt.Errorf("unknown field %.64q", name)
-			}
-			names = append(names, name)
-		}
-		if err := checkFieldNames(input, depth+1); err != nil {
-			return err
-		}
-	}
-	_, err = input.Token()
-	return err
 }
 
 // groupArray is a JSON array with exactly one element per group. A plain Go

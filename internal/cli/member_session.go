@@ -108,6 +108,9 @@ func explainNodeError(ctx context.Context, location *nodeLocation, err error) er
 	if ctx.Err() != nil {
 		return &exitError{exitCodeIncomplete, context.Cause(ctx)}
 	}
+	if errors.Is(err, client.ErrForeignResponse) {
+		return &exitError{exitCodeNoAccess, fmt.Errorf("no answer from the node at %s: %w\nCheck the address, the proxy, and that 'meridian member' is running", location.url, err)}
+	}
 	switch client.GetStatusCode(err) {
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge:
 		return &exitError{exitCodeInvalidInput, err}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/cli/batch"
+	"meridian.example/meridian/ledger"
 )
 
 func newOutboxCommand() *cobra.Command {
@@ -49,7 +52,8 @@ func newCancelCommand() *cobra.Command {
 		Use:   "cancel ID...",
 		Short: "Withdraw submissions that are not saved yet",
 		Long: `Cancel each submission unless it is saved, or has been sent and may be. A cancelled
-submission is never saved. The exit code is 0 only if all are cancelled.`,
+submission is never saved. The exit code is 0 only if all are cancelled, and 5 if the
+node has stored the other cancellations but cannot confirm them yet.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
@@ -63,17 +67,48 @@ func (s *memberSession) cancelSubmissions(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	var refusals []error
-	for _, id := range ids {
-		status, err := callNode(s, func() (client.EntryStatus, error) { return s.client.CancelEntry(s.ctx, id) })
-		if err == nil {
-			err = s.printEntryStatus(status)
+	// Every ID is asked for before any is repeated, because the node sends those that it is not told of.
+	failures := map[ledger.Hash]error{}
+	_, _ = callNode(s, func() (_ any, busyErr error) { // failures has the errors
+		for _, id := range ids {
+			if err, isAsked := failures[id]; !isAsked || batch.IsBusy(err) {
+				failures[id] = s.cancelSubmission(id)
+			}
+			if batch.IsBusy(failures[id]) {
+				busyErr = cmp.Or(busyErr, failures[id])
+			}
 		}
-		if code := client.GetStatusCode(err); code == http.StatusConflict || code == http.StatusNotFound {
+		return nil, busyErr
+	})
+	var refusals, pending []error
+	for _, id := range ids {
+		if err := failures[id]; errors.Is(err, errCancellationPending) {
+			pending = append(pending, fmt.Errorf("%s: %w", id, err))
+		} else if _, isRefusal := errors.AsType[*client.Error](err); isRefusal {
 			refusals = append(refusals, fmt.Errorf("%s is not cancelled: %w", id, err))
 		} else if err != nil {
-			return err
+			refusals = append(refusals, fmt.Errorf("%s may not be cancelled: %w", id, err))
 		}
 	}
-	return errors.Join(refusals...)
+	if len(refusals) == 0 && len(pending) > 0 {
+		return &exitError{exitCodeIncomplete, errors.Join(pending...)}
+	}
+	return errors.Join(append(refusals, pending...)...)
+}
+
+var errCancellationPending = errors.New("the cancellation is pending; run the command again later")
+
+func (s *memberSession) cancelSubmission(id ledger.Hash) error {
+	status, err := s.client.CancelEntry(s.ctx, id)
+	if err == nil {
+		return s.printEntryStatus(status)
+	}
+	if code := client.GetStatusCode(err); code == http.StatusConflict || code == http.StatusServiceUnavailable {
+		staleClient := *s.client
+		staleClient.AllowsStaleReads = true
+		if status, statusErr := staleClient.GetEntry(s.ctx, id, 0); statusErr == nil && status.Reason == "cancelling" {
+			return fmt.Errorf("%w: %w", errCancellationPending, err)
+		}
+	}
+	return err
 }

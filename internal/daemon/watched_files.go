@@ -1,10 +1,11 @@
 package daemon
 
 import (
+	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // watchedFiles holds the latest valid value of files that may be replaced while the node runs.
@@ -13,9 +14,17 @@ type watchedFiles[T any] struct {
 	paths  []string
 	load   func() (T, error)
 	result atomic.Pointer[loadResult[T]]
-	// mutex guards infos, which describe the files before the latest load.
-	mutex sync.Mutex
-	infos []os.FileInfo
+	// running is the check in progress, or nil. It owns infos, which describe the files before the latest load.
+	running atomic.Pointer[fileCheck]
+	infos   []os.FileInfo
+}
+
+// maxCheckDuration is the time after which the disk of a check is taken to hang.
+const maxCheckDuration = 2 * time.Second
+
+type fileCheck struct {
+	startTime time.Time
+	done      chan struct{}
 }
 
 type loadResult[T any] struct {
@@ -32,11 +41,29 @@ func watchFiles[T any](load func() (T, error), paths ...string) (*watchedFiles[T
 }
 
 // getValue loads the files again if they have changed. If that fails, it returns the previous
-// value with the error. It does not wait for a concurrent call, whose disk may hang.
+// value with the error. So it does if a concurrent check hangs. Otherwise the result is that of a
+// check which began after the call: one in progress may have missed a replacement.
 func (w *watchedFiles[T]) getValue() (T, error) {
-	if w.mutex.TryLock() {
-		defer w.mutex.Unlock()
-		w.reloadFiles()
+	for earlier := w.running.Load(); ; {
+		own := &fileCheck{time.Now(), make(chan struct{})}
+		if w.running.CompareAndSwap(nil, own) {
+			w.reloadFiles()
+			w.running.Store(nil)
+			close(own.done)
+			break
+		}
+		running := w.running.Load()
+		if running == nil {
+			continue
+		}
+		select {
+		case <-running.done:
+		case <-time.After(maxCheckDuration - time.Since(running.startTime)):
+			return w.result.Load().value, fmt.Errorf("reading %q takes longer than %v", w.paths, maxCheckDuration)
+		}
+		if running != earlier {
+			break
+		}
 	}
 	result := w.result.Load()
 	return result.value, result.err

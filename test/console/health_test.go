@@ -130,6 +130,7 @@ func testPausedRounds(f *fixture) {
 	f.waitForText("#alarms", "Rounds are paused. Too few servers of "+f.cluster.Genesis.Configuration.Groups[1].Name+" are working. Your records are safe")
 	f.waitForExactText("#node-state, #groups .badge", "Paused|Connected|Pausing rounds|Connected")
 	f.expectPostsAfterReload()
+	f.expectCancelledRepetition()
 	f.openConsole(0)
 	for _, body := range []string{"Pause: release the cargo", "Pause: wrong consignee"} {
 		f.postText("member-1", body)

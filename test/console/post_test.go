@@ -9,12 +9,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -284,13 +286,18 @@ func testLostResponse(f *fixture) {
 
 	f.proxy.setHandler("/v1/batch", forwardRequest)
 	f.reloadPage()
-	f.waitForText("#unconfirmed", "Your post of "+formatTime(first.FirstSubmissionTime)+" is not confirmed")
+	f.waitForText("#unconfirmed", " is not confirmed")
+	shownTime := regexp.MustCompile(`Your post of (.* UTC) is not confirmed`).FindStringSubmatch(f.getText("#unconfirmed"))[1]
+	earliest, latest := first.FirstSubmissionTime, f.requireSubmissions(2, body, 1)[0].SubmissionTime
+	if shown := must.Get(time.Parse(time.DateTime+" UTC", shownTime)); shown.Before(earliest) || shown.After(latest) {
+		f.Errorf("the notice has the time %s, expected %v to %v", shownTime, earliest, latest)
+	}
 	f.postText("member-2", "unrelated")
 	f.waitForExactText(latestPost+" pre", "unrelated")
 	<-requests
 	f.checkLayout("unconfirmed")
 	f.postText("member-0 member-2", body)
-	f.waitForText("#post-result", "one copy of this post, which you first submitted at "+formatTime(first.FirstSubmissionTime))
+	f.waitForText("#post-result", "one copy of this post, which you first submitted at "+shownTime)
 	if second := (<-requests).Items[0]; !second.FirstSubmissionTime.Equal(first.FirstSubmissionTime) {
 		f.Errorf("first_submission_time of the repetition is %v, expected %v", second.FirstSubmissionTime, first.FirstSubmissionTime)
 	}

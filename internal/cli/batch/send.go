@@ -26,6 +26,12 @@ const (
 	pollInterval           = time.Second
 )
 
+// IsBusy reports whether the request that failed with err can succeed later.
+func IsBusy(err error) bool {
+	code := client.GetStatusCode(err)
+	return code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable
+}
+
 // RetryWhileBusy repeats request with exponential backoff while the node answers 429, or
 // 503 with progress, until ctx ends. It passes each such refusal to onRetry.
 func RetryWhileBusy[T any](ctx context.Context, onRetry func(error), request func() (T, error)) (T, error) {
@@ -38,8 +44,7 @@ func RetryWhileBusy[T any](ctx context.Context, onRetry func(error), request fun
 		if err != nil && err.Error() != lastMessage {
 			lastMessage, progressTime = err.Error(), time.Now()
 		}
-		code := client.GetStatusCode(err)
-		if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable && time.Since(progressTime) < maxUnavailableDuration {
+		if IsBusy(err) && (client.GetStatusCode(err) == http.StatusTooManyRequests || time.Since(progressTime) < maxUnavailableDuration) {
 			return result, err
 		}
 		return result, backoff.Permanent(err)

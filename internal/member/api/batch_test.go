@@ -9,6 +9,17 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
+func TestBatchWithAmbiguousFieldNamesQueuesNothing(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, newCluster(t), 0)
+	for fields, expected := range map[string]int{
+		`"to":["member-1"],"to":null,"public":true`: http.StatusBadRequest, `"PUBLIC":true`: http.StatusBadRequest, `"public":true`: http.StatusAccepted,
+	} {
+		testutil.RequireEqual(t, fields, serveRequest(t, node, newRequest("POST /v1/batch", `{"items":[{"payload":"YQ==",`+fields+`}]}`, "Content-Type: application/json")).Code, expected)
+	}
+	testutil.RequireEqual(t, "queued entries", must.Get(node.Client.GetStatus(t.Context())).QueuedCount, 1)
+}
+
 // Without a block, the node cannot confirm a cancellation.
 func TestBatchWithACancellingItemIsQueuedOnce(t *testing.T) {
 	t.Parallel()

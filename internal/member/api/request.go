@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/strictjson"
 	"meridian.example/meridian/ledger"
 )
 
@@ -119,9 +120,14 @@ func (r *request) decodeBody(maxSize int, decode func(*json.Decoder) error) erro
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(gate.WrapReader(config.NewTextReader(bytes.NewReader(body))))
+	newDecoder := func() *json.Decoder {
+		return json.NewDecoder(gate.WrapReader(config.NewTextReader(bytes.NewReader(body))))
+	}
+	decoder := newDecoder()
 	decoder.DisallowUnknownFields()
-	err = decode(decoder)
+	if err = decode(decoder); err == nil {
+		err = strictjson.CheckFieldNames(newDecoder())
+	}
 	if _, isRefusal := errors.AsType[*httpserver.Error](err); isRefusal {
 		return err
 	} else if err != nil {

@@ -9,6 +9,8 @@ const HEALTH_TIMEOUT_MS = 10_000;
 /** @type {Map<string, string[]>} */
 const permissionsByToken = new Map();
 let nodeTime = new Date();
+/** The node's clock minus the browser's, at the latest response. */
+let clockOffsetMs = 0;
 
 /** An error response of the node. */
 export class ApiError extends Error {
@@ -47,6 +49,11 @@ export function getNodeTime() {
   return nodeTime;
 }
 
+/** Returns the node's present time, also if it has not answered for a while. */
+export function estimateNodeTime() {
+  return new Date(Date.now() + clockOffsetMs);
+}
+
 /**
  * @typedef {object} RequestOptions
  * @property {string} [method] defaults to POST if `body` is set, and otherwise to GET
@@ -58,7 +65,7 @@ export function getNodeTime() {
  */
 
 /**
- * Returns the headers and the whole body. Throws an ApiError, a ConnectionError, or the reason of `signal`.
+ * Returns the headers, the whole body and its JSON value. Throws an ApiError, a ConnectionError, or the reason of `signal`.
  * @param {string} path relative to /v1/
  * @param {RequestOptions} options
  */
@@ -75,9 +82,13 @@ export async function fetchResponse(path, { body, method = body ? "POST" : "GET"
       signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), ...(signal ? [signal] : [])]),
     });
     nodeTime = new Date(response.headers.get("Date") ?? Date.now());
-    if (response.ok) return { headers: response.headers, content: await response.blob() };
-    // The error page of a reverse proxy is not JSON, and so becomes a ConnectionError.
-    refusal = new ApiError(response.status, (await response.json()).error);
+    clockOffsetMs = nodeTime.getTime() - Date.now();
+    // A proxy's error page, and a response that a proxy has cut short, are not JSON.
+    const content = await response.blob();
+    const value = JSON.parse(await content.text());
+    if (response.ok) return { headers: response.headers, content, value };
+    if (typeof value.error !== "string" || (response.status > 500 && response.status !== 503)) throw new Error(`status ${response.status} is not from the node`);
+    refusal = new ApiError(response.status, value.error);
   } catch (cause) {
     signal?.throwIfAborted();
     throw new ConnectionError(`${method} ${path} has no complete response`, { cause });
@@ -87,9 +98,9 @@ export async function fetchResponse(path, { body, method = body ? "POST" : "GET"
 
 /** @template T @param {string} path @param {RequestOptions} [options] @returns {Promise<T>} */
 export async function fetchJson(path, options = {}) {
-  const text = await (await fetchResponse(path, options)).content.text();
+  const { value } = await fetchResponse(path, options);
   options.signal?.throwIfAborted();
-  return JSON.parse(text);
+  return value;
 }
 
 /** Returns the node's health, and updates the permissions of every token. */
@@ -103,7 +114,7 @@ export async function fetchHealth() {
   return responses.find((health) => health.permissions.includes("read")) ?? responses[0];
 }
 
-/** @param {string[]} ids @param {AbortSignal} signal */
+/** @param {string[]} ids @param {AbortSignal} [signal] */
 export async function fetchStatuses(ids, signal) {
   if (ids.length === 0) return [];
   /** @type {{statuses: EntryStatus[]}} */

@@ -80,6 +80,16 @@ async function readPayload(body) {
   return btoa(Array.from(new Uint8Array(buffer), (byte) => String.fromCharCode(byte)).join(""));
 }
 
+/**
+ * The answer to a repeated post has the state of the first one, which the node may not save.
+ * @template {{response: EntryStatus}} T @param {T} result
+ */
+function checkAccepted(result) {
+  const { state, reason, detail } = result.response;
+  if (["queued", "submitted", "saved"].includes(state) && reason !== "cancelling") return result;
+  throw new Error(`This post is ${reason === "cancelling" ? "being cancelled" : state}${detail ? `: ${detail}` : ""}. Nothing new was queued. Posting it again makes a new record.`);
+}
+
 async function postRecord() {
   // Every field is read before the first await, since the form stays editable.
   const file = fileInput.files?.[0];
@@ -96,11 +106,12 @@ async function postRecord() {
   sealedInput.checked = true;
   getElement("republish-hint").hidden = true;
   renderForm();
-  const { response, firstSubmissionTime } = await sendIdempotently(content, async (identity) => {
+  const description = `${formatCount(atob(content.payload).length, "byte")} to ${audience.to?.join(", ") ?? "every member"}`;
+  const { response, firstSubmissionTime } = await sendIdempotently(content, description, async (identity, postTime) => {
     /** @type {{statuses: EntryStatus[]}} */
     const { statuses } = await fetchJson("batch", { permission: "post", body: { items: [{ ...content, ...identity, ordering_key: orderingKey }] } });
-    return { ...statuses[0], submission_time: identity.first_submission_time };
-  }).catch((error) => {
+    return { ...statuses[0], submission_time: postTime };
+  }).then(checkAccepted).catch((error) => {
     getElement("republish-hint").hidden = !audience.public;
     throw error;
   });

@@ -28,6 +28,15 @@ export async function countArrivals(fetchPage, latestCursor) {
 }
 
 /**
+ * Counts the matches up to `latestCursor`. That number changes if the node repairs or loses its archive.
+ * @param {PageFetcher} fetchPage @param {string} latestCursor
+ */
+export async function countShownMatches(fetchPage, latestCursor) {
+  const { older_count: matchCount = 0, omissions = [] } = await fetchPage({ after: latestCursor, limit: 1, count: true });
+  return { matchCount, omissions };
+}
+
+/**
  * @param {PageFetcher} fetchPage
  * @param {PageQuery & {latestCursor?: string}} position a PageAnchor, or the query of a new page
  * @returns {Promise<LoadedPage>}
@@ -35,10 +44,15 @@ export async function countArrivals(fetchPage, latestCursor) {
 export async function loadPage(fetchPage, { latestCursor, ...query }) {
   /** @param {string} before */
   const findCursorBefore = async (before) => (await fetchPage({ before, limit: 1 })).records.at(0)?.cursor;
+  const isAnchor = latestCursor !== undefined;
   // The cursor precedes the count, so a match that arrives in between is an arrival.
   if (query.before !== "end") latestCursor ??= await findCursorBefore("end");
   const response = await fetchPage({ ...query, count: true });
   const records = query.before ? response.records.toReversed() : response.records;
+  // The node limits a page's size, so the rows of one descending page can need several ascending ones.
+  for (let added = records; isAnchor && added.length > 0 && records.length < query.limit; records.push(...added)) {
+    added = (await fetchPage({ after: records.at(-1)?.cursor, limit: query.limit - records.length })).records;
+  }
   const page = { records, matchCount: response.count ?? 0, olderCount: response.older_count ?? 0, arrivalCount: 0, omissions: response.omissions ?? [] };
   if (query.before === "end") latestCursor = records.at(-1)?.cursor;
   if (!latestCursor) return page;

@@ -23,7 +23,7 @@ const STATE_BADGES = /** @type {const} */ ({
 /** Why a submission is pending. @type {Record<string, string | undefined>} */
 const REASON_TEXTS = {
   backlog: "Waiting behind your earlier posts.",
-  cancelling: "Being cancelled, unless it was saved before.",
+  cancelling: "Cancellation pending. It is not sent again.",
   held: "Held briefly after a disruption, to hide who posts.",
   in_flight: "Sent, and waiting for its block.",
   next_round: "Leaves in the next round.",
@@ -101,8 +101,11 @@ export class RecordRow {
     try {
       this.renderStatus(await fetchJson(`entries/${this.id}`, { method: "DELETE", permission: "post" }));
     } catch (error) {
+      // The node also answers with an error if it has stored the cancellation, and cannot confirm it yet.
+      const [status] = await fetchStatuses([this.id]).catch(() => []);
+      if (status) this.renderStatus(status);
       // A final state that arrived meanwhile supersedes the refusal.
-      if (this.isPending) throw error;
+      if (this.isPending && status?.reason !== "cancelling") throw error;
     }
   }
 

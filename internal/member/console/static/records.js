@@ -7,7 +7,7 @@ import { downloadResponse } from "./download.js";
 import { clearError, isBehindError, runAction } from "./errors.js";
 import { formatCount, formatNumber } from "./format.js";
 import { suggestMemberNames } from "./members.js";
-import { countArrivals, loadPage } from "./record-page.js";
+import { countArrivals, countShownMatches, loadPage } from "./record-page.js";
 import { RecordRow, refreshStatuses, renderOmissions } from "./record-row.js";
 import { getRoute, pushRoute } from "./route.js";
 import { convertDates, fillSearchForm, hasCondition, isShownInForm, readFilter } from "./search-form.js";
@@ -64,7 +64,36 @@ async function downloadDisclosure() {
   renderDisclosureToolbar();
   if (!isShownInForm(filter) || !page?.anchor) return;
   const direction = getRoute().view === "inbox" ? "received" : filter.direction;
-  await downloadResponse("disclosure-search", appendQuery("disclosure", { ...convertDates(filter), direction, through: page.anchor.latestCursor }));
+  const { matchCount, anchor: { latestCursor } } = page;
+  const fetchPage = createPageFetcher();
+  await downloadResponse("disclosure-search", appendQuery("disclosure", { ...convertDates(filter), direction, through: latestCursor }), async (file) => {
+    if (file.record_count <= matchCount && (await countShownMatches(fetchPage, latestCursor)).matchCount === matchCount) return;
+    discardPage();
+    throw new Error("No file was saved, because the matches have changed since this list was shown. Check the new list first.");
+  });
+}
+
+/** Makes the next refresh load the list anew. */
+function discardPage() {
+  page = undefined;
+  nextSearchTime = 0;
+  updateViewState({ anchor: undefined });
+  renderDisclosureToolbar();
+}
+
+/**
+ * Counts new records and, in a list that may be incomplete, those that the node has recovered.
+ * @param {PageFetcher} fetchPage @param {LoadedPage} shown @param {string} latestCursor
+ */
+async function updatePage(fetchPage, shown, latestCursor) {
+  renderArrivals((await countArrivals(fetchPage, latestCursor))?.arrivalCount ?? 0);
+  if (shown.omissions.length === 0) return;
+  const { matchCount, omissions } = await countShownMatches(fetchPage, latestCursor);
+  if (matchCount > shown.matchCount) return discardPage();
+  if (JSON.stringify(omissions) === JSON.stringify(shown.omissions)) return;
+  shown.omissions = omissions;
+  renderPosition(shown);
+  renderOmissions("records-warning", omissions);
 }
 
 export function openRecords() {
@@ -92,8 +121,8 @@ export async function refreshRecords(signal) {
   if (startTime < nextSearchTime) return;
   try {
     const fetchPage = createPageFetcher(signal);
-    if (page?.anchor) renderArrivals((await countArrivals(fetchPage, page.anchor.latestCursor))?.arrivalCount ?? 0);
-    else await showPage(fetchPage);
+    if (page?.anchor) await updatePage(fetchPage, page, page.anchor.latestCursor);
+    if (!page?.anchor) await showPage(fetchPage);
     nextSearchTime = performance.now() + Math.min((performance.now() - startTime) * SEARCH_DELAY_FACTOR, MAX_SEARCH_DELAY_MS);
     getElement("records-stale").hidden = true;
   } catch (error) {
@@ -104,7 +133,7 @@ export async function refreshRecords(signal) {
   }
 }
 
-/** @param {AbortSignal} signal @returns {PageFetcher} */
+/** @param {AbortSignal} [signal] @returns {PageFetcher} */
 function createPageFetcher(signal) {
   const { path, counterpartyParameter } = LISTS[getRoute().view];
   const { counterparty, ...parameters } = convertDates(filter);

@@ -1,13 +1,17 @@
 // The idempotency keys of posts that the node may have queued without acknowledging them.
 // They are in local storage, so they survive a reload and a closed tab. No content is stored.
 
-import { ApiError, getNodeTime } from "./api.js";
+import { ApiError, estimateNodeTime, getNodeTime } from "./api.js";
 import { createElement, createNotice, getElement, updateRows } from "./dom.js";
 import { formatTime } from "./format.js";
 
 const STORAGE_KEY_PREFIX = "meridian-unconfirmed-v1:";
 
 /** @typedef {{idempotency_key: string, first_submission_time: string}} RequestIdentity */
+/**
+ * first_submission_time is only a lower bound of postTime. Earlier releases stored no optional field.
+ * @typedef {RequestIdentity & {postTime?: string, description?: string}} UnconfirmedPost
+ */
 
 /**
  * Uses 32-bit FNV-1a, because crypto.subtle is absent on a remote origin without TLS. A collision
@@ -19,29 +23,33 @@ function computeStorageKey(content) {
   return STORAGE_KEY_PREFIX + bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 0x01000193) >>> 0, 0x811c9dc5);
 }
 
-/** @param {string} storageKey @returns {RequestIdentity | null} */
-function loadIdentity(storageKey) {
+/** @param {string} storageKey @returns {UnconfirmedPost | null} */
+function loadPost(storageKey) {
   return JSON.parse(localStorage.getItem(storageKey) ?? "null");
 }
 
 /**
  * Passes the same identity to `sendRequest` for equal `content`, until a call succeeds.
  * @template T
- * @param {object} content @param {(identity: RequestIdentity) => Promise<T>} sendRequest
+ * @param {object} content @param {string} description its size and readers
+ * @param {(identity: RequestIdentity, postTime: string) => Promise<T>} sendRequest
  * @returns {Promise<{response: T, firstSubmissionTime?: string}>} the time is set for a repetition
  */
-export async function sendIdempotently(content, sendRequest) {
+export async function sendIdempotently(content, description, sendRequest) {
   const storageKey = computeStorageKey(content);
-  const previous = loadIdentity(storageKey);
-  const identity = previous ?? {
+  const previous = loadPost(storageKey);
+  const post = previous ?? {
     idempotency_key: crypto.getRandomValues(new Uint32Array(4)).join("-"),
     first_submission_time: getNodeTime().toISOString(),
+    postTime: estimateNodeTime().toISOString(),
+    description,
   };
-  localStorage.setItem(storageKey, JSON.stringify(identity));
+  const postTime = post.postTime ?? post.first_submission_time;
+  localStorage.setItem(storageKey, JSON.stringify(post));
   try {
-    const response = await sendRequest(identity);
+    const response = await sendRequest({ idempotency_key: post.idempotency_key, first_submission_time: post.first_submission_time }, postTime);
     localStorage.removeItem(storageKey);
-    return { response, firstSubmissionTime: previous?.first_submission_time };
+    return { response, firstSubmissionTime: previous ? postTime : undefined };
   } catch (error) {
     // The refusal of a repetition says nothing about the first request.
     if (!previous && error instanceof ApiError && error.statusCode < 500) localStorage.removeItem(storageKey);
@@ -58,8 +66,10 @@ export function renderUnconfirmed() {
 
 /** @param {string} storageKey */
 function createUnconfirmedNotice(storageKey) {
-  const time = loadIdentity(storageKey)?.first_submission_time;
+  const post = loadPost(storageKey);
+  const time = post?.postTime ?? post?.first_submission_time;
   const notice = createNotice("warning", `Your post${time ? ` of ${formatTime(time)}` : ""} is not confirmed.`,
+    (post?.description ? `It had ${post.description}. ` : "") +
     "Choose the same readers and post the same content again: it is saved only once. After you dismiss this notice, the same content counts as a new record.");
   const button = Object.assign(createElement("button", "", "Dismiss"), { type: "button" });
   button.addEventListener("click", () => {
