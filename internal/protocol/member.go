@@ -81,7 +81,8 @@ type Report struct {
 	// delivers a block that was certified after its round's report deadline.
 	Round   uint64
 	Outcome Outcome
-	// PausedGroups has bit g set if the worker knows that group g has no quorum.
+	// PausedGroups has bit g set if the worker knows that group g has no quorum. It also names the worker's
+	// own group if the worker may lack more than one block, and the report then bounds no height.
 	PausedGroups uint8
 	// IsNextBlockSigned means that the worker's group may have signed the block after Height,
 	// so that replicas in another partition may have certified it.

@@ -10,6 +10,10 @@ import (
 // sends reports to read its submission.
 const MaxBacklogRounds = 6
 
+// MaxStatusAge bounds the age of the replicas' statuses on which a Report relies. A block can thus
+// be certified that long before a report that does not show it.
+const MaxStatusAge = 750 * time.Millisecond
+
 // GetOpenRound returns the round whose start is nearest to now. Aggregators and
 // replicas accept no message for a later round.
 func GetOpenRound(configuration *ledger.Configuration, now time.Time) uint64 {

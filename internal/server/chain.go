@@ -131,6 +131,7 @@ func (s *Server) applyResponse(response *protocol.BlockResponse) error {
 		return s.runLocked(func() error {
 			if tip.Height > s.tip.Height {
 				s.monitor.SkipTo(tip, response.Checkpoint)
+				s.worker.SkipTo(&response.Checkpoint.Header)
 				s.setTip(tip)
 			}
 			return nil

@@ -135,7 +135,10 @@ func (s *Server) updateReadiness() {
 	if s.replica != nil {
 		s.elector.RecordReadiness()
 		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
-		status.SignedHeight = s.replica.GetSignedHeight()
+		status.SignedHeight = liveness.UnknownHeight
+		if s.options.Storage.IsInitialized() {
+			status.SignedHeight = s.replica.GetSignedHeight()
+		}
 		if s.replica.IsRecovered() && s.evidence.fork == nil {
 			status.DecidedHeight = max(s.replica.GetDecidedHeight(), s.monitor.GetWitnessedHeight())
 		}
@@ -156,7 +159,7 @@ func (s *Server) updateReportedState(height uint64) {
 		return
 	}
 	groups := s.supervision.pausedGroups
-	if s.monitor.GetWitnessedHeight() > height {
+	if s.monitor.GetWitnessedHeight() > height || s.detector.MayBeCertified(height+2) {
 		groups |= 1 << s.identity.Self.Group
 	}
 	s.worker.SetLedgerState(groups, s.replica != nil && s.replica.GetSignedHeight() > height || s.detector.MayBeCertified(height+1))

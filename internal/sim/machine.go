@@ -39,6 +39,8 @@ type machine struct {
 	disk    *memfs.FS
 	backup  *backup
 	client  client
+	// trustedGenesis, if not nil, is the genesis with the node's trusted checkpoint.
+	trustedGenesis *ledger.Genesis
 
 	// process is nil while the node is down. No process starts before startTime.
 	process      *process

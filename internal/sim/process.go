@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
@@ -56,6 +57,8 @@ type process struct {
 	// isInspected exempts the checks' disk calls from faults.
 	isInspected   bool
 	checkedHeight uint64
+	// reads are those for which a member lacks a block, oldest first.
+	reads []pendingRead
 	// releasedHeight is the height of the latest decryption shares that were sent.
 	releasedHeight uint64
 	// lastMessage is the latest server message that was checked.
@@ -111,7 +114,7 @@ func (m *machine) startProcess() {
 }
 
 func (p *process) openNode() (err error) {
-	m, genesis := p.machine, p.sim.fixture.Genesis
+	m, genesis := p.machine, cmp.Or(p.machine.trustedGenesis, p.sim.fixture.Genesis)
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], p.sim.random.Uint64())
 	random, logger := rand.NewChaCha8(seed), slog.New(logHandler{m})
@@ -124,6 +127,7 @@ func (p *process) openNode() (err error) {
 			Genesis: genesis, Keyring: &p.keyring, Directory: m.disk, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger,
 		}); err == nil {
 			p.blocks = p.member.Store()
+			p.startRead()
 		}
 		return err
 	}
@@ -160,6 +164,9 @@ func (p *process) runStep(action func() error) {
 	s, m := p.sim, p.machine
 	err := action()
 	p.inspect(func() { s.chain.checkProcess(p) })
+	if p.member != nil && !p.isDead {
+		s.checkFreshness(p)
+	}
 	switch {
 	case p.isDead:
 		m.cutPower(s.drawFaultEnd())

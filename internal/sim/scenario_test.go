@@ -22,10 +22,16 @@ func runScenario(t *testing.T, injectFaults func(*simulation) (stopped []*machin
 
 // runScenarioWithWaits requires expectedWaitCount waits for the stopped machines.
 func runScenarioWithWaits(t *testing.T, expectedWaitCount int, injectFaults func(*simulation) (stopped []*machine)) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 3}, expectedWaitCount, injectFaults)
+}
+
+// runSizedScenario takes the numbers of members and stand-alone workers from size.
+func runSizedScenario(t *testing.T, size ledgertest.Options, expectedWaitCount int, injectFaults func(*simulation) (stopped []*machine)) {
 	t.Parallel()
 	for seed := range uint64(2) {
 		result := runSchedule(newOptions(seed), func(s *simulation) {
-			s.buildCluster(ledgertest.Options{Seed: seed, ReplicaCount: 3, MemberCount: 3, Parameters: s.drawTable(ledger.DefaultParameters())})
+			size.Seed, size.ReplicaCount, size.Parameters = seed, 3, s.drawTable(ledger.DefaultParameters())
+			s.buildCluster(size)
 			s.scheduleRequests()
 			stopped := injectFaults(s)
 			for _, m := range s.listByRole(RoleMember) {

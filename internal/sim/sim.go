@@ -59,6 +59,7 @@ const (
 	PropertySingleVote   Property = "single vote"
 	PropertyDurability   Property = "durability"
 	PropertyEntries      Property = "entries"
+	PropertyFreshness    Property = "freshness"
 	PropertyRetry        Property = "retry"
 	PropertyTable        Property = "whole table"
 	PropertyPadding      Property = "padding"
@@ -103,6 +104,8 @@ type simulation struct {
 	votes    voteChecker
 	rounds   roundChecker
 	recovery *recoveryMeter
+	// memberHeight is the highest height that a member has stored.
+	memberHeight uint64
 }
 
 // Run simulates one seed on the calling goroutine. Concurrent runs are independent.

@@ -198,7 +198,7 @@ func (c *connection) handleWelcome(body []byte) error {
 		c.isConfirmed, c.confirmedHeight = true, max(c.confirmedHeight, welcome.Height)
 		l.barrier.recordHeight(c.group, c.confirmedHeight, welcome.IsFirstHeight)
 		l.barrier.updateRound(l.chain.getState().tip)
-		c.addBound(c.confirmedHeight, c.dialTime)
+		c.addBound(c.confirmedHeight, c.dialTime, 0)
 		return nil
 	}
 	if !l.pool.isReachable(c.group) {
@@ -286,21 +286,22 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	sendTime, state := l.history.submissions[index].sendTime, &l.reports[c.group]
 	holdDuration := min(max(time.Duration(report.SendTime-report.ArrivalTime), 0), l.host.Now()-sendTime.monotonic, l.pool.getRoundDuration())
 	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
+	state.arrivalTime, state.sendTime = time.Unix(0, report.ArrivalTime), sendTime.monotonic
 	// This needs no second welcome, which does not come during a pause.
 	if report.PausedGroups&(1<<c.group) == 0 {
 		signedHeight := report.Height
 		if report.IsNextBlockSigned {
 			signedHeight++
 		}
-		c.addBound(max(report.Height, signedHeight, c.confirmedHeight), state.time)
+		c.addBound(max(report.Height, signedHeight, c.confirmedHeight), state.time, protocol.MaxStatusAge)
 	}
 }
 
-// addBound records that the group had signed no block above height at time.
-func (c *connection) addBound(height uint64, time instant) {
+// addBound records that the group had signed no block above height, at most maxAge before boundTime.
+func (c *connection) addBound(height uint64, boundTime instant, maxAge time.Duration) {
 	// A replica signs a block only after its predecessor is certified.
 	knownHeight := max(max(height, 1)-1, min(c.workerHeight, height))
-	c.links.reports[c.group].addBound(heightBound{height, knownHeight, time}, c.links.chain.getStoreHeight())
+	c.links.reports[c.group].addBound(heightBound{height, knownHeight, boundTime, maxAge}, c.links.chain.getStoreHeight())
 }
 
 // IsInputDue implements node.InputPredictor.

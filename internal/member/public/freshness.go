@@ -48,6 +48,8 @@ type heightBound struct {
 	// knownHeight is height, or one less if the worker has seen no certificate for that block.
 	knownHeight uint64
 	time        instant
+	// maxAge is how much older than time the group's knowledge may be.
+	maxAge time.Duration
 }
 
 // groupReport is what one group has recently said about the ledger.
@@ -57,6 +59,9 @@ type groupReport struct {
 	// pausedGroups is from the latest report, which was made at time.
 	pausedGroups uint8
 	time         instant
+	// By the group's clock, ledger time was at most arrivalTime at the monotonic sendTime.
+	arrivalTime time.Time
+	sendTime    time.Duration
 }
 
 type groupReports [ledger.GroupCount]groupReport
@@ -99,7 +104,7 @@ func (r *groupReport) confirmsHeight(bound heightBound, query heightQuery) bool 
 	if query.barrierTime == 0 {
 		return bound.knownHeight <= query.height
 	}
-	return bound.height <= query.height && bound.time.monotonic >= query.barrierTime
+	return bound.height <= query.height && bound.time.monotonic-bound.maxAge >= query.barrierTime
 }
 
 // isConfirmed answers query from the bounds that are at most lifetime old. Two groups must
@@ -119,6 +124,18 @@ func (r *groupReports) isConfirmed(query heightQuery, lifetime time.Duration, no
 		}
 	}
 	return bits.OnesCount8(confirming) > 1 || confirming == stating && confirming|paused == allGroups
+}
+
+// isBefore reports whether the monotonic time barrierTime precedes ledgerTime by the recent reports
+// of two groups. The member's own clock cannot tell, since it may be behind by the delay of the path.
+func (r *groupReports) isBefore(barrierTime time.Duration, ledgerTime time.Time, lifetime time.Duration, now instant) bool {
+	groupCount := 0
+	for group := range r {
+		if r[group].time.isWithin(lifetime, now) && r[group].arrivalTime.Add(barrierTime-r[group].sendTime).Before(ledgerTime) {
+			groupCount++
+		}
+	}
+	return groupCount > 1
 }
 
 // getClaimedHeight returns the highest height among the groups' newest bounds.
@@ -164,19 +181,14 @@ func (n *Node) NewReadBarrier() ReadBarrier {
 }
 
 // CheckCaughtUp is GetCurrentTip for the store. It also fails if the groups' reports are
-// overdue, or if the store lacks a block that was released before barrier.
+// overdue, or if the store lacks a block that was certified before barrier.
 func (n *Node) CheckCaughtUp(barrier ReadBarrier) error {
 	state, storeTip := n.chain.getState(), n.chain.storeTip.Load()
-	// The round is computed now, because the clock may have been corrected since the barrier.
-	if barrier.time != 0 && n.links.state.Load().isClockConfirmed && storeTip.Round >= n.getReleasedRound(state, n.options.Host.Now()-barrier.time) {
+	// No later block exists before the next round starts. Catch-up can deliver it before its release.
+	if n.links.state.Load().reports.isBefore(barrier.time, storeTip.Configuration.RoundStart(storeTip.Round+1), state.getBoundLifetime(), readInstant(n.options.Host)) {
 		barrier.time = 0
 	}
 	return n.checkHeight(state, heightQuery{height: storeTip.Height, barrierTime: barrier.time, overdueTime: n.getOverdueSendTime(state, n.options.Host.Now())})
-}
-
-// getReleasedRound returns the latest round whose block another member can have had age ago.
-func (n *Node) getReleasedRound(state *chainState, age time.Duration) uint64 {
-	return state.tip.Configuration.RoundAt(n.clock.Now().Add(-age - n.GetReplyDelay()))
 }
 
 func (n *Node) checkHeight(state *chainState, query heightQuery) error {

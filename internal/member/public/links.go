@@ -54,8 +54,6 @@ type linkState struct {
 	alarms            []Alarm
 	isDuplicate       bool
 	latePartsDuration time.Duration
-	// isClockConfirmed is false while a correction of ledger time is pending.
-	isClockConfirmed bool
 }
 
 // publishState ends every event that changes the snapshot. The caller holds the mutex.
@@ -63,7 +61,6 @@ func (l *links) publishState() {
 	state := &linkState{
 		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), reports: l.reports,
 		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
-		isClockConfirmed:  l.timing.isClockConfirmed(l.clock),
 		latePartsDuration: slices.Max(l.latePartsDurations[:]),
 	}
 	for group := range uint8(ledger.GroupCount) {

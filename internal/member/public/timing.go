@@ -40,11 +40,6 @@ func (t *timing) listCorrections(ledgerClock *clock.Clock) []time.Duration {
 	return corrections
 }
 
-// isClockConfirmed reports whether ledger time is not noticeably behind the groups' median.
-func (t *timing) isClockConfirmed(ledgerClock *clock.Clock) bool {
-	return t.isSynchronized && clock.ComputeMedian(t.listCorrections(ledgerClock)) <= pauseMargin
-}
-
 // correctClock runs once per round. It applies in full the correction that all
 // three groups ask for, and moves on toward their median by at most 5% of a round.
 // It returns the sum of both.

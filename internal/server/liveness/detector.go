@@ -1,7 +1,8 @@
 // Package liveness derives from heartbeats which servers are reachable, which
 // replica aggregates for each group, and what the ledger time is.
 //
-// Its conclusions affect progress only. Servers that disagree void a round.
+// Servers that disagree on those void a round. The package also bounds the certified height, on
+// which members' reads and start-up barriers rely.
 package liveness
 
 import (
@@ -201,10 +202,24 @@ func (d *Detector) getGroupsWithoutMajority(isIncluded func(ledger.ServerID) boo
 }
 
 // MayBeCertified reports whether a majority of this server's group may have signed the block
-// at height, counting the replicas that are not live.
+// at height, counting the replicas without a status from the last protocol.MaxStatusAge.
 func (d *Detector) MayBeCertified(height uint64) bool {
-	hasNotSigned := func(id ledger.ServerID) bool { return d.IsLive(id) && d.GetStatus(id).SignedHeight < height }
+	hasNotSigned := func(id ledger.ServerID) bool {
+		status, statusTime, isLive := d.getDatedStatus(id)
+		return isLive && d.source.Now()-statusTime <= protocol.MaxStatusAge && status.SignedHeight < height
+	}
 	return d.getGroupsWithoutMajority(hasNotSigned)>>d.identity.Self.Group&1 != 0
+}
+
+// getDatedStatus is GetStatus with a monotonic time after which the server had that status.
+func (d *Detector) getDatedStatus(id ledger.ServerID) (status protocol.ServerStatus, statusTime time.Duration, isLive bool) {
+	if id == d.identity.Self {
+		return d.ownStatus, d.statusTime, true
+	}
+	if p := d.findLivePeer(id); p != nil && p.latest.Echo.Incarnation == d.incarnation {
+		return p.latest.Status, p.latest.Echo.Time, true
+	}
+	return protocol.ServerStatus{}, 0, false
 }
 
 // GetAttestedHeight returns the highest height that live replicas claim in most of the linked
@@ -238,14 +253,7 @@ func (d *Detector) GetConfirmationTime(height uint64) time.Duration {
 	replicas := d.identity.ListGroupReplicas(d.identity.Self.Group)
 	times := make([]time.Duration, len(replicas))
 	for index, replica := range replicas {
-		var status protocol.ServerStatus
-		var statusTime time.Duration
-		if replica == d.identity.Self {
-			status, statusTime = d.ownStatus, d.statusTime
-		} else if p := d.findLivePeer(replica); p != nil && p.latest.Echo.Incarnation == d.incarnation {
-			status, statusTime = p.latest.Status, p.latest.Echo.Time
-		}
-		if status.IsReady && status.DecidedHeight <= height {
+		if status, statusTime, _ := d.getDatedStatus(replica); status.IsReady && status.DecidedHeight <= height {
 			times[index] = statusTime
 		}
 	}

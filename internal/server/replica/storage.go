@@ -81,6 +81,9 @@ func (s *Storage) Initialize() error {
 	return s.saveState(consensus.State{}, nil)
 }
 
+// IsInitialized is false for an empty or restored disk until recovery has saved a state.
+func (s *Storage) IsInitialized() bool { return s.isInitialized }
+
 // saveState durably replaces the state. The blocks are synced first, because the
 // old state may be the only other copy of the latest block.
 func (s *Storage) saveState(state consensus.State, block *ledger.Block) error {

@@ -59,8 +59,7 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	}
 	header, parameters := &block.Header, w.identity.Configuration.Parameters
 	w.mutex.Lock()
-	w.height, w.schedule = header.Height, w.schedule.Append(header)
-	w.overload.recordHeader(header)
+	w.advanceChain(header)
 	w.mutex.Unlock()
 
 	next := &certifiedBlock{round: header.Round, height: header.Height, releaseTime: w.getReleaseTime(header.Round)}
@@ -75,6 +74,21 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	next.announcement = announcement.Encode(parameters.GetAttemptCount())
 	w.fanout.queue = appendBounded(w.fanout.queue, next)
 	w.releaseFrames(w.options.Clock.Now())
+}
+
+// SkipTo is AddBlock for a server that jumps to the header of a checkpoint. It drops the older
+// blocks, whose reports would state an outdated height.
+func (w *Worker) SkipTo(header *ledger.Header) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.advanceChain(header)
+	w.fanout.queue, w.retained = nil, nil
+}
+
+// advanceChain makes header the latest certified one. The caller holds the mutex.
+func (w *Worker) advanceChain(header *ledger.Header) {
+	w.height, w.schedule = header.Height, w.schedule.Append(header)
+	w.overload.recordHeader(header)
 }
 
 // HasQueuedBlocks reports whether a block has yet to be released.

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/ledgertest"
+)
+
+// cutPaths drops the packets between first and second, both ways, until endTime.
+func (s *simulation) cutPaths(first, second []*machine, endTime time.Duration) {
+	firstSet, secondSet := newMachineSet(first...), newMachineSet(second...)
+	s.network.faults = append(s.network.faults, pathFault{firstSet, secondSet, 0, endTime}, pathFault{secondSet, firstSet, 0, endTime})
+}
+
+func TestDistantMemberAnswersNoReadEarly(t *testing.T) {
+	// A clock that is behind by less than the path's delay is never corrected.
+	for name, wallOffset := range map[string]time.Duration{"correct clock": 0, "clock behind": -240 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulation) []*machine {
+				m := s.listByRole(RoleMember)[2]
+				m.pathDelay, m.wallOffset = 125*time.Millisecond-wallOffset/2, wallOffset
+				s.runUntil(20 * time.Second)
+				return nil
+			})
+		})
+	}
+}
+
+// The last member uses the stand-alone workers. They catch up while rounds lack participants.
+func TestWorkerReportsTheHeightOfItsCheckpoint(t *testing.T) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 4, WorkerCount: 1}, 0, func(s *simulation) []*machine {
+		const healTime, endTime = 22 * time.Second, 40 * time.Second
+		members := s.listByRole(RoleMember)
+		s.runUntil(5 * time.Second)
+		s.cutPaths(append(s.listByRole(RoleWorker), members[3]), s.listByRole(RoleReplica), healTime)
+		s.runUntil(healTime - 2*time.Second)
+		injectEach(members[1:3], endTime, injectKill)
+		s.runUntil(endTime)
+		return nil
+	})
+}
+
+// Half of the members return to the workers of group 0, so no round has a block without those.
+func TestWorkerListsMembersAfterACheckpointInAPause(t *testing.T) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 6, WorkerCount: 3}, 0, func(s *simulation) []*machine {
+		const pauseTime, endTime = 22 * time.Second, 50 * time.Second
+		s.runUntil(5 * time.Second)
+		injectEach(s.listByGroup(0, RoleWorker), pauseTime+3*time.Second, injectPause)
+		s.runUntil(pauseTime + 600*time.Millisecond)
+		injectEach(s.listByGroup(1, RoleReplica)[:2], endTime, injectKill)
+		s.runUntil(endTime)
+		return nil
+	})
+}
+
+// Slow rounds are certified after the last heartbeat that reaches the stand-alone workers, which
+// still count their replicas as live at the report deadline.
+func TestReportFromOldHeartbeatsAnswersNoLaterRead(t *testing.T) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 4, WorkerCount: 1}, 0, func(s *simulation) []*machine {
+		replicas := s.listByRole(RoleReplica)
+		for _, m := range replicas {
+			m.pathDelay = 18 * time.Millisecond
+		}
+		s.network.maxDelay = time.Millisecond
+		for index := range time.Duration(4) {
+			s.runUntil((index+1)*10*time.Second + 400*time.Millisecond + index*50*time.Millisecond)
+			s.cutPaths(s.listByRole(RoleWorker), replicas, s.now+time.Second)
+		}
+		s.runUntil(s.now + time.Second)
+		return nil
+	})
+}
