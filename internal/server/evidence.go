@@ -25,6 +25,8 @@ type evidenceState struct {
 	// witnessed and fork are the monitor's results that the server has acted on.
 	witnessed *witness.CertifiedHeader
 	fork      *witness.Fork
+	// lacksTrustedBlock is true while the tip is below the trusted checkpoint.
+	lacksTrustedBlock bool
 	// settledHeight is the tip at the previous report deadline, which no peer should lack.
 	settledHeight uint64
 	// hasHeardWitnesses is as in protocol.ServerStatus. It stays true until the next change.
@@ -63,11 +65,11 @@ func (in *inbound) allowEvidence() bool {
 // applyEvidence brings the worker and the replica up to date with the monitor. News goes to
 // all peers at once, and so precedes this server's next list, endorsement or vote.
 func (s *Server) applyEvidence() {
-	witnessed, fork := s.monitor.GetWitnessed(), s.monitor.GetFork()
-	if witnessed == s.evidence.witnessed && fork == s.evidence.fork {
+	witnessed, fork, lacksTrustedBlock := s.monitor.GetWitnessed(), s.monitor.GetFork(), s.tip.Height < s.options.Genesis.GetTrustedHeight()
+	if witnessed == s.evidence.witnessed && fork == s.evidence.fork && lacksTrustedBlock == s.evidence.lacksTrustedBlock {
 		return
 	}
-	s.evidence.witnessed = witnessed
+	s.evidence.witnessed, s.evidence.lacksTrustedBlock = witnessed, lacksTrustedBlock
 	s.forwardWitnessed()
 	if fork != s.evidence.fork {
 		s.evidence.fork, s.supervision.nextHeartbeatTime = fork, 0
@@ -85,7 +87,14 @@ func (s *Server) applyEvidence() {
 }
 
 // isSuspended reports whether the server knows of a certified block that its chain lacks.
-func (s *Server) isSuspended() bool { return s.evidence.witnessed != nil || s.evidence.fork != nil }
+func (s *Server) isSuspended() bool {
+	return s.evidence.witnessed != nil || s.evidence.lacksTrustedBlock || s.evidence.fork != nil
+}
+
+// getCertifiedHeight returns the highest height that the chain, a witness or the trusted checkpoint proves.
+func (s *Server) getCertifiedHeight() uint64 {
+	return max(s.monitor.GetWitnessedHeight(), s.options.Genesis.GetTrustedHeight())
+}
 
 func (s *Server) forwardWitnessed() {
 	if witnessed := s.evidence.witnessed; witnessed != nil {
@@ -132,7 +141,7 @@ func (s *Server) checkWitnesses() bool {
 // getKnownHeight returns the value of Status.KnownHeight.
 func (s *Server) getKnownHeight() uint64 {
 	if s.identity == nil {
-		return s.monitor.GetWitnessedHeight()
+		return s.getCertifiedHeight()
 	}
-	return max(s.monitor.GetWitnessedHeight(), s.detector.GetAttestedHeight())
+	return max(s.getCertifiedHeight(), s.detector.GetAttestedHeight())
 }

@@ -54,7 +54,7 @@ func (s *Server) updateRestoration(now time.Duration) {
 		return
 	}
 	r := &s.restoration
-	firstHeight, lastHeight := s.detector.GetHighestHeight()+1, s.monitor.GetWitnessedHeight()
+	firstHeight, lastHeight := s.detector.GetHighestHeight()+1, s.getCertifiedHeight()
 	if s.replica != nil {
 		firstHeight = max(firstHeight, s.tip.Height+1)
 	}
@@ -81,7 +81,7 @@ func (s *Server) updateRestoration(now time.Duration) {
 // checkUnnamedReplica raises the alarm for a replica that was rolled back to before the change that
 // names its key. It has no quorum, so it cannot rule out uploads that retired keys have forged.
 func (s *Server) checkUnnamedReplica(now time.Duration) {
-	if lastHeight := s.monitor.GetWitnessedHeight(); lastHeight > s.tip.Height && now-s.supervision.stallTime >= witnessRounds*time.Second {
+	if lastHeight := s.getCertifiedHeight(); lastHeight > s.tip.Height && now-s.supervision.stallTime >= witnessRounds*time.Second {
 		s.recorder.RaiseAlarm(telemetry.AlarmMissingBlocks, telemetry.UnknownGroup, fmt.Sprintf(
 			"blocks %d to %d are certified, no reachable replica has them, and configuration %d names none of this server's keys: stop it, and run `meridian store import` with a backup of any node that has them",
 			s.tip.Height+1, lastHeight, s.tip.Configuration.Sequence))

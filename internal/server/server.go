@@ -178,6 +178,12 @@ func (s *Server) loadChain() error {
 	}
 	s.tip = storage.Blocks.Tip()
 	checkpoint, _ := storage.Blocks.GetCheckpoint() // An empty store has none.
+	if checkpoint != nil && s.options.Genesis.GetTrustedHeight() > 0 {
+		// The store does not verify its tip, whose successor the replica would sign.
+		if _, err := checkpoint.Verify(s.options.Genesis); err != nil {
+			return fmt.Errorf("verify the ledger in data_dir against trusted_checkpoint: %w", err)
+		}
+	}
 	s.monitor = witness.NewMonitor(s.tip, checkpoint)
 	return s.monitor.LoadForks(storage.Directory)
 }

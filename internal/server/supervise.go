@@ -140,7 +140,7 @@ func (s *Server) updateReadiness() {
 			status.SignedHeight = s.replica.GetSignedHeight()
 		}
 		if s.replica.IsRecovered() && s.evidence.fork == nil {
-			status.DecidedHeight = max(s.replica.GetDecidedHeight(), s.monitor.GetWitnessedHeight())
+			status.DecidedHeight = max(s.replica.GetDecidedHeight(), s.getCertifiedHeight())
 		}
 		if isQuorumLost {
 			// The grace period keeps an aggregator, but a minority elects no new one.
@@ -159,7 +159,7 @@ func (s *Server) updateReportedState(height uint64) {
 		return
 	}
 	groups := s.supervision.pausedGroups
-	if s.monitor.GetWitnessedHeight() > height || s.detector.MayBeCertified(height+2) {
+	if s.getCertifiedHeight() > height || s.detector.MayBeCertified(height+2) {
 		groups |= 1 << s.identity.Self.Group
 	}
 	s.worker.SetLedgerState(groups, s.replica != nil && s.replica.GetSignedHeight() > height || s.detector.MayBeCertified(height+1))

@@ -1,11 +1,15 @@
 package server
 
 import (
+	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/internal/server/replica"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -42,4 +46,19 @@ func TestServingReplicaConfirmsNoHeightDuringRecovery(t *testing.T) {
 	status := h.detector.GetStatus(h.identity.Self)
 	testutil.RequireEqual(t, "IsReady", status.IsReady, true)
 	testutil.RequireEqual(t, "DecidedHeight", status.DecidedHeight, liveness.UnknownHeight)
+}
+
+func TestReplicaRefusesATipThatContradictsItsTrustedCheckpoint(t *testing.T) {
+	fixture := ledgertest.New(ledgertest.Options{})
+	stored, trusted := fixture.NewChain(), fixture.NewChain()
+	stored.AppendBlock()
+	trusted.AppendBlock(ledgertest.NewEntries("entry", 1, 10)...)
+	genesis := must.Get(fixture.Genesis.WithTrustedCheckpoint(trusted.GetCheckpoint(1)))
+	storage := must.Get(replica.OpenStorage(memfs.New(1), genesis))
+	testutil.RequireSuccess(t, storage.Blocks.Append(stored.Blocks[0], stored.Tip))
+	_, err := New(Options{
+		Genesis: genesis, Keyring: &config.Keyring{SigningKeys: fixture.ServerKeys[0][:1], GroupKeys: fixture.GroupKeys[:1]},
+		Storage: storage, Host: new(nodetest.Host), Random: rand.NewChaCha8([32]byte{}), Logger: slog.New(slog.DiscardHandler),
+	})
+	testutil.RequireErrorContains(t, err, ledger.ErrUntrusted.Error())
 }

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol/witness"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -138,6 +140,31 @@ func TestRolledBackReplicasAreNotReadyBeforeTheyHearWitnesses(t *testing.T) {
 				testutil.RequireEqual(t, "is ready and far behind", status.IsReady && status.Tip.Height+3 < s.chain.getTip().Height, false)
 			}
 		}
+		return nil
+	})
+}
+
+func (m *machine) hasAlarm(kind telemetry.AlarmKind) bool {
+	return slices.ContainsFunc(m.process.server.Recorder().ListAlarms(), func(a telemetry.Alarm) bool { return a.Kind == kind })
+}
+
+// The only member with the later blocks is down at first, so only the checkpoint shows the rollback.
+func TestReplicasWaitBelowTheirTrustedCheckpoint(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		replicas, members := s.listByRole(RoleReplica), s.listByRole(RoleMember)
+		s.rollBackBlocks(t, slices.Concat(replicas, members[1:]), func(*snapshot) {})
+		genesis := must.Get(s.fixture.Genesis.WithTrustedCheckpoint(must.Get(members[0].process.blocks.GetCheckpoint())))
+		for _, m := range replicas {
+			m.trustedGenesis = genesis
+		}
+		members[0].killProcess(never)
+		s.runUntil(s.now + 12*time.Second)
+		testutil.RequireEqual(t, "violation", s.result.Violation, nil)
+		for _, m := range replicas {
+			testutil.RequireErrorContains(t, m.process.server.GetStatus().CheckReadiness(), fmt.Sprint("of ", genesis.GetTrustedHeight()))
+			testutil.RequireEqual(t, "has the alarm missing_blocks", m.hasAlarm(telemetry.AlarmMissingBlocks), true)
+		}
+		s.startMachines(members[:1])
 		return nil
 	})
 }

@@ -195,6 +195,9 @@ func (n *Node) checkHeight(state *chainState, query heightQuery) error {
 	if fork := n.chain.witness.GetFork(); fork != nil {
 		return fmt.Errorf("%w: %s", mailbox.ErrBehind, fork)
 	}
+	if trustedHeight := n.options.Genesis.GetTrustedHeight(); query.height < trustedHeight {
+		return fmt.Errorf("%w: it is at height %d, and its trusted checkpoint has height %d", mailbox.ErrBehind, query.height, trustedHeight)
+	}
 	links, now := n.links.state.Load(), readInstant(n.options.Host)
 	query.resumeTime = n.getResumeTime(state, now.monotonic)
 	if links.reports.isConfirmed(query, state.getBoundLifetime(), now) {

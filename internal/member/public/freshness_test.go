@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/membertest"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -199,5 +200,14 @@ func TestReportsConfirmTheHeightWithoutASecondWelcome(t *testing.T) {
 		}
 	}
 	s.runRounds(10)
+	s.requireCaughtUp(true)
+}
+
+func TestNodeBelowItsTrustedCheckpointIsBehind(t *testing.T) {
+	s, later := newCurrentFixture(t), newFixture(t)
+	later.runRounds(12)
+	s.options.Genesis = must.Get(s.Ledger.Genesis.WithTrustedCheckpoint(later.Ledger.GetCheckpoint(later.Ledger.Tip.Height)))
+	s.requireCaughtUp(false)
+	s.runRounds(5)
 	s.requireCaughtUp(true)
 }
