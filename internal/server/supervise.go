@@ -135,7 +135,7 @@ func (s *Server) updateReadiness() {
 	if s.replica != nil {
 		s.elector.RecordReadiness()
 		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
-		status.SignedHeight = liveness.UnknownHeight
+		status.SignedHeight, status.GroupsWithoutQuorum = liveness.UnknownHeight, s.detector.GetGroupsWithoutQuorum()
 		if s.options.Storage.IsInitialized() {
 			status.SignedHeight = s.replica.GetSignedHeight()
 		}

@@ -178,8 +178,25 @@ func (d *Detector) FindGroupWithoutQuorum() (group uint8, isFound bool) {
 	return d.findGroupWithoutMajority(d.IsLive)
 }
 
-// GetGroupsWithoutQuorum has bit g set if no majority of the linked group g is live.
-func (d *Detector) GetGroupsWithoutQuorum() uint8 { return d.getGroupsWithoutMajority(d.IsLive) }
+// GetGroupsWithoutQuorum has bit g set if no majority of group g is live. A stand-alone worker
+// has no link to the other groups, and takes their bits from most of its live replicas.
+func (d *Detector) GetGroupsWithoutQuorum() uint8 {
+	groups, self := d.getGroupsWithoutMajority(d.IsLive), d.identity.Self
+	if d.identity.Configuration.IsReplica(self) {
+		return groups
+	}
+	liveReplicas := slices.DeleteFunc(slices.Clone(d.identity.ListGroupReplicas(self.Group)), func(id ledger.ServerID) bool { return !d.IsLive(id) })
+	for group := range uint8(ledger.GroupCount) {
+		voteCount := 0
+		for _, replica := range liveReplicas {
+			voteCount += int(d.GetStatus(replica).GroupsWithoutQuorum >> group & 1)
+		}
+		if group != self.Group && 2*voteCount > len(liveReplicas) {
+			groups |= 1 << group
+		}
+	}
+	return groups
+}
 
 func (d *Detector) findGroupWithoutMajority(isIncluded func(ledger.ServerID) bool) (group uint8, isFound bool) {
 	groups := d.getGroupsWithoutMajority(isIncluded)
