@@ -8,13 +8,14 @@
 that lead delays nobody else's block.
 
 **The same mistake elsewhere.** The simulator now starts a read at every member when the first one stores a block. Before the fix, 19 of
-the 250 default seeds passed such a read too early. The rule had three more wrong assumptions:
+the 250 default seeds passed such a read too early. The rule had four more wrong assumptions:
 
 | Assumption | Why it fails | Now |
 | --- | --- | --- |
 | The member's clock is right | It is corrected only to within the delay of the path | The arrival times in two groups' reports give an upper bound of ledger time |
 | No member has a block before `release_offset` | Catch-up serves it once it is certified | The limit is the start of the round |
 | A report describes the instant at which it leaves | A worker that is cut off counts its replicas as live for 0.5 s, or 2 s under congestion. A slow round can be certified meanwhile | Workers use only statuses of the last 750 ms, and a read needs a report that is as much newer |
+| A second welcome bounds the height | Replicas that were all rolled back send it before they hear a witness | It passes no read's barrier |
 
 **Tests.** `TestDistantMemberAnswersNoReadEarly`, `TestReportFromOldHeartbeatsAnswersNoLaterRead` and the default range in `internal/sim`.
 

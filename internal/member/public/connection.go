@@ -198,6 +198,7 @@ func (c *connection) handleWelcome(body []byte) error {
 		c.isConfirmed, c.confirmedHeight = true, max(c.confirmedHeight, welcome.Height)
 		l.barrier.recordHeight(c.group, c.confirmedHeight, welcome.IsFirstHeight)
 		l.barrier.updateRound(l.chain.getState().tip)
+		// This passes no read barrier, because rolled-back servers send it before they have heard any witness.
 		c.addBound(c.confirmedHeight, c.dialTime, 0)
 		return nil
 	}
@@ -287,21 +288,26 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	holdDuration := min(max(time.Duration(report.SendTime-report.ArrivalTime), 0), l.host.Now()-sendTime.monotonic, l.pool.getRoundDuration())
 	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
 	state.arrivalTime, state.sendTime = time.Unix(0, report.ArrivalTime), sendTime.monotonic
+	quorum := &l.history.submissions[index].quorums[c.group]
+	quorum.isReported, quorum.pausedGroups = true, state.pausedGroups
+	if state.pausedGroups == 0 {
+		c.worker.isolation = isolationRecord{}
+	}
 	// This needs no second welcome, which does not come during a pause.
 	if report.PausedGroups&(1<<c.group) == 0 {
 		signedHeight := report.Height
 		if report.IsNextBlockSigned {
 			signedHeight++
 		}
-		c.addBound(max(report.Height, signedHeight, c.confirmedHeight), state.time, protocol.MaxStatusAge)
+		c.addBound(max(report.Height, signedHeight, c.confirmedHeight), state.time, state.time.monotonic-protocol.MaxStatusAge)
 	}
 }
 
-// addBound records that the group had signed no block above height, at most maxAge before boundTime.
-func (c *connection) addBound(height uint64, boundTime instant, maxAge time.Duration) {
+// addBound records that the group had signed no block above height at boundTime.
+func (c *connection) addBound(height uint64, boundTime instant, barrierTime time.Duration) {
 	// A replica signs a block only after its predecessor is certified.
 	knownHeight := max(max(height, 1)-1, min(c.workerHeight, height))
-	c.links.reports[c.group].addBound(heightBound{height, knownHeight, boundTime, maxAge}, c.links.chain.getStoreHeight())
+	c.links.reports[c.group].addBound(heightBound{height, knownHeight, boundTime, barrierTime}, c.links.chain.getStoreHeight())
 }
 
 // IsInputDue implements node.InputPredictor.

@@ -48,8 +48,8 @@ type heightBound struct {
 	// knownHeight is height, or one less if the worker has seen no certificate for that block.
 	knownHeight uint64
 	time        instant
-	// maxAge is how much older than time the group's knowledge may be.
-	maxAge time.Duration
+	// barrierTime is that of the latest ReadBarrier for which the statement holds, or 0.
+	barrierTime time.Duration
 }
 
 // groupReport is what one group has recently said about the ledger.
@@ -104,7 +104,7 @@ func (r *groupReport) confirmsHeight(bound heightBound, query heightQuery) bool 
 	if query.barrierTime == 0 {
 		return bound.knownHeight <= query.height
 	}
-	return bound.height <= query.height && bound.time.monotonic-bound.maxAge >= query.barrierTime
+	return bound.height <= query.height && bound.barrierTime >= query.barrierTime
 }
 
 // isConfirmed answers query from the bounds that are at most lifetime old. Two groups must

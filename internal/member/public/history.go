@@ -33,6 +33,7 @@ type submittedRound struct {
 	// tardyGroups has bit g set if the worker of group g has reported that it lacked the share, or
 	// got it after the round could have closed.
 	tardyGroups uint8
+	quorums     quorumReports
 }
 
 // trafficTotals counts round frames since the start.

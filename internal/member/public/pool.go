@@ -149,11 +149,16 @@ func (p *workerPool) recordClose(c *connection, now time.Duration, cause error) 
 	}
 }
 
+// deferStandbyDial spreads over time the dials of the members that lose the same worker of group.
+func (p *workerPool) deferStandbyDial(group uint8, now time.Duration) {
+	spreadRounds := max(standbySpreadRounds, int(capacity.GetMemberCount(p.identity.configuration, group, 1))/membersPerSpreadRound)
+	delayRounds := int(ledger.GetPublicKey(p.identity.key)[1+group]) % spreadRounds
+	p.standbyDialTimes[group] = now + p.getRoundDuration()*time.Duration(delayRounds)
+}
+
 func (p *workerPool) recordFailure(w *workerRecord, now time.Duration, cause error) {
 	if c := w.connection; c.isWelcomed {
-		spreadRounds := max(standbySpreadRounds, int(capacity.GetMemberCount(p.identity.configuration, c.group, 1))/membersPerSpreadRound)
-		delayRounds := int(ledger.GetPublicKey(p.identity.key)[1+c.group]) % spreadRounds
-		p.standbyDialTimes[c.group] = now + p.getRoundDuration()*time.Duration(delayRounds)
+		p.deferStandbyDial(c.group, now)
 	}
 	w.redialTime = now + p.getRoundDuration()*time.Duration(min(w.failureCount, maxRedialRounds))
 	w.connection, w.failure = nil, fmt.Sprintf("%s (%s): %v", w.server.Name, w.server.Address, cause)

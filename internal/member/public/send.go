@@ -40,6 +40,7 @@ func (r *roundShares) sendEarlyPart(c *connection) {
 // reviewWorkers precedes the choice of the workers for a part.
 func (l *links) reviewWorkers() {
 	l.judgeMisses(l.chain.getState())
+	l.judgeIsolation()
 	for _, w := range slices.Concat(l.pool.workers[:]...) {
 		if w.isReady() {
 			w.connection.checkReachability(l.host.Now(), l.pool.getRoundDuration())

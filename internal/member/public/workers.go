@@ -54,6 +54,7 @@ type workerRecord struct {
 	blameLevel, missLevel int
 	avoidUntil            time.Duration
 	acceptedCount         int
+	isolation             isolationRecord
 }
 
 func (w *workerRecord) isReady() bool { return w.connection != nil && w.connection.isWelcomed }
@@ -85,14 +86,19 @@ func compareAvoidance(a, b *workerRecord, now time.Duration) int {
 	return cmp.Compare(max(a.avoidUntil, now), max(b.avoidUntil, now))
 }
 
+func compareIsolation(a, b *workerRecord, now time.Duration) int {
+	return cmp.Compare(a.isolation.getLevel(now), b.isolation.getLevel(now))
+}
+
 // selectActive returns the ready worker that gets the next submission: one that
-// has answered the previous one, then the one whose avoidance ends first, then
+// has answered the previous one, then the least isolated one, then the one whose avoidance ends first, then
 // one without a backlog, then the preferred one. workers is in order of preference.
 func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 	var best *workerRecord
 	for _, w := range workers {
 		if w.isReady() && (best == nil || cmp.Or(
 			cmp.Compare(w.connection.countOverdueAnswers(now), best.connection.countOverdueAnswers(now)),
+			compareIsolation(w, best, now),
 			compareAvoidance(w, best, now),
 			cmp.Compare(w.connection.backlogCount, best.connection.backlogCount)) < 0) {
 			best = w
@@ -101,11 +107,11 @@ func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 	return best
 }
 
-// hasHealthyConnection reports whether one of workers is ready, is not avoided, and
+// hasHealthyConnection reports whether one of workers is ready, is neither avoided nor isolated, and
 // has answered every submission before the latest.
 func hasHealthyConnection(workers []*workerRecord, now time.Duration) bool {
 	return slices.ContainsFunc(workers, func(w *workerRecord) bool {
-		return w.isReady() && w.avoidUntil <= now && w.connection.unansweredCount <= 1
+		return w.isReady() && w.avoidUntil <= now && w.isolation.getLevel(now) == isolationNone && w.connection.unansweredCount <= 1
 	})
 }
 
@@ -118,7 +124,9 @@ func selectConnected(workers []*workerRecord, now time.Duration) []*workerRecord
 		}
 		return max(w.avoidUntil, now)
 	}
-	ranked := slices.SortedStableFunc(slices.Values(workers), func(a, b *workerRecord) int { return cmp.Compare(getBanEnd(a), getBanEnd(b)) })
+	ranked := slices.SortedStableFunc(slices.Values(workers), func(a, b *workerRecord) int {
+		return cmp.Or(compareIsolation(a, b, now), cmp.Compare(getBanEnd(a), getBanEnd(b)))
+	})
 	isCutOff := !slices.ContainsFunc(workers, (*workerRecord).isReady)
 	if isCutOff {
 		slices.SortStableFunc(ranked, func(a, b *workerRecord) int { return cmp.Compare(a.failureCount, b.failureCount) })

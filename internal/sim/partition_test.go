@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/internal/testutil"
+)
+
+// saveRequestOfEachMember requires progress for every member while the current faults last.
+func (s *simulation) saveRequestOfEachMember() {
+	members, height := s.listByRole(RoleMember), s.chain.getTip().Height
+	for _, m := range members {
+		m.createRequest()
+	}
+	for _, m := range members {
+		s.waitUntil(PropertyProgress, time.Second, func() error { return m.findUnfinishedWork(height) })
+	}
+}
+
+func TestMembersLeaveIsolatedServers(t *testing.T) {
+	listTwoReplicas := func(s *simulation) []*machine { return []*machine{s.listByIndex(2)[0], s.listByIndex(1)[1]} }
+	listServers := func(s *simulation) []*machine { return s.listByRole(serverRoles...) }
+	for name, test := range map[string]struct {
+		workerCount                   int
+		listIsolated, listUnreachable func(*simulation) []*machine
+	}{
+		"replicas of two groups":     {0, listTwoReplicas, listServers},
+		"replicas without one group": {0, listTwoReplicas, func(s *simulation) []*machine { return s.listByGroup(2, RoleReplica) }},
+		"all servers of a member":    {0, func(s *simulation) []*machine { return s.listByIndex(2) }, listServers},
+		"workers of one group":       {3, func(s *simulation) []*machine { return s.listByGroup(0, RoleWorker) }, listServers},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSizedScenario(t, ledgertest.Options{MemberCount: 3 + test.workerCount, WorkerCount: test.workerCount}, 0, func(s *simulation) []*machine {
+				s.runUntil(5 * time.Second)
+				s.cutPaths(test.listIsolated(s), test.listUnreachable(s), never)
+				s.runUntil(7 * time.Second)
+				s.saveRequestOfEachMember()
+				s.network.faults = nil
+				return nil
+			})
+		})
+	}
+}
+
+func TestMemberOfStandAloneWorkersRecognizesAPause(t *testing.T) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 4, WorkerCount: 1}, 0, func(s *simulation) []*machine {
+		const endTime = 30 * time.Second
+		s.runUntil(5600 * time.Millisecond)
+		node := s.listByRole(RoleMember)[3].process.member
+		for _, group := range []uint8{1, 2} {
+			injectEach(s.listByGroup(group, RoleReplica)[:2], endTime, injectKill)
+			s.runUntil(s.now + 7*time.Second)
+			barrier := node.NewReadBarrier()
+			s.runUntil(s.now + 4*time.Second)
+			health := node.GetHealth()
+			testutil.RequireEqual(t, "worker in group 0", health.Groups[0].Worker, s.listByGroup(0, RoleWorker)[0].name)
+			testutil.RequireEqual(t, "IsPaused", health.Groups[group].IsPaused, true)
+			testutil.RequireEqual(t, "has the alarm paused", slices.ContainsFunc(health.Alarms, func(a public.Alarm) bool { return a.Kind == public.AlarmPaused }), true)
+			testutil.RequireSuccess(t, node.CheckCaughtUp(barrier))
+		}
+		s.runUntil(endTime)
+		return nil
+	})
+}
