@@ -61,9 +61,8 @@ type SubmissionHeader struct {
 	ResendHeight uint64
 	// Height is the member's verified tip. The member takes no part in a round of
 	// servers that lack it.
-	Height uint64
-	// Incarnation is random for each start of the member's process.
-	Incarnation uint64
+	Height      uint64
+	Incarnation Incarnation
 }
 
 // Report is the part of a summary frame that is specific to one member.

@@ -2,6 +2,8 @@ package public
 
 import (
 	"math/bits"
+	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
@@ -32,8 +34,61 @@ func (d *duplicateDetector) recordReport(group uint8, state *chainState) {
 }
 
 // endRound returns the groups that have reported a duplicate since the previous call.
-func (d *duplicateDetector) endRound() (groups uint8) {
+func (d *duplicateDetector) endRound(history *submissionHistory) (groups uint8) {
 	d.previousGroups, d.roundGroups = d.roundGroups, 0
-	d.remainingRounds -= min(d.remainingRounds, 1)
+	// Without an answer from any worker, nothing shows that the other process has stopped.
+	if d.isStandingDown() && slices.ContainsFunc(history.listLatest(2), submittedRound.isAnswered) {
+		d.remainingRounds--
+	}
 	return d.previousGroups
+}
+
+// listProbeTargets returns the connections that have no late part for round and need a probe. After
+// a report, those are all of them, since the other process may submit to a standby of this one.
+func (d *duplicateDetector) listProbeTargets(pool *workerPool, round uint64) (targets []*connection) {
+	if d.roundGroups|d.previousGroups == 0 && !d.isStandingDown() {
+		return nil
+	}
+	for _, w := range slices.Concat(pool.workers[:]...) {
+		if w.isReady() && w.connection.sentRound != round {
+			targets = append(targets, w.connection)
+		}
+	}
+	return targets
+}
+
+// shareRun is the uninterrupted sequence of answered shares from which a process derives its
+// protocol.Incarnation.
+type shareRun struct {
+	// startTime is the ledger time of the run's first round, or the zero time.
+	startTime time.Time
+}
+
+// recordSubmission returns the start of the run for a submission in round.
+//
+// Another process needs an attempt window from its start to its first attempt. After a longer
+// freeze or partition, this one therefore ranks as a new process.
+func (r *shareRun) recordSubmission(configuration *ledger.Configuration, round uint64, isProbe bool, answeredRound uint64) time.Time {
+	lastRound, maxGapRounds := max(answeredRound, configuration.RoundAt(r.startTime)), protocol.GetAttemptWindow(configuration.Parameters.RoundDuration)+1
+	if round > lastRound+maxGapRounds {
+		r.startTime = time.Time{}
+	}
+	if !isProbe && r.startTime.IsZero() {
+		r.startTime = configuration.RoundStart(round)
+	}
+	return r.startTime
+}
+
+func (s submittedRound) isAnswered() bool { return s.arrivalDelay > 0 }
+
+// findAnsweredRound returns the latest round with a share that a worker has answered, or 0.
+func (l *links) findAnsweredRound() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, sent := range slices.Backward(l.history.submissions) {
+		if sent.isAnswered() && sent.sequence != protocol.ProbeSequence {
+			return sent.Round
+		}
+	}
+	return 0
 }

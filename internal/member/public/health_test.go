@@ -18,8 +18,17 @@ func (s *fixture) requireShares(expected bool) {
 	s.t.Helper()
 	s.Headers = nil
 	s.runRounds(2)
+	shareCounts, expectedCount := map[uint64]int{}, 0
+	if expected {
+		expectedCount = len(s.Groups)
+	}
+	for _, header := range s.Headers {
+		if header.ConfigurationSequence != protocol.ProbeSequence {
+			shareCounts[header.Round]++
+		}
+	}
 	if len(s.Headers) == 0 || slices.ContainsFunc(s.Headers, func(h protocol.SubmissionHeader) bool {
-		return (h.ConfigurationSequence != protocol.ProbeSequence) != expected
+		return shareCounts[h.Round] != expectedCount
 	}) {
 		s.t.Fatalf("the submissions are %+v, expected shares = %t", s.Headers, expected)
 	}

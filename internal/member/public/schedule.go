@@ -23,7 +23,9 @@ const (
 
 // sender is the schedule of the public half. Only Tick writes to it.
 type sender struct {
+	// incarnation is the random part of the protocol.Incarnation.
 	seed, incarnation uint64
+	run               shareRun
 	// nextRound is the round that the writer should prepare, or 0.
 	nextRound atomic.Uint64
 	// lastRound is the latest round with shares, and takenRound is the highest one taken from

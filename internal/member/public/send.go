@@ -135,6 +135,9 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
 			sent.StripeRequestCount++
 		}
 	}
+	for _, c := range l.duplicate.listProbeTargets(&l.pool, header.Round) {
+		sendPart(c, nil)
+	}
 	l.stripes.requested, l.stripes.hasMissed = request, false
 	if !slices.Contains(sent.workers[:], nil) {
 		l.stall.submissionCount++

@@ -39,15 +39,17 @@ func (r *roundShares) erase() {
 // late parts for one early part would reveal the writes.
 func (n *Node) prepareShares(state *chainState, round uint64, isProbe bool) error {
 	configuration, now := state.tip.Configuration, readInstant(n.options.Host)
-	header := protocol.SubmissionHeader{Round: round, ConfigurationSequence: configuration.Sequence, Incarnation: n.sender.incarnation}
+	header := protocol.SubmissionHeader{Round: round, ConfigurationSequence: configuration.Sequence}
 	if isProbe {
 		header.ConfigurationSequence = protocol.ProbeSequence
 	}
 	previous, wallLead := n.sender.shares, now.wall-now.monotonic
-	if previous != nil && previous.header == header && (wallLead-previous.wallLead).Abs() < configuration.Parameters.RoundDuration/4 {
+	if previous != nil && previous.header.Round == round && previous.header.ConfigurationSequence == header.ConfigurationSequence &&
+		(wallLead-previous.wallLead).Abs() < configuration.Parameters.RoundDuration/4 {
 		return nil
 	}
 	previous.erase()
+	header.Incarnation = protocol.NewIncarnation(n.sender.run.recordSubmission(configuration, round, isProbe, n.links.findAnsweredRound()), n.sender.incarnation)
 	next, member := &roundShares{header: header, wallLead: wallLead}, state.identity.index
 	n.sender.shares = next
 	context := shares.Round{LedgerID: state.tip.LedgerID, Configuration: configuration, Number: round}

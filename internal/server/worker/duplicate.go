@@ -12,41 +12,39 @@ const duplicateRounds = 4
 
 // memberProcess is a process that has submitted shares with a member's key.
 type memberProcess struct {
-	incarnation uint64
+	incarnation protocol.Incarnation
 	// shareTime is the latest monotonic time at which its shares show that it ran.
 	shareTime time.Duration
 }
 
-// claimMember reports whether a frame with header speaks for the session's member. Of two
-// processes with one key, the one that submitted here first keeps that right while it runs.
+// claimMember reports whether a frame with header counts for the session's member. It does unless
+// a process with precedence has run since the session opened, and still runs.
 //
-// A restart must cost no round, so a new process gets the right at once if the holder has been
-// silent since it connected. A holder that was only slow takes it back with its next share.
+// A restart thus costs no round, although the connections of the old process may stay open.
 func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) bool {
 	w := s.worker
 	holder, now := w.submitters[s.member], w.options.Host.Now()
-	isRunning := func(process *memberProcess) bool {
-		return process != nil && now-process.shareTime <= duplicateRounds*w.identity.Configuration.Parameters.RoundDuration
-	}
-	isShare := kind == protocol.KindLatePart && header.ConfigurationSequence != protocol.ProbeSequence
 	shareTime, isPunctual := w.computeShareTime(header.Round, now)
-	var predecessor *memberProcess
-	isClaimed := isPunctual
-	s.isDuplicate = false
-	switch {
-	case holder == nil:
-	case holder.process.incarnation == header.Incarnation:
-		predecessor, isClaimed = holder.predecessor, isPunctual || shareTime > holder.process.shareTime
-	case isRunning(holder.predecessor) && holder.predecessor.incarnation == header.Incarnation:
-		isClaimed = shareTime > holder.openTime
-	default:
-		s.isDuplicate = isRunning(&holder.process) && holder.process.shareTime > s.openTime
-		predecessor = new(holder.process)
+	sender := memberProcess{header.Incarnation, shareTime}
+	hasOtherHolder := holder != nil && holder != s
+	s.isDuplicate = hasOtherHolder && s.isExcludedBy(holder.process, sender.incarnation, now)
+	if s.isDuplicate || kind != protocol.KindLatePart || header.ConfigurationSequence == protocol.ProbeSequence {
+		return !s.isDuplicate
 	}
-	if isShare && isClaimed && !s.isDuplicate {
-		w.submitters[s.member], s.process, s.predecessor = s, memberProcess{header.Incarnation, shareTime}, predecessor
+	excludesHolder := hasOtherHolder && holder.isExcludedBy(sender, holder.process.incarnation, now)
+	if excludesHolder {
+		holder.isDuplicate = true
 	}
-	return !s.isDuplicate
+	if excludesHolder || isPunctual || holder != nil && shareTime > holder.process.shareTime {
+		w.submitters[s.member], s.process = s, sender
+	}
+	return true
+}
+
+// isExcludedBy reports whether the process behind s, which states incarnation, is a duplicate of other.
+func (s *Session) isExcludedBy(other memberProcess, incarnation protocol.Incarnation, now time.Duration) bool {
+	isRunning := other.shareTime > s.openTime && now-other.shareTime <= duplicateRounds*s.worker.identity.Configuration.Parameters.RoundDuration
+	return isRunning && other.incarnation < incarnation
 }
 
 // computeShareTime returns a monotonic time at which the sender of a late part for round ran. An

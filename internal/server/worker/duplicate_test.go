@@ -53,7 +53,8 @@ type manualClock struct {
 func (c *manualClock) Now() time.Duration { return c.now }
 
 func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
-	const first, second = 0, 1
+	// resumed is the incarnation of the first process after an interruption.
+	const first, second, resumed = 0, 1, 2
 	// share is a late part for round that arrives in arrivalRound. The second process connects in round 0.
 	type share struct {
 		process, round, arrivalRound uint64
@@ -64,7 +65,8 @@ func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
 		"only overdue rounds":     {{first, 2, 3, false}, {second, 3, 3, true}, {first, 6, 7, false}, {second, 7, 7, true}},
 		"overdue after takeover":  {{second, 2, 2, false}, {first, 2, 3, false}, {second, 3, 3, true}},
 		"part of a dead process":  {{second, 2, 2, false}, {first, 1, 2, false}, {second, 3, 3, false}},
-		"return after a long gap": {{second, 2, 2, false}, {second, 6, 6, false}, {first, 6, 6, true}, {second, 7, 7, false}},
+		"return after a long gap": {{second, 2, 2, false}, {second, 6, 6, false}, {first, 1, 6, false}, {resumed, 6, 6, true}, {second, 7, 7, false}},
+		"share from before a gap": {{second, 8, 8, false}, {first, 3, 8, false}, {resumed, 9, 9, true}, {second, 9, 9, false}},
 	} {
 		f := newFanoutFixture()
 		host := &manualClock{Clock: f.options.Host}
@@ -82,8 +84,23 @@ func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
 		sessions[second], _ = f.openSession(0)
 		for index, s := range shares {
 			advanceTo(startTime + time.Duration(s.arrivalRound)*time.Second)
-			isClaimed := sessions[s.process].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound + s.round, Incarnation: s.process})
+			isClaimed := sessions[s.process%2].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound + s.round, Incarnation: protocol.Incarnation(s.process)})
 			testutil.RequireEqual(t, fmt.Sprintf("%s: share %d is a duplicate", name, index), !isClaimed, s.isDuplicate)
 		}
 	}
+}
+
+func TestFirstProcessHasPrecedenceAtTheWorkerOfTheSecond(t *testing.T) {
+	f := newFanoutFixture()
+	second, _ := f.openSession(0)
+	first, _ := f.openSession(0)
+	first.openTime--
+	second.openTime--
+	round := f.closedRound + 1
+	second.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round, Incarnation: 2})
+	for _, kind := range []node.Kind{protocol.KindEarlyPart, protocol.KindLatePart} {
+		testutil.RequireEqual(t, "the first process submits", first.claimMember(kind, protocol.SubmissionHeader{Round: round + 1, Incarnation: 1}), true)
+	}
+	testutil.RequireEqual(t, "the next report of the second process has IsDuplicate", second.newReport(0).IsDuplicate, true)
+	testutil.RequireEqual(t, "the second process submits", second.claimMember(protocol.KindEarlyPart, protocol.SubmissionHeader{Round: round + 2, Incarnation: 2}), false)
 }

@@ -19,9 +19,8 @@ type Session struct {
 	index int
 	// openTime is monotonic.
 	openTime time.Duration
-	// process sent the latest share. predecessor is the process that it replaced, or nil.
-	process     memberProcess
-	predecessor *memberProcess
+	// process sent the latest share.
+	process memberProcess
 	// queuedStripes are the latest stripes for this session.
 	queuedStripes []queuedStripe
 	// delayCount is the length of the current run of delays, the latest at delayHeight.
