@@ -38,7 +38,7 @@ func loadMemberOptions(settings *config.MemberSettings) (options MemberOptions, 
 	return options, err
 }
 
-// RunMember runs a member and its HTTP API until ctx ends or it fails.
+// RunMember runs a member and its HTTP API until ctx ends or it fails. The process must exit afterwards.
 func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	TuneMemberProcess()
 	options, err := loadMemberOptions(settings)
@@ -82,7 +82,12 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	case <-ctx.Done():
 	case <-m.Done():
 	}
-	return m.Close()
+	// A supervisor acts on the exit code, so only the failure that has stopped the member sets it.
+	failure := context.Cause(m.ctx)
+	if err := closeInFixedTime(m.Close); err != nil {
+		logger.Warn("member stopped without closing its files cleanly", "error", err)
+	}
+	return failure
 }
 
 // openPrivateStores retries until ctx ends, and each failure raises an alarm. An exit would

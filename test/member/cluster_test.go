@@ -87,7 +87,12 @@ func (t *memberTest) writeFile(name, content string) string {
 // restartNode calls modify while the node is stopped, and returns once its API listens.
 func (t *memberTest) restartNode(modify func()) {
 	t.Helper()
+	const minStopDuration = 2 * time.Second
+	isRunning, startTime := isListening(t.getAddress()), time.Now()
 	t.requireSuccess(t.node.Stop())
+	if duration := time.Since(startTime); isRunning && duration < minStopDuration {
+		t.Errorf("the node exits %v after SIGTERM, expected at least %v whatever its outbox holds", duration, minStopDuration)
+	}
 	modify()
 	t.requireSuccess(t.node.Start())
 	t.waitUntil(func() bool { return isListening(t.getAddress()) })

@@ -13,7 +13,8 @@ type statusHandler struct {
 }
 
 func (h statusHandler) getStatus(r *request) error {
-	if !r.parseBool("stale") {
+	// The time to open the outbox shows its size.
+	if !r.parseBool("stale") && h.guard.maySeeActivity(r) {
 		if err := h.waitUntilOpen(r, componentOutbox); err != nil {
 			return err
 		}

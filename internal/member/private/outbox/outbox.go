@@ -131,11 +131,23 @@ func (o *Outbox) Close() error {
 	if o.isClosed {
 		return nil
 	}
-	err := o.syncProgress(o.log != nil)
+	err := o.syncFinalProgress()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.isClosed = true
 	return errors.Join(err, o.closeLog())
+}
+
+// syncFinalProgress leaves a rewrite that is due to the next process, unless the log accepts no
+// append. A rewrite takes seconds, and no acknowledgement depends on this sync.
+func (o *Outbox) syncFinalProgress() error {
+	if o.log == nil || o.isReadOnly {
+		return o.syncProgress(o.log != nil)
+	}
+	if err := o.writeTransaction(nil, true); err != nil || o.syncedSize == o.logSize {
+		return err
+	}
+	return o.log.Sync()
 }
 
 func (o *Outbox) closeLog() error {
