@@ -37,6 +37,8 @@ type Record struct {
 	Round  uint64    `json:"round"`
 	Time   time.Time `json:"time"`
 	Body   []byte    `json:"body"`
+	// Certification names the configuration whose keys certified that block. [Verify] sets it.
+	Certification ledger.Certification `json:"-"`
 }
 
 // Message is the evidence for a single record, or for some records of one pack.

@@ -53,6 +53,10 @@ func newScenario(t testing.TB) *scenario {
 			ID: id, Author: "member-0", IsAuthorKeyRetired: true, Height: 4, Round: 4, Time: start.Add(5 * duration), Body: pack.Bodies[index],
 		})
 	}
+	for index := range s.expected {
+		height := s.expected[index].Height // Each earlier block has a change.
+		s.expected[index].Certification = ledger.Certification{Sequence: height - 1, Hash: s.Blocks[height-1].Header.ConfigurationHash}
+	}
 	return s
 }
 
@@ -173,6 +177,10 @@ func TestProofsLinkNoFurtherEntry(t *testing.T) {
 func TestTrustedCheckpointRefusesRetiredServerKeys(t *testing.T) {
 	s, fork := newScenario(t), inboxtest.NewLedger()
 	trusting := must.Get(s.Genesis.WithTrustedCheckpoint(s.GetCheckpoint(4)))
+	for index := range s.expected {
+		s.expected[index].Certification.TrustedHeight = 4
+	}
+	s.expected[0].Certification.LastHeight = 2
 	requireProved(t, trusting, discloseSearch(t, s.received, ""), s.expected...)
 	fork.AppendBlock()
 	fork.SaveMessage(0, 1, []byte("never saved"))

@@ -32,6 +32,7 @@ func Verify(genesis *ledger.Genesis, input io.Reader, visit func(Record) error) 
 			return nil, fmt.Errorf("disclosure's messages[%d]: %w", index, err)
 		}
 		for _, claim := range message.Records {
+			claim.Certification = v.checkpoint.GetCertification(genesis)
 			if err := visit(claim.Record); err != nil {
 				return nil, err
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/crypto/seal"
@@ -57,7 +58,12 @@ func (v *verifier) verifyMessage(m *Message) error {
 // verifyPosition checks that the entries are saved, and leaves history at the
 // configuration that certified the last of them.
 func (v *verifier) verifyPosition(m *Message) error {
-	header := m.GetLastHeader()
+	header, previous := m.GetLastHeader(), &v.checkpoint.Header
+	// A change at or below the previous message's block is one that this block's chain lacks.
+	hasEarlierChange := slices.ContainsFunc(m.Transitions, func(block *ledger.Block) bool { return block != nil && block.Header.Height <= previous.Height })
+	if hasEarlierChange || header.Header.Height == previous.Height && header.Header != *previous {
+		return fmt.Errorf("its block and block %d of the previous message are not in one chain", previous.Height)
+	}
 	v.checkpoint = ledger.Checkpoint{Transitions: append(v.checkpoint.Transitions, m.Transitions...), Header: header.Header, Certificate: header.Certificate}
 	if err := v.applyTransitions(); err != nil {
 		return err

@@ -47,6 +47,17 @@ func (g *Genesis) GetTrustedHeight() uint64 {
 	return 0
 }
 
+// CheckTrust returns an error that matches [ErrUntrusted] if a header that configuration sequence
+// certified contradicts the trusted checkpoint. It is for a chain that was verified without that
+// checkpoint, whose transitions must all be checked.
+func (g *Genesis) CheckTrust(h *Header, sequence uint64) error {
+	return g.Configuration.trusted.checkHeader(h, sequence)
+}
+
+// ApplyTrust gives c, a decoded configuration of this ledger, the trusted checkpoint, which no
+// encoding holds.
+func (g *Genesis) ApplyTrust(c *Configuration) { c.trusted = g.Configuration.trusted }
+
 // Certification identifies the configuration whose replica keys a proof relies on.
 type Certification struct {
 	Sequence uint64 `json:"sequence"`

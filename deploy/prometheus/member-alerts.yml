@@ -9,9 +9,10 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The member does not answer, or cannot open its outbox or inbox. While it is offline, it is in no anonymity set.
+          summary: The member does not answer. While it is offline, it is in no anonymity set.
+      # The height counts verified blocks, which a member with a failing disk keeps in memory.
       - alert: MeridianMemberStalled
-        expr: changes(meridian_member_height[2m]) == 0
+        expr: changes(meridian_member_height[2m]) == 0 or changes(meridian_member_stored_height[2m]) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -58,6 +58,16 @@ tests:
           - {labels: '{alertname="MeridianMemberExcluded"}', value: 1}
           - {labels: '{alertname="MeridianMemberSmallAnonymitySet"}', value: 1}
           - {labels: '{alertname="MeridianMemberClockSkew"}', value: 1}
+  - name: a member verifies blocks but stores none
+    interval: 1m
+    input_series:
+      - {series: meridian_member_height, values: 0+60x10}
+      - {series: meridian_member_stored_height, values: 22+0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="MeridianMemberStalled"}', value: 1}
   - name: an exclusion of 10 seconds, and one scrape with a small anonymity set
     interval: 15s
     input_series:

@@ -102,7 +102,7 @@ func (s *tipSource) loadState(ctx context.Context, needsPresence bool) (ceremony
 	if err != nil {
 		return ceremony.State{}, err
 	}
-	state := ceremony.State{Configuration: chain.tip.Configuration}
+	state := ceremony.State{Configuration: chain.tip.Configuration, PastGroups: ceremony.ListPastGroups(chain.genesis, chain.checkpoint.Transitions)}
 	if chain.client != nil {
 		state.Presence, err = chain.client.FetchPresence(ctx, state.Configuration)
 	} else if needsPresence {

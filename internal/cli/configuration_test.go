@@ -89,3 +89,14 @@ func TestKeyPruneErasesOnlyReplacedKeys(parent *testing.T) {
 	t.requireSuccess(os.Chmod("port.key", 0o640))
 	t.runCommand("key rotate port.key")
 }
+
+func TestRetiredKeyCannotReturn(parent *testing.T) {
+	t := newOperatorTest(parent)
+	online := t.startEndpoint(&mockAdminEndpoint{savedStatus: http.StatusAccepted})
+	for _, name := range []string{"retired", "current"} {
+		t.runCommand("key generate group %s.key --name group-0", name)
+		t.proposeAndSign(name+".json", "--update "+name+".pub", online)
+		t.runCommand("change submit %s.json %s", name, online)
+	}
+	t.expectFailure("change propose return.json --allow-pause --update retired.pub"+online, "used before")
+}

@@ -99,36 +99,49 @@ func (l *nodeLocation) newClient() (*client.Client, error) {
 	return nodeClient, l.configureTLS(nodeClient)
 }
 
+// readCertificates returns all certificates of a PEM file, and the encoding of the first.
+func readCertificates(path string) (_ *x509.CertPool, first []byte, _ error) {
+	text, err := config.ReadTextFile(path, maxCertificateFileSize)
+	if err != nil {
+		return nil, nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, nil, fmt.Errorf("%s has no PEM certificate", path)
+	}
+	leaf, remainder := pem.Decode(text)
+	for leaf.Type != "CERTIFICATE" {
+		leaf, remainder = pem.Decode(remainder)
+	}
+	return pool, leaf.Bytes, nil
+}
+
 func (l *nodeLocation) configureTLS(nodeClient *client.Client) error {
 	path := cmp.Or(l.certificatePath, l.caPath)
 	if path == "" {
 		return nil
 	}
-	text, err := config.ReadTextFile(path, maxCertificateFileSize)
+	roots, initialLeaf, err := readCertificates(path)
 	if err != nil {
 		return err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return fmt.Errorf("%s has no PEM certificate", path)
 	}
 	if l.certificatePath == "" {
 		nodeClient.SetRootCertificates(roots)
 		return nil
 	}
 	// The node's certificate need not name the address on which it listens, so exactly that
-	// certificate is required in place of a name.
-	leaf, remainder := pem.Decode(text)
-	for leaf.Type != "CERTIFICATE" {
-		leaf, remainder = pem.Decode(remainder)
-	}
+	// certificate is required in place of a name. It can be renewed while the command runs.
 	nodeClient.HTTPClient.Transport = &http.Transport{TLSClientConfig: &tls.Config{
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !bytes.Equal(state.PeerCertificates[0].Raw, leaf.Bytes) {
+			if bytes.Equal(state.PeerCertificates[0].Raw, initialLeaf) {
+				return nil
+			}
+			_, leaf, err := readCertificates(path)
+			if err == nil && !bytes.Equal(state.PeerCertificates[0].Raw, leaf) {
 				return fmt.Errorf("the server's certificate differs from %s", path)
 			}
-			return nil
+			return err
 		},
 	}}
 	return nil

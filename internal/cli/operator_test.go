@@ -112,6 +112,8 @@ func (m *mockAdminEndpoint) ServeHTTP(response http.ResponseWriter, request *htt
 		_ = json.NewEncoder(response).Encode(m.chain.GetCheckpoint(tip.Height))
 	case route == "GET /v1/presence" && m.presence != nil:
 		_ = json.NewEncoder(response).Encode(m.presence)
+	case route == "GET /v1/status":
+		_ = json.NewEncoder(response).Encode(admin.Status{Height: tip.Height})
 	case route == "GET /v1/servers":
 		_ = json.NewEncoder(response).Encode(m.servers)
 	case route != "POST /v1/changes":

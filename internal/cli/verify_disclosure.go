@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"strings"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/disclosure"
@@ -38,7 +39,11 @@ func (v proofVerifier) verifyDisclosure(input io.Reader) error {
 	}
 	buffer, recordCount := bufio.NewWriter(file), 0
 	encoder := gob.NewEncoder(buffer)
-	checkpoint, err := disclosure.Verify(v.genesis, input, func(record disclosure.Record) error {
+	var periods []certifiedPeriod
+	_, err = disclosure.Verify(v.genesis, input, func(record disclosure.Record) error {
+		if recordCount == 0 || periods[len(periods)-1].certification != record.Certification {
+			periods = append(periods, certifiedPeriod{record.Height, record.Certification})
+		}
 		recordCount++
 		return encoder.Encode(&record)
 	})
@@ -47,13 +52,30 @@ func (v proofVerifier) verifyDisclosure(input io.Reader) error {
 	} else if err != nil {
 		return fmt.Errorf("invalid disclosure: %w", err)
 	}
-	return v.printDisclosure(gob.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)), recordCount, checkpoint.GetCertification(v.genesis))
+	return v.printDisclosure(gob.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)), recordCount, formatPeriods(periods))
 }
 
-func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, certification ledger.Certification) (err error) {
+// certifiedPeriod stands for the consecutive records that one configuration certified.
+type certifiedPeriod struct {
+	firstHeight   uint64
+	certification ledger.Certification
+}
+
+func formatPeriods(periods []certifiedPeriod) string {
+	var text strings.Builder
+	for _, period := range periods {
+		if len(periods) > 1 {
+			fmt.Fprintf(&text, "From height:\t%d\n", period.firstHeight)
+		}
+		text.WriteString(formatCertification(period.certification))
+	}
+	return text.String()
+}
+
+func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, certificationLines string) (err error) {
 	ledgerID := v.genesis.LedgerID()
 	if !v.isJSON {
-		err = printReport(v.command, fmt.Sprintf("The disclosure is valid.\nIt proves that each author had committed to the body by that time, but not who received it.\nLedger ID:\t%s\nRecords:\t%d\n%s\n", ledgerID, recordCount, formatCertification(certification)))
+		err = printReport(v.command, fmt.Sprintf("The disclosure is valid.\nIt proves that each author had committed to the body by that time, but not who received it.\nLedger ID:\t%s\nRecords:\t%d\n%s\n", ledgerID, recordCount, certificationLines))
 	}
 	output := bufio.NewWriter(v.command.OutOrStdout())
 	for index := 0; index < recordCount && err == nil; index++ {
@@ -61,7 +83,7 @@ func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, ce
 		switch err = records.Decode(&r); {
 		case err != nil:
 		case v.isJSON:
-			err = writeJSONLine(output, disclosedOutput{true, r, display.DecodeText(r.Body), ledgerID, certification})
+			err = writeJSONLine(output, disclosedOutput{true, r, display.DecodeText(r.Body), ledgerID, r.Certification})
 		default:
 			heading := client.Record{ID: r.ID, State: client.StateSaved, Author: r.Author, IsAuthorKeyRetired: r.IsAuthorKeyRetired, Height: r.Height, Time: r.Time}
 			_, err = output.WriteString(formatRecord(heading, describePayload(r.Body)))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/ledger"
 )
 
@@ -78,14 +79,40 @@ func (a *AdminClient) sendRequest(ctx context.Context, method, path string, body
 	return nil, err
 }
 
+// checkLedgerIsEmpty tells a new ledger from a stand-alone worker or a replica with a new disk,
+// which have no checkpoint either.
+func (a *AdminClient) checkLedgerIsEmpty(ctx context.Context) error {
+	text, err := a.sendRequest(ctx, http.MethodGet, "v1/status", nil)
+	if err != nil {
+		return err
+	}
+	var status admin.Status
+	if err := json.Unmarshal(text, &status); err != nil {
+		return fmt.Errorf("decode the status of %s: %w", a.baseURL.Host, err)
+	}
+	if height := max(status.Height, status.KnownHeight); height > 0 {
+		return fmt.Errorf("%w: %s stores no block, but the ledger has height %d: pass the admin address of a replica that has caught up, not that of a stand-alone worker",
+			errUnavailable, a.baseURL.Host, height)
+	}
+	return nil
+}
+
 // FetchCheckpoint returns the replica's latest checkpoint and the position that
 // it proves. At height 0 it returns an empty checkpoint and the genesis position.
 func (a *AdminClient) FetchCheckpoint(ctx context.Context) (*ledger.Checkpoint, ledger.Tip, error) {
 	checkpoint := new(ledger.Checkpoint)
 	text, err := a.sendRequest(ctx, http.MethodGet, "v1/checkpoint", nil)
 	if errors.Is(err, errNotFound) {
-		return checkpoint, a.genesis.Tip(), nil
-	} else if err != nil {
+		emptyErr := a.checkLedgerIsEmpty(ctx)
+		if emptyErr == nil {
+			return checkpoint, a.genesis.Tip(), nil
+		}
+		// The first block may have arrived between the two requests.
+		if text, err = a.sendRequest(ctx, http.MethodGet, "v1/checkpoint", nil); errors.Is(err, errNotFound) {
+			err = emptyErr
+		}
+	}
+	if err != nil {
 		return nil, ledger.Tip{}, err
 	}
 	if err := checkpoint.UnmarshalJSON(text); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/ledger"
@@ -14,8 +15,26 @@ import (
 // ErrNoPresence reports a replica that cannot tell which members are connected.
 var ErrNoPresence = errors.New("the replica does not know which members are connected")
 
-// FetchPresence returns the replica's view of the members of c.
+// presenceTimeoutRounds covers the audits that an aggregator needs after a change or its election.
+const presenceTimeoutRounds = 14
+
+// FetchPresence returns the replica's view of the members of c. It waits for an aggregator that
+// has audited too few rounds.
 func (a *AdminClient) FetchPresence(ctx context.Context, c *ledger.Configuration) (*admin.Presence, error) {
+	for roundCount := 0; ; roundCount++ {
+		presence, err := a.requestPresence(ctx, c)
+		if isEarly := errors.Is(err, errUnavailable) || err == nil && presence.IsProvisional; !isEarly || roundCount == presenceTimeoutRounds {
+			return presence, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(c.Parameters.RoundDuration):
+		}
+	}
+}
+
+func (a *AdminClient) requestPresence(ctx context.Context, c *ledger.Configuration) (*admin.Presence, error) {
 	text, err := a.sendRequest(ctx, http.MethodGet, "v1/presence", nil)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoPresence, err)
@@ -33,6 +52,8 @@ func (a *AdminClient) FetchPresence(ctx context.Context, c *ledger.Configuration
 // State is what a change is proposed and reviewed against.
 type State struct {
 	Configuration *ledger.Configuration
+	// PastGroups is the result of ListPastGroups.
+	PastGroups []ledger.Group
 	// Presence is nil if it is unknown. Every member then counts as connected.
 	Presence *admin.Presence
 }

@@ -103,7 +103,7 @@ func ReviewChange(state State, loads Loads, change *ledger.Change) (*Review, err
 			review.MissingSignatures = append(review.MissingSignatures, base.Groups[index].Name)
 		}
 	}
-	return review, next.CheckLimits()
+	return review, errors.Join(next.CheckLimits(), state.checkRetiredKeys(next))
 }
 
 func listPauseRisks(state State, next *ledger.Configuration) []string {

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/member/api/apitest"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -28,8 +29,10 @@ func openStream(ctx context.Context, t *testing.T, node *apitest.Node, query str
 	t.Cleanup(func() { response.Body.Close() })
 	lines := bufio.NewScanner(response.Body)
 	return func() string {
-		for lines.Scan() {
-			if id, ok := strings.CutPrefix(lines.Text(), "id: "); ok {
+		for id := ""; lines.Scan(); {
+			if value, ok := strings.CutPrefix(lines.Text(), "id: "); ok {
+				id = value
+			} else if strings.HasPrefix(lines.Text(), "data: ") {
 				return id
 			}
 		}
@@ -60,6 +63,18 @@ func TestEventsStartAtTheRequestedHeight(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEventStreamNamesItsStartBeforeItsFirstBlock(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.Chain.AppendBlock()
+	node := startNode(t, cluster, 0)
+	r := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, node.Server.URL+"/v1/events", nil))
+	r.Header = newRequest("GET /", "").Header
+	response, err := node.Server.Client().Do(r)
+	testutil.RequireSuccess(t, err)
+	defer response.Body.Close()
+	testutil.RequireEqual(t, "first line", must.Get(bufio.NewReader(response.Body).ReadString('\n')), "id: 1\n")
 }
 
 func TestBlockPages(t *testing.T) {

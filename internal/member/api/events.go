@@ -33,6 +33,10 @@ func (h blockHandler) streamEvents(r *request) error {
 	r.GetResponseHeader().Set("Content-Type", "text/event-stream")
 	// nginx and similar proxies otherwise hold events back.
 	r.GetResponseHeader().Set("X-Accel-Buffering", "no")
+	if from == "" && lastID == "" {
+		// An ID without data is no event, but a client that reconnects before its first block sends it back.
+		_, _ = fmt.Fprintf(r, "id: %d\n\n", sentHeight) // writeEvents ends after a failed write
+	}
 	h.writeEvents(r, sentHeight, isReadableOnly)
 	return nil
 }

@@ -65,6 +65,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	health := c.status.collectHealth(c.showsActivity)
 	emit(gauge, "height", "Height of the latest verified block.", float64(health.Height))
+	emit(gauge, "stored_height", "Height of the latest block on the disk.", float64(c.status.store.Tip().Height))
 	emit(gauge, "round", "Current round by ledger time.", float64(health.Round))
 	emit(gauge, "caught_up", "1 if the node has the ledger's latest block.", convertBool(health.IsCaughtUp))
 	emit(gauge, "participants", "Size of the anonymity set of the latest block.", float64(health.ParticipantCount))

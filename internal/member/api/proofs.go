@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
@@ -34,7 +35,11 @@ func (h proofHandler) serveProof(r *request, prove func(id ledger.Hash) (answer,
 		case status.State != writer.StateSaved && status.State != stateUnknown:
 			return answer{}, newError(http.StatusConflict, "%s is %s, so it has no proof", id, status.State)
 		}
-		result, err := prove(status.RecordID)
+		provedID := status.RecordID
+		if slices.Contains(status.EntryIDs, id) {
+			provedID = id
+		}
+		result, err := prove(provedID)
 		if err != nil && convertError(err).StatusCode == http.StatusNotFound && status.State == writer.StateSaved {
 			err = newError(http.StatusGone, "%s is saved at height %d, but this node no longer has its proof: %v", id, status.Location.Height, err)
 		}
@@ -44,12 +49,15 @@ func (h proofHandler) serveProof(r *request, prove func(id ledger.Hash) (answer,
 
 func (h proofHandler) getReceipt(r *request) error {
 	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
-		receipt, isFinal, err := h.buildReceipt(id)
-		if isFinal {
-			return newFinalAnswer(receipt, err)
-		}
-		return answer{value: receipt}, err
+		return newReceiptAnswer(h.buildReceipt(id))
 	})
+}
+
+func newReceiptAnswer(receipt *ledger.Receipt, isFinal bool, err error) (answer, error) {
+	if isFinal {
+		return newFinalAnswer(receipt, err)
+	}
+	return answer{value: receipt}, err
 }
 
 // buildReceipt proves a whole record of this member, or any entry of the retained blocks.
@@ -91,36 +99,36 @@ func (h proofHandler) proveAuthorship(r *request) error {
 		return newError(http.StatusRequestEntityTooLarge, "statement has %d bytes, limit is %d", size, client.MaxStatementSize)
 	}
 	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
-		receipt, err := h.buildAuthorshipProof(id, body.Statement)
-		return answer{value: receipt}, err
+		return newReceiptAnswer(h.buildAuthorshipProof(id, body.Statement))
 	})
 }
 
-func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (*ledger.Receipt, error) {
+func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (_ *ledger.Receipt, isFinal bool, _ error) {
 	// The configuration is read first, so that the receipt's transitions lead to it.
 	configuration := h.store.Tip().Configuration
-	receipt, _, err := h.buildReceipt(id)
+	receipt, isFinal, err := h.buildReceipt(id)
 	// Whoever has seen a packed record's receipt can commit to its ID in an entry of their own.
 	// The proof is therefore about the entry that the receipt shows, and not about that ID.
 	if err == nil && receipt.Record != nil && receipt.Record.Pack != nil {
-		receipt, _, err = h.buildReceipt(receipt.Record.GetLastEntry().ID())
+		receipt, isFinal, err = h.buildReceipt(receipt.Record.GetLastEntry().ID())
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	oneTimeKey, err := h.node.Writer().GetOneTimeKey(receipt.ID())
 	if errors.Is(err, writer.ErrNotFound) {
-		return nil, newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s", id)
+		return nil, false, newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s", id)
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for _, memberKey := range h.keyring.SigningKeys {
-		if index, isMember := configuration.FindMember(ledger.GetPublicKey(memberKey)); isMember {
+		// A revoked member stays in the roster, and is still the author of its earlier entries.
+		if index := slices.IndexFunc(configuration.Members, func(member ledger.Member) bool { return member.PublicKey == ledger.GetPublicKey(memberKey) }); index >= 0 {
 			receipt.AddAuthorship(oneTimeKey, memberKey, configuration.Members[index].Name, statement)
-			return receipt, nil
+			return receipt, isFinal, nil
 		}
 	}
-	return nil, newError(http.StatusConflict, "configuration %d has no member with one of this node's signing keys", configuration.Sequence)
+	return nil, false, newError(http.StatusConflict, "configuration %d has no member with one of this node's signing keys", configuration.Sequence)
 }
 
 func (h proofHandler) discloseRecord(r *request) error {

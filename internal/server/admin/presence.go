@@ -18,6 +18,9 @@ type Presence struct {
 	Absent []string `json:"absent"`
 	// BrieflyAbsent names those of Absent that have missed only a few rounds.
 	BrieflyAbsent []string `json:"briefly_absent"`
+	// IsProvisional means that the server has audited too few rounds to tell whether the others
+	// of Absent are only briefly so.
+	IsProvisional bool `json:"provisional,omitempty"`
 	// ConnectedPending names the pending members that are connected.
 	ConnectedPending []string `json:"connected_pending"`
 }
@@ -35,7 +38,7 @@ func (e *endpoint) getPresence(*httpserver.Request) (int, any) {
 	return http.StatusOK, Presence{
 		Round: presence.Round, ConfigurationSequence: configuration.Sequence,
 		Absent: listNames(configuration, presence.AbsentMembers), ConnectedPending: listNames(configuration, presence.ConnectedPendingMembers),
-		BrieflyAbsent: listNames(configuration, presence.BrieflyAbsentMembers),
+		BrieflyAbsent: listNames(configuration, presence.BrieflyAbsentMembers), IsProvisional: presence.IsProvisional,
 	}
 }
 

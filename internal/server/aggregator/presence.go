@@ -18,9 +18,12 @@ type Presence struct {
 	// AbsentMembers are the active members that were not accepted, and ConnectedPendingMembers
 	// the pending ones that reached all three groups. Both are in roster order.
 	AbsentMembers, ConnectedPendingMembers []uint32
-	// BrieflyAbsentMembers are the AbsentMembers that have missed at most maxBriefMissCount audits.
+	// BrieflyAbsentMembers are the AbsentMembers that one of the previous maxBriefMissCount audits accepted.
 	BrieflyAbsentMembers []uint32
-	missCounts           map[uint32]int
+	// IsProvisional means that a member has missed every audit of this term as aggregator, and that those are few.
+	IsProvisional bool
+	missCounts    map[uint32]int
+	auditCount    int
 }
 
 // GetPresence returns the latest Presence, which is immutable.
@@ -53,14 +56,21 @@ func (a *Aggregator) classifyLoad(bundles [ledger.GroupCount]*protocol.AuditBund
 
 func (a *Aggregator) recordPresence(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
 	reachedGroups := findNamingGroups(bundles, func(list *protocol.AuditList) []uint32 { return list.PendingMembers })
-	presence := Presence{Round: r.number, missCounts: map[uint32]int{}}
+	presence := Presence{Round: r.number, missCounts: map[uint32]int{}, auditCount: 1}
+	if r.number <= a.presence.Round+maxBriefMissCount<<ledger.MaxStrideShift {
+		presence.auditCount += a.presence.auditCount
+	}
 	for index := range uint32(len(a.Configuration.Members)) {
 		switch member := &a.Configuration.Members[index]; {
 		case r.audit.members[index].isAccepted || member.Revoked:
 		case member.IsActive():
 			presence.AbsentMembers = append(presence.AbsentMembers, index)
 			presence.missCounts[index] = a.presence.missCounts[index] + 1
-			if presence.missCounts[index] <= maxBriefMissCount {
+			switch missCount := presence.missCounts[index]; {
+			case missCount > maxBriefMissCount:
+			case missCount >= presence.auditCount:
+				presence.IsProvisional = true
+			default:
 				presence.BrieflyAbsentMembers = append(presence.BrieflyAbsentMembers, index)
 			}
 		case reachedGroups[index] == 1<<ledger.GroupCount-1:

@@ -47,6 +47,9 @@ func recoverStore(directory vfs.FS, options Options) (*Store, []string, error) {
 	if err == nil {
 		err = r.recoverChain()
 	}
+	if err == nil {
+		err = r.checkTrustedCheckpoint()
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store: %w", err)
 	}

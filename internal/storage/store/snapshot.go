@@ -40,6 +40,7 @@ func (r *recovery) loadSnapshot() {
 	if stored, err := snapshotFormat.Decode(data); err != nil || json.Unmarshal(stored.Payload, configuration) != nil {
 		return
 	}
+	r.options.Genesis.ApplyTrust(configuration)
 	var linked []*ledger.Block
 	hash := r.position.Configuration.Hash()
 	for _, candidate := range r.candidates {
