@@ -18,6 +18,7 @@ other must have it too, and a number that continues with a fraction has not ende
 | --- | --- |
 | `BK-18` | A dash after a letter or a digit is a hyphen. |
 | `8471.30.00` | A repeated mark is no decimal mark. |
+| `TSTU4100237,22G1` | The comma is a delimiter where the query has two numbers, as in `TSTU4100237 22G1`. |
 | `1.250` and `1,250` | They differ, because one may group thousands. |
 | `TSTU410023 7,5 t` and `TSTU 410023 7,22G1` | The comma is decimal only if at most three digits and a unit follow, and no further field adjoins. |
 | `18.5` in `-18.5` or `118.5` | It still matches, because the search promises any literal part of a body. |

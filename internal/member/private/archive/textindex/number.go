@@ -3,6 +3,8 @@ package textindex
 import (
 	"bytes"
 	"regexp"
+	"unicode"
+	"unicode/utf8"
 )
 
 // numberMark describes the punctuation directly before a digit.
@@ -10,8 +12,8 @@ type numberMark struct {
 	hasDash bool
 	// point is a period, a comma or 0. It follows the dash, as in -.5.
 	point byte
-	// isSign and isDecimal mean that the punctuation is part of the number. The dash in BK-18 and
-	// the periods in No.5 and 8471.30.00 are not.
+	// isSign and isDecimal mean that the punctuation is part of the number. The dash in BK-18,
+	// the periods in No.5 and 8471.30.00 and the comma in 1,250.50 are not.
 	isSign, isDecimal bool
 	// mayGroupThousands means that exactly three digits follow a decimal mark.
 	mayGroupThousands bool
@@ -45,8 +47,13 @@ func readNumberMark(text []byte, offset int) (mark numberMark) {
 		if isDigitAt(text, offset-1) {
 			before, after := skipDigits(text, offset-1, -1), skipDigits(text, offset+1, 1)
 			isRepeated := hasByteAt(text, before, mark.point) && isDigitAt(text, before-1) || hasByteAt(text, after, mark.point) && isDigitAt(text, after+1)
-			mark.isDecimal, mark.mayGroupThousands = !isRepeated, after-offset == len(",000")
+			mark.mayGroupThousands = after-offset == len(",000")
+			precedesPoint := mark.mayGroupThousands && hasByteAt(text, after, '.') && isDigitAt(text, after+1)
+			mark.isDecimal = !isRepeated && !precedesPoint
 		}
+	}
+	if currency, size := utf8.DecodeLastRune(text[:offset]); unicode.Is(unicode.Sc, currency) {
+		offset -= size
 	}
 	mark.hasDash = hasByteAt(text, offset-1, '-')
 	mark.isSign = mark.hasDash && startsNumber(offset-1)

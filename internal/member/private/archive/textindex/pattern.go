@@ -21,7 +21,7 @@ const (
 )
 
 // containerNumber matches a normalized number of ISO 6346 without separators.
-var containerNumber = regexp.MustCompile(`^[a-z]{3}[ujz][0-9]{7}$`)
+var containerNumber = regexp.MustCompile(`[a-z]{3}[ujz][0-9]{7}`)
 
 // pattern is a normalized query. A literal pattern matches itself as a substring. A respaced one
 // matches the same letters and digits with other separators, as in TSTU 410023-7, but with the
@@ -33,8 +33,8 @@ var containerNumber = regexp.MustCompile(`^[a-z]{3}[ujz][0-9]{7}$`)
 type pattern struct {
 	tokens []token
 	// prefix starts every match.
-	prefix                        []byte
-	isRespaced, isContainerNumber bool
+	prefix     []byte
+	isRespaced bool
 	// endsWithSeparator requires a separator after a respaced form.
 	endsWithSeparator bool
 
@@ -59,14 +59,8 @@ func compilePatterns(query []byte) []*pattern {
 	if len(respaced.tokens) < minRespacedLength || bytes.ContainsAny(query, syntaxCharacters) {
 		return []*pattern{literal}
 	}
-	var significant []byte
-	for _, t := range respaced.tokens {
-		significant = append(significant, query[t.Start:t.End]...)
-	}
-	if containerNumber.Match(significant) {
-		container := newPattern(significant, true)
-		container.isContainerNumber = true
-		if container.matchesText(query) {
+	if compact := respaced.formatCompact(); len(containerNumber.Find(compact)) == len(compact) {
+		if container := newPattern(compact, true); container.matchesText(query) {
 			return []*pattern{container}
 		}
 	}
@@ -85,8 +79,25 @@ func newPattern(query []byte, isRespaced bool) *pattern {
 	} else if index := bytes.IndexAny(query, "aou"); index >= 0 {
 		p.prefix = query[:index+1] // An optional letter may follow.
 	}
+	for _, bounds := range containerNumber.FindAllIndex(p.formatCompact(), -1) {
+		startsWord := bounds[0] == 0 || len(p.tokens[bounds[0]].separators) > 0
+		for index := bounds[0] + 1; index < bounds[1]; index++ {
+			p.tokens[index].continuesContainerNumber = startsWord
+		}
+	}
 	p.stateGenerations = make([]int, 2*(len(p.tokens)+1))
 	return p
+}
+
+// formatCompact returns one byte for each token: its character if that is ASCII and not optional, or else 0.
+func (p *pattern) formatCompact() []byte {
+	compact := make([]byte, len(p.tokens))
+	for index, t := range p.tokens {
+		if t.character < utf8.RuneSelf && !t.isOptional {
+			compact[index] = byte(t.character)
+		}
+	}
+	return compact
 }
 
 func (p *pattern) matchesText(text []byte) bool {
@@ -184,8 +195,10 @@ func (p *pattern) compareSeparators(index int, actual *token) (isAllowed, divide
 		return true, false
 	}
 	isSameClass := expected.class == p.tokens[index-1].class
-	isSameNumber := expected.mark.hasSameSign(actual.mark) && expected.mark.hasSamePoint(actual.mark)
-	if p.isContainerNumber { // Its digits are no quantity, as in TSTU -410.023,7.
+	// Where the query has two numbers, a comma of the text is the delimiter of CSV.
+	separatesFields := actual.mark.point == ',' && len(expected.separators) > 0 && expected.mark == numberMark{}
+	isSameNumber := separatesFields || expected.mark.hasSameSign(actual.mark) && expected.mark.hasSamePoint(actual.mark)
+	if expected.continuesContainerNumber { // Its digits are no quantity, as in TSTU -410.023,7.
 		isSameNumber = !isSameClass || !actual.mark.isSign
 	}
 	joinsOrSplits := isSameClass && (len(expected.separators) == 0 || len(actual.separators) == 0)

@@ -75,6 +75,8 @@ type token struct {
 	// punctuationCount counts the separators other than spaces.
 	punctuationCount int
 	mark             numberMark
+	// continuesContainerNumber is set only in a pattern.
+	continuesContainerNumber bool
 }
 
 // readToken sets t to the token of the normalized text at offset.
