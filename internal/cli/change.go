@@ -184,6 +184,9 @@ func formatEffect(effect *ceremony.Effect) string {
 	text := fmt.Sprintf("Digest:\t%s\nConfiguration:\t%d to %d\nActive members:\t%d to %d\n\n",
 		effect.Digest, effect.BaseSequence, effect.BaseSequence+1, effect.OldActiveCount, effect.NewActiveCount)
 	text += formatListings("-", effect.Removed) + formatListings("+", effect.Added) + formatNames("+ activation", effect.Activated)
+	for _, order := range effect.Orders {
+		text += "+ order of " + order + "\n"
+	}
 	if effect.OldParameters != effect.NewParameters {
 		text += fmt.Sprintf("- parameters %s\n+ parameters %s\n", formatLedgerParameters(effect.OldParameters), formatLedgerParameters(effect.NewParameters))
 	}

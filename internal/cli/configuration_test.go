@@ -100,3 +100,15 @@ func TestRetiredKeyCannotReturn(parent *testing.T) {
 	}
 	t.expectFailure("change propose return.json --allow-pause --update retired.pub"+online, "used before")
 }
+
+func TestServerNeedsANewKeyForAnotherRole(parent *testing.T) {
+	t := newOperatorTest(parent)
+	online := t.startEndpoint(&mockAdminEndpoint{savedStatus: http.StatusAccepted})
+	const identity = "extra.key --name extra --group group-0 --address 127.0.0.1:7400"
+	t.runCommand("key generate replica " + identity)
+	t.proposeAndSign("add.json", "--add extra.pub", online)
+	t.runCommand("change submit add.json %s", online)
+	t.requireSuccess(os.Remove("extra.pub"))
+	t.runCommand("key export worker " + identity)
+	t.expectFailure("change propose role.json --remove-server extra --add extra.pub"+online, "needs a new key")
+}

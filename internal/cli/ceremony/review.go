@@ -47,6 +47,8 @@ type Effect struct {
 	NewActiveCount int               `json:"new_active_member_count"`
 	OldParameters  ledger.Parameters `json:"old_parameters"`
 	NewParameters  ledger.Parameters `json:"new_parameters"`
+	// Orders describes the lists of groups or servers that have another order.
+	Orders []string `json:"new_orders,omitempty"`
 }
 
 func describeChange(base, next *ledger.Configuration, change *ledger.Change) Effect {
@@ -61,7 +63,7 @@ func describeChange(base, next *ledger.Configuration, change *ledger.Change) Eff
 		Digest: change.SigningDigest(), BaseSequence: base.Sequence, Activated: []string{},
 		Removed: newListings(base, subtractIdentities(before, after)), Added: newListings(next, subtractIdentities(after, before)),
 		OldActiveCount: base.CountActiveMembers(), NewActiveCount: next.CountActiveMembers(),
-		OldParameters: base.Parameters, NewParameters: next.Parameters,
+		OldParameters: base.Parameters, NewParameters: next.Parameters, Orders: listNewOrders(base, next),
 	}
 	for _, index := range change.Activate {
 		effect.Activated = append(effect.Activated, next.Members[index].Name)
@@ -95,7 +97,7 @@ func ReviewChange(state State, loads Loads, change *ledger.Change) (*Review, err
 		IsPresenceKnown: state.Presence != nil, MissingSignatures: []string{},
 		Needs: listChangedNeeds(base, next), CapacityRisks: listCapacityRisks(loads, base, next),
 	}
-	if len(review.Removed)+len(review.Added)+len(review.Activated) == 0 && base.Parameters == next.Parameters {
+	if len(review.Removed)+len(review.Added)+len(review.Activated)+len(review.Orders) == 0 && base.Parameters == next.Parameters {
 		return nil, errors.New("change has no effect")
 	}
 	for index, isSigned := range base.CheckSignatures(change) {
@@ -103,7 +105,7 @@ func ReviewChange(state State, loads Loads, change *ledger.Change) (*Review, err
 			review.MissingSignatures = append(review.MissingSignatures, base.Groups[index].Name)
 		}
 	}
-	return review, errors.Join(next.CheckLimits(), state.checkRetiredKeys(next))
+	return review, errors.Join(next.CheckLimits(), state.checkRetiredKeys(next), state.checkServerRoles(next))
 }
 
 func listPauseRisks(state State, next *ledger.Configuration) []string {

@@ -1,6 +1,8 @@
 package ceremony
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
@@ -26,4 +28,16 @@ func TestBrieflyAbsentMembersAreNoRisk(t *testing.T) {
 		state := State{Configuration: base, Presence: &admin.Presence{Absent: late, BrieflyAbsent: late[:briefCount]}}
 		testutil.RequireEqual(t, "risk count", len(listPauseRisks(state, next)), expectedCount)
 	}
+}
+
+func TestEffectListsAnotherOrderOfReplicas(t *testing.T) {
+	base := ledgertest.New(ledgertest.Options{}).Genesis.Configuration
+	group := base.Clone().Groups[1]
+	group.Replicas = slices.Clone(group.Replicas)
+	slices.Reverse(group.Replicas)
+	next := base.Clone()
+	testutil.RequireEqual(t, "orders without a change", len(describeChange(base, next, new(ledger.Change)).Orders), 0)
+	next.Groups[1], next.Groups[2] = next.Groups[2], group
+	testutil.RequireEqual(t, "orders", strings.Join(describeChange(base, next, new(ledger.Change)).Orders, "; "),
+		"groups: group-0, group-2, group-1; replicas of group group-1: server-1-2, server-1-1, server-1-0")
 }

@@ -50,7 +50,7 @@ func OpenStorage(directory vfs.FS, genesis *ledger.Genesis) (*Storage, error) {
 	if err != nil {
 		return nil, err
 	}
-	stateFile, data, err := store.OpenStateFile(directory, "consensus")
+	stateFile, data, err := store.OpenStateFile(vfs.ReadBadSectorsAsZeros(directory, true), "consensus")
 	if err != nil {
 		return nil, errors.Join(err, blocks.Close())
 	}

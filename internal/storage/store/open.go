@@ -32,7 +32,7 @@ func Open(directory vfs.FS, options Options) (*Store, error) {
 }
 
 func openWritable(directory vfs.FS, options Options) (*Store, error) {
-	s, names, err := recoverStore(directory, options)
+	s, names, err := recoverStore(directory, options, true)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func openWritable(directory vfs.FS, options Options) (*Store, error) {
 // file. A running node may be appending to it; blocks that it prunes afterwards
 // read as ErrCorrupt.
 func OpenReadOnly(directory vfs.FS, genesis *ledger.Genesis) (*Store, error) {
-	s, _, err := recoverStore(directory, Options{Genesis: genesis})
+	s, _, err := recoverStore(directory, Options{Genesis: genesis}, false)
 	return s, err
 }
 
