@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -60,9 +62,9 @@ func TestInvalidSubmissionsInEveryRoundDelayNoHonestEntry(t *testing.T) {
 // Each honest member writes once in four rounds.
 const jammedCellCount, jammedCapacity, jammerCount, jammedEntryRate, jammedHonestCount = 36, 32, 12, 8, 32
 
-func startJammedCluster(t *testing.T, cellCount int) (*lockstep.Cluster, []*dishonest.Host) {
+func startJammedCluster(t *testing.T, cellCount, roundCapacity int) (*lockstep.Cluster, []*dishonest.Host) {
 	parameters := ledgertest.GetVectorParameters()
-	parameters.CellCount, parameters.RoundCapacity = cellCount, jammedCapacity
+	parameters.CellCount, parameters.RoundCapacity = cellCount, roundCapacity
 	return startDishonestMembers(t, lockstep.Options{MemberCount: jammedHonestCount + jammerCount, Parameters: parameters}, jammerCount, dishonest.SendGarbage)
 }
 
@@ -74,14 +76,27 @@ func TestJammersOnlyDelayHonestEntries(t *testing.T) {
 	for cellCount, heldRoundCount := range map[int]int{jammedCellCount: 5, 51: 0} {
 		t.Run(fmt.Sprint(cellCount, " cells"), func(t *testing.T) {
 			t.Parallel()
-			checkLatencyUnderJamming(t, cellCount, heldRoundCount)
+			testutil.RequireSuccess(t, checkLatencyUnderJamming(t, cellCount, jammedCapacity, heldRoundCount))
 		})
 	}
 }
 
-func checkLatencyUnderJamming(t *testing.T, cellCount, heldRoundCount int) {
+// Release edd0bbd met the limit with this capacity, and without extra rounds for any entry.
+func TestKnownIssueJammersDelayEntriesOfASmallTable(t *testing.T) {
+	t.Parallel()
+	// Each subtest has its own seed, and a few seeds meet the limit.
+	var err error
+	for index := 0; index < 10 && err == nil; index++ {
+		t.Run(fmt.Sprint(index), func(t *testing.T) { err = checkLatencyUnderJamming(t, jammedCellCount, 2*jammedEntryRate, 0) })
+	}
+	testutil.ExpectFailure(t, errHighLatency, err)
+}
+
+var errHighLatency = errors.New("the latency under jamming is too high")
+
+func checkLatencyUnderJamming(t *testing.T, cellCount, roundCapacity, heldRoundCount int) error {
 	const roundCount, maxP99RoundCount = 25, 10
-	c, _ := startJammedCluster(t, cellCount)
+	c, _ := startJammedCluster(t, cellCount, roundCapacity)
 	firstRound := c.GetRound()
 	var entries []lockstep.Entry
 	for range roundCount {
@@ -107,14 +122,18 @@ func checkLatencyUnderJamming(t *testing.T, cellCount, heldRoundCount int) {
 	slices.Sort(latencies)
 	p99 := latencies[len(latencies)*99/100-1]
 	t.Logf("%d entries, %d collisions, p99 %d rounds, maximum %d", len(entries), collisionCount, p99, slices.Max(latencies))
-	if p99 > maxP99RoundCount || collisionCount == 0 {
-		t.Errorf("p99 is %d rounds after %d collisions, expected at most %d rounds and some collisions", p99, collisionCount, maxP99RoundCount)
+	if collisionCount == 0 {
+		t.Error("the jammers caused no collision")
 	}
+	if p99 > maxP99RoundCount {
+		return fmt.Errorf("%w: p99 is %d rounds, expected at most %d", errHighLatency, p99, maxP99RoundCount)
+	}
+	return nil
 }
 
 func TestTwoGroupsCannotGrantJammerStaleAllowance(t *testing.T) {
 	t.Parallel()
-	cluster, hosts := startJammedCluster(t, jammedCellCount)
+	cluster, hosts := startJammedCluster(t, jammedCellCount, jammedCapacity)
 	c := newCoalition(t, twoGroups, cluster)
 	c.target = len(c.Members) - 1
 	c.RunRounds(3)

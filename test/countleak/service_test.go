@@ -187,7 +187,7 @@ func TestPauseAtPeakDrains(t *testing.T) {
 			w := pause
 			w.faultRoundCount = faultRoundCount
 			results := w.runSeeds(getPrimitives(fullRosterSize))
-			results.checkMaximum(t, "seconds to drain", max(30, 2*int(faultRoundCount)), func(r *serviceResult) int { return r.computeDrainSeconds(w.getFaultEnd()) })
+			results.checkMaximum(t, "seconds to drain", max(30, int(faultRoundCount)*maxPauseDrainSeconds/pauseRoundCount), func(r *serviceResult) int { return r.computeDrainSeconds(w.getFaultEnd()) })
 			results.checkMaximum(t, "overflow count", 0, (*serviceResult).getOverflowCount)
 			results.reportMetric(t, "highest real count", func(r *serviceResult) int { return slices.Max(r.realCounts) })
 		})

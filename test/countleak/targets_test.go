@@ -1,12 +1,19 @@
 package countleak
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"testing"
 
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
+
+// maxPauseDrainSeconds limits the drain after pauseRoundCount void rounds.
+const maxPauseDrainSeconds = 105
+
+var errLimitMissed = errors.New("a service limit is missed")
 
 // metric is one figure of a run, with its limits.
 type metric struct {
@@ -67,6 +74,13 @@ var (
 
 func (w workload) checkMetrics(t *testing.T, p *primitives, metrics ...metric) {
 	t.Helper()
+	if err := w.evaluateMetrics(t, p, metrics...); err != nil {
+		t.Error(err)
+	}
+}
+
+func (w workload) evaluateMetrics(t *testing.T, p *primitives, metrics ...metric) (err error) {
+	t.Helper()
 	var results serviceResults
 	for seed := range uint64(3) {
 		results = append(results, w.runLedger(p, seed))
@@ -74,10 +88,13 @@ func (w workload) checkMetrics(t *testing.T, p *primitives, metrics ...metric) {
 	for _, m := range metrics {
 		lowest, highest := results.reportMetric(t, m.name, func(r *serviceResult) int { return m.compute(&w, r) })
 		if lowest < m.minimum || highest > m.maximum {
-			t.Errorf("%s is %d to %d, expected %d to %d", m.name, lowest, highest, m.minimum, m.maximum)
+			err = errors.Join(err, fmt.Errorf("%w: %s is %d to %d, expected %d to %d", errLimitMissed, m.name, lowest, highest, m.minimum, m.maximum))
 		}
 	}
+	return err
 }
+
+var jammedPause = workload{load: meanLoad, voidRoundCount: pauseRoundCount, jammerCount: 60, faultRoundCount: 400, roundCount: 400}
 
 func newPause(rate, laterRate float64, voidRoundCount uint64) workload {
 	return workload{load: load{rate: rate}, laterRate: laterRate, faultRoundCount: voidRoundCount, voidRoundCount: voidRoundCount, roundCount: 310}
@@ -88,7 +105,7 @@ func TestDefaultParametersMeetServiceTargets(t *testing.T) {
 	t.Parallel()
 	peak, spoiled := load{rate: peakRate}, deviation{corruption: corruption{cellPercent: 100}}
 	// Members cannot know the load, so a pause takes as long to drain at any load as at peak.
-	drained := []metric{drainTime.limitTo(105), overflowCount.limitTo(0)}
+	drained := []metric{drainTime.limitTo(maxPauseDrainSeconds), overflowCount.limitTo(0)}
 	for name, test := range map[string]struct {
 		workload
 		metrics []metric
@@ -103,7 +120,7 @@ func TestDefaultParametersMeetServiceTargets(t *testing.T) {
 		"pause with falling load":  {newPause(peakRate, meanRate, pauseRoundCount), drained},
 		"pause with slow recovery": {newPause(peakRate, 0, pauseRoundCount+4), []metric{drainTime.limitTo(116)}},
 		"pause with 60 jammers": {
-			workload{load: meanLoad, voidRoundCount: pauseRoundCount, jammerCount: 60, faultRoundCount: 400, roundCount: 400},
+			jammedPause,
 			[]metric{drainTime.limitTo(5 * (pauseRoundCount + 4)), overflowCount.limitTo(0)},
 		},
 		"5 spoiled rounds": {workload{load: peak, fault: spoiled, faultRoundCount: 5, roundCount: 90}, []metric{
