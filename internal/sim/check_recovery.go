@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
@@ -79,7 +82,11 @@ func (r *recoveryMeter) endBaseline() {
 }
 
 func (r *recoveryMeter) recordFrame(c *socket, kind node.Kind, body []byte) {
-	if r == nil || c.owner.machine.role != RoleMember && c.remote.role != RoleMember {
+	if r == nil {
+		return
+	}
+	if c.owner.machine.role != RoleMember && c.remote.role != RoleMember {
+		r.checkRepetition(c, kind, body)
 		return
 	}
 	r.totalBytes += len(body)
@@ -101,6 +108,18 @@ func (r *recoveryMeter) recordFrame(c *socket, kind node.Kind, body []byte) {
 			r.repeatedBytes += len(body)
 		}
 		latest.earlyRound = header.Round
+	}
+}
+
+// checkRepetition forbids a second copy of a consensus value in the queue of c.
+func (r *recoveryMeter) checkRepetition(c *socket, kind node.Kind, body []byte) {
+	if kind != protocol.KindServerMessage || !slices.ContainsFunc(c.queue, func(queued segment) bool { return bytes.Equal(queued.body, body) }) {
+		return
+	}
+	var message protocol.Message
+	must.Succeed(codec.Unmarshal(body, &message))
+	if h := message.Height; h != nil && h.Consensus != nil && (h.Consensus.Proposal != nil || h.Consensus.Lock != nil || h.Consensus.Decision != nil) {
+		r.sim.reportViolation(PropertyRecovery, "%s repeats a value of height %d that is in transit to %s", c.owner.machine.name, h.Height, c.remote.name)
 	}
 }
 

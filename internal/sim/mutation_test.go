@@ -135,6 +135,9 @@ var otherMutations = []mutation{
 		"internal/protocol/consensus/recovery.go", "\treturn state, true\n",
 		"if l := state.Lock; l != nil { state.Decision = &Decision{Value: l.Value, View: l.View, Precommits: l.Prevotes} }; return state, true\n",
 	)),
+	newMutation("replica repeats values that are in transit", PropertyRecovery, testutil.ReplaceSource(
+		"internal/server/replica/repeat.go", "isRepeat &&", "false &&",
+	)).withScenario("TestLoadScenarios/slow_links_of_a_small_roster_decide"),
 	newMutation("worker is silent while it has a backlog", PropertyRecovery, testutil.ReplaceSource(
 		"internal/server/worker/fanout.go", "w.notifyMissingMembers(round)", "",
 	)).withScenario("TestLoadScenarios/stall_moves_no_members"),
