@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/faults/history"
 	"meridian.example/meridian/test/faults/inject"
 	"meridian.example/meridian/test/faults/workload"
@@ -44,7 +45,27 @@ type holdCase struct {
 	backlogs chan int
 }
 
+// Void rounds give every entry a debt, and can leave a rule without a case. The schedules then also
+// run with longer rounds, which the machine can keep. A violation in any history fails the test.
 func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
+	executable := testutil.BuildExecutable(t, injectionEdits...)
+	for roundDuration := *holdRoundDuration; ; roundDuration *= 2 {
+		var report *history.Report
+		if !t.Run(roundDuration.String(), func(t *testing.T) { report = runHoldSchedules(t, executable, roundDuration) }) || report == nil {
+			return
+		}
+		if min(report.HeldRestartCount, report.CaseCounts[history.RuleOverheld], report.CaseCounts[history.RuleBatch]) > 0 {
+			return
+		}
+		t.Logf("rounds of %v gave %d restarts with held entries, %d cases of full speed, %d unrepeated batches and %d void rounds",
+			roundDuration, report.HeldRestartCount, report.CaseCounts[history.RuleOverheld], report.CaseCounts[history.RuleBatch], report.VoidRoundCount)
+		if report.VoidRoundCount == 0 || roundDuration >= ledger.DefaultParameters().RoundDuration {
+			t.Fatal("a rule has no case")
+		}
+	}
+}
+
+func runHoldSchedules(t *testing.T, executable string, roundDuration time.Duration) *history.Report {
 	schedules := []struct {
 		entriesPerRound float64
 		// backlogSize requests wait in the application until the faults have ended.
@@ -54,8 +75,8 @@ func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
 		{entriesPerRound, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, 0); c.losePower(true) }},
 		{entriesPerRound, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, 0) }},
 		{entriesPerRound, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, 0); c.killMember(0) }},
-		{0, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, heldBacklogSize); c.killMember(0) }},
-		{0, 0, func(c *holdCase) { c.disconnectMember(longOutageBlockCount, heldBacklogSize); c.losePower(false) }},
+		{0, 0, func(c *holdCase) { c.queueHeldBacklog(); c.killMember(0) }},
+		{0, 0, func(c *holdCase) { c.queueHeldBacklog(); c.losePower(false) }},
 		{0, newBacklogSize, func(c *holdCase) { c.killMember(longOutageBlockCount); c.waitForReturn() }},
 		{entriesPerRound, newBacklogSize, func(c *holdCase) { c.disconnectMember(shortOutageBlockCount, 0) }},
 		{entriesPerRound, newBacklogSize, func(c *holdCase) { c.waitForBlocks(longOutageBlockCount); c.losePower(true) }},
@@ -63,8 +84,8 @@ func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
 	}
 	shape := devnet.DefaultShape()
 	shape.MemberCount, shape.SwarmMemberCount = len(schedules), len(schedules)+3
-	shape.Parameters = shape.Parameters.WithRoundDuration(*holdRoundDuration)
-	h := startHarness(t, testutil.BuildExecutable(t, injectionEdits...), createClusterDirectory(t, "hold"), shape, *firstSeed, inject.PowerLossVariable+"=1")
+	shape.Parameters = shape.Parameters.WithRoundDuration(roundDuration)
+	h := startHarness(t, executable, createClusterDirectory(t, "hold"), shape, *firstSeed, inject.PowerLossVariable+"=1")
 
 	var tasks sync.WaitGroup
 	for index, s := range schedules {
@@ -81,28 +102,22 @@ func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
 		})
 		tasks.Go(func() {
 			h.reportError(workload.Run(t.Context(), workload.Options{
-				Layout: h.cluster.Layout, Members: []*devnet.Member{c.member}, History: h.history, Rate: s.entriesPerRound / holdRoundDuration.Seconds(), Seed: *firstSeed,
+				Layout: h.cluster.Layout, Members: []*devnet.Member{c.member}, History: h.history, Rate: s.entriesPerRound / roundDuration.Seconds(), Seed: *firstSeed,
 				ProgressTimeout: progressTimeout, Backlogs: c.backlogs, UnrepeatedBatchInterval: 20,
 			}, loadEnd))
 		})
 	}
 	tasks.Wait()
 	h.verifyRecovery()
-	report := h.checkHistory()
-	if report.HeldRestartCount > 0 && report.CaseCounts[history.RuleOverheld] > 0 && report.CaseCounts[history.RuleBatch] > 0 {
-		return
-	}
-	if report.VoidRoundCount > 0 {
-		t.Skipf("no rule is violated, but %d void rounds left a rule without a case", report.VoidRoundCount)
-	}
-	t.Fatal("the history lacks a restart with held entries, a member at full speed, or an unrepeated batch")
+	return h.checkHistory()
 }
 
 // waitForBlocks returns after blockCount blocks, or after twice their time.
 func (c *holdCase) waitForBlocks(blockCount uint64) {
-	deadline := time.Now().Add(2 * time.Duration(blockCount) * *holdRoundDuration)
+	roundDuration := c.cluster.Shape.Parameters.RoundDuration
+	deadline := time.Now().Add(2 * time.Duration(blockCount) * roundDuration)
 	for endHeight := c.fetchHeight() + blockCount; c.fetchHeight() < endHeight && time.Now().Before(deadline); {
-		time.Sleep(*holdRoundDuration)
+		time.Sleep(roundDuration)
 	}
 }
 
@@ -128,6 +143,13 @@ func (c *holdCase) disconnectMember(blockCount uint64, backlogSize int) {
 	c.waitForBlocks(blockCount)
 	removeRules()
 	c.waitForReturn()
+}
+
+// queueHeldBacklog starts its outage after those of the other members. An overflow from their backlogs
+// lowers the allowance, and a member at full speed would then look like one that holds its entries.
+func (c *holdCase) queueHeldBacklog() {
+	c.waitForBlocks(longOutageBlockCount)
+	c.disconnectMember(longOutageBlockCount, heldBacklogSize)
 }
 
 func (c *holdCase) killMember(blockCount uint64) {

@@ -69,6 +69,20 @@ func isImprobable(count int, mean float64) bool {
 	return n > mean && n-mean-n*math.Log(n/mean) < math.Log(maxTailProbability)
 }
 
+// isImprobableRelease applies the Chernoff bound to the release of releasedCount out of heldCount
+// entries, which are released independently and number mean on average.
+func isImprobableRelease(releasedCount, heldCount int, mean float64) bool {
+	released := float64(min(releasedCount, heldCount))
+	if released <= mean {
+		return false
+	}
+	logProbability := released * math.Log(mean/released)
+	if remaining := float64(heldCount) - released; remaining > 0 {
+		logProbability += remaining * math.Log((float64(heldCount)-mean)/remaining)
+	}
+	return logProbability < math.Log(maxTailProbability)
+}
+
 // checkHeldRelease requires that the member does not release the backlog of o improbably
 // early. At the earliest, an entry becomes ready at a uniform instant of the next debt / 0.6
 // rounds. o is a case if a release at full speed would be a violation.
@@ -101,7 +115,7 @@ func (t *timeline) checkHeldRelease(o outage) {
 		for _, debt := range debts {
 			mean += min(1, goodRoundCredit*roundCount/float64(debt))
 		}
-		if !isImprobable(len(debts), mean) {
+		if !isImprobableRelease(len(debts), len(debts), mean) {
 			break
 		}
 		otherCount, _ := slices.BinarySearch(otherRounds, s.round+sendDelay)
@@ -109,14 +123,14 @@ func (t *timeline) checkHeldRelease(o outage) {
 		savedCount += s.entryCount
 		// A bad round lowers the allowance.
 		if t.isUninterrupted(s.round-1, s.round) {
-			fullSpeedCount = min(fullSpeedCount+configuration.Parameters.WriteCount, len(debts)+otherCount)
+			fullSpeedCount = min(fullSpeedCount+t.getAllowance(s.height), len(debts)+otherCount)
 		} else {
 			fullSpeedCount, isInterrupted = savedCount, isInterrupted || !s.isAccepted
 		}
-		if isImprobable(fullSpeedCount-otherCount, mean) {
+		if isImprobableRelease(fullSpeedCount-otherCount, len(debts), mean) {
 			isCase, isRestartCase = true, isInterrupted
 		}
-		if isImprobable(savedCount-otherCount, mean) {
+		if isImprobableRelease(savedCount-otherCount, len(debts), mean) {
 			isCase = true
 			t.reportViolation(RuleUnheld, "%s released at least %d of %d held entries in rounds %d to %d, expected a mean of at most %.1f",
 				t.node, savedCount-otherCount, len(debts), returnRound, s.round, mean)

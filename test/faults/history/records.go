@@ -57,7 +57,7 @@ func (c *checker) mayBeUnarchived(r *request, event *Event) bool {
 // isOmitted reports whether the list of event says that it may lack r, and a lost outbox or a closed archive explains that.
 func (c *checker) isOmitted(r *request, event *Event) bool {
 	if slices.ContainsFunc(event.Omissions, func(o client.Omission) bool {
-		return c.isTemporary(o, event) && (o.Kind == client.OmissionMissingBodies && r.isSaved || c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime))
+		return event.Query.IsTemporary(o) && (o.Kind == client.OmissionMissingBodies && r.isSaved || c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime))
 	}) {
 		return true
 	}
@@ -67,17 +67,23 @@ func (c *checker) isOmitted(r *request, event *Event) bool {
 	})
 }
 
-// isTemporary reports whether omission is one with which an outbox still answers while its node is
+// IsTemporary reports whether omission is one with which an outbox still answers while its node is
 // cut off, or while the sent archive does not open.
-func (c *checker) isTemporary(omission client.Omission, event *Event) bool {
-	return event.Query.List == ListOutbox && (omission.Kind == client.OmissionBehind || omission.Kind == client.OmissionMissingBodies && omission.Count == 0)
+func (q *Query) IsTemporary(omission client.Omission) bool {
+	return q.List == ListOutbox && (omission.Kind == client.OmissionBehind || omission.Kind == client.OmissionMissingBodies && omission.Count == 0)
 }
 
 // checkOmissions requires a complete list from a member with an intact disk, since no recorded member prunes.
 func (c *checker) checkOmissions(event *Event) {
 	c.countCase(RuleOmission)
-	hasLastingOmission := slices.ContainsFunc(event.Omissions, func(o client.Omission) bool { return !c.isTemporary(o, event) })
-	if hasLastingOmission && c.upgradeTime == 0 && !c.hasLoss(KindOutboxLoss, event.Node, 0, event.EndTime) && !c.hasLoss(KindLedgerLoss, event.Node, 0, event.EndTime) {
+	// Other nodes can leave a member behind, but only a fault of its own can close its archive.
+	wasFaultTarget := slices.ContainsFunc(c.events[KindFault], func(fault *Event) bool {
+		return fault.StartTime <= event.EndTime && slices.Contains(strings.Split(fault.Node, ","), event.Node)
+	})
+	isUnexplained := slices.ContainsFunc(event.Omissions, func(o client.Omission) bool {
+		return !event.Query.IsTemporary(o) || o.Kind == client.OmissionMissingBodies && !wasFaultTarget
+	})
+	if isUnexplained && c.upgradeTime == 0 && !c.hasLoss(KindOutboxLoss, event.Node, 0, event.EndTime) && !c.hasLoss(KindLedgerLoss, event.Node, 0, event.EndTime) {
 		c.reportViolation(RuleOmission, "the list %+v of %s has the omissions %+v, expected none without a loss", *event.Query, event.Node, event.Omissions)
 	}
 }

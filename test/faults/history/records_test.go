@@ -88,6 +88,12 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 			s.addEvent(event)
 		}
 	}
+	listAfterFault := func(targets string) func(*scenario) {
+		return func(s *scenario) {
+			s.addEvent(Event{Kind: KindFault, Node: targets})
+			s.addEvent(Event{Kind: KindListing, Node: author, Query: &Query{List: ListOutbox}, Omissions: []client.Omission{{Kind: client.OmissionMissingBodies}}})
+		}
+	}
 	omitUpTo := func(height uint64) client.Omission {
 		return client.Omission{Kind: client.OmissionLostOutbox, FirstHeight: 1, LastHeight: height}
 	}
@@ -126,7 +132,9 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 			listAfterLoss(omitUpTo(4))(s)
 			s.findEvent(KindListing, 1).Records = nil
 		}},
-		"omission without a loss": {RuleOmission, func(s *scenario) { getListing(s).Omissions = []client.Omission{omitUpTo(1)} }},
+		"closed archive after its node's fault": {"", listAfterFault(recipient + "," + author)},
+		"closed archive after another's fault":  {RuleOmission, listAfterFault(recipient)},
+		"omission without a loss":               {RuleOmission, func(s *scenario) { getListing(s).Omissions = []client.Omission{omitUpTo(1)} }},
 		"reversed records without a key": {RuleInbox, func(s *scenario) {
 			s.findEvent(KindRequest, 4).Request.IsKeyless = true
 			slices.Reverse(s.findEvent(KindInbox, 2).Records)

@@ -30,7 +30,8 @@ func (d *driver) searchRecords(ctx context.Context, random *rand.Rand) error {
 		{List: history.ListInbox, Author: d.drawRecipients(random)[0], Since: time.Now().Add(-time.Duration(random.Int64N(int64(time.Minute)))).UTC()},
 	}
 	query := queries[random.IntN(len(queries))]
-	records, err := d.readList(ctx, query)
+	listing, err := d.readList(ctx, query)
+	records := listing.Records
 	if err != nil || query.List != history.ListInbox || len(records) == 0 {
 		return err
 	}
@@ -42,8 +43,17 @@ func (d *driver) searchRecords(ctx context.Context, random *rand.Rand) error {
 	return err
 }
 
+// readFinalOutbox fails while a temporary omission could excuse a missing record.
+func (d *driver) readFinalOutbox(ctx context.Context) error {
+	listing, err := d.readList(ctx, history.Query{List: history.ListOutbox})
+	if err == nil && slices.ContainsFunc(listing.Omissions, listing.Query.IsTemporary) {
+		return fmt.Errorf("the outbox has the omissions %+v after the faults, expected no temporary one", listing.Omissions)
+	}
+	return err
+}
+
 // readList records all pages of a list.
-func (d *driver) readList(ctx context.Context, query history.Query) ([]history.ListedRecord, error) {
+func (d *driver) readList(ctx context.Context, query history.Query) (history.Event, error) {
 	readPage, pageQuery := d.member.Client.ReadInbox, client.RecordQuery{Filter: client.RecordFilter{Text: query.Text, Counterparty: query.Author, Since: query.Since}}
 	switch query.List {
 	case history.ListOutbox:
@@ -56,12 +66,12 @@ func (d *driver) readList(ctx context.Context, query history.Query) ([]history.L
 	for {
 		page, _, err := callAPI(ctx, d, func(ctx context.Context) (client.RecordPage, error) { return readPage(ctx, pageQuery) })
 		if err != nil {
-			return nil, fmt.Errorf("read the list %+v: %w", query, err)
+			return event, fmt.Errorf("read the list %+v: %w", query, err)
 		}
 		event.Omissions = slices.Compact(append(event.Omissions, page.Omissions...))
 		if len(page.Records) == 0 {
 			d.recordEvent(event)
-			return event.Records, nil
+			return event, nil
 		}
 		event.Records, pageQuery.After = append(event.Records, history.DescribeRecords(page.Records)...), page.Cursor
 	}

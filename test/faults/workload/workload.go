@@ -225,10 +225,7 @@ func (d *driver) completeHistory(ctx context.Context) error {
 			nextHeight, err = d.readBlocks(ctx, nextHeight, finalHeight)
 			return nextHeight, err
 		},
-		func() (uint64, error) {
-			_, err := d.readList(ctx, history.Query{List: history.ListOutbox})
-			return 0, err
-		},
+		func() (uint64, error) { return 0, d.readFinalOutbox(ctx) },
 		func() (uint64, error) { return 0, inbox.readToHeight(ctx, finalHeight) },
 		func() (uint64, error) {
 			if height := d.streamHeight.Load(); height < finalHeight {
