@@ -242,3 +242,30 @@ and the diffs of the simulator and of the operations tests.
 | Silent cuts at ten phases, jammers with partial attempts, a stride in the coverage; change commands do not retry | Stricter |
 | The simulated TCP has slow start until its first loss | **Easier for the product**, although closer to real TCP. No limit changed |
 | `make test` leaves the hold test, the planted delay, most operator procedures and other long runs to `make test-full` | No test changed, and CI runs them all. A developer's `make test` checks less |
+
+### Restored after 359ac9d
+
+A model's review listed these. No product rule changed.
+
+| Loosening | Now |
+| --- | --- |
+| Temporary omissions excused missing records for ever | A closed archive needs a fault of its node, and each member's last list must have no temporary omission |
+| The planted bug "replica repeats values that are in transit" was deleted | It is back. Load scenarios forbid a second copy of a value in a send queue, which exposes it at seed 0 |
+| The hold test skipped itself after void rounds | It adds a cluster with longer rounds, and checks every history. Its bound is binomial, a case needs the real allowance, and two outages start later so that no overflow conceals their release |
+| A pause of 60 s could drain in 120 s in one test | 105 s in both |
+| Any round without an accepted submission excused failovers for eight rounds | Only a sent submission does, until the member has a later block. Eight rounds remain the limit during a stall of consensus |
+| The large table at ten times the peak load was not ported | Restored |
+
+These limits are expected failures. Meeting them needs other admission and hold rules, and [faster drains leaked](off-peak-drain.md). The ranges are over three seeds.
+
+| Limit | Measured | Test |
+| --- | --- | --- |
+| A pause drains in 15 s off peak, 20 s with a falling load, 60 s with 60 jammers | 104 s, 104 s, 319 s | `TestKnownIssueFirstReleaseServiceLimits` |
+| 35 entries a second with 60 jammers, 20 with 130 | 34; 17 to 20 | The same |
+| 60 entries a second in any 5 s of a tenfold load or a burst | 5 to 34 | The same |
+| Recovery from 5 spoiled rounds in 20 s | 45 to 54 s | The same |
+| Five tables carry 75% of their capacity from 10 s after a burst of 48,000 entries | 10 to 38% of it | `TestKnownIssueFirstReleaseOverloadGoodput` |
+| p99 of 10 rounds with jammers, 36 cells and a capacity of 16 | Missed by 10 of 11 seeds | `TestKnownIssueJammersDelayEntriesOfASmallTable` |
+| A block every 8 s on slow links; at most 4 changes of worker on slow processors | Missed by some seeds | `TestKnownIssueOverloadExceedsRecoveryTargets` |
+
+With a capacity of 32 and no extra rounds for the first entries, 3 of 11 seeds missed the p99, so that case keeps its five extra rounds.
