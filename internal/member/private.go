@@ -42,7 +42,7 @@ func (m *Member) openWriter() (*writer.Writer, error) {
 	options := writer.Options{
 		FS: outboxDirectory, Store: m.Store(), Mailbox: &m.mailbox, Genesis: o.Genesis, Keyring: o.Keyring,
 		GetCurrentTip: m.GetCurrentTip, Now: o.Host.WallTime, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
-		IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
+		ReplacesWriter: m.Writer() != nil, IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
 	}
 	if m.private.archives.Load() != nil {
 		options.GetArchive = m.getSentArchive
@@ -60,10 +60,28 @@ func (m *Member) processWriter() {
 	defer m.private.mutex.Unlock()
 	defer m.logAlarms()
 	if w := m.Writer(); w != nil {
-		m.ReportFailure(AlarmOutbox, w.Advance(m.mailbox.GetView()))
+		err := w.Advance(m.mailbox.GetView())
+		if errors.Is(err, writer.ErrDiscardedBranch) {
+			m.ReportFailure(AlarmOutbox, m.reopenWriter(w))
+			return
+		}
+		m.ReportFailure(AlarmOutbox, err)
 		m.announceChange()
 		m.releaseBlocks(w)
 	}
+}
+
+// reopenWriter replaces w. After an error w stays in place, and refuses all calls.
+func (m *Member) reopenWriter(w *writer.Writer) error {
+	if err := w.Close(); err != nil {
+		return err
+	}
+	opened, err := m.openWriter()
+	if err == nil {
+		m.private.writer.Store(opened)
+		m.signalWork()
+	}
+	return err
 }
 
 // getPruneLimit returns the highest height that neither the outbox nor an archive needs.

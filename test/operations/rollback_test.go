@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -158,6 +159,22 @@ func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 	d.waitForAlarm("fork", false, others...)
 	d.waitForAlarm("fork", true, witness)
 	d.saveEntry("carrier", "after the fork")
+
+	d.stopNodes(witness)
+	d.requireSuccess(os.Rename(d.getPath(witness+"/data/ledger"), d.getPath(witness+"/discarded")))
+	d.startNodes(witness)
+	d.waitUntil(func() error {
+		status, err := d.nodes[witness].client.GetEntry(d.Context(), lost.ID, 0)
+		if status.State == client.StateSaved {
+			t.Error("the entry of the discarded branch is reported as saved")
+		}
+		page, listErr := d.nodes[witness].client.ReadOutbox(d.Context(), client.RecordQuery{Filter: client.RecordFilter{State: client.StateFailed}})
+		if len(page.Records) == 1 {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("%d submissions have failed, expected 1", len(page.Records)), err, listErr)
+	})
+	testutil.RequireEqual(t, "the repetition is saved later", d.saveEntry(witness, "on the abandoned branch").Height > height, true)
 }
 
 func TestRollbackAcrossARotationOfAllReplicaKeys(t *testing.T) {

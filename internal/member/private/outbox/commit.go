@@ -200,6 +200,10 @@ func (o *Outbox) writeTransaction(changes []*change, includesIdleCursor bool) er
 		}
 	}
 
+	if writer.end > o.logSize {
+		o.counters.ChangeCount++
+	}
+
 	o.mutex.Lock()
 	if writer.end == o.logSize && !o.hasUnloggedProgress(includesIdleCursor) {
 		o.mutex.Unlock()

@@ -3,6 +3,7 @@ package outbox
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"meridian.example/meridian/internal/storage/vfs"
@@ -59,6 +60,17 @@ func (o *Outbox) compactLog() error {
 		}
 		s.historySize = size
 	}
+	return o.replaceLog(s, func(yield func(*Request, error) bool) {
+		for _, r := range s.requests {
+			if !s.isMoved[r] && !yield(o.ReadRequest(r.number)) {
+				return
+			}
+		}
+	})
+}
+
+// replaceLog atomically replaces the log by one that holds requests.
+func (o *Outbox) replaceLog(s *snapshot, requests iter.Seq2[*Request, error]) error {
 	directory := o.options.FS
 	// A leftover file is removed, not reused: after a failed rename it is the open log.
 	if err := vfs.IgnoreNotExist(directory.Remove(temporaryLogFileName)); err != nil {
@@ -68,7 +80,7 @@ func (o *Outbox) compactLog() error {
 	if err != nil {
 		return err
 	}
-	if err := o.writeSnapshot(file, s); err != nil {
+	if err := o.writeSnapshot(file, s, requests); err != nil {
 		_ = file.Close()
 		_ = directory.Remove(temporaryLogFileName)
 		return err
@@ -148,26 +160,21 @@ func (r *Request) removePayloads(removesBodies bool) {
 	}
 }
 
-func (o *Outbox) writeSnapshot(file vfs.File, s *snapshot) error {
+func (o *Outbox) writeSnapshot(file vfs.File, s *snapshot, requests iter.Seq2[*Request, error]) error {
 	header := &storedHeader{LedgerID: o.options.LedgerID, HistorySize: s.historySize}
-	commit := o.newCommit(0, s.cursor)
 	writer, transactionStart := frameWriter{file: file}, int64(0)
 	writer.writeFrame(content{Header: header})
-	for _, r := range s.requests {
-		if s.isMoved[r] {
-			continue
-		}
-		request, err := o.ReadRequest(r.number)
+	for request, err := range requests {
 		if err != nil {
 			return err
 		}
 		s.extents = append(s.extents, writer.writeRequest(request))
 		if writer.end-transactionStart >= snapshotTransactionSize {
-			writer.writeFrame(commit)
+			writer.writeFrame(o.newCommit(0, s.cursor))
 			transactionStart = writer.end
 		}
 	}
-	writer.writeFrame(commit)
+	writer.writeFrame(o.newCommit(0, s.cursor))
 	if err := writer.flush(); err != nil {
 		return err
 	}

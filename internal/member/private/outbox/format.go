@@ -7,16 +7,17 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/member/private/branch"
 	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/ledger"
 )
 
-// FormatVersion is the version of the log. It adds content.Attributes to version 2, which the
-// history still has.
-const FormatVersion = 3
+// FormatVersion is the version of the log. The history still has version 2. Version 3 added
+// content.Attributes, and version 4 content.Lineage.
+const FormatVersion = 4
 
 // content is the payload of a frame. Exactly one field is set, except that a commit has
-// Attributes too. The log is a header and a series of transactions, each ended by a commit.
+// Attributes and Lineage too. The log is a header and a series of transactions, each ended by a commit.
 // The history holds only requests. In both, the submissions of a request follow it.
 type content struct {
 	Header       *storedHeader       `cbor:"1,keyasint,omitempty"`
@@ -28,6 +29,14 @@ type content struct {
 	// Removal is the number of a request that the following requests replace.
 	Removal    uint64            `cbor:"7,keyasint,omitempty"`
 	Attributes *storedAttributes `cbor:"8,keyasint,omitempty"`
+	Lineage    *storedLineage    `cbor:"9,keyasint,omitempty"`
+}
+
+// storedLineage relates a commit to the chain (rollback.go) and to the acknowledged changes.
+type storedLineage struct {
+	_           struct{} `cbor:",toarray"`
+	Position    branch.Position
+	ChangeCount uint64
 }
 
 type storedAttributes struct {
@@ -41,6 +50,7 @@ func (o *Outbox) newCommit(syncedSize int64, cursor Cursor) content {
 	return content{
 		Commit:     &storedCommit{SyncedSize: syncedSize, Counters: o.counters, Cursor: cursor},
 		Attributes: &storedAttributes{IsUpgraded: o.isUpgraded, PausedHeight: cursor.PausedHeight},
+		Lineage:    &storedLineage{Position: o.GetPosition(), ChangeCount: o.counters.ChangeCount},
 	}
 }
 
@@ -81,6 +91,8 @@ type storedCommit struct {
 type counters struct {
 	_                struct{} `cbor:",toarray"`
 	Number, Sequence uint64
+	// ChangeCount counts the transactions that added, removed or cancelled something.
+	ChangeCount uint64 `cbor:"-"`
 }
 
 // assignNumbers fills the fields of new requests that the outbox owns.
@@ -136,7 +148,7 @@ func (c *content) validate() error {
 		r := c.Request
 		isValid = len(r.Entries) <= MaxEntryCount && len(r.Progress.Locations) == len(r.Entries) &&
 			len(r.Cancelled) <= r.SubmissionCount && r.SubmissionCount <= MaxSubmissionCount && slices.IsSorted(r.Cancelled)
-	case content{Update: c.Update}, content{Commit: c.Commit, Attributes: c.Attributes}, content{Submission: c.Submission},
+	case content{Update: c.Update}, content{Commit: c.Commit, Attributes: c.Attributes, Lineage: c.Lineage}, content{Submission: c.Submission},
 		content{Cancellation: c.Cancellation}, content{Removal: c.Removal}:
 		isValid = true
 	}

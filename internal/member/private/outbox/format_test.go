@@ -76,14 +76,22 @@ func TestFormatVersion2IsUpgraded(t *testing.T) {
 	testutil.RequireEqual(t, "IsUpgraded of a new outbox", openOutbox(t, createSampleDisk(t)).IsUpgraded(), false)
 }
 
-func TestFormatVersion3(t *testing.T) {
-	written, restored := createSampleDisk(t), memfs.New(1)
-	for name, version := range map[string]string{logFileName: "v3", historyFileName: "v2"} {
-		content := readFile(t, written, name)
-		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), content)
-		testutil.RequireSuccess(t, vfs.WriteFile(restored, name, content))
+func TestFormatVersions3And4(t *testing.T) {
+	written := createSampleDisk(t)
+	for name, version := range map[string]string{logFileName: "v4", historyFileName: "v2"} {
+		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), readFile(t, written, name))
 	}
-	expectSample(t, openOutbox(t, restored))
+	for _, logVersion := range []string{"v3", "v4"} {
+		restored := memfs.New(1)
+		for name, version := range map[string]string{logFileName: logVersion, historyFileName: "v2"} {
+			testutil.RequireSuccess(t, vfs.WriteFile(restored, name, must.Get(os.ReadFile(filepath.Join("testdata", version, name)))))
+		}
+		for range 2 {
+			o := openOutbox(t, restored)
+			expectSample(t, o)
+			testutil.RequireEqual(t, "IsUpgraded", o.IsUpgraded(), false)
+		}
+	}
 }
 
 func TestOpenRefusesForeignOrIncompleteDirectory(t *testing.T) {

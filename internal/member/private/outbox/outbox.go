@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"sync"
 
+	"meridian.example/meridian/internal/member/private/branch"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -36,9 +37,12 @@ type Options struct {
 	// IsArchived, if not nil, reports whether the archive has the record, so that the
 	// history need not keep its body. No lock is held during a call.
 	IsArchived func(recordID ledger.Hash) bool
-	// GetRoundTime returns the ledger time of a round in Unix milliseconds. Only the
-	// migration from format version 1 calls it.
+	// GetRoundTime returns the ledger time of a round in Unix milliseconds. Only RollBack and
+	// the migration from format version 1 call it.
 	GetRoundTime func(round uint64) int64
+	// GetPosition, if not nil, returns the block to store with a commit, whose chain holds all
+	// locations. A zero result keeps the loaded one. It must not call the outbox.
+	GetPosition func() branch.Position
 }
 
 // Outbox is safe for concurrent use. Reads and UpdateProgress never wait for an fsync.
@@ -47,6 +51,8 @@ type Outbox struct {
 	options    Options
 	history    *history
 	isUpgraded bool
+	// loadedPosition is that of the last commit before Open.
+	loadedPosition branch.Position
 
 	// mutex guards the fields up to the next comment about ownership. It is never
 	// held during a write or an fsync.

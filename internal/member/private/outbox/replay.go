@@ -77,11 +77,11 @@ func (o *Outbox) readHeader() error {
 	o.reader = newFrameReader(o.log, logFileName)
 	read, err := o.reader.readDurableFrame(0, isHeader)
 	if errors.Is(err, framing.ErrVersion) {
-		version2Reader := o.reader
-		version2Reader.format = version2Format
-		for _, older := range []frameReader{version2Reader, o.newVersion1Reader(o.log, logFileName)} {
+		version3Reader, version2Reader := o.reader, o.reader
+		version3Reader.format.Version, version2Reader.format = 3, version2Format
+		for _, older := range []frameReader{version3Reader, version2Reader, o.newVersion1Reader(o.log, logFileName)} {
 			if olderHeader, olderErr := older.readDurableFrame(0, isHeader); !errors.Is(olderErr, framing.ErrVersion) {
-				o.reader, o.isUpgraded, read, err = older, true, olderHeader, olderErr
+				o.reader, o.isUpgraded, read, err = older, older.format.Version < 3, olderHeader, olderErr
 			}
 		}
 	}
@@ -122,6 +122,9 @@ func (o *Outbox) applyTransaction(frames []frame) error {
 			o.counters, o.lastSequence, o.cursor = applied.Commit.Counters, applied.Commit.Counters.Sequence, applied.Commit.Cursor
 			if attributes := applied.Attributes; attributes != nil {
 				o.isUpgraded, o.cursor.PausedHeight = attributes.IsUpgraded, attributes.PausedHeight
+			}
+			if lineage := applied.Lineage; lineage != nil {
+				o.loadedPosition, o.counters.ChangeCount = lineage.Position, lineage.ChangeCount
 			}
 		}
 	}

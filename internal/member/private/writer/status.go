@@ -51,6 +51,7 @@ const (
 	ReasonAuthorRevoked    Reason = "author_revoked"
 	ReasonLedgerPruned     Reason = "ledger_pruned"
 	ReasonKeyFileReplaced  Reason = "key_file_replaced"
+	ReasonBranchDiscarded  Reason = "branch_discarded"
 )
 
 var waitingDetails = map[Reason]string{

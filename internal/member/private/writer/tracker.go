@@ -22,6 +22,7 @@ type tracker struct {
 	coverage *coverageMap
 	migrated *migratedReader
 	sender   *sender
+	branch   *branchGuard
 	// getCurrentTip is Options.GetCurrentTip.
 	getCurrentTip func() (ledger.Tip, error)
 }
@@ -71,6 +72,9 @@ func (t *tracker) buildStatus(item *outbox.Item) Status {
 		State:    computeState(item.GetOutcome(), &stored.Progress, t.store.Tip().Height),
 		Attempts: int(stored.Progress.Attempts), Collisions: int(stored.Progress.Collisions),
 		IsPublic: stored.Kind == outbox.KindPublic, Recipients: stored.Recipients, SubmittedAt: toTime(stored.SubmittedAt), Time: toTime(item.GetTime()),
+	}
+	if status.State == StateSaved && t.branch.mayBeDiscarded(stored) {
+		status.State = StateSubmitted
 	}
 	switch status.State {
 	case StateCancelled:

@@ -49,6 +49,8 @@ type Options struct {
 	IsPaused func() bool
 	// GetArchive returns the archive of sent records. It is nil, or returns nil, without one.
 	GetArchive func() *archive.Archive
+	// ReplacesWriter means that another Writer has used Mailbox, after the views' barrier.
+	ReplacesWriter bool
 	// Now returns the wall time.
 	Now func() time.Time
 	// Random is the source of randomness; nil selects crypto/rand.
@@ -91,7 +93,8 @@ func Open(o Options) (*Writer, error) {
 		return nil, err
 	}
 	members, sent := &roster{genesis: o.Genesis, store: o.Store, keyring: o.Keyring}, &sentArchive{getOpened: o.GetArchive}
-	box, err := openOutbox(&o, members.getTimeline(), sent)
+	guard := &branchGuard{store: o.Store, needsBarrier: o.ReplacesWriter}
+	box, err := guard.openOutbox(newOutboxOptions(&o, members.getTimeline(), sent))
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +104,7 @@ func Open(o Options) (*Writer, error) {
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
-	w.tracker = &tracker{outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
+	w.tracker = &tracker{branch: guard, outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = newLister(w.tracker)
 	w.reviser = &reviser{outbox: box, keys: keys, roster: members, coverage: coverage, migrated: migrated, sealer: sealing, tracker: w.tracker, sender: w.sender}
 	w.intake = &intake{
@@ -113,7 +116,7 @@ func Open(o Options) (*Writer, error) {
 	return w, nil
 }
 
-func openOutbox(o *Options, timeline ledger.Timeline, sent *sentArchive) (*outbox.Outbox, error) {
+func newOutboxOptions(o *Options, timeline ledger.Timeline, sent *sentArchive) outbox.Options {
 	options := outbox.Options{
 		FS: o.FS, LedgerID: o.Genesis.LedgerID(), MaxQueuedEntries: o.MaxQueuedEntries,
 		SkipsRecipientOrder: o.OrderRecordsWithoutKey != nil && !*o.OrderRecordsWithoutKey,
@@ -122,7 +125,7 @@ func openOutbox(o *Options, timeline ledger.Timeline, sent *sentArchive) (*outbo
 	if o.GetArchive != nil {
 		options.IsArchived = sent.hasRecord
 	}
-	return outbox.Open(options)
+	return options
 }
 
 // Advance applies a new view and refills the mailbox. Call it after every change
@@ -135,7 +138,10 @@ func (w *Writer) Advance(view mailbox.View) error {
 		return nil // the public half has not published a view yet
 	}
 	pausedHeight := w.outbox.GetCursor().PausedHeight
-	err := w.applyView(view)
+	err := w.branch.restrictView(&view)
+	if err == nil {
+		err = w.applyView(view)
+	}
 	if err == nil {
 		err = errors.Join(w.gaps.scanGaps(), w.verifyRequests())
 	}
@@ -161,7 +167,7 @@ func (w *Writer) syncPause(previousHeight uint64) {
 // ReleaseBlocks prepares for the pruning of the blocks up to height. It returns a height,
 // possibly a lower one, up to which the outbox never needs a block again.
 func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
-	height = min(height, w.outbox.GetCursor().Height, w.store.Tip().Height)
+	height = min(w.branch.limitRelease(height), w.outbox.GetCursor().Height, w.store.Tip().Height)
 	releasedHeight, expiredHeight, err := w.coverage.releaseBlocks(height, w.getTime(), w.lockAndUpdateState)
 	if err != nil {
 		return 0, err

@@ -1,0 +1,115 @@
+package writer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// saveOnDiscardedBranch saves submissions, and then replaces their blocks by a longer branch. All
+// but the last are in the outbox's history.
+func (h *harness) saveOnDiscardedBranch(submissions ...SubmissionInput) (ids []ledger.Hash) {
+	common := *h.chain
+	for _, submission := range submissions {
+		h.restartMember(h.disk)
+		ids = append(ids, h.submitAll(submission)...)
+		h.drainQueue()
+	}
+	h.runRounds(2)
+	h.requireSuccess(h.writer.Close())
+	height := h.chain.Tip.Height
+	common.Blocks, common.Tips = slices.Clip(common.Blocks), slices.Clip(common.Tips)
+	for *h.chain = common; h.chain.Tip.Height <= height+1; h.view.NextRound++ {
+		h.appendBlock(h.view.NextRound)
+	}
+	return ids
+}
+
+func TestOutboxLeavesADiscardedBranch(t *testing.T) {
+	h := newArchiveHarness(t)
+	common, first, last := newRecord("common", "member-1"), newRecord("first", "member-1"), newRecord("last", "member-1")
+	commonID := h.submitAll(common)[0]
+	h.drainQueue()
+	ids := h.saveOnDiscardedBranch(first, SubmissionInput{IsPublic: true, Body: []byte("no key")}, last)
+
+	h.replaceStore(nil)
+	h.requireSuccess(h.openWriter())
+	pending := newRecord("pending", "member-1")
+	h.submitAll(pending)
+	var err error
+	for index := 0; err == nil && index < len(h.chain.Blocks); index++ {
+		h.requireSuccess(h.store.Append(h.chain.Blocks[index], h.chain.Tips[index]))
+		h.view.Tip = h.chain.Tip
+		err = h.writer.Advance(h.view)
+		for _, id := range ids {
+			testutil.RequireEqual(t, "state during the fetch", must.Get(h.writer.GetStatus(id)).State, StateSubmitted)
+		}
+	}
+	testutil.RequireErrorContains(t, err, "another branch")
+
+	h.restartMember(h.disk)
+	h.expectState(commonID, StateSaved, "")
+	h.expectState(ids[1], StateFailed, "branch_discarded")
+	for _, submission := range []SubmissionInput{common, first, last} {
+		id := h.submitAll(submission)[0]
+		h.drainQueue()
+		h.expectState(id, StateSaved, "")
+	}
+	h.expectInbox(h.chain.Members[1], common, pending, first, last)
+	h.restartMember(h.disk)
+	for state, expected := range map[State]int{StateFailed: 3, StateSaved: 4} {
+		testutil.RequireEqual(t, "submissions that are "+string(state), must.Get(h.writer.CountItems(t.Context(), Filter{State: state})), expected)
+	}
+}
+
+func TestRollbackOfTheOutboxSurvivesTheFailureOfEveryCall(t *testing.T) {
+	h := newHarness(t)
+	commonID := h.submitEntry("common", "")
+	h.drainQueue()
+	ids := h.saveOnDiscardedBranch(SubmissionInput{IsPublic: true, Body: []byte("a")}, SubmissionInput{IsPublic: true, Body: []byte("b")})
+	h.replaceStore(nil)
+	for index, block := range h.chain.Blocks {
+		h.requireSuccess(h.store.Append(block, h.chain.Tips[index]))
+	}
+	original := h.backUpOutbox()
+	for callIndex, hasFailed := 0, true; hasFailed; callIndex++ {
+		disk := original.Clone()
+		startCount := disk.GetUsage().CallCount
+		disk.FailCall(callIndex, memfs.FaultApplied)
+		h.disk = disk
+		_ = h.openWriter()
+		hasFailed = disk.GetUsage().CallCount > startCount+callIndex
+		disk.SetInjector(nil)
+		disk.LosePower()
+		h.requireSuccess(h.openWriter())
+		h.expectState(commonID, StateSaved, "")
+		for _, id := range ids {
+			h.expectState(id, StateFailed, "branch_discarded")
+		}
+	}
+}
+
+func TestOutboxStaysClosedIfTheForkPointIsPruned(t *testing.T) {
+	h := newHarness(t)
+	h.saveOnDiscardedBranch(newPublic("discarded", ""))
+	h.replaceStore(h.chain.GetCheckpoint(h.store.Tip().Height))
+	testutil.RequireErrorContains(t, h.openWriter(), "discarded branch")
+}
+
+func TestKnownIssueCheckpointHidesADiscardedBranch(t *testing.T) {
+	errStillSaved := errors.New("a submission of the discarded branch is reported as saved")
+	h := newHarness(t)
+	id := h.saveOnDiscardedBranch(newPublic("discarded", ""))[0]
+	h.replaceStore(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	h.requireSuccess(h.openWriter())
+	status, err := h.writer.GetStatus(id)
+	if status.State == StateSaved {
+		err = errStillSaved
+	}
+	testutil.ExpectFailure(t, errStillSaved, err)
+}
