@@ -98,7 +98,7 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 		host = m.host.Host
 	}
 	m.Member, err = member.OpenPublicHalf(member.Options{
-		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keyring: options.Keyring, Directory: directory,
+		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keyring: options.Keyring, Directory: directory, DirectoryPath: options.DataDirectory,
 		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, OrderRecordsWithoutKey: options.OrderRecordsWithoutKey,
 		MaxQueuedEntries: options.MaxQueuedEntries, BootstrapAddresses: options.BootstrapAddresses,
 		Host: host, Random: rand.Reader, Logger: options.Logger,

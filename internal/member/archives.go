@@ -51,6 +51,8 @@ func (m *Member) inspectOutbox() *inbox.OutboxState {
 	state := &inbox.OutboxState{
 		GetStartTime:     func() time.Time { return host.WallTime().Add(m.Node.GetHealth().ClockOffset + startTime - host.Now()) },
 		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return m.Writer().HadRecordAtStart(id) },
+		IsIncomplete:     func() bool { return m.Writer().IsIncomplete() },
+		ClearIncomplete:  func() error { return m.Writer().ClearIncomplete() },
 	}
 	if directory, err := m.options.Directory.Sub("outbox"); err == nil {
 		names, err := directory.List()

@@ -33,6 +33,8 @@ type Options struct {
 	Keyring    *config.Keyring
 	// Directory is the data directory. The caller closes it after Close.
 	Directory vfs.FS
+	// DirectoryPath is the path of Directory, or "" if that is in memory.
+	DirectoryPath string
 	// RetainBlocks and SizeLimit are as in store.Options. Without either, the member keeps the whole chain.
 	RetainBlocks       uint64
 	SizeLimit          store.SizeLimit

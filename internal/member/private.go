@@ -2,10 +2,12 @@ package member
 
 import (
 	"errors"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/storage/vfs"
 )
 
 // releaseInterval is the number of stored blocks between two calls of ReleaseBlocks, each
@@ -43,6 +45,11 @@ func (m *Member) openWriter() (*writer.Writer, error) {
 		FS: outboxDirectory, Store: m.Store(), Mailbox: &m.mailbox, Genesis: o.Genesis, Keyring: o.Keyring,
 		GetCurrentTip: m.GetCurrentTip, Now: o.Host.WallTime, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
 		ReplacesWriter: m.Writer() != nil, IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
+	}
+	if o.DirectoryPath != "" {
+		options.ReadFileIdentity = func(name string) (string, error) {
+			return vfs.ReadFileIdentity(filepath.Join(o.DirectoryPath, "outbox", name))
+		}
 	}
 	if m.private.archives.Load() != nil {
 		options.GetArchive = m.getSentArchive

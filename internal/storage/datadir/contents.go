@@ -12,6 +12,10 @@ import (
 // PrunedIndexName is the subdirectory of the outbox that lists the entries of pruned blocks.
 const PrunedIndexName = "pruned-index"
 
+// AcknowledgedName is the file of the outbox that counts the transactions of its log, so a backup
+// copies it first. A restore empties it, which tells the node that the outbox may be incomplete.
+const AcknowledgedName = "acknowledged-v1"
+
 // BackupPolicy tells whether a backup needs a file.
 type BackupPolicy uint8
 
@@ -51,6 +55,7 @@ var contentRules = []contentRule{
 		`fork-[^/]*`,
 		`ledger/v\d-[0-9a-f]{16}-(\d+-\d+\.(blocks|offsets)|\d+\.(first|synced)|[ab]\.transitions|configuration\.snapshot|window|headers)`,
 		`outbox/(log|finished|history)`,
+		`outbox/`+AcknowledgedName,
 		`outbox/`+PrunedIndexName+`/[0-9a-f]+-[0-9a-f]+\.run`,
 		`(inbox|sent)/(commit|log|log\.replaced)`,
 		`inbox/(state|trie|sequence)`,

@@ -81,6 +81,8 @@ func (c *Cluster) RestoreNode(index int, backup Disks, modifiers ...func(*api.Op
 	n.startPrivateHalf(genesis, options.Keyring, &inbox.OutboxState{
 		IsNew: backup.OutboxDisk == nil, GetStartTime: func() time.Time { return startTime },
 		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return n.writer.HadRecordAtStart(id) },
+		IsIncomplete:     func() bool { return n.writer.IsIncomplete() },
+		ClearIncomplete:  func() error { return n.writer.ClearIncomplete() },
 	})
 	for height := n.store.Tip().Height; height < c.Chain.Tip.Height; height++ {
 		n.applyBlock(c.Chain.Blocks[height], c.Chain.Tips[height])

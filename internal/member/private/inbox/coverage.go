@@ -135,18 +135,23 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.He
 type downtime struct {
 	blocks, version1Blocks archive.Gap
 	isOutboxLost, isOver   bool
+	// firstHeight is the first block that no earlier process has scanned, or 0 once beginDowntime has run.
+	firstHeight uint64
 	// Up to storedHeight, the member may have run with this data directory and submitted nothing.
 	storedHeight uint64
 }
 
 // coverDowntime makes the downtime a gap if it shows that the member was running, with an outbox
-// that is now lost. Without such evidence, a lost outbox looks like a delayed first start, and a
-// restored one like a restart.
+// that is now lost. Without such evidence, a lost outbox looks like a delayed first start, and one
+// from a snapshot of the file system like a restart.
 func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastRecordID ledger.Hash) error {
 	box, configuration, d := s.options.Outbox, s.roster.GetConfiguration(), &s.downtime
 	// An earlier process may have found the evidence, and stopped before the end of its downtime.
 	isInGap := header.Round <= gaps[archive.GapOutbox].LastRound
 	startRound := configuration.RoundAt(box.GetStartTime())
+	if d.firstHeight > 0 {
+		s.beginDowntime(gaps, header)
+	}
 	if !isInGap && (box.GetStartTime().Before(configuration.StartTime) || header.Round > startRound+inFlightRoundCount) {
 		d.isOver = true
 		return nil
@@ -175,6 +180,28 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastR
 	if d.isOutboxLost {
 		gaps[archive.GapOutbox].Extend(d.blocks)
 		gaps[archive.GapOutboxVersion1].Extend(d.version1Blocks)
+	}
+	return nil
+}
+
+// beginDowntime applies what the outbox knows of its loss, also to the blocks that were skipped
+// before header, the first that this process scans.
+func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
+	box, d := s.options.Outbox, &s.downtime
+	skippedCount := header.Height - min(header.Height, max(d.firstHeight, d.storedHeight, s.membership.admissionHeight))
+	d.isOutboxLost = box.isIncomplete() || box.IsNew && skippedCount > maxFirstStartDelayRounds
+	if d.isOutboxLost && d.firstHeight < header.Height {
+		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: d.firstHeight, LastHeight: header.Height - 1, LastRound: header.Round - 1})
+	}
+	d.firstHeight = 0
+}
+
+func (box *OutboxState) isIncomplete() bool { return box.IsIncomplete != nil && box.IsIncomplete() }
+
+// confirmOutboxLoss follows a commit, after which the archive has taken over the report of the loss.
+func (s *Scanner) confirmOutboxLoss() error {
+	if box := s.options.Outbox; s.downtime.isOutboxLost && box.isIncomplete() {
+		return box.ClearIncomplete()
 	}
 	return nil
 }

@@ -55,6 +55,9 @@ type OutboxState struct {
 	GetStartTime func() time.Time
 	// HadRecordAtStart reports whether it had the submission of the saved record id.
 	HadRecordAtStart func(id ledger.Hash) (bool, error)
+	// IsIncomplete and ClearIncomplete, which may both be nil, are the methods of outbox.Outbox.
+	IsIncomplete    func() bool
+	ClearIncomplete func() error
 }
 
 // Scanner fills an archive. One goroutine calls Run or ScanBlocks, and then Close.
@@ -106,6 +109,7 @@ func openScanner(options Options, isSent bool) (s *Scanner, err error) {
 		return nil, s.explainDamage(err)
 	}
 	s.SetAdmissionHeight(s.membership.admissionHeight)
+	s.downtime.firstHeight = s.GetCoverage().Height + 1
 	return s, nil
 }
 

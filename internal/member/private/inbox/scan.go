@@ -36,12 +36,18 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	previousDowntime := s.downtime
 	isCommitted, err := s.Update(func(transaction *archive.Transaction) error {
 		if !isVerified {
 			return nil // Update still builds the index.
 		}
 		return s.scanNextBlocks(transaction)
 	})
+	if isCommitted {
+		err = s.confirmOutboxLoss()
+	} else {
+		s.downtime = previousDowntime // Its blocks are scanned again.
+	}
 	return !isCommitted || s.IsIndexing() || s.GetCoverage().Height < s.options.Ledger.Tip().Height, err
 }
 

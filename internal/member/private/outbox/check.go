@@ -12,7 +12,7 @@ import (
 func CheckHistory(directory vfs.FS, ledgerID ledger.Hash) (err error) {
 	o := newOutbox(Options{FS: directory, LedgerID: ledgerID})
 	if o.log, err = directory.Open(logFileName); err != nil {
-		return err
+		return vfs.IgnoreNotExist(err) // CheckLog tells an unused outbox from a lost log.
 	}
 	if err := errors.Join(o.readHeader(), o.closeLog()); err != nil || o.history.size.Load() == 0 {
 		return err

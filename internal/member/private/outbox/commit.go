@@ -166,6 +166,7 @@ func (o *Outbox) commitChanges(changes []*change, includesIdleCursor bool) error
 		return fmt.Errorf("write the outbox log: %w", err)
 	}
 	o.syncedSize = o.logSize
+	o.acknowledged.saveCount(o.counters.ChangeCount)
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

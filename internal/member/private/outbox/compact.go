@@ -71,6 +71,9 @@ func (o *Outbox) compactLog() error {
 
 // replaceLog atomically replaces the log by one that holds requests.
 func (o *Outbox) replaceLog(s *snapshot, requests iter.Seq2[*Request, error]) error {
+	if err := o.acknowledged.createFile(); err != nil {
+		return err
+	}
 	directory := o.options.FS
 	// A leftover file is removed, not reused: after a failed rename it is the open log.
 	if err := vfs.IgnoreNotExist(directory.Remove(temporaryLogFileName)); err != nil {

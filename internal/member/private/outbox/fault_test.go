@@ -198,13 +198,14 @@ func TestTornTailAtEveryLength(t *testing.T) {
 func checkTornTails(t *testing.T, disk *memfs.FS, count int) {
 	o := openOutbox(t, disk)
 	before, start := readFile(t, disk, logFileName), o.logSize
+	acknowledged := readFile(t, disk, acknowledgedFileName) // An interrupted transaction is not counted.
 	appendRange(t, o, count, count+2)
 	after := readFile(t, disk, logFileName)
 	for copyIndex := range copyCount {
 		for offset := start; offset < o.logSize; offset++ {
 			size := int(getFileOffset(copyIndex, offset))
 			torn := slices.Concat(after[:size], before[min(size, len(before)):])
-			testutil.RequireSuccess(t, vfs.WriteFile(disk, logFileName, torn))
+			testutil.RequireSuccess(t, errors.Join(vfs.WriteFile(disk, logFileName, torn), vfs.WriteFile(disk, acknowledgedFileName, acknowledged)))
 			appendRange(t, expectPendingCount(t, disk, count), count+2, count+3)
 			expectRequests(t, expectPendingCount(t, disk, count+1), count-1, count+2)
 		}

@@ -78,7 +78,7 @@ func TestFormatVersion2IsUpgraded(t *testing.T) {
 
 func TestFormatVersions3And4(t *testing.T) {
 	written := createSampleDisk(t)
-	for name, version := range map[string]string{logFileName: "v4", historyFileName: "v2"} {
+	for name, version := range map[string]string{logFileName: "v4", acknowledgedFileName: "v4", historyFileName: "v2"} {
 		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), readFile(t, written, name))
 	}
 	for _, logVersion := range []string{"v3", "v4"} {
@@ -90,6 +90,7 @@ func TestFormatVersions3And4(t *testing.T) {
 			o := openOutbox(t, restored)
 			expectSample(t, o)
 			testutil.RequireEqual(t, "IsUpgraded", o.IsUpgraded(), false)
+			testutil.RequireEqual(t, "IsIncomplete without the count", o.IsIncomplete(), logVersion == "v4")
 		}
 	}
 }

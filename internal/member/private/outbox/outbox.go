@@ -43,6 +43,8 @@ type Options struct {
 	// GetPosition, if not nil, returns the block to store with a commit, whose chain holds all
 	// locations. A zero result keeps the loaded one. It must not call the outbox.
 	GetPosition func() branch.Position
+	// ReadFileIdentity, if not nil, is vfs.ReadFileIdentity for a file of FS.
+	ReadFileIdentity func(name string) (string, error)
 }
 
 // Outbox is safe for concurrent use. Reads and UpdateProgress never wait for an fsync.
@@ -79,6 +81,7 @@ type Outbox struct {
 
 	// The goroutine that set isWriting owns the remaining fields.
 	counters            counters
+	acknowledged        acknowledgedFile
 	logSize, syncedSize int64
 	// isReadOnly means that nothing may be appended before a rewrite: the log has a
 	// torn tail, an operation on it failed, or its name may not be durable.
@@ -103,7 +106,7 @@ func Open(options Options) (*Outbox, error) {
 	}
 	options.MaxQueuedEntries = cmp.Or(options.MaxQueuedEntries, DefaultMaxQueuedEntries)
 	o := newOutbox(options)
-	err := o.replayLog()
+	err := o.loadFiles()
 	if err == nil && o.reader.format == version1Format {
 		err = o.migrateVersion1()
 	}
@@ -126,7 +129,7 @@ func (o *Outbox) IsUpgraded() bool { return o.isUpgraded }
 // number of pending entries.
 func CheckLog(directory vfs.FS, ledgerID ledger.Hash) (int, error) {
 	o := newOutbox(Options{FS: directory, LedgerID: ledgerID})
-	err := o.replayLog()
+	err := o.loadFiles()
 	return o.GetPendingCount(), errors.Join(err, o.closeLog())
 }
 
@@ -157,8 +160,9 @@ func (o *Outbox) syncFinalProgress() error {
 }
 
 func (o *Outbox) closeLog() error {
+	err := o.acknowledged.closeFile()
 	if o.log == nil {
-		return nil
+		return err
 	}
-	return o.log.Close()
+	return errors.Join(err, o.log.Close())
 }

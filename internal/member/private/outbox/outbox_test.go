@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -159,10 +161,10 @@ func TestConcurrentAppendsShareOneFsync(t *testing.T) {
 		disk := memfs.New(1)
 		o := openOutbox(t, disk)
 		appendRange(t, o, 0, 1)
-		syncCount, release := 0, make(chan struct{})
+		syncCounts, release := map[string]int{}, make(chan struct{})
 		disk.SetInjector(func(call memfs.Call) memfs.Fault {
 			if call.Operation == memfs.OperationSync {
-				syncCount++
+				syncCounts[strings.TrimSuffix(call.Path, vfs.TemporarySuffix)]++
 				<-release
 			}
 			return memfs.FaultNone
@@ -178,8 +180,8 @@ func TestConcurrentAppendsShareOneFsync(t *testing.T) {
 		synctest.Wait()
 		close(release)
 		callers.Wait()
-		if syncCount != 2 || o.GetPendingCount() != 21 {
-			t.Errorf("%d fsyncs and %d entries, expected 2 and 21", syncCount, o.GetPendingCount())
+		if !maps.Equal(syncCounts, map[string]int{logFileName: 2, acknowledgedFileName: 2}) || o.GetPendingCount() != 21 {
+			t.Errorf("fsyncs %v and %d entries, expected 2 for each file and 21", syncCounts, o.GetPendingCount())
 		}
 	})
 }

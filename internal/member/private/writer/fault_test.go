@@ -107,9 +107,10 @@ func TestBlockedFsyncDoesNotBlockRounds(t *testing.T) {
 	h := newHarness(t)
 	id := h.submitEntry("a", "")
 	isBlocked, release := make(chan struct{}), make(chan struct{})
+	reportBlocked := sync.OnceFunc(func() { close(isBlocked) })
 	h.disk.(*memfs.FS).SetInjector(func(call memfs.Call) memfs.Fault {
 		if call.Operation == memfs.OperationSync {
-			close(isBlocked)
+			reportBlocked()
 			<-release
 		}
 		return memfs.FaultNone

@@ -31,3 +31,9 @@ func (l *lister) HadRecordAtStart(id ledger.Hash) (bool, error) {
 	}
 	return item.Sequence <= l.loadedSequence, err
 }
+
+// IsIncomplete is outbox.Outbox.IsIncomplete.
+func (l *lister) IsIncomplete() bool { return l.outbox.IsIncomplete() }
+
+// ClearIncomplete is outbox.Outbox.ClearIncomplete.
+func (l *lister) ClearIncomplete() error { return l.outbox.ClearIncomplete() }

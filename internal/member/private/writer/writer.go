@@ -38,6 +38,8 @@ import (
 type Options struct {
 	// FS is the outbox directory. The caller closes it.
 	FS vfs.FS
+	// ReadFileIdentity is as in outbox.Options.
+	ReadFileIdentity func(name string) (string, error)
 	// Store is the member's copy of the ledger, opened with IndexEntries.
 	Store   *store.Store
 	Mailbox *mailbox.Mailbox
@@ -118,7 +120,7 @@ func Open(o Options) (*Writer, error) {
 
 func newOutboxOptions(o *Options, timeline ledger.Timeline, sent *sentArchive) outbox.Options {
 	options := outbox.Options{
-		FS: o.FS, LedgerID: o.Genesis.LedgerID(), MaxQueuedEntries: o.MaxQueuedEntries,
+		FS: o.FS, ReadFileIdentity: o.ReadFileIdentity, LedgerID: o.Genesis.LedgerID(), MaxQueuedEntries: o.MaxQueuedEntries,
 		SkipsRecipientOrder: o.OrderRecordsWithoutKey != nil && !*o.OrderRecordsWithoutKey,
 		GetRoundTime:        func(round uint64) int64 { return timeline.GetTime(round).UnixMilli() },
 	}

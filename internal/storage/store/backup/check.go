@@ -144,14 +144,15 @@ func (d PrivateDirectory) checkFiles(root vfs.FS, report *Report) error {
 	if err != nil {
 		return fmt.Errorf("a member needs this subdirectory: %w", err)
 	}
-	if isUsed, err := directory.hasCompletedWrite(); err != nil || d.IsEmptyUntilUsed && !isUsed {
+	isUsed, err := directory.hasCompletedWrite()
+	if err != nil {
 		return err
 	}
 	names, err := directory.List()
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(names, d.isCommitFile) {
+	if (isUsed || !d.IsEmptyUntilUsed) && !slices.ContainsFunc(names, d.isCommitFile) {
 		return fmt.Errorf("file %q is missing", d.CommitFileNames[0])
 	}
 	return d.Check(joinedDirectory{directory}, report)

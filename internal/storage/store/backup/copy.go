@@ -105,8 +105,22 @@ func (c copier) stageAndCheck(ctx context.Context, source, destination vfs.FS, b
 	report.Problems, report.BaseProblem = append(report.Problems, sourceReport.Problems...), baseProblem
 	if c.partSize > 0 && len(report.Problems) == 0 {
 		err = errors.Join(c.layout.writeManifest(ctx, staging, c.getStagingPath()), vfs.WriteFile(staging, verifiedName, nil))
+	} else if c.partSize == 0 {
+		err = c.markRestoredOutbox(staging)
 	}
 	return report, errors.Join(err, staging.Sync())
+}
+
+// markRestoredOutbox also covers a backup of an earlier release, or of an unused outbox.
+func (c copier) markRestoredOutbox(staging vfs.FS) error {
+	if _, err := os.Stat(filepath.Join(c.getStagingPath(), datadir.OutboxName)); err != nil {
+		return vfs.IgnoreNotExist(err)
+	}
+	outbox, err := staging.Sub(datadir.OutboxName)
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(outbox, datadir.AcknowledgedName, nil)
 }
 
 func (c copier) findSharedHeight(ctx context.Context, blocks *store.Store) (sharedHeight uint64, baseProblem string, err error) {

@@ -46,10 +46,10 @@ func (d storedDirectory) listCopiedFiles() ([]string, error) {
 	}), err
 }
 
-// hasCompletedWrite reports whether a private directory has more than its owner markers.
+// hasCompletedWrite reports whether a private directory has more than the files that precede its first write.
 func (d storedDirectory) hasCompletedWrite() (bool, error) {
 	names, err := d.listCopiedFiles()
-	return len(slices.DeleteFunc(names, datadir.IsMarker)) > 0, err
+	return len(slices.DeleteFunc(names, func(name string) bool { return datadir.IsMarker(name) || name == datadir.AcknowledgedName })) > 0, err
 }
 
 // directoryCopier copies the files of one directory.
@@ -159,6 +159,9 @@ func (c *directoryCopier) copySelectedFiles(ctx context.Context, isSelected func
 }
 
 func (c *directoryCopier) copyPrivateFiles(ctx context.Context, private PrivateDirectory) error {
+	if err := c.copySelectedFiles(ctx, func(name string) bool { return name == datadir.AcknowledgedName }); err != nil {
+		return err
+	}
 	// Files that a running node creates from now on would be copied without their commit file.
 	if isUsed, err := c.source.hasCompletedWrite(); !isUsed {
 		return cmp.Or(err, c.copySelectedFiles(ctx, datadir.IsMarker))
@@ -168,7 +171,7 @@ func (c *directoryCopier) copyPrivateFiles(ctx context.Context, private PrivateD
 			return err
 		}
 	}
-	err := c.copySelectedFiles(ctx, func(name string) bool { return !private.isCommitFile(name) })
+	err := c.copySelectedFiles(ctx, func(name string) bool { return !private.isCommitFile(name) && name != datadir.AcknowledgedName })
 	for _, name := range private.IndexNames {
 		if err == nil {
 			err = c.copySubdirectory(name, func(index *directoryCopier) error { return index.copyIndex(ctx) })

@@ -91,7 +91,9 @@ func (l Layout) computeManifest(ctx context.Context, root vfs.FS) (manifest, err
 // hashContents gives equal results for a directory and its copy. It does not cover the ledger.
 func (l Layout) hashContents(ctx context.Context, root vfs.FS) (manifest, error) {
 	hashes, err := l.hashFiles(ctx, root, true)
-	maps.DeleteFunc(hashes, func(name string, _ ledger.Hash) bool { return store.IsSyncedMarkerName(name) })
+	maps.DeleteFunc(hashes, func(name string, _ ledger.Hash) bool {
+		return store.IsSyncedMarkerName(name) || name == datadir.OutboxName+"/"+datadir.AcknowledgedName
+	})
 	return hashes, err
 }
 

@@ -87,6 +87,7 @@ func TestForeignAndTemporaryFilesAreIgnored(t *testing.T) {
 		}
 	}
 	// The outbox has never completed a write.
+	must.Succeed(os.Remove(path + "/outbox/" + datadir.AcknowledgedName))
 	must.Succeed(os.Rename(path+"/outbox/log", path+"/outbox/log"+vfs.TemporarySuffix))
 	must.Succeed(os.Symlink(t.TempDir(), path+"/outbox/finished-index"))
 	addForeignFiles(path)

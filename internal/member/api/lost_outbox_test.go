@@ -1,0 +1,67 @@
+package api_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/testutil"
+)
+
+var errLossUnreported = errors.New("the list of the outbox lacks the omission lost_outbox")
+
+func checkLossReported(t *testing.T, node *apitest.Node) error {
+	page, err := node.Client.ReadOutbox(t.Context(), client.RecordQuery{})
+	if err == nil && !slices.ContainsFunc(page.Omissions, func(o client.Omission) bool { return o.Kind == client.OmissionLostOutbox }) {
+		return errLossUnreported
+	}
+	return err
+}
+
+func TestRestoredOutboxIsReportedUntilItIsDismissed(t *testing.T) {
+	cluster := newCluster(t)
+	intact := startNode(t, cluster, 0)
+	saveInitials(t, cluster, intact, "A", "")
+	backup := intact.Clone()
+	testutil.RequireSuccess(t, vfs.WriteFile(backup.OutboxDisk, datadir.AcknowledgedName, nil))
+	saveInitials(t, cluster, intact, "BC", "")
+	restored := cluster.RestoreNode(0, backup)
+	expectLists(t, restored, client.RecordFilter{}, "", "A lost_outbox", "A lost_outbox")
+	saveInitials(t, cluster, restored, "DEF", "")
+	testutil.RequireSuccess(t, restored.Client.DismissOutboxLoss(t.Context()))
+	stopped := restored.Clone()
+	cluster.PublishBlock(cluster.Chain.AppendBlock())
+	expectLists(t, cluster.RestoreNode(0, stopped), client.RecordFilter{}, "", "ADEF", "ADEF")
+
+	cluster.Checkpoint = must.Get(intact.Client.GetCheckpoint(t.Context()))
+	restored = cluster.RestoreNode(0, backup)
+	cluster.PublishBlock(cluster.Chain.CommitBlock(ledgertest.BuildBlock(cluster.Chain.Tip, cluster.Chain.Tip.Round+10, nil, nil)))
+	testutil.RequireSuccess(t, checkLossReported(t, restored))
+}
+
+func TestKnownIssueSnapshotHidesLostPublicEntries(t *testing.T) {
+	cluster := newCluster(t)
+	intact := startNode(t, cluster, 0)
+	saveInitials(t, cluster, intact, "A", "")
+	snapshot := intact.Clone()
+	saveInitials(t, cluster, intact, "BCDE", "")
+	testutil.ExpectFailure(t, errLossUnreported, checkLossReported(t, cluster.RestoreNode(0, snapshot)))
+}
+
+func TestKnownIssueEarlyDiskLossHidesPublicEntries(t *testing.T) {
+	cluster := newCluster(t)
+	intact := startNode(t, cluster, 0)
+	must.Get(intact.Client.Submit(t.Context(), client.Submission{Payload: []byte("notice"), IsPublic: true}))
+	for range 5 {
+		block := ledgertest.BuildBlock(cluster.Chain.Tip, cluster.Chain.Tip.Round+1, intact.ListQueuedEntries(), nil)
+		block.Header.ParticipantCount--
+		cluster.PublishBlock(cluster.Chain.CommitBlock(block))
+	}
+	testutil.ExpectFailure(t, errLossUnreported, checkLossReported(t, startNode(t, cluster, 0)))
+}

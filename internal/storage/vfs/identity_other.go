@@ -1,0 +1,5 @@
+//go:build !linux
+
+package vfs
+
+func readBirthTime(string) int64 { return 0 }
