@@ -79,7 +79,7 @@ var otherMutations = []mutation{
 		"internal/protocol/witness/fork.go", "\tm.selectFork()\n", "",
 	)).withScenario("TestForkStopsAllNodesAcrossRestarts"),
 	newMutation("member ignores the start-up barrier", PropertyRetry, testutil.ReplaceSource(
-		"internal/member/public/node.go", "BarrierRound: links.barrierRound", "BarrierRound: min(links.barrierRound, 1)",
+		"internal/member/public/node.go", "BarrierRound: links.barrierRound", "BarrierRound: min(links.barrierRound, chain.tip.Round)",
 	)).withScenario("TestRestartedMemberWaitsForItsUndecidedAttempt"),
 	newMutation("member ignores the attempt window", PropertyRetry, testutil.ReplaceSource(
 		"internal/member/mailbox/view.go", "protocol.GetAttemptWindowEnd(", "1e6+$0",

@@ -55,6 +55,9 @@ type View struct {
 	// AcceptedRounds lists the recent rounds in which the groups reported this
 	// member's share accepted.
 	AcceptedRounds []uint64
+	// AttendedRounds adds the rounds in which a majority of the groups had this process's share, and
+	// reported no other process. Both lists ascend.
+	AttendedRounds []uint64
 }
 
 // GetFirstHeight returns the height of the first summary, or Tip.Height+1 without one.

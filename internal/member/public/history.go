@@ -2,6 +2,7 @@ package public
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type submittedRound struct {
 	sequence uint64
 	// outcome is the union of the groups' reports.
 	outcome protocol.Outcome
+	// listingGroups has bit g set if the report of group g shows that it had the share.
+	listingGroups uint8
 	// tardyGroups has bit g set if the worker of group g has reported that it lacked the share, or
 	// got it after the round could have closed.
 	tardyGroups uint8
@@ -111,9 +114,21 @@ func (h *submissionHistory) getTraffic() trafficTotals {
 }
 
 func (h *submissionHistory) listAcceptedRounds() []uint64 {
+	return h.listRounds(func(sent submittedRound) bool { return sent.IsAccepted })
+}
+
+// listAttendedRounds returns mailbox.View.AttendedRounds. It tolerates the blame of one group, which
+// could otherwise prolong an exclusion by the writer's barrier.
+func (h *submissionHistory) listAttendedRounds() []uint64 {
+	return h.listRounds(func(sent submittedRound) bool {
+		return sent.IsAccepted || bits.OnesCount8(sent.listingGroups) > ledger.GroupCount/2
+	})
+}
+
+func (h *submissionHistory) listRounds(isSelected func(submittedRound) bool) []uint64 {
 	rounds := make([]uint64, 0, acceptedRoundCount)
 	for _, sent := range h.listLatest(acceptedRoundCount) {
-		if sent.IsAccepted {
+		if isSelected(sent) {
 			rounds = append(rounds, sent.Round)
 		}
 	}
@@ -148,6 +163,9 @@ func (h *submissionHistory) recordOutcome(c *connection, round uint64, outcome p
 	}
 	if outcome == protocol.BlameGroup(c.group) {
 		sent.tardyGroups |= 1 << c.group
+	}
+	if outcome != protocol.OutcomeUnknown && !outcome.IsBlamed(c.group) { // a mismatch can mean that another process was accepted
+		sent.listingGroups |= 1 << c.group
 	}
 	newBits := outcome &^ sent.outcome
 	sent.outcome |= outcome

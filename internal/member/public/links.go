@@ -47,6 +47,7 @@ type links struct {
 type linkState struct {
 	// barrierRound is 0 while it is unknown.
 	barrierRound      uint64
+	attendedRounds    []uint64
 	acceptedRounds    []uint64
 	reports           groupReports
 	groups            [ledger.GroupCount]GroupHealth
@@ -59,7 +60,7 @@ type linkState struct {
 // publishState ends every event that changes the snapshot. The caller holds the mutex.
 func (l *links) publishState() {
 	state := &linkState{
-		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), reports: l.reports,
+		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), attendedRounds: l.history.listAttendedRounds(), reports: l.reports,
 		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
 		latePartsDuration: slices.Max(l.latePartsDurations[:]),
 	}
@@ -70,7 +71,8 @@ func (l *links) publishState() {
 	}
 	previous := l.state.Swap(state)
 	if previous == nil || previous.barrierRound != state.barrierRound || previous.isDuplicate != state.isDuplicate ||
-		len(previous.alarms) != len(state.alarms) || !slices.Equal(previous.acceptedRounds, state.acceptedRounds) {
+		len(previous.alarms) != len(state.alarms) || !slices.Equal(previous.acceptedRounds, state.acceptedRounds) ||
+		!slices.Equal(previous.attendedRounds, state.attendedRounds) {
 		l.onChange()
 	}
 }

@@ -114,7 +114,7 @@ func (n *Node) publishView() {
 	n.options.Mailbox.PublishView(mailbox.View{
 		Tip: chain.tip, HeaderRound: headers.latest[0].round, Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
 		NextRound: nextRound, Admission: headers.getAdmission(nextRound, chain.tip.Configuration.Parameters),
-		BarrierRound: links.barrierRound, IsDuplicate: links.isDuplicate, AcceptedRounds: links.acceptedRounds,
+		BarrierRound: links.barrierRound, IsDuplicate: links.isDuplicate, AcceptedRounds: links.acceptedRounds, AttendedRounds: links.attendedRounds,
 	})
 	n.options.OnChange()
 }

@@ -36,16 +36,13 @@ func (o *Outbox) Merge(numbers []uint64, merged *Request) error {
 	return o.commitChange(&change{removals: numbers, added: []*Request{merged}})
 }
 
-// Cancel durably cancels a submission of a pending request, and adds tombstone unless it is nil or
-// MaxQueuedEntries of them are pending. After a disk error the cancellation can take
-// effect at a restart, until RepairLog has succeeded.
+// Cancel durably cancels a submission of a pending request, and adds tombstone unless it is nil.
+// After a disk error the cancellation can take effect at a restart, until RepairLog has succeeded.
 func (o *Outbox) Cancel(number uint64, index uint16, tombstone *Request) error {
 	own := &change{cancellation: &storedCancellation{Number: number, Index: index}}
-	o.mutex.Lock()
-	if tombstone != nil && o.live.tombstoneCount < o.options.MaxQueuedEntries {
+	if tombstone != nil {
 		own.added = []*Request{tombstone}
 	}
-	o.mutex.Unlock()
 	return o.commitChange(own)
 }
 
@@ -95,12 +92,14 @@ type transaction struct {
 	keys        map[ledger.Hash]bool
 	queuedCount int
 	// reserveCount is how far single submissions may exceed the limit, so that batches cannot block them.
-	reserveCount int
+	reserveCount   int
+	tombstoneCount int
 }
 
 func (o *Outbox) commitGroup(group []*change) {
 	o.mutex.Lock()
 	t := &transaction{keys: map[ledger.Hash]bool{}, queuedCount: o.live.queuedCount, reserveCount: min(o.live.batchCount, o.options.MaxQueuedEntries/100)}
+	t.tombstoneCount = o.live.tombstoneCount
 	o.mutex.Unlock()
 	for _, next := range group {
 		next.err = o.stageChange(t, next)
@@ -141,6 +140,11 @@ func (o *Outbox) stageChange(t *transaction, c *change) error {
 	if excessCount := queuedCount - o.options.MaxQueuedEntries; len(c.added) > 0 && excessCount > 0 && (c.added[0].IsBatch || excessCount > t.reserveCount) {
 		return fmt.Errorf("%w: %d entries are queued, and the new ones would exceed max_queued_entries = %d; %s",
 			ErrFull, t.queuedCount, o.options.MaxQueuedEntries, OrderingRemedy)
+	}
+	// Every queued submission may become a tombstone, so refusing new ones bounds those too.
+	if len(c.added) > 0 && t.tombstoneCount >= o.options.MaxQueuedEntries {
+		return fmt.Errorf("%w: %d cancellations wait to be saved at one a round, and max_queued_entries = %d",
+			ErrFull, t.tombstoneCount, o.options.MaxQueuedEntries)
 	}
 	maps.Copy(t.keys, keys)
 	t.changes, t.queuedCount = append(t.changes, c), queuedCount

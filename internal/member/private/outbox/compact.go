@@ -159,6 +159,8 @@ func (r *Request) removePayloads(removesBodies bool) {
 		}
 		if r.Kind != KindPublic {
 			submission.Seeds = submission.Seeds[:min(len(submission.Seeds), 1)]
+		} else {
+			submission.Origin = nil
 		}
 	}
 }

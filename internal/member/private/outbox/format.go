@@ -163,7 +163,7 @@ func (c *content) validate() error {
 // labels differ, so they share one key space.
 func (r *Request) listKeys(index int) []ledger.Hash {
 	submission := &r.Submissions[index]
-	keys := []ledger.Hash{submission.ID}
+	keys := append(r.listAliases(submission), submission.ID)
 	if submission.RecordID != submission.ID {
 		keys = append(keys, submission.RecordID)
 	}

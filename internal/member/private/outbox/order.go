@@ -52,7 +52,7 @@ func (s *liveSet) listSharedKeys(submissions []StoredSubmission, recipients []st
 // newPending describes stored. An unordered request has the IDs of its submissions as keys.
 func (s *liveSet) newPending(stored *Request) Pending {
 	pending := Pending{
-		Number: stored.Number, Order: stored.Order, Round: stored.Round, Kind: stored.Kind, IsBatch: stored.IsBatch, Checks: stored.Checks,
+		Number: stored.Number, Order: stored.Order, Round: stored.Round, Kind: stored.Kind, IsBatch: stored.IsBatch, Checks: stored.Checks, UncheckedTime: stored.getEarliestUncheckedTime(),
 		Recipients: stored.Recipients, OrderingKeys: s.listSharedKeys(stored.Submissions, stored.Recipients), EntryIDs: stored.ListEntryIDs(),
 	}
 	if len(stored.Submissions) == 0 {

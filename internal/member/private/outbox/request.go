@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"meridian.example/meridian/ledger"
@@ -88,6 +89,8 @@ type Request struct {
 
 // Checks holds what the process that added a request knew about it.
 type Checks struct {
+	// Term numbers the uninterrupted period as the key's only writer in which IsNew and IsUnique hold.
+	Term uint64
 	// IsNew means that no earlier process can have sent one of the submissions.
 	IsNew bool
 	// IsUnique means that no submission is saved through other entries, or cancelled by a tombstone.
@@ -123,10 +126,13 @@ type StoredSubmission struct {
 	// Seeds holds the seeds of a public submission under each of the member's entry secrets. A
 	// sealed one has its seed and, from format version 3 until it is finished, that of its ID key.
 	Seeds [][32]byte
-	// RequestTag replaces the tag that the seed gives, for a migrated record that is sealed again.
-	RequestTag []byte
-	// UncheckedTime, unless 0, is the Unix millisecond from which the submission may have been
-	// saved with another key file. The ledger copy did not tell that when it was accepted.
+	// Origin identifies the submission where Seeds and the IDs do not. It holds
+	//   - for a pending public submission with an idempotency key, the input of its seeds;
+	//   - for a migrated record that is sealed again, the request tag that replaces that of its seed;
+	//   - for a record that was found in the archive, its aliases.
+	Origin []byte
+	// UncheckedTime is the Unix millisecond from which another process may have saved or cancelled
+	// the submission, as far as the node knew when it accepted it; or UnstatedTime; or 0 for the time after SubmittedAt.
 	UncheckedTime int64
 	// Body is absent from the history if the archive has it.
 	Body []byte
@@ -137,6 +143,40 @@ type StoredSubmission struct {
 
 	// Position orders the new submissions of one Append. It is not stored.
 	Position int `cbor:"-"`
+}
+
+// UnstatedTime is the StoredSubmission.UncheckedTime of a possible repetition of unknown age.
+const UnstatedTime = -1
+
+// GetUncheckedTime returns the UncheckedTime of one of r's submissions, with its default applied.
+func (r *Request) GetUncheckedTime(submission *StoredSubmission) int64 {
+	return cmp.Or(submission.UncheckedTime, r.SubmittedAt+1)
+}
+
+func (r *Request) getEarliestUncheckedTime() int64 {
+	earliest := int64(math.MaxInt64)
+	for index := range r.Submissions {
+		earliest = min(earliest, r.GetUncheckedTime(&r.Submissions[index]))
+	}
+	return earliest
+}
+
+// SetAliases makes FindItem find a saved record by further IDs.
+func (s *StoredSubmission) SetAliases(ids []ledger.Hash) {
+	s.Origin = nil
+	for _, id := range ids {
+		s.Origin = append(s.Origin, id[:]...)
+	}
+}
+
+// listAliases returns the IDs that SetAliases gave one of r's submissions.
+func (r *Request) listAliases(submission *StoredSubmission) (ids []ledger.Hash) {
+	for id := range slices.Chunk(submission.Origin, len(ledger.Hash{})) {
+		if r.Kind != KindPublic && len(id) == len(ledger.Hash{}) { // a request tag is shorter
+			ids = append(ids, ledger.Hash(id))
+		}
+	}
+	return ids
 }
 
 // ComputePublicFingerprint returns the StoredSubmission.Fingerprint of a public body.
@@ -160,7 +200,7 @@ type Progress struct {
 	// Time is the ledger time of the latest location, in Unix milliseconds.
 	Time int64
 	// MayBeSaved means that a block which the member cannot read may hold the submissions.
-	// NeedsNewEntries means that it may hold these very entries.
+	// NeedsNewEntries is unused. Earlier releases set it only together with MayBeSaved.
 	MayBeSaved, NeedsNewEntries bool
 }
 
@@ -213,6 +253,11 @@ type Item struct {
 	Request *Request
 }
 
+// HasID reports whether id is the submission's ID, its record ID or one of its aliases.
+func (i *Item) HasID(id ledger.Hash) bool {
+	return id == i.ID || id == i.RecordID || slices.Contains(i.Request.listAliases(&i.StoredSubmission), id)
+}
+
 // GetOutcome returns the state of the submission.
 func (i *Item) GetOutcome() Outcome {
 	return computeOutcome(i.Index, i.Request.Cancelled, i.Request.Failure, &i.Request.Progress)
@@ -258,6 +303,8 @@ type Pending struct {
 	IsUnordered bool
 	// OrderingKeys is the result of ListSharedKeys, or the truncated IDs if IsUnordered.
 	OrderingKeys []uint64
+	// UncheckedTime is the earliest Request.GetUncheckedTime of the submissions.
+	UncheckedTime int64
 	// EntryIDs has zeros for the entries that have a location.
 	EntryIDs []ledger.Hash
 }

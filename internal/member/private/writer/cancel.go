@@ -13,8 +13,8 @@ import (
 // ErrNotCancellable. The rest of its pack is sealed again. Repeating the call, or
 // cancelling a submission that has failed, succeeds and changes nothing.
 //
-// If the node cannot know yet whether an earlier process has saved the submission, Cancel durably
-// stops its attempts, and the error matches ErrUnconfirmed.
+// If the node cannot know yet whether another process has saved the submission, Cancel durably
+// stops its attempts, and the error matches ErrUnconfirmed. If it can never know, Cancel stops them too.
 func (re *reviser) Cancel(id ledger.Hash) (Status, error) {
 	re.mutex.Lock()
 	defer re.mutex.Unlock()
@@ -55,23 +55,27 @@ func (re *reviser) cancelPending(item *outbox.Item) error {
 	if *item, err = re.outbox.FindItem(item.ID); err != nil { // suspendRequest has updated the progress
 		return err
 	}
-	isConclusive := re.tracker.isLookupConclusive(item) || !re.sender.isRequestUnresolved(r.number)
-	resolved, _, lookupErr := re.tracker.resolveItem(item)
-	switch {
-	case resolved.GetOutcome() == outbox.OutcomeCertified:
-		return newSavedError(resolved.Request.Progress.GetLastLocation().Height)
-	case item.Request.Progress.MayBeSaved:
-		return fmt.Errorf("%w: %s", ErrNotCancellable, mayBeSavedDetail)
+	isCurrent := re.tracker.isTermCurrent()      // read first, since the end of a term changes the past
+	result, _ := re.tracker.decideItemPast(item) // after an error, the verification repeats the lookup
+	if result.verdict == verdictSaved {
+		return newSavedError(result.saved.Progress.GetLastLocation().Height)
+	}
+	if result.verdict == verdictUnknown {
+		// The ledger may have the tombstone too, and a second copy would identify its author.
+		re.sender.requireLookup(r)
+		re.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved = true })
+		return cmp.Or(re.outbox.Sync(), fmt.Errorf("%w, and is not sent again: %w", ErrNotCancellable, result.err))
 	}
 	tombstone := re.keys.newTombstoneRequest(item)
-	if re.sender.hasQueuedTombstone(tombstone.Entries[0].ID) {
+	if result.hasTombstone {
 		tombstone = nil
 	}
-	if isConclusive && lookupErr == nil {
+	if isCurrent && (result.verdict == verdictUntouched || result.verdict == verdictCancelled) {
 		defer re.sender.removeIfFinished(r)
 		return re.outbox.Cancel(r.number, item.Index, tombstone)
 	}
 	// The request is not sent before its verification, which finds the tombstone.
+	re.sender.requireLookup(r)
 	if tombstone != nil {
 		err = re.outbox.Append([]*outbox.Request{tombstone})
 	}

@@ -42,9 +42,12 @@ func (s *sender) followChain() error {
 
 func (s *sender) takePendingRequests() {
 	for _, pending := range s.outbox.TakePending() {
-		s.unqueued = append(s.unqueued, s.queue.newRequest(pending))
+		r := s.queue.newRequest(pending)
+		s.unqueued = append(s.unqueued, r)
 		if pending.Kind == outbox.KindTombstone {
 			s.tombstoneIDs[shortID(pending.EntryIDs[0][:])] = true
+		} else if pending.Checks.Term != s.term || s.isInterrupted() {
+			r.clearChecks()
 		}
 	}
 }
@@ -58,7 +61,7 @@ func (s *sender) skipPrunedBlocks() {
 	for _, r := range slices.Concat(s.unverified, s.unqueued) {
 		if !r.checks.IsNew {
 			r.checks.IsUnique = false
-			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
+			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved = true })
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	// defaultRequestAge is how long ago a submission without FirstSubmittedAt may have been
-	// submitted first. The entry IDs of pruned gaps are kept for as long.
+	// submitted first, unless the outbox is reported lost. The entry IDs of pruned gaps are kept for as long.
 	defaultRequestAge = 24 * time.Hour
 	// clientClockTolerance is subtracted from FirstSubmittedAt.
 	clientClockTolerance = time.Minute
@@ -68,7 +68,8 @@ func (c *coverageMap) passBarrier(v *mailbox.View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isPassed := v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound && !v.IsDuplicate || v.Membership == mailbox.MembershipRevoked
-	if !isPassed || c.barrierHeight.Load() > 0 {
+	// Until the roster has this key, a process with the member's previous key file can write.
+	if !isPassed || v.Membership == mailbox.MembershipUnknown || c.barrierHeight.Load() > 0 {
 		return
 	}
 	gaps := slices.Clone(c.stored.Gaps)
@@ -81,13 +82,14 @@ func (c *coverageMap) passBarrier(v *mailbox.View) {
 	c.barrierHeight.Store(v.Tip.Height)
 }
 
-// reopenGap undoes passBarrier, because another process has written with this member's key since.
-func (c *coverageMap) reopenGap() {
+// reopenGap undoes passBarrier, because another process may have written above exclusiveHeight.
+func (c *coverageMap) reopenGap(exclusiveHeight uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if height := c.barrierHeight.Swap(0); height > 0 {
+		height = max(height, exclusiveHeight, c.stored.ReleasedHeight)
 		c.openGap(height + 1)
-		c.accountedHeight.Store(0)
+		c.accountedHeight.Store(min(height, c.accountedHeight.Load()))
 	}
 }
 
@@ -115,10 +117,15 @@ func (c *coverageMap) skipPrunedBlocks() uint64 {
 		// A key that the store does not name was not in use in the pruned blocks.
 		if trace.isFound && gap.FirstHeight <= prunedHeight && firstHeight <= getLastHeight(gap) {
 			prunedTime := c.roster.getTimeline().GetTime(prunedRound).UnixMilli()
-			c.stored.PrunedHorizon = max(c.stored.PrunedHorizon, min(prunedTime, getLastTime(gap)))
+			markUnread(&c.stored, min(prunedTime, getLastTime(gap)))
 		}
 	}
 	return prunedHeight
+}
+
+// markUnread records that nothing is known about the gaps up to horizon, not even their header version.
+func markUnread(coverage *outbox.Coverage, horizon int64) {
+	coverage.PrunedHorizon, coverage.Version1Time = max(coverage.PrunedHorizon, horizon), max(coverage.Version1Time, horizon)
 }
 
 func (c *coverageMap) getStored() outbox.Coverage {
@@ -131,47 +138,9 @@ func (c *coverageMap) getStored() outbox.Coverage {
 func (c *coverageMap) getEffective() outbox.Coverage {
 	coverage := c.getStored()
 	if coverage.IndexedHeight > 0 && c.pruned.getHeight() < coverage.IndexedHeight {
-		coverage.PrunedHorizon = max(coverage.PrunedHorizon, coverage.IndexedTime)
+		markUnread(&coverage, coverage.IndexedTime)
 	}
 	return coverage
-}
-
-// getPrunedHorizon returns the Unix millisecond up to which a saved submission may be
-// impossible to find because its blocks are pruned, or 0.
-func (c *coverageMap) getPrunedHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
-	if !isSealed {
-		return coverage.PrunedHorizon
-	}
-	if sent := c.sent.getArchive(); sent != nil && sent.GetProgress().SkippedHeight <= c.roster.getTrace().admissionHeight {
-		return min(coverage.PrunedHorizon, coverage.Version1Time)
-	}
-	return max(coverage.PrunedHorizon, coverage.IndexedTime)
-}
-
-// getKeyHorizon is like getPrunedHorizon for the submissions that only a lost entry secret
-// would identify. The archive has the sealed ones of gaps that were scanned with that secret.
-func (c *coverageMap) getKeyHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
-	horizon, trace := coverage.KeyHorizon, c.roster.getTrace()
-	for _, gap := range coverage.Gaps {
-		if gap.FirstHeight <= trace.lostKeyHeight && (!isSealed || gap.KeyFileID == c.keys.getKeyFileID()) {
-			horizon = max(horizon, min(getLastTime(gap), c.roster.getTimeline().GetTime(trace.lostKeyRound).UnixMilli()))
-		}
-	}
-	return horizon
-}
-
-// checkHorizon fails if a submission from firstTime on can have been saved up to horizon.
-func checkHorizon(firstTime, horizon int64, cause string) error {
-	if horizon == 0 || firstTime > horizon {
-		return nil
-	}
-	return fmt.Errorf("%w: its outbox may lack submissions up to %s, and %s; if the request is newer, state the time of its first submission",
-		ErrUnverifiable, time.UnixMilli(horizon).UTC().Format(time.RFC3339), cause)
-}
-
-func (c *coverageMap) checkKeyHorizon(firstTime int64, isSealed bool) error {
-	coverage := c.getEffective()
-	return checkHorizon(firstTime, c.getKeyHorizon(&coverage, isSealed), "its key file lacks the entry secret of that time")
 }
 
 // scanState tells which sources know everything that earlier processes have saved.

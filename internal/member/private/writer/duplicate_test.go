@@ -142,6 +142,8 @@ func TestReplacedKeyFileRefusesWhatItCannotRecognize(t *testing.T) {
 		h.expectRefusal(ErrUnverifiable, "entry secret", repeated)
 	}
 	h.expectRepetition(knownIDs, newRecord("before the backup", "member-1"))
+	h.expectRefusal(ErrUnverifiable, "entry secret", stateTime(mixedBatch[1], h.getTime()))
+	h.runRounds(61)
 	h.saveAll(stateTime(newRecord("new", "member-1"), h.getTime()), SubmissionInput{IsPublic: true, Body: []byte("without a key")})
 }
 
@@ -184,9 +186,11 @@ func TestOldOutboxOnAPrunedLedgerRepeatsNoEntry(t *testing.T) {
 		if _, err := h.writer.Cancel(ids[1]); !errors.Is(err, ErrNotCancellable) {
 			t.Errorf("Cancel of a record in a pruned block returns %v", err)
 		}
-		h.drainQueue()
+		testutil.RequireEqual(t, "entries after the restore", h.runRounds(10), 0)
 		h.expectInbox(h.chain.Members[2], mixedBatch[1])
-		h.expectInbox(h.chain.Members[1], mixedBatch[2:]...)
+		for _, id := range ids[2:] { // the pruned blocks may hold their tombstones
+			h.expectState(id, StateUnverifiable, ReasonLedgerPruned)
+		}
 		if isArchiveLost {
 			testutil.RequireEqual(t, "body", string(h.expectState(ids[0], StateUnverifiable, ReasonLedgerPruned).Body), "public")
 		} else {
@@ -264,7 +268,7 @@ func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
 			testutil.RequireEqual(t, "tombstones", h.runRounds(1), 1)
 
 			unrepeated := newRecord("unrepeated", "member-1")
-			unrepeated.OrderingKey, unrepeated.FirstSubmittedAt = "other", h.getTime()
+			unrepeated.OrderingKey, unrepeated.IdempotencyKey = "other", ""
 			unrepeatedID := h.submitAll(unrepeated)[0]
 			testutil.RequireEqual(t, "entries of a record that is known to be new", h.runRounds(3), 1)
 			h.expectState(unrepeatedID, StateSaved, "")

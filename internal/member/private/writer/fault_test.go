@@ -147,6 +147,7 @@ func TestTakeYieldsZerosUnlessOfferMatches(t *testing.T) {
 		// The chain follows, so that every offered round is within the attempt window.
 		for h.chain.Tip.Round+2 < test.offeredRound {
 			h.chain.AppendBlock()
+			h.view.AcceptedRounds = append(h.view.AcceptedRounds, h.chain.Tip.Round)
 		}
 		h.view.NextRound = test.offeredRound
 		h.advanceWriter()

@@ -32,7 +32,7 @@ func (g *gapScanner) scanGaps() error {
 	}
 	tipHeight, blockCount := c.store.Tip().Height, 0
 	for _, gap := range c.getStored().Gaps {
-		// getPrunedHorizon covers the blocks that the store lacks.
+		// checkHorizons covers the blocks that the store lacks.
 		for height := max(gap.FirstHeight, c.store.FirstHeight(), c.accountedHeight.Load()+1); height <= min(getLastHeight(gap), tipHeight); height++ {
 			if blockCount == maxGapScanBlockCount {
 				return nil

@@ -37,7 +37,7 @@ type harness struct {
 	// sent is nil unless sentDisk is set.
 	sent     *inbox.Scanner
 	sentDisk *memfs.FS
-	// view's Tip and Summaries are filled by advanceWriter.
+	// view's Tip, Summaries and AttendedRounds are filled by advanceWriter.
 	view mailbox.View
 	now  atomic.Pointer[time.Time]
 	// isStorePaused makes new blocks reach the writer as summaries only, and those up to
@@ -49,6 +49,9 @@ type harness struct {
 	isArchiveUnopenable bool
 	// orderSetting is Options.OrderRecordsWithoutKey. It starts as true, so that tests can expect an order.
 	orderSetting *bool
+	// maxQueuedEntries and outboxState apply from the next openWriter.
+	maxQueuedEntries int
+	outboxState      *inbox.OutboxState
 	// retainBlocks applies from the next replaceStore.
 	retainBlocks, pruneLimit uint64
 }
@@ -101,7 +104,7 @@ func (h *harness) openWriter() (err error) {
 	h.updateTime()
 	options := Options{
 		FS: h.disk, Store: h.store, Mailbox: new(mailbox.Mailbox), Genesis: h.chain.Genesis, Keyring: h.keyring, Random: h.random, Now: h.getTime,
-		IsPaused: func() bool { return h.isPaused }, OrderRecordsWithoutKey: h.orderSetting,
+		IsPaused: func() bool { return h.isPaused }, OrderRecordsWithoutKey: h.orderSetting, MaxQueuedEntries: h.maxQueuedEntries,
 		GetCurrentTip: func() (ledger.Tip, error) {
 			if h.isBehind {
 				return h.view.Tip, mailbox.ErrBehind
@@ -111,7 +114,7 @@ func (h *harness) openWriter() (err error) {
 	}
 	if h.sentDisk != nil {
 		h.sent = must.Get(inbox.OpenSent(inbox.Options{
-			FS: h.sentDisk, Ledger: h.store, Genesis: h.chain.Genesis, Keyring: h.keyring, Logger: slog.New(slog.DiscardHandler),
+			FS: h.sentDisk, Ledger: h.store, Genesis: h.chain.Genesis, Keyring: h.keyring, Logger: slog.New(slog.DiscardHandler), Outbox: h.outboxState,
 			FindOwnEntries: func(block *ledger.Block) ([]archive.OwnEntry, error) { return h.writer.FindOwnEntries(block) },
 		}))
 		options.GetArchive = func() *archive.Archive {
@@ -150,7 +153,7 @@ func (h *harness) backUpOutbox() *memfs.FS { return h.disk.(*memfs.FS).Clone() }
 func (h *harness) advanceWriter() {
 	h.t.Helper()
 	h.updateTime()
-	h.view.Tip, h.view.Summaries = h.chain.Tip, nil
+	h.view.Tip, h.view.Summaries, h.view.AttendedRounds = h.chain.Tip, nil, h.view.AcceptedRounds
 	for index := h.store.Tip().Height; index < h.chain.Tip.Height; index++ {
 		switch block := h.chain.Blocks[index]; {
 		case !h.isStorePaused:
@@ -247,6 +250,12 @@ func (h *harness) appendBlock(round uint64, entries ...ledger.Entry) {
 	h.chain.CommitBlock(ledgertest.BuildBlock(h.chain.Tip, round, entries, nil))
 }
 
+// appendChange certifies change in the next round, without this member.
+func (h *harness) appendChange(change *ledger.Change) {
+	h.chain.CommitBlock(ledgertest.BuildBlock(h.chain.Tip, h.view.NextRound, nil, h.chain.SignChange(h.chain.Tip.Configuration, change)))
+	h.view.NextRound++
+}
+
 // certifyRound certifies the last sent round, with the member's share accepted.
 func (h *harness) certifyRound(entries ...ledger.Entry) {
 	h.t.Helper()
@@ -314,7 +323,17 @@ func (h *harness) expectInbox(keys ledgertest.MemberKeys, expected ...Submission
 	return h.expectInboxOf(newKeyring(keys), expected...)
 }
 
-func (h *harness) expectInboxOf(keyring *config.Keyring, expected ...SubmissionInput) (records []archive.SavedRecord) {
+func (h *harness) expectInboxOf(keyring *config.Keyring, expected ...SubmissionInput) []archive.SavedRecord {
+	h.t.Helper()
+	records := h.readInbox(keyring)
+	if !slices.EqualFunc(records, expected, func(r archive.SavedRecord, s SubmissionInput) bool { return slices.Equal(r.Body, s.Body) }) {
+		h.t.Fatalf("the inbox has %d records, which differ from the expected %d", len(records), len(expected))
+	}
+	return records
+}
+
+// readInbox also requires that no entry is in the chain twice.
+func (h *harness) readInbox(keyring *config.Keyring) (records []archive.SavedRecord) {
 	h.t.Helper()
 	blocks, isSaved := must.Get(store.Open(memfs.New(1), store.Options{Genesis: h.chain.Genesis})), map[ledger.Hash]bool{}
 	for index, block := range h.chain.Blocks {
@@ -331,9 +350,6 @@ func (h *harness) expectInboxOf(keyring *config.Keyring, expected ...SubmissionI
 	for record, err := range received.Search(h.t.Context(), archive.Query{}) {
 		h.requireSuccess(err)
 		records = append(records, record)
-	}
-	if !slices.EqualFunc(records, expected, func(r archive.SavedRecord, s SubmissionInput) bool { return slices.Equal(r.Body, s.Body) }) {
-		h.t.Fatalf("the inbox has %d records, which differ from the expected %d", len(records), len(expected))
 	}
 	return records
 }

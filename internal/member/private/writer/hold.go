@@ -33,7 +33,9 @@ func (s *sender) observeHeaders() {
 		} else if height == tipHeight {
 			participation = hold.ParticipationUnknown
 		}
-		if participation == hold.ParticipationAccepted && s.plan.round != 0 && s.plan.epoch == s.view.Epoch && header.Round > s.plan.round {
+		// The barrier after an absence extends the outage. Otherwise it would end in a burst.
+		isUnusable := header.Round <= s.takeoverRound || s.plan.round != 0 && s.plan.epoch == s.view.Epoch && header.Round > s.plan.round
+		if participation == hold.ParticipationAccepted && isUnusable {
 			participation = hold.ParticipationStale
 		}
 		if participation == hold.ParticipationAccepted && s.plan.round != 0 && height > s.plan.startHeight+maxCreditedBlockCount {

@@ -29,11 +29,22 @@ func (h *harness) skipRounds(count int, isVoid bool) {
 	h.advanceWriter()
 }
 
+// runOutage lets count rounds pass in which this member can make no attempt. Unless they are void,
+// the last three are the barrier that follows its absence.
+func (h *harness) runOutage(count int, isVoid bool) {
+	if isVoid {
+		h.skipRounds(count, true)
+		return
+	}
+	h.skipRounds(count-3, false)
+	testutil.RequireEqual(h.t, "entries before the barrier", h.runRounds(3), 0)
+}
+
 func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
 	for _, isVoid := range []bool{false, true} {
 		h := newHarness(t)
 		h.submitUnorderedEntries("backlog", 400)
-		h.skipRounds(60, isVoid)
+		h.runOutage(60, isVoid)
 		h.runRounds(1)
 		h.restartMember(h.disk)
 		newIDs := h.submitUnorderedEntries("new", 20)
@@ -54,7 +65,7 @@ func TestSubmissionWhileDisconnectedIsDatedByTheClock(t *testing.T) {
 	h.updateTime()
 	h.submitUnorderedEntries("new", 20)
 	h.view.NextRound -= 598
-	h.skipRounds(600, false)
+	h.runOutage(600, false)
 	if roundCount := h.drainQueue(); roundCount > 7 {
 		t.Errorf("entries from the end of the outage took %d rounds, expected at most 7", roundCount)
 	}

@@ -57,22 +57,42 @@ func (k *keySource) getKeyFileID() uint64 {
 // record uses the first, so that its recipients recognize a repetition after any rotation;
 // its entries depend on the current secret too.
 func (k *keySource) deriveSeeds(fingerprint ledger.Hash, idempotencyKey string) ([][32]byte, error) {
-	secrets, nonce := k.secrets, []byte(nil)
-	if idempotencyKey == "" {
-		drawn, err := k.drawNonce()
-		if err != nil {
-			return nil, err
-		}
-		secrets, nonce = secrets[len(secrets)-1:], drawn[:]
+	if idempotencyKey != "" {
+		return computeSeeds(k.secrets, k.computeSeedInput(fingerprint, idempotencyKey, nil)), nil
 	}
+	nonce, err := k.drawNonce()
+	return computeSeeds(k.secrets[len(k.secrets)-1:], k.computeSeedInput(fingerprint, "", nonce[:])), err
+}
+
+func (k *keySource) computeSeedInput(fingerprint ledger.Hash, idempotencyKey string, nonce []byte) []byte {
 	input := ledger.ComputeHash("one-time-key", k.ledgerID[:], fingerprint[:], []byte(idempotencyKey), nonce)
+	return input[:]
+}
+
+func computeSeeds(secrets [][32]byte, input []byte) [][32]byte {
 	seeds := make([][32]byte, len(secrets))
 	for index, secret := range secrets {
 		mac := hmac.New(sha256.New, secret[:])
-		mac.Write(input[:])
+		mac.Write(input)
 		mac.Sum(seeds[index][:0])
 	}
-	return seeds, nil
+	return seeds
+}
+
+// listPublicSeeds returns the stored seeds of a public submission, and those that a repetition has
+// under the secrets that were added since.
+func (k *keySource) listPublicSeeds(submission *outbox.StoredSubmission) [][32]byte {
+	if len(submission.Origin) == 0 {
+		return submission.Seeds
+	}
+	added := slices.DeleteFunc(computeSeeds(k.secrets, submission.Origin), func(seed [32]byte) bool { return slices.Contains(submission.Seeds, seed) })
+	return slices.Concat(submission.Seeds, added)
+}
+
+// lacksPublicSeeds reports whether listPublicSeeds is incomplete, because an earlier release stored
+// the submission without its Origin, and the key was rotated since. Format version 1 had one secret and no Seeds.
+func (k *keySource) lacksPublicSeeds(submission *outbox.StoredSubmission) bool {
+	return hasIdempotencyKey(submission) && len(submission.Origin) == 0 && max(len(submission.Seeds), 1) < len(k.secrets)
 }
 
 // randomEntrySize is the size of the seed and the payload of a decoy or a tombstone.

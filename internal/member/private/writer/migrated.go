@@ -15,7 +15,7 @@ import (
 // them, given the seal key of a recipient, at one X25519 operation per candidate key.
 
 // convertMigratedRecord turns stored into a record with recipients and a body, if it is
-// sealed to a retired key, may be signed with one, or needs new entries.
+// sealed to a retired key or may be signed with one.
 func (v *verification) convertMigratedRecord() error {
 	stored, configuration := v.stored, v.view.Tip.Configuration
 	names := v.roster.listSealKeyOwners(configuration)
@@ -31,7 +31,7 @@ func (v *verification) convertMigratedRecord() error {
 	v.roster.visitMemberKeys(func(member *ledger.Member, _ *ledger.Header, _ bool) {
 		isAuthorRotated = isAuthorRotated || member.Name == author.Name && member.PublicKey != author.PublicKey
 	})
-	if len(retiredRecipients) == 0 && !isAuthorRotated && !stored.Progress.NeedsNewEntries {
+	if len(retiredRecipients) == 0 && !isAuthorRotated {
 		return nil
 	}
 	body, tag, recipients, err := v.migrated.opener.RecoverRecord(entries, slices.Collect(maps.Keys(names)))
@@ -44,7 +44,7 @@ func (v *verification) convertMigratedRecord() error {
 	slices.Sort(stored.Recipients)
 	seed, err := v.keys.drawNonce()
 	submission := &stored.Submissions[0]
-	stored.Kind, submission.Body, submission.RequestTag, submission.Seeds = outbox.KindRecord, body, tag[:], [][32]byte{seed}
+	stored.Kind, submission.Body, submission.Origin, submission.Seeds = outbox.KindRecord, body, tag[:], [][32]byte{seed}
 	return err
 }
 

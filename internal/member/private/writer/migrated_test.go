@@ -121,3 +121,12 @@ func TestRecordOfVersion1IsRefusedOnceItsBlocksHaveExpired(t *testing.T) {
 	h.restartMember(h.disk)
 	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(migratedSubmissions[1], h.chain.Genesis.Configuration.RoundStart(1)))
 }
+
+func TestOtherCompressorMakesThePastOfVersion1Unknown(t *testing.T) {
+	h, _ := newHarnessWithLostVersion1Outbox(t, 0)
+	h.submitAll(mixedBatch[2])
+	original := canReproduceVersion1
+	t.Cleanup(func() { canReproduceVersion1 = original })
+	canReproduceVersion1 = func() bool { return false }
+	h.expectRefusal(ErrUnverifiable, "may lack", mixedBatch[3])
+}

@@ -127,6 +127,7 @@ type mergeJob struct {
 	requests      []*request
 	configuration *ledger.Configuration
 	maxEntryCount int
+	term          uint64
 }
 
 // suspendMergeable stops the attempts of requests that should be one pack in the next round.
@@ -155,7 +156,7 @@ func (s *sender) suspendMergeable() (*mergeJob, error) {
 		if slices.ContainsFunc(requests, func(r *request) bool { return r.inFlightCount > 0 }) || err != nil {
 			return nil, err // the take came first, and the next verification resumes the requests
 		}
-		return &mergeJob{requests, configuration, max(writeCount, len(head.states))}, nil
+		return &mergeJob{requests, configuration, max(writeCount, len(head.states)), s.term}, nil
 	}
 	return nil, nil
 }
@@ -222,7 +223,7 @@ func (re *reviser) buildMergedRequest(job *mergeJob) (merged *outbox.Request, nu
 	}
 	for len(sources) > 1 {
 		template, entryCount := combineRequests(sources)
-		template.Checks = outbox.Checks{IsNew: true, IsUnique: true, IsMerged: true, NextSequence: job.configuration.Sequence + 1}
+		template.Checks = outbox.Checks{Term: job.term, IsNew: true, IsUnique: true, IsMerged: true, NextSequence: job.configuration.Sequence + 1}
 		p.Nonce, err = re.keys.drawNonce()
 		if err != nil {
 			return nil, nil, err
@@ -245,7 +246,6 @@ func combineRequests(sources []*outbox.Request) (combined *outbox.Request, entry
 	for _, source := range sources {
 		progress := &combined.Progress
 		progress.Attempts, progress.Collisions = max(progress.Attempts, source.Progress.Attempts), max(progress.Collisions, source.Progress.Collisions)
-		progress.MayBeSaved = progress.MayBeSaved || source.Progress.MayBeSaved
 		combined.Submissions, entryCount = append(combined.Submissions, source.Submissions...), entryCount+len(source.Entries)
 	}
 	slices.SortFunc(combined.Submissions, func(a, b outbox.StoredSubmission) int { return cmp.Compare(a.Sequence, b.Sequence) })

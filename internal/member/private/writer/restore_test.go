@@ -52,7 +52,9 @@ func TestWrongStatedTimeRepeatsNoEntry(t *testing.T) {
 		repeated = append(repeated, stateTime(submission, h.getTime()))
 	}
 	h.submitAll(repeated...)
-	testutil.RequireEqual(t, "entries sent without the scan", h.runRounds(3), 2)
+	testutil.RequireEqual(t, "entries sent without the scan", h.runRounds(3), 0)
+	h.isStorePaused = false
+	testutil.RequireEqual(t, "entries sent after the scan", h.runRounds(3), 0)
 	h.expectInbox(h.chain.Members[1], mixedBatch[2:]...)
 	h.expectInbox(h.chain.Members[2], mixedBatch[1])
 }

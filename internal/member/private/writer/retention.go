@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/hashindex"
@@ -23,10 +22,13 @@ const (
 )
 
 // releaseBlocks indexes the gaps up to height, and raises ReleasedHeight as far as they are
-// indexed. It returns that height, and the one up to which the index has expired.
-func (c *coverageMap) releaseBlocks(height uint64, now time.Time, lookUpRequests func() error) (releasedHeight, expiredHeight uint64, _ error) {
+// indexed. It returns that height, and the one up to which the index has expired. Blocks before
+// expiryTime, in Unix milliseconds, need no index.
+func (c *coverageMap) releaseBlocks(height uint64, expiryTime int64, lookUpRequests func() error) (releasedHeight, expiredHeight uint64, _ error) {
 	coverage := c.getEffective()
-	expiryTime := now.Add(-defaultRequestAge).UnixMilli()
+	if coverage.PrunedHorizon > c.getStored().PrunedHorizon {
+		height = coverage.ReleasedHeight // the loss of the index must be durable before new blocks hide it
+	}
 	for _, gap := range coverage.Gaps {
 		first := max(gap.FirstHeight, coverage.ReleasedHeight+1)
 		if last := min(height, getLastHeight(gap)); first <= last {
@@ -101,6 +103,7 @@ func (c *coverageMap) applyRelease(coverage *outbox.Coverage, expiredCount int, 
 	c.mutex.Lock()
 	next := *coverage
 	next.Gaps, next.PrunedHorizon = c.stored.Gaps[expiredCount:], max(next.PrunedHorizon, c.stored.PrunedHorizon)
+	next.Version1Time = max(next.Version1Time, c.stored.Version1Time)
 	c.stored = next
 	c.mutex.Unlock()
 	return lookUpRequests()
@@ -109,8 +112,10 @@ func (c *coverageMap) applyRelease(coverage *outbox.Coverage, expiredCount int, 
 // prunedIndex maps the entry IDs of pruned gaps to their locations. Its cursor is a height.
 type prunedIndex struct {
 	parent vfs.FS
-	mutex  sync.Mutex
-	index  *hashindex.Index // nil until first used
+	// expiredHeight precedes every gap. The files up to it may be deleted.
+	expiredHeight uint64
+	mutex         sync.Mutex
+	index         *hashindex.Index // nil until first used
 	// isDamaged means that a part of the index was lost while this process used it.
 	isDamaged bool
 }
@@ -130,7 +135,7 @@ func (p *prunedIndex) useIndex(use func(*hashindex.Index) error) error {
 		if err != nil {
 			return err
 		}
-		opened, err := hashindex.Open(directory, hashindex.Options{MaxMergeSpan: prunedMergeSpan})
+		opened, err := hashindex.Open(directory, hashindex.Options{FirstCursor: p.expiredHeight, MaxMergeSpan: prunedMergeSpan})
 		if err != nil {
 			return err
 		}

@@ -134,7 +134,7 @@ func encryptDrafts(p seal.Parties, template *outbox.Request, drafts []seal.Draft
 
 func getSealDraft(submission *outbox.StoredSubmission) seal.Draft {
 	converted := seal.Draft{Seed: submission.Seeds[0], Body: submission.Body, Tag: seal.ComputeRequestTag(submission.Seeds[0])}
-	copy(converted.Tag[:], submission.RequestTag)
+	copy(converted.Tag[:], submission.Origin)
 	if len(submission.Seeds) > 1 {
 		converted.IDKey = seal.IDKey(submission.Seeds[1][:])
 	}
@@ -146,7 +146,7 @@ func getSealDraft(submission *outbox.StoredSubmission) seal.Draft {
 func deriveRequest(template *outbox.Request, entries []outbox.Entry, submissions []outbox.StoredSubmission, recordIDs ...ledger.Hash) *outbox.Request {
 	derived := *template
 	derived.Entries, derived.Submissions, derived.Cancelled = entries, slices.Clone(submissions), nil
-	derived.Progress.Locations, derived.Progress.Time, derived.Progress.NeedsNewEntries = nil, 0, false
+	derived.Progress.Locations, derived.Progress.Time = nil, 0
 	for index, id := range recordIDs {
 		assignRecordID(&derived.Submissions[index], id)
 	}

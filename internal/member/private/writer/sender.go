@@ -9,7 +9,6 @@ import (
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
-	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
@@ -49,8 +48,7 @@ type sender struct {
 	tombstoneIDs map[shortID]bool
 	// pausedHeight is outbox.Cursor.PausedHeight.
 	pausedHeight uint64
-	// takeoverRound is the barrier that follows standDown, or 0.
-	takeoverRound uint64
+	presence
 
 	plan     roundPlan
 	inFlight []attempt
@@ -78,28 +76,12 @@ func (s *sender) applyView(view mailbox.View) error {
 	if view.Tip.Configuration.Sequence != s.view.Tip.Configuration.Sequence || view.Membership != s.view.Membership {
 		s.unverified = s.queue.listRequests()
 	}
-	if view.IsDuplicate {
-		s.standDown(&view)
-	}
-	if view.BarrierRound != 0 {
-		view.BarrierRound = max(view.BarrierRound, s.takeoverRound)
+	if view.Epoch != s.view.Epoch {
+		s.attendedRound = min(s.attendedRound, view.Tip.Round)
 	}
 	s.view = view
+	s.trackPresence()
 	return s.updateState()
-}
-
-// standDown treats the time in which another process has this member's key like downtime. That
-// process may have a copy of the outbox, and cancel its submissions or save them in other entries.
-func (s *sender) standDown(view *mailbox.View) {
-	s.takeoverRound = protocol.GetAttemptWindowEnd(view.Tip.Configuration.Parameters.RoundDuration, max(view.Tip.Round, view.HeaderRound))
-	if s.view.IsDuplicate {
-		return
-	}
-	s.coverage.reopenGap()
-	s.unverified = s.queue.listRequests()
-	for _, r := range slices.Concat(s.unverified, s.unqueued) {
-		r.checks.IsNew, r.checks.IsUnique = false, false
-	}
 }
 
 func (s *sender) getView() mailbox.View {
@@ -131,17 +113,20 @@ func (s *sender) updateState() error {
 	return s.fillMailbox()
 }
 
+// storeCursor keeps the height below the blocks that may yet become a gap.
 func (s *sender) storeCursor() {
-	s.outbox.SetCursor(outbox.Cursor{
-		Height: min(s.scannedHeight, s.store.Tip().Height), Hold: s.rule.GetState(), Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight,
-	})
+	height := min(s.scannedHeight, s.store.Tip().Height)
+	if barrierHeight := s.coverage.barrierHeight.Load(); barrierHeight > 0 {
+		height = min(height, max(barrierHeight, s.exclusiveHeight))
+	}
+	s.outbox.SetCursor(outbox.Cursor{Height: height, Hold: s.rule.GetState(), Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight})
 }
 
 // recordPause notes that this process makes no further attempt before the next block. A later
 // process makes none either, since its barrier needs that block.
 func (s *sender) recordPause() {
 	s.withdrawOffer()
-	if s.coverage.barrierHeight.Load() > 0 {
+	if s.coverage.barrierHeight.Load() > 0 && !s.mayHaveOtherWriter(s.view.Tip.Round) {
 		s.pausedHeight = s.view.Tip.Height
 	}
 }
@@ -208,4 +193,17 @@ func (s *sender) hasQueuedTombstone(id ledger.Hash) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.tombstoneIDs[shortID(id[:])]
+}
+
+// getUncheckedTime returns the earliest outbox.Pending.UncheckedTime of all requests, or limit if that is earlier.
+func (s *sender) getUncheckedTime(limit int64) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, r := range s.unqueued {
+		limit = min(limit, r.uncheckedTime)
+	}
+	for _, r := range s.queue.requests {
+		limit = min(limit, r.uncheckedTime)
+	}
+	return limit
 }

@@ -19,7 +19,7 @@ const (
 	StateSaved        State = "saved"        // every entry is in the member's verified ledger
 	StateCancelled    State = "cancelled"    // never saved, at the client's request
 	StateFailed       State = "failed"       // never saved, for the Reason
-	StateUnverifiable State = "unverifiable" // possibly in a pruned block, and not sent again
+	StateUnverifiable State = "unverifiable" // possibly saved or cancelled before, and not sent again
 )
 
 // IsFinal reports whether the state will not change.
@@ -56,7 +56,7 @@ const (
 
 var waitingDetails = map[Reason]string{
 	ReasonNotActive:   "the operators have yet to admit or activate the member with this node's key",
-	ReasonStarting:    "the node has just started, and waits for the rounds that its previous process can have used",
+	ReasonStarting:    "the node has just started or has missed rounds, and waits for the rounds that another process with its key can have used",
 	ReasonPaused:      "the node has no recent block: rounds are paused, or it is cut off",
 	ReasonScanning:    "the node is checking that the submission is not saved already and that its keys are current; for a record, that needs a readable archive of sent records",
 	ReasonOrderingKey: "an earlier submission with the same ordering key is not saved yet; " + outbox.OrderingRemedy,
@@ -65,7 +65,7 @@ var waitingDetails = map[Reason]string{
 	ReasonHeld:        "after failed or missed rounds, queued submissions are released gradually",
 	ReasonBacklog:     "other submissions fill this member's writes of the next round",
 	ReasonStoring:     "it is certified, and its block has yet to reach this node's ledger copy",
-	ReasonCancelling:  "its cancellation is stored: it is not sent again, and becomes cancelled once the node knows that no earlier process has saved it",
+	ReasonCancelling:  "its cancellation is stored: it is not sent again, and becomes cancelled once the node knows that no other process has saved it",
 }
 
 // Status describes one submission.

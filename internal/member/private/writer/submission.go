@@ -20,9 +20,9 @@ var (
 	ErrTooLarge = errors.New("request is too large")
 	// ErrConflict reports an idempotency key that belongs to a different submission (HTTP 409).
 	ErrConflict = errors.New("request conflicts with an earlier request")
-	// ErrUnverifiable reports a submission that may repeat a saved one which the member
+	// ErrUnverifiable reports a submission that may repeat a saved or cancelled one which the member
 	// cannot find. A retry does not help.
-	ErrUnverifiable = errors.New("the node cannot tell whether this request is already saved")
+	ErrUnverifiable = errors.New("the node cannot tell whether this request is already saved or cancelled")
 	// ErrRevoked reports that the node has no key of an unrevoked member (HTTP 403).
 	ErrRevoked = errors.New("this node can no longer write to the ledger")
 	// ErrNotCancellable reports a submission that is or may be saved (HTTP 409).
@@ -79,6 +79,9 @@ func (in *intake) newDraft(submission SubmissionInput) (draft, error) {
 	}}
 	if submission.IdempotencyKey != "" {
 		created.IdempotencyKey = ledger.ComputeHash("idempotency-key", []byte(submission.IdempotencyKey))
+		if submission.IsPublic {
+			created.Origin = in.keys.computeSeedInput(created.Fingerprint, submission.IdempotencyKey, nil)
+		}
 	}
 	created.Seeds, err = in.keys.deriveSeeds(created.Fingerprint, submission.IdempotencyKey)
 	return created, err

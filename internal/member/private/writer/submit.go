@@ -108,9 +108,6 @@ func (in *intake) storeDrafts(drafts []draft) ([]outbox.Item, error) {
 		}
 		requests = append(requests, built...)
 	}
-	for _, built := range requests {
-		built.Checks.IsUnique = built.Checks.IsUnique && !in.mayHaveTombstone(built)
-	}
 	if err := in.outbox.Append(requests); err != nil {
 		return nil, err
 	}
@@ -125,19 +122,6 @@ func (in *intake) storeDrafts(drafts []draft) ([]outbox.Item, error) {
 		}
 	}
 	return items, nil
-}
-
-// mayHaveTombstone reports whether the verification must look for a cancellation of built.
-func (in *intake) mayHaveTombstone(built *outbox.Request) bool {
-	for _, submission := range gate.All(built.Submissions) {
-		if !hasIdempotencyKey(&submission) {
-			continue
-		}
-		if isFound, err := in.tracker.hasTombstone(&submission); isFound || err != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // findOriginal returns the submission that has the idempotency key of next, or ErrNotFound.
@@ -175,14 +159,16 @@ type intakeBatch struct {
 	now        time.Time
 	round      uint64
 	membership mailbox.Membership
-	scan       scanState
+	term       uint64
+	// tipTime is the Unix millisecond of the view's tip. Every later gap ends after it.
+	tipTime int64
 }
 
 func (in *intake) beginBatch(drafts []draft) *intakeBatch {
-	now, scan, view := in.getTime(), in.coverage.getScanState(), in.sender.getView()
+	now, term, view := in.getTime(), in.sender.getTerm(), in.sender.getView()
 	// The view stands still while the member is cut off.
 	round := max(view.NextRound, view.Tip.Round+1, view.Tip.Configuration.RoundAt(now))
-	return &intakeBatch{intake: in, drafts: drafts, now: now, round: round, membership: view.Membership, scan: scan}
+	return &intakeBatch{intake: in, drafts: drafts, now: now, round: round, membership: view.Membership, term: term, tipTime: view.Tip.GetTime().UnixMilli()}
 }
 
 // buildRequests returns the requests for one result of groupDrafts.
@@ -190,7 +176,7 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	first := group[0]
 	template := &outbox.Request{
 		Kind: outbox.KindPublic, IsBatch: len(b.drafts) > 1, Recipients: first.recipients, Round: b.round, SubmittedAt: b.now.UnixMilli(),
-		Checks: outbox.Checks{IsNew: true, NextSequence: math.MaxUint64},
+		Checks: outbox.Checks{Term: b.term, IsNew: true, NextSequence: math.MaxUint64},
 	}
 	idSeed := seal.DeriveIDSeed(b.sealer.keyring.EntrySecret, first.Seeds[0])
 	for _, member := range group {
@@ -199,31 +185,21 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 			submission.Seeds = [][32]byte{member.Seeds[0], idSeed}
 		}
 		template.Submissions = append(template.Submissions, submission)
-		// A stated time can be wrong, and no nonce hides that a public entry is a repetition.
-		canSkipScan := member.recipients != nil || !hasIdempotencyKey(&member.StoredSubmission)
-		template.Checks.IsNew = template.Checks.IsNew && canSkipScan && b.isKnownNew(member)
+		template.Checks.IsNew = template.Checks.IsNew && !mayBeRepeated(&submission)
 	}
 	parties, err := b.selectParties(template)
 	if err != nil {
 		return nil, &ItemError{first.Position, err}
 	}
-	template.Checks.IsUnique = template.Checks.IsNew || b.scan.isCompleteFor(template.Kind)
-	requests, err := b.tracker.extractSaved(template, parties.Author)
-	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, archive.ErrDamaged) { // the verification repeats the lookup after the repair
-		template.Checks.IsUnique, b.scan, err = template.Checks.IsNew, scanState{}, nil
-	}
+	requests, isPending, err := b.extractDecided(template, parties.Author)
 	if err != nil || len(template.Submissions) == 0 {
 		return requests, err
 	}
-	if parties.revokedName != "" && !template.Checks.IsUnique {
+	if parties.revokedName != "" && isPending {
 		parties.refusal = fmt.Errorf("%w: recipient %q is revoked, and the node has yet to learn whether the record was saved before that", mailbox.ErrBehind, parties.revokedName)
 	}
-	for index := range template.Submissions {
-		submission := &template.Submissions[index]
-		if err := cmp.Or(parties.refusal, b.checkCoverage(submission, &template.Progress)); err != nil {
-			return nil, &ItemError{submission.Position, err}
-		}
-		template.Checks.IsUnique = template.Checks.IsUnique && submission.UncheckedTime == 0
+	if parties.refusal != nil {
+		return nil, &ItemError{template.Submissions[0].Position, parties.refusal}
 	}
 	if template.Kind == outbox.KindPublic {
 		entry := newEntry(first.Seeds[len(first.Seeds)-1], first.Body)
@@ -233,7 +209,7 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	if !template.IsBatch {
 		sealSubmissions = b.sealSingleRecord
 	}
-	sealed, err := sealSubmissions(template, parties, b.getNoncePolicy(template))
+	sealed, err := sealSubmissions(template, parties, b.getNoncePolicy())
 	return append(requests, sealed...), err
 }
 
@@ -276,48 +252,58 @@ func checkMembership(membership mailbox.Membership) error {
 	return nil
 }
 
-// maxClientClockLead is how far a client's clock may be ahead for its time to show that a
-// submission is new.
-const maxClientClockLead = 2 * time.Second
-
-// isKnownNew reports whether no earlier process can have received d, if its stated time is right.
-func (b *intakeBatch) isKnownNew(d *draft) bool {
-	return !hasIdempotencyKey(&d.StoredSubmission) || d.firstSubmittedAt.After(b.startTime) && d.firstSubmittedAt.Before(b.now.Add(maxClientClockLead))
+// extractDecided removes the saved submissions from template, and returns certified requests for
+// them. It refuses one whose past is unknown, and sets Checks.IsUnique unless the verification must
+// decide again. isPending means that one of the others may be saved too.
+func (b *intakeBatch) extractDecided(template *outbox.Request, author uint32) (saved []*outbox.Request, isPending bool, _ error) {
+	isWriter := b.coverage.barrierHeight.Load() > 0
+	query := b.tracker.newPastQuery(template, author)
+	template.Checks.IsUnique = template.Checks.IsNew || isWriter
+	var remaining []outbox.StoredSubmission
+	for _, submission := range gate.All(template.Submissions) {
+		submission.UncheckedTime = b.getFirstTime(&b.drafts[submission.Position])
+		result, err := query.decidePast(&submission)
+		if err != nil && !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, archive.ErrDamaged) { // the verification follows their repair
+			return nil, false, err
+		}
+		switch result.verdict {
+		case verdictSaved:
+			saved = appendSaved(saved, result.saved)
+			continue
+		case verdictUnknown:
+			return nil, false, &ItemError{submission.Position, fmt.Errorf(
+				"%w; if the request is newer by over %v, state the time of its first submission", result.err, clientClockTolerance)}
+		case verdictUntouched:
+			if isWriter {
+				submission.UncheckedTime = b.tipTime + 1
+			}
+		case verdictPending, verdictCancelled:
+			template.Checks.IsUnique, isPending = false, isPending || result.verdict == verdictPending
+		}
+		remaining = append(remaining, submission)
+	}
+	template.Submissions = remaining
+	return saved, isPending, nil
 }
 
-// checkCoverage refuses a submission that the outbox lacks if it may be saved where the
-// member cannot find it. If the store does not name the member's key yet, it leaves a part
-// of the check to the verification.
-func (b *intakeBatch) checkCoverage(submission *outbox.StoredSubmission, progress *outbox.Progress) error {
-	d := &b.drafts[submission.Position]
-	if b.isKnownNew(d) {
-		return nil
+// getFirstTime returns the outbox.StoredSubmission.UncheckedTime of d before any lookup. A stated
+// time never spares a lookup. It only bounds the blocks that the node must be able to read.
+func (b *intakeBatch) getFirstTime(d *draft) int64 {
+	switch {
+	case !hasIdempotencyKey(&d.StoredSubmission):
+		return 0
+	case d.firstSubmittedAt.IsZero() || !d.firstSubmittedAt.Before(b.now.Add(clientClockTolerance)):
+		return outbox.UnstatedTime
 	}
-	isSealed, isTimeStated := d.recipients != nil, !d.firstSubmittedAt.IsZero() && d.firstSubmittedAt.Before(b.now.Add(clientClockTolerance))
-	firstTime := b.now.Add(-defaultRequestAge).UnixMilli()
-	if isTimeStated {
-		firstTime = d.firstSubmittedAt.Add(-clientClockTolerance).UnixMilli()
-	}
-	if !b.roster.getTrace().isFound {
-		submission.UncheckedTime = max(firstTime, 1)
-	} else if err := b.coverage.checkKeyHorizon(firstTime, isSealed); err != nil {
-		return err
-	}
-	coverage := b.coverage.getEffective()
-	err := checkHorizon(firstTime, b.coverage.getPrunedHorizon(&coverage, isSealed), "the blocks of that time are pruned")
-	if err == nil || !isSealed || isTimeStated {
-		return err
-	}
-	progress.MayBeSaved = true // its recipients drop a repetition
-	return nil
+	return max(d.firstSubmittedAt.Add(-clientClockTolerance).UnixMilli(), 1)
 }
 
-func (b *intakeBatch) getNoncePolicy(template *outbox.Request) noncePolicy {
+// getNoncePolicy keeps a repetition from being linked to its original where checkHorizons relies on
+// a stated or presumed age.
+func (b *intakeBatch) getNoncePolicy() noncePolicy {
 	coverage := b.coverage.getEffective()
 	switch {
-	case template.Checks.IsNew && !b.scan.isCompleteFor(template.Kind):
-		return nonceAlways // it is sent without the scan
-	case b.coverage.getPrunedHorizon(&coverage, true) > 0:
+	case b.coverage.getArchiveHorizon(&coverage) > 0:
 		return nonceAlways
 	case coverage.PrunedHorizon > 0:
 		return nonceIfDivisible

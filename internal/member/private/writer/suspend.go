@@ -88,6 +88,13 @@ func (s *sender) resumeRequest(r *request, nextSequence uint64) {
 	r.checks.IsUnique, r.checks.NextSequence = true, nextSequence
 }
 
+// requireLookup makes the next verification of a suspended request decide its past again.
+func (s *sender) requireLookup(r *request) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r.checks.IsUnique = false
+}
+
 // removeIfFinished drops r if the outbox has replaced it, or cancelled all its submissions.
 func (s *sender) removeIfFinished(r *request) {
 	s.mutex.Lock()

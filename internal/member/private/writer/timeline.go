@@ -26,7 +26,7 @@ func (l *lister) ResolveRecordID(text string) ledger.Hash {
 	if id == (ledger.Hash{}) {
 		return id
 	}
-	if stored, err := l.outbox.FindItem(id); err == nil && stored.ID == id {
+	if stored, err := l.outbox.FindItem(id); err == nil && stored.HasID(id) {
 		return stored.RecordID
 	}
 	return id

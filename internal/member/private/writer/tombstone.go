@@ -45,13 +45,28 @@ func (k *keySource) newTombstoneRequest(item *outbox.Item) *outbox.Request {
 	}
 }
 
-// hasTombstone also tries the ID, which was the key of every tombstone in outbox format version 2.
-func (t *tracker) hasTombstone(submission *outbox.StoredSubmission) (bool, error) {
-	return t.hasTombstoneKey(computeTombstoneKey(submission, false), computeTombstoneKey(submission, true), submission.ID)
+// hasTombstone also tries the IDs, which were the keys of all tombstones in outbox format version 2.
+func (q *pastQuery) hasTombstone(submission *outbox.StoredSubmission) (bool, error) {
+	keys, err := q.listVersion2IDs(submission)
+	if err != nil {
+		return false, err
+	}
+	if q.request.Kind == outbox.KindPublic {
+		for _, seed := range q.keys.listPublicSeeds(submission) {
+			keys = append(keys, newEntry(seed, submission.Body).ID)
+		}
+	}
+	if submission.ID != (ledger.Hash{}) && !slices.Contains(keys, submission.ID) {
+		keys = append(keys, submission.ID)
+	}
+	if hasIdempotencyKey(submission) {
+		keys = append(keys, computeTombstoneKey(submission, false), computeTombstoneKey(submission, true))
+	}
+	return q.hasTombstoneKey(keys...)
 }
 
 func (t *tracker) hasTombstoneKey(keys ...ledger.Hash) (bool, error) {
-	for _, key := range slices.Compact(keys) {
+	for _, key := range keys {
 		for _, tombstone := range t.keys.deriveTombstones(key) {
 			if t.sender.hasQueuedTombstone(tombstone.ID) {
 				return true, nil

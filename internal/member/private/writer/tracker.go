@@ -45,7 +45,7 @@ func (t *tracker) GetStatus(id ledger.Hash) (Status, error) {
 func (t *tracker) findItem(id ledger.Hash) (outbox.Item, error) {
 	t.sender.locateLoadedRequests()
 	item, err := t.outbox.FindItem(id)
-	if err == nil && id != item.ID && id != item.RecordID && (item.Request.Kind == outbox.KindPack || id == item.IdempotencyKey) {
+	if err == nil && !item.HasID(id) && (item.Request.Kind == outbox.KindPack || id == item.IdempotencyKey) {
 		return outbox.Item{}, ErrNotFound
 	}
 	return item, err

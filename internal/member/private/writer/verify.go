@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -15,6 +16,9 @@ import (
 
 // maxVerifiedCount bounds the submissions that one Advance verifies, except for one pack.
 const maxVerifiedCount = 256
+
+// errPastPending postpones the verification of a request.
+var errPastPending = errors.New("a submission has verdictPending")
 
 // reviser changes the requests that the outbox already has: it cancels them (cancel.go), and
 // replaces those whose entries must not be sent.
@@ -50,8 +54,8 @@ func (re *reviser) verifyRequests() error {
 		count += max(1, len(stored.Submissions))
 		v := verification{reviser: re, view: &view, stored: stored, wasUnique: candidates[0].isUnique}
 		err = v.verifyRequest()
-		if errors.Is(err, archive.ErrDamaged) {
-			continue // r waits until the archive is rebuilt or restored
+		if errors.Is(err, archive.ErrDamaged) || errors.Is(err, errPastPending) {
+			continue // r waits for the archive, or for the latest blocks
 		}
 		if err != nil {
 			return fmt.Errorf("verify a queued request: %w", err)
@@ -74,7 +78,7 @@ type verification struct {
 }
 
 func (v *verification) verifyRequest() error {
-	v.stored.Checks = outbox.Checks{IsNew: true, IsUnique: true, NextSequence: v.view.Tip.Configuration.Sequence + 1}
+	v.stored.Checks = outbox.Checks{Term: v.sender.getTerm(), IsNew: true, IsUnique: true, NextSequence: v.view.Tip.Configuration.Sequence + 1}
 	if v.stored.Kind == outbox.KindPublic || v.stored.Kind == outbox.KindTombstone {
 		v.stored.Checks.NextSequence = math.MaxUint64
 	}
@@ -110,16 +114,8 @@ func (v *verification) buildReplacements() error {
 			return err
 		}
 	}
-	if !v.wasUnique && stored.Kind != outbox.KindMigrated {
-		saved, err := v.tracker.extractSaved(stored, v.roster.getTrace().index)
-		if err != nil {
-			return err
-		}
-		v.replacements = append(v.replacements, saved...)
-	}
-	v.extractUnverifiable()
 	if !v.wasUnique {
-		if err := v.extractTombstoned(); err != nil {
+		if err := v.extractDecided(); err != nil {
 			return err
 		}
 	}
@@ -127,8 +123,6 @@ func (v *verification) buildReplacements() error {
 	case len(stored.Submissions) == 0:
 	case v.view.Membership == mailbox.MembershipRevoked:
 		v.failSubmissions(ReasonAuthorRevoked, "this member was revoked before the submission was sent")
-	case stored.Kind == outbox.KindPublic && stored.Progress.NeedsNewEntries:
-		v.failSubmissions(ReasonLedgerPruned, "the entry is not sent again")
 	case stored.Kind == outbox.KindRecord || stored.Kind == outbox.KindPack:
 		return v.resealSubmissions()
 	}
@@ -158,40 +152,33 @@ func (v *verification) extractCancelled(indexes []uint16) {
 	v.replacements = append(v.replacements, cancelled)
 }
 
-// extractTombstoned moves the submissions whose cancellation the outbox has lost, or could not
-// confirm. It follows the lookup of saved ones, since a tombstone only prevents later attempts.
-func (v *verification) extractTombstoned() error {
-	var indexes []uint16
+// extractDecided leaves in stored only the submissions that are known to be neither saved nor cancelled.
+func (v *verification) extractDecided() error {
+	query := v.tracker.newPastQuery(v.stored, v.roster.getTrace().index)
+	indexes := map[verdict][]uint16{}
+	var saved []*outbox.Request
+	var unknown past
 	for _, submission := range gate.All(v.stored.Submissions) {
-		hasTombstone, err := v.tracker.hasTombstone(&submission)
-		if err != nil {
-			return err
+		result, err := query.decidePast(&submission)
+		switch result.verdict {
+		case verdictPending:
+			return cmp.Or(err, errPastPending)
+		case verdictSaved:
+			saved = appendSaved(saved, result.saved)
+		case verdictUnknown:
+			unknown = result
+		case verdictUntouched, verdictCancelled:
 		}
-		if hasTombstone {
-			indexes = append(indexes, submission.Index)
-		}
+		indexes[result.verdict] = append(indexes[result.verdict], submission.Index)
 	}
-	if len(indexes) > 0 && v.stored.Progress.MayBeSaved {
-		v.addFailure(v.extractSubmissions(indexes), outbox.OutcomeUnverifiable, ReasonLedgerPruned, mayBeSavedDetail+"; it was cancelled, and is not sent again")
-	} else {
-		v.extractCancelled(indexes)
+	v.extractSubmissions(indexes[verdictSaved])
+	v.replacements = append(v.replacements, saved...)
+	v.extractCancelled(indexes[verdictCancelled])
+	if unknown.err != nil {
+		detail := unknown.err.Error() + "; if its readers lack it and should get it, submit it with a new idempotency key"
+		v.addFailure(v.extractSubmissions(indexes[verdictUnknown]), outbox.OutcomeUnverifiable, unknown.reason, detail)
 	}
 	return nil
-}
-
-// extractUnverifiable moves the submissions that Submit would have refused, had it known
-// that the key file was replaced.
-func (v *verification) extractUnverifiable() {
-	v.stored.Submissions = slices.DeleteFunc(v.stored.Submissions, func(submission outbox.StoredSubmission) bool {
-		if submission.UncheckedTime == 0 {
-			return false
-		}
-		err := v.coverage.checkKeyHorizon(submission.UncheckedTime, v.stored.Kind != outbox.KindPublic)
-		if err != nil {
-			v.addFailure([]outbox.StoredSubmission{submission}, outbox.OutcomeUnverifiable, ReasonKeyFileReplaced, err.Error())
-		}
-		return err != nil
-	})
 }
 
 // resealSubmissions seals the remaining submissions again, unless their entries are still right.
@@ -205,7 +192,7 @@ func (v *verification) resealSubmissions() error {
 	if err := errors.Join(err, p.refusal); err != nil {
 		return err
 	}
-	if len(v.replacements) == 0 && !v.stored.Progress.NeedsNewEntries && p.computeKeysHash() == v.stored.KeysHash {
+	if len(v.replacements) == 0 && p.computeKeysHash() == v.stored.KeysHash {
 		return nil
 	}
 	sealed, err := v.sealer.sealSubmissions(v.stored, p, nonceAlways)
@@ -215,11 +202,7 @@ func (v *verification) resealSubmissions() error {
 
 // failSubmissions ends the remaining submissions. Their bodies stay readable.
 func (v *verification) failSubmissions(reason Reason, detail string) {
-	outcome := outbox.OutcomeFailed
-	if v.stored.Progress.MayBeSaved {
-		outcome, detail = outbox.OutcomeUnverifiable, mayBeSavedDetail+"; "+detail
-	}
-	v.addFailure(v.stored.Submissions, outcome, reason, detail)
+	v.addFailure(v.stored.Submissions, outbox.OutcomeFailed, reason, detail)
 }
 
 func (v *verification) addFailure(submissions []outbox.StoredSubmission, outcome outbox.Outcome, reason Reason, detail string) {
@@ -227,5 +210,3 @@ func (v *verification) addFailure(submissions []outbox.StoredSubmission, outcome
 	failed.Failure = &outbox.Failure{Outcome: outcome, Reason: string(reason), Detail: detail}
 	v.replacements, v.failedCount = append(v.replacements, failed), v.failedCount+len(submissions)
 }
-
-const mayBeSavedDetail = "an earlier process may have saved it in a block that is pruned or was not archived"

@@ -1,16 +1,41 @@
 package writer
 
 import (
-	"slices"
+	"compress/flate"
+	"crypto/sha256"
+	"fmt"
+	"sync"
 
-	"meridian.example/meridian/internal/crypto/seal"
-	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/private/outbox"
-	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/internal/must"
 )
 
 // The archive cannot recognize a record that the release with version 1 headers sealed, since
 // that has no author secret. Without its outbox entry, only sealing it again in that way finds it.
+
+// canReproduceVersion1 reports whether compress/flate, whose output Go does not keep stable, still
+// compresses a sample as it did in that release.
+var canReproduceVersion1 = sync.OnceValue(func() bool {
+	digest := sha256.New()
+	compressor := must.Get(flate.NewWriter(digest, flate.DefaultCompression))
+	for row := range 300 {
+		must.Get(fmt.Fprintf(compressor, "TSTU%07d;NLRTM;%d kg\n", row*7919, row*row))
+	}
+	must.Succeed(compressor.Close())
+	return fmt.Sprintf("%.8x", digest.Sum(nil)) == "383ef8f3581e83ab"
+})
+
+// getVersion1Horizon returns the horizon of the gaps in which findVersion1Record can miss a record.
+func (c *coverageMap) getVersion1Horizon(coverage *outbox.Coverage) int64 {
+	if canReproduceVersion1() || !c.hasVersion1Gap() {
+		return min(coverage.PrunedHorizon, coverage.Version1Time)
+	}
+	horizon := coverage.Version1Time
+	if len(coverage.Gaps) > 0 {
+		horizon = max(horizon, min(getLastTime(coverage.Gaps[0]), c.store.Tip().GetTime().UnixMilli()))
+	}
+	return horizon
+}
 
 // hasVersion1Gap reports whether the outbox may lack a submission of that release.
 func (c *coverageMap) hasVersion1Gap() bool {
@@ -28,49 +53,23 @@ func (c *coverageMap) hasVersion1Gap() bool {
 	return !isLater
 }
 
-// listVersion1Parties returns each set of keys with which that release can have sealed a record.
-func (t *tracker) listVersion1Parties(author uint32, recipients []string) (listed []seal.Parties) {
-	tip := t.store.Tip()
-	if int(author) >= len(tip.Configuration.Members) || !t.coverage.hasVersion1Gap() {
-		return nil
+// findVersion1Record returns a certified request for submission if the ledger copy has all entries
+// that it gets with any keys of that release, and otherwise nil.
+func (q *pastQuery) findVersion1Record(submission *outbox.StoredSubmission) (saved *outbox.Request, err error) {
+	if !q.coverage.hasVersion1Gap() {
+		return nil, nil
 	}
-	names := append([]string{tip.Configuration.Members[author].Name}, recipients...)
-	members := make([]ledger.Member, len(names))
-	updateMembers := func(updates []ledger.Member) {
-		previous := slices.Clone(members)
-		for index, name := range names {
-			if found := slices.IndexFunc(updates, func(update ledger.Member) bool { return update.Name == name }); found >= 0 {
-				members[index] = updates[found]
-			}
+	for _, p := range q.listKeyPeriods() {
+		if !p.isVersion1 {
+			break
 		}
-		p := seal.Parties{LedgerID: t.keys.ledgerID, Author: author, Yield: gate.Wait, AuthorKey: t.roster.keyring.FindSigningKey(members[0].PublicKey)}
-		for _, recipient := range members[1:] {
-			p.Recipients = append(p.Recipients, recipient.SealKey)
-		}
-		if p.AuthorKey != nil && !slices.Equal(previous, members) && !slices.Contains(members, ledger.Member{}) {
-			listed = append(listed, p)
-		}
-	}
-	updateMembers(t.roster.genesis.Configuration.Members)
-	for _, block := range t.store.GetTransitions(tip.Height) {
-		if block.Header.IsVersion1 {
-			updateMembers(slices.Concat(block.Change.Admit, block.Change.Rotate))
-		}
-	}
-	return listed
-}
-
-// findVersion1Record returns a certified request for submission if the ledger copy has all
-// entries that it gets with one of candidates, and otherwise nil.
-func (t *tracker) findVersion1Record(template *outbox.Request, submission outbox.StoredSubmission, candidates []seal.Parties) (saved *outbox.Request, err error) {
-	for _, p := range candidates {
-		entries, err := p.EncryptRecord(getSealDraft(&submission))
+		entries, err := p.EncryptRecord(getSealDraft(submission))
 		if err != nil {
 			return nil, err
 		}
-		found := deriveRequest(template, nil, []outbox.StoredSubmission{submission}, entries[0].ID())
+		found := deriveRequest(q.request, nil, []outbox.StoredSubmission{*submission}, entries[0].ID())
 		for _, entry := range entries {
-			location, isFound, err := t.coverage.findEntry(entry.ID())
+			location, isFound, err := q.coverage.findEntry(entry.ID())
 			if err != nil {
 				return nil, err
 			}
@@ -79,7 +78,7 @@ func (t *tracker) findVersion1Record(template *outbox.Request, submission outbox
 			}
 			found.Entries = append(found.Entries, outbox.Entry{ID: entry.ID(), KeySeed: entry.KeySeed})
 			found.Progress.Locations = append(found.Progress.Locations, toStoredLocation(location))
-			found.Progress.Time = max(found.Progress.Time, t.roster.getTimeline().GetTime(location.Round).UnixMilli())
+			found.Progress.Time = max(found.Progress.Time, q.roster.getTimeline().GetTime(location.Round).UnixMilli())
 		}
 		if len(found.Entries) == len(entries) {
 			saved = found

@@ -1,11 +1,12 @@
 // Package writer is the sending side of a member's private half. Each of its parts has one job:
 //
 //   - intake (submit.go) accepts submissions, which sealer (seal.go) turns into entries.
-//   - sender (sender.go) makes attempts, and retries them until the chain has the entries.
+//   - sender (sender.go) makes attempts, and retries them until the chain has the entries. It
+//     notices when another process may have been the writer (presence.go).
 //   - reviser (verify.go, cancel.go, pack.go) replaces, cancels and merges queued requests.
-//   - tracker (tracker.go) answers what became of a submission.
+//   - tracker (tracker.go) answers what became of a submission, also in other processes (past.go).
 //   - lister (list.go) lists and searches submissions.
-//   - coverageMap (coverage.go, retention.go) knows the blocks that the outbox has missed.
+//   - coverageMap (coverage.go, horizon.go, retention.go) knows the blocks that the outbox has missed.
 //
 // The public half never learns what the Writer holds. It reports public state through
 // [Writer.Advance], and at its send instant takes the offer from the mailbox, with the
@@ -102,6 +103,7 @@ func Open(o Options) (*Writer, error) {
 	}
 	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, pruned: prunedIndex{parent: o.FS}, stored: box.GetCursor().Coverage}
 	coverage.openGap(box.GetCursor().Height + 1)
+	coverage.pruned.expiredHeight = coverage.stored.Gaps[0].FirstHeight - 1
 	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}
@@ -170,7 +172,9 @@ func (w *Writer) syncPause(previousHeight uint64) {
 // possibly a lower one, up to which the outbox never needs a block again.
 func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
 	height = min(w.branch.limitRelease(height), w.outbox.GetCursor().Height, w.store.Tip().Height)
-	releasedHeight, expiredHeight, err := w.coverage.releaseBlocks(height, w.getTime(), w.lockAndUpdateState)
+	// A gap stays searchable while a pending request may have been saved or cancelled in it.
+	expiryTime := w.getUncheckedTime(w.getTime().Add(-defaultRequestAge).UnixMilli())
+	releasedHeight, expiredHeight, err := w.coverage.releaseBlocks(height, expiryTime, w.lockAndUpdateState)
 	if err != nil {
 		return 0, err
 	}

@@ -1,0 +1,108 @@
+package writer
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/outbox"
+)
+
+// A horizon is the Unix millisecond up to which the gaps have blocks in which a lookup cannot find
+// this member's entries, or 0 if they have none.
+
+// horizonPair holds the horizons that have one cause.
+type horizonPair struct {
+	reason Reason
+	cause  string
+	// entryTime applies to public entries and tombstones, which only the ledger has. recordTime
+	// applies to sealed records, which the archive has too.
+	entryTime, recordTime int64
+	// The cause affects no block above lastHeight.
+	lastHeight uint64
+}
+
+func (c *coverageMap) listHorizons() []horizonPair {
+	coverage := c.getEffective()
+	return []horizonPair{
+		{ReasonKeyFileReplaced, "its key file lacks the entry secret of that time", c.getKeyHorizon(&coverage, false), c.getKeyHorizon(&coverage, true), c.roster.getTrace().lostKeyHeight},
+		{ReasonLedgerPruned, "the blocks of that time are pruned", coverage.PrunedHorizon, c.getArchiveHorizon(&coverage), coverage.ReleasedHeight},
+	}
+}
+
+// checkHorizons returns verdictUntouched if no horizon hides what became of a submission of request.
+//
+// Every restart leaves a gap that finally passes a horizon. Unless the outbox is reported lost, such
+// gaps count as downtime once they are older than defaultRequestAge, except for a submission that
+// is known to be as old and that the node could not find if it was saved.
+func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, now time.Time) past {
+	firstTime, isUnopened := request.GetUncheckedTime(submission), c.sent.getOpened != nil && c.sent.getArchive() == nil
+	recentTime := min(now.Add(-defaultRequestAge).UnixMilli(), request.SubmittedAt)
+	isHidden := func(horizon int64) bool { return horizon > 0 && firstTime <= horizon }
+	result := past{verdict: verdictUntouched}
+	for _, pair := range c.listHorizons() {
+		horizon, savedHorizon := max(pair.entryTime, pair.recordTime), pair.recordTime
+		if request.Kind == outbox.KindPublic {
+			horizon, savedHorizon = pair.entryTime, pair.entryTime
+		}
+		cause := pair.cause
+		switch {
+		case !isHidden(horizon):
+			continue
+		case isUnopened:
+			result.verdict = verdictPending // the archive knows its own gaps, and whether the outbox was lost
+			continue
+		case horizon >= recentTime:
+		case c.isOutboxLostBy(pair.lastHeight):
+			cause += " (the outbox is reported lost; `meridian outbox dismiss-loss` declares that no client will repeat an earlier request)"
+		case firstTime != outbox.UnstatedTime && isHidden(savedHorizon):
+			horizon = savedHorizon
+		default:
+			continue
+		}
+		return past{verdict: verdictUnknown, reason: pair.reason, err: fmt.Errorf("%w: its outbox may lack submissions and cancellations up to %s, and %s",
+			ErrUnverifiable, time.UnixMilli(horizon).UTC().Format(time.RFC3339), cause)}
+	}
+	return result
+}
+
+// isOutboxLostBy reports whether the archive attributes a block up to height to a lost outbox.
+func (c *coverageMap) isOutboxLostBy(height uint64) bool {
+	sent := c.sent.getArchive()
+	if sent == nil {
+		return false
+	}
+	gap := sent.GetGaps()[archive.GapOutbox]
+	return gap.LastHeight > 0 && gap.FirstHeight <= height+1 // after a checkpoint, the gap can start with the first scanned block
+}
+
+// getArchiveHorizon returns the horizon of the pruned blocks whose records the archive may lack.
+func (c *coverageMap) getArchiveHorizon(coverage *outbox.Coverage) int64 {
+	skippedTime := int64(math.MaxInt64)
+	if sent := c.sent.getArchive(); sent != nil {
+		gaps := sent.GetGaps()
+		last := gaps[archive.GapInitial]
+		if gaps[archive.GapPruned].LastHeight > last.LastHeight {
+			last = gaps[archive.GapPruned]
+		}
+		if sent.GetProgress().SkippedHeight <= c.roster.getTrace().admissionHeight {
+			skippedTime = 0
+		} else if last.LastRound > 0 {
+			skippedTime = c.roster.getTimeline().GetTime(last.LastRound).UnixMilli()
+		}
+	}
+	return max(c.getVersion1Horizon(coverage), min(skippedTime, max(coverage.PrunedHorizon, coverage.IndexedTime)))
+}
+
+// getKeyHorizon returns the horizon of the submissions that only a lost entry secret would
+// identify. The archive has the sealed ones of gaps that were scanned with that secret.
+func (c *coverageMap) getKeyHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
+	horizon, trace := coverage.KeyHorizon, c.roster.getTrace()
+	for _, gap := range coverage.Gaps {
+		if gap.FirstHeight <= trace.lostKeyHeight && (!isSealed || gap.KeyFileID == c.keys.getKeyFileID()) {
+			horizon = max(horizon, min(getLastTime(gap), c.roster.getTimeline().GetTime(trace.lostKeyRound).UnixMilli()))
+		}
+	}
+	return horizon
+}

@@ -1,0 +1,131 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"meridian.example/meridian/internal/member/private/outbox"
+)
+
+// Another process of this member may have saved or cancelled a submission that the outbox lacks or
+// holds as pending. Every part of the writer that sends, cancels or reports one asks decidePast.
+
+// verdict tells what other processes have done with a submission.
+type verdict uint8
+
+const (
+	verdictPending   verdict = iota // the node has yet to read blocks that decide it
+	verdictUntouched                // neither saved nor cancelled
+	verdictSaved
+	verdictCancelled // has a tombstone, and is not saved
+	verdictUnknown   // the node lacks blocks or an entry secret that decide it
+)
+
+// past is the result of decidePast.
+type past struct {
+	verdict      verdict
+	hasTombstone bool
+	// saved is a certified request with only this submission, for verdictSaved.
+	saved *outbox.Request
+	// reason and err, which matches ErrUnverifiable, explain verdictUnknown.
+	reason Reason
+	err    error
+}
+
+// pastQuery decides the past of the submissions of one request. Its flags are read before any
+// lookup, so that the lookups cover at least what they claim.
+type pastQuery struct {
+	*tracker
+	request *outbox.Request
+	author  uint32
+	// isScanned means that the store and the archive have passed every gap.
+	isScanned bool
+	// isCurrent is the result of isTermCurrent.
+	isCurrent bool
+	// listKeyPeriods caches roster.listKeyPeriods for the request's recipients.
+	listKeyPeriods func() []keyPeriod
+}
+
+func (t *tracker) newPastQuery(request *outbox.Request, author uint32) *pastQuery {
+	return &pastQuery{
+		tracker: t, request: request, author: author, isCurrent: t.isTermCurrent(), isScanned: t.hasScannedGaps(request),
+		listKeyPeriods: sync.OnceValue(func() []keyPeriod { return t.roster.listKeyPeriods(author, request.Recipients) }),
+	}
+}
+
+// hasScannedGaps reports whether the store and the archive have passed every block, certified or
+// not, in which another process can have saved request.
+func (t *tracker) hasScannedGaps(request *outbox.Request) bool {
+	height, cursor := t.coverage.barrierHeight.Load(), t.outbox.GetCursor()
+	if height == 0 && request.Progress.Attempts == 0 {
+		if tip, err := t.getCurrentTip(); err == nil && tip.Height == cursor.PausedHeight {
+			height = tip.Height
+		}
+	}
+	return cursor.Height >= height && t.coverage.getScanStateAt(height).isCompleteFor(request.Kind) && t.roster.getTrace().isFound
+}
+
+// decidePast looks submission up under every entry secret. That it finds nothing counts only if the
+// node has read all blocks that can hold it. After an error the verdict is verdictPending.
+func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error) {
+	if !mayBeRepeated(submission) {
+		return past{verdict: verdictUntouched}, nil
+	}
+	saved, savedErr := q.findSaved(submission)
+	if saved != nil {
+		return past{verdict: verdictSaved, saved: saved}, nil
+	}
+	hasTombstone, err := q.hasTombstone(submission)
+	if err := errors.Join(savedErr, err); err != nil {
+		return past{hasTombstone: hasTombstone}, err
+	}
+	// The horizons follow the lookups, during which blocks can be pruned or their index found damaged.
+	result := q.coverage.checkHorizons(q.request, submission, q.sender.getTime())
+	if q.request.Progress.MayBeSaved && result.verdict != verdictUnknown {
+		result = past{verdict: verdictUnknown, reason: ReasonLedgerPruned, err: fmt.Errorf("%w: blocks that may hold it were pruned before their scan", ErrUnverifiable)}
+	} else if q.request.Kind == outbox.KindPublic && q.keys.lacksPublicSeeds(submission) {
+		result = past{verdict: verdictUnknown, reason: ReasonKeyFileReplaced, err: fmt.Errorf("%w: an earlier release queued it before a key rotation", ErrUnverifiable)}
+	}
+	result.hasTombstone = hasTombstone
+	switch {
+	case result.verdict != verdictUntouched:
+	case !q.isScanned || hasTombstone && !q.isCurrent:
+		result.verdict = verdictPending
+	case hasTombstone:
+		result.verdict = verdictCancelled
+	}
+	return result, nil
+}
+
+// mayBeRepeated is false for a submission that has random seeds and was never stored.
+func mayBeRepeated(submission *outbox.StoredSubmission) bool {
+	return hasIdempotencyKey(submission) || submission.Sequence > 0
+}
+
+// decideItemPast is decidePast for a pending item, unless this term has already decided it.
+func (t *tracker) decideItemPast(item *outbox.Item) (past, error) {
+	if !t.sender.isRequestUnresolved(item.Request.Number) {
+		return past{verdict: verdictUntouched}, nil
+	}
+	return t.newPastQuery(item.Request, t.roster.getTrace().index).decidePast(&item.StoredSubmission)
+}
+
+// resolveItem applies to a pending item what the ledger and the archive already show, so that
+// no answer waits for the reviser. isCancelling means that the item has a tombstone, but may
+// still turn out to be saved.
+func (t *tracker) resolveItem(item *outbox.Item) (resolved *outbox.Item, isCancelling bool, _ error) {
+	if item.GetOutcome() != outbox.OutcomePending {
+		return item, false, nil
+	}
+	switch result, err := t.decideItemPast(item); result.verdict {
+	case verdictSaved:
+		return &outbox.Item{StoredSubmission: result.saved.Submissions[0], Request: result.saved}, false, nil
+	case verdictCancelled:
+		cancelled := *item.Request
+		cancelled.Cancelled = []uint16{item.Index}
+		return &outbox.Item{StoredSubmission: item.StoredSubmission, Request: &cancelled}, false, nil
+	default:
+		return item, result.hasTombstone, err
+	}
+}

@@ -1,0 +1,334 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+const roundsPerDay = 24 * 3600
+
+// changeOwnKey gives the member new keys and a new entry secret while it is stopped. Unless
+// isReplaced is set, the key file keeps the previous ones. The writer must be reopened afterwards.
+func (h *harness) changeOwnKey(isReplaced bool) {
+	member, keys := h.chain.NewMember("member-0", int(h.chain.Tip.Height))
+	keys.EntrySecret = member.SealKey
+	h.appendChange(&ledger.Change{Rotate: []ledger.Member{member}})
+	if isReplaced {
+		h.keyring = newKeyring(keys)
+	} else {
+		h.requireSuccess(h.keyring.Rotate(newKeyring(keys)))
+	}
+}
+
+// newPruningHarness returns a harness with an archive, whose ledger copy retains 4 blocks.
+func newPruningHarness(t *testing.T) *harness {
+	h := newArchiveHarness(t)
+	h.retainBlocks = 4
+	h.loseDerivedData(nil)
+	h.restartMember(h.disk)
+	return h
+}
+
+func TestReplacedKeyFileLeavesStoredRequestsUnverifiable(t *testing.T) {
+	h := newArchiveHarness(t)
+	ids := h.submitAll(mixedBatch[2:4]...)
+	backup := h.backUpOutbox()
+	must.Get(h.writer.Cancel(ids[0])) // ids[1] is saved in other entries
+	h.runRounds(4)
+	h.changeOwnKey(true)
+	h.loseDerivedData(nil)
+	h.restartInPause(backup)
+	h.expectNotCancellable(ids[1], "entry secret")
+	h.resumeRounds()
+	for _, id := range ids {
+		h.expectState(id, StateUnverifiable, ReasonKeyFileReplaced)
+	}
+	h.expectInbox(h.chain.Members[1], mixedBatch[3])
+}
+
+func TestUnconfirmedCancellationSurvivesAKeyChange(t *testing.T) {
+	for isReplaced, expected := range map[bool]State{false: StateCancelled, true: StateUnverifiable} {
+		h := newArchiveHarness(t)
+		id := h.submitAll(mixedBatch[2])[0]
+		h.restartInPause(h.disk)
+		h.expectUnconfirmedCancellation(id)
+		h.changeOwnKey(isReplaced)
+		h.restartMember(h.disk)
+		h.runRounds(20)
+		testutil.RequireEqual(t, "state", must.Get(h.writer.GetStatus(id)).State, expected)
+		h.expectInbox(h.chain.Members[1])
+	}
+}
+
+func TestRestoredOutboxSendsNothingWhoseTombstoneMayBePruned(t *testing.T) {
+	for _, delayRounds := range []int{0, 2 * roundsPerDay} {
+		h := newPruningHarness(t)
+		queuedID, repeated := h.submitAll(mixedBatch[2])[0], stateTime(mixedBatch[3], h.getTime())
+		backup := h.backUpOutbox()
+		must.Get(h.writer.Cancel(queuedID))
+		must.Get(h.writer.Cancel(h.submitAll(repeated)[0]))
+		h.runRounds(3)
+		h.pruneBlocks()
+		h.skipRounds(delayRounds, true)
+		h.requireSuccess(h.sent.Close())
+		h.restartMember(backup)
+		h.expectRefusal(ErrUnverifiable, "pruned", repeated)
+		testutil.RequireEqual(t, "entries after the restore", h.runRounds(40), 0)
+		h.expectState(queuedID, StateUnverifiable, ReasonLedgerPruned)
+	}
+}
+
+func TestMissingPrunedIndexMakesThePastUnknown(t *testing.T) {
+	h := newArchiveHarness(t)
+	must.Get(h.writer.Cancel(h.submitAll(mixedBatch[2])[0]))
+	h.runRounds(2)
+	h.retainBlocks = 4
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(2))
+	h.pruneBlocks()
+	index := must.Get(h.disk.Sub(prunedDirectoryName))
+	for _, name := range must.Get(index.List()) {
+		h.requireSuccess(index.Remove(name))
+	}
+	for range 2 { // The second start finds an index of later blocks.
+		h.requireSuccess(h.sent.Close())
+		h.restartMember(h.disk)
+		h.expectRefusal(ErrUnverifiable, "pruned", mixedBatch[2])
+		h.pruneBlocks()
+	}
+}
+
+func TestCancellationWithUnknownPastStopsAllAttempts(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.runRounds(2)
+	h.restartBehind(memfs.New(2))
+	id := h.submitAll(mixedBatch[2])[0]
+	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	h.isStorePaused = false
+	h.restartInPause(h.disk)
+	h.expectNotCancellable(id, "pruned")
+	h.resumeRounds()
+	h.expectState(id, StateUnverifiable, ReasonLedgerPruned)
+	h.expectRefusal(ErrUnverifiable, "state the time", mixedBatch[3])
+	h.runRounds(30)
+	id = h.submitAll(stateTime(mixedBatch[3], h.getTime()))[0]
+	testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(id)).State, StateCancelled)
+	h.runRounds(3)
+	h.expectInbox(h.chain.Members[1])
+}
+
+func TestEveryCancellationGetsItsTombstone(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.maxQueuedEntries = 3
+	h.restartMember(h.disk)
+	batches := [][]SubmissionInput{mixedBatch[:2], mixedBatch[2:]}
+	for _, batch := range batches {
+		for _, id := range h.submitAll(batch...) {
+			must.Get(h.writer.Cancel(id))
+		}
+	}
+	_, fullErr := h.writer.Submit([]SubmissionInput{newPublic("beyond the limit", "")})
+	testutil.RequireEqual(t, "tombstones", h.runRounds(10), len(mixedBatch))
+	testutil.RequireEqual(t, "match of ErrFull", errors.Is(fullErr, ErrFull), true)
+	h.restartMember(memfs.New(2))
+	for _, batch := range batches {
+		for _, id := range h.submitAll(batch...) {
+			h.expectState(id, StateCancelled, "")
+		}
+		testutil.RequireEqual(t, "entries after the repetition", h.runRounds(2), 0)
+	}
+}
+
+func TestRepetitionBeforeTheCatchUpIsFoundUnderARetiredSecret(t *testing.T) {
+	h := newArchiveHarness(t)
+	entry := stateTime(mixedBatch[0], h.getTime())
+	savedID := h.saveAll(entry)[0]
+	h.runRounds(20)
+	h.view.NextRound += 2 * roundsPerDay
+	h.changeOwnKey(false)
+	h.retainBlocks, h.isStorePaused, h.gapHeight = 4, true, h.chain.Tip.Height
+	h.loseDerivedData(nil)
+	h.restartInPause(memfs.New(2))
+	id := h.submitAll(entry)[0]
+	for index, block := range h.chain.Blocks[:20] { // the catch-up prunes them before it ends
+		h.requireSuccess(h.store.Append(block, h.chain.Tips[index]))
+		h.advanceWriter()
+	}
+	h.isStorePaused = false
+	h.resumeRounds()
+	testutil.RequireEqual(t, "ID in the ledger", h.expectState(id, StateSaved, "").RecordID, savedID)
+}
+
+func TestRestoredEntryIsFoundUnderALaterSecret(t *testing.T) {
+	h := newArchiveHarness(t)
+	id := h.submitAll(mixedBatch[0])[0]
+	backup := h.backUpOutbox()
+	stored := must.Get(h.writer.outbox.ReadRequest(1))
+	stored.Submissions[0].Origin = nil
+	h.requireSuccess(h.writer.outbox.Replace(1, []*outbox.Request{stored}))
+	releasedBackup := h.backUpOutbox()
+	h.changeOwnKey(false)
+	h.restartMember(memfs.New(2))
+	savedID := h.saveAll(mixedBatch[0])[0]
+	h.restartMember(backup)
+	testutil.RequireEqual(t, "entries after the restore", h.runRounds(20), 0)
+	testutil.RequireEqual(t, "ID in the ledger", h.expectState(id, StateSaved, "").RecordID, savedID)
+	h.restartMember(releasedBackup)
+	h.expectState(id, StateUnverifiable, ReasonKeyFileReplaced)
+}
+
+func TestLostOutboxPresumesNoAgeOfARequest(t *testing.T) {
+	h := newArchiveHarness(t)
+	must.Get(h.writer.Cancel(h.submitAll(mixedBatch[:2]...)[1]))
+	h.runRounds(20)
+	h.view.NextRound += 2 * roundsPerDay
+	h.updateTime()
+	startTime := h.getTime()
+	h.outboxState = &inbox.OutboxState{IsNew: true, GetStartTime: func() time.Time { return startTime }}
+	h.retainBlocks = 4
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(2))
+	h.pruneBlocks()
+	for _, repeated := range mixedBatch[:2] {
+		h.expectRefusal(ErrUnverifiable, "dismiss-loss", repeated)
+	}
+	h.saveAll(stateTime(newPublic("with a time", ""), h.getTime()))
+	h.sent.DismissOutboxLoss(h.chain.Tip.Height)
+	h.runRounds(1)
+	h.saveAll(newPublic("without a time", ""))
+}
+
+func TestDowntimeWithAnIntactOutboxRefusesNoOrdinaryRequest(t *testing.T) {
+	h := newPruningHarness(t)
+	firstTime := h.getTime()
+	for index := range 3 {
+		ids := h.submitSingly(newPublic(fmt.Sprint("queued entry ", index), ""), newRecord(fmt.Sprint("queued record ", index), "member-1"))
+		h.requireSuccess(h.sent.Close())
+		for range 40 {
+			h.appendBlock(h.view.NextRound)
+			h.view.NextRound += roundsPerDay / 20
+		}
+		h.restartMember(h.disk)
+		h.pruneBlocks()
+		newIDs := h.saveAll(newPublic(fmt.Sprint("entry ", index), ""), stateTime(newRecord(fmt.Sprint("old file ", index), "member-1"), firstTime))
+		for _, id := range append(ids, newIDs...) {
+			h.expectState(id, StateSaved, "")
+		}
+	}
+}
+
+func TestRestartKeepsAPrunedIndexWhoseStartHasExpired(t *testing.T) {
+	h := newPruningHarness(t)
+	h.pruneBlocks()
+	h.requireSuccess(h.sent.Close())
+	h.view.NextRound += 2 * roundsPerDay
+	h.restartInPause(h.disk)
+	h.runRounds(300) // the index deletes an expired file after 256 additions
+	h.requireSuccess(h.sent.Close())
+	h.restartMember(h.disk)
+	h.saveAll(mixedBatch...)
+}
+
+// prepareVersion2Record returns what the release with outbox format version 2 sealed for input.
+func (h *harness) prepareVersion2Record(input SubmissionInput) (parties, seal.Draft) {
+	return must.Get(h.writer.intake.sealer.findParties(h.chain.Tip.Configuration, input.Recipients)),
+		seal.Draft{Seed: must.Get(h.writer.newDraft(input)).Seeds[0], Body: input.Body}
+}
+
+func (h *harness) saveVersion2Tombstone(id ledger.Hash) {
+	tombstone := h.writer.sender.keys.deriveTombstones(id)[0]
+	h.expectRound()
+	h.certifyRound(ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload})
+}
+
+func TestRecordTombstonesOfFormatVersion2Cancel(t *testing.T) {
+	h := newArchiveHarness(t)
+	records := mixedBatch[2:4]
+	p, single := h.prepareVersion2Record(records[0])
+	_, packed := h.prepareVersion2Record(records[1])
+	h.saveVersion2Tombstone(must.Get(p.EncryptRecord(single))[0].ID())
+	h.saveVersion2Tombstone(packed.ComputePackedID(p.LedgerID, p.Author))
+	h.changeOwnKey(false)
+	h.restartMember(memfs.New(2))
+	for _, id := range h.submitAll(records...) {
+		h.expectState(id, StateCancelled, "")
+	}
+	testutil.RequireEqual(t, "entries", h.runRounds(3), 0)
+}
+
+// loseOutboxOfResealedRecord returns the acknowledged ID of mixedBatch[2], and that in the ledger.
+func (h *harness) loseOutboxOfResealedRecord() (id, recordID ledger.Hash) {
+	id = h.submitAll(mixedBatch[2])[0]
+	for generation := range 2 {
+		rotated, _ := h.chain.NewMember("member-1", generation+1)
+		h.sendRound()
+		h.certifyChange(&ledger.Change{Rotate: []ledger.Member{rotated}})
+	}
+	h.drainQueue()
+	recordID = h.expectState(id, StateSaved, "").RecordID
+	h.restartMember(memfs.New(2))
+	return id, recordID
+}
+
+func TestRepetitionRestoresTheAcknowledgedIDOfAResealedRecord(t *testing.T) {
+	h := newArchiveHarness(t)
+	id, recordID := h.loseOutboxOfResealedRecord()
+	h.expectRepetition([]ledger.Hash{recordID}, mixedBatch[2])
+	h.restartMember(h.disk)
+	h.saveAll(mixedBatch[0]) // moves the record to the history
+	item := h.expectState(id, StateSaved, "")
+	testutil.RequireEqual(t, "ID in the ledger", item.RecordID, recordID)
+	testutil.RequireEqual(t, "body", string(item.Body), string(mixedBatch[2].Body))
+	testutil.RequireEqual(t, "ID for a search", h.writer.ResolveRecordID(id.String()), recordID)
+}
+
+func TestKnownIssueAcknowledgedIDOfAResealedRecordIsUnknownBeforeItsRepetition(t *testing.T) {
+	h := newArchiveHarness(t)
+	id, _ := h.loseOutboxOfResealedRecord()
+	_, err := h.writer.GetStatus(id)
+	testutil.ExpectFailure(t, ErrNotFound, err)
+}
+
+var errRepetitionSent = errors.New("the repetition of a saved or cancelled request is sent")
+
+func (h *harness) checkRepetitionIsNotSent(submission SubmissionInput) error {
+	if _, err := h.writer.Submit([]SubmissionInput{submission}); err != nil && !errors.Is(err, ErrUnverifiable) {
+		return err
+	}
+	if h.runRounds(3) > 0 {
+		return errRepetitionSent
+	}
+	return nil
+}
+
+func TestKnownIssueOldEntryIsSavedTwiceAfterAnUnnoticedRestore(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.saveAll(newPublic("before the backup", ""))
+	backup := h.backUpOutbox()
+	h.saveAll(mixedBatch[0])
+	h.view.NextRound += 2 * roundsPerDay
+	h.retainBlocks = 4
+	h.loseDerivedData(nil)
+	h.restartMember(backup)
+	h.pruneBlocks()
+	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(mixedBatch[0]))
+}
+
+func TestKnownIssueVersion2TombstoneOfARandomIDIsNotFound(t *testing.T) {
+	h := newArchiveHarness(t)
+	p, draft := h.prepareVersion2Record(mixedBatch[2])
+	p.Nonce = [32]byte{1}
+	h.saveVersion2Tombstone(must.Get(p.EncryptRecord(draft))[0].ID())
+	h.restartMember(memfs.New(2))
+	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(mixedBatch[2]))
+}
