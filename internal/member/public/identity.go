@@ -18,6 +18,8 @@ type identity struct {
 	key         ed25519.PrivateKey
 	index       uint32
 	isNewestKey bool
+	// namedKey is the newest of keys that any configuration so far has named, or nil.
+	namedKey ed25519.PrivateKey
 	// name is empty unless the configuration has one of keys, possibly revoked.
 	name string
 }
@@ -25,10 +27,13 @@ type identity struct {
 // loadIdentity returns the identity under configuration, which transitions lead to.
 func loadIdentity(keys []ed25519.PrivateKey, genesis *ledger.Genesis, transitions []*ledger.Block, configuration *ledger.Configuration) *identity {
 	earlier := &identity{keys: keys, membership: mailbox.MembershipUnknown}
-	if findKey(keys, genesis.Configuration.Members) >= 0 || slices.ContainsFunc(transitions, func(block *ledger.Block) bool {
-		return findKey(keys, block.Change.Admit) >= 0 || findKey(keys, block.Change.Rotate) >= 0
-	}) {
-		earlier.membership = mailbox.MembershipActive
+	for _, key := range keys {
+		only := []ed25519.PrivateKey{key}
+		if findKey(only, genesis.Configuration.Members) >= 0 || slices.ContainsFunc(transitions, func(block *ledger.Block) bool {
+			return findKey(only, block.Change.Admit) >= 0 || findKey(only, block.Change.Rotate) >= 0
+		}) {
+			earlier.membership, earlier.namedKey = mailbox.MembershipActive, key
+		}
 	}
 	return earlier.applyConfiguration(configuration)
 }
@@ -48,10 +53,10 @@ func (i *identity) applyConfiguration(configuration *ledger.Configuration) *iden
 	if configuration == i.configuration {
 		return i
 	}
-	next := &identity{configuration: configuration, keys: i.keys, membership: mailbox.MembershipUnknown}
+	next := &identity{configuration: configuration, keys: i.keys, namedKey: i.namedKey, membership: mailbox.MembershipUnknown}
 	for keyIndex, key := range slices.Backward(i.keys) {
 		if index, isFound := configuration.FindMember(ledger.GetPublicKey(key)); isFound {
-			next.key, next.index, next.isNewestKey = key, index, keyIndex == len(i.keys)-1
+			next.key, next.namedKey, next.index, next.isNewestKey = key, key, index, keyIndex == len(i.keys)-1
 			next.name, next.membership = configuration.Members[index].Name, mailbox.MembershipActive
 			if configuration.Members[index].Pending {
 				next.membership = mailbox.MembershipPending
@@ -69,8 +74,8 @@ func (i *identity) applyConfiguration(configuration *ledger.Configuration) *iden
 
 // getFetchKey returns the key for catch-up. A retired one gets the blocks up to its retirement.
 func (i *identity) getFetchKey() ed25519.PrivateKey {
-	if i.key != nil {
-		return i.key
+	if i.namedKey != nil {
+		return i.namedKey
 	}
 	return i.keys[len(i.keys)-1]
 }
