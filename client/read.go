@@ -56,7 +56,7 @@ func (c *Client) ListBlocks(ctx context.Context, fromHeight uint64, limit int) (
 	return c.ReadBlocks(ctx, BlockQuery{FromHeight: fromHeight, Limit: limit})
 }
 
-// GetReceipt returns a proof that an entry or a whole record is saved, which
+// GetReceipt returns a proof that an entry or a record is saved, which
 // [ledger.Receipt.Verify] checks offline.
 func (c *Client) GetReceipt(ctx context.Context, id ledger.Hash) (*ledger.Receipt, error) {
 	return fetchJSON[*ledger.Receipt](ctx, c, c.newRead("/v1/entries/"+id.String()+"/receipt", 0))

@@ -16,7 +16,7 @@ const InboxEnd = "end"
 
 // RecordFilter selects the records that match all of its fields that are set.
 type RecordFilter struct {
-	// Text is the record's ID, or occurs in its body, whatever the case, accents and separators.
+	// Text is the record's ID, or occurs in its body, in any of the spellings that docs/archives.md lists.
 	Text string
 	// Counterparty is the author of a received record, or a recipient of a sent one.
 	Counterparty string

@@ -68,7 +68,8 @@ type Submission struct {
 	// IsPublic saves the payload unencrypted. Every member can read it for ever.
 	IsPublic bool `json:"public,omitempty"`
 	// IdempotencyKey, if set, makes the submission safe to repeat: the same key and
-	// content give the same ID, and other content fails with status 409.
+	// content are saved once, and other content fails with status 409. A node that has lost
+	// its outbox can answer a repetition with another ID.
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
 	// FirstSubmissionTime, if set, is no later than the first request with IdempotencyKey.
 	// A node that has lost its outbox and lacks the blocks since then fails with
@@ -144,8 +145,8 @@ type Record struct {
 	Round  uint64    `json:"round"`
 	Time   time.Time `json:"time,omitzero"`
 	// IsAuthorKeyRetired reports that the signing key had been rotated out or revoked
-	// before that block: either the record was queued during the change, or somebody
-	// else holds the old key.
+	// before that block. Such a record is delivered only if the first release saved it or
+	// rotated that key: it was queued during the change, or somebody else holds the old key.
 	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
 	// Cursor resumes reading after this record, in the list that returned it.
 	Cursor string `json:"cursor,omitempty"`

@@ -33,8 +33,8 @@ func ComputePackCommitment(bindings []byte, recordCount int, root, salt Hash) Ha
 	return ComputeHash("seal/pack-commitment", bindings, appendCount(nil, recordCount), root[:], salt[:])
 }
 
-// PackProof shows that a pack commits to one record. It reveals the number of records
-// in the pack, and neither an author, a body nor another record's ID.
+// PackProof shows that a pack commits to one record. It reveals neither an author, a body
+// nor another record's ID. Only that of a pack of version 1 reveals the number of records.
 type PackProof struct {
 	// Leaf is the salted hash of the record's author and body.
 	Leaf        Hash `json:"leaf"`

@@ -31,10 +31,10 @@ groups:
           summary: No worker of group {{ $labels.group }} is reachable.
       # A miss leaves the gauge after 120 rounds, so a `for` clause would hide short exclusions.
       - alert: MeridianMemberExcluded
-        expr: max_over_time(meridian_member_group_misses[5m]) > 6
+        expr: max_over_time(meridian_member_group_misses[5m]) >= 2
         labels: {severity: warning}
         annotations:
-          summary: Group {{ $labels.group }} lacked more than 5% of 120 consecutive submissions.
+          summary: Group {{ $labels.group }} lacked at least 2 of 120 consecutive submissions.
       - alert: MeridianMemberSmallAnonymitySet
         expr: min_over_time((meridian_member_participants / meridian_member_roster_size > 0)[2m:]) < 0.75
         labels: {severity: warning}

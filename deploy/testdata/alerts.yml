@@ -68,11 +68,11 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="MeridianMemberStalled"}', value: 1}
-  - name: an exclusion of 10 seconds, and one scrape with a small anonymity set
+  - name: an exclusion of 2 seconds, and one scrape with a small anonymity set
     interval: 15s
     input_series:
-      - {series: 'meridian_member_group_misses{group="north"}', values: 0+0x3 10+0x7 0+0x20}
-      - {series: 'meridian_member_group_misses{group="south"}', values: 0+0x3 3+0x7 0+0x20}
+      - {series: 'meridian_member_group_misses{group="north"}', values: 0+0x3 2+0x7 0+0x20}
+      - {series: 'meridian_member_group_misses{group="south"}', values: 0+0x3 1+0x7 0+0x20}
       - {series: meridian_member_participants, values: 99+0x3 51 99+0x20}
       - {series: meridian_member_roster_size, values: 100+0x30}
     promql_expr_test:

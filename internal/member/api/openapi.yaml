@@ -438,7 +438,7 @@ components:
     After: {name: after, in: query, description: The cursor of a page or record., schema: {type: string}}
     Before: {name: before, in: query, description: "In place of `after`: a cursor, or `end`, from which to read backwards.", schema: {type: string}}
     Count: {name: count, in: query, description: Also count the matches on all pages., schema: {type: boolean}}
-    Query: {name: query, in: query, description: "The record's ID, or text that occurs in its body, whatever the case, accents and separators.", schema: {type: string, maxLength: 256}}
+    Query: {name: query, in: query, description: "The record's ID, or text that occurs in its body, in any of the spellings that docs/archives.md lists.", schema: {type: string, maxLength: 256}}
     Since: {name: since, in: query, description: "The earliest `time`, inclusive.", schema: {$ref: "#/components/schemas/Time"}}
     Until: {name: until, in: query, description: "The latest `time`, inclusive.", schema: {$ref: "#/components/schemas/Time"}}
     Direction: {name: direction, in: query, schema: &direction {type: string, enum: [sent, received]}}
@@ -463,7 +463,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: The same key and content give the same ID, and are saved once.
+      description: The same key and content are saved once. A node that has lost its outbox can answer a repetition with another ID.
       schema: {$ref: "#/components/schemas/Key"}
     OrderingKey:
       name: Ordering-Key
