@@ -33,3 +33,24 @@ func TestCloseStoresProgressWithoutRewritingTheLog(t *testing.T) {
 		expectRequests(t, restarted, 0, minFinishedCount-1, minFinishedCount, requestCount-1)
 	}
 }
+
+// A process cannot exit during a sync.
+func TestRewriteSyncsInBoundedSteps(t *testing.T) {
+	const payloadSize = 64 << 10
+	disk := memfs.New(1)
+	box, requests := openOutbox(t, disk), newRequests(0, 3*maxUnsyncedSnapshotSize/payloadSize)
+	for _, request := range requests {
+		request.Entries[0].Payload = make([]byte, payloadSize)
+	}
+	testutil.RequireSuccess(t, box.Append(requests))
+	syncCount := 0
+	disk.SetInjector(func(call memfs.Call) memfs.Fault {
+		if call.Operation == memfs.OperationSync {
+			syncCount++
+		}
+		return memfs.FaultNone
+	})
+	if testutil.RequireSuccess(t, box.compactLog()); syncCount < 3 {
+		t.Errorf("a rewrite of %d bytes has %d syncs, expected at least 3", box.logSize, syncCount)
+	}
+}

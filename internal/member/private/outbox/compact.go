@@ -20,6 +20,8 @@ const (
 
 	// snapshotTransactionSize bounds the bytes that a replay of a snapshot buffers.
 	snapshotTransactionSize = 256 << 10
+	// maxUnsyncedSnapshotSize bounds the duration of a sync, during which the process cannot exit.
+	maxUnsyncedSnapshotSize = 4 << 20
 )
 
 func (o *Outbox) hasExcessGarbage() bool { return o.garbageSize >= max(minGarbageSize, o.logSize/2) }
@@ -167,7 +169,7 @@ func (r *Request) removePayloads(removesBodies bool) {
 
 func (o *Outbox) writeSnapshot(file vfs.File, s *snapshot, requests iter.Seq2[*Request, error]) error {
 	header := &storedHeader{LedgerID: o.options.LedgerID, HistorySize: s.historySize}
-	writer, transactionStart := frameWriter{file: file}, int64(0)
+	writer, transactionStart, syncedSize := frameWriter{file: file}, int64(0), int64(0)
 	writer.writeFrame(content{Header: header})
 	for request, err := range requests {
 		if err != nil {
@@ -177,6 +179,12 @@ func (o *Outbox) writeSnapshot(file vfs.File, s *snapshot, requests iter.Seq2[*R
 		if writer.end-transactionStart >= snapshotTransactionSize {
 			writer.writeFrame(o.newCommit(0, s.cursor))
 			transactionStart = writer.end
+		}
+		if writer.end-syncedSize >= maxUnsyncedSnapshotSize {
+			if err := file.Sync(); err != nil {
+				return err
+			}
+			syncedSize = writer.end
 		}
 	}
 	writer.writeFrame(o.newCommit(0, s.cursor))

@@ -188,6 +188,8 @@ func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
 // Close empties the mailbox and closes the outbox.
 func (w *Writer) Close() error {
 	w.stopSending()
-	w.syncPause(0)
+	if w.outbox.GetPendingCount() == 0 { // Otherwise Outbox.Close stores the pause, without a rewrite of the log.
+		w.syncPause(0)
+	}
 	return w.outbox.Close()
 }
