@@ -39,16 +39,17 @@ type release struct {
 	logLevel, refusalText string
 	// hasLargeTable is true if its default table ignores the size of the roster.
 	hasLargeTable bool
-	// migratedNodes have stored formats, after the upgrade, that the release must refuse.
-	migratedNodes []string
+	// downgradeAlarm is what its member raises on a current data directory. If it is empty, its
+	// members and replicas exit instead.
+	downgradeAlarm string
 }
 
 const upgradeAdvice = "upgrade the older of the two programs"
 
 var releases = []release{
-	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true, []string{"carrier", "east-1"}},
-	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false, []string{"carrier", "east-1"}},
-	{"359ac9d", "internal/server/replica/certify.go", "info", "", false, nil},
+	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true, ""},
+	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false, ""},
+	{"359ac9d", "internal/server/replica/certify.go", "info", "", false, "sent_archive"},
 }
 
 // buildProgram builds the release from the repository's history.
@@ -100,7 +101,7 @@ func (d *deployment) hashDataFiles(name string) map[string][sha256.Size]byte {
 // expectDisclosure has member disclose a record, and verifies the file offline.
 func (d *deployment) expectDisclosure(member string, id ledger.Hash, author, body string) {
 	d.Helper()
-	path := fmt.Sprintf("%s/%s.json", member, id)
+	path := fmt.Sprintf("%s/%s.json", member, rand.Text())
 	d.runCommand("disclose %s --config %s/settings.toml -o %s", id, member, path)
 	var proved disclosure.Record
 	d.decodeJSON(d.runCommand("verify --genesis genesis.json --json %s", path), &proved)
@@ -207,10 +208,14 @@ func (r release) checkUpgrade(t *testing.T) {
 	}
 	d.expectDisclosure("carrier", queued.ID, "carrier", "queued record")
 
-	for _, name := range r.migratedNodes {
-		d.expectRefusedDowngrade(previous, name)
+	if r.downgradeAlarm == "" {
+		d.expectRefusedDowngrade(previous, "carrier")
+		d.expectRefusedDowngrade(previous, "east-1")
+	} else {
+		d.expectAlarmAfterDowngrade(previous, "carrier", r.downgradeAlarm)
 	}
 	d.waitForAllNodes()
+	d.expectDisclosure("carrier", record.ID, "carrier", longBody)
 	d.checkLedger()
 }
 
@@ -249,4 +254,15 @@ func (d *deployment) expectRefusedDowngrade(program, name string) {
 		testutil.RequireEqual(d, "hash of "+path, actual[path], hash)
 	}
 	d.startNodes(name)
+}
+
+// expectAlarmAfterDowngrade requires that program raises alarm on a member's directory, and that the
+// current program then runs without it.
+func (d *deployment) expectAlarmAfterDowngrade(program, name, alarm string) {
+	for _, installed := range []string{program, executable} {
+		d.stopNodes(name)
+		d.installProgram(installed, name)
+		d.startNodes(name)
+		d.waitForAlarm(alarm, installed == program, name)
+	}
 }
