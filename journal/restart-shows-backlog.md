@@ -26,8 +26,8 @@ token, which could thus measure its size. It no longer does.
 
 `TestStopTakesTheSameTimeForAnyPrivateWork` checks the timing on a simulated clock, and the restarts in `test/member` check that the program
 does not exit earlier. `TestCloseStoresProgressWithoutRewritingTheLog`, `TestRewriteSyncsInBoundedSteps` and
-`TestMetricsTokenDoesNotWaitForTheOutbox` failed before. In the tester's experiment, busy members then exited after 2.01 to 2.04 s, and
-idle ones after 2.00 to 2.04 s.
+`TestMetricsTokenDoesNotWaitForTheOutbox` failed before. In four runs of the tester's experiment on a loaded machine, busy members then
+exited after 2.01 to 2.18 s, and idle ones after 2.00 to 2.20 s.
 
 ## Cost
 

@@ -13,13 +13,14 @@ The gate stops private work only at I/O. Normalizing one body took about 100 ms 
 
 Every loop over the characters of a document counts its steps with `gate.StepCounter`, which waits for the gate after 512 of them. That
 covers the normalizer, the matcher and the builder of the text index, which had the same fault without any search. Locating matches
-no longer collects and sorts all of them.
+no longer collects and sorts all of them, and keeps one position per character, not per decomposed byte.
 
 ## Test
 
-`TestWorkOnLargeDocumentWaitsForGate` counts the waits for four kinds of document, and failed before. In the tester's experiment the
-busy members then sent 0 and 0 of 79 parts late, and the idle ones 1 and 0.
+`TestWorkOnLargeDocumentWaitsForGate` counts the waits for four kinds of document, and failed before. Three runs of the tester's experiment, on
+32 cores with load averages of 55 to 240, then gave 6 late parts of 474 for the busy members, and 1 for the idle ones.
 
 ## Cost
 
-A search pauses during the send window. The two halves still share one scheduler.
+A search pauses during the send window. The two halves still share one scheduler and one collector. The send path waits for a
+collection in progress (`TestKnownIssueSendPathWaitsForCollection`), which takes 30 to 80 ms with 100,000 queued entries.

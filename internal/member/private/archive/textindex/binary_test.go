@@ -56,3 +56,13 @@ func TestBinaryDocumentIsMatchedWithFewAllocations(t *testing.T) {
 		t.Errorf("Matches allocates %d times for %d bytes, expected at most %d", count, len(document), maxCount)
 	}
 }
+
+// A slice grows without reaching the gate, and the 3 bytes of U+FDFA decompose into 33.
+func TestSourcesDoNotGrowWithDecomposition(t *testing.T) {
+	const characterCount = 20_000
+	matcher := NewMatcher("TSTU4100237")
+	matcher.FindMatches(bytes.Repeat([]byte("\ufdfa"), characterCount), 20)
+	if count := len(matcher.normalizer.sources); count > characterCount {
+		t.Errorf("%d characters have %d sources, expected at most one each", characterCount, count)
+	}
+}

@@ -91,7 +91,7 @@ func (m *Matcher) findPatternMatches(p *pattern, maxCount int) (matches []Range)
 		if match.End == 0 {
 			return false
 		}
-		source, last := Range{m.normalizer.sources[match.Start].Start, m.normalizer.sources[match.End-1].End}, len(matches)-1
+		source, last := m.normalizer.findSource(match), len(matches)-1
 		if last < 0 || source.Start >= matches[last].End {
 			matches = append(matches, source)
 		} else if source.Start == matches[last].Start {

@@ -3,6 +3,8 @@ package textindex
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+	"sort"
 	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
@@ -46,9 +48,9 @@ var optionalMarks = &unicode.RangeTable{R16: []unicode.Range16{
 type normalizer struct {
 	// output is the result of the latest normalizeText.
 	output []byte
-	// If hasSources, byte i of output stems from the part sources[i] of the text.
+	// If hasSources, sources has an element for each character of the text that has added to output.
 	hasSources bool
-	sources    []Range
+	sources    []characterSource
 	steps      gate.StepCounter
 }
 
@@ -76,6 +78,9 @@ func (n *normalizer) normalizeText(text []byte, selected variant) (applicable va
 		return applicable
 	}
 	n.output, n.sources = n.output[:0], n.sources[:0]
+	if n.hasSources {
+		n.sources = slices.Grow(n.sources, len(text))
+	}
 	input := newDecoder(text)
 	if selected&variantBytes != 0 {
 		input = decoder{text: text}
@@ -93,21 +98,31 @@ func (n *normalizer) normalizeText(text []byte, selected variant) (applicable va
 		}
 		n.output = appendNormalized(n.output, character)
 		if n.hasSources {
-			n.appendSource(Range{start, input.offset})
+			n.appendSource(Range{start, input.offset}, len(n.output)-previousSize)
 		}
 		n.steps.AddSteps(max(1, len(n.output)-previousSize))
 	}
 	return applicable
 }
 
-// appendSource records the source of the latest character.
-func (n *normalizer) appendSource(source Range) {
-	for len(n.sources) < len(n.output) {
-		n.sources = append(n.sources, source)
+// characterSource maps the bytes of the text from start to end to the output that ends at outputEnd.
+type characterSource struct{ start, end, outputEnd int32 }
+
+// appendSource records the latest character, which has added outputSize bytes.
+func (n *normalizer) appendSource(source Range, outputSize int) {
+	if outputSize > 0 {
+		n.sources = append(n.sources, characterSource{int32(source.Start), int32(source.End), int32(len(n.output))})
+	} else if len(n.sources) > 0 {
+		n.sources[len(n.sources)-1].end = int32(source.End) // A dropped mark belongs to its letter.
 	}
-	if len(n.sources) > 0 {
-		n.sources[len(n.sources)-1].End = source.End // A dropped mark belongs to its letter.
+}
+
+// findSource returns the part of the text from which the nonempty outputRange stems.
+func (n *normalizer) findSource(outputRange Range) Range {
+	findCharacter := func(offset int) characterSource {
+		return n.sources[sort.Search(len(n.sources), func(index int) bool { return int(n.sources[index].outputEnd) > offset })]
 	}
+	return Range{int(findCharacter(outputRange.Start).start), int(findCharacter(outputRange.End - 1).end)}
 }
 
 // foldCase, unlike Unicode's case folding, also equates the Turkish forms of i.
