@@ -33,6 +33,8 @@ func TestRestoredOutboxIsReportedUntilItIsDismissed(t *testing.T) {
 	saveInitials(t, cluster, intact, "BC", "")
 	restored := cluster.RestoreNode(0, backup)
 	expectLists(t, restored, client.RecordFilter{}, "", "A lost_outbox", "A lost_outbox")
+	queued := must.Get(restored.Client.ReadOutbox(t.Context(), client.RecordQuery{Filter: client.RecordFilter{State: client.StateQueued}}))
+	testutil.RequireEqual(t, "omission count of the queued submissions", len(queued.Omissions), 1)
 	saveInitials(t, cluster, restored, "DEF", "")
 	testutil.RequireSuccess(t, restored.Client.DismissOutboxLoss(t.Context()))
 	stopped := restored.Clone()

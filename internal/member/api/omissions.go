@@ -117,6 +117,21 @@ func (search recordSearch) listOmissions(ctx context.Context, minHeight uint64, 
 		"The node lacks the bodies of some saved submissions (%d), so no text matches them."), err
 }
 
+// listUnsavedOmission returns an omission if a lost outbox may have had unsaved submissions from since on.
+func (v nodeView) listUnsavedOmission(since time.Time) []client.Omission {
+	// The outbox clears its flag only after the archive has the gap, so this order cannot miss a loss.
+	isLost := v.node.Writer().IsIncomplete()
+	if sent := v.node.Sent(); sent != nil && !isLost {
+		gap := sent.GetGaps()[archive.GapOutbox]
+		_, until := gap.GetTimes(sent.GetTimeline())
+		isLost = gap.LastHeight > 0 && !until.Before(since)
+	}
+	if !isLost {
+		return nil
+	}
+	return []client.Omission{{Kind: client.OmissionLostOutbox, Detail: fmt.Sprintf("Earlier submissions that were not saved may be missing: %s.", gapDescriptions[archive.GapOutbox].cause)}}
+}
+
 // describeUnsearchedBlocks returns the suffix for a message that an ID was not found in the archives
 // among components. It is empty unless they have a gap.
 func (v nodeView) describeUnsearchedBlocks(components component) string {

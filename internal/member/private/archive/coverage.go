@@ -75,6 +75,13 @@ type Coverage struct {
 // GetCoverage returns the coverage of the latest transaction. Only the writing goroutine calls it.
 func (a *Archive) GetCoverage() Coverage { return a.state.Coverage }
 
+// ExtendGaps adds gaps, which the next Reset or Update stores. Only the writing goroutine calls it.
+func (a *Archive) ExtendGaps(gaps Gaps) {
+	for kind, gap := range gaps {
+		a.state.Coverage.Gaps[kind].Extend(gap)
+	}
+}
+
 // SetAdmissionHeight states that no block up to height has a record of the member.
 func (a *Archive) SetAdmissionHeight(height uint64) { a.admissionHeight.Store(height) }
 

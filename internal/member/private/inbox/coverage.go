@@ -3,18 +3,12 @@ package inbox
 // The scanner's part of archive.Coverage: it records every block whose records it cannot find.
 
 import (
+	"context"
 	"math"
 	"slices"
 
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/ledger"
-)
-
-const (
-	// inFlightRoundCount is the number of rounds after its end in which a process's entries are saved.
-	inFlightRoundCount = 2
-	// maxFirstStartDelayRounds is the time after its activation from which a member counts as having run.
-	maxFirstStartDelayRounds = 3600
 )
 
 // membership is what the stored configurations tell about the member of the key file.
@@ -118,12 +112,11 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.He
 			gaps[kind].LastRound = header.Round - (header.Height - gap.LastHeight)
 		}
 	}
-	block := archive.Gap{FirstHeight: header.Height, LastHeight: header.Height, LastRound: header.Round}
 	if len(s.roster.ownKeys) == 0 || !s.membership.hasKeyOf(s.roster.GetConfiguration().Members[s.roster.ownIndex]) {
 		if height := s.membership.admissionHeight; gaps[archive.GapKeyless].LastHeight <= height && height < header.Height {
 			gaps[archive.GapKeyless] = archive.Gap{}
 		}
-		gaps[archive.GapKeyless].Extend(block)
+		gaps[archive.GapKeyless].Extend(newBlockGap(header))
 	}
 	if s.options.Outbox == nil || s.downtime.isOver {
 		return nil
@@ -131,94 +124,23 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.He
 	return s.coverDowntime(gaps, header, lastRecordID)
 }
 
-// downtime is the scanned blocks that precede the start of this process.
-type downtime struct {
-	blocks, version1Blocks archive.Gap
-	isOutboxLost, isOver   bool
-	// firstHeight is the first block that no earlier process has scanned, or 0 once beginDowntime has run.
-	firstHeight uint64
-	// Up to storedHeight, the member may have run with this data directory and submitted nothing.
-	storedHeight uint64
+func newBlockGap(header *ledger.Header) archive.Gap {
+	return archive.Gap{FirstHeight: header.Height, LastHeight: header.Height, LastRound: header.Round}
 }
 
-// coverDowntime makes the downtime a gap if it shows that the member was running, with an outbox
-// that is now lost. Without such evidence, a lost outbox looks like a delayed first start, and one
-// from a snapshot of the file system like a restart.
-func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastRecordID ledger.Hash) error {
-	box, configuration, d := s.options.Outbox, s.roster.GetConfiguration(), &s.downtime
-	// An earlier process may have found the evidence, and stopped before the end of its downtime.
-	isInGap := header.Round <= gaps[archive.GapOutbox].LastRound
-	startRound := configuration.RoundAt(box.GetStartTime())
-	if d.firstHeight > 0 {
-		s.beginDowntime(gaps, header)
-	}
-	if !isInGap && (box.GetStartTime().Before(configuration.StartTime) || header.Round > startRound+inFlightRoundCount) {
-		d.isOver = true
+// inferKeylessGap completes a coverage of an earlier format, which has no hash and may not tell
+// with which keys it was scanned. Only a record shows that the scan still had the lost key.
+func (s *Scanner) inferKeylessGap(coverage *archive.Coverage) error {
+	gap := archive.Gap{FirstHeight: 1, LastHeight: min(s.membership.lostKeyHeight, coverage.Height)}
+	if coverage.Hash != (ledger.Hash{}) || gap.LastHeight < max(coverage.FirstHeight, 1) || coverage.Gaps[archive.GapKeyless].LastHeight > 0 {
 		return nil
 	}
-	block := archive.Gap{FirstHeight: header.Height, LastHeight: header.Height, LastRound: header.Round}
-	if header.IsVersion1 {
-		d.version1Blocks.Extend(block)
+	page, err := s.ReadPage(context.Background(), archive.Query{IsDescending: true, End: archive.Cursor{Height: gap.LastHeight + 1}}, 1, 1)
+	if len(page.Records) > 0 {
+		gap.FirstHeight = page.Cursor.Height + 1
 	}
-	if isInGap && !d.isOutboxLost {
-		gaps[archive.GapOutbox].Extend(block)
-		gaps[archive.GapOutboxVersion1].Extend(d.version1Blocks)
-		return nil
+	if err == nil && gap.FirstHeight <= gap.LastHeight {
+		coverage.Gaps[archive.GapKeyless] = gap
 	}
-	block.LastRound = startRound + inFlightRoundCount
-	d.blocks.Extend(block)
-	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
-		d.isOutboxLost = true
-	}
-	if !d.isOutboxLost && lastRecordID != (ledger.Hash{}) {
-		wasKnown, err := box.HadRecordAtStart(lastRecordID)
-		if err != nil {
-			return err
-		}
-		d.isOutboxLost = !wasKnown && header.Round <= startRound
-	}
-	if d.isOutboxLost {
-		gaps[archive.GapOutbox].Extend(d.blocks)
-		gaps[archive.GapOutboxVersion1].Extend(d.version1Blocks)
-	}
-	return nil
-}
-
-// beginDowntime applies what the outbox knows of its loss, also to the blocks that were skipped
-// before header, the first that this process scans.
-func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
-	box, d := s.options.Outbox, &s.downtime
-	skippedCount := header.Height - min(header.Height, max(d.firstHeight, d.storedHeight, s.membership.admissionHeight))
-	d.isOutboxLost = box.isIncomplete() || box.IsNew && skippedCount > maxFirstStartDelayRounds
-	if d.isOutboxLost && d.firstHeight < header.Height {
-		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: d.firstHeight, LastHeight: header.Height - 1, LastRound: header.Round - 1})
-	}
-	d.firstHeight = 0
-}
-
-func (box *OutboxState) isIncomplete() bool { return box.IsIncomplete != nil && box.IsIncomplete() }
-
-// confirmOutboxLoss follows a commit, after which the archive has taken over the report of the loss.
-func (s *Scanner) confirmOutboxLoss() error {
-	if box := s.options.Outbox; s.downtime.isOutboxLost && box.isIncomplete() {
-		return box.ClearIncomplete()
-	}
-	return nil
-}
-
-// DismissOutboxLoss makes the next scan remove the gaps of a lost outbox that end at or below height.
-func (s *Scanner) DismissOutboxLoss(height uint64) { s.dismissedHeight.Store(height) }
-
-func (s *Scanner) removeDismissedGaps(gaps *archive.Gaps) {
-	if gaps[archive.GapOutbox].LastHeight <= s.dismissedHeight.Load() && s.downtime.isOver {
-		gaps[archive.GapOutbox], gaps[archive.GapOutboxVersion1] = archive.Gap{}, archive.Gap{}
-	}
-}
-
-// isPresumedRunning reports whether the member was active in a round in which every active member
-// took part, or which is long before startRound.
-func (s *Scanner) isPresumedRunning(header *ledger.Header, startRound uint64) bool {
-	configuration := s.roster.GetConfiguration()
-	isActive := len(s.roster.ownKeys) > 0 && configuration.Members[s.roster.ownIndex].IsActive()
-	return isActive && (int(header.ParticipantCount) == configuration.CountActiveMembers() || header.Round+maxFirstStartDelayRounds < startRound)
+	return err
 }

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -126,4 +128,17 @@ func TestEveryBlockWithAnIncompleteRecordStaysInAGap(t *testing.T) {
 	gaps := l.openInbox(memfs.New(1)).GetGaps()
 	testutil.RequireEqual(t, "expired blocks", gaps[archive.GapExpiredPartial], archive.Gap{FirstHeight: 2, LastHeight: 7, LastRound: 7})
 	testutil.RequireEqual(t, "incomplete blocks", gaps[archive.GapPartial], archive.Gap{FirstHeight: 8, LastHeight: 71, LastRound: 71})
+}
+
+func TestArchiveOfAnEarlierFormatReportsALostKey(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	l.saveRecords(0, 10)
+	l.RotateKeys(ownIndex, 1)
+	l.Keyrings[ownIndex].SealKeys = l.Keyrings[ownIndex].SealKeys[1:]
+	file, _, err := store.OpenStateFile(disk, archive.CommitFileName)
+	testutil.RequireSuccess(t, err)
+	// Version 2 of an empty inbox that has scanned blocks 1 and 2.
+	testutil.RequireSuccess(t, file.Save(codec.Marshal([]any{2, l.Tip().LedgerID, false, []int{1, 2, 0, 0}, 0})))
+	l.AppendBlock()
+	testutil.RequireEqual(t, "gaps", l.openInbox(disk).GetGaps(), archive.Gaps{archive.GapKeyless: {FirstHeight: 1, LastHeight: 2, LastRound: 2}})
 }

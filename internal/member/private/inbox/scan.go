@@ -27,6 +27,11 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 		return s.advanceImport()
 	}
 	if (s.GetDamage() != nil || s.canFillGap()) && s.canRebuild(s.GetCoverage()) {
+		gaps, err := s.findUnrecognizedBlocks()
+		if err != nil {
+			return false, fmt.Errorf("compare the archive with the outbox: %w", err)
+		}
+		s.ExtendGaps(gaps)
 		s.roster = nil
 		if err := s.Reset(); err != nil {
 			return false, err
@@ -52,6 +57,9 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 }
 
 func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
+	if err := s.inferKeylessGap(&transaction.Coverage); err != nil {
+		return err
+	}
 	s.skipPrunedBlocks(&transaction.Coverage)
 	s.removeDismissedGaps(&transaction.Coverage.Gaps)
 	tip, height := s.options.Ledger.Tip(), transaction.Coverage.Height
@@ -104,7 +112,12 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 	if err := s.coverBlock(transaction, &block.Header); err != nil {
 		return err
 	}
-	return s.roster.applyBlock(block.Block)
+	previous := s.roster.GetConfiguration()
+	if err := s.roster.applyBlock(block.Block); err != nil {
+		return err
+	}
+	s.renumberDowntime(&transaction.Coverage.Gaps, &block.Header, previous)
+	return nil
 }
 
 func (s *Scanner) archiveFragment(transaction *archive.Transaction, block *openedBlock, entry ledger.IncludedEntry, arrival archive.Arrival) error {

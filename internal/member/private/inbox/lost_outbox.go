@@ -1,0 +1,151 @@
+package inbox
+
+// The gaps of a sent archive for the entries that only a lost outbox could recognize.
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// inFlightRoundCount is the number of rounds after its end in which a process's entries are saved.
+	inFlightRoundCount = 2
+	// maxFirstStartDelayRounds is the time after its activation from which a member counts as having run.
+	maxFirstStartDelayRounds = 3600
+)
+
+// downtime is the scanned blocks that precede the start of this process.
+type downtime struct {
+	blocks, version1Blocks archive.Gap
+	isOutboxLost, isOver   bool
+	// firstHeight is the first block that no earlier process has scanned, or 0 once beginDowntime has run.
+	firstHeight uint64
+	// Up to storedHeight, the member may have run with this data directory and submitted nothing.
+	storedHeight uint64
+}
+
+// coverDowntime makes the downtime a gap if it shows that the member was running, with an outbox
+// that is now lost. Without such evidence, a lost outbox looks like a delayed first start, and one
+// from a snapshot of the file system like a restart.
+func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastRecordID ledger.Hash) error {
+	box, configuration, d := s.options.Outbox, s.roster.GetConfiguration(), &s.downtime
+	startRound := configuration.RoundAt(box.GetStartTime())
+	// No earlier downtime ends after this one, but format version 3 could store such a round.
+	if gap := &gaps[archive.GapOutbox]; gap.LastHeight+1 == header.Height {
+		gap.LastRound = min(gap.LastRound, max(startRound+inFlightRoundCount, header.Round-1))
+	}
+	// An earlier process may have found the evidence, and stopped before the end of its downtime.
+	isInGap := header.Round <= gaps[archive.GapOutbox].LastRound
+	if d.firstHeight > 0 {
+		s.beginDowntime(gaps, header)
+	}
+	if !isInGap && (box.GetStartTime().Before(configuration.StartTime) || header.Round > startRound+inFlightRoundCount) {
+		d.isOver = true
+		return nil
+	}
+	block := newBlockGap(header)
+	if header.IsVersion1 {
+		d.version1Blocks.Extend(block)
+	}
+	if isInGap && !d.isOutboxLost {
+		gaps[archive.GapOutbox].Extend(block)
+		gaps[archive.GapOutboxVersion1].Extend(d.version1Blocks)
+		return nil
+	}
+	block.LastRound = startRound + inFlightRoundCount
+	d.blocks.Extend(block)
+	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
+		d.isOutboxLost = true
+	}
+	if !d.isOutboxLost && lastRecordID != (ledger.Hash{}) {
+		wasKnown, err := box.HadRecordAtStart(lastRecordID)
+		if err != nil {
+			return err
+		}
+		d.isOutboxLost = !wasKnown && header.Round <= startRound
+	}
+	if d.isOutboxLost {
+		gaps[archive.GapOutbox].Extend(d.blocks)
+		gaps[archive.GapOutboxVersion1].Extend(d.version1Blocks)
+	}
+	return nil
+}
+
+// renumberDowntime follows the block of header, whose change of the round duration gives the end of
+// an unfinished downtime another round.
+func (s *Scanner) renumberDowntime(gaps *archive.Gaps, header *ledger.Header, previous *ledger.Configuration) {
+	next := s.roster.GetConfiguration()
+	if next.Parameters.RoundDuration == previous.Parameters.RoundDuration {
+		return
+	}
+	for _, gap := range []*archive.Gap{&gaps[archive.GapOutbox], &s.downtime.blocks} {
+		if gap.LastHeight == header.Height && gap.LastRound > header.Round+inFlightRoundCount {
+			latestStartTime := previous.RoundStart(gap.LastRound - inFlightRoundCount + 1).Add(-1)
+			gap.LastRound = next.RoundAt(latestStartTime) + inFlightRoundCount
+		}
+	}
+}
+
+// findUnrecognizedBlocks returns the gaps that a rebuild causes, because the outbox no longer knows
+// some of the archived entries.
+func (s *Scanner) findUnrecognizedBlocks() (gaps archive.Gaps, _ error) {
+	if s.options.FindOwnEntries == nil {
+		return gaps, nil
+	}
+	err := s.VisitOutboxEntries(func(height uint64, index int) error {
+		block, err := s.options.Ledger.ReadBlock(height)
+		if err != nil {
+			return err
+		}
+		entries, err := s.options.FindOwnEntries(block)
+		if err == nil && !slices.ContainsFunc(entries, func(own archive.OwnEntry) bool { return own.Index == index }) {
+			gaps[archive.GapOutbox].Extend(newBlockGap(&block.Header))
+			if block.Header.IsVersion1 {
+				gaps[archive.GapOutboxVersion1].Extend(newBlockGap(&block.Header))
+			}
+		}
+		return err
+	})
+	return gaps, err
+}
+
+// beginDowntime applies what the outbox knows of its loss, also to the blocks that were skipped
+// before header, the first that this process scans.
+func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
+	box, d := s.options.Outbox, &s.downtime
+	skippedCount := header.Height - min(header.Height, max(d.firstHeight, d.storedHeight, s.membership.admissionHeight))
+	d.isOutboxLost = box.isIncomplete() || box.IsNew && skippedCount > maxFirstStartDelayRounds
+	if d.isOutboxLost && d.firstHeight < header.Height {
+		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: d.firstHeight, LastHeight: header.Height - 1, LastRound: header.Round - 1})
+	}
+	d.firstHeight = 0
+}
+
+func (box *OutboxState) isIncomplete() bool { return box.IsIncomplete != nil && box.IsIncomplete() }
+
+// confirmOutboxLoss follows a commit, after which the archive has taken over the report of the loss.
+func (s *Scanner) confirmOutboxLoss() error {
+	if box := s.options.Outbox; s.downtime.isOutboxLost && box.isIncomplete() {
+		return box.ClearIncomplete()
+	}
+	return nil
+}
+
+// DismissOutboxLoss makes the next scan remove the gaps of a lost outbox that end at or below height.
+func (s *Scanner) DismissOutboxLoss(height uint64) { s.dismissedHeight.Store(height) }
+
+func (s *Scanner) removeDismissedGaps(gaps *archive.Gaps) {
+	if gaps[archive.GapOutbox].LastHeight <= s.dismissedHeight.Load() && s.downtime.isOver {
+		gaps[archive.GapOutbox], gaps[archive.GapOutboxVersion1] = archive.Gap{}, archive.Gap{}
+	}
+}
+
+// isPresumedRunning reports whether the member was active in a round in which every active member
+// took part, or which is long before startRound.
+func (s *Scanner) isPresumedRunning(header *ledger.Header, startRound uint64) bool {
+	configuration := s.roster.GetConfiguration()
+	isActive := len(s.roster.ownKeys) > 0 && configuration.Members[s.roster.ownIndex].IsActive()
+	return isActive && (int(header.ParticipantCount) == configuration.CountActiveMembers() || header.Round+maxFirstStartDelayRounds < startRound)
+}
