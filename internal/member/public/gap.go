@@ -79,7 +79,7 @@ func (c *chain) keepGapBlock(fetched catchup.VerifiedBlock) error {
 }
 
 // recordDivergence notes an untrusted block that is certified as the first of the gap, but follows
-// another branch. The witness ignores that once its signers are retired, so it only raises an alarm.
+// another branch. The witness ignores that once its signers are retired, so it stops only this member.
 // The caller holds the mutex.
 func (c *chain) recordDivergence(block *ledger.Block) {
 	tip, other := c.queue.tip, witness.NewCertifiedHeader(block)
@@ -87,6 +87,9 @@ func (c *chain) recordDivergence(block *ledger.Block) {
 		c.divergentHeight.Store(block.Header.Height)
 	}
 }
+
+// isDiverged reports whether the ledger copy ends before the block that recordDivergence has noted.
+func (c *chain) isDiverged() bool { return c.divergentHeight.Load() == c.getGap().First }
 
 // queueHeldBlocks moves the held blocks to the queue as far as it can take them. The caller holds the mutex.
 func (c *chain) queueHeldBlocks() {

@@ -95,9 +95,11 @@ func TestCopyOnAnAbandonedBranchRaisesTheForkAlarmUntilItIsExtended(t *testing.T
 	s.chain.recordDivergence(other.Ledger.Blocks[1])
 	s.links.maintain(s.chain.getState())
 	s.requireAlarm(AlarmFork, "another branch")
+	testutil.RequireEqual(t, "the member can write", s.canWrite(s.chain.getState(), s.links.state.Load()), false)
 	testutil.RequireSuccess(t, s.chain.addBlock(s.Ledger.Blocks[1]))
 	s.links.maintain(s.chain.getState())
 	testutil.RequireEqual(t, "the alarm remains", s.hasAlarm(AlarmFork), false)
+	testutil.RequireEqual(t, "the member can write again", s.canWrite(s.chain.getState(), s.links.state.Load()), true)
 }
 
 func TestLongGapIsFetchedAlikeWhileTheDiskHangs(t *testing.T) {

@@ -98,8 +98,8 @@ func (l *links) checkHealth(state *chainState) {
 	m.checkTables(state)
 	if fork := l.chain.witness.GetFork(); fork != nil {
 		m.recordCondition(AlarmFork, "%s", fork)
-	} else if height := l.chain.divergentHeight.Load(); height == l.chain.getGap().First {
-		m.recordCondition(AlarmFork, "the certified block %d does not follow this node's ledger copy, which is on another branch", height)
+	} else if l.chain.isDiverged() {
+		m.recordCondition(AlarmFork, "the certified block %d does not follow this node's ledger copy, which is on another branch", l.chain.divergentHeight.Load())
 	}
 	m.checkStorage(state, l.chain.getStoreHeight(), l.chain.getGap().First-1, l.chain.storageErr.Load())
 }

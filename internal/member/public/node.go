@@ -121,7 +121,7 @@ func (n *Node) publishView() {
 
 // canWrite reports whether the node sends attempts once it has passed its barrier.
 func (n *Node) canWrite(chain *chainState, links *linkState) bool {
-	return chain.identity.membership == mailbox.MembershipActive && !links.isDuplicate && n.chain.witness.GetFork() == nil
+	return chain.identity.membership == mailbox.MembershipActive && !links.isDuplicate && n.chain.witness.GetFork() == nil && !n.chain.isDiverged()
 }
 
 // Store returns the verified ledger copy.
