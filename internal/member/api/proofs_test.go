@@ -3,6 +3,7 @@ package api_test
 import (
 	"testing"
 
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
@@ -32,6 +33,7 @@ func TestRevokedAndCutOffMemberProvesItsAuthorship(t *testing.T) {
 	id := submitRecord(t, node, "record", "member-1")
 	cluster.SaveQueuedEntries()
 	cluster.PublishBlock(cluster.Chain.AppendChange(&ledger.Change{Revoke: []string{"member-0"}}))
+	must.Get(node.Client.ReadOutbox(t.Context(), client.RecordQuery{})) // The list waits for the scan of sent records.
 	node.EditHealth(func(health *public.Health) {
 		health.IsCatchingUp, health.Alarms = true, []public.Alarm{{Kind: public.AlarmDisconnected}}
 	})
