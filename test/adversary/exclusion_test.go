@@ -200,11 +200,8 @@ func TestSelectiveHaltRaisesAlarmsAndYieldsFewBlocks(t *testing.T) {
 	c.CheckLedger()
 }
 
-// A worker that delays its tables becomes the aggregator of a ledger that is always
-// overdue. A delay is then no fault, and only the bound in blocks remains.
-func TestAlwaysOverdueAggregatorExcludesFromFewBlocks(t *testing.T) {
-	t.Parallel()
-	c := startCoalition(t, oneWorker)
+// recordOverdueExclusion makes every round overdue, and then omits the target.
+func (c *coalition) recordOverdueExclusion() []roundRecord {
 	delayFrames(c, 90, func(frame *lockstep.Frame) bool { return frame.WorkerTable != nil })
 	delayAudit(90)(c)
 	c.RunRounds(16)
@@ -212,6 +209,15 @@ func TestAlwaysOverdueAggregatorExcludesFromFewBlocks(t *testing.T) {
 		install(c)
 	}
 	records, _ := c.recordRounds(twoGroupRoundCount)
+	return records
+}
+
+// A worker that delays its tables becomes the aggregator of a ledger that is always
+// overdue. A delay is then no fault, and only the bound in blocks remains.
+func TestAlwaysOverdueAggregatorExcludesFromFewBlocks(t *testing.T) {
+	t.Parallel()
+	c := startCoalition(t, oneWorker)
+	records := c.recordOverdueExclusion()
 	blockRun := computeLongestRun(records, isServed, hasBlock)
 	t.Logf("longest run: %d rounds, %d blocks", computeLongestRun(records, isServed, nil), blockRun)
 	if blockRun > maxExcludedRoundCount || !c.Members[c.target].HasAlarm(public.AlarmExcluded) {

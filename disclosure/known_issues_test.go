@@ -1,0 +1,116 @@
+package disclosure_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+var errMisleadingProof = errors.New("the verifier accepts a misleading proof")
+
+// checkRefusal takes the result of verifying a proof that must be refused.
+func checkRefusal(t *testing.T, verificationErr error) error {
+	if verificationErr == nil {
+		return errMisleadingProof
+	}
+	t.Logf("the verifier refuses the proof: %v", verificationErr)
+	return nil
+}
+
+// A saved record must stay provable. Release edd0bbd queued this one, and 1436264 sent it after its author's rotation.
+func TestKnownIssueHonestRecordWithARetiredKeyIsRefused(t *testing.T) {
+	_, err := verifyFile(must.Get(ledger.ParseGenesis(readReleasedFile("genesis"))), readReleasedFile("retired-after-upgrade"))
+	testutil.ExpectFailure(t, seal.ErrRetiredKey, err)
+}
+
+// The record is complete in block 1. The receipt claims block 2, and needs only public data.
+func TestKnownIssueAnybodyCanPostdateAReceipt(t *testing.T) {
+	l := inboxtest.NewLedger()
+	record := l.SealMessage(0, 1, []byte("gate in"))
+	inclusion := includeBlock(l.AppendBlock(record.Entries...), 0)
+	unrelated := includeBlock(l.AppendBlock(ledgertest.NewEntry("unrelated")), 0)
+	inclusion.Headers, inclusion.Entries = append(inclusion.Headers, unrelated.Headers...), append(inclusion.Entries, unrelated.Entries...)
+	receipt := ledger.NewRecordReceipt(l.Tip().LedgerID, nil, inclusion, nil)
+	testutil.RequireEqual(t, "ID of the receipt", receipt.EntryID, record.IDs[0])
+	testutil.RequireEqual(t, "height of the receipt", receipt.Checkpoint.Header.Height, 2)
+	testutil.ExpectFailure(t, errMisleadingProof, checkRefusal(t, receipt.Verify(l.Genesis)))
+}
+
+// A disclosure must not prove a record at a height at which its recipient cannot read it. The
+// author obtains the claim and the keys from a private chain that has the whole pack.
+func TestKnownIssueOneEntryOfAPackProvesAnUndeliveredRecord(t *testing.T) {
+	s, private := &scenario{Ledger: inboxtest.NewLedger()}, inboxtest.NewLedger()
+	pack := private.SealMessage(0, 1, []byte("gate in"), private.GenerateBytes(2000))
+	private.AppendBlock(pack.Entries...)
+	messages := parseMessages(discloseRecord(private.ScanSent(t, 0, memfs.New(1)).Reader, pack.IDs[0]))
+	messages[0].Inclusion = includeBlock(s.AppendBlock(messages[0].Entries[0].Entry), 0)
+	testutil.RequireEqual(t, "received record count", must.Get(s.ScanReceived(t, 1, memfs.New(1)).CountRecords(t.Context(), archive.Query{})), 0)
+	_, err := verifyFile(s.Genesis, formatFile(s, messages))
+	testutil.ExpectFailure(t, errMisleadingProof, checkRefusal(t, err))
+}
+
+func TestKnownIssueRetiredKeysStillProveRecords(t *testing.T) {
+	t.Run("member key that the first release replaced", func(t *testing.T) {
+		s := &scenario{Ledger: inboxtest.NewLedger()}
+		s.Version1Height = 1
+		stolen := s.GetParties(0, 1)
+		s.RotateKeys(0, 1)
+		testutil.ExpectFailure(t, errMisleadingProof, checkRefusal(t, s.saveAndVerify(stolen, true)))
+	})
+	t.Run("replica keys without a later checkpoint", func(t *testing.T) {
+		l, forged := inboxtest.NewLedger(), inboxtest.NewLedger()
+		var rotation ledger.Change
+		for groupIndex, group := range l.Genesis.Configuration.Groups {
+			rotated := group.Clone()
+			for index, replica := range rotated.Replicas {
+				rotated.Replicas[index].PublicKey = ledger.GetPublicKey(l.DeriveSigningKey("rotated " + replica.Name))
+			}
+			rotation.Groups[groupIndex] = rotated
+		}
+		l.AppendChange(&rotation)
+		forged.AppendBlock()
+		forged.SaveMessage(0, 1, []byte("never saved"))
+		file := discloseSearch(t, forged.ScanSent(t, 0, memfs.New(1)).Reader, "")
+		_, err := verifyFile(must.Get(l.Genesis.WithTrustedCheckpoint(l.GetCheckpoint(1))), file)
+		testutil.RequireEqual(t, "a checkpoint exposes the forgery", errors.Is(err, ledger.ErrUntrusted), true)
+		_, err = verifyFile(l.Genesis, file)
+		testutil.ExpectFailure(t, errMisleadingProof, checkRefusal(t, err))
+	})
+}
+
+// The receipt of a packed record must show one entry, since linked entries reveal their author's rounds.
+func TestKnownIssueReceiptOfAnOldPackLinksItsEntries(t *testing.T) {
+	errLinkedEntries := errors.New("the receipt links several entries of one author")
+	receipt := must.Get(ledger.ParseReceipt(readReleasedFile("receipt-packed")))
+	testutil.RequireSuccess(t, receipt.Verify(must.Get(ledger.ParseGenesis(readReleasedFile("genesis")))))
+	var result error
+	if count := len(receipt.Record.Entries); count > 1 {
+		result = fmt.Errorf("%w: %d, expected 1", errLinkedEntries, count)
+	}
+	testutil.ExpectFailure(t, errLinkedEntries, result)
+}
+
+// A key file that is stolen after a rotation must not open the records from before it.
+func TestKnownIssueKeyFileOpensAllEarlierRecords(t *testing.T) {
+	errRecordOpened := errors.New("the key file and the public blocks yield an earlier record")
+	l := inboxtest.NewLedger()
+	l.SaveMessage(0, 1, []byte("gate in"))
+	l.RotateKeys(0, 1)
+	l.RotateKeys(1, 1)
+	for _, reader := range []archive.Reader{l.ScanSent(t, 0, memfs.New(1)).Reader, l.ScanReceived(t, 1, memfs.New(1)).Reader} {
+		var result error
+		if must.Get(reader.CountRecords(t.Context(), archive.Query{})) > 0 {
+			result = errRecordOpened
+		}
+		testutil.ExpectFailure(t, errRecordOpened, result)
+	}
+}

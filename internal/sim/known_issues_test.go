@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+var (
+	errBlockReplaced  = errors.New("another block has the height of a certified block")
+	errLateResumption = errors.New("rounds do not resume in time although every group has a running majority")
+)
+
+// checkUnwitnessedBlock stops all nodes when the first replica has stored the next block. It restarts all
+// but silent, those in rolledBack on earlier disks, and compares their block at that height.
+func (s *simulation) checkUnwitnessedBlock(rolledBack, silent []*machine) error {
+	taken, height := s.takeSnapshot(rolledBack), s.chain.getTip().Height+1
+	s.waitUntil(PropertyProgress, 10*time.Microsecond, func() error {
+		if s.chain.getTip().Height < height {
+			return fmt.Errorf("no replica has block %d", height)
+		}
+		return nil
+	})
+	if s.result.Violation != nil || s.memberHeight >= height {
+		return fmt.Errorf("the violation is %v and members have height %d, expected none and less than %d", s.result.Violation, s.memberHeight, height)
+	}
+	for _, m := range silent {
+		m.cutPower(never)
+	}
+	s.restoreSnapshot(taken, s.now)
+	injectEach(s.listByRole(RoleMember), s.now, injectKill)
+	s.startMachines(s.listMachines(func(m *machine) bool { return !slices.Contains(silent, m) }))
+	// runUntil would stop at the first repeated vote, before the block.
+	for deadline := s.now + convergenceTimeout; s.runNextEvent(deadline); {
+		if p := rolledBack[0].process; p != nil && p.getTip().Height == height {
+			if actual, expected := p.getTip().Hash, s.chain.tips[height].Hash; actual != expected {
+				return fmt.Errorf("%w: block %d has hash %s, expected %s", errBlockReplaced, height, actual, expected)
+			}
+			break
+		}
+	}
+	return nil
+}
+
+func TestKnownIssueRollbackReplacesAnUnwitnessedBlock(t *testing.T) {
+	for name, selectReplicas := range map[string]func(*simulation) (rolledBack, silent []*machine){
+		"all replicas": func(s *simulation) (_, _ []*machine) { return s.listByRole(RoleReplica), nil },
+		"one old disk and one silent replica in each group": func(s *simulation) (_, _ []*machine) {
+			s.stopReplicas(2)
+			return s.listByIndex(0), s.listByIndex(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := errors.New("the simulation panicked")
+			run := runSchedule(newOptions(0), func(s *simulation) {
+				s.buildCluster(ledgertest.Options{ReplicaCount: 3, MemberCount: 3, Parameters: s.drawTable(ledger.DefaultParameters())})
+				s.runUntil(3600 * time.Millisecond)
+				result = s.checkUnwitnessedBlock(selectReplicas(s))
+			})
+			t.Log("first violation:", run.Violation)
+			testutil.ExpectFailure(t, errBlockReplaced, result)
+		})
+	}
+}
+
+// checkBlockWithin runs for timeout, and requires a block of a round that began in that time.
+func (s *simulation) checkBlockWithin(timeout time.Duration) error {
+	startTime, height := s.now, s.chain.getTip().Height
+	s.runUntil(startTime + timeout)
+	if tip := s.chain.getTip(); tip.Height == height || s.rounds.getRound(tip.Round).startTime < startTime {
+		return fmt.Errorf("%w: no new round has a block after %v", errLateResumption, timeout)
+	}
+	return nil
+}
+
+func TestKnownIssueEmptyDisksAndStoppedReplicasHaltTheLedger(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.runUntil(3600 * time.Millisecond)
+		emptied, stopped := s.stopReplicas(0), s.stopReplicas(1)
+		for _, m := range emptied {
+			m.eraseDisk()
+		}
+		s.startMachines(emptied)
+		testutil.ExpectFailure(t, errLateResumption, s.checkBlockWithin(6*resumeTimeout))
+		s.startMachines(stopped)
+		return nil
+	})
+}

@@ -1,0 +1,50 @@
+package countleak
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"meridian.example/meridian/internal/testutil"
+)
+
+// maxAnonymousAUC is the highest AUC that counts as a guess.
+const maxAnonymousAUC = 0.55
+
+var errMemberRecognized = errors.New("the attacker recognizes the member by its rate")
+
+// checkAnonymity fails if the whole confidence interval of the AUC is above maxAnonymousAUC.
+func (e experiment) checkAnonymity(attacker coalition, targetRate float64) error {
+	const pairCount = 32
+	c := e.measureCells(pairCount, []coalition{attacker}, []float64{targetRate})[0]
+	if c.auc.value-c.auc.margin > maxAnonymousAUC {
+		return fmt.Errorf("%w: the AUC at %.1f entries a second is %v, expected at most %.2f", errMemberRecognized, targetRate, c.auc, maxAnonymousAUC)
+	}
+	return nil
+}
+
+// A supplier learns whether its decoy was used, which depends on the number of real entries.
+func TestKnownIssueSuppliersRecognizeABusyMember(t *testing.T) {
+	for _, rosterSize := range []int{12, 300} {
+		t.Run(fmt.Sprint("one member of ", rosterSize), func(t *testing.T) {
+			e := experiment{getPrimitives(rosterSize), cut, meanLoad}
+			testutil.ExpectFailure(t, errMemberRecognized, e.checkAnonymity(rival, busiestRate))
+		})
+	}
+}
+
+// Each overflow compares the number of real entries with a threshold that the colluders choose.
+func TestKnownIssueOverflowsRevealAModerateRate(t *testing.T) {
+	for name, test := range map[string]struct {
+		strategy strategy
+		attacker coalition
+	}{
+		"group and four members at stride 2": {strideAndCut, fourColluders},
+		"group and 16 members":               {cut, coalition{groupCount: 1, memberCount: 16, isProbing: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := experiment{getPrimitives(fullRosterSize), test.strategy, peakLoad}
+			testutil.ExpectFailure(t, errMemberRecognized, e.checkAnonymity(test.attacker, 0.5))
+		})
+	}
+}
