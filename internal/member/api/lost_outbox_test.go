@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -66,4 +67,15 @@ func TestKnownIssueEarlyDiskLossHidesPublicEntries(t *testing.T) {
 		cluster.PublishBlock(cluster.Chain.CommitBlock(block))
 	}
 	testutil.ExpectFailure(t, errLossUnreported, checkLossReported(t, startNode(t, cluster, 0)))
+}
+
+func TestKnownIssueLostDiskLosesUnsavedSubmissions(t *testing.T) {
+	errSubmissionLost := errors.New("an acknowledged submission is unknown")
+	cluster := newCluster(t)
+	id := submitRecord(t, startNode(t, cluster, 0), "queued", "member-1")
+	_, err := startNode(t, cluster, 0).Client.GetEntry(t.Context(), id, 0)
+	if client.GetStatusCode(err) == http.StatusNotFound {
+		err = errSubmissionLost
+	}
+	testutil.ExpectFailure(t, errSubmissionLost, err)
 }
