@@ -37,6 +37,23 @@ func FilterMap[From, To any](input iter.Seq2[From, error], convert func(From) (_
 	}
 }
 
+// FlatMap yields the elements of the results of expand, in order.
+func FlatMap[From, To any](input iter.Seq2[From, error], expand func(From) iter.Seq2[To, error]) iter.Seq2[To, error] {
+	return func(yield func(To, error) bool) {
+		for element, err := range input {
+			if err != nil {
+				yield(*new(To), err)
+				return
+			}
+			for expanded, err := range expand(element) {
+				if !yield(expanded, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Merge merges two sequences that are sorted by compare, or in reverse if isReversed. Of two equal
 // elements it yields that of first.
 func Merge[T any](first, second iter.Seq2[T, error], isReversed bool, compare func(a, b T) int) iter.Seq2[T, error] {

@@ -6,6 +6,9 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/sequence"
 )
 
 // Filter selects submissions. A zero field selects all.
@@ -178,6 +181,41 @@ func (o *Outbox) FindSequence(sequence uint64) (Item, error) {
 		return item, err
 	}
 	return Item{}, ErrNotFound
+}
+
+// Span is a range of sequences, and the inclusive range of the times at which the history's
+// submissions among them were saved.
+type Span struct {
+	FirstSequence, EndSequence uint64
+	Since, Until               time.Time
+}
+
+// spanLevel is the level of the groups that ListSpans yields.
+const spanLevel = 2
+
+// ListSpans yields the spans with saved submissions, from that of the sequence cursor, or from either
+// end if cursor is 0. A span's times reach back to the previous span's, since the first copy of a
+// repeated record can precede its submission.
+func (o *Outbox) ListSpans(cursor uint64, isDescending bool) iter.Seq2[Span, error] {
+	const shift = spanLevel * groupBits
+	readTimes := func(number uint64) (timeRange, error) {
+		_, timesKey, _ := group{tag{outcome: OutcomeCertified}, spanLevel, number}.computeKeys()
+		times, err := o.history.findValue(timesKey)
+		return timeRange(times), err
+	}
+	var numbers []uint64
+	for number := range o.GetLastSequence()>>shift + 1 {
+		if cursor == 0 || number == cursor>>shift || number < cursor>>shift == isDescending {
+			numbers = append(numbers, number)
+		}
+	}
+	return sequence.FilterMap(sequence.FromSlice(numbers, isDescending, nil), func(number uint64) (Span, bool, error) {
+		times, err := readTimes(number)
+		previousTimes, previousErr := readTimes(number - 1) // empty for the first span
+		first, last := times.getBounds()
+		_, previousLast := previousTimes.getBounds()
+		return Span{number << shift, (number + 1) << shift, time.UnixMilli(min(first, previousLast+1)), time.UnixMilli(last + 1)}, times != 0, cmp.Or(err, previousErr)
+	})
 }
 
 // GetLastSequence returns the sequence of the latest submission.

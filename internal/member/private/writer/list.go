@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math"
+	"maps"
 	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +21,7 @@ import (
 // maxPageSize is the number of bytes of bodies after which a page ends.
 const maxPageSize = 1 << 20
 
-// lister lists, searches (search.go) and counts submissions. The tracker supplies their statuses.
+// lister lists, searches (search.go) and counts (count.go) submissions. The tracker supplies their statuses.
 type lister struct {
 	outbox  *outbox.Outbox
 	store   *store.Store
@@ -34,6 +32,7 @@ type lister struct {
 	loadedSequence uint64
 
 	unarchived           unarchivedSet
+	divergences          divergenceCache
 	lastMigratedSequence atomic.Pointer[uint64]
 }
 
@@ -57,69 +56,20 @@ type Filter struct {
 
 func (f *Filter) getLimit() int { return cmp.Or(f.Limit, client.MaxPageLength) }
 
-// Page is a part of the result of a Filter, in the order of submission. With a Query, or after
-// the loss of an outbox, those that were saved before the first page are in the order of the ledger.
+// Page is a part of the result of a Filter, in the order of submission. Records that the outbox has
+// lost are in the order of the ledger, between the submissions of their time.
 type Page struct {
 	Items   []Item
 	Cursor  string
 	HasMore bool
 }
 
-// listCursor is a position in the outbox and, for a search, one in the archive.
-type listCursor struct {
-	sequence uint64
-	archived archive.Cursor
-	// splitHeight, unless 0, is the first height that the archive lacked at the first page.
-	// Later submissions keep their position in the outbox, so that saving moves none past a cursor.
-	splitHeight uint64
-}
-
-func (c listCursor) String() string {
-	text := strconv.FormatUint(c.sequence, 10)
-	if c.archived != (archive.Cursor{}) {
-		text += "." + c.archived.String()
-	}
-	if c.splitHeight > 0 {
-		text += "h" + strconv.FormatUint(c.splitHeight, 10)
-	}
-	return text
-}
-
-// formatCursor joins the positions from which a list continues in its own and in the opposite direction.
-func (s *selection) formatCursor(forward, backward listCursor) string {
-	switch {
-	case forward == backward:
-		return forward.String()
-	case s.IsDescending:
-		return backward.String() + "_" + forward.String()
-	}
-	return forward.String() + "_" + backward.String()
-}
-
-func parseListCursor(text string, isDescending bool) (cursor listCursor, err error) {
-	position, descendingPosition, hasBoth := strings.Cut(cmp.Or(text, "0"), "_")
-	if hasBoth && isDescending {
-		position = descendingPosition
-	}
-	position, splitHeight, hasSplitHeight := strings.Cut(position, "h")
-	number, archived, hasArchived := strings.Cut(position, ".")
-	cursor.sequence, err = strconv.ParseUint(number, 10, 64)
-	if err == nil && hasSplitHeight {
-		cursor.splitHeight, err = strconv.ParseUint(splitHeight, 10, 64)
-	}
-	if err == nil && hasArchived {
-		cursor.archived, err = archive.ParseCursor(archived)
-	}
-	if err != nil {
-		return cursor, fmt.Errorf("%w: cursor is %.100q, expected the cursor of an earlier page", ErrInvalidRequest, text)
-	}
-	return cursor, nil
-}
-
 // listedItem is an Item and its position.
 type listedItem struct {
 	Item
-	cursor listCursor
+	position outboxPosition
+	// round is the result of findSubmissionRound.
+	round uint64
 }
 
 type storedSequence = iter.Seq2[outbox.Item, error]
@@ -130,15 +80,23 @@ type selection struct {
 	stored  outbox.Filter
 	matcher *archive.Matcher
 	// id is the record ID that Query denotes, or zero.
-	id           ledger.Hash
-	hasRecipient recipientTest
-	cursor       listCursor
-	// isSearch means that the archive supplies the submissions that it has.
-	isSearch bool
+	id             ledger.Hash
+	hasRecipient   recipientTest
+	findSubmission submissionFinder
+	cursor         listCursor
+	// hasArchiveOnlyRecords means that the archive may have matches that the outbox has lost.
+	hasArchiveOnlyRecords bool
+	// hasDivergentTimes means that the outbox may have a match with a time outside the bounds.
+	hasDivergentTimes bool
 	// hasUnresolved means that a submission may be in State although the outbox has it as pending.
 	hasUnresolved bool
 }
 
+func (f *Filter) containsTime(t time.Time) bool {
+	return !t.Before(f.Since) && (f.Until.IsZero() || !t.After(f.Until))
+}
+
+// newStoredFilter widens the bounds to whole milliseconds, which is what the outbox stores.
 func newStoredFilter(f Filter) outbox.Filter {
 	stored := outbox.Filter{Outcome: outcomeOfState[f.State], Recipient: f.Recipient}
 	if !f.Since.IsZero() {
@@ -163,22 +121,39 @@ func (l *lister) newSelection(ctx context.Context, f Filter) (s *selection, err 
 		return nil, fmt.Errorf("%w: state is %.100q, expected queued, submitted, saved, cancelled, failed or unverifiable", ErrInvalidRequest, f.State)
 	}
 	s = l.compileFilter(f)
+	s.findSubmission = l.newSubmissionFinder(ctx)
 	s.cursor, err = parseListCursor(f.Cursor, f.IsDescending)
 	if err != nil {
 		return nil, err
 	}
 	l.sender.locateLoadedRequests()
-	s.hasUnresolved = f.State != "" && l.sender.hasUnresolvedRequests()
-	s.isSearch = f.Query != "" || s.cursor.splitHeight > 0
-	// A record that only the archive has cannot match a recipient.
-	if sent, _ := l.getSearchedArchive(f.State); sent != nil && !s.isSearch && s.cursor == (listCursor{}) && f.Recipient == "" {
-		count, err := l.countArchiveOnlyRecords(ctx, sent, time.Time{}, time.Time{})
-		if err != nil {
-			return nil, err
-		}
-		s.isSearch = count > 0
+	if err := l.checkPosition(ctx, s.cursor.outboxPosition); err != nil {
+		return nil, err
 	}
+	difference, err := l.compareWithArchive(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	// A record that only the archive has cannot match a recipient.
+	s.hasArchiveOnlyRecords = (difference > 0 || f.IsDescending && s.cursor.endSequence > 0 && l.sent.getArchive() != nil) && f.Recipient == ""
+	s.hasDivergentTimes = difference != 0 && (!f.Since.IsZero() || !f.Until.IsZero())
+	if !f.IsDescending {
+		s.cursor.endSequence = 0
+	} else if s.hasArchiveOnlyRecords {
+		s.cursor.endSequence = cmp.Or(s.cursor.endSequence, l.outbox.GetLastSequence()+1)
+	}
+	s.hasUnresolved = (f.State != "" || !f.Since.IsZero() || !f.Until.IsZero()) && l.sender.hasUnresolvedRequests()
+	s.stored.Refine = l.getStateTest(s)
 	return s, nil
+}
+
+// compareWithArchive is countArchiveOnlyRecords for the state and the times of f.
+func (l *lister) compareWithArchive(ctx context.Context, f Filter) (int, error) {
+	sent, _ := l.getSearchedArchive(f.State)
+	if sent == nil {
+		return 0, nil
+	}
+	return l.countArchiveOnlyRecords(ctx, sent, f.Since, f.Until)
 }
 
 // ListItems returns one page of the submissions that f selects.
@@ -196,39 +171,9 @@ func (l *lister) ListItems(ctx context.Context, f Filter) (Page, error) {
 			page.HasMore = true
 			break
 		}
-		page.Items, page.Cursor, size = append(page.Items, listed.Item), listed.Cursor, size+len(listed.Body)
+		page.Items, page.Cursor, size = append(page.Items, listed), listed.Cursor, size+len(listed.Body)
 	}
 	return page, nil
-}
-
-// CountItems returns the number of submissions that f selects, whatever its cursor.
-func (l *lister) CountItems(ctx context.Context, f Filter) (int, error) {
-	return l.CountItemsBefore(ctx, f, "")
-}
-
-// CountItemsBefore is CountItems for the submissions that precede the one with cursor.
-func (l *lister) CountItemsBefore(ctx context.Context, f Filter, cursor string) (int, error) {
-	f.Cursor, f.IsDescending, f.Limit = cursor, true, math.MaxInt
-	s, err := l.newSelection(ctx, f)
-	if err != nil {
-		return 0, err
-	}
-	if s.isSearch {
-		return l.countMatches(ctx, s)
-	}
-	if s.hasUnresolved {
-		return sequence.Count(l.selectItems(ctx, s))
-	}
-	s.stored.Refine, s.stored.EndSequence = l.getStateTest(s), s.cursor.sequence
-	count, err := l.outbox.CountItems(s.stored)
-	if err != nil || f.Recipient == "" {
-		return count, err
-	}
-	migratedCount, err := sequence.Count(sequence.FilterMap(l.listMigratedItems(s.stored, 0, false), func(stored outbox.Item) (outbox.Item, bool, error) {
-		isMatch, err := s.hasRecipient(&stored)
-		return stored, isMatch && len(stored.Request.Recipients) == 0, cmp.Or(err, ctx.Err())
-	}))
-	return count + migratedCount, err
 }
 
 // getStateTest returns the outbox.Filter.Refine for the states that depend on more than the outcome.
@@ -242,29 +187,25 @@ func (l *lister) getStateTest(s *selection) func(outbox.Outcome, *outbox.Progres
 	}
 }
 
-func (l *lister) selectItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
-	if s.isSearch {
-		return l.searchItems(ctx, s)
+func (l *lister) selectItems(ctx context.Context, s *selection) iter.Seq2[Item, error] {
+	candidates := l.listCandidates(s, s.stored)
+	if s.Query != "" {
+		// A merge starts its second input first, so a body that moves to the archive is in one of them.
+		candidates = s.mergeItems(l.searchArchive(ctx, s), l.listUnindexedItems(ctx, s))
 	}
-	return l.listStoredItems(ctx, s, func(*outbox.Item) bool { return true })
+	if s.hasDivergentTimes {
+		divergent, err := l.listDivergentSubmissions(ctx)
+		candidates = s.mergeItems(candidates, l.readSubmissions(s, slices.Collect(maps.Values(divergent)), err))
+	}
+	return l.mergeArchiveOnlyRecords(ctx, s, l.matchItems(ctx, s, candidates))
 }
 
-// listStoredItems yields the submissions of the outbox that s.stored and isIncluded select.
-func (l *lister) listStoredItems(ctx context.Context, s *selection, isIncluded func(*outbox.Item) bool) iter.Seq2[listedItem, error] {
+// listUnindexedItems yields the candidates that the archive's index may lack.
+func (l *lister) listUnindexedItems(ctx context.Context, s *selection) storedSequence {
 	filter := s.stored
-	filter.Refine, filter.HasBody = l.getStateTest(s), s.isSearch
-	candidates := l.listCandidates(s, filter)
-	if s.isSearch {
-		candidates = s.mergeItems(candidates, l.listItemsWithoutBody(ctx, s))
-	}
-	return sequence.FilterMap(candidates, func(stored outbox.Item) (listedItem, bool, error) {
-		if ctx.Err() != nil || !isIncluded(&stored) {
-			return listedItem{}, false, ctx.Err()
-		}
-		item, isMatch, err := l.matchItem(s, &stored)
-		cursor := listCursor{sequence: stored.Sequence}
-		item.Cursor = cursor.String()
-		return listedItem{item, cursor}, isMatch, err
+	filter.HasBody = true
+	return sequence.FilterMap(s.mergeItems(l.listCandidates(s, filter), l.listItemsWithoutBody(ctx, s)), func(stored outbox.Item) (outbox.Item, bool, error) {
+		return stored, stored.Body == nil || s.matchesQuery(stored.Body, stored.RecordID), ctx.Err()
 	})
 }
 
@@ -284,14 +225,17 @@ func (l *lister) listItemsWithoutBody(ctx context.Context, s *selection) storedS
 	if sent, _ := l.getSearchedArchive(s.State); sent != nil && (s.Query == "" || s.id != ledger.Hash{}) {
 		rows, err = l.listUnarchivedRows(ctx)
 	}
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row unarchivedRow) bool {
-		return row.hasBody || !row.mayMatch(&s.stored) || !s.isAfterCursor(row.sequence)
-	})
-	slices.SortFunc(rows, func(a, b unarchivedRow) int { return cmp.Compare(a.sequence, b.sequence) })
-	return sequence.FilterMap(sequence.FromSlice(rows, s.IsDescending, err), func(row unarchivedRow) (outbox.Item, bool, error) {
-		stored, err := l.outbox.FindItem(row.id)
-		return stored, true, err
-	})
+	var references []submissionReference
+	for _, row := range rows {
+		if !row.hasBody && row.mayMatch(&s.stored) {
+			references = append(references, submissionReference{row.sequence, row.id})
+		}
+	}
+	return l.readSubmissions(s, references, err)
+}
+
+func (s *selection) isBeforeEnd(number uint64) bool {
+	return s.cursor.endSequence == 0 || number < s.cursor.endSequence
 }
 
 func (s *selection) isAfterCursor(number uint64) bool {
@@ -302,12 +246,34 @@ func (s *selection) mergeItems(first, second storedSequence) storedSequence {
 	return sequence.Merge(first, second, s.IsDescending, func(a, b outbox.Item) int { return cmp.Compare(a.Sequence, b.Sequence) })
 }
 
-// matchItem applies the state, the recipient and the query of s.
+// matchItems yields the candidates that s selects.
+func (l *lister) matchItems(ctx context.Context, s *selection, candidates storedSequence) iter.Seq2[listedItem, error] {
+	return sequence.FilterMap(candidates, func(stored outbox.Item) (listedItem, bool, error) {
+		item, isMatch, err := l.matchItem(s, &stored)
+		return listedItem{item, newOutboxPosition(&stored), l.findSubmissionRound(&stored)}, isMatch && s.isBeforeEnd(stored.Sequence), cmp.Or(err, ctx.Err())
+	})
+}
+
+// findSubmissionRound returns the first round that can have carried stored. Request.Round depends on
+// the node's clock, so the ledger corrects it, unless stored only repeats a saved record.
+func (l *lister) findSubmissionRound(stored *outbox.Item) uint64 {
+	round, savedRound := stored.Request.Round, stored.Request.Progress.GetLastLocation().Round
+	if round == 0 || stored.GetOutcome() == outbox.OutcomeCertified && savedRound < round && stored.Request.Entries[0].KeySeed != [32]byte{} && l.sent.hasRecord(stored.RecordID) {
+		return savedRound
+	}
+	return round
+}
+
+// matchItem applies the state, the times, the recipient and the query of s.
 func (l *lister) matchItem(s *selection, stored *outbox.Item) (_ Item, isMatch bool, _ error) {
 	status := l.tracker.buildStatus(stored)
-	if hasRecipient, err := s.hasRecipient(stored); !hasRecipient || s.State != "" && s.State != status.State {
+	if hasRecipient, err := s.hasRecipient(stored); !hasRecipient || s.State != "" && s.State != status.State || !s.containsTime(status.Time) {
 		return Item{}, false, err
 	}
 	item, err := l.tracker.buildItem(stored, status)
-	return item, s.Query == "" || s.id != ledger.Hash{} && s.id == stored.RecordID || s.matcher.Matches(item.Body), err
+	return item, s.matchesQuery(item.Body, stored.RecordID, status.RecordID), err
+}
+
+func (s *selection) matchesQuery(body []byte, recordIDs ...ledger.Hash) bool {
+	return s.Query == "" || s.id != ledger.Hash{} && slices.Contains(recordIDs, s.id) || s.matcher.Matches(body)
 }

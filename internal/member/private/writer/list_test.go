@@ -144,7 +144,7 @@ func TestSavedRecordsAreListedAfterTheLossOfTheOutbox(t *testing.T) {
 }
 
 func FuzzParseListCursor(f *testing.F) {
-	f.Add("7_"+listCursor{3, archive.Cursor{Height: 2, Index: 1}, 5}.String(), true)
+	f.Add("7_"+listCursor{outboxPosition{3, 1700, 0xe9}, archive.Cursor{Height: 2, Index: 1}, 5}.String(), true)
 	f.Fuzz(func(t *testing.T, text string, isDescending bool) {
 		if cursor, err := parseListCursor(text, isDescending); err == nil {
 			testutil.RequireEqual(t, "cursor after a round trip", must.Get(parseListCursor(cursor.String(), isDescending)), cursor)

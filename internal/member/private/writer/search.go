@@ -1,10 +1,13 @@
 package writer
 
+// A search lists submissions as any filter does. Its candidates are those whose body the outbox
+// holds, and those that the archive's index finds.
+
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"meridian.example/meridian/internal/member/private/archive"
@@ -12,9 +15,6 @@ import (
 	"meridian.example/meridian/internal/sequence"
 	"meridian.example/meridian/ledger"
 )
-
-// A search has two sources: the archive's index for what it has scanned, and the bodies
-// that the outbox still holds for the rest.
 
 // getSearchedArchive returns nil and 0 if a filter with state can select nothing from the archive.
 func (l *lister) getSearchedArchive(state State) (sent *archive.Archive, scannedHeight uint64) {
@@ -25,138 +25,112 @@ func (l *lister) getSearchedArchive(state State) (sent *archive.Archive, scanned
 	return sent, sent.GetProgress().Height
 }
 
-func (l *lister) searchOutbox(ctx context.Context, s *selection, archivedHeight uint64) iter.Seq2[listedItem, error] {
-	var lastNumber uint64
-	var isArchived bool
-	matches := l.listStoredItems(ctx, s, func(stored *outbox.Item) bool {
-		if stored.GetOutcome() != outbox.OutcomeCertified || stored.Request.Progress.GetLastLocation().Height > archivedHeight {
-			return true
+func (s *selection) getArchiveQuery() archive.Query {
+	return archive.Query{Text: s.Query, ID: s.id, Since: s.Since, Until: s.Until}
+}
+
+// searchArchive yields, by sequence, the submissions whose archived records match. The archive is
+// in ledger order, so frequent matches are sorted one outbox.Span at a time.
+func (l *lister) searchArchive(ctx context.Context, s *selection) storedSequence {
+	return func(yield func(outbox.Item, error) bool) {
+		sent, _ := l.getSearchedArchive(s.State)
+		if sent == nil {
+			return
 		}
-		if stored.Request.Number != lastNumber { // a pack is archived as a whole
-			lastNumber, isArchived = stored.Request.Number, l.sent.hasRecord(stored.RecordID)
+		ids, err := listRecordIDs(ctx, sent, s.getArchiveQuery(), maxRareRecordCount+1)
+		if err != nil || len(ids) <= maxRareRecordCount {
+			l.sortSubmissions(s, ids, err, outbox.Span{EndSequence: math.MaxUint64})(yield)
+			return
 		}
-		return !isArchived
+		sequence.FlatMap(l.outbox.ListSpans(s.cursor.sequence, s.IsDescending), func(span outbox.Span) storedSequence {
+			query := s.getArchiveQuery()
+			if span.Since.After(query.Since) {
+				query.Since = span.Since
+			}
+			if query.Until.IsZero() || span.Until.Before(query.Until) {
+				query.Until = span.Until
+			}
+			ids, err := listRecordIDs(ctx, sent, query, math.MaxInt)
+			return l.sortSubmissions(s, ids, err, span)
+		})(yield)
+	}
+}
+
+func listRecordIDs(ctx context.Context, sent *archive.Archive, query archive.Query, maxCount int) (ids []ledger.Hash, _ error) {
+	for record, err := range sent.Search(ctx, query) {
+		if ids = append(ids, record.ID); err != nil || len(ids) == maxCount {
+			return ids, err
+		}
+	}
+	return ids, nil
+}
+
+// sortSubmissions yields the submissions of recordIDs that are in span and after the cursor, or only
+// err if that is not nil.
+func (l *lister) sortSubmissions(s *selection, recordIDs []ledger.Hash, err error, span outbox.Span) storedSequence {
+	var references []submissionReference
+	for stored, findErr := range sequence.FilterMap(sequence.FromSlice(recordIDs, false, err), s.findSubmission) {
+		if err = findErr; stored.Sequence >= span.FirstSequence && stored.Sequence < span.EndSequence {
+			references = append(references, submissionReference{stored.Sequence, stored.ID})
+		}
+	}
+	return l.readSubmissions(s, references, err)
+}
+
+type submissionReference struct {
+	sequence uint64
+	id       ledger.Hash
+}
+
+// readSubmissions yields those of references that follow the cursor, in the order of s, or only err
+// if that is not nil. It modifies references.
+func (l *lister) readSubmissions(s *selection, references []submissionReference, err error) storedSequence {
+	references = slices.DeleteFunc(references, func(reference submissionReference) bool { return !s.isAfterCursor(reference.sequence) })
+	slices.SortFunc(references, func(a, b submissionReference) int { return cmp.Compare(a.sequence, b.sequence) })
+	return sequence.FilterMap(sequence.FromSlice(slices.Compact(references), s.IsDescending, err), func(reference submissionReference) (outbox.Item, bool, error) {
+		stored, err := l.outbox.FindItem(reference.id)
+		return stored, true, err
 	})
-	return func(yield func(listedItem, error) bool) {
-		for listed, err := range matches {
-			// The archive can be ahead of the writer, above all after a restore.
-			if record, findErr := l.sent.findRecord(cmp.Or(listed.RecordID, listed.ID)); err == nil && findErr == nil && record.Cursor.Height <= archivedHeight {
-				continue
-			}
-			if !yield(listed, err) {
-				return
-			}
-		}
-	}
 }
 
-// searchArchive yields the matching records up to archivedHeight. cursor.sequence is 0 for
-// one that the outbox lacks.
-func (l *lister) searchArchive(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
-	if sent == nil {
-		return sequence.FromSlice[listedItem](nil, false, nil)
-	}
-	return sequence.FilterMap(sent.Search(ctx, s.getArchiveQuery(archivedHeight+1)), func(record archive.SavedRecord) (listedItem, bool, error) {
-		return l.describeRecord(s, &record)
-	})
-}
-
-// getArchiveQuery excludes the blocks from endHeight on.
-func (s *selection) getArchiveQuery(endHeight uint64) archive.Query {
-	return archive.Query{
-		Text: s.Query, ID: s.id, Since: s.Since, Until: s.Until,
-		Cursor: s.cursor.archived, IsDescending: s.IsDescending, End: archive.Cursor{Height: endHeight},
-	}
-}
-
-// describeRecord adds what the outbox knows about record, and applies the recipient of s.
-func (l *lister) describeRecord(s *selection, record *archive.SavedRecord) (_ listedItem, isMatch bool, _ error) {
-	listed := listedItem{Item: Item{Status: Status{ID: record.ID}, Body: record.Body}, cursor: listCursor{archived: record.Cursor}}
-	stored, err := l.outbox.FindItem(record.ID)
-	switch {
-	case err == nil:
-		listed.Status, listed.cursor.sequence = l.tracker.buildStatus(&stored), stored.Sequence
-		isMatch, err = s.hasRecipient(&stored)
-	case errors.Is(err, ErrNotFound):
-		isMatch, err = s.Recipient == "", nil
-	}
-	listed.markArchived(record)
-	return listed, isMatch, err
-}
-
-// searchBySequence is searchOutbox, with the submissions that the archive has taken over since
-// the search's first page. It yields enough of those for one page.
-func (l *lister) searchBySequence(ctx context.Context, s *selection, sent *archive.Archive, archivedHeight uint64) iter.Seq2[listedItem, error] {
-	if s.cursor.splitHeight == 0 || s.cursor.splitHeight > archivedHeight {
-		return l.searchOutbox(ctx, s, archivedHeight)
-	}
-	compareSequences := func(a, b listedItem) int {
-		if s.IsDescending {
-			a, b = b, a
-		}
-		return cmp.Compare(a.cursor.sequence, b.cursor.sequence)
-	}
-	recent := *s
-	recent.IsDescending, recent.cursor.archived = false, archive.Cursor{Height: s.cursor.splitHeight - 1, Index: ledger.MaxRoundCapacity}
-	return func(yield func(listedItem, error) bool) {
-		var moved []listedItem
-		for listed, err := range l.searchArchive(ctx, &recent, sent, archivedHeight) {
-			if err != nil {
-				yield(listed, err)
-				return
-			}
-			if listed.cursor.sequence > 0 && s.isAfterCursor(listed.cursor.sequence) {
-				index, _ := slices.BinarySearchFunc(moved, listed, compareSequences)
-				moved = slices.Insert(moved, index, listed)[:min(len(moved), s.getLimit())+1]
-			}
-		}
-		for stored, err := range l.searchOutbox(ctx, s, archivedHeight) {
-			for ; err == nil && len(moved) > 0 && compareSequences(moved[0], stored) < 0; moved = moved[1:] {
-				if !yield(moved[0], nil) {
-					return
-				}
-			}
-			if !yield(stored, err) || err != nil {
-				return
-			}
-		}
-		for _, listed := range moved {
-			if !yield(listed, nil) {
-				return
-			}
-		}
-	}
-}
-
-// searchItems merges both sources by sequence.
-func (l *lister) searchItems(ctx context.Context, s *selection) iter.Seq2[listedItem, error] {
-	sent, archivedHeight := l.getSearchedArchive(s.State)
-	return func(yield func(listedItem, error) bool) {
-		pullStored, stop := iter.Pull2(l.searchBySequence(ctx, s, sent, archivedHeight))
+// mergeArchiveOnlyRecords assigns the cursors, and inserts each record that the outbox has lost
+// between the submissions of its time.
+func (l *lister) mergeArchiveOnlyRecords(ctx context.Context, s *selection, submissions iter.Seq2[listedItem, error]) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		pullStored, stop := iter.Pull2(submissions)
 		defer stop()
 		cursor := s.cursor
-		cursor.splitHeight = cmp.Or(cursor.splitHeight, archivedHeight+1)
 		stored, storedErr, hasStored := pullStored()
 		yieldStoredWhile := func(nextArchived archive.Cursor, isEarlier func() bool) bool {
 			for ; hasStored && (storedErr != nil || isEarlier()); stored, storedErr, hasStored = pullStored() {
-				cursor.sequence = stored.cursor.sequence
-				stored.Cursor = s.formatCursor(cursor, listCursor{cursor.sequence, nextArchived, cursor.splitHeight})
-				if !yield(stored, storedErr) {
+				cursor.outboxPosition = stored.position
+				stored.Cursor = s.formatCursor(cursor, listCursor{stored.position, nextArchived, cursor.endSequence})
+				if !yield(stored.Item, storedErr) || storedErr != nil {
 					return false
 				}
 			}
 			return true
 		}
-		for archived, err := range l.searchArchive(ctx, s, sent, archivedHeight) {
-			if err == nil && archived.cursor.sequence > 0 && archived.Location.Height >= cursor.splitHeight {
-				continue
+		for record, err := range l.listPossiblyLostRecords(ctx, s) {
+			var submission outbox.Item
+			var isStored bool
+			if err == nil {
+				submission, isStored, err = s.findSubmission(record.ID)
 			}
-			if !yieldStoredWhile(archived.cursor.archived, func() bool { return (stored.cursor.sequence < archived.cursor.sequence) != s.IsDescending }) {
+			if err != nil {
+				yield(Item{}, err)
 				return
 			}
-			cursor.archived = archived.cursor.archived
-			archived.Cursor = s.formatCursor(cursor, listCursor{stored.cursor.sequence, cursor.archived, cursor.splitHeight})
-			if !yield(archived, err) {
+			if !yieldStoredWhile(record.Cursor, func() bool { return stored.round <= record.Round != s.IsDescending }) {
+				return
+			}
+			cursor.archived = record.Cursor
+			if isStored && s.isBeforeEnd(submission.Sequence) {
+				continue
+			}
+			item := Item{Status: Status{ID: record.ID}, Body: record.Body, Cursor: s.formatCursor(cursor, listCursor{stored.position, record.Cursor, cursor.endSequence})}
+			item.markArchived(&record)
+			if !yield(item, nil) {
 				return
 			}
 		}
@@ -164,21 +138,36 @@ func (l *lister) searchItems(ctx context.Context, s *selection) iter.Seq2[listed
 	}
 }
 
-// countMatches counts the results of searchItems for a descending selection.
+// listPossiblyLostRecords yields the archive's matches after the cursor if s.hasArchiveOnlyRecords.
+func (l *lister) listPossiblyLostRecords(ctx context.Context, s *selection) iter.Seq2[archive.SavedRecord, error] {
+	if !s.hasArchiveOnlyRecords {
+		return sequence.FromSlice[archive.SavedRecord](nil, false, nil)
+	}
+	query := s.getArchiveQuery()
+	query.Cursor, query.IsDescending = s.cursor.archived, s.IsDescending
+	// A cursor from before the loss has no position in the archive.
+	if until := toTime(s.cursor.submittedAt); s.IsDescending && query.Cursor == (archive.Cursor{}) && !until.IsZero() && s.containsTime(until) {
+		query.Until = until
+	}
+	return l.sent.getArchive().Search(ctx, query)
+}
+
+// countMatches counts a selection without a cursor. The archive counts what it has scanned.
 func (l *lister) countMatches(ctx context.Context, s *selection) (int, error) {
-	// The archive can count by itself, unless the outbox must supply the recipients.
 	sent, archivedHeight := l.getSearchedArchive(s.State)
 	if sent == nil || s.Recipient != "" {
-		return sequence.Count(l.searchItems(ctx, s))
+		return sequence.Count(l.selectItems(ctx, s))
 	}
-	query := s.getArchiveQuery(cmp.Or(s.cursor.splitHeight, archivedHeight+1))
-	if query.Cursor != (archive.Cursor{}) && query.Cursor.Compare(query.End) < 0 {
-		query.End = query.Cursor
-	}
-	archivedCount, err := sent.CountRecords(ctx, query)
+	unarchived := sequence.FilterMap(l.listUnindexedItems(ctx, s), func(stored outbox.Item) (outbox.Item, bool, error) {
+		record, isArchived, err := l.tracker.findArchivedRecord(&stored)
+		return stored, !isArchived || record.Cursor.Height > archivedHeight, err
+	})
+	storedCount, err := sequence.Count(l.matchItems(ctx, s, unarchived))
 	if err != nil {
 		return 0, err
 	}
-	storedCount, err := sequence.Count(l.searchBySequence(ctx, s, sent, archivedHeight))
+	query := s.getArchiveQuery()
+	query.End = archive.Cursor{Height: archivedHeight + 1}
+	archivedCount, err := sent.CountRecords(ctx, query)
 	return archivedCount + storedCount, err
 }

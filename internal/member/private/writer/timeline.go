@@ -4,7 +4,6 @@ package writer
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -15,8 +14,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// maxRareRecordCount is the number of records up to which the outbox locates those of one
-// recipient. More frequent ones fill a page soon without that.
+// maxRareRecordCount is the number of records up to which all those of one recipient or text are
+// located at once. More frequent ones fill a page soon without that.
 const maxRareRecordCount = 2000
 
 // ResolveRecordID returns the archive.Query.ID for the text of a search. A submission that was
@@ -57,55 +56,46 @@ func (l *lister) SearchUnarchived(ctx context.Context, query archive.Query, reci
 // SearchByRecipient yields the archive's results of query that are known to be sealed to recipient.
 // The archive must be open.
 func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, recipient string) iter.Seq2[archive.SavedRecord, error] {
-	s := l.compileFilter(Filter{State: StateSaved, Recipient: recipient, Since: query.Since, Until: query.Until})
-	candidates := func(yield func(archive.SavedRecord, error) bool) {
+	s := l.compileFilter(Filter{Recipient: recipient})
+	return func(yield func(archive.SavedRecord, error) bool) {
+		findSubmission := l.newSubmissionFinder(ctx)
 		queries, err := l.narrowQuery(s, query)
-		if err != nil {
-			yield(archive.SavedRecord{}, err)
-			return
-		}
-		for _, query := range queries {
-			for record, err := range l.sent.getArchive().Search(ctx, query) {
-				if !yield(record, err) {
-					return
-				}
+		candidates := sequence.FlatMap(sequence.FromSlice(queries, query.IsDescending, err), func(query archive.Query) iter.Seq2[archive.SavedRecord, error] {
+			return l.sent.getArchive().Search(ctx, query)
+		})
+		sequence.FilterMap(candidates, func(record archive.SavedRecord) (archive.SavedRecord, bool, error) {
+			stored, isMatch, err := findSubmission(record.ID) // CountUndecided reports a record without one.
+			if isMatch {
+				isMatch, err = s.hasRecipient(&stored)
 			}
-		}
+			return record, isMatch, err
+		})(yield)
 	}
-	return sequence.FilterMap(candidates, func(record archive.SavedRecord) (_ archive.SavedRecord, isMatch bool, _ error) {
-		stored, err := l.outbox.FindItem(record.ID)
-		if errors.Is(err, ErrNotFound) {
-			return record, false, nil // CountUndecided reports it.
-		} else if err == nil {
-			isMatch, err = s.hasRecipient(&stored)
-		}
-		return record, isMatch, err
-	})
 }
 
-// narrowQuery returns query for each block that may have a record to a rare recipient, in the
-// query's order, and otherwise query itself.
+// narrowQuery returns query for each block that has a record to a rare recipient, in ledger order,
+// and otherwise query itself. It relies on no outcome or time in the outbox, which can be behind the archive.
 func (l *lister) narrowQuery(s *selection, query archive.Query) (queries []archive.Query, _ error) {
 	if count, err := l.outbox.CountItems(s.stored); err != nil || count > maxRareRecordCount {
 		return []archive.Query{query}, err
 	}
-	var times []int64
+	var times []time.Time
+	bounds, examinedCount := Filter{Since: query.Since, Until: query.Until}, 0
 	for stored, err := range l.listCandidates(s, s.stored) {
+		if examinedCount++; err != nil || examinedCount > maxRareRecordCount {
+			return []archive.Query{query}, err
+		}
+		record, isArchived, err := l.tracker.findArchivedRecord(&stored)
 		if err != nil {
 			return nil, err
 		}
-		if len(times) == maxRareRecordCount {
-			return []archive.Query{query}, nil
+		if isArchived && bounds.containsTime(record.Time) && query.ContainsCursor(record.Cursor) {
+			times = append(times, record.Time)
 		}
-		times = append(times, stored.GetTime())
 	}
-	slices.Sort(times)
-	if query.IsDescending {
-		slices.Reverse(times)
-	}
-	for _, unixMilliseconds := range slices.Compact(times) {
-		// The outbox rounds times down to milliseconds.
-		query.Since, query.Until = toTime(unixMilliseconds), toTime(unixMilliseconds).Add(time.Millisecond)
+	slices.SortFunc(times, time.Time.Compare)
+	for _, blockTime := range slices.CompactFunc(times, time.Time.Equal) {
+		query.Since, query.Until = blockTime, blockTime
 		queries = append(queries, query)
 	}
 	return queries, nil

@@ -84,6 +84,9 @@ func (t *tracker) buildStatus(item *outbox.Item) Status {
 	case StateSaved:
 		last := stored.Progress.GetLastLocation()
 		status.Location = store.Location{Height: last.Height, Round: last.Round, Index: last.Index}
+		if record, isArchived, _ := t.findArchivedRecord(item); isArchived { // a damaged archive has its own alarm
+			status.markArchived(&record)
+		}
 	default:
 		status.Reason = ReasonStoring
 		if isCancelling {

@@ -2,7 +2,6 @@ package writer
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"meridian.example/meridian/internal/member/private/archive"
@@ -43,25 +42,26 @@ func (l *lister) CountUndecided(ctx context.Context, f Filter) (counts Undecided
 	if err == nil && count > 0 {
 		count, err = l.countUnaddressedMatches(ctx, sent, f, count)
 	}
-	counts.UnknownRecipientCount += count
+	counts.UnknownRecipientCount += max(count, 0)
 	return counts, err
 }
 
 // countUnaddressedMatches counts the sealed matches that the outbox lacks. If there are too many
 // matches to examine, it returns upperBound.
 func (l *lister) countUnaddressedMatches(ctx context.Context, sent *archive.Archive, f Filter, upperBound int) (count int, _ error) {
-	examinedCount := 0
+	examinedCount, findSubmission := 0, l.newSubmissionFinder(ctx)
 	for record, err := range sent.Search(ctx, archive.Query{Text: f.Query, ID: l.ResolveRecordID(f.Query), Since: f.Since, Until: f.Until}) {
+		var isStored bool
 		if err == nil {
-			_, err = l.outbox.FindItem(record.ID)
+			_, isStored, err = findSubmission(record.ID)
 		}
 		examinedCount++
-		switch isMissing := errors.Is(err, ErrNotFound); {
-		case err != nil && !isMissing:
+		switch {
+		case err != nil:
 			return 0, err
 		case examinedCount > maxExaminedMatchCount:
 			return upperBound, nil
-		case isMissing && !record.IsPublic:
+		case !isStored && !record.IsPublic:
 			count++
 		}
 	}
@@ -69,9 +69,12 @@ func (l *lister) countUnaddressedMatches(ctx context.Context, sent *archive.Arch
 }
 
 // countArchiveOnlyRecords counts the sent records between two times that the outbox lacks, because
-// it was lost or restored from a backup.
+// it was lost or restored from a backup. The result is negative if the outbox has more, such as second copies.
 func (l *lister) countArchiveOnlyRecords(ctx context.Context, sent *archive.Archive, since, until time.Time) (int, error) {
 	height := sent.GetProgress().Height
+	if since = since.Truncate(time.Millisecond); !until.IsZero() { // Both counts need the bounds of newStoredFilter.
+		until = until.Truncate(time.Millisecond).Add(time.Millisecond - 1)
+	}
 	archivedCount, err := sent.CountRecords(ctx, archive.Query{Since: since, Until: until, End: archive.Cursor{Height: height + 1}})
 	if err != nil {
 		return 0, err
@@ -85,7 +88,7 @@ func (l *lister) countArchiveOnlyRecords(ctx context.Context, sent *archive.Arch
 		l.sender.refreshState() // The archive can scan a block before the writer does.
 		sharedCount, err = l.countArchivedSubmissions(ctx, saved)
 	}
-	return max(archivedCount-sharedCount, 0), err
+	return archivedCount - sharedCount, err
 }
 
 // countArchivedSubmissions counts the saved submissions of filter that the archive also has.
