@@ -159,7 +159,7 @@ func (t *timeline) computeReleaseRound(startTime int64, r *request) int {
 	releaseRound, debt, goodRound := sentRound, 0.0, 0
 	for _, s := range t.steps[:t.findStepAfter(savedRound)] {
 		// A member counts blocks that it gets too late as missed.
-		if !s.isGood() || s.round <= lossRound || s.deliveryRound > s.round+sendDelay {
+		if !s.isGood() || s.isBarred || s.round <= lossRound || s.deliveryRound > s.round+sendDelay {
 			continue
 		}
 		// The round after a gap may carry no attempt. Under a stride every round follows a gap.

@@ -36,6 +36,8 @@ type step struct {
 	// isAccepted reports that the member took part in the block. Otherwise it missed it, unless
 	// isUnsampled: the block then follows the last sample.
 	isAccepted, isUnsampled bool
+	// isBarred reports a block of the attempt window after an absence, which the hold rule counts as bad.
+	isBarred bool
 	// hasTable is false for an overflowed, damaged or absent table.
 	hasTable bool
 	// entryCount counts the member's entries in the block.
@@ -73,6 +75,7 @@ func (c *checker) listTimelines(entryCounts map[memberRound]int) (timelines []*t
 	for _, node := range slices.Sorted(maps.Keys(byNode)) {
 		if t := byNode[node]; len(t.clockSamples) > 0 && len(c.blocks) > 0 {
 			t.loadSteps(entryCounts)
+			t.markBarriers()
 			t.loadEntries()
 			timelines = append(timelines, t)
 		}
