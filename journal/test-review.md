@@ -265,7 +265,7 @@ These limits are expected failures. Meeting them needs other admission and hold 
 | 60 entries a second in any 5 s of a tenfold load or a burst | 5 to 34 | The same |
 | Recovery from 5 spoiled rounds in 20 s | 45 to 54 s | The same |
 | Five tables carry 75% of their capacity from 10 s after a burst of 48,000 entries | 10 to 38% of it | `TestKnownIssueFirstReleaseOverloadGoodput` |
-| p99 of 10 rounds with jammers, 36 cells and a capacity of 16 | Missed by 10 of 11 seeds | `TestKnownIssueJammersDelayEntriesOfASmallTable` |
+| p99 of 10 rounds with jammers, 36 cells and a capacity of 16 | 10 of 11 seeds missed it, or still had entries queued after 30 rounds | `TestKnownIssueJammersDelayEntriesOfASmallTable` |
 | A block every 8 s on slow links; at most 4 changes of worker on slow processors | Missed by some seeds | `TestKnownIssueOverloadExceedsRecoveryTargets` |
 
 With a capacity of 32 and no extra rounds for the first entries, 3 of 11 seeds missed the p99, so that case keeps its five extra rounds.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
@@ -76,7 +77,7 @@ func TestJammersOnlyDelayHonestEntries(t *testing.T) {
 	for cellCount, heldRoundCount := range map[int]int{jammedCellCount: 5, 51: 0} {
 		t.Run(fmt.Sprint(cellCount, " cells"), func(t *testing.T) {
 			t.Parallel()
-			testutil.RequireSuccess(t, checkLatencyUnderJamming(t, cellCount, jammedCapacity, heldRoundCount))
+			testutil.RequireSuccess(t, checkLatencyUnderJamming(t, cellCount, jammedCapacity, heldRoundCount, 0))
 		})
 	}
 }
@@ -87,14 +88,15 @@ func TestKnownIssueJammersDelayEntriesOfASmallTable(t *testing.T) {
 	// Each subtest has its own seed, and a few seeds meet the limit.
 	var err error
 	for index := 0; index < 10 && err == nil; index++ {
-		t.Run(fmt.Sprint(index), func(t *testing.T) { err = checkLatencyUnderJamming(t, jammedCellCount, 2*jammedEntryRate, 0) })
+		t.Run(fmt.Sprint(index), func(t *testing.T) { err = checkLatencyUnderJamming(t, jammedCellCount, 2*jammedEntryRate, 0, 300) })
 	}
 	testutil.ExpectFailure(t, errHighLatency, err)
 }
 
 var errHighLatency = errors.New("the latency under jamming is too high")
 
-func checkLatencyUnderJamming(t *testing.T, cellCount, roundCapacity, heldRoundCount int) error {
+// checkLatencyUnderJamming waits for the last entries up to extraDrainRoundCount rounds longer than CheckLedger does.
+func checkLatencyUnderJamming(t *testing.T, cellCount, roundCapacity, heldRoundCount, extraDrainRoundCount int) error {
 	const roundCount, maxP99RoundCount = 25, 10
 	c, _ := startJammedCluster(t, cellCount, roundCapacity)
 	firstRound := c.GetRound()
@@ -107,6 +109,10 @@ func checkLatencyUnderJamming(t *testing.T, cellCount, roundCapacity, heldRoundC
 		if count := int(c.ReadLatestBlock().Header.ParticipantCount); count != len(c.Members) {
 			t.Errorf("round %d has %d participants, expected all %d with the jammers", c.GetRound(), count, len(c.Members))
 		}
+	}
+	isUnsaved := func(entry lockstep.Entry) bool { return c.GetStatus(entry).State != writer.StateSaved }
+	for count := 0; count < extraDrainRoundCount && slices.ContainsFunc(entries, isUnsaved); count++ {
+		c.RunRounds(1)
 	}
 	c.CheckLedger()
 	var latencies []int
