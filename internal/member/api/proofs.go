@@ -117,7 +117,10 @@ func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (_ 
 	}
 	oneTimeKey, err := h.node.Writer().GetOneTimeKey(receipt.ID())
 	if errors.Is(err, writer.ErrNotFound) {
-		return nil, false, newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s", id)
+		oneTimeKey, err = h.node.Writer().RecoverOneTimeKey(id, receipt.ID())
+	}
+	if errors.Is(err, writer.ErrNotFound) {
+		return nil, false, newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s; after the loss of an outbox, repeating the request may recover it", id)
 	} else if err != nil {
 		return nil, false, err
 	}
