@@ -89,14 +89,16 @@ type Request struct {
 
 // Checks holds what the process that added a request knew about it.
 type Checks struct {
+	// NextSequence is 1 more than the latest configuration for which KeysHash is right, or 0.
+	NextSequence uint64
 	// Term numbers the uninterrupted period as the key's only writer in which IsNew and IsUnique hold.
-	Term uint64
+	Term uint32
+	// NeedsGaps means that a later lookup of the submissions must be able to search the gaps.
+	NeedsGaps bool
 	// IsNew means that no earlier process can have sent one of the submissions.
 	IsNew bool
 	// IsUnique means that no submission is saved through other entries, or cancelled by a tombstone.
 	IsUnique bool
-	// NextSequence is 1 more than the latest configuration for which KeysHash is right, or 0.
-	NextSequence uint64
 	// IsMerged means that the hold rule already counts the entries, as those of the replaced requests.
 	IsMerged bool
 }

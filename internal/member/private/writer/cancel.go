@@ -57,7 +57,10 @@ func (re *reviser) cancelPending(item *outbox.Item) error {
 	}
 	isCurrent := re.tracker.isTermCurrent()      // read first, since the end of a term changes the past
 	result, _ := re.tracker.decideItemPast(item) // after an error, the verification repeats the lookup
-	if result.verdict == verdictSaved {
+	if result.verdict == verdictUntouched {      // An absence of less than an attempt window ends no term.
+		result.saved, _ = re.tracker.newPastQuery(item.Request, re.roster.getTrace().index).findSaved(&item.StoredSubmission)
+	}
+	if result.saved != nil {
 		return newSavedError(result.saved.Progress.GetLastLocation().Height)
 	}
 	if result.verdict == verdictUnknown {

@@ -43,6 +43,7 @@ func (s *sender) followChain() error {
 func (s *sender) takePendingRequests() {
 	for _, pending := range s.outbox.TakePending() {
 		r := s.queue.newRequest(pending)
+		r.checks.NeedsGaps = slices.ContainsFunc(s.coverage.getStored().Gaps, func(gap outbox.Gap) bool { return pending.UncheckedTime <= getLastTime(gap) })
 		s.unqueued = append(s.unqueued, r)
 		if pending.Kind == outbox.KindTombstone {
 			s.tombstoneIDs[shortID(pending.EntryIDs[0][:])] = true

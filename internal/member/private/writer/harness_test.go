@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,6 +35,8 @@ type harness struct {
 	store     *store.Store
 	storeDisk *memfs.FS
 	writer    *Writer
+	// tipMutex lets concurrent submissions read chain.Tip during certifyChange.
+	tipMutex sync.Mutex
 	// sent is nil unless sentDisk is set.
 	sent     *inbox.Scanner
 	sentDisk *memfs.FS
@@ -109,6 +112,8 @@ func (h *harness) openWriter() (err error) {
 			if h.isBehind {
 				return h.view.Tip, mailbox.ErrBehind
 			}
+			h.tipMutex.Lock()
+			defer h.tipMutex.Unlock()
 			return h.chain.Tip, nil
 		},
 	}
@@ -268,7 +273,9 @@ func (h *harness) certifyChange(change *ledger.Change, entries ...ledger.Entry) 
 		change = h.chain.SignChange(h.chain.Tip.Configuration, change)
 	}
 	round := h.view.NextRound - 1
+	h.tipMutex.Lock()
 	h.chain.CommitBlock(ledgertest.BuildBlock(h.chain.Tip, round, entries, change))
+	h.tipMutex.Unlock()
 	h.view.AcceptedRounds = append(h.view.AcceptedRounds, round)
 	h.advanceWriter()
 }

@@ -127,7 +127,7 @@ type mergeJob struct {
 	requests      []*request
 	configuration *ledger.Configuration
 	maxEntryCount int
-	term          uint64
+	term          uint32
 }
 
 // suspendMergeable stops the attempts of requests that should be one pack in the next round.

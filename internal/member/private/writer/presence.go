@@ -14,7 +14,7 @@ import (
 // presence is the part of the sender that tracks terms.
 type presence struct {
 	// term counts the interruptions since Open.
-	term uint64
+	term uint32
 	// attendedRound is the round up to which every absence is accounted for. It is 0 until the
 	// first of mailbox.View.AttendedRounds or start-up barrier.
 	attendedRound uint64
@@ -129,9 +129,11 @@ func (s *sender) endTerm() {
 // isInterrupted reports whether a term has ended, and the barrier of the next is not passed.
 func (s *sender) isInterrupted() bool { return s.term > 0 && s.coverage.barrierHeight.Load() == 0 }
 
-func (r *request) clearChecks() { r.checks.IsNew, r.checks.IsUnique = false, false }
+func (r *request) clearChecks() {
+	r.checks.IsNew, r.checks.IsUnique, r.checks.NeedsGaps = false, false, true
+}
 
-func (s *sender) getTerm() uint64 {
+func (s *sender) getTerm() uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.term

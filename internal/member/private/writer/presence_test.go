@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -120,4 +121,37 @@ func TestClientClockThatIsAheadSparesNoLookup(t *testing.T) {
 	h.expectState(ids[0], StateSaved, "")
 	h.expectState(ids[1], StateCancelled, "")
 	h.expectInbox(h.chain.Members[1], records[0])
+}
+
+// alternateProcesses returns two processes of which neither is absent. The second has passed its
+// barrier in two rounds that the first has missed, and is frozen.
+func alternateProcesses(t *testing.T) (first, second *harness) {
+	first = newArchiveHarness(t)
+	second = first.startSecondProcess(memfs.New(2))
+	second.runRounds(2)
+	first.takeOverFrom(second)
+	return first, second
+}
+
+func TestCancellationFindsWhatWasSavedInAShortAbsence(t *testing.T) {
+	first, second := alternateProcesses(t)
+	id := second.submitAll(mixedBatch[3])[0]
+	first.submitAll(mixedBatch[3:]...) // in other entries
+	first.runRounds(2)
+	second.takeOverFrom(first)
+	second.expectNotCancellable(id, "in block")
+}
+
+func TestKnownIssueProcessesThatAlternateWithinAWindowCancelASentRecord(t *testing.T) {
+	first, second := alternateProcesses(t)
+	errConfirmed := errors.New("the cancellation of a record in flight is confirmed")
+	first.submitAll(mixedBatch[2])
+	entries := first.sendRound()
+	var result error
+	if _, err := second.writer.Cancel(second.submitAll(mixedBatch[2])[0]); err == nil {
+		result = errConfirmed
+	}
+	first.certifyRound(entries...)
+	first.expectInbox(first.chain.Members[1], mixedBatch[2])
+	testutil.ExpectFailure(t, errConfirmed, result)
 }

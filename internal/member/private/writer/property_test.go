@@ -52,6 +52,7 @@ func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
 					s.h.certifyRound(slices.DeleteFunc(s.h.sendRound(), func(ledger.Entry) bool { return s.generator.IntN(4) == 0 })...)
 				}
 			}
+			s.h.runRounds(1)
 			s.h.view.NextRound += 2 * 60 // beyond clientClockTolerance
 			s.h.runRounds(1)
 			s.addRequests(1)

@@ -37,7 +37,6 @@ const (
 type request struct {
 	number, order uint64
 	firstSequence uint64
-	uncheckedTime int64
 	checks        outbox.Checks
 	orderingKeys  []uint64
 	entryIDs      []ledger.Hash
@@ -115,7 +114,7 @@ func newQueue(rule *hold.Rule) *queue {
 func (q *queue) newRequest(pending outbox.Pending) *request {
 	r := &request{
 		number: pending.Number, order: pending.Order, firstSequence: pending.FirstSequence, checks: pending.Checks, kind: pending.Kind,
-		orderingKeys: pending.OrderingKeys, entryIDs: pending.EntryIDs, states: make([]entryState, len(pending.EntryIDs)), uncheckedTime: pending.UncheckedTime,
+		orderingKeys: pending.OrderingKeys, entryIDs: pending.EntryIDs, states: make([]entryState, len(pending.EntryIDs)),
 	}
 	if pending.Kind == outbox.KindTombstone {
 		r.priority, r.orderingKeys = priorityTombstone, []uint64{tombstoneOrderingKey}

@@ -195,15 +195,14 @@ func (s *sender) hasQueuedTombstone(id ledger.Hash) bool {
 	return s.tombstoneIDs[shortID(id[:])]
 }
 
-// getUncheckedTime returns the earliest outbox.Pending.UncheckedTime of all requests, or limit if that is earlier.
-func (s *sender) getUncheckedTime(limit int64) int64 {
+// needsGaps reports whether a pending request has outbox.Checks.NeedsGaps.
+func (s *sender) needsGaps() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, r := range s.unqueued {
-		limit = min(limit, r.uncheckedTime)
-	}
 	for _, r := range s.queue.requests {
-		limit = min(limit, r.uncheckedTime)
+		if r.checks.NeedsGaps {
+			return true
+		}
 	}
-	return limit
+	return len(s.unqueued) > 0
 }

@@ -159,7 +159,7 @@ type intakeBatch struct {
 	now        time.Time
 	round      uint64
 	membership mailbox.Membership
-	term       uint64
+	term       uint32
 	// tipTime is the Unix millisecond of the view's tip. Every later gap ends after it.
 	tipTime int64
 }

@@ -172,8 +172,10 @@ func (w *Writer) syncPause(previousHeight uint64) {
 // possibly a lower one, up to which the outbox never needs a block again.
 func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
 	height = min(w.branch.limitRelease(height), w.outbox.GetCursor().Height, w.store.Tip().Height)
-	// A gap stays searchable while a pending request may have been saved or cancelled in it.
-	expiryTime := w.getUncheckedTime(w.getTime().Add(-defaultRequestAge).UnixMilli())
+	expiryTime := w.getTime().Add(-defaultRequestAge).UnixMilli()
+	if w.needsGaps() {
+		expiryTime = 0
+	}
 	releasedHeight, expiredHeight, err := w.coverage.releaseBlocks(height, expiryTime, w.lockAndUpdateState)
 	if err != nil {
 		return 0, err
