@@ -17,6 +17,20 @@ var (
 	errLateResumption = errors.New("rounds do not resume in time although every group has a running majority")
 )
 
+// runCheck calls check at startTime, on three members and groups of three replicas.
+func runCheck(seed uint64, startTime time.Duration, check func(*simulation) error) (err error) {
+	hasReturned := false
+	result := runSchedule(newOptions(seed), func(s *simulation) {
+		s.buildCluster(ledgertest.Options{ReplicaCount: 3, MemberCount: 3, Parameters: s.drawTable(ledger.DefaultParameters())})
+		s.runUntil(startTime)
+		err, hasReturned = check(s), true
+	})
+	if !hasReturned {
+		return result.Violation
+	}
+	return err
+}
+
 // checkUnwitnessedBlock stops all nodes when the first replica has stored the next block. It restarts all
 // but silent, those in rolledBack on earlier disks, and compares their block at that height.
 func (s *simulation) checkUnwitnessedBlock(rolledBack, silent []*machine) error {
@@ -27,8 +41,11 @@ func (s *simulation) checkUnwitnessedBlock(rolledBack, silent []*machine) error 
 		}
 		return nil
 	})
-	if s.result.Violation != nil || s.memberHeight >= height {
-		return fmt.Errorf("the violation is %v and members have height %d, expected none and less than %d", s.result.Violation, s.memberHeight, height)
+	if s.result.Violation != nil {
+		return s.result.Violation
+	}
+	if s.memberHeight >= height {
+		return fmt.Errorf("a member has height %d, expected less than %d", s.memberHeight, height)
 	}
 	for _, m := range silent {
 		m.cutPower(never)
@@ -58,13 +75,7 @@ func TestKnownIssueRollbackReplacesAnUnwitnessedBlock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := errors.New("the simulation panicked")
-			run := runSchedule(newOptions(0), func(s *simulation) {
-				s.buildCluster(ledgertest.Options{ReplicaCount: 3, MemberCount: 3, Parameters: s.drawTable(ledger.DefaultParameters())})
-				s.runUntil(3600 * time.Millisecond)
-				result = s.checkUnwitnessedBlock(selectReplicas(s))
-			})
-			t.Log("first violation:", run.Violation)
+			result := runCheck(0, 3600*time.Millisecond, func(s *simulation) error { return s.checkUnwitnessedBlock(selectReplicas(s)) })
 			testutil.ExpectFailure(t, errBlockReplaced, result)
 		})
 	}
@@ -92,4 +103,66 @@ func TestKnownIssueEmptyDisksAndStoppedReplicasHaltTheLedger(t *testing.T) {
 		s.startMachines(stopped)
 		return nil
 	})
+}
+
+// checkEachPhase calls check at the phases of a round in turn, and returns the first error.
+func checkEachPhase(check func(*simulation) error) (err error) {
+	const firstTime, phaseCount = 3225 * time.Millisecond, 40
+	for phase := uint64(0); phase < phaseCount && err == nil; phase++ {
+		err = runCheck(phase, firstTime+time.Duration(phase)*time.Second/phaseCount, check)
+	}
+	return err
+}
+
+// All machines lose power, one group loses its disks, and one replica of each group stays down.
+// Round trips take 160 ms between replicas, and 250 ms from members.
+func TestKnownIssueRoundsResumeLateOnLongPaths(t *testing.T) {
+	t.Parallel()
+	pathDelays := map[Role]time.Duration{RoleReplica: 40 * time.Millisecond, RoleMember: 85 * time.Millisecond}
+	testutil.ExpectFailure(t, errLateResumption, checkEachPhase(func(s *simulation) error {
+		endTime := s.now + 3*time.Second
+		for _, m := range s.machines {
+			m.pathDelay = pathDelays[m.role]
+			m.cutPower(endTime)
+		}
+		for _, m := range s.listByGroup(0, RoleReplica) {
+			m.eraseDisk()
+		}
+		s.runUntil(endTime)
+		s.stopReplicas(0)
+		err := s.checkBlockWithin(resumeTimeout)
+		if s.waitForBlock(); s.result.Violation != nil {
+			return s.result.Violation
+		}
+		return err
+	}))
+}
+
+// A read must see every block that a member stored before it. All replicas restart with clocks
+// that are 3 s ahead, and 5 s later with correct ones.
+func TestKnownIssueReadIsStaleAfterLedgerTimeStepsBack(t *testing.T) {
+	t.Parallel()
+	errStaleRead := errors.New("a member answers a read without a saved block")
+	testutil.ExpectFailure(t, errStaleRead, checkEachPhase(func(s *simulation) error {
+		s.faults.hasClockFault = true
+		for _, wallOffset := range []time.Duration{3 * time.Second, 0} {
+			for _, m := range s.listByRole(RoleReplica) {
+				m.wallOffset = wallOffset
+				m.killProcess(s.now)
+			}
+			s.runUntil(s.now + 5*time.Second)
+			// The next restart interrupts the delivery of a block after its first member.
+			for height, deadline := s.memberHeight, s.now+time.Second; s.memberHeight == height && s.now < deadline && s.result.Violation == nil; {
+				s.runUntil(s.now + 10*time.Microsecond)
+			}
+		}
+		switch violation := s.result.Violation; {
+		case violation == nil:
+			return nil
+		case violation.Property == PropertyFreshness:
+			return fmt.Errorf("%w: %w", errStaleRead, violation)
+		default:
+			return violation
+		}
+	}))
 }

@@ -21,8 +21,8 @@ func TestKnownIssueReactionToAnInvalidFrameIsNotShaped(t *testing.T) {
 	receiveValue(t, accepted).Send(node.Frame{Kind: forbiddenKind})
 	var result error
 	select {
-	case <-server.closed:
-		t.Log("the member's cause is", receiveValue(t, memberClosed))
+	case cause := <-server.closed:
+		t.Logf("the server's cause is %q, and the member's %q", cause, receiveValue(t, memberClosed))
 		result = errUnscheduledClose
 	case <-time.After(testTimeout):
 	}
