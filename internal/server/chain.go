@@ -47,7 +47,7 @@ func (s *Server) applyConfiguration() {
 		s.worker.Configure(s.identity, s.tip.Height)
 	}
 	if s.identity == nil {
-		s.isServing, s.isReady = false, false
+		s.isServing, s.hasJoinedRounds, s.isReady = false, false, false
 		return
 	}
 	s.detector.Configure(s.identity)
@@ -66,7 +66,9 @@ func (s *Server) setTip(tip ledger.Tip) {
 	if isChanged {
 		// Certificates above the change could not be verified until now.
 		s.evidence.hasHeardWitnesses, s.evidence.changeHeight = false, tip.Height
+		s.evidence.isChangeRestored = s.acceptsGuests.Load() && s.restoration.wasActive
 		s.recorder.ClearAlarm(telemetry.AlarmMissingBlocks)
+		s.recorder.ClearAlarm(telemetry.AlarmMissingKey)
 		s.applyConfiguration()
 	}
 	s.publishStatus()
@@ -79,6 +81,10 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 	s.updateReportedState(tip.Height)
 	s.worker.AddBlock(block)
 	if s.isServing {
+		if s.clock.Now().Sub(s.tip.Configuration.RoundStart(tip.Round)) < s.options.Host.Now()-s.supervision.startTime {
+			// The round began after this process, so rounds have resumed.
+			s.acceptsGuests.Store(false)
+		}
 		s.elector.RecordBlock()
 		s.removeDiagnosis(tip.Round)
 		if s.replica != nil {

@@ -42,8 +42,10 @@ type inbound struct {
 	key        ledger.PublicKey
 	connection node.Connection
 	requester  catchup.Requester
-	// session is nil if the peer is a server, or has a retired key.
+	// session is nil if the peer is a server, or has a retired or unknown key.
 	session *worker.Session
+	// guest is nil unless the key is unknown.
+	guest *guest
 	// evidenceLimiter is nil before a member's first proof.
 	evidenceLimiter *rate.Limiter
 	// claimedHeight is the unverified tip in the member's latest proof.
@@ -69,7 +71,7 @@ func (s *Server) GetLocalKey() ed25519.PrivateKey {
 
 // IsAuthorized implements node.Acceptor.
 func (s *Server) IsAuthorized(remoteKey [ed25519.PublicKeySize]byte) bool {
-	return isAuthorized(s.GetStatus().Tip.Configuration, remoteKey) || s.findRetirement(remoteKey) != 0
+	return isAuthorized(s.GetStatus().Tip.Configuration, remoteKey) || s.findRetirement(remoteKey) != 0 || s.canAcceptGuest()
 }
 
 // findRetirement is catchup.Responder.FindRetirement, or 0 on a stand-alone worker.
@@ -90,6 +92,9 @@ func (s *Server) Accept(remoteKey [ed25519.PublicKeySize]byte, connection node.C
 		in.requester.IsServer = true
 	} else if height := s.findRetirement(in.key); height != 0 {
 		in.requester.RetirementHeight = height
+	} else if s.canAcceptGuest() {
+		in.guest = &guest{openTime: s.options.Host.Now(), sequence: configuration.Sequence}
+		s.guestCount.Add(1)
 	} else {
 		return nil, fmt.Errorf("key %s is not in configuration %d", in.key, configuration.Sequence)
 	}
@@ -146,11 +151,14 @@ func (c *inboundConnections) list(isIncluded func(*inbound) bool) (included []*i
 	return included
 }
 
-func (in *inbound) isMember() bool { return in.session != nil }
+// isMember includes guests, which may be members of a later configuration.
+func (in *inbound) isMember() bool { return in.session != nil || in.guest != nil }
 
 // GetFrameLimit implements node.Handler.
 func (in *inbound) GetFrameLimit(kind node.Kind) int {
 	switch {
+	case in.guest != nil:
+		return in.getGuestFrameLimit(kind)
 	case in.requester.RetirementHeight != 0 && kind != protocol.KindBlockRequest:
 		return -1
 	case protocol.IsSharePart(kind) && in.session != nil:
@@ -179,11 +187,13 @@ func (in *inbound) getSubmissionLimit() int {
 
 // HandleFrame implements node.Handler.
 func (in *inbound) HandleFrame(kind node.Kind, body []byte) error {
-	if protocol.IsSharePart(kind) {
+	if protocol.IsSharePart(kind) && in.session != nil {
 		return in.session.HandleFrame(kind, body)
 	}
 	defer node.ReleaseBuffer(body)
 	switch kind {
+	case protocol.KindEarlyPart, protocol.KindLatePart:
+		return in.answerGuest(kind, body)
 	case witness.KindProof, witness.KindFork:
 		return in.handleEvidence(kind, body)
 	case witness.KindUpload:
@@ -209,9 +219,12 @@ func (in *inbound) HandleFrame(kind node.Kind, body []byte) error {
 // HandleClose implements node.Handler.
 func (in *inbound) HandleClose(cause error) {
 	in.server.inbound.remove(in)
-	if in.session != nil {
+	switch {
+	case in.session != nil:
 		in.session.Close()
-	} else {
+	case in.guest != nil:
+		in.server.guestCount.Add(-1)
+	default:
 		in.server.recorder.Logger.Debug("server connection closed", "key", in.key, "cause", cause)
 	}
 }

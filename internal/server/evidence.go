@@ -25,14 +25,16 @@ type evidenceState struct {
 	// witnessed and fork are the monitor's results that the server has acted on.
 	witnessed *witness.CertifiedHeader
 	fork      *witness.Fork
-	// lacksTrustedBlock is true while the tip is below the trusted checkpoint.
-	lacksTrustedBlock bool
+	// mayLackBlocks is the result of Server.mayLackBlocks that the server has acted on.
+	mayLackBlocks bool
 	// settledHeight is the tip at the previous report deadline, which no peer should lack.
 	settledHeight uint64
 	// hasHeardWitnesses is as in protocol.ServerStatus. It stays true until the next change.
 	hasHeardWitnesses bool
 	// changeHeight is the tip at which this process last adopted a configuration, or 0.
 	changeHeight uint64
+	// isChangeRestored is true if all replicas had lost that change.
+	isChangeRestored bool
 }
 
 // handleEvidence verifies a proof or fork without the server's mutex. The result is in force
@@ -65,11 +67,11 @@ func (in *inbound) allowEvidence() bool {
 // applyEvidence brings the worker and the replica up to date with the monitor. News goes to
 // all peers at once, and so precedes this server's next list, endorsement or vote.
 func (s *Server) applyEvidence() {
-	witnessed, fork, lacksTrustedBlock := s.monitor.GetWitnessed(), s.monitor.GetFork(), s.tip.Height < s.options.Genesis.GetTrustedHeight()
-	if witnessed == s.evidence.witnessed && fork == s.evidence.fork && lacksTrustedBlock == s.evidence.lacksTrustedBlock {
+	witnessed, fork, mayLackBlocks := s.monitor.GetWitnessed(), s.monitor.GetFork(), s.mayLackBlocks()
+	if witnessed == s.evidence.witnessed && fork == s.evidence.fork && mayLackBlocks == s.evidence.mayLackBlocks {
 		return
 	}
-	s.evidence.witnessed, s.evidence.lacksTrustedBlock = witnessed, lacksTrustedBlock
+	s.evidence.witnessed, s.evidence.mayLackBlocks = witnessed, mayLackBlocks
 	s.forwardWitnessed()
 	if fork != s.evidence.fork {
 		s.evidence.fork, s.supervision.nextHeartbeatTime = fork, 0
@@ -86,9 +88,15 @@ func (s *Server) applyEvidence() {
 	}
 }
 
-// isSuspended reports whether the server knows of a certified block that its chain lacks.
+// mayLackBlocks reports whether the tip is below the trusted checkpoint, or follows a restored
+// change whose members have not had the time to reconnect and present their tips.
+func (s *Server) mayLackBlocks() bool {
+	return s.tip.Height < s.options.Genesis.GetTrustedHeight() || s.evidence.isChangeRestored && !s.evidence.hasHeardWitnesses
+}
+
+// isSuspended reports whether the server must not extend its chain.
 func (s *Server) isSuspended() bool {
-	return s.evidence.witnessed != nil || s.evidence.lacksTrustedBlock || s.evidence.fork != nil
+	return s.evidence.witnessed != nil || s.evidence.mayLackBlocks || s.evidence.fork != nil
 }
 
 // getCertifiedHeight returns the highest height that the chain, a witness or the trusted checkpoint proves.

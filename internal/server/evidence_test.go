@@ -145,3 +145,20 @@ func TestServerAwaitsFurtherProofsAfterARestoredChange(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaWithoutTheGroupKeyKeepsItsAlarmAndIsNotReady(t *testing.T) {
+	h, chain, _ := startOutdatedServer(t)
+	h.deliverMessage(ledger.ServerID{Index: 1}, protocol.Message{Block: chain.Blocks[0]})
+	h.options.Keyring.GroupKeys = h.fixture.GroupKeys[1:]
+	for range 2 {
+		h.advanceClock(time.Second)
+		testutil.RequireEqual(t, "has the missing_key alarm", h.hasAlarm(telemetry.AlarmMissingKey), true)
+		testutil.RequireErrorContains(t, h.GetStatus().CheckReadiness(), "encryption key")
+		h.host.Elapsed += time.Hour
+	}
+}
+
+func TestReplicaWithAnIntactDiskRefusesUnknownKeys(t *testing.T) {
+	h := startAggregator(t, ledgertest.New(ledgertest.Options{}))
+	testutil.RequireEqual(t, "IsAuthorized", h.IsAuthorized(ledger.PublicKey{1}), false)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -31,7 +32,8 @@ type restoration struct {
 	// missingHeight is 0, or the first block that was missing when the wait for nextQueryTime began.
 	missingHeight uint64
 	nextQueryTime time.Duration
-	isActive      bool
+	// wasActive stays true. takesUploads is false if the server only confirms that blocks are missing.
+	isActive, wasActive, takesUploads bool
 	// earlyBlocks are certified blocks that await their predecessors, by height.
 	earlyBlocks map[uint64]*ledger.Block
 	random      *rand.Rand
@@ -46,8 +48,8 @@ func countUploadBlocks(configuration *ledger.Configuration) uint64 {
 	return uint64(max(1, witness.UploadSize/ledger.MaxBlockSize(configuration.Parameters.RoundCapacity)))
 }
 
-// updateRestoration runs once per heartbeat. Restoration needs a live quorum, which shows that
-// the keys of the tip's configuration are not retired, so that they sign no forged upload.
+// updateRestoration runs once per heartbeat. The server takes uploads only with a live quorum
+// in its own group. That shows that the group's keys are not retired, so that they sign no forged upload.
 func (s *Server) updateRestoration(now time.Duration) {
 	if s.identity == nil {
 		s.checkUnnamedReplica(now)
@@ -58,8 +60,8 @@ func (s *Server) updateRestoration(now time.Duration) {
 	if s.replica != nil {
 		firstHeight = max(firstHeight, s.tip.Height+1)
 	}
-	if _, isQuorumLost := s.detector.FindGroupWithoutQuorum(); isQuorumLost || firstHeight > lastHeight || s.evidence.fork != nil {
-		if r.isActive {
+	if firstHeight > lastHeight || s.evidence.fork != nil {
+		if r.missingHeight != 0 {
 			s.recorder.ClearAlarm(telemetry.AlarmMissingBlocks)
 			clear(r.earlyBlocks)
 		}
@@ -69,10 +71,21 @@ func (s *Server) updateRestoration(now time.Duration) {
 	if !r.isActive && r.missingHeight != firstHeight {
 		r.missingHeight, r.nextQueryTime = firstHeight, now+restoreDelay
 	}
+	// One group may lack a quorum, since the lost blocks may have moved its replicas.
+	groupsWithoutQuorum := s.detector.GetGroupsWithoutQuorum()
+	r.takesUploads = groupsWithoutQuorum&(1<<s.identity.Self.Group) == 0
+	if bits.OnesCount8(groupsWithoutQuorum) > 1 || s.replica == nil && !r.takesUploads {
+		r.isActive = false
+		if now >= r.nextQueryTime+witnessRounds*time.Second {
+			s.recorder.RaiseAlarm(telemetry.AlarmMissingBlocks, telemetry.UnknownGroup, fmt.Sprintf(
+				"blocks %d to %d are certified, and no reachable replica has them: check the servers' links, or run `meridian store import` if all replicas were restored", firstHeight, lastHeight))
+		}
+		return
+	}
 	if now < r.nextQueryTime {
 		return
 	}
-	r.isActive, r.nextQueryTime = true, now+queryRounds*s.tip.Configuration.Parameters.RoundDuration
+	r.isActive, r.wasActive, r.nextQueryTime = true, true, now+queryRounds*s.tip.Configuration.Parameters.RoundDuration
 	s.recorder.RaiseAlarm(telemetry.AlarmMissingBlocks, telemetry.UnknownGroup, fmt.Sprintf(
 		"blocks %d to %d are certified, and no reachable replica has them: rounds pause until members upload them, a replica with them returns, or an operator runs `meridian store import`", firstHeight, lastHeight))
 	s.queryMembers(firstHeight, lastHeight)
@@ -98,7 +111,8 @@ func (s *Server) queryMembers(firstHeight, lastHeight uint64) {
 	for _, in := range members {
 		var query witness.Query
 		// The members of a stand-alone worker send it no proof of a height that it has reported.
-		if height := firstHeight + queryCount%rangeCount*blockCount; queryCount < maxQueryCount && max(in.claimedHeight.Load(), s.tip.Height) >= height {
+		if height := firstHeight + queryCount%rangeCount*blockCount; s.restoration.takesUploads && queryCount < maxQueryCount &&
+			max(in.claimedHeight.Load(), s.tip.Height) >= height {
 			query.FromHeight = height
 			in.uploadCredit.Store(min(in.uploadCredit.Load()+1, 2))
 			queryCount++
@@ -157,7 +171,7 @@ func (s *Server) restoreBlock(block *ledger.Block) error {
 	}
 	return s.runLocked(func() error {
 		earlyBlocks := s.restoration.earlyBlocks
-		if s.restoration.isActive {
+		if s.restoration.isActive && s.restoration.takesUploads {
 			earlyBlocks[height] = block
 		}
 		maps.DeleteFunc(earlyBlocks, func(height uint64, _ *ledger.Block) bool { return height <= s.tip.Height })

@@ -64,6 +64,8 @@ type Status struct {
 	Fork *witness.Fork
 	// IsRestoring is true while the server fetches blocks from members.
 	IsRestoring bool
+	// LacksGroupKey is true if the server is a replica without the group's current encryption key.
+	LacksGroupKey bool
 	// IsReady is true if the server takes part in rounds, is not far behind, and has made up for any lost state.
 	IsReady      bool
 	IsAggregator bool
@@ -87,6 +89,8 @@ func (s *Status) CheckReadiness() error {
 		return nil
 	case s.KnownHeight > s.Tip.Height:
 		return fmt.Errorf("the server is catching up: it has height %d of %d", s.Tip.Height, s.KnownHeight)
+	case s.LacksGroupKey:
+		return errMissingGroupKey
 	}
 	return errors.New("the server is in start-up recovery, waits for its members' heights, or does not reach a quorum of replicas with initialized data directories")
 }
@@ -102,6 +106,9 @@ type Server struct {
 	status   atomic.Pointer[Status]
 	// isStopping is set by BeginStop.
 	isStopping atomic.Bool
+	// acceptsGuests and guestCount are described in guests.go.
+	acceptsGuests atomic.Bool
+	guestCount    atomic.Int32
 	// responder, repairer and replica are nil on a stand-alone worker.
 	responder *catchup.Responder
 	repairer  *catchup.Repairer
@@ -121,13 +128,13 @@ type Server struct {
 	// loopback holds the messages that the server has sent to itself.
 	loopback []*protocol.Message
 	busy     busyMeter
-	// isServing becomes true when the server first takes part in rounds, and stays true
-	// through pauses, so that members' traffic continues. isReady is Status.IsReady.
-	isServing, isReady bool
-	supervision        supervision
-	evidence           evidenceState
-	restoration        restoration
-	diagnostics        diagnostics
+	// isServing becomes true when the server first welcomes members, and hasJoinedRounds when it first takes
+	// part in rounds. Both stay true through pauses, so that members' traffic continues. isReady is Status.IsReady.
+	isServing, hasJoinedRounds, isReady bool
+	supervision                         supervision
+	evidence                            evidenceState
+	restoration                         restoration
+	diagnostics                         diagnostics
 }
 
 // New returns a server that has no connection yet.
@@ -163,7 +170,9 @@ func New(options Options) (*Server, error) {
 	s.applyConfiguration()
 	if options.Storage != nil {
 		s.startReplica()
+		s.acceptsGuests.Store(s.tip.Height > 0 && !options.Storage.IsInitialized())
 	}
+	s.supervision.startTime = options.Host.Now()
 	s.applyEvidence()
 	s.publishStatus()
 	return s, nil
@@ -227,7 +236,10 @@ func (s *Server) Tick() (time.Duration, error) {
 // SendStripes is worker.Worker.SendStripes. It does not take the server's mutex.
 func (s *Server) SendStripes() time.Duration { return s.worker.SendStripes() }
 
-var errClosed = errors.New("the server is closed")
+var (
+	errClosed          = errors.New("the server is closed")
+	errMissingGroupKey = errors.New("key_files lacks the group's current encryption key: add it and restart this replica")
+)
 
 // BeginStop makes the server tell its peers, at the next report deadline, that it
 // is no longer ready. From then on, closing it voids no round. It never blocks.
@@ -264,7 +276,7 @@ func (s *Server) CountMemberConnections() int { return s.worker.CountSessions() 
 func (s *Server) publishStatus() {
 	s.status.Store(&Status{
 		Tip: s.tip, Identity: s.identity, IsReady: s.isReady, IsAggregator: s.isAggregator(),
-		KnownHeight: s.getKnownHeight(), Fork: s.evidence.fork, IsRestoring: s.restoration.isActive,
+		KnownHeight: s.getKnownHeight(), Fork: s.evidence.fork, IsRestoring: s.restoration.isActive, LacksGroupKey: s.lacksGroupKey(),
 		LiveReplicaCounts: s.countLiveReplicas(), ClockOffset: s.clock.GetWallOffset(), UpdateTime: s.options.Host.Now(),
 	})
 }
@@ -276,6 +288,10 @@ func (s *Server) countLiveReplicas() (counts [ledger.GroupCount]int) {
 		}
 	}
 	return counts
+}
+
+func (s *Server) lacksGroupKey() bool {
+	return s.replica != nil && s.identity != nil && s.options.Keyring.FindGroupKey(s.tip.Configuration.Groups[s.identity.Self.Group].EncryptionKey) == nil
 }
 
 func (s *Server) isAggregator() bool {

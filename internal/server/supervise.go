@@ -19,6 +19,8 @@ const (
 	// quorumGracePeriod is how long a server stays ready without a live quorum. A
 	// brief stall of one replica then delays a block instead of voiding the round.
 	quorumGracePeriod = 750 * time.Millisecond
+	// pausedStartDelay is how long a new process waits for all quorums before it serves members in a pause.
+	pausedStartDelay = 3 * time.Second
 	// maxClockSkew is the difference between wall time and ledger time that raises an alarm.
 	maxClockSkew = 250 * time.Millisecond
 )
@@ -28,6 +30,8 @@ type supervision struct {
 	// aggregator is this group's aggregator when a quorum was last live.
 	aggregator                                   ledger.ServerID
 	nextHeartbeatTime, nextProbeTime, readyUntil time.Duration
+	// startTime is the monotonic time at which the server was created.
+	startTime time.Duration
 	// peerHeight is the highest height that a peer had one heartbeat ago. The
 	// delay lets a replica finish a height by itself before it asks for the block.
 	peerHeight   uint64
@@ -52,6 +56,7 @@ func (s *Server) supervise() error {
 	if now >= s.supervision.nextHeartbeatTime {
 		s.supervision.nextHeartbeatTime = now + liveness.HeartbeatInterval
 		s.fetcher.Poll(s.tip.Configuration, s.buildBlockRequest(now))
+		s.maintainGuests(now)
 		s.updateRestoration(now)
 		if s.identity != nil {
 			s.updateReadiness()
@@ -105,7 +110,7 @@ func (s *Server) updateReadiness() {
 		s.supervision.readyUntil = now + quorumGracePeriod
 	}
 	wasReady := s.isReady
-	isInRounds := now < s.supervision.readyUntil && (s.isServing || s.canStartServing()) && !s.supervision.hasEndedLastRound
+	isInRounds := now < s.supervision.readyUntil && (s.hasJoinedRounds || s.canJoinRounds()) && !s.supervision.hasEndedLastRound
 	if !isInRounds || isQuorumLost {
 		s.supervision.stallTime = now
 	}
@@ -117,6 +122,12 @@ func (s *Server) updateReadiness() {
 	// maxReadyLag only keeps a server ready.
 	hasCaughtUp := wasReady || !s.isSuspended() && s.getKnownHeight() <= s.tip.Height+1
 	s.isReady = isInRounds && isCurrent && hasCaughtUp && (s.replica == nil || s.replica.HasIntactState())
+	if s.lacksGroupKey() {
+		s.isReady = false
+		if isInRounds && hasCaughtUp {
+			s.recorder.RaiseAlarm(telemetry.AlarmMissingKey, s.identity.Self.Group, errMissingGroupKey.Error())
+		}
+	}
 	if s.isReady != wasReady {
 		s.recorder.Logger.Info("readiness changed", "ready", s.isReady, "height", s.tip.Height)
 	}
@@ -124,7 +135,8 @@ func (s *Server) updateReadiness() {
 		// Rounds that were combined after the quorum was lost belong to the pause.
 		s.replica.DropCandidates()
 	}
-	if isInRounds && !s.isServing {
+	s.hasJoinedRounds = s.hasJoinedRounds || isInRounds
+	if !s.isServing && (isInRounds || s.canServeInPause(now)) {
 		s.isServing = true
 		s.supervision.overdueRound = protocol.GetOverdueRound(s.tip.Configuration, s.clock.Now())
 		s.worker.Configure(s.identity, s.tip.Height)
@@ -165,10 +177,17 @@ func (s *Server) updateReportedState(height uint64) {
 	s.worker.SetLedgerState(groups, s.replica != nil && s.replica.GetSignedHeight() > height || s.detector.MayBeCertified(height+1))
 }
 
-// canStartServing reports whether the server may first take part in rounds. Collecting and
+// canServeInPause reports whether a server that has not taken part in rounds may welcome members
+// during another group's pause. They need its reports for their reads, and it needs their proofs.
+func (s *Server) canServeInPause(now time.Duration) bool {
+	return s.tip.Height > 0 && now-s.supervision.startTime >= pausedStartDelay && s.detector.GetGroupsWithoutQuorum() != 0 &&
+		s.detector.IsClockAgreedInPause() && !s.clock.Now().Before(s.getClockFloor())
+}
+
+// canJoinRounds reports whether the server may first take part in rounds. Collecting and
 // combining shares need no consensus state. While the ledger is paused, a replica that has
 // all blocks therefore starts during recovery, and a candidate exists when that ends.
-func (s *Server) canStartServing() bool {
+func (s *Server) canJoinRounds() bool {
 	return s.detector.IsClockAgreed() && (s.replica == nil || s.replica.IsRecovered() ||
 		!s.detector.HasOrderingQuorum() && s.detector.GetHighestHeight() <= s.tip.Height)
 }

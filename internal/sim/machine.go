@@ -39,6 +39,8 @@ type machine struct {
 	disk    *memfs.FS
 	backup  *backup
 	client  client
+	// unusedAddress refuses connections. The server has moved from it, or is about to move there.
+	unusedAddress string
 	// trustedGenesis, if not nil, is the genesis with the node's trusted checkpoint.
 	trustedGenesis *ledger.Genesis
 

@@ -63,6 +63,15 @@ var otherMutations = []mutation{
 	newMutation("aggregator endorses a change at once", PropertyAgreement, testutil.ReplaceSource(
 		"internal/server/change.go", "delay := ", "delay := 0 * ",
 	)).withScenario("TestChangeWithoutATableWaitsForWitnesses"),
+	newMutation("worker reports its height from before a checkpoint", PropertyResumption, testutil.ReplaceSource(
+		"internal/server/chain.go", "s.worker.SkipTo(&response.Checkpoint.Header)", "",
+	)).withScenario("TestWorkerListsMembersAfterACheckpointInAPause"),
+	newMutation("member takes a report for current", PropertyFreshness, testutil.ReplaceSource(
+		"internal/member/public/connection.go", "-protocol.MaxStatusAge", "",
+	)).withScenario("TestReportFromOldHeartbeatsAnswersNoLaterRead"),
+	newMutation("member stays on an isolated worker", PropertyProgress, testutil.ReplaceSource(
+		"internal/member/public/send.go", "l.judgeIsolation()", "",
+	)).withScenario("TestMembersLeaveIsolatedServers/replicas_of_two_groups"),
 	newMutation("member uploads nothing", PropertyRestoration, testutil.ReplaceSource(
 		"internal/protocol/witness/frames.go", "Window = 100_000", "Window = 0",
 	)),

@@ -74,7 +74,7 @@ func (n *network) drawDelay(source, destination *machine) time.Duration {
 // Dial implements node.Host.
 func (p *process) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
 	s := p.sim
-	c := p.openSocket(s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.address == endpoint.Address })])
+	c := p.openSocket(s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.address == endpoint.Address || m.unusedAddress == endpoint.Address })])
 	c.handler = handler
 	// The TCP and TLS handshakes take five one-way delays.
 	delay := 3*s.network.drawDelay(p.machine, c.remote) + 2*s.network.drawDelay(c.remote, p.machine)
@@ -94,7 +94,7 @@ func (c *socket) connect(endpoint node.Endpoint, deadline time.Duration) {
 		c.closeWithCause(errTimeout)
 	case s.network.isBlocked(local, c.remote) || s.network.isBlocked(c.remote, local):
 		s.scheduleAfter(dialRetryInterval, retry)
-	case listener == nil:
+	case listener == nil || c.remote.address != endpoint.Address:
 		c.closeWithCause(errRefused)
 	case s.now < max(listener.resumeTime, c.owner.resumeTime):
 		s.scheduleAt(min(max(listener.resumeTime, c.owner.resumeTime), deadline), retry)

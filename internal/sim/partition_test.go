@@ -46,6 +46,25 @@ func TestMembersLeaveIsolatedServers(t *testing.T) {
 	}
 }
 
+func TestGroupsElectAggregatorsThatReachEachOther(t *testing.T) {
+	for name, pairs := range map[string][][2]int{"two groups": {{0, 1}}, "all groups": {{0, 1}, {0, 2}, {1, 2}}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulation) []*machine {
+				s.runUntil(5 * time.Second)
+				for index := range 3 {
+					for _, pair := range pairs {
+						s.cutPaths([]*machine{s.listByIndex(index)[pair[0]]}, []*machine{s.listByIndex(index)[pair[1]]}, never)
+					}
+				}
+				s.runUntil(7 * time.Second)
+				s.saveRequestOfEachMember()
+				s.network.faults = nil
+				return nil
+			})
+		})
+	}
+}
+
 func TestMemberOfStandAloneWorkersRecognizesAPause(t *testing.T) {
 	runSizedScenario(t, ledgertest.Options{MemberCount: 4, WorkerCount: 1}, 0, func(s *simulation) []*machine {
 		const endTime = 30 * time.Second
@@ -62,6 +81,25 @@ func TestMemberOfStandAloneWorkersRecognizesAPause(t *testing.T) {
 			testutil.RequireEqual(t, "has the alarm paused", slices.ContainsFunc(health.Alarms, func(a public.Alarm) bool { return a.Kind == public.AlarmPaused }), true)
 			testutil.RequireSuccess(t, node.CheckCaughtUp(barrier))
 		}
+		s.runUntil(endTime)
+		return nil
+	})
+}
+
+func TestServersThatRestartInAPauseConfirmReads(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		const endTime = 45 * time.Second
+		s.runUntil(5600 * time.Millisecond)
+		injectEach(s.listByGroup(1, RoleReplica)[:2], endTime, injectKill)
+		for _, m := range s.listByGroup(0, RoleReplica) {
+			s.runUntil(s.now + 3*time.Second)
+			m.killProcess(s.now)
+		}
+		s.runUntil(endTime - 10*time.Second)
+		node := s.listByRole(RoleMember)[0].process.member
+		barrier := node.NewReadBarrier()
+		s.runUntil(s.now + 4*time.Second)
+		testutil.RequireSuccess(t, node.CheckCaughtUp(barrier))
 		s.runUntil(endTime)
 		return nil
 	})

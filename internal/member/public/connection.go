@@ -40,6 +40,9 @@ type connection struct {
 	workerHeight uint64
 	// firstHeight is the height in the first report, from which the worker sends every block.
 	firstHeight uint64
+	// isDivergent is true once the worker has announced a block of another branch. It has since been sent proofCount proofs.
+	isDivergent bool
+	proofCount  int
 	// waitTime is when the dial or the oldest unanswered submission left.
 	waitTime time.Duration
 	// pendingTime is waitTime, or the preceding earlyTime if that early part was still unacknowledged.
@@ -133,6 +136,10 @@ func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Dur
 		c.waitTime = now
 	}
 	c.sentRound, c.sendTime, c.isAccepted = round, now, false
+	if c.isDivergent {
+		c.Send(c.links.chain.witness.GetTransitionProof(c.proofCount)...)
+		c.proofCount++
+	}
 	c.Send(append(c.links.chain.witness.GetEvidence(c.workerHeight), frame)...)
 }
 
@@ -294,12 +301,13 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 		c.worker.isolation = isolationRecord{}
 	}
 	// This needs no second welcome, which does not come during a pause.
-	if report.PausedGroups&(1<<c.group) == 0 {
-		signedHeight := report.Height
-		if report.IsNextBlockSigned {
-			signedHeight++
-		}
-		c.addBound(max(report.Height, signedHeight, c.confirmedHeight), state.time, state.time.monotonic-protocol.MaxStatusAge)
+	signedHeight := report.Height
+	if report.IsNextBlockSigned {
+		signedHeight++
+	}
+	// A group that denies a block of the member's chain is on another branch.
+	if report.PausedGroups&(1<<c.group) == 0 && signedHeight >= c.confirmedHeight && !c.isDivergent {
+		c.addBound(max(report.Height, signedHeight), state.time, state.time.monotonic-protocol.MaxStatusAge)
 	}
 }
 

@@ -211,3 +211,11 @@ func TestNodeBelowItsTrustedCheckpointIsBehind(t *testing.T) {
 	s.runRounds(5)
 	s.requireCaughtUp(true)
 }
+
+func TestGroupsThatDenyAStoredBlockConfirmNoRead(t *testing.T) {
+	s := newCurrentFixture(t)
+	s.startNode(s.options.Keys[0])
+	barrier := s.NewReadBarrier()
+	s.runRoundsWithGroups(8, membertest.Group{EditReport: func(report *protocol.Report) { report.Height = 1 }})
+	testutil.RequireErrorContains(t, s.CheckCaughtUp(barrier), mailbox.ErrBehind.Error())
+}

@@ -28,6 +28,11 @@ func (c *connection) handleAnnouncement(encoded []byte) error {
 	if err := l.chain.checkAnnouncement(&announcement.Block); err != nil {
 		return err
 	}
+	if l.chain.witness.IsDivergent(&header) {
+		l.mutex.Lock()
+		c.isDivergent = true
+		l.mutex.Unlock()
+	}
 	l.headers.addHeader(c.group, &announcement.Block)
 	if announcement.ContentID == (delivery.ContentID{}) {
 		return nil

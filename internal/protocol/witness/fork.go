@@ -15,7 +15,8 @@ const (
 )
 
 // Fork is evidence of two certified hashes for the height of First. Second has that
-// height and another hash, or the next height and another previous hash.
+// height and another hash, or the next height and another previous hash. If First has a change, Second
+// may also be any later header of the configuration that it ended.
 type Fork struct {
 	_      struct{}        `cbor:",toarray"`
 	First  CertifiedHeader `json:"first"`
@@ -28,7 +29,8 @@ func findFork(a, b *CertifiedHeader) *Fork {
 		a, b = b, a
 	}
 	distance := b.Header.Height - a.Header.Height
-	if distance == 0 && a.Header.Hash() != b.Header.Hash() || distance == 1 && a.Header.Hash() != b.Header.PreviousHash {
+	if distance == 0 && a.Header.Hash() != b.Header.Hash() || distance == 1 && a.Header.Hash() != b.Header.PreviousHash ||
+		distance > 0 && a.Header.HasChange() && a.Header.ConfigurationHash == b.Header.ConfigurationHash {
 		return &Fork{First: *a, Second: *b}
 	}
 	return nil
@@ -45,8 +47,11 @@ func (f *Fork) String() string {
 	if f.Second.Header.Height == f.First.Header.Height {
 		secondHash = f.Second.Header.Hash()
 	}
-	return fmt.Sprintf("the ledger has forked, and this node has stopped: height %d has the certified hashes %s and %s. Send %s from data_dir to the three operators",
-		f.First.Header.Height, f.First.Header.Hash(), secondHash, f.getFileName())
+	conflict := fmt.Sprintf("height %d has the certified hashes %s and %s", f.First.Header.Height, f.First.Header.Hash(), secondHash)
+	if f.Second.Header.Height > f.First.Header.Height+1 {
+		conflict = fmt.Sprintf("block %d is certified under the configuration that block %d replaced", f.Second.Header.Height, f.First.Header.Height)
+	}
+	return fmt.Sprintf("the ledger has forked, and this node has stopped: %s. Send %s from data_dir to the three operators", conflict, f.getFileName())
 }
 
 // forkFileVersion is the format version of forkFile.

@@ -115,7 +115,7 @@ func (v *chainView) canVerifyLater(header *ledger.Header) bool {
 }
 
 func (v *chainView) findConflict(other *CertifiedHeader) *Fork {
-	for _, headers := range [...][]*CertifiedHeader{v.recent, v.boundaries} {
+	for _, headers := range [...][]*CertifiedHeader{v.recent, v.boundaries, v.transitions} {
 		for _, own := range slices.Backward(headers) {
 			if own.Header == other.Header {
 				return nil
@@ -267,4 +267,32 @@ func (m *Monitor) GetEvidence(peerHeight uint64) []node.Frame {
 		}
 	}
 	return []node.Frame{NewFrame(KindProof, append(proof, *view.recent[len(view.recent)-1]))}
+}
+
+// IsDivergent reports whether the unverified header names a configuration that the chain does not have at its height.
+func (m *Monitor) IsDivergent(header *ledger.Header) bool {
+	view := m.view.Load()
+	for _, transition := range view.transitions {
+		hasSameConfiguration := transition.Header.ConfigurationHash == header.ConfigurationHash
+		if header.Height <= transition.Header.Height {
+			return !hasSameConfiguration
+		} else if hasSameConfiguration {
+			return true
+		}
+	}
+	return header.Height <= view.tip.Height+1 && header.ConfigurationHash != view.tip.Configuration.Hash()
+}
+
+// GetTransitionProof returns a proof for a server on another branch, which can verify only the
+// first change after the branches part. Successive values of pageIndex cycle through all changes, newest first.
+func (m *Monitor) GetTransitionProof(pageIndex int) []node.Frame {
+	pages := slices.Collect(slices.Chunk(m.view.Load().transitions, maxProofLength))
+	if len(pages) == 0 {
+		return nil
+	}
+	var proof Proof
+	for _, transition := range pages[len(pages)-1-pageIndex%len(pages)] {
+		proof = append(proof, *transition)
+	}
+	return []node.Frame{NewFrame(KindProof, proof)}
 }

@@ -197,3 +197,34 @@ func FuzzHandleEvidence(f *testing.F) {
 		}
 	})
 }
+
+func TestChangeOnALostBranchProvesAFork(t *testing.T) {
+	appendChange := func(chain *ledgertest.Chain) {
+		parameters := chain.Tip.Configuration.Parameters
+		parameters.CellCount += int(chain.Tip.Height)
+		chain.AppendChange(&ledger.Change{Parameters: &parameters})
+		for range recentCount + 1 {
+			chain.AppendBlock()
+		}
+	}
+	for _, hasOwnChange := range []bool{false, true} {
+		lost, current := newChain(1, "a"), newChain(1, strings.Split("abcdefghijkl", "")...)
+		for range maxProofLength + 1 {
+			appendChange(lost)
+		}
+		if hasOwnChange {
+			appendChange(current)
+		}
+		member, server := newMonitorAt(lost, lost.Tip.Height), newMonitorAt(current, current.Tip.Height)
+		for _, block := range lost.Blocks {
+			testutil.RequireEqual(t, "IsDivergent of an own header", member.IsDivergent(&block.Header), false)
+		}
+		testutil.RequireEqual(t, "IsDivergent", member.IsDivergent(&current.Blocks[current.Tip.Height-1].Header), true)
+		for pageIndex := range 2 {
+			deliverFrames(t, server, member.GetTransitionProof(pageIndex))
+		}
+		testutil.RequireEqual(t, "the server is stopped", server.GetFork() != nil, true)
+		deliverFrames(t, member, server.GetEvidence(0))
+		testutil.RequireEqual(t, "the member is stopped", member.GetFork() != nil, true)
+	}
+}

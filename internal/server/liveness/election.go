@@ -27,15 +27,26 @@ const (
 func (d *Detector) GetAggregator(group uint8) (aggregator ledger.ServerID, isFound bool) {
 	replicas, bestCount := d.identity.ListGroupReplicas(group), 0
 	for _, candidate := range replicas {
-		trustCount := 0
-		for _, voter := range replicas {
-			trustCount += int(d.GetStatus(voter).TrustedReplicas >> candidate.Index & 1)
-		}
-		if trustCount = min(trustCount, len(replicas)/2+1); trustCount > bestCount && d.IsReady(candidate) {
+		if trustCount := min(d.countTrust(candidate), len(replicas)/2+1); trustCount > bestCount && d.IsReady(candidate) {
 			aggregator, bestCount = candidate, trustCount
 		}
 	}
 	return aggregator, bestCount > 0
+}
+
+// countTrust returns the number of live replicas that trust candidate.
+func (d *Detector) countTrust(candidate ledger.ServerID) (trustCount int) {
+	for _, voter := range d.identity.ListGroupReplicas(candidate.Group) {
+		trustCount += int(d.GetStatus(voter).TrustedReplicas >> candidate.Index & 1)
+	}
+	return trustCount
+}
+
+// isAggregatorUnreachable reports whether a majority of group has elected a replica that is not live here.
+func (d *Detector) isAggregatorUnreachable(group uint8) bool {
+	replicas := d.identity.ListGroupReplicas(group)
+	index := slices.IndexFunc(replicas, func(id ledger.ServerID) bool { return 2*d.countTrust(id) > len(replicas) })
+	return index >= 0 && !d.IsLive(replicas[index])
 }
 
 // Elector decides which replicas of its group one replica trusts to aggregate. It
@@ -57,6 +68,9 @@ type Elector struct {
 	// unreadyTimes has the servers of the group that have been ready, each with the latest
 	// monotonic time since then at which it was not, or 0.
 	unreadyTimes map[ledger.ServerID]time.Duration
+	// cutOffCount is the number of consecutive heartbeats at which this replica could not
+	// reach the aggregator of a lower group.
+	cutOffCount int
 }
 
 // NewElector returns an elector that trusts every ready replica.
@@ -66,6 +80,10 @@ func NewElector(detector *Detector) *Elector {
 
 // RecordReadiness is called once per HeartbeatInterval.
 func (e *Elector) RecordReadiness() {
+	e.cutOffCount++
+	if e.reachesLowerAggregators() {
+		e.cutOffCount = 0
+	}
 	for _, id := range e.detector.identity.Configuration.ListServers(e.detector.identity.Self.Group) {
 		switch _, wasReady := e.unreadyTimes[id]; {
 		case wasReady && !e.detector.IsReady(id):
@@ -74,6 +92,26 @@ func (e *Elector) RecordReadiness() {
 			e.unreadyTimes[id] = 0
 		}
 	}
+}
+
+func (e *Elector) reachesLowerAggregators() bool {
+	for group := range e.detector.identity.Self.Group {
+		if e.detector.isAggregatorUnreachable(group) {
+			return false
+		}
+	}
+	return true
+}
+
+// getResignedReplicas returns the ready replicas that trust others but not themselves.
+func (e *Elector) getResignedReplicas() (resigned uint8) {
+	self := e.detector.identity.Self
+	for _, replica := range e.detector.identity.ListGroupReplicas(self.Group) {
+		if trusted := e.detector.GetStatus(replica).TrustedReplicas; replica != self && trusted != 0 {
+			resigned |= 1 << replica.Index &^ trusted
+		}
+	}
+	return resigned
 }
 
 // wasReadyForRound reports whether server id is ready, and has not returned shortly before round. An
@@ -97,11 +135,17 @@ func (e *Elector) getReadyReplicas() uint8 {
 
 // GetTrustedReplicas returns the value of ServerStatus.TrustedReplicas.
 func (e *Elector) GetTrustedReplicas() uint8 {
-	ready := e.getReadyReplicas()
-	if ready&^e.demoted == 0 {
-		return ready
+	trusted, cutOff := e.getReadyReplicas(), uint8(0)
+	if time.Duration(e.cutOffCount)*HeartbeatInterval > FailureTimeout {
+		// Only the higher group reacts. Otherwise both could change their aggregators in step indefinitely.
+		cutOff = 1 << e.detector.identity.Self.Index
 	}
-	return ready &^ e.demoted
+	for _, excluded := range [...]uint8{cutOff, e.getResignedReplicas(), e.demoted} {
+		if trusted&^excluded != 0 {
+			trusted &^= excluded
+		}
+	}
+	return trusted
 }
 
 func (e *Elector) demoteReplica(index uint8, round uint64) {

@@ -48,9 +48,19 @@ func (d *Detector) SynchronizeClock(floor time.Time) {
 func (d *Detector) IsClockAgreed() bool {
 	isReplica := d.identity.Configuration.IsReplica(d.identity.Self)
 	_, isFound := d.findGroupWithoutMajority(func(replica ledger.ServerID) bool {
-		p := d.findLivePeer(replica)
-		return replica == d.identity.Self ||
-			p != nil && (isReplica || p.latest.Status.IsReady) && d.clock.GetCorrection(p.bounds).Abs() <= agreementThreshold
+		return d.hasSameTime(replica) && (isReplica || d.IsReady(replica))
 	})
 	return !isFound
+}
+
+// IsClockAgreedInPause reports whether the server's own group, and every other linked
+// one that has a quorum, has a majority with this server's ledger time.
+func (d *Detector) IsClockAgreedInPause() bool {
+	excusedGroups := d.GetGroupsWithoutQuorum() &^ (1 << d.identity.Self.Group)
+	return d.getGroupsWithoutMajority(d.hasSameTime)&^excusedGroups == 0
+}
+
+func (d *Detector) hasSameTime(replica ledger.ServerID) bool {
+	p := d.findLivePeer(replica)
+	return replica == d.identity.Self || p != nil && d.clock.GetCorrection(p.bounds).Abs() <= agreementThreshold
 }

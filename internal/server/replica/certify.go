@@ -26,7 +26,6 @@ func (r *Replica) releaseShares(h *height) {
 
 	key := r.FindGroupKey(configuration.Groups[group].EncryptionKey)
 	if key == nil {
-		r.Recorder.RaiseAlarm(telemetry.AlarmMissingKey, group, "key_files lacks the group's current encryption key: add it and restart this replica")
 		return
 	}
 	h.ownShares, err = h.attempts.CreateShares(int(group), key)

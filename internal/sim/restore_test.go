@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/testutil"
+)
+
+// restoreAcrossChange backs up all replicas, saves the change of group 0 that editGroup makes, calls
+// finishChange, and restores the backups once members have adopted the change.
+func (s *simulation) restoreAcrossChange(t *testing.T, editGroup func(*edit) bool, finishChange func()) {
+	s.runUntil(3600 * time.Millisecond)
+	taken := s.takeSnapshot(s.listByRole(RoleReplica))
+	taken.removeVotes()
+	s.saveChange(t, editGroup)
+	finishChange()
+	s.runUntil(18600 * time.Millisecond)
+	testutil.RequireEqual(t, "the new configuration has a block", len(s.chain.configurations) == 2 && s.isConfigurationSettled(), true)
+	s.restoreSnapshot(taken, s.now+3*time.Second)
+}
+
+func TestRestoredBackupsContinueTheChainAcrossAddedWorkers(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.restoreAcrossChange(t, func(e *edit) bool {
+			for range 6 {
+				s.operator.changeCount++
+				e.addServer(RoleWorker)
+			}
+			return true
+		}, func() {})
+		return nil
+	})
+}
+
+func (s *simulation) restoreAcrossMove(t *testing.T, movedCount int) {
+	moved := s.listByGroup(0, RoleReplica)[:movedCount]
+	s.restoreAcrossChange(t, func(e *edit) bool {
+		for index, m := range moved {
+			m.unusedAddress = "moved." + m.address
+			(*e.editServers(RoleReplica))[index].Address = m.unusedAddress
+		}
+		return true
+	}, func() {
+		for _, m := range moved {
+			m.unusedAddress, m.address = m.address, m.unusedAddress
+			m.killProcess(s.now)
+		}
+	})
+}
+
+func TestRestoredBackupsContinueTheChainAcrossMovedReplicas(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.restoreAcrossMove(t, 2)
+		return nil
+	})
+}
+
+// No replica of group 0 can be dialed, so that group cannot confirm that blocks are missing.
+func TestRestoredBackupsRaiseAnAlarmIfAWholeGroupHasMoved(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		var current *snapshot
+		s.scheduleAt(18500*time.Millisecond, func() { current = s.takeSnapshot(s.listByRole(RoleReplica)) })
+		s.restoreAcrossMove(t, 3)
+		s.runUntil(s.now + 4*time.Second)
+		for _, m := range append(s.listByGroup(1, RoleReplica), s.listByGroup(2, RoleReplica)...) {
+			s.waitUntil(PropertyRestoration, time.Second, func() error {
+				if !m.hasAlarm(telemetry.AlarmMissingBlocks) {
+					return errors.New(m.name + " lacks the alarm missing_blocks")
+				}
+				return nil
+			})
+		}
+		// This stands for the import that the alarm advises.
+		s.restoreSnapshot(current, s.now)
+		return nil
+	})
+}
+
+// saveChange runs until a change of group 0 that build makes is in the chain.
+func (s *simulation) saveChange(t *testing.T, build func(*edit) bool) {
+	configuration := s.chain.getTip().Configuration
+	e := &edit{sim: s, group: configuration.Groups[0].Clone()}
+	s.operator.changeCount++
+	s.faults.endTime = s.now // New machines start by then.
+	build(e)
+	testutil.RequireSuccess(t, s.listByRole(RoleReplica)[0].process.server.SubmitChange(s.fixture.SignChange(configuration, &e.Change)))
+	s.waitUntil(PropertyProgress, time.Second, func() error {
+		if s.chain.getTip().Configuration == configuration {
+			return errors.New("the change is not saved")
+		}
+		return nil
+	})
+}
+
+// The founding members are restored too, and are enough participants for a fork after each change.
+func TestMemberAdmittedAfterTheBackupsIsAWitness(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.runUntil(3600 * time.Millisecond)
+		taken := s.takeSnapshot(s.listByRole(storageRoles...))
+		taken.removeVotes()
+		s.saveChange(t, (*edit).admitMember)
+		s.runUntil(12600 * time.Millisecond)
+		s.restoreSnapshot(taken, s.now+3*time.Second)
+		return nil
+	})
+}
