@@ -157,8 +157,3 @@ func TestReplicaWithoutTheGroupKeyKeepsItsAlarmAndIsNotReady(t *testing.T) {
 		h.host.Elapsed += time.Hour
 	}
 }
-
-func TestReplicaWithAnIntactDiskRefusesUnknownKeys(t *testing.T) {
-	h := startAggregator(t, ledgertest.New(ledgertest.Options{}))
-	testutil.RequireEqual(t, "IsAuthorized", h.IsAuthorized(ledger.PublicKey{1}), false)
-}

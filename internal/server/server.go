@@ -156,6 +156,8 @@ func New(options Options) (*Server, error) {
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: s.recorder.Logger, Keys: options.Keyring.SigningKeys,
 		BootstrapAddresses: options.BootstrapAddresses, Seed: incarnation, Apply: s.applyResponse, CanHedge: func() bool { return true },
+		// The replica that a quorum lacks may be the only one with the block that rotated its key.
+		AcceptsAnyKey: func() bool { return s.supervision.isQuorumLost },
 		IsPreferred: func(replica ledger.ServerID, height uint64) bool {
 			return s.identity != nil && replica != s.identity.Self && s.detector.GetStatus(replica).Height >= height
 		},

@@ -10,7 +10,7 @@ func (in *inbound) IsTrusted() bool { return in.requester.IsServer }
 
 // GetPriority implements node.Prioritizer.
 func (in *inbound) GetPriority() node.Priority {
-	if in.isMember() && in.session.IsLatePartDue() {
+	if in.session != nil && in.session.IsLatePartDue() {
 		return node.PriorityUrgent
 	}
 	return node.PriorityNormal

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -101,6 +102,38 @@ func TestServersThatRestartInAPauseConfirmReads(t *testing.T) {
 		s.runUntil(s.now + 4*time.Second)
 		testutil.RequireSuccess(t, node.CheckCaughtUp(barrier))
 		s.runUntil(endTime)
+		return nil
+	})
+}
+
+// The replica gets all signatures of the block that rotates its key, but its own one, which the others need, is lost.
+func TestOnlyTheRotatedReplicaHasTheCertificate(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		group, configuration := s.listByGroup(0, RoleReplica), s.chain.getTip().Configuration
+		e := &edit{sim: s, group: configuration.Groups[0].Clone()}
+		e.rotateServerKey()
+		index := slices.IndexFunc(group, func(m *machine) bool { return len(m.keyring.SigningKeys) > 1 })
+		rotated, stopped := group[index], group[(index+1)%len(group)]
+		stopped.cutPower(never)
+		s.runUntil(5600 * time.Millisecond)
+		height := s.chain.getTip().Height + 1
+		testutil.RequireSuccess(t, rotated.process.server.SubmitChange(s.fixture.SignChange(configuration, &e.Change)))
+		s.waitUntil(PropertyProgress, 10*time.Microsecond, func() error {
+			if !slices.ContainsFunc(s.listByRole(RoleReplica), func(m *machine) bool { return m.process != nil && m.process.releasedHeight == height }) {
+				return fmt.Errorf("no replica has decided height %d", height)
+			}
+			return nil
+		})
+		endTime := s.now + 3*time.Second
+		s.network.faults = append(s.network.faults, pathFault{sources: newMachineSet(rotated), destinations: ^machineSet(0), endTime: endTime})
+		s.runUntil(endTime - time.Second)
+		for _, m := range s.listByRole(RoleReplica) {
+			testutil.RequireEqual(t, m.name+" has the block", m.process != nil && m.process.getTip().Height == height, m == rotated)
+		}
+		rotated.cutPower(endTime)
+		s.runUntil(endTime)
+		s.waitForBlock()
+		s.startMachines([]*machine{stopped})
 		return nil
 	})
 }

@@ -56,6 +56,9 @@ type FetcherOptions struct {
 	// CanHedge, if set, reports whether a request may go to several replicas at once. It must
 	// be false for most members, who could overload them. Poll calls it without the mutex.
 	CanHedge func() bool
+	// AcceptsAnyKey, if set, reports whether replicas may have keys that the node does not know yet,
+	// although others answer. Poll calls it.
+	AcceptsAnyKey func() bool
 	// GetEvidence, if set, is witness.Monitor.GetEvidence. Replicas that were rolled back across the
 	// rotation of their keys are reachable only by a fetcher, so it presents them the node's tip.
 	GetEvidence func(peerHeight uint64) []node.Frame
@@ -226,7 +229,7 @@ func (f *Fetcher) takeNextEndpoint(configuration *ledger.Configuration) node.End
 		}
 	}
 	endpoint := endpoints[f.sourceIndex%uint64(len(endpoints))]
-	if f.sourceIndex++; haveAllFailed {
+	if f.sourceIndex++; haveAllFailed || f.options.AcceptsAnyKey != nil && f.options.AcceptsAnyKey() {
 		endpoint.RemoteKey = ledger.PublicKey{}
 	}
 	return endpoint
