@@ -24,13 +24,7 @@ func (s *simulation) restoreAcrossChange(t *testing.T, editGroup func(*edit) boo
 
 func TestRestoredBackupsContinueTheChainAcrossAddedWorkers(t *testing.T) {
 	runScenario(t, func(s *simulation) []*machine {
-		s.restoreAcrossChange(t, func(e *edit) bool {
-			for range 6 {
-				s.operator.changeCount++
-				e.addServer(RoleWorker)
-			}
-			return true
-		}, func() {})
+		s.restoreAcrossChange(t, (*edit).addSixWorkers, func() {})
 		return nil
 	})
 }
@@ -106,4 +100,35 @@ func TestMemberAdmittedAfterTheBackupsIsAWitness(t *testing.T) {
 		s.restoreSnapshot(taken, s.now+3*time.Second)
 		return nil
 	})
+}
+
+func TestKnownIssueRemovingAllWorkersVoidsTwoRounds(t *testing.T) {
+	errVoidRounds := errors.New("more than one round after the change is void")
+	runScenario(t, func(s *simulation) []*machine {
+		s.runUntil(3600 * time.Millisecond)
+		s.saveChange(t, (*edit).addSixWorkers)
+		s.runUntil(14600 * time.Millisecond)
+		s.saveChange(t, func(e *edit) bool {
+			for range 6 {
+				e.removeServer(RoleWorker)
+			}
+			return true
+		})
+		change := s.chain.getTip()
+		s.runUntil(s.now + 8*time.Second)
+		var err error
+		if s.chain.tips[change.Height+3].Round > change.Round+4 {
+			err = errVoidRounds
+		}
+		testutil.ExpectFailure(t, errVoidRounds, err)
+		return nil
+	})
+}
+
+func (e *edit) addSixWorkers() bool {
+	for range 6 {
+		e.sim.operator.changeCount++
+		e.addServer(RoleWorker)
+	}
+	return true
 }
