@@ -14,3 +14,5 @@ change, it does not vote for five rounds, because only then can it verify the ne
 
 **Cost and limits.** In that period, anybody who reaches the port learns the replica's height and time, and can occupy its 256 guest connections. A disk
 snapshot whose `consensus` file was not deleted looks intact, and accepts no guest.
+
+By default a member's copy starts at its admission. If no other node has the blocks before that, the ledger waits with `missing_blocks` instead of forking.

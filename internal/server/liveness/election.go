@@ -107,8 +107,9 @@ func (e *Elector) reachesLowerAggregators() bool {
 func (e *Elector) getResignedReplicas() (resigned uint8) {
 	self := e.detector.identity.Self
 	for _, replica := range e.detector.identity.ListGroupReplicas(self.Group) {
-		if trusted := e.detector.GetStatus(replica).TrustedReplicas; replica != self && trusted != 0 {
-			resigned |= 1 << replica.Index &^ trusted
+		// A replica without a quorum names only the previous aggregator.
+		if status := e.detector.GetStatus(replica); replica != self && status.TrustedReplicas != 0 && status.GroupsWithoutQuorum == 0 {
+			resigned |= 1 << replica.Index &^ status.TrustedReplicas
 		}
 	}
 	return resigned
