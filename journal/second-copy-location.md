@@ -8,5 +8,5 @@ searches by counterparty omitted the record.
 **Fix.** A saved status takes its record ID, entries, location and time from the archive. Lists find a submission by its first copy too. That also
 corrects outboxes that already hold a second copy.
 
-**Test.** `TestRecordSavedTwiceHasTheLocationOfItsFirstCopy`. **Cost.** One archive lookup for each saved status. If the outbox and the archive
+**Test.** `TestRecordSavedTwiceHasTheLocationOfItsFirstCopy`, `TestFrequentTextFindsFirstCopyBeforeItsSpan`. **Cost.** One archive lookup for each saved status. If the outbox and the archive
 differ, the first list of a process reads the whole outbox.

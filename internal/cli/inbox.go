@@ -26,8 +26,17 @@ later, pass the cursor of the last record as --after.`,
 	listing.addFlags(command, setMemberAction(command, func(s *memberSession, _ []string) error {
 		printRecord := func(record client.Record) error { return s.printRecord(record, *outputDirectory) }
 		if *shouldFollow {
-			s.client.OnOmission = func(omission client.Omission) { s.printNotice("%s", omission.Detail) }
-			return followSequence(s, s.client.FollowInbox(s.ctx, listing.query), listing.limit, printRecord)
+			var omissions []client.Omission
+			s.client.OnOmission = func(omission client.Omission) {
+				s.printNotice("%s", omission.Detail)
+				if listing.limit > 0 {
+					omissions = append(omissions, omission)
+				}
+			}
+			if err := followSequence(s, s.client.FollowInbox(s.ctx, listing.query), listing.limit, printRecord); err != nil {
+				return err
+			}
+			return checkOmissions(omissions)
 		}
 		return listing.printRecords(s, printRecord)
 	}))

@@ -30,6 +30,9 @@ func (f timeFlag) Set(text string) error {
 			if layout == time.DateOnly && f.isEndOfDay {
 				value = value.Add(24*time.Hour - 1)
 			}
+			if value.IsZero() && f.isEndOfDay { // The zero time would mean no bound.
+				return errors.New("expected a time after 0001-01-01T00:00:00Z")
+			}
 			*f.value = value
 			return nil
 		}

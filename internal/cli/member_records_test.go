@@ -82,3 +82,18 @@ func TestExportOfEntriesReportsTheHeightsThatTheNodeLacks(parent *testing.T) {
 	t.expectExitCode(exitCodeAlarm, line, "does not retain heights 1 to 1")
 	t.runCommand("%s --from-height 2", line)
 }
+
+func TestFollowedInboxWithALimitReportsOmissions(parent *testing.T) {
+	t := newMemberTest(parent)
+	t.submitText("skipped", "--to member-1")
+	t.cluster.SaveQueuedEntries()
+	t.cluster.Checkpoint = must.Get(t.node.Client.GetCheckpoint(t.Context()))
+	line := "inbox --follow --limit 1 --token-file api.token --url " + t.cluster.StartNode(1).Server.URL
+	t.submitText("received", "--to member-1")
+	t.cluster.SaveQueuedEntries()
+	t.expectExitCode(exitCodeAlarm, line, "may be missing")
+}
+
+func TestUntilInYearOneIsRefused(parent *testing.T) {
+	newMemberTest(parent).expectExitCode(exitCodeLeak, "search --until 0001-01-01T00:00:00Z", "after 0001-01-01")
+}

@@ -55,6 +55,14 @@ func (r *request) parseTime(name, text string) time.Time {
 	return value
 }
 
+// parseUntil refuses the zero time, which would mean no bound.
+func (r *request) parseUntil() time.Time {
+	text := r.query.Get("until")
+	value := r.parseTime("until", text)
+	r.checkValue(text == "" || r.parseErr != nil || !value.IsZero(), "until", text, "a time after 0001-01-01T00:00:00Z")
+	return value
+}
+
 func (r *request) parseBool(name string) bool {
 	text := r.query.Get(name)
 	r.checkValue(!r.query.Has(name) || text == "true" || text == "false", name, text, "true or false")
@@ -87,7 +95,7 @@ func parseChoice[T ~string](r *request, name string, choices ...T) T {
 func (r *request) parseFilter(counterpartyName string) client.RecordFilter {
 	filter := client.RecordFilter{
 		Text: r.query.Get("query"), Counterparty: r.query.Get(counterpartyName),
-		Since: r.parseTime("since", r.query.Get("since")), Until: r.parseTime("until", r.query.Get("until")),
+		Since: r.parseTime("since", r.query.Get("since")), Until: r.parseUntil(),
 		Direction: parseChoice(r, "direction", client.DirectionSent, client.DirectionReceived),
 		State: parseChoice(r, "state", client.StateQueued, client.StateSubmitted, client.StateSaved,
 			client.StateCancelled, client.StateFailed, client.StateUnverifiable),

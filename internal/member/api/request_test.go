@@ -105,6 +105,7 @@ func TestInvalidRequestsQueueNothing(t *testing.T) {
 		{newRequest("GET /v1/outbox?before=x", ""), 400, "cursor"},
 		{newRequest("GET /v1/inbox?before=end&after=1-0", ""), 400, "at most one"},
 		{newRequest("GET /v1/inbox?since=2026-03-01", ""), 400, "RFC 3339"},
+		{newRequest("GET /v1/inbox?until=0001-01-01T00:00:00Z", ""), 400, "after 0001-01-01"},
 		{newRequest("GET /v1/outbox?state=lost", ""), 400, "cancelled"},
 		{newRequest("GET /v1/records?query="+strings.Repeat("x", 257), ""), 400, "256 bytes"},
 		{newRequest("GET /v1/disclosure?query=", ""), 400, "every record"},

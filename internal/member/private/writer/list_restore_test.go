@@ -203,3 +203,17 @@ func TestDescendingListKeepsLostRecordThatIsRepeatedBetweenPages(t *testing.T) {
 		t.Fatalf("the second page has %d items, expected only %s", len(items), ids[0])
 	}
 }
+
+func TestFrequentTextFindsFirstCopyBeforeItsSpan(t *testing.T) {
+	h := newArchiveHarness(t)
+	var batch []SubmissionInput
+	for index := range 4095 { // fills the first outbox.Span
+		batch = append(batch, newRecord(fmt.Sprint("event ", index), "member-2"))
+	}
+	h.submitAll(batch...)
+	_, secondID := h.saveTwice(newRecord("repeated event", "member-1"))
+	h.restartMember(h.disk)
+	h.submitEntry("compacts the log", "")
+	page := must.Get(h.writer.ListItems(t.Context(), Filter{Query: "event", IsDescending: true, Limit: 1}))
+	testutil.RequireEqual(t, "ID of the newest match", page.Items[0].ID, secondID)
+}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -50,10 +51,23 @@ func (l *lister) searchArchive(ctx context.Context, s *selection) storedSequence
 			if query.Until.IsZero() || span.Until.Before(query.Until) {
 				query.Until = span.Until
 			}
-			ids, err := listRecordIDs(ctx, sent, query, math.MaxInt)
+			ids, err := l.listSpanCandidates(ctx, sent, query)
 			return l.sortSubmissions(s, ids, err, span)
 		})(yield)
 	}
+}
+
+// listSpanCandidates returns the matches of query, and the first copies that its times may exclude.
+func (l *lister) listSpanCandidates(ctx context.Context, sent *archive.Archive, query archive.Query) ([]ledger.Hash, error) {
+	ids, err := listRecordIDs(ctx, sent, query, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	if difference, err := l.countArchiveOnlyRecords(ctx, sent, query.Since, query.Until); err != nil || difference == 0 {
+		return ids, err
+	}
+	divergent, err := l.listDivergentSubmissions(ctx)
+	return slices.AppendSeq(ids, maps.Keys(divergent)), err
 }
 
 func listRecordIDs(ctx context.Context, sent *archive.Archive, query archive.Query, maxCount int) (ids []ledger.Hash, _ error) {
