@@ -6,7 +6,7 @@
 independently, so order exists only where one request at a time is in flight. The product promises that entries are never misordered.
 
 **Fix.** A request with a keyless submission has one queue key per recipient (`outbox/order.go`). The keys derive from the stored recipients, so no format
-changes, and records that are queued during the upgrade become ordered too. Keyless batches have these keys besides the empty one. A merge takes only
+changes, and records that are queued during the upgrade become ordered too, except that a pack which the third release merged stays as it is. Keyless batches have these keys besides the empty one. A merge takes only
 requests that are adjacent under every key. `order_records_without_key = false` still means unordered. Sequence numbers in the seal were rejected: a
 cancellation would leave a hole, and a counter shows a recipient the author's volume.
 

@@ -6,7 +6,8 @@ members as active although the ledger then lacked its majority, and rounds stopp
 **Cause.** A new aggregator counts misses from zero, so every absence looked brief, and a brief one counts as connected.
 
 **Fix.** An absence is brief only if this aggregator has accepted the member before it. Until it can tell, its answer is `provisional`, and the commands wait for
-up to 14 rounds. They also wait while it has audited no round under the new configuration.
+up to 14 rounds. They also wait while it has audited no round under the new configuration. If it yields meanwhile, its
+provisional answer applies: the first version dropped that, and a second tester stopped the ledger again.
 
 **Tests.** `TestNewAggregatorTakesNoLongAbsenceForABriefOne`, `TestPresenceIsAwaitedAfterAChange`.
 

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/hashindex"
 	"meridian.example/meridian/internal/storage/store/backup"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -23,7 +24,11 @@ func newStoreLayout(genesis *ledger.Genesis) backup.Layout {
 		if err != nil {
 			return err
 		}
-		return outbox.CheckHistory(directory, genesis.LedgerID())
+		index, err := directory.Sub(datadir.PrunedIndexName)
+		if err == nil {
+			err = hashindex.CheckPages(index)
+		}
+		return errors.Join(vfs.IgnoreNotExist(err), outbox.CheckHistory(directory, genesis.LedgerID()))
 	}
 	// An inbox of format version 1 has no commit file of an archive until its import begins.
 	checkArchiveFiles := func(directory vfs.FS, _ *backup.Report) error {

@@ -45,8 +45,10 @@ func TestServerWithoutBlocksDoesNotPassForTheGenesis(t *testing.T) {
 
 func TestPresenceIsAwaitedAfterAChange(t *testing.T) {
 	client := serveResponses(t, "/v1/presence",
-		http.StatusServiceUnavailable, admin.Presence{Round: 1, IsProvisional: true}, admin.Presence{Round: 2}, http.StatusConflict)
+		http.StatusServiceUnavailable, admin.Presence{Round: 1, IsProvisional: true}, admin.Presence{Round: 2},
+		admin.Presence{Round: 3, IsProvisional: true}, http.StatusConflict, http.StatusConflict)
 	testutil.RequireEqual(t, "round", must.Get(client.FetchPresence(t.Context(), client.genesis.Configuration)).Round, 2)
+	testutil.RequireEqual(t, "round of an aggregator that yields", must.Get(client.FetchPresence(t.Context(), client.genesis.Configuration)).Round, 3)
 	_, err := client.FetchPresence(t.Context(), client.genesis.Configuration)
 	testutil.RequireErrorContains(t, err, ErrNoPresence.Error())
 }

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,12 +20,17 @@ var ErrNoPresence = errors.New("the replica does not know which members are conn
 const presenceTimeoutRounds = 14
 
 // FetchPresence returns the replica's view of the members of c. It waits for an aggregator that
-// has audited too few rounds.
+// has audited too few rounds. If that loses its role meanwhile, its provisional view is the result.
 func (a *AdminClient) FetchPresence(ctx context.Context, c *ledger.Configuration) (*admin.Presence, error) {
+	var latest *admin.Presence
 	for roundCount := 0; ; roundCount++ {
 		presence, err := a.requestPresence(ctx, c)
+		latest = cmp.Or(presence, latest)
 		if isEarly := errors.Is(err, errUnavailable) || err == nil && presence.IsProvisional; !isEarly || roundCount == presenceTimeoutRounds {
-			return presence, err
+			if latest != nil {
+				return latest, nil
+			}
+			return nil, err
 		}
 		select {
 		case <-ctx.Done():

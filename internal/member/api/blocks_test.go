@@ -27,11 +27,14 @@ func openStream(ctx context.Context, t *testing.T, node *apitest.Node, query str
 		t.Fatalf("open the stream: %v, %v", response, err)
 	}
 	t.Cleanup(func() { response.Body.Close() })
-	lines := bufio.NewScanner(response.Body)
+	lines, mayNameStart := bufio.NewScanner(response.Body), query == "" && len(headers) == 0
 	return func() string {
 		for id := ""; lines.Scan(); {
 			if value, ok := strings.CutPrefix(lines.Text(), "id: "); ok {
-				id = value
+				if id != "" && !mayNameStart {
+					t.Errorf("event %s has no data", id)
+				}
+				id, mayNameStart = value, mayNameStart && id == ""
 			} else if strings.HasPrefix(lines.Text(), "data: ") {
 				return id
 			}

@@ -126,7 +126,10 @@ func (e *endpoint) getStatus(*httpserver.Request) (int, any) {
 }
 
 func (e *endpoint) getCheckpoint(*httpserver.Request) (int, any) {
-	if e.options.Storage == nil || e.server.GetStatus().Tip.Height == 0 {
+	if e.options.Storage == nil {
+		return http.StatusConflict, errors.New("this server is a stand-alone worker: ask a replica")
+	}
+	if e.server.GetStatus().Tip.Height == 0 {
 		return http.StatusNotFound, errors.New("this server stores no block")
 	}
 	checkpoint, err := e.options.Storage.Blocks.GetCheckpoint()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol/consensus"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -16,60 +18,33 @@ import (
 
 const sectorSize = 4096
 
-// badSector fails every read of one sector of a file, until all of it is overwritten.
-type badSector struct {
-	nameSuffix    string
-	start         int64
-	isOverwritten bool
-}
-
-type badDirectory struct {
-	vfs.FS
-	*badSector
-}
-
-type badFile struct {
-	vfs.File
-	*badSector
-}
-
-func (d badDirectory) Sub(name string) (vfs.FS, error) {
-	return badDirectory{must.Get(d.FS.Sub(name)), d.badSector}, nil
-}
-
-func (d badDirectory) Open(name string) (vfs.File, error) {
-	file, err := d.FS.Open(name)
-	if err == nil && strings.HasSuffix(name, d.nameSuffix) {
-		file = badFile{file, d.badSector}
-	}
-	return file, err
-}
-
-func (d badDirectory) OpenOrCreate(name string) (vfs.File, error) {
-	must.Succeed(must.Get(d.FS.OpenOrCreate(name)).Close())
-	return d.Open(name)
-}
-
-func (f badFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if !f.isOverwritten && offset < f.start+sectorSize && offset+int64(len(buffer)) > f.start {
-		return 0, syscall.EIO
-	}
-	return f.File.ReadAt(buffer, offset)
-}
-
-func (f badFile) WriteAt(buffer []byte, offset int64) (int, error) {
-	f.isOverwritten = f.isOverwritten || offset <= f.start && offset+int64(len(buffer)) >= min(f.start+sectorSize, must.Get(f.Size()))
-	return f.File.WriteAt(buffer, offset)
-}
-
-func TestUnreadableSectorIsHandledLikeAZeroedOne(t *testing.T) {
-	chain, original := ledgertest.New(ledgertest.Options{}).NewChain(), memfs.New(1)
-	storage := must.Get(OpenStorage(original, chain.Genesis))
+func createUsedDisk(entryCount int) (*ledgertest.Chain, *memfs.FS) {
+	chain, disk := ledgertest.New(ledgertest.Options{}).NewChain(), memfs.New(1)
+	storage := must.Get(OpenStorage(disk, chain.Genesis))
 	for height := range uint64(4) {
-		block := chain.AppendBlock(ledgertest.NewEntries(fmt.Sprint(height), 2, 1000)...)
+		block := chain.AppendBlock(ledgertest.NewEntries(fmt.Sprint(height), entryCount, 1000)...)
 		must.Succeed(storage.appendBlock(block, chain.Tip))
 		must.Succeed(storage.saveState(consensus.State{Height: height + 2}, nil))
 	}
+	return chain, disk
+}
+
+func TestReadOutageErasesNothing(t *testing.T) {
+	for _, outage := range []memfs.BadRange{{NameSuffix: "consensus"}, {NameSuffix: ".blocks"}, {NameSuffix: ".blocks", Start: sectorSize}} {
+		chain, disk := createUsedDisk(16)
+		outage.End = math.MaxInt64
+		for range 3 {
+			_, err := OpenStorage(outage.Wrap(disk), chain.Genesis)
+			testutil.RequireErrorContains(t, err, syscall.EIO.Error())
+		}
+		storage := must.Get(OpenStorage(disk, chain.Genesis))
+		testutil.RequireEqual(t, "height of the state", storage.state.Consensus.Height, 5)
+		testutil.RequireEqual(t, "intact blocks", must.Get(storage.Blocks.Verify(t.Context())).BlockCount, 4)
+	}
+}
+
+func TestUnreadableSectorIsHandledLikeAZeroedOne(t *testing.T) {
+	chain, original := createUsedDisk(2)
 	describeStorage := func(directory vfs.FS) string {
 		storage, err := OpenStorage(directory, chain.Genesis)
 		testutil.RequireSuccess(t, err)
@@ -77,17 +52,22 @@ func TestUnreadableSectorIsHandledLikeAZeroedOne(t *testing.T) {
 		report := must.Get(storage.Blocks.Verify(t.Context()))
 		return fmt.Sprint("state ", storage.state.Consensus.Height, ", tip ", report.Height, ", intact blocks ", report.BlockCount)
 	}
-	for _, sector := range []badSector{{"consensus", 0, false}, {"consensus", sectorSize, false}, {".blocks", 0, false}, {".blocks", 2 * sectorSize, false}} {
+	for _, sector := range []memfs.BadRange{
+		{NameSuffix: "consensus"}, {NameSuffix: "consensus", Start: sectorSize}, {NameSuffix: ".blocks"}, {NameSuffix: ".blocks", Start: 2 * sectorSize},
+	} {
+		sector.End = sector.Start + sectorSize
+		_, err := store.OpenReadOnly(sector.Wrap(must.Get(original.Sub("ledger"))), chain.Genesis)
+		testutil.RequireEqual(t, "a check of the blocks fails", err != nil, sector.NameSuffix == ".blocks")
 		zeroed := original.Clone()
 		for _, directory := range []vfs.FS{zeroed, must.Get(zeroed.Sub("ledger"))} {
 			for _, name := range must.Get(directory.List()) {
-				if data := must.Get(vfs.ReadFile(directory, name)); strings.HasSuffix(name, sector.nameSuffix) {
-					clear(data[sector.start:min(int(sector.start)+sectorSize, len(data))])
+				if data := must.Get(vfs.ReadFile(directory, name)); strings.HasSuffix(name, sector.NameSuffix) {
+					clear(data[sector.Start:min(int(sector.Start)+sectorSize, len(data))])
 					must.Succeed(vfs.WriteFile(directory, name, data))
 				}
 			}
 		}
-		testutil.RequireEqual(t, fmt.Sprint(sector), describeStorage(badDirectory{original.Clone(), &sector}), describeStorage(zeroed))
-		testutil.RequireEqual(t, "the sector is overwritten", sector.isOverwritten, true)
+		testutil.RequireEqual(t, fmt.Sprint(sector), describeStorage(sector.Wrap(original.Clone())), describeStorage(zeroed))
+		testutil.RequireEqual(t, "the sector is overwritten", sector.IsOverwritten, true)
 	}
 }

@@ -50,11 +50,15 @@ func OpenStorage(directory vfs.FS, genesis *ledger.Genesis) (*Storage, error) {
 	if err != nil {
 		return nil, err
 	}
-	stateFile, data, err := store.OpenStateFile(vfs.ReadBadSectorsAsZeros(directory, true), "consensus")
+	masked := vfs.NewSectorMask(directory)
+	stateFile, data, err := store.OpenStateFile(masked, "consensus")
 	if err != nil {
 		return nil, errors.Join(err, blocks.Close())
 	}
 	s := &Storage{Blocks: blocks, Directory: directory, genesis: genesis, stateFile: stateFile, isInitialized: data != nil, hasUnsyncedBlocks: true}
+	if err := masked.OverwriteBadSectors(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	if s.isInitialized {
 		if s.state, err = decodeState(data); err != nil {
 			return nil, errors.Join(err, s.Close())

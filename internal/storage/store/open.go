@@ -32,7 +32,11 @@ func Open(directory vfs.FS, options Options) (*Store, error) {
 }
 
 func openWritable(directory vfs.FS, options Options) (*Store, error) {
-	s, names, err := recoverStore(directory, options, true)
+	masked := vfs.NewSectorMask(directory)
+	s, names, err := recoverStore(masked, options)
+	if err == nil {
+		s.directory, err = directory, masked.OverwriteBadSectors()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +50,7 @@ func openWritable(directory vfs.FS, options Options) (*Store, error) {
 // file. A running node may be appending to it; blocks that it prunes afterwards
 // read as ErrCorrupt.
 func OpenReadOnly(directory vfs.FS, genesis *ledger.Genesis) (*Store, error) {
-	s, _, err := recoverStore(directory, Options{Genesis: genesis}, false)
+	s, _, err := recoverStore(directory, Options{Genesis: genesis})
 	return s, err
 }
 

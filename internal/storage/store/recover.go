@@ -21,15 +21,14 @@ type recovery struct {
 	position ledger.Tip
 }
 
-// recoverStore returns a read-only store and the file names in directory. If mayWrite is set,
-// it overwrites the unreadable sectors that it meets.
-func recoverStore(directory vfs.FS, options Options, mayWrite bool) (*Store, []string, error) {
+// recoverStore returns a read-only store and the file names in directory.
+func recoverStore(directory vfs.FS, options Options) (*Store, []string, error) {
 	if options.Genesis == nil {
 		return nil, nil, errors.New("open store: Options.Genesis is nil")
 	}
 	prefix := formatPrefix(options.Genesis.LedgerID())
 	r := recovery{position: options.Genesis.Tip(), Store: &Store{
-		directory: vfs.ReadBadSectorsAsZeros(directory, mayWrite), options: options, prefix: prefix,
+		directory: directory, options: options, prefix: prefix,
 		verifier:     blockVerifier{genesis: options.Genesis},
 		firstMarker:  marker{prefix: prefix, suffix: firstSuffix},
 		syncedMarker: marker{prefix: prefix, suffix: syncedSuffix},
@@ -54,7 +53,6 @@ func recoverStore(directory vfs.FS, options Options, mayWrite bool) (*Store, []s
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store: %w", err)
 	}
-	r.directory = directory
 	return r.Store, names, nil
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
@@ -39,4 +40,21 @@ func TestStoredChainThatContradictsTheTrustedCheckpointIsRefused(t *testing.T) {
 		_, err := OpenReadOnly(disk, trustBlock(stored.Genesis, nil, other.Blocks[index]))
 		testutil.RequireErrorContains(t, err, ledger.ErrUntrusted.Error())
 	}
+}
+
+// The node has no hash of the trusted height, and the two chains have no change that differs.
+func TestKnownIssuePrunedCopyIsNotComparedWithAnOlderCheckpoint(t *testing.T) {
+	disk, stored := memfs.New(1), getChain().NewChain()
+	s := openStore(t, disk, Options{RetainBlocks: 1})
+	for s.FirstHeight() <= 2 {
+		block := stored.AppendBlock()
+		testutil.RequireSuccess(t, s.Append(block, stored.Tip))
+	}
+	errAccepted := errors.New("a copy of another branch opens")
+	result := errAccepted
+	if _, err := OpenReadOnly(disk, trustBlock(stored.Genesis, nil, getChain().NewChain().AppendBlock(ledgertest.NewEntry("other")))); err != nil {
+		testutil.RequireErrorContains(t, err, ledger.ErrUntrusted.Error())
+		result = nil
+	}
+	testutil.ExpectFailure(t, errAccepted, result)
 }

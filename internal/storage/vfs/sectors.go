@@ -6,40 +6,71 @@ import (
 	"syscall"
 )
 
-// sectorSize is the unit in which the page cache reads. Only a write of a whole one needs no read.
-const sectorSize = 4096
+const (
+	// sectorSize is the unit in which the page cache reads. Only a write of a whole one needs no read.
+	sectorSize = 4096
+	// maxBadSectorCount tells bad sectors from an outage of the device, which can pass.
+	maxBadSectorCount = 8
+)
 
-// ReadBadSectorsAsZeros returns directory with files in which a sector that gives EIO twice reads
-// as zeros. It is for files with checksums, whose owner recovers from other damage. With
-// shouldOverwrite, the zeros are also written, so that the old contents cannot return later.
-func ReadBadSectorsAsZeros(directory FS, shouldOverwrite bool) FS {
-	return zeroingDirectory{directory, shouldOverwrite}
-}
-
-type zeroingDirectory struct {
+// SectorMask is a directory in whose files a few bad sectors read as zeros. It is for the recovery
+// of files with checksums, whose owner also recovers from other damage. A sector is bad if it gives
+// EIO twice while another of its file is readable. It is not safe for concurrent use.
+type SectorMask struct {
 	FS
-	shouldOverwrite bool
+	badSectors map[sectorID]bool
 }
 
-func (d zeroingDirectory) Open(name string) (File, error) { return d.wrapFile(d.FS.Open(name)) }
-
-func (d zeroingDirectory) OpenOrCreate(name string) (File, error) {
-	return d.wrapFile(d.FS.OpenOrCreate(name))
+type sectorID struct {
+	fileName string
+	start    int64
 }
 
-func (d zeroingDirectory) wrapFile(file File, err error) (File, error) {
+// NewSectorMask wraps directory.
+func NewSectorMask(directory FS) *SectorMask { return &SectorMask{directory, map[sectorID]bool{}} }
+
+// Open implements FS.
+func (m *SectorMask) Open(name string) (File, error) { return m.wrapFile(name, m.FS.Open) }
+
+// OpenOrCreate implements FS.
+func (m *SectorMask) OpenOrCreate(name string) (File, error) {
+	return m.wrapFile(name, m.FS.OpenOrCreate)
+}
+
+func (m *SectorMask) wrapFile(name string, open func(string) (File, error)) (File, error) {
+	file, err := open(name)
 	if err != nil {
 		return nil, err
 	}
-	return zeroingFile{file, d.shouldOverwrite}, nil
+	return maskedFile{file, m, name}, nil
 }
 
-type zeroingFile struct {
+// OverwriteBadSectors durably writes the zeros that were read, so that the old contents cannot
+// return. Call it only after the recovery has succeeded.
+func (m *SectorMask) OverwriteBadSectors() error {
+	for sector := range m.badSectors {
+		file, err := m.FS.Open(sector.fileName)
+		if err != nil {
+			return err
+		}
+		size, err := file.Size()
+		if err == nil {
+			_, err = file.WriteAt(make([]byte, min(sectorSize, size-sector.start)), sector.start)
+		}
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type maskedFile struct {
 	File
-	shouldOverwrite bool
+	mask *SectorMask
+	name string
 }
 
-func (f zeroingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+func (f maskedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(buffer, offset)
 	if !errors.Is(err, syscall.EIO) {
 		return count, err
@@ -52,25 +83,35 @@ func (f zeroingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		}
 		start := position - position%sectorSize
 		sector := make([]byte, min(sectorSize, size-start))
-		if err = f.readSector(sector, start); err == nil {
+		if err = f.readSector(sector, start, size); err == nil {
 			count += copy(buffer[count:], sector[position-start:])
 		}
 	}
 	return count, err
 }
 
-func (f zeroingFile) readSector(sector []byte, start int64) error {
-	if count, err := f.File.ReadAt(sector, start); count == len(sector) {
+func (f maskedFile) readSector(sector []byte, start, fileSize int64) error {
+	id := sectorID{f.name, start}
+	if f.mask.badSectors[id] {
 		return nil
-	} else if !errors.Is(err, syscall.EIO) {
+	}
+	count, err := f.File.ReadAt(sector, start)
+	if count == len(sector) {
+		return nil
+	}
+	if !errors.Is(err, syscall.EIO) || len(f.mask.badSectors) == maxBadSectorCount || !f.hasReadableSector(fileSize) {
 		return err
 	}
 	clear(sector)
-	if !f.shouldOverwrite {
-		return nil
+	f.mask.badSectors[id] = true
+	return nil
+}
+
+func (f maskedFile) hasReadableSector(fileSize int64) bool {
+	for start := int64(0); start < min(fileSize, (maxBadSectorCount+1)*sectorSize); start += sectorSize {
+		if count, _ := f.File.ReadAt(make([]byte, 1), start); count == 1 {
+			return true
+		}
 	}
-	if _, err := f.WriteAt(sector, start); err != nil {
-		return err
-	}
-	return f.Sync()
+	return false
 }

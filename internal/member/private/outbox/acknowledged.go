@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync/atomic"
+	"syscall"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/storage/datadir"
@@ -40,9 +41,12 @@ type acknowledgedFile struct {
 // loadState keeps the state only if it is intact and belongs to this very file.
 func (a *acknowledgedFile) loadState() error {
 	data, err := store.ReadStateFile(a.directory, acknowledgedFileName)
-	a.exists = !errors.Is(err, fs.ErrNotExist)
-	if err != nil {
-		return vfs.IgnoreNotExist(err)
+	// An unreadable file is replaced like a missing one, and the outbox then counts as incomplete.
+	a.exists = !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO)
+	if !a.exists {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	isOriginal := codec.Unmarshal(data, &a.state) == nil
 	if isOriginal && a.readIdentity != nil {

@@ -19,3 +19,12 @@ func TestCheckFindsADamagedHistory(t *testing.T) {
 		testutil.RequireErrorContains(t, CheckHistory(disk, ledgerID), ErrDamaged.Error())
 	}
 }
+
+func TestUnreadableCountIsReplacedAndReported(t *testing.T) {
+	bad := memfs.BadRange{NameSuffix: acknowledgedFileName, End: 4096}
+	o := must.Get(Open(Options{FS: bad.Wrap(createSampleDisk(t)), LedgerID: openOutbox(t, memfs.New(1)).options.LedgerID}))
+	testutil.RequireEqual(t, "IsIncomplete", o.IsIncomplete(), true)
+	appendRange(t, o, 3, 4)
+	expectRequests(t, o, 0, 1, 2, 3)
+	testutil.RequireEqual(t, "the file is replaced", bad.IsOverwritten, true)
+}

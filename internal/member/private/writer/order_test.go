@@ -79,6 +79,14 @@ func TestDefaultOrderSendsToDifferentRecipientsInParallel(t *testing.T) {
 	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 1)
 }
 
+func TestDefaultOrderKeepsTheEmptyKeyOfBatchesAndPublicEntries(t *testing.T) {
+	h := newHarnessWithOrderSetting(t, nil)
+	h.submitSingly(newPublic("1", ""), newPublic("2", ""))
+	h.submitAll(newRecord("3", "member-1"), newRecord("4", "member-2"))
+	h.submitAll(SubmissionInput{Recipients: []string{"member-0"}, Body: []byte("end of the file"), IsBatchItem: true})
+	testutil.RequireEqual(t, "rounds", h.drainQueue(), 5)
+}
+
 func TestOrderedStreamWithoutKeyBuildsNoBacklog(t *testing.T) {
 	for recipientCount, size := range map[int]int{1: 1024, 3: 600} {
 		h := newHarnessWithOrderSetting(t, nil)

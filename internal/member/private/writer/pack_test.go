@@ -50,7 +50,10 @@ func TestStreamOfSingleRecordsBuildsNoBacklog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h := newUnorderedHarness(t)
+			h := newHarnessWithOrderSetting(t, nil)
+			if newSubmission(0).OrderingKey == "" {
+				h = newUnorderedHarness(t)
+			}
 			var submissions []SubmissionInput
 			var ids []ledger.Hash
 			for round := range 12 {

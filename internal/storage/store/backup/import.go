@@ -35,13 +35,15 @@ func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) 
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", destinationPath, err)
 	}
-	if err := vfs.IgnoreNotExist(root.Remove(datadir.ManifestName)); err != nil { // it names the last height
-		return nil, errors.Join(err, destination.Close())
-	}
 	fromHeight := destination.Tip().Height + 1
 	importErr := appendLaterBlocks(ctx, source, destination)
 	if err := errors.Join(destination.Sync(), destination.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", destinationPath, errors.Join(importErr, err))
+	}
+	if destination.Tip().Height >= fromHeight { // A manifest names the former last height.
+		if err := vfs.IgnoreNotExist(root.Remove(datadir.ManifestName)); err != nil {
+			return nil, err
+		}
 	}
 	sourceReport, err := l.Check(ctx, sourcePath)
 	if err != nil {
