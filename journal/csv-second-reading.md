@@ -16,7 +16,12 @@ header had to repeat the names exactly.
 A first row of words above numbers stays undecidable: the same bytes are an ordinary table with a header. `TestKnownIssueFirstRowOfWordsIsTakenForAHeader` shows it.
 The same tester saw a JSON document with repeated `@context` values take quadratic time; they are now removed once.
 
-**Tests.** `TestSecondPlausibleDelimiterIsRefused`, `TestQuotesThatMayBeTextAreRefused`, `TestQuotesWithOneReadingNeedNoFlag`,
+A second tester found quotes in different columns, ditto marks under a padded header, and an appended table under `--columns`, which still passed, and ordinary
+rows that the new checks refused or omitted. The checks now use the table's width and the file's own names, and a row with an identifier is a record.
+
+**Tests.** `TestUnusualRecordsAreNeitherRefusedNorOmitted`, `TestPaddedOrReplacedHeaderStillShowsMisreadRows`,
+`TestSecondPlausibleDelimiterIsRefused`, `TestQuotesThatMayBeTextAreRefused`, `TestQuotesWithOneReadingNeedNoFlag`,
 `TestAppendedTableWithOtherColumnsIsRefused`, `TestSplittingAllocatesInProportionToItsInput`. Of 73 generated variants of one table, none was misread.
 
-**Cost.** Some correct files now need a flag, such as a quoted address whose two lines each have as many cells as a row.
+**Cost.** Some correct files now need a flag, such as a quoted address whose two lines each have as many cells as a row, or a record
+without a digit in which two values are also column names.

@@ -3,6 +3,7 @@ package batch
 // The header of a table that is appended to another. Its columns may have another order.
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -18,7 +19,11 @@ func foldName(name string) string {
 }
 
 // columnContent counts the nonempty cells of a column's records.
-type columnContent struct{ cellCount, digitCellCount int }
+type columnContent struct {
+	cellCount, digitCellCount int
+	// digitCell is the latest cell with a digit.
+	digitCell string
+}
 
 // headerDetector compares a row with the column names, and with the records before it.
 type headerDetector struct {
@@ -27,11 +32,14 @@ type headerDetector struct {
 	columns     []columnContent
 }
 
-func newHeaderDetector(names []string) *headerDetector {
+// newHeaderDetector also takes the names in the file, which --columns can have replaced.
+func newHeaderDetector(names, fileNames []string) *headerDetector {
 	d := &headerDetector{isName: map[string]bool{}, columns: make([]columnContent, len(names))}
 	for _, name := range names {
-		folded := foldName(name)
-		d.foldedNames, d.isName[folded] = append(d.foldedNames, folded), folded != ""
+		d.foldedNames = append(d.foldedNames, foldName(name))
+	}
+	for _, name := range slices.Concat(names, fileNames) {
+		d.isName[foldName(name)] = foldName(name) != ""
 	}
 	return d
 }
@@ -42,6 +50,7 @@ func (d *headerDetector) addRecord(row csvRow) {
 			d.columns[column].cellCount++
 			if hasDigit(cell) {
 				d.columns[column].digitCellCount++
+				d.columns[column].digitCell = cell
 			}
 		}
 	}
@@ -63,12 +72,13 @@ func (d *headerDetector) repeatsNames(row csvRow) bool {
 }
 
 // mayBeOtherHeader reports whether two different cells of row are column names or words in a column
-// of numbers, and none is a number or an identifier other than a column name.
+// of numbers, and none is a number or an identifier other than a column name. Beside any other
+// cell with a digit, they must be at least half of the row.
 func (d *headerDetector) mayBeOtherHeader(row csvRow) bool {
-	firstName, hasSecondName := "", false
+	firstName, hasSecondName, hasOtherDigit, nameCount := "", false, false, 0
 	for column, cell := range row.cells {
 		folded := foldName(cell)
-		if !d.isName[folded] && hasDigit(cell) && (!hasLetter(cell) || valuePattern.MatchString(cell)) {
+		if !d.isName[folded] && hasDigit(cell) && (!hasLetter(cell) || column < len(d.columns) && isValue(cell, []string{d.columns[column].digitCell})) {
 			return false
 		}
 		if d.isName[folded] || hasLetter(cell) && !hasDigit(cell) && d.hasMostlyDigits(column) {
@@ -76,7 +86,10 @@ func (d *headerDetector) mayBeOtherHeader(row csvRow) bool {
 				firstName = folded
 			}
 			hasSecondName = hasSecondName || folded != firstName
+			nameCount++
+		} else if hasDigit(cell) {
+			hasOtherDigit = true
 		}
 	}
-	return hasSecondName
+	return hasSecondName && (!hasOtherDigit || 2*nameCount >= row.countCells(isFilled))
 }

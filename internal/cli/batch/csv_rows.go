@@ -107,13 +107,14 @@ func newCSVText(text string, options CSVOptions) (t csvText, err error) {
 // readRows yields the nonblank rows, up to the first error.
 func (t csvText) readRows() iter.Seq2[csvRow, error] {
 	return func(yield func(csvRow, error) bool) {
+		tableWidth := 0 // that of the widest row so far
 		for text, lineNumber := t.text, t.skippedLineCount+1; text != ""; {
 			cells, rest, err := t.parseRow(text)
 			rowText := strings.TrimSuffix(text[:len(text)-len(rest)], "\n")
 			row, lastLineNumber := csvRow{lineNumber: lineNumber, cells: cells}, lineNumber+strings.Count(rowText, "\n")
 			if lastLineNumber == lineNumber {
 				row.textCellCount = 1 + strings.Count(rowText, string(t.delimiter))
-			} else if err == nil && t.quotes == "" && t.mayBeSeveralRows(rowText, cells) {
+			} else if err == nil && t.quotes == "" && (t.mayBeSeveralRows(rowText, len(cells)) || t.mayBeSeveralRows(rowText, tableWidth)) {
 				err = fmt.Errorf(`quotes join it with the lines up to %d, which may be rows: pass --quotes enclose if they are one row, or --quotes text if every " is text`, lastLineNumber)
 			}
 			if err != nil {
@@ -123,7 +124,7 @@ func (t csvText) readRows() iter.Seq2[csvRow, error] {
 			if slices.ContainsFunc(cells, isFilled) && !yield(row, nil) {
 				return
 			}
-			text, lineNumber = rest, lastLineNumber+1
+			text, lineNumber, tableWidth = rest, lastLineNumber+1, max(tableWidth, len(cells))
 		}
 	}
 }

@@ -13,7 +13,7 @@ var totalLabelPattern = regexp.MustCompile(`(?i)^[^\pL\d]*((grand|sub)[ -]?)?(to
 
 var (
 	// countLabelPattern matches the label of a row count.
-	countLabelPattern = regexp.MustCompile(`(?i)^[^\pL\d]*((number of |row |record |line )?(count|rows?|records?|lines|items)|anzahl|aantal)\PL*$`)
+	countLabelPattern = regexp.MustCompile(`(?i)^[^\pL\d]*((number of |no\.? of |# ?of |total |row |record |line )?(count|rows?|records?|lines|items)|anzahl|aantal)\PL*$`)
 	// countPattern captures the only number of a cell, if that is an integer and a word of its own.
 	countPattern = regexp.MustCompile(`^(?:\D*[^\pL\d])?(\d+(?:[.,]\d{3})*)(?:[^\pL\d]\D*)?$`)
 )
@@ -71,7 +71,7 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 		(hasTotalLabel || hasUnusualKey) && d.hasSum(row),
 		hasUnusualKey && keyPattern == "" && quantityCount == filledCount:
 		return "a total"
-	case (hasUnusualKey && filledCount < max(2, d.nameCount) || countLabelPattern.MatchString(label)) && slices.ContainsFunc(row.cells, d.isRecordCount):
+	case d.isRowCount(row, label, hasUnusualKey):
 		return "a row count"
 	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && (quantityCount == 0 || hasLetter(label)):
 		return "a note"
@@ -89,6 +89,16 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 		}
 	}
 	return ""
+}
+
+// isRowCount reports whether row has at most a label and a number, and one of them means a count.
+// A label with a digit is rather the identifier of a record.
+func (d *summaryDetector) isRowCount(row csvRow, label string, hasUnusualKey bool) bool {
+	filledCount, hasRecordCount := row.countCells(isFilled), slices.ContainsFunc(row.cells, d.isRecordCount)
+	if countLabelPattern.MatchString(label) {
+		return hasRecordCount || hasUnusualKey && filledCount == 2 && row.countCells(isQuantity) == 1
+	}
+	return hasRecordCount && hasUnusualKey && (filledCount == 1 || filledCount == 2 && d.nameCount > 2 && !hasDigit(label))
 }
 
 func (d *summaryDetector) isRecordCount(cell string) bool {

@@ -23,14 +23,17 @@ const (
 	QuotesText QuoteMode = "text"
 )
 
-const quote = `"`
+const (
+	quote                = `"`
+	maxHouseNumberLength = 4
+)
 
 var (
 	errStrayQuote = errors.New(`a " does not enclose a whole cell: pass --quotes text if no cell of the file is quoted, or enclose this cell in quotes and double each " in it`)
 	errLongRow    = fmt.Errorf(`the row exceeds %d bytes: pass --quotes text if a " in it is text`, maxLineSize)
 
 	// openingQuotePattern matches a quote that is not an inch mark.
-	openingQuotePattern = regexp.MustCompile(`\D"`)
+	openingQuotePattern = regexp.MustCompile(`\PN"`)
 )
 
 // csvSyntax reads rows that end with LF or CRLF.
@@ -120,16 +123,17 @@ func (s csvSyntax) splitIgnoringQuotes(line string) []string {
 
 // mayBeSeveralRows reports whether the lines of rowText, which quotes have joined into cells, also
 // read as rows of their own.
-func (s csvSyntax) mayBeSeveralRows(rowText string, cells []string) bool {
+func (s csvSyntax) mayBeSeveralRows(rowText string, tableWidth int) bool {
 	var lines [][]string
 	for line := range strings.Lines(rowText) {
 		lines = append(lines, s.splitIgnoringQuotes(line))
 	}
 	first, last := lines[0], lines[len(lines)-1]
 	keyPattern := computePattern(first[0])
-	hasFullWidth := func(line []string) bool { return len(line) > 1 && len(line) == len(cells) }
+	hasFullWidth := func(line []string) bool { return len(line) > 1 && len(line) == tableWidth }
+	// A short number is too weak as evidence: it starts the lines of many addresses.
 	startsLikeFirst := func(line []string) bool {
-		return len(line) > 1 && hasDigit(line[0]) && computePattern(line[0]) == keyPattern
+		return len(line) > 1 && hasDigit(line[0]) && (hasLetter(line[0]) || len(line[0]) > maxHouseNumberLength || hasFullWidth(line)) && computePattern(line[0]) == keyPattern
 	}
 	hasDittoMarks := slices.Contains(first, quote) && slices.Contains(last[1:], quote)
 	return hasDittoMarks || slices.ContainsFunc(lines[1:], startsLikeFirst) || hasFullWidth(last) && slices.ContainsFunc(lines[:len(lines)-1], hasFullWidth)

@@ -46,13 +46,15 @@ func TestQuotesThatMayBeTextAreRefused(t *testing.T) {
 		"A2~\"Big\nA3~y~300\nA4~40\"",
 		"Acme~\"Big~200\nBolt~40\"~350",
 		"A2~\"~200",
+		"Acme~x~\"urgent\nDelta~y~3\nBolt~6\"~",
+		"Acme~\"pipe~4\nBolt~pipe~6\"",
 	} {
 		rows = "A1~Acme~100\n" + rows + "\nA9~Bolt~400\n"
 		for _, delimiter := range csvDelimiters {
 			text, options := strings.ReplaceAll("id~note~kg\n"+rows, "~", string(delimiter)), Options{CSV: CSVOptions{ShouldPadRows: true}}
 			expectError(t, options, FormatCSV, text, "--quotes text")
 			expectError(t, options, FormatCSV, text, "line 3")
-			options.CSV.Quotes = QuotesText
+			options.CSV.Quotes, options.CSV.HeaderLine, options.CSV.SummaryRows = QuotesText, new(1), PolicyKeep
 			expectRecords(t, options, FormatCSV, text, encodeTextRows(rows))
 		}
 	}
@@ -88,13 +90,33 @@ func TestAppendedTableWithOtherColumnsIsRefused(t *testing.T) {
 }
 
 func TestRowCountIsNotARecord(t *testing.T) {
-	for _, footer := range []string{"2 containers,,", "(2 rows)", "2,,", "Count,2,", "2,containers,", "TRL,000002,", "Rows:,2,complete"} {
+	for _, footer := range []string{"2 containers,,", "(2 rows)", "2,,", "Count,2,", "2,containers,", "TRL,000002,", "Rows:,2,complete", "No. of records,2,", "Rows:,3,"} {
 		text := "id,note,kg\nA1,x,100\nA2,y,200\n" + footer
 		expectError(t, Options{}, FormatCSV, text, "--summary-rows omit")
 		expectRecords(t, Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV, text, encodeTextRows("A1~x~100\nA2~y~200"))
 	}
 	expectError(t, Options{CSV: CSVOptions{Delimiter: ','}}, FormatCSV, "id\nA1\nA2\n(2 rows)", "--summary-rows omit")
 	expectRecords(t, Options{}, FormatCSV, "line,ships\nNord,5\nSued,7\nMSX,2", `{"line":"Nord","ships":"5"} {"line":"Sued","ships":"7"} {"line":"MSX","ships":"2"}`)
+}
+
+func TestUnusualRecordsAreNeitherRefusedNorOmitted(t *testing.T) {
+	for text, expectedCount := range map[string]int{
+		"ref,port,pallets,note\nBK1001,NLRTM,5,\nBK1002,DEHAM,4,\nBK1003A,BEANR,2,":        3,
+		"booking,container,seal,kg\nBK-1001,TSTU4100237,S12345,1200\nBK-1002,TBA,pending,": 2,
+		"ref,shipper,consignee,payer,notify\nA-1,Acme,Bolt,Shipper,Consignee":              1,
+		"id,name,address\n1,Acme,\"Acme SA\n12, rue de la Paix\"\n2,Bolt,x":                2,
+		"container,goods,size\nTSTU4100242,pipe ½\",3/4\"":                                 1,
+	} {
+		submissions, err := buildSubmissions(Options{}, FormatCSV, text)
+		testutil.RequireSuccess(t, err)
+		testutil.RequireEqual(t, text, len(submissions), expectedCount)
+	}
+}
+
+func TestPaddedOrReplacedHeaderStillShowsMisreadRows(t *testing.T) {
+	expectError(t, Options{}, FormatCSV, "id,port,line,kg,\nA1,NLRTM,Nord,1200,\nA2,\",\",1300,", "--quotes text")
+	expectError(t, Options{CSV: CSVOptions{HeaderLine: new(1), Columns: []string{"origin", "destination", "weight"}}}, FormatCSV,
+		"from,to,kg\nNLRTM,DEHAM,1200\nto,from,kg\nBEANR,NLRTM,4", "header of another table")
 }
 
 func TestInvalidUTF16IsRefused(t *testing.T) {
