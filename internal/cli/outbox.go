@@ -70,9 +70,15 @@ func (s *memberSession) cancelSubmissions(arguments []string) error {
 	// Every ID is asked for before any is repeated, because the node sends those that it is not told of.
 	failures := map[ledger.Hash]error{}
 	_, _ = callNode(s, func() (_ any, busyErr error) { // failures has the errors
+		var silenceErr error // Each further request would wait as long.
 		for _, id := range ids {
 			if err, isAsked := failures[id]; !isAsked || batch.IsBusy(err) {
-				failures[id] = s.cancelSubmission(id)
+				if failures[id] = silenceErr; silenceErr == nil {
+					failures[id] = s.cancelSubmission(id)
+				}
+			}
+			if errors.Is(failures[id], client.ErrSilent) {
+				silenceErr = failures[id]
 			}
 			if batch.IsBusy(failures[id]) {
 				busyErr = cmp.Or(busyErr, failures[id])

@@ -73,3 +73,18 @@ func TestCancelAsksForEveryID(parent *testing.T) {
 	// Without a block, the node stores this cancellation but cannot confirm it.
 	t.expectExitCode(exitCodeIncomplete, "cancel "+submitEntry("key"), "is pending")
 }
+
+func TestCancelWaitsOnceForASilentNode(t *testing.T) {
+	requestCount, nodeClient := 0, must.Get(client.New("http://node.invalid", "token"))
+	nodeClient.HTTPClient.Transport = transportFunc(func(*http.Request) (*http.Response, error) {
+		requestCount++
+		return nil, client.ErrSilent
+	})
+	err := (&memberSession{ctx: t.Context(), client: nodeClient}).cancelSubmissions([]string{ledger.Hash{1}.String(), ledger.Hash{2}.String()})
+	testutil.RequireErrorContains(t, err, ledger.Hash{2}.String()+" may not be cancelled")
+	testutil.RequireEqual(t, "requests", requestCount, 1)
+}
+
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
