@@ -15,5 +15,6 @@ cancellation would leave a hole, and a counter shows a recipient the author's vo
 earlier one to its recipient waits. The two tests that asserted unordered records keep their assertions under the explicit `false`, and
 `TestOrderedStreamWithoutKeyBuildsNoBacklog` holds the default to the same backlog limit.
 
-**Cost.** Records whose recipient sets overlap but differ cannot be packed, so few are saved per round until the client sends an `Ordering-Key` per
+**Cost.** The p99 rises by 0.6 to 1.2 s ([measurements](../docs/performance.md#records-without-an-ordering-key)).
+Records whose recipient sets overlap but differ cannot be packed, so few are saved per round until the client sends an `Ordering-Key` per
 container. The waiting reason and the 429 say so. A single record waits behind a keyless batch to the same recipient.

@@ -269,3 +269,6 @@ These limits are expected failures. Meeting them needs other admission and hold 
 | A block every 8 s on slow links; at most 4 changes of worker on slow processors | Missed by some seeds | `TestKnownIssueOverloadExceedsRecoveryTargets` |
 
 With a capacity of 32 and no extra rounds for the first entries, 3 of 11 seeds missed the p99, so that case keeps its five extra rounds.
+
+The barrier after an absence failed the rule `overheld`, whose model of the debts lacked it. The model now has it. An independent check found that this alone
+was looser by one attempt window, so `unheld` now also forbids any entry in the barrier after a partition.

@@ -135,7 +135,7 @@ func (c *holdCase) waitForReturn() {
 }
 
 func (c *holdCase) disconnectMember(blockCount uint64, backlogSize int) {
-	c.name = "partition: member"
+	c.name = history.MemberPartition
 	c.recordStart()
 	blocked := impairment{isBlocked: true}
 	removeRules := c.network.addRules(&linkRule{blocked, c.targets, c.replicas}, &linkRule{blocked, c.replicas, c.targets})

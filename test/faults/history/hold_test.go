@@ -41,6 +41,8 @@ type holdModel struct {
 	forgetDelay, extraReleaseCount int
 	// holdsNewEntries gives every entry the debt of the backlog.
 	holdsNewEntries bool
+	// ignoresBarrier declares the outage a partition. The model never waits after one.
+	ignoresBarrier bool
 	// throttlesBatches limits batches to one write even when the roster has no backlog.
 	throttlesBatches bool
 }
@@ -89,12 +91,16 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 			events = append(events, event)
 		}
 		isOutage, isRestarting := modelOutageRound <= round && round < returnRound, m.restart != "" && (round == returnRound+2 || round == returnRound+3)
+		if m.ignoresBarrier && round == modelOutageRound {
+			addEvent(Event{Kind: KindFault, Fault: MemberPartition})
+		}
 		if isRestarting {
 			addEvent(Event{Kind: m.restart})
 		}
 		if round <= cmp.Or(m.lastSampleRound, modelRoundCount) {
 			addEvent(Event{Kind: KindTip, Tip: &client.Status{}, Health: &client.Health{
 				Round: uint64(round), IsWritable: true, SentRoundCount: uint64(round), Traffic: []client.RoundTraffic{{Round: uint64(round), IsAccepted: !isOutage && !isRestarting}},
+				Groups: []client.GroupHealth{{IsConnected: !isOutage}},
 			}})
 		}
 		block, participation := &client.Block{Height: uint64(len(blocks) + 1), Round: uint64(round), Table: ledger.TableDecoded.String()}, hold.ParticipationMissed
@@ -158,6 +164,7 @@ func TestCheckHoldRule(t *testing.T) {
 		"burst after a pause":                     {holdModel{missedCount: 60, isPause: true, forgetDelay: 1}, RuleUnheld},
 		"burst after a kill":                      {holdModel{missedCount: 60, restart: KindFault, forgetDelay: 2}, RuleUnheld},
 		"burst after a power loss":                {holdModel{missedCount: 60, restart: KindLedgerLoss, forgetDelay: 2}, RuleUnheld},
+		"no barrier after an absence":             {holdModel{missedCount: 60, ignoresBarrier: true}, RuleUnheld},
 		"fast release":                            {holdModel{missedCount: 60, extraReleaseCount: 5}, RuleUnheld},
 		"new entries are held":                    {holdModel{missedCount: 60, holdsNewEntries: true}, RuleOverheld},
 		"new entries are held after a power loss": {holdModel{missedCount: 60, restart: KindLedgerLoss, holdsNewEntries: true}, RuleOverheld},

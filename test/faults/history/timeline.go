@@ -53,6 +53,7 @@ func (c *checker) checkTimelines(entryCounts map[memberRound]int) {
 		for _, o := range t.listOutages() {
 			t.checkHeldRelease(o)
 		}
+		t.checkBarriers()
 		t.checkFullSpeedRelease()
 		t.checkCollisions()
 	}
