@@ -150,7 +150,10 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A resumed node sent what its replacement had cancelled](resumed-writer.md)
 - [A revoked member with an unused key never got its last records](revoked-member-key.md)
 - [A search by recipient omitted saved records after a restore](recipient-search-after-restore.md)
+- [A search found opposite signs and ranges](search-signs-and-ranges.md)
 - [A search found other numbers](search-numbers.md)
+- [A search missed amounts with European grouping](search-grouped-amounts.md)
+- [A search missed container numbers in CSV rows](search-csv-rows.md)
 - [A search missed names in mixed spellings](search-names.md)
 - [A search over binary records outlasted the client](search-binary-records.md)
 - [A second node displaced the first](second-node-precedence.md)

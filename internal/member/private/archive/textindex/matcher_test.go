@@ -59,6 +59,25 @@ var spellings = map[string][]string{
 	"84713000":             {"HS «8471.30.00»", "847130.00"},
 	"BK 100234-7":          {"«BK100234 7»", "BK100234 75 kg"},
 	"\u0301":               {"e\u0301"},
+
+	"TSTU 410027-9":  {"«TSTU 410027-9»22G1"},
+	"1250,50 EUR":    {"«1.250,50 EUR»", "12.50,50 EUR", "1.25050 EUR"},
+	"24.500,00 kg":   {"«24500,00 kg»", "«24 500.00 kg»", "2450000 kg"},
+	"net 12500":      {"net 12.500,22G1", "net 12.500,50", "net 12 500,5"},
+	"net 1250000,5":  {"«net 1.250.000,5»", "net 1250.000,5"},
+	"net 250,5":      {"net .250,5"},
+	"TEMP+18C":       {"«TEMP 18 C»", "TEMP-18C"},
+	"TEMP-18C":       {"«TEMP -18 C»", "TEMP+18C", "TEMP +18C"},
+	"BK-100234":      {"RFF+«BK+100234»'"},
+	"-EUR 1250.00":   {"-«EUR1250,00»", "«EUR -1250.00»", "paid EUR 1250.00", "freight-EUR1250.00"},
+	"refund EUR 500": {"«refund-EUR 500»", "«refund - EUR 500»", "refund -EUR 500"},
+	"28 degC":        {"«28degC»", "2-8 degC", "2 \u2013 8 degC", "2~8 degC"},
+	"2-8 degC":       {"«2 - 8degC»", "28 degC"},
+	"12 tons":        {"1/2 tons"},
+	"2027-01-09T":    {"«20270109T»1015"},
+	"BK1002347C":     {"«BK 100234-7 C»"},
+	"Suez 1250000":   {"«Suez 1.250.000»", "Suez 12500.00"},
+	"Suez 12500.00":  {"«Suez 12,500.00»", "Suez 1250000"},
 }
 
 // encodeDocument converts a document of spellings with encode.
@@ -127,6 +146,8 @@ func TestContainerNumberSpellingsMatchTheSameDocuments(t *testing.T) {
 	documents := map[string]bool{
 		"D20270109TSTU410023745G1NLRTM024500": true, "TSTU4100237,5": true, "TSTU 410023-7,5": true, "TSTU,410023,7,5": true, "TSTU 410023 7.": true,
 		"TSTU 410023 7,22G1": true, "TSTU 410023 7,21500": true, "TSTU 410023 7,21.5": true, "TSTU 410023 7,40HC,NLRTM": true,
+		"TSTU 410023 7,40HC\r\n": true, "BK1,TSTU 410023 7,9 Jan 2027,NLRTM": true, "TSTU 410023 7,12 pallets,NLRTM": true,
+		`TSTU 410023 7,40,"Acme, Inc"`: true, "TSTU 410023 7,21": true, "TSTU 410023 7,950 kg,NLRTM": true,
 		"TSTU410023 75 kg": false, "TSTU410023 7.5 t": false, "TSTU410023 7,5 t": false, "TSTU410023;7,5t": false, "TSTU410023,7.5": false, "TSTU410023 -7 degC": false,
 	}
 	for _, query := range queries {
@@ -134,6 +155,7 @@ func TestContainerNumberSpellingsMatchTheSameDocuments(t *testing.T) {
 	}
 	for _, query := range queries {
 		for document, expected := range documents {
+			expected = expected || strings.Contains(document, query) // Every literal part of a document matches.
 			if actual := NewMatcher(query).Matches([]byte(document)); actual != expected {
 				t.Errorf("%q contains %q: %t, expected %t", document, query, actual, expected)
 			}

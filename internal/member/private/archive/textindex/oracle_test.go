@@ -148,10 +148,58 @@ func TestContainerNumbersAgreeWithOracle(t *testing.T) {
 		case 0:
 			document += owner + serial + "745G1NLRTM024500"
 		case 1:
-			document += formatSerial(owner, serial) + formatCheckDigit() + pickElement(random, "", ".", " 75 kg", "+22G1'", ",22G1,NLRTM", ",21500", ";7,5")
+			document += formatSerial(owner, serial) + formatCheckDigit() + pickElement(random, "", ".", " 75 kg", "+22G1'", ",22G1,NLRTM", ",21500", ";7,5",
+				",40HC\r\n", ",9 Jan 2027,NLRTM", ",12 pallets", `,40,"Acme, Inc"`, ",21", ",21 t,NLRTM")
 		default:
 			document, hasCheckDigit = document+formatSerial(owner, serial)+pickElement(random, " ", ";", "\t")+pickElement(random, "75 kg", "7.5 t", "7,5 t", "-7 degC"), false
 		}
-		return oracleCase{formatSerial(owner, "410023") + formatCheckDigit(), document, hasCheckDigit && serial == "410023"}
+		query := formatSerial(owner, "410023") + formatCheckDigit()
+		return oracleCase{query, document, hasCheckDigit && serial == "410023" || strings.Contains(document, query)}
 	})
+}
+
+func TestGroupedAmountsAgreeWithOracle(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	formatAmount := func(digits string, fractionLength int, sign string) string {
+		marks := pickElement(random, [2]string{".", ","}, [2]string{",", "."}, [2]string{" ", ","}, [2]string{"'", "."}, [2]string{"", ","}, [2]string{"", "."})
+		integerLength := len(digits) - fractionLength
+		text := digits[:integerLength] + marks[1] + digits[integerLength:]
+		for offset := integerLength - 3; offset > 0; offset -= 3 {
+			text = text[:offset] + marks[0] + text[offset:]
+		}
+		return "total " + pickElement(random, sign+"EUR ", sign+"EUR", "EUR "+sign) + text
+	}
+	checkOracleCases(t, func() oracleCase {
+		digits := pickElement(random, "12505", "125050", "2450000", "125000050")
+		queryLength, documentLength := 1+random.IntN(2), 1+random.IntN(2)
+		querySign, documentSign := pickElement(random, "", "-"), pickElement(random, "", "-")
+		return oracleCase{
+			formatAmount(digits, queryLength, querySign), formatAmount(digits, documentLength, documentSign), queryLength == documentLength && querySign == documentSign,
+		}
+	})
+}
+
+func TestRangesAgreeWithOracle(t *testing.T) {
+	random := rand.New(rand.NewPCG(11, 12))
+	spellingsByValue := [][]string{{" 28", "+28", ": +28"}, {" -28", ": \u221228"}, {" 2-8", " 2 - 8", ": 2\u20138", " 2~8"}, {" 2.8", " 2,8"}}
+	checkOracleCases(t, func() oracleCase {
+		unit := pickElement(random, "C", "°C", "degC", "tons", "days")
+		formatValue := func(index int) string {
+			return "limit" + pickElement(random, spellingsByValue[index]...) + pickElement(random, "", " ") + unit
+		}
+		queryIndex, documentIndex := random.IntN(len(spellingsByValue)), random.IntN(len(spellingsByValue))
+		return oracleCase{formatValue(queryIndex), formatValue(documentIndex), queryIndex == documentIndex}
+	})
+}
+
+func TestEveryLiteralPartMatches(t *testing.T) {
+	for _, document := range []string{"BK1,TSTU 410023 7,5 t", "TSTU 410027-922G1", "TSTU 410023 722G1", "-EUR 1.250,50;2-8 degC,TEMP+18C"} {
+		for start := range len(document) {
+			for end := start + 1; end <= len(document); end++ {
+				if query := document[start:end]; !NewMatcher(query).Matches([]byte(document)) {
+					t.Errorf("%q does not match its substring %q", document, query)
+				}
+			}
+		}
+	}
 }

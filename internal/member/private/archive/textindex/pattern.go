@@ -53,7 +53,7 @@ type matchState struct {
 }
 
 // compilePatterns returns the patterns of a normalized query, of which any may match. All
-// spellings of a container number have the same pattern.
+// spellings of a container number have the same respaced pattern.
 func compilePatterns(query []byte) []*pattern {
 	literal, respaced := newPattern(query, false), newPattern(query, true)
 	if len(respaced.tokens) < minRespacedLength || bytes.ContainsAny(query, syntaxCharacters) {
@@ -61,7 +61,7 @@ func compilePatterns(query []byte) []*pattern {
 	}
 	if compact := respaced.formatCompact(); len(containerNumber.Find(compact)) == len(compact) {
 		if container := newPattern(compact, true); container.matchesText(query) {
-			return []*pattern{container}
+			return []*pattern{literal, container}
 		}
 	}
 	return []*pattern{literal, respaced}
@@ -80,13 +80,31 @@ func newPattern(query []byte, isRespaced bool) *pattern {
 		p.prefix = query[:index+1] // An optional letter may follow.
 	}
 	for _, bounds := range containerNumber.FindAllIndex(p.formatCompact(), -1) {
-		startsWord := bounds[0] == 0 || len(p.tokens[bounds[0]].separators) > 0
-		for index := bounds[0] + 1; index < bounds[1]; index++ {
-			p.tokens[index].continuesContainerNumber = startsWord
+		if startsWord := bounds[0] == 0 || len(p.tokens[bounds[0]].separators) > 0; startsWord {
+			digits := p.tokens[bounds[0]+len("tstu") : bounds[1]]
+			digits[0].startsDigitGroup, digits[3].startsDigitGroup, digits[6].startsDigitGroup = true, true, true
+			digits[6].isCheckDigit = true
 		}
+	}
+	if isRespaced {
+		p.markQuantities(query)
 	}
 	p.stateGenerations = make([]int, 2*(len(p.tokens)+1))
 	return p
+}
+
+// markQuantities sets isInQuantity in the tokens of query.
+func (p *pattern) markQuantities(query []byte) {
+	index := 0
+	for _, bounds := range queryQuantity.FindAllSubmatchIndex(query, -1) {
+		start, end := bounds[2], bounds[3]
+		if isDigitAt(query, start-2) && query[start-1] != ' ' { // It ends an identifier or a date, as in 2027-01-09T.
+			continue
+		}
+		for ; index < len(p.tokens) && p.tokens[index].Start < end; index++ {
+			p.tokens[index].isInQuantity = p.tokens[index].Start >= start
+		}
+	}
 }
 
 // formatCompact returns one byte for each token: its character if that is ASCII and not optional, or else 0.
@@ -192,13 +210,14 @@ func (p *pattern) addState(state matchState) {
 func (p *pattern) compareSeparators(index int, actual *token) (isAllowed, dividesDifferently bool) {
 	expected := &p.tokens[index]
 	if bytes.Equal(expected.separators, actual.separators) {
-		return true, false
+		return expected.mark.hasSameSign(actual.mark), false // The sign may precede a currency code.
 	}
 	isSameClass := expected.class == p.tokens[index-1].class
 	// Where the query has two numbers, a comma of the text is the delimiter of CSV.
-	separatesFields := actual.mark.point == ',' && len(expected.separators) > 0 && expected.mark == numberMark{}
+	separatesFields := actual.mark.point == ',' && len(expected.separators) > 0 && expected.mark.point == 0 && !expected.mark.hasDash
 	isSameNumber := separatesFields || expected.mark.hasSameSign(actual.mark) && expected.mark.hasSamePoint(actual.mark)
-	if expected.continuesContainerNumber { // Its digits are no quantity, as in TSTU -410.023,7.
+	isSameNumber = isSameNumber && !hasOppositeSign(expected, actual) && !p.changesRange(index, actual)
+	if expected.startsDigitGroup { // Its digits are no quantity, as in TSTU -410.023,7.
 		isSameNumber = !isSameClass || !actual.mark.isSign
 	}
 	joinsOrSplits := isSameClass && (len(expected.separators) == 0 || len(actual.separators) == 0)
@@ -206,6 +225,21 @@ func (p *pattern) compareSeparators(index int, actual *token) (isAllowed, divide
 	isAllowed = isSameNumber && !expected.isOptional && !actual.isOptional && actual.punctuationCount <= maxPunctuationCount &&
 		(!crossesField || len(p.tokens) >= minCrossFieldLength)
 	return isAllowed, joinsOrSplits || isSameClass && expected.class == classDigit
+}
+
+// hasOppositeSign reports whether one token has a plus and the other a dash. A plus of the text
+// is also the delimiter of EDIFACT, so it counts only if the query has a quantity.
+func hasOppositeSign(expected, actual *token) bool {
+	return expected.mark.hasPlus && actual.mark.hasDash || expected.isInQuantity && expected.mark.hasDash && actual.mark.hasPlus
+}
+
+// changesRange reports whether tokens[index] continues a quantity that is one number in the query
+// and a range or common fraction in the text, or the reverse.
+func (p *pattern) changesRange(index int, actual *token) bool {
+	expected := &p.tokens[index]
+	return expected.isInQuantity && p.tokens[index-1].isInQuantity &&
+		(len(expected.separators) == 0 && bytes.ContainsAny(actual.separators, rangeSeparators) ||
+			(len(actual.separators) == 0 || actual.mark.isDecimal) && bytes.ContainsAny(expected.separators, rangeSeparators))
 }
 
 func (p *pattern) canStartAt(text []byte, actual *token) bool {
@@ -219,13 +253,14 @@ func (p *pattern) canStartAt(text []byte, actual *token) bool {
 
 func (p *pattern) canEndAt(text []byte, end int, state matchState) bool {
 	following, _ := readClass(text[end:])
+	last := &p.tokens[len(p.tokens)-1]
 	switch {
 	case continuesSyllable(text[end:]):
 		return false
 	case p.isRespaced && p.endsWithSeparator:
-		return following < classLetter && !hasFractionAt(text, end)
+		return following < classLetter && !hasFractionAt(text, end, last.isCheckDigit)
 	case state.isDividedDifferently:
-		return following != p.tokens[len(p.tokens)-1].class && !hasFractionAt(text, end)
+		return following != last.class && !hasFractionAt(text, end, last.isCheckDigit)
 	}
 	return true
 }

@@ -75,8 +75,9 @@ type token struct {
 	// punctuationCount counts the separators other than spaces.
 	punctuationCount int
 	mark             numberMark
-	// continuesContainerNumber is set only in a pattern.
-	continuesContainerNumber bool
+	// The remaining fields are set only in a pattern. startsDigitGroup marks the first and fourth
+	// digit and the check digit of a container number. isInQuantity marks a digit of a queryQuantity.
+	startsDigitGroup, isCheckDigit, isInQuantity bool
 }
 
 // readToken sets t to the token of the normalized text at offset.
