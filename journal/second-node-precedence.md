@@ -22,6 +22,6 @@ An earlier design flipped one bit of the incarnation while a node was cut off. A
 **Tests.** `TestFirstProcessHasPrecedenceAtTheWorkerOfTheSecond`, `TestOnlyALongInterruptionEndsAnIncarnation`, and the process test
 `TestFirstNodeKeepsItsKeyAcrossWorkersUntilItFreezes`.
 
-**Cost and limits.** The incarnation of a member of the previous release is all random, so workers agree on one of its processes, but not always
-on the first. Two nodes notice each other only where one is connected to the other's active worker. A clone of a running machine that continues within an
+**Cost and limits.** The incarnation of a member of the previous release is all random, which caused
+[a regression](random-incarnation-precedence.md). Two nodes notice each other only where one is connected to the other's active worker. A clone of a running machine that continues within an
 attempt window has the same incarnation, and is not detected.

@@ -33,7 +33,7 @@ type evidenceState struct {
 	hasHeardWitnesses bool
 	// changeHeight is the tip at which this process last adopted a configuration, or 0.
 	changeHeight uint64
-	// isChangeRestored is true if all replicas had lost that change.
+	// isChangeRestored is true if all replicas had lost that change, or if an earlier process may have restored one.
 	isChangeRestored bool
 }
 

@@ -172,7 +172,13 @@ func New(options Options) (*Server, error) {
 	s.applyConfiguration()
 	if options.Storage != nil {
 		s.startReplica()
-		s.acceptsGuests.Store(s.tip.Height > 0 && !options.Storage.IsInitialized())
+		isRestored, err := options.Storage.DetectRestore()
+		if err != nil {
+			return nil, err
+		}
+		s.acceptsGuests.Store(isRestored)
+		// Recovery waits for witnesses only in the first process after a restore.
+		s.evidence.isChangeRestored = isRestored && options.Storage.IsInitialized()
 	}
 	s.supervision.startTime = options.Host.Now()
 	s.applyEvidence()
@@ -228,6 +234,11 @@ func (s *Server) Tick() (time.Duration, error) {
 		s.advanceReplica()
 		if err := errors.Join(s.replica.Err(), s.monitor.SaveFork(s.options.Storage.Directory)); err != nil {
 			return 0, err
+		}
+		if !s.acceptsGuests.Load() {
+			if err := s.options.Storage.FinishRestore(); err != nil {
+				return 0, err
+			}
 		}
 	}
 	err := s.supervise()

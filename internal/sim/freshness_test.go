@@ -71,3 +71,32 @@ func TestReportFromOldHeartbeatsAnswersNoLaterRead(t *testing.T) {
 		return nil
 	})
 }
+
+// A read must see every block that a member stored before it. All replicas restart with clocks
+// that are 3 s ahead, and 5 s later with correct ones.
+func TestReadIsCurrentAfterLedgerTimeStepsBack(t *testing.T) {
+	t.Parallel()
+	for phase := range uint64(4) {
+		err := runCheck(phase, 3225*time.Millisecond+time.Duration(phase)*time.Second/4, func(s *simulation) error {
+			s.faults.hasClockFault = true
+			for _, wallOffset := range []time.Duration{3 * time.Second, 0} {
+				for _, m := range s.listByRole(RoleReplica) {
+					m.wallOffset = wallOffset
+					m.killProcess(s.now)
+				}
+				s.runUntil(s.now + 5*time.Second)
+				// The next restart interrupts the delivery of a block after its first member.
+				for height, deadline := s.memberHeight, s.now+time.Second; s.memberHeight == height && s.now < deadline && s.result.Violation == nil; {
+					s.runUntil(s.now + 10*time.Microsecond)
+				}
+			}
+			if s.result.Violation != nil {
+				return s.result.Violation
+			}
+			return nil
+		})
+		if err != nil {
+			t.Errorf("phase %d: %v", phase, err)
+		}
+	}
+}

@@ -137,32 +137,3 @@ func TestKnownIssueRoundsResumeLateOnLongPaths(t *testing.T) {
 		return err
 	}))
 }
-
-// A read must see every block that a member stored before it. All replicas restart with clocks
-// that are 3 s ahead, and 5 s later with correct ones.
-func TestKnownIssueReadIsStaleAfterLedgerTimeStepsBack(t *testing.T) {
-	t.Parallel()
-	errStaleRead := errors.New("a member answers a read without a saved block")
-	testutil.ExpectFailure(t, errStaleRead, checkEachPhase(func(s *simulation) error {
-		s.faults.hasClockFault = true
-		for _, wallOffset := range []time.Duration{3 * time.Second, 0} {
-			for _, m := range s.listByRole(RoleReplica) {
-				m.wallOffset = wallOffset
-				m.killProcess(s.now)
-			}
-			s.runUntil(s.now + 5*time.Second)
-			// The next restart interrupts the delivery of a block after its first member.
-			for height, deadline := s.memberHeight, s.now+time.Second; s.memberHeight == height && s.now < deadline && s.result.Violation == nil; {
-				s.runUntil(s.now + 10*time.Microsecond)
-			}
-		}
-		switch violation := s.result.Violation; {
-		case violation == nil:
-			return nil
-		case violation.Property == PropertyFreshness:
-			return fmt.Errorf("%w: %w", errStaleRead, violation)
-		default:
-			return violation
-		}
-	}))
-}

@@ -102,6 +102,29 @@ func TestMemberAdmittedAfterTheBackupsIsAWitness(t *testing.T) {
 	})
 }
 
+func TestMemberAdmittedAfterTheBackupsIsAWitnessAfterARestart(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		s.runUntil(3600 * time.Millisecond)
+		replicas := s.listByRole(RoleReplica)
+		taken := s.takeSnapshot(s.listByRole(storageRoles...))
+		taken.removeVotes()
+		s.saveChange(t, (*edit).admitMember)
+		s.runUntil(12600 * time.Millisecond)
+		s.restoreSnapshot(taken, s.now+3*time.Second)
+		s.runUntil(s.now + 3*time.Second)
+		// Without members, recovery saves a consensus state, and no round has a block.
+		restartTime := s.now + 15*time.Second
+		for _, m := range s.listByRole(RoleMember) {
+			m.killProcess(restartTime)
+		}
+		s.runUntil(restartTime - time.Millisecond)
+		for _, m := range replicas {
+			m.killProcess(restartTime)
+		}
+		return nil
+	})
+}
+
 func TestKnownIssueRemovingAllWorkersVoidsTwoRounds(t *testing.T) {
 	errVoidRounds := errors.New("more than one round after the change is void")
 	runScenario(t, func(s *simulation) []*machine {

@@ -294,7 +294,7 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	sendTime, state := l.history.submissions[index].sendTime, &l.reports[c.group]
 	holdDuration := min(max(time.Duration(report.SendTime-report.ArrivalTime), 0), l.host.Now()-sendTime.monotonic, l.pool.getRoundDuration())
 	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
-	state.arrivalTime, state.sendTime = time.Unix(0, report.ArrivalTime), sendTime.monotonic
+	state.recordArrival(time.Unix(0, report.ArrivalTime), sendTime.monotonic, l.host.Now())
 	quorum := &l.history.submissions[index].quorums[c.group]
 	quorum.isReported, quorum.pausedGroups = true, state.pausedGroups
 	if state.pausedGroups == 0 {

@@ -47,7 +47,11 @@ func TestOnlyALongInterruptionEndsAnIncarnation(t *testing.T) {
 
 func TestDuplicateReportOfOneGroupMakesTheNodeProbeItsStandbys(t *testing.T) {
 	s := newCurrentFixture(t)
-	for isDuplicate, expected := range map[bool]int{false: ledger.GroupCount, true: ledger.GroupCount * protocol.ConnectionsPerGroup} {
+	for _, isDuplicate := range []bool{false, true, false} {
+		expected := ledger.GroupCount
+		if isDuplicate {
+			expected *= protocol.ConnectionsPerGroup
+		}
 		s.Groups[0].EditReport = func(report *protocol.Report) { report.IsDuplicate = isDuplicate }
 		s.runRounds(4)
 		s.Headers = nil

@@ -17,6 +17,8 @@ const (
 	// That covers the wait for the next report, and one failover.
 	boundLifetimeRounds = 3
 	boundLifetimeMargin = 2 * time.Second
+	// maxArrivalJitter is the largest decrease of a path's delay that does not count as a step of ledger time.
+	maxArrivalJitter = 100 * time.Millisecond
 	// boundCount is the number of bounds kept per group. The store lags the newest ones.
 	boundCount = 4
 	// maxTransitCount is the number of certified blocks that a node may lack while they arrive.
@@ -62,6 +64,21 @@ type groupReport struct {
 	// By the group's clock, ledger time was at most arrivalTime at the monotonic sendTime.
 	arrivalTime time.Time
 	sendTime    time.Duration
+	// peakTime is the highest ledger time that the group's clock may have reached before it stepped back.
+	peakTime time.Time
+}
+
+// getMaxLedgerTime returns the group's upper bound of ledger time at monotonicTime.
+func (r *groupReport) getMaxLedgerTime(monotonicTime time.Duration) time.Time {
+	return r.arrivalTime.Add(monotonicTime - r.sendTime)
+}
+
+// recordArrival takes the times of a submission whose report came at the monotonic time now.
+func (r *groupReport) recordArrival(arrivalTime time.Time, sendTime, now time.Duration) {
+	if peakTime := r.getMaxLedgerTime(now); r.getMaxLedgerTime(sendTime).Sub(arrivalTime) > maxArrivalJitter && peakTime.After(r.peakTime) {
+		r.peakTime = peakTime
+	}
+	r.arrivalTime, r.sendTime = arrivalTime, sendTime
 }
 
 type groupReports [ledger.GroupCount]groupReport
@@ -131,7 +148,7 @@ func (r *groupReports) isConfirmed(query heightQuery, lifetime time.Duration, no
 func (r *groupReports) isBefore(barrierTime time.Duration, ledgerTime time.Time, lifetime time.Duration, now instant) bool {
 	groupCount := 0
 	for group := range r {
-		if r[group].time.isWithin(lifetime, now) && r[group].arrivalTime.Add(barrierTime-r[group].sendTime).Before(ledgerTime) {
+		if r[group].time.isWithin(lifetime, now) && r[group].getMaxLedgerTime(barrierTime).Before(ledgerTime) && r[group].peakTime.Before(ledgerTime) {
 			groupCount++
 		}
 	}

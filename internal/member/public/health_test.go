@@ -16,6 +16,15 @@ import (
 // requireShares runs two rounds, in which the node must send either only shares or only probes.
 func (s *fixture) requireShares(expected bool) {
 	s.t.Helper()
+	s.requireShareCounts(expected)
+	if expected && slices.ContainsFunc(s.Headers, func(h protocol.SubmissionHeader) bool { return h.ConfigurationSequence == protocol.ProbeSequence }) {
+		s.t.Fatalf("the submissions are %+v, expected no probe", s.Headers)
+	}
+}
+
+// requireShareCounts runs two rounds, each of which must have one share per group, or none. It permits probes.
+func (s *fixture) requireShareCounts(expected bool) {
+	s.t.Helper()
 	s.Headers = nil
 	s.runRounds(2)
 	shareCounts, expectedCount := map[uint64]int{}, 0
@@ -76,7 +85,7 @@ func TestSecondNodeWithTheSameKeyStandsDown(t *testing.T) {
 	reportDuplicate := func(report *protocol.Report) { report.IsDuplicate = true }
 	s.Groups[1].EditReport = reportDuplicate
 	s.runRounds(3)
-	s.requireShares(true)
+	s.requireShareCounts(true)
 	s.requireAlarm(AlarmDuplicateKey, "only group "+s.GetHealth().Groups[1].Name)
 
 	s.Groups[2].EditReport = reportDuplicate

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -196,6 +197,39 @@ func FuzzHandleEvidence(f *testing.F) {
 			t.Errorf("fork is %v and witnessed height is %d after error %v, expected none and at most 3", m.GetFork(), m.GetWitnessedHeight(), err)
 		}
 	})
+}
+
+// checkForkDetection gives a server on current the proofs of a member on lost.
+func checkForkDetection(t *testing.T, lost, current *ledgertest.Chain) error {
+	member, server := newMonitorAt(lost, lost.Tip.Height), newMonitorAt(current, current.Tip.Height)
+	deliverFrames(t, server, member.GetEvidence(0))
+	deliverFrames(t, server, member.GetTransitionProof(0))
+	if server.GetFork() == nil {
+		return errUndetectedFork
+	}
+	return nil
+}
+
+var errUndetectedFork = errors.New("the server continues despite a certified header of another branch")
+
+func TestKnownIssueResizedGroupHidesAFork(t *testing.T) {
+	checkWithAddedReplicas := func(addedCount int) error {
+		fixture := ledgertest.New(ledgertest.Options{Seed: 1, ReplicaCount: 3})
+		lost, current := fixture.NewChain(), fixture.NewChain()
+		for range 3 {
+			lost.AppendBlock()
+		}
+		group := current.Tip.Configuration.Groups[0].Clone()
+		group.Replicas[0].Address = "moved.example:7000"
+		for index := range addedCount {
+			replica, _ := fixture.NewServer(fmt.Sprint("added-", index))
+			group.Replicas = append(group.Replicas, replica)
+		}
+		current.AppendChange(&ledger.Change{Groups: [ledger.GroupCount]*ledger.Group{group}})
+		return checkForkDetection(t, lost, current)
+	}
+	testutil.RequireSuccess(t, checkWithAddedReplicas(0))
+	testutil.ExpectFailure(t, errUndetectedFork, checkWithAddedReplicas(2))
 }
 
 func TestChangeOnALostBranchProvesAFork(t *testing.T) {

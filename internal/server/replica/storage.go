@@ -36,6 +36,8 @@ type Storage struct {
 	state     durableState
 	// isInitialized is false for an empty disk, which may have lost votes.
 	isInitialized bool
+	// isRestored is true while the directory has restoredFileName.
+	isRestored bool
 	// hasUnsyncedBlocks is true if Blocks has appends that may not be durable.
 	hasUnsyncedBlocks bool
 }

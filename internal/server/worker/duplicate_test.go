@@ -21,26 +21,28 @@ func TestOnlyAPunctualLatePartShowsARunningProcess(t *testing.T) {
 		"early part":         {protocol.KindEarlyPart, 1, false},
 	} {
 		f := newFanoutFixture()
+		startTime := f.options.Clock.Now()
 		older, _ := f.openSession(0)
 		newer, _ := f.openSession(0)
 		newer.openTime--
 		round := older.worker.closedRound
-		older.claimMember(test.kind, protocol.SubmissionHeader{Round: round + test.roundOffset, Incarnation: 1})
-		isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: 2})
+		older.claimMember(test.kind, protocol.SubmissionHeader{Round: round + test.roundOffset, Incarnation: protocol.NewIncarnation(startTime, 1)})
+		isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: protocol.NewIncarnation(startTime, 2)})
 		testutil.RequireEqual(t, name+": the newer process is a duplicate", !isClaimed, test.expected)
 	}
 }
 
 func TestPartThatWaitedForAPausedWorkerShowsNoRunningProcess(t *testing.T) {
 	f := newFanoutFixture()
+	startTime := f.options.Clock.Now()
 	older, _ := f.openSession(0)
 	newer, _ := f.openSession(0)
 	newer.openTime--
 	f.options.Clock.Adjust(10 * time.Second)
 	round := older.worker.identity.Configuration.RoundAt(older.worker.options.Clock.Now())
 	older.worker.closedRound = round - 2
-	older.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round - 1, Incarnation: 1})
-	isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: 2})
+	older.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round - 1, Incarnation: protocol.NewIncarnation(startTime, 1)})
+	isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: protocol.NewIncarnation(startTime, 2)})
 	testutil.RequireEqual(t, "the newer process speaks for the member", isClaimed, true)
 }
 
@@ -53,6 +55,20 @@ type manualClock struct {
 func (c *manualClock) Now() time.Duration { return c.now }
 
 func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
+	t.Run("incarnations with a start time", func(t *testing.T) {
+		checkPrecedence(t, func(now time.Time) [3]protocol.Incarnation {
+			return [...]protocol.Incarnation{protocol.NewIncarnation(now, 0), protocol.NewIncarnation(now, 1), protocol.NewIncarnation(now, 2)}
+		})
+	})
+	// A process of an earlier release keeps its random incarnation after an interruption.
+	for _, incarnations := range [][3]protocol.Incarnation{{1 << 60, 15 << 60, 1 << 60}, {15 << 60, 1 << 60, 15 << 60}} {
+		t.Run(fmt.Sprintf("random incarnations %x", incarnations), func(t *testing.T) {
+			checkPrecedence(t, func(time.Time) [3]protocol.Incarnation { return incarnations })
+		})
+	}
+}
+
+func checkPrecedence(t *testing.T, listIncarnations func(ledgerTime time.Time) [3]protocol.Incarnation) {
 	// resumed is the incarnation of the first process after an interruption.
 	const first, second, resumed = 0, 1, 2
 	// share is a late part for round that arrives in arrivalRound. The second process connects in round 0.
@@ -61,12 +77,13 @@ func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
 		isDuplicate                  bool
 	}
 	for name, shares := range map[string][]share{
-		"one overdue round":       {{second, 2, 2, false}, {first, 1, 2, false}, {first, 2, 2, false}, {second, 3, 3, true}, {first, 3, 3, false}},
-		"only overdue rounds":     {{first, 2, 3, false}, {second, 3, 3, true}, {first, 6, 7, false}, {second, 7, 7, true}},
-		"overdue after takeover":  {{second, 2, 2, false}, {first, 2, 3, false}, {second, 3, 3, true}},
-		"part of a dead process":  {{second, 2, 2, false}, {first, 1, 2, false}, {second, 3, 3, false}},
-		"return after a long gap": {{second, 2, 2, false}, {second, 6, 6, false}, {first, 1, 6, false}, {resumed, 6, 6, true}, {second, 7, 7, false}},
-		"share from before a gap": {{second, 8, 8, false}, {first, 3, 8, false}, {resumed, 9, 9, true}, {second, 9, 9, false}},
+		"one overdue round":        {{second, 2, 2, false}, {first, 1, 2, false}, {first, 2, 2, false}, {second, 3, 3, true}, {first, 3, 3, false}},
+		"only overdue rounds":      {{first, 2, 3, false}, {second, 3, 3, true}, {first, 6, 7, false}, {second, 7, 7, true}},
+		"overdue after takeover":   {{second, 2, 2, false}, {first, 2, 3, false}, {second, 3, 3, true}},
+		"part of a dead process":   {{second, 2, 2, false}, {first, 1, 2, false}, {second, 3, 3, false}},
+		"return after a long gap":  {{second, 2, 2, false}, {second, 6, 6, false}, {resumed, 6, 6, true}, {second, 7, 7, false}},
+		"overdue part after a gap": {{second, 2, 2, false}, {second, 6, 6, false}, {first, 1, 6, false}, {resumed, 6, 6, true}, {second, 7, 7, false}},
+		"share from before a gap":  {{second, 8, 8, false}, {first, 3, 8, false}, {resumed, 9, 9, true}, {second, 9, 9, false}},
 	} {
 		f := newFanoutFixture()
 		host := &manualClock{Clock: f.options.Host}
@@ -78,13 +95,14 @@ func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
 		const startTime = 10 * time.Second
 		advanceTo(startTime)
 		startRound := f.identity.Configuration.RoundAt(f.options.Clock.Now())
+		incarnations := listIncarnations(f.options.Clock.Now())
 		var sessions [2]*Session
 		sessions[first], _ = f.openSession(0)
-		sessions[first].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound, Incarnation: first})
+		sessions[first].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound, Incarnation: incarnations[first]})
 		sessions[second], _ = f.openSession(0)
 		for index, s := range shares {
 			advanceTo(startTime + time.Duration(s.arrivalRound)*time.Second)
-			isClaimed := sessions[s.process%2].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound + s.round, Incarnation: protocol.Incarnation(s.process)})
+			isClaimed := sessions[s.process%2].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound + s.round, Incarnation: incarnations[s.process]})
 			testutil.RequireEqual(t, fmt.Sprintf("%s: share %d is a duplicate", name, index), !isClaimed, s.isDuplicate)
 		}
 	}
@@ -92,15 +110,16 @@ func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
 
 func TestFirstProcessHasPrecedenceAtTheWorkerOfTheSecond(t *testing.T) {
 	f := newFanoutFixture()
+	startTime := f.options.Clock.Now()
 	second, _ := f.openSession(0)
 	first, _ := f.openSession(0)
 	first.openTime--
 	second.openTime--
 	round := f.closedRound + 1
-	second.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round, Incarnation: 2})
+	second.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round, Incarnation: protocol.NewIncarnation(startTime, 2)})
 	for _, kind := range []node.Kind{protocol.KindEarlyPart, protocol.KindLatePart} {
-		testutil.RequireEqual(t, "the first process submits", first.claimMember(kind, protocol.SubmissionHeader{Round: round + 1, Incarnation: 1}), true)
+		testutil.RequireEqual(t, "the first process submits", first.claimMember(kind, protocol.SubmissionHeader{Round: round + 1, Incarnation: protocol.NewIncarnation(startTime, 1)}), true)
 	}
 	testutil.RequireEqual(t, "the next report of the second process has IsDuplicate", second.newReport(0).IsDuplicate, true)
-	testutil.RequireEqual(t, "the second process submits", second.claimMember(protocol.KindEarlyPart, protocol.SubmissionHeader{Round: round + 2, Incarnation: 2}), false)
+	testutil.RequireEqual(t, "the second process submits", second.claimMember(protocol.KindEarlyPart, protocol.SubmissionHeader{Round: round + 2, Incarnation: protocol.NewIncarnation(startTime, 2)}), false)
 }
