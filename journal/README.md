@@ -128,6 +128,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A client's clock replaced the lookup](client-clock.md)
 - [A cut disclosure was saved as a whole one](truncated-download.md)
 - [A distant member denied saved records](distant-member-reads.md)
+- [A read was stale after ledger time stepped back](read-after-a-time-step.md)
 - [A fork with a change went undetected](fork-with-a-change.md)
 - [A halt after workers caught up in a pause](worker-checkpoint-halt.md)
 - [A halt during a replica's key rotation](rotated-replica-certificate.md)
@@ -157,6 +158,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A search missed names in mixed spellings](search-names.md)
 - [A search over binary records outlasted the client](search-binary-records.md)
 - [A second node displaced the first](second-node-precedence.md)
+- [Upgraded workers let a second node displace an old member](random-incarnation-precedence.md)
 - [A standby node cancelled saved records and sent cancelled ones](standby-cancellation.md)
 - [A started node could ignore its trusted checkpoint](trusted-checkpoint-after-restart.md)
 - [A stray file blocked a restore, and a linked index a backup](foreign-files-in-backups.md)
@@ -192,6 +194,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [Records without an ordering key arrived out of order](order-per-recipient.md)
 - [Replicas signed against their trusted checkpoint](trusted-checkpoint-signing.md)
 - [Restored replicas refused their witnesses](later-members-as-witnesses.md)
+- [Restored replicas forked after a restart](restart-after-a-restore.md)
 - [Restores across changes of servers](restore-across-server-changes.md)
 - [Row counts became records, and some quoted files were misread](csv-footers-and-line-ends.md)
 - [SIGHUP stopped a node for good](hangup-signal.md)
