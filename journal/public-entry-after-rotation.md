@@ -11,4 +11,4 @@ A pending public request stores the input of its seeds, so that it is found unde
 
 **Test.** `TestRepetitionBeforeTheCatchUpIsFoundUnderARetiredSecret`, `TestRestoredEntryIsFoundUnderALaterSecret`.
 
-**Cost.** 32 bytes per queued keyed public entry. One that an earlier release queued becomes `unverifiable` if the key is rotated before it is sent.
+**Cost.** 32 bytes per queued keyed public entry. One that an earlier release queued becomes `unverifiable` in [some cases](upgrade-dropped-queue.md) if the key is rotated before it is sent.

@@ -127,6 +127,8 @@ func (f *submitFlags) reportStatuses(s *memberSession, sources []string, statuse
 	switch code := client.GetStatusCode(err); {
 	case err == nil:
 		return checkAbandoned(statuses)
+	case code == http.StatusConflict && !f.firstSubmissionTime.IsZero():
+		s.printNotice("If this input was never posted before, run the command again with the current time, over a minute after the time that the error names.")
 	case code == http.StatusConflict:
 		s.printNotice("If this input was never posted before, pass --first-submitted now.")
 	case code == 0 || code >= http.StatusInternalServerError || code == http.StatusRequestTimeout:

@@ -53,6 +53,7 @@ func (m *Member) inspectOutbox() *inbox.OutboxState {
 		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return m.Writer().HadRecordAtStart(id) },
 		IsIncomplete:     func() bool { return m.Writer().IsIncomplete() },
 		ClearIncomplete:  func() error { return m.Writer().ClearIncomplete() },
+		DescribeLoss:     func() (uint64, bool) { return m.Writer().DescribeLoss() },
 	}
 	if directory, err := m.options.Directory.Sub("outbox"); err == nil {
 		names, err := directory.List()

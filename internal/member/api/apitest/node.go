@@ -83,6 +83,7 @@ func (c *Cluster) RestoreNode(index int, backup Disks, modifiers ...func(*api.Op
 		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return n.writer.HadRecordAtStart(id) },
 		IsIncomplete:     func() bool { return n.writer.IsIncomplete() },
 		ClearIncomplete:  func() error { return n.writer.ClearIncomplete() },
+		DescribeLoss:     func() (uint64, bool) { return n.writer.DescribeLoss() },
 	})
 	for height := n.store.Tip().Height; height < c.Chain.Tip.Height; height++ {
 		n.applyBlock(c.Chain.Blocks[height], c.Chain.Tips[height])

@@ -175,7 +175,9 @@ func SetLogAside(directory vfs.FS) error {
 func (a *Archive) Reset() error {
 	a.isResetPending, a.isExtentLoaded = true, false
 	gaps := a.state.Coverage.Gaps // No scan restores the outbox.
-	a.state.Coverage, a.state.LogSize = Coverage{Gaps: Gaps{GapOutbox: gaps[GapOutbox], GapOutboxVersion1: gaps[GapOutboxVersion1]}}, 0
+	a.state.Coverage, a.state.LogSize = Coverage{
+		Gaps: Gaps{GapOutbox: gaps[GapOutbox], GapOutboxVersion1: gaps[GapOutboxVersion1]}, OutboxLossHeight: a.state.Coverage.OutboxLossHeight,
+	}, 0
 	a.invalidateSnapshots()
 	if err := a.saveState(a.state); err != nil {
 		return err

@@ -70,6 +70,9 @@ type Coverage struct {
 	Hash ledger.Hash
 	// IncompleteBlocks holds the blocks of GapPartial in ascending order, followed by zeros.
 	IncompleteBlocks [maxIncompleteBlockCount]incompleteBlock
+	// OutboxLossHeight is the first block whose submissions a lost outbox may lack. It is 0 if GapOutbox
+	// has no evidence but a copy of the files, or an earlier format version recorded it.
+	OutboxLossHeight uint64
 }
 
 // GetCoverage returns the coverage of the latest transaction. Only the writing goroutine calls it.
@@ -95,4 +98,13 @@ func (a *Archive) GetGaps() (gaps Gaps) {
 		}
 	}
 	return gaps
+}
+
+// GetOutboxLossHeight returns Coverage.OutboxLossHeight, or 0 if no loss is reported. It never blocks.
+func (a *Archive) GetOutboxLossHeight() uint64 {
+	coverage, admissionHeight := &a.current.Load().state.Coverage, a.admissionHeight.Load()
+	if coverage.OutboxLossHeight == 0 || coverage.Gaps[GapOutbox].LastHeight <= admissionHeight {
+		return 0
+	}
+	return max(coverage.OutboxLossHeight, admissionHeight+1)
 }

@@ -121,7 +121,9 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.He
 	if s.options.Outbox == nil || s.downtime.isOver {
 		return nil
 	}
-	return s.coverDowntime(gaps, header, lastRecordID)
+	err := s.coverDowntime(gaps, header, lastRecordID)
+	s.recordLossHeight(&transaction.Coverage)
+	return err
 }
 
 func newBlockGap(header *ledger.Header) archive.Gap {

@@ -58,6 +58,8 @@ type OutboxState struct {
 	// IsIncomplete and ClearIncomplete, which may both be nil, are the methods of outbox.Outbox.
 	IsIncomplete    func() bool
 	ClearIncomplete func() error
+	// DescribeLoss, which may be nil, is the method of writer.Writer.
+	DescribeLoss func() (firstHeight uint64, mayBeMoved bool)
 }
 
 // Scanner fills an archive. One goroutine calls Run or ScanBlocks, and then Close.

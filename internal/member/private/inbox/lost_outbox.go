@@ -3,7 +3,10 @@ package inbox
 // The gaps of a sent archive for the entries that only a lost outbox could recognize.
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/ledger"
@@ -14,12 +17,16 @@ const (
 	inFlightRoundCount = 2
 	// maxFirstStartDelayRounds is the time after its activation from which a member counts as having run.
 	maxFirstStartDelayRounds = 3600
+	// maxMoveDuration is the downtime above which a copied outbox counts as a restored backup.
+	maxMoveDuration = 24 * time.Hour
 )
 
 // downtime is the scanned blocks that precede the start of this process.
 type downtime struct {
 	blocks, version1Blocks archive.Gap
 	isOutboxLost, isOver   bool
+	// mayBeMoved means that isOutboxLost has no evidence but a copy of the files.
+	mayBeMoved bool
 	// firstHeight is the first block that no earlier process has scanned, or 0 once beginDowntime has run.
 	firstHeight uint64
 	// Up to storedHeight, the member may have run with this data directory and submitted nothing.
@@ -42,6 +49,9 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastR
 		s.beginDowntime(gaps, header)
 	}
 	if !isInGap && (box.GetStartTime().Before(configuration.StartTime) || header.Round > startRound+inFlightRoundCount) {
+		if d.isOutboxLost && d.blocks.LastHeight == 0 { // The downtime has no block, and a gap needs one.
+			gaps[archive.GapOutbox].Extend(newBlockGap(header))
+		}
 		d.isOver = true
 		return nil
 	}
@@ -57,14 +67,20 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastR
 	block.LastRound = startRound + inFlightRoundCount
 	d.blocks.Extend(block)
 	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
-		d.isOutboxLost = true
+		d.isOutboxLost, d.mayBeMoved = true, false
 	}
-	if !d.isOutboxLost && lastRecordID != (ledger.Hash{}) {
+	if d.mayBeMoved && box.GetStartTime().Sub(configuration.RoundStart(header.Round)) > maxMoveDuration {
+		firstHeight, _ := box.describeLoss()
+		d.mayBeMoved = header.Height < firstHeight
+	}
+	if (!d.isOutboxLost || d.mayBeMoved) && lastRecordID != (ledger.Hash{}) {
 		wasKnown, err := box.HadRecordAtStart(lastRecordID)
 		if err != nil {
 			return err
 		}
-		d.isOutboxLost = !wasKnown && header.Round <= startRound
+		if !wasKnown && header.Round <= startRound {
+			d.isOutboxLost, d.mayBeMoved = true, false
+		}
 	}
 	if d.isOutboxLost {
 		gaps[archive.GapOutbox].Extend(d.blocks)
@@ -117,6 +133,7 @@ func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
 	box, d := s.options.Outbox, &s.downtime
 	skippedCount := header.Height - min(header.Height, max(d.firstHeight, d.storedHeight, s.membership.admissionHeight))
 	d.isOutboxLost = box.isIncomplete() || box.IsNew && skippedCount > maxFirstStartDelayRounds
+	_, d.mayBeMoved = box.describeLoss()
 	if d.isOutboxLost && d.firstHeight < header.Height {
 		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: d.firstHeight, LastHeight: header.Height - 1, LastRound: header.Round - 1})
 	}
@@ -124,6 +141,21 @@ func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
 }
 
 func (box *OutboxState) isIncomplete() bool { return box.IsIncomplete != nil && box.IsIncomplete() }
+
+func (box *OutboxState) describeLoss() (firstHeight uint64, mayBeMoved bool) {
+	if box.DescribeLoss == nil {
+		return math.MaxUint64, false
+	}
+	return box.DescribeLoss()
+}
+
+// recordLossHeight follows coverDowntime. The loss precedes the gap if the outbox is older than the archive.
+func (s *Scanner) recordLossHeight(coverage *archive.Coverage) {
+	if s.downtime.isOutboxLost && !s.downtime.mayBeMoved {
+		firstHeight, _ := s.options.Outbox.describeLoss()
+		coverage.OutboxLossHeight = min(cmp.Or(coverage.OutboxLossHeight, firstHeight), firstHeight, coverage.Gaps[archive.GapOutbox].FirstHeight)
+	}
+}
 
 // confirmOutboxLoss follows a commit, after which the archive has taken over the report of the loss.
 func (s *Scanner) confirmOutboxLoss() error {
@@ -136,9 +168,10 @@ func (s *Scanner) confirmOutboxLoss() error {
 // DismissOutboxLoss makes the next scan remove the gaps of a lost outbox that end at or below height.
 func (s *Scanner) DismissOutboxLoss(height uint64) { s.dismissedHeight.Store(height) }
 
-func (s *Scanner) removeDismissedGaps(gaps *archive.Gaps) {
-	if gaps[archive.GapOutbox].LastHeight <= s.dismissedHeight.Load() && s.downtime.isOver {
+func (s *Scanner) removeDismissedGaps(coverage *archive.Coverage) {
+	if gaps := &coverage.Gaps; gaps[archive.GapOutbox].LastHeight <= s.dismissedHeight.Load() && s.downtime.isOver {
 		gaps[archive.GapOutbox], gaps[archive.GapOutboxVersion1] = archive.Gap{}, archive.Gap{}
+		coverage.OutboxLossHeight = 0
 	}
 }
 

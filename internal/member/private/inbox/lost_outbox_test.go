@@ -59,3 +59,19 @@ func TestRebuildReportsThePublicEntriesThatTheOutboxHasLost(t *testing.T) {
 		testutil.RequireEqual(t, "gaps", sent.GetGaps(), archive.Gaps{archive.GapOutbox: expected})
 	}
 }
+
+func TestLossOfTheOutboxIsReportedAfterADowntimeWithoutBlocks(t *testing.T) {
+	l := newTestLedger(t)
+	options, isIncomplete := l.GetOptions(0, memfs.New(1)), true
+	for range 10 {
+		l.AppendBlock()
+	}
+	testutil.RequireSuccess(t, inboxtest.OpenAndScan(t, inbox.OpenSent, options).Close())
+	options.Outbox = &inbox.OutboxState{ // As in a pause, the next block is several rounds after the start.
+		GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(5) }, IsIncomplete: func() bool { return isIncomplete },
+		ClearIncomplete: func() error { isIncomplete = false; return nil },
+	}
+	l.AppendBlock()
+	gaps := inboxtest.OpenAndScan(t, inbox.OpenSent, options).GetGaps()
+	testutil.RequireEqual(t, "gap", gaps[archive.GapOutbox], archive.Gap{FirstHeight: 11, LastHeight: 11, LastRound: 11})
+}

@@ -61,7 +61,7 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 		return err
 	}
 	s.skipPrunedBlocks(&transaction.Coverage)
-	s.removeDismissedGaps(&transaction.Coverage.Gaps)
+	s.removeDismissedGaps(&transaction.Coverage)
 	tip, height := s.options.Ledger.Tip(), transaction.Coverage.Height
 	if height >= tip.Height {
 		return nil

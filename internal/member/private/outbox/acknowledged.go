@@ -27,7 +27,7 @@ type acknowledgedState struct {
 	IsIncomplete bool
 }
 
-// acknowledgedFile belongs to the goroutine that set isWriting, except for isIncomplete.
+// acknowledgedFile belongs to the goroutine that set isWriting, except for isIncomplete and isCopy.
 type acknowledgedFile struct {
 	directory    vfs.FS
 	readIdentity func(name string) (string, error)
@@ -36,9 +36,11 @@ type acknowledgedFile struct {
 	state        acknowledgedState
 	exists       bool
 	isIncomplete atomic.Bool
+	// isCopy means that state.FileIdentity is that of another file. It is kept until ClearIncomplete.
+	isCopy atomic.Bool
 }
 
-// loadState keeps the state only if it is intact and belongs to this very file.
+// loadState keeps the state only if it is intact.
 func (a *acknowledgedFile) loadState() error {
 	data, err := store.ReadStateFile(a.directory, acknowledgedFileName)
 	// An unreadable file is replaced like a missing one, and the outbox then counts as incomplete.
@@ -48,16 +50,14 @@ func (a *acknowledgedFile) loadState() error {
 	} else if err != nil {
 		return err
 	}
-	isOriginal := codec.Unmarshal(data, &a.state) == nil
-	if isOriginal && a.readIdentity != nil {
+	if codec.Unmarshal(data, &a.state) != nil {
+		a.state = acknowledgedState{IsIncomplete: true}
+	} else if a.readIdentity != nil {
 		identity, err := a.readIdentity(acknowledgedFileName)
 		if err != nil {
 			return err
 		}
-		isOriginal = identity == a.state.FileIdentity
-	}
-	if !isOriginal {
-		a.state = acknowledgedState{IsIncomplete: true}
+		a.isCopy.Store(identity != a.state.FileIdentity)
 	}
 	a.isIncomplete.Store(a.state.IsIncomplete)
 	return nil
@@ -72,7 +72,7 @@ func (a *acknowledgedFile) createFile() error {
 	if err := vfs.IgnoreNotExist(a.directory.Remove(temporaryName)); err != nil {
 		return err
 	}
-	err := a.saveState(temporaryName, a.isIncomplete.Load())
+	err := a.saveState(temporaryName, false)
 	if err == nil {
 		err = cmp.Or(a.directory.Rename(temporaryName, acknowledgedFileName), a.directory.Sync())
 	}
@@ -83,15 +83,16 @@ func (a *acknowledgedFile) createFile() error {
 	return nil
 }
 
-func (a *acknowledgedFile) saveState(name string, isIncomplete bool) (err error) {
+func (a *acknowledgedFile) saveState(name string, shouldClear bool) (err error) {
+	needsIdentity := a.readIdentity != nil && (shouldClear || a.file == nil && !a.isCopy.Load())
 	if a.file == nil {
 		a.file, _, err = store.OpenStateFile(a.directory, name)
-		if err == nil && a.readIdentity != nil {
-			a.state.FileIdentity, err = a.readIdentity(name)
-		}
+	}
+	if err == nil && needsIdentity {
+		a.state.FileIdentity, err = a.readIdentity(name)
 	}
 	if err == nil {
-		a.state.IsIncomplete = isIncomplete
+		a.state.IsIncomplete = !shouldClear && a.isIncomplete.Load()
 		err = a.file.Save(codec.Marshal(&a.state))
 	}
 	if err != nil {
@@ -105,7 +106,7 @@ func (a *acknowledgedFile) saveState(name string, isIncomplete bool) (err error)
 func (a *acknowledgedFile) saveCount(changeCount uint64) {
 	if changeCount > a.state.ChangeCount {
 		a.state.ChangeCount = changeCount
-		_ = a.saveState(acknowledgedFileName, a.isIncomplete.Load())
+		_ = a.saveState(acknowledgedFileName, false)
 	}
 }
 
@@ -138,7 +139,14 @@ func (o *Outbox) loadFiles() error {
 
 // IsIncomplete reports whether the outbox was restored or copied, or has lost transactions, since
 // the last ClearIncomplete. It may then lack submissions that an earlier process has saved.
-func (o *Outbox) IsIncomplete() bool { return o.acknowledged.isIncomplete.Load() }
+func (o *Outbox) IsIncomplete() bool {
+	return o.acknowledged.isIncomplete.Load() || o.acknowledged.isCopy.Load()
+}
+
+// IsIntactCopy reports whether IsIncomplete holds only because the files were copied, as in a move.
+func (o *Outbox) IsIntactCopy() bool {
+	return !o.acknowledged.isIncomplete.Load() && o.acknowledged.isCopy.Load()
+}
 
 // ClearIncomplete is for a caller that has durably recorded the result of IsIncomplete.
 func (o *Outbox) ClearIncomplete() error {
@@ -150,11 +158,12 @@ func (o *Outbox) ClearIncomplete() error {
 	a := &o.acknowledged
 	err := a.createFile()
 	if err == nil {
-		err = a.saveState(acknowledgedFileName, false)
+		err = a.saveState(acknowledgedFileName, true)
 	}
 	if err != nil {
 		return fmt.Errorf("write outbox file %q: %w", acknowledgedFileName, err)
 	}
+	a.isCopy.Store(false)
 	a.isIncomplete.Store(false)
 	return nil
 }

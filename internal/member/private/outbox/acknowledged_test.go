@@ -67,6 +67,7 @@ func TestCopiedOutboxIsIncompleteUntilCleared(t *testing.T) {
 			return vfs.ReadFileIdentity(filepath.Join(root, name, fileName))
 		}}))
 		testutil.RequireEqual(t, "IsIncomplete of "+name, o.IsIncomplete(), isIncomplete)
+		testutil.RequireEqual(t, "IsIntactCopy of "+name, o.IsIntactCopy(), isIncomplete)
 		testutil.RequireSuccess(t, errors.Join(use(o), o.Close(), directory.Close()))
 	}
 	useOutbox("original", false, func(o *Outbox) error { return o.Append(newRequests(0, 1)) })
@@ -76,4 +77,17 @@ func TestCopiedOutboxIsIncompleteUntilCleared(t *testing.T) {
 	useOutbox("copy", true, func(o *Outbox) error { return o.Append(newRequests(1, 2)) })
 	useOutbox("copy", true, (*Outbox).ClearIncomplete)
 	useOutbox("copy", false, (*Outbox).Sync)
+}
+
+func TestTruncatedCopyIsDamaged(t *testing.T) {
+	disk, identity := memfs.New(1), "original"
+	options := Options{FS: disk, LedgerID: testLedgerID, ReadFileIdentity: func(string) (string, error) { return identity, nil }}
+	o := must.Get(Open(options))
+	appendRange(t, o, 0, 1)
+	truncated := readFile(t, disk, logFileName)
+	appendRange(t, o, 1, 2)
+	testutil.RequireSuccess(t, errors.Join(o.Close(), vfs.WriteFile(disk, logFileName, truncated)))
+	identity = "copy"
+	_, err := Open(options)
+	testutil.RequireErrorContains(t, err, "acknowledged transactions")
 }

@@ -202,7 +202,8 @@ type Progress struct {
 	// Time is the ledger time of the latest location, in Unix milliseconds.
 	Time int64
 	// MayBeSaved means that a block which the member cannot read may hold the submissions.
-	// NeedsNewEntries is unused. Earlier releases set it only together with MayBeSaved.
+	// NeedsNewEntries adds that they must not be sent. Only earlier releases set MayBeSaved alone, on
+	// sealed records that they went on to send, since recipients drop a repetition.
 	MayBeSaved, NeedsNewEntries bool
 }
 

@@ -63,10 +63,13 @@ func (re *reviser) cancelPending(item *outbox.Item) error {
 	if result.saved != nil {
 		return newSavedError(result.saved.Progress.GetLastLocation().Height)
 	}
+	if item.Request.Progress.MayBeSaved && result.verdict != verdictUnknown {
+		result = newUnscannedPast()
+	}
 	if result.verdict == verdictUnknown {
 		// The ledger may have the tombstone too, and a second copy would identify its author.
 		re.sender.requireLookup(r)
-		re.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved = true })
+		re.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
 		return cmp.Or(re.outbox.Sync(), fmt.Errorf("%w, and is not sent again: %w", ErrNotCancellable, result.err))
 	}
 	tombstone := re.keys.newTombstoneRequest(item)

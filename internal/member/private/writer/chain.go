@@ -62,7 +62,7 @@ func (s *sender) skipPrunedBlocks() {
 	for _, r := range slices.Concat(s.unverified, s.unqueued) {
 		if !r.checks.IsNew {
 			r.checks.IsUnique = false
-			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved = true })
+			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
 		}
 	}
 }

@@ -272,11 +272,17 @@ func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
 			unrepeatedID := h.submitAll(unrepeated)[0]
 			testutil.RequireEqual(t, "entries of a record that is known to be new", h.runRounds(3), 1)
 			h.expectState(unrepeatedID, StateSaved, "")
+			keyed := stateTime(newRecord("keyed", "member-1"), h.getTime())
+			keyed.OrderingKey = "other"
+			keyedID := h.submitAll(keyed)[0]
+			earlyCount := map[string]int{"unopened": 0, "damaged log": 1}[name] // An intact index shows that it is new.
+			testutil.RequireEqual(t, "entries of a keyed record during the fault", h.runRounds(3), earlyCount)
 
 			repair()
-			testutil.RequireEqual(t, "entries after the repair", h.runRounds(3), 0)
+			testutil.RequireEqual(t, "entries after the repair", h.runRounds(3), 1-earlyCount)
+			h.expectState(keyedID, StateSaved, "")
 			h.expectState(id, StateSaved, "")
-			h.expectInbox(h.chain.Members[1], append(slices.Clone(mixedBatch[2:]), unrepeated)...)
+			h.expectInbox(h.chain.Members[1], append(slices.Clone(mixedBatch[2:]), unrepeated, keyed)...)
 		})
 	}
 }

@@ -55,6 +55,8 @@ type harness struct {
 	// maxQueuedEntries and outboxState apply from the next openWriter.
 	maxQueuedEntries int
 	outboxState      *inbox.OutboxState
+	// readFileIdentity is Options.ReadFileIdentity.
+	readFileIdentity func(string) (string, error)
 	// retainBlocks applies from the next replaceStore.
 	retainBlocks, pruneLimit uint64
 }
@@ -107,7 +109,7 @@ func (h *harness) openWriter() (err error) {
 	h.updateTime()
 	options := Options{
 		FS: h.disk, Store: h.store, Mailbox: new(mailbox.Mailbox), Genesis: h.chain.Genesis, Keyring: h.keyring, Random: h.random, Now: h.getTime,
-		IsPaused: func() bool { return h.isPaused }, OrderRecordsWithoutKey: h.orderSetting, MaxQueuedEntries: h.maxQueuedEntries,
+		IsPaused: func() bool { return h.isPaused }, OrderRecordsWithoutKey: h.orderSetting, MaxQueuedEntries: h.maxQueuedEntries, ReadFileIdentity: h.readFileIdentity,
 		GetCurrentTip: func() (ledger.Tip, error) {
 			if h.isBehind {
 				return h.view.Tip, mailbox.ErrBehind

@@ -33,7 +33,7 @@ func (c *coverageMap) listHorizons() []horizonPair {
 
 // checkHorizons returns verdictUntouched if no horizon hides what became of a submission of request.
 //
-// Every restart leaves a gap that finally passes a horizon. Unless the outbox is reported lost, such
+// Every restart leaves a gap that finally passes a horizon. Unless the outbox is known to be lost, such
 // gaps count as downtime once they are older than defaultRequestAge, except for a submission that
 // is known to be as old and that the node could not find if it was saved.
 func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, now time.Time) past {
@@ -73,8 +73,8 @@ func (c *coverageMap) isOutboxLostBy(height uint64) bool {
 	if sent == nil {
 		return false
 	}
-	gap := sent.GetGaps()[archive.GapOutbox]
-	return gap.LastHeight > 0 && gap.FirstHeight <= height+1 // after a checkpoint, the gap can start with the first scanned block
+	lossHeight := sent.GetOutboxLossHeight()
+	return lossHeight > 0 && lossHeight <= height+1 // after a checkpoint, the gap can start with the first scanned block
 }
 
 // getArchiveHorizon returns the horizon of the pruned blocks whose records the archive may lack.

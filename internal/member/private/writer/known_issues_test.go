@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/internal/crypto/seal"
@@ -46,4 +47,31 @@ func TestKnownIssueDisclosureAndRetiredKeyConfirmRecipients(t *testing.T) {
 		result = errRecipientConfirmed
 	}
 	testutil.ExpectFailure(t, errRecipientConfirmed, result)
+}
+
+// An entry that was never posted must be accepted. Its stated time precedes an absence of 5 rounds.
+func TestKnownIssueShortAbsenceRefusesAnOlderPublicEntry(t *testing.T) {
+	h := newPruningHarness(t)
+	h.runRounds(70)
+	entry := stateTime(newPublic("berth 4 is closed", ""), h.getTime().Add(-time.Second))
+	h.skipRounds(5, false)
+	h.runRounds(10)
+	h.expireMissedBlocks()
+	_, err := h.writer.Submit([]SubmissionInput{entry})
+	testutil.ExpectFailure(t, ErrUnverifiable, err)
+}
+
+// A record must get no attempt after a request to cancel it. Its only attempt was in a void round.
+func TestKnownIssueRecordIsSentAgainAfterARefusedCancellation(t *testing.T) {
+	errSentAgain := errors.New("the record has a new attempt after the request to cancel it")
+	h := newArchiveHarness(t)
+	id := h.submitAll(newRecord("release container 1", "member-1"))[0]
+	testutil.RequireEqual(t, "entries of the void round", len(h.sendRound()), 1)
+	h.skipRounds(8, true)
+	h.expectNotCancellable(id, "outcome is not known")
+	var result error
+	if h.runRounds(40) > 0 {
+		result = errSentAgain
+	}
+	testutil.ExpectFailure(t, errSentAgain, result)
 }

@@ -37,3 +37,9 @@ func (l *lister) IsIncomplete() bool { return l.outbox.IsIncomplete() }
 
 // ClearIncomplete is outbox.Outbox.ClearIncomplete.
 func (l *lister) ClearIncomplete() error { return l.outbox.ClearIncomplete() }
+
+// DescribeLoss returns the first block whose submissions the outbox lacks if it was lost or restored.
+// mayBeMoved means that it is an intact copy, and not older than the pruned blocks.
+func (w *Writer) DescribeLoss() (firstHeight uint64, mayBeMoved bool) {
+	return w.loadedHeight + 1, w.outbox.IsIntactCopy() && !w.wasBehindStore
+}

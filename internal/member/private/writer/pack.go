@@ -246,6 +246,7 @@ func combineRequests(sources []*outbox.Request) (combined *outbox.Request, entry
 	for _, source := range sources {
 		progress := &combined.Progress
 		progress.Attempts, progress.Collisions = max(progress.Attempts, source.Progress.Attempts), max(progress.Collisions, source.Progress.Collisions)
+		progress.MayBeSaved = progress.MayBeSaved || source.Progress.MayBeSaved
 		combined.Submissions, entryCount = append(combined.Submissions, source.Submissions...), entryCount+len(source.Entries)
 	}
 	slices.SortFunc(combined.Submissions, func(a, b outbox.StoredSubmission) int { return cmp.Compare(a.Sequence, b.Sequence) })

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"sync"
 
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/ledger"
 )
 
 // Another process of this member may have saved or cancelled a submission that the outbox lacks or
@@ -82,9 +84,10 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 	}
 	// The horizons follow the lookups, during which blocks can be pruned or their index found damaged.
 	result := q.coverage.checkHorizons(q.request, submission, q.sender.getTime())
-	if q.request.Progress.MayBeSaved && result.verdict != verdictUnknown {
-		result = past{verdict: verdictUnknown, reason: ReasonLedgerPruned, err: fmt.Errorf("%w: blocks that may hold it were pruned before their scan", ErrUnverifiable)}
-	} else if q.request.Kind == outbox.KindPublic && q.keys.lacksPublicSeeds(submission) {
+	progress := &q.request.Progress
+	if progress.MayBeSaved && result.verdict != verdictUnknown && (progress.NeedsNewEntries || hasTombstone || q.isLossSuspected()) {
+		result = newUnscannedPast()
+	} else if q.request.Kind == outbox.KindPublic && q.keys.lacksPublicSeeds(submission) && (q.isLossSuspected() || q.hasMissedLaterKey(submission)) {
 		result = past{verdict: verdictUnknown, reason: ReasonKeyFileReplaced, err: fmt.Errorf("%w: an earlier release queued it before a key rotation", ErrUnverifiable)}
 	}
 	result.hasTombstone = hasTombstone
@@ -96,6 +99,36 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 		result.verdict = verdictCancelled
 	}
 	return result, nil
+}
+
+func newUnscannedPast() past {
+	return past{verdict: verdictUnknown, reason: ReasonLedgerPruned, err: fmt.Errorf("%w: blocks that may hold it were pruned before their scan", ErrUnverifiable)}
+}
+
+// isLossSuspected reports whether the member may have run with another outbox: this one is incomplete
+// or reported lost, or the archive starts after the member's admission.
+func (t *tracker) isLossSuspected() bool {
+	if t.outbox.IsIncomplete() { // read first, since the archive takes this report over
+		return true
+	}
+	sent := t.sent.getArchive()
+	if sent == nil {
+		return false
+	}
+	gaps := sent.GetGaps()
+	return gaps[archive.GapOutbox].LastHeight > 0 || gaps[archive.GapInitial].LastHeight > 0
+}
+
+// hasMissedLaterKey reports whether the ledger had a key that is newer than the seeds of submission
+// before this term began, so that another process may have written with it.
+func (t *tracker) hasMissedLaterKey(submission *outbox.StoredSubmission) bool {
+	barrierHeight, keyCount := t.coverage.barrierHeight.Load(), 0
+	t.roster.visitMemberKeys(func(member *ledger.Member, header *ledger.Header, _ bool) {
+		if (barrierHeight == 0 || header.Height <= barrierHeight) && t.roster.hasKeyOf(member) {
+			keyCount++
+		}
+	})
+	return keyCount > max(len(submission.Seeds), 1)
 }
 
 // mayBeRepeated is false for a submission that has random seeds and was never stored.

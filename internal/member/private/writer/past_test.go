@@ -120,6 +120,7 @@ func TestCancellationWithUnknownPastStopsAllAttempts(t *testing.T) {
 	h.resumeRounds()
 	h.expectState(id, StateUnverifiable, ReasonLedgerPruned)
 	h.expectRefusal(ErrUnverifiable, "state the time", mixedBatch[3])
+	h.expectRefusal(ErrUnverifiable, "the stated time of its first submission is not over 1m0s after", stateTime(mixedBatch[3], h.getTime()))
 	h.runRounds(30)
 	id = h.submitAll(stateTime(mixedBatch[3], h.getTime()))[0]
 	testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(id)).State, StateCancelled)

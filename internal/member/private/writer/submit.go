@@ -271,8 +271,11 @@ func (b *intakeBatch) extractDecided(template *outbox.Request, author uint32) (s
 			saved = appendSaved(saved, result.saved)
 			continue
 		case verdictUnknown:
-			return nil, false, &ItemError{submission.Position, fmt.Errorf(
-				"%w; if the request is newer by over %v, state the time of its first submission", result.err, clientClockTolerance)}
+			advice := fmt.Sprintf("if the request is newer by over %v, state the time of its first submission", clientClockTolerance)
+			if submission.UncheckedTime != outbox.UnstatedTime {
+				advice = fmt.Sprintf("the stated time of its first submission is not over %v after that time", clientClockTolerance)
+			}
+			return nil, false, &ItemError{submission.Position, fmt.Errorf("%w; %s", result.err, advice)}
 		case verdictUntouched:
 			if isWriter {
 				submission.UncheckedTime = b.tipTime + 1

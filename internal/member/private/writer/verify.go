@@ -202,7 +202,11 @@ func (v *verification) resealSubmissions() error {
 
 // failSubmissions ends the remaining submissions. Their bodies stay readable.
 func (v *verification) failSubmissions(reason Reason, detail string) {
-	v.addFailure(v.stored.Submissions, outbox.OutcomeFailed, reason, detail)
+	outcome := outbox.OutcomeFailed
+	if v.stored.Progress.MayBeSaved {
+		outcome = outbox.OutcomeUnverifiable
+	}
+	v.addFailure(v.stored.Submissions, outcome, reason, detail)
 }
 
 func (v *verification) addFailure(submissions []outbox.StoredSubmission, outcome outbox.Outcome, reason Reason, detail string) {

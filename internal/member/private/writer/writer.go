@@ -80,6 +80,10 @@ type Writer struct {
 	coverage *coverageMap
 	gaps     gapScanner
 	getTime  func() time.Time
+	// loadedHeight is the height of the outbox's cursor at Open.
+	loadedHeight uint64
+	// wasBehindStore means that at Open the store lacked blocks which this outbox had not released.
+	wasBehindStore bool
 }
 
 // Open loads the outbox.
@@ -107,6 +111,7 @@ func Open(o Options) (*Writer, error) {
 	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}
+	w.loadedHeight, w.wasBehindStore = box.GetCursor().Height, o.Store.FirstHeight() > coverage.stored.ReleasedHeight+1
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
 	w.tracker = &tracker{branch: guard, outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = newLister(w.tracker)

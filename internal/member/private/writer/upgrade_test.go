@@ -1,0 +1,52 @@
+package writer
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+// queueAsEarlierRelease stores submission as outbox format version 3 did after a start from a checkpoint.
+func (h *harness) queueAsEarlierRelease(submission SubmissionInput) ledger.Hash {
+	id := h.submitAll(submission)[0]
+	stored := must.Get(h.writer.outbox.ReadRequest(1))
+	stored.Submissions[0].Origin, stored.Submissions[0].UncheckedTime, stored.Progress.MayBeSaved = nil, 0, !submission.IsPublic
+	h.requireSuccess(h.writer.outbox.Replace(1, []*outbox.Request{stored}))
+	return id
+}
+
+func TestQueueOfAnEarlierReleaseIsSentUnlessTheOutboxIsRestored(t *testing.T) {
+	for reason, submission := range map[Reason]SubmissionInput{ReasonKeyFileReplaced: mixedBatch[0], ReasonLedgerPruned: mixedBatch[2]} {
+		for _, isRestored := range []bool{false, true} {
+			h := newArchiveHarness(t)
+			id := h.queueAsEarlierRelease(submission)
+			member, keys := h.chain.NewMember("member-0", 1)
+			keys.EntrySecret = member.SealKey
+			h.requireSuccess(h.keyring.Rotate(newKeyring(keys)))
+			expectedState, expectedReason := StateSaved, Reason("")
+			if isRestored {
+				h.requireSuccess(vfs.WriteFile(h.disk, datadir.AcknowledgedName, nil))
+				expectedState, expectedReason = StateUnverifiable, reason
+			}
+			h.restartMember(h.disk)
+			h.sendRound()
+			h.certifyChange(&ledger.Change{Rotate: []ledger.Member{member}})
+			h.drainQueue()
+			h.expectState(id, expectedState, expectedReason)
+		}
+	}
+}
+
+func TestRecordThatAnEarlierReleaseMayHaveSavedIsNeverReportedCancelled(t *testing.T) {
+	h := newArchiveHarness(t)
+	id := h.queueAsEarlierRelease(mixedBatch[2])
+	h.restartMember(h.disk)
+	h.expectNotCancellable(id, "pruned")
+	h.runRounds(20)
+	h.expectState(id, StateUnverifiable, ReasonLedgerPruned)
+	h.expectInbox(h.chain.Members[1])
+}
