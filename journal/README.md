@@ -123,25 +123,29 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A block in the first round of a pause](lost-quorum-test.md)
 - [A bound just after a sent record still selected it](outbox-time-bounds.md)
 - [A cancellation got no tombstone if many were waiting](omitted-tombstones.md)
+- [A cancelled record was sent despite a reported loss](loss-before-the-archive.md)
 - [A chance collision failed a lockstep test](lockstep-seed.md)
 - [A change could bring back an erased group key](returning-group-key.md)
 - [A client's clock replaced the lookup](client-clock.md)
 - [A cut disclosure was saved as a whole one](truncated-download.md)
 - [A distant member denied saved records](distant-member-reads.md)
-- [A read was stale after ledger time stepped back](read-after-a-time-step.md)
 - [A fork with a change went undetected](fork-with-a-change.md)
 - [A halt after workers caught up in a pause](worker-checkpoint-halt.md)
 - [A halt during a replica's key rotation](rotated-replica-certificate.md)
+- [A loss of the outbox went unreported after a start in a pause](loss-during-a-pause.md)
 - [A lost body was returned as an empty one](lost-body.md)
 - [A lost outbox was reported for future blocks](outbox-loss-round-duration.md)
+- [A moved or upgraded node refused keyed requests](move-refused-requests.md)
 - [A newly generated key undid cancellations](replaced-key-cancellation.md)
 - [A node refused to cancel a record and then sent it](cancellation-after-checkpoint.md)
 - [A parent directory without fsync stopped a node](parent-directory-fsync.md)
 - [A proxy's error passed for the node's refusal](proxy-errors.md)
 - [A public entry was saved twice after a key rotation](public-entry-after-rotation.md)
+- [A read was stale after ledger time stepped back](read-after-a-time-step.md)
 - [A rebuild of the sent archive dropped public entries silently](rebuild-dropped-public-entries.md)
 - [A record that began in a gap was reported for only 3,600 blocks](late-record-after-gap.md)
 - [A record that was saved twice had two heights](second-copy-location.md)
+- [A refusal advised the flag that was already passed](advice-to-state-a-time.md)
 - [A replaced token was accepted once more](replaced-token.md)
 - [A replica that became a worker with the same key could never start](server-role-change.md)
 - [A restart showed which member had a backlog](restart-shows-backlog.md)
@@ -158,7 +162,6 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A search missed names in mixed spellings](search-names.md)
 - [A search over binary records outlasted the client](search-binary-records.md)
 - [A second node displaced the first](second-node-precedence.md)
-- [Upgraded workers let a second node displace an old member](random-incarnation-precedence.md)
 - [A standby node cancelled saved records and sent cancelled ones](standby-cancellation.md)
 - [A started node could ignore its trusted checkpoint](trusted-checkpoint-after-restart.md)
 - [A stray file blocked a restore, and a linked index a backup](foreign-files-in-backups.md)
@@ -173,6 +176,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [An interrupted backup or restore could not always be repeated](interrupted-backup.md)
 - [An old request without a time was saved twice after a lost outbox](request-age.md)
 - [An outbox cursor skipped new submissions after a restore](outbox-cursor-after-restore.md)
+- [An outbox log that was truncated during a move raised no alarm](truncated-copy.md)
 - [An outbox search listed records twice during an index repair](outbox-search-repetitions.md)
 - [An outbox search was not in submission order](outbox-search-order.md)
 - [An outbox that had lost its end opened without an alarm](truncated-outbox.md)
@@ -193,8 +197,8 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [Private data stayed on the discarded branch of a fork](discarded-branch.md)
 - [Records without an ordering key arrived out of order](order-per-recipient.md)
 - [Replicas signed against their trusted checkpoint](trusted-checkpoint-signing.md)
-- [Restored replicas refused their witnesses](later-members-as-witnesses.md)
 - [Restored replicas forked after a restart](restart-after-a-restore.md)
+- [Restored replicas refused their witnesses](later-members-as-witnesses.md)
 - [Restores across changes of servers](restore-across-server-changes.md)
 - [Row counts became records, and some quoted files were misread](csv-footers-and-line-ends.md)
 - [SIGHUP stopped a node for good](hangup-signal.md)
@@ -206,7 +210,9 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [The acknowledged ID of a resealed record was lost with the outbox](resealed-record-id.md)
 - [The alarm for a missing group key expired](missing-key-alarm.md)
 - [The console misreported five outcomes](console-outcomes.md)
+- [The upgrade ended queued requests of an intact outbox](upgrade-dropped-queue.md)
 - [The wire test lacked its events by chance](wire-coverage.md)
+- [Upgraded workers let a second node displace an old member](random-incarnation-precedence.md)
 - [`--until` omitted the record whose time it was given](printed-times.md)
 - [`cancel` stopped at its first ID](cancel-every-id.md)
 - [`change show` omitted a new order of replicas](hidden-server-order.md)

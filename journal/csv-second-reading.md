@@ -17,11 +17,13 @@ A first row of words above numbers stays undecidable: the same bytes are an ordi
 The same tester saw a JSON document with repeated `@context` values take quadratic time; they are now removed once.
 
 A second tester found quotes in different columns, ditto marks under a padded header, and an appended table under `--columns`, which still passed, and ordinary
-rows that the new checks refused or omitted. The checks now use the table's width and the file's own names, and a row with an identifier is a record.
+rows that the new checks refused or omitted. The checks now use the table's width and the file's own names, and a row with an identifier is a record. A third
+tester showed that three of these exceptions let misread rows pass again. They are narrowed, and the one for house numbers is withdrawn: a refusal names its flag.
 
 **Tests.** `TestUnusualRecordsAreNeitherRefusedNorOmitted`, `TestPaddedOrReplacedHeaderStillShowsMisreadRows`,
 `TestSecondPlausibleDelimiterIsRefused`, `TestQuotesThatMayBeTextAreRefused`, `TestQuotesWithOneReadingNeedNoFlag`,
 `TestAppendedTableWithOtherColumnsIsRefused`, `TestSplittingAllocatesInProportionToItsInput`. Of 73 generated variants of one table, none was misread.
 
-**Cost.** Some correct files now need a flag, such as a quoted address whose two lines each have as many cells as a row, or a record
-without a digit in which two values are also column names.
+**Cost.** Some correct files now need a flag, such as a quoted address whose second line reads as a row, or a record
+without a digit in which two values are column names or placeholders (`TestKnownIssueRowOfPlaceholdersPreventsOmittingATotal`). A record such as `Records,40,`
+counts as a row count, so `--summary-rows omit` prints it and leaves it out.

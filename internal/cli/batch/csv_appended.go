@@ -72,16 +72,21 @@ func (d *headerDetector) repeatsNames(row csvRow) bool {
 }
 
 // mayBeOtherHeader reports whether two different cells of row are column names or words in a column
-// of numbers, and none is a number or an identifier other than a column name. Beside any other
-// cell with a digit, they must be at least half of the row.
+// of numbers, and none is a number other than a column name. Beside any other cell with a digit,
+// they must be at least half of the row. Beside an identifier, only column names count.
 func (d *headerDetector) mayBeOtherHeader(row csvRow) bool {
+	hasIdentifier := false
+	for column, content := range d.columns {
+		cell := row.getCell(column)
+		hasIdentifier = hasIdentifier || hasDigit(cell) && !d.isName[foldName(cell)] && isValue(cell, []string{content.digitCell})
+	}
 	firstName, hasSecondName, hasOtherDigit, nameCount := "", false, false, 0
 	for column, cell := range row.cells {
 		folded := foldName(cell)
-		if !d.isName[folded] && hasDigit(cell) && (!hasLetter(cell) || column < len(d.columns) && isValue(cell, []string{d.columns[column].digitCell})) {
+		if !d.isName[folded] && hasDigit(cell) && !hasLetter(cell) {
 			return false
 		}
-		if d.isName[folded] || hasLetter(cell) && !hasDigit(cell) && d.hasMostlyDigits(column) {
+		if d.isName[folded] || !hasIdentifier && hasLetter(cell) && !hasDigit(cell) && d.hasMostlyDigits(column) {
 			if firstName == "" {
 				firstName = folded
 			}

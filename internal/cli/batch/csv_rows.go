@@ -29,6 +29,8 @@ type csvRow struct {
 	cells      []string
 	// textCellCount is the number of cells that a row of one line has with QuotesText, or 0.
 	textCellCount int
+	// tableWidth is the number of cells, empty ones included, in the widest earlier row.
+	tableWidth int
 }
 
 // getCell returns "" beyond the row's end.
@@ -37,6 +39,13 @@ func (r csvRow) getCell(column int) string {
 		return r.cells[column]
 	}
 	return ""
+}
+
+// isCompleteOnlyAsText reports whether QuotesText gives the row more cells, and then one for each
+// of nameCount names, followed by nothing or by the table's padding.
+func (r csvRow) isCompleteOnlyAsText(nameCount int) bool {
+	paddingCount := len(r.cells) - len(r.getUsedCells())
+	return len(r.cells) < r.textCellCount && (r.textCellCount == nameCount || r.textCellCount == r.tableWidth && r.textCellCount-paddingCount <= nameCount)
 }
 
 // getUsedCells omits the empty cells with which spreadsheets pad a row.
@@ -107,11 +116,11 @@ func newCSVText(text string, options CSVOptions) (t csvText, err error) {
 // readRows yields the nonblank rows, up to the first error.
 func (t csvText) readRows() iter.Seq2[csvRow, error] {
 	return func(yield func(csvRow, error) bool) {
-		tableWidth := 0 // that of the widest row so far
+		tableWidth := 0
 		for text, lineNumber := t.text, t.skippedLineCount+1; text != ""; {
 			cells, rest, err := t.parseRow(text)
 			rowText := strings.TrimSuffix(text[:len(text)-len(rest)], "\n")
-			row, lastLineNumber := csvRow{lineNumber: lineNumber, cells: cells}, lineNumber+strings.Count(rowText, "\n")
+			row, lastLineNumber := csvRow{lineNumber: lineNumber, cells: cells, tableWidth: tableWidth}, lineNumber+strings.Count(rowText, "\n")
 			if lastLineNumber == lineNumber {
 				row.textCellCount = 1 + strings.Count(rowText, string(t.delimiter))
 			} else if err == nil && t.quotes == "" && (t.mayBeSeveralRows(rowText, len(cells)) || t.mayBeSeveralRows(rowText, tableWidth)) {

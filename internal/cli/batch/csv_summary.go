@@ -91,14 +91,14 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 	return ""
 }
 
-// isRowCount reports whether row has at most a label and a number, and one of them means a count.
-// A label with a digit is rather the identifier of a record.
+// isRowCount reports whether row has the label of a count, or is sparse and has the number of records.
+// A label with any other number is the identifier of a record.
 func (d *summaryDetector) isRowCount(row csvRow, label string, hasUnusualKey bool) bool {
 	filledCount, hasRecordCount := row.countCells(isFilled), slices.ContainsFunc(row.cells, d.isRecordCount)
 	if countLabelPattern.MatchString(label) {
 		return hasRecordCount || hasUnusualKey && filledCount == 2 && row.countCells(isQuantity) == 1
 	}
-	return hasRecordCount && hasUnusualKey && (filledCount == 1 || filledCount == 2 && d.nameCount > 2 && !hasDigit(label))
+	return hasRecordCount && hasUnusualKey && filledCount < max(2, d.nameCount) && (!hasDigit(label) || d.isRecordCount(label))
 }
 
 func (d *summaryDetector) isRecordCount(cell string) bool {

@@ -23,10 +23,7 @@ const (
 	QuotesText QuoteMode = "text"
 )
 
-const (
-	quote                = `"`
-	maxHouseNumberLength = 4
-)
+const quote = `"`
 
 var (
 	errStrayQuote = errors.New(`a " does not enclose a whole cell: pass --quotes text if no cell of the file is quoted, or enclose this cell in quotes and double each " in it`)
@@ -131,9 +128,8 @@ func (s csvSyntax) mayBeSeveralRows(rowText string, tableWidth int) bool {
 	first, last := lines[0], lines[len(lines)-1]
 	keyPattern := computePattern(first[0])
 	hasFullWidth := func(line []string) bool { return len(line) > 1 && len(line) == tableWidth }
-	// A short number is too weak as evidence: it starts the lines of many addresses.
 	startsLikeFirst := func(line []string) bool {
-		return len(line) > 1 && hasDigit(line[0]) && (hasLetter(line[0]) || len(line[0]) > maxHouseNumberLength || hasFullWidth(line)) && computePattern(line[0]) == keyPattern
+		return len(line) > 1 && hasDigit(line[0]) && computePattern(line[0]) == keyPattern
 	}
 	hasDittoMarks := slices.Contains(first, quote) && slices.Contains(last[1:], quote)
 	return hasDittoMarks || slices.ContainsFunc(lines[1:], startsLikeFirst) || hasFullWidth(last) && slices.ContainsFunc(lines[:len(lines)-1], hasFullWidth)

@@ -46,6 +46,7 @@ func TestQuotesThatMayBeTextAreRefused(t *testing.T) {
 		"A2~\"Big\nA3~y~300\nA4~40\"",
 		"Acme~\"Big~200\nBolt~40\"~350",
 		"A2~\"~200",
+		"1002~\"Big\n1003~y\n1004~6\"",
 		"Acme~x~\"urgent\nDelta~y~3\nBolt~6\"~",
 		"Acme~\"pipe~4\nBolt~pipe~6\"",
 	} {
@@ -80,7 +81,7 @@ func TestLineBreakInAHeaderCellEndsNoRow(t *testing.T) {
 
 func TestAppendedTableWithOtherColumnsIsRefused(t *testing.T) {
 	table := "container,gross,tare\n" + strings.Repeat("TSTU1000001,21000,2200\n", 250)
-	for _, header := range []string{"Container,Tare,Gross", "Container No.,Tare kg,Gross kg", "Behälter,Tara,Brutto", "container,volume m3,GROSS"} {
+	for _, header := range []string{"Container,Tare,Gross", "Container No.,Tare kg,Gross kg", "Behälter,Tara,Brutto", "container,volume m3,GROSS", "ISO6346,tare,gross"} {
 		expectError(t, Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV, table+header+"\nTSTU1000002,2250,19000", "header of another table")
 	}
 	const respelled = "id,gross kg\nA1,5\nID,Gross_kg\nA2,6"
@@ -90,7 +91,8 @@ func TestAppendedTableWithOtherColumnsIsRefused(t *testing.T) {
 }
 
 func TestRowCountIsNotARecord(t *testing.T) {
-	for _, footer := range []string{"2 containers,,", "(2 rows)", "2,,", "Count,2,", "2,containers,", "TRL,000002,", "Rows:,2,complete", "No. of records,2,", "Rows:,3,"} {
+	for _, footer := range []string{"2 containers,,", "(2 rows)", "2,,", "Count,2,", "2,containers,", "TRL,000002,", "Rows:,2,complete", "No. of records,2,", "Rows:,3,",
+		"2 rows exported,2027-01-09,", "2 containers,,end of report"} {
 		text := "id,note,kg\nA1,x,100\nA2,y,200\n" + footer
 		expectError(t, Options{}, FormatCSV, text, "--summary-rows omit")
 		expectRecords(t, Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV, text, encodeTextRows("A1~x~100\nA2~y~200"))
@@ -104,7 +106,7 @@ func TestUnusualRecordsAreNeitherRefusedNorOmitted(t *testing.T) {
 		"ref,port,pallets,note\nBK1001,NLRTM,5,\nBK1002,DEHAM,4,\nBK1003A,BEANR,2,":        3,
 		"booking,container,seal,kg\nBK-1001,TSTU4100237,S12345,1200\nBK-1002,TBA,pending,": 2,
 		"ref,shipper,consignee,payer,notify\nA-1,Acme,Bolt,Shipper,Consignee":              1,
-		"id,name,address\n1,Acme,\"Acme SA\n12, rue de la Paix\"\n2,Bolt,x":                2,
+		"id,name,kg,\nA1,\"Acme, Inc\",100\nA2,Bolt,200":                                   2,
 		"container,goods,size\nTSTU4100242,pipe ½\",3/4\"":                                 1,
 	} {
 		submissions, err := buildSubmissions(Options{}, FormatCSV, text)
@@ -114,7 +116,9 @@ func TestUnusualRecordsAreNeitherRefusedNorOmitted(t *testing.T) {
 }
 
 func TestPaddedOrReplacedHeaderStillShowsMisreadRows(t *testing.T) {
-	expectError(t, Options{}, FormatCSV, "id,port,line,kg,\nA1,NLRTM,Nord,1200,\nA2,\",\",1300,", "--quotes text")
+	for _, padding := range []struct{ header, row string }{{",", ","}, {",,", ",,"}, {"", ","}} {
+		expectError(t, Options{}, FormatCSV, "id,port,line,kg"+padding.header+"\nA1,NLRTM,Nord,1200"+padding.row+"\nA2,\",\",1300"+padding.row, "--quotes text")
+	}
 	expectError(t, Options{CSV: CSVOptions{HeaderLine: new(1), Columns: []string{"origin", "destination", "weight"}}}, FormatCSV,
 		"from,to,kg\nNLRTM,DEHAM,1200\nto,from,kg\nBEANR,NLRTM,4", "header of another table")
 }
@@ -159,4 +163,15 @@ func TestKnownIssueFirstRowOfWordsIsTakenForAHeader(t *testing.T) {
 		result = errFirstRowLost
 	}
 	testutil.ExpectFailure(t, errFirstRowLost, result)
+}
+
+// PolicyKeep, the only option that accepts the row of placeholders, also posts the total.
+func TestKnownIssueRowOfPlaceholdersPreventsOmittingATotal(t *testing.T) {
+	errRecordRefused := errors.New("a record was refused as the header of another table")
+	_, err := buildSubmissions(Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV,
+		"vessel,eta,berth,teu\nNord Star,2027-01-09,B5,100\nOst Star,2027-01-10,B6,200\nSued Star,TBA,unknown,\nTotal,,,300")
+	if err != nil && strings.Contains(err.Error(), "header of another table") {
+		err = errRecordRefused
+	}
+	testutil.ExpectFailure(t, errRecordRefused, err)
 }

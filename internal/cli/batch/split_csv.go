@@ -74,7 +74,7 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 	if header.lineNumber > 0 {
 		sample = sample[1:]
 	}
-	converter := rowConverter{options.CSV, names.cells, len(header.cells), newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), sink}
+	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), sink}
 	for row, err := range table.readRows() {
 		if err == nil && !slices.Equal(row.getUsedCells(), header.getUsedCells()) {
 			err = converter.convertRow(row)
@@ -90,16 +90,14 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 type rowConverter struct {
 	options CSVOptions
 	// names has "" for a column without a name.
-	names []string
-	// headerWidth includes the empty cells at the end of the header.
-	headerWidth int
-	detector    *summaryDetector
-	headers     *headerDetector
-	sink        recordSink
+	names    []string
+	detector *summaryDetector
+	headers  *headerDetector
+	sink     recordSink
 }
 
 func (c rowConverter) convertRow(row csvRow) error {
-	if len(row.cells) < row.textCellCount && (row.textCellCount == len(c.names) || row.textCellCount == c.headerWidth && len(row.cells) <= len(c.names)) && c.options.Quotes == "" {
+	if row.isCompleteOnlyAsText(len(c.names)) && c.options.Quotes == "" {
 		return fmt.Errorf(`%v has all %d cells only if its quotes are text: pass --quotes text if every " is, or else --quotes enclose`, row, row.textCellCount)
 	}
 	var kind string
