@@ -253,7 +253,7 @@ A model's review listed these. No product rule changed.
 | The planted bug "replica repeats values that are in transit" was deleted | It is back. Load scenarios forbid a second copy of a value in a send queue, which exposes it at seed 0 |
 | The hold test skipped itself after void rounds | It adds a cluster with longer rounds, and checks every history. Its bound is binomial, a case needs the real allowance, and two outages start later so that no overflow conceals their release |
 | A pause of 60 s could drain in 120 s in one test | 105 s in both |
-| Any round without an accepted submission excused failovers for eight rounds | Only a sent submission does, until the member has a later block. Eight rounds remain the limit during a stall of consensus |
+| Any round without an accepted submission excused failovers for eight rounds | Unchanged. A rule that ended the excuse at the next block was wrong, and failed 4 of 15 runs: a member avoids a blamed worker for many rounds, and can leave it in any of them. All 14 recorded histories meet the released rule |
 | The large table at ten times the peak load was not ported | Restored |
 
 These limits are expected failures. Meeting them needs other admission and hold rules, and [faster drains leaked](off-peak-drain.md). The ranges are over three seeds.

@@ -80,23 +80,11 @@ func TestFailoverNeedsAnObservedCause(t *testing.T) {
 		c := newChecker(fixture.Genesis, []Event{{Kind: KindNoFault, Node: test.undisturbedMember, StartTime: getRoundStart(test.firstRound).UnixNano(), EndTime: math.MaxInt64}})
 		accepted := map[memberRound]bool{}
 		for number := range uint64(round) {
-			accepted[memberRound{author, number}] = number != test.missedRound
+			accepted[memberRound{author, number}] = false
 		}
+		delete(accepted, memberRound{author, test.missedRound})
 		if hasCause := c.hasFailoverCause(memberRound{author, round}, fixture.Genesis.Configuration, accepted); hasCause != test.expected {
 			t.Errorf("%s: hasFailoverCause is %t, expected %t", name, hasCause, test.expected)
-		}
-	}
-}
-
-func TestOnlyAnUnjudgedMissExcusesAFailover(t *testing.T) {
-	const round, deliveredRound = 20, 18
-	c := newChecker(fixture.Genesis, []Event{{Kind: KindNoFault, Node: author, StartTime: getRoundStart(1).UnixNano(), EndTime: math.MaxInt64}})
-	c.blocks[1], c.knownHeights[author] = &client.Block{Round: deliveredRound}, []heightSample{{height: 1}}
-	// The member has sent nothing in any other round.
-	for missedRound, expected := range map[uint64]bool{1: false, deliveredRound - 1: false, deliveredRound: true} {
-		acceptances := map[memberRound]bool{{author, missedRound}: false}
-		if hasCause := c.hasFailoverCause(memberRound{author, round}, fixture.Genesis.Configuration, acceptances); hasCause != expected {
-			t.Errorf("hasFailoverCause is %t after a miss in round %d, expected %t", hasCause, missedRound, expected)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"math"
-	"sort"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/node"
@@ -41,11 +40,9 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 	for height, block := range c.blocks {
 		configurations[block.Round] = c.getConfiguration(height)
 	}
-	acceptances := map[memberRound]bool{}
 	for _, event := range c.listHealthSamples() {
 		for _, traffic := range event.Health.Traffic {
 			key, configuration := memberRound{event.Node, traffic.Round}, configurations[traffic.Round]
-			acceptances[key] = traffic.IsAccepted
 			isValid := c.isPossibleUpload(event.Node, traffic)
 			if configuration != nil && traffic.IsAccepted {
 				hasFailover := traffic.AbandonedPartCount > 0
@@ -63,7 +60,7 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 	c.checkFailovers(hasFailovers, entryCounts)
 	for key, hasFailover := range hasFailovers {
 		c.WritingRoundCount += min(1, entryCounts[key])
-		if !c.hasFailoverCause(key, configurations[key.round], acceptances) {
+		if !c.hasFailoverCause(key, configurations[key.round], hasFailovers) {
 			c.UndisturbedRoundCount++
 			if hasFailover {
 				c.reportViolation(RuleTraffic, "%s repeated an early part in round %d without a cause", key.node, key.round)
@@ -74,27 +71,17 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 	c.IdleRoundCount = len(hasFailovers) - c.WritingRoundCount
 }
 
-// hasFailoverCause reports whether a fault, or a submission that was not accepted, may have made a
-// member leave its worker in the round of key. acceptances has a key for each sent submission.
-func (c *checker) hasFailoverCause(key memberRound, configuration *ledger.Configuration, acceptances map[memberRound]bool) bool {
-	// The early part leaves in the previous used round, which a stride moves back by one.
-	earlyRound := key.round - 1
-	if _, isSent := acceptances[memberRound{key.node, earlyRound}]; !isSent {
-		earlyRound = max(earlyRound, 2) - 1
-	}
+// hasFailoverCause reports whether a fault, or a submission that is not among the keys of accepted,
+// may have made a member leave its worker in the round of key.
+func (c *checker) hasFailoverCause(key memberRound, configuration *ledger.Configuration, accepted map[memberRound]bool) bool {
 	// A member judges a miss once it has that round's header, which a stalled consensus delays.
 	const maxMissAge = 8
-	firstUnjudgedRound := key.round - min(key.round, maxMissAge)
-	samples, earlyTime := c.knownHeights[key.node], configuration.RoundStart(earlyRound).UnixNano()
-	if count := sort.Search(len(samples), func(index int) bool { return samples[index].time >= earlyTime }); count > 0 {
-		firstUnjudgedRound = max(firstUnjudgedRound, c.blocks[samples[count-1].height].Round)
-	}
-	for round := firstUnjudgedRound; round < key.round; round++ {
-		if isAccepted, isSent := acceptances[memberRound{key.node, round}]; isSent && !isAccepted {
-			return !c.hasNoFault("", configuration, earlyRound, key.round)
+	for round := key.round - min(key.round, maxMissAge); round < key.round; round++ {
+		if _, isAccepted := accepted[memberRound{key.node, round}]; !isAccepted {
+			return !c.hasNoFault("", configuration, key.round-1, key.round)
 		}
 	}
-	return !c.hasNoFault(key.node, configuration, earlyRound, key.round)
+	return !c.hasNoFault(key.node, configuration, key.round-1, key.round)
 }
 
 // checkFailovers requires that failovers, which members report themselves, spare neither the idle
