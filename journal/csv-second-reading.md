@@ -19,6 +19,7 @@ The same tester saw a JSON document with repeated `@context` values take quadrat
 A second tester found quotes in different columns, ditto marks under a padded header, and an appended table under `--columns`, which still passed, and ordinary
 rows that the new checks refused or omitted. The checks now use the table's width and the file's own names, and a row with an identifier is a record. A third
 tester showed that three of these exceptions let misread rows pass again. They are narrowed, and the one for house numbers is withdrawn: a refusal names its flag.
+A row of three cells is a row count only if its label says so.
 
 **Tests.** `TestUnusualRecordsAreNeitherRefusedNorOmitted`, `TestPaddedOrReplacedHeaderStillShowsMisreadRows`,
 `TestSecondPlausibleDelimiterIsRefused`, `TestQuotesThatMayBeTextAreRefused`, `TestQuotesWithOneReadingNeedNoFlag`,

@@ -92,13 +92,13 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 }
 
 // isRowCount reports whether row has the label of a count, or is sparse and has the number of records.
-// A label with any other number is the identifier of a record.
+// Unless the label holds that number, a digit in it or a third cell indicates a record.
 func (d *summaryDetector) isRowCount(row csvRow, label string, hasUnusualKey bool) bool {
 	filledCount, hasRecordCount := row.countCells(isFilled), slices.ContainsFunc(row.cells, d.isRecordCount)
 	if countLabelPattern.MatchString(label) {
 		return hasRecordCount || hasUnusualKey && filledCount == 2 && row.countCells(isQuantity) == 1
 	}
-	return hasRecordCount && hasUnusualKey && filledCount < max(2, d.nameCount) && (!hasDigit(label) || d.isRecordCount(label))
+	return hasRecordCount && hasUnusualKey && filledCount < max(2, d.nameCount) && (filledCount <= 2 && !hasDigit(label) || d.isRecordCount(label))
 }
 
 func (d *summaryDetector) isRecordCount(cell string) bool {

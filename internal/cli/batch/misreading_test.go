@@ -106,6 +106,7 @@ func TestUnusualRecordsAreNeitherRefusedNorOmitted(t *testing.T) {
 		"ref,port,pallets,note\nBK1001,NLRTM,5,\nBK1002,DEHAM,4,\nBK1003A,BEANR,2,":        3,
 		"booking,container,seal,kg\nBK-1001,TSTU4100237,S12345,1200\nBK-1002,TBA,pending,": 2,
 		"ref,shipper,consignee,payer,notify\nA-1,Acme,Bolt,Shipper,Consignee":              1,
+		"carrier,port,pallets,note\nNord,NLRTM,5,\nSued,DEHAM,4,\nOst Line,BEANR,2,":       3,
 		"id,name,kg,\nA1,\"Acme, Inc\",100\nA2,Bolt,200":                                   2,
 		"container,goods,size\nTSTU4100242,pipe ½\",3/4\"":                                 1,
 	} {
