@@ -12,3 +12,6 @@ public entry, the ledger had the new key in blocks that the node missed.
 **Tests.** `TestQueueOfAnEarlierReleaseIsSentUnlessTheOutboxIsRestored`, `TestRecordThatAnEarlierReleaseMayHaveSavedIsNeverReportedCancelled`.
 
 **Cost.** After a restore that leaves no sign, these requests are sent as 359ac9d would have sent them.
+
+**Open.** An independent tester of this fix found that a first start from a checkpoint also counts as a possible loss, since it leaves the same gap:
+`TestKnownIssueUpgradeEndsTheQueueOfANodeStartedFromACheckpoint`. No fix was tried.

@@ -1,12 +1,14 @@
 package writer
 
 import (
+	"errors"
 	"testing"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -49,4 +51,22 @@ func TestRecordThatAnEarlierReleaseMayHaveSavedIsNeverReportedCancelled(t *testi
 	h.runRounds(20)
 	h.expectState(id, StateUnverifiable, ReasonLedgerPruned)
 	h.expectInbox(h.chain.Members[1])
+}
+
+// A first start from a checkpoint leaves the same gap as a lost disk.
+func TestKnownIssueUpgradeEndsTheQueueOfANodeStartedFromACheckpoint(t *testing.T) {
+	errNotSent := errors.New("a queued record became unverifiable although no outbox was lost")
+	h := newArchiveHarness(t)
+	h.runRounds(2)
+	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	h.restartMember(h.disk)
+	h.runRounds(80) // a stated time must follow the gap by over a minute
+	id := h.queueAsEarlierRelease(stateTime(mixedBatch[2], h.getTime()))
+	h.restartMember(h.disk)
+	h.runRounds(20)
+	var result error
+	if must.Get(h.writer.GetItem(id)).State == StateUnverifiable {
+		result = errNotSent
+	}
+	testutil.ExpectFailure(t, errNotSent, result)
 }
