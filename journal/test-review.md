@@ -272,3 +272,6 @@ With a capacity of 32 and no extra rounds for the first entries, 3 of 11 seeds m
 
 The barrier after an absence failed the rule `overheld`, whose model of the debts lacked it. The model now has it. An independent check found that this alone
 was looser by one attempt window, so `unheld` now also forbids any entry in the barrier after a partition.
+
+On a starved machine, `TestMetricsDescribeFailures` saw `/readyz` succeed just after `meridian_ready` was 0. The code permits that for 750 ms after a quorum is lost,
+so the test now reads both after that period, for which it already had to wait. This cause comes from reading the code, and was not reproduced.
