@@ -25,10 +25,11 @@ const FormatVersion = 1
 // Record is what a disclosure proves about one record.
 type Record struct {
 	ID ledger.Hash `json:"id"`
-	// Author is the name of the member that signed the record.
+	// Author is the name of the member whose key signed the record.
 	Author string `json:"author"`
 	// IsAuthorKeyRetired reports that the signing key had been replaced or revoked when the
-	// record was saved. Only a record of the first release can be valid in spite of that.
+	// record was saved. Only a record of the first release can be valid in spite of that, and
+	// whoever held the key can have written it.
 	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
 	// Height, Round and Time are those of a block by which the author had committed to the body. A
 	// node discloses the block that completed the record, but any block with an entry of its pack
@@ -37,6 +38,9 @@ type Record struct {
 	Round  uint64    `json:"round"`
 	Time   time.Time `json:"time"`
 	Body   []byte    `json:"body"`
+	// IsCommitmentOnly is set for a packed record, whose body the listed entries do not show. It may
+	// have been saved after that block, or never. [Verify] sets it.
+	IsCommitmentOnly bool `json:"-"`
 	// Certification names the configuration whose keys certified that block. [Verify] sets it.
 	Certification ledger.Certification `json:"-"`
 }

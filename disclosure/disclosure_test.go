@@ -50,7 +50,7 @@ func newScenario(t testing.TB) *scenario {
 	s.expected = []disclosure.Record{{ID: single.IDs[0], Author: "member-0", Height: 2, Round: 2, Time: start.Add(duration), Body: single.Bodies[0]}}
 	for index, id := range pack.IDs {
 		s.expected = append(s.expected, disclosure.Record{
-			ID: id, Author: "member-0", IsAuthorKeyRetired: true, Height: 4, Round: 4, Time: start.Add(5 * duration), Body: pack.Bodies[index],
+			ID: id, Author: "member-0", IsAuthorKeyRetired: true, Height: 4, Round: 4, Time: start.Add(5 * duration), Body: pack.Bodies[index], IsCommitmentOnly: true,
 		})
 	}
 	for index := range s.expected {

@@ -32,16 +32,21 @@ func TestKnownIssueHonestRecordWithARetiredKeyIsRefused(t *testing.T) {
 	testutil.ExpectFailure(t, seal.ErrRetiredKey, err)
 }
 
-// The record is complete in block 1. The receipt claims block 2, and needs only public data.
-func TestKnownIssueAnybodyCanPostdateAReceipt(t *testing.T) {
+// A receipt must have the time of its record, which is complete in block 1. The forger has only seen
+// that receipt, and commits to its root in an entry of block 2.
+func TestKnownIssueHolderOfAPackedReceiptCanCommitToItAgain(t *testing.T) {
 	l := inboxtest.NewLedger()
-	record := l.SealMessage(0, 1, []byte("gate in"))
-	inclusion := includeBlock(l.AppendBlock(record.Entries...), 0)
-	unrelated := includeBlock(l.AppendBlock(ledgertest.NewEntry("unrelated")), 0)
-	inclusion.Headers, inclusion.Entries = append(inclusion.Headers, unrelated.Headers...), append(inclusion.Entries, unrelated.Entries...)
-	receipt := ledger.NewRecordReceipt(l.Tip().LedgerID, nil, inclusion, nil)
-	testutil.RequireEqual(t, "ID of the receipt", receipt.EntryID, record.IDs[0])
-	testutil.RequireEqual(t, "height of the receipt", receipt.Checkpoint.Header.Height, 2)
+	pack := l.SealMessage(0, 1, []byte("gate in"), []byte("gate out"))
+	l.AppendBlock(pack.Entries...)
+	proof := must.Get(l.ScanSent(t, 0, memfs.New(1)).GetReceipt(pack.IDs[0])).Record.Pack
+	entry := ledger.Entry{PublicKey: ledgertest.NewEntry("forger").PublicKey, Payload: make([]byte, ledger.MaxPayloadSize)}
+	binding := ledger.ComputeSealBinding(l.Tip().LedgerID, entry.PublicKey, entry.Payload[:ledger.SealSlotsSize])
+	commitment := ledger.ComputePackCommitment(binding[:], proof.RecordCount, proof.Root, proof.Salt)
+	const commitmentOffset = ledger.SealSlotsSize + 11
+	copy(entry.Payload[commitmentOffset:], commitment[:])
+	receipt := ledger.NewRecordReceipt(l.Tip().LedgerID, nil, includeBlock(l.AppendBlock(entry), 0), proof)
+	testutil.RequireEqual(t, "ID of the receipt", receipt.EntryID, pack.IDs[0])
+	testutil.RequireEqual(t, "IsCommitmentOnly", receipt.IsCommitmentOnly(), true)
 	testutil.ExpectFailure(t, errMisleadingProof, checkRefusal(t, receipt.Verify(l.Genesis)))
 }
 

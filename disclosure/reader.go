@@ -32,7 +32,7 @@ func Verify(genesis *ledger.Genesis, input io.Reader, visit func(Record) error) 
 			return nil, fmt.Errorf("disclosure's messages[%d]: %w", index, err)
 		}
 		for _, claim := range message.Records {
-			claim.Certification = v.checkpoint.GetCertification(genesis)
+			claim.Certification, claim.IsCommitmentOnly = v.checkpoint.GetCertification(genesis), claim.Pack != nil
 			if err := visit(claim.Record); err != nil {
 				return nil, err
 			}

@@ -8,9 +8,8 @@ import (
 // recordReceiptVersion is the version of a receipt with a Record.
 const recordReceiptVersion = 2
 
-// Receipt proves to a holder of the genesis file that an entry, or a sealed
-// record, is saved. Without Authorship it says nothing about the author, and any member
-// can produce it.
+// Receipt proves to a holder of the genesis file that an entry is saved which has EntryID, or
+// commits to it. Without Authorship it says nothing about the author, and any member can produce it.
 type Receipt struct {
 	Version  int  `json:"version"`
 	LedgerID Hash `json:"ledger_id"`
@@ -18,8 +17,8 @@ type Receipt struct {
 	EntryID Hash `json:"id"`
 	// Entry is the first entry of Record, if there is one.
 	Entry
-	// Index, Proof (an RFC 6962 audit path) and Checkpoint locate the entry, or the entry
-	// that completed Record.
+	// Index, Proof (an RFC 6962 audit path) and Checkpoint locate the entry, or the last one
+	// that Record lists. Anybody can add that one; see [Receipt.GetProvedPosition].
 	Index      int        `json:"index"`
 	Proof      []Hash     `json:"proof"`
 	Checkpoint Checkpoint `json:"checkpoint"`

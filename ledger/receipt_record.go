@@ -18,6 +18,27 @@ type RecordProof struct {
 	Pack *PackProof `json:"pack,omitempty"`
 }
 
+// IsCommitmentOnly reports whether EntryID is that of a packed record. The receipt then proves that
+// a saved entry commits to the ID, but neither that the record's body is saved nor that no earlier
+// entry did so.
+func (r *Receipt) IsCommitmentOnly() bool { return r.Record != nil && r.Record.Pack != nil }
+
+// GetProvedPosition returns the block and the index that a verified receipt proves for EntryID.
+// For an unpacked record they are those of its first entry, because nothing public ties
+// a further entry to it.
+func (r *Receipt) GetProvedPosition() (checkpoint *Checkpoint, index int) {
+	if r.Record != nil && r.Record.Pack == nil && len(r.Record.Entries) > 0 {
+		first := r.Record.Entries[0]
+		for _, certified := range r.Record.Headers {
+			if certified.Header.Height == first.Height {
+				transitions := slices.DeleteFunc(slices.Clone(r.Checkpoint.Transitions), func(block *Block) bool { return block == nil || block.Header.Height > first.Height })
+				return &Checkpoint{Transitions: transitions, Header: certified.Header, Certificate: certified.Certificate}, first.Index
+			}
+		}
+	}
+	return &r.Checkpoint, r.Index
+}
+
 func (r *Receipt) verifyRecord(genesis *Genesis) error {
 	history, record := NewHistory(genesis), r.Record
 	if err := history.ApplyTransitions(r.Checkpoint.Transitions...); err != nil {

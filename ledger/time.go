@@ -21,8 +21,11 @@ func (c *Checkpoint) GetTime(genesis *Genesis) time.Time {
 	return NewTimeline(genesis, c.Transitions).GetTime(c.Header.Round)
 }
 
-// GetTime returns the ledger time of the entry's block. It verifies nothing.
-func (r *Receipt) GetTime(genesis *Genesis) time.Time { return r.Checkpoint.GetTime(genesis) }
+// GetTime returns the ledger time of the block of [Receipt.GetProvedPosition]. It verifies nothing.
+func (r *Receipt) GetTime(genesis *Genesis) time.Time {
+	checkpoint, _ := r.GetProvedPosition()
+	return checkpoint.GetTime(genesis)
+}
 
 // Timeline gives the ledger time of any round, across changes of the round
 // duration. It is immutable.

@@ -145,8 +145,6 @@ func (s *memberSession) printExcerpt(record client.Record) error {
 	return s.printResult(nil, formatRecord(record, body))
 }
 
-// formatRecord indents the body, so that it cannot imitate the heading of another record.
-// On lines of its own, right-to-left text is not reordered with the heading.
 func formatRecord(record client.Record, body string) string {
 	party := "From " + record.Author
 	if record.Direction == client.DirectionSent {
@@ -160,6 +158,12 @@ func formatRecord(record client.Record, body string) string {
 	if record.IsAuthorKeyRetired {
 		heading += "\n" + retiredKeyWarning
 	}
+	return joinHeadingAndBody(heading, body)
+}
+
+// joinHeadingAndBody indents the body, so that it cannot imitate the heading of another record.
+// On lines of its own, right-to-left text is not reordered with the heading.
+func joinHeadingAndBody(heading, body string) string {
 	return display.EscapeLines(heading, "") + display.EscapeLines(body, "    ") + "\n"
 }
 

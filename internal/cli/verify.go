@@ -84,15 +84,23 @@ func (v proofVerifier) verifyReceipt(input io.Reader) error {
 	return v.printReceipt(receipt)
 }
 
+func describeReceiptScope(receipt *ledger.Receipt) string {
+	if receipt.IsCommitmentOnly() {
+		return "It proves that the record existed by that time, but not that its body is saved, or that it was not saved earlier."
+	}
+	return "It proves that the entry with this ID is saved. If that begins a sealed record, only a disclosure proves its completion."
+}
+
 func (v proofVerifier) printReceipt(receipt *ledger.Receipt) error {
-	header, savedTime, certification := receipt.Checkpoint.Header, receipt.GetTime(v.genesis), receipt.Checkpoint.GetCertification(v.genesis)
+	checkpoint, index := receipt.GetProvedPosition()
+	header, savedTime, certification := checkpoint.Header, checkpoint.GetTime(v.genesis), checkpoint.GetCertification(v.genesis)
 	result := map[string]any{
 		"valid": true, "ledger_id": receipt.LedgerID, "id": receipt.EntryID, "payload": receipt.Payload,
-		"height": header.Height, "round": header.Round, "index": receipt.Index, "hash": header.Hash(),
-		"time": savedTime, "configuration": certification,
+		"height": header.Height, "round": header.Round, "index": index, "hash": header.Hash(),
+		"time": savedTime, "configuration": certification, "is_commitment_only": receipt.IsCommitmentOnly(),
 	}
-	text := fmt.Sprintf("The receipt is valid.\nLedger ID:\t%s\nID:\t%s\nSaved at:\theight %d, round %d, index %d\nTime:\t%s\nPayload:\t%s\n%s",
-		receipt.LedgerID, receipt.EntryID, header.Height, header.Round, receipt.Index, savedTime.Format(time.RFC3339Nano),
+	text := fmt.Sprintf("The receipt is valid.\n%s\nLedger ID:\t%s\nID:\t%s\nSaved at:\theight %d, round %d, index %d\nTime:\t%s\nPayload:\t%s\n%s",
+		describeReceiptScope(receipt), receipt.LedgerID, receipt.EntryID, header.Height, header.Round, index, savedTime.Format(time.RFC3339Nano),
 		display.EscapeLine(describePayload(receipt.Payload)), formatCertification(certification))
 	if receipt.Record != nil {
 		result["entry_count"] = receipt.Record.EntryCount

@@ -10,7 +10,6 @@ import (
 	"os"
 	"strings"
 
-	"meridian.example/meridian/client"
 	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/internal/cli/display"
 	"meridian.example/meridian/ledger"
@@ -24,6 +23,8 @@ type disclosedOutput struct {
 	Text          string               `json:"text,omitempty"`
 	LedgerID      ledger.Hash          `json:"ledger_id"`
 	Configuration ledger.Certification `json:"configuration"`
+	// IsCommitmentOnly repeats the field of Record, which its JSON form omits.
+	IsCommitmentOnly bool `json:"is_commitment_only"`
 }
 
 // verifyDisclosure prints no record until the whole input is verified. Since that can exceed
@@ -75,7 +76,7 @@ func formatPeriods(periods []certifiedPeriod) string {
 func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, certificationLines string) (err error) {
 	ledgerID := v.genesis.LedgerID()
 	if !v.isJSON {
-		err = printReport(v.command, fmt.Sprintf("The disclosure is valid.\nIt proves that each author had committed to the body by that time, but not who received it.\nLedger ID:\t%s\nRecords:\t%d\n%s\n", ledgerID, recordCount, certificationLines))
+		err = printReport(v.command, fmt.Sprintf("The disclosure is valid.\nIt proves that each signer had committed to the body by that time, but not that anybody received it.\nLedger ID:\t%s\nRecords:\t%d\n%s\n", ledgerID, recordCount, certificationLines))
 	}
 	output := bufio.NewWriter(v.command.OutOrStdout())
 	for index := 0; index < recordCount && err == nil; index++ {
@@ -83,11 +84,22 @@ func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, ce
 		switch err = records.Decode(&r); {
 		case err != nil:
 		case v.isJSON:
-			err = writeJSONLine(output, disclosedOutput{true, r, display.DecodeText(r.Body), ledgerID, r.Certification})
+			err = writeJSONLine(output, disclosedOutput{true, r, display.DecodeText(r.Body), ledgerID, r.Certification, r.IsCommitmentOnly})
 		default:
-			heading := client.Record{ID: r.ID, State: client.StateSaved, Author: r.Author, IsAuthorKeyRetired: r.IsAuthorKeyRetired, Height: r.Height, Time: r.Time}
-			_, err = output.WriteString(formatRecord(heading, describePayload(r.Body)))
+			_, err = output.WriteString(formatDisclosedRecord(r))
 		}
 	}
 	return cmp.Or(err, output.Flush())
+}
+
+// formatDisclosedRecord states no more than the disclosure proves about r.
+func formatDisclosedRecord(r disclosure.Record) string {
+	signer, state, warning := "From "+r.Author, fmt.Sprintf("saved at height %d", r.Height), ""
+	if r.IsAuthorKeyRetired {
+		signer, warning = "Signed with a retired key of "+r.Author, "\n"+retiredKeyWarning
+	}
+	if r.IsCommitmentOnly {
+		state = fmt.Sprintf("committed to at height %d", r.Height)
+	}
+	return joinHeadingAndBody(fmt.Sprintf("Record %s\n%s, %s, %s%s", r.ID, signer, formatLedgerTime(r.Time), state, warning), describePayload(r.Body))
 }

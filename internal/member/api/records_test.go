@@ -134,7 +134,7 @@ func TestEveryInterfaceAgreesOnARecord(t *testing.T) {
 				t.Fatalf("record %s is %+v, and its disclosure has %+v", id, record, disclosed)
 			}
 			locations = append(locations, fmt.Sprint(record.Height, record.Time), fmt.Sprint(disclosed[0].Height, disclosed[0].Time),
-				fmt.Sprint(receipt.Checkpoint.Header.Height, receipt.GetTime(cluster.Chain.Genesis)))
+				fmt.Sprint(receipt.Checkpoint.Header.Height, receipt.Checkpoint.GetTime(cluster.Chain.Genesis)))
 		}
 		if !slices.Equal(slices.Compact(locations), []string{expected}) {
 			t.Errorf("heights and times of %s are %q, expected %s", id, locations, expected)

@@ -177,7 +177,7 @@ func (c *checker) checkProofs() {
 		if r := c.requestsByKey[event.Key]; r == nil || !c.isProvedBy(r, event.Receipt) {
 			c.reportViolation(RuleReceipt, "receipt of %s proves another entry, %s", event.Key, event.Receipt.EntryID)
 		} else if !c.mayBeUnarchived(r, event) {
-			c.checkDate(event, r, event.Receipt.Checkpoint.Header.Height, event.Receipt.GetTime(c.genesis))
+			c.checkDate(event, r, event.Receipt.Checkpoint.Header.Height, event.Receipt.Checkpoint.GetTime(c.genesis))
 		}
 		switch proof := event.Receipt.Authorship; {
 		case event.Statement == "" && proof != nil:
