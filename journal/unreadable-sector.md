@@ -14,6 +14,6 @@ The first version overwrote any number of sectors at once. An independent tester
 The same tester found that an unreadable count of the outbox closed it; that file is now replaced, and the outbox reported as possibly incomplete.
 
 **Tests.** `TestUnreadableSectorIsHandledLikeAZeroedOne`, `TestReadOutageErasesNothing`, `TestUnreadableCountIsReplacedAndReported`. No real device with bad
-sectors was available. An archive still closes: `TestKnownIssueUnreadableSectorOfAnIndexClosesTheArchive`.
+sectors was available. Archives have [their own rule](unreadable-archive-sector.md).
 
 **Cost.** A read error that would have passed can cost up to 8 sectors. A file of one sector that is unreadable still prevents the start.

@@ -87,18 +87,19 @@ func (x *Index) GetCursor() uint64 { return x.cursor }
 // Add indexes entries, which are all those of the source between GetCursor and
 // cursor, and does a bounded amount of merging. The newest value of a key wins.
 // If merging meets damage, GetCursor may be lower than cursor afterwards. The
-// index remains consistent after an error.
+// index remains consistent after an error, and takes no entries while it cannot write the earlier ones.
 func (x *Index) Add(entries []Entry, cursor uint64) error {
 	if cursor <= x.cursor {
 		return fmt.Errorf("cursor is %d, expected more than %d", cursor, x.cursor)
 	}
+	if err := x.flushIfFull(); err != nil {
+		return err
+	}
 	x.memtable, x.cursor = append(x.memtable, entries...), cursor
 	x.addCount++
 	x.unflushedAdds = append(x.unflushedAdds, addition{len(entries), cursor})
-	if max(len(x.memtable), len(x.unflushedAdds)) >= flushThreshold {
-		if err := x.flushMemtable(); err != nil {
-			return err
-		}
+	if err := x.flushIfFull(); err != nil {
+		return err
 	}
 	if err := x.advanceMerges(len(entries)); err != nil {
 		return err
@@ -185,6 +186,13 @@ func (x *Index) Prune(cursor uint64) {
 func (x *Index) resetMemtable(cursor uint64) {
 	x.memtable, x.unflushedAdds = x.memtable[:0], x.unflushedAdds[:0]
 	x.flushedCursor, x.cursor = cursor, cursor
+}
+
+func (x *Index) flushIfFull() error {
+	if max(len(x.memtable), len(x.unflushedAdds)) < flushThreshold {
+		return nil
+	}
+	return x.flushMemtable()
 }
 
 func (x *Index) flushMemtable() error {

@@ -32,6 +32,8 @@ type StateFile struct {
 	currentSlot int
 	frame       []byte
 	writeErr    error
+	// intactSlotCount is that at the time of opening.
+	intactSlotCount int
 }
 
 func getSlotSize(slot int) int64 { return minSlotSize << (slot / 2) }
@@ -84,12 +86,20 @@ func (f *StateFile) loadValue() (data []byte, err error) {
 		if err != nil && !errors.Is(err, framing.ErrCorrupt) {
 			return nil, err
 		}
-		if err == nil && stored.Sequence > f.sequence {
+		if err != nil {
+			continue
+		}
+		f.intactSlotCount++
+		if stored.Sequence > f.sequence {
 			data, f.sequence, f.currentSlot = stored.Payload, stored.Sequence, slot
 		}
 	}
 	return data, nil
 }
+
+// GetIntactSlotCount returns the number of values that OpenStateFile found. After two calls of
+// Save, fewer than 2 mean damage or an interrupted call.
+func (f *StateFile) GetIntactSlotCount() int { return f.intactSlotCount }
 
 // Save replaces the value with one write and one fdatasync. After a crash or
 // ErrFailed, the file holds either data or the previous value.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// sectorSize is the unit in which the page cache reads. Only a write of a whole one needs no read.
-	sectorSize = 4096
+	// SectorSize is the unit in which the page cache reads. Only a write of a whole one needs no read.
+	SectorSize = 4096
 	// maxBadSectorCount tells bad sectors from an outage of the device, which can pass.
 	maxBadSectorCount = 8
 )
@@ -55,7 +55,7 @@ func (m *SectorMask) OverwriteBadSectors() error {
 		}
 		size, err := file.Size()
 		if err == nil {
-			_, err = file.WriteAt(make([]byte, min(sectorSize, size-sector.start)), sector.start)
+			_, err = file.WriteAt(make([]byte, min(SectorSize, size-sector.start)), sector.start)
 		}
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
@@ -81,8 +81,8 @@ func (f maskedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		if position >= size {
 			return count, io.EOF
 		}
-		start := position - position%sectorSize
-		sector := make([]byte, min(sectorSize, size-start))
+		start := position - position%SectorSize
+		sector := make([]byte, min(SectorSize, size-start))
 		if err = f.readSector(sector, start, size); err == nil {
 			count += copy(buffer[count:], sector[position-start:])
 		}
@@ -108,7 +108,7 @@ func (f maskedFile) readSector(sector []byte, start, fileSize int64) error {
 }
 
 func (f maskedFile) hasReadableSector(fileSize int64) bool {
-	for start := int64(0); start < min(fileSize, (maxBadSectorCount+1)*sectorSize); start += sectorSize {
+	for start := int64(0); start < min(fileSize, (maxBadSectorCount+1)*SectorSize); start += SectorSize {
 		if count, _ := f.File.ReadAt(make([]byte, 1), start); count == 1 {
 			return true
 		}

@@ -60,6 +60,8 @@ type Options struct {
 	FS     vfs.FS
 	Ledger Ledger
 	IsSent bool
+	// IsImporting means that a transaction can add records of pruned blocks, and is repeated after a crash.
+	IsImporting bool
 }
 
 // Progress describes how far an archive covers the ledger.
@@ -105,6 +107,7 @@ type Archive struct {
 
 // Open opens or creates an archive. Its duration does not depend on the archive's size.
 func Open(options Options) (*Archive, error) {
+	options.FS = newCheckedDirectory(options.FS)
 	a := &Archive{options: options, commit: commitFile{directory: options.FS}}
 	a.Reader = Merge(a)
 	a.current.Store(&snapshot{archive: a, changed: make(chan struct{})})
@@ -128,6 +131,13 @@ func (a *Archive) openFiles() error {
 	}
 	if err := cmp.Or(a.index.openFiles(a.options.FS), a.openLog()); err != nil {
 		return err
+	}
+	if hasState {
+		isOutdated, err := a.isCommitOutdated()
+		if err != nil {
+			return err
+		}
+		hasState = !isOutdated
 	}
 	if hasState {
 		a.state = a.commit.saved
@@ -257,7 +267,7 @@ func (a *Archive) commitTransaction(transaction *Transaction) error {
 func (a *Archive) updateIndex() (isComplete bool, err error) {
 	if a.isIndexDamaged.Load() {
 		a.invalidateSnapshots()
-		if err := a.index.removeContents(); err != nil {
+		if err := a.index.discardFiles(); err != nil {
 			return false, err
 		}
 		a.isIndexDamaged.Store(false)

@@ -87,11 +87,18 @@ type commitFile struct {
 	isUncertain bool
 }
 
+func (c *commitFile) openFile() (*store.StateFile, []byte, error) {
+	if err := zeroBadSectors(c.directory, CommitFileName); err != nil {
+		return nil, nil, err
+	}
+	return store.OpenStateFile(c.directory, CommitFileName)
+}
+
 // loadState opens the file and reports whether it has a state. That must agree with expected
 // in ledger and direction.
 func (c *commitFile) loadState(expected state) (isFound bool, err error) {
 	var data []byte
-	c.file, data, err = store.OpenStateFile(c.directory, CommitFileName)
+	c.file, data, err = c.openFile()
 	if err != nil || data == nil {
 		return false, err
 	}
@@ -112,7 +119,7 @@ func (c *commitFile) loadState(expected state) (isFound bool, err error) {
 func (c *commitFile) saveState(next state) error {
 	if c.isUncertain {
 		// A state file refuses every write after a failed one until it is reopened.
-		reopened, _, err := store.OpenStateFile(c.directory, CommitFileName)
+		reopened, _, err := c.openFile()
 		if err != nil {
 			return err
 		}

@@ -103,6 +103,9 @@ func (x *index) openFiles(parent vfs.FS) (err error) {
 // not belong to the first logSize bytes of log.
 func (x *index) loadExtent(log itemLog, logSize int64) error {
 	data, err := vfs.ReadFile(x.directory, extentFileName)
+	if errors.Is(err, errBadSector) {
+		data, err = nil, nil
+	}
 	if err := cmp.Or(vfs.IgnoreNotExist(err), x.catalog.DiscardCache(), x.text.DiscardCache()); err != nil {
 		return err
 	}
@@ -137,6 +140,14 @@ func (x *index) removeContents() error {
 		return err
 	}
 	return x.setExtent(indexExtent{TextVersion: textindex.Version}, 0)
+}
+
+// discardFiles is removeContents for an index without readers. It also frees the sectors, which may be bad.
+func (x *index) discardFiles() error {
+	if err := x.removeContents(); err != nil {
+		return err
+	}
+	return cmp.Or(x.catalog.Truncate(0), x.text.Truncate(0))
 }
 
 // setExtent also discards the keys of the items from logSize on.
@@ -243,7 +254,7 @@ func (x *index) addItems(log itemLog, start, logSize int64) error {
 		return nil
 	}
 	_, err := x.catalog.WriteAt(rows, int64(firstRow)*rowSize)
-	return err
+	return classifyIndexError(err)
 }
 
 func (x *index) addKeys(value *item, offset, next int64) error {
@@ -286,5 +297,5 @@ func (x *index) buildSegment(log itemLog) (isBuilt bool, err error) {
 		}
 	}
 	x.extent.SegmentEnds = append(slices.Clip(x.extent.SegmentEnds), end)
-	return true, builder.WriteSegment()
+	return true, classifyIndexError(builder.WriteSegment())
 }

@@ -131,6 +131,9 @@ func (l itemLog) readItem(offset int64) (*item, int64, error) {
 // writeItem returns the offset of the next item.
 func (l itemLog) writeItem(offset int64, value item) (int64, error) {
 	size, err := l.WriteAt(logFormat.Append(nil, uint64(offset), codec.Marshal(value)), offset)
+	if errors.Is(err, errBadSector) {
+		err = fmt.Errorf("%w: its log has an unreadable sector at offset %d", ErrDamaged, offset)
+	}
 	return offset + int64(size), err
 }
 

@@ -9,6 +9,7 @@ import (
 // does not tell which blocks were scanned, so those up to unscannableHeight become a gap of kind.
 // The scan repeats the last block of the log if it can, since that may be incomplete.
 func RecoverCommitFile(options Options, kind GapKind, unscannableHeight uint64) error {
+	options.FS = newCheckedDirectory(options.FS)
 	file, err := options.FS.Open(logFileName)
 	if err != nil {
 		return err
@@ -45,6 +46,26 @@ func RecoverCommitFile(options Options, kind GapKind, unscannableHeight uint64) 
 		return err
 	}
 	return errors.Join(commit.saveState(recovered), commit.file.Close())
+}
+
+// isCommitOutdated reports whether the commit file has lost its newest value, whose items no scan
+// can write again. A block is pruned only after its commit.
+func (a *Archive) isCommitOutdated() (bool, error) {
+	if a.options.IsImporting || a.commit.file.GetIntactSlotCount() >= 2 {
+		return false, nil
+	}
+	for offset := a.commit.saved.LogSize; ; {
+		value, next, err := a.log.readItem(offset)
+		if errors.Is(err, ErrDamaged) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		if height := value.getHeight(); height > 0 {
+			return height > a.commit.saved.Coverage.Height && height < a.options.Ledger.FirstHeight(), nil
+		}
+		offset = next
+	}
 }
 
 // getHeight returns the block of an entry or a record, and 0 for other items.

@@ -99,7 +99,7 @@ func openScanner(options Options, isSent bool) (s *Scanner, err error) {
 	if tip := options.Ledger.Tip(); tip.Height >= max(options.Ledger.FirstHeight(), 1) {
 		s.downtime.storedHeight = tip.Height + inFlightRoundCount
 	}
-	archiveOptions := archive.Options{FS: options.FS, Ledger: options.Ledger, IsSent: isSent}
+	archiveOptions := archive.Options{FS: options.FS, Ledger: options.Ledger, IsSent: isSent, IsImporting: s.importer != nil}
 	s.Archive, err = archive.Open(archiveOptions)
 	if errors.Is(err, archive.ErrDamaged) {
 		if err := s.replaceCommitFile(archiveOptions); err != nil {

@@ -7,8 +7,8 @@ import (
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
-// BadRange is a part of each file with NameSuffix whose reads fail with EIO, until one write
-// covers all of it or the file is replaced.
+// BadRange is a part of each file with NameSuffix whose reads and partial writes fail with EIO,
+// until one write covers all of it, or the file is truncated, renamed or replaced.
 type BadRange struct {
 	NameSuffix    string
 	Start, End    int64
@@ -35,7 +35,7 @@ func (d badDirectory) OpenOrCreate(name string) (vfs.File, error) {
 }
 
 func (d badDirectory) Rename(oldName, newName string) error {
-	d.IsOverwritten = d.IsOverwritten || strings.HasSuffix(newName, d.NameSuffix)
+	d.IsOverwritten = d.IsOverwritten || strings.HasSuffix(newName, d.NameSuffix) || strings.HasSuffix(oldName, d.NameSuffix)
 	return d.FS.Rename(oldName, newName)
 }
 
@@ -65,5 +65,13 @@ func (f badFile) WriteAt(buffer []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	f.IsOverwritten = f.IsOverwritten || offset <= f.Start && offset+int64(len(buffer)) >= min(f.End, size)
+	if !f.IsOverwritten && offset < f.End && offset+int64(len(buffer)) > f.Start {
+		return 0, syscall.EIO
+	}
 	return f.File.WriteAt(buffer, offset)
+}
+
+func (f badFile) Truncate(size int64) error {
+	f.IsOverwritten = f.IsOverwritten || size <= f.Start
+	return f.File.Truncate(size)
 }
