@@ -168,10 +168,21 @@ func (s *Scanner) confirmOutboxLoss() error {
 // DismissOutboxLoss makes the next scan remove the gaps of a lost outbox that end at or below height.
 func (s *Scanner) DismissOutboxLoss(height uint64) { s.dismissedHeight.Store(height) }
 
+// removeDismissedGaps also ends the downtime, whose remaining blocks would report the same loss again.
 func (s *Scanner) removeDismissedGaps(coverage *archive.Coverage) {
-	if gaps := &coverage.Gaps; gaps[archive.GapOutbox].LastHeight <= s.dismissedHeight.Load() && s.downtime.isOver {
+	if gaps := &coverage.Gaps; gaps[archive.GapOutbox].LastHeight > 0 && gaps[archive.GapOutbox].LastHeight <= s.dismissedHeight.Load() {
 		gaps[archive.GapOutbox], gaps[archive.GapOutboxVersion1] = archive.Gap{}, archive.Gap{}
 		coverage.OutboxLossHeight = 0
+		s.downtime.isOver, s.downtime.isOutboxLost = true, s.options.Outbox != nil
+	}
+}
+
+// reportIncompleteOutbox makes the next block a gap, so that a loss is listed and can be dismissed
+// during a pause. The outbox keeps its flag until that block is scanned.
+func (s *Scanner) reportIncompleteOutbox(coverage *archive.Coverage) {
+	gap := &coverage.Gaps[archive.GapOutbox]
+	if box := s.options.Outbox; box != nil && !s.downtime.isOver && gap.LastHeight == 0 && box.isIncomplete() {
+		*gap = archive.Gap{FirstHeight: coverage.Height + 1, LastHeight: coverage.Height + 1}
 	}
 }
 

@@ -75,3 +75,28 @@ func TestLossOfTheOutboxIsReportedAfterADowntimeWithoutBlocks(t *testing.T) {
 	gaps := inboxtest.OpenAndScan(t, inbox.OpenSent, options).GetGaps()
 	testutil.RequireEqual(t, "gap", gaps[archive.GapOutbox], archive.Gap{FirstHeight: 11, LastHeight: 11, LastRound: 11})
 }
+
+func TestDismissalDuringAPauseIsFinal(t *testing.T) {
+	for missedBlockCount := range 2 {
+		l := newTestLedger(t)
+		options, isIncomplete := l.GetOptions(0, memfs.New(1)), true
+		l.AppendBlock()
+		testutil.RequireSuccess(t, inboxtest.OpenAndScan(t, inbox.OpenSent, options).Close())
+		for range missedBlockCount {
+			l.AppendBlock()
+		}
+		options.Outbox = &inbox.OutboxState{
+			GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(5) }, IsIncomplete: func() bool { return isIncomplete },
+			ClearIncomplete: func() error { isIncomplete = false; return nil },
+		}
+		sent := inboxtest.OpenAndScan(t, inbox.OpenSent, options)
+		testutil.RequireEqual(t, "last height of the gap", sent.GetGaps()[archive.GapOutbox].LastHeight, 2)
+		sent.DismissOutboxLoss(2)
+		for range 10 {
+			testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(sent))
+			testutil.RequireEqual(t, "gap after the dismissal", sent.GetGaps()[archive.GapOutbox], archive.Gap{})
+			testutil.RequireEqual(t, "isIncomplete", isIncomplete, false)
+			l.AppendBlock()
+		}
+	}
+}

@@ -64,6 +64,7 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 	s.removeDismissedGaps(&transaction.Coverage)
 	tip, height := s.options.Ledger.Tip(), transaction.Coverage.Height
 	if height >= tip.Height {
+		s.reportIncompleteOutbox(&transaction.Coverage)
 		return nil
 	}
 	if s.roster == nil {
