@@ -1,10 +1,12 @@
 package outbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 
+	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/ledger"
 )
 
@@ -226,10 +228,27 @@ func (o *Outbox) writeTransaction(changes []*change, includesIdleCursor bool) er
 	for index := range updates {
 		writer.writeFrame(content{Update: &updates[index]})
 	}
-	writer.writeFrame(o.newCommit(o.syncedSize, cursor))
+	commit := writer.writeCommit(o.newCommit(o.syncedSize, cursor))
 	o.logSize = writer.end
 	o.garbageSize += writer.end - garbageStart
-	return writer.flush()
+	if err := writer.flush(); err != nil {
+		return err
+	}
+	if err := o.verifyLastCommit(); err != nil {
+		return err
+	}
+	o.lastCommit = commit
+	return nil
+}
+
+// verifyLastCommit fails if another program has truncated or overwritten the open log, because a
+// replay would then not reach the transaction that follows o.lastCommit.
+func (o *Outbox) verifyLastCommit() error {
+	if o.lastCommit.payload == nil {
+		return nil
+	}
+	_, err := o.reader.readDurableFrame(o.lastCommit.offset, func(c *content) bool { return bytes.Equal(codec.Marshal(c), o.lastCommit.payload) })
+	return err
 }
 
 // hasUnloggedProgress ignores, unless includesIdleCursor is set, the cursor of an outbox

@@ -49,6 +49,7 @@ type snapshot struct {
 	extents           []extent
 	size, historySize int64
 	deferredCount     int
+	lastCommit        writtenFrame
 }
 
 // compactLog moves the finished requests to the history and the others to a new
@@ -187,7 +188,7 @@ func (o *Outbox) writeSnapshot(file vfs.File, s *snapshot, requests iter.Seq2[*R
 			syncedSize = writer.end
 		}
 	}
-	writer.writeFrame(o.newCommit(0, s.cursor))
+	s.lastCommit = writer.writeCommit(o.newCommit(0, s.cursor))
 	if err := writer.flush(); err != nil {
 		return err
 	}
@@ -205,7 +206,7 @@ func (o *Outbox) adoptSnapshot(file vfs.File, s *snapshot, isNameUncertain bool)
 		defer previous.Close()
 	}
 	o.logSize, o.syncedSize, o.garbageSize = s.size, s.size, 0
-	o.isReadOnly, o.deferredCount = isNameUncertain, s.deferredCount
+	o.isReadOnly, o.deferredCount, o.lastCommit = isNameUncertain, s.deferredCount, s.lastCommit
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

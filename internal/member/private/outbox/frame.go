@@ -135,6 +135,18 @@ func (w *frameWriter) writeFrame(added content) {
 	}
 }
 
+// writtenFrame is what this process has written at offset.
+type writtenFrame struct {
+	offset  int64
+	payload []byte
+}
+
+func (w *frameWriter) writeCommit(commit content) writtenFrame {
+	written := writtenFrame{offset: w.end, payload: codec.Marshal(&commit)}
+	w.writeFrame(commit)
+	return written
+}
+
 func (w *frameWriter) writeRequest(request *Request) extent {
 	span := extent{offset: w.end, submissionOffsets: make([]int64, len(request.Submissions))}
 	w.writeFrame(content{Request: request})

@@ -83,6 +83,8 @@ type Outbox struct {
 	counters            counters
 	acknowledged        acknowledgedFile
 	logSize, syncedSize int64
+	// lastCommit is zero until this process has written to the log.
+	lastCommit writtenFrame
 	// isReadOnly means that nothing may be appended before a rewrite: the log has a
 	// torn tail, an operation on it failed, or its name may not be durable.
 	isReadOnly bool

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"meridian.example/meridian/ledger"
@@ -77,7 +78,7 @@ func (o *Outbox) readLogFrame(offset int64, isExpected func(*content) bool) (fra
 // readRequestFrame returns a request with its current state, and without submissions.
 func (o *Outbox) readRequestFrame(r *liveRequest) (*Request, error) {
 	if o.cached == nil || o.cached.Number != r.number {
-		read, err := o.readLogFrame(r.offset, isRequest)
+		read, err := o.readLogFrame(r.offset, func(c *content) bool { return isRequest(c) && c.Request.Number == r.number })
 		if err != nil {
 			return nil, err
 		}
@@ -127,6 +128,9 @@ func (o *Outbox) ReadRequest(number uint64) (*Request, error) {
 	}
 	if o.reader.format == version1Format {
 		request.Number, request.Order, request.Submissions[0].Sequence = r.number, r.number, r.sequences[0]
+	}
+	if request.Number != r.number {
+		return nil, fmt.Errorf("file %q has request %d at offset %d, expected %d: %w", logFileName, request.Number, r.offset, r.number, ErrDamaged)
 	}
 	request.Cancelled, request.Progress = r.cancelled, r.progress.clone()
 	return request, nil
