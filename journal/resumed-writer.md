@@ -18,5 +18,4 @@ A first version counted only accepted shares. The adversary tests showed that on
 A node that is cut off stores a cancellation, and answers 503.
 
 **Remainder.** Seed 747 of the property test lets two processes alternate, each silent for two rounds. Neither counts that as an absence. A cancellation
-therefore always looks for a saved copy (`TestCancellationFindsWhatWasSavedInAShortAbsence`), but it cannot see the other's attempt in flight, or in blocks that have yet to arrive, so that seed still fails
-(`TestKnownIssueProcessesThatAlternateWithinAWindowCancelASentRecord`). Left to try: a start-up barrier of a whole window of attended rounds.
+therefore always looks for a saved copy (`TestCancellationFindsWhatWasSavedInAShortAbsence`), and [waits for the other's attempts](overlapping-terms.md).

@@ -13,5 +13,4 @@ public entry, the ledger had the new key in blocks that the node missed.
 
 **Cost.** After a restore that leaves no sign, these requests are sent as 359ac9d would have sent them.
 
-**Open.** An independent tester of this fix found that a first start from a checkpoint also counts as a possible loss, since it leaves the same gap:
-`TestKnownIssueUpgradeEndsTheQueueOfANodeStartedFromACheckpoint`. No fix was tried.
+A first start from a checkpoint needed [a second fix](upgrade-after-checkpoint.md).

@@ -480,7 +480,7 @@ components:
           schema: {type: object, required: [error], properties: {error: {type: string, minLength: 1}}}
     NotFound: {description: The node does not know the ID or height., content: *errorContent}
     KeyConflict: {description: "The idempotency key was used with other content, or the node cannot know whether the request is saved.", content: *errorContent}
-    NotCancellable: {description: "The submission is saved, or may be. If its reason is now `cancelling`, it is not sent again.", content: *errorContent}
+    NotCancellable: {description: "The submission is saved, or may be. If its reason is now `cancelling`, it is cancelled unless an earlier attempt has saved one of its entries.", content: *errorContent}
     NotSaved: {description: "The submission is not saved, or is public and has no disclosure.", content: *errorContent}
     Pruned: {description: The block is below the first height that the node retains., content: *errorContent}
     TooLarge: {description: The request exceeds a limit., content: *errorContent}

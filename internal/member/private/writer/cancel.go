@@ -9,11 +9,11 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// Cancel durably ends a submission of which no entry is or may be saved, or returns
+// Cancel durably ends a submission of which no entry is saved, or returns
 // ErrNotCancellable. The rest of its pack is sealed again. Repeating the call, or
 // cancelling a submission that has failed, succeeds and changes nothing.
 //
-// If the node cannot know yet whether another process has saved the submission, Cancel durably
+// If the node cannot know yet whether an attempt of any process has saved the submission, Cancel durably
 // stops its attempts, and the error matches ErrUnconfirmed. If it can never know, Cancel stops them too.
 func (re *reviser) Cancel(id ledger.Hash) (Status, error) {
 	re.mutex.Lock()
@@ -48,14 +48,20 @@ func newSavedError(height uint64) error {
 
 func (re *reviser) cancelPending(item *outbox.Item) error {
 	defer re.sender.refreshState()
-	r, err := re.sender.suspendRequest(item.Request.Number)
+	tombstone := re.keys.newTombstoneRequest(item)
+	isCancelling := re.sender.hasQueuedTombstone(tombstone.Entries[0].ID)
+	r, err := re.sender.suspendRequest(item.Request.Number, isCancelling)
 	if err != nil {
+		return err
+	}
+	isSettled := re.tracker.areAttemptsSettled(item.Request)  // read first, since a new block changes the progress and the past
+	// An attempt that was in flight during the first call may have certified an entry since.
+	if _, err := re.sender.suspendRequest(r.number, isCancelling); err != nil {
 		return err
 	}
 	if *item, err = re.outbox.FindItem(item.ID); err != nil { // suspendRequest has updated the progress
 		return err
 	}
-	isCurrent := re.tracker.isTermCurrent()      // read first, since the end of a term changes the past
 	result, _ := re.tracker.decideItemPast(item) // after an error, the verification repeats the lookup
 	if result.verdict == verdictUntouched {      // An absence of less than an attempt window ends no term.
 		result.saved, _ = re.tracker.newPastQuery(item.Request, re.roster.getTrace().index).findSaved(&item.StoredSubmission)
@@ -68,20 +74,19 @@ func (re *reviser) cancelPending(item *outbox.Item) error {
 	}
 	if result.verdict == verdictUnknown {
 		// The ledger may have the tombstone too, and a second copy would identify its author.
-		re.sender.requireLookup(r)
+		re.sender.requireLookup(r, false)
 		re.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
 		return cmp.Or(re.outbox.Sync(), fmt.Errorf("%w, and is not sent again: %w", ErrNotCancellable, result.err))
 	}
-	tombstone := re.keys.newTombstoneRequest(item)
-	if result.hasTombstone {
+	if result.hasTombstone || isCancelling {
 		tombstone = nil
 	}
-	if isCurrent && (result.verdict == verdictUntouched || result.verdict == verdictCancelled) {
+	if isSettled && (result.verdict == verdictUntouched || result.verdict == verdictCancelled) {
 		defer re.sender.removeIfFinished(r)
 		return re.outbox.Cancel(r.number, item.Index, tombstone)
 	}
 	// The request is not sent before its verification, which finds the tombstone.
-	re.sender.requireLookup(r)
+	re.sender.requireLookup(r, true)
 	if tombstone != nil {
 		err = re.outbox.Append([]*outbox.Request{tombstone})
 	}

@@ -29,7 +29,7 @@ func TestCancelNeedsProofThatNothingIsSaved(t *testing.T) {
 	h := newHarness(t)
 	id := h.submitEntry("collides", "")
 	h.expectRound("collides")
-	h.expectNotCancellable(id, "outcome is not known")
+	h.expectUnconfirmedCancellation(id)
 	h.view.BarrierRound = 2
 	h.requireSuccess(h.openWriter())
 	h.advanceWriter()
@@ -47,6 +47,36 @@ func TestCancelNeedsProofThatNothingIsSaved(t *testing.T) {
 	h.expectNotCancellable(id, "8 of the 13 entries")
 	testutil.RequireEqual(t, "rounds after the refusal", h.drainQueue(), 1)
 	h.expectNotCancellable(id, "in block 5")
+}
+
+func TestCancellationDuringAnAttemptPreventsLaterAttempts(t *testing.T) {
+	for certifiedCount := range 3 {
+		for _, isRestarted := range []bool{false, true} {
+			h := newArchiveHarness(t)
+			records := []SubmissionInput{newIncompressibleRecord(0, 500), newIncompressibleRecord(1, 500)}
+			id := h.submitAll(records...)[0]
+			entries := h.sendRound()
+			testutil.RequireEqual(t, "entry count of the pack", len(entries), 2)
+			h.expectUnconfirmedCancellation(id)
+			h.expectState(id, StateSubmitted, ReasonCancelling)
+			if certifiedCount > 0 {
+				h.appendBlock(h.view.NextRound-1, entries[:certifiedCount]...)
+			}
+			if isRestarted {
+				h.disk.(*memfs.FS).LosePower()
+				h.restartMember(h.disk)
+			}
+			h.skipRounds(8, true)
+			h.runRounds(60)
+			// A restarted node cannot know whether another process has confirmed the cancellation.
+			expected := StateSaved
+			if certifiedCount == 0 || certifiedCount == 1 && isRestarted {
+				expected, records = StateCancelled, records[1:]
+			}
+			h.expectState(id, expected, "")
+			h.expectInbox(h.chain.Members[1], records...)
+		}
+	}
 }
 
 func TestCancellationSurvivesPowerLossAndARestoredBackup(t *testing.T) {

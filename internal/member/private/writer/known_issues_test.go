@@ -60,18 +60,3 @@ func TestKnownIssueShortAbsenceRefusesAnOlderPublicEntry(t *testing.T) {
 	_, err := h.writer.Submit([]SubmissionInput{entry})
 	testutil.ExpectFailure(t, ErrUnverifiable, err)
 }
-
-// A record must get no attempt after a request to cancel it. Its only attempt was in a void round.
-func TestKnownIssueRecordIsSentAgainAfterARefusedCancellation(t *testing.T) {
-	errSentAgain := errors.New("the record has a new attempt after the request to cancel it")
-	h := newArchiveHarness(t)
-	id := h.submitAll(newRecord("release container 1", "member-1"))[0]
-	testutil.RequireEqual(t, "entries of the void round", len(h.sendRound()), 1)
-	h.skipRounds(8, true)
-	h.expectNotCancellable(id, "outcome is not known")
-	var result error
-	if h.runRounds(40) > 0 {
-		result = errSentAgain
-	}
-	testutil.ExpectFailure(t, errSentAgain, result)
-}

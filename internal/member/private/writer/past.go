@@ -43,17 +43,23 @@ type pastQuery struct {
 	author  uint32
 	// isScanned means that the store and the archive have passed every gap.
 	isScanned bool
-	// isCurrent is the result of isTermCurrent.
-	isCurrent bool
+	// isSettled is the result of areAttemptsSettled.
+	isSettled bool
 	// listKeyPeriods caches roster.listKeyPeriods for the request's recipients.
 	listKeyPeriods func() []keyPeriod
 }
 
 func (t *tracker) newPastQuery(request *outbox.Request, author uint32) *pastQuery {
 	return &pastQuery{
-		tracker: t, request: request, author: author, isCurrent: t.isTermCurrent(), isScanned: t.hasScannedGaps(request),
+		tracker: t, request: request, author: author, isSettled: t.areAttemptsSettled(request), isScanned: t.hasScannedGaps(request),
 		listKeyPeriods: sync.OnceValue(func() []keyPeriod { return t.roster.listKeyPeriods(author, request.Recipients) }),
 	}
+}
+
+// areAttemptsSettled reports whether the node knows the outcome of every attempt for request that
+// any process has made outside the gaps.
+func (t *tracker) areAttemptsSettled(request *outbox.Request) bool {
+	return t.isTermCurrent() && !t.sender.hasAttemptInFlight(request.Number) && t.sender.hasScannedOverlap(request.Kind)
 }
 
 // hasScannedGaps reports whether the store and the archive have passed every block, certified or
@@ -93,7 +99,7 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 	result.hasTombstone = hasTombstone
 	switch {
 	case result.verdict != verdictUntouched:
-	case !q.isScanned || hasTombstone && !q.isCurrent:
+	case !q.isScanned || hasTombstone && !q.isSettled:
 		result.verdict = verdictPending
 	case hasTombstone:
 		result.verdict = verdictCancelled
@@ -105,18 +111,14 @@ func newUnscannedPast() past {
 	return past{verdict: verdictUnknown, reason: ReasonLedgerPruned, err: fmt.Errorf("%w: blocks that may hold it were pruned before their scan", ErrUnverifiable)}
 }
 
-// isLossSuspected reports whether the member may have run with another outbox: this one is incomplete
-// or reported lost, or the archive starts after the member's admission.
+// isLossSuspected reports whether the outbox is incomplete or reported lost. An archive that starts
+// at a checkpoint is no evidence of a loss, since an ordinary first start leaves one.
 func (t *tracker) isLossSuspected() bool {
 	if t.outbox.IsIncomplete() { // read first, since the archive takes this report over
 		return true
 	}
 	sent := t.sent.getArchive()
-	if sent == nil {
-		return false
-	}
-	gaps := sent.GetGaps()
-	return gaps[archive.GapOutbox].LastHeight > 0 || gaps[archive.GapInitial].LastHeight > 0
+	return sent != nil && sent.GetGaps()[archive.GapOutbox].LastHeight > 0
 }
 
 // hasMissedLaterKey reports whether the ledger had a key that is newer than the seeds of submission
@@ -155,6 +157,12 @@ func (t *tracker) resolveItem(item *outbox.Item) (resolved *outbox.Item, isCance
 	case verdictSaved:
 		return &outbox.Item{StoredSubmission: result.saved.Submissions[0], Request: result.saved}, false, nil
 	case verdictCancelled:
+		// An attempt that was in flight when item was read may have been certified since.
+		if latest, err := t.outbox.FindItem(item.ID); err != nil {
+			return item, true, err
+		} else if latest.GetOutcome() != outbox.OutcomePending {
+			return &latest, false, nil
+		}
 		cancelled := *item.Request
 		cancelled.Cancelled = []uint16{item.Index}
 		return &outbox.Item{StoredSubmission: item.StoredSubmission, Request: &cancelled}, false, nil

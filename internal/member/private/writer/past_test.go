@@ -261,6 +261,7 @@ func TestRecordTombstonesOfFormatVersion2Cancel(t *testing.T) {
 	h.saveVersion2Tombstone(packed.ComputePackedID(p.LedgerID, p.Author))
 	h.changeOwnKey(false)
 	h.restartMember(memfs.New(2))
+	h.runRounds(4) // the overlap that follows the missed block of the change
 	for _, id := range h.submitAll(records...) {
 		h.expectState(id, StateCancelled, "")
 	}

@@ -22,6 +22,7 @@ type presence struct {
 	exclusiveHeight uint64
 	// takeoverRound is the barrier that follows the latest interruption, or 0.
 	takeoverRound uint64
+	overlap
 }
 
 func (s *sender) getWindowEnd(round uint64) uint64 {
@@ -40,6 +41,7 @@ func (s *sender) trackPresence() {
 	if s.attendedRound == 0 {
 		s.attendedRound = v.BarrierRound
 	}
+	s.trackOverlap()
 	foreignRound := s.findForeignRound(latestRound)
 	if v.IsDuplicate {
 		foreignRound = max(latestRound, 1)
@@ -131,6 +133,7 @@ func (s *sender) isInterrupted() bool { return s.term > 0 && s.coverage.barrierH
 
 func (r *request) clearChecks() {
 	r.checks.IsNew, r.checks.IsUnique, r.checks.NeedsGaps = false, false, true
+	r.isCancelledInFlight = false
 }
 
 func (s *sender) getTerm() uint32 {

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -56,7 +55,7 @@ func TestResumedProcessSendsNothingThatItsReplacementCancelled(t *testing.T) {
 		frozen := newArchiveHarness(t)
 		second := frozen.startSecondProcess(memfs.New(2))
 		second.runRounds(2)
-		must.Get(second.writer.Cancel(second.submitAll(mixedBatch[1])[0]))
+		second.expectUnconfirmedCancellation(second.submitAll(mixedBatch[1])[0])
 		second.runRounds(1) // the earliest round in which it can write
 		id := frozen.submitAll(mixedBatch[1])[0]
 		if getsHeadersFirst {
@@ -142,16 +141,19 @@ func TestCancellationFindsWhatWasSavedInAShortAbsence(t *testing.T) {
 	second.expectNotCancellable(id, "in block")
 }
 
-func TestKnownIssueProcessesThatAlternateWithinAWindowCancelASentRecord(t *testing.T) {
-	first, second := alternateProcesses(t)
-	errConfirmed := errors.New("the cancellation of a record in flight is confirmed")
-	first.submitAll(mixedBatch[2])
-	entries := first.sendRound()
-	var result error
-	if _, err := second.writer.Cancel(second.submitAll(mixedBatch[2])[0]); err == nil {
-		result = errConfirmed
+func TestCancellationWaitsForTheAttemptsOfAnOverlappingTerm(t *testing.T) {
+	for isCertified, expected := range map[bool]State{true: StateSaved, false: StateCancelled} {
+		first, second := alternateProcesses(t)
+		first.submitAll(mixedBatch[2])
+		entries := first.sendRound()
+		id := second.submitAll(mixedBatch[2])[0]
+		second.expectUnconfirmedCancellation(id)
+		if !isCertified {
+			entries = nil
+		}
+		first.certifyRound(entries...)
+		second.takeOverFrom(first)
+		second.runRounds(5)
+		second.expectState(id, expected, "")
 	}
-	first.certifyRound(entries...)
-	first.expectInbox(first.chain.Members[1], mixedBatch[2])
-	testutil.ExpectFailure(t, errConfirmed, result)
 }

@@ -126,7 +126,7 @@ func (s *sender) storeCursor() {
 // process makes none either, since its barrier needs that block.
 func (s *sender) recordPause() {
 	s.withdrawOffer()
-	if s.coverage.barrierHeight.Load() > 0 && !s.mayHaveOtherWriter(s.view.Tip.Round) {
+	if s.coverage.barrierHeight.Load() > 0 && !s.mayHaveOtherWriter(s.view.Tip.Round) && len(s.missedRounds) == 0 {
 		s.pausedHeight = s.view.Tip.Height
 	}
 }

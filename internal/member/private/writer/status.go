@@ -65,7 +65,7 @@ var waitingDetails = map[Reason]string{
 	ReasonHeld:        "after failed or missed rounds, queued submissions are released gradually",
 	ReasonBacklog:     "other submissions fill this member's writes of the next round",
 	ReasonStoring:     "it is certified, and its block has yet to reach this node's ledger copy",
-	ReasonCancelling:  "its cancellation is stored: it is not sent again, and becomes cancelled once the node knows that no other process has saved it",
+	ReasonCancelling:  "its cancellation is stored: it becomes cancelled and is not sent again, unless an earlier attempt turns out to have saved one of its entries",
 }
 
 // Status describes one submission.

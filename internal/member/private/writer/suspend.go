@@ -28,8 +28,9 @@ func (s *sender) invalidateRequest(r *request) {
 	r.checks.NextSequence = 0
 }
 
-// suspendRequest stops the attempts of a request, unless one of its entries is certified or in flight.
-func (s *sender) suspendRequest(number uint64) (*request, error) {
+// suspendRequest stops the attempts of a request. It refuses one that has a certified entry, unless
+// isCancelling, which means that a cancellation is stored, and the verification has yet to decide it.
+func (s *sender) suspendRequest(number uint64, isCancelling bool) (*request, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.updateState(); err != nil {
@@ -39,23 +40,20 @@ func (s *sender) suspendRequest(number uint64) (*request, error) {
 	if r == nil {
 		return nil, fmt.Errorf("%w: it has just been certified", ErrNotCancellable)
 	}
-	// Once the offer without r has replaced the previous one, r.inFlightCount is final.
-	checks := r.checks
+	if certifiedCount := len(r.states) - int(r.remainingCount); certifiedCount > 0 && (r.checks.IsUnique || !isCancelling) {
+		return nil, fmt.Errorf("%w: %d of the %d entries that hold it are certified, and the others will follow", ErrNotCancellable, certifiedCount, len(r.states))
+	}
+	// Once the offer without r has replaced the previous one, r.inFlightCount cannot rise.
 	s.invalidateRequest(r)
-	if err := s.fillMailbox(); err != nil {
-		return nil, err
-	}
-	var obstacle string
-	switch {
-	case int(r.remainingCount) < len(r.states):
-		obstacle = fmt.Sprintf("%d of the %d entries that hold it are certified", len(r.states)-int(r.remainingCount), len(r.states))
-	case r.inFlightCount > 0:
-		obstacle = "it was sent in a round whose outcome is not known yet"
-	default:
-		return r, nil
-	}
-	r.checks = checks
-	return nil, fmt.Errorf("%w: %s", ErrNotCancellable, obstacle)
+	return r, s.fillMailbox()
+}
+
+// hasAttemptInFlight reports whether a block that the sender has yet to see can hold an entry of a request.
+func (s *sender) hasAttemptInFlight(number uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r := s.queue.requests[number]
+	return r != nil && r.inFlightCount > 0
 }
 
 type candidate struct {
@@ -85,14 +83,16 @@ func (s *sender) listVerifiable(scan scanState) (view mailbox.View, candidates [
 func (s *sender) resumeRequest(r *request, nextSequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.checks.IsUnique, r.checks.NextSequence = true, nextSequence
+	r.checks.IsUnique, r.checks.NextSequence, r.isCancelledInFlight = true, nextSequence, false
 }
 
 // requireLookup makes the next verification of a suspended request decide its past again.
-func (s *sender) requireLookup(r *request) {
+// isCompletable permits sending the remaining entries if an attempt in flight certifies one.
+func (s *sender) requireLookup(r *request, isCompletable bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.checks.IsUnique = false
+	r.isCancelledInFlight = isCompletable && (r.isCancelledInFlight || r.checks.IsUnique && r.inFlightCount > 0)
+	r.checks.IsUnique = r.isCancelledInFlight && int(r.remainingCount) < len(r.states)
 }
 
 // removeIfFinished drops r if the outbox has replaced it, or cancelled all its submissions.

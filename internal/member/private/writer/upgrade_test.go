@@ -1,14 +1,12 @@
 package writer
 
 import (
-	"errors"
 	"testing"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
-	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -53,9 +51,7 @@ func TestRecordThatAnEarlierReleaseMayHaveSavedIsNeverReportedCancelled(t *testi
 	h.expectInbox(h.chain.Members[1])
 }
 
-// A first start from a checkpoint leaves the same gap as a lost disk.
-func TestKnownIssueUpgradeEndsTheQueueOfANodeStartedFromACheckpoint(t *testing.T) {
-	errNotSent := errors.New("a queued record became unverifiable although no outbox was lost")
+func TestUpgradeKeepsTheQueueOfANodeStartedFromACheckpoint(t *testing.T) {
 	h := newArchiveHarness(t)
 	h.runRounds(2)
 	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
@@ -64,9 +60,6 @@ func TestKnownIssueUpgradeEndsTheQueueOfANodeStartedFromACheckpoint(t *testing.T
 	id := h.queueAsEarlierRelease(stateTime(mixedBatch[2], h.getTime()))
 	h.restartMember(h.disk)
 	h.runRounds(20)
-	var result error
-	if must.Get(h.writer.GetItem(id)).State == StateUnverifiable {
-		result = errNotSent
-	}
-	testutil.ExpectFailure(t, errNotSent, result)
+	h.expectState(id, StateSaved, "")
+	h.expectInbox(h.chain.Members[1], mixedBatch[2])
 }
