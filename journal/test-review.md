@@ -271,7 +271,12 @@ These limits are expected failures. Meeting them needs other admission and hold 
 With a capacity of 32 and no extra rounds for the first entries, 3 of 11 seeds missed the p99, so that case keeps its five extra rounds.
 
 The barrier after an absence failed the rule `overheld`, whose model of the debts lacked it. The model now has it. An independent check found that this alone
-was looser by one attempt window, so `unheld` now also forbids any entry in the barrier after a partition.
+was looser by one attempt window, so `unheld` now also forbids any entry in the barrier. A second check found gaps in that rule, which are closed: it takes the
+barrier's exact rounds from the member's traffic, also after a freeze; debts must rise in them; the process test requires a case; and an exclusion by one group excuses nothing.
+That check also measured `overheld` one round looser. The two models had different random draws. `TestBarrierExcusesNoLaterRound` compares equal blocks and finds no difference.
+
+Other tests that the barrier had loosened have their limits again. The writer's two hold tests run their original rounds as an exclusion, which has no barrier. The second node's
+test counts its standby probes exactly, and the console's notice must show exactly the stored time.
 
 On a starved machine, `TestMetricsDescribeFailures` saw `/readyz` succeed just after `meridian_ready` was 0. The code permits that for 750 ms after a quorum is lost,
 so the test now reads both after that period, for which it already had to wait. This cause comes from reading the code, and was not reproduced.

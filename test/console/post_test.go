@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"regexp"
 	"strings"
 	"time"
 
@@ -276,6 +275,13 @@ func testLostResponse(f *fixture) {
 	if age := f.requireSubmissions(2, body, 1)[0].SubmissionTime.Sub(first.FirstSubmissionTime); age < 0 || age > stepTimeout {
 		f.Errorf("first_submission_time precedes the submission by %v, expected 0 to %v", age, stepTimeout)
 	}
+	storedTime := runAction(f.tab, chromedp.Evaluate[string](
+		`JSON.parse(Object.entries(localStorage).find(([key]) => key.startsWith("meridian-unconfirmed"))[1]).postTime`))
+	postTime, latest := must.Get(time.Parse(time.RFC3339, storedTime)), f.requireSubmissions(2, body, 1)[0].SubmissionTime
+	if postTime.Before(first.FirstSubmissionTime) || postTime.After(latest) {
+		f.Errorf("the stored time of the post is %v, expected %v to %v", postTime, first.FirstSubmissionTime, latest)
+	}
+	shownTime := formatTime(postTime)
 
 	// The refusal of a repetition must not discard the idempotency key.
 	f.proxy.setHandler("/v1/batch", func(w http.ResponseWriter, _ *http.Request) {
@@ -286,12 +292,7 @@ func testLostResponse(f *fixture) {
 
 	f.proxy.setHandler("/v1/batch", forwardRequest)
 	f.reloadPage()
-	f.waitForText("#unconfirmed", " is not confirmed")
-	shownTime := regexp.MustCompile(`Your post of (.* UTC) is not confirmed`).FindStringSubmatch(f.getText("#unconfirmed"))[1]
-	earliest, latest := first.FirstSubmissionTime, f.requireSubmissions(2, body, 1)[0].SubmissionTime
-	if shown := must.Get(time.Parse(time.DateTime+" UTC", shownTime)); shown.Before(earliest) || shown.After(latest) {
-		f.Errorf("the notice has the time %s, expected %v to %v", shownTime, earliest, latest)
-	}
+	f.waitForText("#unconfirmed", "Your post of "+shownTime+" is not confirmed")
 	f.postText("member-2", "unrelated")
 	f.waitForExactText(latestPost+" pre", "unrelated")
 	<-requests

@@ -54,11 +54,11 @@ func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
 		if !t.Run(roundDuration.String(), func(t *testing.T) { report = runHoldSchedules(t, executable, roundDuration) }) || report == nil {
 			return
 		}
-		if min(report.HeldRestartCount, report.CaseCounts[history.RuleOverheld], report.CaseCounts[history.RuleBatch]) > 0 {
+		if min(report.HeldRestartCount, report.BarrierCount, report.CaseCounts[history.RuleOverheld], report.CaseCounts[history.RuleBatch]) > 0 {
 			return
 		}
-		t.Logf("rounds of %v gave %d restarts with held entries, %d cases of full speed, %d unrepeated batches and %d void rounds",
-			roundDuration, report.HeldRestartCount, report.CaseCounts[history.RuleOverheld], report.CaseCounts[history.RuleBatch], report.VoidRoundCount)
+		t.Logf("rounds of %v gave %d restarts with held entries, %d barred blocks, %d cases of full speed, %d unrepeated batches and %d void rounds",
+			roundDuration, report.HeldRestartCount, report.BarrierCount, report.CaseCounts[history.RuleOverheld], report.CaseCounts[history.RuleBatch], report.VoidRoundCount)
 		if report.VoidRoundCount == 0 || roundDuration >= ledger.DefaultParameters().RoundDuration {
 			t.Fatal("a rule has no case")
 		}

@@ -86,6 +86,7 @@ func TestSecondNodeWithTheSameKeyStandsDown(t *testing.T) {
 	s.Groups[1].EditReport = reportDuplicate
 	s.runRounds(3)
 	s.requireShareCounts(true)
+	testutil.RequireEqual(t, "shares and standby probes of two rounds", len(s.Headers), 2*len(s.Groups)*protocol.ConnectionsPerGroup)
 	s.requireAlarm(AlarmDuplicateKey, "only group "+s.GetHealth().Groups[1].Name)
 
 	s.Groups[2].EditReport = reportDuplicate

@@ -1,29 +1,40 @@
 package history
 
 import (
+	"maps"
 	"slices"
 
-	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/protocol"
 )
+
+// The rules of this file follow docs/outbox.md, "One writer per key". A process is absent if a block
+// follows its last attended round by a whole attempt window. It then sends no entry for another window.
 
 // MemberPartition is the Event.Fault that cuts all links of a member.
 const MemberPartition = "partition: member"
 
-// markBarriers sets step.isBarred. It follows docs/outbox.md, "One writer per key": a process is
-// absent if it has missed a block that follows its last accepted round by a whole attempt window.
-func (t *timeline) markBarriers() {
+func (t *timeline) getAttemptWindow(s step) int {
+	return int(protocol.GetAttemptWindow(t.getConfiguration(s.height).Parameters.RoundDuration))
+}
+
+// listSteps returns the steps after afterRound, up to lastRound.
+func (t *timeline) listSteps(afterRound, lastRound int) []step {
+	return t.steps[t.findStepAfter(afterRound):t.findStepAfter(max(afterRound, lastRound))]
+}
+
+// markPossibleBarriers sets step.mayBeBarred.
+func (t *timeline) markPossibleBarriers() {
 	acceptedRound, barrierRound := 0, 0
 	for index := range t.steps {
 		s := &t.steps[index]
 		if !s.isAccepted {
 			continue
 		}
-		window := int(protocol.GetAttemptWindow(t.getConfiguration(s.height).Parameters.RoundDuration))
-		if acceptedRound > 0 && t.steps[index-1].round >= acceptedRound+window && !t.hasRestart(acceptedRound, s.round) {
+		window := t.getAttemptWindow(*s)
+		if acceptedRound > 0 && t.steps[index-1].round >= acceptedRound+window && !t.hasRestart(acceptedRound, s.round) && !t.isExcludedByOneGroup(acceptedRound, s.round) {
 			barrierRound = s.round - 1 + window
 		}
-		s.isBarred, acceptedRound = s.round <= barrierRound, s.round
+		s.mayBeBarred, acceptedRound = s.round <= barrierRound, s.round
 	}
 }
 
@@ -38,35 +49,106 @@ func (t *timeline) hasRestart(afterRound, lastRound int) bool {
 	return false
 }
 
-// checkBarriers requires that a process which a partition has certainly made absent saves no entry
-// for an attempt window after the last sample in which it had no connection.
-func (t *timeline) checkBarriers() {
-	hasConnection := func(sample *Event) bool {
-		return slices.ContainsFunc(sample.Health.Groups, func(group client.GroupHealth) bool { return group.IsConnected })
+// isExcludedByOneGroup reports whether the member blames one group, and no other, for every block
+// between two accepted rounds. It has then attended those rounds.
+func (t *timeline) isExcludedByOneGroup(previousRound, nextRound int) bool {
+	findSampleAfter := func(round int) int {
+		return slices.IndexFunc(t.samples, func(sample *Event) bool { return int(sample.Health.Round) > round })
 	}
-	for _, fault := range t.events[KindFault] {
-		for index, next := range t.samples[1:] {
-			if last := t.samples[index]; fault.Fault == MemberPartition && fault.Node == t.node && !hasConnection(last) && hasConnection(next) {
-				t.checkBarrier(t.getRound(fault.StartTime)+sendDelay, last)
-			}
+	first, last := findSampleAfter(previousRound)-1, findSampleAfter(nextRound)
+	if first < 0 || last < 0 || len(t.samples[first].Health.Groups) != len(t.samples[last].Health.Groups) {
+		return false
+	}
+	var missCounts []int
+	for index, group := range t.samples[last].Health.Groups {
+		if group.MissCount > 0 {
+			missCounts = append(missCounts, group.MissCount-t.samples[first].Health.Groups[index].MissCount)
+		}
+	}
+	return len(missCounts) == 1 && missCounts[0] >= nextRound-previousRound-1
+}
+
+// sentRound describes one round in a member's traffic.
+type sentRound struct {
+	// number counts the rounds of one process.
+	number                int
+	hasUpload, isWritable bool
+}
+
+func (t *timeline) listSentRounds() map[int]sentRound {
+	sentRounds := map[int]sentRound{}
+	for _, sample := range t.samples {
+		for index, traffic := range sample.Health.Traffic {
+			laterCount, round := len(sample.Health.Traffic)-1-index, int(traffic.Round)
+			isWritable := sentRounds[round].isWritable || laterCount == 0 && sample.Health.IsWritable
+			sentRounds[round] = sentRound{int(sample.Health.SentRoundCount) - laterCount, traffic.UploadBytes > 0, isWritable}
+		}
+	}
+	return sentRounds
+}
+
+// markCertainBarriers sets step.isBarred after each run of rounds in which a writable process uploaded
+// nothing, because it was frozen or had no connection.
+func (t *timeline) markCertainBarriers() {
+	sentRounds := t.listSentRounds()
+	number, writableRound, uploadRound, barrierRound := 0, 0, 0, 0
+	for _, round := range slices.Sorted(maps.Keys(sentRounds)) {
+		sent := sentRounds[round]
+		if sent.number != number+1 { // another process, or rounds that no sample lists
+			writableRound, uploadRound, barrierRound = 0, 0, 0
+		}
+		number = sent.number
+		if !sent.hasUpload {
+			continue
+		}
+		if writableRound > 0 && round > uploadRound+1 {
+			barrierRound = max(barrierRound, t.findBarrierRound(max(writableRound, t.findMaxAttendedRound(uploadRound)), round))
+		}
+		if uploadRound = round; sent.isWritable && writableRound == 0 {
+			writableRound = round
+		}
+		if steps := t.listSteps(round-1, round); len(steps) > 0 {
+			steps[0].isBarred = round <= barrierRound
 		}
 	}
 }
 
-func (t *timeline) checkBarrier(firstRound int, last *Event) {
-	lastRound := int(last.Health.Round)
-	window := int(protocol.GetAttemptWindow(t.getConfiguration(last.Tip.Height + 1).Parameters.RoundDuration))
-	listSteps := func(afterRound, endRound int) []step {
-		return t.steps[t.findStepAfter(afterRound):t.findStepAfter(max(afterRound, endRound))]
+// findMaxAttendedRound lowers uploadRound to the start of a partition that had dropped the uploads.
+func (t *timeline) findMaxAttendedRound(uploadRound int) int {
+	for _, fault := range t.events[KindFault] {
+		if fault.Fault != MemberPartition || fault.Node != t.node {
+			continue
+		}
+		round := t.getRound(fault.StartTime) + sendDelay
+		if round < uploadRound && !slices.ContainsFunc(t.listSteps(round, uploadRound), func(s step) bool { return s.isAccepted }) {
+			return round
+		}
 	}
-	if len(listSteps(firstRound+window, lastRound-sendDelay)) == 0 || t.hasRestart(firstRound-sendDelay, lastRound+window) ||
-		slices.ContainsFunc(listSteps(firstRound, lastRound-sendDelay), func(s step) bool { return s.isAccepted }) {
-		return
+	return uploadRound
+}
+
+// findBarrierRound returns the last round without an entry for a process that took part in no round
+// between attendedRound and returnRound. It returns 0 if that is no absence.
+func (t *timeline) findBarrierRound(attendedRound, returnRound int) int {
+	missed := t.listSteps(attendedRound, returnRound-1)
+	if len(missed) == 0 || slices.ContainsFunc(missed, func(s step) bool { return s.isAccepted }) || t.upgradeTime != 0 && attendedRound <= t.getRound(t.upgradeTime) {
+		return 0
 	}
-	t.BarrierCount++
-	for _, s := range listSteps(lastRound, lastRound+window-sendDelay) {
-		if s.entryCount > 0 {
-			t.reportViolation(RuleUnheld, "%s saved an entry in round %d, within %d rounds of its absence in round %d", t.node, s.round, window, lastRound)
+	last := missed[len(missed)-1]
+	if last.round < attendedRound+t.getAttemptWindow(last) {
+		return 0
+	}
+	return returnRound - 1 + t.getAttemptWindow(last)
+}
+
+// checkBarriers requires that no block of a barrier has an entry of the member.
+func (t *timeline) checkBarriers() {
+	for _, s := range t.steps {
+		if !s.isBarred || !s.isGood() {
+			continue
+		}
+		if t.BarrierCount++; s.entryCount > 0 {
+			t.reportViolation(RuleUnheld, "%s saved %d entries in round %d, within %d rounds of an absence", t.node, s.entryCount, s.round, t.getAttemptWindow(s))
 		}
 	}
 }

@@ -99,7 +99,7 @@ type Report struct {
 	// KeylessCount the saved records with Request.IsKeyless.
 	MergedCount  int `json:"merged_record_count"`
 	KeylessCount int `json:"keyless_record_count"`
-	// BarrierCount counts the absences after which the barrier was checked.
+	// BarrierCount counts the blocks in which the barrier after an absence was checked.
 	BarrierCount int `json:"barrier_count"`
 	// TableCounts has the number of blocks for each table state.
 	TableCounts map[string]int `json:"table_counts"`

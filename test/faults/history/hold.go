@@ -24,13 +24,13 @@ const (
 )
 
 // outage is a run of rounds, after the step previous and before the step next, that
-// were void, overflowed, damaged or not reported as accepted.
+// were void, overflowed, damaged, barred or not reported as accepted.
 type outage struct{ previous, next int }
 
 func (t *timeline) listOutages() (outages []outage) {
 	previous := -1
 	for index, s := range t.steps {
-		if !s.isGood() || s.isUnsampled {
+		if !s.isGood() || s.isUnsampled || s.isBarred {
 			continue
 		}
 		if previous >= 0 && t.steps[previous].round+1 < s.round {
@@ -99,7 +99,7 @@ func (t *timeline) checkHeldRelease(o outage) {
 		}
 	}
 	slices.Sort(otherRounds)
-	savedCount, fullSpeedCount, isInterrupted, isCase, isRestartCase := 0, 0, false, false, false
+	savedCount, fullSpeedCount, isInterrupted, isCase, isRestartCase := 0, 0, t.hasInterruptedBarrier(o), false, false
 	// The member releases entries for a round before it knows the previous ones' outcomes.
 	roundCount, missedCount := float64(sendDelay), 0
 	for index := o.next; index < len(t.steps); index++ {
@@ -145,6 +145,13 @@ func (t *timeline) checkHeldRelease(o outage) {
 	}
 }
 
+// hasInterruptedBarrier reports whether the member missed a block of o after its first return.
+func (t *timeline) hasInterruptedBarrier(o outage) bool {
+	steps := t.steps[o.previous:o.next]
+	returnIndex := slices.IndexFunc(steps, func(s step) bool { return s.isBarred && s.isAccepted })
+	return returnIndex >= 0 && slices.ContainsFunc(steps[returnIndex:], func(s step) bool { return !s.isAccepted })
+}
+
 // computeReleaseRound returns the round from which the hold rule certainly holds no entry
 // that was submitted between startTime and the saving of r.
 func (t *timeline) computeReleaseRound(startTime int64, r *request) int {
@@ -159,7 +166,7 @@ func (t *timeline) computeReleaseRound(startTime int64, r *request) int {
 	releaseRound, debt, goodRound := sentRound, 0.0, 0
 	for _, s := range t.steps[:t.findStepAfter(savedRound)] {
 		// A member counts blocks that it gets too late as missed.
-		if !s.isGood() || s.isBarred || s.round <= lossRound || s.deliveryRound > s.round+sendDelay {
+		if !s.isGood() || s.mayBeBarred || s.round <= lossRound || s.deliveryRound > s.round+sendDelay {
 			continue
 		}
 		// The round after a gap may carry no attempt. Under a stride every round follows a gap.

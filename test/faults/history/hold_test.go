@@ -19,12 +19,26 @@ const (
 	modelBacklogSize = 110
 )
 
+type outageCause int
+
+const (
+	causeUnknown outageCause = iota
+	causePartition
+	causeFreeze
+	causeExclusion
+)
+
 // holdModel generates the history of a member that runs the hold rule, and that gets a backlog
 // and misses blocks from modelOutageRound on. It also gets one entry in every fourth round.
 type holdModel struct {
 	missedCount int
 	// isPause makes the outage's rounds void.
 	isPause bool
+	// cause is what the member's health shows during the outage. It sends nothing for barredCount rounds after it.
+	cause       outageCause
+	barredCount int
+	// The health shows the first excludedCount of those rounds as missed through one group.
+	excludedCount int
 	// restart, if set, is declared in the third round after the outage. The member misses two blocks then.
 	restart Kind
 	seed    uint64
@@ -41,8 +55,8 @@ type holdModel struct {
 	forgetDelay, extraReleaseCount int
 	// holdsNewEntries gives every entry the debt of the backlog.
 	holdsNewEntries bool
-	// ignoresBarrier declares the outage a partition. The model never waits after one.
-	ignoresBarrier bool
+	// creditsBarrier lowers the debts in the rounds of barredCount.
+	creditsBarrier bool
 	// throttlesBatches limits batches to one write even when the roster has no backlog.
 	throttlesBatches bool
 }
@@ -83,7 +97,7 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 	rule, blocks, headers := hold.NewRule(random, hold.State{}), map[uint64]*client.Block{}, map[uint64]ledger.Header{}
 	var events []Event
 	var queue []modelEntry
-	returnRound := modelOutageRound + m.missedCount
+	returnRound, sentRoundCount, missCount := modelOutageRound+m.missedCount, uint64(0), 0
 	for round := 1; round <= cmp.Or(m.lastRound, modelRoundCount); round++ {
 		addEvent := func(event Event) {
 			event.Node, event.StartTime = author, configuration.RoundStart(uint64(round)).Add(time.Duration(len(events))).UnixNano()
@@ -91,23 +105,36 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 			events = append(events, event)
 		}
 		isOutage, isRestarting := modelOutageRound <= round && round < returnRound, m.restart != "" && (round == returnRound+2 || round == returnRound+3)
-		if m.ignoresBarrier && round == modelOutageRound {
+		if m.cause == causePartition && round == modelOutageRound {
 			addEvent(Event{Kind: KindFault, Fault: MemberPartition})
 		}
 		if isRestarting {
 			addEvent(Event{Kind: m.restart})
 		}
-		if round <= cmp.Or(m.lastSampleRound, modelRoundCount) {
+		if round <= cmp.Or(m.lastSampleRound, modelRoundCount) && (m.cause != causeFreeze || !isOutage) {
+			traffic := client.RoundTraffic{Round: uint64(round), UploadBytes: 1, IsAccepted: !isOutage && !isRestarting}
+			if isOutage && m.cause == causePartition && round >= returnRound-2 { // The connections have timed out.
+				traffic.UploadBytes = 0
+			}
+			if m.cause == causeExclusion && modelOutageRound <= round && round < returnRound+m.excludedCount {
+				traffic.IsAccepted = false
+				missCount++
+			}
+			sentRoundCount++
 			addEvent(Event{Kind: KindTip, Tip: &client.Status{}, Health: &client.Health{
-				Round: uint64(round), IsWritable: true, SentRoundCount: uint64(round), Traffic: []client.RoundTraffic{{Round: uint64(round), IsAccepted: !isOutage && !isRestarting}},
-				Groups: []client.GroupHealth{{IsConnected: !isOutage}},
+				Round: uint64(round), IsWritable: true, SentRoundCount: sentRoundCount, Traffic: []client.RoundTraffic{traffic},
+				Groups: []client.GroupHealth{{MissCount: missCount}, {}, {}},
 			}})
 		}
 		block, participation := &client.Block{Height: uint64(len(blocks) + 1), Round: uint64(round), Table: ledger.TableDecoded.String()}, hold.ParticipationMissed
 		if !isOutage && !isRestarting {
 			participation = hold.ParticipationAccepted
 			rule.StartRound(block.Round, len(configuration.Members))
-			block.Entries, queue = m.takeEntries(rule, queue, round-returnRound)
+			if round < returnRound || round >= returnRound+m.barredCount {
+				block.Entries, queue = m.takeEntries(rule, queue, round-returnRound)
+			} else if !m.creditsBarrier {
+				participation = hold.ParticipationStale
+			}
 		}
 		if !isOutage || !m.isPause {
 			header := ledger.Header{Height: block.Height, Round: block.Round, Rate: ledger.MaxRate}
@@ -164,7 +191,12 @@ func TestCheckHoldRule(t *testing.T) {
 		"burst after a pause":                     {holdModel{missedCount: 60, isPause: true, forgetDelay: 1}, RuleUnheld},
 		"burst after a kill":                      {holdModel{missedCount: 60, restart: KindFault, forgetDelay: 2}, RuleUnheld},
 		"burst after a power loss":                {holdModel{missedCount: 60, restart: KindLedgerLoss, forgetDelay: 2}, RuleUnheld},
-		"no barrier after an absence":             {holdModel{missedCount: 60, ignoresBarrier: true}, RuleUnheld},
+		"barrier after a partition":               {holdModel{missedCount: 60, cause: causePartition, barredCount: 3}, ""},
+		"barrier after a freeze":                  {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 3}, ""},
+		"no barrier after an exclusion":           {holdModel{missedCount: 60, cause: causeExclusion}, ""},
+		"no barrier after a partition":            {holdModel{missedCount: 60, cause: causePartition}, RuleUnheld},
+		"short barrier after a partition":         {holdModel{missedCount: 60, cause: causePartition, barredCount: 2}, RuleUnheld},
+		"short barrier after a freeze":            {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 2}, RuleUnheld},
 		"fast release":                            {holdModel{missedCount: 60, extraReleaseCount: 5}, RuleUnheld},
 		"new entries are held":                    {holdModel{missedCount: 60, holdsNewEntries: true}, RuleOverheld},
 		"new entries are held after a power loss": {holdModel{missedCount: 60, restart: KindLedgerLoss, holdsNewEntries: true}, RuleOverheld},
@@ -180,6 +212,47 @@ func TestCheckHoldRule(t *testing.T) {
 				t.Errorf("HeldRestartCount is %d with the restart %q", report.HeldRestartCount, test.model.restart)
 			}
 		})
+	}
+}
+
+// With rounds of 125 ms the barrier has 16 rounds, which the statistical rules can resolve.
+func TestCheckLongBarrier(t *testing.T) {
+	genesis := ledgertest.New(ledgertest.Options{MemberCount: 16}).Genesis
+	genesis.Configuration.Parameters = genesis.Configuration.Parameters.WithRoundDuration(125 * time.Millisecond)
+	for name, test := range map[string]struct {
+		model    holdModel
+		expected Rule
+	}{
+		"debts rise in the barrier":   {holdModel{missedCount: 20, cause: causePartition, barredCount: 16}, ""},
+		"debts fall in the barrier":   {holdModel{missedCount: 20, cause: causePartition, barredCount: 16, creditsBarrier: true}, RuleUnheld},
+		"barrier after an exclusion":  {holdModel{missedCount: 20, cause: causeExclusion, barredCount: 16}, RuleOverheld},
+		"barrier after a short break": {holdModel{missedCount: 15, cause: causeFreeze, barredCount: 16}, RuleOverheld},
+	} {
+		report := test.model.checkHistory(genesis)
+		for _, rule := range []Rule{RuleUnheld, RuleOverheld} {
+			if (report.ViolationCounts[rule] > 0) != (rule == test.expected) {
+				t.Errorf("%s: rule %s has %d violations, expected violations only of %q", name, rule, report.ViolationCounts[rule], test.expected)
+			}
+		}
+	}
+}
+
+// The barrier must add nothing to the tolerance for a member that withholds entries after it.
+// The reference has the same blocks, but a longer outage in place of the barrier.
+func TestBarrierExcusesNoLaterRound(t *testing.T) {
+	const window = 3
+	violationCount := 0
+	for missedCount := 44; missedCount < 48; missedCount++ {
+		for extraCount := range 16 {
+			expected := holdModel{missedCount: missedCount, cause: causeExclusion, barredCount: window + extraCount, excludedCount: window}.checkHistory(modelGenesis).ViolationCounts[RuleOverheld]
+			count := holdModel{missedCount: missedCount, barredCount: window + extraCount}.checkHistory(modelGenesis).ViolationCounts[RuleOverheld]
+			if violationCount += count; count < expected {
+				t.Errorf("a wait of %d rounds after %d missed ones and the barrier has %d violations, expected at least %d", extraCount, missedCount, count, expected)
+			}
+		}
+	}
+	if violationCount == 0 {
+		t.Errorf("no wait violates %s", RuleOverheld)
 	}
 }
 

@@ -37,7 +37,8 @@ type step struct {
 	// isUnsampled: the block then follows the last sample.
 	isAccepted, isUnsampled bool
 	// isBarred reports a block of the attempt window after an absence, which the hold rule counts as bad.
-	isBarred bool
+	// mayBeBarred also reports it where the history cannot show whether the member was absent.
+	isBarred, mayBeBarred bool
 	// hasTable is false for an overflowed, damaged or absent table.
 	hasTable bool
 	// entryCount counts the member's entries in the block.
@@ -76,7 +77,8 @@ func (c *checker) listTimelines(entryCounts map[memberRound]int) (timelines []*t
 	for _, node := range slices.Sorted(maps.Keys(byNode)) {
 		if t := byNode[node]; len(t.clockSamples) > 0 && len(c.blocks) > 0 {
 			t.loadSteps(entryCounts)
-			t.markBarriers()
+			t.markPossibleBarriers()
+			t.markCertainBarriers()
 			t.loadEntries()
 			timelines = append(timelines, t)
 		}

@@ -42,7 +42,9 @@ type harness struct {
 	sentDisk *memfs.FS
 	// view's Tip, Summaries and AttendedRounds are filled by advanceWriter.
 	view mailbox.View
-	now  atomic.Pointer[time.Time]
+	// excludedRounds were attended, but one group lacked the share.
+	excludedRounds []uint64
+	now            atomic.Pointer[time.Time]
 	// isStorePaused makes new blocks reach the writer as summaries only, and those up to
 	// gapHeight not at all.
 	isStorePaused      bool
@@ -160,7 +162,7 @@ func (h *harness) backUpOutbox() *memfs.FS { return h.disk.(*memfs.FS).Clone() }
 func (h *harness) advanceWriter() {
 	h.t.Helper()
 	h.updateTime()
-	h.view.Tip, h.view.Summaries, h.view.AttendedRounds = h.chain.Tip, nil, h.view.AcceptedRounds
+	h.view.Tip, h.view.Summaries, h.view.AttendedRounds = h.chain.Tip, nil, slices.Sorted(slices.Values(slices.Concat(h.view.AcceptedRounds, h.excludedRounds)))
 	for index := h.store.Tip().Height; index < h.chain.Tip.Height; index++ {
 		switch block := h.chain.Blocks[index]; {
 		case !h.isStorePaused:

@@ -29,22 +29,30 @@ func (h *harness) skipRounds(count int, isVoid bool) {
 	h.advanceWriter()
 }
 
-// runOutage lets count rounds pass in which this member can make no attempt. Unless they are void,
-// the last three are the barrier that follows its absence.
-func (h *harness) runOutage(count int, isVoid bool) {
-	if isVoid {
+var outageCauses = []string{"pause", "exclusion", "absence"}
+
+// runOutage lets count rounds pass in which this member can save no entry. The last three
+// rounds of an absence are its barrier.
+func (h *harness) runOutage(count int, cause string) {
+	switch cause {
+	case "pause":
 		h.skipRounds(count, true)
-		return
+	case "exclusion":
+		for index := range count {
+			h.excludedRounds = append(h.excludedRounds, h.view.NextRound+uint64(index))
+		}
+		h.skipRounds(count, false)
+	default:
+		h.skipRounds(count-3, false)
+		testutil.RequireEqual(h.t, "entries before the barrier", h.runRounds(3), 0)
 	}
-	h.skipRounds(count-3, false)
-	testutil.RequireEqual(h.t, "entries before the barrier", h.runRounds(3), 0)
 }
 
 func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
-	for _, isVoid := range []bool{false, true} {
+	for _, cause := range outageCauses {
 		h := newHarness(t)
 		h.submitUnorderedEntries("backlog", 400)
-		h.runOutage(60, isVoid)
+		h.runOutage(60, cause)
 		h.runRounds(1)
 		h.restartMember(h.disk)
 		newIDs := h.submitUnorderedEntries("new", 20)
@@ -54,20 +62,22 @@ func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
 		}
 		h.runRounds(44)
 		if queuedCount, roundCount := h.writer.GetQueuedCount(), 50+h.drainQueue(); queuedCount < 150 || queuedCount > 220 || roundCount > 105 {
-			t.Errorf("isVoid %t: %d entries remain after 50 rounds and none after %d, expected about 180 and 100", isVoid, queuedCount, roundCount)
+			t.Errorf("%s: %d entries remain after 50 rounds and none after %d, expected about 180 and 100", cause, queuedCount, roundCount)
 		}
 	}
 }
 
 func TestSubmissionWhileDisconnectedIsDatedByTheClock(t *testing.T) {
-	h := newHarness(t)
-	h.view.NextRound += 598
-	h.updateTime()
-	h.submitUnorderedEntries("new", 20)
-	h.view.NextRound -= 598
-	h.runOutage(600, false)
-	if roundCount := h.drainQueue(); roundCount > 7 {
-		t.Errorf("entries from the end of the outage took %d rounds, expected at most 7", roundCount)
+	for _, cause := range []string{"exclusion", "absence"} {
+		h := newHarness(t)
+		h.view.NextRound += 598
+		h.updateTime()
+		h.submitUnorderedEntries("new", 20)
+		h.view.NextRound -= 598
+		h.runOutage(600, cause)
+		if roundCount := h.drainQueue(); roundCount > 7 {
+			t.Errorf("entries from the end of the %s took %d rounds, expected at most 7", cause, roundCount)
+		}
 	}
 }
 
