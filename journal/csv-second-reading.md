@@ -26,5 +26,4 @@ A row of three cells is a row count only if its label says so.
 `TestAppendedTableWithOtherColumnsIsRefused`, `TestSplittingAllocatesInProportionToItsInput`. Of 73 generated variants of one table, none was misread.
 
 **Cost.** Some correct files now need a flag, such as a quoted address whose second line reads as a row, or a record
-without a digit in which two values are column names or placeholders (`TestKnownIssueRowOfPlaceholdersPreventsOmittingATotal`). A record such as `Records,40,`
-counts as a row count, so `--summary-rows omit` prints it and leaves it out.
+without a digit in which two values are column names or placeholders. [`--record-lines`](csv-record-lines.md) decides such a row.

@@ -25,7 +25,7 @@ const assumedRequestAge = 24 * time.Hour
 
 // flagNamesByFormat has the flags that apply to only one value of --split.
 var flagNamesByFormat = map[batch.Format][]string{
-	batch.FormatCSV:  {"delimiter", "quotes", "header-line", "columns", "summary-rows", "pad-rows"},
+	batch.FormatCSV:  {"delimiter", "quotes", "header-line", "columns", "summary-rows", "record-lines", "pad-rows"},
 	batch.FormatJSON: {"envelope"},
 }
 
@@ -39,6 +39,7 @@ func (f *submitFlags) addInputFlags(command *cobra.Command) {
 	flags.Func("header-line", "for csv: line `NUMBER` of the header, or 0 for none; earlier lines are omitted", f.setHeaderLine)
 	flags.StringSliceVar(&f.CSV.Columns, "columns", nil, "for csv: comma-separated `NAMES` for a file without a header, or in place of those in --header-line")
 	addChoiceFlag(command, (*string)(&f.CSV.SummaryRows), "summary-rows", "for csv: `ACTION` for rows that may be totals, notes or units", "keep", "omit")
+	flags.IntSliceVar(&f.CSV.RecordLines, "record-lines", nil, "for one csv file: comma-separated line `NUMBERS` of records that resemble a total or a header")
 	flags.BoolVar(&f.CSV.ShouldPadRows, "pad-rows", false, "for csv: add empty cells at the end of short rows")
 	addChoiceFlag(command, (*string)(&f.Envelope), "envelope", "for json: `ACTION` for the document around the events, such as epcisHeader", "keep", "omit")
 }
@@ -67,6 +68,9 @@ func (f *submitFlags) readInputs(s *memberSession, paths []string) (*batch.Build
 		if index := slices.IndexFunc(names, s.command.Flags().Changed); index >= 0 && f.format != format {
 			return nil, newInputError("--%s needs --split %s", names[index], format)
 		}
+	}
+	if len(f.CSV.RecordLines) > 0 && len(paths) > 1 {
+		return nil, newInputError("--record-lines applies to one file, but %d are named", len(paths))
 	}
 	trimNames(f.CSV.Columns)
 	if len(paths) == 0 {

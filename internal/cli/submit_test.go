@@ -63,6 +63,7 @@ func TestDryRunShowsWhatSubmitPosts(parent *testing.T) {
 	for flags, expected := range map[string]string{
 		"": "--header-line 2", "--dry-run": "--header-line 2", "--header-line 2": "--summary-rows omit", "--header-line 0": "needs --columns",
 		"--header-line -1": "a line number", "--header-line 9": "no records", "--columns a,a": "unique names", "--columns=": "unique names", "--envelope keep": "needs --split json",
+		"--header-line 2 --record-lines 1": "--record-lines has 1", "--record-lines 3 a.csv b.csv": "applies to one file",
 	} {
 		t.expectExitCode(exitCodeInvalidInput, ambiguousLine+" "+flags, expected)
 	}

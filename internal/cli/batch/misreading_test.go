@@ -167,12 +167,15 @@ func TestKnownIssueFirstRowOfWordsIsTakenForAHeader(t *testing.T) {
 }
 
 // PolicyKeep, the only option that accepts the row of placeholders, also posts the total.
-func TestKnownIssueRowOfPlaceholdersPreventsOmittingATotal(t *testing.T) {
-	errRecordRefused := errors.New("a record was refused as the header of another table")
-	_, err := buildSubmissions(Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV,
-		"vessel,eta,berth,teu\nNord Star,2027-01-09,B5,100\nOst Star,2027-01-10,B6,200\nSued Star,TBA,unknown,\nTotal,,,300")
-	if err != nil && strings.Contains(err.Error(), "header of another table") {
-		err = errRecordRefused
+func TestRecordLinesDecideSingleRows(t *testing.T) {
+	const text = "vessel,eta,berth,teu\nNord Star,2027-01-09,B5,100\nOst Star,2027-01-10,B6,200\nSued Star,TBA,unknown,\n\nRecords,,,40\nTotal,,,340"
+	options := Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}
+	expectError(t, options, FormatCSV, text, "--record-lines 4")
+	options.CSV.RecordLines = []int{6, 4, 4}
+	expectRecords(t, options, FormatCSV, text, `{"vessel":"Nord Star","eta":"2027-01-09","berth":"B5","teu":"100"} {"vessel":"Ost Star","eta":"2027-01-10","berth":"B6","teu":"200"} `+
+		`{"vessel":"Sued Star","eta":"TBA","berth":"unknown","teu":""} {"vessel":"Records","eta":"","berth":"","teu":"40"}`)
+	for _, lineNumber := range []int{-1, 1, 5, 8} {
+		options.CSV.RecordLines = []int{4, lineNumber}
+		expectError(t, options, FormatCSV, text, fmt.Sprint("--record-lines has ", lineNumber))
 	}
-	testutil.ExpectFailure(t, errRecordRefused, err)
 }

@@ -20,6 +20,8 @@ type CSVOptions struct {
 	Columns []string
 	// SummaryRows applies to the rows that may be totals, notes or units.
 	SummaryRows Policy
+	// RecordLines are the numbers of the lines that start records, whatever else they resemble.
+	RecordLines []int
 	// ShouldPadRows gives a short row empty cells at its end.
 	ShouldPadRows bool
 }
@@ -75,15 +77,29 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 		sample = sample[1:]
 	}
 	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), sink}
+	recordLines := slices.Compact(slices.Sorted(slices.Values(options.CSV.RecordLines)))
 	for row, err := range table.readRows() {
-		if err == nil && !slices.Equal(row.getUsedCells(), header.getUsedCells()) {
+		switch {
+		case err != nil:
+		case len(recordLines) > 0 && row.lineNumber == recordLines[0] && row.lineNumber > header.lineNumber:
+			recordLines, err = recordLines[1:], converter.addRecord(row)
+		case len(recordLines) > 0 && row.lineNumber > recordLines[0]:
+			err = newRecordLineError(recordLines[0])
+		case !slices.Equal(row.getUsedCells(), header.getUsedCells()):
 			err = converter.convertRow(row)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	if len(recordLines) > 0 {
+		return newRecordLineError(recordLines[0])
+	}
 	return nil
+}
+
+func newRecordLineError(lineNumber int) error {
+	return fmt.Errorf("--record-lines has %d, expected the first line of a row below the header", lineNumber)
 }
 
 // rowConverter turns the rows below the header into records.
@@ -106,20 +122,25 @@ func (c rowConverter) convertRow(row csvRow) error {
 	case c.headers.repeatsNames(row):
 		kind = "a repetition of the header"
 	case c.headers.mayBeOtherHeader(row):
-		return fmt.Errorf("%v may be the header of another table: submit each table as its own file, or pass --summary-rows keep if it is a record", row)
+		return fmt.Errorf("%v may be the header of another table: submit each table as its own file, or pass --record-lines %d if it is a record (--summary-rows keep if all rows are)", row, row.lineNumber)
 	default:
 		kind = c.detector.classifyRow(row)
 	}
 	if kind != "" {
 		if c.options.SummaryRows != PolicyOmit {
-			return fmt.Errorf("%v may be %s: pass --summary-rows omit to leave such rows out, or --summary-rows keep to post them", row, kind)
+			return fmt.Errorf("%v may be %s: pass --summary-rows omit to leave such rows out, --summary-rows keep to post them, or --record-lines %d to post this one", row, kind, row.lineNumber)
 		}
 		c.sink.reportOmission(row.String())
 		return nil
 	}
+	return c.addRecord(row)
+}
+
+func (c rowConverter) addRecord(row csvRow) error {
 	if err := c.checkWidth(row); err != nil {
 		return err
 	}
+	c.detector.addRecord(row)
 	c.headers.addRecord(row)
 	payload := c.encodeRow(row)
 	return c.sink.addRecord("line", row.lineNumber, payload, payload)
