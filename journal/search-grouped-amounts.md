@@ -20,5 +20,5 @@ because its comma may be a delimiter: `net 12500` must not find `net 12.500,22G1
 
 ## Cost
 
-None. `HS 847130` still misses `HS 8471.30`, and `No 123456` misses `No:-123456`: the same characters also spell another amount
+None. `847130` still misses `HS 8471.30`, and `No 123456` misses `No:-123456`: the same characters also spell another amount
 (`TestKnownIssueSearchMissesIdentifiersThatResembleQuantities`).

@@ -24,7 +24,7 @@ func expectWrongVerdicts(t *testing.T, cases []oracleCase) {
 
 func TestKnownIssueSearchMissesIdentifiersThatResembleQuantities(t *testing.T) {
 	expectWrongVerdicts(t, []oracleCase{
-		{"HS 847130", "HS 8471.30", true},
+		{"847130", "HS 8471.30", true},
 		{"Booking No 123456", "Booking No:-123456", true},
 		{"TSTU4100237", "TSTU 410023 7,950 kg", true},
 		{"TSTU4100279", "TSTU 410027-922G1", true},

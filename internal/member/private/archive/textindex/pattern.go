@@ -23,6 +23,9 @@ const (
 // containerNumber matches a normalized number of ISO 6346 without separators.
 var containerNumber = regexp.MustCompile(`[a-z]{3}[ujz][0-9]{7}`)
 
+// tariffCode matches a labelled code of the Harmonized System without separators. Its first group is the digits after the heading.
+var tariffCode = regexp.MustCompile(`(?:ht?s|taric|tariff|commodity)(?:code|no|number)?[0-9]{4}([0-9]{2,})`)
+
 // pattern is a normalized query. A literal pattern matches itself as a substring. A respaced one
 // matches the same letters and digits with other separators, as in TSTU 410023-7, but with the
 // same signs and decimal marks. Such a form must end where a number or word ends if it divides
@@ -87,10 +90,22 @@ func newPattern(query []byte, isRespaced bool) *pattern {
 		}
 	}
 	if isRespaced {
+		p.markTariffCodes()
 		p.markQuantities(query)
 	}
 	p.stateGenerations = make([]int, 2*(len(p.tokens)+1))
 	return p
+}
+
+// markTariffCodes lets each pair of digits after a heading be a group, as in HS 8471.30.
+func (p *pattern) markTariffCodes() {
+	for _, bounds := range tariffCode.FindAllSubmatchIndex(p.formatCompact(), -1) {
+		if startsWord := bounds[0] == 0 || len(p.tokens[bounds[0]].separators) > 0; startsWord {
+			for index := bounds[2]; index+1 < min(bounds[3], bounds[2]+len("300000")); index += 2 {
+				p.tokens[index].startsDigitGroup = true
+			}
+		}
+	}
 }
 
 // markQuantities sets isInQuantity in the tokens of query.
@@ -98,7 +113,8 @@ func (p *pattern) markQuantities(query []byte) {
 	index := 0
 	for _, bounds := range queryQuantity.FindAllSubmatchIndex(query, -1) {
 		start, end := bounds[2], bounds[3]
-		if isDigitAt(query, start-2) && query[start-1] != ' ' { // It ends an identifier or a date, as in 2027-01-09T.
+		endsIdentifier := isDigitAt(query, start-2) && query[start-1] != ' ' // as in 2027-01-09T
+		if endsIdentifier || voyageNumber.Match(query[start:]) {
 			continue
 		}
 		for ; index < len(p.tokens) && p.tokens[index].Start < end; index++ {
