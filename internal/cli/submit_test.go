@@ -44,6 +44,25 @@ func TestModificationTimeNeverMakesARequestNewer(parent *testing.T) {
 	}
 }
 
+func TestRefusalOfAnUnknownPastNamesItsRemedy(parent *testing.T) {
+	t := newMemberTest(parent)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			httputil.NewSingleHostReverseProxy(must.Get(url.Parse(t.node.Server.URL))).ServeHTTP(w, r)
+			return
+		}
+		http.Error(w, `{"error": "the first copy may be pruned"}`, http.StatusConflict)
+	}))
+	defer proxy.Close()
+	t.writeFile("copy.txt", "gate in")
+	line := "submit --url " + proxy.URL + " --token-file api.token --to member-1 copy.txt"
+	for flags, expected := range map[string]string{"": "pass --first-submitted now", " --first-submitted now": "over a minute after the time that the error names"} {
+		t.standardError.Reset()
+		t.expectExitCode(exitCodeRefused, line+flags, "may be pruned")
+		t.expectText(t.standardError.String(), expected)
+	}
+}
+
 func TestJSONOutputHasEntryIDsOfPackedRecords(parent *testing.T) {
 	t := newMemberTest(parent)
 	t.standardInput = "1\n2\n"
