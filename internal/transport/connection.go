@@ -34,7 +34,9 @@ type connection struct {
 	runWriter func()
 	writer    sync.WaitGroup
 	// shaper is nil unless the connection is a periodic one of a ShapedHost.
-	shaper  *ShapedHost
+	shaper *ShapedHost
+	// closing is nil unless a ShapedHost has dialed the connection.
+	closing *closeQueue
 	writers *writerPool
 	// budget is nil unless a Listener has accepted an untrusted peer. The reader sets it under mutex.
 	budget        *byteBudget
@@ -116,7 +118,13 @@ func (c *connection) Close() { c.cancel(ErrClosed) }
 // establish takes ownership of tcp, runs the handshake as tls.Client or
 // tls.Server, and starts to write the queued frames.
 func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
-	context.AfterFunc(c.ctx, func() { tcp.Close() })
+	context.AfterFunc(c.ctx, func() {
+		if c.closing != nil {
+			c.closing.addSocket(tcp)
+		} else {
+			tcp.Close()
+		}
+	})
 	socket, err := newSocket(tcp)
 	if err == nil && c.shaper != nil {
 		err = socket.maximizeReceiveBuffer()

@@ -1,32 +1,35 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/testutil"
 )
 
-// A periodic connection must send only in Flush, which this test never calls. Otherwise a server
-// can time the reaction, which depends on the member's other work.
-func TestKnownIssueReactionToAnInvalidFrameIsNotShaped(t *testing.T) {
-	errUnscheduledClose := errors.New("the server sees the member's close outside a flush")
-	server, accepted := newHandler(nil), make(chan node.Connection, 1)
-	_, _, _, memberClosed := dialShaped(t, startServer(t, newAcceptor(func(c node.Connection) (node.Handler, error) {
-		accepted <- c
-		return server, nil
-	})))
-	receiveValue(t, accepted).Send(node.Frame{Kind: forbiddenKind})
+// A member must send only in Flush, which this test never calls, or while a dial pauses its other
+// work. Otherwise a server can time the reaction.
+func TestKnownIssueReplyToALateHandshakeIsNotShaped(t *testing.T) {
+	errUnscheduledReply := errors.New("the member completes a handshake after its pause, outside a flush")
+	host, listener := NewShapedHost(), must.Get(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	defer host.Close()
+	host.Dial(node.Endpoint{Address: listener.Addr().String(), LocalKey: clientKey, IsPeriodic: true}, newHandler(nil))
+	config := newTLSConfig(func(publicKey) bool { return true })
+	config.Certificates = []tls.Certificate{*must.Get(host.certificates.getCertificate(serverKey))}
+	server := tls.Server(must.Get(listener.Accept()), config)
+	defer server.Close()
+	time.Sleep(maxDialPause)
 	var result error
-	select {
-	case cause := <-server.closed:
-		t.Logf("the server's cause is %q, and the member's %q", cause, receiveValue(t, memberClosed))
-		result = errUnscheduledClose
-	case <-time.After(testTimeout):
+	if server.HandshakeContext(t.Context()) == nil {
+		result = errUnscheduledReply
 	}
-	testutil.ExpectFailure(t, errUnscheduledClose, result)
+	testutil.ExpectFailure(t, errUnscheduledReply, result)
 }
 
 // Peers without a key must not delay a server's connection.

@@ -40,6 +40,7 @@ type ShapedHost struct {
 	pendingMutex sync.Mutex
 	// pending lists the connections whose writer starts at the next Flush.
 	pending []*connection
+	closing closeQueue
 }
 
 // NewShapedHost returns a ShapedHost without connections.
@@ -51,6 +52,7 @@ func NewShapedHost() *ShapedHost {
 // Dial implements node.Host.
 func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
 	c := newConnection(h.ctx, &h.writers)
+	c.closing = &h.closing
 	if endpoint.IsPeriodic {
 		c.shaper = h
 	}
@@ -87,12 +89,14 @@ func (h *ShapedHost) addPending(c *connection) {
 // Flush encrypts the queued frames of periodic connections and then writes them in
 // random order: the first at the monotonic time sendTime, and the others at random
 // times up to about endTime. expectsReply says whether the peers answer these frames.
+// It then closes the sockets of all connections that have ended.
 // Flush never waits for a peer. Calls must not overlap.
 func (h *ShapedHost) Flush(sendTime, endTime time.Duration, expectsReply bool) {
 	h.pendingMutex.Lock()
 	connections := h.pending
 	h.pending = nil
 	h.pendingMutex.Unlock()
+	ended := h.closing.takeSockets(false)
 
 	var sockets []*socket
 	for _, c := range connections {
@@ -113,6 +117,11 @@ func (h *ShapedHost) Flush(sendTime, endTime time.Duration, expectsReply bool) {
 		sendTime = max(sendTime+minWriteGap, h.Now())
 		remainingCount := time.Duration(max(1, len(sockets)-1-index))
 		sendTime += drawDuration(h.flushRandom, max(minWriteGapRange, (endTime-sendTime)/remainingCount))
+	}
+	for _, tcp := range ended {
+		h.waitUntil(sendTime)
+		tcp.Close()
+		sendTime += minWriteGap
 	}
 }
 
