@@ -67,7 +67,7 @@ var otherMutations = []mutation{
 		"internal/server/chain.go", "s.worker.SkipTo(&response.Checkpoint.Header)", "",
 	)).withScenario("TestWorkerListsMembersAfterACheckpointInAPause"),
 	newMutation("member takes a report for current", PropertyFreshness, testutil.ReplaceSource(
-		"internal/member/public/connection.go", "-protocol.MaxStatusAge", "",
+		"internal/member/public/connection.go", " - protocol.MaxStatusAge", "",
 	)).withScenario("TestReportFromOldHeartbeatsAnswersNoLaterRead"),
 	newMutation("member stays on an isolated worker", PropertyProgress, testutil.ReplaceSource(
 		"internal/member/public/send.go", "l.judgeIsolation()", "",

@@ -206,7 +206,7 @@ func (c *connection) handleWelcome(body []byte) error {
 		l.barrier.recordHeight(c.group, c.confirmedHeight, welcome.IsFirstHeight)
 		l.barrier.updateRound(l.chain.getState().tip)
 		// This passes no read barrier, because rolled-back servers send it before they have heard any witness.
-		c.addBound(c.confirmedHeight, c.dialTime, 0)
+		c.addBound(heightBound{height: c.confirmedHeight, time: c.dialTime})
 		return nil
 	}
 	if !l.pool.isReachable(c.group) {
@@ -294,7 +294,6 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	sendTime, state := l.history.submissions[index].sendTime, &l.reports[c.group]
 	holdDuration := min(max(time.Duration(report.SendTime-report.ArrivalTime), 0), l.host.Now()-sendTime.monotonic, l.pool.getRoundDuration())
 	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
-	state.recordArrival(time.Unix(0, report.ArrivalTime), sendTime.monotonic, l.host.Now())
 	quorum := &l.history.submissions[index].quorums[c.group]
 	quorum.isReported, quorum.pausedGroups = true, state.pausedGroups
 	if state.pausedGroups == 0 {
@@ -307,15 +306,18 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	}
 	// A group that denies a block of the member's chain is on another branch.
 	if report.PausedGroups&(1<<c.group) == 0 && signedHeight >= c.confirmedHeight && !c.isDivergent {
-		c.addBound(max(report.Height, signedHeight), state.time, state.time.monotonic-protocol.MaxStatusAge)
+		c.addBound(heightBound{
+			height: max(report.Height, signedHeight), time: state.time,
+			sendTime: sendTime.monotonic, statusTime: state.time.monotonic - protocol.MaxStatusAge, arrivalTime: time.Unix(0, report.ArrivalTime),
+		})
 	}
 }
 
-// addBound records that the group had signed no block above height at boundTime.
-func (c *connection) addBound(height uint64, boundTime instant, barrierTime time.Duration) {
+// addBound completes bound with its knownHeight, and records it.
+func (c *connection) addBound(bound heightBound) {
 	// A replica signs a block only after its predecessor is certified.
-	knownHeight := max(max(height, 1)-1, min(c.workerHeight, height))
-	c.links.reports[c.group].addBound(heightBound{height, knownHeight, boundTime, barrierTime}, c.links.chain.getStoreHeight())
+	bound.knownHeight = max(max(bound.height, 1)-1, min(c.workerHeight, bound.height))
+	c.links.reports[c.group].addBound(bound, c.links.chain.getStoreHeight())
 }
 
 // IsInputDue implements node.InputPredictor.

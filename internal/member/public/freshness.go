@@ -17,8 +17,6 @@ const (
 	// That covers the wait for the next report, and one failover.
 	boundLifetimeRounds = 3
 	boundLifetimeMargin = 2 * time.Second
-	// maxArrivalJitter is the largest decrease of a path's delay that does not count as a step of ledger time.
-	maxArrivalJitter = 100 * time.Millisecond
 	// boundCount is the number of bounds kept per group. The store lags the newest ones.
 	boundCount = 4
 	// maxTransitCount is the number of certified blocks that a node may lack while they arrive.
@@ -50,8 +48,11 @@ type heightBound struct {
 	// knownHeight is height, or one less if the worker has seen no certificate for that block.
 	knownHeight uint64
 	time        instant
-	// barrierTime is that of the latest ReadBarrier for which the statement holds, or 0.
-	barrierTime time.Duration
+	// sendTime is when the submission left that the statement answers, or 0 if it answers none. The
+	// statement relies on no replica's status from before statusTime. Both are monotonic.
+	sendTime, statusTime time.Duration
+	// arrivalTime is the group's ledger time at which that submission arrived.
+	arrivalTime time.Time
 }
 
 // groupReport is what one group has recently said about the ledger.
@@ -61,24 +62,6 @@ type groupReport struct {
 	// pausedGroups is from the latest report, which was made at time.
 	pausedGroups uint8
 	time         instant
-	// By the group's clock, ledger time was at most arrivalTime at the monotonic sendTime.
-	arrivalTime time.Time
-	sendTime    time.Duration
-	// peakTime is the highest ledger time that the group's clock may have reached before it stepped back.
-	peakTime time.Time
-}
-
-// getMaxLedgerTime returns the group's upper bound of ledger time at monotonicTime.
-func (r *groupReport) getMaxLedgerTime(monotonicTime time.Duration) time.Time {
-	return r.arrivalTime.Add(monotonicTime - r.sendTime)
-}
-
-// recordArrival takes the times of a submission whose report came at the monotonic time now.
-func (r *groupReport) recordArrival(arrivalTime time.Time, sendTime, now time.Duration) {
-	if peakTime := r.getMaxLedgerTime(now); r.getMaxLedgerTime(sendTime).Sub(arrivalTime) > maxArrivalJitter && peakTime.After(r.peakTime) {
-		r.peakTime = peakTime
-	}
-	r.arrivalTime, r.sendTime = arrivalTime, sendTime
 }
 
 type groupReports [ledger.GroupCount]groupReport
@@ -106,6 +89,8 @@ type heightQuery struct {
 	height uint64
 	// barrierTime is that of a ReadBarrier.
 	barrierTime time.Duration
+	// nextRoundTime is the ledger time at which the round after that of the block at height starts.
+	nextRoundTime time.Time
 	// A bound from before resumeTime confirms nothing, because the node has not listened since.
 	resumeTime time.Duration
 	// A group that has stated no bound since overdueTime confirms nothing, because it is cut off.
@@ -121,7 +106,10 @@ func (r *groupReport) confirmsHeight(bound heightBound, query heightQuery) bool 
 	if query.barrierTime == 0 {
 		return bound.knownHeight <= query.height
 	}
-	return bound.height <= query.height && bound.barrierTime >= query.barrierTime
+	// Local clocks can stop and ledger time can step back, so only the answer to a later submission
+	// passes a barrier. Older statuses of replicas suffice for it if no later round had begun.
+	return bound.height <= query.height && bound.sendTime > query.barrierTime &&
+		(bound.statusTime >= query.barrierTime || bound.arrivalTime.Before(query.nextRoundTime))
 }
 
 // isConfirmed answers query from the bounds that are at most lifetime old. Two groups must
@@ -141,18 +129,6 @@ func (r *groupReports) isConfirmed(query heightQuery, lifetime time.Duration, no
 		}
 	}
 	return bits.OnesCount8(confirming) > 1 || confirming == stating && confirming|paused == allGroups
-}
-
-// isBefore reports whether the monotonic time barrierTime precedes ledgerTime by the recent reports
-// of two groups. The member's own clock cannot tell, since it may be behind by the delay of the path.
-func (r *groupReports) isBefore(barrierTime time.Duration, ledgerTime time.Time, lifetime time.Duration, now instant) bool {
-	groupCount := 0
-	for group := range r {
-		if r[group].time.isWithin(lifetime, now) && r[group].getMaxLedgerTime(barrierTime).Before(ledgerTime) && r[group].peakTime.Before(ledgerTime) {
-			groupCount++
-		}
-	}
-	return groupCount > 1
 }
 
 // getClaimedHeight returns the highest height among the groups' newest bounds.
@@ -198,14 +174,13 @@ func (n *Node) NewReadBarrier() ReadBarrier {
 }
 
 // CheckCaughtUp is GetCurrentTip for the store. It also fails if the groups' reports are
-// overdue, or if the store lacks a block that was certified before barrier.
+// overdue, and until reports on a submission after barrier show that the store has every earlier block.
 func (n *Node) CheckCaughtUp(barrier ReadBarrier) error {
 	state, storeTip := n.chain.getState(), n.chain.storeTip.Load()
-	// No later block exists before the next round starts. Catch-up can deliver it before its release.
-	if n.links.state.Load().reports.isBefore(barrier.time, storeTip.Configuration.RoundStart(storeTip.Round+1), state.getBoundLifetime(), readInstant(n.options.Host)) {
-		barrier.time = 0
-	}
-	return n.checkHeight(state, heightQuery{height: storeTip.Height, barrierTime: barrier.time, overdueTime: n.getOverdueSendTime(state, n.options.Host.Now())})
+	return n.checkHeight(state, heightQuery{
+		height: storeTip.Height, barrierTime: barrier.time, nextRoundTime: storeTip.Configuration.RoundStart(storeTip.Round + 1),
+		overdueTime: n.getOverdueSendTime(state, n.options.Host.Now()),
+	})
 }
 
 func (n *Node) checkHeight(state *chainState, query heightQuery) error {

@@ -219,3 +219,47 @@ func TestGroupsThatDenyAStoredBlockConfirmNoRead(t *testing.T) {
 	s.runRoundsWithGroups(8, membertest.Group{EditReport: func(report *protocol.Report) { report.Height = 1 }})
 	testutil.RequireErrorContains(t, s.CheckCaughtUp(barrier), mailbox.ErrBehind.Error())
 }
+
+// runShortTick is RunTick with a step of at most 10 ms, followed by the disk's work.
+func (s *fixture) runShortTick() {
+	s.RunTick(func() (time.Duration, error) {
+		delay, err := s.Tick()
+		return min(delay, 10*time.Millisecond), err
+	})
+	s.processIgnoringErrors()
+}
+
+// Blocks are certified while neither the node's clocks nor ledger time advance. The node sees that
+// after the pause of a virtual machine, and after a backward step of ledger time of any size.
+func TestReadSeesBlocksThatNoClockIndicates(t *testing.T) {
+	for _, missedCount := range []int{1, 60} {
+		for phase := time.Duration(0); phase < time.Second; phase += 100 * time.Millisecond {
+			s := newCurrentFixture(t)
+			for endTime := s.Host.Elapsed + phase; s.Host.Elapsed < endTime; {
+				s.runShortTick()
+			}
+			for range missedCount {
+				s.CertifyRound(s.Ledger.Tip.Round + 1)
+			}
+			barrier, savedHeight := s.NewReadBarrier(), s.Ledger.Tip.Height
+			for deadline := s.Host.Elapsed + 5*time.Second; s.CheckCaughtUp(barrier) != nil; s.runShortTick() {
+				testutil.RequireEqual(t, "the read is overdue", s.Host.Elapsed > deadline, false)
+			}
+			if height := s.Store().Tip().Height; height < savedHeight {
+				t.Errorf("a read at phase %v passes its barrier at height %d, expected at least %d", phase, height, savedHeight)
+			}
+		}
+	}
+}
+
+func TestReadWaitsOnlyForTheBlockOfTheNextSubmission(t *testing.T) {
+	s := newCurrentFixture(t)
+	var barrier ReadBarrier
+	for range 4 {
+		for height := s.Ledger.Tip.Height + 1; s.Store().Tip().Height < height; {
+			s.runShortTick()
+		}
+		testutil.RequireSuccess(t, s.CheckCaughtUp(barrier))
+		barrier = s.NewReadBarrier()
+	}
+}

@@ -6,34 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 )
-
-// A read must see every block that was certified before it arrived. Neither clock of the node advances during its pause.
-func TestKnownIssueResumedMachineAnswersFromItsOldTip(t *testing.T) {
-	errStaleRead := errors.New("a read passes its barrier without the earlier blocks")
-	s := newCurrentFixture(t)
-	// The pause begins between a block and the next submission.
-	for height := s.Ledger.Tip.Height + 1; s.Store().Tip().Height < height; s.processIgnoringErrors() {
-		s.RunTick(func() (time.Duration, error) {
-			delay, err := s.Tick()
-			return min(delay, 10*time.Millisecond), err
-		})
-	}
-	for range 60 {
-		s.CertifyRound(s.Ledger.Tip.Round + 1)
-	}
-	var result error
-	if height := s.Store().Tip().Height; s.CheckCaughtUp(s.NewReadBarrier()) == nil && height < s.Ledger.Tip.Height {
-		result = fmt.Errorf("%w: the node has height %d of %d", errStaleRead, height, s.Ledger.Tip.Height)
-	}
-	testutil.ExpectFailure(t, errStaleRead, result)
-}
 
 // In a pause, a node that has every block must answer reads and accept records, which need GetCurrentTip.
 func TestKnownIssueSomePausesRefuseRequests(t *testing.T) {
