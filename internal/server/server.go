@@ -190,7 +190,7 @@ func New(options Options) (*Server, error) {
 func (s *Server) loadChain() error {
 	storage := s.options.Storage
 	if storage == nil {
-		s.monitor = witness.NewMonitor(s.tip, nil)
+		s.monitor = witness.NewMonitor(s.options.Genesis, s.tip, nil)
 		return nil
 	}
 	s.tip = storage.Blocks.Tip()
@@ -201,7 +201,7 @@ func (s *Server) loadChain() error {
 			return fmt.Errorf("verify the ledger in data_dir against trusted_checkpoint: %w", err)
 		}
 	}
-	s.monitor = witness.NewMonitor(s.tip, checkpoint)
+	s.monitor = witness.NewMonitor(s.options.Genesis, s.tip, checkpoint)
 	return s.monitor.LoadForks(storage.Directory)
 }
 

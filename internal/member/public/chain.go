@@ -128,6 +128,9 @@ func (c *chain) addBlock(block *ledger.Block) error {
 	tip, summary, err := previous.ExtendAndSummarize(block)
 	if err != nil {
 		c.recordDivergence(block)
+		if isNew && block.Header.PreviousHash != previous.Hash {
+			c.witness.RecordMismatch()
+		}
 		return err
 	}
 	if next := (verifiedBlock{tip: tip, summary: summary, block: block}); isNew {

@@ -134,6 +134,7 @@ func (c *chain) addCheckpoint(checkpoint *ledger.Checkpoint) error {
 	}
 	tip, err := state.tip.SkipTo(checkpoint)
 	if err != nil {
+		c.witness.RecordMismatch()
 		return err
 	}
 	transitions := slices.Concat(c.transitions, slices.DeleteFunc(slices.Clone(checkpoint.Transitions), func(block *ledger.Block) bool {

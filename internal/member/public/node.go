@@ -83,7 +83,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	monitor, err := openWitness(blocks, options.ForkDirectory)
+	monitor, err := openWitness(options.Genesis, blocks, options.ForkDirectory)
 	if err != nil {
 		return nil, errors.Join(err, blocks.Close())
 	}

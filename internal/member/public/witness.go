@@ -13,12 +13,12 @@ import (
 
 // openWitness returns the monitor of the chain in blocks, with the forks saved in directory.
 // If the last block is damaged, the node presents no certificate before the next one.
-func openWitness(blocks *store.Store, directory vfs.FS) (*witness.Monitor, error) {
+func openWitness(genesis *ledger.Genesis, blocks *store.Store, directory vfs.FS) (*witness.Monitor, error) {
 	checkpoint, err := blocks.GetCheckpoint()
 	if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
 		return nil, err
 	}
-	monitor := witness.NewMonitor(blocks.Tip(), checkpoint)
+	monitor := witness.NewMonitor(genesis, blocks.Tip(), checkpoint)
 	return monitor, monitor.LoadForks(directory)
 }
 

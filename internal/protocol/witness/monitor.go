@@ -26,6 +26,11 @@ type Monitor struct {
 	// witnessed is the highest verified header above the tip, or nil.
 	witnessed atomic.Pointer[CertifiedHeader]
 	fork      atomic.Pointer[Fork]
+	// mismatchedView is the latest view that a later block or checkpoint did not extend.
+	mismatchedView atomic.Pointer[chainView]
+	// pageCount counts the transition proofs that GetEvidence has returned.
+	pageCount atomic.Uint32
+	genesis   *ledger.Genesis
 	// savedFork belongs to the caller of SaveFork.
 	savedFork *Fork
 
@@ -46,14 +51,16 @@ type chainView struct {
 	tip ledger.Tip
 	// recent ends with the tip, and transitions are all blocks with a change.
 	recent, transitions []*CertifiedHeader
+	// signerGroups[i] are the groups of the configuration that certified transitions[i].
+	signerGroups [][ledger.GroupCount]ledger.Group
 	// boundaries are the headers on both sides of each skip, which the blocks in between must fit.
 	boundaries []*CertifiedHeader
 }
 
 // NewMonitor returns the monitor of a chain that ends at tip. checkpoint is that of tip,
 // or nil at height 0.
-func NewMonitor(tip ledger.Tip, checkpoint *ledger.Checkpoint) *Monitor {
-	m := new(Monitor)
+func NewMonitor(genesis *ledger.Genesis, tip ledger.Tip, checkpoint *ledger.Checkpoint) *Monitor {
+	m := &Monitor{genesis: genesis}
 	m.view.Store(&chainView{tip: tip})
 	m.SkipTo(tip, checkpoint)
 	return m
@@ -64,9 +71,16 @@ func (m *Monitor) SkipTo(tip ledger.Tip, checkpoint *ledger.Checkpoint) {
 	view := &chainView{tip: tip}
 	if checkpoint != nil {
 		view = m.view.Load().extend(tip, &CertifiedHeader{Header: checkpoint.Header, Certificate: checkpoint.Certificate})
-		view.transitions = nil
+		view.transitions, view.signerGroups = nil, nil
+		groups := m.genesis.Configuration.Groups
 		for _, block := range checkpoint.Transitions {
 			view.transitions = append(view.transitions, new(NewCertifiedHeader(block)))
+			view.signerGroups = append(view.signerGroups, groups)
+			for index, group := range block.Change.Groups {
+				if group != nil {
+					groups[index] = *group
+				}
+			}
 		}
 	}
 	m.setView(view)
@@ -78,6 +92,7 @@ func (m *Monitor) Advance(tip ledger.Tip, next CertifiedHeader) {
 	view := m.view.Load().extend(tip, &next)
 	if next.Header.HasChange() {
 		view.transitions = append(slices.Clip(view.transitions), &next)
+		view.signerGroups = append(slices.Clip(view.signerGroups), m.view.Load().tip.Configuration.Groups)
 	}
 	m.setView(view)
 }
@@ -131,12 +146,29 @@ func (v *chainView) findConflict(other *CertifiedHeader) *Fork {
 // isProven reports whether both headers of fork belong to this ledger, and are signed by
 // keys that are still those of its replicas.
 func (v *chainView) isProven(fork *Fork) bool {
-	isCertified := func(c *CertifiedHeader) bool {
-		hash := c.Header.ConfigurationHash
-		hasSameConfiguration := func(transition *CertifiedHeader) bool { return transition.Header.ConfigurationHash == hash }
-		return (hash == v.tip.Configuration.Hash() || slices.ContainsFunc(v.transitions, hasSameConfiguration)) && c.Verify(v.tip.Configuration) == nil
+	return fork != nil && v.isCertified(&fork.Second) && v.isCertified(&fork.First)
+}
+
+// isCertified verifies c under the configuration that it names, whose group sizes and replica
+// indices may differ from the tip's, and requires that no signer has been retired since.
+func (v *chainView) isCertified(c *CertifiedHeader) bool {
+	latest := v.tip.Configuration
+	if c.Header.ConfigurationHash == latest.Hash() {
+		return c.Verify(latest) == nil
 	}
-	return fork != nil && isCertified(&fork.Second) && isCertified(&fork.First)
+	index := slices.IndexFunc(v.transitions, func(transition *CertifiedHeader) bool {
+		return transition.Header.ConfigurationHash == c.Header.ConfigurationHash
+	})
+	if index < 0 {
+		return false
+	}
+	named := &ledger.Configuration{Groups: v.signerGroups[index]}
+	isRetired := func(signature ledger.ReplicaSignature) bool {
+		signer, _ := named.GetServer(signature.Replica)
+		id, isFound := latest.FindServer(signer.PublicKey)
+		return !isFound || !latest.IsReplica(id) || id.Group != signature.Replica.Group
+	}
+	return !slices.ContainsFunc(c.Certificate, isRetired) && c.Verify(named) == nil
 }
 
 // addFork stops the node if fork, which may be nil, is proven. The caller holds the mutex.
@@ -236,6 +268,10 @@ func (m *Monitor) HandleEvidence(kind node.Kind, body []byte) (claimedHeight uin
 	return proof[len(proof)-1].Header.Height, nil
 }
 
+// RecordMismatch notes that an untrusted block or checkpoint above the tip does not extend it. If that is
+// another branch, only its servers may be able to verify both, so GetEvidence presents this one until the tip advances.
+func (m *Monitor) RecordMismatch() { m.mismatchedView.Store(m.view.Load()) }
+
 // GetFork returns the fork that stops the node, or nil.
 func (m *Monitor) GetFork() *Fork { return m.fork.Load() }
 
@@ -251,13 +287,16 @@ func (m *Monitor) GetWitnessedHeight() uint64 {
 }
 
 // GetEvidence returns the frames that a server needs whose latest known height is
-// peerHeight: none if it has the tip and there is no fork.
+// peerHeight: none if it has the tip and there is no fork or mismatch.
 func (m *Monitor) GetEvidence(peerHeight uint64) []node.Frame {
 	if fork := m.GetFork(); fork != nil {
 		return []node.Frame{NewFrame(KindFork, fork)}
 	}
 	view := m.view.Load()
-	if peerHeight >= view.tip.Height {
+	var frames []node.Frame
+	if m.mismatchedView.Load() == view && len(view.recent) > 0 {
+		frames = m.GetTransitionProof(int(m.pageCount.Add(1) - 1))
+	} else if peerHeight >= view.tip.Height || len(view.recent) == 0 {
 		return nil
 	}
 	var proof Proof
@@ -266,7 +305,7 @@ func (m *Monitor) GetEvidence(peerHeight uint64) []node.Frame {
 			proof = append(proof, *transition)
 		}
 	}
-	return []node.Frame{NewFrame(KindProof, append(proof, *view.recent[len(view.recent)-1]))}
+	return append(frames, NewFrame(KindProof, append(proof, *view.recent[len(view.recent)-1])))
 }
 
 // IsDivergent reports whether the unverified header names a configuration that the chain does not have at its height.

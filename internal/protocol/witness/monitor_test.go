@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -39,7 +38,7 @@ func getHeader(chain *ledgertest.Chain, height uint64) CertifiedHeader {
 }
 
 func newMonitorAt(chain *ledgertest.Chain, height uint64) *Monitor {
-	m := NewMonitor(chain.Genesis.Tip(), nil)
+	m := NewMonitor(chain.Genesis, chain.Genesis.Tip(), nil)
 	advanceTo(m, chain, height)
 	return m
 }
@@ -64,7 +63,7 @@ func TestProofLeadsThroughEveryChange(t *testing.T) {
 		rotateGroupKeys(chain)
 		chain.AppendBlock()
 	}
-	member, server := NewMonitor(chain.Tip, chain.GetCheckpoint(chain.Tip.Height)), newMonitorAt(chain, 0)
+	member, server := NewMonitor(chain.Genesis, chain.Tip, chain.GetCheckpoint(chain.Tip.Height)), newMonitorAt(chain, 0)
 	for height := uint64(0); height < chain.Tip.Height; height = server.GetWitnessedHeight() {
 		deliverFrames(t, server, member.GetEvidence(height))
 		testutil.RequireEqual(t, "witnessed height", server.GetWitnessedHeight(), min(height+2, chain.Tip.Height))
@@ -199,37 +198,43 @@ func FuzzHandleEvidence(f *testing.F) {
 	})
 }
 
-// checkForkDetection gives a server on current the proofs of a member on lost.
-func checkForkDetection(t *testing.T, lost, current *ledgertest.Chain) error {
-	member, server := newMonitorAt(lost, lost.Tip.Height), newMonitorAt(current, current.Tip.Height)
-	deliverFrames(t, server, member.GetEvidence(0))
-	deliverFrames(t, server, member.GetTransitionProof(0))
-	if server.GetFork() == nil {
-		return errUndetectedFork
-	}
-	return nil
-}
-
-var errUndetectedFork = errors.New("the server continues despite a certified header of another branch")
-
-func TestKnownIssueResizedGroupHidesAFork(t *testing.T) {
-	checkWithAddedReplicas := func(addedCount int) error {
+func TestForkIsDetectedAfterAGroupIsResized(t *testing.T) {
+	// Replicas 0 and 1 of each group have signed the lost branch. Indices from 3 are new replicas.
+	for name, test := range map[string]struct {
+		indices     []int
+		expectsFork bool
+	}{
+		"same replicas":  {[]int{0, 1, 2}, true},
+		"larger group":   {[]int{0, 1, 2, 3, 4}, true},
+		"other order":    {[]int{2, 1, 0}, true},
+		"retired signer": {[]int{0, 2, 3, 4}, false},
+	} {
 		fixture := ledgertest.New(ledgertest.Options{Seed: 1, ReplicaCount: 3})
 		lost, current := fixture.NewChain(), fixture.NewChain()
 		for range 3 {
 			lost.AppendBlock()
 		}
 		group := current.Tip.Configuration.Groups[0].Clone()
-		group.Replicas[0].Address = "moved.example:7000"
-		for index := range addedCount {
+		replicas := group.Replicas
+		replicas[0].Address, group.Replicas = "moved.example:7000", nil
+		for index := range 2 {
 			replica, _ := fixture.NewServer(fmt.Sprint("added-", index))
-			group.Replicas = append(group.Replicas, replica)
+			replicas = append(replicas, replica)
+		}
+		for _, index := range test.indices {
+			group.Replicas = append(group.Replicas, replicas[index])
 		}
 		current.AppendChange(&ledger.Change{Groups: [ledger.GroupCount]*ledger.Group{group}})
-		return checkForkDetection(t, lost, current)
+		for _, server := range []*Monitor{newMonitorAt(current, 1), NewMonitor(current.Genesis, current.Tip, current.GetCheckpoint(1))} {
+			deliverFrames(t, server, newMonitorAt(lost, lost.Tip.Height).GetEvidence(0))
+			testutil.RequireEqual(t, name+": the server is stopped", server.GetFork() != nil, test.expectsFork)
+		}
 	}
-	testutil.RequireSuccess(t, checkWithAddedReplicas(0))
-	testutil.ExpectFailure(t, errUndetectedFork, checkWithAddedReplicas(2))
+}
+
+func TestMonitorWithoutTheCertificateOfItsTipPresentsNothing(t *testing.T) {
+	chain := newChain(1, "a")
+	testutil.RequireEqual(t, "frame count", len(NewMonitor(chain.Genesis, chain.Tip, nil).GetEvidence(0)), 0)
 }
 
 func TestChangeOnALostBranchProvesAFork(t *testing.T) {
