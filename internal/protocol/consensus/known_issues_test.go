@@ -4,9 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/ledger"
 )
 
 // A height must have one decision. Replicas 3 to 8 decide it, 3 to 5 fall silent, and 6 to 8 lose
@@ -45,44 +43,4 @@ func TestKnownIssueFalseClaimOfAnIntactDiskPermitsASecondDecision(t *testing.T) 
 	}
 	testutil.RequireSuccess(t, checkAgreement(false))
 	testutil.ExpectFailure(t, errSecondDecision, checkAgreement(true))
-}
-
-// A replica must sign one prevote in a view. Its disk returns to changeHeight, whose block replaced all
-// other replicas. The replaced ones still run without that block, and answer its recovery.
-func TestKnownIssueRollbackAcrossAChangeOfReplicasPermitsASecondVote(t *testing.T) {
-	const changeHeight = testHeight - 2
-	errSecondVote := errors.New("a rolled-back replica signs a second prevote in one view")
-	original := newDriver(t, State{})
-	first := original.newValue(0, "first")
-	original.deliverProposal(0, first)
-	original.requireVotes(first, nil, false)
-
-	self := original.replicas[8]
-	replaced := &fixture{ledgertest.New(ledgertest.Options{Seed: 1, ReplicaCount: 3}), original.replicas}
-	options := original.newOptions(self, changeHeight)
-	identity, _ := options.Configuration.GetServer(self)
-	// The earlier configuration shares only this replica with the later one.
-	chain, change := replaced.NewChain(), ledger.Change{}
-	group := chain.Tip.Configuration.Groups[self.Group].Clone()
-	group.Replicas[self.Index] = identity
-	change.Groups[self.Group] = group
-	chain.AppendChange(&change)
-	options.Configuration = chain.Tip.Configuration
-
-	recovery := NewRecovery(testNonce)
-	outdated := RecoveryReply{Nonce: testNonce, IsInitialized: true, Height: changeHeight}
-	original.addReply(recovery, self, outdated)
-	for _, id := range original.replicas[:8] {
-		replaced.addReply(recovery, id, outdated)
-		original.addReply(recovery, id, RecoveryReply{Nonce: testNonce, IsInitialized: true, Height: testHeight})
-	}
-	var result error
-	if state, isFinished := recovery.Finish(*options, State{}); isFinished {
-		d := newDriver(t, state)
-		d.deliverProposal(0, d.newValue(0, "second"))
-		if vote := d.getLastMessage().Prevote; vote != nil && vote.ValueHash != first.computeHash() {
-			result = errSecondVote
-		}
-	}
-	testutil.ExpectFailure(t, errSecondVote, result)
 }

@@ -160,5 +160,6 @@ func (r *Replica) collectSignatures(h *height) bool {
 	}
 	r.Recorder.RecordStage(telemetry.StageCertify, configuration, block.Header.Round)
 	r.output.Block, r.output.Tip = &block, tip
+	r.hasCertified = r.hasCertified || hasSameReplicas(configuration, tip.Configuration)
 	return r.CommitBlock(&block, tip)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
@@ -24,6 +25,21 @@ func newRecovery(random io.Reader) (*recovery, error) {
 		return nil, fmt.Errorf("generate the recovery nonce: %w", err)
 	}
 	return &recovery{nonce: nonce, replies: consensus.NewRecovery(nonce)}, nil
+}
+
+// repeatRecoveryIfNeeded precedes the block after which next is in force. Replies bound only the votes
+// under their senders' configuration, so the replicas of next must be asked too.
+func (r *Replica) repeatRecoveryIfNeeded(next *ledger.Configuration) {
+	if r.recovery == nil && !r.hasCertified && !hasSameReplicas(r.tip.Configuration, next) {
+		r.recovery, r.err = newRecovery(r.Random)
+	}
+}
+
+func hasSameReplicas(first, second *ledger.Configuration) bool {
+	hasSameKey := func(a, b ledger.Server) bool { return a.PublicKey == b.PublicKey }
+	return slices.EqualFunc(first.Groups[:], second.Groups[:], func(a, b ledger.Group) bool {
+		return slices.EqualFunc(a.Replicas, b.Replicas, hasSameKey)
+	})
 }
 
 func (r *Replica) requestRecovery() {

@@ -58,6 +58,9 @@ type Replica struct {
 	history *history
 	// recovery is nil once the replica may sign.
 	recovery *recovery
+	// hasCertified is true once this process has certified a block that keeps the replicas. A quorum
+	// of them was then at that height, so no earlier process has voted among other replicas after it.
+	hasCertified bool
 	// current is nil unless the replica takes part in height tip.Height+1.
 	current       *height
 	candidates    candidatePool
@@ -186,6 +189,7 @@ func (r *Replica) CommitBlock(block *ledger.Block, tip ledger.Tip) bool {
 	if r.err != nil || !r.checkStorage(r.Storage.appendBlock(block, tip)) {
 		return false
 	}
+	r.repeatRecoveryIfNeeded(tip.Configuration)
 	r.tip, r.current = tip, nil
 	if r.history != nil {
 		r.history.addBlock(block)

@@ -62,16 +62,22 @@ func openVersion1Cluster(t *testing.T, files map[string][]byte, stage string) *c
 				testutil.RequireSuccess(t, vfs.ReplaceFile(directory, path.Base(name), content))
 			}
 		}
-		storage, ledgerClock := must.Get(OpenStorage(disk, genesis)), clock.New(c.host)
-		c.replicas[id] = New(Options{
-			Storage: storage, Repairer: catchup.NewRepairer(storage.Blocks), Host: c.host, Clock: ledgerClock, Random: rand.NewChaCha8([32]byte{}),
-			Recorder:     telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
-			FindGroupKey: func(envelope.PublicKey) *envelope.SecretKey { return keys.GroupKeys[id.Group] },
-			IsReady:      func(ledger.ServerID) bool { return true },
-			GetEchoTime:  func(ledger.ServerID) time.Duration { return c.host.Now() },
-		}, &protocol.Identity{LedgerID: genesis.LedgerID(), Configuration: genesis.Configuration, Self: id, Key: keys.GetServerKey(id)})
+		c.startReplica(must.Get(OpenStorage(disk, genesis)), keys, id)
 	}
 	return c
+}
+
+// startReplica starts the replica that has id under the configuration of the tip in storage.
+func (c *cluster) startReplica(storage *Storage, keys *ledgertest.Fixture, id ledger.ServerID) {
+	tip, ledgerClock := storage.Blocks.Tip(), clock.New(c.host)
+	server, _ := tip.Configuration.GetServer(id)
+	c.replicas[id] = New(Options{
+		Storage: storage, Repairer: catchup.NewRepairer(storage.Blocks), Host: c.host, Clock: ledgerClock, Random: rand.NewChaCha8([32]byte{}),
+		Recorder:     telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
+		FindGroupKey: func(envelope.PublicKey) *envelope.SecretKey { return keys.GroupKeys[id.Group] },
+		IsReady:      func(ledger.ServerID) bool { return true },
+		GetEchoTime:  func(ledger.ServerID) time.Duration { return c.host.Now() },
+	}, &protocol.Identity{LedgerID: tip.LedgerID, Configuration: tip.Configuration, Self: id, Key: keys.GetSigningKey(server.PublicKey)})
 }
 
 func (c *cluster) advanceClock(duration time.Duration) {
