@@ -47,6 +47,14 @@ func (g *Genesis) GetTrustedHeight() uint64 {
 	return 0
 }
 
+// GetTrustedHash returns the hash of the trusted checkpoint's header, or the zero hash without one.
+func (g *Genesis) GetTrustedHash() Hash {
+	if headers := g.Configuration.trusted; len(headers) > 0 {
+		return headers[len(headers)-1].Hash()
+	}
+	return Hash{}
+}
+
 // CheckTrust returns an error that matches [ErrUntrusted] if a header that configuration sequence
 // certified contradicts the trusted checkpoint. It is for a chain that was verified without that
 // checkpoint, whose transitions must all be checked.

@@ -77,7 +77,7 @@ func Open(options Options) (*Node, error) {
 		return nil, fmt.Errorf("draw the incarnation: %w", err)
 	}
 	blocks, err := store.Open(options.Directory, store.Options{
-		Genesis: options.Genesis, Checkpoint: options.Checkpoint, IndexEntries: true, HasPrivateReads: true, AllowsRetries: true,
+		Genesis: options.Genesis, Checkpoint: options.Checkpoint, IndexEntries: true, KeepsHashes: true, HasPrivateReads: true, AllowsRetries: true,
 		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, SegmentPhase: seed, GetPruneLimit: options.GetPruneLimit,
 	})
 	if err != nil {

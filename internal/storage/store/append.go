@@ -68,6 +68,9 @@ func (s *Store) writeBlock(block *ledger.Block, tip ledger.Tip, frame []byte) er
 		}
 		s.hasHeaderVersionFile, s.hasUnsyncedMetadata = true, true
 	}
+	if err := s.writeHashRecord(tip); err != nil {
+		return err
+	}
 	transitions, transitionsSize := s.transitions, s.transitionsSize
 	if block.Change != nil {
 		transition, err := s.appendTransition(block)

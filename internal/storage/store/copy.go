@@ -53,7 +53,7 @@ func (s *Store) CopyFiles(ctx context.Context, destination vfs.FS, sharedHeight 
 	}
 	var names []string
 	for _, name := range allNames {
-		if g, isSegment := s.parseSegmentName(name, path.Ext(name)); isSegment && g.last > sharedHeight {
+		if g, isSegment := s.parseSegmentName(name, path.Ext(name)); isSegment && g.last > sharedHeight || s.isHashesName(name) {
 			names = append(names, name)
 		} else if isSegment {
 			if err := linkFile(name); err != nil && IsSegmentName(name) {

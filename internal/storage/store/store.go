@@ -44,6 +44,8 @@ type Options struct {
 	Checkpoint *ledger.Checkpoint
 	// IndexEntries enables FindEntry.
 	IndexEntries bool
+	// KeepsHashes enables ComparePrunedHash for the blocks that Append stores.
+	KeepsHashes bool
 	// HasPrivateReads keeps damage that a read finds out of the result of Scrub. A
 	// repair request would tell a replica which block was read.
 	HasPrivateReads bool

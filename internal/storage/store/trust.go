@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"meridian.example/meridian/ledger"
@@ -26,8 +27,40 @@ func (r *recovery) checkTrustedCheckpoint() error {
 	for _, block := range blocks {
 		sequence := sort.Search(len(r.transitions), func(index int) bool { return r.transitions[index].Header.Height >= block.Header.Height })
 		if err := genesis.CheckTrust(&block.Header, uint64(sequence)); err != nil {
-			return fmt.Errorf("stored block %d %w; correct trusted_checkpoint, or move the directory ledger aside to fetch the trusted chain", block.Header.Height, err)
+			return newTrustError(block.Header.Height, err)
 		}
 	}
+	if height := genesis.GetTrustedHeight(); height < r.firstHeight {
+		isEqual, isKnown, err := r.ComparePrunedHash(height, genesis.GetTrustedHash())
+		if isKnown && !isEqual {
+			return newTrustError(height, fmt.Errorf("%w: its hash was not %s", ledger.ErrUntrusted, genesis.GetTrustedHash()))
+		}
+		return err
+	}
 	return nil
+}
+
+func newTrustError(height uint64, cause error) error {
+	return fmt.Errorf("stored block %d %w; correct trusted_checkpoint, or move the directory ledger aside to fetch the trusted chain", height, cause)
+}
+
+// GetMajorityRotationHeight returns the height of the latest change that retired the keys of a
+// majority of some group's replicas, or 0. The resolution of a fork ends with such a change.
+func (s *Store) GetMajorityRotationHeight() (height uint64) {
+	groups := s.options.Genesis.Configuration.Groups
+	for _, block := range s.published.Load().transitions {
+		for index, next := range block.Change.Groups {
+			if next == nil {
+				continue
+			}
+			retired := slices.DeleteFunc(slices.Clone(groups[index].Replicas), func(replica ledger.Server) bool {
+				return slices.ContainsFunc(next.Replicas, func(kept ledger.Server) bool { return kept.PublicKey == replica.PublicKey })
+			})
+			if len(retired) >= groups[index].MajoritySize() {
+				height = block.Header.Height
+			}
+			groups[index] = *next
+		}
+	}
+	return height
 }

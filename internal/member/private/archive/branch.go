@@ -12,7 +12,7 @@ import (
 )
 
 func (a *Archive) compareBranch() (branch.Relation, error) {
-	return branch.Position{Height: a.state.Coverage.Height, Hash: a.state.Coverage.Hash}.Compare(a.options.Ledger)
+	return branch.Position{Height: a.state.Coverage.Height, Hash: a.state.Coverage.Hash}.CompareLatest(a.options.Ledger)
 }
 
 // VerifyBranch reports whether the ledger copy continues the scanned blocks. It first removes what

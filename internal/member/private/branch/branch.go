@@ -15,11 +15,16 @@ import (
 var ErrForkPointPruned = errors.New(`it has data of a discarded branch, and the ledger copy lacks the blocks that show which; ` +
 	`move "ledger" away and fetch it again without retention or checkpoint, or restore "outbox", "inbox" and "sent" from before the fork`)
 
+// ErrBranchUnknown reports private data that precedes both the ledger copy and what may be the resolution of a fork.
+var ErrBranchUnknown = errors.New("it may have data of a discarded branch")
+
 // Ledger is the part of *store.Store that this package reads.
 type Ledger interface {
 	Tip() ledger.Tip
 	FirstHeight() uint64
 	ReadBlock(height uint64) (*ledger.Block, error)
+	ComparePrunedHash(height uint64, hash ledger.Hash) (isEqual, isKnown bool, _ error)
+	GetMajorityRotationHeight() uint64
 }
 
 // Position identifies a block, and thereby all earlier ones. Hash is zero if it is unknown.
@@ -48,8 +53,10 @@ func (p Position) Compare(blocks Ledger) (Relation, error) {
 	tip := blocks.Tip()
 	hash := tip.Hash
 	switch {
-	case p.Hash == ledger.Hash{} || p.Height+1 < blocks.FirstHeight():
+	case p.Hash == ledger.Hash{}:
 		return RelationUnknown, nil
+	case p.Height+1 < blocks.FirstHeight():
+		return p.comparePruned(blocks)
 	case p.Height > tip.Height:
 		return RelationPending, nil
 	case p.Height < tip.Height:
@@ -64,6 +71,32 @@ func (p Position) Compare(blocks Ledger) (Relation, error) {
 		return RelationDiverged, nil
 	}
 	return RelationSame, nil
+}
+
+func (p Position) comparePruned(blocks Ledger) (Relation, error) {
+	switch isEqual, isKnown, err := blocks.ComparePrunedHash(p.Height, p.Hash); {
+	case err != nil:
+		return RelationPending, err
+	case isEqual:
+		return RelationSame, nil
+	case isKnown:
+		return RelationDiverged, nil
+	}
+	return RelationUnknown, nil
+}
+
+// CompareLatest is Compare for the latest block of private data. Instead of RelationUnknown it
+// returns ErrBranchUnknown if operators may have resolved a fork after p.
+func (p Position) CompareLatest(blocks Ledger) (Relation, error) {
+	relation, err := p.Compare(blocks)
+	if relation != RelationUnknown || p.Hash == (ledger.Hash{}) || p.Height == 0 {
+		return relation, err
+	}
+	if height := blocks.GetMajorityRotationHeight(); height > p.Height {
+		return RelationPending, fmt.Errorf(`%w: the ledger copy lacks its block %d, and block %d rotated the replica keys as after a fork; `+
+			`move "ledger" away and fetch it again without a checkpoint, or with one of at most height %[2]d`, ErrBranchUnknown, p.Height, height)
+	}
+	return RelationUnknown, nil
 }
 
 // IsEntryDiscarded reports whether blocks has a readable block at height that lacks the entry id.

@@ -67,3 +67,19 @@ func TestArchiveStallsIfTheForkPointIsPruned(t *testing.T) {
 	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 	requireRecords(t, b, common)
 }
+
+func TestArchiveStallsIfItsLedgerCopyStartsAfterTheResolutionOfAFork(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	common := l.saveRecords(0, 10)
+	l.scanDiscardedBranch(disk)
+	for range 10 {
+		l.AppendBlock()
+	}
+	l.PrunedHeight, l.MajorityRotationHeight = l.Tip().Height-1, l.Tip().Height-1
+	b := must.Get(inbox.OpenReceived(l.GetOptions(ownIndex, disk)))
+	testutil.RequireErrorContains(t, inboxtest.ScanAllBlocks(b), "discarded branch")
+	testutil.RequireEqual(t, "IsBranchUnverified", b.GetProgress().IsBranchUnverified, true)
+	l.PrunedHeight = 0
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	requireRecords(t, b, common)
+}

@@ -42,7 +42,9 @@ func (g *branchGuard) openOutbox(options outbox.Options) (*outbox.Outbox, error)
 		return nil, err
 	}
 	g.loaded = box.GetPosition()
-	if !errors.Is(g.verifyBranch(), ErrDiscardedBranch) {
+	if err := g.verifyBranch(); errors.Is(err, branch.ErrBranchUnknown) {
+		return nil, errors.Join(err, box.Close())
+	} else if !errors.Is(err, ErrDiscardedBranch) {
 		return box, nil // Advance reports any other error.
 	}
 	r := rollback{store: g.store, lastHeight: g.loaded.Height, cursor: box.GetCursor(), pruned: &prunedIndex{parent: options.FS}}
@@ -67,7 +69,7 @@ func (g *branchGuard) verifyBranch() error {
 	if g.isVerified.Load() {
 		return nil
 	}
-	relation, err := g.loaded.Compare(g.store)
+	relation, err := g.loaded.CompareLatest(g.store)
 	if relation == branch.RelationDiverged {
 		return ErrDiscardedBranch
 	}

@@ -101,6 +101,28 @@ func TestOutboxStaysClosedIfTheForkPointIsPruned(t *testing.T) {
 	testutil.RequireErrorContains(t, h.openWriter(), "discarded branch")
 }
 
+func TestOutboxStaysClosedIfACheckpointFollowsTheResolutionOfAFork(t *testing.T) {
+	h := newHarness(t)
+	id := h.saveOnDiscardedBranch(SubmissionInput{IsPublic: true, Body: []byte("no key")})[0]
+	group := h.chain.Tip.Configuration.Groups[0].Clone()
+	for index := range group.MajoritySize() {
+		group.Replicas[index].PublicKey = ledger.GetPublicKey(h.chain.DeriveSigningKey(group.Replicas[index].Name + "-rotated"))
+	}
+	h.chain.AppendChange(&ledger.Change{Groups: [ledger.GroupCount]*ledger.Group{group}})
+	h.replaceStore(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	for range 2 {
+		testutil.RequireErrorContains(t, h.openWriter(), "fetch it again without a checkpoint")
+	}
+
+	h.replaceStore(nil)
+	for index, block := range h.chain.Blocks {
+		h.requireSuccess(h.store.Append(block, h.chain.Tips[index]))
+	}
+	h.requireSuccess(h.openWriter())
+	h.expectState(id, StateFailed, "branch_discarded")
+}
+
+// No rotation shows that a fork was resolved, so the node sees what it sees after a long downtime.
 func TestKnownIssueCheckpointHidesADiscardedBranch(t *testing.T) {
 	errStillSaved := errors.New("a submission of the discarded branch is reported as saved")
 	h := newHarness(t)

@@ -23,9 +23,10 @@ import (
 type Ledger struct {
 	*ledgertest.Chain
 	// The blocks up to PrunedHeight are unreadable.
-	PrunedHeight uint64
-	Keyrings     []*config.Keyring
-	Random       *rand.ChaCha8
+	PrunedHeight           uint64
+	MajorityRotationHeight uint64
+	Keyrings               []*config.Keyring
+	Random                 *rand.ChaCha8
 }
 
 // Message is a sealed record or pack.
@@ -58,6 +59,14 @@ func (l *Ledger) ReadBlock(height uint64) (*ledger.Block, error) {
 	}
 	return l.Blocks[height-1], nil
 }
+
+// ComparePrunedHash implements inbox.Ledger, like a copy that starts after PrunedHeight.
+func (l *Ledger) ComparePrunedHash(uint64, ledger.Hash) (isEqual, isKnown bool, _ error) {
+	return false, false, nil
+}
+
+// GetMajorityRotationHeight implements inbox.Ledger.
+func (l *Ledger) GetMajorityRotationHeight() uint64 { return l.MajorityRotationHeight }
 
 // FindEntry implements inbox.Ledger.
 func (l *Ledger) FindEntry(id ledger.Hash) (store.Location, bool, error) {
