@@ -58,7 +58,11 @@ func (a *Archive) removeDiscardedBlocks() error {
 	if err := a.index.removeContents(); err != nil {
 		return err
 	}
-	return a.saveState(next)
+	if err := a.saveState(next); err != nil {
+		return err
+	}
+	// RecoverCommitFile would adopt items beyond LogSize.
+	return cmp.Or(a.log.Truncate(logSize), a.log.Sync())
 }
 
 // findSharedPrefix returns the last block of the log that the ledger copy also has, and the size of

@@ -83,3 +83,17 @@ func TestArchiveStallsIfItsLedgerCopyStartsAfterTheResolutionOfAFork(t *testing.
 	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 	requireRecords(t, b, common)
 }
+
+func TestLostCommitFileRestoresNoDiscardedRecord(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	common := l.saveRecords(0, 10)
+	l.scanDiscardedBranch(disk)
+	for range 10 {
+		l.AppendBlock()
+	}
+	b := l.openInbox(disk)
+	testutil.RequireSuccess(t, b.Close())
+	testutil.RequireSuccess(t, disk.Remove(archive.CommitFileName))
+	l.PrunedHeight = l.Tip().Height - 1
+	requireRecords(t, l.openInbox(disk), common)
+}
