@@ -49,7 +49,10 @@ type Welcome struct {
 // a share. A worker answers it like any submission for another configuration.
 const ProbeSequence = ^uint64(0)
 
-// SubmissionHeader precedes each part of a share. Only a late part has Stripe, ResendHeight and Height.
+// StartTimeMarker is the Height of an early part whose Incarnation has a start time. Earlier releases never send it.
+const StartTimeMarker = ^uint64(0)
+
+// SubmissionHeader precedes each part of a share. Only a late part has Stripe, ResendHeight and a real Height.
 type SubmissionHeader struct {
 	Round uint64
 	// ConfigurationSequence identifies the configuration that the share is for.

@@ -25,6 +25,9 @@ type memberProcess struct {
 // A restart thus costs no round, although the connections of the old process may stay open.
 func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) bool {
 	w := s.worker
+	if kind == protocol.KindEarlyPart {
+		s.hasRandomIncarnation = header.Height != protocol.StartTimeMarker
+	}
 	holder, now := w.submitters[s.member], w.options.Host.Now()
 	shareTime, isPunctual := w.computeShareTime(header.Round, now)
 	sender := memberProcess{header.Incarnation, s.computeRank(header.Incarnation, shareTime), shareTime}
@@ -47,7 +50,7 @@ func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) 
 // its uninterrupted shares at this worker.
 func (s *Session) computeRank(incarnation protocol.Incarnation, shareTime time.Duration) protocol.Incarnation {
 	ledgerTime := s.worker.options.Clock.Now()
-	if incarnation.HasStartTime(ledgerTime) {
+	if !s.hasRandomIncarnation && incarnation.HasStartTime(ledgerTime) {
 		return incarnation
 	}
 	for _, known := range [...]*Session{s.worker.submitters[s.member], s} {

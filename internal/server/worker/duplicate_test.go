@@ -118,8 +118,25 @@ func TestFirstProcessHasPrecedenceAtTheWorkerOfTheSecond(t *testing.T) {
 	round := f.closedRound + 1
 	second.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round, Incarnation: protocol.NewIncarnation(startTime, 2)})
 	for _, kind := range []node.Kind{protocol.KindEarlyPart, protocol.KindLatePart} {
-		testutil.RequireEqual(t, "the first process submits", first.claimMember(kind, protocol.SubmissionHeader{Round: round + 1, Incarnation: protocol.NewIncarnation(startTime, 1)}), true)
+		testutil.RequireEqual(t, "the first process submits", first.claimMember(kind, protocol.SubmissionHeader{Round: round + 1, Height: protocol.StartTimeMarker, Incarnation: protocol.NewIncarnation(startTime, 1)}), true)
 	}
 	testutil.RequireEqual(t, "the next report of the second process has IsDuplicate", second.newReport(0).IsDuplicate, true)
-	testutil.RequireEqual(t, "the second process submits", second.claimMember(protocol.KindEarlyPart, protocol.SubmissionHeader{Round: round + 2, Incarnation: protocol.NewIncarnation(startTime, 2)}), false)
+	testutil.RequireEqual(t, "the second process submits", second.claimMember(protocol.KindEarlyPart, protocol.SubmissionHeader{Round: round + 2, Height: protocol.StartTimeMarker, Incarnation: protocol.NewIncarnation(startTime, 2)}), false)
+}
+
+func TestRandomIncarnationThatResemblesATimeDisplacesNobody(t *testing.T) {
+	// After a failover, an earlier release's early part has the height of its tip.
+	for height, expectsPrecedence := range map[uint64]bool{0: false, 7: false, protocol.StartTimeMarker: true} {
+		f := newFanoutFixture()
+		now, round := f.options.Clock.Now(), f.closedRound+1
+		first, _ := f.openSession(0)
+		second, _ := f.openSession(0)
+		second.openTime--
+		first.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round, Incarnation: protocol.NewIncarnation(now.Add(-time.Minute), 1)})
+		header := protocol.SubmissionHeader{Round: round + 1, Height: height, Incarnation: protocol.NewIncarnation(now.Add(-time.Hour), 2)}
+		for _, kind := range []node.Kind{protocol.KindEarlyPart, protocol.KindLatePart} {
+			testutil.RequireEqual(t, fmt.Sprintf("a part of kind %d counts after an early part with Height %d", kind, height), second.claimMember(kind, header), expectsPrecedence)
+			header.Height = 7
+		}
+	}
 }

@@ -21,6 +21,8 @@ type Session struct {
 	openTime time.Duration
 	// process sent the latest share.
 	process memberProcess
+	// hasRandomIncarnation is true if the latest early part lacked protocol.StartTimeMarker.
+	hasRandomIncarnation bool
 	// queuedStripes are the latest stripes for this session.
 	queuedStripes []queuedStripe
 	// delayCount is the length of the current run of delays, the latest at delayHeight.
