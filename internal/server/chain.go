@@ -66,6 +66,7 @@ func (s *Server) setTip(tip ledger.Tip) {
 	if isChanged {
 		// Certificates above the change could not be verified until now.
 		s.evidence.hasHeardWitnesses, s.evidence.changeHeight = false, tip.Height
+		s.supervision.servingTime = s.supervision.stallTime
 		s.evidence.isChangeRestored = s.acceptsGuests.Load() && s.restoration.wasActive
 		s.recorder.ClearAlarm(telemetry.AlarmMissingBlocks)
 		s.recorder.ClearAlarm(telemetry.AlarmMissingKey)

@@ -48,9 +48,14 @@ func (s *Server) endorseChange(round uint64) {
 
 // hasWaitedForWitnesses reports whether the server has served members at its tip for witnessRounds.
 func (s *Server) hasWaitedForWitnesses() bool {
+	return s.hasWitnessDelayPassed(s.supervision.stallTime)
+}
+
+// hasWitnessDelayPassed reports whether witnessRounds have passed since the monotonic startTime.
+func (s *Server) hasWitnessDelayPassed(startTime time.Duration) bool {
 	shift := s.getStrideShift(s.tip.Configuration.RoundAt(s.clock.Now()))
 	delay := (witnessRounds - 1 + 1<<shift) * max(s.tip.Configuration.Parameters.RoundDuration, time.Second)
-	return s.options.Host.Now()-s.supervision.stallTime >= delay
+	return s.options.Host.Now()-startTime >= delay
 }
 
 // getStrideShift returns the stride that this server's members use after round.

@@ -46,6 +46,8 @@ type supervision struct {
 	diagnoses []diagnosis
 	// stallTime is since when the server has taken part in rounds, with a quorum, at its current tip.
 	stallTime time.Duration
+	// servingTime is since when the server has served members under its configuration, with a quorum in its own group and without suspension.
+	servingTime time.Duration
 	// smallRoundCount is the number of consecutive verdicts with too few participants.
 	smallRoundCount int
 }
@@ -114,9 +116,10 @@ func (s *Server) updateReadiness() {
 	if !isInRounds || isQuorumLost {
 		s.supervision.stallTime = now
 	}
-	isCurrent := s.checkWitnesses() && s.evidence.fork == nil && !s.restoration.isActive && s.getKnownHeight() <= s.tip.Height+maxReadyLag
+	isNearTip := s.evidence.fork == nil && !s.restoration.isActive && s.getKnownHeight() <= s.tip.Height+maxReadyLag
+	isCurrent := s.checkWitnesses() && isNearTip
 	s.supervision.pausedGroups = s.detector.GetGroupsWithoutQuorum()
-	if !isCurrent {
+	if isCurrentInPause := s.checkWitnessesInPause(now) && isNearTip; !isCurrent && !isCurrentInPause {
 		s.supervision.pausedGroups |= 1 << s.identity.Self.Group
 	}
 	// maxReadyLag only keeps a server ready.
@@ -182,6 +185,15 @@ func (s *Server) updateReportedState(height uint64) {
 func (s *Server) canServeInPause(now time.Duration) bool {
 	return s.tip.Height > 0 && now-s.supervision.startTime >= pausedStartDelay && s.detector.GetGroupsWithoutQuorum() != 0 &&
 		s.detector.IsClockAgreedInPause() && !s.clock.Now().Before(s.getClockFloor())
+}
+
+// checkWitnessesInPause reports whether members have had the time to present their tips although another
+// group lacks a quorum. That permits only reports, and none after a restore, whose witnesses may have other keys.
+func (s *Server) checkWitnessesInPause(now time.Duration) bool {
+	if !s.isServing || s.isSuspended() || s.detector.GetGroupsWithoutQuorum()&(1<<s.identity.Self.Group) != 0 {
+		s.supervision.servingTime = now
+	}
+	return !s.acceptsGuests.Load() && s.hasWitnessDelayPassed(s.supervision.servingTime)
 }
 
 // canJoinRounds reports whether the server may first take part in rounds. Collecting and

@@ -43,6 +43,8 @@ type machine struct {
 	unusedAddress string
 	// trustedGenesis, if not nil, is the genesis with the node's trusted checkpoint.
 	trustedGenesis *ledger.Genesis
+	// retainBlocks is member.Options.RetainBlocks. findDamage requires 0.
+	retainBlocks uint64
 
 	// process is nil while the node is down. No process starts before startTime.
 	process      *process

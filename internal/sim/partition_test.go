@@ -106,6 +106,46 @@ func TestServersThatRestartInAPauseConfirmReads(t *testing.T) {
 	})
 }
 
+func TestServersThatAllRestartInAPauseConfirmReads(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		const endTime = 30 * time.Second
+		s.runUntil(5600 * time.Millisecond)
+		stopped := s.listByGroup(1, RoleReplica)[:2]
+		injectEach(stopped, endTime, injectKill)
+		s.runUntil(12 * time.Second)
+		for _, m := range s.listByRole(RoleReplica) {
+			if !slices.Contains(stopped, m) {
+				m.killProcess(s.now)
+			}
+		}
+		s.runUntil(endTime - 6*time.Second)
+		node := s.listByRole(RoleMember)[0].process.member
+		barrier := node.NewReadBarrier()
+		s.runUntil(s.now + 4*time.Second)
+		testutil.RequireSuccess(t, node.CheckCaughtUp(barrier))
+		s.runUntil(endTime)
+		return nil
+	})
+}
+
+// The reader is rolled back with the replicas, and the witnesses reconnect 2 s after those serve members.
+func TestRolledBackServersConfirmNoStaleReadInAPause(t *testing.T) {
+	runScenario(t, func(s *simulation) []*machine {
+		members := s.listByRole(RoleMember)
+		s.rollBackBlocks(t, append(s.listByRole(RoleReplica), members[0]), func(*snapshot) {})
+		stopped := s.listByGroup(1, RoleReplica)[:2]
+		for _, m := range stopped {
+			m.killProcess(never)
+		}
+		injectEach(members[1:], s.now+5*time.Second, injectPause)
+		s.runUntil(s.now + time.Second)
+		members[0].process.startRead()
+		s.runUntil(s.now + 20*time.Second)
+		s.startMachines(stopped)
+		return nil
+	})
+}
+
 // The replica gets all signatures of the block that rotates its key, but its own one, which the others need, is lost.
 func TestOnlyTheRotatedReplicaHasTheCertificate(t *testing.T) {
 	runScenario(t, func(s *simulation) []*machine {

@@ -124,7 +124,7 @@ func (p *process) openNode() (err error) {
 	}
 	if m.role == RoleMember {
 		if p.member, err = member.Open(member.Options{
-			Genesis: genesis, Keyring: &p.keyring, Directory: m.disk, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger,
+			Genesis: genesis, Keyring: &p.keyring, Directory: m.disk, RetainBlocks: m.retainBlocks, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger,
 		}); err == nil {
 			p.blocks = p.member.Store()
 			p.startRead()

@@ -125,6 +125,29 @@ func TestMemberAdmittedAfterTheBackupsIsAWitnessAfterARestart(t *testing.T) {
 	})
 }
 
+// All nodes that had the blocks before the admission are restored, and the admitted member's copy starts after them.
+func TestKnownIssueBlocksBeforeAnAdmissionExistNowhere(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, errLateResumption, runCheck(0, 3600*time.Millisecond, func(s *simulation) error {
+		taken := s.takeSnapshot(s.listByRole(storageRoles...))
+		taken.removeVotes()
+		s.runUntil(6600 * time.Millisecond)
+		s.saveChange(t, func(e *edit) bool {
+			isAdmitted := e.admitMember()
+			s.machines[len(s.machines)-1].retainBlocks = 1000
+			return isAdmitted
+		})
+		s.runUntil(15600 * time.Millisecond)
+		s.restoreSnapshot(taken, s.now+3*time.Second)
+		err := s.checkBlockWithin(6 * resumeTimeout)
+		if s.result.Violation != nil {
+			return s.result.Violation
+		}
+		testutil.RequireEqual(t, "has the alarm missing_blocks", s.listByRole(RoleReplica)[0].hasAlarm(telemetry.AlarmMissingBlocks), err != nil)
+		return err
+	}))
+}
+
 func TestKnownIssueRemovingAllWorkersVoidsTwoRounds(t *testing.T) {
 	errVoidRounds := errors.New("more than one round after the change is void")
 	runScenario(t, func(s *simulation) []*machine {
