@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"errors"
 
 	"meridian.example/meridian/internal/storage/framing"
@@ -9,8 +10,12 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// ErrLedgerBehind reports that a retry can succeed once the ledger copy has grown.
+var ErrLedgerBehind = errors.New("the node has yet to fetch the blocks that show the owner of this directory")
+
 // ReadLatestVersion1Entry returns an entry of the newest record with a readable block in an
-// inbox of version 1, or nil. It modifies no file.
+// inbox of version 1, or nil. If only blocks above the tip of blocks can have one, it returns
+// ErrLedgerBehind. It modifies no file.
 func ReadLatestVersion1Entry(directory vfs.FS, blocks *store.Store) (*ledger.Entry, error) {
 	file, err := directory.Open(version1SequenceName)
 	if err != nil {
@@ -18,6 +23,7 @@ func ReadLatestVersion1Entry(directory vfs.FS, blocks *store.Store) (*ledger.Ent
 	}
 	defer file.Close()
 	size, err := file.Size()
+	var behindErr error
 	for count := size / (framing.HeaderSize + version1DeliverySize); count > 0; count-- {
 		delivery, err := version1Inbox{directory}.readDelivery(count - 1)
 		if err != nil {
@@ -30,6 +36,9 @@ func ReadLatestVersion1Entry(directory vfs.FS, blocks *store.Store) (*ledger.Ent
 		if errors.Is(err, store.ErrPruned) {
 			break
 		}
+		if delivery.Height > blocks.Tip().Height {
+			behindErr = ErrLedgerBehind
+		}
 	}
-	return nil, err
+	return nil, cmp.Or(err, behindErr)
 }

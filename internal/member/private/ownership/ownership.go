@@ -62,14 +62,19 @@ func newOwnerError(ownName, evidence string) error {
 
 func (c *Checker) checkOutbox(directory vfs.FS, blocks *store.Store) (err error) {
 	members, ownName := c.listMembers(blocks)
+	isBehind := false
 	if c.authorName == "" {
 		err = outbox.VisitVersion1Records(directory, c.Genesis.LedgerID(), func(request *outbox.Request) bool {
 			c.authorName = findAuthorName(readEntries(request, blocks), members, blocks.Tip())
+			isBehind = isBehind || request.Progress.GetLastLocation().Height > blocks.Tip().Height
 			return c.authorName == ""
 		})
 	}
 	if err != nil {
 		return fmt.Errorf("read the outbox: %w", err)
+	}
+	if c.authorName == "" && isBehind {
+		return inbox.ErrLedgerBehind
 	}
 	if c.authorName == "" || c.authorName == ownName {
 		return nil

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 )
 
@@ -29,5 +31,15 @@ func TestVersion1ContentsShowTheOwner(t *testing.T) {
 				t.Errorf("directory %s, member %d: error is %v, expected %v", test.path, index, err, expected)
 			}
 		}
+	}
+}
+
+func TestVersion1DirectoryWaitsForTheBlocksThatShowItsOwner(t *testing.T) {
+	genesis := must.Get(config.LoadGenesis("testdata/genesis.json"))
+	blocks := must.Get(store.Open(memfs.New(1), store.Options{Genesis: genesis}))
+	keyPath := testutil.WriteTemporaryFile(t, testutil.ReadFile(t, "testdata/keys-2.json"))
+	checker := Checker{Genesis: genesis, Keyring: must.Get(config.LoadKeyring(keyPath))}
+	if err := checker.CheckContents(datadir.InboxName, must.Get(vfs.OpenReadOnly("testdata/inbox")), blocks); !errors.Is(err, inbox.ErrLedgerBehind) {
+		t.Errorf("error is %v, expected %v", err, inbox.ErrLedgerBehind)
 	}
 }
