@@ -113,8 +113,14 @@ func (o *Outbox) planSnapshot() *snapshot {
 	defer o.mutex.Unlock()
 	o.live.deleteRemovedRequests()
 	s := &snapshot{cursor: o.cursor, requests: slices.Clone(o.live.requests), isMoved: map[*liveRequest]bool{}, historySize: o.history.size.Load()}
+	hasPendingSubmission := false
 	for _, r := range s.requests {
-		if r.countPendingEntries() == 0 {
+		switch isTombstone := len(r.sequences) == 0; {
+		case r.countPendingEntries() > 0:
+			hasPendingSubmission = hasPendingSubmission || !isTombstone
+		case isTombstone && hasPendingSubmission: // It may be the only record of an unconfirmed cancellation.
+			s.deferredCount++
+		default:
 			s.finished = append(s.finished, r)
 		}
 	}

@@ -138,6 +138,19 @@ func (s *liveSet) deleteRemovedRequests() {
 	}
 }
 
+// ListLoadedTombstoneIDs returns the entry IDs of the log's tombstones, saved or not. It must precede
+// the first TakePending.
+func (o *Outbox) ListLoadedTombstoneIDs() (ids []ledger.Hash) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, loaded := range o.live.untaken {
+		if loaded.Kind == KindTombstone {
+			ids = append(ids, loaded.EntryIDs...)
+		}
+	}
+	return ids
+}
+
 // TakePending returns, in the order of their addition, the durable unfinished requests
 // that no earlier call has returned.
 func (o *Outbox) TakePending() []Pending {

@@ -79,6 +79,24 @@ func TestCancellationDuringAnAttemptPreventsLaterAttempts(t *testing.T) {
 	}
 }
 
+func TestUnconfirmedCancellationOutlastsTheBlockOfItsTombstone(t *testing.T) {
+	h := newPruningHarness(t)
+	id := h.submitAll(mixedBatch[2])[0]
+	h.skipRounds(1, false)
+	h.expectUnconfirmedCancellation(id)
+	for range 10 { // The missed rounds prevent the confirmation.
+		h.runRounds(2)
+		h.skipRounds(1, false)
+	}
+	for range 2 { // Each process rewrites the log.
+		h.requireSuccess(h.sent.Close())
+		h.restartMember(h.disk)
+	}
+	h.runRounds(60)
+	h.expectState(id, StateCancelled, "")
+	h.expectInbox(h.chain.Members[1])
+}
+
 func TestCancellationSurvivesPowerLossAndARestoredBackup(t *testing.T) {
 	h := newArchiveHarness(t)
 	ids := h.submitAll(mixedBatch...)

@@ -61,6 +61,9 @@ func (s *sender) loadRequests(seed [32]byte) {
 	s.view, s.generator = mailbox.View{Tip: s.store.Tip()}, rand.New(rand.NewChaCha8(seed))
 	s.decoys, s.rule = hold.NewDecoySource(s.generator), hold.NewRule(s.generator, cursor.Hold)
 	s.queue, s.tombstoneIDs, s.pausedHeight = newQueue(s.rule), map[shortID]bool{}, cursor.PausedHeight
+	for _, id := range s.outbox.ListLoadedTombstoneIDs() {
+		s.tombstoneIDs[shortID(id[:])] = true
+	}
 	s.takePendingRequests()
 	s.skipPrunedBlocks()
 	s.publishQueuedCount()
