@@ -6,7 +6,6 @@
 
 **Fix.** The proof seals the repeated request again, with the keys of each period and each entry secret, until that yields the saved entry.
 
-**Still open.** Merged packs, records that were sealed again and some after a pruned gap have a random nonce that only the lost outbox knew, so nothing
-can derive their keys. Future entries could take their keys from the entry secret and a value in their payload, which changes the sealing.
+Records with a nonce needed [a second fix](sealing-nonce.md).
 
-**Tests.** `TestRepeatedRequestsRegainTheirOneTimeKeys`, `TestKnownIssueMergedRecordsLoseTheirOneTimeKeysInARestore`. **Cost.** Such a proof seals its pack again.
+**Tests.** `TestRepeatedRequestsRegainTheirOneTimeKeys`. **Cost.** Such a proof seals its pack again.

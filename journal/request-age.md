@@ -7,8 +7,8 @@ first copy, on a node that had lost its disk and pruned that block.
 finally refuse these requests.
 
 **Fix.** The rule no longer applies while the node reports a lost outbox. The refusal names both remedies: a stated time, and `outbox dismiss-loss`.
-A restore that leaves no evidence looks exactly like a restart, so there the bug remains.
+A restore that leaves no evidence looks exactly like a restart, and needed [the permanent index](permanent-index.md).
 
-**Test.** `TestLostOutboxPresumesNoAgeOfARequest`; `TestKnownIssueOldEntryIsSavedTwiceAfterAnUnnoticedRestore` for the remainder.
+**Test.** `TestLostOutboxPresumesNoAgeOfARequest`.
 
 **Cost.** Those refusals. While `sent` does not open, the report is unreadable, and such requests wait.

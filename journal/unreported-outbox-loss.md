@@ -13,5 +13,5 @@ checkpoint has skipped. Change times were rejected: a `chown` at every start wou
 
 **Cost.** Every restore, and every move to another file system, needs `meridian outbox dismiss-loss`.
 
-**What remains.** A snapshot of the file system leaves the same disk as a restart (`TestKnownIssueSnapshotHidesLostPublicEntries`), and an early
-lost disk the same as a late first start (`TestKnownIssueEarlyDiskLossHidesPublicEntries`). Only entries that their author can recognize would show those.
+**What remains.** A snapshot of the file system leaves the same disk as a restart (`TestKnownIssueSnapshotHidesLostPublicEntries`).
+[The fix for an early loss of the disk](early-disk-loss.md) lists the attempts.

@@ -57,7 +57,7 @@ func TestKnownIssueSnapshotHidesLostPublicEntries(t *testing.T) {
 	testutil.ExpectFailure(t, errLossUnreported, checkLossReported(t, cluster.RestoreNode(0, snapshot)))
 }
 
-func TestKnownIssueEarlyDiskLossHidesPublicEntries(t *testing.T) {
+func TestEarlyDiskLossIsReported(t *testing.T) {
 	cluster := newCluster(t)
 	intact := startNode(t, cluster, 0)
 	must.Get(intact.Client.Submit(t.Context(), client.Submission{Payload: []byte("notice"), IsPublic: true}))
@@ -66,7 +66,7 @@ func TestKnownIssueEarlyDiskLossHidesPublicEntries(t *testing.T) {
 		block.Header.ParticipantCount--
 		cluster.PublishBlock(cluster.Chain.CommitBlock(block))
 	}
-	testutil.ExpectFailure(t, errLossUnreported, checkLossReported(t, startNode(t, cluster, 0)))
+	testutil.RequireSuccess(t, checkLossReported(t, startNode(t, cluster, 0)))
 }
 
 func TestKnownIssueLostDiskLosesUnsavedSubmissions(t *testing.T) {

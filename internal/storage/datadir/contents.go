@@ -12,6 +12,9 @@ import (
 // PrunedIndexName is the subdirectory of the outbox that lists the entries of pruned blocks.
 const PrunedIndexName = "pruned-index"
 
+// PermanentIndexName is the subdirectory of the outbox that lists some of those entries for ever.
+const PermanentIndexName = "permanent-index-v1"
+
 // AcknowledgedName is the file of the outbox that counts the transactions of its log, so a backup
 // copies it first. A restore empties it, which tells the node that the outbox may be incomplete.
 const AcknowledgedName = "acknowledged-v1"
@@ -56,7 +59,7 @@ var contentRules = []contentRule{
 		`ledger/v\d-[0-9a-f]{16}-(\d+-\d+\.(blocks|offsets)|\d+\.(first|synced|hashes)|[ab]\.transitions|configuration\.snapshot|window|headers)`,
 		`outbox/(log|finished|history)`,
 		`outbox/`+AcknowledgedName,
-		`outbox/`+PrunedIndexName+`/[0-9a-f]+-[0-9a-f]+\.run`,
+		`outbox/(`+PrunedIndexName+`|`+PermanentIndexName+`)/[0-9a-f]+-[0-9a-f]+\.run`,
 		`(inbox|sent)/(commit|log|log\.replaced)`,
 		`inbox/(state|trie|sequence)`,
 	),

@@ -103,8 +103,8 @@ func (s *Scanner) skipPrunedBlocks(coverage *archive.Coverage) {
 
 // coverBlock adds the block whose entries transaction has just archived to its coverage. s.roster
 // is the one in force for that block.
-func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.Header) error {
-	gaps := &transaction.Coverage.Gaps
+func (s *Scanner) coverBlock(transaction *archive.Transaction, block *ledger.Block) error {
+	gaps, header := &transaction.Coverage.Gaps, &block.Header
 	skippedHeight := max(gaps[archive.GapInitial].LastHeight, gaps[archive.GapPruned].LastHeight)
 	lastRecordID := transaction.FinishBlock(header, skippedHeight > s.membership.admissionHeight)
 	for kind, gap := range gaps {
@@ -121,7 +121,7 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, header *ledger.He
 	if s.options.Outbox == nil || s.downtime.isOver {
 		return nil
 	}
-	err := s.coverDowntime(gaps, header, lastRecordID)
+	err := s.coverDowntime(gaps, block, lastRecordID)
 	s.recordLossHeight(&transaction.Coverage)
 	return err
 }

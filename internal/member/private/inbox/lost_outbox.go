@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/ledger"
@@ -17,16 +16,16 @@ const (
 	inFlightRoundCount = 2
 	// maxFirstStartDelayRounds is the time after its activation from which a member counts as having run.
 	maxFirstStartDelayRounds = 3600
-	// maxMoveDuration is the downtime above which a copied outbox counts as a restored backup.
-	maxMoveDuration = 24 * time.Hour
 )
 
 // downtime is the scanned blocks that precede the start of this process.
 type downtime struct {
 	blocks, version1Blocks archive.Gap
 	isOutboxLost, isOver   bool
-	// mayBeMoved means that isOutboxLost has no evidence but a copy of the files.
+	// mayBeMoved means that isOutboxLost has no evidence but a copy of the files, or a public entry of any author.
 	mayBeMoved bool
+	// isDiskEmpty means that neither the ledger copy nor the archive had a block at the start.
+	isDiskEmpty bool
 	// firstHeight is the first block that no earlier process has scanned, or 0 once beginDowntime has run.
 	firstHeight uint64
 	// Up to storedHeight, the member may have run with this data directory and submitted nothing.
@@ -34,9 +33,10 @@ type downtime struct {
 }
 
 // coverDowntime makes the downtime a gap if it shows that the member was running, with an outbox
-// that is now lost. Without such evidence, a lost outbox looks like a delayed first start, and one
-// from a snapshot of the file system like a restart.
-func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastRecordID ledger.Hash) error {
+// that is now lost. An empty disk looks like a delayed first start, so any public entry makes its downtime
+// a gap. Without evidence, a snapshot of the file system looks like a restart.
+func (s *Scanner) coverDowntime(gaps *archive.Gaps, scanned *ledger.Block, lastRecordID ledger.Hash) error {
+	header := &scanned.Header
 	box, configuration, d := s.options.Outbox, s.roster.GetConfiguration(), &s.downtime
 	startRound := configuration.RoundAt(box.GetStartTime())
 	// No earlier downtime ends after this one, but format version 3 could store such a round.
@@ -69,9 +69,9 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, header *ledger.Header, lastR
 	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
 		d.isOutboxLost, d.mayBeMoved = true, false
 	}
-	if d.mayBeMoved && box.GetStartTime().Sub(configuration.RoundStart(header.Round)) > maxMoveDuration {
-		firstHeight, _ := box.describeLoss()
-		d.mayBeMoved = header.Height < firstHeight
+	if box.IsNew && d.isDiskEmpty && !d.isOutboxLost && header.Round < startRound && s.isActive() &&
+		slices.ContainsFunc(scanned.Entries, func(entry ledger.Entry) bool { return archive.IsVisiblyPublic(entry.Payload) }) {
+		d.isOutboxLost, d.mayBeMoved = true, true
 	}
 	if (!d.isOutboxLost || d.mayBeMoved) && lastRecordID != (ledger.Hash{}) {
 		wasKnown, err := box.HadRecordAtStart(lastRecordID)
@@ -137,7 +137,7 @@ func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
 	if d.isOutboxLost && d.firstHeight < header.Height {
 		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: d.firstHeight, LastHeight: header.Height - 1, LastRound: header.Round - 1})
 	}
-	d.firstHeight = 0
+	d.isDiskEmpty, d.firstHeight = d.firstHeight == 1 && d.storedHeight == 0, 0
 }
 
 func (box *OutboxState) isIncomplete() bool { return box.IsIncomplete != nil && box.IsIncomplete() }
@@ -190,6 +190,9 @@ func (s *Scanner) reportIncompleteOutbox(coverage *archive.Coverage) {
 // took part, or which is long before startRound.
 func (s *Scanner) isPresumedRunning(header *ledger.Header, startRound uint64) bool {
 	configuration := s.roster.GetConfiguration()
-	isActive := len(s.roster.ownKeys) > 0 && configuration.Members[s.roster.ownIndex].IsActive()
-	return isActive && (int(header.ParticipantCount) == configuration.CountActiveMembers() || header.Round+maxFirstStartDelayRounds < startRound)
+	return s.isActive() && (int(header.ParticipantCount) == configuration.CountActiveMembers() || header.Round+maxFirstStartDelayRounds < startRound)
+}
+
+func (s *Scanner) isActive() bool {
+	return len(s.roster.ownKeys) > 0 && s.roster.GetConfiguration().Members[s.roster.ownIndex].IsActive()
 }

@@ -110,7 +110,7 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 			return err
 		}
 	}
-	if err := s.coverBlock(transaction, &block.Header); err != nil {
+	if err := s.coverBlock(transaction, block.Block); err != nil {
 		return err
 	}
 	previous := s.roster.GetConfiguration()

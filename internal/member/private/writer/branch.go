@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/hashindex"
 	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 
@@ -47,7 +48,7 @@ func (g *branchGuard) openOutbox(options outbox.Options) (*outbox.Outbox, error)
 	} else if !errors.Is(err, ErrDiscardedBranch) {
 		return box, nil // Advance reports any other error.
 	}
-	r := rollback{store: g.store, lastHeight: g.loaded.Height, cursor: box.GetCursor(), pruned: &prunedIndex{parent: options.FS}}
+	r := rollback{store: g.store, lastHeight: g.loaded.Height, cursor: box.GetCursor(), directory: options.FS}
 	err = box.RollBack(outbox.Rollback{
 		FindLocation: r.findLocation, BuildCursor: r.buildCursor, Position: toPosition(g.store.Tip()),
 		Failure: outbox.Failure{
@@ -135,9 +136,9 @@ func (g *branchGuard) mayBeDiscarded(stored *outbox.Request) bool {
 
 // rollback compares an outbox with the store.
 type rollback struct {
-	store  *store.Store
-	pruned *prunedIndex
-	cursor outbox.Cursor
+	store     *store.Store
+	directory vfs.FS
+	cursor    outbox.Cursor
 	// lastHeight is the last block that the outbox knows of the discarded branch.
 	lastHeight uint64
 	// sharedHeight is the highest location that the store has confirmed.
@@ -168,8 +169,9 @@ func (r *rollback) buildCursor() (outbox.Cursor, error) {
 		return outbox.Cursor{}, branch.ErrForkPointPruned
 	}
 	height, coverage := min(r.cursor.Height, r.sharedHeight), r.cursor.Coverage
-	if coverage.IndexedHeight > height {
-		if err := r.pruned.useIndex(func(index *hashindex.Index) error { return index.Truncate(height) }); err != nil {
+	if max(coverage.IndexedHeight, coverage.ReleasedHeight) > height {
+		truncateIndex := func(index *hashindex.Index) error { return index.Truncate(height) }
+		if err := errors.Join(newPrunedIndex(r.directory, 0).useIndex(truncateIndex), newPermanentIndex(r.directory).useIndex(truncateIndex)); err != nil {
 			return outbox.Cursor{}, err
 		}
 	}

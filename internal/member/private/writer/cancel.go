@@ -54,7 +54,7 @@ func (re *reviser) cancelPending(item *outbox.Item) error {
 	if err != nil {
 		return err
 	}
-	isSettled := re.tracker.areAttemptsSettled(item.Request)  // read first, since a new block changes the progress and the past
+	isSettled := re.tracker.areAttemptsSettled(item.Request) // read first, since a new block changes the progress and the past
 	// An attempt that was in flight during the first call may have certified an entry since.
 	if _, err := re.sender.suspendRequest(r.number, isCancelling); err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 
 const (
 	// defaultRequestAge is how long ago a submission without FirstSubmittedAt may have been
-	// submitted first, unless the outbox is reported lost. The entry IDs of pruned gaps are kept for as long.
+	// submitted first, unless the outbox is reported lost. All entry IDs of pruned gaps are kept for as long.
 	defaultRequestAge = 24 * time.Hour
 	// clientClockTolerance is subtracted from FirstSubmittedAt.
 	clientClockTolerance = time.Minute
@@ -27,11 +27,12 @@ const (
 // coverageMap tells which blocks may hold entries of this member that the outbox lacks, and
 // finds entries in them. It is safe for concurrent use.
 type coverageMap struct {
-	store  *store.Store
-	sent   *sentArchive
-	keys   *keySource
-	roster *roster
-	pruned prunedIndex
+	store     *store.Store
+	sent      *sentArchive
+	keys      *keySource
+	roster    *roster
+	pruned    *prunedIndex
+	permanent *permanentIndex
 	// horizonMutex is read-locked from a submission's check of the coverage until its
 	// entries are looked up.
 	horizonMutex sync.RWMutex

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -74,10 +75,8 @@ func TestRepetitionAfterARestoreWithShortRetention(t *testing.T) {
 	h.expectRepetition(ids, mixedBatch...)
 	h.saveAll(newPublic("new", ""))
 
-	index := must.Get(withoutIndex.Sub(prunedDirectoryName))
-	for _, name := range must.Get(index.List()) {
-		h.requireSuccess(index.Remove(name))
-	}
+	h.removeIndex(withoutIndex, prunedDirectoryName)
+	h.removeIndex(withoutIndex, datadir.PermanentIndexName)
 	h.restartMember(withoutIndex)
 	h.expectRefusal(ErrUnverifiable, "pruned", mixedBatch[0])
 }
@@ -113,8 +112,8 @@ func TestIntactOutboxKnowsSubmissionsBeyondTheWindow(t *testing.T) {
 	h.pruneBlocks()
 	testutil.RequireEqual(t, "gaps after their expiry", len(h.writer.coverage.stored.Gaps), 0)
 	h.expectRepetition(ids, stateTime(mixedBatch[0], firstTime))
-	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(newPublic("from the gap", ""), firstTime))
-	h.saveAll(newPublic("new", ""))
+	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(newOpaquePublic(), firstTime))
+	h.saveAll(stateTime(newPublic("from the gap", ""), firstTime), newPublic("new", ""))
 }
 
 func TestReplacedKeyFileRefusesWhatItCannotRecognize(t *testing.T) {

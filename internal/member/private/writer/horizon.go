@@ -19,15 +19,18 @@ type horizonPair struct {
 	// entryTime applies to public entries and tombstones, which only the ledger has. recordTime
 	// applies to sealed records, which the archive has too.
 	entryTime, recordTime int64
+	// visibleTime applies to the saved copy of an entry for which archive.IsVisiblyPublic holds.
+	visibleTime int64
 	// The cause affects no block above lastHeight.
 	lastHeight uint64
 }
 
 func (c *coverageMap) listHorizons() []horizonPair {
 	coverage := c.getEffective()
+	keyTime := c.getKeyHorizon(&coverage, false)
 	return []horizonPair{
-		{ReasonKeyFileReplaced, "its key file lacks the entry secret of that time", c.getKeyHorizon(&coverage, false), c.getKeyHorizon(&coverage, true), c.roster.getTrace().lostKeyHeight},
-		{ReasonLedgerPruned, "the blocks of that time are pruned", coverage.PrunedHorizon, c.getArchiveHorizon(&coverage), coverage.ReleasedHeight},
+		{ReasonKeyFileReplaced, "its key file lacks the entry secret of that time", keyTime, c.getKeyHorizon(&coverage, true), keyTime, c.roster.getTrace().lostKeyHeight},
+		{ReasonLedgerPruned, "the blocks of that time are pruned", coverage.PrunedHorizon, c.getArchiveHorizon(&coverage), c.getPermanentHorizon(&coverage), coverage.ReleasedHeight},
 	}
 }
 
@@ -36,15 +39,18 @@ func (c *coverageMap) listHorizons() []horizonPair {
 // Every restart leaves a gap that finally passes a horizon. Unless the outbox is known to be lost, such
 // gaps count as downtime once they are older than defaultRequestAge, except for a submission that
 // is known to be as old and that the node could not find if it was saved.
-func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, now time.Time) past {
+func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, hasTombstone bool, now time.Time) past {
 	firstTime, isUnopened := request.GetUncheckedTime(submission), c.sent.getOpened != nil && c.sent.getArchive() == nil
 	recentTime := min(now.Add(-defaultRequestAge).UnixMilli(), request.SubmittedAt)
 	isHidden := func(horizon int64) bool { return horizon > 0 && firstTime <= horizon }
 	result := past{verdict: verdictUntouched}
+	isOpaque := request.Kind == outbox.KindPublic && !archive.IsVisiblyPublic(submission.Body)
 	for _, pair := range c.listHorizons() {
 		horizon, savedHorizon := max(pair.entryTime, pair.recordTime), pair.recordTime
-		if request.Kind == outbox.KindPublic {
+		if isOpaque {
 			horizon, savedHorizon = pair.entryTime, pair.entryTime
+		} else if request.Kind == outbox.KindPublic {
+			horizon, savedHorizon = pair.entryTime, pair.visibleTime
 		}
 		cause := pair.cause
 		switch {
@@ -54,9 +60,9 @@ func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.
 			result.verdict = verdictPending // the archive knows its own gaps, and whether the outbox was lost
 			continue
 		case horizon >= recentTime:
-		case c.isOutboxLostBy(pair.lastHeight):
+		case c.isOutboxLostBy(pair.lastHeight, isOpaque):
 			cause += " (the outbox is reported lost; `meridian outbox dismiss-loss` declares that no client will repeat an earlier request)"
-		case firstTime != outbox.UnstatedTime && isHidden(savedHorizon):
+		case (firstTime != outbox.UnstatedTime || isOpaque && hasTombstone) && isHidden(savedHorizon): // a cancellation can have been too late
 			horizon = savedHorizon
 		default:
 			continue
@@ -68,12 +74,16 @@ func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.
 }
 
 // isOutboxLostBy reports whether the archive attributes a block up to height to a lost outbox.
-func (c *coverageMap) isOutboxLostBy(height uint64) bool {
+// includesCopy also counts a copy of the files, which may have been a move.
+func (c *coverageMap) isOutboxLostBy(height uint64, includesCopy bool) bool {
 	sent := c.sent.getArchive()
 	if sent == nil {
 		return false
 	}
 	lossHeight := sent.GetOutboxLossHeight()
+	if lossHeight == 0 && includesCopy {
+		lossHeight = sent.GetGaps()[archive.GapOutbox].FirstHeight
+	}
 	return lossHeight > 0 && lossHeight <= height+1 // after a checkpoint, the gap can start with the first scanned block
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"testing"
-	"time"
 
 	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/internal/crypto/seal"
@@ -47,16 +46,4 @@ func TestKnownIssueDisclosureAndRetiredKeyConfirmRecipients(t *testing.T) {
 		result = errRecipientConfirmed
 	}
 	testutil.ExpectFailure(t, errRecipientConfirmed, result)
-}
-
-// An entry that was never posted must be accepted. Its stated time precedes an absence of 5 rounds.
-func TestKnownIssueShortAbsenceRefusesAnOlderPublicEntry(t *testing.T) {
-	h := newPruningHarness(t)
-	h.runRounds(70)
-	entry := stateTime(newPublic("berth 4 is closed", ""), h.getTime().Add(-time.Second))
-	h.skipRounds(5, false)
-	h.runRounds(10)
-	h.expireMissedBlocks()
-	_, err := h.writer.Submit([]SubmissionInput{entry})
-	testutil.ExpectFailure(t, ErrUnverifiable, err)
 }

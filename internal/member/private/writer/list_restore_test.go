@@ -86,7 +86,7 @@ func (h *harness) saveTwice(record SubmissionInput) (first archive.SavedRecord, 
 	secondID = h.submitAll(record)[0]
 	stored := must.Get(h.writer.outbox.ReadRequest(must.Get(h.writer.outbox.FindItem(secondID)).Request.Number))
 	other := sealer{keyring: h.keyring, keys: newKeySource(h.chain.Tip.LedgerID, h.keyring, h.random)}
-	copied := must.Get(other.sealSubmissions(stored, must.Get(other.findParties(h.chain.Tip.Configuration, stored.Recipients)), nonceAlways))[0]
+	copied := must.Get(other.sealSubmissions(stored, must.Get(other.findParties(h.chain.Tip, stored.Recipients)), nonceAlways))[0]
 	var entries []ledger.Entry
 	for _, entry := range copied.Entries {
 		entries = append(entries, ledger.Entry{PublicKey: derivePublicKey(entry.KeySeed), Payload: entry.Payload})

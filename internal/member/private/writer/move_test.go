@@ -76,19 +76,20 @@ func restoreCopiedDirectory(t *testing.T, submission SubmissionInput, voidRoundC
 }
 
 func TestCopyWithEvidenceOfALossPresumesNoAgeOfARequest(t *testing.T) {
-	restoreCopiedDirectory(t, mixedBatch[0], 2*roundsPerDay).expectRefusal(ErrUnverifiable, "dismiss-loss", mixedBatch[0])
 	restoreCopiedDirectory(t, mixedBatch[2], 0).expectRefusal(ErrUnverifiable, "dismiss-loss", mixedBatch[0])
 }
 
-func TestKnownIssueRecentCopyIsTakenForAMove(t *testing.T) {
-	testutil.ExpectFailure(t, errRepetitionSent, restoreCopiedDirectory(t, mixedBatch[0], 0).checkRepetitionIsNotSent(mixedBatch[0]))
+func TestRestoredCopyOfAnyAgeSavesNoEntryTwice(t *testing.T) {
+	for _, voidRoundCount := range []uint64{0, 2 * roundsPerDay} {
+		restoreCopiedDirectory(t, mixedBatch[0], voidRoundCount).expectFinalRepetition(mixedBatch[0], StateSaved)
+		restoreCopiedDirectory(t, newOpaquePublic(), voidRoundCount).expectRefusal(ErrUnverifiable, "dismiss-loss", newOpaquePublic())
+	}
 }
 
-func TestKnownIssueMoveOfOverADayIsTakenForALoss(t *testing.T) {
+func TestMoveOfOverADayRefusesNoOrdinaryRequest(t *testing.T) {
 	h := newPruningHarness(t)
 	h.saveAll(mixedBatch[0])
 	h.restartOnCopy(h.backUpOutbox(), 2*roundsPerDay)
 	h.expireMissedBlocks()
-	_, err := h.writer.Submit(mixedBatch[2:3])
-	testutil.ExpectFailure(t, ErrUnverifiable, err)
+	h.saveAll(mixedBatch[1:]...)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -52,10 +53,45 @@ func TestRepeatedRequestsRegainTheirOneTimeKeys(t *testing.T) {
 	))
 }
 
-func TestKnownIssueMergedRecordsLoseTheirOneTimeKeysInARestore(t *testing.T) {
+func TestMergedRecordsRegainTheirOneTimeKeys(t *testing.T) {
 	var calls [][]SubmissionInput
 	for _, body := range []string{"a", "b", "c"} {
 		calls = append(calls, []SubmissionInput{newRecord(body, "member-1")})
 	}
-	testutil.ExpectFailure(t, ErrNotFound, newArchiveHarness(t).checkKeysAfterRestore(false, calls...))
+	testutil.RequireSuccess(t, newArchiveHarness(t).checkKeysAfterRestore(false, calls...))
+}
+
+func (h *harness) recoverLastKey(recordID ledger.Hash) error {
+	status := must.Get(h.writer.GetStatus(recordID))
+	entry := h.chain.Blocks[status.Location.Height-1].Entries[status.Location.Index]
+	key, err := h.writer.RecoverOneTimeKey(recordID, entry.ID())
+	if err == nil {
+		testutil.RequireEqual(h.t, "one-time key", ledger.GetPublicKey(key), entry.PublicKey)
+	}
+	return err
+}
+
+func TestResealedRecordsRegainTheirOneTimeKeys(t *testing.T) {
+	h := newArchiveHarness(t)
+	_, recordID := h.loseOutboxOfResealedRecord()
+	h.submitAll(mixedBatch[2])
+	h.requireSuccess(h.recoverLastKey(recordID))
+
+	h = newArchiveHarness(t)
+	ids := h.submitAll(mixedBatch[2:]...)
+	must.Get(h.writer.Cancel(ids[0]))
+	h.runRounds(5)
+	h.restartMember(memfs.New(2))
+	h.submitAll(mixedBatch[2:]...)
+	h.requireSuccess(h.recoverLastKey(ids[2]))
+}
+
+// A repeated record must regain its proof of authorship. It was merged with one that has no idempotency key.
+func TestKnownIssueUnrepeatableRecordCostsItsPackTheOneTimeKeys(t *testing.T) {
+	h := newArchiveHarness(t)
+	ids := h.submitSingly(mixedBatch[2], SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("without a key")}, mixedBatch[3])
+	h.drainQueue()
+	h.restartMember(memfs.New(2))
+	h.submitSingly(mixedBatch[2:4]...)
+	testutil.ExpectFailure(t, ErrNotFound, h.recoverLastKey(ids[2]))
 }

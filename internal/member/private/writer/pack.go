@@ -125,7 +125,7 @@ func (s *sender) listMergeable(head *request) (listed []*request) {
 // mergeJob is a list of suspended requests, and what their pack is sealed for.
 type mergeJob struct {
 	requests      []*request
-	configuration *ledger.Configuration
+	tip           ledger.Tip
 	maxEntryCount int
 	term          uint32
 }
@@ -156,7 +156,7 @@ func (s *sender) suspendMergeable() (*mergeJob, error) {
 		if slices.ContainsFunc(requests, func(r *request) bool { return r.inFlightCount > 0 }) || err != nil {
 			return nil, err // the take came first, and the next verification resumes the requests
 		}
-		return &mergeJob{requests, configuration, max(writeCount, len(head.states)), s.term}, nil
+		return &mergeJob{requests, s.view.Tip, max(writeCount, len(head.states)), s.term}, nil
 	}
 	return nil, nil
 }
@@ -166,7 +166,7 @@ func (s *sender) finishMerge(job *mergeJob, mergedCount int, merged *outbox.Requ
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, r := range job.requests[mergedCount:] {
-		r.checks.NextSequence = job.configuration.Sequence + 1
+		r.checks.NextSequence = job.tip.Configuration.Sequence + 1
 	}
 	number := job.requests[0].number
 	if merged != nil {
@@ -217,17 +217,14 @@ func (re *reviser) buildMergedRequest(job *mergeJob) (merged *outbox.Request, nu
 		}
 		numbers = append(numbers, r.number)
 	}
-	p, err := re.sealer.findParties(job.configuration, sources[0].Recipients)
+	p, err := re.sealer.findParties(job.tip, sources[0].Recipients)
 	if err := cmp.Or(err, p.refusal); err != nil {
 		return nil, nil, err
 	}
+	p.Nonce = computeNonce(p.height)
 	for len(sources) > 1 {
 		template, entryCount := combineRequests(sources)
-		template.Checks = outbox.Checks{Term: job.term, IsNew: true, IsUnique: true, IsMerged: true, NextSequence: job.configuration.Sequence + 1}
-		p.Nonce, err = re.keys.drawNonce()
-		if err != nil {
-			return nil, nil, err
-		}
+		template.Checks = outbox.Checks{Term: job.term, IsNew: true, IsUnique: true, IsMerged: true, NextSequence: job.tip.Configuration.Sequence + 1}
 		merged, err := re.sealer.sealPrefix(template, template.Submissions, p, min(entryCount, job.maxEntryCount))
 		if err != nil || len(merged.Submissions) == len(template.Submissions) {
 			return merged, numbers[:len(sources)], err

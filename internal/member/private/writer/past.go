@@ -89,7 +89,7 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 		return past{hasTombstone: hasTombstone}, err
 	}
 	// The horizons follow the lookups, during which blocks can be pruned or their index found damaged.
-	result := q.coverage.checkHorizons(q.request, submission, q.sender.getTime())
+	result := q.coverage.checkHorizons(q.request, submission, hasTombstone, q.sender.getTime())
 	progress := &q.request.Progress
 	if progress.MayBeSaved && result.verdict != verdictUnknown && (progress.NeedsNewEntries || hasTombstone || q.isLossSuspected()) {
 		result = newUnscannedPast()

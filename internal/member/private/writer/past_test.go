@@ -96,10 +96,7 @@ func TestMissingPrunedIndexMakesThePastUnknown(t *testing.T) {
 	h.loseDerivedData(nil)
 	h.restartMember(memfs.New(2))
 	h.pruneBlocks()
-	index := must.Get(h.disk.Sub(prunedDirectoryName))
-	for _, name := range must.Get(index.List()) {
-		h.requireSuccess(index.Remove(name))
-	}
+	h.removeIndex(h.disk, prunedDirectoryName)
 	for range 2 { // The second start finds an index of later blocks.
 		h.requireSuccess(h.sent.Close())
 		h.restartMember(h.disk)
@@ -200,7 +197,8 @@ func TestLostOutboxPresumesNoAgeOfARequest(t *testing.T) {
 	h.loseDerivedData(nil)
 	h.restartMember(memfs.New(2))
 	h.pruneBlocks()
-	for _, repeated := range mixedBatch[:2] {
+	h.expectFinalRepetition(mixedBatch[0], StateSaved)
+	for _, repeated := range []SubmissionInput{newPublic("unknown", ""), newOpaquePublic(), mixedBatch[1]} {
 		h.expectRefusal(ErrUnverifiable, "dismiss-loss", repeated)
 	}
 	h.saveAll(stateTime(newPublic("with a time", ""), h.getTime()))
@@ -242,7 +240,7 @@ func TestRestartKeepsAPrunedIndexWhoseStartHasExpired(t *testing.T) {
 
 // prepareVersion2Record returns what the release with outbox format version 2 sealed for input.
 func (h *harness) prepareVersion2Record(input SubmissionInput) (parties, seal.Draft) {
-	return must.Get(h.writer.intake.sealer.findParties(h.chain.Tip.Configuration, input.Recipients)),
+	return must.Get(h.writer.intake.sealer.findParties(h.chain.Tip, input.Recipients)),
 		seal.Draft{Seed: must.Get(h.writer.newDraft(input)).Seeds[0], Body: input.Body}
 }
 
@@ -311,19 +309,6 @@ func (h *harness) checkRepetitionIsNotSent(submission SubmissionInput) error {
 		return errRepetitionSent
 	}
 	return nil
-}
-
-func TestKnownIssueOldEntryIsSavedTwiceAfterAnUnnoticedRestore(t *testing.T) {
-	h := newArchiveHarness(t)
-	h.saveAll(newPublic("before the backup", ""))
-	backup := h.backUpOutbox()
-	h.saveAll(mixedBatch[0])
-	h.view.NextRound += 2 * roundsPerDay
-	h.retainBlocks = 4
-	h.loseDerivedData(nil)
-	h.restartMember(backup)
-	h.pruneBlocks()
-	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(mixedBatch[0]))
 }
 
 func TestKnownIssueVersion2TombstoneOfARandomIDIsNotFound(t *testing.T) {

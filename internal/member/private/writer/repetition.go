@@ -46,7 +46,7 @@ func (q *pastQuery) findSavedRecord(submission *outbox.StoredSubmission) (*outbo
 func (q *pastQuery) findSavedEntry(submission *outbox.StoredSubmission) (saved *outbox.Request, _ error) {
 	for _, seed := range q.keys.listPublicSeeds(submission) {
 		entry := newEntry(seed, submission.Body)
-		location, isFound, err := q.coverage.findEntry(entry.ID)
+		location, isFound, err := q.coverage.findPublicEntry(entry.ID)
 		if err != nil {
 			return nil, err
 		}

@@ -50,15 +50,42 @@ func (c *coverageMap) releaseBlocks(height uint64, expiryTime int64, lookUpReque
 }
 
 // preserveGap indexes blocks from first to at most last, and returns the height that it has
-// reached. If they have expired, it raises the horizon instead.
+// reached. If they have expired, only the permanent index gets them, and the horizon rises.
 func (c *coverageMap) preserveGap(coverage *outbox.Coverage, first, last uint64, expiryTime int64) (uint64, error) {
-	timeline := c.roster.getTimeline()
+	timeline, trace := c.roster.getTimeline(), c.roster.getTrace()
+	getBlockTime := func(block *ledger.Block) int64 { return timeline.GetTime(block.Header.Round).UnixMilli() }
 	firstBlock, firstErr := c.store.ReadBlock(first)
-	block, err := c.store.ReadBlock(last)
+	// No block before the first configuration with one of the member's keys has an entry of its secrets.
+	if first = min(max(first, trace.admissionHeight), last); !trace.isFound {
+		first = last
+	}
+	last = min(last, first+maxIndexedBlockCount-1)
+	lastBlock, err := c.store.ReadBlock(last)
 	if err != nil {
 		return 0, err
 	}
-	lastTime := timeline.GetTime(block.Header.Round).UnixMilli()
+	state, err := c.permanent.readState()
+	if err != nil {
+		return 0, err
+	}
+	state.horizon = state.computeHorizon(coverage)
+	lastTime := getBlockTime(lastBlock)
+	for height := first; height <= last; height++ {
+		block, err := c.store.ReadBlock(height)
+		if err == nil {
+			state.lastTime = getBlockTime(block)
+			err = c.addPermanentEntries(&state, block, height == last)
+		}
+		if err == nil && lastTime >= expiryTime {
+			err = c.pruned.addEntries(listIndexEntries(block, func(ledger.Entry) bool { return true }), height)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	if err := c.permanent.useIndex((*hashindex.Index).Sync); err != nil {
+		return 0, err
+	}
 	if firstErr != nil || firstBlock.Header.IsVersion1 {
 		coverage.Version1Time = lastTime
 	}
@@ -66,16 +93,7 @@ func (c *coverageMap) preserveGap(coverage *outbox.Coverage, first, last uint64,
 		coverage.PrunedHorizon = max(coverage.PrunedHorizon, lastTime)
 		return last, nil
 	}
-	last = min(last, first+maxIndexedBlockCount-1)
-	for height := first; height <= last; height++ {
-		if block, err = c.store.ReadBlock(height); err != nil {
-			return 0, err
-		}
-		if err := c.pruned.addBlock(block); err != nil {
-			return 0, err
-		}
-	}
-	coverage.IndexedHeight, coverage.IndexedTime = last, timeline.GetTime(block.Header.Round).UnixMilli()
+	coverage.IndexedHeight, coverage.IndexedTime = last, lastTime
 	return last, c.pruned.useIndex((*hashindex.Index).Sync)
 }
 
@@ -111,13 +129,19 @@ func (c *coverageMap) applyRelease(coverage *outbox.Coverage, expiredCount int, 
 
 // prunedIndex maps the entry IDs of pruned gaps to their locations. Its cursor is a height.
 type prunedIndex struct {
-	parent vfs.FS
-	// expiredHeight precedes every gap. The files up to it may be deleted.
-	expiredHeight uint64
+	parent        vfs.FS
+	directoryName string
+	options       hashindex.Options
 	mutex         sync.Mutex
 	index         *hashindex.Index // nil until first used
 	// isDamaged means that a part of the index was lost while this process used it.
 	isDamaged bool
+}
+
+// newPrunedIndex returns the index of all entries of recent gaps. expiredHeight precedes every gap,
+// so the files up to it may be deleted.
+func newPrunedIndex(parent vfs.FS, expiredHeight uint64) *prunedIndex {
+	return &prunedIndex{parent: parent, directoryName: prunedDirectoryName, options: hashindex.Options{FirstCursor: expiredHeight, MaxMergeSpan: prunedMergeSpan}}
 }
 
 // indexBits is the width of the entry's index in a value, below its height.
@@ -131,11 +155,11 @@ func (p *prunedIndex) useIndex(use func(*hashindex.Index) error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.index == nil {
-		directory, err := p.parent.Sub(prunedDirectoryName)
+		directory, err := p.parent.Sub(p.directoryName)
 		if err != nil {
 			return err
 		}
-		opened, err := hashindex.Open(directory, hashindex.Options{FirstCursor: p.expiredHeight, MaxMergeSpan: prunedMergeSpan})
+		opened, err := hashindex.Open(directory, p.options)
 		if err != nil {
 			return err
 		}
@@ -158,15 +182,24 @@ func (p *prunedIndex) getHeight() (height uint64) {
 	return height
 }
 
-func (p *prunedIndex) addBlock(block *ledger.Block) error {
+// listIndexEntries returns the locations of the selected entries and, if there are any, the block's round.
+func listIndexEntries(block *ledger.Block, isSelected func(ledger.Entry) bool) (entries []hashindex.Entry) {
 	height := block.Header.Height
-	entries := []hashindex.Entry{{Key: computeRoundKey(height), Value: block.Header.Round}}
 	for index, entry := range block.Entries {
-		entries = append(entries, hashindex.Entry{Key: entry.ID(), Value: height<<indexBits | uint64(index)})
+		if isSelected(entry) {
+			entries = append(entries, hashindex.Entry{Key: entry.ID(), Value: height<<indexBits | uint64(index)})
+		}
 	}
+	if len(entries) == 0 {
+		return nil
+	}
+	return append(entries, hashindex.Entry{Key: computeRoundKey(height), Value: block.Header.Round})
+}
+
+func (p *prunedIndex) addEntries(entries []hashindex.Entry, height uint64) error {
 	return p.useIndex(func(index *hashindex.Index) error {
 		if height <= index.GetCursor() {
-			return nil // an interrupted release has added it
+			return nil // an interrupted release has added them
 		}
 		return index.Add(entries, height)
 	})

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -22,15 +23,18 @@ type sealer struct {
 // parties holds the keys of a record's author and recipients in one configuration.
 type parties struct {
 	seal.Parties
+	// height is that of the tip with the configuration.
+	height uint64
 	// refusal is not nil if a recipient is unknown or revoked.
 	refusal error
 	// revokedName is that recipient's name if it is revoked.
 	revokedName string
 }
 
-// findParties fails if configuration has none of this member's signing keys.
-func (s *sealer) findParties(configuration *ledger.Configuration, recipients []string) (parties, error) {
-	found := parties{Parties: seal.Parties{LedgerID: s.keys.ledgerID, AuthorSecret: s.keyring.EntrySecret, Yield: gate.Wait}}
+// findParties fails if the configuration of tip has none of this member's signing keys.
+func (s *sealer) findParties(tip ledger.Tip, recipients []string) (parties, error) {
+	configuration := tip.Configuration
+	found := parties{height: tip.Height, Parties: seal.Parties{LedgerID: s.keys.ledgerID, AuthorSecret: s.keyring.EntrySecret, Yield: gate.Wait}}
 	for _, key := range s.keyring.SigningKeys {
 		if index, isMember := configuration.FindMember(ledger.GetPublicKey(key)); isMember {
 			found.Author, found.AuthorKey = index, key
@@ -63,7 +67,14 @@ func (p *parties) computeKeysHash() ledger.Hash {
 	return ledger.ComputeHash("sealing-keys", inputs...)
 }
 
-// noncePolicy tells when entries get fresh randomness. Without it a repeated submission
+// computeNonce returns the nonce of the entries that are sealed while the tip is at height. They differ
+// from every entry up to that block, and RecoverOneTimeKey can find the nonce again. The author
+// secret makes them unpredictable.
+func computeNonce(height uint64) [32]byte {
+	return ledger.ComputeHash("seal-nonce", binary.BigEndian.AppendUint64(nil, height))
+}
+
+// noncePolicy tells when entries get a nonce. Without it a repeated submission
 // has the same entries and ID, which is safe only where the member would find them.
 type noncePolicy uint8
 
@@ -78,11 +89,7 @@ const (
 // sealSubmissions seals template.Submissions into as many requests as they need.
 func (s *sealer) sealSubmissions(template *outbox.Request, p parties, policy noncePolicy) (requests []*outbox.Request, err error) {
 	if policy == nonceAlways || policy == nonceIfDivisible && template.Kind == outbox.KindPack {
-		policy = nonceAlways
-		p.Nonce, err = s.keys.drawNonce()
-		if err != nil {
-			return nil, err
-		}
+		policy, p.Nonce = nonceAlways, computeNonce(p.height)
 	}
 	for remaining := template.Submissions; len(remaining) > 0; {
 		sealed, err := s.sealPrefix(template, remaining, p, outbox.MaxEntryCount)

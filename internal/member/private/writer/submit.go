@@ -235,7 +235,7 @@ func (b *intakeBatch) selectParties(template *outbox.Request) (parties, error) {
 	if len(template.Submissions) > 1 {
 		template.Kind = outbox.KindPack
 	}
-	found, err := b.sealer.findParties(tip.Configuration, template.Recipients)
+	found, err := b.sealer.findParties(tip, template.Recipients)
 	if found.refusal != nil {
 		found.refusal = cmp.Or(tipErr, found.refusal)
 	}

@@ -3,6 +3,7 @@ package writer
 import (
 	"crypto/ed25519"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -25,16 +26,32 @@ func computeTombstoneKey(submission *outbox.StoredSubmission, isPacked bool) led
 	return ledger.ComputeHash("tombstone-key", submission.IdempotencyKey[:], submission.Fingerprint[:], strconv.AppendBool(nil, isPacked))
 }
 
-// deriveTombstones returns, under each secret, the tombstone with key.
-// Without the secret it cannot be told from a decoy.
-func (k *keySource) deriveTombstones(key ledger.Hash) []outbox.Entry {
+// deriveTombstones returns, under each secret, the tombstone with key that earlier releases posted,
+// and then the one with a tag. Without the secret neither can be told from a decoy.
+func (k *keySource) deriveTombstones(key ledger.Hash) (tombstones []outbox.Entry) {
 	info := ledger.ComputeHash("tombstone", k.ledgerID[:], key[:])
-	tombstones := make([]outbox.Entry, len(k.secrets))
-	for index, secret := range k.secrets {
+	for _, secret := range k.secrets {
 		material := must.Get(hkdf.Expand(sha256.New, secret[:], string(info[:]), randomEntrySize))
-		tombstones[index] = newEntry([32]byte(material), material[ed25519.SeedSize:])
+		seed, untagged := [32]byte(material), material[ed25519.SeedSize:]
+		publicKey := derivePublicKey(seed)
+		tag := computeTombstoneTag(secret, publicKey)
+		for _, payload := range [][]byte{untagged, slices.Concat(tag, untagged[len(tag):])} {
+			tombstones = append(tombstones, outbox.Entry{ID: ledger.Entry{PublicKey: publicKey, Payload: payload}.ID(), KeySeed: seed, Payload: payload})
+		}
 	}
 	return tombstones
+}
+
+// computeTombstoneTag returns the prefix of the payload by which an author recognizes its tombstone.
+func computeTombstoneTag(secret [32]byte, publicKey ledger.PublicKey) []byte {
+	info := ledger.ComputeHash("tombstone-tag", publicKey[:])
+	return must.Get(hkdf.Expand(sha256.New, secret[:], string(info[:]), sha256.Size))
+}
+
+func (k *keySource) isOwnTombstone(entry ledger.Entry) bool {
+	return slices.ContainsFunc(k.secrets, func(secret [32]byte) bool {
+		return hmac.Equal(entry.Payload[:min(len(entry.Payload), sha256.Size)], computeTombstoneTag(secret, entry.PublicKey))
+	})
 }
 
 func (k *keySource) newTombstoneRequest(item *outbox.Item) *outbox.Request {
@@ -71,7 +88,7 @@ func (t *tracker) hasTombstoneKey(keys ...ledger.Hash) (bool, error) {
 			if t.sender.hasQueuedTombstone(tombstone.ID) {
 				return true, nil
 			}
-			if _, isFound, err := t.coverage.findEntry(tombstone.ID); isFound || err != nil {
+			if isFound, err := t.coverage.hasSavedTombstone(tombstone.ID); isFound || err != nil {
 				return isFound, err
 			}
 		}

@@ -184,7 +184,7 @@ func (v *verification) extractDecided() error {
 // resealSubmissions seals the remaining submissions again, unless their entries are still right.
 // Entries that are already saved stay an incomplete record, which no inbox delivers.
 func (v *verification) resealSubmissions() error {
-	p, err := v.sealer.findParties(v.view.Tip.Configuration, v.stored.Recipients)
+	p, err := v.sealer.findParties(v.view.Tip, v.stored.Recipients)
 	if p.revokedName != "" {
 		v.failSubmissions(ReasonRecipientRevoked, fmt.Sprintf("recipient %q was revoked before the record was sent", p.revokedName))
 		return nil

@@ -1,0 +1,24 @@
+package archive
+
+import "meridian.example/meridian/ledger"
+
+// minRandomByteValueCount is 13 standard deviations below the mean number of distinct byte values
+// in a random payload of the full size.
+const minRandomByteValueCount = 224
+
+// IsVisiblyPublic reports whether payload is not that of a sealed entry, a tombstone or a decoy, all
+// of which have the full size and look random. It is false for a public payload that does too.
+func IsVisiblyPublic(payload []byte) bool {
+	if len(payload) < ledger.MaxPayloadSize {
+		return true
+	}
+	var isSeen [256]bool
+	valueCount := 0
+	for _, value := range payload {
+		if !isSeen[value] {
+			isSeen[value] = true
+			valueCount++
+		}
+	}
+	return valueCount < minRandomByteValueCount
+}
