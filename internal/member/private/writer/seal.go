@@ -18,6 +18,8 @@ import (
 type sealer struct {
 	keyring *config.Keyring
 	keys    *keySource
+	// hasArchive is false for a member that keeps no records, and therefore makes no disclosures.
+	hasArchive bool
 }
 
 // parties holds the keys of a record's author and recipients in one configuration.
@@ -86,8 +88,19 @@ const (
 	nonceAlways
 )
 
+// needsHiddenTag reports whether template is a new single record whose request tag derives from a
+// retired secret. Its disclosure would show the tag, by which the holder of that secret can confirm
+// a guess of the recipients. The disclosure of a pack does not.
+func (s *sealer) needsHiddenTag(template *outbox.Request) bool {
+	return template.Kind == outbox.KindRecord && len(template.Entries) == 0 && s.hasArchive &&
+		len(s.keyring.RetiredEntrySecrets) > 0 && hasIdempotencyKey(&template.Submissions[0])
+}
+
 // sealSubmissions seals template.Submissions into as many requests as they need.
 func (s *sealer) sealSubmissions(template *outbox.Request, p parties, policy noncePolicy) (requests []*outbox.Request, err error) {
+	if s.needsHiddenTag(template) {
+		template.Kind = outbox.KindPack
+	}
 	if policy == nonceAlways || policy == nonceIfDivisible && template.Kind == outbox.KindPack {
 		policy, p.Nonce = nonceAlways, computeNonce(p.height)
 	}

@@ -108,7 +108,7 @@ func Open(o Options) (*Writer, error) {
 	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, permanent: newPermanentIndex(o.FS), stored: box.GetCursor().Coverage}
 	coverage.openGap(box.GetCursor().Height + 1)
 	coverage.pruned = newPrunedIndex(o.FS, coverage.stored.Gaps[0].FirstHeight-1)
-	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
+	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys, hasArchive: o.GetArchive != nil}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}
 	w.loadedHeight, w.wasBehindStore = box.GetCursor().Height, o.Store.FirstHeight() > coverage.stored.ReleasedHeight+1
