@@ -1,7 +1,6 @@
 package public
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -74,7 +73,7 @@ func (q *extensionQueue) advanceQueue() (next verifiedBlock, isFound bool) {
 	defer q.mutex.Unlock()
 	nextHeight := q.extension.GetNextHeight()
 	q.gap.First, q.gap.Last = max(q.gap.First, nextHeight), q.lastHeight
-	q.storedHeight = cmp.Or(q.storedHeight, q.chain.store.FirstHeight())
+	q.storedHeight = q.extension.GetEndHeight()
 	if len(q.blocks) > 0 && q.blocks[0].tip.Height < nextHeight {
 		q.size -= q.blocks[0].estimateSize()
 		q.blocks = slices.Delete(q.blocks, 0, 1)

@@ -50,6 +50,7 @@ var contentRules = []contentRule{
 		// Old votes would make a restored replica claim knowledge that it has lost.
 		ConsensusName,
 		`ledger/earlier-.*`,
+		`ledger/.*\.unexpired`,
 		`(ledger|inbox|sent|outbox)/index(/.*)?`,
 		`outbox/finished-index(/.*)?`,
 	),

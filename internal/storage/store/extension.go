@@ -21,15 +21,16 @@ type Extension struct {
 	// earlier holds the blocks from firstHeight on.
 	earlier     *Store
 	firstHeight uint64
-	// endHeight was the FirstHeight of target when the extension was opened.
+	// endHeight follows its last block. Unless it is the FirstHeight of target, Commit discards the blocks.
 	endHeight uint64
 }
 
 // OpenExtension starts or resumes the extension of the store down to firstHeight. It returns nil
-// if the store starts there or earlier.
+// if the store starts there or earlier, and would do so without GetPruneLimit. That limit depends
+// on private work, so it must not decide whether blocks are fetched.
 func (s *Store) OpenExtension(firstHeight uint64) (*Extension, error) {
-	directory := extensionDirectory{s.directory}
-	if firstHeight >= s.FirstHeight() {
+	directory, endHeight := extensionDirectory{s.directory}, s.getExtensionEnd(firstHeight)
+	if firstHeight >= endHeight {
 		return nil, directory.removeFiles()
 	}
 	earlier, err := Open(directory, Options{Genesis: s.options.Genesis, AllowsRetries: s.options.AllowsRetries, segmentSpan: s.getSegmentSpan()})
@@ -46,8 +47,20 @@ func (s *Store) OpenExtension(firstHeight uint64) (*Extension, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.earlier = earlier
-	return &Extension{target: s, earlier: earlier, firstHeight: firstHeight, endHeight: s.firstHeight}, nil
+	return &Extension{target: s, earlier: earlier, firstHeight: firstHeight, endHeight: endHeight}, nil
 }
+
+func (s *Store) getExtensionEnd(firstHeight uint64) uint64 {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if firstHeight < s.firstHeight {
+		return s.firstHeight
+	}
+	return min(s.unexpiredMarker.height, s.tip.Height+1)
+}
+
+// GetEndHeight returns the first height that Append does not take.
+func (e *Extension) GetEndHeight() uint64 { return e.endHeight }
 
 // GetNextHeight returns the height that Append takes. The first is the predecessor of the
 // extension's blocks, if they have one.
@@ -69,12 +82,15 @@ func (e *Extension) Append(block *ledger.Block, tip ledger.Tip) error {
 // IsComplete reports whether the extension has every block below the store.
 func (e *Extension) IsComplete() bool { return e.GetNextHeight() >= e.endHeight }
 
-// Commit makes a complete extension a part of the store, or deletes it if the store has been
+// Commit makes a complete extension a part of the store, or deletes it if the store has its blocks or was
 // pruned meanwhile. It may be repeated after an error.
 func (e *Extension) Commit() error {
 	s := e.target
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if err := s.unexpiredMarker.storeHeight(s.directory, min(s.unexpiredMarker.height, e.firstHeight)); err != nil {
+		return err
+	}
 	if s.firstHeight == e.endHeight {
 		if err := cmp.Or(s.getWriteError(), e.checkLink(), e.earlier.Sync(), e.earlier.closeActiveFile()); err != nil {
 			return err

@@ -23,6 +23,7 @@ const (
 	blocksSuffix       = ".blocks"
 	offsetsSuffix      = ".offsets"
 	firstSuffix        = ".first"
+	unexpiredSuffix    = ".unexpired"
 	syncedSuffix       = ".synced"
 	indexDirectoryName = "index"
 )

@@ -94,7 +94,7 @@ func (s *Store) prepareWrites(names []string) error {
 // removeUnusedFiles removes stale markers and the files of discarded segments.
 func (s *Store) removeUnusedFiles(names []string) error {
 	for _, name := range names {
-		isUnused := s.firstMarker.isStaleName(name) || s.syncedMarker.isStaleName(name)
+		isUnused := s.firstMarker.isStaleName(name) || s.syncedMarker.isStaleName(name) || s.unexpiredMarker.isStaleName(name)
 		if g, isValid := s.parseSegmentName(name, path.Ext(name)); isValid {
 			used, _ := s.findSegment(g.first)
 			isUnused = used != g

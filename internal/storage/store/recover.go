@@ -32,6 +32,8 @@ func recoverStore(directory vfs.FS, options Options) (*Store, []string, error) {
 		verifier:     blockVerifier{genesis: options.Genesis},
 		firstMarker:  marker{prefix: prefix, suffix: firstSuffix},
 		syncedMarker: marker{prefix: prefix, suffix: syncedSuffix},
+
+		unexpiredMarker: marker{prefix: prefix, suffix: unexpiredSuffix},
 	}}
 	r.writeErr.Store(&ErrReadOnly)
 	// Recovery reads blocks while it changes the contents, and has no concurrent reader.
@@ -64,6 +66,7 @@ func (r *recovery) loadNames(names []string) error {
 		}
 		r.firstMarker.loadHeight(name)
 		r.syncedMarker.loadHeight(name)
+		r.unexpiredMarker.loadHeight(name)
 	}
 	nextHeight := r.firstMarker.height
 	for _, name := range names {

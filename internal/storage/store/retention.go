@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"meridian.example/meridian/internal/storage/vfs"
@@ -103,12 +104,24 @@ func (s *Store) getSegmentSpan() uint64 {
 	return maxSegmentSpan
 }
 
-func (s *Store) isPrunable(oldest segment) bool {
-	isExpired := s.options.RetainBlocks > 0 && s.tip.Height-oldest.last >= s.options.RetainBlocks
+func (s *Store) isExpired(g segment) bool {
 	if s.maxSize > 0 {
-		isExpired = s.tip.Height+1-oldest.first >= s.countFittingBlocks()
+		return s.tip.Height+1-g.first >= s.countFittingBlocks()
 	}
-	return isExpired && (s.options.GetPruneLimit == nil || oldest.last <= s.options.GetPruneLimit())
+	return s.options.RetainBlocks > 0 && s.tip.Height-g.last >= s.options.RetainBlocks
+}
+
+func (s *Store) isPrunable(oldest segment) bool {
+	return s.isExpired(oldest) && (s.options.GetPruneLimit == nil || oldest.last <= s.options.GetPruneLimit())
+}
+
+// recordUnexpiredHeight stores where the store would start without GetPruneLimit, if that holds back a segment.
+func (s *Store) recordUnexpiredHeight() error {
+	height := s.unexpiredMarker.height
+	for index := 0; index+1 < len(s.segments) && s.isExpired(s.segments[index]); index++ {
+		height = max(height, s.segments[index].last+1)
+	}
+	return s.unexpiredMarker.storeHeight(s.directory, height)
 }
 
 // pruneSegments schedules the removal of the segments outside RetainBlocks or SizeLimit.
@@ -122,5 +135,5 @@ func (s *Store) pruneSegments() error {
 		s.segments, s.firstHeight = s.segments[1:], oldest.last+1
 		s.publishContents()
 	}
-	return s.firstMarker.storeHeight(s.directory, s.firstHeight)
+	return cmp.Or(s.firstMarker.storeHeight(s.directory, s.firstHeight), s.recordUnexpiredHeight())
 }

@@ -99,8 +99,10 @@ type Store struct {
 	// hasUnsyncedMetadata covers file names and the transitions files.
 	hasUnsyncedMetadata       bool
 	firstMarker, syncedMarker marker
-	obsoleteNames             []string
-	hasHeaderVersionFile      bool
+	// unexpiredMarker, if it exceeds firstHeight, is where the store would start without GetPruneLimit.
+	unexpiredMarker      marker
+	obsoleteNames        []string
+	hasHeaderVersionFile bool
 	// earlier is nil, or the store of the latest Extension.
 	earlier *Store
 	// contents is the writer's copy, which publishContents shows to readers.
