@@ -11,5 +11,5 @@ records need nothing: their tag is random, or their secret is not retired. A tag
 
 **Test.** `TestDisclosureAndRetiredKeyConfirmNoRecipient`.
 
-**Cost.** Such a record needs about 15% more entries, and its ID is none of its `entry_ids`. Records that were submitted before the rotation, or
+**Cost.** An entry of such a record holds 706 instead of 821 bytes, and the record's ID is none of its `entry_ids`. Records that were submitted before the rotation, or
 by an earlier release, stay as they are.

@@ -1,7 +1,7 @@
 # Replicas could see that private work had held back pruning
 
 **Found by** the [review of overload](overload-review.md), by reading. After its retention is raised, a member fetches the earlier blocks. If its outbox
-or an archive had delayed pruning beyond the new retention, it fetched nothing. A smaller `round_capacity` raises every member's retention in public.
+or an archive had delayed pruning beyond the new retention, it fetched nothing.
 
 **Cause.** The store's first height decided whether to fetch.
 
