@@ -167,6 +167,30 @@ func TestKnownIssueFirstRowOfWordsIsTakenForAHeader(t *testing.T) {
 }
 
 // PolicyKeep, the only option that accepts the row of placeholders, also posts the total.
+func TestUnquotedDelimiterBeforeAnEmptyLastCellIsRefused(t *testing.T) {
+	const header, regular, shifted = "id,kg,port,note\n", "A1,870,DEHAM,\n", "A2,12,500,NOOSL,\n"
+	expectError(t, Options{}, FormatCSV, header+regular+shifted, `line 3 "A2 | 12 | 500 | NOOSL" has 5 cells`)
+	expectError(t, Options{}, FormatCSV, header+shifted+regular, `line 2 "A2 | 12 | 500 | NOOSL" has 5 cells`)
+	expectError(t, Options{}, FormatCSV, strings.ReplaceAll(header+regular+shifted, "\n", ",,\n"), "has 7 cells")
+	const expected = `{"id":"A1","kg":"5"} {"id":"A2","kg":"6"}`
+	expectRecords(t, Options{}, FormatCSV, "id,kg\nA1,5,\nA2,6,", expected)
+	expectRecords(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, "id,kg\nA1,5\nA2,6,", expected)
+}
+
+func TestKnownIssueOtherReadingPostsAFileAgain(t *testing.T) {
+	errNewKey := errors.New("an unchanged row of an unchanged file has another idempotency key")
+	var keys []string
+	for _, policy := range []Policy{PolicyKeep, PolicyOmit} {
+		submissions := must.Get(buildSubmissions(Options{CSV: CSVOptions{SummaryRows: policy}}, FormatCSV, "id,kg\nA1,5\nA2,6\nRows,2"))
+		keys = append(keys, submissions[0].IdempotencyKey)
+	}
+	var result error
+	if keys[0] != keys[1] {
+		result = errNewKey
+	}
+	testutil.ExpectFailure(t, errNewKey, result)
+}
+
 func TestRecordLinesDecideSingleRows(t *testing.T) {
 	const text = "vessel,eta,berth,teu\nNord Star,2027-01-09,B5,100\nOst Star,2027-01-10,B6,200\nSued Star,TBA,unknown,\n\nRecords,,,40\nTotal,,,340"
 	options := Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}

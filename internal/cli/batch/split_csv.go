@@ -76,7 +76,7 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 	if header.lineNumber > 0 {
 		sample = sample[1:]
 	}
-	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), sink}
+	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), &widthTracker{headerWidth: max(len(header.cells), len(names.cells))}, sink}
 	recordLines := slices.Compact(slices.Sorted(slices.Values(options.CSV.RecordLines)))
 	for row, err := range table.readRows() {
 		switch {
@@ -109,6 +109,7 @@ type rowConverter struct {
 	names    []string
 	detector *summaryDetector
 	headers  *headerDetector
+	widths   *widthTracker
 	sink     recordSink
 }
 
@@ -154,6 +155,30 @@ func (c rowConverter) checkWidth(row csvRow) error {
 		if cell != "" && (column >= len(c.names) || c.names[column] == "") {
 			return fmt.Errorf("%v has a value in column %d, which has no name: quote cells that contain the delimiter, end all lines alike, or pass --header-line or --columns", row, column+1)
 		}
+	}
+	if c.options.ShouldPadRows {
+		return nil
+	}
+	return c.widths.addRow(row)
+}
+
+// widthTracker finds a row whose surplus cells are empty, but which other rows lack. An unquoted
+// delimiter may have shifted its values.
+type widthTracker struct {
+	headerWidth       int
+	narrowest, widest csvRow
+}
+
+func (w *widthTracker) addRow(row csvRow) error {
+	if w.narrowest.cells == nil || len(row.cells) < len(w.narrowest.cells) {
+		w.narrowest = row
+	}
+	if len(row.cells) > len(w.widest.cells) {
+		w.widest = row
+	}
+	if len(w.widest.cells) > max(w.headerWidth, len(w.narrowest.cells)) {
+		return fmt.Errorf("%v has %d cells, and line %d has %d: quote cells that contain the delimiter, or pass --pad-rows if only the empty cells at the end differ",
+			w.widest, len(w.widest.cells), w.narrowest.lineNumber, len(w.narrowest.cells))
 	}
 	return nil
 }
