@@ -5,10 +5,13 @@ import (
 	"html"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
+
+	"meridian.example/meridian/internal/gate"
 )
 
 // decoder reads UTF-16 after a byte order mark. Otherwise it reads UTF-8, and each invalid byte
@@ -18,12 +21,32 @@ type decoder struct {
 	offset int
 	// order is nil for UTF-8.
 	order binary.ByteOrder
+	// isWindows1252 makes each byte a character.
+	isWindows1252 bool
+}
+
+// mayBeWindows1252 reports whether bytes of text may be valid UTF-8 by chance. That is so if others
+// are not, or if a rare letter stands where a word would go on, as ɒ does for É’ in NESTLÉ’S.
+func mayBeWindows1252(text []byte, steps *gate.StepCounter) bool {
+	const sharpS = 0xdf
+	hasSequence, hasInvalidByte := false, false
+	for offset, previous := 0, rune(0); offset < len(text); {
+		character, size := utf8.DecodeRune(text[offset:])
+		hasSequence, hasInvalidByte = hasSequence || size > 1, hasInvalidByte || size == 1 && character == utf8.RuneError
+		continuesWord := previous < utf8.RuneSelf && (unicode.IsUpper(previous) || text[offset] == sharpS && unicode.IsLetter(previous))
+		if hasSequence && hasInvalidByte || size == 2 && character >= 'ƀ' && continuesWord {
+			return true
+		}
+		offset, previous = offset+size, character
+		steps.AddSteps(1)
+	}
+	return false
 }
 
 func newDecoder(text []byte) decoder {
 	for _, order := range []binary.ByteOrder{binary.LittleEndian, binary.BigEndian} {
 		if len(text) >= 2 && order.Uint16(text) == '\ufeff' {
-			return decoder{text, 2, order}
+			return decoder{text: text, offset: 2, order: order}
 		}
 	}
 	return decoder{text: text}
@@ -38,8 +61,8 @@ func (d *decoder) readRune() rune {
 		character, size = utf16.DecodeRune(rune(d.order.Uint16(rest)), rune(d.order.Uint16(rest[2:]))), 4
 	case d.order != nil && len(rest) >= 2:
 		character, size = rune(d.order.Uint16(rest)), 2
-	case character == utf8.RuneError && size == 1:
-		character = charmap.Windows1252.DecodeByte(rest[0])
+	case character == utf8.RuneError && size == 1, d.isWindows1252 && size > 1:
+		character, size = charmap.Windows1252.DecodeByte(rest[0]), 1
 	}
 	d.offset += size
 	return character

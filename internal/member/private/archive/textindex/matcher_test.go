@@ -36,6 +36,7 @@ var spellings = map[string][]string{
 	"-18":           {"«-18» C", "18 C"},
 	" member-1 ":    {"«member-1»", "a member-10 ", "nonmember-1 "},
 	`"kg":12.500`:   {`{«"kg":12.500»}`, `{"kg":12500}`},
+	"부산":            {"«부산»ㆍ인천"},
 	"부사":            {"부산"},
 
 	"Kühne Nagel Göteborg": {"NAD+CN+++«KUEHNE NAGEL GOTEBORG»'", "«KUHNE+NAGEL, GOETEBORG»"},

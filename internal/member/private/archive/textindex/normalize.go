@@ -22,6 +22,8 @@ const (
 	variantUnescaped variant = 1 << iota
 	// variantBytes ignores a byte order mark, with which binary data can start by chance.
 	variantBytes
+	// variantWindows1252 decodes no UTF-8.
+	variantWindows1252
 )
 
 // Messages that are limited to ASCII spell Müller as MULLER or MUELLER. A normalized text has the
@@ -86,7 +88,10 @@ func (n *normalizer) normalizeText(text []byte, selected variant) (applicable va
 		input = decoder{text: text}
 	} else if input.order != nil {
 		applicable |= variantBytes
+	} else if selected == 0 && mayBeWindows1252(text, &n.steps) {
+		applicable |= variantWindows1252
 	}
+	input.isWindows1252 = selected&variantWindows1252 != 0
 	for input.offset < len(text) {
 		start, previousSize := input.offset, len(n.output)
 		character := input.readRune()

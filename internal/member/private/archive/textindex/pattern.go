@@ -271,7 +271,7 @@ func (p *pattern) canEndAt(text []byte, end int, state matchState) bool {
 	following, _ := readClass(text[end:])
 	last := &p.tokens[len(p.tokens)-1]
 	switch {
-	case continuesSyllable(text[end:]):
+	case continuesSyllable(text, end):
 		return false
 	case p.isRespaced && p.endsWithSeparator:
 		return following < classLetter && !hasFractionAt(text, end, last.isCheckDigit)
@@ -281,8 +281,13 @@ func (p *pattern) canEndAt(text []byte, end int, state matchState) bool {
 	return true
 }
 
-// continuesSyllable reports whether text starts inside a decomposed syllable of Hangul or kana.
-func continuesSyllable(text []byte) bool {
-	character, _ := utf8.DecodeRune(text)
-	return character >= '\u1160' && character <= '\u11ff' || character == '\u3099' || character == '\u309a'
+// continuesSyllable reports whether offset is inside a decomposed syllable of Hangul or kana.
+func continuesSyllable(text []byte, offset int) bool {
+	const firstConsonant, firstVowel, firstFinal, lastFinal = '\u1100', '\u1160', '\u11a8', '\u11ff'
+	character, _ := utf8.DecodeRune(text[offset:])
+	if character >= firstVowel && character < firstFinal { // The Korean middle dot also decomposes into a vowel.
+		previous, _ := utf8.DecodeLastRune(text[:offset])
+		return previous >= firstConsonant && previous < firstVowel
+	}
+	return character >= firstFinal && character <= lastFinal || character == '\u3099' || character == '\u309a'
 }

@@ -1,0 +1,24 @@
+package textindex
+
+import (
+	"testing"
+
+	"golang.org/x/text/encoding/charmap"
+
+	"meridian.example/meridian/internal/must"
+)
+
+func TestWindows1252ThatIsAlsoUTF8IsFound(t *testing.T) {
+	for query, document := range map[string]string{
+		"Weiß": "„Gebrüder Weiß“", "Nestlé": "AT NESTLÉ’S RISK", "endommagé": "«\u00a0endommagé\u00a0»", "scelle": "SCELLÉ\u00a0: 4711", "výška": "VÝŠKA", "Voss": "Voß’ Lager",
+	} {
+		if !NewMatcher(query).Matches(must.Get(charmap.Windows1252.NewEncoder().Bytes([]byte(document)))) {
+			t.Errorf("%q does not find %q in Windows-1252", query, document)
+		}
+	}
+	for query, document := range map[string]string{"Malma": "MALMÖ", "KOA": "KOŠICE", "d": "Одесса"} {
+		if NewMatcher(query).Matches([]byte(document)) {
+			t.Errorf("%q finds %q in UTF-8", query, document)
+		}
+	}
+}
