@@ -91,6 +91,23 @@ func TestRestoredLogReplacesIndexOfAnother(t *testing.T) {
 	testutil.RequireSuccess(t, errors.Join(archive.CheckLog(disk), checkAnswers(t, l.ScanReceived(t, ownIndex, disk).Reader)))
 }
 
+func TestRestoredLogReplacesIndexThatEndsInsideAnItem(t *testing.T) {
+	l, _ := getTraffic()
+	backup, pruned := memfs.New(1), *l
+	pruned.PrunedHeight = l.Tip().Height
+	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, backup).Close())
+	for _, body := range []string{"short", "a longer record"} {
+		disk, other := memfs.New(2), inboxtest.NewLedger()
+		other.SaveMessage(0, ownIndex, []byte(body))
+		other.SaveMessage(0, ownIndex, []byte(body))
+		testutil.RequireSuccess(t, other.ScanReceived(t, ownIndex, disk).Close())
+		for _, name := range must.Get(backup.List()) {
+			testutil.RequireSuccess(t, vfs.WriteFile(disk, name, must.Get(vfs.ReadFile(backup, name))))
+		}
+		testutil.RequireSuccess(t, checkAnswers(t, pruned.ScanReceived(t, ownIndex, disk).Reader))
+	}
+}
+
 func TestReadsDuringScanAndReset(t *testing.T) {
 	l, model := getTraffic()
 	received := l.ScanReceived(t, ownIndex, memfs.New(1))

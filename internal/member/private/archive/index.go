@@ -116,7 +116,10 @@ func (x *index) loadExtent(log itemLog, logSize int64) error {
 	}
 	lastHash, err := hashItem(log, extent.LastOffset)
 	switch {
-	case errors.Is(err, ErrDamaged): // The index keeps the other items readable.
+	case errors.Is(err, ErrDamaged): // The index keeps the other items readable, unless it is that of another log.
+		if log.isInsideItem(extent.LastOffset) {
+			return x.removeContents()
+		}
 	case err != nil:
 		return err
 	case lastHash != extent.LastHash:

@@ -128,6 +128,16 @@ func (l itemLog) readItem(offset int64) (*item, int64, error) {
 	return decoded, frame.End(), nil
 }
 
+// isInsideItem reports whether the log is intact up to offset, and has no item that starts there.
+func (l itemLog) isInsideItem(offset int64) bool {
+	var next int64
+	for err := error(nil); err == nil && next < offset; {
+		gate.Wait()
+		_, next, err = l.readItem(next)
+	}
+	return next > offset
+}
+
 // writeItem returns the offset of the next item.
 func (l itemLog) writeItem(offset int64, value item) (int64, error) {
 	size, err := l.WriteAt(logFormat.Append(nil, uint64(offset), codec.Marshal(value)), offset)
