@@ -63,6 +63,7 @@ func TestConsole(t *testing.T) {
 		{"changed file", testChangedFile},
 		{"slow post", testSlowPost},
 		{"lost response", testLostResponse},
+		{"repetition in another tab", testRepetitionInAnotherTab},
 		{"enter key", testEnterDoesNotPost},
 		{"failed public post", testFailedPublicPost},
 		{"refused cancellation", testRefusedCancellation},

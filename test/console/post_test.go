@@ -253,6 +253,24 @@ func testSlowPost(f *fixture) {
 	f.requireSubmissions(2, "next file", 1)
 }
 
+func testRepetitionInAnotherTab(f *fixture) {
+	const body = "once from two tabs"
+	f.openConsole(2)
+	f.proxy.setHandler("/v1/batch", func(w http.ResponseWriter, r *http.Request) {
+		f.proxy.upstream.ServeHTTP(httptest.NewRecorder(), r)
+		http.Error(w, "<h1>Bad Gateway</h1>", http.StatusBadGateway)
+	})
+	f.postText("member-2", body)
+	f.waitForText("#post-error", "did not answer")
+	// This is all that a tab sees of another one's successful repetition.
+	f.runScript(`localStorage.clear(); dispatchEvent(new StorageEvent("storage"))`)
+	f.proxy.setHandler("/v1/batch", f.proxy.upstream.ServeHTTP)
+	f.clickElement("#post-button")
+	f.waitForText("#post-result", "one copy of this post")
+	f.requireSubmissions(2, body, 1)
+	f.waitForExactText("#unconfirmed", "")
+}
+
 func testLostResponse(f *fixture) {
 	const body = "exactly once"
 	f.openConsole(2)

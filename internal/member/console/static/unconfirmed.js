@@ -14,6 +14,12 @@ const STORAGE_KEY_PREFIX = "meridian-unconfirmed-v1:";
  */
 
 /**
+ * The posts for which this tab got no answer. Another tab's repetition removes them only from local storage.
+ * @type {Map<string, UnconfirmedPost>}
+ */
+const unansweredPosts = new Map();
+
+/**
  * Uses 32-bit FNV-1a, because crypto.subtle is absent on a remote origin without TLS. A collision
  * loses nothing: the node refuses a known idempotency key with other content.
  * @param {object} content
@@ -25,7 +31,13 @@ function computeStorageKey(content) {
 
 /** @param {string} storageKey @returns {UnconfirmedPost | null} */
 function loadPost(storageKey) {
-  return JSON.parse(localStorage.getItem(storageKey) ?? "null");
+  return JSON.parse(localStorage.getItem(storageKey) ?? "null") ?? unansweredPosts.get(storageKey) ?? null;
+}
+
+/** @param {string} storageKey */
+function removePost(storageKey) {
+  localStorage.removeItem(storageKey);
+  unansweredPosts.delete(storageKey);
 }
 
 /**
@@ -46,13 +58,14 @@ export async function sendIdempotently(content, description, sendRequest) {
   };
   const postTime = post.postTime ?? post.first_submission_time;
   localStorage.setItem(storageKey, JSON.stringify(post));
+  unansweredPosts.set(storageKey, post);
   try {
     const response = await sendRequest({ idempotency_key: post.idempotency_key, first_submission_time: post.first_submission_time }, postTime);
-    localStorage.removeItem(storageKey);
+    removePost(storageKey);
     return { response, firstSubmissionTime: previous ? postTime : undefined };
   } catch (error) {
     // The refusal of a repetition says nothing about the first request.
-    if (!previous && error instanceof ApiError && error.statusCode < 500) localStorage.removeItem(storageKey);
+    if (!previous && error instanceof ApiError && error.statusCode < 500) removePost(storageKey);
     throw error;
   } finally {
     renderUnconfirmed();
@@ -60,7 +73,7 @@ export async function sendIdempotently(content, description, sendRequest) {
 }
 
 export function renderUnconfirmed() {
-  const storageKeys = Object.keys(localStorage).filter((key) => key.startsWith(STORAGE_KEY_PREFIX)).sort();
+  const storageKeys = [...new Set([...Object.keys(localStorage), ...unansweredPosts.keys()])].filter((key) => key.startsWith(STORAGE_KEY_PREFIX)).sort();
   updateRows(getElement("unconfirmed"), storageKeys, (key) => key, createUnconfirmedNotice);
 }
 
@@ -73,7 +86,7 @@ function createUnconfirmedNotice(storageKey) {
     "Choose the same readers and post the same content again: it is saved only once. After you dismiss this notice, the same content counts as a new record.");
   const button = Object.assign(createElement("button", "", "Dismiss"), { type: "button" });
   button.addEventListener("click", () => {
-    localStorage.removeItem(storageKey);
+    removePost(storageKey);
     renderUnconfirmed();
   });
   notice.append(button);
