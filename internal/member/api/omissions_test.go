@@ -66,13 +66,14 @@ func TestListsAgreeAfterTheLossOfTheOutbox(t *testing.T) {
 	emptied, restored := startNode(t, cluster, 0), cluster.RestoreNode(0, backup)
 	expectLists(t, emptied, client.RecordFilter{}, "", "ace lost_outbox", "ace lost_outbox")
 	expectLists(t, restored, client.RecordFilter{}, "", "aBce lost_outbox", "aBce lost_outbox")
-	expectLists(t, restored, recipientFilter, "", "a unknown_recipients", "a unknown_recipients")
+	expectLists(t, restored, recipientFilter, "", "a unknown_recipients lost_outbox", "a unknown_recipients")
 	saveInitials(t, cluster, emptied, "BDF", "")
 	for _, filter := range []client.RecordFilter{{}, containerFilter} {
 		expectLists(t, emptied, filter, "", "aceBDF lost_outbox", "aBcDeF lost_outbox")
 	}
 	saveInitials(t, cluster, emptied, "ace", "member-1")
-	expectLists(t, emptied, recipientFilter, "", "ace", "ace")
+	// Only the outbox lists unsaved submissions, which the ledger cannot restore.
+	expectLists(t, emptied, recipientFilter, "", "ace lost_outbox", "ace")
 }
 
 func TestParticipationRevealsALostOutboxOfPublicEntries(t *testing.T) {

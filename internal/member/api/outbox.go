@@ -36,8 +36,10 @@ func (h recordHandler) readOutbox(r *request) error {
 		var omissions []client.Omission
 		if includesSaved {
 			omissions, err = h.newRecordSearch(query.Filter).listOmissions(r.Context(), 0, true)
-		} else {
-			omissions = h.listUnsavedOmission(query.Filter.Since)
+		}
+		isLossListed := slices.ContainsFunc(omissions, func(o client.Omission) bool { return o.Kind == client.OmissionLostOutbox })
+		if query.Filter.State != client.StateSaved && !isLossListed {
+			omissions = append(omissions, h.listUnsavedOmission(query.Filter.Since)...)
 		}
 		if err == nil {
 			err = completePage(r.Context(), &page, query, list, slices.Compact(append(coverage.omissions, omissions...)))
