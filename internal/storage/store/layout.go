@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -68,6 +69,20 @@ func (s *Store) parseSegmentName(name, suffix string) (g segment, isValid bool) 
 
 // IsSegmentName reports whether the named file of a store holds blocks, one per write.
 func IsSegmentName(name string) bool { return strings.HasSuffix(name, blocksSuffix) }
+
+// CheckSyncedMarker refuses a copy of a store that has blocks, but no marker of their height. A store
+// with an index is no copy, and lacks that marker until its first Sync.
+func CheckSyncedMarker(directory vfs.FS) error {
+	if _, err := directory.Sub(indexDirectoryName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	names, err := directory.List()
+	hasBlocks := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, blocksSuffix) })
+	if err == nil && hasBlocks && !slices.ContainsFunc(names, IsSyncedMarkerName) {
+		return fmt.Errorf("no file ends in %q, so the copy is incomplete and may lack its last blocks", syncedSuffix)
+	}
+	return err
+}
 
 // IsSyncedMarkerName reports whether the named file of a store states a height that it must have.
 func IsSyncedMarkerName(name string) bool { return strings.HasSuffix(name, syncedSuffix) }

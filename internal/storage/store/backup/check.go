@@ -108,9 +108,20 @@ func (l Layout) checkFrom(ctx context.Context, path string, fromHeight uint64) (
 // checkUncopiedFiles is the part of Check whose evidence a copy of root lacks.
 func (l Layout) checkUncopiedFiles(ctx context.Context, root vfs.FS, report *Report) error {
 	report.addProblem(datadir.ConsensusName, vfs.IgnoreNotExist(report.checkConsensusState(root)))
+	if !report.HasConsensusState {
+		report.addProblem(datadir.LedgerName, checkLedgerMarker(root))
+	}
 	problems, err := l.checkManifest(ctx, root)
 	report.Problems = append(report.Problems, problems...)
 	return err
+}
+
+func checkLedgerMarker(root vfs.FS) error {
+	directory, err := root.Sub(datadir.LedgerName)
+	if err != nil {
+		return err
+	}
+	return store.CheckSyncedMarker(directory)
 }
 
 func checkLedger(ctx context.Context, blocks *store.Store, fromHeight uint64) (report *Report, err error) {

@@ -33,7 +33,7 @@ func TestIncrementalBackup(t *testing.T) {
 	}
 	root := must.Get(datadir.Open(path, getOwner(0)))
 	defer root.Close()
-	blocks := must.Get(store.Open(must.Get(root.Sub(datadir.LedgerName)), store.Options{Genesis: chain.Genesis, RetainBlocks: 32}))
+	blocks := must.Get(store.Open(must.Get(root.Sub(datadir.LedgerName)), store.Options{Genesis: chain.Genesis, RetainBlocks: 32, IndexEntries: true}))
 	defer blocks.Close()
 	sent, log := must.Get(root.Sub(datadir.SentName)), ""
 	testutil.RequireSuccess(t, vfs.WriteFile(sent, "commit", nil))

@@ -41,6 +41,11 @@ func TestNoCommandSucceedsWhereCheckFails(t *testing.T) {
 			truncateBlocks(path)
 			must.Succeed(os.Remove(findFile(path, "ledger/*.synced")))
 		},
+		"transfer that ends before the markers": func(path string) {
+			truncateBlocks(path)
+			must.Succeed(os.Remove(findFile(path, "ledger/*.synced")))
+			must.Succeed(os.Remove(findFile(path, datadir.ManifestName)))
+		},
 		"altered block": func(path string) {
 			data := must.Get(os.ReadFile(findFile(path, "ledger/*.blocks")))
 			data[len(data)/2]++
