@@ -10,6 +10,7 @@ entries would have invalidated the receipts that two releases issued. Nodes stil
 
 **Tests.** `TestUnrelatedEntryDoesNotPostdateAReceipt`, `TestVerifyPrintsThePositionOfAReceiptsOwnEntry`.
 
-**Cost.** If a single record took several blocks, `verify` gives its receipt the time of the first entry, and its disclosure the time of the inbox.
+**Cost.** If a later block than that of its first entry completed a single record, `verify` gives its receipt an earlier time than the inbox and its
+disclosure do. The writer sends the first entry last, so that takes a retry.
 
 **Remains.** A member that has seen a packed record's receipt can [commit to it again](proof-limits.md).
