@@ -56,9 +56,9 @@ func TestRefusalOfAnUnknownPastNamesItsRemedy(parent *testing.T) {
 	defer proxy.Close()
 	t.writeFile("copy.txt", "gate in")
 	line := "submit --url " + proxy.URL + " --token-file api.token --to member-1 copy.txt"
-	for flags, expected := range map[string]string{"": "pass --first-submitted now", " --first-submitted now": "over a minute after the time that the error names"} {
+	for flags, expected := range map[string]string{"": "pass --first-submitted now", "--first-submitted now": "over a minute after the time that the error names"} {
 		t.standardError.Reset()
-		t.expectExitCode(exitCodeRefused, line+flags, "may be pruned")
+		t.expectExitCode(exitCodeRefused, line+" "+flags, "may be pruned")
 		t.expectText(t.standardError.String(), expected)
 	}
 }
