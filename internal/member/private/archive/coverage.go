@@ -24,8 +24,8 @@ const (
 	// GapOutbox was scanned with an outbox that had lost the submissions of that time. That hides
 	// public entries.
 	GapOutbox
-	// GapOutboxVersion1 is the part of GapOutbox with headers of version 1, where it also hides
-	// sealed records.
+	// GapOutboxVersion1 is the part of GapOutbox that also hides sealed records, because
+	// the first release may have sealed them.
 	GapOutboxVersion1
 	// GapExpiredPartial is the former part of GapPartial that can no longer shrink.
 	GapExpiredPartial

@@ -24,6 +24,8 @@ type downtime struct {
 	isOutboxLost, isOver   bool
 	// mayBeMoved means that isOutboxLost has no evidence but a copy of the files, or a public entry of any author.
 	mayBeMoved bool
+	// hasVersion1Queue means that later blocks may hold records that the first release had queued.
+	hasVersion1Queue bool
 	// isDiskEmpty means that neither the ledger copy nor the archive had a block at the start.
 	isDiskEmpty bool
 	// firstHeight is the first block that no earlier process has scanned, or 0 once beginDowntime has run.
@@ -56,7 +58,8 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, scanned *ledger.Block, lastR
 		return nil
 	}
 	block := newBlockGap(header)
-	if header.IsVersion1 {
+	d.hasVersion1Queue = d.hasVersion1Queue || header.IsVersion1 && s.membership.admissionHeight <= header.Height
+	if header.IsVersion1 || d.hasVersion1Queue {
 		d.version1Blocks.Extend(block)
 	}
 	if isInGap && !d.isOutboxLost {
@@ -118,7 +121,7 @@ func (s *Scanner) findUnrecognizedBlocks() (gaps archive.Gaps, _ error) {
 		entries, err := s.options.FindOwnEntries(block)
 		if err == nil && !slices.ContainsFunc(entries, func(own archive.OwnEntry) bool { return own.Index == index }) {
 			gaps[archive.GapOutbox].Extend(newBlockGap(&block.Header))
-			if block.Header.IsVersion1 {
+			if block.Header.IsVersion1 || !archive.IsVisiblyPublic(block.Entries[index].Payload) && s.mayLackVersion1Queue(1) {
 				gaps[archive.GapOutboxVersion1].Extend(newBlockGap(&block.Header))
 			}
 		}
@@ -133,7 +136,8 @@ func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
 	box, d := s.options.Outbox, &s.downtime
 	skippedCount := header.Height - min(header.Height, max(d.firstHeight, d.storedHeight, s.membership.admissionHeight))
 	d.isOutboxLost = box.isIncomplete() || box.IsNew && skippedCount > maxFirstStartDelayRounds
-	_, d.mayBeMoved = box.describeLoss()
+	lossHeight, mayBeMoved := box.describeLoss()
+	d.mayBeMoved, d.hasVersion1Queue = mayBeMoved, s.mayLackVersion1Queue(lossHeight) || isVersion1GapUnfinished(gaps, header)
 	if d.isOutboxLost && d.firstHeight < header.Height {
 		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: d.firstHeight, LastHeight: header.Height - 1, LastRound: header.Round - 1})
 	}

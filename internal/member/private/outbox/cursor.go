@@ -33,7 +33,7 @@ type Coverage struct {
 	// An entry that was saved up to PrunedHorizon may be in a pruned block, and one that was
 	// saved up to KeyHorizon may derive from a lost secret.
 	PrunedHorizon, KeyHorizon int64
-	// The released gaps up to Version1Time may have had blocks with version 1 headers.
+	// The gaps may hold records that the release with version 1 headers accepted up to Version1Time.
 	Version1Time int64
 }
 

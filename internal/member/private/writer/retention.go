@@ -87,7 +87,7 @@ func (c *coverageMap) preserveGap(coverage *outbox.Coverage, first, last uint64,
 		return 0, err
 	}
 	if firstErr != nil || firstBlock.Header.IsVersion1 {
-		coverage.Version1Time = lastTime
+		coverage.Version1Time = lastTime + version1AcceptanceMilliseconds
 	}
 	if lastTime < expiryTime {
 		coverage.PrunedHorizon = max(coverage.PrunedHorizon, lastTime)

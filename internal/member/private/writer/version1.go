@@ -25,6 +25,18 @@ var canReproduceVersion1 = sync.OnceValue(func() bool {
 	return fmt.Sprintf("%.8x", digest.Sum(nil)) == "383ef8f3581e83ab"
 })
 
+// version1AcceptanceMilliseconds is how long after its last block that release accepted sealed records.
+const version1AcceptanceMilliseconds = 10 * 60 * 1000
+
+// markVersion1Cursor raises Version1Time if the loaded cursor, at height, is in a block of that
+// release. The gap that follows need not have such a block.
+func (c *coverageMap) markVersion1Cursor(height uint64) {
+	if block, err := c.store.ReadBlock(height); err == nil && block.Header.IsVersion1 {
+		blockTime := c.roster.getTimeline().GetTime(block.Header.Round).UnixMilli()
+		c.stored.Version1Time = max(c.stored.Version1Time, blockTime+version1AcceptanceMilliseconds)
+	}
+}
+
 // getVersion1Horizon returns the horizon of the gaps in which findVersion1Record can miss a record.
 func (c *coverageMap) getVersion1Horizon(coverage *outbox.Coverage) int64 {
 	if canReproduceVersion1() || !c.hasVersion1Gap() {
@@ -47,7 +59,8 @@ func (c *coverageMap) hasVersion1Gap() bool {
 	if len(gaps) == 0 || c.hasOnlyLaterGaps.Load() {
 		return false
 	}
-	block, err := c.store.ReadBlock(max(gaps[0].FirstHeight, c.store.FirstHeight()))
+	// The block before the gap tells which release last had the outbox. Its queue is saved in any later block.
+	block, err := c.store.ReadBlock(max(gaps[0].FirstHeight-1, 1))
 	isLater := err == nil && !block.Header.IsVersion1
 	c.hasOnlyLaterGaps.Store(isLater)
 	return !isLater

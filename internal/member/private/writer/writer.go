@@ -107,6 +107,7 @@ func Open(o Options) (*Writer, error) {
 	}
 	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, permanent: newPermanentIndex(o.FS), stored: box.GetCursor().Coverage}
 	coverage.openGap(box.GetCursor().Height + 1)
+	coverage.markVersion1Cursor(box.GetCursor().Height)
 	coverage.pruned = newPrunedIndex(o.FS, coverage.stored.Gaps[0].FirstHeight-1)
 	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys, hasArchive: o.GetArchive != nil}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
 

@@ -1,0 +1,58 @@
+package writer
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/ledger"
+)
+
+// restoreBeforeVersion1Record restores a backup from after the last version 1 header. It lacks the returned
+// record, which the first release accepted 5 minutes later, and which was saved after the upgrade.
+func restoreBeforeVersion1Record(t *testing.T, retainBlocks uint64) (*harness, SubmissionInput, ledger.Hash) {
+	h := newArchiveHarness(t)
+	h.chain, h.retainBlocks = h.chain.NewChain(), retainBlocks
+	h.chain.Version1Height = 1000
+	h.chain.AppendBlock()
+	h.loseDerivedData(nil)
+	h.disk = memfs.New(1)
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	h.saveAll(mixedBatch[0])
+	h.submitAll(mixedBatch[1]) // stores the cursor
+	backup := h.backUpOutbox()
+	h.chain.Version1Height = h.chain.Tip.Height
+	h.view.NextRound += 300
+	h.updateTime()
+	record := stateTime(mixedBatch[2], h.getTime())
+	p, draft := h.prepareVersion2Record(record)
+	p.AuthorSecret = [32]byte{}
+	sealed := must.Get(p.EncryptRecord(draft))[0]
+	h.appendBlock(h.view.NextRound, sealed.Entry)
+	h.view.NextRound++
+	h.requireSuccess(h.sent.Close())
+	h.restartMember(backup)
+	h.drainQueue()
+	return h, record, sealed.ID()
+}
+
+func TestVersion1RecordInALaterBlockIsSavedOnce(t *testing.T) {
+	for _, retainBlocks := range []uint64{0, 2} {
+		h, record, id := restoreBeforeVersion1Record(t, retainBlocks)
+		if retainBlocks > 0 {
+			h.pruneBlocks()
+			h.restartMember(h.disk)
+		}
+		h.expectRepetition([]ledger.Hash{id}, record)
+	}
+}
+
+func TestVersion1RecordInAnExpiredLaterBlockIsRefused(t *testing.T) {
+	h, record, _ := restoreBeforeVersion1Record(t, 2)
+	h.pruneBlocks()
+	h.view.NextRound += 2 * roundsPerDay
+	h.pruneBlocks()
+	h.restartMember(h.disk)
+	h.expectRefusal(ErrUnverifiable, "pruned", record)
+}
