@@ -89,6 +89,7 @@ func (m *Member) openScanner(slot *archiveSlot) error {
 	options := inbox.Options{FS: directory, Ledger: m.Store(), Genesis: o.Genesis, Keyring: o.Keyring, Logger: o.Logger, Outbox: slot.outbox}
 	if slot.needsWriter {
 		options.FindOwnEntries = func(block *ledger.Block) ([]archive.OwnEntry, error) { return m.Writer().FindOwnEntries(block) }
+		options.ListLostSecretRanges = func() ([]archive.Gap, error) { return m.Writer().ListLostSecretRanges() }
 	}
 	scanner, err := slot.open(options)
 	if err != nil {

@@ -54,6 +54,19 @@ func (m *membership) hasKeyOf(member ledger.Member) bool {
 	return slices.Contains(m.sealKeys, member.SealKey)
 }
 
+func (s *Scanner) loadLostSecretRanges() (err error) {
+	if s.options.ListLostSecretRanges != nil {
+		s.lostSecretRanges, err = s.options.ListLostSecretRanges()
+	}
+	return err
+}
+
+// mayUseLostSecret reports whether an earlier process can have used an entry secret at height that
+// the key file lacks.
+func (s *Scanner) mayUseLostSecret(height uint64) bool {
+	return !s.downtime.isOver && slices.ContainsFunc(s.lostSecretRanges, func(lost archive.Gap) bool { return lost.FirstHeight <= height && height <= lost.LastHeight })
+}
+
 // canRebuild reports whether a new scan would find everything that coverage holds.
 func (s *Scanner) canRebuild(coverage archive.Coverage) bool {
 	height := s.options.Ledger.Tip().Height
@@ -61,7 +74,7 @@ func (s *Scanner) canRebuild(coverage archive.Coverage) bool {
 		return false
 	}
 	latest, err := loadRoster(s.options, height)
-	return err == nil && latest.hasEveryOwnKey()
+	return err == nil && latest.hasEveryOwnKey() && len(s.lostSecretRanges) == 0
 }
 
 // canFillGap reports whether the node has regained the blocks or the key that a gap lacked.
@@ -112,7 +125,7 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, block *ledger.Blo
 			gaps[kind].LastRound = header.Round - (header.Height - gap.LastHeight)
 		}
 	}
-	if len(s.roster.ownKeys) == 0 || !s.membership.hasKeyOf(s.roster.GetConfiguration().Members[s.roster.ownIndex]) {
+	if len(s.roster.ownKeys) == 0 || !s.membership.hasKeyOf(s.roster.GetConfiguration().Members[s.roster.ownIndex]) || s.mayUseLostSecret(header.Height) {
 		if height := s.membership.admissionHeight; gaps[archive.GapKeyless].LastHeight <= height && height < header.Height {
 			gaps[archive.GapKeyless] = archive.Gap{}
 		}

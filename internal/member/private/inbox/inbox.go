@@ -43,6 +43,8 @@ type Options struct {
 	// FindOwnEntries, which may be nil, returns the entries of block that the outbox knows.
 	// Only ScanBlocks of a scanner from OpenSent calls it.
 	FindOwnEntries func(block *ledger.Block) ([]archive.OwnEntry, error)
+	// ListLostSecretRanges, which may be nil, is the method of writer.Writer. Only ScanBlocks calls it.
+	ListLostSecretRanges func() ([]archive.Gap, error)
 	// Outbox, which may be nil, lets a scanner from OpenSent detect lost submissions.
 	Outbox *OutboxState
 }
@@ -72,6 +74,8 @@ type Scanner struct {
 	roster     *roster
 	membership *membership
 	downtime   downtime
+	// lostSecretRanges is the latest result of Options.ListLostSecretRanges.
+	lostSecretRanges []archive.Gap
 	// dismissedHeight is the argument of DismissOutboxLoss.
 	dismissedHeight atomic.Uint64
 	// importer is not nil while the directory holds an inbox of version 1.

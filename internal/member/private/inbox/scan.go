@@ -26,6 +26,9 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 	if s.importer != nil {
 		return s.advanceImport()
 	}
+	if err := s.loadLostSecretRanges(); err != nil {
+		return false, err
+	}
 	if (s.GetDamage() != nil || s.canFillGap()) && s.canRebuild(s.GetCoverage()) {
 		gaps, err := s.findUnrecognizedBlocks()
 		if err != nil {
@@ -71,6 +74,9 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 		s.roster, err = loadRoster(s.options, height)
 	}
 	if err != nil || s.roster.checkSealKey(tip.Configuration) != nil {
+		return err
+	}
+	if err := s.loadLostSecretRanges(); err != nil { // The ranges must reach tip.
 		return err
 	}
 	blocks, err := s.openBlocks(height+1, tip.Height)

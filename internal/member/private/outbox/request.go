@@ -40,6 +40,7 @@ const (
 	// recipients nor plaintext. While it is pending, it is a sealed record.
 	KindMigrated
 	// KindTombstone is one entry without a submission. It records a cancellation on the ledger.
+	// With two entries, it records the rotation of an entry secret.
 	KindTombstone
 )
 

@@ -43,6 +43,12 @@ type coverageMap struct {
 	accountedHeight atomic.Uint64
 	// hasOnlyLaterGaps caches that hasVersion1Gap is false.
 	hasOnlyLaterGaps atomic.Bool
+	// isOutboxIncomplete is outbox.Outbox.IsIncomplete.
+	isOutboxIncomplete func() bool
+
+	markers     []rotationMarker
+	markerMutex sync.Mutex // serializes the updates of markerState
+	markerState atomic.Pointer[markerState]
 
 	mutex  sync.Mutex // guards stored
 	stored outbox.Coverage

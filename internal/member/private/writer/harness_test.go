@@ -59,6 +59,8 @@ type harness struct {
 	outboxState      *inbox.OutboxState
 	// readFileIdentity is Options.ReadFileIdentity.
 	readFileIdentity func(string) (string, error)
+	// repeatableIDs are rotation markers that precede a checkpoint, so that the node cannot find them.
+	repeatableIDs []ledger.Hash
 	// retainBlocks applies from the next replaceStore.
 	retainBlocks, pruneLimit uint64
 }
@@ -124,7 +126,8 @@ func (h *harness) openWriter() (err error) {
 	if h.sentDisk != nil {
 		h.sent = must.Get(inbox.OpenSent(inbox.Options{
 			FS: h.sentDisk, Ledger: h.store, Genesis: h.chain.Genesis, Keyring: h.keyring, Logger: slog.New(slog.DiscardHandler), Outbox: h.outboxState,
-			FindOwnEntries: func(block *ledger.Block) ([]archive.OwnEntry, error) { return h.writer.FindOwnEntries(block) },
+			FindOwnEntries:       func(block *ledger.Block) ([]archive.OwnEntry, error) { return h.writer.FindOwnEntries(block) },
+			ListLostSecretRanges: func() ([]archive.Gap, error) { return h.writer.ListLostSecretRanges() },
 		}))
 		options.GetArchive = func() *archive.Archive {
 			if h.sent == nil || h.isArchiveUnopenable {
@@ -350,7 +353,7 @@ func (h *harness) readInbox(keyring *config.Keyring) (records []archive.SavedRec
 	for index, block := range h.chain.Blocks {
 		h.requireSuccess(blocks.Append(block, h.chain.Tips[index]))
 		for _, id := range block.Summarize().EntryIDs {
-			if isSaved[id] {
+			if isSaved[id] && !slices.Contains(h.repeatableIDs, id) {
 				h.t.Fatalf("block %d repeats entry %s", block.Header.Height, id)
 			}
 			isSaved[id] = true

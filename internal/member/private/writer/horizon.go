@@ -28,8 +28,12 @@ type horizonPair struct {
 func (c *coverageMap) listHorizons() []horizonPair {
 	coverage := c.getEffective()
 	keyTime := c.getKeyHorizon(&coverage, false)
+	keyHeight := c.roster.getTrace().lostKeyHeight
+	if state := c.markerState.Load(); state != nil && len(state.lostRanges) > 0 {
+		keyHeight = max(keyHeight, state.lostRanges[len(state.lostRanges)-1].LastHeight)
+	}
 	return []horizonPair{
-		{ReasonKeyFileReplaced, "its key file lacks the entry secret of that time", keyTime, c.getKeyHorizon(&coverage, true), keyTime, c.roster.getTrace().lostKeyHeight},
+		{ReasonKeyFileReplaced, "its key file lacks the entry secret of that time", keyTime, c.getKeyHorizon(&coverage, true), keyTime, keyHeight},
 		{ReasonLedgerPruned, "the blocks of that time are pruned", coverage.PrunedHorizon, c.getArchiveHorizon(&coverage), c.getPermanentHorizon(&coverage), coverage.ReleasedHeight},
 	}
 }
@@ -73,6 +77,17 @@ func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.
 	return result
 }
 
+// getReportedLossHeight returns the last block for which the outbox is incomplete or reported lost, or 0.
+func (c *coverageMap) getReportedLossHeight() uint64 {
+	if c.isOutboxIncomplete() { // read first, since the archive takes this report over
+		return math.MaxUint64
+	}
+	if sent := c.sent.getArchive(); sent != nil {
+		return sent.GetGaps()[archive.GapOutbox].LastHeight
+	}
+	return 0
+}
+
 // isOutboxLostBy reports whether the archive attributes a block up to height to a lost outbox.
 // includesCopy also counts a copy of the files, which may have been a move.
 func (c *coverageMap) isOutboxLostBy(height uint64, includesCopy bool) bool {
@@ -108,7 +123,7 @@ func (c *coverageMap) getArchiveHorizon(coverage *outbox.Coverage) int64 {
 // getKeyHorizon returns the horizon of the submissions that only a lost entry secret would
 // identify. The archive has the sealed ones of gaps that were scanned with that secret.
 func (c *coverageMap) getKeyHorizon(coverage *outbox.Coverage, isSealed bool) int64 {
-	horizon, trace := coverage.KeyHorizon, c.roster.getTrace()
+	horizon, trace := max(coverage.KeyHorizon, c.getLostSecretHorizon(coverage.Gaps)), c.roster.getTrace()
 	for _, gap := range coverage.Gaps {
 		if gap.FirstHeight <= trace.lostKeyHeight && (!isSealed || gap.KeyFileID == c.keys.getKeyFileID()) {
 			horizon = max(horizon, min(getLastTime(gap), c.roster.getTimeline().GetTime(trace.lostKeyRound).UnixMilli()))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
@@ -85,7 +84,8 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 		return past{verdict: verdictSaved, saved: saved}, nil
 	}
 	hasTombstone, err := q.hasTombstone(submission)
-	if err := errors.Join(savedErr, err); err != nil {
+	_, markerErr := q.coverage.readMarkers()
+	if err := errors.Join(savedErr, err, markerErr); err != nil {
 		return past{hasTombstone: hasTombstone}, err
 	}
 	// The horizons follow the lookups, during which blocks can be pruned or their index found damaged.
@@ -114,11 +114,7 @@ func newUnscannedPast() past {
 // isLossSuspected reports whether the outbox is incomplete or reported lost. An archive that starts
 // at a checkpoint is no evidence of a loss, since an ordinary first start leaves one.
 func (t *tracker) isLossSuspected() bool {
-	if t.outbox.IsIncomplete() { // read first, since the archive takes this report over
-		return true
-	}
-	sent := t.sent.getArchive()
-	return sent != nil && sent.GetGaps()[archive.GapOutbox].LastHeight > 0
+	return t.coverage.getReportedLossHeight() > 0
 }
 
 // hasMissedLaterKey reports whether the ledger had a key that is newer than the seeds of submission

@@ -111,14 +111,13 @@ func (c *coverageMap) findPublicEntry(id ledger.Hash) (store.Location, bool, err
 	return c.permanent.findEntry(id)
 }
 
-// hasSavedTombstone reads no file of a permanent index without tombstones, which is the usual case.
-func (c *coverageMap) hasSavedTombstone(id ledger.Hash) (bool, error) {
-	if _, isFound, err := c.findEntry(id); isFound || err != nil || c.store.FirstHeight() <= 1 {
-		return isFound, err
+// findSavedTombstone reads no file of a permanent index without tombstones, which is the usual case.
+func (c *coverageMap) findSavedTombstone(id ledger.Hash) (store.Location, bool, error) {
+	if location, isFound, err := c.findEntry(id); isFound || err != nil || c.store.FirstHeight() <= 1 {
+		return location, isFound, err
 	}
 	if state, err := c.permanent.readState(); err != nil || state.tombstoneCount == 0 {
-		return false, err
+		return store.Location{}, false, err
 	}
-	_, isFound, err := c.permanent.findEntry(id)
-	return isFound, err
+	return c.permanent.findEntry(id)
 }

@@ -31,18 +31,23 @@ type eventSequence struct {
 	requests      []*modelRequest
 	backups       []*memfs.FS
 	recipientKeys *config.Keyring
+	// keyBackup is nil, or the key file before a rotation that the ledger lacks.
+	keyBackup        *config.Keyring
+	skippedMarkerIDs []ledger.Hash
 	// Days pass only if the client states its times, since the node cannot notice these restores.
-	statesTimes bool
+	statesTimes         bool
+	hasPendingRotations bool
 }
 
 // TestRandomEventsKeepEveryAnswerTrue checks that no request is saved twice, that "cancelled" and
 // "saved" are true, and that the order holds, whichever events coincide.
 func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
-	for seed := range *historyCount {
+	for seed := range *historyCount * 3 / 2 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &eventSequence{h: newArchiveHarness(t), generator: rand.New(rand.NewPCG(seed, 1)), statesTimes: seed%2 == 0}
 			s.h.orderSetting, s.h.retainBlocks, s.recipientKeys = nil, seed/2%2*4, newKeyring(s.h.chain.Members[1])
+			s.hasPendingRotations = seed >= *historyCount
 			s.h.loseDerivedData(nil)
 			s.h.restartMember(s.h.disk)
 			for range 40 {
@@ -53,6 +58,9 @@ func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
 				}
 			}
 			s.h.runRounds(1)
+			if s.hasPendingRotations {
+				s.h.runRounds(8) // a lost secret hides all blocks up to the barrier
+			}
 			s.h.view.NextRound += 2 * 60 // beyond clientClockTolerance
 			s.h.runRounds(1)
 			s.addRequests(1)
@@ -66,19 +74,21 @@ func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
 	}
 }
 
+type weightedEvent struct {
+	name   string
+	weight int
+	apply  func()
+}
+
 func (s *eventSequence) applyEvent() {
 	h := s.h
-	events := []struct {
-		name   string
-		weight int
-		apply  func()
-	}{
+	events := []weightedEvent{
 		{"submit", 16, func() { s.addRequests(1 + s.generator.IntN(2)*s.generator.IntN(4)) }},
 		{"repeat", 2, s.repeatRequests},
 		{"cancel", 10, s.cancelRequest},
 		{"reseal", 2, s.rotateRecipientKey},
-		{"rotate", 2, func() { h.changeOwnKey(false); s.restartProcess(h.backUpOutbox()) }},
-		{"replace key", 1, func() { h.changeOwnKey(true); s.restartProcess(h.backUpOutbox()) }},
+		{"rotate", 2, func() { h.changeOwnKey(false); s.keyBackup = nil; s.restartProcess(h.backUpOutbox()) }},
+		{"replace key", 1, func() { h.changeOwnKey(true); s.keyBackup = nil; s.restartProcess(h.backUpOutbox()) }},
 		{"back up", 5, func() { s.backups = append(s.backups, h.backUpOutbox()) }},
 		{"restore", 4, func() { s.replaceDisk(s.selectBackup()) }},
 		{"lose disk", 2, func() { s.replaceDisk(memfs.New(2)) }},
@@ -86,6 +96,11 @@ func (s *eventSequence) applyEvent() {
 		{"prune", 2, s.pruneBlocks},
 		{"freeze", 2, func() { h.skipRounds(1+s.generator.IntN(6), s.generator.IntN(3) == 0) }},
 		{"second process", 4, s.switchProcess},
+	}
+	if s.hasPendingRotations {
+		events = append(events,
+			weightedEvent{"rotate key file", 5, func() { s.keyBackup, _ = h.rotateKeyFile(); s.restartProcess(h.backUpOutbox()) }},
+			weightedEvent{"restore key file", 5, s.restoreKeyFile})
 	}
 	var indexes []int
 	for index, event := range events {
@@ -210,10 +225,21 @@ func (s *eventSequence) replaceDisk(disk *memfs.FS) {
 	switch s.generator.IntN(6) {
 	case 0:
 		s.h.loseDerivedData(s.h.chain.GetCheckpoint(s.h.chain.Tip.Height))
+		for _, marker := range s.h.writer.coverage.markers {
+			s.skippedMarkerIDs = append(s.skippedMarkerIDs, marker.retirement.ID, marker.succession.ID)
+		}
 	case 1, 2, 3:
 		s.h.loseDerivedData(nil)
 	}
 	s.restartProcess(disk, entries...)
+}
+
+// restoreKeyFile also loses the outbox and its backups, whose restore the harness does not report.
+func (s *eventSequence) restoreKeyFile() {
+	if s.keyBackup != nil {
+		s.h.keyring, s.keyBackup, s.frozen, s.backups = s.keyBackup, nil, nil, nil
+		s.replaceDisk(memfs.New(2))
+	}
 }
 
 // pruneBlocks lets blocks leave the retention and, after two days, the index of pruned gaps. The
@@ -246,6 +272,7 @@ func (s *eventSequence) switchProcess() {
 // checkLedger compares what the processes have reported with what the ledger and the recipient have.
 func (s *eventSequence) checkLedger() {
 	var bodies []string
+	s.h.repeatableIDs = s.skippedMarkerIDs
 	for _, record := range s.h.readInbox(s.recipientKeys) {
 		bodies = append(bodies, string(record.Body))
 	}

@@ -22,8 +22,12 @@ const (
 	priorityCount
 )
 
-// tombstoneOrderingKey makes tombstones leave one at a time.
-const tombstoneOrderingKey = 1
+const (
+	// tombstoneOrderingKey makes tombstones leave one at a time.
+	tombstoneOrderingKey = 1
+	// markerOrderingKey lets a rotation marker precede them.
+	markerOrderingKey = 2
+)
 
 type entryState uint8
 
@@ -106,6 +110,8 @@ type queue struct {
 	entries  map[shortID]*request
 	lists    map[uint64]requestList // by ordering key
 	eligible [priorityCount]requestList
+	// isMarkerMissing means that only rotation markers are released.
+	isMarkerMissing bool
 }
 
 func newQueue(rule *hold.Rule) *queue {
@@ -121,6 +127,9 @@ func (q *queue) newRequest(pending outbox.Pending) *request {
 	}
 	if pending.Kind == outbox.KindTombstone {
 		r.priority, r.orderingKeys = priorityTombstone, []uint64{tombstoneOrderingKey}
+		if len(r.entryIDs) > 1 {
+			r.orderingKeys[0] = markerOrderingKey
+		}
 	} else if pending.IsBatch {
 		r.priority = priorityBatch
 	}
@@ -242,6 +251,9 @@ func (q *queue) hasIndexInAllLists(r *request, index int) bool {
 
 // countReleased returns how many more entries of an eligible request the hold rule allows.
 func (q *queue) countReleased(r *request) int {
+	if q.isMarkerMissing && r.orderingKeys[0] != markerOrderingKey {
+		return 0
+	}
 	return q.rule.CountReady(r.getHoldQueue()) - int(r.inFlightCount)
 }
 

@@ -167,7 +167,7 @@ func (s *sender) getWaitingReason(number uint64) Reason {
 		return ReasonPaused
 	case s.coverage.barrierHeight.Load() == 0:
 		return ReasonStarting
-	case r == nil || !s.isScanned(r) || !s.isVerified(r):
+	case r == nil || !s.isScanned(r) || !s.isVerified(r) || s.queue.isMarkerMissing:
 		return ReasonScanning
 	case r.blockedCount > 0:
 		return ReasonOrderingKey

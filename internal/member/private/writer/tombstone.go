@@ -88,7 +88,7 @@ func (t *tracker) hasTombstoneKey(keys ...ledger.Hash) (bool, error) {
 			if t.sender.hasQueuedTombstone(tombstone.ID) {
 				return true, nil
 			}
-			if isFound, err := t.coverage.hasSavedTombstone(tombstone.ID); isFound || err != nil {
+			if _, isFound, err := t.coverage.findSavedTombstone(tombstone.ID); isFound || err != nil {
 				return isFound, err
 			}
 		}

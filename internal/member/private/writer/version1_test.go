@@ -53,6 +53,7 @@ func TestVersion1RecordInAnExpiredLaterBlockIsRefused(t *testing.T) {
 	h.pruneBlocks()
 	h.view.NextRound += 2 * roundsPerDay
 	h.pruneBlocks()
+	h.requireSuccess(h.sent.Close())
 	h.restartMember(h.disk)
 	h.expectRefusal(ErrUnverifiable, "pruned", record)
 }

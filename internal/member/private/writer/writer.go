@@ -107,6 +107,7 @@ func Open(o Options) (*Writer, error) {
 	}
 	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, permanent: newPermanentIndex(o.FS), stored: box.GetCursor().Coverage}
 	coverage.openGap(box.GetCursor().Height + 1)
+	coverage.markers, coverage.isOutboxIncomplete = keys.deriveRotationMarkers(), box.IsIncomplete
 	coverage.markVersion1Cursor(box.GetCursor().Height)
 	coverage.pruned = newPrunedIndex(o.FS, coverage.stored.Gaps[0].FirstHeight-1)
 	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys, hasArchive: o.GetArchive != nil}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
@@ -149,8 +150,13 @@ func (w *Writer) Advance(view mailbox.View) error {
 	}
 	pausedHeight := w.outbox.GetCursor().PausedHeight
 	err := w.branch.restrictView(&view)
+	missingMarkers, markerErr := w.listMissingMarkers(&view)
+	w.setMarkerMissing(len(missingMarkers) > 0)
 	if err == nil {
-		err = w.applyView(view)
+		err = cmp.Or(w.applyView(view), markerErr)
+	}
+	if err == nil && len(missingMarkers) > 0 {
+		err = w.queueMarker(&view, missingMarkers[0])
 	}
 	if err == nil {
 		err = errors.Join(w.gaps.scanGaps(), w.verifyRequests())
@@ -178,6 +184,9 @@ func (w *Writer) syncPause(previousHeight uint64) {
 // possibly a lower one, up to which the outbox never needs a block again.
 func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
 	height = min(w.branch.limitRelease(height), w.outbox.GetCursor().Height, w.store.Tip().Height)
+	if _, err := w.coverage.preserveMarkers(); err != nil {
+		return 0, err
+	}
 	expiryTime := w.getTime().Add(-defaultRequestAge).UnixMilli()
 	if w.needsGaps() {
 		expiryTime = 0

@@ -1,0 +1,112 @@
+package writer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+// rotateKeyFile returns the previous key file, and the change that the operators have yet to apply.
+func (h *harness) rotateKeyFile() (*config.Keyring, *ledger.Change) {
+	member, keys := h.chain.NewMember("member-0", int(h.chain.Tip.Height)*10+len(h.keyring.SigningKeys))
+	keys.EntrySecret = member.SealKey
+	previous := h.keyring
+	h.keyring = &config.Keyring{}
+	h.requireSuccess(h.keyring.Merge(previous))
+	h.requireSuccess(h.keyring.Rotate(newKeyring(keys)))
+	return previous, &ledger.Change{Rotate: []ledger.Member{member}}
+}
+
+// restartWithLossDetection is restartMember with an archive that learns whether the outbox is lost.
+func (h *harness) restartWithLossDetection(disk vfs.FS) {
+	h.requireSuccess(h.sent.Close())
+	startTime := h.getTime()
+	h.outboxState = &inbox.OutboxState{
+		GetStartTime: func() time.Time { return startTime }, HadRecordAtStart: func(id ledger.Hash) (bool, error) { return h.writer.HadRecordAtStart(id) },
+		IsIncomplete: func() bool { return h.writer.IsIncomplete() }, ClearIncomplete: func() error { return h.writer.ClearIncomplete() },
+	}
+	h.restartMember(disk)
+}
+
+func TestRestoredKeyFileNoticesAPendingRotation(t *testing.T) {
+	for variant := range 8 {
+		isBackupLater, isRotatedAgain, retainBlocks := variant&1 != 0, variant&2 != 0, uint64(variant&4)
+		t.Run(fmt.Sprint("isBackupLater=", isBackupLater, ",isRotatedAgain=", isRotatedAgain, ",retainBlocks=", retainBlocks), func(t *testing.T) {
+			h, backup := newArchiveHarness(t), memfs.New(2)
+			previous, _ := h.rotateKeyFile()
+			h.restartMember(h.disk)
+			h.saveAll(mixedBatch[1])
+			if h.runRounds(10); isBackupLater {
+				h.saveAll(mixedBatch[3])
+				backup = h.backUpOutbox()
+				h.requireSuccess(vfs.WriteFile(backup, datadir.AcknowledgedName, nil))
+			}
+			saved, cancelled := stateTime(mixedBatch[0], h.getTime()), stateTime(mixedBatch[2], h.getTime())
+			savedHeight := h.expectState(h.saveAll(saved)[0], StateSaved, "").Location.Height
+			must.Get(h.writer.Cancel(h.submitAll(cancelled)[0]))
+			h.runRounds(3)
+			if h.keyring, h.retainBlocks = previous, retainBlocks; isRotatedAgain {
+				h.rotateKeyFile()
+			}
+			h.loseDerivedData(nil)
+			h.restartWithLossDetection(backup)
+			for range 2 {
+				h.expectRefusal(ErrUnverifiable, "entry secret", saved)
+				h.expectRefusal(ErrUnverifiable, "entry secret", cancelled)
+				if gap := h.sent.GetGaps()[archive.GapKeyless]; savedHeight < gap.FirstHeight || savedHeight > gap.LastHeight {
+					t.Fatalf("GapKeyless is %+v, expected it to contain height %d", gap, savedHeight)
+				}
+				h.runRounds(80)
+				h.sent.DismissOutboxLoss(h.chain.Tip.Height)
+				h.runRounds(1)
+				id := h.submitAll(stateTime(newRecord(fmt.Sprint(h.chain.Tip.Height), "member-1"), h.getTime()))[0]
+				h.restartWithLossDetection(h.disk)
+				h.drainQueue()
+				h.expectState(id, StateSaved, "")
+			}
+		})
+	}
+}
+
+func TestRotationMarkersPrecedeAllEntriesAndAreSavedOnce(t *testing.T) {
+	h := newPruningHarness(t)
+	ids := h.submitSingly(mixedBatch[0], mixedBatch[2], mixedBatch[3])
+	must.Get(h.writer.Cancel(ids[2]))
+	h.rotateKeyFile()
+	_, change := h.rotateKeyFile()
+	h.restartWithLossDetection(h.disk)
+	for _, marker := range h.writer.coverage.markers[:2] {
+		h.expectState(ids[0], StateQueued, ReasonScanning)
+		h.certifyRound(h.expectRound(string(marker.succession.Payload))...)
+		h.certifyRound(h.expectRound(string(marker.retirement.Payload))...)
+	}
+	testutil.RequireEqual(t, "entries after the markers", h.runRounds(10), 3)
+	h.pruneBlocks()
+	h.restartWithLossDetection(h.disk)
+	testutil.RequireEqual(t, "entries after a restart", h.runRounds(5), 0)
+	h.certifyChange(change, h.sendRound()...)
+	h.saveAll(mixedBatch[1])
+	testutil.RequireEqual(t, "gaps", h.sent.GetGaps(), archive.Gaps{})
+	h.expectInbox(h.chain.Members[1], mixedBatch[2])
+}
+
+func TestMarkerFromARetiredKeyFileIsIgnored(t *testing.T) {
+	h := newArchiveHarness(t)
+	forged := h.writer.coverage.markers[0].retirement
+	h.changeOwnKey(false)
+	h.restartMember(h.disk)
+	h.certifyRound(append(h.sendRound(), ledger.Entry{PublicKey: derivePublicKey(forged.KeySeed), Payload: forged.Payload})...)
+	h.restartWithLossDetection(memfs.New(2))
+	h.saveAll(mixedBatch...)
+	testutil.RequireEqual(t, "GapKeyless", h.sent.GetGaps()[archive.GapKeyless], archive.Gap{})
+}
