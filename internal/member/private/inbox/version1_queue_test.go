@@ -1,6 +1,7 @@
 package inbox_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,14 @@ import (
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 )
+
+// newRestoredOutboxState describes a start in round 8, whose downtime ends with block 10.
+func newRestoredOutboxState(l testLedger, backupHeight uint64) *inbox.OutboxState {
+	return &inbox.OutboxState{
+		GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(8) }, IsIncomplete: func() bool { return true },
+		ClearIncomplete: func() error { return nil }, DescribeLoss: func() (uint64, bool) { return backupHeight + 1, false },
+	}
+}
 
 func TestLostVersion1QueueHidesRecordsInLaterBlocks(t *testing.T) {
 	const version1Height = 3
@@ -24,11 +33,24 @@ func TestLostVersion1QueueHidesRecordsInLaterBlocks(t *testing.T) {
 		for l.Tip().Height < 15 {
 			l.AppendBlock()
 		}
-		options.Outbox = &inbox.OutboxState{
-			GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(8) }, IsIncomplete: func() bool { return true },
-			ClearIncomplete: func() error { return nil }, DescribeLoss: func() (uint64, bool) { return backupHeight + 1, false },
-		}
+		options.Outbox = newRestoredOutboxState(l, backupHeight)
 		gaps := inboxtest.OpenAndScan(t, inbox.OpenSent, options).GetGaps()
 		testutil.RequireEqual(t, "last height of GapOutboxVersion1", gaps[archive.GapOutboxVersion1].LastHeight, expectedLastHeight)
 	}
+}
+
+func TestKnownIssueCheckpointHidesAVersion1Queue(t *testing.T) {
+	l := newTestLedger(t)
+	l.Version1Height, l.PrunedHeight = 3, 4
+	for range 15 {
+		l.AppendBlock()
+	}
+	options := l.GetOptions(0, memfs.New(1))
+	options.Outbox = newRestoredOutboxState(l, 0)
+	expected := errors.New("block 5 is not in GapOutboxVersion1")
+	var err error
+	if inboxtest.OpenAndScan(t, inbox.OpenSent, options).GetGaps()[archive.GapOutboxVersion1].LastHeight < 5 {
+		err = expected
+	}
+	testutil.ExpectFailure(t, expected, err)
 }

@@ -110,3 +110,18 @@ func TestMarkerFromARetiredKeyFileIsIgnored(t *testing.T) {
 	h.saveAll(mixedBatch...)
 	testutil.RequireEqual(t, "GapKeyless", h.sent.GetGaps()[archive.GapKeyless], archive.Gap{})
 }
+
+func TestKnownIssueCheckpointHidesAPendingRotation(t *testing.T) {
+	h := newArchiveHarness(t)
+	previous, _ := h.rotateKeyFile()
+	h.restartMember(h.disk)
+	h.runRounds(4)
+	checkpoint := h.chain.GetCheckpoint(h.chain.Tip.Height)
+	h.runRounds(80) // a stated time must follow the checkpoint by over a minute
+	saved := stateTime(mixedBatch[0], h.getTime())
+	h.saveAll(saved)
+	h.keyring = previous
+	h.loseDerivedData(checkpoint)
+	h.restartMember(memfs.New(2))
+	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(saved))
+}
