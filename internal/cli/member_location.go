@@ -156,6 +156,7 @@ func (l *nodeLocation) completeRecipients(command *cobra.Command, _ []string, te
 	defer nodeClient.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 	defer cancel()
+	nodeClient.AllowsStaleReads = true
 	members, _ := nodeClient.ListMembers(ctx) // An unreachable node completes nothing.
 	prefix := text[:strings.LastIndex(text, ",")+1]
 	for _, member := range members {

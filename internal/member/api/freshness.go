@@ -220,8 +220,8 @@ func (f freshReader) waitUntilOpen(r *request, components component) error {
 	return nil
 }
 
-// checkRoster fails unless the node knows the roster in force. It may still lack older blocks.
-func (f freshReader) checkRoster() error {
-	_, err := f.node.GetCurrentTip()
-	return err
+// newRosterSource returns the source for the roster of GetCurrentTip. The node may still lack older blocks.
+func (f freshReader) newRosterSource() source {
+	barrier := f.node.NewReadBarrier()
+	return source{checkCurrent: func() error { return f.node.CheckTipCurrent(barrier) }, getChanged: f.node.Changed}
 }

@@ -22,6 +22,7 @@ type Node interface {
 	GetCurrentTip() (ledger.Tip, error)
 	NewReadBarrier() public.ReadBarrier
 	CheckCaughtUp(public.ReadBarrier) error
+	CheckTipCurrent(public.ReadBarrier) error
 	Changed() <-chan struct{}
 
 	// The next three return nil until the component is open, and GetFailure the cause.

@@ -62,7 +62,7 @@ func (f freshReader) checkCounterparty(r *request, parameterName string) error {
 		return r.parseErr
 	}
 	if !r.parseBool("stale") {
-		if err := f.waitForCheck(r, f.checkRoster); err != nil {
+		if err := f.waitForCheck(r, f.newRosterSource().checkCurrent); err != nil {
 			return err
 		}
 		if tip, err := f.node.GetCurrentTip(); err != nil || isInRoster(tip) {

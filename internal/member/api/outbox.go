@@ -20,7 +20,14 @@ func (h recordHandler) readOutbox(r *request) error {
 		State: writer.State(query.Filter.State), Query: query.Filter.Text, Recipient: query.Filter.Counterparty,
 		Since: query.Filter.Since, Until: query.Filter.Until, Cursor: selectCursor(query), IsDescending: query.Before != "", Limit: query.Limit,
 	}}
-	coverage := &outboxCoverage{freshReader: h.freshReader, includesSaved: includesSaved, scans: scanCheck{view: h.nodeView, components: componentSent}}
+	coverage := &outboxCoverage{freshReader: h.freshReader, includesSaved: includesSaved, checkBlocks: h.checkCaughtUp, scans: scanCheck{view: h.nodeView, components: componentSent}}
+	// Only these filters omit a submission whose block is in transit.
+	if query.Filter.State == client.StateSaved || includesSaved && !query.Filter.Since.IsZero() {
+		coverage.checkBlocks = h.newLedgerSource().checkCurrent
+		if !r.parseBool("stale") {
+			_ = h.waitForCheck(r, coverage.checkBlocks) // checkCurrent reports a failure.
+		}
+	}
 	from := source{coverage.checkCurrent, h.node.Changed, &coverage.scans}
 	return h.serveRead(r, from, func() (answer, error) {
 		page := h.newRecordPage(componentSent, cmp.Or(query.After, query.Before), listStaleOmission(r, from))
@@ -53,7 +60,9 @@ func (h recordHandler) readOutbox(r *request) error {
 type outboxCoverage struct {
 	freshReader
 	includesSaved bool
-	scans         scanCheck
+	// checkBlocks fails while the node may lack a block that adds to the list.
+	checkBlocks func() error
+	scans       scanCheck
 	// omissions has what the latest check tolerated. A later look could miss it, since the archive can
 	// open and the node can reconnect during the read.
 	omissions []client.Omission
@@ -61,12 +70,12 @@ type outboxCoverage struct {
 
 func (c *outboxCoverage) checkCurrent() error {
 	c.omissions = nil
-	behindErr := c.checkCaughtUp()
+	behindErr := c.checkBlocks()
 	if err := c.checkNotCatchingUp(); err != nil || !c.includesSaved {
 		return err
 	}
 	// A node that is cut off cannot tell whether it has started from an old or empty disk.
-	if behindErr != nil && c.checkCaughtUp() != nil {
+	if behindErr != nil && c.checkBlocks() != nil {
 		c.omissions = append(c.omissions, newBehindOmission(behindErr))
 	}
 	if err := c.checkOpen(componentSent); err != nil {

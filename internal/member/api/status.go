@@ -38,7 +38,7 @@ func (h statusHandler) getStatus(r *request) error {
 }
 
 func (h statusHandler) listMembers(r *request) error {
-	return h.serveRead(r, source{checkCurrent: h.checkRoster, getChanged: h.node.Changed}, func() (answer, error) {
+	return h.serveRead(r, h.newRosterSource(), func() (answer, error) {
 		tip, _ := h.node.GetCurrentTip() // serveRead reports the error.
 		members := convertSlice(tip.Configuration.Members, func(member ledger.Member) client.Member {
 			return client.Member{Name: member.Name, IsRevoked: member.Revoked, IsPending: member.Pending}

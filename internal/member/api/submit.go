@@ -81,7 +81,13 @@ func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...c
 	}
 	statuses, err := outbox.Submit(submissions)
 	if errors.Is(err, mailbox.ErrBehind) { // a refused call has queued nothing
-		_ = h.waitForCheck(r, h.checkRoster)
+		_ = h.waitForCheck(r, h.checkRosterRecent)
+		statuses, err = outbox.Submit(submissions)
+	}
+	if errors.Is(err, writer.ErrUnknownRecipient) { // a block in transit may admit the recipient
+		if err := h.waitForCheck(r, h.newRosterSource().checkCurrent); err != nil {
+			return nil, err
+		}
 		statuses, err = outbox.Submit(submissions)
 	}
 	if slices.ContainsFunc(statuses, func(status writer.Status) bool { return status.Reason == writer.ReasonCancelling }) {
@@ -93,6 +99,12 @@ func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...c
 		}
 	}
 	return statuses, err
+}
+
+// checkRosterRecent tolerates a delay of a few rounds, since a record is sealed again if its keys change.
+func (h submissionHandler) checkRosterRecent() error {
+	_, err := h.node.GetCurrentTip()
+	return err
 }
 
 func (h submissionHandler) checkStarted() error {

@@ -176,9 +176,18 @@ func (n *Node) NewReadBarrier() ReadBarrier {
 // CheckCaughtUp is GetCurrentTip for the store. It also fails if the groups' reports are
 // overdue, and until reports on a submission after barrier show that the store has every earlier block.
 func (n *Node) CheckCaughtUp(barrier ReadBarrier) error {
-	state, storeTip := n.chain.getState(), n.chain.storeTip.Load()
+	return n.checkBarrier(n.chain.getState(), n.chain.storeTip.Load(), barrier)
+}
+
+// CheckTipCurrent is CheckCaughtUp for the tip of GetCurrentTip, which the store may not have reached.
+func (n *Node) CheckTipCurrent(barrier ReadBarrier) error {
+	state := n.chain.getState()
+	return n.checkBarrier(state, &state.tip, barrier)
+}
+
+func (n *Node) checkBarrier(state *chainState, tip *ledger.Tip, barrier ReadBarrier) error {
 	return n.checkHeight(state, heightQuery{
-		height: storeTip.Height, barrierTime: barrier.time, nextRoundTime: storeTip.Configuration.RoundStart(storeTip.Round + 1),
+		height: tip.Height, barrierTime: barrier.time, nextRoundTime: tip.Configuration.RoundStart(tip.Round + 1),
 		overdueTime: n.getOverdueSendTime(state, n.options.Host.Now()),
 	})
 }

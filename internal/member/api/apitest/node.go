@@ -189,6 +189,12 @@ func (n *Node) CheckCaughtUp(public.ReadBarrier) error {
 	return nil
 }
 
+// CheckTipCurrent implements api.Node.
+func (n *Node) CheckTipCurrent(public.ReadBarrier) error {
+	_, err := n.GetCurrentTip()
+	return err
+}
+
 // NewReadBarrier implements api.Node.
 func (n *Node) NewReadBarrier() public.ReadBarrier { return public.ReadBarrier{} }
 

@@ -53,7 +53,7 @@ func (s *sealer) findParties(tip ledger.Tip, recipients []string) (parties, erro
 		case slices.ContainsFunc(configuration.Members, func(member ledger.Member) bool { return member.Name == name }):
 			found.refusal, found.revokedName = fmt.Errorf("%w: recipient %q is revoked", ErrInvalidRequest, name), name
 		default:
-			found.refusal = fmt.Errorf("%w: recipient %.100q is not a member; GET /v1/members lists all names", ErrInvalidRequest, name)
+			found.refusal = fmt.Errorf("%w %.100q is not a member; GET /v1/members lists all names", ErrUnknownRecipient, name)
 		}
 	}
 	return found, nil

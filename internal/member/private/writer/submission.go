@@ -16,6 +16,9 @@ import (
 var (
 	// ErrInvalidRequest reports bad input (HTTP 400). Do not retry it.
 	ErrInvalidRequest = errors.New("invalid request")
+	// ErrUnknownRecipient is the ErrInvalidRequest for a recipient that is not in the
+	// roster of Options.GetCurrentTip, which can be a few rounds old.
+	ErrUnknownRecipient = fmt.Errorf("%w: recipient", ErrInvalidRequest)
 	// ErrTooLarge reports a body above its limit (HTTP 413).
 	ErrTooLarge = errors.New("request is too large")
 	// ErrConflict reports an idempotency key that belongs to a different submission (HTTP 409).

@@ -1,0 +1,85 @@
+package api_test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member/api"
+	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/ledger"
+)
+
+// distantNode passes every check until a read barrier is created, and then returns checkBarrier.
+type distantNode struct {
+	api.Node
+	hasBarrier   bool
+	checkBarrier func() error
+}
+
+func (n *distantNode) wrapNode(options *api.Options) { n.Node, options.Node = options.Node, n }
+
+func (n *distantNode) NewReadBarrier() public.ReadBarrier {
+	n.hasBarrier = true
+	return public.ReadBarrier{}
+}
+
+func (n *distantNode) CheckCaughtUp(public.ReadBarrier) error {
+	if n.hasBarrier {
+		return n.checkBarrier()
+	}
+	return nil
+}
+
+func (n *distantNode) CheckTipCurrent(barrier public.ReadBarrier) error {
+	return n.CheckCaughtUp(barrier)
+}
+
+func checkResponseContains(t *testing.T, node *apitest.Node, request *http.Request, statusCode int, text string) {
+	t.Helper()
+	if response := serveRequest(t, node, request); response.Code != statusCode || !strings.Contains(response.Body.String(), text) {
+		t.Errorf("%s: response is %d %.300s, expected %d with %q", request.URL, response.Code, response.Body, statusCode, text)
+	}
+}
+
+func TestAnswersIncludeABlockInTransit(t *testing.T) {
+	for _, test := range []struct {
+		line       string
+		statusCode int
+		text       string
+	}{
+		{"GET /v1/members", 200, "insurer"},
+		{"GET /v1/inbox?author=insurer", 200, ""},
+		{"POST /v1/records?to=insurer", 202, ""},
+		{"POST /v1/records?to=nobody", 400, "not a member"},
+		{"GET /v1/outbox?state=saved", 200, "member-1"},
+	} {
+		cluster, distant := newCluster(t), new(distantNode)
+		distant.checkBarrier = func() error {
+			if cluster.Chain.Tip.Height == 0 {
+				cluster.SaveQueuedEntries()
+				admitted, _ := cluster.Chain.NewMember("insurer", 0)
+				cluster.PublishBlock(cluster.Chain.AppendChange(&ledger.Change{Admit: []ledger.Member{admitted}}))
+			}
+			return nil
+		}
+		node := startNode(t, cluster, 0, distant.wrapNode)
+		submitRecord(t, node, "gate in", "member-1")
+		checkResponseContains(t, node, newValidRequest(test.line, ledger.Hash{}), test.statusCode, test.text)
+	}
+}
+
+func TestSubmissionsAndOutboxDoNotRequireTheBarrier(t *testing.T) {
+	distant := &distantNode{checkBarrier: func() error { return mailbox.ErrBehind }}
+	node := startNode(t, newCluster(t), 0, distant.wrapNode)
+	expired, cancel := context.WithCancel(t.Context())
+	cancel()
+	checkResponseContains(t, node, newValidRequest("POST /v1/records?to=insurer", ledger.Hash{}).WithContext(expired), 503, mailbox.ErrBehind.Error())
+	submitRecord(t, node, "gate in", "member-1")
+	node.EditHealth(func(h *public.Health) { h.Alarms = []public.Alarm{{Kind: public.AlarmPaused}} })
+	checkResponseContains(t, node, newRequest("GET /v1/outbox?state=saved", ""), 200, string(client.OmissionBehind))
+}
