@@ -60,6 +60,8 @@ const (
 type answer struct {
 	value    any
 	validity validity
+	// archivedHeight is that of the last record that was read from an archive, or 0.
+	archivedHeight uint64
 	// isAwaited means that a request with the parameter wait is not satisfied yet.
 	isAwaited bool
 }
@@ -93,14 +95,18 @@ func (f freshReader) readFresh(r *request, from source, read func() (answer, err
 		return nil, r.parseErr
 	}
 	allChecks := [validityCount]func() error{from.checkCurrent, f.checkNotCatchingUp, f.checkBranch}
+	if from.scans == nil {
+		allChecks[validUnlessForked] = f.checkNotForked
+	}
 	checks := allChecks
 	for {
 		// The checks precede the read, since a source only advances unless it is reset.
-		changed := from.getChanged()
+		changed, checkedHeight := from.getChanged(), f.store.Tip().Height
 		var failures [validityCount]error
 		for index, check := range checks {
 			failures[index] = check()
 		}
+		isBranchVerified := f.checkBranchVerified(componentsAll) == nil
 		result, err := read()
 		if from.scans.takeReset() {
 			checks = allChecks
@@ -116,6 +122,9 @@ func (f freshReader) readFresh(r *request, from source, read func() (answer, err
 			continue
 		}
 		required := result.validity
+		if !isBranchVerified && result.archivedHeight > checkedHeight {
+			required = validIfCurrent
+		}
 		if allowsStale || failures[required] == nil {
 			return result.value, err
 		}
@@ -171,7 +180,7 @@ func (f freshReader) checkNotForked() error { return f.checkAlarms(public.AlarmF
 
 // checkBranch fails while the node's records may be those of a discarded branch.
 func (f freshReader) checkBranch() error {
-	return cmp.Or(f.checkNotForked(), f.checkBranchVerified(componentsAll))
+	return cmp.Or(f.checkNotForked(), f.checkPrefixVerified())
 }
 
 func (f freshReader) checkNotCatchingUp() error {

@@ -136,8 +136,9 @@ func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (_ 
 
 func (h proofHandler) discloseRecord(r *request) error {
 	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
-		_, err := h.findArchivedRecord(id)
-		return newFinalAnswer(jsonStream(func(output io.Writer) error { return h.mergeArchives(componentsAll).DiscloseRecord(output, id) }), err)
+		archived, err := h.findArchivedRecord(id)
+		disclosure := jsonStream(func(output io.Writer) error { return h.mergeArchives(componentsAll).DiscloseRecord(output, id) })
+		return answer{value: disclosure, validity: validUnlessForked, archivedHeight: archived.Cursor.Height}, err
 	})
 }
 

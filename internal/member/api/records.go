@@ -55,7 +55,11 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		if err := completePage(r.Context(), &page, query, search, omissions); err != nil {
 			return answer{}, err
 		}
-		return newPageAnswer(page, len(page.Records), isFull && query.Before == "" && !query.ShouldCount)
+		result, err := newPageAnswer(page, len(page.Records), isFull && query.Before == "" && !query.ShouldCount)
+		if isFull {
+			result.archivedHeight = page.Records[len(page.Records)-1].Height
+		}
+		return result, err
 	})
 }
 
@@ -113,7 +117,8 @@ func (h recordHandler) getRecord(r *request) error {
 		if err != nil {
 			return answer{}, err
 		}
-		return newFinalAnswer(h.describeRecord(archived))
+		record, err := h.describeRecord(archived)
+		return answer{value: record, validity: validUnlessForked, archivedHeight: archived.Cursor.Height}, err
 	})
 }
 

@@ -54,3 +54,13 @@ func (v nodeView) checkBranchVerified(components component) error {
 	}
 	return nil
 }
+
+// checkPrefixVerified is checkBranchVerified for the records up to the store's tip.
+func (v nodeView) checkPrefixVerified() error {
+	for _, scanner := range v.listScanners(componentsAll) {
+		if scanner.GetProgress().IsBranchUnverified && !scanner.IsPrefixVerified() {
+			return v.checkBranchVerified(componentsAll)
+		}
+	}
+	return nil
+}

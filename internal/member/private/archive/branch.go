@@ -4,11 +4,13 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 
 	"meridian.example/meridian/internal/member/private/branch"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
 )
 
 func (a *Archive) compareBranch() (branch.Relation, error) {
@@ -106,6 +108,39 @@ func (a *Archive) checkBranch(record *SavedRecord) error {
 		if isDiscarded, err := branch.IsEntryDiscarded(a.options.Ledger, location.Height, record.EntryIDs[index]); err != nil || isDiscarded {
 			return cmp.Or(err, errRebuilding)
 		}
+	}
+	return nil
+}
+
+// IsPrefixVerified reports whether the archive is ahead of the ledger copy, as after a power loss or
+// a restore, and its records up to that copy's tip belong to that copy's chain.
+func (a *Archive) IsPrefixVerified() bool {
+	tipHeight := a.options.Ledger.Tip().Height
+	if a.GetProgress().Height <= tipHeight {
+		return false
+	}
+	page, err := a.ReadPage(context.Background(), Query{IsDescending: true, End: Cursor{Height: tipHeight + 1}}, 1, 1)
+	if err != nil || len(page.Records) == 0 {
+		return err == nil
+	}
+	// The hash of the last record's block commits to all earlier blocks.
+	_, last, err := a.findEvidence(page.Records[0].ID)
+	if err == nil {
+		_, err = last.readInclusion([]*storedEntry{last.getLastEntry()})
+	}
+	return err == nil
+}
+
+// checkHeader fails for the header of a discarded block that VerifyBranch has yet to remove.
+func (a *Archive) checkHeader(header *ledger.Header) error {
+	if !a.isBranchUnverified.Load() {
+		return nil
+	}
+	relation, err := branch.Position{Height: header.Height, Hash: header.Hash()}.CompareLatest(a.options.Ledger)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errRebuilding, err)
+	} else if relation == branch.RelationDiverged {
+		return errRebuilding
 	}
 	return nil
 }

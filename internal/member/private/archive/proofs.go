@@ -73,6 +73,8 @@ func (e *evidence) readInclusion(entries []*storedEntry) (inclusion ledger.Inclu
 		header, err := e.source.log.readHeader(headerOffsets[height])
 		if err == nil && header.Header.Height != height {
 			err = fmt.Errorf("%w: the header at offset %d of its log has height %d, expected %d", ErrDamaged, headerOffsets[height], header.Header.Height, height)
+		} else if err == nil {
+			err = e.source.archive.checkHeader(&header.Header)
 		}
 		if err != nil {
 			return inclusion, e.source.checkResult(err)
