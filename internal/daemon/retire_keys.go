@@ -16,12 +16,16 @@ const (
 
 // eraseRetiredKeys removes from a server's key files each key that a certified change has
 // replaced, until ctx ends. A quorum of retired keys could forge receipts of their period.
-func eraseRetiredKeys(ctx context.Context, paths []string, getConfiguration func() *ledger.Configuration, logger *slog.Logger) {
+// syncBlocks makes the change durable first, since a server that loses it needs the old keys.
+func eraseRetiredKeys(ctx context.Context, paths []string, getConfiguration func() *ledger.Configuration, syncBlocks func() error, logger *slog.Logger) {
 	var checkedSequence uint64
 	for {
 		delay := keyCheckInterval
 		if configuration := getConfiguration(); configuration.Sequence != checkedSequence {
-			if eraseFromFiles(paths, configuration, logger) {
+			if err := syncBlocks(); err != nil {
+				logger.Error("cannot sync the ledger, so retired keys are kept", "error", err)
+				delay = keyRetryInterval
+			} else if eraseFromFiles(paths, configuration, logger) {
 				checkedSequence = configuration.Sequence
 			} else {
 				delay = keyRetryInterval

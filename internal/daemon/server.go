@@ -136,7 +136,11 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 		return runTicks(ctx, stripeRequests, func() (time.Duration, error) { return node.SendStripes(), nil })
 	})
 	tasks.Go(func() error {
-		eraseRetiredKeys(ctx, settings.KeyFiles, func() *ledger.Configuration { return node.GetStatus().Tip.Configuration }, options.Logger)
+		syncBlocks := func() error { return nil }
+		if options.Storage != nil {
+			syncBlocks = options.Storage.Blocks.Sync
+		}
+		eraseRetiredKeys(ctx, settings.KeyFiles, func() *ledger.Configuration { return node.GetStatus().Tip.Configuration }, syncBlocks, options.Logger)
 		return nil
 	})
 	return tasks.Wait()
