@@ -43,7 +43,7 @@ func (x *Index) loadRuns(shouldDiscard func(run) bool) error {
 			if err := candidate.loadMetadata(x.directory); err == nil {
 				selected, cursor = append(selected, candidate), candidate.end
 				continue
-			} else if !isDamage(err) {
+			} else if !x.isDamage(err) {
 				return err
 			}
 		}
@@ -85,6 +85,11 @@ func (x *Index) removeObsoleteFiles() error {
 		index := slices.IndexFunc(x.obsoleteFiles, func(f obsoleteFile) bool { return f.dueAddCount <= x.addCount })
 		if index < 0 {
 			break
+		}
+		if x.options.IsIrreplaceable { // An earlier process may have ended between a merge and its sync.
+			if err := x.syncRuns(); err != nil {
+				return err
+			}
 		}
 		if isRemoved, err := vfs.RemoveIncrementally(x.directory, x.obsoleteFiles[index].run.getName()); !isRemoved {
 			return err

@@ -18,6 +18,7 @@ package hashindex
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,9 @@ type Options struct {
 	// MaxMergeSpan, unless 0, limits the cursor range of a merged file, and thereby
 	// how long Prune has to keep obsolete entries.
 	MaxMergeSpan uint64
+	// IsIrreplaceable means that the owner deletes its source after Sync. A read error then
+	// discards nothing, and no file is removed before its replacement is durable.
+	IsIrreplaceable bool
 }
 
 // Index is an open index. It is not safe for concurrent use and needs no Close.
@@ -117,7 +121,7 @@ func (x *Index) Find(key [32]byte) (value uint64, isFound bool, err error) {
 	buffer := make([]byte, pageSize)
 	for _, current := range slices.Backward(x.runs) {
 		value, isFound, err := current.findValue(x.directory, key, buffer)
-		if isDamage(err) {
+		if x.isDamage(err) {
 			if err := x.discardRun(current); err != nil {
 				return 0, false, err
 			}
@@ -136,15 +140,25 @@ func (x *Index) Sync() error {
 	if err := x.flushMemtable(); err != nil {
 		return err
 	}
-	for index, current := range x.runs {
-		if !current.isSynced {
-			if err := vfs.SyncFile(x.directory, current.getName()); err != nil {
-				return err
-			}
-			x.runs[index].isSynced = true
+	return x.syncRuns()
+}
+
+func (x *Index) syncRuns() error {
+	for index := range x.runs {
+		if err := x.runs[index].syncFile(x.directory); err != nil {
+			return err
 		}
 	}
 	return x.directory.Sync()
+}
+
+// syncOutput makes a new run durable, or removes it. After a failed fsync its pages stay readable,
+// and a later fsync succeeds without writing them.
+func (x *Index) syncOutput(output *run) error {
+	if err := cmp.Or(output.syncFile(x.directory), x.directory.Sync()); err != nil {
+		return errors.Join(err, x.removeRunFile(*output))
+	}
+	return nil
 }
 
 // Truncate durably discards everything after cursor, and possibly more. Call it
@@ -220,6 +234,9 @@ func (x *Index) flushMemtable() error {
 		writer.addEntry(x.memtable[index])
 	}
 	output, err := writer.writePages(x.directory, true)
+	if err == nil && x.options.IsIrreplaceable {
+		err = x.syncOutput(&output)
+	}
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,7 @@ func (x *Index) mergePages(m *merge, pageCount int) error {
 	}
 	var positions [mergeFanIn]int64
 	for index := range readers {
-		if err := readers[index].err; isDamage(err) {
+		if err := readers[index].err; x.isDamage(err) {
 			return x.discardRun(m.inputs[index])
 		} else if err != nil {
 			return err
@@ -146,8 +146,8 @@ func (x *Index) finishMerge(m *merge) error {
 	x.merges = slices.DeleteFunc(x.merges, func(other *merge) bool { return other == m })
 	index := slices.IndexFunc(x.runs, m.inputs[0].hasSameRange)
 	// What Sync made durable must stay durable.
-	if m.output.isSynced = x.runs[index].isSynced; m.output.isSynced {
-		if err := cmp.Or(vfs.SyncFile(x.directory, m.output.getName()), x.directory.Sync()); err != nil {
+	if x.runs[index].isSynced || x.options.IsIrreplaceable {
+		if err := x.syncOutput(&m.output); err != nil {
 			return err
 		}
 	}

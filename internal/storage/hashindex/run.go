@@ -54,13 +54,21 @@ func (p page) getEntry(index int) Entry {
 	return Entry{[keySize]byte(p.getKey(index)), binary.BigEndian.Uint64(p.entries[index*entrySize+keySize:])}
 }
 
-func isDamage(err error) bool {
-	return errors.Is(err, framing.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+func (x *Index) isDamage(err error) bool {
+	return errors.Is(err, framing.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) && !x.options.IsIrreplaceable
 }
 
 func (r run) getName() string { return fmt.Sprintf(runNameFormat, r.start, r.end) }
 
 func (r run) hasSameRange(other run) bool { return r.start == other.start && r.end == other.end }
+
+func (r *run) syncFile(directory vfs.FS) (err error) {
+	if !r.isSynced {
+		err = vfs.SyncFile(directory, r.getName())
+		r.isSynced = err == nil
+	}
+	return err
+}
 
 func parseRunName(name string) (r run, isValid bool) {
 	_, err := fmt.Sscanf(name, runNameFormat, &r.start, &r.end)
