@@ -26,6 +26,10 @@ func (re *reviser) Cancel(id ledger.Hash) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
+	if item.GetOutcome() == outbox.OutcomeUnverifiable {
+		resolved, _ := re.tracker.resolveUnverifiable(&item) // either outcome is refused
+		item = *resolved
+	}
 	switch item.GetOutcome() {
 	case outbox.OutcomeCancelled, outbox.OutcomeFailed:
 		err = re.outbox.Append(nil) // what an earlier process wrote may not be durable

@@ -23,6 +23,8 @@ func (l *lister) CountItemsBefore(ctx context.Context, f Filter, cursor string) 
 		return 0, err
 	}
 	switch needsArchive := s.Query != "" || s.hasArchiveOnlyRecords; {
+	case len(s.resolved) > 0:
+		return sequence.Count(l.selectItems(ctx, s))
 	case needsArchive && cursor == "":
 		return l.countMatches(ctx, s)
 	case needsArchive:

@@ -90,6 +90,8 @@ type selection struct {
 	hasDivergentTimes bool
 	// hasUnresolved means that a submission may be in State although the outbox has it as pending.
 	hasUnresolved bool
+	// resolved is the result of listResolvedSubmissions, if the state or the times matter.
+	resolved []submissionReference
 }
 
 func (f *Filter) containsTime(t time.Time) bool {
@@ -142,9 +144,13 @@ func (l *lister) newSelection(ctx context.Context, f Filter) (s *selection, err 
 	} else if s.hasArchiveOnlyRecords {
 		s.cursor.endSequence = cmp.Or(s.cursor.endSequence, l.outbox.GetLastSequence()+1)
 	}
-	s.hasUnresolved = (f.State != "" || !f.Since.IsZero() || !f.Until.IsZero()) && l.sender.hasUnresolvedRequests()
+	hasTimes := !f.Since.IsZero() || !f.Until.IsZero()
+	s.hasUnresolved = (f.State != "" || hasTimes) && l.sender.hasUnresolvedRequests()
 	s.stored.Refine = l.getStateTest(s)
-	return s, nil
+	if f.State == StateSaved || f.State == StateUnverifiable || f.State == "" && hasTimes {
+		s.resolved, err = l.listResolvedSubmissions(ctx)
+	}
+	return s, err
 }
 
 // compareWithArchive is countArchiveOnlyRecords for the state and the times of f.
@@ -196,6 +202,9 @@ func (l *lister) selectItems(ctx context.Context, s *selection) iter.Seq2[Item, 
 	if s.hasDivergentTimes {
 		divergent, err := l.listDivergentSubmissions(ctx)
 		candidates = s.mergeItems(candidates, l.readSubmissions(s, slices.Collect(maps.Values(divergent)), err))
+	}
+	if len(s.resolved) > 0 {
+		candidates = s.mergeItems(candidates, l.readSubmissions(s, slices.Clone(s.resolved), nil))
 	}
 	return l.mergeArchiveOnlyRecords(ctx, s, l.matchItems(ctx, s, candidates))
 }

@@ -142,10 +142,14 @@ func (t *tracker) decideItemPast(item *outbox.Item) (past, error) {
 	return t.newPastQuery(item.Request, t.roster.getTrace().index).decidePast(&item.StoredSubmission)
 }
 
-// resolveItem applies to a pending item what the ledger and the archive already show, so that
+// resolveItem applies to a pending or unverifiable item what the ledger and the archive already show, so that
 // no answer waits for the reviser. isCancelling means that the item has a tombstone, but may
 // still turn out to be saved.
 func (t *tracker) resolveItem(item *outbox.Item) (resolved *outbox.Item, isCancelling bool, _ error) {
+	if item.GetOutcome() == outbox.OutcomeUnverifiable {
+		resolved, err := t.resolveUnverifiable(item)
+		return resolved, false, err
+	}
 	if item.GetOutcome() != outbox.OutcomePending {
 		return item, false, nil
 	}
