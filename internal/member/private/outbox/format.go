@@ -30,6 +30,8 @@ type content struct {
 	Removal    uint64            `cbor:"7,keyasint,omitempty"`
 	Attributes *storedAttributes `cbor:"8,keyasint,omitempty"`
 	Lineage    *storedLineage    `cbor:"9,keyasint,omitempty"`
+	// SubmittedAt accompanies Submission, in a frame of timedSubmissionFormat.
+	SubmittedAt int64 `cbor:"10,keyasint,omitempty"`
 }
 
 // storedLineage relates a commit to the chain (rollback.go) and to the acknowledged changes.
@@ -135,6 +137,9 @@ func decodeContent(data []byte) (*content, error) {
 	if err := decodeCanonical(data, decoded); err != nil {
 		return nil, err
 	}
+	if decoded.Submission != nil {
+		decoded.Submission.SubmittedAt = decoded.SubmittedAt
+	}
 	return decoded, decoded.validate()
 }
 
@@ -148,7 +153,9 @@ func (c *content) validate() error {
 		r := c.Request
 		isValid = len(r.Entries) <= MaxEntryCount && len(r.Progress.Locations) == len(r.Entries) &&
 			len(r.Cancelled) <= r.SubmissionCount && r.SubmissionCount <= MaxSubmissionCount && slices.IsSorted(r.Cancelled)
-	case content{Update: c.Update}, content{Commit: c.Commit, Attributes: c.Attributes, Lineage: c.Lineage}, content{Submission: c.Submission},
+	case content{Submission: c.Submission, SubmittedAt: c.SubmittedAt}:
+		isValid = c.Submission != nil
+	case content{Update: c.Update}, content{Commit: c.Commit, Attributes: c.Attributes, Lineage: c.Lineage},
 		content{Cancellation: c.Cancellation}, content{Removal: c.Removal}:
 		isValid = true
 	}

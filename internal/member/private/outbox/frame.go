@@ -16,6 +16,9 @@ var frameFormat = framing.Format{Kind: 'O', Version: FormatVersion, MaxPayloadSi
 
 var version2Format = framing.Format{Kind: frameFormat.Kind, Version: 2, MaxPayloadSize: frameFormat.MaxPayloadSize}
 
+// timedSubmissionFormat is that of the frames with content.SubmittedAt, in the log and in the history.
+var timedSubmissionFormat = framing.Format{Kind: frameFormat.Kind, Version: 5, MaxPayloadSize: frameFormat.MaxPayloadSize}
+
 const writeBufferSize = 64 << 10
 
 // frame is a decoded frame.
@@ -70,6 +73,9 @@ func (r frameReader) readFrame(offset int64) (frame, error) {
 
 func (r frameReader) readCopy(copyIndex int, offset int64) (framing.Frame, error) {
 	found, err := r.format.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
+	if errors.Is(err, framing.ErrVersion) && offset > 0 {
+		found, err = timedSubmissionFormat.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
+	}
 	if err == nil && found.Sequence != uint64(offset) {
 		err = framing.ErrCorrupt
 	}
@@ -127,8 +133,11 @@ type frameWriter struct {
 }
 
 func (w *frameWriter) writeFrame(added content) {
-	size := len(w.buffer)
-	w.buffer = getFormat(w.isHistory).Append(w.buffer, uint64(w.end), codec.Marshal(&added))
+	size, format := len(w.buffer), getFormat(w.isHistory)
+	if added.SubmittedAt != 0 {
+		format = timedSubmissionFormat
+	}
+	w.buffer = format.Append(w.buffer, uint64(w.end), codec.Marshal(&added))
 	w.end += int64(len(w.buffer) - size)
 	if len(w.buffer) >= writeBufferSize {
 		w.err = w.flush()
@@ -152,7 +161,7 @@ func (w *frameWriter) writeRequest(request *Request) extent {
 	w.writeFrame(content{Request: request})
 	for index, submission := range request.Submissions {
 		span.submissionOffsets[index], submission.Distance = w.end, w.end-span.offset
-		w.writeFrame(content{Submission: &submission})
+		w.writeFrame(content{Submission: &submission, SubmittedAt: submission.SubmittedAt})
 	}
 	span.end = w.end
 	return span

@@ -67,10 +67,12 @@ func (o *Outbox) listLive(f *Filter) (selected []reference) {
 	for _, r := range o.live.requests {
 		isSelected := false
 		for index := 0; index < len(r.sequences) && !r.isRemoved; index++ {
-			if index == 0 || len(r.cancelled) > 0 { // Only a cancellation distinguishes the submissions of a request.
+			if index == 0 || len(r.cancelled) > 0 || r.submissionTimes != nil { // Nothing else distinguishes the submissions of a request.
 				outcome, time := computeOutcome(uint16(index), r.cancelled, r.failure, &r.progress), r.submittedAt
 				if outcome == OutcomeCertified {
 					time = r.progress.Time
+				} else if r.submissionTimes != nil {
+					time = cmp.Or(r.submissionTimes[index], time)
 				}
 				isSelected = f.matchesFields(outcome, &r.progress, r.recipients, time)
 			}

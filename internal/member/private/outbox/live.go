@@ -13,6 +13,7 @@ type liveRequest struct {
 	extent
 	number             uint64
 	submittedAt        int64
+	submissionTimes    []int64 // nil, or StoredSubmission.SubmittedAt of each submission
 	recipients         []string
 	sequences          []uint64 // of the submissions
 	cancelled          []uint16 // replaced, never modified
@@ -63,8 +64,12 @@ func (s *liveSet) addRequest(stored *Request, span extent) {
 		extent: span, number: stored.Number, submittedAt: stored.SubmittedAt, isBatch: stored.IsBatch, recipients: stored.Recipients,
 		sequences: make([]uint64, len(stored.Submissions)), cancelled: stored.Cancelled, failure: stored.Failure, progress: stored.Progress.clone(),
 	}
+	hasTimes := slices.ContainsFunc(stored.Submissions, func(submission StoredSubmission) bool { return submission.SubmittedAt != 0 })
 	for index, submission := range stored.Submissions {
 		added.sequences[index] = submission.Sequence
+		if hasTimes {
+			added.submissionTimes = append(added.submissionTimes, submission.SubmittedAt)
+		}
 		for _, key := range stored.listKeys(index) {
 			s.byKey[shortKey(key[:])] = reference{added, index}
 		}

@@ -144,6 +144,8 @@ type StoredSubmission struct {
 	Index    uint16
 	Distance int64
 
+	// SubmittedAt, unless 0, replaces that of a merged request. It is stored as content.SubmittedAt.
+	SubmittedAt int64 `cbor:"-"`
 	// Position orders the new submissions of one Append. It is not stored.
 	Position int `cbor:"-"`
 }
@@ -278,8 +280,11 @@ func (i *Item) GetTime() int64 {
 	if i.GetOutcome() == OutcomeCertified {
 		return i.Request.Progress.Time
 	}
-	return i.Request.SubmittedAt
+	return i.GetSubmissionTime()
 }
+
+// GetSubmissionTime returns the Unix millisecond at which the node accepted the submission.
+func (i *Item) GetSubmissionTime() int64 { return cmp.Or(i.SubmittedAt, i.Request.SubmittedAt) }
 
 func computeOutcome(index uint16, cancelled []uint16, failure *Failure, progress *Progress) Outcome {
 	switch _, isCancelled := slices.BinarySearch(cancelled, index); {

@@ -120,7 +120,7 @@ func (r *Request) discardEntries(failure *Failure) {
 	for index := range r.Submissions {
 		if s := &r.Submissions[index]; s.IdempotencyKey != (ledger.Hash{}) {
 			id := computeNumberKey("outbox/discarded", s.Sequence)
-			*s = StoredSubmission{Sequence: s.Sequence, ID: id, RecordID: id, Fingerprint: s.Fingerprint, Body: s.Body, Index: s.Index}
+			*s = StoredSubmission{Sequence: s.Sequence, ID: id, RecordID: id, Fingerprint: s.Fingerprint, Body: s.Body, Index: s.Index, SubmittedAt: s.SubmittedAt}
 		}
 	}
 }

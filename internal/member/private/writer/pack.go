@@ -244,7 +244,11 @@ func combineRequests(sources []*outbox.Request) (combined *outbox.Request, entry
 		progress := &combined.Progress
 		progress.Attempts, progress.Collisions = max(progress.Attempts, source.Progress.Attempts), max(progress.Collisions, source.Progress.Collisions)
 		progress.MayBeSaved = progress.MayBeSaved || source.Progress.MayBeSaved
-		combined.Submissions, entryCount = append(combined.Submissions, source.Submissions...), entryCount+len(source.Entries)
+		for _, submission := range source.Submissions {
+			submission.SubmittedAt = cmp.Or(submission.SubmittedAt, source.SubmittedAt)
+			combined.Submissions = append(combined.Submissions, submission)
+		}
+		entryCount += len(source.Entries)
 	}
 	slices.SortFunc(combined.Submissions, func(a, b outbox.StoredSubmission) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return combined, entryCount

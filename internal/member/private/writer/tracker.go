@@ -71,7 +71,7 @@ func (t *tracker) buildStatus(item *outbox.Item) Status {
 		ID: item.ID, RecordID: item.RecordID, EntryIDs: stored.ListEntryIDs(),
 		State:    computeState(item.GetOutcome(), &stored.Progress, t.store.Tip().Height),
 		Attempts: int(stored.Progress.Attempts), Collisions: int(stored.Progress.Collisions),
-		IsPublic: stored.Kind == outbox.KindPublic, Recipients: stored.Recipients, SubmittedAt: toTime(stored.SubmittedAt), Time: toTime(item.GetTime()),
+		IsPublic: stored.Kind == outbox.KindPublic, Recipients: stored.Recipients, SubmittedAt: toTime(item.GetSubmissionTime()), Time: toTime(item.GetTime()),
 	}
 	if status.State == StateSaved && t.branch.mayBeDiscarded(stored) {
 		status.State = StateSubmitted
