@@ -18,8 +18,9 @@ previous. A node that finds the second but cannot derive the first has lost a se
 **Tests.** `TestRestoredKeyFileNoticesAPendingRotation`, `TestRotationMarkersPrecedeAllEntriesAndAreSavedOnce`, `TestMarkerFromARetiredKeyFileIsIgnored`,
 and two new events in `TestRandomEventsKeepEveryAnswerTrue`.
 
-**Cost.** Submissions wait for two more rounds after the first restart. The old key file identifies one entry of the marker, which an idle member writes too. A
+**Cost.** Submissions wait for two consecutive attempts after the first restart. The old key file identifies one entry of the marker, which an idle member writes too. A
 node that starts from a checkpoint after its marker, and before the change, saves the marker again.
 
 **Open.** Without a readable marker the loss stays unnoticed: an earlier release made the rotation, or the restored node's checkpoint follows it. After a
-repeated marker, `missing_key` starts at the second. A key file that is rotated twice from one copy gets one marker.
+repeated marker, only the second counts, so one with another successor hides the loss. The property test shows that in 2 of 200 further seeds,
+and a repeated marker in a third. A key file that is rotated twice from one copy gets one marker.

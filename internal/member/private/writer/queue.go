@@ -251,7 +251,8 @@ func (q *queue) hasIndexInAllLists(r *request, index int) bool {
 
 // countReleased returns how many more entries of an eligible request the hold rule allows.
 func (q *queue) countReleased(r *request) int {
-	if q.isMarkerMissing && r.orderingKeys[0] != markerOrderingKey {
+	// A marker's entries are saved in order, since its retirement entry alone shows a lost secret.
+	if isMarker := r.orderingKeys[0] == markerOrderingKey; isMarker && r.inFlightCount > 0 || !isMarker && q.isMarkerMissing {
 		return 0
 	}
 	return q.rule.CountReady(r.getHoldQueue()) - int(r.inFlightCount)

@@ -125,3 +125,26 @@ func TestKnownIssueCheckpointHidesAPendingRotation(t *testing.T) {
 	h.restartMember(memfs.New(2))
 	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(saved))
 }
+
+func TestRetirementEntryWaitsForTheSuccessionEntry(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.rotateKeyFile()
+	h.restartMember(h.disk)
+	h.expectRound(string(h.writer.coverage.markers[0].succession.Payload))
+	h.expectRound()
+}
+
+func TestKnownIssueRepeatedMarkerHidesALostSecret(t *testing.T) {
+	h := newArchiveHarness(t)
+	previous, _ := h.rotateKeyFile()
+	h.restartMember(h.disk)
+	h.saveAll(mixedBatch[0])
+	h.keyring = previous
+	h.rotateKeyFile()
+	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	h.restartMember(memfs.New(2))
+	h.runRounds(4)
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(3))
+	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(mixedBatch[0]))
+}
