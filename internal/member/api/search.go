@@ -110,11 +110,12 @@ func (search recordSearch) listUnarchivedRecords(ctx context.Context) recordSequ
 	name := search.view.node.GetHealth().Name
 	return sequence.FilterMap(records, func(record archive.SavedRecord) (archive.SavedRecord, bool, error) {
 		record.Author = name
-		_, err := search.getReader().GetRecord(record.ID) // The inbox has a record to oneself.
+		received, err := search.getReader().GetRecord(record.ID) // The inbox has a record to oneself.
 		if errors.Is(err, archive.ErrNotFound) {
 			return record, true, nil
 		}
-		return record, false, err
+		record.Body = received.Body
+		return record, search.counterparty != "", err // The inbox selects only by author.
 	})
 }
 

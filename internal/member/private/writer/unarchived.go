@@ -25,7 +25,9 @@ type unarchivedRow struct {
 	cursor           archive.Cursor
 	unixMilliseconds int64
 	recipients       []string
-	hasBody          bool
+	// requestIndex is the position in the request, which for a repetition is not that in the pack.
+	requestIndex      uint16
+	hasBody, isPublic bool
 }
 
 // unarchivedSet caches all unarchivedRows, so that a query reads only what has changed.
@@ -148,20 +150,33 @@ func (s unarchivedScan) addRows(ctx context.Context, filter outbox.Filter) (isCo
 		case errors.Is(err, archive.ErrNotFound):
 			rows = append(rows, unarchivedRow{
 				id: stored.ID, sequence: stored.Sequence, unixMilliseconds: stored.GetTime(), recipients: stored.Request.Recipients, hasBody: hasStoredBody(&stored),
-				cursor: archive.Cursor{Height: location.Height, Index: uint32(location.Index), PackIndex: uint32(stored.Index)},
+				cursor: archive.Cursor{Height: location.Height, Index: uint32(location.Index)}, requestIndex: stored.Index, isPublic: stored.Request.Kind == outbox.KindPublic,
 			})
 		case err != nil && s.sent.GetDamage() == nil: // A search that needs a damaged record reports it.
 			return false, err
 		}
 	}
 	if len(rows) > 0 {
-		rows = append(rows, s.set.rows...)
-		slices.SortFunc(rows, func(a, b unarchivedRow) int {
-			return cmp.Or(a.cursor.Compare(b.cursor), cmp.Compare(a.sequence, b.sequence))
-		})
-		s.set.rows = slices.CompactFunc(rows, func(a, b unarchivedRow) bool { return a.sequence == b.sequence })
+		s.set.rows = sortRows(append(rows, s.set.rows...))
 	}
 	return isComplete, nil
+}
+
+// sortRows removes the duplicates of rows, and gives the others distinct cursors in ledger order.
+func sortRows(rows []unarchivedRow) []unarchivedRow {
+	for index := range rows {
+		rows[index].cursor.PackIndex = uint32(rows[index].requestIndex)
+	}
+	slices.SortFunc(rows, func(a, b unarchivedRow) int {
+		return cmp.Or(a.cursor.Compare(b.cursor), cmp.Compare(a.sequence, b.sequence))
+	})
+	rows = slices.CompactFunc(rows, func(a, b unarchivedRow) bool { return a.sequence == b.sequence })
+	for index := 1; index < len(rows); index++ {
+		if previous := rows[index-1].cursor; rows[index].cursor.Compare(previous) <= 0 {
+			rows[index].cursor.PackIndex = previous.PackIndex + 1
+		}
+	}
+	return rows
 }
 
 func hasStoredBody(stored *outbox.Item) bool {
@@ -170,5 +185,5 @@ func hasStoredBody(stored *outbox.Item) bool {
 
 // mayMatch applies the times and the recipient of filter. Format version 1 stored no recipients.
 func (r *unarchivedRow) mayMatch(filter *outbox.Filter) bool {
-	return filter.ContainsTime(r.unixMilliseconds) && (filter.Recipient == "" || len(r.recipients) == 0 || slices.Contains(r.recipients, filter.Recipient))
+	return filter.ContainsTime(r.unixMilliseconds) && (filter.Recipient == "" || len(r.recipients) == 0 && !r.isPublic || slices.Contains(r.recipients, filter.Recipient))
 }
