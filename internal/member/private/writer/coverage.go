@@ -144,7 +144,11 @@ func (c *coverageMap) getStored() outbox.Coverage {
 // getEffective is getStored, with the horizon that a damaged index of pruned gaps implies.
 func (c *coverageMap) getEffective() outbox.Coverage {
 	coverage := c.getStored()
-	if coverage.IndexedHeight > 0 && c.pruned.getHeight() < coverage.IndexedHeight {
+	if coverage.IndexedHeight == 0 {
+		return coverage
+	}
+	// An index that does not open may be intact. Its lookups fail until it opens.
+	if height, err := c.pruned.getHeight(); err == nil && height < coverage.IndexedHeight {
 		markUnread(&coverage, coverage.IndexedTime)
 	}
 	return coverage

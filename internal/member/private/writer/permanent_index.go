@@ -108,6 +108,9 @@ func (c *coverageMap) findPublicEntry(id ledger.Hash) (store.Location, bool, err
 	if location, isFound, err := c.findEntry(id); isFound || err != nil || c.store.FirstHeight() <= 1 {
 		return location, isFound, err
 	}
+	if _, err := c.permanent.readState(); err != nil { // getPermanentHorizon would take it for a loss
+		return store.Location{}, false, err
+	}
 	return c.permanent.findEntry(id)
 }
 

@@ -25,6 +25,12 @@ const (
 // indexed. It returns that height, and the one up to which the index has expired. Blocks before
 // expiryTime, in Unix milliseconds, need no index.
 func (c *coverageMap) releaseBlocks(height uint64, expiryTime int64, lookUpRequests func() error) (releasedHeight, expiredHeight uint64, _ error) {
+	if c.getStored().IndexedHeight > 0 {
+		if _, err := c.pruned.getHeight(); err != nil {
+			return 0, 0, err
+		}
+	}
+	c.pruned.acknowledgeLoss()
 	coverage := c.getEffective()
 	if coverage.PrunedHorizon > c.getStored().PrunedHorizon {
 		height = coverage.ReleasedHeight // the loss of the index must be durable before new blocks hide it
@@ -64,6 +70,7 @@ func (c *coverageMap) preserveGap(coverage *outbox.Coverage, first, last uint64,
 	if err != nil {
 		return 0, err
 	}
+	c.permanent.acknowledgeLoss()
 	state, err := c.permanent.readState()
 	if err != nil {
 		return 0, err
@@ -136,6 +143,8 @@ type prunedIndex struct {
 	index         *hashindex.Index // nil until first used
 	// isDamaged means that a part of the index was lost while this process used it.
 	isDamaged bool
+	// hasNewLoss means that the index lost a part after the last acknowledgeLoss.
+	hasNewLoss bool
 }
 
 // newPrunedIndex returns the index of all entries of recent gaps. expiredHeight precedes every gap,
@@ -159,6 +168,7 @@ func (p *prunedIndex) useIndex(use func(*hashindex.Index) error) error {
 		if err != nil {
 			return err
 		}
+		p.options.IsIrreplaceable = true
 		opened, err := hashindex.Open(directory, p.options)
 		if err != nil {
 			return err
@@ -167,19 +177,28 @@ func (p *prunedIndex) useIndex(use func(*hashindex.Index) error) error {
 	}
 	height := p.index.GetCursor()
 	err := use(p.index)
-	p.isDamaged = p.isDamaged || p.index.GetCursor() < height
+	if p.index.GetCursor() < height {
+		p.isDamaged, p.hasNewLoss = true, true
+	}
 	return err
 }
 
+// acknowledgeLoss lets addEntries continue after a loss. The caller must then read what the index covers.
+func (p *prunedIndex) acknowledgeLoss() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.hasNewLoss = false
+}
+
 // getHeight returns the height up to which the index is complete.
-func (p *prunedIndex) getHeight() (height uint64) {
-	_ = p.useIndex(func(index *hashindex.Index) error { // an index that does not open covers nothing
+func (p *prunedIndex) getHeight() (height uint64, err error) {
+	err = p.useIndex(func(index *hashindex.Index) error {
 		if !p.isDamaged {
 			height = index.GetCursor()
 		}
 		return nil
 	})
-	return height
+	return height, err
 }
 
 // listIndexEntries returns the locations of the selected entries and, if there are any, the block's round.
@@ -198,10 +217,15 @@ func listIndexEntries(block *ledger.Block, isSelected func(ledger.Entry) bool) (
 
 func (p *prunedIndex) addEntries(entries []hashindex.Entry, height uint64) error {
 	return p.useIndex(func(index *hashindex.Index) error {
-		if height <= index.GetCursor() {
+		if p.hasNewLoss {
+			return hashindex.ErrCorrupt // a higher cursor would hide the loss from the next process
+		} else if height <= index.GetCursor() {
 			return nil // an interrupted release has added them
 		}
-		return index.Add(entries, height)
+		if err := index.Add(entries, height); err != nil || index.GetCursor() == height {
+			return err
+		}
+		return hashindex.ErrCorrupt
 	})
 }
 
