@@ -1,6 +1,7 @@
 # A dismissal during a pause had no effect
 
 **Found by** an independent tester of the documented move. `outbox dismiss-loss` exited with 0, and `lost_outbox` appeared once rounds resumed.
+Another tester found that a revoked member, which gets no further block, could never dismiss a loss.
 
 **Cause.** The archive recorded the loss only with its next block, so there was nothing to dismiss. It also applied no dismissal before the end of the downtime.
 

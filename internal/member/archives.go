@@ -54,6 +54,9 @@ func (m *Member) inspectOutbox() *inbox.OutboxState {
 		IsIncomplete:     func() bool { return m.Writer().IsIncomplete() },
 		ClearIncomplete:  func() error { return m.Writer().ClearIncomplete() },
 		DescribeLoss:     func() (uint64, bool) { return m.Writer().DescribeLoss() },
+		CreateLog:        func() error { return m.Writer().CreateLog() },
+		HasRecord:        func(id ledger.Hash) (bool, error) { return m.Writer().HasRecord(id) },
+		FindAbsence:      func(height uint64) (uint64, bool) { return m.Writer().FindAbsence(height) },
 	}
 	if directory, err := m.options.Directory.Sub("outbox"); err == nil {
 		names, err := directory.List()

@@ -84,6 +84,9 @@ func (c *Cluster) RestoreNode(index int, backup Disks, modifiers ...func(*api.Op
 		IsIncomplete:     func() bool { return n.writer.IsIncomplete() },
 		ClearIncomplete:  func() error { return n.writer.ClearIncomplete() },
 		DescribeLoss:     func() (uint64, bool) { return n.writer.DescribeLoss() },
+		CreateLog:        func() error { return n.writer.CreateLog() },
+		HasRecord:        func(id ledger.Hash) (bool, error) { return n.writer.HasRecord(id) },
+		FindAbsence:      func(height uint64) (uint64, bool) { return n.writer.FindAbsence(height) },
 	})
 	for height := n.store.Tip().Height; height < c.Chain.Tip.Height; height++ {
 		n.applyBlock(c.Chain.Blocks[height], c.Chain.Tips[height])

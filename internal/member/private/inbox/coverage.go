@@ -131,11 +131,17 @@ func (s *Scanner) coverBlock(transaction *archive.Transaction, block *ledger.Blo
 		}
 		gaps[archive.GapKeyless].Extend(newBlockGap(header))
 	}
-	if s.options.Outbox == nil || s.downtime.isOver {
+	if s.options.Outbox == nil {
 		return nil
+	}
+	if s.downtime.isOver {
+		return s.coverAbsence(gaps, block, lastRecordID)
 	}
 	err := s.coverDowntime(gaps, block, lastRecordID)
 	s.recordLossHeight(&transaction.Coverage)
+	if err == nil && s.downtime.isOver {
+		return s.coverAbsence(gaps, block, lastRecordID)
+	}
 	return err
 }
 

@@ -68,24 +68,29 @@ func TestScanWithoutAnEarlierKeyIsAGapUntilItReturns(t *testing.T) {
 
 func TestOutboxWithoutALogIsLostOnlyIfTheMemberRanWithAnotherDisk(t *testing.T) {
 	for name, test := range map[string]struct {
-		isStoredAtStart bool
-		absentCount     uint32
-		startRound      uint64
-		expected        bool
+		isStoredAtStart, hasArchive bool
+		absentCount                 uint32
+		startRound                  uint64
+		expected                    bool
 	}{
-		"idle member":         {true, 0, 4000, false},
-		"full participation":  {false, 0, 20, true},
-		"delayed first start": {false, 1, 20, false},
-		"active for an hour":  {false, 1, 4000, true},
+		"idle member":         {true, true, 0, 4000, false},
+		"imported blocks":     {true, false, 0, 4000, true},
+		"full participation":  {false, false, 0, 20, true},
+		"delayed first start": {false, false, 1, 20, false},
+		"active for an hour":  {false, false, 1, 4000, true},
 	} {
 		l := newTestLedger(t)
 		block := ledgertest.BuildBlock(l.Chain.Tip, 1, nil, nil)
 		block.Header.ParticipantCount -= test.absentCount
+		disk := memfs.New(1)
+		if test.hasArchive {
+			testutil.RequireSuccess(t, must.Get(inbox.OpenSent(l.GetOptions(ownIndex, disk))).Close())
+		}
 		if test.isStoredAtStart {
 			l.CommitBlock(block)
 		}
 		sent := must.Get(inbox.OpenSent(inbox.Options{
-			FS: memfs.New(1), Ledger: l, Genesis: l.Genesis, Keyring: l.Keyrings[ownIndex],
+			FS: disk, Ledger: l, Genesis: l.Genesis, Keyring: l.Keyrings[ownIndex],
 			Outbox: &inbox.OutboxState{IsNew: true, GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(test.startRound) }},
 		}))
 		if !test.isStoredAtStart {

@@ -62,6 +62,10 @@ type OutboxState struct {
 	ClearIncomplete func() error
 	// DescribeLoss, which may be nil, is the method of writer.Writer.
 	DescribeLoss func() (firstHeight uint64, mayBeMoved bool)
+	// CreateLog, HasRecord and FindAbsence, which may all be nil, are the methods of writer.Writer.
+	CreateLog   func() error
+	HasRecord   func(id ledger.Hash) (bool, error)
+	FindAbsence func(height uint64) (firstHeight uint64, hadOtherNode bool)
 }
 
 // Scanner fills an archive. One goroutine calls Run or ScanBlocks, and then Close.
@@ -76,6 +80,8 @@ type Scanner struct {
 	downtime   downtime
 	// lostSecretRanges is the latest result of Options.ListLostSecretRanges.
 	lostSecretRanges []archive.Gap
+	// foreignAbsenceHeight is the first block of the latest absence with a record of another node.
+	foreignAbsenceHeight uint64
 	// dismissedHeight is the argument of DismissOutboxLoss.
 	dismissedHeight atomic.Uint64
 	// importer is not nil while the directory holds an inbox of version 1.
@@ -103,6 +109,7 @@ func openScanner(options Options, isSent bool) (s *Scanner, err error) {
 	if tip := options.Ledger.Tip(); tip.Height >= max(options.Ledger.FirstHeight(), 1) {
 		s.downtime.storedHeight = tip.Height + inFlightRoundCount
 	}
+	s.ignoreImportedBlocks()
 	archiveOptions := archive.Options{FS: options.FS, Ledger: options.Ledger, IsSent: isSent, IsImporting: s.importer != nil}
 	s.Archive, err = archive.Open(archiveOptions)
 	if errors.Is(err, archive.ErrDamaged) {
@@ -115,6 +122,7 @@ func openScanner(options Options, isSent bool) (s *Scanner, err error) {
 		return nil, s.explainDamage(err)
 	}
 	s.SetAdmissionHeight(s.membership.admissionHeight)
+	s.downtime.isOutboxRemoved = options.Outbox != nil && options.Outbox.IsNew && s.GetProgress().RecordCount > 0
 	s.downtime.firstHeight = s.GetCoverage().Height + 1
 	return s, nil
 }

@@ -26,6 +26,10 @@ type downtime struct {
 	mayBeMoved bool
 	// hasVersion1Queue means that later blocks may hold records that the first release had queued.
 	hasVersion1Queue bool
+	// isOutboxRemoved means that the archive had records at the start, and the outbox has no log.
+	isOutboxRemoved bool
+	// isLossConfirmed means that confirmOutboxLoss has created the log of a new outbox.
+	isLossConfirmed bool
 	// isDiskEmpty means that neither the ledger copy nor the archive had a block at the start.
 	isDiskEmpty bool
 	// firstHeight is the first block that no earlier process has scanned, or 0 once beginDowntime has run.
@@ -69,11 +73,10 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, scanned *ledger.Block, lastR
 	}
 	block.LastRound = startRound + inFlightRoundCount
 	d.blocks.Extend(block)
-	if box.IsNew && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
+	if box.isUnused() && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
 		d.isOutboxLost, d.mayBeMoved = true, false
 	}
-	if box.IsNew && d.isDiskEmpty && !d.isOutboxLost && header.Round < startRound && s.isActive() &&
-		slices.ContainsFunc(scanned.Entries, func(entry ledger.Entry) bool { return archive.IsVisiblyPublic(entry.Payload) }) {
+	if box.isUnused() && d.isDiskEmpty && !d.isOutboxLost && header.Round < startRound && s.isActive() && hasPublicEntry(scanned) {
 		d.isOutboxLost, d.mayBeMoved = true, true
 	}
 	if (!d.isOutboxLost || d.mayBeMoved) && lastRecordID != (ledger.Hash{}) {
@@ -135,7 +138,7 @@ func (s *Scanner) findUnrecognizedBlocks() (gaps archive.Gaps, _ error) {
 func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
 	box, d := s.options.Outbox, &s.downtime
 	skippedCount := header.Height - min(header.Height, max(d.firstHeight, d.storedHeight, s.membership.admissionHeight))
-	d.isOutboxLost = box.isIncomplete() || box.IsNew && skippedCount > maxFirstStartDelayRounds
+	d.isOutboxLost = d.isOutboxRemoved || box.isIncomplete() || box.isUnused() && skippedCount > maxFirstStartDelayRounds
 	lossHeight, mayBeMoved := box.describeLoss()
 	d.mayBeMoved, d.hasVersion1Queue = mayBeMoved, s.mayLackVersion1Queue(lossHeight) || isVersion1GapUnfinished(gaps, header)
 	if d.isOutboxLost && d.firstHeight < header.Height {
@@ -145,6 +148,12 @@ func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
 }
 
 func (box *OutboxState) isIncomplete() bool { return box.IsIncomplete != nil && box.IsIncomplete() }
+
+// isUnused extends IsNew to an outbox whose first process stopped before it had caught up.
+func (box *OutboxState) isUnused() bool {
+	firstHeight, _ := box.describeLoss()
+	return box.IsNew || firstHeight == 1
+}
 
 func (box *OutboxState) describeLoss() (firstHeight uint64, mayBeMoved bool) {
 	if box.DescribeLoss == nil {
@@ -166,6 +175,12 @@ func (s *Scanner) confirmOutboxLoss() error {
 	if box := s.options.Outbox; s.downtime.isOutboxLost && box.isIncomplete() {
 		return box.ClearIncomplete()
 	}
+	// Without a log, the next start would report the same loss again.
+	if box, d := s.options.Outbox, &s.downtime; d.isOutboxLost && d.isOver && !d.isLossConfirmed && box.IsNew && box.CreateLog != nil {
+		err := box.CreateLog()
+		d.isLossConfirmed = err == nil
+		return err
+	}
 	return nil
 }
 
@@ -185,7 +200,7 @@ func (s *Scanner) removeDismissedGaps(coverage *archive.Coverage) {
 // during a pause. The outbox keeps its flag until that block is scanned.
 func (s *Scanner) reportIncompleteOutbox(coverage *archive.Coverage) {
 	gap := &coverage.Gaps[archive.GapOutbox]
-	if box := s.options.Outbox; box != nil && !s.downtime.isOver && gap.LastHeight == 0 && box.isIncomplete() {
+	if box := s.options.Outbox; box != nil && !s.downtime.isOver && gap.LastHeight == 0 && (s.downtime.isOutboxRemoved || box.isIncomplete()) {
 		*gap = archive.Gap{FirstHeight: coverage.Height + 1, LastHeight: coverage.Height + 1}
 	}
 }
@@ -199,4 +214,15 @@ func (s *Scanner) isPresumedRunning(header *ledger.Header, startRound uint64) bo
 
 func (s *Scanner) isActive() bool {
 	return len(s.roster.ownKeys) > 0 && s.roster.GetConfiguration().Members[s.roster.ownIndex].IsActive()
+}
+
+// ignoreImportedBlocks precedes the creation of the archive. A node that had stored the ledger copy's
+// tip itself would have left an archive, unless it ran the first release.
+func (s *Scanner) ignoreImportedBlocks() {
+	if names, err := s.options.FS.List(); err != nil || s.downtime.storedHeight == 0 || slices.Contains(names, archive.CommitFileName) {
+		return
+	}
+	if tip, err := s.options.Ledger.ReadBlock(s.options.Ledger.Tip().Height); err == nil && !tip.Header.IsVersion1 {
+		s.downtime.storedHeight = 0
+	}
 }

@@ -43,3 +43,27 @@ func (l *lister) ClearIncomplete() error { return l.outbox.ClearIncomplete() }
 func (w *Writer) DescribeLoss() (firstHeight uint64, mayBeMoved bool) {
 	return w.loadedHeight + 1, w.outbox.IsIntactCopy() && !w.wasBehindStore
 }
+
+// CreateLog makes the outbox durable although it has no submission.
+func (w *Writer) CreateLog() error { return w.outbox.Append(nil) }
+
+// HasRecord reports whether the outbox has the submission of the saved record id.
+func (w *Writer) HasRecord(id ledger.Hash) (bool, error) {
+	_, err := w.outbox.FindItem(id)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// FindAbsence returns the first block of the gap that includes height, or 0. hadOtherNode means that
+// workers reported another node with this key during that gap.
+func (w *Writer) FindAbsence(height uint64) (firstHeight uint64, hadOtherNode bool) {
+	for _, gap := range w.coverage.getStored().Gaps {
+		isInGap := func(height uint64) bool { return gap.FirstHeight <= height && height <= getLastHeight(gap) }
+		if isInGap(height) {
+			return gap.FirstHeight, isInGap(w.duplicateHeight.Load())
+		}
+	}
+	return 0, false
+}

@@ -80,7 +80,7 @@ type Writer struct {
 	coverage *coverageMap
 	gaps     gapScanner
 	getTime  func() time.Time
-	// loadedHeight is the height of the outbox's cursor at Open.
+	// loadedHeight is the height of the outbox's cursor at Open, or 0 if it has never passed a barrier.
 	loadedHeight uint64
 	// wasBehindStore means that at Open the store lacked blocks which this outbox had not released.
 	wasBehindStore bool
@@ -114,6 +114,9 @@ func Open(o Options) (*Writer, error) {
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}
 	w.loadedHeight, w.wasBehindStore = box.GetCursor().Height, o.Store.FirstHeight() > coverage.stored.ReleasedHeight+1
+	if gaps := box.GetCursor().Coverage.Gaps; len(gaps) > 0 && gaps[0].FirstHeight == 1 && gaps[0].LastHeight == 0 {
+		w.loadedHeight = 0
+	}
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
 	w.tracker = &tracker{branch: guard, outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = newLister(w.tracker)
