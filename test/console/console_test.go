@@ -81,6 +81,7 @@ func TestConsole(t *testing.T) {
 		{"restored list of large records", testRestoredListOfLargeRecords},
 		{"pending cancellation", testPendingCancellation},
 		{"unconfirmed post notice", testUnconfirmedPostNotice},
+		{"waits delay no refresh", testWaitsDelayNoRefresh},
 		{"block pages", testBlockPages},
 		{"alarm texts", testAlarmTexts},
 		{"reason texts", testReasonTexts},

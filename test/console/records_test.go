@@ -42,6 +42,25 @@ func (f *fixture) expectDisclosure(selector string, expected ...string) {
 	}
 }
 
+// The page's clock advances only by the node's waits, so any delay for them would never end.
+func testWaitsDelayNoRefresh(f *fixture) {
+	f.saveRecords(0, 1, "before the list")
+	f.openConsole(1)
+	f.runScript(`window.waitedMs = 0; performance.now = () => waitedMs; const fetchUpstream = fetch;
+		window.fetch = async (...request) => {
+			const response = await fetchUpstream(...request);
+			if (request[0].startsWith("v1/inbox")) {
+				for (const [, ms] of (response.headers.get("Server-Timing") ?? "").matchAll(/dur=(\d+)/g)) waitedMs += Number(ms);
+			}
+			return response;
+		}`)
+	f.openView("inbox")
+	f.waitForText("#records", "before the list")
+	f.waitForCondition(`waitedMs > 0`)
+	f.saveRecords(0, 1, "after the list")
+	f.waitForText("#arrival-notice", "1 new record")
+}
+
 func testStablePages(f *fixture) {
 	bodies := listBodies("pallet ", 40)
 	waitForPage := func(newestIndex, oldestIndex int) {

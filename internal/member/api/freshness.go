@@ -6,6 +6,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -145,6 +146,8 @@ func (f freshReader) waitForCheck(r *request, check func() error) (err error) {
 			r.waitForSignal(f.node.Changed(), min(minPollInterval+time.Since(startTime)/4, maxPollInterval))
 		}
 	})
+	// The console paces its searches by their duration without this wait.
+	r.GetResponseHeader().Add("Server-Timing", fmt.Sprint("wait;dur=", time.Since(startTime).Milliseconds()))
 	if err != nil && check() != nil {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}

@@ -3,7 +3,7 @@
 /** @import {LedgerRecord, Omission, RecordPage} from "../types" */
 /** @import {PageAnchor} from "./view-state.js" */
 
-/** @typedef {{after?: string, before?: string, limit: number, count?: boolean}} PageQuery */
+/** @typedef {{after?: string, before?: string, limit: number, count?: boolean, stale?: boolean}} PageQuery */
 /** @typedef {(query: PageQuery) => Promise<RecordPage>} PageFetcher */
 
 /**
@@ -36,17 +36,20 @@ export async function countShownMatches(fetchPage, latestCursor) {
   return { matchCount, omissions };
 }
 
+/** @param {PageFetcher} fetchPage @param {string} before */
+async function findCursorBefore(fetchPage, before) {
+  return (await fetchPage({ before, limit: 1 })).records.at(0)?.cursor;
+}
+
 /**
  * @param {PageFetcher} fetchPage
  * @param {PageQuery & {latestCursor?: string}} position a PageAnchor, or the query of a new page
  * @returns {Promise<LoadedPage>}
  */
 export async function loadPage(fetchPage, { latestCursor, ...query }) {
-  /** @param {string} before */
-  const findCursorBefore = async (before) => (await fetchPage({ before, limit: 1 })).records.at(0)?.cursor;
   const isAnchor = latestCursor !== undefined;
   // The cursor precedes the count, so a match that arrives in between is an arrival.
-  if (query.before !== "end") latestCursor ??= await findCursorBefore("end");
+  if (query.before !== "end") latestCursor ??= await findCursorBefore(fetchPage, "end");
   const response = await fetchPage({ ...query, count: true });
   const records = query.before ? response.records.toReversed() : response.records;
   // The node limits a page's size, so the rows of one descending page can need several ascending ones.
@@ -56,6 +59,9 @@ export async function loadPage(fetchPage, { latestCursor, ...query }) {
   const page = { records, matchCount: response.count ?? 0, olderCount: response.older_count ?? 0, arrivalCount: 0, omissions: response.omissions ?? [] };
   if (query.before === "end") latestCursor = records.at(-1)?.cursor;
   if (!latestCursor) return page;
-  const after = query.before && records.length > 0 && page.olderCount > 0 ? await findCursorBefore(records[0].cursor) : query.after;
-  return { ...page, ...await countArrivals(fetchPage, latestCursor), anchor: { after, limit: records.length, latestCursor } };
+  // The node has just caught up for `response`, so the remaining requests need not wait for another block.
+  /** @type {PageFetcher} */
+  const fetchStoredPage = (storedQuery) => fetchPage({ ...storedQuery, stale: true });
+  const after = query.before && records.length > 0 && page.olderCount > 0 ? await findCursorBefore(fetchStoredPage, records[0].cursor) : query.after;
+  return { ...page, ...await countArrivals(fetchStoredPage, latestCursor), anchor: { after, limit: records.length, latestCursor } };
 }

@@ -1,7 +1,7 @@
 // The inbox, outbox and timeline views. A page is loaded once per history entry: later
 // records only add a notice, so that no row moves.
 
-import { appendQuery, fetchJson } from "./api.js";
+import { appendQuery, fetchResponse } from "./api.js";
 import { getElement, handleClicks, handleSubmissions, setContent, setEnabled } from "./dom.js";
 import { downloadResponse } from "./download.js";
 import { clearError, isBehindError, runAction } from "./errors.js";
@@ -120,10 +120,11 @@ export async function refreshRecords(signal) {
   const startTime = performance.now();
   if (startTime < nextSearchTime) return;
   try {
-    const fetchPage = createPageFetcher(signal);
+    let waitMs = 0;
+    const fetchPage = createPageFetcher(signal, (durationMs) => { waitMs += durationMs; });
     if (page?.anchor) await updatePage(fetchPage, page, page.anchor.latestCursor);
     if (!page?.anchor) await showPage(fetchPage);
-    nextSearchTime = performance.now() + Math.min((performance.now() - startTime) * SEARCH_DELAY_FACTOR, MAX_SEARCH_DELAY_MS);
+    nextSearchTime = performance.now() + Math.min((performance.now() - startTime - waitMs) * SEARCH_DELAY_FACTOR, MAX_SEARCH_DELAY_MS);
     getElement("records-stale").hidden = true;
   } catch (error) {
     if (signal.aborted || page?.anchor) throw error;
@@ -133,11 +134,20 @@ export async function refreshRecords(signal) {
   }
 }
 
-/** @param {AbortSignal} [signal] @returns {PageFetcher} */
-function createPageFetcher(signal) {
+/**
+ * @param {AbortSignal} [signal]
+ * @param {(durationMs: number) => void} [addWait] gets each wait of the node for later blocks
+ * @returns {PageFetcher}
+ */
+function createPageFetcher(signal, addWait) {
   const { path, counterpartyParameter } = LISTS[getRoute().view];
   const { counterparty, ...parameters } = convertDates(filter);
-  return (query) => fetchJson(appendQuery(path, { ...parameters, [counterpartyParameter]: counterparty, ...query }), { signal });
+  return async (query) => {
+    const { headers, value } = await fetchResponse(appendQuery(path, { ...parameters, [counterpartyParameter]: counterparty, ...query }), { signal });
+    signal?.throwIfAborted();
+    for (const [, durationMs] of (headers.get("Server-Timing") ?? "").matchAll(/wait;dur=(\d+)/g)) addWait?.(Number(durationMs));
+    return value;
+  };
 }
 
 /** @param {PageFetcher} fetchPage */
