@@ -6,9 +6,9 @@
 
 **Cause.** A surplus cell was refused only if it had a value. Here the unquoted comma pushed out an empty one.
 
-**Fix.** A row that is wider than both the header and another row is refused.
+**Fix.** A row that is wider than both the column names and another row is refused.
 
 **Test.** `TestUnquotedDelimiterBeforeAnEmptyLastCellIsRefused`.
 
 **Cost.** A file in which only some rows end with a surplus delimiter needs `--pad-rows`, which turns the check off. If every row has that
-surplus cell, it counts as padding, since many programs end each row with a delimiter.
+surplus cell, it counts as padding, since many programs end each row with a delimiter (`TestKnownIssueUnquotedDelimiterInEveryRowShiftsValues`).

@@ -7,8 +7,9 @@
 **Cause.** The decoder chose the encoding for each character, and an accented letter before a quotation mark is also valid UTF-8. The Korean middle dot
 decomposes into a vowel, which counted as the rest of a syllable.
 
-**Fix.** A body is also read wholly as Windows-1252 if it has invalid UTF-8, or a rare letter where a word would go on. A vowel continues only a leading consonant.
+**Fix.** A rare letter where a word would go on is also read as Windows-1252. A vowel continues only a leading consonant.
+Our first fix read whole bodies in both ways, and another independent tester showed that `16A` then found `16°C`.
 
 **Tests.** `TestWindows1252ThatIsAlsoUTF8IsFound`, `TestSpellingsAreFoundInEveryEncoding`.
 
-**Cost.** The text index has version 5. A binary body is normalized in twice as many variants.
+**Cost.** The text index has version 5. Bytes that are also a common letter stay UTF-8, as `Å’` is `Œ` (`TestKnownIssueSearchMissesWindows1252ThatIsCommonUTF8`).

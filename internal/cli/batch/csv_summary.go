@@ -57,7 +57,8 @@ func (d *summaryDetector) computeKeyPattern(row csvRow) string {
 	return computePattern(row.getCell(d.keyColumn))
 }
 
-// classifyRow returns what row may be other than a record, such as "a total", or "".
+// classifyRow returns what row may be other than a record, such as "a total". For a
+// record it returns "", and remembers the pattern of its key.
 func (d *summaryDetector) classifyRow(row csvRow) string {
 	keyPattern := d.computeKeyPattern(row)
 	hasUnusualKey := !d.keyPatterns[keyPattern]
@@ -77,11 +78,11 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 	case hasUnusualKey && quantityCount == 0 && d.hasTextAboveQuantity(row):
 		return "a row of units"
 	}
+	d.keyPatterns[keyPattern] = true
 	return ""
 }
 
 func (d *summaryDetector) addRecord(row csvRow) {
-	d.keyPatterns[d.computeKeyPattern(row)] = true
 	d.recordCount++
 	for column := range d.sums {
 		if sum, cell := &d.sums[column], row.getCell(column); isQuantity(cell) {

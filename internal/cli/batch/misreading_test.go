@@ -172,9 +172,19 @@ func TestUnquotedDelimiterBeforeAnEmptyLastCellIsRefused(t *testing.T) {
 	expectError(t, Options{}, FormatCSV, header+regular+shifted, `line 3 "A2 | 12 | 500 | NOOSL" has 5 cells`)
 	expectError(t, Options{}, FormatCSV, header+shifted+regular, `line 2 "A2 | 12 | 500 | NOOSL" has 5 cells`)
 	expectError(t, Options{}, FormatCSV, strings.ReplaceAll(header+regular+shifted, "\n", ",,\n"), "has 7 cells")
+	expectError(t, Options{}, FormatCSV, "id,kg,port,note,\n"+regular+shifted, "has 5 cells")
 	const expected = `{"id":"A1","kg":"5"} {"id":"A2","kg":"6"}`
 	expectRecords(t, Options{}, FormatCSV, "id,kg\nA1,5,\nA2,6,", expected)
 	expectRecords(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, "id,kg\nA1,5\nA2,6,", expected)
+}
+
+func TestKnownIssueUnquotedDelimiterInEveryRowShiftsValues(t *testing.T) {
+	errShifted := errors.New("a row with an unquoted delimiter was accepted")
+	var result error
+	if submissions, err := buildSubmissions(Options{}, FormatCSV, "id,kg,note\nA1,12,500,"); err == nil && strings.Contains(string(submissions[0].Payload), `"note":"500"`) {
+		result = errShifted
+	}
+	testutil.ExpectFailure(t, errShifted, result)
 }
 
 func TestKnownIssueOtherReadingPostsAFileAgain(t *testing.T) {
@@ -198,6 +208,8 @@ func TestRecordLinesDecideSingleRows(t *testing.T) {
 	options.CSV.RecordLines = []int{6, 4, 4}
 	expectRecords(t, options, FormatCSV, text, `{"vessel":"Nord Star","eta":"2027-01-09","berth":"B5","teu":"100"} {"vessel":"Ost Star","eta":"2027-01-10","berth":"B6","teu":"200"} `+
 		`{"vessel":"Sued Star","eta":"TBA","berth":"unknown","teu":""} {"vessel":"Records","eta":"","berth":"","teu":"40"}`)
+	expectRecords(t, Options{CSV: CSVOptions{SummaryRows: PolicyOmit, RecordLines: []int{4}}}, FormatCSV, "id,kg\nA1,5\nA2,6\n,7\n,18",
+		`{"id":"A1","kg":"5"} {"id":"A2","kg":"6"} {"id":"","kg":"7"}`)
 	for _, lineNumber := range []int{-1, 1, 5, 8} {
 		options.CSV.RecordLines = []int{4, lineNumber}
 		expectError(t, options, FormatCSV, text, fmt.Sprint("--record-lines has ", lineNumber))

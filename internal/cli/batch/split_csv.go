@@ -76,7 +76,7 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 	if header.lineNumber > 0 {
 		sample = sample[1:]
 	}
-	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), &widthTracker{headerWidth: max(len(header.cells), len(names.cells))}, sink}
+	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), &widthTracker{nameCount: len(names.cells), headerWidth: len(header.cells)}, sink}
 	recordLines := slices.Compact(slices.Sorted(slices.Values(options.CSV.RecordLines)))
 	for row, err := range table.readRows() {
 		switch {
@@ -165,18 +165,19 @@ func (c rowConverter) checkWidth(row csvRow) error {
 // widthTracker finds a row whose surplus cells are empty, but which other rows lack. An unquoted
 // delimiter may have shifted its values.
 type widthTracker struct {
-	headerWidth       int
-	narrowest, widest csvRow
+	nameCount, headerWidth int
+	narrowest, widest      csvRow
 }
 
 func (w *widthTracker) addRow(row csvRow) error {
 	if w.narrowest.cells == nil || len(row.cells) < len(w.narrowest.cells) {
 		w.narrowest = row
 	}
-	if len(row.cells) > len(w.widest.cells) {
+	isPadded := len(row.cells) <= w.headerWidth && row.getCell(w.nameCount-1) == ""
+	if !isPadded && len(row.cells) > len(w.widest.cells) {
 		w.widest = row
 	}
-	if len(w.widest.cells) > max(w.headerWidth, len(w.narrowest.cells)) {
+	if len(w.widest.cells) > max(w.nameCount, len(w.narrowest.cells)) {
 		return fmt.Errorf("%v has %d cells, and line %d has %d: quote cells that contain the delimiter, or pass --pad-rows if only the empty cells at the end differ",
 			w.widest, len(w.widest.cells), w.narrowest.lineNumber, len(w.narrowest.cells))
 	}

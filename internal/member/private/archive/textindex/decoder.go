@@ -10,8 +10,6 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
-
-	"meridian.example/meridian/internal/gate"
 )
 
 // decoder reads UTF-16 after a byte order mark. Otherwise it reads UTF-8, and each invalid byte
@@ -21,26 +19,28 @@ type decoder struct {
 	offset int
 	// order is nil for UTF-8.
 	order binary.ByteOrder
-	// isWindows1252 makes each byte a character.
-	isWindows1252 bool
+	// prefersWindows1252 also applies that encoding where mayBeWindows1252.
+	prefersWindows1252 bool
 }
 
-// mayBeWindows1252 reports whether bytes of text may be valid UTF-8 by chance. That is so if others
-// are not, or if a rare letter stands where a word would go on, as ɒ does for É’ in NESTLÉ’S.
-func mayBeWindows1252(text []byte, steps *gate.StepCounter) bool {
-	const sharpS = 0xdf
-	hasSequence, hasInvalidByte := false, false
-	for offset, previous := 0, rune(0); offset < len(text); {
-		character, size := utf8.DecodeRune(text[offset:])
-		hasSequence, hasInvalidByte = hasSequence || size > 1, hasInvalidByte || size == 1 && character == utf8.RuneError
-		continuesWord := previous < utf8.RuneSelf && (unicode.IsUpper(previous) || text[offset] == sharpS && unicode.IsLetter(previous))
-		if hasSequence && hasInvalidByte || size == 2 && character >= 'ƀ' && continuesWord {
-			return true
-		}
-		offset, previous = offset+size, character
-		steps.AddSteps(1)
+// rareLetters are the characters of two bytes that no common language writes after an ASCII letter.
+// They omit the letters of Vietnamese, Azerbaijani and Romanian, pinyin, apostrophes and accents.
+var rareLetters = &unicode.RangeTable{R16: []unicode.Range16{
+	{Lo: 0x180, Hi: 0x18e, Stride: 1}, {Lo: 0x190, Hi: 0x19f, Stride: 1}, {Lo: 0x1b1, Hi: 0x1cc, Stride: 1}, {Lo: 0x1dd, Hi: 0x217, Stride: 1},
+	{Lo: 0x21c, Hi: 0x258, Stride: 1}, {Lo: 0x25a, Hi: 0x2af, Stride: 1}, {Lo: 0x700, Hi: 0x7ff, Stride: 1},
+}}
+
+// mayBeWindows1252 reports whether the next character of UTF-8 is more likely an accented letter and
+// what follows it, as ɒ is É’ in NESTLÉ’S.
+func (d *decoder) mayBeWindows1252() bool {
+	const sharpS, noBreakSpaceAndGuillemet = 0xdf, "\xa0\xbb"
+	if d.order != nil || d.offset == 0 || d.text[d.offset] < utf8.RuneSelf || d.text[d.offset-1] >= utf8.RuneSelf {
+		return false
 	}
-	return false
+	previous, rest := rune(d.text[d.offset-1]), d.text[d.offset:]
+	character, size := utf8.DecodeRune(rest)
+	return unicode.Is(rareLetters, character) && (unicode.IsUpper(previous) || rest[0] == sharpS && unicode.IsLower(previous)) ||
+		size == 3 && string(rest[1:3]) == noBreakSpaceAndGuillemet && unicode.IsLower(previous)
 }
 
 func newDecoder(text []byte) decoder {
@@ -61,7 +61,7 @@ func (d *decoder) readRune() rune {
 		character, size = utf16.DecodeRune(rune(d.order.Uint16(rest)), rune(d.order.Uint16(rest[2:]))), 4
 	case d.order != nil && len(rest) >= 2:
 		character, size = rune(d.order.Uint16(rest)), 2
-	case character == utf8.RuneError && size == 1, d.isWindows1252 && size > 1:
+	case character == utf8.RuneError && size == 1, size > 1 && d.prefersWindows1252 && d.mayBeWindows1252():
 		character, size = charmap.Windows1252.DecodeByte(rest[0]), 1
 	}
 	d.offset += size

@@ -16,7 +16,7 @@ func TestWindows1252ThatIsAlsoUTF8IsFound(t *testing.T) {
 			t.Errorf("%q does not find %q in Windows-1252", query, document)
 		}
 	}
-	for query, document := range map[string]string{"Malma": "MALMÖ", "KOA": "KOŠICE", "d": "Одесса"} {
+	for query, document := range map[string]string{"Malma": "MALMÖ", "KOA": "KOŠICE", "d": "Одесса", "ESI": "GALAȚI", "16A": "\xff 16°C"} {
 		if NewMatcher(query).Matches([]byte(document)) {
 			t.Errorf("%q finds %q in UTF-8", query, document)
 		}

@@ -32,6 +32,10 @@ func TestKnownIssueSearchMissesIdentifiersThatResembleQuantities(t *testing.T) {
 	})
 }
 
+func TestKnownIssueSearchMissesWindows1252ThatIsCommonUTF8(t *testing.T) {
+	expectWrongVerdicts(t, []oracleCase{{"Umeå", "UME\xc5\x92S", true}})
+}
+
 func TestKnownIssueSearchMatchesQuantitiesThatResembleIdentifiers(t *testing.T) {
 	expectWrongVerdicts(t, []oracleCase{
 		{"12 drums", "1-2 drums", false},

@@ -22,7 +22,7 @@ const (
 	variantUnescaped variant = 1 << iota
 	// variantBytes ignores a byte order mark, with which binary data can start by chance.
 	variantBytes
-	// variantWindows1252 decodes no UTF-8.
+	// variantWindows1252 sets decoder.prefersWindows1252.
 	variantWindows1252
 )
 
@@ -88,11 +88,13 @@ func (n *normalizer) normalizeText(text []byte, selected variant) (applicable va
 		input = decoder{text: text}
 	} else if input.order != nil {
 		applicable |= variantBytes
-	} else if selected == 0 && mayBeWindows1252(text, &n.steps) {
-		applicable |= variantWindows1252
 	}
-	input.isWindows1252 = selected&variantWindows1252 != 0
+	input.prefersWindows1252 = selected&variantWindows1252 != 0
+	isBinary := bytes.IndexByte(text, 0) >= 0
 	for input.offset < len(text) {
+		if !isBinary && input.mayBeWindows1252() {
+			applicable |= variantWindows1252
+		}
 		start, previousSize := input.offset, len(n.output)
 		character := input.readRune()
 		if selected&variantUnescaped != 0 && (character == '\\' || character == '&') {

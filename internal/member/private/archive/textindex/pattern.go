@@ -24,7 +24,7 @@ const (
 var containerNumber = regexp.MustCompile(`[a-z]{3}[ujz][0-9]{7}`)
 
 // tariffCode matches a labelled code of the Harmonized System without separators. Its first group is the digits after the heading.
-var tariffCode = regexp.MustCompile(`(?:ht?s|taric|tariff|commodity)(?:code|no|number)?[0-9]{4}([0-9]{2,})`)
+var tariffCode = regexp.MustCompile(`(?:hsn?|hts|taric|(?:hsn?|hts|taric|tariff|commodity)(?:code|no|number))[0-9]{4}([0-9]{2,})`)
 
 // pattern is a normalized query. A literal pattern matches itself as a substring. A respaced one
 // matches the same letters and digits with other separators, as in TSTU 410023-7, but with the
