@@ -60,7 +60,7 @@ func (m *Member) inspectOutbox() *inbox.OutboxState {
 	}
 	if directory, err := m.options.Directory.Sub("outbox"); err == nil {
 		names, err := directory.List()
-		state.IsNew = err == nil && !slices.Contains(names, "log")
+		state.Directory, state.IsNew = directory, err == nil && !slices.Contains(names, "log")
 	}
 	return state
 }

@@ -25,6 +25,23 @@ func checkLossReported(t *testing.T, node *apitest.Node) error {
 	return err
 }
 
+func TestReportOfALostOutboxOutlastsTheSentArchive(t *testing.T) {
+	cluster := newCluster(t)
+	intact := startNode(t, cluster, 0)
+	saveInitials(t, cluster, intact, "A", "")
+	backup := intact.Clone()
+	testutil.RequireSuccess(t, vfs.WriteFile(backup.OutboxDisk, datadir.AcknowledgedName, nil))
+	saveInitials(t, cluster, intact, "BC", "")
+	restored := cluster.RestoreNode(0, backup)
+	saveInitials(t, cluster, restored, "DEF", "")
+	expectLists(t, restored, client.RecordFilter{}, "", "ADEF lost_outbox", "ADEF lost_outbox")
+
+	rebuilt := cluster.RestoreNode(0, apitest.Disks{OutboxDisk: restored.Clone().OutboxDisk})
+	expectLists(t, rebuilt, client.RecordFilter{}, "", "ADEF lost_outbox", "ADEF lost_outbox")
+	testutil.RequireSuccess(t, rebuilt.Client.DismissOutboxLoss(t.Context()))
+	expectLists(t, cluster.RestoreNode(0, apitest.Disks{OutboxDisk: rebuilt.Clone().OutboxDisk}), client.RecordFilter{}, "", "ADEF", "ADEF")
+}
+
 func TestRestoredOutboxIsReportedUntilItIsDismissed(t *testing.T) {
 	cluster := newCluster(t)
 	intact := startNode(t, cluster, 0)

@@ -19,6 +19,9 @@ const PermanentIndexName = "permanent-index-v1"
 // copies it first. A restore empties it, which tells the node that the outbox may be incomplete.
 const AcknowledgedName = "acknowledged-v1"
 
+// ReportedLossName is the file of the outbox that repeats the sent archive's report of a lost outbox.
+const ReportedLossName = "reported-loss-v1"
+
 // BackupPolicy tells whether a backup needs a file.
 type BackupPolicy uint8
 
@@ -53,6 +56,7 @@ var contentRules = []contentRule{
 		`ledger/.*\.unexpired`,
 		`(ledger|inbox|sent|outbox)/index(/.*)?`,
 		`outbox/finished-index(/.*)?`,
+		`outbox/`+ReportedLossName,
 	),
 	newContentRule(PolicyCopied,
 		`((ledger|inbox|sent|outbox)/)?`+markerPrefix+`[^/]*`,

@@ -79,7 +79,7 @@ func (c *Cluster) RestoreNode(index int, backup Disks, modifiers ...func(*api.Op
 	n.store = must.Get(store.Open(memfs.New(2), store.Options{Genesis: genesis, Checkpoint: c.Checkpoint, IndexEntries: true, RetainBlocks: c.RetainBlocks}))
 	startTime := c.Chain.Tip.Configuration.RoundStart(c.Chain.Tip.Round)
 	n.startPrivateHalf(genesis, options.Keyring, &inbox.OutboxState{
-		IsNew: backup.OutboxDisk == nil, GetStartTime: func() time.Time { return startTime },
+		Directory: n.OutboxDisk, IsNew: backup.OutboxDisk == nil, GetStartTime: func() time.Time { return startTime },
 		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return n.writer.HadRecordAtStart(id) },
 		IsIncomplete:     func() bool { return n.writer.IsIncomplete() },
 		ClearIncomplete:  func() error { return n.writer.ClearIncomplete() },

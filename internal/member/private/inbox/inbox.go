@@ -53,6 +53,8 @@ type Options struct {
 type OutboxState struct {
 	// IsNew means that it had no log, which the first submission creates.
 	IsNew bool
+	// Directory, which may be nil, is that of the outbox.
+	Directory vfs.FS
 	// GetStartTime returns the ledger time of that start.
 	GetStartTime func() time.Time
 	// HadRecordAtStart reports whether it had the submission of the saved record id.
@@ -88,6 +90,8 @@ type Scanner struct {
 	importer *importer
 	// ownName is the name of the member, or "" before its admission.
 	ownName string
+	// lossCopy is nil until restoreReportedLoss has read it.
+	lossCopy *reportedLoss
 	// recentRecipients holds the seal keys that opened entries of the outbox, latest first.
 	recentRecipients []ledger.PublicKey
 }

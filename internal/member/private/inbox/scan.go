@@ -53,6 +53,9 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 	})
 	if isCommitted {
 		err = s.confirmOutboxLoss()
+		if loss := getReportedLoss(s.GetCoverage()); err == nil && loss.Gap.LastHeight > 0 {
+			err = s.copyReportedLoss(loss)
+		}
 	} else {
 		s.downtime = previousDowntime // Its blocks are scanned again.
 	}
@@ -64,7 +67,13 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 		return err
 	}
 	s.skipPrunedBlocks(&transaction.Coverage)
+	s.restoreReportedLoss(&transaction.Coverage)
 	s.removeDismissedGaps(&transaction.Coverage)
+	if transaction.Coverage.Gaps[archive.GapOutbox].LastHeight == 0 { // The copy must not outlast a dismissal.
+		if err := s.copyReportedLoss(reportedLoss{}); err != nil {
+			return err
+		}
+	}
 	tip, height := s.options.Ledger.Tip(), transaction.Coverage.Height
 	if height >= tip.Height {
 		s.reportIncompleteOutbox(&transaction.Coverage)
