@@ -61,11 +61,11 @@ func TestEachLimitAtItsBoundary(t *testing.T) {
 
 func TestDefaultsFitEveryRoster(t *testing.T) {
 	const maxUploadSize = 10_000_000 / 8
-	for memberCount, expectedCapacity := range map[int]int{2: 20, 7: 20, 8: 40, 12: 40, 49: 40, 50: 80, 199: 80, 200: 170, 6000: 170} {
+	for memberCount, expectedCapacity := range map[int]int{2: 20, 7: 20, 8: 40, 12: 40, 49: 40, 50: 80, 199: 80, 200: 200, 6000: 200} {
 		p := ledger.DefaultParameters().WithRosterSize(memberCount)
 		c := ledgerSize{memberCount, 0, p.ProjectionCount, p.CellCount, p.RoundCapacity, p.RoundDuration}.buildConfiguration()
 		testutil.RequireSuccess(t, c.CheckLimits())
-		if p.RoundCapacity != expectedCapacity || p.CellCount != min(p.GetAttemptCount(), 128) || c.GetMaxUploadSize() > maxUploadSize {
+		if p.RoundCapacity != expectedCapacity || p.CellCount != min(p.GetAttemptCount(), 136) || c.GetMaxUploadSize() > maxUploadSize {
 			t.Errorf("%d members get %+v and upload %d bytes, expected capacity %d within 10 Mbit/s", memberCount, p, c.GetMaxUploadSize(), expectedCapacity)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestRetentionSettings(t *testing.T) {
 	genesis := ledgertest.New(ledgertest.Options{Parameters: ledger.DefaultParameters()}).Genesis
-	for line, expected := range map[string]uint64{"": 115_787, "retain_gb = 1": 4632, "retain_blocks = 7": 7, "retain_blocks = 0": 0} {
+	for line, expected := range map[string]uint64{"": 98_477, "retain_gb = 1": 3939, "retain_blocks = 7": 7, "retain_blocks = 0": 0} {
 		path := testutil.WriteTemporaryFile(t, "genesis = 'g'\nkey_file = 'k'\ndata_dir = 'd'\napi_token_file = 't'\n"+line)
 		var options MemberOptions
 		options.setRetention(must.Get(config.LoadMemberSettings(path)))

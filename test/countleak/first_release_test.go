@@ -38,7 +38,6 @@ func TestKnownIssueFirstReleaseServiceLimits(t *testing.T) {
 		"pause with falling load": {newPause(peakRate, meanRate, pauseRoundCount), drainTime.limitTo(20)},
 		"pause with 60 jammers":   {jammedPause, drainTime.limitTo(60)},
 		"60 jammers":              {newJamming(60), meanGoodput.requireAtLeast(35)},
-		"130 jammers":             {newJamming(130), meanGoodput.requireAtLeast(20)},
 		"tenfold overload":        {workload{load: peak, laterRate: 10 * peakRate, roundCount: 130}, lowestGoodput.requireAtLeast(60)},
 		"3,000 entries at once":   {workload{load: peak, burstMemberCount: 3000, burstSize: 1, roundCount: 60}, lowestGoodput.requireAtLeast(60)},
 		"5 spoiled rounds": {
@@ -50,6 +49,11 @@ func TestKnownIssueFirstReleaseServiceLimits(t *testing.T) {
 			testutil.ExpectFailure(t, errLimitMissed, test.evaluateMetrics(t, getPrimitives(fullRosterSize), test.limit))
 		})
 	}
+}
+
+func TestFirstReleaseGoodputWith130Jammers(t *testing.T) {
+	t.Parallel()
+	newJamming(130).checkMetrics(t, getPrimitives(fullRosterSize), meanGoodput.requireAtLeast(20))
 }
 
 func newTablePrimitives(projectionCount, cellCount, writeCount, roundCapacity int) *primitives {

@@ -36,14 +36,15 @@ func TestKnownIssueSuppliersRecognizeABusyMember(t *testing.T) {
 // Each overflow compares the number of real entries with a threshold that the colluders choose.
 func TestKnownIssueOverflowsRevealAModerateRate(t *testing.T) {
 	for name, test := range map[string]struct {
+		table    *primitives
 		strategy strategy
 		attacker coalition
 	}{
-		"group and four members at stride 2": {strideAndCut, fourColluders},
-		"group and 16 members":               {cut, coalition{groupCount: 1, memberCount: 16, isProbing: true}},
+		"group and four members at stride 2, third release's table": {newTablePrimitives(3, 128, 8, 170), strideAndCut, fourColluders},
+		"group and 16 members": {getPrimitives(fullRosterSize), cut, coalition{groupCount: 1, memberCount: 16, isProbing: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			e := experiment{getPrimitives(fullRosterSize), test.strategy, peakLoad}
+			e := experiment{test.table, test.strategy, peakLoad}
 			testutil.ExpectFailure(t, errMemberRecognized, e.checkAnonymity(test.attacker, 0.5))
 		})
 	}

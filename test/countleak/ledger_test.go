@@ -73,7 +73,9 @@ func newModelLedger(p *primitives, seed uint64) *modelLedger {
 		schedule: admission.NewSchedule(p.parameters), members: make([]*modelMember, p.rosterSize),
 	}
 	l.decoyOffset = l.arrivalGenerator.IntN(len(p.decoyAuthors))
-	l.idleRules = map[bool]*hold.Rule{false: hold.NewRule(l.tableGenerator, hold.State{}), true: hold.NewRule(l.tableGenerator, hold.State{})}
+	l.idleRules = map[bool]*hold.Rule{true: hold.NewRule(l.tableGenerator, hold.State{})}
+	// StartRound draws random numbers, which must not change the tables.
+	l.idleRules[false] = hold.NewRule(rand.New(rand.NewPCG(l.tableGenerator.Uint64(), 4)), hold.State{})
 	return l
 }
 
@@ -155,6 +157,9 @@ func (l *modelLedger) getAdmission() ledger.Admission {
 // sendAttempts returns the accepted attempts of the active members.
 func (l *modelLedger) sendAttempts() (entryCount, decoyCount int) {
 	limits := l.getAdmission()
+	if limits.Allowance > 0 {
+		l.idleRules[false].StartRound(l.round, l.rosterSize)
+	}
 	for _, m := range l.active {
 		m.isExcluded = l.deviation.isExcluded(m.index)
 		m.sendAttempts(l.round, l.rosterSize, limits)

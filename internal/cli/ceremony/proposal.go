@@ -58,7 +58,8 @@ func (p *Proposal) BuildChange(state State) (*ledger.Change, error) {
 // isDefaultTable also recognizes the defaults of earlier releases.
 func isDefaultTable(p ledger.Parameters, memberCount int) bool {
 	table, preferred := [3]int{p.ProjectionCount, p.CellCount, p.RoundCapacity}, p.WithRosterSize(memberCount)
-	return p == preferred || table == [3]int{2, 181, 80} || table == [3]int{3, 128, 160} && p.CellCount == preferred.CellCount
+	isLargeRoster := preferred.RoundCapacity == ledger.DefaultParameters().RoundCapacity
+	return p == preferred || table == [3]int{2, 181, 80} || isLargeRoster && (table == [3]int{3, 128, 160} || table == [3]int{3, 128, 170})
 }
 
 func findPendingMembers(c *ledger.Configuration, names []string) (indices []uint32, err error) {

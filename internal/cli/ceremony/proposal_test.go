@@ -10,9 +10,9 @@ import (
 )
 
 func TestChangeReplacesOnlyAFormerDefaultCapacity(t *testing.T) {
-	for _, test := range []struct{ memberCount, capacity, expected int }{{200, 160, 170}, {200, 150, 150}, {50, 160, 160}} {
+	for _, test := range []struct{ memberCount, capacity, expected int }{{200, 160, 200}, {200, 170, 200}, {200, 150, 150}, {50, 160, 160}} {
 		parameters := ledger.DefaultParameters()
-		parameters.RoundCapacity = test.capacity
+		parameters.CellCount, parameters.RoundCapacity = 128, test.capacity
 		base := ledgertest.New(ledgertest.Options{MemberCount: test.memberCount, Parameters: parameters}).Genesis.Configuration
 		proposal := Proposal{OverrideParameters: func(defaults ledger.Parameters) (ledger.Parameters, error) { return defaults, nil }}
 		next := must.Get(base.PreviewChange(must.Get(proposal.BuildChange(State{Configuration: base})), base.StartRound))

@@ -10,17 +10,17 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// A member takes 50.4 KB a round from each group, so 3,000 need 1.21 Gbit/s. In a small roster, decoys dominate.
+// A member takes 59.2 KB a round from each group, so 3,000 need 1.42 Gbit/s. In a small roster, decoys dominate.
 func TestForecastScalesOnlyTheWorkForMembers(t *testing.T) {
 	for name, test := range map[string]struct {
 		rosterSize, memberCount                       uint32
 		strideShift                                   uint8
 		expectedLinkPercent, expectedProcessorPercent float64
 	}{
-		"three servers":         {6000, 2000, 0, 121, 60},
-		"a server already lost": {6000, 3000, 0, 121, 40},
-		"every second round":    {6000, 2000, 1, 121, 120},
-		"few members":           {12, 4, 0, 5, 40},
+		"three servers":         {6000, 2000, 0, 142, 60},
+		"a server already lost": {6000, 3000, 0, 142, 40},
+		"every second round":    {6000, 2000, 1, 142, 120},
+		"few members":           {12, 4, 0, 6, 40},
 	} {
 		c := ledgertest.New(ledgertest.Options{}).Genesis.Configuration.Clone()
 		c.Parameters, c.Members = ledger.DefaultParameters(), make([]ledger.Member, test.rosterSize)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// chunkSize is the size of a response with full blocks.
-	chunkSize = 600 << 10
+	chunkSize = 700 << 10
 	// maxLaneCount bounds the connections. At 250 ms and 0.5% loss, one carries less
 	// than the chain grows.
 	maxLaneCount = 8

@@ -100,7 +100,7 @@ func (t *timeline) countReadyEntries() []readyCount {
 				startTime = min(startTime, tail.startTime)
 			}
 		}
-		readyRound := max(predecessorRound, t.computeReleaseRound(startTime, r), t.getQueuedRound(r))
+		readyRound := max(predecessorRound, t.computeReleaseRound(startTime, r), t.computeFIFOReleaseRound(r), t.getQueuedRound(r))
 		for _, location := range r.positions {
 			for index := t.findStepAfter(int(t.blocks[location.height].Round)) - 1; index >= 0 && t.steps[index].round-sendDelay >= readyRound; index-- {
 				if r.batch != 0 {

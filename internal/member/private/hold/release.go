@@ -21,7 +21,15 @@ func (r *Rule) StartRound(round uint64, rosterSize int) {
 		r.spreadBursts()
 	}
 	// Each queue has its own generator, so the order of iteration has no effect.
-	seed, credit := r.generator.Uint64(), r.getCredit()
+	seed, credit, fifo := r.generator.Uint64(), r.getCredit(), &r.state.fifo
+	if fifo.isActive() {
+		if round != fifo.assignedRound || r.unapplied.RoundCount > 0 {
+			fifo.assignSlots(round, r.state.getStrideShift(), credit)
+		}
+		if isRepeated && r.unapplied.RoundCount == 0 {
+			credit = 0
+		}
+	}
 	var source rand.PCG
 	for queue, cohorts := range r.queues {
 		source.Seed(seed, uint64(queue))
@@ -29,6 +37,10 @@ func (r *Rule) StartRound(round uint64, rosterSize int) {
 		for index := range cohorts {
 			c := &cohorts[index]
 			c.round = min(c.round, round) // the clock or the numbering of rounds has changed
+			if fifo.isActive() {
+				remainder = r.releaseInOrder(c, credit, remainder)
+				continue
+			}
 			if c.delayRounds > 0 && !isRepeated {
 				c.delayRounds--
 			}
@@ -75,20 +87,32 @@ const maxSteadyCount = 2 * ledger.MaxWriteCount
 // spreadBursts spreads over their whole debt the entries that would otherwise be released together.
 func (r *Rule) spreadBursts() {
 	r.hasNewDebt = false
-	entryCounts := map[uint32]int{} // by debt
+	type releaseKey struct {
+		debt uint32
+		// round is set in FIFO order, where the next entries share their debt with all older batches.
+		round uint64
+	}
+	getKey := func(c *cohort) releaseKey {
+		key := releaseKey{debt: r.state.getDebt(c.round)}
+		if r.state.fifo.isActive() {
+			key.round = c.round
+		}
+		return key
+	}
+	entryCounts := map[releaseKey]int{}
 	for _, cohorts := range r.queues {
 		for _, c := range cohorts {
-			entryCounts[r.state.getDebt(c.round)] += int(c.readyCount + c.heldCount)
+			entryCounts[getKey(&c)] += int(c.readyCount + c.heldCount)
 		}
 	}
-	maps.DeleteFunc(entryCounts, func(debt uint32, entryCount int) bool {
-		return debt == 0 || debt+goodRoundCredit < maxDebt && entryCount <= maxSteadyCount<<r.state.getStrideShift()
+	maps.DeleteFunc(entryCounts, func(key releaseKey, entryCount int) bool {
+		return key.debt == 0 || key.debt+goodRoundCredit < maxDebt && entryCount <= maxSteadyCount<<r.state.getStrideShift()
 	})
 	for _, cohorts := range r.queues {
 		for index := 0; index < len(cohorts) && len(entryCounts) > 0; index++ {
 			c := &cohorts[index]
-			if debt := r.state.getDebt(c.round); entryCounts[debt] > 0 && c.spanDebt > 0 {
-				c.spanDebt, c.heldDebt = 0, uint16(debt)
+			if key := getKey(c); entryCounts[key] > 0 && c.spanDebt > 0 {
+				c.spanDebt, c.heldDebt = 0, uint16(key.debt)
 			}
 		}
 	}
@@ -124,7 +148,12 @@ func (c *cohort) releaseEntries(debt, credit uint32, remainder float64) float64 
 	if debt > 0 && debt < uint32(c.spanDebt) {
 		c.spanDebt = uint8(debt)
 	}
-	count, remainingDebt := c.heldCount, min(c.heldDebt, uint16(debt-min(debt, credit)))
+	return c.releaseFraction(min(c.heldDebt, uint16(debt-min(debt, credit))), remainder)
+}
+
+// releaseFraction lowers heldDebt to remainingDebt, and releases the entries in between.
+func (c *cohort) releaseFraction(remainingDebt uint16, remainder float64) float64 {
+	count := c.heldCount
 	if remainingDebt > 0 {
 		remainder += float64(c.heldCount) * float64(c.heldDebt-remainingDebt) / float64(c.heldDebt)
 		count = int16(remainder)

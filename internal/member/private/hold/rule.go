@@ -5,7 +5,7 @@
 // the queued entries are held, and each gains debt for the bad rounds since its own
 // submission. Every good round lowers the debt by 0.6, and an entry is released as its debt
 // ends. Whatever the pattern of bad rounds, a round thus carries at most 0.6 rounds of earlier
-// arrivals. docs/outbox.md specifies the rule.
+// arrivals. Repeated outages change the order to first in, first out. docs/outbox.md specifies the rule.
 //
 // The package performs no I/O and reads no clock.
 package hold
@@ -90,7 +90,7 @@ func NewRule(generator *rand.Rand, state State) *Rule {
 // GetState returns the durable state. Later calls do not change the result.
 func (r *Rule) GetState() State { return r.state }
 
-// AddEntries queues entries. They are ready unless their round already has a debt.
+// AddEntries queues entries. They are ready unless their round already has a debt, or FIFO order is in force.
 func (r *Rule) AddEntries(arrival Arrival) {
 	if arrival.Count == 0 {
 		return
@@ -100,7 +100,10 @@ func (r *Rule) AddEntries(arrival Arrival) {
 	if !arrival.IsBatch {
 		added.spanDebt = badRoundDebt << r.state.getStrideShift()
 	}
-	if debt := r.state.getDebt(arrival.Round); debt > 0 {
+	if r.state.fifo.isActive() && !arrival.IsBatch {
+		added.holdEntries(0, 0)
+		r.hasNewOutcome = true // the started round may have some of the slots of added
+	} else if debt := r.state.getDebt(arrival.Round); debt > 0 {
 		added.holdEntries(debt, 0)
 		r.hasNewDebt = true
 	}
@@ -150,6 +153,7 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 	if header.Height <= r.state.Height {
 		return true
 	}
+	r.state.hasSmallTable = parameters.RoundCapacity < minDrainCapacity
 	gapCause, absenceCause := causeVoid, causeMissed
 	if participation == ParticipationStale {
 		absenceCause = causeStale
@@ -177,11 +181,11 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 	case participation == ParticipationUnknown:
 		return false
 	case participation == ParticipationDelayed || participation == ParticipationMissed && r.precedesBacklog(header.Round):
-		r.state.countGoodRound(header.Round, 0, r.listIndebtedRounds())
+		r.countGoodRound(header.Round, 0)
 	case participation != ParticipationAccepted:
 		r.countBadRounds(header.Round, shift, absenceCause)
 	default:
-		r.state.countGoodRound(header.Round, r.getCredit(), r.listIndebtedRounds())
+		r.countGoodRound(header.Round, r.getCredit())
 	}
 	r.state.addHeader(header)
 	return true
@@ -198,12 +202,16 @@ func (r *Rule) getCredit() uint32 {
 	if r.isDamaged || r.state.getStrideShift() > 0 {
 		return reducedCredit
 	}
+	if r.isTableUndersized() {
+		return smallTableCredit
+	}
 	return goodRoundCredit
 }
 
 func (r *Rule) countBadRounds(lastRound uint64, strideShift uint8, reason cause) {
-	if r.state.countBadRounds(lastRound, strideShift, reason) {
+	if r.state.countBadRounds(lastRound, strideShift, reason, !r.isTableUndersized()) {
 		r.unapplied, r.hasNewDebt = r.state.Outage, true
+		r.state.fifo.replaceRounds(0, lastRound, slotUnassigned)
 	}
 }
 
@@ -213,6 +221,11 @@ func (r *Rule) listIndebtedRounds() []uint64 {
 	if !hasDebt {
 		return nil
 	}
+	return r.listSubmissionRounds(lastRound)
+}
+
+// listSubmissionRounds returns the sorted submission rounds up to lastRound.
+func (r *Rule) listSubmissionRounds(lastRound uint64) []uint64 {
 	rounds := make([]uint64, 0, len(r.state.Debts))
 	for _, cohorts := range r.queues {
 		for _, listed := range cohorts {

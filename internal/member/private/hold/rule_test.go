@@ -108,7 +108,7 @@ func TestNoPatternOfBadRoundsRaisesTheLoad(t *testing.T) {
 
 func TestDamagedTableAllowsRetriesAtOneWrite(t *testing.T) {
 	for header, expected := range map[ledger.Header]int{
-		{Rate: ledger.RateOne, EntryCount: 55}: 1, {Rate: ledger.RateOne, EntryCount: 54}: 0, {Rate: 2 * ledger.RateOne, EntryCount: 100}: 0,
+		{Rate: ledger.RateOne, EntryCount: 64}: 1, {Rate: ledger.RateOne, EntryCount: 63}: 0, {Rate: 2 * ledger.RateOne, EntryCount: 100}: 0,
 	} {
 		d := newDriver()
 		d.header = header

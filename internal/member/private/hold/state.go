@@ -55,6 +55,12 @@ type State struct {
 	// Debts excludes Outage. It is ascending in LastRound and descending in Debt.
 	Debts  []debtStep
 	Outage outage
+
+	// The remaining fields are not stored.
+	period backlogPeriod
+	fifo   fifoSchedule
+	// hasSmallTable is true if round_capacity is below minDrainCapacity.
+	hasSmallTable bool
 }
 
 // debtStep is the debt of the entries submitted after the preceding step, up to LastRound.
@@ -85,13 +91,18 @@ func (o *outage) countRoundsSince(round uint64) uint32 {
 	return uint32(min(uint64(o.RoundCount), (o.LastRound-round)>>o.StrideShift+1))
 }
 
+// getDebt returns the debt that the outage adds to an entry that was queued throughout.
+func (o *outage) getDebt() uint32 { return min(maxDebt, o.RoundCount*badRoundDebt<<o.StrideShift) }
+
 // getEarlierDebt returns the debt, without the current outage, of an entry submitted for round.
-func (s *State) getEarlierDebt(round uint64) uint32 {
-	index := sort.Search(len(s.Debts), func(index int) bool { return s.Debts[index].LastRound >= round })
-	if index == len(s.Debts) {
+func (s *State) getEarlierDebt(round uint64) uint32 { return findDebt(s.Debts, round) }
+
+func findDebt(debts []debtStep, round uint64) uint32 {
+	index := sort.Search(len(debts), func(index int) bool { return debts[index].LastRound >= round })
+	if index == len(debts) {
 		return 0
 	}
-	return s.Debts[index].Debt
+	return debts[index].Debt
 }
 
 // getDebt returns the debt of an entry submitted for round.
@@ -130,7 +141,7 @@ func (s *State) addHeader(header *ledger.Header) {
 }
 
 // countBadRounds counts the used rounds up to lastRound as bad, and reports whether there are any.
-func (s *State) countBadRounds(lastRound uint64, strideShift uint8, reason cause) bool {
+func (s *State) countBadRounds(lastRound uint64, strideShift uint8, reason cause, allowsFailover bool) bool {
 	if lastRound <= s.Round {
 		return false
 	}
@@ -139,7 +150,7 @@ func (s *State) countBadRounds(lastRound uint64, strideShift uint8, reason cause
 	isIsolated := o.IsFailover || o.RoundCount == 0 && s.LedgerDebt == 0
 	o.LastRound, o.RoundCount, o.StrideShift, o.Cause = lastRound, min(o.RoundCount+count, maxDebt), strideShift, reason
 	hasTokens := s.RefillRounds+o.RoundCount*failoverRefillRounds <= failoverBurstRounds*failoverRefillRounds
-	o.IsFailover = isIsolated && hasTokens && o.RoundCount <= maxFailoverRounds && reason != causeSpoiled && strideShift == 0
+	o.IsFailover = allowsFailover && isIsolated && hasTokens && o.RoundCount <= maxFailoverRounds && reason != causeSpoiled && strideShift == 0
 	s.Round = lastRound
 	if reason != causeMissed {
 		s.LedgerDebt = min(maxDebt, s.LedgerDebt+count*badRoundDebt<<strideShift)
@@ -150,25 +161,28 @@ func (s *State) countBadRounds(lastRound uint64, strideShift uint8, reason cause
 // countGoodRound ends the outage and lowers all debts by credit. submissionRounds lists, in
 // ascending order, the rounds whose debts are still needed.
 func (s *State) countGoodRound(round uint64, credit uint32, submissionRounds []uint64) {
-	if s.Outage.RoundCount > 0 && s.Outage.Cause == causeVoid {
-		credit = 0 // the void rounds' attempts were still in flight, so round carried none of them
-	}
-	debts := slices.Grow([]debtStep(nil), len(submissionRounds)) // a new slice, since copies of s share the old one
-	for _, submissionRound := range submissionRounds {
-		debt := s.getDebt(submissionRound)
-		if debt <= credit {
-			break
-		}
-		debt -= credit
-		if len(debts) > 0 && debts[len(debts)-1].Debt == debt {
-			debts = debts[:len(debts)-1]
-		}
-		debts = append(debts, debtStep{LastRound: submissionRound, Debt: debt})
-	}
+	debts := listDebtSteps(submissionRounds, func(submissionRound uint64) uint32 { return max(s.getDebt(submissionRound), credit) - credit })
 	s.RefillRounds -= min(s.RefillRounds, 1)
 	if s.Outage.IsFailover {
 		s.RefillRounds += s.Outage.RoundCount * failoverRefillRounds
 	}
 	s.Round, s.Debts, s.Outage = round, debts, outage{}
 	s.LedgerDebt -= min(s.LedgerDebt, credit)
+}
+
+// listDebtSteps returns a new slice, since copies of a State share the old one. getDebt must
+// not increase along submissionRounds.
+func listDebtSteps(submissionRounds []uint64, getDebt func(round uint64) uint32) []debtStep {
+	debts := slices.Grow([]debtStep(nil), len(submissionRounds))
+	for _, submissionRound := range submissionRounds {
+		debt := getDebt(submissionRound)
+		if debt == 0 {
+			break
+		}
+		if len(debts) > 0 && debts[len(debts)-1].Debt == debt {
+			debts = debts[:len(debts)-1]
+		}
+		debts = append(debts, debtStep{LastRound: submissionRound, Debt: debt})
+	}
+	return debts
 }
