@@ -25,6 +25,6 @@ The stored format is unchanged. It holds ordinary debts, with which a restarted 
 - The next entries shared their debt with every older batch, and were spread as a burst.
 
 **Tests.** `TestBacklogDrainsAtStride2`, `TestFIFOOrderBoundsTheLoadAndTheDelay`, and the repeated pauses of `TestTablesLeaveRoomForFourColluders`.
-On real processes with the pauses above, all 15 entries were saved within 73 s. The fault checker now allows for this order after repeated outages.
+On real processes with the pauses above, all 15 entries were saved within 90 s. The fault checker now allows for this order after repeated outages.
 
 **Cost.** In FIFO order, new entries wait behind the backlog, which is at most 2,160 rounds: 1,350 good rounds, or 982 under a stride.

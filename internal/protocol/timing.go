@@ -58,6 +58,13 @@ func GetAttemptWindowEnd(roundDuration time.Duration, blockRound uint64) uint64 
 	return blockRound + GetAttemptWindow(roundDuration)
 }
 
+// GetLongAttemptWindowEnd replaces GetAttemptWindowEnd for a verified block with a stride: it has three
+// used rounds too. In a fourth, members would not know the allowance, and the entries that they leave
+// over could overflow a later table. It must never decrease from one release to the next.
+func GetLongAttemptWindowEnd(roundDuration time.Duration, blockRound uint64) uint64 {
+	return blockRound + max(6, GetAttemptWindow(roundDuration))
+}
+
 // GetAttemptWindow returns the least number of rounds after its latest block for which a
 // member may send attempts: three rounds, or two seconds if that is more. The start-up
 // barrier relies on the value that earlier processes used, so it must never decrease

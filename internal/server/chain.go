@@ -56,6 +56,7 @@ func (s *Server) applyConfiguration() {
 		s.aggregator = aggregator.New(aggregator.Options{
 			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
 			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, WasCongested: s.detector.WasCongested,
+			IsRoundUnused: func(round uint64) bool { return s.replica == nil || s.replica.MayLeaveOutRound(round) },
 		})
 	}
 }

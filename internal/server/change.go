@@ -28,11 +28,12 @@ func (s *Server) SubmitChange(change *ledger.Change) error {
 	return nil
 }
 
-// endorseChange runs at the report deadline of round. If a change waits and rounds give no
-// block, an aggregator signs a candidate without a table. No participant vouches for that
+// endorseChange runs after a void verdict for round and at its report deadline. If a change waits and
+// rounds give no block, an aggregator signs a candidate without a table. No participant vouches for that
 // candidate's height, so the aggregator first serves members for witnessRounds.
 func (s *Server) endorseChange(round uint64) {
-	if !s.replica.HasChange() || !s.isAggregator() || s.isSuspended() || !s.hasWaitedForWitnesses() {
+	// Workers send the block of an unused round to no member.
+	if s.replica == nil || !s.replica.HasChange() || !s.worker.IsRoundUsed(round) || !s.isAggregator() || s.isSuspended() || !s.hasWaitedForWitnesses() {
 		return
 	}
 	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent, Load: admission.LoadNormal}

@@ -128,7 +128,19 @@ func (s *Server) configureLinks(previous *protocol.Identity) {
 		s.links = append(s.links, l)
 	}
 	for _, l := range obsolete {
-		l.close()
+		l.liveTime = s.options.Host.Now()
+	}
+	s.obsoleteLinks = append(s.obsoleteLinks, obsolete...)
+}
+
+// lingerDuration is the time in which an obsolete link delivers the block of its change, which a
+// removed worker passes on to its members. Close would discard it.
+const lingerDuration = time.Second
+
+func (s *Server) closeObsoleteLinks(now time.Duration) {
+	for len(s.obsoleteLinks) > 0 && now-s.obsoleteLinks[0].liveTime >= lingerDuration {
+		s.obsoleteLinks[0].close()
+		s.obsoleteLinks = s.obsoleteLinks[1:]
 	}
 }
 

@@ -125,6 +125,8 @@ type Server struct {
 	detector   *liveness.Detector
 	elector    *liveness.Elector
 	links      []*link
+	// obsoleteLinks lead to the servers that a change has removed.
+	obsoleteLinks []*link
 	// loopback holds the messages that the server has sent to itself.
 	loopback []*protocol.Message
 	busy     busyMeter

@@ -59,6 +59,7 @@ func (s *Server) supervise() error {
 		s.supervision.nextHeartbeatTime = now + liveness.HeartbeatInterval
 		s.fetcher.Poll(s.tip.Configuration, s.buildBlockRequest(now))
 		s.maintainGuests(now)
+		s.closeObsoleteLinks(now)
 		s.updateRestoration(now)
 		if s.identity != nil {
 			s.updateReadiness()

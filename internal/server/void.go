@@ -69,6 +69,7 @@ func (s *Server) checkParticipation(verdict *protocol.Verdict) {
 		return
 	}
 	s.supervision.smallRoundCount++
+	s.endorseChange(verdict.Round) // by the report deadline, the next round's early parts have left
 	if count, c := s.supervision.smallRoundCount, s.tip.Configuration; count >= witnessRounds && !s.isSuspended() && !s.isStartingUp() {
 		s.recorder.RaiseAlarm(telemetry.AlarmTooFewParticipants, telemetry.UnknownGroup, fmt.Sprintf(
 			"%d consecutive rounds had fewer than the required %d of %d members: %s", count, c.MinParticipants(), c.CountActiveMembers(), s.explainMissingMembers()))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -16,6 +17,8 @@ type chainChecker struct {
 	sim *simulation
 	// tips[h] is the position after height h.
 	tips []ledger.Tip
+	// windowEnds[h] is the last round of the attempt windows of the blocks up to height h.
+	windowEnds []uint64
 	// configurations is indexed by sequence number.
 	configurations []*ledger.Configuration
 	// changeContents[i] is the content of the block that ends configuration i.
@@ -26,7 +29,7 @@ type chainChecker struct {
 
 func newChainChecker(s *simulation) chainChecker {
 	tip := s.fixture.Genesis.Tip()
-	return chainChecker{sim: s, tips: []ledger.Tip{tip}, configurations: []*ledger.Configuration{tip.Configuration}, requests: map[ledger.Hash]*request{}}
+	return chainChecker{sim: s, tips: []ledger.Tip{tip}, windowEnds: []uint64{0}, configurations: []*ledger.Configuration{tip.Configuration}, requests: map[ledger.Hash]*request{}}
 }
 
 func (c *chainChecker) getTip() ledger.Tip { return c.tips[len(c.tips)-1] }
@@ -80,7 +83,14 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	s.countEventIf(block.Header.StrideShift > 0, "chain/stride")
 	s.countEventIf(height > 1 && tip.Round > previous.Round+1, "chain/skipped round")
 	s.recovery.recordBlock(&block.Header)
-	c.tips = append(c.tips, tip)
+	windowEnd := protocol.GetAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, tip.Round)
+	if block.Header.StrideShift > 0 {
+		windowEnd = protocol.GetLongAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, tip.Round)
+	}
+	if block.Change == nil { // no attempt crosses a change
+		windowEnd = max(windowEnd, c.windowEnds[height-1])
+	}
+	c.tips, c.windowEnds = append(c.tips, tip), append(c.windowEnds, windowEnd)
 	if block.Change != nil {
 		c.configurations = append(c.configurations, tip.Configuration)
 		c.changeContents = append(c.changeContents, delivery.NewContent(previous.Configuration.Parameters, tip.Round, must.Get(block.MarshalBinary())))

@@ -165,9 +165,9 @@ func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configurat
 		return
 	case r.location.Height != 0:
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d after it was saved at %+v", r.name, round, r.location)
-	case round > protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, tip.Round):
+	case round > max(protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, tip.Round), s.chain.windowEnds[tip.Height]):
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d, beyond the attempt window of the chain's round %d", r.name, round, tip.Round)
-	case p.startTip.Height > 0 && tip.Round < protocol.GetAttemptWindowEnd(p.startTip.Configuration.Parameters.RoundDuration, p.startTip.Round):
+	case p.startTip.Height > 0 && tip.Round < s.chain.windowEnds[p.startTip.Height]:
 		s.reportViolation(PropertyRetry, "request %s was sent at the chain's round %d, within the attempt window of round %d, at which its process started", r.name, tip.Round, p.startTip.Round)
 	case r.attemptRound > tip.Round:
 		// This holds across configurations too: a ciphertext names only its round and the joint key.

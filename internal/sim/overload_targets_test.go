@@ -11,18 +11,18 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
-// missedTargets have one finite limit each, which some seeds exceed.
-var missedTargets = map[string]loadScenario{
+// overloadTargets have one finite limit each.
+var overloadTargets = map[string]loadScenario{
 	"block_gap":      {3, 12, false, slowLinks, 30 * time.Second, RecoveryCost{never, 8 * time.Second, unlimitedCount, unlimitedCount, unlimitedCount}},
 	"worker_changes": {3, 12, false, processorStall, time.Minute, RecoveryCost{never, never, unlimitedCount, recoveryLimits.WorkerChanges, unlimitedCount}},
 }
 
-// TestMissedTargets runs in the memoizing binary.
-func TestMissedTargets(t *testing.T) {
+// TestOverloadTargets runs in the memoizing binary.
+func TestOverloadTargets(t *testing.T) {
 	if !*hasLoad {
 		t.Skip("-sim.load is not set")
 	}
-	for name, scenario := range missedTargets {
+	for name, scenario := range overloadTargets {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, newOptions(*firstSeed), *seedCount, func(options Options) Result {
 				return runSchedule(options, func(s *simulation) { s.runLoadScenario(scenario) })
@@ -31,17 +31,38 @@ func TestMissedTargets(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
-	binaryPath, errExcessCost := filepath.Join(t.TempDir(), "sim.test"), errors.New("a recovery exceeds its target")
+func runOverloadTarget(t *testing.T, name string) (output string, err error) {
+	binaryPath := filepath.Join(t.TempDir(), "sim.test")
 	buildBinary(t, binaryPath)
-	for name := range missedTargets {
-		t.Run(name, func(t *testing.T) {
-			output, err := runBinary(t, binaryPath, "-test.run=^TestMissedTargets$/"+name, "-test.cpu=4", "-sim.load", "-sim.count=32", "-sim.until="+string(PropertyRecovery))
-			if violation := regexp.MustCompile(`seed \d+: .* the cost is .*`).FindString(output); violation != "" {
-				err = fmt.Errorf("%w: %s", errExcessCost, violation)
+	output, err = runBinary(t, binaryPath, "-test.run=^TestOverloadTargets$/"+name, "-sim.load", "-sim.count=32", "-sim.until="+string(PropertyRecovery))
+	t.Log(output)
+	return output, err
+}
+
+func TestStarvedProcessorsCauseFewWorkerChanges(t *testing.T) {
+	_, err := runOverloadTarget(t, "worker_changes")
+	testutil.RequireSuccess(t, err)
+}
+
+func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
+	errExcessCost := errors.New("a recovery exceeds its target")
+	output, err := runOverloadTarget(t, "block_gap")
+	if violation := regexp.MustCompile(`seed \d+: .* the cost is .*`).FindString(output); violation != "" {
+		err = fmt.Errorf("%w: %s", errExcessCost, violation)
+	}
+	testutil.ExpectFailure(t, errExcessCost, err)
+}
+
+// A seed keeps its cluster and its first faults when the code changes, but not its exact timing.
+func TestSeedsThatFailedEarlier(t *testing.T) {
+	binaryPath := filepath.Join(t.TempDir(), "sim.test")
+	buildBinary(t, binaryPath)
+	for seed, isLoadSeed := range map[int]bool{20851: false, 21094: false, 13: true, 34: true, 56: true} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if output, err := runBinary(t, binaryPath, fmt.Sprint("-sim.first=", seed), "-sim.count=1", fmt.Sprint("-sim.load=", isLoadSeed)); err != nil {
+				t.Errorf("%v\n%s", err, output)
 			}
-			t.Log(output)
-			testutil.ExpectFailure(t, errExcessCost, err)
 		})
 	}
 }

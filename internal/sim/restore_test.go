@@ -148,7 +148,7 @@ func TestKnownIssueBlocksBeforeAnAdmissionExistNowhere(t *testing.T) {
 	}))
 }
 
-func TestKnownIssueRemovingAllWorkersVoidsTwoRounds(t *testing.T) {
+func TestRemovingAllWorkersVoidsAtMostOneRound(t *testing.T) {
 	errVoidRounds := errors.New("more than one round after the change is void")
 	runScenario(t, func(s *simulation) []*machine {
 		s.runUntil(3600 * time.Millisecond)
@@ -166,7 +166,7 @@ func TestKnownIssueRemovingAllWorkersVoidsTwoRounds(t *testing.T) {
 		if s.chain.tips[change.Height+3].Round > change.Round+4 {
 			err = errVoidRounds
 		}
-		testutil.ExpectFailure(t, errVoidRounds, err)
+		testutil.RequireSuccess(t, err)
 		return nil
 	})
 }

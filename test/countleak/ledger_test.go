@@ -33,6 +33,8 @@ type deviation struct {
 	excludedPercent, exclusionSeed uint64
 	// hasSilencedSuppliers leaves the least number of decoys, which includes those of all colluders.
 	hasSilencedSuppliers bool
+	// hasQueuePerRound is needed in FIFO order, where a good round saves later entries than the void ones before it.
+	hasQueuePerRound bool
 }
 
 func (d *deviation) isExcluded(member int) bool {
@@ -121,7 +123,7 @@ func (l *modelLedger) submitArrivals(rate float64, firstAuthor int) {
 	weights, first := getZipfWeights(l.rosterSize), float64(firstAuthor)
 	for range drawPoisson(l.arrivalGenerator, rate) {
 		author, _ := slices.BinarySearch(weights, first+l.arrivalGenerator.Float64()*(weights[l.rosterSize-1]-first))
-		l.getMember(author).submitSingles(selectIf(l.onSaved != nil, l.round), l.round, 1)
+		l.getMember(author).submitSingles(selectIf(l.onSaved != nil || l.deviation.hasQueuePerRound, l.round), l.round, 1)
 	}
 	if l.limits.IsUsed(l.round) {
 		l.decoyOffset = (l.decoyOffset + 1) % len(l.decoyAuthors)
@@ -148,7 +150,11 @@ func (l *modelLedger) refillBatches(batchCount int) {
 
 // getAdmission returns the limits of honest members, which are zero outside the attempt window.
 func (l *modelLedger) getAdmission() ledger.Admission {
-	if l.deviation.isStale || l.round > protocol.GetAttemptWindowEnd(l.parameters.RoundDuration, l.tip.Round) {
+	windowEnd := protocol.GetAttemptWindowEnd(l.parameters.RoundDuration, l.tip.Round)
+	if l.tip.StrideShift > 0 {
+		windowEnd = protocol.GetLongAttemptWindowEnd(l.parameters.RoundDuration, l.tip.Round)
+	}
+	if l.deviation.isStale || l.round > windowEnd {
 		return ledger.Admission{}
 	}
 	return l.limits.GetAdmission()

@@ -10,8 +10,8 @@ func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 	cancelledTables := singleStrategies[slices.IndexFunc(singleStrategies, func(s strategy) bool { return s.name == "cancelled tables" })]
 	// These outages put all members in FIFO order.
 	newRepeatedPauses := func(strideShift uint8) strategy {
-		return newCutStrategy("repeated pauses", cutRoundCount, func(elapsed uint64) deviation {
-			return deviation{strideShift: strideShift, isCancelled: elapsed%12 < 5}
+		return newCutStrategy("repeated pauses", 2*pauseRoundCount, func(elapsed uint64) deviation {
+			return deviation{strideShift: strideShift, isCancelled: elapsed%12 < 5, hasQueuePerRound: true}
 		})
 	}
 	full := getPrimitives(fullRosterSize)

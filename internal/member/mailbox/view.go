@@ -83,5 +83,9 @@ func (v *View) AllowsAttempts() bool {
 // IsInAttemptWindow reports whether the latest header is recent enough for an attempt in round.
 // The next process derives its barrier from this limit.
 func (v *View) IsInAttemptWindow(round uint64) bool {
-	return round <= protocol.GetAttemptWindowEnd(v.Tip.Configuration.Parameters.RoundDuration, max(v.Tip.Round, v.HeaderRound))
+	roundDuration := v.Tip.Configuration.Parameters.RoundDuration
+	if tip := v.FindSummary(v.Tip.Height); tip != nil && tip.Header.StrideShift > 0 && round <= protocol.GetLongAttemptWindowEnd(roundDuration, v.Tip.Round) {
+		return true
+	}
+	return round <= protocol.GetAttemptWindowEnd(roundDuration, max(v.Tip.Round, v.HeaderRound))
 }

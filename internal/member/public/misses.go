@@ -38,7 +38,7 @@ func (l *links) judgeMisses(state *chainState) {
 	}
 }
 
-// findMissCause takes a void round, one that lacked many members, or a delay at several groups
+// findMissCause takes a void round, one that lacked many members, or a delay or backlog at several groups
 // for overload. If all members left their workers after it, they would overload the next ones.
 func (l *links) findMissCause(round uint64, headers *headerHistory) missCause {
 	index, isFound := l.history.findRound(round)
@@ -51,6 +51,8 @@ func (l *links) findMissCause(round uint64, headers *headerHistory) missCause {
 	case sent.outcome&protocol.OutcomeAccepted != 0:
 		// The groups contradict each other.
 		return causeExclusion
+	case l.stall.isOverloadShared:
+		return causeNoWorker
 	case round > headers.latest[0].round:
 		return causeUnknown
 	case isNormal && bits.OnesCount8(sent.tardyGroups) <= 1:

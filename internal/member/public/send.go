@@ -73,6 +73,9 @@ func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstima
 // was slow in the previous round is more likely busy than frozen.
 func (c *connection) getAnswerTimeout(parameters ledger.Parameters, lead, now time.Duration) time.Duration {
 	timeout := lead + min(lead, maxReturnDelay) + protocol.GetReportDeadline(parameters)
+	if c.links.stall.isOverloadShared {
+		return timeout + overloadDelayRounds*parameters.RoundDuration
+	}
 	if now < c.graceEnd {
 		return timeout + graceDelayRounds*parameters.RoundDuration
 	}

@@ -91,7 +91,7 @@ func (n *Node) finishShares(state *chainState) (err error) {
 	defer clear(ciphertexts[:])
 	// A round beyond the attempt window has no attempts. Take would close all earlier
 	// rounds, to which ledger time can return.
-	if (&mailbox.View{Tip: state.tip, HeaderRound: n.links.headers.getHeaders(state).latest[0].round}).IsInAttemptWindow(r.header.Round) {
+	if (&mailbox.View{Tip: state.tip, Summaries: state.summaries, HeaderRound: n.links.headers.getHeaders(state).latest[0].round}).IsInAttemptWindow(r.header.Round) {
 		count = n.options.Mailbox.Take(r.header.Round, configuration.Hash(), r.prepared.GetAllowance(), ciphertexts)
 		n.sender.takenRound = r.header.Round
 	}

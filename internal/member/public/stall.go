@@ -22,6 +22,30 @@ type stallDetector struct {
 	reportedCount uint64
 	// isOverloaded is true if the member has since skipped a round because of a backlog.
 	isOverloaded bool
+	// backlogEnds[g] is backlogMemoryRounds after the latest report of group g that showed a backlog,
+	// or 0 after a block that preceded its report deadline.
+	backlogEnds [ledger.GroupCount]time.Duration
+	// isOverloadShared is true if two of them had not passed at the latest report. All workers are
+	// then probably slow, and a change of worker only adds load. One group cannot cause this.
+	isOverloadShared bool
+}
+
+const (
+	// backlogMemoryRounds outlasts the skipped rounds, in which an overloaded worker shows no backlog.
+	backlogMemoryRounds = 16
+	// While isOverloadShared, reports may be overloadDelayRounds later.
+	overloadDelayRounds = 12
+)
+
+func (d *stallDetector) recordBacklog(group uint8, hasBacklog, isTimely bool, now, roundDuration time.Duration) {
+	if hasBacklog {
+		d.backlogEnds[group] = now + backlogMemoryRounds*roundDuration
+	} else if isTimely && d.submissionCount == 0 {
+		d.backlogEnds[group] = 0
+	}
+	ends := d.backlogEnds
+	slices.Sort(ends[:])
+	d.isOverloadShared = now < ends[ledger.GroupCount-2]
 }
 
 func (d *stallDetector) recordHeight(group uint8, height uint64) {
@@ -62,6 +86,8 @@ func (c *connection) recordUnreadParts(report protocol.Report) {
 		isJustRead := sent.Round == report.SubmissionRound && time.Duration(report.SendTime-report.ArrivalTime) < roundDuration/4
 		return sent.workers[c.group] == c.worker && sent.Round <= overdueRound && (sent.Round > report.SubmissionRound || isJustRead)
 	})
+	isTimely := report.Round == c.sentRound && report.Round > overdueRound
+	l.stall.recordBacklog(c.group, hasBacklog, isTimely, l.host.Now(), roundDuration)
 	if !hasBacklog && l.stall.submissionCount > minStallCount {
 		// The worker keeps up although no block comes, so its silence would show a failure.
 		c.graceEnd = 0

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
@@ -96,7 +97,12 @@ func (a *Aggregator) exchangeBundles(r *round) {
 	for group, index := range committee {
 		bundles[group] = r.bundles[ledger.ServerID{Group: uint8(group), Index: index}]
 	}
-	if !slices.Contains(bundles[:], nil) {
+	if slices.Contains(bundles[:], nil) {
+		return
+	}
+	// For the start-up barrier, an odd round whose header has no stride proves that none is in force.
+	r.isDropped = a.IsRoundUnused != nil && a.IsRoundUnused(r.number) && a.classifyLoad(bundles) != admission.LoadExcessive
+	if !r.isDropped {
 		a.sendVerdicts(r, bundles)
 	}
 }

@@ -38,13 +38,19 @@ func (d *Detector) IsCongested() bool { return d.WasCongested(congestionDuration
 
 // WasCongested is IsCongested for the last duration, which is at most congestionDuration.
 func (d *Detector) WasCongested(duration time.Duration) bool {
-	isDelayed := func(offset uint8) bool {
-		return slices.ContainsFunc(d.identity.Configuration.ListServers((d.identity.Self.Group+offset)%ledger.GroupCount), func(id ledger.ServerID) bool {
-			p := d.findPeer(id)
-			return p != nil && d.source.Now() < p.congestedUntil-congestionDuration+duration && p.congestedUntil != 0
-		})
-	}
-	return isDelayed(0) || isDelayed(1) && isDelayed(2)
+	return d.wasGroupDelayed(0, duration) || d.wereOtherGroupsDelayed(duration)
+}
+
+func (d *Detector) wereOtherGroupsDelayed(duration time.Duration) bool {
+	return d.wasGroupDelayed(1, duration) && d.wasGroupDelayed(2, duration)
+}
+
+// wasGroupDelayed takes the group's offset from this server's group.
+func (d *Detector) wasGroupDelayed(offset uint8, duration time.Duration) bool {
+	return slices.ContainsFunc(d.identity.Configuration.ListServers((d.identity.Self.Group+offset)%ledger.GroupCount), func(id ledger.ServerID) bool {
+		p := d.findPeer(id)
+		return p != nil && d.source.Now() < p.congestedUntil-congestionDuration+duration && p.congestedUntil != 0
+	})
 }
 
 // getFailureTimeout keeps an overload from costing the quorum.

@@ -12,6 +12,8 @@ const (
 	// maxBlocklessRounds is the number of consecutive rounds with a quorum and
 	// without a block after which the aggregator is demoted.
 	maxBlocklessRounds = 3
+	// maxCongestedRounds replaces it while isCongestionShared.
+	maxCongestedRounds = 12
 	// faultWindowRounds is the distance within which two faults demote an aggregator.
 	// A fault is a faulty candidate, or a void or overdue round.
 	faultWindowRounds = 10
@@ -51,7 +53,7 @@ func (d *Detector) isAggregatorUnreachable(group uint8) bool {
 
 // Elector decides which replicas of its group one replica trusts to aggregate. It
 // demotes an aggregator that is reachable but produces no blocks, omits a ready
-// worker, or signs damaged tables. A needless demotion costs nothing.
+// worker, or signs damaged tables. A needless demotion voids only rounds that are late.
 type Elector struct {
 	detector *Detector
 	// demoted has bit i set if replica i is demoted.
@@ -174,6 +176,7 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 	}
 	e.blocklessRounds++
 	switch {
+	case e.isCongestionShared() && e.blocklessRounds <= maxCongestedRounds:
 	case e.blocklessRounds > maxBlocklessRounds:
 		e.demoteReplica(aggregator.Index, round)
 	case e.candidateRound >= round:
@@ -181,6 +184,12 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 	case e.isDelayUnexplained() && e.wasReadyForRound(e.detector.identity.Self, round):
 		e.recordFault(round)
 	}
+}
+
+// isCongestionShared reports whether slow links explain delays and omitted workers. Each demotion would
+// then void the rounds in progress. No aggregator can pretend that, since it needs both other groups.
+func (e *Elector) isCongestionShared() bool {
+	return e.detector.wereOtherGroupsDelayed(congestionDuration)
 }
 
 // isDelayUnexplained reports whether a round that is undecided at its report deadline
@@ -219,7 +228,7 @@ func (e *Elector) CheckCandidate(candidate *protocol.Candidate) (omitted []ledge
 		}
 	}
 	e.candidateRound, e.aggregators = candidate.Round, candidate.Aggregators
-	if (len(omitted) > 0 || candidate.Table == ledger.TableDamaged) && e.recordFault(candidate.Round) {
+	if (len(omitted) > 0 && !e.isCongestionShared() || candidate.Table == ledger.TableDamaged) && e.recordFault(candidate.Round) {
 		return omitted
 	}
 	return nil

@@ -235,7 +235,8 @@ func (r *Rule) beginFIFOOrder() {
 // releaseInOrder replaces holdCohort and releaseEntries in FIFO order. credit is 0 in a repeated StartRound.
 func (r *Rule) releaseInOrder(c *cohort, credit uint32, remainder float64) float64 {
 	f, hasOutage := &r.state.fifo, r.unapplied.RoundCount > 0
-	if !hasOutage && c.heldCount == 0 {
+	isUnassigned := c.spanDebt > 0 && f.findSlot(c.round, c.spanDebt) >= f.firstSlot+int64(len(f.slotRounds))
+	if !hasOutage && c.heldCount == 0 || isUnassigned && c.readyCount == 0 {
 		return remainder
 	}
 	openCount := uint16(c.spanDebt) - f.countSlots(c, slotCompleted)

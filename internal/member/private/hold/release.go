@@ -17,6 +17,9 @@ func (r *Rule) StartRound(round uint64, rosterSize int) {
 	if isRepeated && !r.hasNewOutcome {
 		return
 	}
+	if !isRepeated {
+		r.recordSkippedRounds(round)
+	}
 	if r.hasNewDebt {
 		r.spreadBursts()
 	}

@@ -70,6 +70,9 @@ type Rule struct {
 	// unapplied is the outage, if any, whose entries the next StartRound holds.
 	unapplied    outage
 	startedRound uint64
+	// skippedRounds have no outcome yet, and their entries are not ready.
+	skippedRounds         []roundRange
+	isStartedRoundSkipped bool
 	// firstArrivalRound is the lowest round of any Arrival so far.
 	firstArrivalRound uint64
 	// extraCredit, in [0, 1), accumulates the member's share of extraReleaseRate.
@@ -141,7 +144,9 @@ func (r *Rule) MoveEntries(source, destination QueueID) {
 func (r *Rule) CountReady(queue QueueID) int {
 	count := 0
 	for _, counted := range r.queues[queue] {
-		count += int(counted.readyCount)
+		if !r.isSkipped(counted.round) || r.state.fifo.isActive() {
+			count += int(counted.readyCount)
+		}
 	}
 	return count
 }
@@ -154,6 +159,9 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 		return true
 	}
 	r.state.hasSmallTable = parameters.RoundCapacity < minDrainCapacity
+	if participation != ParticipationUnknown && participation != ParticipationMissed && r.isSkipped(header.Round) {
+		participation = ParticipationStale
+	}
 	gapCause, absenceCause := causeVoid, causeMissed
 	if participation == ParticipationStale {
 		absenceCause = causeStale
@@ -165,6 +173,9 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 		r.state.Round = header.Round - 1
 	}
 	shift, windowEnd := max(header.StrideShift, r.state.getStrideShift()), protocol.GetAttemptWindowEnd(parameters.RoundDuration, r.state.Round)
+	if r.state.StrideShifts[0] > 0 {
+		windowEnd = protocol.GetLongAttemptWindowEnd(parameters.RoundDuration, r.state.Round)
+	}
 	if stride := uint64(1) << shift; gapCause == causeVoid && header.Round > max(r.state.Round+stride, windowEnd) {
 		r.countBadRounds(header.Round, shift, gapCause) // no member could send attempts in this round
 	} else if header.Round >= r.state.Round+2*stride {

@@ -43,6 +43,9 @@ func (s *sender) fillMailbox() error {
 		s.withdrawOffer()
 		return nil
 	}
+	if s.plan.offer != nil && s.plan.round < round {
+		s.rule.SkipRound()
+	}
 	s.rule.StartRound(round, s.view.Tip.Configuration.CountActiveMembers())
 	if s.plan.round != round || s.plan.epoch != s.view.Epoch {
 		s.withdrawOffer()

@@ -21,15 +21,23 @@ type overlap struct {
 	overlapHeight uint64
 	// attendedAboveTip outlasts the view's short list of attended rounds.
 	attendedAboveTip map[uint64]bool
+	// longWindowEnd is that of the latest block with a stride, or 0.
+	longWindowEnd uint64
 }
 
 // getOverlapEnd returns the last round in which a process that last attended missedRound can make an attempt.
 func (s *sender) getOverlapEnd(missedRound uint64) uint64 {
-	return s.getWindowEnd(s.getWindowEnd(missedRound) - 1)
+	lastTipRound := s.getWindowEnd(missedRound) - 1
+	return max(s.getWindowEnd(lastTipRound), min(s.getLongWindowEnd(lastTipRound), s.longWindowEnd))
 }
 
 func (s *sender) trackOverlap() {
 	v := &s.view
+	for _, summary := range v.Summaries {
+		if summary.Header.StrideShift > 0 {
+			s.longWindowEnd = s.getLongWindowEnd(summary.Header.Round)
+		}
+	}
 	if s.attendedAboveTip == nil || v.Tip.Height != s.checkedHeight {
 		s.attendedAboveTip = map[uint64]bool{}
 	}

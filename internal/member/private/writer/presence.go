@@ -60,6 +60,9 @@ func (s *sender) trackPresence() {
 		return
 	}
 	v.BarrierRound = max(v.BarrierRound, s.takeoverRound)
+	if v.Tip.Round >= v.BarrierRound && s.mayHaveLongWindowOpen(v.BarrierRound) {
+		v.BarrierRound = v.Tip.Round + 1
+	}
 	if s.mayHaveOtherWriter(latestRound) { // until that round's reports, which can follow the block
 		v.BarrierRound = max(v.BarrierRound, latestRound+1)
 	}

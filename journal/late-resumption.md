@@ -1,0 +1,21 @@
+# Rounds that resumed late
+
+**Found by** the simulator's seeds and fixed scenarios.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Removing all workers of a group voided two rounds | Replicas sent the change's block and closed the link at once, which discarded it. The removed workers' members learned of the change only by catch-up | The link stays open for a second | `TestRemovingAllWorkersVoidsAtMostOneRound` |
+| Seed 20851 resumed after 5.18 s | A change without a table was signed at the report deadline, after the next round's early parts, and so voided that round too | It is signed at the void verdict, and only for a used round | `TestChangeWithoutATableFollowsTheVoidVerdict` |
+
+Neither fix has a cost. `TestSeedsThatFailedEarlier` runs seeds 20851 and 21094, although later changes have altered their timing. The cause of the second stays unknown.
+
+## Still open: long paths
+
+In `TestKnownIssueRoundsResumeLateOnLongPaths`, all machines lose power, one group loses its disks, and a replica of each group stays down. In the traced phase,
+members have a candidate 4.7 s after the start, and the replicas are ready after 5.1 s. Their time goes to [start-up recovery](../docs/consensus.md#start-up-recovery):
+fetching blocks, waiting for the silent replicas, and two view changes. Those waits keep a lost disk from forking the ledger, so we did not shorten them.
+
+## Not reproduced: low participation after distant members return
+
+One emulated run stayed below full participation for five minutes. The load scenario "far members return over lossy paths" now cuts off a third of the
+members for 60 s, at a round trip of 250 ms with 0.5% loss. It recovers, as do the load seeds with that fault.
