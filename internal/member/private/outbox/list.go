@@ -65,14 +65,14 @@ func (r reference) getSequence() uint64 { return r.request.sequences[r.index] }
 func (o *Outbox) listLive(f *Filter) (selected []reference) {
 	o.mutex.Lock()
 	for _, r := range o.live.requests {
-		isSelected := false
+		isSelected, submissionTimes := false, o.live.submissionTimes[r.number]
 		for index := 0; index < len(r.sequences) && !r.isRemoved; index++ {
-			if index == 0 || len(r.cancelled) > 0 || r.submissionTimes != nil { // Nothing else distinguishes the submissions of a request.
+			if index == 0 || len(r.cancelled) > 0 || submissionTimes != nil { // Nothing else distinguishes the submissions of a request.
 				outcome, time := computeOutcome(uint16(index), r.cancelled, r.failure, &r.progress), r.submittedAt
 				if outcome == OutcomeCertified {
 					time = r.progress.Time
-				} else if r.submissionTimes != nil {
-					time = cmp.Or(r.submissionTimes[index], time)
+				} else if submissionTimes != nil {
+					time = cmp.Or(submissionTimes[index], time)
 				}
 				isSelected = f.matchesFields(outcome, &r.progress, r.recipients, time)
 			}

@@ -13,7 +13,6 @@ type liveRequest struct {
 	extent
 	number             uint64
 	submittedAt        int64
-	submissionTimes    []int64 // nil, or StoredSubmission.SubmittedAt of each submission
 	recipients         []string
 	sequences          []uint64 // of the submissions
 	cancelled          []uint16 // replaced, never modified
@@ -51,6 +50,8 @@ type liveSet struct {
 	byKey    map[shortKey]reference
 	untaken  []Pending      // with all entry IDs
 	dirty    []*liveRequest // progress that the log lacks
+	// submissionTimes has, by the number of each merged request, every StoredSubmission.SubmittedAt.
+	submissionTimes map[uint64][]int64
 
 	// pendingCount counts entries, without tombstones. queuedCount is the number that
 	// MaxQueuedEntries limits. finishedCount counts submissions, and 1 per tombstone.
@@ -65,10 +66,13 @@ func (s *liveSet) addRequest(stored *Request, span extent) {
 		sequences: make([]uint64, len(stored.Submissions)), cancelled: stored.Cancelled, failure: stored.Failure, progress: stored.Progress.clone(),
 	}
 	hasTimes := slices.ContainsFunc(stored.Submissions, func(submission StoredSubmission) bool { return submission.SubmittedAt != 0 })
+	if s.submissionTimes == nil {
+		s.submissionTimes = map[uint64][]int64{}
+	}
 	for index, submission := range stored.Submissions {
 		added.sequences[index] = submission.Sequence
 		if hasTimes {
-			added.submissionTimes = append(added.submissionTimes, submission.SubmittedAt)
+			s.submissionTimes[stored.Number] = append(s.submissionTimes[stored.Number], submission.SubmittedAt)
 		}
 		for _, key := range stored.listKeys(index) {
 			s.byKey[shortKey(key[:])] = reference{added, index}
@@ -121,6 +125,7 @@ func (s *liveSet) updateRequest(number uint64, update func(*liveRequest)) {
 
 // removeRequest returns the number of bytes that the request has in the log.
 func (s *liveSet) removeRequest(number uint64) (size int64) {
+	delete(s.submissionTimes, number)
 	s.updateRequest(number, func(r *liveRequest) { r.isRemoved, size = true, r.end-r.offset })
 	return size
 }
