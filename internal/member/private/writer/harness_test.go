@@ -59,7 +59,7 @@ type harness struct {
 	outboxState      *inbox.OutboxState
 	// readFileIdentity is Options.ReadFileIdentity.
 	readFileIdentity func(string) (string, error)
-	// repeatableIDs are rotation markers that precede a checkpoint, so that the node cannot find them.
+	// repeatableIDs are rotation markers in blocks that were pruned before the outbox saw them.
 	repeatableIDs []ledger.Hash
 	// retainBlocks applies from the next replaceStore.
 	retainBlocks, pruneLimit uint64

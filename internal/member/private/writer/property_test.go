@@ -190,6 +190,11 @@ func (s *eventSequence) restartProcess(disk *memfs.FS, entries ...ledger.Entry) 
 	h.requireSuccess(h.sent.Close())
 	h.disk, h.view.BarrierRound, h.view.AcceptedRounds = disk, h.view.NextRound+1, nil
 	h.requireSuccess(h.openWriter())
+	if h.writer.wasBehindStore {
+		for _, marker := range h.writer.coverage.markers {
+			s.skippedMarkerIDs = append(s.skippedMarkerIDs, marker.retirement.ID, marker.succession.ID)
+		}
+	}
 	h.isStorePaused = s.generator.IntN(2) == 0
 	h.advanceWriter()
 	s.repeatRequests()
@@ -225,9 +230,6 @@ func (s *eventSequence) replaceDisk(disk *memfs.FS) {
 	switch s.generator.IntN(6) {
 	case 0:
 		s.h.loseDerivedData(s.h.chain.GetCheckpoint(s.h.chain.Tip.Height))
-		for _, marker := range s.h.writer.coverage.markers {
-			s.skippedMarkerIDs = append(s.skippedMarkerIDs, marker.retirement.ID, marker.succession.ID)
-		}
 	case 1, 2, 3:
 		s.h.loseDerivedData(nil)
 	}
