@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -91,54 +92,61 @@ func (t *timeline) listSentRounds() map[int]sentRound {
 // nothing, because it was frozen or had no connection.
 func (t *timeline) markCertainBarriers() {
 	sentRounds := t.listSentRounds()
-	number, writableRound, uploadRound, barrierRound := 0, 0, 0, 0
+	var current barrier
+	// The process cannot have been absent before minRound, at which it became writable or returned.
+	number, minRound, uploadRound := 0, 0, 0
 	for _, round := range slices.Sorted(maps.Keys(sentRounds)) {
 		sent := sentRounds[round]
 		if sent.number != number+1 { // another process, or rounds that no sample lists
-			writableRound, uploadRound, barrierRound = 0, 0, 0
+			minRound, uploadRound, current = 0, 0, barrier{}
 		}
 		number = sent.number
 		if !sent.hasUpload {
 			continue
 		}
-		if writableRound > 0 && round > uploadRound+1 {
-			barrierRound = max(barrierRound, t.findBarrierRound(max(writableRound, t.findMaxAttendedRound(uploadRound)), round))
+		if minRound > 0 && round > uploadRound+1 {
+			current, minRound = cmp.Or(t.findBarrier(t.findMaxAttendedRound(minRound, uploadRound), round), current), round
 		}
-		if uploadRound = round; sent.isWritable && writableRound == 0 {
-			writableRound = round
+		if uploadRound = round; sent.isWritable && minRound == 0 {
+			minRound = round
 		}
 		if steps := t.listSteps(round-1, round); len(steps) > 0 {
-			steps[0].isBarred = round <= barrierRound
+			steps[0].isBarred = current.firstRound <= round && round <= current.lastRound
 		}
 	}
 }
 
-// findMaxAttendedRound lowers uploadRound to the start of a partition that had dropped the uploads.
-func (t *timeline) findMaxAttendedRound(uploadRound int) int {
+// findMaxAttendedRound lowers uploadRound to the start of a partition since minRound that has dropped the uploads.
+func (t *timeline) findMaxAttendedRound(minRound, uploadRound int) int {
 	for _, fault := range t.events[KindFault] {
 		if fault.Fault != MemberPartition || fault.Node != t.node {
 			continue
 		}
 		round := t.getRound(fault.StartTime) + sendDelay
-		if round < uploadRound && !slices.ContainsFunc(t.listSteps(round, uploadRound), func(s step) bool { return s.isAccepted }) {
+		if minRound <= round && round < uploadRound && !slices.ContainsFunc(t.listSteps(round, uploadRound), func(s step) bool { return s.isAccepted }) {
 			return round
 		}
 	}
 	return uploadRound
 }
 
-// findBarrierRound returns the last round without an entry for a process that took part in no round
-// between attendedRound and returnRound. It returns 0 if that is no absence.
-func (t *timeline) findBarrierRound(attendedRound, returnRound int) int {
+// barrier is a range of rounds in which a member may save no entry.
+type barrier struct{ firstRound, lastRound int }
+
+// findBarrier returns that of a process which took part in no round between attendedRound and
+// returnRound, or the zero value if that is no absence.
+func (t *timeline) findBarrier(attendedRound, returnRound int) barrier {
 	missed := t.listSteps(attendedRound, returnRound-1)
 	if len(missed) == 0 || slices.ContainsFunc(missed, func(s step) bool { return s.isAccepted }) || t.upgradeTime != 0 && attendedRound <= t.getRound(t.upgradeTime) {
-		return 0
+		return barrier{}
 	}
-	last := missed[len(missed)-1]
-	if last.round < attendedRound+t.getAttemptWindow(last) {
-		return 0
+	window := t.getAttemptWindow(missed[0])
+	lastRound := returnRound - 1 + window
+	if missed[len(missed)-1].round < attendedRound+window || slices.ContainsFunc(t.listSteps(attendedRound, lastRound), func(s step) bool { return t.getAttemptWindow(s) != window }) {
+		return barrier{}
 	}
-	return returnRound - 1 + t.getAttemptWindow(last)
+	// An earlier attempt needs no block that shows the absence.
+	return barrier{attendedRound + 2*window, lastRound}
 }
 
 // checkBarriers requires that no block of a barrier has an entry of the member.

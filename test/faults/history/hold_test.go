@@ -223,8 +223,8 @@ func TestCheckLongBarrier(t *testing.T) {
 		model    holdModel
 		expected Rule
 	}{
-		"debts rise in the barrier":   {holdModel{missedCount: 20, cause: causePartition, barredCount: 16}, ""},
-		"debts fall in the barrier":   {holdModel{missedCount: 20, cause: causePartition, barredCount: 16, creditsBarrier: true}, RuleUnheld},
+		"debts rise in the barrier":   {holdModel{missedCount: 31, cause: causeFreeze, barredCount: 16}, ""},
+		"debts fall in the barrier":   {holdModel{missedCount: 31, cause: causeFreeze, barredCount: 16, creditsBarrier: true}, RuleUnheld},
 		"barrier after an exclusion":  {holdModel{missedCount: 20, cause: causeExclusion, barredCount: 16}, RuleOverheld},
 		"barrier after a short break": {holdModel{missedCount: 15, cause: causeFreeze, barredCount: 16}, RuleOverheld},
 	} {
