@@ -15,7 +15,7 @@ func (a *Archive) VisitOutboxEntries(visit func(height uint64, index int) error)
 		return err
 	}
 	isVersion1 := false
-	_, err = logFormat.Scan(a.log, 0, min(size, a.state.LogSize), func(frame framing.Frame) error {
+	_, err = logFormat.Scan(&zeroingReader{file: a.log}, 0, min(size, a.state.LogSize), func(frame framing.Frame) error {
 		var value item
 		switch isIntact := frame.Sequence == uint64(frame.Offset) && codec.Unmarshal(frame.Payload, &value) == nil; {
 		case !isIntact:

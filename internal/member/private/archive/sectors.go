@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"syscall"
 
@@ -106,18 +107,35 @@ func zeroBadSectors(directory vfs.FS, name string) error {
 	if err != nil {
 		return err
 	}
-	contents, hasBadSector := make([]byte, size), false
-	for offset := int64(0); offset < size; offset += vfs.SectorSize {
-		sector := contents[offset:min(offset+vfs.SectorSize, size)]
-		if err := framing.ReadFullAt(file, sector, offset); errors.Is(err, errBadSector) {
-			clear(sector)
-			hasBadSector = true
-		} else if err != nil {
-			return err
-		}
-	}
-	if !hasBadSector {
-		return nil
+	contents, reader := make([]byte, size), &zeroingReader{file: file}
+	if err := framing.ReadFullAt(reader, contents, 0); err != nil || !reader.hasBadSector {
+		return err
 	}
 	return vfs.ReplaceFile(directory, name, contents)
+}
+
+// zeroingReader reads each bad sector of a checkedFile as zeros.
+type zeroingReader struct {
+	file         io.ReaderAt
+	hasBadSector bool
+}
+
+// ReadAt implements io.ReaderAt.
+func (r *zeroingReader) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := r.file.ReadAt(data, offset)
+	if !errors.Is(err, errBadSector) {
+		return count, err
+	}
+	for count = 0; count < len(data); {
+		position := offset + int64(count)
+		sector := data[count:min(len(data), count+int(vfs.SectorSize-position%vfs.SectorSize))]
+		if size, err := r.file.ReadAt(sector, position); errors.Is(err, errBadSector) {
+			clear(sector)
+			r.hasBadSector = true
+		} else if err != nil {
+			return count + size, err
+		}
+		count += len(sector)
+	}
+	return count, nil
 }

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
 func TestUnreadableSectorIsRepairedLikeOtherDamage(t *testing.T) {
@@ -44,6 +45,22 @@ func TestUnreadableSectorIsRepairedLikeOtherDamage(t *testing.T) {
 			testutil.RequireSuccess(t, archive.CheckLog(bad.Wrap(disk)))
 			requireRecords(t, l.openInbox(bad.Wrap(disk)), sent...)
 		})
+	}
+}
+
+func TestUnreadableSectorOfTheSentLogIsRepaired(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	sent := []inboxtest.Message{l.saveRecords(ownIndex, 3000), l.saveRecords(ownIndex, 3000)}
+	testutil.RequireSuccess(t, l.ScanSent(t, ownIndex, disk).Close())
+	bad := memfs.BadRange{NameSuffix: "log", Start: 2 * vfs.SectorSize, End: 8 * vfs.SectorSize}
+	options := l.GetOptions(ownIndex, bad.Wrap(disk))
+	options.FindOwnEntries = func(*ledger.Block) ([]archive.OwnEntry, error) { return nil, nil }
+	b := must.Get(inbox.OpenSent(options))
+	_, err := b.GetReceipt(sent[0].IDs[0])
+	testutil.RequireErrorContains(t, err, "damaged")
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	for _, message := range sent {
+		must.Get(b.GetReceipt(message.IDs[0]))
 	}
 }
 
