@@ -82,9 +82,12 @@ func (c *Client) FollowInbox(ctx context.Context, query InboxQuery) iter.Seq2[Re
 
 // followPages yields the elements of successive calls of readPage.
 func followPages[T any](ctx context.Context, c Client, yield func(T, error) bool, readPage func(*Client, time.Duration) ([]T, error)) {
-	c.SilenceTimeout = min(c.SilenceTimeout, followSilenceTimeout)
+	maxSilenceTimeout, wait := c.SilenceTimeout, min(followWait, c.SilenceTimeout)
 	for hasAnswered := false; ; {
-		elements, err := readPage(&c, min(followWait, c.SilenceTimeout))
+		startTime := time.Now()
+		elements, err := readPage(&c, wait)
+		// An answer can wait for the next block, which on a ledger with long rounds is no silence.
+		c.SilenceTimeout = min(maxSilenceTimeout, max(followSilenceTimeout, 2*(time.Since(startTime)-wait)))
 		for _, element := range elements {
 			if !yield(element, nil) {
 				return

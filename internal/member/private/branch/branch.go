@@ -94,7 +94,7 @@ func (p Position) CompareLatest(blocks Ledger) (Relation, error) {
 	}
 	if height := blocks.GetMajorityRotationHeight(); height > p.Height {
 		return RelationPending, fmt.Errorf(`%w: the ledger copy lacks its block %d, and block %d rotated the replica keys as after a fork; `+
-			`move "ledger" away and fetch it again without a checkpoint, or with one of at most height %[2]d`, ErrBranchUnknown, p.Height, height)
+			`move "ledger" away and fetch it again without a checkpoint, or with one from well before the missing block`, ErrBranchUnknown, p.Height, height)
 	}
 	return RelationUnknown, nil
 }

@@ -1,0 +1,46 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
+)
+
+// delayedInbox answers each request with one record, after the next of its delays.
+type delayedInbox struct{ delays []time.Duration }
+
+func (d *delayedInbox) RoundTrip(r *http.Request) (*http.Response, error) {
+	delay := d.delays[0]
+	d.delays = d.delays[1:]
+	select {
+	case <-r.Context().Done():
+		return nil, context.Cause(r.Context())
+	case <-time.After(delay):
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"records": [{}]}`))}, nil
+	}
+}
+
+func TestFollowerAdaptsToLongRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const longRound, silence = 40 * time.Second, time.Hour
+		inbox, c := &delayedInbox{[]time.Duration{longRound, longRound, 0, silence, 0}}, must.Get(client.New("http://127.0.0.1", "token"))
+		c.HTTPClient = &http.Client{Transport: inbox}
+		startTime, recordCount := time.Now(), 0
+		for _, err := range c.FollowInbox(t.Context(), client.InboxQuery{}) {
+			testutil.RequireSuccess(t, err)
+			if recordCount++; len(inbox.delays) == 0 {
+				break
+			}
+		}
+		testutil.RequireEqual(t, "record count", recordCount, 4)
+		testutil.RequireEqual(t, "duration", time.Since(startTime), 2*longRound+15*time.Second)
+	})
+}
