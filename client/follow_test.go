@@ -30,7 +30,7 @@ func (d *delayedInbox) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestFollowerAdaptsToLongRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const longRound, silence = 40 * time.Second, time.Hour
+		const longRound, silence, retryDelay = 40 * time.Second, time.Hour, 250 * time.Millisecond
 		inbox, c := &delayedInbox{[]time.Duration{longRound, longRound, 0, silence, 0}}, must.Get(client.New("http://127.0.0.1", "token"))
 		c.HTTPClient = &http.Client{Transport: inbox}
 		startTime, recordCount := time.Now(), 0
@@ -41,6 +41,6 @@ func TestFollowerAdaptsToLongRounds(t *testing.T) {
 			}
 		}
 		testutil.RequireEqual(t, "record count", recordCount, 4)
-		testutil.RequireEqual(t, "duration", time.Since(startTime), 2*longRound+15*time.Second)
+		testutil.RequireEqual(t, "duration", time.Since(startTime), 2*longRound+15*time.Second+retryDelay)
 	})
 }
