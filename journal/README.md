@@ -118,42 +118,68 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 
 Each page has the finder, the symptom, the cause, the fix, the test and the cost.
 
+- [A CSV row was saved with shifted values](csv-surplus-cell.md)
 - [A backup that had lost its last blocks was restored without an error](truncated-backup.md)
+- [A backup whose transfer was cut short passed its check](truncated-backup-transfer.md)
 - [A batch item could be sealed to one reader and public to another](ambiguous-batch-fields.md)
 - [A block in the first round of a pause](lost-quorum-test.md)
+- [A block without a witness can be replaced](unwitnessed-block.md)
 - [A bound just after a sent record still selected it](outbox-time-bounds.md)
 - [A cancellation got no tombstone if many were waiting](omitted-tombstones.md)
 - [A cancelled record was sent despite a reported loss](loss-before-the-archive.md)
 - [A chance collision failed a lockstep test](lockstep-seed.md)
 - [A change could bring back an erased group key](returning-group-key.md)
+- [A checkpoint hid a discarded branch](checkpoint-after-a-fork.md)
 - [A client's clock replaced the lookup](client-clock.md)
 - [A cut disclosure was saved as a whole one](truncated-download.md)
+- [A damaged commit slot dropped an archive's last records](outdated-commit-slot.md)
+- [A disclosure and a retired key confirmed the recipients](disclosed-request-tag.md)
+- [A disclosure lacked the records of the upgraded queue](upgraded-queue-hidden.md)
+- [A disk that was lost in a member's first hour hid its public entries](early-disk-loss.md)
+- [A dismissal during a pause had no effect](dismissal-in-a-pause.md)
 - [A distant member denied saved records](distant-member-reads.md)
+- [A first-release directory was adopted before its owner could be seen](owner-before-catch-up.md)
 - [A fork with a change went undetected](fork-with-a-change.md)
+- [A full disk causes a second fetch](full-disk-fetch.md)
 - [A halt after workers caught up in a pause](worker-checkpoint-halt.md)
 - [A halt during a replica's key rotation](rotated-replica-certificate.md)
 - [A loss of the outbox went unreported after a start in a pause](loss-during-a-pause.md)
 - [A lost body was returned as an empty one](lost-body.md)
+- [A lost commit file ended the report of a lost outbox](loss-report-copy.md)
+- [A lost commit file restored discarded records](discarded-log-tail.md)
 - [A lost outbox was reported for future blocks](outbox-loss-round-duration.md)
+- [A lost outbox went unreported if the node already had the blocks](outbox-lost-beside-blocks.md)
+- [A member denied a member that was already admitted](stale-roster.md)
 - [A moved or upgraded node refused keyed requests](move-refused-requests.md)
 - [A newly generated key undid cancellations](replaced-key-cancellation.md)
 - [A node refused to cancel a record and then sent it](cancellation-after-checkpoint.md)
 - [A parent directory without fsync stopped a node](parent-directory-fsync.md)
 - [A proxy's error passed for the node's refusal](proxy-errors.md)
+- [A pruned copy was not compared with an older checkpoint](pruned-hashes.md)
 - [A public entry was saved twice after a key rotation](public-entry-after-rotation.md)
 - [A read was stale after ledger time stepped back](read-after-a-time-step.md)
 - [A rebuild of the sent archive dropped public entries silently](rebuild-dropped-public-entries.md)
+- [A record of the upgraded queue was saved twice, or reported cancelled](upgraded-queue-repeated.md)
 - [A record that began in a gap was reported for only 3,600 blocks](late-record-after-gap.md)
 - [A record that was saved twice had two heights](second-copy-location.md)
+- [A record was sent again after a refused cancellation](cancellation-in-flight.md)
 - [A refusal advised the flag that was already passed](advice-to-state-a-time.md)
 - [A replaced token was accepted once more](replaced-token.md)
+- [A replica could erase a retired key before its change was durable](key-erased-before-sync.md)
 - [A replica that became a worker with the same key could never start](server-role-change.md)
+- [A resized group hid a fork](fork-after-a-resize.md)
 - [A restart showed which member had a backlog](restart-shows-backlog.md)
+- [A restore during a key rotation delivered a cancelled record](pending-rotation-restore.md)
 - [A restore ended the authorship proofs of sealed records](authorship-after-restore.md)
+- [A restored archive was called damaged](restored-archive-index.md)
 - [A restored outbox hid public entries without an omission](unreported-outbox-loss.md)
 - [A restored outbox sent records whose tombstones were pruned](pruned-tombstones.md)
 - [A resumed node sent what its replacement had cancelled](resumed-writer.md)
+- [A resumed virtual machine answered from its old tip](read-after-a-resume.md)
 - [A revoked member with an unused key never got its last records](revoked-member-key.md)
+- [A rollback across a change of replicas permitted a second vote](second-vote-after-a-change.md)
+- [A saved record stayed unverifiable](unverifiable-stays.md)
+- [A search by counterparty listed fewer records than it counted](counterparty-count-and-list.md)
 - [A search by recipient omitted saved records after a restore](recipient-search-after-restore.md)
 - [A search found opposite signs and ranges](search-signs-and-ranges.md)
 - [A search found other numbers](search-numbers.md)
@@ -162,13 +188,17 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A search missed names in mixed spellings](search-names.md)
 - [A search over binary records outlasted the client](search-binary-records.md)
 - [A second node displaced the first](second-node-precedence.md)
+- [A server could time a member's close](timed-close.md)
 - [A standby node cancelled saved records and sent cancelled ones](standby-cancellation.md)
+- [A standby's lists lacked the first node's public entries](standby-lists.md)
 - [A started node could ignore its trusted checkpoint](trusted-checkpoint-after-restart.md)
 - [A stray file blocked a restore, and a linked index a backup](foreign-files-in-backups.md)
 - [A test asked a replica that was no longer the aggregator](aggregator-lookup-test.md)
 - [A timeline cursor skipped sent records while the outbox's disk was slow](recipient-cursor-slow-outbox.md)
+- [A transient disk error made a member refuse new idempotency keys](transient-index-errors.md)
 - [A worker's admin address gave the genesis as the current configuration](worker-as-admin.md)
 - [Absent members counted as connected after a change](presence-after-change.md)
+- [After a power loss, a cut-off member refused its saved data](archive-ahead-of-ledger.md)
 - [Aggregators that never reached each other](aggregators-in-step.md)
 - [An archive could be emptied between a freshness check and the read](archive-reset-during-read.md)
 - [An author got the wrong receipt, or no proof of authorship](proofs-of-own-entries.md)
@@ -176,43 +206,80 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [An interrupted backup or restore could not always be repeated](interrupted-backup.md)
 - [An old request without a time was saved twice after a lost outbox](request-age.md)
 - [An outbox cursor skipped new submissions after a restore](outbox-cursor-after-restore.md)
+- [An outbox log that was overwritten in place went on acknowledging requests](overwritten-outbox-log.md)
 - [An outbox log that was truncated during a move raised no alarm](truncated-copy.md)
 - [An outbox search listed records twice during an index repair](outbox-search-repetitions.md)
 - [An outbox search was not in submission order](outbox-search-order.md)
 - [An outbox that had lost its end opened without an alarm](truncated-outbox.md)
+- [An overloaded ledger certified blocks without entries](attempt-window-under-a-stride.md)
+- [An unconfirmed cancellation was forgotten with its tombstone's block](unconfirmed-cancellation-pruned.md)
+- [An unreadable sector closed an archive](unreadable-archive-sector.md)
+- [An unreadable sector of the sent archive was never repaired](unreadable-sent-log.md)
 - [An unreadable sector prevented the start](unreadable-sector.md)
+- [An unwritable index directory grew memory](unwritable-index.md)
 - [An upgraded archive did not report a lost key](upgrade-hid-lost-key.md)
+- [Another reading posts a file again](csv-other-reading.md)
+- [Anybody could postdate a receipt](postdated-receipt.md)
 - [Backups omitted the index of pruned blocks](pruned-index-backup.md)
+- [Blocks before an admission can exist nowhere](blocks-before-an-admission.md)
 - [CSV rows were misread without a notice](csv-second-reading.md)
 - [Cancellations misordered the rest of a batch](split-pack-order.md)
 - [Cancellations of the second release were lost with the disk](version-2-tombstones.md)
+- [Delays that remain, and why](inherent-delays.md)
+- [Filters of the outbox list hid a known loss](outbox-filters-hide-loss.md)
 - [Finding records of the first release depended on the compiler](version-1-compressor.md)
 - [Followers never resumed after a certificate renewal](renewed-certificate.md)
+- [Four limits of the outbox that no fix can remove](limits-of-the-outbox.md)
+- [Guessing between downtime and a restore caused duplicates and refusals](permanent-index.md)
 - [Invalid UTF-16 became U+FFFD](invalid-utf16.md)
 - [Lists of sent records hid the blocks of a lost key](lost-key-sent-lists.md)
 - [Lists of unsaved submissions ignored a lost outbox](unsaved-lists-after-loss.md)
+- [Long rounds ended a follower](follower-long-rounds.md)
+- [Members left workers that were only slow](worker-changes-under-overload.md)
 - [Members stayed on isolated servers](isolated-servers.md)
+- [Merged and resealed records lost their proofs of authorship with the outbox](sealing-nonce.md)
 - [No alert fired for a member's full disk](stored-height-alert.md)
+- [No flag read a file with a total and a doubtful record](csv-record-lines.md)
+- [Old entries starved under repeated outages](starved-backlog.md)
 - [One batch queued its keyless items twice](batch-queued-twice.md)
+- [One of two alternating processes cancelled a record that the other had sent](overlapping-terms.md)
+- [One old process in 200 displaced a running one](time-like-incarnation.md)
+- [One restart hid a lost disk](restart-hid-lost-disk.md)
+- [Overflows that four colluders can provoke](overflows-under-a-stride.md)
+- [Packing changed a record's submission time](merged-submission-time.md)
 - [Private data stayed on the discarded branch of a fork](discarded-branch.md)
+- [Reads got 503 after all servers restarted in a pause](reads-after-a-restart-in-a-pause.md)
 - [Records without an ordering key arrived out of order](order-per-recipient.md)
+- [Replicas could see that private work had held back pruning](held-back-pruning.md)
 - [Replicas signed against their trusted checkpoint](trusted-checkpoint-signing.md)
 - [Restored replicas forked after a restart](restart-after-a-restore.md)
 - [Restored replicas refused their witnesses](later-members-as-witnesses.md)
 - [Restores across changes of servers](restore-across-server-changes.md)
+- [Rounds that resumed late](late-resumption.md)
 - [Row counts became records, and some quoted files were misread](csv-footers-and-line-ends.md)
 - [SIGHUP stopped a node for good](hangup-signal.md)
+- [Search missed words in Windows-1252](search-windows-1252.md)
 - [Searches over binary records delayed a member's packets](search-delays-packets.md)
 - [Servers that restarted in a pause served nobody](restart-in-a-pause.md)
+- [Some pauses refuse requests](refusals-in-a-pause.md)
 - [Spellings of one container number gave different records](search-container-numbers.md)
 - [Stale reads after a worker's checkpoint](worker-checkpoint-stale-reads.md)
 - [Stand-alone workers hid a pause](worker-hides-pause.md)
+- [Tariff codes and voyage numbers were read as quantities](search-tariff-codes.md)
 - [The acknowledged ID of a resealed record was lost with the outbox](resealed-record-id.md)
+- [The alarm `exclusion` can name an honest group](false-exclusion-alarm.md)
 - [The alarm for a missing group key expired](missing-key-alarm.md)
+- [The console announced new records late](console-late-notices.md)
 - [The console misreported five outcomes](console-outcomes.md)
 - [The upgrade ended queued requests of an intact outbox](upgrade-dropped-queue.md)
+- [The upgrade ended the queue of a node that had started from a checkpoint](upgrade-after-checkpoint.md)
 - [The wire test lacked its events by chance](wire-coverage.md)
+- [The witness of a shorter branch stopped no server](fork-with-a-shorter-branch.md)
+- [Two leaks of sealed records that have no fix](sealing-limits.md)
+- [Two limits of the recovery of lost disks](lost-disk-limits.md)
+- [Two tabs saved an unanswered post twice](console-two-tabs.md)
 - [Upgraded workers let a second node displace an old member](random-incarnation-precedence.md)
+- [What a proof cannot show](proof-limits.md)
 - [`--until` omitted the record whose time it was given](printed-times.md)
 - [`cancel` stopped at its first ID](cancel-every-id.md)
 - [`change show` omitted a new order of replicas](hidden-server-order.md)
