@@ -22,5 +22,5 @@ no longer collects and sorts all of them, and keeps one position per character, 
 
 ## Cost
 
-A search pauses during the send window. The two halves still share one scheduler and one collector. The send path waits for a
-collection in progress (`TestKnownIssueSendPathWaitsForCollection`), which takes 30 to 80 ms with 100,000 queued entries.
+A search pauses during the send window. The two halves still shared one scheduler and one collector. The send path waited for a
+collection in progress, which takes 30 to 80 ms with 100,000 queued entries, until the private half got [its own process](private-process.md).

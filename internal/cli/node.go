@@ -16,7 +16,13 @@ func newServerCommand() *cobra.Command {
 }
 
 func newMemberCommand() *cobra.Command {
-	return newNodeCommand("member", "Run a member node with its API and console", config.LoadMemberSettings, daemon.RunMember)
+	command := newNodeCommand("member", "Run a member node with its API and console", config.LoadMemberSettings, daemon.RunMember)
+	// This process inherits that SIGHUP is ignored.
+	command.AddCommand(&cobra.Command{
+		Use: daemon.PrivateCommandName, Short: "Run the private half for the member node that has started this process", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return daemon.RunPrivateProcess(command.Context()) },
+	})
+	return command
 }
 
 func newNodeCommand[Settings any](name, summary string, load func(path string) (Settings, error), run func(context.Context, Settings) error) *cobra.Command {

@@ -3,6 +3,7 @@ package config
 import (
 	"crypto/ed25519"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -93,7 +94,21 @@ func (f *keyFile) mergeInto(destination *Keyring) error {
 }
 
 // Save atomically writes the keyring to a file that only its owner can read.
-func (k *Keyring) Save(path string) error {
+func (k *Keyring) Save(path string) error { return saveJSON(path, k.buildKeyFile(), secretFileMode) }
+
+// EncodeKeyFile returns the secret keys as JSON, for a pipe to another process.
+func (k *Keyring) EncodeKeyFile() ([]byte, error) { return json.Marshal(k.buildKeyFile()) }
+
+// DecodeKeyFile is the inverse of EncodeKeyFile.
+func DecodeKeyFile(data []byte) (*Keyring, error) {
+	file, keyring := new(keyFile), new(Keyring)
+	if err := json.Unmarshal(data, file); err != nil {
+		return nil, err
+	}
+	return keyring, file.mergeInto(keyring)
+}
+
+func (k *Keyring) buildKeyFile() keyFile {
 	file := keyFile{GroupKeys: k.GroupKeys, EntrySecret: k.EntrySecret}
 	for _, key := range k.SigningKeys {
 		file.SigningKeys = append(file.SigningKeys, secret(key.Seed()))
@@ -105,5 +120,5 @@ func (k *Keyring) Save(path string) error {
 		file.RetiredEntrySecrets = append(file.RetiredEntrySecrets, retired)
 	}
 	file.Version = file.getVersion()
-	return saveJSON(path, file, secretFileMode)
+	return file
 }

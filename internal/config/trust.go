@@ -9,16 +9,22 @@ import (
 // LoadTrustedGenesis is LoadGenesis followed by [ledger.Genesis.WithTrustedCheckpoint],
 // unless checkpointPath is empty.
 func LoadTrustedGenesis(genesisPath, checkpointPath string) (*ledger.Genesis, error) {
+	genesis, _, err := LoadGenesisAndCheckpoint(genesisPath, checkpointPath)
+	return genesis, err
+}
+
+// LoadGenesisAndCheckpoint is LoadTrustedGenesis, and also returns the checkpoint, or nil.
+func LoadGenesisAndCheckpoint(genesisPath, checkpointPath string) (*ledger.Genesis, *ledger.Checkpoint, error) {
 	genesis, err := LoadGenesis(genesisPath)
 	if err != nil || checkpointPath == "" {
-		return genesis, err
+		return genesis, nil, err
 	}
 	checkpoint, err := LoadCheckpoint(checkpointPath)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if genesis, err = genesis.WithTrustedCheckpoint(checkpoint); err != nil {
-		return nil, fmt.Errorf("%s does not match %s: %w", checkpointPath, genesisPath, err)
+		return nil, nil, fmt.Errorf("%s does not match %s: %w", checkpointPath, genesisPath, err)
 	}
-	return genesis, nil
+	return genesis, checkpoint, nil
 }

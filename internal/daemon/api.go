@@ -1,11 +1,11 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"meridian.example/meridian/internal/config"
@@ -15,60 +15,33 @@ import (
 	"meridian.example/meridian/internal/version"
 )
 
-// openRetryInterval is the delay after a failure to open the outbox.
-const openRetryInterval = time.Second
+const (
+	// openRetryInterval is the delay after a failure to open the outbox.
+	openRetryInterval = time.Second
+	// An exiting process may close its socket after it has released its lock.
+	listenTimeout, listenRetryInterval = 250 * time.Millisecond, time.Millisecond
+)
 
-func loadMemberOptions(settings *config.MemberSettings) (options MemberOptions, err error) {
-	options = MemberOptions{
-		DataDirectory: settings.DataDirectory, MaxQueuedEntries: settings.MaxQueuedEntries, BootstrapAddresses: settings.BootstrapAddresses,
-		OrderRecordsWithoutKey: settings.OrderRecordsWithoutKey,
+func listenOnAPIAddress(settings *config.MemberSettings) (net.Listener, error) {
+	for startTime := time.Now(); ; time.Sleep(listenRetryInterval) {
+		listener, err := net.Listen("tcp", settings.APIAddress)
+		if err == nil {
+			return listener, nil
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(startTime) > listenTimeout {
+			return nil, fmt.Errorf("api_address: %w", err)
+		}
 	}
-	options.setRetention(settings)
-	options.Genesis, err = config.LoadTrustedGenesis(settings.Genesis, cmp.Or(settings.TrustedCheckpoint, settings.Checkpoint))
-	if err != nil {
-		return options, err
-	}
-	options.Keyring, err = config.LoadKeyring(settings.KeyFile)
-	if err != nil {
-		return options, err
-	}
-	if settings.Checkpoint != "" {
-		options.Checkpoint, err = config.LoadCheckpoint(settings.Checkpoint)
-	}
-	return options, err
 }
 
-// RunMember runs a member and its HTTP API until ctx ends or it fails. The process must exit afterwards.
-func RunMember(ctx context.Context, settings *config.MemberSettings) error {
-	TuneMemberProcess()
-	options, err := loadMemberOptions(settings)
-	if err != nil {
-		return err
-	}
-	logger, stopLogger, err := startLogger(settings.LogLevel)
-	if err != nil {
-		return err
-	}
-	defer stopLogger()
-	options.Logger = logger
-	secrets, err := watchMemberSecrets(settings, options.Keyring)
-	if err := errors.Join(err, disableCoreDumps()); err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", settings.APIAddress)
-	if err != nil {
-		return fmt.Errorf("api_address: %w", err)
-	}
-	defer listener.Close()
-	m, err := startPublicHalf(options)
-	if err != nil {
-		return err
-	}
+// startAPI serves the API of m, and opens its private stores in the background.
+func (s *memberSetup) startAPI(m *Member, listener net.Listener) {
+	options, secrets := &s.options, s.secrets
 	service := api.New(api.Options{
 		Node: m, Genesis: options.Genesis, Keyring: options.Keyring,
-		GetTokens: secrets.getTokens, TLS: secrets.getTLSConfig(), AllowRemote: settings.AllowRemoteAPI, Logger: logger, Console: console.NewHandler(),
+		GetTokens: secrets.getTokens, TLS: secrets.getTLSConfig(), AllowRemote: s.settings.AllowRemoteAPI, Logger: options.Logger, Console: console.NewHandler(),
 	})
-	logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
+	options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
 	m.startLoop(m.openPrivateStores)
 	m.tasks.Go(func() error { return httpserver.Serve(m.ctx, listener, service.GetServerOptions()) })
@@ -78,16 +51,6 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 			return keyCheckInterval, nil
 		})
 	})
-	select {
-	case <-ctx.Done():
-	case <-m.Done():
-	}
-	// A supervisor acts on the exit code, so only the failure that has stopped the member sets it.
-	failure := context.Cause(m.ctx)
-	if err := closeInFixedTime(m.Close); err != nil {
-		logger.Warn("member stopped without closing its files cleanly", "error", err)
-	}
-	return failure
 }
 
 // openPrivateStores retries until ctx ends, and each failure raises an alarm. An exit would

@@ -3,6 +3,9 @@ package daemon
 import (
 	"sync/atomic"
 	"time"
+
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/transport"
 )
 
 // maxGateDuration bounds the garbage of catch-up when send_window is far above its default.
@@ -35,5 +38,22 @@ func (g *sendGate) release() {
 func (g *sendGate) wait() {
 	if released := g.released.Load(); released != nil {
 		<-*released
+	}
+}
+
+const pausePollInterval = 2 * time.Millisecond
+
+// pauseState shows the dials and the sendGate to a private process. It holds no pointers. Each pause
+// has an end, so that the API answers while the public process is frozen.
+type pauseState struct {
+	dials transport.DialState
+	// sendEnd is a monotonic time while the gate is acquired, and else 0.
+	sendEnd atomic.Int64
+}
+
+func (p *pauseState) waitForEnd(clock node.Clock) {
+	p.dials.WaitForDials(clock)
+	for end := p.sendEnd.Load(); end != 0 && clock.Now() < time.Duration(end); end = p.sendEnd.Load() {
+		time.Sleep(pausePollInterval)
 	}
 }

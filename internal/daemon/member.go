@@ -50,9 +50,11 @@ type MemberOptions struct {
 // Member is a running member without an HTTP API.
 type Member struct {
 	*member.Member
-	directory vfs.FS
-	host      *transport.ShapedHost
-	gate      sendGate
+	// A private process uses none of these four. disconnected is closed after the last packet.
+	disconnected chan struct{}
+	host         *transport.ShapedHost
+	gate         sendGate
+	pauses       *pauseState
 	// tasks ends, and cancels ctx, at the first failure or at Close.
 	tasks *errgroup.Group
 	ctx   context.Context
@@ -73,7 +75,7 @@ func TuneMemberProcess() {
 
 // StartMember opens the data directory and starts both halves of a member.
 func StartMember(options MemberOptions) (*Member, error) {
-	m, err := startPublicHalf(options)
+	m, err := startSingleProcess(options)
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +85,17 @@ func StartMember(options MemberOptions) (*Member, error) {
 	return m, nil
 }
 
-// startPublicHalf opens the ledger copy and starts the cover traffic.
-func startPublicHalf(options MemberOptions) (*Member, error) {
+// startSingleProcess starts the loops of both halves, but does not open the outbox.
+func startSingleProcess(options MemberOptions) (*Member, error) {
+	m, err := startPublicHalf(options, new(pauseState), member.OpenPublicHalf)
+	if err == nil {
+		m.startPrivateLoops()
+	}
+	return m, err
+}
+
+// startPublicHalf opens the ledger copy with open, and starts the cover traffic.
+func startPublicHalf(options MemberOptions, pauses *pauseState, open func(member.Options) (*member.Member, error)) (*Member, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -92,24 +103,36 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{directory: directory, host: transport.NewShapedHost()}
-	var host node.Host = m.host
+	m := &Member{host: transport.NewShapedHost(), pauses: pauses, disconnected: make(chan struct{})}
+	m.host.DialState = &pauses.dials
+	host, waitAtGate := node.Host(m.host), m.waitForIdleInterval
 	if options.DisableShaping {
-		host = m.host.Host
+		host, waitAtGate = m.host.Host, nil
 	}
-	m.Member, err = member.OpenPublicHalf(member.Options{
-		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keyring: options.Keyring, Directory: directory, DirectoryPath: options.DataDirectory,
-		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, OrderRecordsWithoutKey: options.OrderRecordsWithoutKey,
-		MaxQueuedEntries: options.MaxQueuedEntries, BootstrapAddresses: options.BootstrapAddresses,
-		Host: host, Random: rand.Reader, Logger: options.Logger,
-	})
-	if err != nil {
+	if m.Member, err = open(options.buildOptions(directory, host)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), directory.Close())
 	}
 	warnOfUnboundedCopy(options, m.Store())
+	m.startTasks(directory, waitAtGate)
+	m.tasks.Go(func() error { return m.runPublicHalf(!options.DisableShaping) })
+	m.startLoop(m.RunLedgerLoop)
+	return m, nil
+}
+
+func (o *MemberOptions) buildOptions(directory vfs.FS, host node.Host) member.Options {
+	return member.Options{
+		Genesis: o.Genesis, Checkpoint: o.Checkpoint, Keyring: o.Keyring, Directory: directory, DirectoryPath: o.DataDirectory,
+		RetainBlocks: o.RetainBlocks, SizeLimit: o.SizeLimit, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
+		MaxQueuedEntries: o.MaxQueuedEntries, BootstrapAddresses: o.BootstrapAddresses,
+		Host: host, Random: rand.Reader, Logger: o.Logger,
+	}
+}
+
+// startTasks creates m.tasks, and registers waitAtGate until Close unless it is nil.
+func (m *Member) startTasks(directory vfs.FS, waitAtGate func()) {
 	unregisterGate := func() {}
-	if !options.DisableShaping {
-		unregisterGate = gate.Register(m.waitForIdleInterval)
+	if waitAtGate != nil {
+		unregisterGate = gate.Register(waitAtGate)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	m.tasks, m.ctx = errgroup.WithContext(ctx)
@@ -119,14 +142,14 @@ func startPublicHalf(options MemberOptions) (*Member, error) {
 		err := m.tasks.Wait()
 		return errors.Join(err, m.Member.Close(), directory.Close())
 	})
-	m.tasks.Go(func() error { return m.runPublicHalf(!options.DisableShaping) })
 	if availableProcessorCount.Load() > 0 {
 		m.startLoop(m.adaptProcessorCount)
 	}
-	m.startLoop(m.RunLedgerLoop)
+}
+
+func (m *Member) startPrivateLoops() {
 	m.startLoop(m.RunWriterLoop)
 	m.startLoop(m.RunIndexLoop)
-	return m, nil
 }
 
 // startPrivateHalf opens the outbox, unless it has done so before.
@@ -141,6 +164,7 @@ func (m *Member) startPrivateHalf() error {
 // whenever it ran within that time. It closes the connections when it ends, so
 // that the time of the last packet does not depend on the private half.
 func (m *Member) runPublicHalf(isShaped bool) error {
+	defer close(m.disconnected)
 	defer m.host.Close()
 	defer m.gate.release()
 	var dueTime time.Duration
@@ -151,8 +175,10 @@ func (m *Member) runPublicHalf(isShaped bool) error {
 		dueTime = m.host.Now() + delay
 		m.host.Flush(sendTime, m.GetSendWindowEnd()+flushDelay, m.HasSubmitted())
 		if isShaped && m.HasPreparedParts() && delay <= maxGateDuration {
+			m.pauses.sendEnd.Store(int64(dueTime + maxGateDuration))
 			m.gate.acquire()
 		} else {
+			m.pauses.sendEnd.Store(0)
 			m.gate.release()
 		}
 		return dueTime - m.host.Now(), err
@@ -168,7 +194,7 @@ func (m *Member) startLoop(runLoop func(context.Context)) {
 
 // waitForIdleInterval blocks while the send path, maintenance or a dial runs.
 func (m *Member) waitForIdleInterval() {
-	m.host.WaitForDials()
+	m.host.WaitForDials(m.host)
 	time.Sleep(m.GetPauseDuration())
 	m.gate.wait()
 }

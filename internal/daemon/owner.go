@@ -16,11 +16,15 @@ func newOwner(role datadir.Role, genesis *ledger.Genesis, keyring *config.Keyrin
 	return owner
 }
 
-// openMemberDirectory opens the data directory unless it belongs to another node.
-func openMemberDirectory(options MemberOptions) (vfs.FS, error) {
+func newMemberOwner(options MemberOptions) datadir.Owner {
 	owner := newOwner(datadir.RoleMember, options.Genesis, options.Keyring)
 	owner.CheckContents = (&ownership.Checker{Genesis: options.Genesis, Keyring: options.Keyring}).CheckContents
-	directory, err := datadir.Open(options.DataDirectory, owner)
+	return owner
+}
+
+// openMemberDirectory opens the data directory unless it belongs to another node.
+func openMemberDirectory(options MemberOptions) (vfs.FS, error) {
+	directory, err := datadir.Open(options.DataDirectory, newMemberOwner(options))
 	if err == nil && options.WrapDirectory != nil {
 		directory = options.WrapDirectory(directory)
 	}

@@ -21,14 +21,22 @@ var errCloseTimeout = errors.New("the private half is still working; the next st
 // closeTimeout, it suspends the private work at the gate, and returns errCloseTimeout.
 // The caller then exits, which the stores treat as a crash.
 func closeInFixedTime(closeMember func() error) error {
-	exitTime, result := time.Now().Add(stopDuration), make(chan error, 1)
-	go func() { result <- closeMember() }()
-	err := errCloseTimeout
-	select {
-	case err = <-result:
-	case <-time.After(closeTimeout):
+	exitTime, err := time.Now().Add(stopDuration), closeWithTimeout(closeMember)
+	if errors.Is(err, errCloseTimeout) {
 		defer gate.Register(func() { time.Sleep(time.Hour) })()
 	}
 	time.Sleep(time.Until(exitTime))
 	return err
+}
+
+// closeWithTimeout returns the result of closeMember, or errCloseTimeout at closeTimeout.
+func closeWithTimeout(closeMember func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- closeMember() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(closeTimeout):
+		return errCloseTimeout
+	}
 }

@@ -46,7 +46,7 @@ func (m *Member) GetFailure(kind string) error {
 // GetHealth returns the state of the public half, and the alarms of both halves. It never
 // waits for a disk.
 func (m *Member) GetHealth() public.Health {
-	health := m.Node.GetHealth()
+	health := m.refreshNode().GetHealth()
 	health.Alarms = m.alarms.appendFailures(health.Alarms)
 	return health
 }

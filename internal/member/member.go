@@ -7,6 +7,7 @@
 // A Member is passive. Its environment calls Tick for the public half on one
 // goroutine, RunLedgerLoop on a second, and RunWriterLoop for the private half on a
 // third (process.go). A single-threaded environment calls Process instead of the loops.
+// The halves can also be two processes (split.go).
 package member
 
 import (
@@ -54,6 +55,7 @@ type Member struct {
 	options Options
 	mailbox mailbox.Mailbox
 	private privateHalf
+	split   split
 	alarms  alarmLog
 	// work reports a change of the public state.
 	work    chan struct{}
@@ -75,22 +77,30 @@ func Open(options Options) (*Member, error) {
 // OpenPublicHalf loads only the ledger copy. Tick may run from then on, so that the
 // time of the first packet does not depend on the size of the outbox.
 func OpenPublicHalf(options Options) (*Member, error) {
-	options.Directory = gate.WrapFS(options.Directory)
-	ledgerDirectory, err := options.Directory.Sub("ledger")
+	m, publicOptions, err := newMember(options)
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{options: options, alarms: alarmLog{failures: map[string]error{}}, work: make(chan struct{}, 1)}
-	m.changed.Store(new(make(chan struct{})))
-	m.Node, err = public.Open(public.Options{
-		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keys: options.Keyring.SigningKeys, Directory: ledgerDirectory, ForkDirectory: options.Directory,
-		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, GetPruneLimit: m.getPruneLimit, BootstrapAddresses: options.BootstrapAddresses,
-		Mailbox: &m.mailbox, OnChange: m.signalWork, Host: options.Host, Random: options.Random, Logger: options.Logger,
-	})
-	if err != nil {
+	if m.Node, err = public.Open(publicOptions); err != nil {
 		return nil, err
 	}
 	return m, nil
+}
+
+// newMember returns a Member without its Node, and the options of that.
+func newMember(options Options) (*Member, public.Options, error) {
+	options.Directory = gate.WrapFS(options.Directory)
+	ledgerDirectory, err := options.Directory.Sub("ledger")
+	if err != nil {
+		return nil, public.Options{}, err
+	}
+	m := &Member{options: options, alarms: alarmLog{failures: map[string]error{}}, work: make(chan struct{}, 1)}
+	m.changed.Store(new(make(chan struct{})))
+	return m, public.Options{
+		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keys: options.Keyring.SigningKeys, Directory: ledgerDirectory, ForkDirectory: options.Directory,
+		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, GetPruneLimit: m.getPruneLimit, BootstrapAddresses: options.BootstrapAddresses,
+		Mailbox: &m.mailbox, OnChange: m.signalWork, Host: options.Host, Random: options.Random, Logger: options.Logger,
+	}, nil
 }
 
 // Changed returns a channel that is closed after the next change of the store or

@@ -6,9 +6,11 @@ import (
 	"meridian.example/meridian/internal/gate"
 )
 
-func (m *Member) signalWork() {
+func (m *Member) signalWork() { sendSignal(m.work) }
+
+func sendSignal(channel chan<- struct{}) {
 	select {
-	case m.work <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }

@@ -31,11 +31,11 @@ const (
 // measurements.
 type ShapedHost struct {
 	*Host
-	dialCount    atomic.Int32
-	dialPauseEnd atomic.Int64
-	replyDelay   atomic.Int64
-	flushRandom  *rand.Rand
-	poller       poller
+	// DialState may be replaced before the first Dial.
+	*DialState
+	replyDelay  atomic.Int64
+	flushRandom *rand.Rand
+	poller      poller
 
 	pendingMutex sync.Mutex
 	// pending lists the connections whose writer starts at the next Flush.
@@ -43,10 +43,16 @@ type ShapedHost struct {
 	closing closeQueue
 }
 
+// DialState records the dials of a ShapedHost. It holds no pointers, so it can be in shared memory.
+type DialState struct {
+	dialCount    atomic.Int32
+	dialPauseEnd atomic.Int64
+}
+
 // NewShapedHost returns a ShapedHost without connections.
 func NewShapedHost() *ShapedHost {
 	host := NewHost()
-	return &ShapedHost{Host: host, flushRandom: newSecureRandom(), poller: poller{host: host}}
+	return &ShapedHost{Host: host, DialState: new(DialState), flushRandom: newSecureRandom(), poller: poller{host: host}}
 }
 
 // Dial implements node.Host.
@@ -66,10 +72,10 @@ func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Con
 	return c
 }
 
-// WaitForDials blocks while a recent dial or its handshake is in progress.
-func (h *ShapedHost) WaitForDials() {
-	end := time.Duration(h.dialPauseEnd.Load())
-	for h.dialCount.Load() > 0 && h.Now() < end {
+// WaitForDials blocks while a recent dial or its handshake is in progress. clock has the host's time.
+func (s *DialState) WaitForDials(clock node.Clock) {
+	end := time.Duration(s.dialPauseEnd.Load())
+	for s.dialCount.Load() > 0 && clock.Now() < end {
 		time.Sleep(pollInterval)
 	}
 }

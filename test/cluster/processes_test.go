@@ -68,6 +68,9 @@ func startProcesses(t *testing.T, shape devnet.Shape) *processCluster {
 	var err error
 	c.Cluster, err = devnet.Open(t.TempDir(), devnet.Options{Shape: shape, Executable: executablePath})
 	c.requireSuccess(err)
+	for _, member := range c.Members {
+		t.Cleanup(func() { testutil.CheckNoCrash(t, member.LogFile) })
+	}
 	t.Cleanup(func() { c.requireSuccess(c.Close()) })
 	c.requireSuccess(c.Start())
 	c.requireSuccess(c.WaitUntilReady(ctx))

@@ -131,8 +131,10 @@ func (f *fault) exhaustDescriptors() {
 	pid := f.targets[0].GetPID()
 	exchangeLimit := func(next, previous *unix.Rlimit) {
 		if n := f.targets[0]; n.IsRunning() && n.GetPID() == pid {
-			if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, next, previous); !errors.Is(err, unix.ESRCH) {
-				f.reportError(err)
+			for _, target := range n.ListPIDs() {
+				if err := unix.Prlimit(target, unix.RLIMIT_NOFILE, next, previous); !errors.Is(err, unix.ESRCH) {
+					f.reportError(err)
+				}
 			}
 		}
 	}

@@ -67,7 +67,12 @@ func BenchmarkCatchUp(b *testing.B) {
 		_, err := member.Client.ReadInbox(ctx, client.InboxQuery{Before: client.InboxEnd, Limit: 1})
 		return err == nil
 	})
-	process := must.Get(procfs.NewProc(member.GetPID()))
-	b.ReportMetric(float64(must.Get(process.NewStatus()).VmHWM)/1e6, "peak-MB")
-	b.ReportMetric(must.Get(process.Stat()).CPUTime(), "s-processor")
+	var peakSize, processorSeconds float64
+	for _, pid := range member.ListPIDs() {
+		process := must.Get(procfs.NewProc(pid))
+		peakSize += float64(must.Get(process.NewStatus()).VmHWM)
+		processorSeconds += must.Get(process.Stat()).CPUTime()
+	}
+	b.ReportMetric(peakSize/1e6, "peak-MB")
+	b.ReportMetric(processorSeconds, "s-processor")
 }

@@ -64,6 +64,7 @@ type memberTest struct {
 func newMemberTest(t *testing.T, memberIndex int) *memberTest {
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	t.Cleanup(cancel)
+	t.Cleanup(func() { testutil.CheckNoCrash(t, cluster.Members[memberIndex].LogFile) })
 	return &memberTest{T: t, ctx: ctx, node: cluster.Members[memberIndex], directory: t.TempDir()}
 }
 

@@ -60,7 +60,9 @@ func (t *memberTest) startClients(clientCount int, text string, expectedCode int
 
 func TestNoKindOfClientStarvesAnother(parent *testing.T) {
 	t := newMemberTest(parent, 1)
-	t.requireSuccess(unix.Prlimit(t.node.GetPID(), unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryLimit, Max: memoryLimit}, nil))
+	for _, pid := range t.node.ListPIDs() {
+		t.requireSuccess(unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryLimit, Max: memoryLimit}, nil))
+	}
 	record := strings.Repeat("a", client.MaxRecordSize)
 	submission := client.Submission{Payload: []byte(record), Recipients: []string{t.node.Name}}
 	statuses := must.Get(t.node.Client.SubmitBatch(t.ctx, slices.Repeat([]client.Submission{submission}, 4)))
@@ -94,7 +96,9 @@ func TestNoKindOfClientStarvesAnother(parent *testing.T) {
 			_, recordErr := t.node.Client.Submit(t.ctx, submission)
 			_, batchErr := t.node.Client.SubmitBatch(t.ctx, []client.Submission{submission})
 			t.requireSuccess(errors.Join(recordErr, batchErr, t.node.GetFailure()))
-			t.Logf("peak resident memory so far: %d MB", must.Get(must.Get(procfs.NewProc(t.node.GetPID())).NewStatus()).VmHWM/1e6)
+			for _, pid := range t.node.ListPIDs() {
+				t.Logf("peak resident memory of process %d so far: %d MB", pid, must.Get(must.Get(procfs.NewProc(pid)).NewStatus()).VmHWM/1e6)
+			}
 		})
 	}
 }

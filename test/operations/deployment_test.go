@@ -168,6 +168,7 @@ func (d *deployment) createServer(role, name string) {
 
 func (d *deployment) createMember(name string) {
 	n := d.createNode("member", name)
+	d.Cleanup(func() { testutil.CheckNoCrash(d, n.LogFile) })
 	d.runCommand("key generate member %[1]s/node.key --name %[1]s", name)
 	n.token = rand.Text()
 	d.writeFile(name+"/api.token", "\ufeff"+n.token+"\r\n\r\n")

@@ -73,6 +73,9 @@ func newParameters(sendWindow time.Duration, hasSmallTable bool) ledger.Paramete
 func openTestbed(t *testing.T, executable string, memberCount int, parameters ledger.Parameters) *testbed {
 	cluster, err := devnet.Open(t.TempDir(), devnet.Options{Executable: executable, Shape: devnet.Shape{MemberCount: memberCount, ReplicaCount: 3, Parameters: parameters}})
 	testutil.RequireSuccess(t, err)
+	for _, member := range cluster.Members {
+		t.Cleanup(func() { testutil.CheckNoCrash(t, member.LogFile) })
+	}
 	t.Cleanup(func() { testutil.RequireSuccess(t, cluster.Close()) })
 	b := &testbed{Cluster: cluster, t: t, executable: executable, sizes: newSizeChecker(cluster.Genesis), groups: map[netip.AddrPort]uint8{}}
 	var ports []uint16

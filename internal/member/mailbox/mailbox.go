@@ -4,7 +4,7 @@
 package mailbox
 
 import (
-	"crypto/subtle"
+	"cmp"
 	"fmt"
 	"sync/atomic"
 
@@ -15,15 +15,15 @@ import (
 // Ciphertexts holds the attempts of one member in one round.
 type Ciphertexts = [ledger.MaxWriteCount][envelope.CiphertextSize]byte
 
-// Mailbox connects one writer to one send loop. The zero value is empty.
+// Mailbox connects one writer to one send loop. The zero value is empty. Calls of ReplaceOffer,
+// HasOffer, DiscardOffer and Offer.GetTakenCount must not overlap.
 type Mailbox struct {
-	view        atomic.Pointer[View]
-	closedRound atomic.Uint64
-	// Whoever removes an offer from slot owns it, so an attempt is either sent or
-	// withdrawn, never both.
-	slot atomic.Pointer[Offer]
-	// emptyOffer replaces a missing offer in Take, which alone uses it.
-	emptyOffer Offer
+	// SharedSlot, if set before the first call, connects the Mailbox to that of another process.
+	SharedSlot *Slot
+	localSlot  Slot
+	view       atomic.Pointer[View]
+	// offers[i] is the latest offer that this Mailbox has copied to buffer i.
+	offers [bufferCount]*Offer
 }
 
 // Offer is the attempts for one round under one configuration.
@@ -32,10 +32,11 @@ type Offer struct {
 	configurationHash ledger.Hash
 	ciphertexts       *Ciphertexts
 	count             int
-	takenCount        atomic.Int32
+	// takenCount points into the slot while a buffer holds the offer.
+	takenCount *atomic.Int32
 }
 
-var zeroCiphertexts Ciphertexts
+func (m *Mailbox) getSlot() *Slot { return cmp.Or(m.SharedSlot, &m.localSlot) }
 
 // NewOffer copies at most ledger.MaxWriteCount ciphertexts of envelope.CiphertextSize bytes.
 func NewOffer(round uint64, configurationHash ledger.Hash, ciphertexts [][]byte) *Offer {
@@ -46,8 +47,13 @@ func NewOffer(round uint64, configurationHash ledger.Hash, ciphertexts [][]byte)
 		}
 		copy(offer.ciphertexts[index][:], ciphertext)
 	}
-	offer.takenCount.Store(int32(offer.count))
+	offer.detachTakenCount(int32(offer.count))
 	return offer
+}
+
+func (o *Offer) detachTakenCount(count int32) {
+	o.takenCount = new(atomic.Int32)
+	o.takenCount.Store(count)
 }
 
 // GetConfigurationHash returns the argument of NewOffer.
@@ -60,14 +66,46 @@ func (o *Offer) GetTakenCount() int { return int(o.takenCount.Load()) }
 // ReplaceOffer atomically replaces previous by next; either may be nil. It returns
 // false, and publishes nothing, if Take has removed previous.
 func (m *Mailbox) ReplaceOffer(previous, next *Offer) bool {
-	return m.slot.CompareAndSwap(previous, next)
+	slot, index := m.getSlot(), emptyIndex
+	if next != nil {
+		index = slot.loadState().getFreeIndex()
+		m.fillBuffer(index, next)
+	}
+	// The loop repeats only after a Take, which leaves the buffer free.
+	for state := slot.loadState(); m.offers[state.getOfferedIndex()] == previous; state = slot.loadState() {
+		if slot.state.CompareAndSwap(uint64(state), uint64(newSlotState(index, state.getTakenIndex()))) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Mailbox) fillBuffer(index int, offer *Offer) {
+	buffer := &m.getSlot().buffers[index]
+	if replaced := m.offers[index]; replaced != nil && replaced.takenCount == &buffer.takenCount {
+		replaced.detachTakenCount(buffer.takenCount.Load())
+	}
+	buffer.round.Store(offer.round)
+	buffer.takenCount.Store(int32(offer.count))
+	buffer.count, buffer.configurationHash, buffer.ciphertexts = offer.count, offer.configurationHash, *offer.ciphertexts
+	m.offers[index], offer.takenCount = offer, &buffer.takenCount
+}
+
+// DiscardOffer withdraws the offer that the writer of another process has left.
+func (m *Mailbox) DiscardOffer() {
+	slot := m.getSlot()
+	for state := slot.loadState(); !slot.state.CompareAndSwap(uint64(state), uint64(newSlotState(emptyIndex, state.getTakenIndex()))); {
+		state = slot.loadState()
+	}
 }
 
 // HasOffer reports whether offer is still in the mailbox.
-func (m *Mailbox) HasOffer(offer *Offer) bool { return m.slot.Load() == offer }
+func (m *Mailbox) HasOffer(offer *Offer) bool {
+	return m.offers[m.getSlot().loadState().getOfferedIndex()] == offer
+}
 
 // IsClosed reports whether Take would ignore an offer for round.
-func (m *Mailbox) IsClosed(round uint64) bool { return round <= m.closedRound.Load() }
+func (m *Mailbox) IsClosed(round uint64) bool { return round <= m.getSlot().closedRound.Load() }
 
 // GetView returns the latest View, or the zero value before the first.
 func (m *Mailbox) GetView() View {
@@ -81,37 +119,12 @@ func (m *Mailbox) GetView() View {
 func (m *Mailbox) PublishView(view View) { m.view.Store(&view) }
 
 // ReopenRounds follows a renumbering of the rounds. Only the caller of Take calls it.
-func (m *Mailbox) ReopenRounds() { m.closedRound.Store(0) }
+func (m *Mailbox) ReopenRounds() { m.getSlot().closedRound.Store(0) }
 
 // Take fills output with at most allowance ciphertexts that were offered for exactly this
 // round and configuration, followed by zeros, and returns their count. It closes every
 // round up to round. Take is wait-free, does not allocate, and reads and writes the same
 // number of bytes for every count. Calls must not overlap.
 func (m *Mailbox) Take(round uint64, configurationHash ledger.Hash, allowance int, output *Ciphertexts) int {
-	offer, count := m.removeOffer(round), 0
-	if offer.round == round && offer.configurationHash == configurationHash {
-		count = min(allowance, offer.count)
-	}
-	offer.takenCount.Store(int32(count))
-	clear(output[:])
-	for index := range output {
-		subtle.ConstantTimeCopy(subtle.ConstantTimeLessOrEq(index+1, count), output[index][:], offer.ciphertexts[index][:])
-	}
-	return count
-}
-
-// removeOffer closes round and empties the slot, unless its offer is for a later round.
-func (m *Mailbox) removeOffer(round uint64) *Offer {
-	m.emptyOffer.ciphertexts = &zeroCiphertexts
-	if m.IsClosed(round) {
-		return &m.emptyOffer
-	}
-	defer m.closedRound.Store(round)
-	if current := m.slot.Load(); current != nil && current.round > round {
-		return &m.emptyOffer
-	}
-	if removed := m.slot.Swap(nil); removed != nil {
-		return removed
-	}
-	return &m.emptyOffer
+	return m.getSlot().take(round, configurationHash, allowance, output)
 }

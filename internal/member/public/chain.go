@@ -31,6 +31,7 @@ type chain struct {
 	// startsAtAdmission is false if the member keeps the whole chain.
 	startsAtAdmission bool
 	storageWork       chan struct{}
+	stateChanged      chan struct{}
 	state             atomic.Pointer[chainState]
 	gap               atomic.Pointer[catchup.Gap]
 	// divergentHeight is the latest height whose certified block did not extend the ledger copy.
@@ -78,6 +79,7 @@ func newChain(blocks *store.Store, monitor *witness.Monitor, options Options, on
 	c := &chain{
 		store: blocks, witness: monitor, repairer: catchup.NewRepairer(blocks), onChange: onChange, genesis: options.Genesis,
 		startsAtAdmission: blocks.GetRetainBlocks() > 0, storageWork: make(chan struct{}, 1), queue: writeQueue{maxSize: maxQueueSize, tip: tip},
+		stateChanged: make(chan struct{}, 1),
 	}
 	c.transitions = blocks.GetTransitions(tip.Height)
 	state := &chainState{

@@ -34,6 +34,7 @@ func (n *Node) recordTick(startTime, delay time.Duration) {
 		log.sendTimes[log.sendCount%sendTimeCount].Store(int64(startTime))
 		log.sendCount++
 	}
+	sendSignal(n.chain.stateChanged)
 }
 
 // getResumeTime returns the end of the latest period in which the process did not run. That is

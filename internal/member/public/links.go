@@ -74,6 +74,8 @@ func (l *links) publishState() {
 		len(previous.alarms) != len(state.alarms) || !slices.Equal(previous.acceptedRounds, state.acceptedRounds) ||
 		!slices.Equal(previous.attendedRounds, state.attendedRounds) {
 		l.onChange()
+	} else {
+		sendSignal(l.chain.stateChanged)
 	}
 }
 

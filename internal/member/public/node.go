@@ -36,8 +36,9 @@ type Options struct {
 	Directory, ForkDirectory vfs.FS
 	SizeLimit                store.SizeLimit
 	RetainBlocks             uint64
-	// GetPruneLimit is as in store.Options.
+	// GetPruneLimit and OnPrune are as in store.Options.
 	GetPruneLimit      func() uint64
+	OnPrune            func()
 	BootstrapAddresses []string
 	Mailbox            *mailbox.Mailbox
 	// OnChange follows each new view in Mailbox, and announces work for ProcessLedger.
@@ -64,22 +65,31 @@ type Node struct {
 	ledgerMutex sync.Mutex
 }
 
+func newNode(options Options) *Node {
+	// The seed is public. It spreads the members' dials over time and replicas.
+	publicKey := ledger.GetPublicKey(options.Keys[0])
+	seed := binary.BigEndian.Uint64(publicKey[:])
+	return &Node{options: options, clock: clock.New(options.Host), sender: &sender{seed: seed, startTime: options.Host.Now()}}
+}
+
+func (n *Node) getStoreOptions() store.Options {
+	options := &n.options
+	return store.Options{
+		Genesis: options.Genesis, Checkpoint: options.Checkpoint, IndexEntries: true, KeepsHashes: true, HasPrivateReads: true, AllowsRetries: true,
+		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, SegmentPhase: n.sender.seed, GetPruneLimit: options.GetPruneLimit, OnPrune: options.OnPrune,
+	}
+}
+
 // Open loads the ledger copy.
 func Open(options Options) (*Node, error) {
 	if len(options.Keys) == 0 {
 		return nil, errors.New("key_file holds no signing key")
 	}
-	// The seed is public. It spreads the members' dials over time and replicas.
-	publicKey := ledger.GetPublicKey(options.Keys[0])
-	seed := binary.BigEndian.Uint64(publicKey[:])
-	n := &Node{options: options, clock: clock.New(options.Host), sender: &sender{seed: seed, startTime: options.Host.Now()}}
+	n := newNode(options)
 	if err := binary.Read(options.Random, binary.BigEndian, &n.sender.incarnation); err != nil {
 		return nil, fmt.Errorf("draw the incarnation: %w", err)
 	}
-	blocks, err := store.Open(options.Directory, store.Options{
-		Genesis: options.Genesis, Checkpoint: options.Checkpoint, IndexEntries: true, KeepsHashes: true, HasPrivateReads: true, AllowsRetries: true,
-		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, SegmentPhase: seed, GetPruneLimit: options.GetPruneLimit,
-	})
+	blocks, err := store.Open(options.Directory, n.getStoreOptions())
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +101,7 @@ func Open(options Options) (*Node, error) {
 	n.links = &links{host: options.Host, clock: n.clock, chain: n.chain, onChange: n.publishView}
 	n.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: options.Logger, Keys: options.Keys,
-		BootstrapAddresses: options.BootstrapAddresses, Seed: seed, Apply: n.links.applyResponse,
+		BootstrapAddresses: options.BootstrapAddresses, Seed: n.sender.seed, Apply: n.links.applyResponse,
 		ListResponsive: n.links.listResponsiveReplicas, GetEvidence: monitor.GetEvidence,
 		CanHedge: func() bool { return !n.chain.getState().identity.isNewestKey },
 	})
@@ -106,17 +116,21 @@ func Open(options Options) (*Node, error) {
 func (n *Node) publishView() {
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
-	chain, links, nextRound := n.chain.getState(), n.links.state.Load(), n.sender.nextRound.Load()
+	n.options.Mailbox.PublishView(n.buildView(n.chain.getState(), n.links.state.Load()))
+	n.options.OnChange()
+}
+
+func (n *Node) buildView(chain *chainState, links *linkState) mailbox.View {
+	nextRound := n.sender.nextRound.Load()
 	if !n.canWrite(chain, links) {
 		nextRound = 0
 	}
 	headers := n.links.headers.getHeaders(chain)
-	n.options.Mailbox.PublishView(mailbox.View{
+	return mailbox.View{
 		Tip: chain.tip, HeaderRound: headers.latest[0].round, Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
 		NextRound: nextRound, Admission: headers.getAdmission(nextRound, chain.tip.Configuration.Parameters),
 		BarrierRound: links.barrierRound, IsDuplicate: links.isDuplicate, AcceptedRounds: links.acceptedRounds, AttendedRounds: links.attendedRounds,
-	})
-	n.options.OnChange()
+	}
 }
 
 // canWrite reports whether the node sends attempts once it has passed its barrier.

@@ -100,6 +100,7 @@ func (c *chain) storeBlock(next verifiedBlock) error {
 func (c *chain) copyStoreState() {
 	c.storeTip.Store(new(c.store.Tip()))
 	c.retainedCount.Store(c.store.GetRetainBlocks())
+	sendSignal(c.stateChanged)
 }
 
 func (c *chain) syncStore() error {

@@ -38,6 +38,9 @@ func (c *Clock) Now() time.Time { return time.Unix(0, int64(c.source.Now())+c.of
 // Adjust adds correction to the ledger time.
 func (c *Clock) Adjust(correction time.Duration) { c.offset.Add(int64(correction)) }
 
+// GetOffset returns ledger time, since the Unix epoch, minus monotonic time.
+func (c *Clock) GetOffset() time.Duration { return time.Duration(c.offset.Load()) }
+
 // GetWallOffset returns ledger time minus wall time.
 func (c *Clock) GetWallOffset() time.Duration { return c.Now().Sub(c.source.WallTime()) }
 

@@ -275,6 +275,9 @@ func (m *Monitor) RecordMismatch() { m.mismatchedView.Store(m.view.Load()) }
 // GetFork returns the fork that stops the node, or nil.
 func (m *Monitor) GetFork() *Fork { return m.fork.Load() }
 
+// SetFork adopts the result of GetFork of another process's Monitor.
+func (m *Monitor) SetFork(fork *Fork) { m.fork.Store(fork) }
+
 // GetWitnessed returns the highest verified header above the tip, or nil.
 func (m *Monitor) GetWitnessed() *CertifiedHeader { return m.witnessed.Load() }
 

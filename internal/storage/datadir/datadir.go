@@ -5,6 +5,7 @@ package datadir
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -96,6 +97,15 @@ func Open(path string, owner Owner) (vfs.FS, error) {
 		return nil, errors.Join(fmt.Errorf("data_dir %s: %w", path, err), root.Close())
 	}
 	return d, nil
+}
+
+// Attach is vfs.AttachDirectory for a directory that another process of a member has opened with Open.
+func Attach(ctx context.Context, path, lockIdentity string, owner Owner) (vfs.FS, error) {
+	root, err := vfs.AttachDirectory(ctx, path, lockIdentity)
+	if err != nil {
+		return nil, err
+	}
+	return &boundDirectory{FS: root, path: path, owner: owner}, nil
 }
 
 func (d *boundDirectory) hasEntry(name string) bool {

@@ -87,7 +87,7 @@ func (s *Store) alignIndex() error {
 	if err := s.getWriteError(); errors.Is(err, ErrReadOnly) {
 		return err
 	}
-	if s.FirstHeight() < s.indexedFirstHeight {
+	if s.index == nil || s.FirstHeight() < s.indexedFirstHeight {
 		return s.openIndex()
 	}
 	s.pruneIndex()

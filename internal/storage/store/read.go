@@ -100,6 +100,9 @@ func (s *Store) classifyError(height uint64, err error, isReported bool) error {
 	if !isDamage(err) && !errors.Is(err, syscall.EIO) {
 		return err
 	}
+	if s.refresh != nil {
+		s.refresh()
+	}
 	if _, err := s.findSegment(height); err != nil {
 		return err // The segment was pruned during the read.
 	}

@@ -134,6 +134,9 @@ func (s *Store) pruneSegments() error {
 		}
 		s.segments, s.firstHeight = s.segments[1:], oldest.last+1
 		s.publishContents()
+		if s.options.OnPrune != nil {
+			s.options.OnPrune()
+		}
 	}
 	return cmp.Or(s.firstMarker.storeHeight(s.directory, s.firstHeight), s.recordUnexpiredHeight())
 }

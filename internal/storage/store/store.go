@@ -68,6 +68,8 @@ type Options struct {
 	// more, even after a crash. Later blocks are kept whatever the retention is. Open
 	// and Append call it, so it must not block.
 	GetPruneLimit func() uint64
+	// OnPrune, if not nil, is called after FirstHeight has risen and before a file is removed.
+	OnPrune func()
 	// segmentSpan, unless 0, replaces the span that follows from the retention.
 	segmentSpan uint64
 }
@@ -82,6 +84,8 @@ type Store struct {
 	prefix string
 	// maxSize is Options.SizeLimit.MaxSize if that applies to this directory, and else 0.
 	maxSize int64
+	// refresh is nil except in a result of NewFollower.
+	refresh func()
 
 	verifierMutex sync.Mutex
 	verifier      blockVerifier

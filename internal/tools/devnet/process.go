@@ -152,27 +152,36 @@ func (p *Process) GetFailure() error {
 	return nil
 }
 
-// Pause freezes the process with SIGSTOP.
+// ListPIDs returns GetPID and the IDs of its children, such as a member's private process, or nil
+// if the process is not running.
+func (p *Process) ListPIDs() []int {
+	if !p.IsRunning() {
+		return nil
+	}
+	return append([]int{p.GetPID()}, listChildren(p.GetPID())...)
+}
+
+// Pause freezes the process and its children with SIGSTOP.
 func (p *Process) Pause() error { return p.sendSignal(syscall.SIGSTOP) }
 
 // Resume continues a paused process.
 func (p *Process) Resume() error { return p.sendSignal(syscall.SIGCONT) }
 
-func (p *Process) sendSignal(signal os.Signal) error {
+func (p *Process) sendSignal(signal syscall.Signal) error {
 	run := p.getLatest()
 	if !run.isRunning() {
 		return fmt.Errorf("%s is not running", p.Name)
 	}
-	return run.command.Process.Signal(signal)
+	return signalProcessGroup(run.command.Process, signal)
 }
 
 // Kill ends the process, if it is running, with SIGKILL and waits for its exit.
 func (p *Process) Kill() error { return p.terminate(syscall.SIGKILL) }
 
 // Stop is like Kill, but sends SIGTERM first and allows 10 seconds.
-func (p *Process) Stop() error { return p.terminate(syscall.SIGTERM, syscall.SIGCONT) }
+func (p *Process) Stop() error { return p.terminate(syscall.SIGTERM) }
 
-func (p *Process) terminate(signals ...os.Signal) error {
+func (p *Process) terminate(signal os.Signal) error {
 	run := p.getLatest()
 	if !run.isRunning() {
 		return nil
@@ -180,11 +189,10 @@ func (p *Process) terminate(signals ...os.Signal) error {
 	p.mutex.Lock()
 	run.isExitExpected = true
 	p.mutex.Unlock()
-	for _, signal := range signals {
-		if err := run.command.Process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
-			return fmt.Errorf("signal %s: %w", p.Name, err)
-		}
+	if err := run.command.Process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		return fmt.Errorf("signal %s: %w", p.Name, err)
 	}
+	_ = p.Resume() // The process may have exited already.
 	timer := time.AfterFunc(stopTimeout, func() { _ = run.command.Process.Kill() })
 	<-run.exited
 	if !timer.Stop() {

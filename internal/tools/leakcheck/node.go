@@ -83,7 +83,7 @@ func ObserveNode(ctx context.Context, options NodeOptions) (*NodeObservation, er
 	if err := o.readNodeState(ctx); err != nil {
 		return nil, err
 	}
-	process, err := findListener(address)
+	process, err := findSender(address)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/procfs"
+
+	"meridian.example/meridian/internal/daemon"
 )
 
 // stateListening is a socket state in /proc/net/tcp.
@@ -57,6 +59,20 @@ func findListener(address *net.TCPAddr) (procfs.Proc, error) {
 		}
 	}
 	return procfs.Proc{}, fmt.Errorf("no accessible process listens on api_address %s: run as root, in the node's network and PID namespaces", address)
+}
+
+// findSender returns the process that connects to the servers for the member whose API has address.
+func findSender(address *net.TCPAddr) (procfs.Proc, error) {
+	process, err := findListener(address)
+	if err != nil {
+		return process, err
+	}
+	arguments, argumentsErr := process.CmdLine()
+	status, statusErr := process.Stat()
+	if err := errors.Join(argumentsErr, statusErr); err != nil || !slices.Contains(arguments, daemon.PrivateCommandName) {
+		return process, err
+	}
+	return procfs.NewProc(status.PPID)
 }
 
 // flowTracker collects the connections from process to the servers in groups.

@@ -1,0 +1,83 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/ledger"
+)
+
+// PrivateCommandName is the subcommand of "member" that must call RunPrivateProcess.
+const PrivateCommandName = "private-process"
+
+// memberSetup is what each process of a member with an API needs to start.
+type memberSetup struct {
+	settings *config.MemberSettings
+	options  MemberOptions
+	// trustedCheckpoint is nil, or has been applied to options.Genesis.
+	trustedCheckpoint *ledger.Checkpoint
+	secrets           *memberSecrets
+}
+
+func newMemberSetup(settings *config.MemberSettings) *memberSetup {
+	s := &memberSetup{settings: settings, options: MemberOptions{
+		DataDirectory: settings.DataDirectory, MaxQueuedEntries: settings.MaxQueuedEntries, BootstrapAddresses: settings.BootstrapAddresses,
+		OrderRecordsWithoutKey: settings.OrderRecordsWithoutKey,
+	}}
+	s.options.setRetention(settings)
+	return s
+}
+
+func (s *memberSetup) loadFiles() (err error) {
+	settings, options := s.settings, &s.options
+	options.Genesis, s.trustedCheckpoint, err = config.LoadGenesisAndCheckpoint(settings.Genesis, cmp.Or(settings.TrustedCheckpoint, settings.Checkpoint))
+	if err != nil {
+		return err
+	}
+	options.Keyring, err = config.LoadKeyring(settings.KeyFile)
+	if err == nil && settings.Checkpoint != "" {
+		options.Checkpoint, err = config.LoadCheckpoint(settings.Checkpoint)
+	}
+	return err
+}
+
+// RunMember runs a member and its HTTP API until ctx ends or it fails. On Linux the private half is a
+// child process. The process must exit afterwards.
+func RunMember(ctx context.Context, settings *config.MemberSettings) error {
+	TuneMemberProcess()
+	s := newMemberSetup(settings)
+	if err := s.loadFiles(); err != nil {
+		return err
+	}
+	return s.runMember(ctx, closeInFixedTime, s.startProcesses)
+}
+
+// runMember completes s, calls start, and passes the member's Close to stop when ctx ends or it fails.
+func (s *memberSetup) runMember(ctx context.Context, stop func(closeMember func() error) error, start func() (*Member, error)) error {
+	logger, stopLogger, err := startLogger(s.settings.LogLevel)
+	if err != nil {
+		return err
+	}
+	defer stopLogger()
+	s.options.Logger = logger
+	s.secrets, err = watchMemberSecrets(s.settings, s.options.Keyring)
+	if err := errors.Join(err, disableCoreDumps()); err != nil {
+		return err
+	}
+	m, err := start()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case <-m.Done():
+	}
+	// A supervisor acts on the exit code, so only the failure that has stopped the member sets it.
+	failure := context.Cause(m.ctx)
+	if err := stop(m.Close); err != nil {
+		logger.Warn("member stopped without closing its files cleanly", "error", err)
+	}
+	return failure
+}
