@@ -20,6 +20,8 @@ now drop any other such round (`TestOneGroupVoidsARoundThatItsStrideLeavesOut`).
 We first tried a window of eight rounds. In its last round members do not know the allowance, and the entries that they left over raised later rounds' load:
 four colluders reached an AUC of 0.563 ± 0.034 under repeated pauses, against 0.512 ± 0.011 with six rounds.
 
+With the fixes, one run of 300 members on slow links saved about 55 entries per block, which is the offered load, from 20 s into the fault. The median latency was 3.3 s, and the p99 104 s.
+
 **Cost.** Under a stride, a start or an absence delays attempts by up to four more rounds. A congested ledger replaces a useless aggregator later.
 
 **Still open** (`TestKnownIssueOverloadExceedsRecoveryTargets`). Blocks that are over 4 s late still stop attempts, and the p99 target of 6 s is missed.

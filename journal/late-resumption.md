@@ -15,7 +15,11 @@ In `TestKnownIssueRoundsResumeLateOnLongPaths`, all machines lose power, one gro
 members have a candidate 4.7 s after the start, and the replicas are ready after 5.1 s. Their time goes to [start-up recovery](../docs/consensus.md#start-up-recovery):
 fetching blocks, waiting for the silent replicas, and two view changes. Those waits keep a lost disk from forking the ledger, so we did not shorten them.
 
-## Not reproduced: low participation after distant members return
+## Still open: low participation after distant members return
 
 One emulated run stayed below full participation for five minutes. The load scenario "far members return over lossy paths" now cuts off a third of the
 members for 60 s, at a round trip of 250 ms with 0.5% loss. It recovers, as do the load seeds with that fault.
+
+One run of the emulated scenario `far-members-cut` on real processes did not. After the return, blocks became 2 to 6 s late and a stride began. Participation took 30 to 70 s to reach
+300 again, and both times the end of the stride lowered it to 200 or less within a few rounds. We stopped the run 200 s after the fault. Other work had raised the machine's load average
+from 50 to 200 meanwhile, so this may be a plain overload. It needs an idle machine.
