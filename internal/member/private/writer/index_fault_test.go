@@ -34,6 +34,7 @@ func TestTransientIndexErrorChangesNoOutcome(t *testing.T) {
 			h.view.BarrierRound = h.view.NextRound
 			h.requireSuccess(h.openWriter())
 			_, _ = h.writer.ReleaseBlocks(h.store.Tip().Height)
+			testutil.RequireEqual(t, "horizon during the fault", h.writer.coverage.getEffective().PrunedHorizon, 0)
 			_, submitErr := h.writer.Submit(mixedBatch[2:3])
 			testutil.RequireEqual(t, "whether Submit fails during the fault", submitErr != nil, true)
 			disk.SetInjector(nil)
