@@ -52,7 +52,7 @@ func (in *inbound) handleEvidence(kind node.Kind, body []byte) error {
 		return err
 	}
 	// runLocked applies the evidence.
-	return s.runLocked(func() error { return nil })
+	return s.runLocked(s.completeSignedBlock)
 }
 
 func (in *inbound) allowEvidence() bool {
@@ -102,6 +102,16 @@ func (s *Server) isSuspended() bool {
 // getCertifiedHeight returns the highest height that the chain, a witness or the trusted checkpoint proves.
 func (s *Server) getCertifiedHeight() uint64 {
 	return max(s.monitor.GetWitnessedHeight(), s.options.Genesis.GetTrustedHeight())
+}
+
+// completeSignedBlock commits the replica's own copy of a witnessed block, since the witness may never upload it.
+func (s *Server) completeSignedBlock() error {
+	if witnessed := s.evidence.witnessed; witnessed != nil && s.replica != nil && s.evidence.fork == nil {
+		if block := s.replica.AttachCertificate(&witnessed.Header, witnessed.Certificate); block != nil {
+			return s.addBlock(block)
+		}
+	}
+	return nil
 }
 
 func (s *Server) forwardWitnessed() {

@@ -115,6 +115,18 @@ func (r *Replica) GetSignedHeight() uint64 {
 	return r.tip.Height
 }
 
+// AttachCertificate returns the stored, uncertified block of the next height with certificate, which
+// it does not verify. The result is nil unless that block has header.
+func (r *Replica) AttachCertificate(header *ledger.Header, certificate ledger.Certificate) *ledger.Block {
+	saved := r.findSavedBlock()
+	if saved == nil || saved.Header.Hash() != header.Hash() {
+		return nil
+	}
+	block := *saved
+	block.Certificate = certificate
+	return &block
+}
+
 // SetSuspended stops or resumes voting, decrypting and signing. The owner suspends a replica
 // that knows of a certified block above its tip, or of a fork.
 func (r *Replica) SetSuspended(isSuspended bool) {
