@@ -115,7 +115,7 @@ func (o *Outbox) planSnapshot() *snapshot {
 	s := &snapshot{cursor: o.cursor, requests: slices.Clone(o.live.requests), isMoved: map[*liveRequest]bool{}, historySize: o.history.size.Load()}
 	hasPendingSubmission := false
 	for _, r := range s.requests {
-		switch isTombstone := len(r.sequences) == 0; {
+		switch isTombstone := len(r.submissions) == 0; {
 		case r.countPendingEntries() > 0:
 			hasPendingSubmission = hasPendingSubmission || !isTombstone
 		case isTombstone && hasPendingSubmission: // It may be the only record of an unconfirmed cancellation.
@@ -131,7 +131,7 @@ func (o *Outbox) planSnapshot() *snapshot {
 // trails the chain, so a certified request that it lacks stays in the log for one rewrite.
 func (o *Outbox) writeFinishedRequests(writer *frameWriter, s *snapshot) error {
 	for _, r := range s.finished {
-		if len(r.sequences) == 0 {
+		if len(r.submissions) == 0 {
 			s.isMoved[r] = true // a tombstone is of no further use
 			continue
 		}
@@ -144,7 +144,7 @@ func (o *Outbox) writeFinishedRequests(writer *frameWriter, s *snapshot) error {
 			isArchived = o.options.IsArchived(first.RecordID)
 			if !isArchived && !r.isDeferred {
 				r.isDeferred = true
-				s.deferredCount += len(r.sequences)
+				s.deferredCount += len(r.submissions)
 				continue
 			}
 		}
@@ -223,7 +223,8 @@ func (o *Outbox) adoptSnapshot(file vfs.File, s *snapshot, isNameUncertain bool)
 		if s.isMoved[r] {
 			o.live.removeRequest(r.number)
 		} else {
-			r.extent, s.extents = s.extents[0], s.extents[1:]
+			r.setExtent(s.extents[0])
+			s.extents = s.extents[1:]
 		}
 	}
 	o.live.deleteRemovedRequests()

@@ -59,16 +59,16 @@ func (f *Filter) Matches(item *Item) bool {
 	return f.matchesFields(item.GetOutcome(), &item.Request.Progress, item.Request.Recipients, item.GetTime())
 }
 
-func (r reference) getSequence() uint64 { return r.request.sequences[r.index] }
+func (r reference) getSequence() uint64 { return r.request.submissions[r.index].sequence }
 
 // listLive returns the selected submissions of the log in ascending order.
 func (o *Outbox) listLive(f *Filter) (selected []reference) {
 	o.mutex.Lock()
 	for _, r := range o.live.requests {
 		isSelected, submissionTimes := false, o.live.submissionTimes[r.number]
-		for index := 0; index < len(r.sequences) && !r.isRemoved; index++ {
-			if index == 0 || len(r.cancelled) > 0 || submissionTimes != nil { // Nothing else distinguishes the submissions of a request.
-				outcome, time := computeOutcome(uint16(index), r.cancelled, r.failure, &r.progress), r.submittedAt
+		for index := 0; index < len(r.submissions) && !r.isRemoved; index++ {
+			if index == 0 || len(r.termination.cancelled) > 0 || submissionTimes != nil { // Nothing else distinguishes the submissions of a request.
+				outcome, time := computeOutcome(uint16(index), r.termination.cancelled, r.termination.failure, &r.progress), r.submittedAt
 				if outcome == OutcomeCertified {
 					time = r.progress.Time
 				} else if submissionTimes != nil {
@@ -76,7 +76,7 @@ func (o *Outbox) listLive(f *Filter) (selected []reference) {
 				}
 				isSelected = f.matchesFields(outcome, &r.progress, r.recipients, time)
 			}
-			if isSelected && f.containsSequence(r.sequences[index]) {
+			if isSelected && f.containsSequence(r.submissions[index].sequence) {
 				selected = append(selected, reference{r, index})
 			}
 		}
@@ -93,7 +93,8 @@ func (o *Outbox) rereadItem(listed reference) (Item, error) {
 			return listed, true
 		}
 		for _, r := range slices.Backward(o.live.requests) {
-			if index, isFound := slices.BinarySearch(r.sequences, listed.getSequence()); isFound && !r.isRemoved {
+			index, isFound := slices.BinarySearchFunc(r.submissions, listed.getSequence(), func(s liveSubmission, sequence uint64) int { return cmp.Compare(s.sequence, sequence) })
+			if isFound && !r.isRemoved {
 				return reference{r, index}, true
 			}
 		}

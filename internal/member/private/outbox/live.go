@@ -10,13 +10,12 @@ import (
 
 // liveRequest is the memory of a request in the log.
 type liveRequest struct {
-	extent
+	offset, end        int64 // as in extent
 	number             uint64
 	submittedAt        int64
 	recipients         []string
-	sequences          []uint64 // of the submissions
-	cancelled          []uint16 // replaced, never modified
-	failure            *Failure
+	submissions        []liveSubmission
+	termination        *termination // replaced, never modified
 	progress           Progress
 	isDirty            bool // listed in liveSet.dirty
 	isBatch, isRemoved bool
@@ -24,9 +23,30 @@ type liveRequest struct {
 	isDeferred bool
 }
 
+type liveSubmission struct {
+	sequence uint64
+	offset   int64
+}
+
+// termination holds Request.Cancelled and Request.Failure.
+type termination struct {
+	cancelled []uint16
+	failure   *Failure
+}
+
+// emptyTermination is shared by all requests that have neither.
+var emptyTermination = new(termination)
+
+func (r *liveRequest) setExtent(span extent) {
+	r.offset, r.end = span.offset, span.end
+	for index, offset := range span.submissionOffsets {
+		r.submissions[index].offset = offset
+	}
+}
+
 // countPendingEntries returns the number of entries that remain to be sent.
 func (r *liveRequest) countPendingEntries() int {
-	if r.isRemoved || len(r.sequences) > 0 && len(r.cancelled) == len(r.sequences) {
+	if r.isRemoved || len(r.submissions) > 0 && len(r.termination.cancelled) == len(r.submissions) {
 		return 0
 	}
 	return r.progress.countPending()
@@ -62,15 +82,19 @@ type liveSet struct {
 
 func (s *liveSet) addRequest(stored *Request, span extent) {
 	added := &liveRequest{
-		extent: span, number: stored.Number, submittedAt: stored.SubmittedAt, isBatch: stored.IsBatch, recipients: stored.Recipients,
-		sequences: make([]uint64, len(stored.Submissions)), cancelled: stored.Cancelled, failure: stored.Failure, progress: stored.Progress.clone(),
+		number: stored.Number, submittedAt: stored.SubmittedAt, isBatch: stored.IsBatch, recipients: stored.Recipients,
+		submissions: make([]liveSubmission, len(stored.Submissions)), termination: emptyTermination, progress: stored.Progress.clone(),
+	}
+	added.setExtent(span)
+	if len(stored.Cancelled) > 0 || stored.Failure != nil {
+		added.termination = &termination{stored.Cancelled, stored.Failure}
 	}
 	hasTimes := slices.ContainsFunc(stored.Submissions, func(submission StoredSubmission) bool { return submission.SubmittedAt != 0 })
 	if s.submissionTimes == nil {
 		s.submissionTimes = map[uint64][]int64{}
 	}
 	for index, submission := range stored.Submissions {
-		added.sequences[index] = submission.Sequence
+		added.submissions[index].sequence = submission.Sequence
 		if hasTimes {
 			s.submissionTimes[stored.Number] = append(s.submissionTimes[stored.Number], submission.SubmittedAt)
 		}
@@ -87,12 +111,12 @@ func (s *liveSet) countRequest(r *liveRequest, sign int) {
 	switch count := r.countPendingEntries(); {
 	case r.isRemoved:
 	case count == 0:
-		s.finishedCount += sign * max(1, len(r.sequences))
-	case len(r.sequences) == 0:
+		s.finishedCount += sign * max(1, len(r.submissions))
+	case len(r.submissions) == 0:
 		s.tombstoneCount += sign
 	default:
 		s.pendingCount += sign * count
-		queuedCount := sign * max(count, len(r.sequences)-len(r.cancelled))
+		queuedCount := sign * max(count, len(r.submissions)-len(r.termination.cancelled))
 		s.queuedCount += queuedCount
 		if r.isBatch {
 			s.batchCount += queuedCount
@@ -132,8 +156,8 @@ func (s *liveSet) removeRequest(number uint64) (size int64) {
 
 func (s *liveSet) cancelSubmission(cancellation *storedCancellation) {
 	s.updateRequest(cancellation.Number, func(r *liveRequest) {
-		if position, isFound := slices.BinarySearch(r.cancelled, cancellation.Index); !isFound && int(cancellation.Index) < len(r.sequences) {
-			r.cancelled = slices.Insert(slices.Clip(r.cancelled), position, cancellation.Index)
+		if position, isFound := slices.BinarySearch(r.termination.cancelled, cancellation.Index); !isFound && int(cancellation.Index) < len(r.submissions) {
+			r.termination = &termination{slices.Insert(slices.Clip(r.termination.cancelled), position, cancellation.Index), r.termination.failure}
 		}
 	})
 }

@@ -120,7 +120,7 @@ func (o *Outbox) migrateVersion1() error {
 		o.history.size.Store(size)
 		o.counters.Sequence += converted.Sequence
 		for _, r := range o.live.requests {
-			r.sequences[0] += converted.Sequence
+			r.submissions[0].sequence += converted.Sequence
 		}
 	}
 	if err := o.compactLog(); err != nil {

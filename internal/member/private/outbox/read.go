@@ -62,7 +62,7 @@ func (o *Outbox) readLiveItem(find func() (reference, bool)) (Item, error) {
 	if err != nil {
 		return Item{}, err
 	}
-	read, err := o.readLogFrame(found.request.submissionOffsets[found.index], isSubmission)
+	read, err := o.readLogFrame(found.request.submissions[found.index].offset, isSubmission)
 	if err != nil {
 		return Item{}, err
 	}
@@ -85,7 +85,7 @@ func (o *Outbox) readRequestFrame(r *liveRequest) (*Request, error) {
 		o.cached = read.Request
 	}
 	request := *o.cached
-	request.Cancelled, request.Progress = r.cancelled, r.progress.clone()
+	request.Cancelled, request.Progress = r.termination.cancelled, r.progress.clone()
 	return &request, nil
 }
 
@@ -127,11 +127,11 @@ func (o *Outbox) ReadRequest(number uint64) (*Request, error) {
 		return nil, err
 	}
 	if o.reader.format == version1Format {
-		request.Number, request.Order, request.Submissions[0].Sequence = r.number, r.number, r.sequences[0]
+		request.Number, request.Order, request.Submissions[0].Sequence = r.number, r.number, r.submissions[0].sequence
 	}
 	if request.Number != r.number {
 		return nil, fmt.Errorf("file %q has request %d at offset %d, expected %d: %w", logFileName, request.Number, r.offset, r.number, ErrDamaged)
 	}
-	request.Cancelled, request.Progress = r.cancelled, r.progress.clone()
+	request.Cancelled, request.Progress = r.termination.cancelled, r.progress.clone()
 	return request, nil
 }
