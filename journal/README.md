@@ -125,6 +125,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A block in the first round of a pause](lost-quorum-test.md)
 - [A block without a witness can be replaced](unwitnessed-block.md)
 - [A bound just after a sent record still selected it](outbox-time-bounds.md)
+- [A busy member missed rounds on an overloaded host](private-process.md)
 - [A cancellation got no tombstone if many were waiting](omitted-tombstones.md)
 - [A cancelled record was sent despite a reported loss](loss-before-the-archive.md)
 - [A chance collision failed a lockstep test](lockstep-seed.md)
@@ -141,6 +142,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A first-release directory was adopted before its owner could be seen](owner-before-catch-up.md)
 - [A fork with a change went undetected](fork-with-a-change.md)
 - [A full disk causes a second fetch](full-disk-fetch.md)
+- [A full outbox exceeded its memory limit under the race detector](outbox-memory-limit.md)
 - [A halt after workers caught up in a pause](worker-checkpoint-halt.md)
 - [A halt during a replica's key rotation](rotated-replica-certificate.md)
 - [A loss of the outbox went unreported after a start in a pause](loss-during-a-pause.md)
@@ -252,6 +254,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [Records without an ordering key arrived out of order](order-per-recipient.md)
 - [Replicas could see that private work had held back pruning](held-back-pruning.md)
 - [Replicas signed against their trusted checkpoint](trusted-checkpoint-signing.md)
+- [Replicas waited for a block that they had signed](sole-witness.md)
 - [Restored replicas forked after a restart](restart-after-a-restore.md)
 - [Restored replicas refused their witnesses](later-members-as-witnesses.md)
 - [Restores across changes of servers](restore-across-server-changes.md)
