@@ -19,8 +19,8 @@ previous. A node that finds the second but cannot derive the first has lost a se
 and two new events in `TestRandomEventsKeepEveryAnswerTrue`.
 
 **Cost.** Submissions wait for two consecutive attempts after the first restart. The old key file identifies one entry of the marker, which an idle member writes too. A
-node that starts from a checkpoint after its marker, and before the change, saves the marker again.
+node that starts from a checkpoint after its marker, and before the change, saves [another one](repeated-marker.md).
 
-**Open.** Without a readable marker the loss stays unnoticed: an earlier release made the rotation, or the restored node's checkpoint follows it. After a
-repeated marker, only the second counts, so one with another successor hides the loss. The property test shows that in 2 of 200 further seeds,
-and a repeated marker in a third. A key file that is rotated twice from one copy gets one marker.
+**Open.** Without a readable marker the loss stays unnoticed: an earlier release made the rotation, or the restored node's checkpoint follows it. Such a node has the same files as
+one that never rotated, and cannot tell the blocks apart. We tried a key horizon at the end of every gap that begins below the checkpoint. That stopped the repetition in
+`TestKnownIssueCheckpointHidesAPendingRotation`, but refused new requests after an ordinary start (`TestFirstStartFromACheckpointAcceptsANewRequest`), so we removed it.

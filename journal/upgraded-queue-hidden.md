@@ -12,5 +12,6 @@ at any time, and its old entries look like all others. A rebuild reports such a 
 
 **Cost.** After a lost disk, a member from the first release's time gets `lost_outbox` for sealed records up to its restart, until it dismisses the loss.
 
-**Open.** A node that starts from a checkpoint after the upgrade has no block that shows an earlier release. It reports `unscanned_blocks`, but not a record that
-was still queued at that checkpoint.
+**After a checkpoint.** A node that starts from a checkpoint has no block that shows the release of that time. If its loss is certain, it reports the omission too, unless
+a change up to its admission or its backup has a later header version. A possible move reports nothing more (`TestLossAfterACheckpointCoversAVersion1Queue`).
+The cost: a member of the genesis gets this omission also on a ledger that the first release never ran.

@@ -28,7 +28,7 @@ var gapDescriptions = [len(archive.Gaps{})]struct {
 	archive.GapExpiredPartial: {client.OmissionUnscannedBlocks, "Records", partialGapCause},
 	archive.GapKeyless:        {client.OmissionMissingKey, "Records", "the key file lacks the member's key of that time"},
 	archive.GapOutbox:         {client.OmissionLostOutbox, "Public entries", "the outbox of that time was lost or never existed, so only repeated requests are listed; 'meridian outbox dismiss-loss' ends this report"},
-	archive.GapOutboxVersion1: {client.OmissionLostOutbox, "Sealed records", "the outbox of that time was lost, and the first release sealed them without a key for their author"},
+	archive.GapOutboxVersion1: {client.OmissionLostOutbox, "Sealed records", "the outbox of that time was lost, and the first release may have sealed them without a key for their author"},
 }
 
 // dismissOutboxLoss durably ends the omissions of a lost outbox, which no restore may be able to fill.

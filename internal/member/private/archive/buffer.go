@@ -27,7 +27,7 @@ func (f *bufferedFile) ReadAt(data []byte, offset int64) (count int, err error) 
 	for count < len(data) {
 		position := offset + int64(count)
 		if position < f.start || position >= f.start+int64(len(f.buffer)) {
-			if err := f.fillBuffer(position); errors.Is(err, errBadSector) {
+			if err := f.fillBuffer(position); errors.Is(err, vfs.ErrBadSector) {
 				return f.File.ReadAt(data, offset) // The sector may lie outside data.
 			} else if err != nil {
 				return count, err

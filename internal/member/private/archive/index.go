@@ -103,7 +103,7 @@ func (x *index) openFiles(parent vfs.FS) (err error) {
 // not belong to the first logSize bytes of log.
 func (x *index) loadExtent(log itemLog, logSize int64) error {
 	data, err := vfs.ReadFile(x.directory, extentFileName)
-	if errors.Is(err, errBadSector) {
+	if errors.Is(err, vfs.ErrBadSector) {
 		data, err = nil, nil
 	}
 	if err := cmp.Or(vfs.IgnoreNotExist(err), x.catalog.DiscardCache(), x.text.DiscardCache()); err != nil {

@@ -141,7 +141,7 @@ func (l itemLog) isInsideItem(offset int64) bool {
 // writeItem returns the offset of the next item.
 func (l itemLog) writeItem(offset int64, value item) (int64, error) {
 	size, err := l.WriteAt(logFormat.Append(nil, uint64(offset), codec.Marshal(value)), offset)
-	if errors.Is(err, errBadSector) {
+	if errors.Is(err, vfs.ErrBadSector) {
 		err = fmt.Errorf("%w: its log has an unreadable sector at offset %d", ErrDamaged, offset)
 	}
 	return offset + int64(size), err

@@ -61,10 +61,17 @@ func (s *Scanner) loadLostSecretRanges() (err error) {
 	return err
 }
 
-// mayUseLostSecret reports whether an earlier process can have used an entry secret at height that
+// mayUseLostSecret reports whether another process can have used an entry secret at height that
 // the key file lacks.
 func (s *Scanner) mayUseLostSecret(height uint64) bool {
-	return !s.downtime.isOver && slices.ContainsFunc(s.lostSecretRanges, func(lost archive.Gap) bool { return lost.FirstHeight <= height && height <= lost.LastHeight })
+	if !slices.ContainsFunc(s.lostSecretRanges, func(lost archive.Gap) bool { return lost.FirstHeight <= height && height <= lost.LastHeight }) {
+		return false
+	}
+	if box := s.options.Outbox; s.downtime.isOver && box != nil && box.FindAbsence != nil {
+		absenceHeight, _ := box.FindAbsence(height)
+		return absenceHeight > 0
+	}
+	return !s.downtime.isOver
 }
 
 // canRebuild reports whether a new scan would find everything that coverage holds.

@@ -26,6 +26,8 @@ type downtime struct {
 	mayBeMoved bool
 	// hasVersion1Queue means that later blocks may hold records that the first release had queued.
 	hasVersion1Queue bool
+	// isReleaseUnknown stands in for hasVersion1Queue once the loss is certain.
+	isReleaseUnknown bool
 	// isOutboxRemoved means that the archive had records at the start, and the outbox has no log.
 	isOutboxRemoved bool
 	// isLossConfirmed means that confirmOutboxLoss has created the log of a new outbox.
@@ -89,6 +91,9 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, scanned *ledger.Block, lastR
 		}
 	}
 	if d.isOutboxLost {
+		if d.isReleaseUnknown && !d.mayBeMoved {
+			d.version1Blocks = archive.Gap{FirstHeight: d.blocks.FirstHeight, LastHeight: header.Height, LastRound: header.Round}
+		}
 		gaps[archive.GapOutbox].Extend(d.blocks)
 		gaps[archive.GapOutboxVersion1].Extend(d.version1Blocks)
 	}
@@ -141,6 +146,7 @@ func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
 	d.isOutboxLost = d.isOutboxRemoved || box.isIncomplete() || box.isUnused() && skippedCount > maxFirstStartDelayRounds
 	lossHeight, mayBeMoved := box.describeLoss()
 	d.mayBeMoved, d.hasVersion1Queue = mayBeMoved, s.mayLackVersion1Queue(lossHeight) || isVersion1GapUnfinished(gaps, header)
+	d.isReleaseUnknown = s.isReleaseUnknown(lossHeight)
 	if d.isOutboxLost && d.firstHeight < header.Height {
 		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: d.firstHeight, LastHeight: header.Height - 1, LastRound: header.Round - 1})
 	}

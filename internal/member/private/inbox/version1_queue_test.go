@@ -1,7 +1,6 @@
 package inbox_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -39,18 +38,18 @@ func TestLostVersion1QueueHidesRecordsInLaterBlocks(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCheckpointHidesAVersion1Queue(t *testing.T) {
-	l := newTestLedger(t)
-	l.Version1Height, l.PrunedHeight = 3, 4
-	for range 15 {
-		l.AppendBlock()
+func TestLossAfterACheckpointCoversAVersion1Queue(t *testing.T) {
+	for mayBeMoved, expected := range map[bool]archive.Gap{false: {FirstHeight: 5, LastHeight: 10, LastRound: 10}, true: {}} {
+		l := newTestLedger(t)
+		l.Version1Height, l.PrunedHeight = 3, 4
+		for range 15 {
+			l.AppendBlock()
+		}
+		options := l.GetOptions(0, memfs.New(1))
+		options.Outbox = newRestoredOutboxState(l, 0)
+		if mayBeMoved {
+			options.Outbox.DescribeLoss = func() (uint64, bool) { return 5, true }
+		}
+		testutil.RequireEqual(t, "GapOutboxVersion1", inboxtest.OpenAndScan(t, inbox.OpenSent, options).GetGaps()[archive.GapOutboxVersion1], expected)
 	}
-	options := l.GetOptions(0, memfs.New(1))
-	options.Outbox = newRestoredOutboxState(l, 0)
-	expected := errors.New("block 5 is not in GapOutboxVersion1")
-	var err error
-	if inboxtest.OpenAndScan(t, inbox.OpenSent, options).GetGaps()[archive.GapOutboxVersion1].LastHeight < 5 {
-		err = expected
-	}
-	testutil.ExpectFailure(t, expected, err)
 }

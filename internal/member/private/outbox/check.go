@@ -31,3 +31,6 @@ func CheckHistory(directory vfs.FS, ledgerID ledger.Hash) (err error) {
 	}
 	return err
 }
+
+// IsDeviceReadable reports whether the device serves a read of the log in directory.
+func IsDeviceReadable(directory vfs.FS) bool { return vfs.IsDeviceReadable(directory, logFileName) }

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -77,6 +78,78 @@ func TestCancellationDuringAnAttemptPreventsLaterAttempts(t *testing.T) {
 			h.expectInbox(h.chain.Members[1], records...)
 		}
 	}
+}
+
+func TestStoredCancellationOfAPartlySavedRecordIsUnconfirmed(t *testing.T) {
+	for isRestarted, expected := range map[bool]State{false: StateSaved, true: StateCancelled} {
+		h := newArchiveHarness(t)
+		id := h.submitAll(newIncompressibleRecord(0, 10000))[0]
+		entries := h.sendRound()
+		h.expectUnconfirmedCancellation(id)
+		h.certifyRound(entries...)
+		if _, err := h.writer.Cancel(id); !errors.Is(err, ErrUnconfirmed) {
+			t.Fatalf("Cancel returns %v, expected ErrUnconfirmed", err)
+		}
+		if isRestarted {
+			h.restartMember(h.disk)
+		}
+		h.runRounds(10)
+		h.expectState(id, expected, "")
+	}
+}
+
+func TestBlockDuringAStatusReadConfirmsNoVoidCancellation(t *testing.T) {
+	h := newArchiveHarness(t)
+	id := h.submitAll(newIncompressibleRecord(0, 10000))[0]
+	entries := h.sendRound()
+	h.expectUnconfirmedCancellation(id)
+	getCurrentTip := h.writer.tracker.getCurrentTip
+	h.writer.tracker.getCurrentTip = func() (ledger.Tip, error) {
+		h.writer.tracker.getCurrentTip = getCurrentTip
+		h.certifyRound(entries...)
+		entries = nil
+		return getCurrentTip()
+	}
+	if status := must.Get(h.writer.GetStatus(id)); status.State == StateCancelled || len(entries) > 0 {
+		t.Fatalf("state is %s with %d entries in flight, expected a pending state and none", status.State, len(entries))
+	}
+	h.drainQueue()
+	h.expectState(id, StateSaved, "")
+}
+
+func TestTombstoneIsUnlinkableToThatOfAnEarlierRelease(t *testing.T) {
+	h := newHarness(t)
+	item := must.Get(h.writer.outbox.FindItem(h.submitEntry("a", "")))
+	must.Get(h.writer.Cancel(item.ID))
+	posted, earlier := h.sendRound()[0], h.writer.coverage.keys.deriveTombstones(computeTombstoneKey(&item.StoredSubmission, false))[0]
+	if posted.PublicKey == derivePublicKey(earlier.KeySeed) || bytes.Contains(earlier.Payload, posted.Payload[500:516]) {
+		t.Error("both tombstones share their public key or a part of their payload")
+	}
+}
+
+func TestEveryFormatOfATombstoneCancelsARepetition(t *testing.T) {
+	for formatIndex := range 3 {
+		h := newArchiveHarness(t)
+		item := must.Get(h.writer.outbox.FindItem(h.submitEntry("a", "")))
+		tombstone := h.writer.coverage.keys.deriveTombstones(computeTombstoneKey(&item.StoredSubmission, false))[formatIndex]
+		h.sendRound()
+		h.certifyRound(ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload})
+		h.restartMember(memfs.New(2))
+		h.expectFinalRepetition(newPublic("a", ""), StateCancelled)
+	}
+}
+
+func TestKnownIssueThirdReleaseFindsNoTaggedTombstone(t *testing.T) {
+	h := newHarness(t)
+	item := must.Get(h.writer.outbox.FindItem(h.submitEntry("a", "")))
+	must.Get(h.writer.Cancel(item.ID))
+	h.runRounds(5)
+	expected := errors.New("the ledger lacks the tombstone that the third release looks up")
+	_, isFound, err := h.store.FindEntry(h.writer.coverage.keys.deriveTombstones(computeTombstoneKey(&item.StoredSubmission, false))[0].ID)
+	if err == nil && !isFound {
+		err = expected
+	}
+	testutil.ExpectFailure(t, expected, err)
 }
 
 func TestUnconfirmedCancellationOutlastsTheBlockOfItsTombstone(t *testing.T) {

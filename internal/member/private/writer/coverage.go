@@ -43,10 +43,12 @@ type coverageMap struct {
 	accountedHeight atomic.Uint64
 	// hasOnlyLaterGaps caches that hasVersion1Gap is false.
 	hasOnlyLaterGaps atomic.Bool
+	// duplicateHeight follows the tip of the latest view with IsDuplicate.
+	duplicateHeight atomic.Uint64
 	// isOutboxIncomplete is outbox.Outbox.IsIncomplete.
 	isOutboxIncomplete func() bool
 
-	markers     []rotationMarker
+	markers     []markerIDs
 	markerMutex sync.Mutex // serializes the updates of markerState
 	markerState atomic.Pointer[markerState]
 

@@ -76,6 +76,8 @@ func TestRepetitionAfterARestoreWithShortRetention(t *testing.T) {
 	h.saveAll(newPublic("new", ""))
 
 	h.removeIndex(withoutIndex, prunedDirectoryName)
+	h.restartMember(withoutIndex.Clone())
+	h.expectRepetition(ids[:1], mixedBatch[0])
 	h.removeIndex(withoutIndex, datadir.PermanentIndexName)
 	h.restartMember(withoutIndex)
 	h.expectRefusal(ErrUnverifiable, "pruned", mixedBatch[0])

@@ -59,8 +59,6 @@ type harness struct {
 	outboxState      *inbox.OutboxState
 	// readFileIdentity is Options.ReadFileIdentity.
 	readFileIdentity func(string) (string, error)
-	// repeatableIDs are rotation markers in blocks that were pruned before the outbox saw them.
-	repeatableIDs []ledger.Hash
 	// retainBlocks applies from the next replaceStore.
 	retainBlocks, pruneLimit uint64
 }
@@ -353,7 +351,7 @@ func (h *harness) readInbox(keyring *config.Keyring) (records []archive.SavedRec
 	for index, block := range h.chain.Blocks {
 		h.requireSuccess(blocks.Append(block, h.chain.Tips[index]))
 		for _, id := range block.Summarize().EntryIDs {
-			if isSaved[id] && !slices.Contains(h.repeatableIDs, id) {
+			if isSaved[id] {
 				h.t.Fatalf("block %d repeats entry %s", block.Header.Height, id)
 			}
 			isSaved[id] = true

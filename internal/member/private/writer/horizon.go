@@ -29,8 +29,10 @@ func (c *coverageMap) listHorizons() []horizonPair {
 	coverage := c.getEffective()
 	keyTime := c.getKeyHorizon(&coverage, false)
 	keyHeight := c.roster.getTrace().lostKeyHeight
-	if state := c.markerState.Load(); state != nil && len(state.lostRanges) > 0 {
-		keyHeight = max(keyHeight, state.lostRanges[len(state.lostRanges)-1].LastHeight)
+	if state := c.markerState.Load(); state != nil {
+		for _, lost := range state.lostRanges {
+			keyHeight = max(keyHeight, lost.LastHeight)
+		}
 	}
 	return []horizonPair{
 		{ReasonKeyFileReplaced, "its key file lacks the entry secret of that time", keyTime, c.getKeyHorizon(&coverage, true), keyTime, keyHeight},

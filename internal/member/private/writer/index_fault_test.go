@@ -1,10 +1,12 @@
 package writer
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/hashindex"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -42,6 +44,41 @@ func TestTransientIndexErrorChangesNoOutcome(t *testing.T) {
 			h.runRounds(10)
 			h.saveAll(mixedBatch[0])
 			h.expectFinalRepetition(mixedBatch[2], StateCancelled)
+		})
+	}
+}
+
+func TestBadSectorOfAnIndexCountsAsDamage(t *testing.T) {
+	for _, directoryName := range []string{prunedDirectoryName, datadir.PermanentIndexName} {
+		t.Run(directoryName, func(t *testing.T) {
+			h, disk := newArchiveHarness(t), memfs.New(2)
+			must.Get(h.writer.Cancel(h.submitAll(mixedBatch[2])[0]))
+			h.runRounds(2)
+			h.retainBlocks = 4
+			h.loseDerivedData(nil)
+			h.restartMember(disk)
+			h.pruneBlocks()
+			h.requireSuccess(h.sent.Close())
+			paths := disk.ListPaths()
+			badPath := paths[slices.IndexFunc(paths, func(path string) bool {
+				return strings.Contains(path, directoryName) && strings.HasSuffix(path, ".run")
+			})]
+			disk.SetInjector(func(call memfs.Call) memfs.Fault {
+				if call.Operation == memfs.OperationRead && call.Path == badPath {
+					return memfs.FaultLost
+				}
+				return memfs.FaultNone
+			})
+			h.view.BarrierRound = h.view.NextRound
+			h.requireSuccess(h.openWriter())
+			_, err := h.writer.Submit(mixedBatch[:1])
+			testutil.RequireEqual(t, "whether Submit fails at first", err != nil, true)
+			h.view.NextRound += 60
+			h.runRounds(80) // beyond clientClockTolerance
+			h.saveAll(stateTime(mixedBatch[1], h.getTime()))
+			_, _ = h.writer.Submit(mixedBatch[2:3]) // It is refused or cancelled, depending on the lost file.
+			h.runRounds(10)
+			h.expectInbox(h.chain.Members[1])
 		})
 	}
 }

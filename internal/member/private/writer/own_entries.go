@@ -62,7 +62,7 @@ func (w *Writer) FindAbsence(height uint64) (firstHeight uint64, hadOtherNode bo
 	for _, gap := range w.coverage.getStored().Gaps {
 		isInGap := func(height uint64) bool { return gap.FirstHeight <= height && height <= getLastHeight(gap) }
 		if isInGap(height) {
-			return gap.FirstHeight, isInGap(w.duplicateHeight.Load())
+			return gap.FirstHeight, isInGap(w.coverage.duplicateHeight.Load())
 		}
 	}
 	return 0, false

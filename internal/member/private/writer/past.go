@@ -139,7 +139,12 @@ func (t *tracker) decideItemPast(item *outbox.Item) (past, error) {
 	if !t.sender.isRequestUnresolved(item.Request.Number) {
 		return past{verdict: verdictUntouched}, nil
 	}
-	return t.newPastQuery(item.Request, t.roster.getTrace().index).decidePast(&item.StoredSubmission)
+	result, err := t.newPastQuery(item.Request, t.roster.getTrace().index).decidePast(&item.StoredSubmission)
+	// The block that settled the attempts may have certified an entry, which voids the tombstone.
+	if result.verdict == verdictCancelled && !t.sender.isRequestUnresolved(item.Request.Number) {
+		result.verdict = verdictPending
+	}
+	return result, err
 }
 
 // resolveItem applies to a pending or unverifiable item what the ledger and the archive already show, so that

@@ -51,11 +51,16 @@ func TestStandbyTrustsNoStatedTime(t *testing.T) {
 }
 
 func TestResumedProcessSendsNothingThatItsReplacementCancelled(t *testing.T) {
-	for _, getsHeadersFirst := range []bool{false, true} {
+	for variant := range 4 {
+		getsHeadersFirst, isConfirmed := variant&1 != 0, variant&2 != 0
 		frozen := newArchiveHarness(t)
 		second := frozen.startSecondProcess(memfs.New(2))
-		second.runRounds(2)
-		second.expectUnconfirmedCancellation(second.submitAll(mixedBatch[1])[0])
+		if second.runRounds(2); isConfirmed {
+			second.runRounds(8) // until the terms no longer overlap
+			must.Get(second.writer.Cancel(second.submitAll(mixedBatch[1])[0]))
+		} else {
+			second.expectUnconfirmedCancellation(second.submitAll(mixedBatch[1])[0])
+		}
 		second.runRounds(1) // the earliest round in which it can write
 		id := frozen.submitAll(mixedBatch[1])[0]
 		if getsHeadersFirst {

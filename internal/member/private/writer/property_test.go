@@ -32,8 +32,7 @@ type eventSequence struct {
 	backups       []*memfs.FS
 	recipientKeys *config.Keyring
 	// keyBackup is nil, or the key file before a rotation that the ledger lacks.
-	keyBackup        *config.Keyring
-	skippedMarkerIDs []ledger.Hash
+	keyBackup *config.Keyring
 	// Days pass only if the client states its times, since the node cannot notice these restores.
 	statesTimes         bool
 	hasPendingRotations bool
@@ -190,11 +189,6 @@ func (s *eventSequence) restartProcess(disk *memfs.FS, entries ...ledger.Entry) 
 	h.requireSuccess(h.sent.Close())
 	h.disk, h.view.BarrierRound, h.view.AcceptedRounds = disk, h.view.NextRound+1, nil
 	h.requireSuccess(h.openWriter())
-	if h.writer.wasBehindStore {
-		for _, marker := range h.writer.coverage.markers {
-			s.skippedMarkerIDs = append(s.skippedMarkerIDs, marker.retirement.ID, marker.succession.ID)
-		}
-	}
 	h.isStorePaused = s.generator.IntN(2) == 0
 	h.advanceWriter()
 	s.repeatRequests()
@@ -274,7 +268,6 @@ func (s *eventSequence) switchProcess() {
 // checkLedger compares what the processes have reported with what the ledger and the recipient have.
 func (s *eventSequence) checkLedger() {
 	var bodies []string
-	s.h.repeatableIDs = s.skippedMarkerIDs
 	for _, record := range s.h.readInbox(s.recipientKeys) {
 		bodies = append(bodies, string(record.Body))
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/hashindex"
@@ -19,6 +20,8 @@ const (
 	maxIndexedBlockCount = 1024
 	// prunedMergeSpan bounds the heights of one index file, so that expired ones can be deleted.
 	prunedMergeSpan = 1 << 15
+
+	transientErrorTimeout = 30 * time.Second
 )
 
 // releaseBlocks indexes the gaps up to height, and raises ReleasedHeight as far as they are
@@ -151,6 +154,15 @@ type prunedIndex struct {
 // so the files up to it may be deleted.
 func newPrunedIndex(parent vfs.FS, expiredHeight uint64) *prunedIndex {
 	return &prunedIndex{parent: parent, directoryName: prunedDirectoryName, options: hashindex.Options{FirstCursor: expiredHeight, MaxMergeSpan: prunedMergeSpan}}
+}
+
+// newIndexDirectory wraps the outbox's directory, so that the indexes treat a bad sector as damage.
+// Damage discards a file that cannot be rebuilt, so read errors count as transient for transientErrorTimeout.
+func newIndexDirectory(directory vfs.FS, getTime func() time.Time) vfs.FS {
+	getFirstErrorTime := sync.OnceValue(getTime)
+	return vfs.NewCheckedDirectory(directory, func() bool {
+		return getTime().Sub(getFirstErrorTime()) >= transientErrorTimeout && outbox.IsDeviceReadable(directory)
+	})
 }
 
 // indexBits is the width of the entry's index in a value, below its height.

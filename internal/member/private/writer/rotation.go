@@ -15,21 +15,46 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// rotationMarker records that an entry secret has a successor.
-type rotationMarker struct {
-	// retirement derives from the secret. succession derives from its successor, and is zero if the
-	// key file has none.
-	retirement, succession outbox.Entry
+// markerVariantCount is the number of markers that each secret has. A node that cannot search all
+// blocks for an earlier marker avoids variant 0, so that it does not save the same entries again.
+const markerVariantCount = 33
+
+// rotationMarker names one variant of the marker that records the retirement of an entry secret.
+type rotationMarker struct{ secretIndex, variant int }
+
+func (k *keySource) deriveMarkerEntry(label string, secretIndex, variant int) outbox.Entry {
+	key := ledger.ComputeHash(label)
+	if variant > 0 {
+		key = ledger.ComputeHash(label, []byte{byte(variant)})
+	}
+	_, tagged := k.deriveTombstonePair(k.secrets[secretIndex], key)
+	return tagged
 }
 
-// deriveRotationMarkers returns the marker of each of k.secrets.
-func (k *keySource) deriveRotationMarkers() []rotationMarker {
-	retirements, successions := k.deriveTombstones(ledger.ComputeHash("secret-retirement")), k.deriveTombstones(ledger.ComputeHash("secret-succession"))
-	markers := make([]rotationMarker, len(k.secrets))
-	for index := range markers {
-		markers[index].retirement = retirements[2*index+1]
-		if index > 0 {
-			markers[index-1].succession = successions[2*index+1]
+func (k *keySource) deriveRetirement(marker rotationMarker) outbox.Entry {
+	return k.deriveMarkerEntry("secret-retirement", marker.secretIndex, marker.variant)
+}
+
+// deriveSuccession returns the entry under the next secret, or the zero value if the key file has none.
+func (k *keySource) deriveSuccession(marker rotationMarker) outbox.Entry {
+	if marker.secretIndex+1 == len(k.secrets) {
+		return outbox.Entry{}
+	}
+	return k.deriveMarkerEntry("secret-succession", marker.secretIndex+1, marker.variant)
+}
+
+// markerIDs holds the entry IDs of a marker.
+type markerIDs struct {
+	rotationMarker
+	retirement, succession ledger.Hash
+}
+
+// deriveMarkerIDs covers every variant for each of k.secrets.
+func (k *keySource) deriveMarkerIDs() (markers []markerIDs) {
+	for secretIndex := range k.secrets {
+		for variant := range markerVariantCount {
+			marker := rotationMarker{secretIndex, variant}
+			markers = append(markers, markerIDs{marker, k.deriveRetirement(marker).ID, k.deriveSuccession(marker).ID})
 		}
 	}
 	return markers
@@ -60,41 +85,48 @@ func (r *roster) findRetirementHeader(secretIndex int) (found *ledger.Header) {
 	return found
 }
 
+// savedMarker is a marker with at least one saved entry.
+type savedMarker struct {
+	rotationMarker
+	// The height of an entry is 0 if it is not saved, or the key file lacks its secret.
+	retirementHeight, successionHeight uint64
+}
+
 // markerState is what the blocks up to tipHash show of the rotation markers.
 type markerState struct {
 	tipHash ledger.Hash
-	// heights has the height of each secret's retirement entry, or 0.
-	heights []uint64
-	// entryHeights has the heights of all saved entries of the markers.
-	entryHeights []uint64
+	saved   []savedMarker
 	// In lostRanges, a node may have used a secret that the key file lacks.
 	lostRanges []archive.Gap
 }
 
+// hasSuccession reports whether a saved marker leads from the secret at secretIndex to the next of the key file.
+func (s *markerState) hasSuccession(secretIndex int) bool {
+	return slices.ContainsFunc(s.saved, func(m savedMarker) bool {
+		return m.secretIndex == secretIndex && m.retirementHeight > 0 && m.successionHeight > 0
+	})
+}
+
 // readMarkers updates and returns c.markerState.
-func (c *coverageMap) readMarkers() (*markerState, error) {
+func (c *coverageMap) readMarkers() (_ *markerState, err error) {
 	c.markerMutex.Lock()
 	defer c.markerMutex.Unlock()
-	tip := c.store.Tip()
-	if cached := c.markerState.Load(); cached != nil && cached.tipHash == tip.Hash {
+	tip, cached := c.store.Tip(), c.markerState.Load()
+	if cached != nil && cached.tipHash == tip.Hash {
 		return cached, nil
 	}
-	state := &markerState{tipHash: tip.Hash, heights: make([]uint64, len(c.markers))}
-	for index, marker := range c.markers {
-		location, isRetired, err := c.findSavedTombstone(marker.retirement.ID)
-		if err != nil {
-			return nil, err
-		}
-		succession, hasSuccessor, err := c.findSavedTombstone(marker.succession.ID)
-		if err != nil {
-			return nil, err
-		}
-		state.heights[index], state.entryHeights = location.Height, append(state.entryHeights, location.Height, succession.Height)
-		if !isRetired || hasSuccessor {
+	state := &markerState{tipHash: tip.Hash}
+	if cached != nil && c.isChildWithoutMarker(tip.Height, cached.tipHash) {
+		state.saved = cached.saved
+	} else if state.saved, err = c.findMarkers(); err != nil {
+		return nil, err
+	}
+	for _, marker := range state.saved {
+		if marker.retirementHeight == 0 || marker.successionHeight > 0 {
 			continue
 		}
-		lost := archive.Gap{FirstHeight: location.Height + 1, LastHeight: tip.Height, LastRound: tip.Round}
-		if header := c.roster.findRetirementHeader(index); header != nil {
+		lost := archive.Gap{FirstHeight: marker.retirementHeight + 1, LastHeight: tip.Height, LastRound: tip.Round}
+		if header := c.roster.findRetirementHeader(marker.secretIndex); header != nil {
 			lost.LastHeight, lost.LastRound = header.Height, header.Round
 		}
 		if lost.FirstHeight <= lost.LastHeight { // The holder of a retired key file can save a later marker.
@@ -103,6 +135,31 @@ func (c *coverageMap) readMarkers() (*markerState, error) {
 	}
 	c.markerState.Store(state)
 	return state, nil
+}
+
+// isChildWithoutMarker reports whether the block at height follows parentHash, and has no entry of c.markers.
+func (c *coverageMap) isChildWithoutMarker(height uint64, parentHash ledger.Hash) bool {
+	summary, err := c.store.ReadSummary(height)
+	return err == nil && summary.Header.PreviousHash == parentHash && !slices.ContainsFunc(c.markers, func(marker markerIDs) bool {
+		return slices.Contains(summary.EntryIDs, marker.retirement) || slices.Contains(summary.EntryIDs, marker.succession)
+	})
+}
+
+func (c *coverageMap) findMarkers() (saved []savedMarker, _ error) {
+	for _, marker := range c.markers {
+		retirement, isRetired, err := c.findSavedTombstone(marker.retirement)
+		if err != nil {
+			return nil, err
+		}
+		succession, hasSuccessor, err := c.findSavedTombstone(marker.succession)
+		if err != nil {
+			return nil, err
+		}
+		if isRetired || hasSuccessor {
+			saved = append(saved, savedMarker{marker.rotationMarker, retirement.Height, succession.Height})
+		}
+	}
+	return saved, nil
 }
 
 // ListLostSecretRanges returns the stored blocks in which a node of this member may have used an
@@ -116,14 +173,14 @@ func (w *Writer) ListLostSecretRanges() ([]archive.Gap, error) {
 }
 
 // getLostSecretHorizon returns the horizon of the gaps in the lostRanges of the last readMarkers. A gap
-// after the marker counts as downtime unless the outbox is reported lost for it.
+// after the marker counts as downtime unless the outbox is reported lost for it, or workers reported another node.
 func (c *coverageMap) getLostSecretHorizon(gaps []outbox.Gap) (horizon int64) {
 	state := c.markerState.Load()
 	if state == nil {
 		return 0
 	}
 	for _, lost := range state.lostRanges {
-		lastHeight := min(lost.LastHeight, max(lost.FirstHeight-1, c.getReportedLossHeight()))
+		lastHeight := min(lost.LastHeight, max(lost.FirstHeight-1, c.getReportedLossHeight(), c.duplicateHeight.Load()))
 		for _, gap := range gaps {
 			if gap.FirstHeight <= lastHeight && lost.FirstHeight <= getLastHeight(gap) {
 				horizon = max(horizon, min(getLastTime(gap), c.roster.getTimeline().GetTime(lost.LastRound).UnixMilli()))
@@ -144,23 +201,29 @@ func (c *coverageMap) preserveMarkers() (*markerState, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stored.KeyHorizon = max(c.stored.KeyHorizon, horizon)
-	for _, height := range state.entryHeights {
-		for index, gap := range slices.Backward(c.stored.Gaps) {
-			if gap.FirstHeight > height {
-				continue
-			}
-			if height > max(getLastHeight(gap), c.stored.ReleasedHeight) {
-				c.stored.Gaps = slices.Clone(c.stored.Gaps)
-				c.stored.Gaps[index].LastHeight = height
-			}
-			break
-		}
+	for _, marker := range state.saved {
+		c.extendGapTo(marker.retirementHeight)
+		c.extendGapTo(marker.successionHeight)
 	}
 	return state, nil
 }
 
-// listMissingMarkers returns the unsaved markers of the rotations that the configuration of view lacks.
-func (w *Writer) listMissingMarkers(view *mailbox.View) (missing []rotationMarker, _ error) {
+// extendGapTo makes the last gap that begins at or below height include it. The caller holds c.mutex.
+func (c *coverageMap) extendGapTo(height uint64) {
+	for index, gap := range slices.Backward(c.stored.Gaps) {
+		if gap.FirstHeight > height {
+			continue
+		}
+		if height > max(getLastHeight(gap), c.stored.ReleasedHeight) {
+			c.stored.Gaps = slices.Clone(c.stored.Gaps)
+			c.stored.Gaps[index].LastHeight = height
+		}
+		return
+	}
+}
+
+// listMissingMarkers returns the indexes of the secrets whose retirement neither a marker nor the configuration of view shows.
+func (w *Writer) listMissingMarkers(view *mailbox.View) (missing []int, _ error) {
 	c := w.coverage
 	state, err := c.preserveMarkers()
 	for _, key := range c.roster.keyring.SigningKeys {
@@ -168,28 +231,47 @@ func (w *Writer) listMissingMarkers(view *mailbox.View) (missing []rotationMarke
 		if _, isMember := view.Tip.Configuration.FindMember(publicKey); !isMember {
 			continue
 		}
-		for index := c.roster.findSecretIndex(publicKey); index < len(c.markers)-1; index++ {
-			if err != nil || state.heights[index] == 0 {
-				missing = append(missing, c.markers[index])
+		for index := c.roster.findSecretIndex(publicKey); index < len(c.keys.secrets)-1; index++ {
+			if err != nil || !state.hasSuccession(index) {
+				missing = append(missing, index)
 			}
 		}
 	}
 	return missing, err
 }
 
-// queueMarker queues marker once the store would show that another process has saved it.
-func (w *Writer) queueMarker(view *mailbox.View, marker rotationMarker) error {
+// queueMarker queues a marker for the secret at secretIndex, once the store would show that another process has saved it.
+func (w *Writer) queueMarker(view *mailbox.View, secretIndex int) error {
 	if view.Membership != mailbox.MembershipActive || !w.coverage.getScanState().isStoreComplete || w.hasQueuedMarker() || w.store.Tip().Height < view.Tip.Height {
 		return nil
 	}
-	if _, isSaved, err := w.coverage.findSavedTombstone(marker.retirement.ID); isSaved || err != nil {
+	c := w.coverage
+	state, err := c.readMarkers()
+	if err != nil || state.hasSuccession(secretIndex) {
 		return err
 	}
+	marker := c.selectMarker(state, secretIndex)
 	defer w.refreshState()
 	return w.outbox.Append([]*outbox.Request{{
-		Kind: outbox.KindTombstone, Entries: []outbox.Entry{marker.retirement, marker.succession}, Round: view.NextRound,
+		Kind: outbox.KindTombstone, Entries: []outbox.Entry{c.keys.deriveRetirement(marker), c.keys.deriveSuccession(marker)}, Round: view.NextRound,
 		Checks: outbox.Checks{IsUnique: true, NextSequence: math.MaxUint64},
 	}})
+}
+
+// selectMarker returns a variant that state lacks, unless it has all. If unreadable blocks may hold
+// further ones, the variant depends on the height, which differs between the nodes that select one.
+func (c *coverageMap) selectMarker(state *markerState, secretIndex int) rotationMarker {
+	marker, coverage := rotationMarker{secretIndex: secretIndex}, c.getEffective()
+	if c.getPermanentHorizon(&coverage) > 0 {
+		marker.variant = 1 + int(c.store.Tip().Height%(markerVariantCount-1))
+	}
+	for range markerVariantCount {
+		if !slices.ContainsFunc(state.saved, func(saved savedMarker) bool { return saved.rotationMarker == marker }) {
+			break
+		}
+		marker.variant = 1 + marker.variant%(markerVariantCount-1)
+	}
+	return marker
 }
 
 // setMarkerMissing stops or resumes the attempts of all requests but rotation markers.

@@ -85,10 +85,11 @@ func TestRotationMarkersPrecedeAllEntriesAndAreSavedOnce(t *testing.T) {
 	h.rotateKeyFile()
 	_, change := h.rotateKeyFile()
 	h.restartWithLossDetection(h.disk)
-	for _, marker := range h.writer.coverage.markers[:2] {
+	for secretIndex := range 2 {
+		keys, marker := h.writer.coverage.keys, rotationMarker{secretIndex: secretIndex}
 		h.expectState(ids[0], StateQueued, ReasonScanning)
-		h.certifyRound(h.expectRound(string(marker.succession.Payload))...)
-		h.certifyRound(h.expectRound(string(marker.retirement.Payload))...)
+		h.certifyRound(h.expectRound(string(keys.deriveSuccession(marker).Payload))...)
+		h.certifyRound(h.expectRound(string(keys.deriveRetirement(marker).Payload))...)
 	}
 	testutil.RequireEqual(t, "entries after the markers", h.runRounds(10), 3)
 	h.pruneBlocks()
@@ -102,7 +103,7 @@ func TestRotationMarkersPrecedeAllEntriesAndAreSavedOnce(t *testing.T) {
 
 func TestMarkerFromARetiredKeyFileIsIgnored(t *testing.T) {
 	h := newArchiveHarness(t)
-	forged := h.writer.coverage.markers[0].retirement
+	forged := h.writer.coverage.keys.deriveRetirement(rotationMarker{})
 	h.changeOwnKey(false)
 	h.restartMember(h.disk)
 	h.certifyRound(append(h.sendRound(), ledger.Entry{PublicKey: derivePublicKey(forged.KeySeed), Payload: forged.Payload})...)
@@ -126,25 +127,131 @@ func TestKnownIssueCheckpointHidesAPendingRotation(t *testing.T) {
 	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(saved))
 }
 
+func TestFirstStartFromACheckpointAcceptsANewRequest(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.runRounds(4)
+	checkpoint := h.chain.GetCheckpoint(h.chain.Tip.Height)
+	h.runRounds(80) // beyond clientClockTolerance
+	h.loseDerivedData(checkpoint)
+	h.restartMember(memfs.New(2))
+	h.expectState(h.saveAll(stateTime(mixedBatch[0], h.getTime()))[0], StateSaved, "")
+}
+
+func TestMarkerFromBeforeALongStopDelaysNoSubmission(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.rotateKeyFile()
+	h.restartMember(h.disk)
+	testutil.RequireEqual(t, "whether the marker is queued", h.writer.hasQueuedMarker(), true)
+	h.skipRounds(600, false)
+	h.restartMember(h.disk)
+	id := h.submitEntry("new", "")
+	h.runRounds(5)
+	h.expectState(id, StateSaved, "")
+}
+
 func TestRetirementEntryWaitsForTheSuccessionEntry(t *testing.T) {
 	h := newArchiveHarness(t)
 	h.rotateKeyFile()
 	h.restartMember(h.disk)
-	h.expectRound(string(h.writer.coverage.markers[0].succession.Payload))
+	h.expectRound(string(h.writer.coverage.keys.deriveSuccession(rotationMarker{}).Payload))
 	h.expectRound()
 }
 
-func TestKnownIssueRepeatedMarkerHidesALostSecret(t *testing.T) {
+// restartFromCheckpoint loses the disk, and starts at the tip.
+func (h *harness) restartFromCheckpoint() {
+	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	h.restartMember(memfs.New(2))
+}
+
+// checkSecondRotationHidesNoLoss rotates the restored key file previous at a checkpoint, and then
+// repeats saved on a node with all blocks.
+func (h *harness) checkSecondRotationHidesNoLoss(previous *config.Keyring, saved SubmissionInput) error {
+	h.keyring = previous
+	h.rotateKeyFile()
+	h.restartFromCheckpoint()
+	h.runRounds(4)
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(3))
+	return h.checkRepetitionIsNotSent(saved)
+}
+
+func TestMarkerAfterACheckpointHidesNoLostSecret(t *testing.T) {
 	h := newArchiveHarness(t)
 	previous, _ := h.rotateKeyFile()
 	h.restartMember(h.disk)
 	h.saveAll(mixedBatch[0])
+	h.requireSuccess(h.checkSecondRotationHidesNoLoss(previous, mixedBatch[0]))
+}
+
+func TestMarkerAfterACheckpointRepeatsNoEntry(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.rotateKeyFile()
+	h.restartMember(h.disk)
+	for range 3 {
+		testutil.RequireEqual(t, "entry count of the marker", h.runRounds(4), 2)
+		h.restartFromCheckpoint()
+	}
+	h.expectInbox(h.chain.Members[1])
+}
+
+func TestEachSuccessorOfASecretHasAMarker(t *testing.T) {
+	h := newArchiveHarness(t)
+	previous, _ := h.rotateKeyFile()
+	firstSuccessor := h.keyring
+	h.restartMember(h.disk)
+	h.runRounds(4)
 	h.keyring = previous
 	h.rotateKeyFile()
-	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
-	h.restartMember(memfs.New(2))
-	h.runRounds(4)
+	h.restartMember(h.disk)
+	h.runRounds(80) // beyond clientClockTolerance
+	saved := stateTime(mixedBatch[0], h.getTime())
+	h.saveAll(saved)
+	h.keyring = firstSuccessor
 	h.loseDerivedData(nil)
-	h.restartMember(memfs.New(3))
-	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(mixedBatch[0]))
+	h.restartMember(memfs.New(2))
+	h.requireSuccess(h.checkRepetitionIsNotSent(saved))
+}
+
+func TestKnownIssueMarkersAfterTwoCheckpointsCanCollide(t *testing.T) {
+	h := newArchiveHarness(t)
+	previous, _ := h.rotateKeyFile()
+	h.runRounds(10)
+	firstHeight := h.chain.Tip.Height
+	h.restartFromCheckpoint()
+	h.runRounds(80) // beyond clientClockTolerance
+	saved := stateTime(mixedBatch[0], h.getTime())
+	h.saveAll(saved)
+	for (h.chain.Tip.Height-firstHeight)%(markerVariantCount-1) > 0 {
+		h.runRounds(1)
+	}
+	testutil.ExpectFailure(t, errRepetitionSent, h.checkSecondRotationHidesNoLoss(previous, saved))
+}
+
+func TestStandbyWithThePreviousKeyFileReportsItsAbsences(t *testing.T) {
+	standby := newArchiveHarness(t)
+	standby.saveAll(mixedBatch[1])
+	standby.openWithLossDetection(standby.disk)
+	standby.runRounds(5)
+	var active *harness
+	for _, submission := range []SubmissionInput{mixedBatch[2], mixedBatch[4]} { // Only the first absence has the marker.
+		standby.view.IsDuplicate = true
+		standby.advanceWriter()
+		standby.view.IsDuplicate = false
+		if active == nil {
+			active = standby.startSecondProcess(memfs.New(2))
+			active.rotateKeyFile()
+			active.restartMember(active.disk)
+		} else {
+			active.takeOverFrom(standby)
+		}
+		active.runRounds(80) // beyond clientClockTolerance
+		submission = stateTime(submission, active.getTime())
+		height := active.expectState(active.saveAll(submission)[0], StateSaved, "").Location.Height
+		standby.takeOverFrom(active)
+		standby.runRounds(10)
+		if gap := standby.sent.GetGaps()[archive.GapKeyless]; height < gap.FirstHeight || height > gap.LastHeight || gap.LastHeight == standby.chain.Tip.Height {
+			t.Errorf("GapKeyless is %+v, expected it to contain height %d and to end below the tip", gap, height)
+		}
+		standby.expectRefusal(ErrUnverifiable, "entry secret", submission)
+	}
 }

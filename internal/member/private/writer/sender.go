@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
@@ -25,8 +24,6 @@ type sender struct {
 	coverage *coverageMap
 	getTime  func() time.Time
 	counters counters
-	// duplicateHeight follows the tip of the latest view with IsDuplicate.
-	duplicateHeight atomic.Uint64
 
 	// mutex guards the remaining fields. It is never held during an fsync.
 	mutex     sync.Mutex
@@ -86,7 +83,7 @@ func (s *sender) applyView(view mailbox.View) error {
 		s.attendedRound = min(s.attendedRound, view.Tip.Round)
 	}
 	if view.IsDuplicate {
-		s.duplicateHeight.Store(view.Tip.Height + 1)
+		s.coverage.duplicateHeight.Store(view.Tip.Height + 1)
 	}
 	s.view = view
 	s.trackPresence()

@@ -41,6 +41,10 @@ func (s *sender) suspendRequest(number uint64, isCancelling bool) (*request, err
 		return nil, fmt.Errorf("%w: it has just been certified", ErrNotCancellable)
 	}
 	if certifiedCount := len(r.states) - int(r.remainingCount); certifiedCount > 0 && (r.checks.IsUnique || !isCancelling) {
+		if isCancelling { // Another term finds the tombstone, and sends no further entry.
+			return nil, fmt.Errorf("%w: %d of the %d entries that hold it are certified; it becomes saved with the others, or cancelled if the node is interrupted first",
+				ErrUnconfirmed, certifiedCount, len(r.states))
+		}
 		return nil, fmt.Errorf("%w: %d of the %d entries that hold it are certified, and the others will follow", ErrNotCancellable, certifiedCount, len(r.states))
 	}
 	// Once the offer without r has replaced the previous one, r.inFlightCount cannot rise.

@@ -26,20 +26,29 @@ func computeTombstoneKey(submission *outbox.StoredSubmission, isPacked bool) led
 	return ledger.ComputeHash("tombstone-key", submission.IdempotencyKey[:], submission.Fingerprint[:], strconv.AppendBool(nil, isPacked))
 }
 
-// deriveTombstones returns, under each secret, the tombstone with key that earlier releases posted,
-// and then the one with a tag. Without the secret neither can be told from a decoy.
+// deriveTombstones returns, under each secret, the tombstones with key in the formats 2, 3 and 4. Without
+// the secret none can be told from a decoy. Format 4 shares no bytes with format 2, which a node of an
+// earlier release may post for the same submission.
 func (k *keySource) deriveTombstones(key ledger.Hash) (tombstones []outbox.Entry) {
-	info := ledger.ComputeHash("tombstone", k.ledgerID[:], key[:])
 	for _, secret := range k.secrets {
-		material := must.Get(hkdf.Expand(sha256.New, secret[:], string(info[:]), randomEntrySize))
-		seed, untagged := [32]byte(material), material[ed25519.SeedSize:]
-		publicKey := derivePublicKey(seed)
-		tag := computeTombstoneTag(secret, publicKey)
-		for _, payload := range [][]byte{untagged, slices.Concat(tag, untagged[len(tag):])} {
-			tombstones = append(tombstones, outbox.Entry{ID: ledger.Entry{PublicKey: publicKey, Payload: payload}.ID(), KeySeed: seed, Payload: payload})
-		}
+		untagged, tagged := k.deriveTombstonePair(secret, key)
+		_, independent := k.deriveTombstonePair(secret, ledger.ComputeHash("tagged-tombstone-key", key[:]))
+		tombstones = append(tombstones, untagged, tagged, independent)
 	}
 	return tombstones
+}
+
+// deriveTombstonePair returns two entries that differ only in the prefix of their payloads.
+func (k *keySource) deriveTombstonePair(secret [32]byte, key ledger.Hash) (untagged, tagged outbox.Entry) {
+	info := ledger.ComputeHash("tombstone", k.ledgerID[:], key[:])
+	material := must.Get(hkdf.Expand(sha256.New, secret[:], string(info[:]), randomEntrySize))
+	seed, payload := [32]byte(material), material[ed25519.SeedSize:]
+	publicKey := derivePublicKey(seed)
+	buildEntry := func(payload []byte) outbox.Entry {
+		return outbox.Entry{ID: ledger.Entry{PublicKey: publicKey, Payload: payload}.ID(), KeySeed: seed, Payload: payload}
+	}
+	tag := computeTombstoneTag(secret, publicKey)
+	return buildEntry(payload), buildEntry(slices.Concat(tag, payload[len(tag):]))
 }
 
 // computeTombstoneTag returns the prefix of the payload by which an author recognizes its tombstone.

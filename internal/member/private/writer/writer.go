@@ -105,11 +105,12 @@ func Open(o Options) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, permanent: newPermanentIndex(o.FS), stored: box.GetCursor().Coverage}
+	indexDirectory := newIndexDirectory(o.FS, o.Now)
+	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, permanent: newPermanentIndex(indexDirectory), stored: box.GetCursor().Coverage}
 	coverage.openGap(box.GetCursor().Height + 1)
-	coverage.markers, coverage.isOutboxIncomplete = keys.deriveRotationMarkers(), box.IsIncomplete
+	coverage.markers, coverage.isOutboxIncomplete = keys.deriveMarkerIDs(), box.IsIncomplete
 	coverage.markVersion1Cursor(box.GetCursor().Height)
-	coverage.pruned = newPrunedIndex(o.FS, coverage.stored.Gaps[0].FirstHeight-1)
+	coverage.pruned = newPrunedIndex(indexDirectory, coverage.stored.Gaps[0].FirstHeight-1)
 	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys, hasArchive: o.GetArchive != nil}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}

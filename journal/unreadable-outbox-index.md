@@ -1,0 +1,12 @@
+# One bad sector in an index of pruned gaps stopped a member
+
+**Found by** an independent tester, who kept one sector of `outbox/pruned-index` or `outbox/permanent-index-v1` unreadable.
+
+**Cause.** These indexes cannot be rebuilt, so they took every read error for transient. Every lookup failed for as long as the sector did.
+
+**Fix.** They use the archive's test for a bad sector, now in `vfs`: it fails twice while the outbox's log is readable. From 30 seconds after the first read error, such a sector counts as
+damage, and the past of the requests that its file covered is unknown.
+
+**Test.** `TestBadSectorOfAnIndexCountsAsDamage`.
+
+**Cost.** Lookups fail for those 30 seconds. A file that would have become readable later is lost.
