@@ -252,7 +252,10 @@ func (q *queue) hasIndexInAllLists(r *request, index int) bool {
 // countReleased returns how many more entries of an eligible request the hold rule allows.
 func (q *queue) countReleased(r *request) int {
 	// A marker's entries are saved in order, since its retirement entry alone shows a lost secret.
-	if isMarker := r.orderingKeys[0] == markerOrderingKey; isMarker && r.inFlightCount > 0 || !isMarker && q.isMarkerMissing {
+	// It is never held: it depends on no submission, and all of them wait for it.
+	if r.orderingKeys[0] == markerOrderingKey {
+		return 1 - int(r.inFlightCount)
+	} else if q.isMarkerMissing {
 		return 0
 	}
 	return q.rule.CountReady(r.getHoldQueue()) - int(r.inFlightCount)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/must"
@@ -139,6 +140,10 @@ func TestFirstStartFromACheckpointAcceptsANewRequest(t *testing.T) {
 
 func TestMarkerFromBeforeALongStopDelaysNoSubmission(t *testing.T) {
 	h := newArchiveHarness(t)
+	h.chain = ledgertest.New(ledgertest.Options{MemberCount: 200}).NewChain() // A small roster holds no short queue.
+	h.chain.AppendBlock()
+	h.keyring = newKeyring(h.chain.Members[0])
+	h.loseDerivedData(nil)
 	h.rotateKeyFile()
 	h.restartMember(h.disk)
 	testutil.RequireEqual(t, "whether the marker is queued", h.writer.hasQueuedMarker(), true)
