@@ -6,8 +6,11 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 // restoreAheadOfLedger returns a cut-off node whose archives have one record in each of blocks 1 and 2,
@@ -26,6 +29,13 @@ func restoreAheadOfLedger(t *testing.T, isForked bool) (_ *apitest.Node, ids []s
 		shorter.Chain.AppendBlock(original.Chain.Blocks[0].Entries...)
 	}
 	node := shorter.RestoreNode(0, recipient.Disks)
+	// A node that is cut off does not wait for its scanners to load their indexes.
+	for _, scanner := range []*inbox.Scanner{node.Received(), node.Sent()} {
+		must.Succeed(devnet.WaitUntil(t.Context(), func() bool {
+			_, err := scanner.ReadPage(t.Context(), archive.Query{}, 1, 1)
+			return err == nil
+		}))
+	}
 	node.EditHealth(func(h *public.Health) {
 		h.IsCatchingUp, h.Alarms = true, []public.Alarm{{Kind: public.AlarmDisconnected}}
 	})
