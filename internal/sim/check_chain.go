@@ -17,8 +17,9 @@ type chainChecker struct {
 	sim *simulation
 	// tips[h] is the position after height h.
 	tips []ledger.Tip
-	// windowEnds[h] is the last round of the attempt windows of the blocks up to height h.
-	windowEnds []uint64
+	// windowEnds[h] is the last round of the attempt window of the block at height h, and
+	// barrierRounds[h] that of all blocks up to it.
+	windowEnds, barrierRounds []uint64
 	// configurations is indexed by sequence number.
 	configurations []*ledger.Configuration
 	// changeContents[i] is the content of the block that ends configuration i.
@@ -29,10 +30,16 @@ type chainChecker struct {
 
 func newChainChecker(s *simulation) chainChecker {
 	tip := s.fixture.Genesis.Tip()
-	return chainChecker{sim: s, tips: []ledger.Tip{tip}, windowEnds: []uint64{0}, configurations: []*ledger.Configuration{tip.Configuration}, requests: map[ledger.Hash]*request{}}
+	return chainChecker{sim: s, tips: []ledger.Tip{tip}, windowEnds: []uint64{0}, barrierRounds: []uint64{0}, configurations: []*ledger.Configuration{tip.Configuration}, requests: map[ledger.Hash]*request{}}
 }
 
 func (c *chainChecker) getTip() ledger.Tip { return c.tips[len(c.tips)-1] }
+
+// listWindowEnds returns the ends of the attempt windows that a member with storedHeight can have.
+// Its latest verified block may be any from that height on.
+func (c *chainChecker) listWindowEnds(storedHeight uint64) []uint64 {
+	return c.windowEnds[min(storedHeight, c.getTip().Height):]
+}
 
 // checkProcess runs after every step of p.
 func (c *chainChecker) checkProcess(p *process) {
@@ -87,10 +94,11 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	if block.Header.StrideShift > 0 {
 		windowEnd = protocol.GetLongAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, tip.Round)
 	}
+	barrierRound := windowEnd
 	if block.Change == nil { // no attempt crosses a change
-		windowEnd = max(windowEnd, c.windowEnds[height-1])
+		barrierRound = max(windowEnd, c.barrierRounds[height-1])
 	}
-	c.tips, c.windowEnds = append(c.tips, tip), append(c.windowEnds, windowEnd)
+	c.tips, c.windowEnds, c.barrierRounds = append(c.tips, tip), append(c.windowEnds, windowEnd), append(c.barrierRounds, barrierRound)
 	if block.Change != nil {
 		c.configurations = append(c.configurations, tip.Configuration)
 		c.changeContents = append(c.changeContents, delivery.NewContent(previous.Configuration.Parameters, tip.Round, must.Get(block.MarshalBinary())))

@@ -93,6 +93,7 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 		s.countEventIf(isLower, "round/lower number after a change")
 		p.startRound, p.sentRounds, p.attemptRound = configuration.StartRound, [ledger.GroupCount]uint64{}, 0
 		clear(p.windowEnds[:])
+		clear(p.storedHeights[:])
 		clear(p.writableRounds[:])
 	case round <= p.attemptRound:
 		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after an attempt for round %d", name, group, round, p.attemptRound)
@@ -105,9 +106,12 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 		s.countEvent("round/lower number after a step of ledger time")
 	}
 	p.sentRounds[group] = round
-	if round <= p.windowEnds[group] {
+	// A long window needs the header, which a process has only of the blocks that it has verified itself.
+	height := p.storedHeights[group]
+	if round <= p.windowEnds[group] || height > p.startTip.Height && round <= slices.Min(s.chain.listWindowEnds(height)) {
 		p.writableRounds[group] = round
 	}
+	p.storedHeights[group] = p.getTip().Height
 	p.windowEnds[group] = protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, p.getTip().Round)
 }
 

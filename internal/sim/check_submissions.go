@@ -24,6 +24,8 @@ import (
 type sentSubmission struct {
 	round  submission.Round
 	member uint32
+	// storedHeight is that of the process at the first early part.
+	storedHeight uint64
 	// sendTime is that of the late parts.
 	sendTime time.Duration
 	// earlyParts[g] and shares[g] are nil if group g got no early part.
@@ -74,7 +76,7 @@ func (c *roundChecker) addEarlyPart(p *process, group uint8, round submission.Ro
 		return nil
 	}
 	if sent == nil || sent.round != round || sent.sendTime != 0 && sent.sendTime != c.sim.now {
-		sent = &sentSubmission{round: round}
+		sent = &sentSubmission{round: round, storedHeight: p.getTip().Height}
 		sent.member, _ = round.Configuration.FindMemberByName(p.machine.name)
 	}
 	p.submission, sent.earlyParts[group] = sent, part
@@ -165,9 +167,9 @@ func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configurat
 		return
 	case r.location.Height != 0:
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d after it was saved at %+v", r.name, round, r.location)
-	case round > max(protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, tip.Round), s.chain.windowEnds[tip.Height]):
+	case round > max(protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, tip.Round), min(s.chain.barrierRounds[tip.Height], slices.Max(s.chain.listWindowEnds(p.submission.storedHeight)))):
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d, beyond the attempt window of the chain's round %d", r.name, round, tip.Round)
-	case p.startTip.Height > 0 && tip.Round < s.chain.windowEnds[p.startTip.Height]:
+	case p.startTip.Height > 0 && tip.Round < s.chain.barrierRounds[p.startTip.Height]:
 		s.reportViolation(PropertyRetry, "request %s was sent at the chain's round %d, within the attempt window of round %d, at which its process started", r.name, tip.Round, p.startTip.Round)
 	case r.attemptRound > tip.Round:
 		// This holds across configurations too: a ciphertext names only its round and the joint key.
