@@ -83,6 +83,7 @@ type queueTail struct {
 // that neither a debt nor another request of their queues can have blocked.
 func (t *timeline) countReadyEntries() []readyCount {
 	readyCounts, tails := make([]readyCount, len(t.steps)), map[queueID]queueTail{}
+	backlogSteps, isIndependentBatch := t.listBacklogSteps(), t.findIndependentBatches()
 	saved := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return !r.isSaved })
 	slices.SortStableFunc(saved, func(a, b *request) int { return comparePositions(a.last, b.last) })
 	for _, r := range slices.CompactFunc(saved, func(a, b *request) bool { return a.last == b.last }) {
@@ -100,7 +101,8 @@ func (t *timeline) countReadyEntries() []readyCount {
 				startTime = min(startTime, tail.startTime)
 			}
 		}
-		readyRound := max(predecessorRound, t.computeReleaseRound(startTime, r), t.computeFIFOReleaseRound(r), t.getQueuedRound(r))
+		entry := ownEntry{t.getRound(startTime), t.getQueuedRound(r), int(t.blocks[r.last.height].Round)}
+		readyRound := max(predecessorRound, entry.queuedRound, t.computeReleaseRound(startTime, r), computeFIFOReleaseRound(backlogSteps, entry, isIndependentBatch[r.batch]))
 		for _, location := range r.positions {
 			for index := t.findStepAfter(int(t.blocks[location.height].Round)) - 1; index >= 0 && t.steps[index].round-sendDelay >= readyRound; index-- {
 				if r.batch != 0 {

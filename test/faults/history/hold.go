@@ -165,8 +165,7 @@ func (t *timeline) computeReleaseRound(startTime int64, r *request) int {
 	sentRound, savedRound := t.getRound(startTime)-1, int(t.blocks[r.last.height].Round)
 	releaseRound, debt, goodRound := sentRound, 0.0, 0
 	for _, s := range t.steps[:t.findStepAfter(savedRound)] {
-		// A member counts blocks that it gets too late as missed.
-		if !s.isGood() || s.mayBeBarred || s.round <= lossRound || s.deliveryRound > s.round+sendDelay {
+		if !s.isCertainlyGood() || s.round <= lossRound {
 			continue
 		}
 		// The round after a gap may carry no attempt. Under a stride every round follows a gap.

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
@@ -32,6 +34,10 @@ const (
 // and misses blocks from modelOutageRound on. It also gets one entry in every fourth round.
 type holdModel struct {
 	missedCount int
+	// isMissedAgain, if not nil, adds further rounds to the outage.
+	isMissedAgain func(round int) bool
+	// After restartRound, the rule keeps only its stored state.
+	restartRound int
 	// isPause makes the outage's rounds void.
 	isPause bool
 	// cause is what the member's health shows during the outage. It sends nothing for barredCount rounds after it.
@@ -59,12 +65,30 @@ type holdModel struct {
 	creditsBarrier bool
 	// throttlesBatches limits batches to one write even when the roster has no backlog.
 	throttlesBatches bool
+	// Entries that arrive from firstDelayedRound on wait for delayRounds rounds after their release.
+	firstDelayedRound, delayRounds int
 }
 
 type modelEntry struct {
 	client.Entry
 	queue   hold.QueueID
 	isBatch bool
+	// delayRounds is the remaining part of holdModel.delayRounds.
+	round, delayRounds int
+}
+
+func (e modelEntry) getArrival() hold.Arrival {
+	return hold.Arrival{Queue: e.queue, Round: uint64(e.round), Count: 1, IsBatch: e.isBatch}
+}
+
+func restartRule(rule *hold.Rule, random *rand.Rand, queue []modelEntry) *hold.Rule {
+	var state hold.State
+	must.Succeed(codec.Unmarshal(codec.Marshal(rule.GetState()), &state))
+	rule = hold.NewRule(random, state)
+	for _, entry := range queue {
+		rule.AddEntries(entry.getArrival())
+	}
+	return rule
 }
 
 // takeEntries splits queue into the entries that the member sends and those that wait.
@@ -79,6 +103,11 @@ func (m holdModel) takeEntries(rule *hold.Rule, queue []modelEntry, roundsSinceR
 	}
 	for index, entry := range queue {
 		if len(sent) == ledger.MaxWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && rule.CountReady(entry.queue) == 0 {
+			waiting = append(waiting, entry)
+			continue
+		}
+		if entry.delayRounds > 0 && entry.round >= m.firstDelayedRound {
+			entry.delayRounds--
 			waiting = append(waiting, entry)
 			continue
 		}
@@ -105,6 +134,7 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 			events = append(events, event)
 		}
 		isOutage, isRestarting := modelOutageRound <= round && round < returnRound, m.restart != "" && (round == returnRound+2 || round == returnRound+3)
+		isOutage = isOutage || m.isMissedAgain != nil && m.isMissedAgain(round)
 		if m.cause == causePartition && round == modelOutageRound {
 			addEvent(Event{Kind: KindFault, Fault: MemberPartition})
 		}
@@ -142,6 +172,9 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 			rule.ObserveBlock(&header, participation, &configuration.Parameters)
 			addEvent(Event{Kind: KindBlock, Block: block})
 		}
+		if round == m.restartRound {
+			rule = restartRule(rule, random, queue)
+		}
 		arrivalCount, arrivalRound := round%4/3, round+1
 		if round == modelOutageRound || round == returnRound+20 {
 			arrivalCount = modelBacklogSize
@@ -154,13 +187,13 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 		}
 		for range arrivalCount {
 			key := fmt.Sprint(len(events))
-			entry := modelEntry{client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key)}, hold.QueueID(len(events)), arrivalCount == modelBacklogSize}
+			entry := modelEntry{client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key)}, hold.QueueID(len(events)), arrivalCount == modelBacklogSize, arrivalRound, m.delayRounds}
 			if m.hasOneOrderingKey {
 				entry.queue = 1
 			}
 			queue = append(queue, entry)
-			rule.AddEntries(hold.Arrival{Queue: entry.queue, Round: uint64(arrivalRound), Count: 1, IsBatch: entry.isBatch})
-			addEvent(Event{Kind: KindRequest, Key: key, Request: &Request{OrderingKey: key, BodyHash: entry.ID}})
+			rule.AddEntries(entry.getArrival())
+			addEvent(Event{Kind: KindRequest, Key: key, Request: &Request{OrderingKey: fmt.Sprint(entry.queue), BodyHash: entry.ID}})
 			addEvent(Event{Kind: KindResponse, Key: key, Stream: int64(round * (arrivalCount / modelBacklogSize)), Status: &client.EntryStatus{ID: entry.ID, EntryIDs: []ledger.Hash{entry.ID}, State: client.StateQueued}})
 		}
 	}

@@ -49,6 +49,11 @@ type step struct {
 
 func (s step) isGood() bool { return s.isAccepted && s.hasTable }
 
+// isCertainlyGood excludes barriers, and blocks that the member got so late that it may count them as missed.
+func (s step) isCertainlyGood() bool {
+	return s.isGood() && !s.mayBeBarred && s.deliveryRound <= s.round+sendDelay
+}
+
 func (c *checker) checkTimelines(entryCounts map[memberRound]int) {
 	for _, t := range c.listTimelines(entryCounts) {
 		for _, o := range t.listOutages() {
