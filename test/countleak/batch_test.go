@@ -38,8 +38,12 @@ func (e *experiment) countNamedAuthors(sampleCount int) []atomic.Int64 {
 }
 
 func TestBatchAuthorIsNotNamed(t *testing.T) {
+	runOnBothTables(t, checkBatchAuthorIsNotNamed)
+}
+
+func checkBatchAuthorIsNotNamed(t *testing.T, p *primitives) {
 	sampleCount, plantedCount := max(10, *trialCount), max(6, *trialCount/20)
-	runExperiments(t, getPrimitives(fullRosterSize), batchStrategies, bothLoads, func(t *testing.T, e experiment) {
+	runExperiments(t, p, batchStrategies, bothLoads, func(t *testing.T, e experiment) {
 		padded := e.countNamedAuthors(sampleCount)
 		e.primitives = e.removePadding()
 		unpadded := e.countNamedAuthors(plantedCount)

@@ -40,7 +40,7 @@ func TestKnownIssueOverflowsRevealAModerateRate(t *testing.T) {
 		strategy strategy
 		attacker coalition
 	}{
-		"group and four members at stride 2, third release's table": {newTablePrimitives(3, 128, 8, 170), strideAndCut, fourColluders},
+		"group and four members at stride 2, third release's table": {getThirdReleasePrimitives(), strideAndCut, fourColluders},
 		"group and 16 members": {getPrimitives(fullRosterSize), cut, coalition{groupCount: 1, memberCount: 16, isProbing: true}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -20,7 +20,7 @@ func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 		"repeated pauses":             {full, newRepeatedPauses(0), peakLoad},
 		"repeated pauses at stride 2": {full, newRepeatedPauses(1), peakLoad},
 		"second release's table":      {newTablePrimitives(3, 128, 8, 160), cancelledTables, peakLoad},
-		"third release's table":       {newTablePrimitives(3, 128, 8, 170), newRepeatedPauses(0), peakLoad},
+		"third release's table":       {getThirdReleasePrimitives(), newRepeatedPauses(0), peakLoad},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := e.measureCells(max(16, *trialCount), []coalition{fourColluders}, []float64{0.5})[0]

@@ -3,9 +3,11 @@ package countleak
 import (
 	"crypto/subtle"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"testing"
 
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/crypto/dpf"
@@ -75,6 +77,20 @@ func newPrimitives(parameters ledger.Parameters, rosterSize int) *primitives {
 var getPrimitives = memoizeFunction(func(rosterSize int) *primitives {
 	return newPrimitives(ledger.DefaultParameters().WithRosterSize(rosterSize), rosterSize)
 })
+
+// getThirdReleasePrimitives has the table that an upgraded ledger keeps until its operators change it.
+var getThirdReleasePrimitives = sync.OnceValue(func() *primitives { return newTablePrimitives(3, 128, 8, 170) })
+
+// runOnBothTables runs check in parallel subtests for the default table and the third release's.
+func runOnBothTables(t *testing.T, check func(*testing.T, *primitives)) {
+	t.Helper()
+	for _, p := range []*primitives{getPrimitives(fullRosterSize), getThirdReleasePrimitives()} {
+		t.Run(fmt.Sprint("capacity ", p.parameters.RoundCapacity), func(t *testing.T) {
+			t.Parallel()
+			check(t, p)
+		})
+	}
+}
 
 // removePadding returns a copy of p with a planted bug: no decoy is selected.
 func (p primitives) removePadding() *primitives {

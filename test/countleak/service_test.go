@@ -159,7 +159,11 @@ var (
 )
 
 func TestGoodputUnderTenfoldOverload(t *testing.T) {
-	results := overload.runSeeds(getPrimitives(fullRosterSize))
+	runOnBothTables(t, checkGoodputUnderTenfoldOverload)
+}
+
+func checkGoodputUnderTenfoldOverload(t *testing.T, p *primitives) {
+	results := overload.runSeeds(p)
 	results.reportMetric(t, "entries a second in the first minute", func(r *serviceResult) int { return r.computeGoodput(1, 61) })
 	if lowest, _ := results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(1, 301) }); lowest < 60 {
 		t.Errorf("%d entries a second, expected at least 60", lowest)
@@ -167,13 +171,17 @@ func TestGoodputUnderTenfoldOverload(t *testing.T) {
 }
 
 func TestRepeatedVoidRoundsCauseNoOverflow(t *testing.T) {
+	runOnBothTables(t, checkRepeatedVoidRoundsCauseNoOverflow)
+}
+
+func checkRepeatedVoidRoundsCauseNoOverflow(t *testing.T, p *primitives) {
 	for voidCount := uint64(1); voidCount <= 10; voidCount++ {
 		for _, goodCount := range []uint64{1, 2, 4, 8, 20} {
 			period := voidCount + goodCount
 			s := strategy{roundCount: attackRound + 8*period, getDeviation: func(_, round uint64) deviation {
 				return deviation{isCancelled: round >= attackRound && (round-attackRound)%period < voidCount}
 			}}
-			e := experiment{getPrimitives(fullRosterSize), s, peakLoad}
+			e := experiment{p, s, peakLoad}
 			if count := e.runTrial(*firstSeed, []variant{{oneGroup, busiestRate, false}})[0].alarm.overflowCount; count > 0 {
 				t.Errorf("%d void and %d good rounds cause %d overflows, expected none", voidCount, goodCount, count)
 			}
@@ -182,11 +190,15 @@ func TestRepeatedVoidRoundsCauseNoOverflow(t *testing.T) {
 }
 
 func TestPauseAtPeakDrains(t *testing.T) {
+	runOnBothTables(t, checkPauseAtPeakDrains)
+}
+
+func checkPauseAtPeakDrains(t *testing.T, p *primitives) {
 	for _, faultRoundCount := range []uint64{3, 10, pauseRoundCount} {
 		t.Run(fmt.Sprint(faultRoundCount, " rounds"), func(t *testing.T) {
 			w := pause
 			w.faultRoundCount = faultRoundCount
-			results := w.runSeeds(getPrimitives(fullRosterSize))
+			results := w.runSeeds(p)
 			results.checkMaximum(t, "seconds to drain", max(30, int(faultRoundCount)*maxPauseDrainSeconds/pauseRoundCount), func(r *serviceResult) int { return r.computeDrainSeconds(w.getFaultEnd()) })
 			results.checkMaximum(t, "overflow count", 0, (*serviceResult).getOverflowCount)
 			results.reportMetric(t, "highest real count", func(r *serviceResult) int { return slices.Max(r.realCounts) })
@@ -195,10 +207,14 @@ func TestPauseAtPeakDrains(t *testing.T) {
 }
 
 func TestServiceUnderStride(t *testing.T) {
+	runOnBothTables(t, checkServiceUnderStride)
+}
+
+func checkServiceUnderStride(t *testing.T, p *primitives) {
 	for _, l := range []load{{name: "peak", rate: peakRate}, {"peak with batches", peakRate, 3}} {
 		t.Run(l.name, func(t *testing.T) {
 			w := workload{load: l, fault: deviation{strideShift: 1}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
-			results, end := w.runSeeds(getPrimitives(fullRosterSize)), w.getFaultEnd()
+			results, end := w.runSeeds(p), w.getFaultEnd()
 			results.reportMetric(t, "overflow count", (*serviceResult).getOverflowCount)
 			results.reportMetric(t, "consecutive overflows", func(r *serviceResult) int { return r.maxConsecutiveOverflows })
 			results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(attackRound, end) })

@@ -134,7 +134,11 @@ func reportCells(t *testing.T, e experiment, pairCount int, coalitions []coaliti
 // Without an overflow, the view of one group is independent of the members' entries. A few
 // trials cannot resolve an AUC, so this test requires equal scores under both hypotheses.
 func TestOneGroupObservesNoDifference(t *testing.T) {
-	runExperiments(t, getPrimitives(fullRosterSize), singleStrategies, bothLoads, func(t *testing.T, e experiment) {
+	runOnBothTables(t, checkOneGroupObservesNoDifference)
+}
+
+func checkOneGroupObservesNoDifference(t *testing.T, p *primitives) {
+	runExperiments(t, p, singleStrategies, bothLoads, func(t *testing.T, e experiment) {
 		e.strategy.roundCount = min(e.strategy.roundCount, 200)
 		for _, c := range e.measureCells(3, []coalition{oneGroup}, targetRates) {
 			if c.overflowCount > 0 || c.auc.value != 0.5 {
@@ -148,9 +152,13 @@ func TestOneGroupObservesNoDifference(t *testing.T) {
 // Every overflow that colluders can cause tests the real count against a threshold. This strategy
 // gives them the most, and TestTargets needs fewer than about one in four trials.
 func TestFourColludersRarelyCauseAnOverflow(t *testing.T) {
+	runOnBothTables(t, checkFourColludersRarelyCauseAnOverflow)
+}
+
+func checkFourColludersRarelyCauseAnOverflow(t *testing.T, p *primitives) {
 	const seedCount = 16
 	index := slices.IndexFunc(singleStrategies, func(s strategy) bool { return s.name == "cancelled tables" })
-	e, overflowCount := experiment{getPrimitives(fullRosterSize), singleStrategies[index], peakLoad}, 0
+	e, overflowCount := experiment{p, singleStrategies[index], peakLoad}, 0
 	for seed := range uint64(seedCount) {
 		overflowCount += e.runTrial(*firstSeed+seed, []variant{{fourColluders, 0.5, false}})[0].alarm.overflowCount
 	}
@@ -161,7 +169,11 @@ func TestFourColludersRarelyCauseAnOverflow(t *testing.T) {
 
 func TestTargets(t *testing.T) {
 	skipUnlessLong(t)
-	runExperiments(t, getPrimitives(fullRosterSize), singleStrategies, bothLoads, func(t *testing.T, e experiment) {
+	runOnBothTables(t, checkTargets)
+}
+
+func checkTargets(t *testing.T, p *primitives) {
+	runExperiments(t, p, singleStrategies, bothLoads, func(t *testing.T, e experiment) {
 		for _, c := range reportCells(t, e, *trialCount, targetCoalitions) {
 			limit := maxAUCs[c.coalition][slices.Index(targetRates, c.targetRate)]
 			if min(1, c.auc.value+c.auc.margin) > limit || c.coalition == oneGroup && c.tenOutageAUC.value+c.tenOutageAUC.margin > limit {

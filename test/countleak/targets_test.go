@@ -103,6 +103,10 @@ func newPause(rate, laterRate float64, voidRoundCount uint64) workload {
 // journal/test-review.md derives the limits that padding has changed.
 func TestDefaultParametersMeetServiceTargets(t *testing.T) {
 	t.Parallel()
+	runOnBothTables(t, checkDefaultParametersMeetServiceTargets)
+}
+
+func checkDefaultParametersMeetServiceTargets(t *testing.T, p *primitives) {
 	peak, spoiled := load{rate: peakRate}, deviation{corruption: corruption{cellPercent: 100}}
 	// Members cannot know the load, so a pause takes as long to drain at any load as at peak.
 	drained := []metric{drainTime.limitTo(maxPauseDrainSeconds), overflowCount.limitTo(0)}
@@ -129,12 +133,16 @@ func TestDefaultParametersMeetServiceTargets(t *testing.T) {
 		}},
 		"30 spoiled rounds": {workload{load: peak, fault: spoiled, faultRoundCount: 30, roundCount: 50}, []metric{goodputAfterFault.requireAtLeast(peakRate)}},
 	} {
-		t.Run(name, func(t *testing.T) { test.checkMetrics(t, getPrimitives(fullRosterSize), test.metrics...) })
+		t.Run(name, func(t *testing.T) { test.checkMetrics(t, p, test.metrics...) })
 	}
 }
 
 func TestServiceUnderJamming(t *testing.T) {
 	t.Parallel()
+	runOnBothTables(t, checkServiceUnderJamming)
+}
+
+func checkServiceUnderJamming(t *testing.T, p *primitives) {
 	// Jamming lowers the allowance to one write, with which the members offer 35 entries a second.
 	served := []metric{quietP99.limitTo(10), sustainedGoodput.requireAtLeast(34)}
 	for name, test := range map[string]struct {
@@ -154,7 +162,7 @@ func TestServiceUnderJamming(t *testing.T) {
 		"60 intermittent, claimed": {workload{jammerCount: 60, minJamAllowance: 4, isClaimed: true}, served},
 	} {
 		test.rate, test.faultRoundCount, test.roundCount = peakRate, 301, attackRound+300
-		t.Run(name, func(t *testing.T) { test.checkMetrics(t, getPrimitives(fullRosterSize), test.metrics...) })
+		t.Run(name, func(t *testing.T) { test.checkMetrics(t, p, test.metrics...) })
 	}
 }
 

@@ -9,8 +9,12 @@ import (
 // good rounds repay. The rule then sends all single entries in FIFO order until no backlog is left.
 // A round stands for no more time of arrivals than otherwise, and a bad round moves no entry back.
 
-// maxRepeatedDebt is the debt that outages other than the longest may add before FIFO order begins.
-const maxRepeatedDebt = 30 * badRoundDebt
+const (
+	// maxRepeatedDebt is the debt that outages other than the longest may add before FIFO order begins.
+	maxRepeatedDebt = 30 * badRoundDebt
+	// An outage counts for at most maxCountedDebt, so two outages of any length delay no later entry.
+	maxCountedDebt = maxRepeatedDebt/2 + badRoundDebt
+)
 
 // backlogPeriod describes the outages since an entry that is always queued last had no debt. An
 // idle member tracks it too: its new entries must not bypass the backlog of all other members.
@@ -23,8 +27,9 @@ type backlogPeriod struct {
 }
 
 func (p *backlogPeriod) addOutage(added outage) {
-	debt := added.getDebt()
-	p.debt = min(maxDebt, p.debt+debt)
+	p.debt = min(maxDebt, p.debt+added.getDebt())
+	// After a damaged table has saved some entries, FIFO order would spend a whole round on the others.
+	debt := min(maxCountedDebt, (added.RoundCount-added.partialRoundCount)*badRoundDebt<<added.StrideShift)
 	p.repeatedDebt += min(debt, p.longestOutageDebt)
 	p.longestOutageDebt = max(debt, p.longestOutageDebt)
 	p.outages, p.unusedCredit = append(slices.Clip(p.outages), added), 0

@@ -130,6 +130,17 @@ func TestOnlyRepeatedOutagesDelayNewEntries(t *testing.T) {
 	}
 }
 
+func TestTwoLongOutagesDelayNoNewEntry(t *testing.T) {
+	d := newDriver()
+	for _, roundCount := range []int{120, 600, 3} {
+		d.StartRound(d.round, d.rosterSize)
+		d.observeBlocks(roundCount, ledger.TableDecoded, ParticipationMissed)
+		d.observeBlocks(10, ledger.TableDecoded, ParticipationAccepted)
+	}
+	d.submitEntries(1, 5)
+	testutil.RequireEqual(t, "delay of new entries", d.countRoundsUntilReady(1, 5), 0)
+}
+
 func TestFIFOOrderSpreadsBatchesAndBurstsOverALongOutage(t *testing.T) {
 	for _, isBatch := range []bool{false, true} {
 		d := newDriver()

@@ -187,6 +187,9 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 	case header.Round == r.state.Round:
 	case header.Table == ledger.TableOverflowed || r.isDamaged && !admission.AllowsRetries(*parameters, header):
 		r.countBadRounds(header.Round, shift, causeSpoiled)
+		if o := &r.state.Outage; header.EntryCount > 0 {
+			o.partialRoundCount = min(o.partialRoundCount+1, o.RoundCount)
+		}
 	case header.Table == ledger.TableAbsent:
 		r.countBadRounds(header.Round, shift, causeVoid)
 	case participation == ParticipationUnknown:

@@ -81,6 +81,8 @@ type outage struct {
 	Cause cause
 	// IsFailover means that the outage is short, rare, and has no spoiled table or stride.
 	IsFailover bool
+	// partialRoundCount counts the rounds whose damaged tables held entries. It is not stored.
+	partialRoundCount uint32
 }
 
 // countRoundsSince returns the number of the outage's used rounds from round on.
