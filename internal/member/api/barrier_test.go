@@ -83,3 +83,20 @@ func TestSubmissionsAndOutboxDoNotRequireTheBarrier(t *testing.T) {
 	node.EditHealth(func(h *public.Health) { h.Alarms = []public.Alarm{{Kind: public.AlarmPaused}} })
 	checkResponseContains(t, node, newRequest("GET /v1/outbox?state=saved", ""), 200, string(client.OmissionBehind))
 }
+
+func TestFullOutboxPageNeedsNoBarrier(t *testing.T) {
+	cluster, distant := newCluster(t), &distantNode{checkBarrier: func() error { return nil }}
+	node := startNode(t, cluster, 0, distant.wrapNode)
+	submitRecord(t, node, "gate in", "member-1")
+	cluster.SaveQueuedEntries()
+	submitRecord(t, node, "gate out", "member-1")
+	for query, expected := range map[string]bool{
+		"state=saved&limit=1": false, "state=saved&limit=2": true, "state=saved&limit=1&before=end": true, "state=saved&limit=1&count=true": true,
+	} {
+		distant.hasBarrier = false
+		checkResponseContains(t, node, newRequest("GET /v1/outbox?"+query, ""), 200, "member-1")
+		if distant.hasBarrier != expected {
+			t.Errorf("%s: hasBarrier is %t, expected %t", query, distant.hasBarrier, expected)
+		}
+	}
+}

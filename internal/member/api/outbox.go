@@ -22,7 +22,8 @@ func (h recordHandler) readOutbox(r *request) error {
 	}}
 	coverage := &outboxCoverage{freshReader: h.freshReader, includesSaved: includesSaved, checkBlocks: h.checkCaughtUp, scans: scanCheck{view: h.nodeView, components: componentSent}}
 	// Only these filters omit a submission whose block is in transit.
-	if query.Filter.State == client.StateSaved || includesSaved && !query.Filter.Since.IsZero() {
+	mayOmit := query.Filter.State == client.StateSaved || includesSaved && !query.Filter.Since.IsZero()
+	if mayOmit && (r.parseErr != nil || query.ShouldCount || !list.isPageFinal(r.Context())) {
 		coverage.checkBlocks = h.newLedgerSource().checkCurrent
 		if !r.parseBool("stale") {
 			_ = h.waitForCheck(r, coverage.checkBlocks) // checkCurrent reports a failure.
@@ -89,6 +90,24 @@ func (c *outboxCoverage) checkCurrent() error {
 type outboxList struct {
 	outbox *writer.Writer
 	filter writer.Filter
+}
+
+// isPageFinal reports whether no later block can add to the page: it is full, does not begin at the
+// list's end, and no unsaved submission precedes its newest one. It is false after an error.
+func (l outboxList) isPageFinal(ctx context.Context) bool {
+	listed, err := l.outbox.ListItems(ctx, l.filter)
+	endCursor := listed.Cursor
+	if l.filter.IsDescending {
+		endCursor = l.filter.Cursor
+	}
+	if err != nil || len(listed.Items) < l.filter.Limit || endCursor == "" {
+		return false
+	}
+	// A submission passes through these states in this order, so a concurrent change cannot hide it.
+	return !slices.ContainsFunc([]writer.State{writer.StateQueued, writer.StateSubmitted, writer.StateUnverifiable}, func(state writer.State) bool {
+		unsaved, err := l.outbox.ListItems(ctx, writer.Filter{State: state, Recipient: l.filter.Recipient, Cursor: endCursor, IsDescending: true, Limit: 1})
+		return err != nil || len(unsaved.Items) > 0
+	})
 }
 
 func (l outboxList) countRecords(ctx context.Context) (int, error) {
