@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/api/apitest"
-	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
@@ -29,11 +28,11 @@ func restoreAheadOfLedger(t *testing.T, isForked bool) (_ *apitest.Node, ids []s
 		shorter.Chain.AppendBlock(original.Chain.Blocks[0].Entries...)
 	}
 	node := shorter.RestoreNode(0, recipient.Disks)
-	// A node that is cut off does not wait for its scanners to load their indexes.
+	// A node that is cut off does not wait for its scanners to compare an archive that is not ahead.
 	for _, scanner := range []*inbox.Scanner{node.Received(), node.Sent()} {
 		must.Succeed(devnet.WaitUntil(t.Context(), func() bool {
-			_, err := scanner.ReadPage(t.Context(), archive.Query{}, 1, 1)
-			return err == nil
+			progress := scanner.GetProgress()
+			return !progress.IsBranchUnverified || progress.Height > shorter.Chain.Tip.Height
 		}))
 	}
 	node.EditHealth(func(h *public.Health) {
