@@ -51,6 +51,8 @@ type coverageMap struct {
 	markers     []markerIDs
 	markerMutex sync.Mutex // serializes the updates of markerState
 	markerState atomic.Pointer[markerState]
+	// viewSummary, unless nil, is that of a recent block. The store would compute each entry ID again.
+	viewSummary atomic.Pointer[ledger.Summary]
 
 	mutex  sync.Mutex // guards stored
 	stored outbox.Coverage

@@ -139,8 +139,14 @@ func (c *coverageMap) readMarkers() (_ *markerState, err error) {
 
 // isChildWithoutMarker reports whether the block at height follows parentHash, and has no entry of c.markers.
 func (c *coverageMap) isChildWithoutMarker(height uint64, parentHash ledger.Hash) bool {
-	summary, err := c.store.ReadSummary(height)
-	return err == nil && summary.Header.PreviousHash == parentHash && !slices.ContainsFunc(c.markers, func(marker markerIDs) bool {
+	summary := c.viewSummary.Load()
+	if summary == nil || summary.Header.Height != height {
+		var err error
+		if summary, err = c.store.ReadSummary(height); err != nil {
+			return false
+		}
+	}
+	return summary.Header.PreviousHash == parentHash && !slices.ContainsFunc(c.markers, func(marker markerIDs) bool {
 		return slices.Contains(summary.EntryIDs, marker.retirement) || slices.Contains(summary.EntryIDs, marker.succession)
 	})
 }
@@ -225,6 +231,7 @@ func (c *coverageMap) extendGapTo(height uint64) {
 // listMissingMarkers returns the indexes of the secrets whose retirement neither a marker nor the configuration of view shows.
 func (w *Writer) listMissingMarkers(view *mailbox.View) (missing []int, _ error) {
 	c := w.coverage
+	c.viewSummary.Store(view.FindSummary(w.store.Tip().Height))
 	state, err := c.preserveMarkers()
 	for _, key := range c.roster.keyring.SigningKeys {
 		publicKey := ledger.GetPublicKey(key)
