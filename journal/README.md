@@ -127,6 +127,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A bound just after a sent record still selected it](outbox-time-bounds.md)
 - [A busy member missed rounds on an overloaded host](private-process.md)
 - [A cancellation got no tombstone if many were waiting](omitted-tombstones.md)
+- [A cancellation took effect after its refusal](refused-cancellation.md)
 - [A cancelled record was sent despite a reported loss](loss-before-the-archive.md)
 - [A chance collision failed a lockstep test](lockstep-seed.md)
 - [A change could bring back an erased group key](returning-group-key.md)
@@ -134,6 +135,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A client's clock replaced the lookup](client-clock.md)
 - [A cut disclosure was saved as a whole one](truncated-download.md)
 - [A damaged commit slot dropped an archive's last records](outdated-commit-slot.md)
+- [A delivered record was briefly reported cancelled](void-cancellation-reported.md)
 - [A disclosure and a retired key confirmed the recipients](disclosed-request-tag.md)
 - [A disclosure lacked the records of the upgraded queue](upgraded-queue-hidden.md)
 - [A disk that was lost in a member's first hour hid its public entries](early-disk-loss.md)
@@ -145,6 +147,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A full outbox exceeded its memory limit under the race detector](outbox-memory-limit.md)
 - [A halt after workers caught up in a pause](worker-checkpoint-halt.md)
 - [A halt during a replica's key rotation](rotated-replica-certificate.md)
+- [A held rotation marker delayed new submissions](held-marker.md)
 - [A loss of the outbox went unreported after a start in a pause](loss-during-a-pause.md)
 - [A lost body was returned as an empty one](lost-body.md)
 - [A lost commit file ended the report of a lost outbox](loss-report-copy.md)
@@ -152,6 +155,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A lost outbox was reported for future blocks](outbox-loss-round-duration.md)
 - [A lost outbox went unreported if the node already had the blocks](outbox-lost-beside-blocks.md)
 - [A member denied a member that was already admitted](stale-roster.md)
+- [A minority partition that moves stops all blocks](moving-partition.md)
 - [A moved or upgraded node refused keyed requests](move-refused-requests.md)
 - [A newly generated key undid cancellations](replaced-key-cancellation.md)
 - [A node refused to cancel a record and then sent it](cancellation-after-checkpoint.md)
@@ -166,6 +170,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A record that was saved twice had two heights](second-copy-location.md)
 - [A record was sent again after a refused cancellation](cancellation-in-flight.md)
 - [A refusal advised the flag that was already passed](advice-to-state-a-time.md)
+- [A repeated rotation marker stalled a member, and hid a lost secret](repeated-marker.md)
 - [A replaced token was accepted once more](replaced-token.md)
 - [A replica could erase a retired key before its change was durable](key-erased-before-sync.md)
 - [A replica that became a worker with the same key could never start](server-role-change.md)
@@ -192,6 +197,8 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A second node displaced the first](second-node-precedence.md)
 - [A server could time a member's close](timed-close.md)
 - [A standby node cancelled saved records and sent cancelled ones](standby-cancellation.md)
+- [A standby of the third release missed a tombstone](tombstone-mixed-releases.md)
+- [A standby with the previous key file reported no omission](standby-previous-key.md)
 - [A standby's lists lacked the first node's public entries](standby-lists.md)
 - [A started node could ignore its trusted checkpoint](trusted-checkpoint-after-restart.md)
 - [A stray file blocked a restore, and a linked index a backup](foreign-files-in-backups.md)
@@ -227,7 +234,10 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [CSV rows were misread without a notice](csv-second-reading.md)
 - [Cancellations misordered the rest of a batch](split-pack-order.md)
 - [Cancellations of the second release were lost with the disk](version-2-tombstones.md)
+- [Checkers that FIFO order and the long window had weakened](checkers-after-fifo-order.md)
 - [Delays that remain, and why](inherent-delays.md)
+- [Every page of saved submissions waited for a round](slow-saved-outbox-pages.md)
+- [FIFO order began too readily](fifo-order-began-too-readily.md)
 - [Filters of the outbox list hid a known loss](outbox-filters-hide-loss.md)
 - [Finding records of the first release depended on the compiler](version-1-compressor.md)
 - [Followers never resumed after a certificate renewal](renewed-certificate.md)
@@ -243,6 +253,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [No alert fired for a member's full disk](stored-height-alert.md)
 - [No flag read a file with a total and a doubtful record](csv-record-lines.md)
 - [Old entries starved under repeated outages](starved-backlog.md)
+- [One bad sector in an index of pruned gaps stopped a member](unreadable-outbox-index.md)
 - [One batch queued its keyless items twice](batch-queued-twice.md)
 - [One of two alternating processes cancelled a record that the other had sent](overlapping-terms.md)
 - [One old process in 200 displaced a running one](time-like-incarnation.md)
