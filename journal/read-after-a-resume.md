@@ -17,3 +17,5 @@ Most did not wait before. Such reads share their wait if they are concurrent, an
 `stale=true` do not wait.
 
 **Limit.** `is_caught_up`, `/readyz` and pending states tolerate a lag of a few rounds. After such a resume they still notice a longer one only at the next submission.
+
+The planted bug "member takes a report for current" was no longer detected with rounds of one second, where the new wait covers it. Its scenario now also runs with rounds of 250 ms.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/ledger"
 )
 
 // cutPaths drops the packets between first and second, both ways, until endTime.
@@ -57,7 +58,18 @@ func TestWorkerListsMembersAfterACheckpointInAPause(t *testing.T) {
 // Slow rounds are certified after the last heartbeat that reaches the stand-alone workers, which
 // still count their replicas as live at the report deadline.
 func TestReportFromOldHeartbeatsAnswersNoLaterRead(t *testing.T) {
-	runSizedScenario(t, ledgertest.Options{MemberCount: 4, WorkerCount: 1}, 0, func(s *simulation) []*machine {
+	// With short rounds, that also holds for the report on the member's next submission.
+	for _, roundDuration := range []time.Duration{time.Second, 250 * time.Millisecond} {
+		options := ledgertest.Options{MemberCount: 4, WorkerCount: 1}
+		if roundDuration < time.Second {
+			options.Parameters = ledger.DefaultParameters().WithRosterSize(options.MemberCount).WithRoundDuration(roundDuration)
+		}
+		t.Run(roundDuration.String(), func(t *testing.T) { runWithOldHeartbeats(t, options) })
+	}
+}
+
+func runWithOldHeartbeats(t *testing.T, options ledgertest.Options) {
+	runSizedScenario(t, options, 0, func(s *simulation) []*machine {
 		replicas := s.listByRole(RoleReplica)
 		for _, m := range replicas {
 			m.pathDelay = 18 * time.Millisecond

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -28,9 +29,10 @@ func runScenarioWithWaits(t *testing.T, expectedWaitCount int, injectFaults func
 // runSizedScenario takes the numbers of members and stand-alone workers from size.
 func runSizedScenario(t *testing.T, size ledgertest.Options, expectedWaitCount int, injectFaults func(*simulation) (stopped []*machine)) {
 	t.Parallel()
+	parameters := cmp.Or(size.Parameters, ledger.DefaultParameters())
 	for seed := range uint64(2) {
 		result := runSchedule(newOptions(seed), func(s *simulation) {
-			size.Seed, size.ReplicaCount, size.Parameters = seed, 3, s.drawTable(ledger.DefaultParameters())
+			size.Seed, size.ReplicaCount, size.Parameters = seed, 3, s.drawTable(parameters)
 			s.buildCluster(size)
 			s.scheduleRequests()
 			stopped := injectFaults(s)
