@@ -25,7 +25,7 @@ On Linux, `meridian member` keeps the public half and starts itself again for th
   a replacement swaps it, so a writer that is killed at any instruction leaves it valid.
 - **An attempt counts from the take.** A restarted private process cannot know what its predecessor had offered. It withdraws any offer, waits
   for one attempt window, and treats its downtime like that of a node. A frozen one keeps its attempts. The view shows only eight attended rounds, so a longer freeze counts as an absence.
-- **The private process dies with its parent.** It locks the data directory itself, and not the file `LOCK`. After a kill, the next public process
+- **The private process dies with its parent.** It holds a lock on the data directory itself, and not on the file `LOCK`. After a kill, the next public process
   therefore starts at once, and only the next private one waits.
 
 We tried `SCHED_IDLE` first. Beside 12 busy loops, the API then did not answer `/v1/health` within 60 s. The private process has `SCHED_BATCH` and a

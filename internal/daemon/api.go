@@ -22,13 +22,13 @@ const (
 	listenTimeout, listenRetryInterval = 250 * time.Millisecond, time.Millisecond
 )
 
-func listenOnAPIAddress(settings *config.MemberSettings) (net.Listener, error) {
+func listenOnAPIAddress(settings *config.MemberSettings, timeout time.Duration) (net.Listener, error) {
 	for startTime := time.Now(); ; time.Sleep(listenRetryInterval) {
 		listener, err := net.Listen("tcp", settings.APIAddress)
 		if err == nil {
 			return listener, nil
 		}
-		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(startTime) > listenTimeout {
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(startTime) > timeout {
 			return nil, fmt.Errorf("api_address: %w", err)
 		}
 	}

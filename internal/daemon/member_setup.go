@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
@@ -40,6 +39,9 @@ func (s *memberSetup) loadFiles() (err error) {
 	if err == nil && settings.Checkpoint != "" {
 		options.Checkpoint, err = config.LoadCheckpoint(settings.Checkpoint)
 	}
+	if err == nil {
+		s.secrets, err = watchMemberSecrets(settings, options.Keyring)
+	}
 	return err
 }
 
@@ -62,8 +64,7 @@ func (s *memberSetup) runMember(ctx context.Context, stop func(closeMember func(
 	}
 	defer stopLogger()
 	s.options.Logger = logger
-	s.secrets, err = watchMemberSecrets(s.settings, s.options.Keyring)
-	if err := errors.Join(err, disableCoreDumps()); err != nil {
+	if err := disableCoreDumps(); err != nil {
 		return err
 	}
 	m, err := start()

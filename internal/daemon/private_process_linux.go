@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"strconv"
 	"time"
 
 	"meridian.example/meridian/internal/codec"
@@ -17,13 +19,17 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// The descriptors that a private process inherits.
-const (
-	memoryDescriptor = 3 + iota
-	eventDescriptor
-)
+// inputVariable is the environment variable with the descriptor of the pipe that carries privateInput.
+const inputVariable = "MERIDIAN_PRIVATE_INPUT"
 
-// privateInput is the standard input of a private process. It holds what the public process has read at its
+// inheritedDescriptors have the same numbers in both processes. So have those that the public
+// process has inherited itself, because a setting can name one, as in /dev/stdin or /dev/fd/3.
+type inheritedDescriptors struct {
+	Memory          []int
+	Event, Listener int
+}
+
+// privateInput is the input of a private process. It holds what the public process has read at its
 // start, since those files may have changed by a restart. The pipe stays open while that process lives.
 type privateInput struct {
 	// Settings is a result of codec.AppendFields, because JSON would change a path that is not UTF-8.
@@ -32,6 +38,7 @@ type privateInput struct {
 	TrustedCheckpoint *ledger.Checkpoint
 	KeyFile           json.RawMessage
 	LockIdentity      string
+	Descriptors       inheritedDescriptors
 	// ClockOffset is the public process's lower result of measureClockOffset.
 	ClockOffset time.Duration
 }
@@ -42,30 +49,35 @@ func RunPrivateProcess(ctx context.Context) error {
 	if err := disableCoreDumps(); err != nil {
 		return err
 	}
-	memory, err := ipc.MapMemory[sharedMemory](os.NewFile(memoryDescriptor, "shared memory"))
+	descriptor, err := strconv.Atoi(os.Getenv(inputVariable))
 	if err != nil {
-		return fmt.Errorf("only `meridian member --config FILE` can start this process: %w", err)
+		return errors.New("only `meridian member --config FILE` can start this process")
 	}
 	TuneMemberProcess()
+	pipe := os.NewFile(uintptr(descriptor), "input")
 	var input privateInput
-	if err := json.NewDecoder(os.Stdin).Decode(&input); err != nil {
+	if err := json.NewDecoder(pipe).Decode(&input); err != nil {
 		return fmt.Errorf("read the input from the public process: %w", err)
 	}
-	go exitWithParent()
-	setup, err := input.buildSetup()
+	go exitWithParent(pipe)
+	memory, err := ipc.MapMemory[sharedMemory](input.Descriptors.Memory)
 	if err != nil {
 		return err
 	}
-	return setup.runMember(ctx, closeWithTimeout, func() (*Member, error) { return setup.startPrivateProcess(ctx, &input, memory) })
+	setup, err := input.buildSetup(&memory.secrets)
+	if err != nil {
+		return err
+	}
+	return setup.runMember(ctx, closeWithTimeout, func() (*Member, error) { return setup.startPrivateProcess(&input, memory) })
 }
 
 // exitWithParent covers an executable with file capabilities, for which Linux clears the parent-death signal.
-func exitWithParent() {
-	_, _ = io.Copy(io.Discard, os.Stdin) // An error also means that the pipe is unusable.
+func exitWithParent(pipe io.Reader) {
+	_, _ = io.Copy(io.Discard, pipe) // An error also means that the pipe is unusable.
 	os.Exit(1)
 }
 
-func (i *privateInput) buildSetup() (*memberSetup, error) {
+func (i *privateInput) buildSetup(secrets *sharedSecrets) (*memberSetup, error) {
 	settings := new(config.MemberSettings)
 	if err := codec.UnmarshalFields(i.Settings, []any{settings}); err != nil {
 		return nil, err
@@ -76,20 +88,22 @@ func (i *privateInput) buildSetup() (*memberSetup, error) {
 	if s.options.Genesis = i.Genesis; i.TrustedCheckpoint != nil {
 		s.options.Genesis, trustErr = i.Genesis.WithTrustedCheckpoint(i.TrustedCheckpoint)
 	}
-	return s, errors.Join(keyErr, trustErr)
+	s.secrets = newMemberSecrets(settings, s.options.Keyring)
+	return s, errors.Join(keyErr, trustErr, s.secrets.shareSecrets(secrets))
 }
 
-func (s *memberSetup) startPrivateProcess(ctx context.Context, input *privateInput, memory *sharedMemory) (*Member, error) {
+func (s *memberSetup) startPrivateProcess(input *privateInput, memory *sharedMemory) (*Member, error) {
 	_ = os.WriteFile("/proc/self/comm", []byte(privateProcessName), 0) // Only process listings show it.
 	if err := lowerPriority(); err != nil {
 		s.options.Logger.Warn("the private process runs at the priority of the send path", "error", err)
 	}
-	directory, err := datadir.Attach(ctx, s.options.DataDirectory, input.LockIdentity, newMemberOwner(s.options))
+	directory, err := datadir.Attach(s.options.DataDirectory, input.LockIdentity, newMemberOwner(s.options))
 	if err != nil {
 		return nil, err
 	}
-	listener, err := listenOnAPIAddress(s.settings)
-	if err != nil {
+	socket := os.NewFile(uintptr(input.Descriptors.Listener), "api_address")
+	listener, err := net.FileListener(socket)
+	if err := errors.Join(err, socket.Close()); err != nil {
 		return nil, err
 	}
 	m, host := new(Member), newFollowerHost(input.ClockOffset)
@@ -101,7 +115,7 @@ func (s *memberSetup) startPrivateProcess(ctx context.Context, input *privateInp
 		time.Sleep(m.GetPauseDuration())
 		memory.pauses.waitForEnd(host)
 	})
-	event := ipc.Event{File: os.NewFile(eventDescriptor, "event")}
+	event := ipc.OpenEvent(input.Descriptors.Event)
 	m.tasks.Go(func() (err error) {
 		context.AfterFunc(m.ctx, func() { event.Close() })
 		for ; err == nil; err = event.Wait() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -22,6 +23,10 @@ import (
 const (
 	// restartDelay is the time from the exit of a private process to the start of the next.
 	restartDelay = time.Second
+	// attachWarningDelay is the time after which a wait for an earlier private process is logged.
+	attachWarningDelay = 2 * time.Second
+	// predecessorListenTimeout replaces listenTimeout after that wait, since that process has a low priority.
+	predecessorListenTimeout = 10 * time.Second
 	// executablePath names the running executable even after an upgrade has replaced its file.
 	executablePath = "/proc/self/exe"
 )
@@ -29,13 +34,16 @@ const (
 // sharedMemory is mapped by both processes of a member.
 type sharedMemory struct {
 	pauses   pauseState
+	secrets  sharedSecrets
 	exchange member.Exchange
 }
 
-// supervisor keeps the private process of a member running. Its descriptors stay open until the exit.
+// supervisor keeps the private process of a member running.
 type supervisor struct {
-	setup        *memberSetup
-	memoryFile   *os.File
+	setup       *memberSetup
+	descriptors inheritedDescriptors
+	// listener is nil until openListener. It reserves api_address between two private processes.
+	listener     *os.File
 	event        ipc.Event
 	lockIdentity string
 	clockOffset  time.Duration
@@ -43,10 +51,14 @@ type supervisor struct {
 
 // startProcesses runs the public half in the calling process, and the private half in a child.
 func (s *memberSetup) startProcesses() (*Member, error) {
-	if err := s.checkAPIAddress(); err != nil {
-		return nil, err
-	}
 	child := &supervisor{setup: s}
+	// The private process of a killed member holds api_address until its exit, which takes longer with
+	// a larger outbox. Only runProcesses may wait for that.
+	if !vfs.IsAttached(s.settings.DataDirectory) {
+		if err := child.openListener(listenTimeout); err != nil {
+			return nil, err
+		}
+	}
 	memory, err := child.createResources()
 	if err != nil {
 		return nil, fmt.Errorf("prepare the private process: %w", err)
@@ -79,35 +91,85 @@ func (s *memberSetup) startProcesses() (*Member, error) {
 	return m, nil
 }
 
-// checkAPIAddress fails if the private process will be unable to listen. It does not wait for the
-// private process of a killed member, whose exit takes longer with a larger outbox.
-func (s *memberSetup) checkAPIAddress() error {
-	if vfs.IsAttached(s.settings.DataDirectory) {
+// duplicateDescriptor returns a descriptor of source that children inherit.
+func duplicateDescriptor(source syscall.Conn) (*os.File, error) {
+	connection, err := source.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var duplicate int
+	controlErr := connection.Control(func(descriptor uintptr) { duplicate, err = syscall.Dup(int(descriptor)) })
+	if err := errors.Join(controlErr, os.NewSyscallError("dup", err)); err != nil {
+		return nil, err
+	}
+	// The runtime would poll a nonblocking descriptor, so each API connection would wake this process.
+	if err := syscall.SetNonblock(duplicate, false); err != nil {
+		return nil, errors.Join(err, syscall.Close(duplicate))
+	}
+	return os.NewFile(uintptr(duplicate), "inherited descriptor"), nil
+}
+
+// openListener binds api_address, unless it has done so before. Only private processes accept connections.
+func (s *supervisor) openListener(timeout time.Duration) error {
+	if s.listener != nil {
 		return nil
 	}
-	listener, err := listenOnAPIAddress(s.settings)
+	listener, err := listenOnAPIAddress(s.setup.settings, timeout)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	defer listener.Close()
+	s.listener, err = duplicateDescriptor(listener.(*net.TCPListener))
+	s.descriptors.Listener = int(s.listener.Fd())
+	return err
 }
 
 func (s *supervisor) createResources() (_ *sharedMemory, err error) {
 	if _, err := os.Stat(executablePath); err != nil {
 		return nil, err
 	}
-	if s.event, err = ipc.CreateEvent(); err != nil {
+	if s.descriptors.Event, err = ipc.CreateEvent(); err != nil {
 		return nil, err
 	}
-	if s.memoryFile, err = ipc.CreateMemory[sharedMemory](); err != nil {
+	s.event = ipc.OpenEvent(s.descriptors.Event)
+	if s.descriptors.Memory, err = ipc.CreateMemory[sharedMemory](); err != nil {
 		return nil, err
 	}
-	return ipc.MapMemory[sharedMemory](s.memoryFile)
+	memory, err := ipc.MapMemory[sharedMemory](s.descriptors.Memory)
+	if err != nil {
+		return nil, err
+	}
+	return memory, s.setup.secrets.shareSecrets(&memory.secrets)
+}
+
+// lockAttachment waits for the private process of a killed member, and returns a lock that children inherit.
+func (s *supervisor) lockAttachment(ctx context.Context) (*os.File, error) {
+	path := s.setup.settings.DataDirectory
+	defer time.AfterFunc(attachWarningDelay, func() {
+		s.setup.options.Logger.Warn("the API starts when the private process of the previous run has exited and released its lock", "data_dir", path)
+	}).Stop()
+	lock, err := vfs.LockAttachment(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	return duplicateDescriptor(lock)
 }
 
 // runProcesses runs one private process after another until ctx ends, and returns the failure of
 // the last one to stop. An exit can depend on the outbox, so it must not end the cover traffic.
 func (s *supervisor) runProcesses(ctx context.Context) error {
+	lock, err := s.lockAttachment(ctx)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := s.openListener(predecessorListenTimeout); err != nil {
+		return err
+	}
+	defer s.listener.Close()
 	// The parent-death signal is sent when the creating thread ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -131,14 +193,26 @@ func (s *supervisor) runProcesses(ctx context.Context) error {
 
 func (s *supervisor) runProcess(ctx context.Context) error {
 	command := exec.CommandContext(ctx, executablePath, "member", PrivateCommandName)
-	command.Args[0], command.Stderr, command.ExtraFiles = os.Args[0], os.Stderr, []*os.File{s.memoryFile, s.event.File}
+	command.Args[0], command.Stdin, command.Stderr = os.Args[0], os.Stdin, os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, closeTimeout
-	input, err := command.StdinPipe()
+	command.Cancel, command.WaitDelay = func() error {
+		s.listener.Close() // A node that is stopping refuses connections.
+		return command.Process.Signal(syscall.SIGTERM)
+	}, closeTimeout
+	reader, input, err := os.Pipe()
 	if err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	defer input.Close()
+	inherited, err := duplicateDescriptor(reader)
+	reader.Close()
+	if err != nil {
+		return err
+	}
+	command.Env = append(os.Environ(), fmt.Sprintf("%s=%d", inputVariable, inherited.Fd()))
+	err = command.Start()
+	inherited.Close()
+	if err != nil {
 		return err
 	}
 	if err := s.writeInput(input); err != nil {
@@ -155,6 +229,6 @@ func (s *supervisor) writeInput(destination io.Writer) error {
 	}
 	return json.NewEncoder(destination).Encode(privateInput{
 		Settings: settings, Genesis: s.setup.options.Genesis, TrustedCheckpoint: s.setup.trustedCheckpoint, KeyFile: keyFile,
-		LockIdentity: s.lockIdentity, ClockOffset: s.clockOffset,
+		LockIdentity: s.lockIdentity, Descriptors: s.descriptors, ClockOffset: s.clockOffset,
 	})
 }

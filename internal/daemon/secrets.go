@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,11 +25,24 @@ type memberSecrets struct {
 	checkKeys   func() error
 }
 
-func watchMemberSecrets(settings *config.MemberSettings, keyring *config.Keyring) (*memberSecrets, error) {
-	tokens, tokenErr := watchFiles(func() (map[string]api.Permission, error) { return loadTokens(settings) },
+// newMemberSecrets reads no file.
+func newMemberSecrets(settings *config.MemberSettings, keyring *config.Keyring) *memberSecrets {
+	tokens := watchFiles(func() (map[string]api.Permission, error) { return loadTokens(settings) },
 		settings.APITokenFile, settings.APIReadTokenFile, settings.APIPostTokenFile, settings.APIMetricsTokenFile)
-	certificate, tlsErr := watchFiles(func() (*tls.Certificate, error) { return loadCertificate(settings) }, settings.APITLSCertificateFile, settings.APITLSKeyFile)
-	return &memberSecrets{tokens, certificate, watchKeyFiles(keyring, settings.KeyFile)}, errors.Join(tokenErr, tlsErr)
+	certificate := watchFiles(func() (*tls.Certificate, error) { return loadCertificate(settings) }, settings.APITLSCertificateFile, settings.APITLSKeyFile)
+	return &memberSecrets{tokens, certificate, watchKeyFiles(keyring, settings.KeyFile)}
+}
+
+// watchMemberSecrets fails unless the token and TLS files are valid.
+func watchMemberSecrets(settings *config.MemberSettings, keyring *config.Keyring) (*memberSecrets, error) {
+	s := newMemberSecrets(settings, keyring)
+	return s, s.reloadFiles()
+}
+
+func (s *memberSecrets) reloadFiles() error {
+	_, tokenErr := s.tokens.getValue()
+	_, tlsErr := s.certificate.getValue()
+	return errors.Join(tokenErr, tlsErr)
 }
 
 func (s *memberSecrets) getTokens() map[string]api.Permission {
@@ -49,9 +63,7 @@ func (s *memberSecrets) getTLSConfig() *tls.Config {
 
 // checkFiles returns why a replaced file is not in effect, or nil.
 func (s *memberSecrets) checkFiles() error {
-	_, tokenErr := s.tokens.getValue()
-	_, tlsErr := s.certificate.getValue()
-	err := errors.Join(tokenErr, tlsErr)
+	err := s.reloadFiles()
 	if err != nil {
 		err = fmt.Errorf("the previous secret stays in effect: %w", err)
 	}
@@ -61,7 +73,10 @@ func (s *memberSecrets) checkFiles() error {
 // watchKeyFiles returns a function that fails if the files are unreadable, or hold a key that
 // loaded lacks. A node reads its keys only at its start, because they identify its data directory.
 func watchKeyFiles(loaded *config.Keyring, paths ...string) (checkKeys func() error) {
-	files, _ := watchFiles(func() (*config.Keyring, error) { return config.LoadKeyring(paths...) }, paths...)
+	if slices.ContainsFunc(paths, func(path string) bool { return readFileVersion(path).isStream() }) {
+		return func() error { return nil } // A second read would fail or block.
+	}
+	files := watchFiles(func() (*config.Keyring, error) { return config.LoadKeyring(paths...) }, paths...)
 	return func() error {
 		stored, err := files.getValue()
 		if err != nil {

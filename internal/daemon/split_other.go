@@ -11,7 +11,7 @@ import (
 // startProcesses runs both halves in the calling process. This system has no memory that a child
 // can share without a file, to which the attempts would be written.
 func (s *memberSetup) startProcesses() (*Member, error) {
-	listener, err := listenOnAPIAddress(s.settings)
+	listener, err := listenOnAPIAddress(s.settings, listenTimeout)
 	if err != nil {
 		return nil, err
 	}

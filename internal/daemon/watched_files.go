@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -14,9 +15,11 @@ type watchedFiles[T any] struct {
 	paths  []string
 	load   func() (T, error)
 	result atomic.Pointer[loadResult[T]]
-	// running is the check in progress, or nil. It owns infos, which describe the files before the latest load.
-	running atomic.Pointer[fileCheck]
-	infos   []os.FileInfo
+	// running is the check in progress, or nil. It owns versions, which describe the files before the latest load.
+	running  atomic.Pointer[fileCheck]
+	versions []fileVersion
+	// saveValue, if not nil, must succeed before a loaded value takes effect.
+	saveValue func(T, []fileVersion) error
 }
 
 // maxCheckDuration is the time after which the disk of a check is taken to hang.
@@ -32,12 +35,11 @@ type loadResult[T any] struct {
 	err   error
 }
 
-// watchFiles calls load, which reads paths. It ignores empty paths.
-func watchFiles[T any](load func() (T, error), paths ...string) (*watchedFiles[T], error) {
+// watchFiles returns files whose getValue calls load, which reads paths. It ignores empty paths.
+func watchFiles[T any](load func() (T, error), paths ...string) *watchedFiles[T] {
 	w := &watchedFiles[T]{paths: paths, load: load}
 	w.result.Store(new(loadResult[T]))
-	_, err := w.getValue()
-	return w, err
+	return w
 }
 
 // getValue loads the files again if they have changed. If that fails, it returns the previous
@@ -70,24 +72,45 @@ func (w *watchedFiles[T]) getValue() (T, error) {
 }
 
 func (w *watchedFiles[T]) reloadFiles() {
-	infos, previous := make([]os.FileInfo, len(w.paths)), w.result.Load()
+	versions, previous := make([]fileVersion, len(w.paths)), w.result.Load()
 	for index, path := range w.paths {
-		infos[index], _ = os.Stat(path) // load reports the error.
+		versions[index] = readFileVersion(path)
 	}
-	if previous.err == nil && slices.EqualFunc(infos, w.infos, isUnchanged) {
+	if previous.err == nil && slices.Equal(versions, w.versions) {
 		return
 	}
 	value, err := w.load()
+	if err == nil && w.saveValue != nil {
+		err = w.saveValue(value, versions)
+	}
 	if err != nil {
 		value = previous.value
 	}
-	w.infos = infos
+	w.versions = versions
 	w.result.Store(&loadResult[T]{value, err})
 }
 
-func isUnchanged(a, b os.FileInfo) bool {
-	if a == nil || b == nil {
-		return a == b
-	}
-	return os.SameFile(a, b) && a.Size() == b.Size() && a.Mode() == b.Mode() && a.ModTime().Equal(b.ModTime())
+// fileVersion changes when a file is replaced or modified.
+type fileVersion struct {
+	Device, Inode          uint64
+	Mode                   os.FileMode
+	Size, ModificationTime int64
 }
+
+// readFileVersion returns zero if path is inaccessible. A write to a stream does not change its version.
+func readFileVersion(path string) (version fileVersion) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return version
+	}
+	if status, ok := info.Sys().(*syscall.Stat_t); ok {
+		version.Device, version.Inode = uint64(status.Dev), status.Ino //nolint:unconvert // The type of Dev depends on the system.
+	}
+	if version.Mode = info.Mode(); !version.isStream() {
+		version.Size, version.ModificationTime = info.Size(), info.ModTime().UnixNano()
+	}
+	return version
+}
+
+// isStream reports whether the file is a pipe or a terminal, whose content can be read only once.
+func (v fileVersion) isStream() bool { return v.Mode&(os.ModeNamedPipe|os.ModeCharDevice) != 0 }

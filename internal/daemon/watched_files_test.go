@@ -14,10 +14,11 @@ func TestReplacedFileAppliesDuringAConcurrentCheck(t *testing.T) {
 	path := testutil.WriteTemporaryFile(t, "old")
 	synctest.Test(t, func(t *testing.T) {
 		var loadDuration time.Duration
-		files := must.Get(watchFiles(func() (string, error) {
+		files := watchFiles(func() (string, error) {
 			time.Sleep(loadDuration)
 			return testutil.ReadFile(t, path), nil
-		}, path))
+		}, path)
+		must.Get(files.getValue())
 		startSlowCheck := func(content string, duration time.Duration) {
 			loadDuration = duration
 			must.Succeed(os.WriteFile(path, []byte(content), 0o600))

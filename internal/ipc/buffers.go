@@ -118,3 +118,27 @@ func SplitItems(data []byte) (items [][]byte) {
 	}
 	return items
 }
+
+// DoubleBuffer passes a value from a process to its successor. Only one process uses it at a time.
+// A writer that is killed leaves the previous value or the new one.
+type DoubleBuffer struct {
+	latestIndex atomic.Uint32
+	sizes       [2]int
+	buffers     [2][1 << 20]byte
+}
+
+// WriteValue replaces the value.
+func (b *DoubleBuffer) WriteValue(value []byte) error {
+	index := 1 - b.latestIndex.Load()
+	if b.sizes[index] = copy(b.buffers[index][:], value); b.sizes[index] < len(value) {
+		return fmt.Errorf("the value has %d bytes, limit is %d", len(value), b.sizes[index])
+	}
+	b.latestIndex.Store(index)
+	return nil
+}
+
+// ReadValue returns the value, which is valid until the next WriteValue.
+func (b *DoubleBuffer) ReadValue() []byte {
+	index := b.latestIndex.Load()
+	return b.buffers[index][:b.sizes[index]]
+}

@@ -10,29 +10,53 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// CreateMemory returns the descriptor of a zero T in memory that belongs to no file system.
-func CreateMemory[T any]() (*os.File, error) {
-	descriptor, err := unix.MemfdCreate("meridian", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
+// CreateMemory returns the descriptors of a zero T in memory that belongs to no file system. Children
+// inherit them. There are several if T exceeds RLIMIT_FSIZE, which applies to each.
+func CreateMemory[T any]() (descriptors []int, err error) {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &limit); err != nil {
+		return nil, os.NewSyscallError("getrlimit", err)
 	}
-	file := os.NewFile(uintptr(descriptor), "shared memory")
-	if err := file.Truncate(int64(getSize[T]())); err != nil {
-		return nil, errors.Join(err, file.Close())
+	pageSize := uint64(os.Getpagesize())
+	for remainingSize := uint64(getSize[T]()); remainingSize > 0; {
+		size := min(remainingSize, max(limit.Cur/pageSize, 1)*pageSize)
+		descriptor, err := unix.MemfdCreate("meridian", 0)
+		if err == nil {
+			descriptors, err = append(descriptors, descriptor), unix.Ftruncate(descriptor, int64(size))
+		}
+		if err != nil {
+			for _, descriptor := range descriptors {
+				err = errors.Join(err, unix.Close(descriptor))
+			}
+			return nil, fmt.Errorf("allocate %d bytes with memfd_create, in files within RLIMIT_FSIZE: %w", getSize[T](), err)
+		}
+		remainingSize -= size
 	}
-	return file, nil
+	return descriptors, nil
 }
 
 func getSize[T any]() int { return int(unsafe.Sizeof(*(*T)(nil))) }
 
 // MapMemory maps a result of CreateMemory until the process exits. T must hold no pointers.
-func MapMemory[T any](file *os.File) (*T, error) {
-	if info, err := file.Stat(); err != nil || info.Size() != int64(getSize[T]()) {
-		return nil, fmt.Errorf("descriptor %d is no shared memory of %d bytes", file.Fd(), getSize[T]())
-	}
-	data, err := unix.Mmap(int(file.Fd()), 0, getSize[T](), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+func MapMemory[T any](descriptors []int) (*T, error) {
+	data, err := unix.Mmap(-1, 0, getSize[T](), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
+	}
+	unmapped := data
+	for _, descriptor := range descriptors {
+		var status unix.Stat_t
+		if unix.Fstat(descriptor, &status) != nil || status.Size > int64(len(unmapped)) {
+			break
+		}
+		address := unsafe.Pointer(unsafe.SliceData(unmapped))
+		if _, err := unix.MmapPtr(descriptor, 0, address, uintptr(status.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+			return nil, os.NewSyscallError("mmap", err)
+		}
+		unmapped = unmapped[status.Size:]
+	}
+	if len(unmapped) > 0 {
+		return nil, fmt.Errorf("descriptors %v are no shared memory of %d bytes", descriptors, len(data))
 	}
 	return (*T)(unsafe.Pointer(unsafe.SliceData(data))), nil
 }
@@ -40,14 +64,14 @@ func MapMemory[T any](file *os.File) (*T, error) {
 // Event is an eventfd(2). Signals that no Wait has consumed are merged.
 type Event struct{ *os.File }
 
-// CreateEvent returns an Event without a pending signal.
-func CreateEvent() (Event, error) {
-	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err != nil {
-		return Event{}, os.NewSyscallError("eventfd", err)
-	}
-	return Event{os.NewFile(uintptr(descriptor), "event")}, nil
+// CreateEvent returns the descriptor of an Event without a pending signal. Children inherit it.
+func CreateEvent() (descriptor int, err error) {
+	descriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK)
+	return descriptor, os.NewSyscallError("eventfd", err)
 }
+
+// OpenEvent takes ownership of a result of CreateEvent.
+func OpenEvent(descriptor int) Event { return Event{os.NewFile(uintptr(descriptor), "event")} }
 
 // Signal ends the current or the next Wait. It never blocks.
 func (e Event) Signal() error { return binary.Write(e, binary.NativeEndian, uint64(1)) }

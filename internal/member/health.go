@@ -46,7 +46,11 @@ func (m *Member) GetFailure(kind string) error {
 // GetHealth returns the state of the public half, and the alarms of both halves. It never
 // waits for a disk.
 func (m *Member) GetHealth() public.Health {
-	health := m.refreshNode().GetHealth()
+	getHealth := m.Node.GetHealth
+	if m.split.follower != nil {
+		getHealth = m.split.follower.GetHealth
+	}
+	health := getHealth()
 	health.Alarms = m.alarms.appendFailures(health.Alarms)
 	return health
 }

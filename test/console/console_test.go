@@ -43,6 +43,9 @@ func TestConsole(t *testing.T) {
 	shape.Parameters = shape.Parameters.WithRosterSize(shape.MemberCount)
 	cluster, err := devnet.Open(t.TempDir(), devnet.Options{Shape: shape})
 	testutil.RequireSuccess(t, err)
+	for _, member := range cluster.Members {
+		defer testutil.CheckNoCrash(t, member.LogFile)
+	}
 	defer func() { testutil.RequireSuccess(t, cluster.Close()) }()
 	tokens := addRestrictedTokens(t, cluster.Members[0])
 	testutil.RequireSuccess(t, cluster.Start())

@@ -47,6 +47,8 @@ type node struct {
 	// hasFatalFault is set during a fault on which a node may exit, and mayExit
 	// from then until the next start without one.
 	hasFatalFault, mayExit bool
+	// privateExitCount is the number of exits that checkPrivateExits has seen.
+	privateExitCount int
 }
 
 type harness struct {
@@ -131,6 +133,19 @@ func (h *harness) recordFailure(n *node, message string) {
 	h.history.Append(history.Event{Kind: history.KindFailure, Node: n.Name, Error: message})
 }
 
+// checkPrivateExits applies mayExit to a member's private process, which the node restarts itself.
+// The caller holds startMutex, and calls it before each change of mayExit.
+func (h *harness) checkPrivateExits(n *node) {
+	if n.server != nil {
+		return
+	}
+	exits := testutil.ListPrivateExits(n.LogFile)
+	if len(exits) > n.privateExitCount && !n.mayExit {
+		h.recordFailure(n, exits[n.privateExitCount])
+	}
+	n.privateExitCount = len(exits)
+}
+
 // startNode starts n, whose startMutex the caller holds, unless it is running.
 func (h *harness) startNode(n *node) {
 	if n.IsRunning() {
@@ -139,6 +154,7 @@ func (h *harness) startNode(n *node) {
 	if failure := n.GetFailure(); failure != nil && !n.mayExit {
 		h.recordFailure(n, failure.Error())
 	}
+	h.checkPrivateExits(n)
 	n.mayExit = n.hasFatalFault
 	h.reportError(n.Start())
 }
@@ -196,6 +212,9 @@ func (h *harness) verifyRecovery() {
 	}
 	tasks.Wait()
 	for _, n := range h.nodes {
+		n.startMutex.Lock()
+		h.checkPrivateExits(n)
+		n.startMutex.Unlock()
 		log, err := os.ReadFile(n.LogFile)
 		h.reportError(err)
 		if match := panicPattern.Find(log); match != nil {

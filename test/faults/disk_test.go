@@ -23,7 +23,7 @@ func (f *fault) damageDisks(kind history.Kind, damage func(directory string) err
 		defer func() { <-f.diskLossSlots }()
 	}
 	unlockTargets := f.lockTargets()
-	f.restartTargets((*node).Kill, func() {
+	f.restartTargets((*node).KillWithChildren, func() {
 		for _, n := range f.targets {
 			f.reportError(damage(n.dataDirectory))
 			f.history.Append(history.Event{Kind: kind, Node: n.Name})

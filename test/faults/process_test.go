@@ -97,6 +97,7 @@ func (f *fault) permitExit() (endFault func()) {
 		n := f.targets[0]
 		n.startMutex.Lock()
 		defer n.startMutex.Unlock()
+		f.checkPrivateExits(n)
 		n.hasFatalFault, n.mayExit = isActive, true
 	}
 	setFatalFault(true)

@@ -31,6 +31,9 @@ func BenchmarkCatchUp(b *testing.B) {
 	defer cancel()
 	cluster, err := devnet.Open(*clusterDirectory, devnet.Options{Executable: testutil.BuildExecutable(b)})
 	testutil.RequireSuccess(b, err)
+	for _, member := range cluster.Members {
+		defer testutil.CheckNoCrash(b, member.LogFile)
+	}
 	defer cluster.Close()
 	testutil.RequireSuccess(b, cluster.Start())
 	testutil.RequireSuccess(b, cluster.WaitUntilReady(ctx))

@@ -96,8 +96,14 @@ func TestNoKindOfClientStarvesAnother(parent *testing.T) {
 			_, recordErr := t.node.Client.Submit(t.ctx, submission)
 			_, batchErr := t.node.Client.SubmitBatch(t.ctx, []client.Submission{submission})
 			t.requireSuccess(errors.Join(recordErr, batchErr, t.node.GetFailure()))
+			var peakSize uint64
 			for _, pid := range t.node.ListPIDs() {
-				t.Logf("peak resident memory of process %d so far: %d MB", pid, must.Get(must.Get(procfs.NewProc(pid)).NewStatus()).VmHWM/1e6)
+				status := must.Get(must.Get(procfs.NewProc(pid)).NewStatus())
+				t.Logf("process %d has %d MiB of data, and a resident peak of %d MiB", pid, status.VmData>>20, status.VmHWM>>20)
+				peakSize += status.VmHWM
+			}
+			if peakSize > memoryLimit {
+				t.Errorf("the resident peaks of the node's processes add up to %d bytes, limit is %d", peakSize, memoryLimit)
 			}
 		})
 	}

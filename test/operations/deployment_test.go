@@ -60,6 +60,8 @@ type node struct {
 	// token and client are set for a member only.
 	token  string
 	client *client.Client
+	// privateExitCount counts the private processes that the test has ended.
+	privateExitCount int
 }
 
 // deployment is a ledger that is created and operated through the program alone.
@@ -168,7 +170,7 @@ func (d *deployment) createServer(role, name string) {
 
 func (d *deployment) createMember(name string) {
 	n := d.createNode("member", name)
-	d.Cleanup(func() { testutil.CheckNoCrash(d, n.LogFile) })
+	d.Cleanup(func() { testutil.CheckPrivateExits(d, n.LogFile, n.privateExitCount) })
 	d.runCommand("key generate member %[1]s/node.key --name %[1]s", name)
 	n.token = rand.Text()
 	d.writeFile(name+"/api.token", "\ufeff"+n.token+"\r\n\r\n")

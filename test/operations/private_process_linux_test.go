@@ -86,7 +86,7 @@ func TestPrivateProcessIsReplacedWithoutLossOrDuplicate(t *testing.T) {
 	d.nodes["carrier"].Command[0] = program
 	d.startFoundingNodes()
 	// A replacement needs none of the files that the node has read at its start.
-	for _, name := range []string{"meridian", "settings.toml", "node.key"} {
+	for _, name := range []string{"meridian", "settings.toml", "node.key", "api.token"} {
 		path := d.getPath("carrier/" + name)
 		d.requireSuccess(os.Rename(path, path+".moved"))
 		defer func() { d.requireSuccess(os.Rename(path+".moved", path)) }()
@@ -94,9 +94,8 @@ func TestPrivateProcessIsReplacedWithoutLossOrDuplicate(t *testing.T) {
 	d.startLoad("carrier")
 	for index, signal := range slices.Repeat([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}, 2) {
 		d.saveEntry("carrier", fmt.Sprint("before signal ", index))
-		pid := d.findAPIProcess()
-		d.requireSuccess(syscall.Kill(pid, signal))
-		d.waitForExit(pid)
+		d.findAPIProcess()
+		d.endPrivateProcess(signal)
 		d.waitForFullBlocks(2)
 		d.findAPIProcess()
 	}
@@ -140,10 +139,7 @@ func TestKnownIssueBothProcessesShareAControlGroup(t *testing.T) {
 	t.Parallel()
 	d := createDeployment(t)
 	d.startNodes("carrier")
-	d.waitUntil(func() error {
-		_, err := d.nodes["carrier"].client.GetHealth(t.Context())
-		return err
-	})
+	d.waitForHealthResponse()
 	readGroups := func(pid int) string { return testutil.ReadFile(t, fmt.Sprintf("/proc/%d/cgroup", pid)) }
 	errShared := errors.New("the private process is in the control groups of the public one")
 	var result error

@@ -120,7 +120,7 @@ func (b *testbed) resetSubject(s *subject) error {
 	}
 	settings, loadErr := config.LoadMemberSettings(s.SettingsFile)
 	cpu, cpuErr := selectCPU(s.Index)
-	if err := errors.Join(loadErr, cpuErr, s.GetFailure(), s.Kill()); err != nil {
+	if err := errors.Join(loadErr, cpuErr, s.GetFailure(), s.KillWithChildren()); err != nil {
 		return err
 	}
 	settings.MaxQueuedEntries = s.maxQueuedEntries

@@ -45,6 +45,9 @@ func TestLongGapDoesNotShowADiskStall(t *testing.T) {
 	executable, directory := prepareExecutable(t, diskStallEdits...), filepath.Join(t.TempDir(), "cluster")
 	testutil.RunGo(t, "run", "../largeledger", "--dir", directory, "--members", "5", "--blocks", "2000", "--entries", "64000")
 	cluster := must.Get(devnet.Open(directory, devnet.Options{Executable: executable}))
+	for _, member := range cluster.Members {
+		defer testutil.CheckNoCrash(t, member.LogFile)
+	}
 	defer cluster.Close()
 	var ports []uint16
 	for _, server := range cluster.Servers {

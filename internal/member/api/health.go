@@ -70,7 +70,14 @@ func convertTraffic(traffic public.RoundTraffic) client.RoundTraffic {
 	}
 }
 
-func (h statusHandler) getLiveness(r *request) error { return r.WriteJSON(http.StatusOK, struct{}{}) }
+func (h statusHandler) getLiveness(r *request) error {
+	for _, alarm := range h.node.GetHealth().Alarms {
+		if alarm.Kind == public.AlarmStalled {
+			return newError(http.StatusServiceUnavailable, "%s", alarm.Message)
+		}
+	}
+	return r.WriteJSON(http.StatusOK, struct{}{})
+}
 
 // getReadiness needs no token, so it depends only on the public half.
 func (h statusHandler) getReadiness(r *request) error {

@@ -38,6 +38,8 @@ const (
 	AlarmShortTables = "short_tables"
 	// AlarmStride means that the ledger skips rounds to reduce its load.
 	AlarmStride = "stride"
+	// AlarmStalled means that the process of the public half does not run. Only a Follower raises it.
+	AlarmStalled = "stalled"
 )
 
 // eventLifetimeRounds is how long the alarm for an event stays.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/ipc"
@@ -12,6 +13,9 @@ import (
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
+
+// stallTimeout is how overdue a Tick must be to raise AlarmStalled.
+const stallTimeout = 5 * time.Second
 
 // Follower copies the snapshots of another process into Node and into Options.Mailbox. It is safe
 // for concurrent use.
@@ -51,6 +55,24 @@ func (f *Follower) Refresh() {
 	if f.version.Load() < version {
 		must.Succeed(f.applySnapshot())
 	}
+}
+
+// GetHealth is that of Node, unless the publisher's Tick is overdue by stallTimeout. The latest
+// snapshot then says nothing about the connections, and the result has AlarmStalled.
+func (f *Follower) GetHealth() Health {
+	now := f.Node.options.Host.Now() // A delay of this process after Refresh must not count.
+	f.Refresh()
+	health, dueTime := f.Node.GetHealth(), time.Duration(f.Node.activity.dueTime.Load())
+	if dueTime == 0 || now-dueTime < stallTimeout {
+		return health
+	}
+	message := fmt.Sprintf("the process that connects to the servers has not run for %v", (now - dueTime).Truncate(time.Second))
+	health.IsWritable, health.Alarms = false, append(health.Alarms, Alarm{AlarmStalled, message})
+	for index := range health.Groups {
+		group := &health.Groups[index]
+		group.IsConnected, group.HasStandby, group.Failure = false, false, message
+	}
+	return health
 }
 
 func (f *Follower) applySnapshot() error {

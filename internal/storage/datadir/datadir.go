@@ -5,7 +5,6 @@ package datadir
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -100,8 +99,8 @@ func Open(path string, owner Owner) (vfs.FS, error) {
 }
 
 // Attach is vfs.AttachDirectory for a directory that another process of a member has opened with Open.
-func Attach(ctx context.Context, path, lockIdentity string, owner Owner) (vfs.FS, error) {
-	root, err := vfs.AttachDirectory(ctx, path, lockIdentity)
+func Attach(path, lockIdentity string, owner Owner) (vfs.FS, error) {
+	root, err := vfs.AttachDirectory(path, lockIdentity)
 	if err != nil {
 		return nil, err
 	}

@@ -178,6 +178,16 @@ func (p *Process) sendSignal(signal syscall.Signal) error {
 // Kill ends the process, if it is running, with SIGKILL and waits for its exit.
 func (p *Process) Kill() error { return p.terminate(syscall.SIGKILL) }
 
+// KillWithChildren is like Kill, but also waits for the exit of the children, which may be writing files.
+func (p *Process) KillWithChildren() error {
+	if err := p.Kill(); err != nil || p.GetPID() == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	return WaitUntil(ctx, func() bool { return !isGroupRunning(p.GetPID()) })
+}
+
 // Stop is like Kill, but sends SIGTERM first and allows 10 seconds.
 func (p *Process) Stop() error { return p.terminate(syscall.SIGTERM) }
 

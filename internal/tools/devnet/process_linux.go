@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -25,4 +26,13 @@ func listChildren(parentPID int) (pids []int) {
 		}
 	}
 	return pids
+}
+
+// isGroupRunning reports whether any thread in the process group has not exited.
+func isGroupRunning(groupID int) bool {
+	processes, _ := procfs.AllProcs() // Without /proc, no process is visible.
+	return slices.ContainsFunc(processes, func(process procfs.Proc) bool {
+		status, err := process.Stat()
+		return err == nil && status.PGRP == groupID && (status.State != "Z" || status.NumThreads > 1)
+	})
 }

@@ -17,3 +17,5 @@ func signalProcessGroup(leader *os.Process, signal syscall.Signal) error {
 }
 
 func listChildren(int) []int { return nil }
+
+func isGroupRunning(int) bool { return false }

@@ -1,0 +1,150 @@
+package operations
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
+)
+
+func (d *deployment) waitForHealthResponse() {
+	d.Helper()
+	d.waitUntil(func() error {
+		ctx, cancel := context.WithTimeout(d.Context(), 10*time.Second)
+		defer cancel()
+		_, err := d.nodes["carrier"].client.GetHealth(ctx)
+		return err
+	})
+}
+
+// endPrivateProcess signals the child of "carrier", and waits for its exit.
+func (d *deployment) endPrivateProcess(signal syscall.Signal) {
+	carrier := d.nodes["carrier"]
+	carrier.privateExitCount++
+	pid := carrier.ListPIDs()[1]
+	d.requireSuccess(syscall.Kill(pid, signal))
+	d.waitForExit(pid)
+}
+
+func TestAPIAddressStaysBoundWithoutPrivateProcess(t *testing.T) {
+	t.Parallel()
+	d := createDeployment(t)
+	carrier := d.nodes["carrier"]
+	d.startNodes("carrier")
+	d.waitForHealthResponse()
+	d.requireSuccess(carrier.Pause())
+	d.endPrivateProcess(syscall.SIGKILL)
+	if _, err := net.Listen("tcp", carrier.httpAddress); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Fatalf("listening on api_address returns %v, expected EADDRINUSE", err)
+	}
+	d.requireSuccess(carrier.Resume())
+	d.waitForHealthResponse()
+}
+
+func TestWaitForPredecessorIsLoggedAndAddressConflictIsFatal(t *testing.T) {
+	t.Parallel()
+	d := createDeployment(t)
+	carrier, path := d.nodes["carrier"], d.getPath("carrier/data")
+	d.requireSuccess(os.MkdirAll(path, 0o700))
+	lock := must.Get(vfs.LockAttachment(t.Context(), path))
+	defer must.Get(net.Listen("tcp", carrier.httpAddress)).Close()
+	d.startNodes("carrier")
+	d.waitUntil(func() error {
+		if log := d.readFile("carrier/log"); !strings.Contains(log, "private process of the previous run") {
+			return fmt.Errorf("the log does not mention the wait: %q", log)
+		}
+		return nil
+	})
+	d.requireSuccess(lock.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), timeoutRounds*roundDuration)
+	defer cancel()
+	d.requireSuccess(devnet.WaitUntil(ctx, func() bool { return !carrier.IsRunning() }))
+	testutil.RequireErrorContains(t, carrier.GetFailure(), "address already in use")
+}
+
+func TestMemberStartsWithInheritedDescriptorsAndLimits(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ name, script, file, path string }{
+		{"token on a pipe", `mkfifo -m 600 pipe; (cat api.token >pipe &); exec "$@"`, "api.token", "pipe"},
+		{"token on descriptor 3", `exec "$@" 3<api.token`, "api.token", "/dev/fd/3"},
+		{"key on standard input", `exec "$@" <node.key`, "node.key", "/dev/stdin"},
+		{"key on a pipe", `mkfifo -m 600 pipe; (cat node.key >pipe &); exec "$@"`, "node.key", "pipe"},
+		{"file size limit", `ulimit -f 200000; exec "$@"`, "", ""},
+		{"flock on data_dir", `exec "$@"`, "", ""},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			d := createDeployment(t)
+			carrier := d.nodes["carrier"]
+			if c.name == "flock on data_dir" {
+				lock := flock.New(d.getPath("carrier/data"), flock.SetFlag(os.O_RDONLY))
+				d.requireSuccess(errors.Join(os.MkdirAll(lock.Path(), 0o700), lock.Lock()))
+				defer lock.Close()
+			}
+			d.writeFile("carrier/settings.toml", strings.Replace(d.readFile("carrier/settings.toml"), c.file, c.path, 1))
+			carrier.Command = append([]string{"sh", "-c", `cd "$0"; ` + c.script, d.getPath("carrier")}, carrier.Command...)
+			d.startNodes("carrier")
+			d.waitForHealthResponse()
+			d.endPrivateProcess(syscall.SIGKILL)
+			d.waitForHealthResponse()
+		})
+	}
+}
+
+func TestReplacementKeepsTheLatestValidToken(t *testing.T) {
+	t.Parallel()
+	d := createDeployment(t)
+	carrier, path := d.nodes["carrier"], d.getPath("carrier/api.token")
+	d.startNodes("carrier")
+	d.waitForHealthResponse()
+	revokedClient := carrier.client
+	d.requireSuccess(vfs.WriteFileAtomically(path, []byte("second-token"), 0o600))
+	carrier.client = must.Get(client.New("http://"+carrier.httpAddress, "second-token"))
+	d.waitForHealthResponse()
+	d.requireSuccess(os.Chmod(path, 0o644))
+	d.endPrivateProcess(syscall.SIGKILL)
+	d.waitForHealthResponse()
+	_, err := revokedClient.GetHealth(t.Context())
+	testutil.RequireEqual(t, "status for the revoked token", client.GetStatusCode(err), http.StatusUnauthorized)
+}
+
+func TestFrozenPublicProcessFailsTheLivenessProbe(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	carrier := d.nodes["carrier"]
+	waitForLiveness := func(expectedCode int) {
+		d.waitUntil(func() error {
+			response, err := http.Get("http://" + carrier.httpAddress + "/healthz")
+			d.requireSuccess(err)
+			defer response.Body.Close()
+			if response.StatusCode != expectedCode {
+				return fmt.Errorf("/healthz has status %d, expected %d", response.StatusCode, expectedCode)
+			}
+			return nil
+		})
+	}
+	d.saveEntry("carrier", "before the freeze")
+	d.requireSuccess(syscall.Kill(carrier.GetPID(), syscall.SIGSTOP))
+	waitForLiveness(http.StatusServiceUnavailable)
+	health := must.Get(carrier.client.GetHealth(t.Context()))
+	hasAlarm := slices.ContainsFunc(health.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == "stalled" })
+	if !hasAlarm || health.IsWritable || health.Groups[0].IsConnected {
+		t.Errorf("health is %+v, expected the alarm stalled, no connection and IsWritable false", health)
+	}
+	d.requireSuccess(carrier.Resume())
+	waitForLiveness(http.StatusOK)
+}
