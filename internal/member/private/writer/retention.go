@@ -156,15 +156,6 @@ func newPrunedIndex(parent vfs.FS, expiredHeight uint64) *prunedIndex {
 	return &prunedIndex{parent: parent, directoryName: prunedDirectoryName, options: hashindex.Options{FirstCursor: expiredHeight, MaxMergeSpan: prunedMergeSpan}}
 }
 
-// newIndexDirectory wraps the outbox's directory, so that the indexes treat a bad sector as damage.
-// Damage discards a file that cannot be rebuilt, so read errors count as transient for transientErrorTimeout.
-func newIndexDirectory(directory vfs.FS, getTime func() time.Time) vfs.FS {
-	getFirstErrorTime := sync.OnceValue(getTime)
-	return vfs.NewCheckedDirectory(directory, func() bool {
-		return getTime().Sub(getFirstErrorTime()) >= transientErrorTimeout && outbox.IsDeviceReadable(directory)
-	})
-}
-
 // indexBits is the width of the entry's index in a value, below its height.
 const indexBits = 16
 
