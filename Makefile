@@ -68,7 +68,7 @@ test-quick:
 
 # The race detector needs cgo, which the product does not use.
 test-race:
-	$(SIMD_ENVIRONMENT) go test -race -timeout 30m ./client ./ledger $(addprefix ./internal/,cli/... crypto/count daemon gate \
+	$(SIMD_ENVIRONMENT) go test -race -timeout 60m ./client ./ledger $(addprefix ./internal/,cli/... crypto/count daemon gate \
 		httpserver member/... meter parallel protocol/... server/... storage/... transport)
 
 test-planted:

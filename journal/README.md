@@ -143,6 +143,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A distant member denied saved records](distant-member-reads.md)
 - [A first-release directory was adopted before its owner could be seen](owner-before-catch-up.md)
 - [A fork with a change went undetected](fork-with-a-change.md)
+- [A frozen public process looked healthy](frozen-public-process.md)
 - [A full disk causes a second fetch](full-disk-fetch.md)
 - [A full outbox exceeded its memory limit under the race detector](outbox-memory-limit.md)
 - [A halt after workers caught up in a pause](worker-checkpoint-halt.md)
@@ -155,6 +156,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A lost outbox was reported for future blocks](outbox-loss-round-duration.md)
 - [A lost outbox went unreported if the node already had the blocks](outbox-lost-beside-blocks.md)
 - [A member denied a member that was already admitted](stale-roster.md)
+- [A member ran without an API when its private process could not start](private-process-start.md)
 - [A minority partition that moves stops all blocks](moving-partition.md)
 - [A moved or upgraded node refused keyed requests](move-refused-requests.md)
 - [A newly generated key undid cancellations](replaced-key-cancellation.md)
@@ -197,6 +199,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A second node displaced the first](second-node-precedence.md)
 - [A server could time a member's close](timed-close.md)
 - [A standby node cancelled saved records and sent cancelled ones](standby-cancellation.md)
+- [A standby of the third release confirms a wrong cancellation](old-standby.md)
 - [A standby of the third release missed a tombstone](tombstone-mixed-releases.md)
 - [A standby with the previous key file reported no omission](standby-previous-key.md)
 - [A standby's lists lacked the first node's public entries](standby-lists.md)
