@@ -34,13 +34,17 @@ func listenOnAPIAddress(settings *config.MemberSettings, timeout time.Duration) 
 	}
 }
 
+func (s *memberSetup) buildAPIOptions(node api.Node) api.Options {
+	return api.Options{
+		Node: node, Genesis: s.options.Genesis, Keyring: s.options.Keyring,
+		GetTokens: s.secrets.getTokens, TLS: s.secrets.getTLSConfig(), AllowRemote: s.settings.AllowRemoteAPI, Logger: s.options.Logger, Console: console.NewHandler(),
+	}
+}
+
 // startAPI serves the API of m, and opens its private stores in the background.
 func (s *memberSetup) startAPI(m *Member, listener net.Listener) {
 	options, secrets := &s.options, s.secrets
-	service := api.New(api.Options{
-		Node: m, Genesis: options.Genesis, Keyring: options.Keyring,
-		GetTokens: secrets.getTokens, TLS: secrets.getTLSConfig(), AllowRemote: s.settings.AllowRemoteAPI, Logger: options.Logger, Console: console.NewHandler(),
-	})
+	service := api.New(s.buildAPIOptions(m))
 	options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
 	m.startLoop(m.openPrivateStores)

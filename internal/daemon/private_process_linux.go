@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,12 +10,15 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/ipc"
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/ledger"
 )
@@ -68,7 +72,11 @@ func RunPrivateProcess(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return setup.runMember(ctx, closeWithTimeout, func() (*Member, error) { return setup.startPrivateProcess(&input, memory) })
+	err = setup.runMember(ctx, closeWithTimeout, func() (*Member, error) { return setup.startPrivateProcess(ctx, &input, memory) })
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
 }
 
 // exitWithParent covers an executable with file capabilities, for which Linux clears the parent-death signal.
@@ -92,29 +100,23 @@ func (i *privateInput) buildSetup(secrets *sharedSecrets) (*memberSetup, error) 
 	return s, errors.Join(keyErr, trustErr, s.secrets.shareSecrets(secrets))
 }
 
-func (s *memberSetup) startPrivateProcess(input *privateInput, memory *sharedMemory) (*Member, error) {
+func (s *memberSetup) startPrivateProcess(ctx context.Context, input *privateInput, memory *sharedMemory) (*Member, error) {
 	_ = os.WriteFile("/proc/self/comm", []byte(privateProcessName), 0) // Only process listings show it.
 	if err := lowerPriority(); err != nil {
 		s.options.Logger.Warn("the private process runs at the priority of the send path", "error", err)
 	}
-	directory, err := datadir.Attach(s.options.DataDirectory, input.LockIdentity, newMemberOwner(s.options))
-	if err != nil {
-		return nil, err
-	}
 	socket := os.NewFile(uintptr(input.Descriptors.Listener), "api_address")
+	openMember := func() (*Member, error) { return s.openPrivateProcess(input, memory) }
+	m, err := openMember()
+	if err != nil {
+		if m, err = s.refuseRequestsUntilOpen(ctx, socket, err, openMember); err != nil {
+			return nil, err
+		}
+	}
 	listener, err := net.FileListener(socket)
 	if err := errors.Join(err, socket.Close()); err != nil {
 		return nil, err
 	}
-	m, host := new(Member), newFollowerHost(input.ClockOffset)
-	if m.Member, err = member.OpenPrivateProcess(s.options.buildOptions(directory, host), &memory.exchange); err != nil {
-		return nil, fmt.Errorf("open data directory %s: %w", s.options.DataDirectory, err)
-	}
-	m.startTasks(directory, func() {
-		memory.pauses.waitForEnd(host)
-		time.Sleep(m.GetPauseDuration())
-		memory.pauses.waitForEnd(host)
-	})
 	event := ipc.OpenEvent(input.Descriptors.Event)
 	m.tasks.Go(func() (err error) {
 		context.AfterFunc(m.ctx, func() { event.Close() })
@@ -130,4 +132,54 @@ func (s *memberSetup) startPrivateProcess(input *privateInput, memory *sharedMem
 	m.startPrivateLoops()
 	s.startAPI(m, listener)
 	return m, nil
+}
+
+func (s *memberSetup) openPrivateProcess(input *privateInput, memory *sharedMemory) (*Member, error) {
+	directory, err := datadir.Attach(s.options.DataDirectory, input.LockIdentity, newMemberOwner(s.options))
+	if err != nil {
+		return nil, err
+	}
+	m, host := new(Member), newFollowerHost(input.ClockOffset)
+	if m.Member, err = member.OpenPrivateProcess(s.options.buildOptions(directory, host), &memory.exchange); err != nil {
+		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", s.options.DataDirectory, err), directory.Close())
+	}
+	m.startTasks(directory, func() {
+		memory.pauses.waitForEnd(host)
+		time.Sleep(m.GetPauseDuration())
+		memory.pauses.waitForEnd(host)
+	})
+	return m, nil
+}
+
+// refuseRequestsUntilOpen retries openMember, which has failed with cause, until ctx ends. Meanwhile it
+// answers the requests on socket with the latest failure.
+func (s *memberSetup) refuseRequestsUntilOpen(ctx context.Context, socket *os.File, cause error, openMember func() (*Member, error)) (*Member, error) {
+	listener, err := net.FileListener(socket)
+	if err != nil {
+		return nil, errors.Join(cause, err)
+	}
+	var latestCause atomic.Pointer[error]
+	reportCause := func(err error) {
+		if previous := latestCause.Swap(&err); previous == nil || (*previous).Error() != err.Error() {
+			s.options.Logger.Error("the private half cannot start, and the API refuses all requests; cover traffic continues", "error", err)
+		}
+	}
+	reportCause(cause)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options, serveResult := api.NewUnavailableServerOptions(s.buildAPIOptions(nil), func() error { return *latestCause.Load() }), make(chan error, 1)
+	go func() { serveResult <- httpserver.Serve(ctx, listener, options) }()
+	for {
+		select {
+		case err := <-serveResult:
+			return nil, cmp.Or(err, ctx.Err())
+		case <-time.After(openRetryInterval):
+		}
+		m, err := openMember()
+		if err == nil {
+			cancel()
+			return m, <-serveResult
+		}
+		reportCause(err)
+	}
 }

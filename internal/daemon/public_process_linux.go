@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -124,6 +125,29 @@ func (s *supervisor) openListener(timeout time.Duration) error {
 	return err
 }
 
+// stopListening refuses queued and new connections, which would wait without limit if no later private
+// process starts. Without SO_REUSEADDR, the socket still excludes others from its address.
+func (s *supervisor) stopListening() error {
+	return errors.Join(s.setAddressReuse(0), os.NewSyscallError("shutdown", syscall.Shutdown(s.descriptors.Listener, syscall.SHUT_RD)))
+}
+
+// resumeListening reverts stopListening, and has no effect on a listening socket.
+func (s *supervisor) resumeListening() error {
+	if err := s.setAddressReuse(1); err != nil {
+		return err
+	}
+	if address, err := syscall.Getsockname(s.descriptors.Listener); err == nil {
+		// A shutdown releases only a port that the kernel has chosen. For any other, this fails with EINVAL.
+		_ = syscall.Bind(s.descriptors.Listener, address)
+	}
+	// The kernel limits the backlog to net.core.somaxconn.
+	return os.NewSyscallError("listen", syscall.Listen(s.descriptors.Listener, math.MaxInt32))
+}
+
+func (s *supervisor) setAddressReuse(value int) error {
+	return os.NewSyscallError("setsockopt SO_REUSEADDR", syscall.SetsockoptInt(s.descriptors.Listener, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, value))
+}
+
 func (s *supervisor) createResources() (_ *sharedMemory, err error) {
 	if _, err := os.Stat(executablePath); err != nil {
 		return nil, err
@@ -182,6 +206,8 @@ func (s *supervisor) runProcesses(ctx context.Context) error {
 			}
 			return nil
 		}
+		gate.Wait()
+		err = errors.Join(err, s.stopListening())
 		select {
 		case <-ctx.Done(): // A terminal or systemd has signalled both processes.
 			return nil
@@ -192,6 +218,9 @@ func (s *supervisor) runProcesses(ctx context.Context) error {
 }
 
 func (s *supervisor) runProcess(ctx context.Context) error {
+	if err := s.resumeListening(); err != nil {
+		return fmt.Errorf("api_address: %w", err)
+	}
 	command := exec.CommandContext(ctx, executablePath, "member", PrivateCommandName)
 	command.Args[0], command.Stdin, command.Stderr = os.Args[0], os.Stdin, os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -27,9 +27,12 @@ type memberSecrets struct {
 
 // newMemberSecrets reads no file.
 func newMemberSecrets(settings *config.MemberSettings, keyring *config.Keyring) *memberSecrets {
-	tokens := watchFiles(func() (map[string]api.Permission, error) { return loadTokens(settings) },
-		settings.APITokenFile, settings.APIReadTokenFile, settings.APIPostTokenFile, settings.APIMetricsTokenFile)
-	certificate := watchFiles(func() (*tls.Certificate, error) { return loadCertificate(settings) }, settings.APITLSCertificateFile, settings.APITLSKeyFile)
+	tokens := watchFiles(func(previous map[string]api.Permission, isConsumed func(string) bool) (map[string]api.Permission, error) {
+		return loadTokens(settings, previous, isConsumed)
+	}, settings.APITokenFile, settings.APIReadTokenFile, settings.APIPostTokenFile, settings.APIMetricsTokenFile)
+	certificate := watchFiles(func(previous *tls.Certificate, isConsumed func(string) bool) (*tls.Certificate, error) {
+		return loadCertificate(settings, previous, isConsumed)
+	}, settings.APITLSCertificateFile, settings.APITLSKeyFile)
 	return &memberSecrets{tokens, certificate, watchKeyFiles(keyring, settings.KeyFile)}
 }
 
@@ -76,7 +79,7 @@ func watchKeyFiles(loaded *config.Keyring, paths ...string) (checkKeys func() er
 	if slices.ContainsFunc(paths, func(path string) bool { return readFileVersion(path).isStream() }) {
 		return func() error { return nil } // A second read would fail or block.
 	}
-	files := watchFiles(func() (*config.Keyring, error) { return config.LoadKeyring(paths...) }, paths...)
+	files := watchFiles(func(*config.Keyring, func(string) bool) (*config.Keyring, error) { return config.LoadKeyring(paths...) }, paths...)
 	return func() error {
 		stored, err := files.getValue()
 		if err != nil {

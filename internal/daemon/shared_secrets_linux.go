@@ -2,9 +2,7 @@ package daemon
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 
 	"meridian.example/meridian/internal/ipc"
@@ -59,18 +57,6 @@ func encodeTokens(tokens map[string]api.Permission) ([]byte, error) { return jso
 func decodeTokens(encoded []byte) (tokens map[string]api.Permission, err error) {
 	err = json.Unmarshal(encoded, &tokens)
 	return tokens, err
-}
-
-func encodeCertificate(certificate *tls.Certificate) ([]byte, error) {
-	if certificate == nil {
-		return nil, nil
-	}
-	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	encoded := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
-	for _, der := range certificate.Certificate {
-		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
-	}
-	return encoded, err
 }
 
 func decodeCertificate(encoded []byte) (*tls.Certificate, error) {

@@ -5,9 +5,13 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"meridian.example/meridian/internal/config"
@@ -38,4 +42,27 @@ func TestSuccessorKeepsTheLatestValidCertificate(t *testing.T) {
 	checkSuccessor(2)
 	must.Succeed(os.Remove(path))
 	testutil.RequireErrorContains(t, checkSuccessor(2).checkFiles(), "the previous secret stays in effect")
+}
+
+func TestCertificateIsRenewedWhileItsKeyIsOnAPipe(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	testutil.RequireSuccess(t, err)
+	defer reader.Close()
+	path := filepath.Join(t.TempDir(), "tls.crt")
+	settings := &config.MemberSettings{APITLSKeyFile: fmt.Sprint("/dev/fd/", reader.Fd()), APITLSCertificateFile: path}
+	publicKey, key, _ := ed25519.GenerateKey(nil)
+	must.Succeed(pem.Encode(writer, &pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))}))
+	must.Succeed(writer.Close())
+	secrets := newMemberSecrets(settings, nil)
+	for _, serialNumber := range []int64{1, 2} {
+		template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber)}
+		der := must.Get(x509.CreateCertificate(rand.Reader, template, template, publicKey, key))
+		must.Succeed(vfs.WriteFileAtomically(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+		testutil.RequireSuccess(t, secrets.reloadFiles())
+		testutil.RequireEqual(t, "serial number", must.Get(secrets.getTLSConfig().GetCertificate(nil)).Leaf.SerialNumber.Int64(), serialNumber)
+	}
+	must.Succeed(errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)))
+	for range 2 {
+		testutil.RequireErrorContains(t, secrets.reloadFiles(), "read only when the node starts")
+	}
 }

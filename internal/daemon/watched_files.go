@@ -13,14 +13,18 @@ import (
 // It is safe for concurrent use.
 type watchedFiles[T any] struct {
 	paths  []string
-	load   func() (T, error)
+	load   loadFunc[T]
 	result atomic.Pointer[loadResult[T]]
-	// running is the check in progress, or nil. It owns versions, which describe the files before the latest load.
+	// running is the check in progress, or nil. It owns versions, which describe the files before the latest valid load.
 	running  atomic.Pointer[fileCheck]
 	versions []fileVersion
 	// saveValue, if not nil, must succeed before a loaded value takes effect.
 	saveValue func(T, []fileVersion) error
 }
+
+// loadFunc reads the files. It must not open a path for which isConsumed is true: that is a stream, whose
+// content is part of previous, the latest valid value.
+type loadFunc[T any] func(previous T, isConsumed func(path string) bool) (T, error)
 
 // maxCheckDuration is the time after which the disk of a check is taken to hang.
 const maxCheckDuration = 2 * time.Second
@@ -36,7 +40,7 @@ type loadResult[T any] struct {
 }
 
 // watchFiles returns files whose getValue calls load, which reads paths. It ignores empty paths.
-func watchFiles[T any](load func() (T, error), paths ...string) *watchedFiles[T] {
+func watchFiles[T any](load loadFunc[T], paths ...string) *watchedFiles[T] {
 	w := &watchedFiles[T]{paths: paths, load: load}
 	w.result.Store(new(loadResult[T]))
 	return w
@@ -72,22 +76,39 @@ func (w *watchedFiles[T]) getValue() (T, error) {
 }
 
 func (w *watchedFiles[T]) reloadFiles() {
-	versions, previous := make([]fileVersion, len(w.paths)), w.result.Load()
-	for index, path := range w.paths {
-		versions[index] = readFileVersion(path)
-	}
+	previous := w.result.Load()
+	versions, err := w.readVersions()
 	if previous.err == nil && slices.Equal(versions, w.versions) {
 		return
 	}
-	value, err := w.load()
+	var value T
+	if err == nil {
+		value, err = w.load(previous.value, func(path string) bool { return w.versions != nil && versions[slices.Index(w.paths, path)].isStream() })
+	}
 	if err == nil && w.saveValue != nil {
 		err = w.saveValue(value, versions)
 	}
 	if err != nil {
-		value = previous.value
+		value, versions = previous.value, w.versions
 	}
 	w.versions = versions
 	w.result.Store(&loadResult[T]{value, err})
+}
+
+// readVersions fails for a stream that the first load has not read, because opening it can block. A
+// stream that has been read keeps its version after its removal.
+func (w *watchedFiles[T]) readVersions() (versions []fileVersion, err error) {
+	for _, path := range w.paths {
+		versions = append(versions, readFileVersion(path))
+	}
+	for index, previous := range w.versions {
+		if previous.isStream() && versions[index] == (fileVersion{}) {
+			versions[index] = previous
+		} else if versions[index].isStream() && versions[index] != previous {
+			err = fmt.Errorf("%s is a new pipe or device, which is read only when the node starts", w.paths[index])
+		}
+	}
+	return versions, err
 }
 
 // fileVersion changes when a file is replaced or modified.
@@ -106,8 +127,8 @@ func readFileVersion(path string) (version fileVersion) {
 	if status, ok := info.Sys().(*syscall.Stat_t); ok {
 		version.Device, version.Inode = uint64(status.Dev), status.Ino //nolint:unconvert // The type of Dev depends on the system.
 	}
-	if version.Mode = info.Mode(); !version.isStream() {
-		version.Size, version.ModificationTime = info.Size(), info.ModTime().UnixNano()
+	if version.Mode = info.Mode().Type(); !version.isStream() {
+		version.Mode, version.Size, version.ModificationTime = info.Mode(), info.Size(), info.ModTime().UnixNano()
 	}
 	return version
 }

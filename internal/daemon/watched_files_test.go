@@ -14,7 +14,7 @@ func TestReplacedFileAppliesDuringAConcurrentCheck(t *testing.T) {
 	path := testutil.WriteTemporaryFile(t, "old")
 	synctest.Test(t, func(t *testing.T) {
 		var loadDuration time.Duration
-		files := watchFiles(func() (string, error) {
+		files := watchFiles(func(string, func(string) bool) (string, error) {
 			time.Sleep(loadDuration)
 			return testutil.ReadFile(t, path), nil
 		}, path)

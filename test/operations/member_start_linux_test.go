@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -147,4 +149,109 @@ func TestFrozenPublicProcessFailsTheLivenessProbe(t *testing.T) {
 	}
 	d.requireSuccess(carrier.Resume())
 	waitForLiveness(http.StatusOK)
+}
+
+func TestAPIRefusesRequestsWhileThePrivateProcessCannotOpenItsDirectory(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	carrier, path := d.nodes["carrier"], d.getPath("carrier/data")
+	d.saveEntry("carrier", "before the move")
+	d.requireSuccess(os.Rename(path, path+".moved"))
+	d.endPrivateProcess(syscall.SIGKILL)
+	sendRequest := func(method, target, token string) (statusCode int, body string) {
+		d.waitUntil(func() error {
+			request := must.Get(http.NewRequestWithContext(t.Context(), method, "http://"+carrier.httpAddress+target, nil))
+			request.Header.Set("Authorization", "Bearer "+token)
+			response, err := (&http.Client{Timeout: 10 * time.Second}).Do(request)
+			if err == nil {
+				defer response.Body.Close()
+				statusCode, body = response.StatusCode, string(must.Get(io.ReadAll(response.Body)))
+			}
+			return err
+		})
+		return statusCode, body
+	}
+	for _, c := range []struct{ method, target, token string }{
+		{http.MethodPost, "/v1/entries", carrier.token},
+		{http.MethodGet, "/v1/health", carrier.token},
+		{http.MethodGet, "/v1/health", "invalid"},
+		{http.MethodGet, "/healthz", ""},
+	} {
+		statusCode, body := sendRequest(c.method, c.target, c.token)
+		testutil.RequireEqual(t, "status of "+c.target, statusCode, http.StatusServiceUnavailable)
+		testutil.RequireEqual(t, "presence of the cause in "+body, strings.Contains(body, vfs.ErrDetached.Error()), c.token == carrier.token)
+	}
+	d.waitForFullBlocks(3)
+	d.requireSuccess(os.Rename(path+".moved", path))
+	d.waitForHealthResponse()
+	d.saveEntry("carrier", "after the move")
+	d.checkLedger()
+}
+
+func TestConnectionsAreRefusedWhileThePrivateProcessCannotBeExecuted(t *testing.T) {
+	t.Parallel()
+	d := createDeployment(t)
+	carrier, program := d.nodes["carrier"], d.getPath("carrier/meridian")
+	// A concurrent fork would inherit a descriptor of this process, which causes ETXTBSY.
+	d.requireSuccess(exec.CommandContext(t.Context(), "cp", executable, program).Run())
+	carrier.Command[0] = program
+	d.startNodes("carrier")
+	d.waitForHealthResponse()
+	d.requireSuccess(os.Chmod(program, 0o600))
+	d.endPrivateProcess(syscall.SIGKILL)
+	countFailedStarts := func() int { return strings.Count(d.readFile("carrier/log"), "permission denied") }
+	d.waitUntil(func() error {
+		if countFailedStarts() == 0 {
+			return errors.New("the log has no failed start")
+		}
+		connection, err := net.Dial("tcp", carrier.httpAddress)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return nil
+		} else if err == nil {
+			connection.Close()
+		}
+		return errors.Join(errors.New("expected ECONNREFUSED from api_address"), err)
+	})
+	if _, err := net.Listen("tcp", carrier.httpAddress); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Fatalf("listening on api_address returns %v, expected EADDRINUSE", err)
+	}
+	d.requireSuccess(os.Chmod(program, 0o700))
+	d.waitForHealthResponse()
+	d.stopNodes("carrier")
+	carrier.privateExitCount += countFailedStarts()
+}
+
+func TestTokenIsReplacedWhileAnotherIsOnAPipe(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ name, script, path string }{
+		{"named pipe", `mkfifo -m 600 pipe; (echo read-token >pipe &); exec "$@"`, "pipe"},
+		{"removed pipe", `mkfifo -m 600 pipe; (echo read-token >pipe &); exec "$@"`, "pipe"},
+		{"standard input", `exec "$@" < <(echo read-token)`, "/dev/stdin"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			d := createDeployment(t)
+			carrier := d.nodes["carrier"]
+			d.addSettings("carrier", "api_read_token_file = '"+c.path+"'")
+			carrier.Command = append([]string{"bash", "-c", `cd "$0"; ` + c.script, d.getPath("carrier")}, carrier.Command...)
+			d.startNodes("carrier")
+			d.waitForHealthResponse()
+			if c.name == "removed pipe" {
+				d.requireSuccess(os.Remove(d.getPath("carrier/pipe")))
+			}
+			for index, token := range []string{"second-token", "third-token"} {
+				if index > 0 {
+					d.endPrivateProcess(syscall.SIGKILL)
+				}
+				revokedClient := carrier.client
+				d.requireSuccess(vfs.WriteFileAtomically(d.getPath("carrier/api.token"), []byte(token), 0o600))
+				for _, validToken := range []string{"read-token", token} {
+					carrier.client = must.Get(client.New("http://"+carrier.httpAddress, validToken))
+					d.waitForHealthResponse()
+				}
+				_, err := revokedClient.GetHealth(t.Context())
+				testutil.RequireEqual(t, "status for the revoked token", client.GetStatusCode(err), http.StatusUnauthorized)
+			}
+		})
+	}
 }
