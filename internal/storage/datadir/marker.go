@@ -3,6 +3,7 @@ package datadir
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -28,7 +29,8 @@ func IsMarker(name string) bool { return strings.HasPrefix(name, markerPrefix) }
 // whether a marker states it.
 func FindRole(path string) (role Role, isMarked bool) {
 	entries, _ := os.ReadDir(path)
-	for _, entry := range entries {
+	ledgerEntries, _ := os.ReadDir(filepath.Join(path, LedgerName))
+	for _, entry := range append(entries, ledgerEntries...) {
 		if fields := strings.Split(entry.Name(), "-"); IsMarker(entry.Name()) && len(fields) == 5 {
 			return Role(fields[3]), true
 		}
@@ -37,6 +39,11 @@ func FindRole(path string) (role Role, isMarked bool) {
 		return RoleMember, false
 	}
 	return RoleReplica, false
+}
+
+// HasReleaseMarker reports whether the third release, or a later one, wrote the data directory or backup at path.
+func HasReleaseMarker(path string) bool {
+	return (&boundDirectory{path: path}).hasEntry(releaseMarkerName)
 }
 
 func (o *Owner) formatMarker(key ledger.PublicKey) string {

@@ -74,11 +74,12 @@ func (s *Store) CopyFiles(ctx context.Context, destination vfs.FS, sharedHeight 
 	if err != nil {
 		return err
 	}
-	first := marker{prefix: s.prefix, suffix: firstSuffix}
+	// Height 1 needs no marker. With one, a part of the copy could satisfy isEmptyStore.
+	first := marker{prefix: s.prefix, suffix: firstSuffix, height: 1}
 	synced := marker{prefix: s.prefix, suffix: syncedSuffix}
 	// A marker above the tip is the only evidence of lost blocks, so the copy keeps it.
 	syncedHeight := max(s.Tip().Height, s.getSyncedHeight())
-	return errors.Join(first.storeHeight(destination, firstHeight), synced.storeHeight(destination, syncedHeight), destination.Sync())
+	return errors.Join(first.storeHeight(destination, firstHeight), vfs.WriteFile(destination, synced.formatName(syncedHeight), nil), destination.Sync())
 }
 
 // readFirstHeight is FirstHeight after any pruning by another process.

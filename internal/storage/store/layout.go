@@ -70,18 +70,33 @@ func (s *Store) parseSegmentName(name, suffix string) (g segment, isValid bool) 
 // IsSegmentName reports whether the named file of a store holds blocks, one per write.
 func IsSegmentName(name string) bool { return strings.HasSuffix(name, blocksSuffix) }
 
-// CheckSyncedMarker refuses a copy of a store that has blocks, but no marker of their height. A store
-// with an index is no copy, and lacks that marker until its first Sync.
-func CheckSyncedMarker(directory vfs.FS) error {
-	if _, err := directory.Sub(indexDirectoryName); !errors.Is(err, fs.ErrNotExist) {
+// HasIndex reports whether directory has an entry index, which CopyFiles omits.
+func HasIndex(directory vfs.FS) bool {
+	_, err := directory.Sub(indexDirectoryName)
+	return err == nil
+}
+
+// CheckSyncedMarker refuses a result of CopyFiles that lacks the marker of its height. The releases
+// wrote none for a store without blocks, and isEmptyAllowed accepts the files of such a copy.
+func CheckSyncedMarker(directory vfs.FS, isEmptyAllowed bool) error {
+	names, err := directory.List()
+	if err != nil || slices.ContainsFunc(names, IsSyncedMarkerName) || isEmptyAllowed && isEmptyStore(names) {
 		return err
 	}
-	names, err := directory.List()
-	hasBlocks := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, blocksSuffix) })
-	if err == nil && hasBlocks && !slices.ContainsFunc(names, IsSyncedMarkerName) {
-		return fmt.Errorf("no file ends in %q, so the copy is incomplete and may lack its last blocks", syncedSuffix)
+	return fmt.Errorf("no file ends in %q, so blocks may be missing", syncedSuffix)
+}
+
+// isEmptyStore reports whether names are the files of an opened store that has never had a block.
+func isEmptyStore(names []string) (hasFirstMarker bool) {
+	for _, name := range names {
+		s := Store{prefix: prefixPattern.FindString(name)}
+		if first := (marker{prefix: s.prefix, suffix: firstSuffix}); name == first.formatName(1) {
+			hasFirstMarker = true
+		} else if s.prefix != "" && name != s.getWindowName() {
+			return false
+		}
 	}
-	return err
+	return hasFirstMarker
 }
 
 // IsSyncedMarkerName reports whether the named file of a store states a height that it must have.

@@ -83,10 +83,14 @@ func openSource(path string, genesis *ledger.Genesis) (vfs.FS, *store.Store, err
 // Check verifies the chain at path against the genesis, and the checksums of the
 // consensus state and a member's files. It modifies nothing, so the node may run.
 func (l Layout) Check(ctx context.Context, path string) (*Report, error) {
-	return l.checkFrom(ctx, path, 1)
+	report, err := l.checkFrom(ctx, path, 1)
+	if err != nil {
+		return nil, err
+	}
+	return report, l.checkUncopiedFiles(ctx, path, report)
 }
 
-// checkFrom is Check without the blocks below fromHeight.
+// checkFrom is Check without checkUncopiedFiles and the blocks below fromHeight.
 func (l Layout) checkFrom(ctx context.Context, path string, fromHeight uint64) (*Report, error) {
 	root, blocks, err := openSource(path, l.Genesis)
 	if err != nil {
@@ -102,26 +106,22 @@ func (l Layout) checkFrom(ctx context.Context, path string, fromHeight uint64) (
 			report.addProblem(private.Name, private.checkFiles(root, report))
 		}
 	}
-	return report, l.checkUncopiedFiles(ctx, root, report)
+	return report, nil
 }
 
 // checkUncopiedFiles is the part of Check whose evidence a copy of root lacks.
-func (l Layout) checkUncopiedFiles(ctx context.Context, root vfs.FS, report *Report) error {
+func (l Layout) checkUncopiedFiles(ctx context.Context, path string, report *Report) error {
+	root, err := vfs.OpenReadOnly(path)
+	if err != nil {
+		return err
+	}
 	report.addProblem(datadir.ConsensusName, vfs.IgnoreNotExist(report.checkConsensusState(root)))
 	if !report.HasConsensusState {
-		report.addProblem(datadir.LedgerName, checkLedgerMarker(root))
+		report.addProblem("incomplete copy", checkTransfer(root, path))
 	}
 	problems, err := l.checkManifest(ctx, root)
 	report.Problems = append(report.Problems, problems...)
 	return err
-}
-
-func checkLedgerMarker(root vfs.FS) error {
-	directory, err := root.Sub(datadir.LedgerName)
-	if err != nil {
-		return err
-	}
-	return store.CheckSyncedMarker(directory)
 }
 
 func checkLedger(ctx context.Context, blocks *store.Store, fromHeight uint64) (report *Report, err error) {

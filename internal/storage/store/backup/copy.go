@@ -47,10 +47,7 @@ func (l Layout) RestoreDamaged(ctx context.Context, sourcePath, destinationPath 
 
 func (c copier) getStagingPath() string { return filepath.Join(c.destinationPath, datadir.StagingName) }
 
-func isVerified(path string) bool {
-	_, err := os.Stat(filepath.Join(path, verifiedName))
-	return err == nil
-}
+func isVerified(path string) bool { return hasFile(path, verifiedName) }
 
 func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
 	source, blocks, err := openSource(c.sourcePath, c.layout.Genesis)
@@ -81,7 +78,7 @@ func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
 // stageAndCheck fills the staging directory. The report also has the damage that only the source shows.
 func (c copier) stageAndCheck(ctx context.Context, source, destination vfs.FS, blocks *store.Store) (*Report, error) {
 	var sourceReport Report
-	if err := c.layout.checkUncopiedFiles(ctx, source, &sourceReport); err != nil {
+	if err := c.layout.checkUncopiedFiles(ctx, c.sourcePath, &sourceReport); err != nil {
 		return nil, err
 	}
 	sharedHeight, baseProblem, err := c.findSharedHeight(ctx, blocks)

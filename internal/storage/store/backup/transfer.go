@@ -1,0 +1,50 @@
+package backup
+
+// An interrupted transfer delivers a backup's files in any order, so the manifest may be missing too.
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/internal/storage/vfs"
+)
+
+func hasFile(path ...string) bool {
+	_, err := os.Stat(filepath.Join(path...))
+	return err == nil
+}
+
+// mayBeFinished reports whether the backup at path has the files by which its release ended one. The
+// second release introduced owner markers and verifiedName, and the third its own marker and the manifest.
+func mayBeFinished(path string) bool {
+	if datadir.HasReleaseMarker(path) {
+		return hasFile(path, datadir.ManifestName)
+	}
+	_, isMarked := datadir.FindRole(path)
+	return !isMarked || isVerified(path)
+}
+
+// checkTransfer refuses a copy whose ledger or outbox may be short or empty only because files are missing.
+func checkTransfer(root vfs.FS, path string) error {
+	blocks, err := root.Sub(datadir.LedgerName)
+	if err != nil || store.HasIndex(blocks) { // No copy has an index.
+		return err
+	}
+	if err := store.CheckSyncedMarker(blocks, mayBeFinished(path)); err != nil {
+		return fmt.Errorf("%s: %w", datadir.LedgerName, err)
+	}
+	outbox, err := storedDirectory{FS: root}.openSubdirectory(datadir.OutboxName)
+	if err != nil || mayBeFinished(path) {
+		return vfs.IgnoreNotExist(err)
+	}
+	count, err := vfs.ReadFile(outbox, datadir.AcknowledgedName)
+	isRestored := err == nil && len(count) == 0
+	if isUsed, err := outbox.hasCompletedWrite(); err != nil || isUsed || isRestored {
+		return err
+	}
+	return errors.New(datadir.OutboxName + ": it has no log, and no manifest shows that it was unused")
+}
