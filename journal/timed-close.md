@@ -20,6 +20,4 @@ key updates, the peer's own close, and catch-up connections, which were closed r
 
 **Test.** `TestShapedHostClosesASocketOnlyInFlushOrClose`. **Cost.** A server learns of a close up to a round later.
 
-**Remains.** A dial pauses private work for 150 ms, and a later handshake message is answered at once. Deferring that answer would add up to a round to each
-handshake on a long path, and was not tried. Catch-up connections are read without polling, so their ACKs can show the pace of reads. Neither was
-measured. Test: `TestKnownIssueReplyToALateHandshakeIsNotShaped`.
+Late handshakes and catch-up reads have [their own entry](timed-handshake-and-catch-up.md).

@@ -33,10 +33,11 @@ type connection struct {
 	// runWriter is drainQueue, bound once so that a go statement allocates nothing.
 	runWriter func()
 	writer    sync.WaitGroup
-	// shaper is nil unless the connection is a periodic one of a ShapedHost.
-	shaper *ShapedHost
-	// closing is nil unless a ShapedHost has dialed the connection.
-	closing *closeQueue
+	// These three fields are zero unless a ShapedHost has dialed the connection.
+	shaper                *ShapedHost
+	isPeriodic            bool
+	waitForHandshakeWrite func()
+
 	writers *writerPool
 	// budget is nil unless a Listener has accepted an untrusted peer. The reader sets it under mutex.
 	budget        *byteBudget
@@ -119,14 +120,15 @@ func (c *connection) Close() { c.cancel(ErrClosed) }
 // tls.Server, and starts to write the queued frames.
 func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
 	context.AfterFunc(c.ctx, func() {
-		if c.closing != nil {
-			c.closing.addSocket(tcp)
+		if c.shaper != nil {
+			c.shaper.closing.addSocket(tcp)
 		} else {
 			tcp.Close()
 		}
 	})
 	socket, err := newSocket(tcp)
 	if err == nil && c.shaper != nil {
+		socket.waitForHandshakeWrite = c.waitForHandshakeWrite
 		err = socket.maximizeReceiveBuffer()
 	}
 	if err != nil {
@@ -145,7 +147,7 @@ func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.C
 	}
 	socket.isAuthenticated = true
 	if c.shaper != nil {
-		if err := socket.enablePolling(c.shaper); err != nil {
+		if err := socket.enablePolling(c.shaper, c.isPeriodic); err != nil {
 			return err
 		}
 	}
@@ -207,8 +209,11 @@ func (c *connection) finish(cause error) error {
 func (c *connection) startWriter() {
 	switch {
 	case c.stream == nil || c.isWriting || len(c.queue) == 0:
-	case c.shaper != nil:
+	case c.isPeriodic:
 		c.shaper.addPending(c)
+	case c.shaper != nil:
+		c.socket.restoreReceiveOptions()
+		c.writers.addConnection(c)
 	default:
 		c.writers.addConnection(c)
 	}

@@ -16,9 +16,11 @@ const (
 	// userTimeout bounds how long transmitted data may stay unacknowledged.
 	userTimeout = 20 * time.Second
 	// The receive buffer of a polled socket holds at least lowWaterMark bytes. Its
-	// window stays far below that, so it does not show how much input is unread.
+	// window stays below that, so it does not show how much input is unread.
 	lowWaterMark = 2 << 20
 	windowClamp  = 256 << 10
+	// bulkWindowClamp applies to a connection that is not periodic, and bounds its bytes per round trip.
+	bulkWindowClamp = 1 << 20
 )
 
 func setOption(raw syscall.RawConn, name string, level, option, value int) error {
@@ -60,7 +62,11 @@ func (s *socket) setLowWaterMark(size int) error {
 // restoreReceiveOptions sets two options that the kernel overwrites. The calls fail
 // only on a closed socket.
 func (s *socket) restoreReceiveOptions() {
-	_ = setOption(s.raw, "TCP_WINDOW_CLAMP", unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, windowClamp)
+	clamp := bulkWindowClamp
+	if s.polling.isPeriodic {
+		clamp = windowClamp
+	}
+	_ = setOption(s.raw, "TCP_WINDOW_CLAMP", unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, clamp)
 	_ = setOption(s.raw, "TCP_QUICKACK", unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
 }
 

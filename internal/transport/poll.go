@@ -18,11 +18,13 @@ const (
 	earlyPollInterval = 8 * pollInterval
 )
 
-// pollSchedule decides when a periodic connection is read. It depends only on the
+// pollSchedule decides when a connection of a ShapedHost is read. It depends only on the
 // times of the connection's own frames. Waking the process is the cost of a poll, so
 // polls are frequent only while a reply is due.
 type pollSchedule struct {
 	host *ShapedHost
+	// isPeriodic is false for a bulk transfer, whose input is always due.
+	isPeriodic bool
 	// replyTime is when the reply to the latest write can first arrive, or 0 once
 	// input has followed that time. Both times are monotonic.
 	replyTime atomic.Int64
@@ -55,7 +57,7 @@ func (p *pollSchedule) recordInput(now time.Duration) {
 // process fall on one grid.
 func (p *pollSchedule) getDelay(now time.Duration, isInsideFrame bool) time.Duration {
 	earliest, interval := now, pollInterval
-	if !isInsideFrame && !p.isInputDue && !p.isOverdue.Load() && now-p.inputTime >= inputWindow {
+	if p.isPeriodic && !isInsideFrame && !p.isInputDue && !p.isOverdue.Load() && now-p.inputTime >= inputWindow {
 		if replyTime := time.Duration(p.replyTime.Load()); replyTime != 0 {
 			earliest = min(max(now, replyTime), now+maxPollInterval)
 			if earliest+earlyPollInterval+inputWindow < replyTime+slices.Min(p.replyLags[:]) {
@@ -71,8 +73,8 @@ func (p *pollSchedule) getDelay(now time.Duration, isInsideFrame bool) time.Dura
 
 // enablePolling stops arriving segments from waking the process. The peer is
 // expected to send the first frame.
-func (s *socket) enablePolling(host *ShapedHost) error {
-	s.polling = &pollSchedule{host: host}
+func (s *socket) enablePolling(host *ShapedHost, isPeriodic bool) error {
+	s.polling = &pollSchedule{host: host, isPeriodic: isPeriodic}
 	s.polling.replyTime.Store(int64(host.Now()))
 	return s.raiseLowWaterMark()
 }

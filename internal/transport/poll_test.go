@@ -7,7 +7,7 @@ import (
 
 func TestPollsAreFrequentOnlyWhileAReplyIsDue(t *testing.T) {
 	const writeTime, replyDelay, arrivalTime = time.Second, 230 * time.Millisecond, 1300 * time.Millisecond
-	schedule := &pollSchedule{host: NewShapedHost()}
+	schedule := &pollSchedule{host: NewShapedHost(), isPeriodic: true}
 	schedule.host.SetReplyDelay(replyDelay)
 	schedule.replyTime.Store(int64(writeTime + replyDelay))
 	pollCount := 0
@@ -35,7 +35,7 @@ func pollUntilInput(t *testing.T, schedule *pollSchedule, now, arrivalTime time.
 }
 
 func TestPollsAdaptToSlowReplies(t *testing.T) {
-	schedule, pollCount := &pollSchedule{host: NewShapedHost()}, 0
+	schedule, pollCount := &pollSchedule{host: NewShapedHost(), isPeriodic: true}, 0
 	for writeTime := time.Second; writeTime < 10*time.Second; writeTime += time.Second {
 		schedule.expectReply(writeTime + 230*time.Millisecond)
 		pollCount = pollUntilInput(t, schedule, writeTime, writeTime+900*time.Millisecond)
@@ -46,7 +46,7 @@ func TestPollsAdaptToSlowReplies(t *testing.T) {
 }
 
 func TestReplyAfterTheNextWriteIsReadAtOnce(t *testing.T) {
-	schedule := &pollSchedule{host: NewShapedHost()}
+	schedule := &pollSchedule{host: NewShapedHost(), isPeriodic: true}
 	schedule.expectReply(1230 * time.Millisecond)
 	schedule.expectReply(2230 * time.Millisecond)
 	pollUntilInput(t, schedule, 2*time.Second, 2050*time.Millisecond)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -22,11 +23,15 @@ const (
 	dialLead     = 15 * time.Millisecond
 	dialRange    = 10 * time.Millisecond
 	maxDialPause = 150 * time.Millisecond
+	// After that pause, a handshake writes only at a multiple of handshakeInterval plus a random time
+	// below minWriteGapRange. Other work pauses from dialLead before that multiple until writeMargin after it.
+	handshakeInterval = 100 * time.Millisecond
+	writeMargin       = 5 * time.Millisecond
 )
 
 // ShapedHost is a Host that makes the timing of its packets independent of the
 // other work of its process. On a connection with node.Endpoint.IsPeriodic, frames
-// leave only in Flush, and input is polled, so that the kernel acknowledges it in
+// leave only in Flush. All input is polled, so that the kernel acknowledges it in
 // the same way whether the process is busy or idle. journal/wire-leak.md has the
 // measurements.
 type ShapedHost struct {
@@ -58,18 +63,54 @@ func NewShapedHost() *ShapedHost {
 // Dial implements node.Host.
 func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
 	c := newConnection(h.ctx, &h.writers)
-	c.closing = &h.closing
-	if endpoint.IsPeriodic {
-		c.shaper = h
+	c.shaper, c.isPeriodic = h, endpoint.IsPeriodic
+	pauseEnd, writeSignals := h.Now()+maxDialPause, make(chan struct{})
+	c.waitForHandshakeWrite = func() {
+		if h.Now()+writeMargin > pauseEnd {
+			<-writeSignals
+		}
 	}
-	h.dialPauseEnd.Store(int64(h.Now() + maxDialPause))
+	h.extendPause(pauseEnd)
 	h.dialCount.Add(1)
 	h.startConnection(c, handler, func() error {
 		defer h.dialCount.Add(-1)
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		go h.signalHandshakeWrites(ctx, pauseEnd, writeSignals)
 		time.Sleep(dialLead + drawDuration(newSecureRandom(), dialRange))
 		return h.connect(c, endpoint)
 	})
 	return c
+}
+
+// signalHandshakeWrites releases a waiting write at each instant of handshakeInterval after startTime, and
+// closes signals when ctx ends. It pauses other work even if no write waits, because the peer could
+// otherwise find the latest arrival time that still gets its reply at that instant.
+func (h *ShapedHost) signalHandshakeWrites(ctx context.Context, startTime time.Duration, signals chan<- struct{}) {
+	defer close(signals)
+	for random := newSecureRandom(); ; {
+		writeTime := max(startTime, h.Now()+dialLead).Truncate(handshakeInterval) + handshakeInterval
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(writeTime - dialLead - h.Now()):
+		}
+		h.extendPause(writeTime + writeMargin)
+		time.Sleep(writeTime + drawDuration(random, minWriteGapRange) - h.Now())
+		select {
+		case signals <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *DialState) extendPause(endTime time.Duration) {
+	for {
+		previous := s.dialPauseEnd.Load()
+		if previous >= int64(endTime) || s.dialPauseEnd.CompareAndSwap(previous, int64(endTime)) {
+			return
+		}
+	}
 }
 
 // WaitForDials blocks while a recent dial or its handshake is in progress. clock has the host's time.

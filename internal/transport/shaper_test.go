@@ -3,12 +3,15 @@ package transport
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
 	"io"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // dialShaped returns an established periodic connection, its host, and channels for its
@@ -85,5 +88,31 @@ func TestFlushDoesNotReadSystemRandomness(t *testing.T) {
 	}
 	if count := reader.byteCount.Load(); count != 0 {
 		t.Errorf("Flush read %d bytes from crypto/rand, expected 0", count)
+	}
+}
+
+// acceptShapedDial returns a connection of host and its server's end, which has not begun the handshake.
+func acceptShapedDial(t *testing.T, host *ShapedHost, isPeriodic bool, handler node.Handler) (*connection, *tls.Conn) {
+	listener := listenTCP(t)
+	c := host.Dial(node.Endpoint{Address: listener.Addr().String(), LocalKey: clientKey, IsPeriodic: isPeriodic}, handler).(*connection)
+	config := newTLSConfig(func(publicKey) bool { return true })
+	config.Certificates = []tls.Certificate{*must.Get(host.certificates.getCertificate(serverKey))}
+	server := tls.Server(must.Get(listener.Accept()), config)
+	t.Cleanup(func() { server.NetConn().Close() })
+	return c, server
+}
+
+func TestReplyToALateHandshakeLeavesAtAScheduledInstant(t *testing.T) {
+	for _, isPeriodic := range []bool{true, false} {
+		host := NewShapedHost()
+		defer host.Close()
+		// On a loaded machine, the signal of an earlier instant can be overdue and release the reply.
+		waitUntil(t, func() bool {
+			_, server := acceptShapedDial(t, host, isPeriodic, newHandler(nil))
+			writeTime := (host.Now() + maxDialPause).Truncate(handshakeInterval) + 2*handshakeInterval
+			time.Sleep(writeTime - handshakeInterval*3/4 - host.Now())
+			testutil.RequireSuccess(t, server.HandshakeContext(t.Context()))
+			return host.Now() >= writeTime && time.Duration(host.dialPauseEnd.Load()) > writeTime
+		})
 	}
 }

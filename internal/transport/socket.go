@@ -35,6 +35,8 @@ type socket struct {
 	baseTimeout     time.Duration
 	polling         *pollSchedule // nil unless input is polled; constant after the handshake
 	isAuthenticated bool          // constant after the handshake
+	// waitForHandshakeWrite, if not nil, precedes each write of the handshake.
+	waitForHandshakeWrite func()
 
 	// The reader goroutine owns these fields.
 	slot            slot
@@ -199,6 +201,9 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.output == nil && !s.isAuthenticated {
 		// The peer's window decides how long this takes.
 		s.slot.release()
+		if s.waitForHandshakeWrite != nil {
+			s.waitForHandshakeWrite()
+		}
 		return s.writeWithTimeout(data)
 	}
 	if s.output == nil || len(data) > s.missingSize {

@@ -23,7 +23,7 @@ func openPolledSocket(t *testing.T) (s *socket, peer *net.TCPConn) {
 	s, err := newSocket(dialTCP(t, listener.Addr().String()).(*net.TCPConn))
 	testutil.RequireSuccess(t, err)
 	accepted, err := listener.Accept()
-	testutil.RequireSuccess(t, errors.Join(err, s.enablePolling(host), s.SetReadDeadline(time.Now().Add(testTimeout))))
+	testutil.RequireSuccess(t, errors.Join(err, s.enablePolling(host, true), s.SetReadDeadline(time.Now().Add(testTimeout))))
 	t.Cleanup(func() { accepted.Close() })
 	return s, accepted.(*net.TCPConn)
 }
@@ -89,4 +89,51 @@ func TestPolledReadReportsCloseAfterAllInput(t *testing.T) {
 			t.Errorf("error is %v, expected %v", err, expected)
 		}
 	}
+}
+
+func TestCatchUpReadSendsNoAcknowledgment(t *testing.T) {
+	const frameCount = 200
+	host, isHandling, mayRead := NewShapedHost(), make(chan bool, 1), make(chan bool)
+	defer host.Close()
+	defer close(mayRead)
+	c, server := acceptShapedDial(t, host, false, newHandler(func(node.Kind, []byte) error {
+		isHandling <- true
+		<-mayRead
+		return nil
+	}))
+	sendFrame := func() { testutil.RequireSuccess(t, writeFrame(server, node.Frame{Body: []byte{1}})) }
+	sendFrame()
+	receiveValue(t, isHandling)
+	var sentCount uint32
+	for range frameCount {
+		sendFrame()
+		previousCount := getSentSegmentCount(t, c.socket)
+		mayRead <- true
+		receiveValue(t, isHandling)
+		sentCount += getSentSegmentCount(t, c.socket) - previousCount
+	}
+	// The kernel's timer can expire during a read.
+	if sentCount > frameCount/4 {
+		t.Errorf("%d ACKs left during %d reads", sentCount, frameCount)
+	}
+}
+
+// No read may send a packet. This peer fills the receive buffer, so that a read reopens the window.
+func TestKnownIssueReadAfterABurstSendsAWindowUpdate(t *testing.T) {
+	errVisibleRead := errors.New("the peer can send again as soon as the member reads")
+	s, peer := openPolledSocket(t)
+	s.restoreReceiveOptions()
+	s.isAuthenticated = true
+	chunk, sentSize := make([]byte, 1<<20), 0
+	for count := len(chunk); count > 0 || sentSize <= lowWaterMark; sentSize += count {
+		testutil.RequireSuccess(t, peer.SetWriteDeadline(time.Now().Add(250*time.Millisecond)))
+		count, _ = peer.Write(chunk) // A timeout without progress ends the loop.
+	}
+	previousCount := getSentSegmentCount(t, s)
+	must.Get(io.CopyN(io.Discard, s, int64(sentSize)))
+	var result error
+	if getSentSegmentCount(t, s) > previousCount {
+		result = errVisibleRead
+	}
+	testutil.ExpectFailure(t, errVisibleRead, result)
 }
