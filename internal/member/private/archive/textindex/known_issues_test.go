@@ -24,7 +24,9 @@ func expectWrongVerdicts(t *testing.T, cases []oracleCase) {
 
 func TestKnownIssueSearchMissesIdentifiersThatResembleQuantities(t *testing.T) {
 	expectWrongVerdicts(t, []oracleCase{
-		{"847130", "HS 8471.30", true},
+		{"847130", "laptops 8471.30", true},
+		{"tariff 847130", "tariff 8471.30", true},
+		{"12-14C", "voyage 1214C", true},
 		{"Booking No 123456", "Booking No:-123456", true},
 		{"TSTU4100237", "TSTU 410023 7,950 kg", true},
 		{"TSTU4100279", "TSTU 410027-922G1", true},

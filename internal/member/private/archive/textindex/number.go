@@ -25,8 +25,9 @@ const rangeSeparators = "-/~"
 // queryQuantity matches a number, range or common fraction, which is its first group, and a unit.
 var queryQuantity = regexp.MustCompile(`\b((?:\d{1,3} ?[` + rangeSeparators + `] ?)?\d{1,6}(?:[.,]\d{1,3})?) ?(?:` + measureUnits + `|` + countUnits + `)(?:$|[^\pL\d])`)
 
-// voyageNumber matches what no quantity has: a leading zero before a one-letter unit, or five digits of a temperature.
-var voyageNumber = regexp.MustCompile(`^(?:0\d[\d/-]*[cft]|(?:\d{5,}|\d+-0\d+)[cf])(?:$|[^\pL\d])`)
+// voyageNumber matches what no quantity has: a leading zero before a one-letter unit, or five digits of a
+// temperature, however they are divided.
+var voyageNumber = regexp.MustCompile(`^(?:0\d[\d/-]*[cft]|(?:\d(?:[/-]?\d){4,}|\d+-0\d+)[cf])(?:$|[^\pL\d])`)
 
 // numberMark describes the punctuation directly before a digit.
 type numberMark struct {

@@ -23,9 +23,6 @@ const (
 // containerNumber matches a normalized number of ISO 6346 without separators.
 var containerNumber = regexp.MustCompile(`[a-z]{3}[ujz][0-9]{7}`)
 
-// tariffCode matches a labelled code of the Harmonized System without separators. Its first group is the digits after the heading.
-var tariffCode = regexp.MustCompile(`(?:hsn?|hts|taric|(?:hsn?|hts|taric|tariff|commodity)(?:code|no|number))[0-9]{4}([0-9]{2,})`)
-
 // pattern is a normalized query. A literal pattern matches itself as a substring. A respaced one
 // matches the same letters and digits with other separators, as in TSTU 410023-7, but with the
 // same signs and decimal marks. Such a form must end where a number or word ends if it divides
@@ -34,6 +31,7 @@ var tariffCode = regexp.MustCompile(`(?:hsn?|hts|taric|(?:hsn?|hts|taric|tariff|
 // The query and the text can both have optional letters, so a pattern is a nondeterministic
 // automaton. It takes at most 2*len(tokens) steps for each character of the text.
 type pattern struct {
+	query  []byte
 	tokens []token
 	// prefix starts every match.
 	prefix     []byte
@@ -71,7 +69,7 @@ func compilePatterns(query []byte) []*pattern {
 }
 
 func newPattern(query []byte, isRespaced bool) *pattern {
-	p := &pattern{prefix: query, isRespaced: isRespaced, endsWithSeparator: !endsWithSignificant(query)}
+	p := &pattern{query: query, prefix: query, isRespaced: isRespaced, endsWithSeparator: !endsWithSignificant(query)}
 	for next := (token{}); next.End < len(query); {
 		if next.readToken(query, next.End, isRespaced, &p.steps); next.Start < next.End {
 			p.tokens = append(p.tokens, next)
@@ -90,22 +88,10 @@ func newPattern(query []byte, isRespaced bool) *pattern {
 		}
 	}
 	if isRespaced {
-		p.markTariffCodes()
 		p.markQuantities(query)
 	}
 	p.stateGenerations = make([]int, 2*(len(p.tokens)+1))
 	return p
-}
-
-// markTariffCodes lets each pair of digits after a heading be a group, as in HS 8471.30.
-func (p *pattern) markTariffCodes() {
-	for _, bounds := range tariffCode.FindAllSubmatchIndex(p.formatCompact(), -1) {
-		if startsWord := bounds[0] == 0 || len(p.tokens[bounds[0]].separators) > 0; startsWord {
-			for index := bounds[2]; index+1 < min(bounds[3], bounds[2]+len("300000")); index += 2 {
-				p.tokens[index].startsDigitGroup = true
-			}
-		}
-	}
 }
 
 // markQuantities sets isInQuantity in the tokens of query.
@@ -197,7 +183,7 @@ func (p *pattern) advanceStates(text []byte, actual *token) {
 		if state.tokenCount == len(p.tokens) || p.tokens[state.tokenCount].character != actual.character {
 			continue
 		}
-		if isAllowed, dividesDifferently := p.compareSeparators(state.tokenCount, actual); isAllowed {
+		if isAllowed, dividesDifferently := p.compareSeparators(state.tokenCount, text, actual); isAllowed {
 			p.addState(matchState{state.start, state.tokenCount + 1, state.isDividedDifferently || dividesDifferently})
 		}
 	}
@@ -223,7 +209,7 @@ func (p *pattern) addState(state matchState) {
 }
 
 // compareSeparators compares the separators before actual with those before tokens[index], for an index above 0.
-func (p *pattern) compareSeparators(index int, actual *token) (isAllowed, dividesDifferently bool) {
+func (p *pattern) compareSeparators(index int, text []byte, actual *token) (isAllowed, dividesDifferently bool) {
 	expected := &p.tokens[index]
 	if bytes.Equal(expected.separators, actual.separators) {
 		return expected.mark.hasSameSign(actual.mark), false // The sign may precede a currency code.
@@ -233,7 +219,7 @@ func (p *pattern) compareSeparators(index int, actual *token) (isAllowed, divide
 	separatesFields := actual.mark.point == ',' && len(expected.separators) > 0 && expected.mark.point == 0 && !expected.mark.hasDash
 	isSameNumber := separatesFields || expected.mark.hasSameSign(actual.mark) && expected.mark.hasSamePoint(actual.mark)
 	isSameNumber = isSameNumber && !hasOppositeSign(expected, actual) && !p.changesRange(index, actual)
-	if expected.startsDigitGroup { // Its digits are no quantity, as in TSTU -410.023,7.
+	if expected.startsDigitGroup || !isSameNumber && p.continuesTariffCode(index, text, actual) { // Its digits are no quantity, as in TSTU -410.023,7.
 		isSameNumber = !isSameClass || !actual.mark.isSign
 	}
 	joinsOrSplits := isSameClass && (len(expected.separators) == 0 || len(actual.separators) == 0)
