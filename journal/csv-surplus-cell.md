@@ -10,5 +10,5 @@
 
 **Test.** `TestUnquotedDelimiterBeforeAnEmptyLastCellIsRefused`.
 
-**Cost.** A file in which only some rows end with a surplus delimiter needs `--pad-rows`, which turns the check off. If every row has that
-surplus cell, it counts as padding, since many programs end each row with a delimiter (`TestKnownIssueUnquotedDelimiterInEveryRowShiftsValues`).
+**Cost.** A file in which only some rows end with a surplus delimiter needs a flag. If every row has that
+surplus cell, [its values decide](csv-split-value.md), since many programs end each row with a delimiter.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -101,7 +102,14 @@ func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 		s.printNotice("All %d entries share one ordering key, so one is saved per round. --ordering-field and --unordered are faster.", totalCount)
 	}
 	var statuses []client.EntryStatus
-	s.runWithProgress("Queueing", totalCount, func(sender batch.Sender) { statuses, err = sender.QueueSubmissions(s.ctx, builder.Submissions) })
+	s.runWithProgress("Queueing", totalCount, func(sender batch.Sender) {
+		if err = sender.CheckReadings(s.ctx, builder); err == nil {
+			statuses, err = sender.QueueSubmissions(s.ctx, builder.Submissions)
+		}
+	})
+	if errors.Is(err, batch.ErrOtherReading) {
+		return newInputError("%w\nNothing was posted", err)
+	}
 	if repeatedCount := countSaved(statuses); repeatedCount > 0 {
 		s.printNotice("%d of %d already saved by an earlier run. To post equal input again, pass a new --batch-id.", repeatedCount, totalCount)
 	}

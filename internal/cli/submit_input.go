@@ -25,7 +25,7 @@ const assumedRequestAge = 24 * time.Hour
 
 // flagNamesByFormat has the flags that apply to only one value of --split.
 var flagNamesByFormat = map[batch.Format][]string{
-	batch.FormatCSV:  {"delimiter", "quotes", "header-line", "columns", "summary-rows", "record-lines", "pad-rows"},
+	batch.FormatCSV:  {"delimiter", "quotes", "header-line", "columns", "summary-rows", "record-lines", "pad-rows", "trailing-delimiters"},
 	batch.FormatJSON: {"envelope"},
 }
 
@@ -41,6 +41,7 @@ func (f *submitFlags) addInputFlags(command *cobra.Command) {
 	addChoiceFlag(command, (*string)(&f.CSV.SummaryRows), "summary-rows", "for csv: `ACTION` for rows that may be totals, notes or units", "keep", "omit")
 	flags.IntSliceVar(&f.CSV.RecordLines, "record-lines", nil, "for one csv file: comma-separated line `NUMBERS` of records that resemble a total or a header")
 	flags.BoolVar(&f.CSV.ShouldPadRows, "pad-rows", false, "for csv: add empty cells at the end of short rows")
+	flags.BoolVar(&f.CSV.HasTrailingDelimiters, "trailing-delimiters", false, "for csv: empty cells after the last column never come from an unquoted delimiter in a value")
 	addChoiceFlag(command, (*string)(&f.Envelope), "envelope", "for json: `ACTION` for the document around the events, such as epcisHeader", "keep", "omit")
 }
 

@@ -56,6 +56,8 @@ type Policy string
 const (
 	PolicyKeep Policy = "keep"
 	PolicyOmit Policy = "omit"
+	// policyOmitDoubtful also omits the CSV rows that PolicyOmit refuses as possible headers.
+	policyOmitDoubtful Policy = "omit-doubtful"
 )
 
 // Format is the way in which an input is split into submissions.
@@ -91,9 +93,10 @@ type Builder struct {
 	// Omissions describes the parts of the inputs that are in no submission.
 	Omissions []string
 
-	options       Options
-	orderingField orderingField
-	totalSize     int
+	options         Options
+	orderingField   orderingField
+	totalSize       int
+	ambiguousInputs []ambiguousInput
 	// occurrenceCounts distinguishes submissions with equal batch and payload.
 	occurrenceCounts map[ledger.Hash]uint64
 }
@@ -106,19 +109,24 @@ func NewBuilder(options Options) (*Builder, error) {
 }
 
 // AddInput adds the submissions of input.
-func (b *Builder) AddInput(input Input) error {
+func (b *Builder) AddInput(input Input) (err error) {
+	var text []byte
 	firstIndex := len(b.Submissions)
 	if input.Format == FormatDocument {
 		if err := b.addDocument(input); err != nil {
 			return fmt.Errorf("%s: %w", input.Name, err)
 		}
-	} else if err := b.addRecords(input); err != nil {
+	} else if text, err = b.addRecords(input); err != nil {
 		return fmt.Errorf("%s, %w", input.Name, err)
 	}
 	if len(b.Submissions) == firstIndex {
 		return fmt.Errorf("%s: input has no records", input.Name)
 	}
 	b.assignKeys(b.Submissions[firstIndex:], input.FirstSubmissionTime)
+	if b.options.BatchID == "" && (input.Format == FormatCSV || input.Format == FormatJSON) {
+		split := splitInput{name: input.Name, format: input.Format, text: text}
+		b.addReadings(split, &Builder{Submissions: b.Submissions[firstIndex:]})
+	}
 	return nil
 }
 
@@ -142,12 +150,13 @@ func (b *Builder) addDocument(input Input) error {
 	return b.addPayload(input.Name, payload, text)
 }
 
-func (b *Builder) addRecords(input Input) error {
+// addRecords returns the decoded text of input.
+func (b *Builder) addRecords(input Input) ([]byte, error) {
 	text, err := readText(input.Reader)
 	if err != nil || len(bytes.TrimSpace(text)) == 0 {
-		return err
+		return nil, err
 	}
-	return splitters[input.Format](text, b.options, recordSink{b, input.Name})
+	return text, splitters[input.Format](text, b.options, recordSink{b, input.Name})
 }
 
 // recordSink receives the parts of one input.
@@ -214,22 +223,34 @@ func (b *Builder) addPayload(source string, payload, text []byte) (err error) {
 // on the batch, the recipients, the payload and the number of equal submissions before
 // it, and not on the input's name, line numbers or text encoding.
 func (b *Builder) assignKeys(submissions []client.Submission, firstSubmissionTime time.Time) {
-	batchHash := ledger.ComputeHash("batch/id", []byte(b.options.BatchID))
+	batchHash := hashBatchID(b.options.BatchID)
 	if b.options.BatchID == "" {
 		for _, submission := range submissions {
-			batchHash = ledger.ComputeHash("batch/content", batchHash[:], submission.Payload)
+			batchHash = extendBatchHash(batchHash, submission.Payload)
 		}
 	}
-	recipients := []byte(strings.Join(b.options.Recipients, ","))
 	for index := range submissions {
 		submission := &submissions[index]
-		itemHash := ledger.ComputeHash("batch/item", batchHash[:], recipients, submission.Payload)
-		occurrence := binary.BigEndian.AppendUint64(nil, b.occurrenceCounts[itemHash])
+		itemHash := computeItemHash(batchHash, b.options.Recipients, submission.Payload)
+		submission.IdempotencyKey = computeKey(itemHash, b.occurrenceCounts[itemHash])
 		b.occurrenceCounts[itemHash]++
-		submission.IdempotencyKey = ledger.ComputeHash("batch/idempotency-key", itemHash[:], occurrence).String()
 		submission.FirstSubmissionTime = firstSubmissionTime
 		if b.options.IsUnordered {
 			submission.OrderingKey = submission.IdempotencyKey
 		}
 	}
+}
+
+func hashBatchID(batchID string) ledger.Hash { return ledger.ComputeHash("batch/id", []byte(batchID)) }
+
+func extendBatchHash(batchHash ledger.Hash, payload []byte) ledger.Hash {
+	return ledger.ComputeHash("batch/content", batchHash[:], payload)
+}
+
+func computeItemHash(batchHash ledger.Hash, recipients []string, payload []byte) ledger.Hash {
+	return ledger.ComputeHash("batch/item", batchHash[:], []byte(strings.Join(recipients, ",")), payload)
+}
+
+func computeKey(itemHash ledger.Hash, occurrenceIndex uint64) string {
+	return ledger.ComputeHash("batch/idempotency-key", itemHash[:], binary.BigEndian.AppendUint64(nil, occurrenceIndex)).String()
 }

@@ -16,6 +16,12 @@ const maxTitleRowCount = 20
 // valuePattern matches a number, or an identifier such as a booking or container number.
 var valuePattern = regexp.MustCompile(`^[-+]?\d+([.,]\d+)?$|\d{5}`)
 
+// placeholderPattern matches a word that stands for a missing value.
+var placeholderPattern = regexp.MustCompile(`(?i)^(t\.?b\.?[acdn]\.?|to be \pL+|#?n[./]?a\.?|k\. ?a\.|nil|null|nan|none|unknown|unbekannt|onbekend|inconnu|pending|missing|empty)$`)
+
+// codePattern matches a code of letters, such as a UN/LOCODE. Shorter ones resemble names such as POL and SCAC.
+var codePattern = regexp.MustCompile(`^[A-Z]{5,}$`)
+
 // selectHeader returns the header among the first rows of a file, which are at least one.
 // Its lineNumber is 0 if the file has none.
 func selectHeader(rows []csvRow, options CSVOptions) (csvRow, error) {
@@ -54,11 +60,29 @@ func checkFirstRowIsHeader(rows []csvRow) error {
 		return fmt.Errorf("%v may be a title above the header in %v: pass --header-line %d to omit the lines above that, or --header-line %d if the first is the header",
 			first, alternative, alternative.lineNumber, first.lineNumber)
 	}
-	if !isFirstHeader {
+	if !isFirstHeader || len(below) > 0 && mayBeRecordOfWords(first, below) {
 		return fmt.Errorf("%v may be a record or a title: pass --header-line %d if it is the header, a later --header-line, or --columns NAME,NAME if the file has no header",
 			first, first.lineNumber)
 	}
 	return nil
+}
+
+// mayBeRecordOfWords reports whether all words of row above numbers are placeholders, or row has
+// a code above codes of the same length although its other cells are not all in capitals.
+func mayBeRecordOfWords(row csvRow, below []csvRow) bool {
+	names := csvRow{cells: slices.Clone(row.cells)}
+	hasLowerCase := row.countCells(func(cell string) bool { return cell != strings.ToUpper(cell) }) > 0
+	for column, cell := range row.cells {
+		values := listColumn(below, column)
+		hasOtherForm := func(value string) bool { return len(value) != len(cell) || !codePattern.MatchString(value) }
+		if hasLowerCase && len(values) > 0 && !slices.ContainsFunc(append(values, cell), hasOtherForm) {
+			return true
+		}
+		if placeholderPattern.MatchString(cell) {
+			names.cells[column] = ""
+		}
+	}
+	return hasNameAboveDigits(row, below) && !hasNameAboveDigits(names, below)
 }
 
 func getMaxFilledCount(rows []csvRow) (count int) {

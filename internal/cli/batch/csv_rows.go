@@ -27,6 +27,8 @@ var separatorLinePattern = regexp.MustCompile(`^"?sep=([^"\r\n])"?\r?`)
 type csvRow struct {
 	lineNumber int
 	cells      []string
+	// text is the row as the file spells it.
+	text string
 	// textCellCount is the number of cells that a row of one line has with QuotesText, or 0.
 	textCellCount int
 	// tableWidth is the number of cells, empty ones included, in the widest earlier row.
@@ -120,7 +122,7 @@ func (t csvText) readRows() iter.Seq2[csvRow, error] {
 		for text, lineNumber := t.text, t.skippedLineCount+1; text != ""; {
 			cells, rest, err := t.parseRow(text)
 			rowText := strings.TrimSuffix(text[:len(text)-len(rest)], "\n")
-			row, lastLineNumber := csvRow{lineNumber: lineNumber, cells: cells, tableWidth: tableWidth}, lineNumber+strings.Count(rowText, "\n")
+			row, lastLineNumber := csvRow{lineNumber: lineNumber, cells: cells, text: rowText, tableWidth: tableWidth}, lineNumber+strings.Count(rowText, "\n")
 			if lastLineNumber == lineNumber {
 				row.textCellCount = 1 + strings.Count(rowText, string(t.delimiter))
 			} else if err == nil && t.quotes == "" && (t.mayBeSeveralRows(rowText, len(cells)) || t.mayBeSeveralRows(rowText, tableWidth)) {

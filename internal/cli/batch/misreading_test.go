@@ -155,10 +155,23 @@ func TestSplittingAllocatesInProportionToItsInput(t *testing.T) {
 	}
 }
 
-// The same bytes are also a table with the columns TBN, NLRTM and unknown.
+func TestFirstRowOfPlaceholdersOrCodesIsRefused(t *testing.T) {
+	const rows = "\nTSTU1000001,DEHAM,18500\nTSTU1000002,BEANR,9000"
+	for _, first := range []string{"TBN,NLRTM,unknown", "TBA,NLRTM,N/A", "Spare,NLRTM,light", "to be advised,Rotterdam,-", "tbn,tba,tbd"} {
+		expectError(t, Options{}, FormatCSV, first+rows, "may be a record")
+		for expectedCount, options := range map[int]CSVOptions{2: {HeaderLine: new(1)}, 3: {HeaderLine: new(0), RecordLines: []int{1}, Columns: []string{"id", "port", "kg"}}} {
+			testutil.RequireEqual(t, first, len(must.Get(buildSubmissions(Options{CSV: options}, FormatCSV, first+rows))), expectedCount)
+		}
+	}
+	for _, header := range []string{"Container,POL,kg", "CONTAINER,PLACE,GROSS", "Container,Port,Pending", "Container,LOCODE,Weight"} {
+		testutil.RequireEqual(t, header, len(must.Get(buildSubmissions(Options{}, FormatCSV, header+rows))), 2)
+	}
+}
+
+// The same bytes are also a table with the columns Spare, Rotterdam and light.
 func TestKnownIssueFirstRowOfWordsIsTakenForAHeader(t *testing.T) {
 	errFirstRowLost := errors.New("the first record became the header")
-	submissions, err := buildSubmissions(Options{}, FormatCSV, "TBN,NLRTM,unknown\nTSTU1000001,DEHAM,18500\nTSTU1000002,BEANR,9000")
+	submissions, err := buildSubmissions(Options{}, FormatCSV, "Spare,Rotterdam,light\nTSTU1000001,Hamburg,18500\nTSTU1000002,Antwerp,9000")
 	var result error
 	if err == nil && len(submissions) == 2 {
 		result = errFirstRowLost
@@ -166,7 +179,6 @@ func TestKnownIssueFirstRowOfWordsIsTakenForAHeader(t *testing.T) {
 	testutil.ExpectFailure(t, errFirstRowLost, result)
 }
 
-// PolicyKeep, the only option that accepts the row of placeholders, also posts the total.
 func TestUnquotedDelimiterBeforeAnEmptyLastCellIsRefused(t *testing.T) {
 	const header, regular, shifted = "id,kg,port,note\n", "A1,870,DEHAM,\n", "A2,12,500,NOOSL,\n"
 	expectError(t, Options{}, FormatCSV, header+regular+shifted, `line 3 "A2 | 12 | 500 | NOOSL" has 5 cells`)
@@ -178,27 +190,33 @@ func TestUnquotedDelimiterBeforeAnEmptyLastCellIsRefused(t *testing.T) {
 	expectRecords(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, "id,kg\nA1,5\nA2,6,", expected)
 }
 
+func TestSurplusCellAfterASplitValueIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"id,kg,note\nA1,12,500,", "id,price,note\r\nA1,EUR 12,50,\r\nA2,$7,25,\r\n", "id,shipper,note\nA1,Acme, Inc,\nA2,Bolt, Ltd,", "id;goods;note\nA1;nuts; bolts;",
+		"id,kg,port,note,\nA2,12,500,,\nA1,870,,", "id,kg,port,note,\nA2,12,500,,,\nA1,870,,,",
+	} {
+		expectError(t, Options{}, FormatCSV, text, "line 2")
+		expectError(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, text, "--trailing-delimiters")
+		must.Get(buildSubmissions(Options{CSV: CSVOptions{HasTrailingDelimiters: true}}, FormatCSV, text))
+	}
+	expectError(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, "id,kg,note\nA1,870\nA2,12,500,", "line 3")
+	for _, text := range []string{
+		"id,count,kg,\nA1,12,500,", "id,count,kg\nA1,12,500,\nA2,,7,", "id;count;kg\nA1;12;500;", "id,shipper,kg\nA1,\"Acme, Inc\",5,", "id, shipper, kg\nA1, Acme, 5, ",
+		"id,date,kg\nA1,2027-01-09,500,", "id,kg,type\nA1,500,22G1,",
+	} {
+		_, err := buildSubmissions(Options{}, FormatCSV, text)
+		testutil.RequireSuccess(t, err)
+	}
+}
+
+// The same bytes are also a row with the note Inc that ends with a delimiter.
 func TestKnownIssueUnquotedDelimiterInEveryRowShiftsValues(t *testing.T) {
 	errShifted := errors.New("a row with an unquoted delimiter was accepted")
 	var result error
-	if submissions, err := buildSubmissions(Options{}, FormatCSV, "id,kg,note\nA1,12,500,"); err == nil && strings.Contains(string(submissions[0].Payload), `"note":"500"`) {
+	if submissions, err := buildSubmissions(Options{}, FormatCSV, "id,shipper,note\nA1,Acme,Inc,"); err == nil && strings.Contains(string(submissions[0].Payload), `"note":"Inc"`) {
 		result = errShifted
 	}
 	testutil.ExpectFailure(t, errShifted, result)
-}
-
-func TestKnownIssueOtherReadingPostsAFileAgain(t *testing.T) {
-	errNewKey := errors.New("an unchanged row of an unchanged file has another idempotency key")
-	var keys []string
-	for _, policy := range []Policy{PolicyKeep, PolicyOmit} {
-		submissions := must.Get(buildSubmissions(Options{CSV: CSVOptions{SummaryRows: policy}}, FormatCSV, "id,kg\nA1,5\nA2,6\nRows,2"))
-		keys = append(keys, submissions[0].IdempotencyKey)
-	}
-	var result error
-	if keys[0] != keys[1] {
-		result = errNewKey
-	}
-	testutil.ExpectFailure(t, errNewKey, result)
 }
 
 func TestRecordLinesDecideSingleRows(t *testing.T) {

@@ -24,6 +24,8 @@ type CSVOptions struct {
 	RecordLines []int
 	// ShouldPadRows gives a short row empty cells at its end.
 	ShouldPadRows bool
+	// HasTrailingDelimiters means that a row's surplus empty cells are no sign of an unquoted delimiter.
+	HasTrailingDelimiters bool
 }
 
 func (o CSVOptions) validate() error {
@@ -76,7 +78,7 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 	if header.lineNumber > 0 {
 		sample = sample[1:]
 	}
-	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), &widthTracker{nameCount: len(names.cells), headerWidth: len(header.cells)}, sink}
+	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), &widthTracker{csvSyntax: table.csvSyntax, allowsUnequalRows: options.CSV.ShouldPadRows, nameCount: len(names.cells), headerWidth: len(header.cells)}, sink}
 	recordLines := slices.Compact(slices.Sorted(slices.Values(options.CSV.RecordLines)))
 	for row, err := range table.readRows() {
 		switch {
@@ -95,7 +97,7 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 	if len(recordLines) > 0 {
 		return newRecordLineError(recordLines[0])
 	}
-	return nil
+	return converter.widths.checkSplitValues()
 }
 
 func newRecordLineError(lineNumber int) error {
@@ -123,12 +125,15 @@ func (c rowConverter) convertRow(row csvRow) error {
 	case c.headers.repeatsNames(row):
 		kind = "a repetition of the header"
 	case c.headers.mayBeOtherHeader(row):
+		if c.options.SummaryRows == policyOmitDoubtful {
+			return nil
+		}
 		return fmt.Errorf("%v may be the header of another table: submit each table as its own file, or pass --record-lines %d if it is a record (--summary-rows keep if all rows are)", row, row.lineNumber)
 	default:
 		kind = c.detector.classifyRow(row)
 	}
 	if kind != "" {
-		if c.options.SummaryRows != PolicyOmit {
+		if c.options.SummaryRows == "" {
 			return fmt.Errorf("%v may be %s: pass --summary-rows omit to leave such rows out, --summary-rows keep to post them, or --record-lines %d to post this one", row, kind, row.lineNumber)
 		}
 		c.sink.reportOmission(row.String())
@@ -156,32 +161,10 @@ func (c rowConverter) checkWidth(row csvRow) error {
 			return fmt.Errorf("%v has a value in column %d, which has no name: quote cells that contain the delimiter, end all lines alike, or pass --header-line or --columns", row, column+1)
 		}
 	}
-	if c.options.ShouldPadRows {
+	if c.options.HasTrailingDelimiters {
 		return nil
 	}
 	return c.widths.addRow(row)
-}
-
-// widthTracker finds a row whose surplus cells are empty, but which other rows lack. An unquoted
-// delimiter may have shifted its values.
-type widthTracker struct {
-	nameCount, headerWidth int
-	narrowest, widest      csvRow
-}
-
-func (w *widthTracker) addRow(row csvRow) error {
-	if w.narrowest.cells == nil || len(row.cells) < len(w.narrowest.cells) {
-		w.narrowest = row
-	}
-	isPadded := len(row.cells) <= w.headerWidth && row.getCell(w.nameCount-1) == ""
-	if !isPadded && len(row.cells) > len(w.widest.cells) {
-		w.widest = row
-	}
-	if len(w.widest.cells) > max(w.nameCount, len(w.narrowest.cells)) {
-		return fmt.Errorf("%v has %d cells, and line %d has %d: quote cells that contain the delimiter, or pass --pad-rows if only the empty cells at the end differ",
-			w.widest, len(w.widest.cells), w.narrowest.lineNumber, len(w.narrowest.cells))
-	}
-	return nil
 }
 
 func (c rowConverter) encodeRow(row csvRow) []byte {

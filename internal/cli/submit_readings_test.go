@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/testutil"
+)
+
+func TestOtherReadingOfAPostedFileIsRefused(parent *testing.T) {
+	const (
+		csv, resumed = "--split csv ", "--split csv --pad-rows --summary-rows "
+		table        = "id,kg\nA1,5\nA2,6\n"
+		dittoMarks   = "id,note,kg\nA1,x,1\nA2,\",2\nA3,\",4\n"
+	)
+	for _, c := range []struct{ text, first, second, expected string }{
+		{table + "Rows,2", csv + "--summary-rows keep", csv + "--summary-rows omit", resumed + "keep"},
+		{table + "Rows,2", csv + "--summary-rows omit", csv + "--record-lines 4", resumed + "omit"},
+		{table + "Total,11\n(2 rows)", csv + "--pad-rows --summary-rows omit --record-lines 5", csv + "--summary-rows omit", resumed + "omit --record-lines 5"},
+		{table + strings.Repeat("Total,11\nA1,5\nA2,6\n", 9), csv + "--summary-rows omit", csv + "--summary-rows keep", resumed + "omit"},
+		{table + "TBA,unknown\nTotal,11", csv + "--header-line 1 --summary-rows omit --record-lines 4", csv + "--header-line 1 --summary-rows keep", resumed + "omit --record-lines 4 --header-line 1"},
+		{dittoMarks, csv + "--quotes enclose", csv + "--quotes text", resumed + "keep --quotes enclose"},
+		{table, csv, csv + "--header-line 1 --columns container,weight", resumed + "keep --header-line 1"},
+		{"Vessel,Nord\n" + table, csv + "--header-line 1 --summary-rows keep", csv + "--header-line 2", resumed + "keep --header-line 1"},
+		{`{"sender":"a","events":[{"id":1}]}`, "--split json --envelope omit", "--split json --envelope keep", "--split json --envelope omit"},
+	} {
+		for _, audience := range []string{"--public", "--to member-1"} {
+			parent.Run(audience+" "+c.second, func(parent *testing.T) {
+				t, line := newMemberTest(parent), "submit input.txt "+audience+" "
+				t.writeFile("input.txt", c.text)
+				output := t.runCommand("%s", line+c.first)
+				queuedCount := len(t.node.ListQueuedEntries())
+				t.expectExitCode(exitCodeInvalidInput, line+c.second, "with only "+c.expected+".")
+				testutil.RequireEqual(parent, "output of the resumed run", t.runCommand("%s", line+c.expected), output)
+				testutil.RequireEqual(parent, "queued entries", len(t.node.ListQueuedEntries()), queuedCount)
+				t.runCommand("%s --batch-id again", line+c.second)
+				testutil.RequireEqual(parent, "a new batch is queued", len(t.node.ListQueuedEntries()) > queuedCount, true)
+			})
+		}
+	}
+}
+
+// Neither the file nor the second command has the first command's column names.
+func TestKnownIssueOtherReadingPostsAFileAgain(parent *testing.T) {
+	t, errPostedAgain := newMemberTest(parent), errors.New("an unchanged file was queued again")
+	t.writeFile("input.csv", "A1,5\nA2,6")
+	t.runCommand("submit --public --split csv --columns id,kg input.csv")
+	t.runCommand("submit --public --split csv --columns id,weight input.csv")
+	var result error
+	if len(t.node.ListQueuedEntries()) == 4 {
+		result = errPostedAgain
+	}
+	testutil.ExpectFailure(parent, errPostedAgain, result)
+}
