@@ -20,7 +20,7 @@ func TestLossOfTheLastTransactionsIsReported(t *testing.T) {
 		appendRange(t, o, number, number+1)
 	}
 	lastOffset := o.logSize
-	testutil.RequireSuccess(t, o.Cancel(1, 0, nil))
+	testutil.RequireSuccess(t, o.Cancel(1, 0))
 	original.LosePower()
 	intact := readFile(t, original, logFileName)
 	logs := [][]byte{slices.Clone(intact)}

@@ -38,14 +38,13 @@ func (o *Outbox) Merge(numbers []uint64, merged *Request) error {
 	return o.commitChange(&change{removals: numbers, added: []*Request{merged}})
 }
 
-// Cancel durably cancels a submission of a pending request, and adds tombstone unless it is nil.
+// TombstonesPerCancellation is the number of requests of KindTombstone that record one cancellation.
+const TombstonesPerCancellation = 2
+
+// Cancel durably cancels a submission of a pending request, and adds tombstones.
 // After a disk error the cancellation can take effect at a restart, until RepairLog has succeeded.
-func (o *Outbox) Cancel(number uint64, index uint16, tombstone *Request) error {
-	own := &change{cancellation: &storedCancellation{Number: number, Index: index}}
-	if tombstone != nil {
-		own.added = []*Request{tombstone}
-	}
-	return o.commitChange(own)
+func (o *Outbox) Cancel(number uint64, index uint16, tombstones ...*Request) error {
+	return o.commitChange(&change{cancellation: &storedCancellation{Number: number, Index: index}, added: tombstones})
 }
 
 func (o *Outbox) commitChange(own *change) error {
@@ -116,7 +115,7 @@ func (o *Outbox) commitGroup(group []*change) {
 
 // stageChange adds c to t, unless it has a known submission or exceeds the limit.
 func (o *Outbox) stageChange(t *transaction, c *change) error {
-	if len(c.removals) > 0 || c.cancellation != nil || len(c.added) == 1 && c.added[0].Kind == KindTombstone {
+	if len(c.removals) > 0 || c.cancellation != nil || len(c.added) > 0 && c.added[0].Kind == KindTombstone {
 		t.changes = append(t.changes, c)
 		return nil
 	}
@@ -144,9 +143,9 @@ func (o *Outbox) stageChange(t *transaction, c *change) error {
 			ErrFull, t.queuedCount, o.options.MaxQueuedEntries, OrderingRemedy)
 	}
 	// Every queued submission may become a tombstone, so refusing new ones bounds those too.
-	if len(c.added) > 0 && t.tombstoneCount >= o.options.MaxQueuedEntries {
+	if cancellationCount := t.tombstoneCount / TombstonesPerCancellation; len(c.added) > 0 && cancellationCount >= o.options.MaxQueuedEntries {
 		return fmt.Errorf("%w: %d cancellations wait to be saved at one a round, and max_queued_entries = %d",
-			ErrFull, t.tombstoneCount, o.options.MaxQueuedEntries)
+			ErrFull, cancellationCount, o.options.MaxQueuedEntries)
 	}
 	maps.Copy(t.keys, keys)
 	t.changes, t.queuedCount = append(t.changes, c), queuedCount

@@ -86,7 +86,7 @@ func (s *sender) selectEntries() []entry {
 	writeCount := s.countUsableWrites()
 	singleEntries, batchEntries := s.listSendable(prioritySingle, writeCount), s.listSendable(priorityBatch, writeCount)
 	// A tombstone precedes the batches, since a cancellation survives a lost disk only once it is saved.
-	batchEntries = append(s.listSendable(priorityTombstone, 1), batchEntries...)
+	batchEntries = append(s.listSendable(priorityTombstone, outbox.TombstonesPerCancellation), batchEntries...)
 	singleCount, batchCount := s.rule.DivideWrites(writeCount, len(singleEntries), len(batchEntries))
 	// Decoys use only spare writes. They continue under a lowered allowance, which a
 	// few jamming members can cause.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
@@ -52,8 +53,8 @@ func newSavedError(height uint64) error {
 
 func (re *reviser) cancelPending(item *outbox.Item) error {
 	defer re.sender.refreshState()
-	tombstone := re.keys.newTombstoneRequest(item)
-	isCancelling := re.sender.hasQueuedTombstone(tombstone.Entries[0].ID)
+	tombstones := re.keys.newTombstoneRequests(item)
+	isCancelling := slices.ContainsFunc(tombstones, func(r *outbox.Request) bool { return re.sender.hasQueuedTombstone(r.Entries[0].ID) })
 	r, err := re.sender.suspendRequest(item.Request.Number, isCancelling)
 	if err != nil {
 		return err
@@ -83,16 +84,16 @@ func (re *reviser) cancelPending(item *outbox.Item) error {
 		return cmp.Or(re.outbox.Sync(), fmt.Errorf("%w, and is not sent again: %w", ErrNotCancellable, result.err))
 	}
 	if result.hasTombstone || isCancelling {
-		tombstone = nil
+		tombstones = nil
 	}
 	if isSettled && (result.verdict == verdictUntouched || result.verdict == verdictCancelled) {
 		defer re.sender.removeIfFinished(r)
-		return re.outbox.Cancel(r.number, item.Index, tombstone)
+		return re.outbox.Cancel(r.number, item.Index, tombstones...)
 	}
 	// The request is not sent before its verification, which finds the tombstone.
 	re.sender.requireLookup(r, true)
-	if tombstone != nil {
-		err = re.outbox.Append([]*outbox.Request{tombstone})
+	if tombstones != nil {
+		err = re.outbox.Append(tombstones)
 	}
 	return cmp.Or(err, fmt.Errorf("%w; %s", ErrUnconfirmed, waitingDetails[ReasonCancelling]))
 }

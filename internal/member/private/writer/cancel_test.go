@@ -2,6 +2,8 @@ package writer
 
 import (
 	"bytes"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -41,7 +43,7 @@ func TestCancelNeedsProofThatNothingIsSaved(t *testing.T) {
 	}
 	h.expectState(h.submitEntry("collides", ""), StateCancelled, "")
 	testutil.RequireEqual(t, "queued entries", h.writer.GetQueuedCount(), 0)
-	testutil.RequireEqual(t, "tombstones", h.runRounds(1), 1)
+	testutil.RequireEqual(t, "tombstones", h.runRounds(1), 2)
 
 	id = h.submitAll(newIncompressibleRecord(0, 10000))[0]
 	h.runRounds(1)
@@ -119,10 +121,11 @@ func TestBlockDuringAStatusReadConfirmsNoVoidCancellation(t *testing.T) {
 
 func TestTombstoneIsUnlinkableToThatOfAnEarlierRelease(t *testing.T) {
 	h := newHarness(t)
-	item := must.Get(h.writer.outbox.FindItem(h.submitEntry("a", "")))
-	must.Get(h.writer.Cancel(item.ID))
-	posted, earlier := h.sendRound()[0], h.writer.coverage.keys.deriveTombstones(computeTombstoneKey(&item.StoredSubmission, false))[0]
-	if posted.PublicKey == derivePublicKey(earlier.KeySeed) || bytes.Contains(earlier.Payload, posted.Payload[500:516]) {
+	must.Get(h.writer.Cancel(h.submitEntry("a", "")))
+	posted := h.sendRound()
+	earlier, tagged := posted[0], posted[1]
+	testutil.RequireEqual(t, "isOwnTombstone", h.writer.coverage.keys.isOwnTombstone(tagged), true)
+	if tagged.PublicKey == earlier.PublicKey || bytes.Contains(earlier.Payload, tagged.Payload[500:516]) {
 		t.Error("both tombstones share their public key or a part of their payload")
 	}
 }
@@ -139,17 +142,14 @@ func TestEveryFormatOfATombstoneCancelsARepetition(t *testing.T) {
 	}
 }
 
-func TestKnownIssueThirdReleaseFindsNoTaggedTombstone(t *testing.T) {
+func TestThirdReleaseFindsTheFirstTombstone(t *testing.T) {
 	h := newHarness(t)
 	item := must.Get(h.writer.outbox.FindItem(h.submitEntry("a", "")))
 	must.Get(h.writer.Cancel(item.ID))
-	h.runRounds(5)
-	expected := errors.New("the ledger lacks the tombstone that the third release looks up")
-	_, isFound, err := h.store.FindEntry(h.writer.coverage.keys.deriveTombstones(computeTombstoneKey(&item.StoredSubmission, false))[0].ID)
-	if err == nil && !isFound {
-		err = expected
-	}
-	testutil.ExpectFailure(t, expected, err)
+	keys, key := h.writer.coverage.keys, computeTombstoneKey(&item.StoredSubmission, false)
+	info := ledger.ComputeHash("tombstone", keys.ledgerID[:], key[:]) // the derivation of commit 359ac9d
+	material := must.Get(hkdf.Expand(sha256.New, keys.secrets[0][:], string(info[:]), randomEntrySize))
+	testutil.RequireEqual(t, "entry ID", h.sendRound()[0].ID(), newEntry([32]byte(material), material[32:]).ID)
 }
 
 func TestUnconfirmedCancellationOutlastsTheBlockOfItsTombstone(t *testing.T) {

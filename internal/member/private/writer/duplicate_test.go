@@ -219,8 +219,8 @@ func TestOnlyNewSubmissionsAreSentBeforeTheGapIsScanned(t *testing.T) {
 
 	h.isStorePaused = false
 	h.advanceWriter()
-	tombstone := h.writer.sender.keys.newTombstoneRequest(new(must.Get(h.writer.outbox.FindItem(restoredID)))).Entries[0]
-	h.certifyRound(h.expectRound("with a key", "with a time", string(tombstone.Payload))...)
+	tombstones := h.writer.sender.keys.newTombstoneRequests(new(must.Get(h.writer.outbox.FindItem(restoredID))))
+	h.certifyRound(h.expectRound("with a key", "with a time", string(tombstones[0].Entries[0].Payload), string(tombstones[1].Entries[0].Payload))...)
 	h.expectRepetition(ids, mixedBatch...)
 	h.expectState(restoredID, StateSaved, "")
 }
@@ -266,7 +266,7 @@ func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
 			testutil.RequireEqual(t, "entries during the fault", h.runRounds(100), 0)
 			h.expectState(id, StateQueued, ReasonScanning)
 			h.expectUnconfirmedCancellation(h.submitAll(mixedBatch[4])[0])
-			testutil.RequireEqual(t, "tombstones", h.runRounds(1), 1)
+			testutil.RequireEqual(t, "tombstones", h.runRounds(1), 2)
 
 			unrepeated := newRecord("unrepeated", "member-1")
 			unrepeated.OrderingKey, unrepeated.IdempotencyKey = "other", ""

@@ -137,7 +137,7 @@ func TestCancellationsKeepTheOrderOfASplitPack(t *testing.T) {
 		h.advanceWriter()
 		records = slices.Delete(records, index, index+1)
 	}
-	testutil.RequireEqual(t, "queued requests, with one more pack and two tombstones", len(h.writer.queue.requests), packCount+3)
+	testutil.RequireEqual(t, "queued requests, with one more pack and four tombstones", len(h.writer.queue.requests), packCount+5)
 	h.drainQueue()
 	h.expectInbox(h.chain.Members[1], records...)
 }

@@ -115,7 +115,7 @@ func TestMergedRecordsAreFoundAfterARestore(t *testing.T) {
 	backup := h.backUpOutbox()
 	h.runRounds(1)
 	must.Get(h.writer.Cancel(ids[3]))
-	testutil.RequireEqual(t, "entries of the pack and the tombstone", h.runRounds(3), 2)
+	testutil.RequireEqual(t, "entries of the pack and the tombstones", h.runRounds(3), 3)
 	for _, disk := range []*memfs.FS{backup, memfs.New(2)} {
 		h.loseDerivedData(nil)
 		h.restartMember(disk)

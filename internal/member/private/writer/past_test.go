@@ -136,7 +136,7 @@ func TestEveryCancellationGetsItsTombstone(t *testing.T) {
 		}
 	}
 	_, fullErr := h.writer.Submit([]SubmissionInput{newPublic("beyond the limit", "")})
-	testutil.RequireEqual(t, "tombstones", h.runRounds(10), len(mixedBatch))
+	testutil.RequireEqual(t, "tombstones", h.runRounds(10), 2*len(mixedBatch))
 	testutil.RequireEqual(t, "match of ErrFull", errors.Is(fullErr, ErrFull), true)
 	h.restartMember(memfs.New(2))
 	for _, batch := range batches {

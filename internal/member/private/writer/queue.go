@@ -23,10 +23,11 @@ const (
 )
 
 const (
-	// tombstoneOrderingKey makes tombstones leave one at a time.
+	// tombstoneOrderingKey is the first of the keys that make the tombstones of one cancellation, which
+	// have consecutive numbers, leave at a time.
 	tombstoneOrderingKey = 1
 	// markerOrderingKey lets a rotation marker precede them.
-	markerOrderingKey = 2
+	markerOrderingKey = tombstoneOrderingKey + outbox.TombstonesPerCancellation
 )
 
 type entryState uint8
@@ -126,7 +127,7 @@ func (q *queue) newRequest(pending outbox.Pending) *request {
 		orderingKeys: pending.OrderingKeys, entryIDs: pending.EntryIDs, states: make([]entryState, len(pending.EntryIDs)),
 	}
 	if pending.Kind == outbox.KindTombstone {
-		r.priority, r.orderingKeys = priorityTombstone, []uint64{tombstoneOrderingKey}
+		r.priority, r.orderingKeys = priorityTombstone, []uint64{tombstoneOrderingKey + r.number%outbox.TombstonesPerCancellation}
 		if len(r.entryIDs) > 1 {
 			r.orderingKeys[0] = markerOrderingKey
 		}

@@ -27,8 +27,8 @@ func computeTombstoneKey(submission *outbox.StoredSubmission, isPacked bool) led
 }
 
 // deriveTombstones returns, under each secret, the tombstones with key in the formats 2, 3 and 4. Without
-// the secret none can be told from a decoy. Format 4 shares no bytes with format 2, which a node of an
-// earlier release may post for the same submission.
+// the secret none can be told from a decoy. Format 4 shares no bytes with format 2, so that nobody can link
+// the tombstones of one submission.
 func (k *keySource) deriveTombstones(key ledger.Hash) (tombstones []outbox.Entry) {
 	for _, secret := range k.secrets {
 		untagged, tagged := k.deriveTombstonePair(secret, key)
@@ -63,12 +63,17 @@ func (k *keySource) isOwnTombstone(entry ledger.Entry) bool {
 	})
 }
 
-func (k *keySource) newTombstoneRequest(item *outbox.Item) *outbox.Request {
+// newTombstoneRequests returns the tombstones that a cancellation posts: that of format 2, which a standby
+// of the third release finds too, and that of format 4, which the permanent index recognizes.
+func (k *keySource) newTombstoneRequests(item *outbox.Item) (requests []*outbox.Request) {
 	tombstones := k.deriveTombstones(computeTombstoneKey(&item.StoredSubmission, item.Request.Kind == outbox.KindPack))
-	return &outbox.Request{
-		Kind: outbox.KindTombstone, Entries: tombstones[len(tombstones)-1:], Round: item.Request.Round,
-		Checks: outbox.Checks{IsUnique: true, NextSequence: math.MaxUint64},
+	for _, tombstone := range [outbox.TombstonesPerCancellation]outbox.Entry{tombstones[len(tombstones)-3], tombstones[len(tombstones)-1]} {
+		requests = append(requests, &outbox.Request{
+			Kind: outbox.KindTombstone, Entries: []outbox.Entry{tombstone}, Round: item.Request.Round,
+			Checks: outbox.Checks{IsUnique: true, NextSequence: math.MaxUint64},
+		})
 	}
+	return requests
 }
 
 // hasTombstone also tries the IDs, which were the keys of all tombstones in outbox format version 2.
