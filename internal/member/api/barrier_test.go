@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"meridian.example/meridian/client"
@@ -11,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/member/api/apitest"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
@@ -98,5 +100,25 @@ func TestFullOutboxPageNeedsNoBarrier(t *testing.T) {
 		if distant.hasBarrier != expected {
 			t.Errorf("%s: hasBarrier is %t, expected %t", query, distant.hasBarrier, expected)
 		}
+	}
+}
+
+func TestOutboxPageOfAStandbyIncludesARecordInTransit(t *testing.T) {
+	for _, query := range []string{"state=saved&limit=1", "limit=1", ""} {
+		cluster, distant := newCluster(t), &distantNode{checkBarrier: func() error { return nil }}
+		active := startNode(t, cluster, 0)
+		repeated := client.Submission{Recipients: []string{"member-1"}, Payload: []byte("gate in"), IdempotencyKey: "event-1"}
+		must.Get(active.Client.Submit(t.Context(), repeated))
+		cluster.SaveQueuedEntries()
+		latestID := must.Get(active.Client.Submit(t.Context(), client.Submission{Recipients: []string{"member-1"}, Payload: []byte("gate out")})).ID
+		standby := startNode(t, cluster, 0, distant.wrapNode)
+		standby.EditHealth(func(health *public.Health) { health.IsDuplicate = true })
+		must.Get(standby.Client.ReadOutbox(t.Context(), client.RecordQuery{})) // waits for the scan
+		must.Get(standby.Client.Submit(t.Context(), repeated))                 // is listed at the time of the repetition
+		distant.hasBarrier, distant.checkBarrier = false, sync.OnceValue(func() error {
+			cluster.SaveQueuedEntries()
+			return nil
+		})
+		checkResponseContains(t, standby, newRequest("GET /v1/outbox?"+query, ""), 200, latestID.String())
 	}
 }

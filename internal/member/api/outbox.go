@@ -21,9 +21,9 @@ func (h recordHandler) readOutbox(r *request) error {
 		Since: query.Filter.Since, Until: query.Filter.Until, Cursor: selectCursor(query), IsDescending: query.Before != "", Limit: query.Limit,
 	}}
 	coverage := &outboxCoverage{freshReader: h.freshReader, includesSaved: includesSaved, checkBlocks: h.checkCaughtUp, scans: scanCheck{view: h.nodeView, components: componentSent}}
-	// Only these filters omit a submission whose block is in transit.
-	mayOmit := query.Filter.State == client.StateSaved || includesSaved && !query.Filter.Since.IsZero()
-	if mayOmit && (r.parseErr != nil || query.ShouldCount || !list.isPageFinal(r.Context())) {
+	// Only these filters omit a submission whose block is in transit, unless another node has made it.
+	mayOmit := query.Filter.State == client.StateSaved || includesSaved && (!query.Filter.Since.IsZero() || h.node.GetHealth().IsDuplicate)
+	if mayOmit && (r.parseErr != nil || query.ShouldCount || !list.isPageFinal(r.Context(), h.store.Tip().Round)) {
 		coverage.checkBlocks = h.newLedgerSource().checkCurrent
 		if !r.parseBool("stale") {
 			_ = h.waitForCheck(r, coverage.checkBlocks) // checkCurrent reports a failure.
@@ -92,15 +92,19 @@ type outboxList struct {
 	filter writer.Filter
 }
 
-// isPageFinal reports whether no later block can add to the page: it is full, does not begin at the
-// list's end, and no unsaved submission precedes its newest one. It is false after an error.
-func (l outboxList) isPageFinal(ctx context.Context) bool {
+// isPageFinal reports whether no block after tipRound can add to the page: it is full, does not begin
+// at the list's end, and its newest submission is no later than tipRound and follows no unsaved one.
+// It is false after an error.
+func (l outboxList) isPageFinal(ctx context.Context, tipRound uint64) bool {
 	listed, err := l.outbox.ListItems(ctx, l.filter)
 	endCursor := listed.Cursor
 	if l.filter.IsDescending {
 		endCursor = l.filter.Cursor
 	}
 	if err != nil || len(listed.Items) < l.filter.Limit || endCursor == "" {
+		return false
+	}
+	if round, err := l.outbox.FindCursorRound(endCursor, l.filter.IsDescending); err != nil || round > tipRound {
 		return false
 	}
 	// A submission passes through these states in this order, so a concurrent change cannot hide it.

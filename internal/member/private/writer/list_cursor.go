@@ -105,3 +105,17 @@ func (l *lister) checkPosition(ctx context.Context, position outboxPosition) err
 	}
 	return err
 }
+
+// FindCursorRound returns the round of the submission at cursor, or 0 if there is none. The records that
+// another node has saved in earlier rounds are listed before it.
+func (l *lister) FindCursorRound(cursor string, isDescending bool) (uint64, error) {
+	position, err := parseListCursor(cursor, isDescending)
+	if err != nil || position.sequence == 0 {
+		return 0, err
+	}
+	stored, err := l.outbox.FindSequence(position.sequence)
+	if err != nil {
+		return 0, err
+	}
+	return l.findSubmissionRound(&stored), nil
+}
