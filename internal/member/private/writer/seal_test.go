@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/crypto/seal/sealtest"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -200,4 +201,16 @@ func TestRecordIsSealedWithAVerifiedRosterThatIsNotStoredYet(t *testing.T) {
 	h.isStorePaused = true
 	h.certifyChange(&ledger.Change{Revoke: []string{"member-1"}}, h.sendRound()...)
 	h.expectRefusal(ErrInvalidRequest, `"member-1" is revoked`, newRecord("a", "member-1"))
+}
+
+func TestRevokedMemberGetsTheAnswerOfASavedRequest(t *testing.T) {
+	h := newArchiveHarness(t)
+	ids := h.saveAll(mixedBatch...)
+	h.view.Membership = mailbox.MembershipRevoked
+	h.sendRound()
+	h.certifyChange(&ledger.Change{Revoke: []string{"member-0"}})
+	h.expectRepetition(ids, mixedBatch...)
+	h.restartMember(memfs.New(2))
+	h.expectRefusal(ErrRevoked, "revoked", mixedBatch[2], newRecord("new", "member-1"))
+	h.expectRepetition(ids, mixedBatch...)
 }

@@ -187,6 +187,15 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 		template.Submissions = append(template.Submissions, submission)
 		template.Checks.IsNew = template.Checks.IsNew && !mayBeRepeated(&submission)
 	}
+	if template.Recipients != nil {
+		template.Kind = outbox.KindRecord
+		if len(template.Submissions) > 1 {
+			template.Kind = outbox.KindPack
+		}
+	}
+	if refusal := checkMembership(b.membership); refusal != nil {
+		return b.requireSaved(template, refusal)
+	}
 	parties, err := b.selectParties(template)
 	if err != nil {
 		return nil, &ItemError{first.Position, err}
@@ -213,14 +222,28 @@ func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
 	return append(requests, sealed...), err
 }
 
-// selectParties checks that this member may write. For a sealed request it sets the kind
-// and returns the keys, which are those of the ledger's latest configuration. In a pause, the
+// requireSaved returns certified requests for the submissions of template, or refusal for the first
+// one that the node does not find.
+func (b *intakeBatch) requireSaved(template *outbox.Request, refusal error) (requests []*outbox.Request, _ error) {
+	query := b.tracker.newPastQuery(template, b.roster.getTrace().index)
+	for _, submission := range gate.All(template.Submissions) {
+		submission.UncheckedTime = b.getFirstTime(&b.drafts[submission.Position])
+		result, _ := query.decidePast(&submission) // After an error, the verdict is verdictPending.
+		if result.verdict == verdictPending || result.verdict == verdictUnknown {
+			refusal = fmt.Errorf("%w; it cannot tell whether an earlier submission of this request was saved", refusal)
+		}
+		if result.verdict != verdictSaved {
+			return nil, &ItemError{submission.Position, refusal}
+		}
+		requests = appendSaved(requests, result.saved)
+	}
+	return requests, nil
+}
+
+// selectParties returns the keys of a sealed request, which are those of the ledger's latest configuration. In a pause, the
 // latest known one suffices: an attempt needs a recent block, and the reviser seals the record
 // again if that shows other keys.
 func (b *intakeBatch) selectParties(template *outbox.Request) (parties, error) {
-	if err := checkMembership(b.membership); err != nil {
-		return parties{}, err
-	}
 	if template.Recipients == nil {
 		return parties{}, nil
 	}
@@ -231,10 +254,7 @@ func (b *intakeBatch) selectParties(template *outbox.Request) (parties, error) {
 			return parties{}, tipErr
 		}
 	}
-	template.Kind, template.Checks.NextSequence = outbox.KindRecord, tip.Configuration.Sequence+1
-	if len(template.Submissions) > 1 {
-		template.Kind = outbox.KindPack
-	}
+	template.Checks.NextSequence = tip.Configuration.Sequence + 1
 	found, err := b.sealer.findParties(tip, template.Recipients)
 	if found.refusal != nil {
 		found.refusal = cmp.Or(tipErr, found.refusal)
