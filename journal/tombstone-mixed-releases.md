@@ -11,6 +11,6 @@ cancellation, the ledger had two entries with one public key and 992 equal bytes
 
 **Cost.** One more derivation and lookup for each tombstone key and secret of a submission whose past is searched.
 
-**Open.** That standby still sends the repetition (`TestKnownIssueThirdReleaseFindsNoTaggedTombstone`). One entry cannot serve both: the third release fixes all its bytes, and they
-are unrecognizable without the request. Removing the tag would again deliver cancelled records after an unnoticed restore, in every release. Posting both forms would work, and was not
-built: each cancellation would take two entries for ever. The changelog says to upgrade standbys first.
+**Second fix.** That standby still sent the repetition. One entry cannot serve both releases: the third fixes all its bytes, and they are unrecognizable without the request.
+A cancellation therefore posts formats 2 and 4, in one round if it has two writes (`TestThirdReleaseFindsTheFirstTombstone`). Posting them in consecutive rounds failed the tests of restores.
+A real standby of the third release delivered 3 of 3 cancelled records before, and none now. Each cancellation costs two entries.
