@@ -38,6 +38,11 @@ func (o *Outbox) Merge(numbers []uint64, merged *Request) error {
 	return o.commitChange(&change{removals: numbers, added: []*Request{merged}})
 }
 
+// Remove durably removes requests without submissions.
+func (o *Outbox) Remove(numbers []uint64) error {
+	return o.commitChange(&change{removals: numbers})
+}
+
 // TombstonesPerCancellation is the number of requests of KindTombstone that record one cancellation.
 const TombstonesPerCancellation = 2
 

@@ -178,7 +178,7 @@ func (o *Outbox) ListLoadedTombstoneIDs() (ids []ledger.Hash) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, loaded := range o.live.untaken {
-		if loaded.Kind == KindTombstone {
+		if loaded.Kind == KindTombstone && o.live.findRequest(loaded.Number) != nil {
 			ids = append(ids, loaded.EntryIDs...)
 		}
 	}

@@ -100,7 +100,7 @@ func (s *sender) listSendable(level priority, maxCount int) (entries []entry) {
 		if len(entries) == maxCount {
 			break
 		}
-		if !s.isScanned(r) || !s.isVerified(r) {
+		if !s.isScanned(r) || !s.isVerified(r) || s.mayBeWithdrawn(r) {
 			continue
 		}
 		limit := min(maxCount, len(entries)+s.queue.countReleased(r))

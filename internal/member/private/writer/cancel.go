@@ -79,19 +79,19 @@ func (re *reviser) cancelPending(item *outbox.Item) error {
 	}
 	if result.verdict == verdictUnknown {
 		// The ledger may have the tombstone too, and a second copy would identify its author.
-		re.sender.requireLookup(r, false)
+		re.sender.requireLookup(r)
 		re.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
 		return cmp.Or(re.outbox.Sync(), fmt.Errorf("%w, and is not sent again: %w", ErrNotCancellable, result.err))
 	}
 	if result.hasTombstone || isCancelling {
 		tombstones = nil
 	}
-	if isSettled && (result.verdict == verdictUntouched || result.verdict == verdictCancelled) {
+	if isSettled && (result.verdict == verdictUntouched && !result.hasTombstone || result.verdict == verdictCancelled) {
 		defer re.sender.removeIfFinished(r)
 		return re.outbox.Cancel(r.number, item.Index, tombstones...)
 	}
 	// The request is not sent before its verification, which finds the tombstone.
-	re.sender.requireLookup(r, true)
+	re.sender.requireLookup(r)
 	if tombstones != nil {
 		err = re.outbox.Append(tombstones)
 	}

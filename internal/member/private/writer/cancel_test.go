@@ -71,9 +71,8 @@ func TestCancellationDuringAnAttemptPreventsLaterAttempts(t *testing.T) {
 			}
 			h.skipRounds(8, true)
 			h.runRounds(60)
-			// A restarted node cannot know whether another process has confirmed the cancellation.
 			expected := StateSaved
-			if certifiedCount == 0 || certifiedCount == 1 && isRestarted {
+			if certifiedCount == 0 {
 				expected, records = StateCancelled, records[1:]
 			}
 			h.expectState(id, expected, "")
@@ -82,22 +81,64 @@ func TestCancellationDuringAnAttemptPreventsLaterAttempts(t *testing.T) {
 	}
 }
 
-func TestStoredCancellationOfAPartlySavedRecordIsUnconfirmed(t *testing.T) {
-	for isRestarted, expected := range map[bool]State{false: StateSaved, true: StateCancelled} {
-		h := newArchiveHarness(t)
-		id := h.submitAll(newIncompressibleRecord(0, 10000))[0]
-		entries := h.sendRound()
-		h.expectUnconfirmedCancellation(id)
-		h.certifyRound(entries...)
-		if _, err := h.writer.Cancel(id); !errors.Is(err, ErrUnconfirmed) {
-			t.Fatalf("Cancel returns %v, expected ErrUnconfirmed", err)
-		}
-		if isRestarted {
+// cancelDuringPartialAttempt submits a record of 13 entries, and cancels it while the returned 8 are in flight.
+func (h *harness) cancelDuringPartialAttempt() (record SubmissionInput, id ledger.Hash, entries []ledger.Entry) {
+	record = newIncompressibleRecord(0, 10000)
+	id = h.submitAll(record)[0]
+	entries = h.sendRound()
+	h.expectUnconfirmedCancellation(id)
+	return record, id, entries
+}
+
+func TestPartlySavedRecordIsCompletedDespiteAStoredCancellation(t *testing.T) {
+	for name, interruptMember := range map[string]func(h *harness, backup *memfs.FS){
+		"no interruption": func(*harness, *memfs.FS) {},
+		"absence":         func(h *harness, _ *memfs.FS) { h.skipRounds(8, false) },
+		"restore":         func(h *harness, backup *memfs.FS) { h.restartMember(backup) },
+		"power loss": func(h *harness, _ *memfs.FS) {
+			h.disk.(*memfs.FS).LosePower()
 			h.restartMember(h.disk)
-		}
-		h.runRounds(10)
-		h.expectState(id, expected, "")
+		},
+		"restore and rotation": func(h *harness, backup *memfs.FS) {
+			h.rotateKeyFile()
+			h.restartMember(backup)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newArchiveHarness(t)
+			record, id, entries := h.cancelDuringPartialAttempt()
+			backup := h.backUpOutbox()
+			h.certifyRound(entries...)
+			interruptMember(h, backup)
+			if _, err := h.writer.Cancel(id); err == nil {
+				t.Fatal("Cancel succeeds although 8 entries are saved")
+			}
+			h.runRounds(60)
+			h.expectState(id, StateSaved, "")
+			h.expectInbox(h.chain.Members[1], record)
+		})
 	}
+}
+
+func TestTombstonesWaitForTheOutcomeOfAPartialAttempt(t *testing.T) {
+	h := newArchiveHarness(t)
+	_, id, entries := h.cancelDuringPartialAttempt()
+	testutil.RequireEqual(t, "entries before the block of the attempt", len(h.sendRound()), 0)
+	h.appendBlock(h.view.NextRound-2, entries...)
+	h.advanceWriter()
+	h.expectNotCancellable(id, "8 of the 13 entries")
+	testutil.RequireEqual(t, "remaining entries", h.runRounds(10), 5)
+}
+
+// Another process may have confirmed the cancellation whose tombstone is saved.
+func TestSavedTombstoneCancelsAPartlySavedRecord(t *testing.T) {
+	h := newArchiveHarness(t)
+	_, id, entries := h.cancelDuringPartialAttempt()
+	tombstone := h.writer.sender.keys.newTombstoneRequests(new(must.Get(h.writer.outbox.FindItem(id))))[0].Entries[0]
+	h.certifyRound(append(entries, ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload})...)
+	h.runRounds(10)
+	h.expectState(id, StateCancelled, "")
+	h.expectInbox(h.chain.Members[1])
 }
 
 func TestBlockDuringAStatusReadConfirmsNoVoidCancellation(t *testing.T) {

@@ -61,7 +61,7 @@ func (s *sender) skipPrunedBlocks() {
 	s.unverified = s.queue.listRequests()
 	for _, r := range slices.Concat(s.unverified, s.unqueued) {
 		if !r.checks.IsNew {
-			r.checks.IsUnique, r.isCancelledInFlight = false, false
+			r.checks.IsUnique = false
 			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
 		}
 	}

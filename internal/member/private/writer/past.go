@@ -25,7 +25,8 @@ const (
 
 // past is the result of decidePast.
 type past struct {
-	verdict      verdict
+	verdict verdict
+	// hasTombstone with verdictUntouched means that the cancellation came too late (withdraw.go).
 	hasTombstone bool
 	// saved is a certified request with only this submission, for verdictSaved.
 	saved *outbox.Request
@@ -79,6 +80,7 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 	if !mayBeRepeated(submission) {
 		return past{verdict: verdictUntouched}, nil
 	}
+	isPartlySaved := q.sender.isPartlySaved(q.request.Number) // read before a withdrawal can replace the request
 	saved, savedErr := q.findSaved(submission)
 	if saved != nil {
 		return past{verdict: verdictSaved, saved: saved}, nil
@@ -97,12 +99,19 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 		result = past{verdict: verdictUnknown, reason: ReasonKeyFileReplaced, err: fmt.Errorf("%w: an earlier release queued it before a key rotation", ErrUnverifiable)}
 	}
 	result.hasTombstone = hasTombstone
+	tombstoneVerdict := verdictCancelled
+	if hasTombstone && isPartlySaved {
+		if tombstoneVerdict, err = q.decideLateCancellation(submission); err != nil {
+			return past{hasTombstone: true}, err
+		}
+	}
+	isBinding := hasTombstone && tombstoneVerdict != verdictUntouched
 	switch {
 	case result.verdict != verdictUntouched:
-	case !q.isScanned || hasTombstone && !q.isSettled:
+	case !q.isScanned || isBinding && !q.isSettled:
 		result.verdict = verdictPending
-	case hasTombstone:
-		result.verdict = verdictCancelled
+	case isBinding:
+		result.verdict = tombstoneVerdict
 	}
 	return result, nil
 }

@@ -136,7 +136,6 @@ func (s *sender) isInterrupted() bool { return s.term > 0 && s.coverage.barrierH
 
 func (r *request) clearChecks() {
 	r.checks.IsNew, r.checks.IsUnique, r.checks.NeedsGaps = false, false, true
-	r.isCancelledInFlight = false
 }
 
 func (s *sender) getTerm() uint32 {

@@ -56,10 +56,9 @@ type request struct {
 	isRemoved                     bool
 	// isFull means that the next request of its packGroup did not fit.
 	isFull bool
-	// isCancelledInFlight means that checks.IsUnique is false only because of a cancellation during an
-	// attempt. That cancellation is void if the attempt certifies an entry.
-	isCancelledInFlight bool
 }
+
+func (r *request) countCertified() int { return len(r.states) - int(r.remainingCount) }
 
 // entry names one entry of a request. The zero value is a decoy.
 type entry struct {
@@ -197,7 +196,6 @@ func (q *queue) setState(e entry, state entryState) {
 		r.inFlightCount++
 	case entryCertified:
 		r.remainingCount--
-		r.checks.IsUnique = r.checks.IsUnique || r.isCancelledInFlight
 		delete(q.entries, shortID(r.entryIDs[e.index][:]))
 		q.rule.RemoveEntries(r.getHoldQueue(), 1)
 		if r.remainingCount == 0 {

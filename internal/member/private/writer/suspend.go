@@ -40,11 +40,7 @@ func (s *sender) suspendRequest(number uint64, isCancelling bool) (*request, err
 	if r == nil {
 		return nil, fmt.Errorf("%w: it has just been certified", ErrNotCancellable)
 	}
-	if certifiedCount := len(r.states) - int(r.remainingCount); certifiedCount > 0 && (r.checks.IsUnique || !isCancelling) {
-		if isCancelling { // Another term finds the tombstone, and sends no further entry.
-			return nil, fmt.Errorf("%w: %d of the %d entries that hold it are certified; it becomes saved with the others, or cancelled if the node is interrupted first",
-				ErrUnconfirmed, certifiedCount, len(r.states))
-		}
+	if certifiedCount := r.countCertified(); certifiedCount > 0 && (r.checks.IsUnique || !isCancelling) {
 		return nil, fmt.Errorf("%w: %d of the %d entries that hold it are certified, and the others will follow", ErrNotCancellable, certifiedCount, len(r.states))
 	}
 	// Once the offer without r has replaced the previous one, r.inFlightCount cannot rise.
@@ -87,16 +83,14 @@ func (s *sender) listVerifiable(scan scanState) (view mailbox.View, candidates [
 func (s *sender) resumeRequest(r *request, nextSequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.checks.IsUnique, r.checks.NextSequence, r.isCancelledInFlight = true, nextSequence, false
+	r.checks.IsUnique, r.checks.NextSequence = true, nextSequence
 }
 
 // requireLookup makes the next verification of a suspended request decide its past again.
-// isCompletable permits sending the remaining entries if an attempt in flight certifies one.
-func (s *sender) requireLookup(r *request, isCompletable bool) {
+func (s *sender) requireLookup(r *request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.isCancelledInFlight = isCompletable && (r.isCancelledInFlight || r.checks.IsUnique && r.inFlightCount > 0)
-	r.checks.IsUnique = r.isCancelledInFlight && int(r.remainingCount) < len(r.states)
+	r.checks.IsUnique = false
 }
 
 // removeIfFinished drops r if the outbox has replaced it, or cancelled all its submissions.

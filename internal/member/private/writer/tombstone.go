@@ -76,11 +76,19 @@ func (k *keySource) newTombstoneRequests(item *outbox.Item) (requests []*outbox.
 	return requests
 }
 
-// hasTombstone also tries the IDs, which were the keys of all tombstones in outbox format version 2.
 func (q *pastQuery) hasTombstone(submission *outbox.StoredSubmission) (bool, error) {
-	keys, err := q.listVersion2IDs(submission)
+	keys, err := q.listTombstoneKeys(submission)
 	if err != nil {
 		return false, err
+	}
+	return q.hasTombstoneKey(keys...)
+}
+
+// listTombstoneKeys includes the IDs, which were the keys of all tombstones in outbox format version 2.
+func (q *pastQuery) listTombstoneKeys(submission *outbox.StoredSubmission) ([]ledger.Hash, error) {
+	keys, err := q.listVersion2IDs(submission)
+	if err != nil {
+		return nil, err
 	}
 	if q.request.Kind == outbox.KindPublic {
 		for _, seed := range q.keys.listPublicSeeds(submission) {
@@ -93,7 +101,7 @@ func (q *pastQuery) hasTombstone(submission *outbox.StoredSubmission) (bool, err
 	if hasIdempotencyKey(submission) {
 		keys = append(keys, computeTombstoneKey(submission, false), computeTombstoneKey(submission, true))
 	}
-	return q.hasTombstoneKey(keys...)
+	return keys, nil
 }
 
 func (t *tracker) hasTombstoneKey(keys ...ledger.Hash) (bool, error) {

@@ -48,7 +48,9 @@ func (re *reviser) verifyRequests() error {
 	for count := 0; count < maxVerifiedCount && len(candidates) > 0; candidates = candidates[1:] {
 		r := candidates[0].request
 		stored, err := re.outbox.ReadRequest(r.number)
-		if err != nil {
+		if errors.Is(err, ErrNotFound) && r.kind == outbox.KindTombstone {
+			continue // an earlier candidate has withdrawn it
+		} else if err != nil {
 			return err
 		}
 		count += max(1, len(stored.Submissions))
@@ -167,7 +169,13 @@ func (v *verification) extractDecided() error {
 			saved = appendSaved(saved, result.saved)
 		case verdictUnknown:
 			unknown = result
-		case verdictUntouched, verdictCancelled:
+		case verdictUntouched:
+			if result.hasTombstone {
+				if err := query.withdrawTombstones(&submission); err != nil {
+					return err
+				}
+			}
+		case verdictCancelled:
 		}
 		indexes[result.verdict] = append(indexes[result.verdict], submission.Index)
 	}
