@@ -7,10 +7,18 @@
 **Cause.** A member left an [isolated worker](isolated-servers.md) after 2 to 15 reports. The void rounds meanwhile raised the stride, which halved the rate of reports.
 Members then reached a healthy worker just before it was cut off.
 
-**Attempts.** The bug is open. Both attempts exchange the worker with the standby, which needs no dial.
+**Failed attempts.** Both exchanged the worker with the standby, which needs no dial.
 
 1. After 2 to 4 reports of isolation: a gap of 22 rounds remained in the simulator.
-2. At the first report in which the worker lacks its own group, at most twice per outage: the longest gap on real processes fell to 2 rounds.
-   `TestLoadScenarios` failed with it, however, so it was not kept.
+2. At the first report in which the worker lacks its own group: `TestLoadScenarios` failed. A worker that is only behind sends that report too.
 
-**Test.** `TestKnownIssueMovingMinorityPartitionStopsBlocks`.
+**Fix.** The exchange follows the first report that lacks the quorums of all three groups, also between the two parts of a submission.
+Of two isolated workers, the member uses the one with the older evidence. A dial still needs 2 to 4 reports, or 8 to 15 if all groups' workers are isolated.
+The inputs are reports and the member's public key.
+
+With six members on real processes and six moves, the longest distance between blocks fell from 16 rounds to 3, in one run each.
+
+**Tests.** `TestBlocksContinueDuringAMovingMinorityPartition`. `TestMembersReplaceAnIsolatedStandby` shows that the exchanges do not prevent the dial.
+
+**Cost.** One repeated early part per exchange. After a brief cut, a worker's members stay away for 24 to 47 rounds in a group of three.
+After a lasting one they keep it as their standby, and try it up to three more times, before they replace it.

@@ -10,29 +10,49 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-func TestKnownIssueMovingMinorityPartitionStopsBlocks(t *testing.T) {
+// checkMovingPartition cuts one replica of each group off from the other servers, and moves the cuts every 7 s.
+func (s *simulation) checkMovingPartition() (result error) {
 	const maxBlockInterval = 8 * time.Second
-	runSizedScenario(t, ledgertest.Options{MemberCount: 6}, 0, func(s *simulation) []*machine {
-		s.runUntil(5 * time.Second)
-		height, blockTime := s.chain.getTip().Height, s.now
-		var result error
-		for step, seconds := range []time.Duration{6, 6, 6, 6, 30} {
-			var isolated []*machine
-			for group := range ledger.GroupCount {
-				isolated = append(isolated, s.listByIndex((group + step) % 3)[group])
+	s.runUntil(5 * time.Second)
+	height, blockTime := s.chain.getTip().Height, s.now
+	for step, seconds := range []time.Duration{6, 6, 6, 6, 30} {
+		var isolated []*machine
+		for group := range ledger.GroupCount {
+			isolated = append(isolated, s.listByIndex((group + step) % 3)[group])
+		}
+		s.cutPaths(isolated, s.listByRole(serverRoles...), s.now+seconds*time.Second)
+		for range seconds + 1 {
+			s.runUntil(s.now + time.Second)
+			if tip := s.chain.getTip(); tip.Height > height {
+				height, blockTime = tip.Height, s.now
 			}
-			s.cutPaths(isolated, s.listByRole(serverRoles...), s.now+seconds*time.Second)
-			for range seconds + 1 {
-				s.runUntil(s.now + time.Second)
-				if tip := s.chain.getTip(); tip.Height > height {
-					height, blockTime = tip.Height, s.now
-				}
-				if s.now-blockTime > maxBlockInterval {
-					result = fmt.Errorf("%w: no block for over %v in step %d", errLateResumption, maxBlockInterval, step)
-				}
+			if s.now-blockTime > maxBlockInterval {
+				result = fmt.Errorf("%w: no block for over %v in step %d", errLateResumption, maxBlockInterval, step)
 			}
 		}
-		testutil.ExpectFailure(t, errLateResumption, result)
+	}
+	return result
+}
+
+func TestBlocksContinueDuringAMovingMinorityPartition(t *testing.T) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 6}, 0, func(s *simulation) []*machine {
+		testutil.RequireSuccess(t, s.checkMovingPartition())
 		return nil
 	})
+}
+
+// A member alternates between two isolated workers, and must still dial a third one.
+func TestMembersReplaceAnIsolatedStandby(t *testing.T) {
+	t.Parallel()
+	result := runSchedule(newOptions(0), func(s *simulation) {
+		s.buildCluster(ledgertest.Options{ReplicaCount: 5, MemberCount: 2, Parameters: s.drawTable(ledger.DefaultParameters())})
+		s.scheduleRequests()
+		s.runUntil(5 * time.Second)
+		s.cutPaths(append(s.listByIndex(0), s.listByIndex(1)...), s.listByRole(serverRoles...), never)
+		s.runUntil(7 * time.Second)
+		s.saveRequestOfEachMember()
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
 }

@@ -38,6 +38,11 @@ type isolationRecord struct {
 	// expiryTime is monotonic. The record has been renewed after its expiry renewalCount times.
 	expiryTime   time.Duration
 	renewalCount int
+	// standbyUntil is the monotonic time until which any other responsive connection is preferred. All
+	// workers of a group get the same duration, so the one with the oldest evidence is tried first.
+	standbyUntil time.Duration
+	// cutOffCount is the number of reports that lacked the quorums of all groups.
+	cutOffCount int
 }
 
 func (r *isolationRecord) getLevel(now time.Duration) isolationLevel {
@@ -109,14 +114,37 @@ func (l *links) judgeIsolation() {
 	}
 }
 
+// recordQuorums applies protocol.Report.PausedGroups. A worker without any quorum is exchanged with
+// the standby at once, since that needs no dial.
+func (c *connection) recordQuorums(pausedGroups uint8) {
+	switch record := &c.worker.isolation; pausedGroups {
+	case 0:
+		*record = isolationRecord{}
+	case allGroups:
+		record.standbyUntil = c.links.host.Now() + c.links.getIsolationDuration(c.group, c.worker)
+		record.cutOffCount++
+	}
+}
+
+func (l *links) getIsolationDuration(group uint8, w *workerRecord) time.Duration {
+	roundCount := isolationRoundsPerWorker * len(l.pool.workers[group])
+	return l.pool.getRoundDuration() * time.Duration(roundCount+w.jitter%roundCount)
+}
+
 func (l *links) judgeWorkerIsolation(group uint8, w *workerRecord) {
-	level := l.history.findIsolation(group, w, minIsolationCount+w.jitter%(maxIsolationCount-minIsolationCount+1))
+	reportCount := minIsolationCount + w.jitter%(maxIsolationCount-minIsolationCount+1)
+	if w.isolation.cutOffCount >= reportCount {
+		// recordQuorums has put submissions to the standby between these reports.
+		reportCount = 1
+	}
+	level := l.history.findIsolation(group, w, reportCount)
 	if level == isolationNone || level == isolationSuspected && l.history.findIsolation(group, nil, minSuspicionCount+w.jitter%minSuspicionCount) == isolationNone {
 		return
 	}
-	now, roundCount := l.host.Now(), isolationRoundsPerWorker*len(l.pool.workers[group])
+	now, duration := l.host.Now(), l.getIsolationDuration(group, w)
 	if w.isolation.getLevel(now) == isolationNone {
 		l.pool.deferStandbyDial(group, now)
+		w.isolation.standbyUntil = now + duration
 	}
-	w.isolation.setLevel(level, now, l.pool.getRoundDuration()*time.Duration(roundCount+w.jitter%roundCount))
+	w.isolation.setLevel(level, now, duration)
 }

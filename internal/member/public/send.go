@@ -64,9 +64,12 @@ func (l *links) sendEarlyParts(r *roundShares) {
 // canCompleteSubmission reports whether c, which has the early part, gets the late part even
 // if active is another worker. A worker waits for a missing late part until its deadline, which
 // delays every member. On a long path, active would not get the early part in time. So the
-// member changes between the parts only if the worker has failed, or has excluded few members.
+// member changes between the parts only if the worker has failed, is isolated, or has excluded few members.
 func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstimate, now time.Duration) bool {
-	return active != nil && c.isResponsive(now) && (path.isLong || c.worker.isOverloaded || c.worker.avoidUntil <= max(now, active.avoidUntil))
+	if c.worker.isolation.standbyUntil > now && active.isolation.standbyUntil <= now {
+		return false
+	}
+	return c.isResponsive(now) && (path.isLong || c.worker.isOverloaded || c.worker.avoidUntil <= max(now, active.avoidUntil))
 }
 
 // getAnswerTimeout returns the time from a late part until its report is overdue. A worker that

@@ -91,13 +91,14 @@ func compareIsolation(a, b *workerRecord, now time.Duration) int {
 }
 
 // selectActive returns the ready worker that gets the next submission: one that
-// has answered the previous one, then the least isolated one, then the one whose avoidance ends first, then
-// one without a backlog, then the preferred one. workers is in order of preference.
+// has answered the previous one, then the least recently and least strongly isolated one, then the one whose
+// avoidance ends first, then one without a backlog, then the preferred one. workers is in order of preference.
 func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 	var best *workerRecord
 	for _, w := range workers {
 		if w.isReady() && (best == nil || cmp.Or(
 			cmp.Compare(w.connection.countOverdueAnswers(now), best.connection.countOverdueAnswers(now)),
+			cmp.Compare(max(w.isolation.standbyUntil, now), max(best.isolation.standbyUntil, now)),
 			compareIsolation(w, best, now),
 			compareAvoidance(w, best, now),
 			cmp.Compare(w.connection.backlogCount, best.connection.backlogCount)) < 0) {
@@ -111,7 +112,7 @@ func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 // has answered every submission before the latest.
 func hasHealthyConnection(workers []*workerRecord, now time.Duration) bool {
 	return slices.ContainsFunc(workers, func(w *workerRecord) bool {
-		return w.isReady() && w.avoidUntil <= now && w.isolation.getLevel(now) == isolationNone && w.connection.unansweredCount <= 1
+		return w.isReady() && max(w.avoidUntil, w.isolation.standbyUntil) <= now && w.isolation.getLevel(now) == isolationNone && w.connection.unansweredCount <= 1
 	})
 }
 
