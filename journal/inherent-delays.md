@@ -1,6 +1,6 @@
 # Delays that remain, and why
 
-We looked for a fix for each of these. Only the first row of the table was tried.
+We looked for a fix for each of these. [Later attempts](muting-attempts.md) closed none either.
 
 ## Slow drains
 
@@ -13,8 +13,8 @@ puts 200 attempts a round into the second, and K is 160. Some load in between li
 | Attack | Result |
 | --- | --- |
 | Jamming | The [larger table](overflows-under-a-stride.md) restores 20 entries a second with 130 jammers (`TestFirstReleaseGoodputWith130Jammers`). Jammers cannot be excluded: servers that could tell who wrote garbage could tell who wrote an entry |
-| Silent members close the stall window | To a worker, 130 adjacent members that acknowledge nothing look like a link that dropped those stripes. Ignoring both would bring back the collapse on slow links. Remembering such members would only limit repetitions, and is untried |
-| Strangers delay handshakes | A connection has no key before its handshake. Reserving slots for the servers' addresses is untried, and fails behind address translation |
+| Silent members close the stall window | To a worker, 130 adjacent members that acknowledge nothing look like a link that dropped those stripes. Ignoring both would bring back the collapse on slow links. Remembering such members would only limit repetitions |
+| Strangers delay handshakes | A connection has no key before its handshake. Reserving slots for the servers' addresses helps no member |
 
 ## Dishonest servers
 

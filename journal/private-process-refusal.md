@@ -1,6 +1,6 @@
 # API calls timed out while no private process could start
 
-**Found by** an independent tester of the member's two processes. After a move of `data_dir` and the end of the private process, each
+**Found** after the split into two processes, and listed as a known issue without a test. After a move of `data_dir` and the end of the private process, each
 successor logged the cause and exited. Clients connected and got no answer. The third release, a single process, answered at once.
 
 **Cause.** The public process [holds the listening socket](private-process-start.md) and never accepts, so the kernel queued connections for nobody.

@@ -54,7 +54,7 @@ The groups were the kernel's autogroups. So few rounds cannot show a difference 
 ## What remains
 
 The fourth row still leaks. Linux divides a core among groups first, so private work uses up the share of the whole node at any priority. A quota
-acts likewise, which we did not measure. A process cannot leave its service or container, so only two separately deployed services would close
+[acts likewise](control-groups.md). A process cannot leave its service or container, so only two separately deployed services would close
 this. The systemd unit now has 100 times the default weight, which the last row imitates. `TestKnownIssueBothProcessesShareAControlGroup` shows the cause.
 
 Other systems keep one process, since their shared memory would be a file that holds attempts.

@@ -1,6 +1,6 @@
 # A token on a pipe prevented the replacement of the others
 
-**Found by** a review of the member's two processes, and reproduced by the tests below. With one token on a pipe, a replaced token file did not take effect, so
+**Found** after the split into two processes, and listed as a known issue without a test. With one token on a pipe, a replaced token file did not take effect, so
 the revoked token stayed valid. A named pipe blocked a request without limit.
 
 **Cause.** A change of one file reloaded all token files, also in a restarted private process. A TLS key on a pipe had the same effect on a renewed certificate.
