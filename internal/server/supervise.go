@@ -123,9 +123,9 @@ func (s *Server) updateReadiness() {
 	if isCurrentInPause := s.checkWitnessesInPause(now) && isNearTip; !isCurrent && !isCurrentInPause {
 		s.supervision.pausedGroups |= 1 << s.identity.Self.Group
 	}
-	// maxReadyLag only keeps a server ready.
+	// maxReadyLag and quorumGracePeriod only keep a server ready.
 	hasCaughtUp := wasReady || !s.isSuspended() && s.getKnownHeight() <= s.tip.Height+1
-	s.isReady = isInRounds && isCurrent && hasCaughtUp && (s.replica == nil || s.replica.HasIntactState())
+	s.isReady = isInRounds && (wasReady || !isQuorumLost) && isCurrent && hasCaughtUp && (s.replica == nil || s.replica.HasIntactState())
 	if s.lacksGroupKey() {
 		s.isReady = false
 		if isInRounds && hasCaughtUp {

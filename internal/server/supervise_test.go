@@ -38,6 +38,15 @@ func TestServerWithoutQuorumAsksForBlocksDuringItsGracePeriod(t *testing.T) {
 	testutil.RequireEqual(t, "has a block request", h.buildBlockRequest(h.host.Now()) != nil, true)
 }
 
+func TestUnreadyServerStaysUnreadyDuringTheQuorumGracePeriod(t *testing.T) {
+	h := startAggregator(t, ledgertest.New(ledgertest.Options{}))
+	h.isReady = false // as after a lag that has just ended
+	h.host.Elapsed += liveness.FailureTimeout
+	h.updateReadiness()
+	testutil.RequireEqual(t, "takes part in rounds", h.detector.IsReady(h.identity.Self), true)
+	testutil.RequireEqual(t, "isReady", h.isReady, false)
+}
+
 // A confirmed height from a rolled-back disk would let a restarted member repeat an entry.
 func TestServingReplicaConfirmsNoHeightDuringRecovery(t *testing.T) {
 	h := startAggregator(t, ledgertest.New(ledgertest.Options{}))

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 )
 
 var metricNamePattern = regexp.MustCompile(`\b(?:meridian|process)_[a-z_]*[a-z]\b`)
@@ -93,9 +92,6 @@ func TestMetricsDescribeFailures(t *testing.T) {
 	d.expectIncrease(`meridian_void_rounds_total{group="north",reason="no_quorum"}`, east, func() {
 		d.killNodes(offline...)
 		d.waitForValue(`meridian_live_replicas{group="north"}`, "east-1", 1)
-		// Until its grace period ends, a server that was unready for another reason can become ready again.
-		const quorumGracePeriod = 750 * time.Millisecond
-		time.Sleep(quorumGracePeriod)
 		d.waitForValue("meridian_ready", "east-1", 0)
 		if _, err := d.nodes["east-1"].fetchText("/readyz"); err == nil {
 			t.Error("/readyz succeeds without a quorum")
