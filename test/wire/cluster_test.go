@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -25,11 +26,16 @@ import (
 )
 
 const (
-	// roundDuration exceeds TCP's minimum retransmission timeout of 200 ms, so the
+	// minRoundDuration exceeds TCP's minimum retransmission timeout of 200 ms, so the
 	// kernel treats a connection as idle between rounds, as it does in production.
-	roundDuration = 250 * time.Millisecond
-	readyTimeout  = 3 * time.Minute
+	minRoundDuration = 250 * time.Millisecond
+	// roundProcessorTime is what a round of the short scenarios needs, with room for the private processes.
+	// Those have a lower priority, and do not run at all while the rounds saturate the processors.
+	roundProcessorTime = 2 * time.Second
+	readyTimeout       = 3 * time.Minute
 )
+
+var roundDuration = max(minRoundDuration, (roundProcessorTime / time.Duration(runtime.GOMAXPROCS(0))).Round(25*time.Millisecond))
 
 // testbed is a cluster whose members 2k and 2k+1 form a pair in every trial. With
 // an odd count, the last member takes part in no trial.
@@ -244,9 +250,14 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 
 func (b *testbed) countAttempts(s *subject, r *result) {
 	r.refusalCount, r.searchCount = int(s.refusalCount.Load()), int(s.searchCount.Load())
-	testutil.RequireSuccess(b.t, b.waitForEvent("the entry statuses of "+s.Name, func(ctx context.Context) bool {
+	var lastErr error
+	if err := b.waitForEvent("the entry statuses of "+s.Name, func(ctx context.Context) bool {
 		var err error
-		r.attemptCount, r.collisionCount, err = s.countAttempts(ctx)
+		if r.attemptCount, r.collisionCount, err = s.countAttempts(ctx); ctx.Err() == nil {
+			lastErr = err
+		}
 		return err == nil
-	}))
+	}); err != nil {
+		b.t.Fatal(errors.Join(err, lastErr))
+	}
 }

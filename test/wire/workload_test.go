@@ -9,6 +9,7 @@ import (
 	mathrand "math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,9 +106,12 @@ func (s *subject) countAttempts(ctx context.Context) (attemptCount, collisionCou
 	return attemptCount, collisionCount, err
 }
 
-// isUnexpected excuses the errors of a node that is down.
+// isUnexpected excuses the errors of a node that is down, or that has yet to open its outbox after a crash.
 func (s *subject) isUnexpected(ctx context.Context, err error) bool {
 	code := client.GetStatusCode(err)
+	if s.outageRounds > 0 && code == http.StatusServiceUnavailable && strings.Contains(err.Error(), "the node is starting") {
+		return false
+	}
 	return err != nil && (code != 0 || ctx.Err() == nil && s.outageRounds == 0)
 }
 
