@@ -36,7 +36,8 @@ OTHER_PACKAGES = $(filter-out $(shell go list ./test/operations $(PROCESS_PACKAG
 LONG_TESTS := TestDefaultRange/properties_hold TestDefaultRange/recovery_is_bounded TestMutationIsDetected \
 	TestResumptionWithoutIntactDisksForks TestDishonestServersCannotExcludeMemberUndetected \
 	TestOnlyBacklogsOfOutagesAreHeld TestWire/planted_delay TestLongGapDoesNotShowADiskStall \
-	TestNoKindOfClientStarvesAnother TestReleasedClientsStillWork TestKnownIssueOverloadExceedsRecoveryTargets
+	TestNoKindOfClientStarvesAnother TestReleasedClientsStillWork TestKnownIssueOverloadExceedsRecoveryTargets \
+	TestTablesLeaveRoomForFourColluders/long_repeated_pauses
 QUICK_OPERATIONS := TestDiskLoss TestRolledBackReplicasLoseNothing TestRosterMoreThanDoublesInTwoChanges
 QUICK_CASES := TestMutationIsDetected/replica_skips_fsync TestDishonestServersCannotExcludeMemberUndetected/false_tag
 SKIP_FLAG = -skip $(call join_patterns,$(SKIPPED_TESTS))

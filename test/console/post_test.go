@@ -272,8 +272,19 @@ func testRepetitionInAnotherTab(f *fixture) {
 }
 
 func testLostResponse(f *fixture) {
-	const body = "exactly once"
+	// The console adds the browser's time since the latest response to first_submission_time. With a
+	// frozen clock it must therefore show exactly the time that it has sent.
 	f.openConsole(2)
+	f.runScript(`{ const now = Date.now(); Date.now = () => now }
+		void import(new URL("api.js", document.querySelector("script[type=module]").src)).then((module) => { window.apiModule = module })`)
+	f.waitForCondition(`"apiModule" in window && apiModule.estimateNodeTime().getTime() === apiModule.getNodeTime().getTime()`)
+	f.checkLostResponse("one copy with a frozen clock", true)
+	f.reloadPage()
+	f.openConsole(2)
+	f.checkLostResponse("exactly once", false)
+}
+
+func (f *fixture) checkLostResponse(body string, isClockFrozen bool) {
 	requests := make(chan client.BatchRequest, 4)
 	forwardRequest := func(w http.ResponseWriter, r *http.Request) {
 		var batch client.BatchRequest
@@ -300,6 +311,9 @@ func testLostResponse(f *fixture) {
 		f.Errorf("the stored time of the post is %v, expected %v to %v", postTime, first.FirstSubmissionTime, latest)
 	}
 	shownTime := formatTime(postTime)
+	if isClockFrozen {
+		shownTime = formatTime(first.FirstSubmissionTime)
+	}
 
 	// The refusal of a repetition must not discard the idempotency key.
 	f.proxy.setHandler("/v1/batch", func(w http.ResponseWriter, _ *http.Request) {
@@ -311,6 +325,7 @@ func testLostResponse(f *fixture) {
 	f.proxy.setHandler("/v1/batch", forwardRequest)
 	f.reloadPage()
 	f.waitForText("#unconfirmed", "Your post of "+shownTime+" is not confirmed")
+	f.waitForExactText(latestPost+" pre", body) // The first refresh can scroll the button away from a click.
 	f.postText("member-2", "unrelated")
 	f.waitForExactText(latestPost+" pre", "unrelated")
 	<-requests

@@ -9,18 +9,22 @@ import (
 func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 	cancelledTables := singleStrategies[slices.IndexFunc(singleStrategies, func(s strategy) bool { return s.name == "cancelled tables" })]
 	// These outages put all members in FIFO order.
-	newRepeatedPauses := func(strideShift uint8) strategy {
-		return newCutStrategy("repeated pauses", 2*pauseRoundCount, func(elapsed uint64) deviation {
+	newRepeatedPauses := func(roundCount uint64, strideShift uint8) strategy {
+		return newCutStrategy("repeated pauses", roundCount, func(elapsed uint64) deviation {
 			return deviation{strideShift: strideShift, isCancelled: elapsed%12 < 5, hasQueuePerRound: true}
 		})
 	}
 	full := getPrimitives(fullRosterSize)
 	for name, e := range map[string]experiment{
 		"stride 2":                    {full, strideAndCut, peakLoad},
-		"repeated pauses":             {full, newRepeatedPauses(0), peakLoad},
-		"repeated pauses at stride 2": {full, newRepeatedPauses(1), peakLoad},
+		"repeated pauses":             {full, newRepeatedPauses(2*pauseRoundCount, 0), peakLoad},
+		"repeated pauses at stride 2": {full, newRepeatedPauses(2*pauseRoundCount, 1), peakLoad},
 		"second release's table":      {newTablePrimitives(3, 128, 8, 160), cancelledTables, peakLoad},
-		"third release's table":       {getThirdReleasePrimitives(), newRepeatedPauses(0), peakLoad},
+		"third release's table":       {getThirdReleasePrimitives(), newRepeatedPauses(2*pauseRoundCount, 0), peakLoad},
+
+		"long repeated pauses":                                {full, newRepeatedPauses(cutRoundCount, 0), peakLoad},
+		"long repeated pauses at stride 2":                    {full, newRepeatedPauses(cutRoundCount, 1), peakLoad},
+		"long repeated pauses with the third release's table": {getThirdReleasePrimitives(), newRepeatedPauses(cutRoundCount, 0), peakLoad},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := e.measureCells(max(16, *trialCount), []coalition{fourColluders}, []float64{0.5})[0]

@@ -23,6 +23,9 @@ import (
 
 const (
 	memoryLimit = 256 << 20
+	// untouchedDataSize is that of the array drbg.memory, which Go uses only in FIPS mode. It is
+	// in the data segment of both processes, and counts against memoryLimit once.
+	untouchedDataSize = 32 << 20
 	// starvationTimeout is below the 30 seconds after which every stalled transfer ends anyway.
 	starvationTimeout = 20 * time.Second
 )
@@ -96,11 +99,15 @@ func TestNoKindOfClientStarvesAnother(parent *testing.T) {
 			_, recordErr := t.node.Client.Submit(t.ctx, submission)
 			_, batchErr := t.node.Client.SubmitBatch(t.ctx, []client.Submission{submission})
 			t.requireSuccess(errors.Join(recordErr, batchErr, t.node.GetFailure()))
-			var peakSize uint64
+			var peakSize, dataSize uint64
 			for _, pid := range t.node.ListPIDs() {
 				status := must.Get(must.Get(procfs.NewProc(pid)).NewStatus())
 				t.Logf("process %d has %d MiB of data, and a resident peak of %d MiB", pid, status.VmData>>20, status.VmHWM>>20)
-				peakSize += status.VmHWM
+				peakSize, dataSize = peakSize+status.VmHWM, dataSize+status.VmData
+			}
+			// RLIMIT_DATA bounds the VmData of one process. Go never unmaps its heap, so this is also the peak.
+			if dataSize -= untouchedDataSize; dataSize > memoryLimit {
+				t.Errorf("the data segments of the node's processes add up to %d bytes without untouchedDataSize, limit is %d", dataSize, memoryLimit)
 			}
 			if peakSize > memoryLimit {
 				t.Errorf("the resident peaks of the node's processes add up to %d bytes, limit is %d", peakSize, memoryLimit)

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
 )
@@ -19,25 +18,23 @@ func (d *deployment) getAdminFlags(group string) string {
 	return "--genesis genesis.json --admin " + d.nodes[group+"-3"].httpAddress
 }
 
-// proposeChange writes the file proposal. Only a group's aggregator knows the connected members, and
-// that role can move at any time. With --activate-connected it therefore asks each replica in turn.
-// Any other refusal fails the test.
+// proposeChange writes the file proposal. With --activate-connected it asks the aggregator, which
+// must succeed unless it has lost that role since the lookup.
 func (d *deployment) proposeChange(proposal, flags string) {
 	d.Helper()
 	if !strings.Contains(flags, "--activate-connected") {
 		d.runCommand("change propose %s %s %s", proposal, d.getAdminFlags("north"), flags)
 		return
 	}
-	d.waitUntil(func() (err error) {
-		for _, name := range slices.Backward(listReplicaNames("north")) {
-			output, code := d.executeCommand(fmt.Sprintf("change propose %s --genesis genesis.json --admin %s %s", proposal, d.nodes[name].httpAddress, flags))
-			if code == 0 {
-				return nil
-			}
-			err = fmt.Errorf("change propose at %s has exit code %d: %s", name, code, output)
-			if code != 1 || !strings.Contains(output, ceremony.ErrNoPresence.Error()) {
-				d.Fatal(err)
-			}
+	d.waitUntil(func() error {
+		aggregator := d.findAggregator("north")
+		output, code := d.executeCommand(fmt.Sprintf("change propose %s --genesis genesis.json --admin %s %s", proposal, aggregator.httpAddress, flags))
+		if code == 0 {
+			return nil
+		}
+		err := fmt.Errorf("change propose at %s has exit code %d: %s", aggregator.Name, code, output)
+		if code != 1 || !strings.Contains(output, "this server is not its group's aggregator") {
+			d.Fatal(err)
 		}
 		return err
 	})

@@ -145,8 +145,17 @@ func (t *timeline) findBarrier(attendedRound, returnRound int) barrier {
 	if missed[len(missed)-1].round < attendedRound+window || slices.ContainsFunc(t.listSteps(attendedRound, lastRound), func(s step) bool { return t.getAttemptWindow(s) != window }) {
 		return barrier{}
 	}
-	// An earlier attempt needs no block that shows the absence.
-	return barrier{attendedRound + 2*window, lastRound}
+	// An earlier attempt needs no block that shows the absence, so it is barred only once the member has served one.
+	firstRound := attendedRound + 2*window
+	for _, s := range missed {
+		if s.round >= attendedRound+window && s.deliveryRound < firstRound {
+			firstRound = min(firstRound, s.deliveryRound+sendDelay+1)
+		}
+		if t.headers[s.height].StrideShift > 0 {
+			lastRound = max(lastRound, int(protocol.GetLongAttemptWindowEnd(t.getConfiguration(s.height).Parameters.RoundDuration, uint64(s.round))))
+		}
+	}
+	return barrier{firstRound, lastRound}
 }
 
 // checkBarriers requires that no block of a barrier has an entry of the member.

@@ -1,31 +1,50 @@
 package history
 
 import (
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"testing"
+
+	"meridian.example/meridian/internal/testutil"
 )
 
 var fifoSeedCount = flag.Uint64("fifo-seeds", 100, "number of seeds of TestFIFOOrderConforms")
 
 // Four outages of 20 rounds end at returnRound. New single entries then wait about 50 rounds, and the backlog lasts 130.
-func TestOverheldBoundsTheDelayInFIFOOrder(t *testing.T) {
+func newFIFOModel(arrivalCount, delayRounds int) holdModel {
 	const returnRound = modelOutageRound + 4*22 - 2
+	return holdModel{
+		isPause: true, firstDelayedRound: returnRound, delayRounds: delayRounds,
+		isMissedAgain: func(round int) bool {
+			return modelOutageRound <= round && round < returnRound && (round-modelOutageRound)%22 < 20
+		},
+		countArrivals: func(round int) int { return map[int]int{returnRound + 5: arrivalCount}[round] },
+	}
+}
+
+func TestOverheldBoundsTheDelayInFIFOOrder(t *testing.T) {
 	for name, test := range map[string]struct{ arrivalCount, delayRounds int }{
 		"single entries": {4, 0}, "delayed single entries": {4, 35},
 		"batch": {modelBacklogSize, 0}, "delayed batch": {modelBacklogSize, 20},
 	} {
-		report := holdModel{
-			isPause: true, firstDelayedRound: returnRound, delayRounds: test.delayRounds,
-			isMissedAgain: func(round int) bool {
-				return modelOutageRound <= round && round < returnRound && (round-modelOutageRound)%22 < 20
-			},
-			countArrivals: func(round int) int { return map[int]int{returnRound + 5: test.arrivalCount}[round] },
-		}.checkHistory(largeGenesis)
+		report := newFIFOModel(test.arrivalCount, test.delayRounds).checkHistory(largeGenesis)
 		if count := report.ViolationCounts[RuleOverheld]; (count > 0) != (test.delayRounds > 0) {
 			t.Errorf("%s: %d violations of %s with delayRounds = %d", name, count, RuleOverheld, test.delayRounds)
 		}
 	}
+}
+
+// Without backlog steps, RuleOverheld has the third release's limit, which allows no wait in FIFO order.
+func TestKnownIssueFIFOOrderDelaysEntriesWithoutDebt(t *testing.T) {
+	errOverheld := errors.New("entries without a debt wait for the backlog")
+	c := newFIFOModel(4, 0).generateHistory(largeGenesis)
+	c.listTimelines(c.checkAllowances())[0].checkFullSpeedRelease(nil)
+	var err error
+	if c.ViolationCounts[RuleOverheld] > 0 {
+		err = errOverheld
+	}
+	testutil.ExpectFailure(t, errOverheld, err)
 }
 
 // newRepeatedOutageModel draws outages, a restart in one of them, and a load with bursts and batches.

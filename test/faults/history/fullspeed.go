@@ -24,8 +24,8 @@ const (
 
 // checkFullSpeedRelease requires that a member uses its whole allowance for entries that
 // it may not hold. Its cases are the blocks for which the member had such an entry.
-func (t *timeline) checkFullSpeedRelease() {
-	readyCounts, batchLimits, caseNumber := t.countReadyEntries(), t.listBatchLimits(), 0
+func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
+	readyCounts, batchLimits, caseNumber := t.countReadyEntries(backlogSteps), t.listBatchLimits(), 0
 	var shortfalls []int // case numbers
 	for index, s := range t.steps {
 		expected := min(readyCounts[index].singleCount+min(readyCounts[index].batchCount, batchLimits[index]), t.getAllowance(s.height))
@@ -81,9 +81,9 @@ type queueTail struct {
 
 // countReadyEntries returns, for each step, the number of entries that were queued and
 // that neither a debt nor another request of their queues can have blocked.
-func (t *timeline) countReadyEntries() []readyCount {
+func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 	readyCounts, tails := make([]readyCount, len(t.steps)), map[queueID]queueTail{}
-	backlogSteps, isIndependentBatch := t.listBacklogSteps(), t.findIndependentBatches()
+	isIndependentBatch := t.findIndependentBatches()
 	saved := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return !r.isSaved })
 	slices.SortStableFunc(saved, func(a, b *request) int { return comparePositions(a.last, b.last) })
 	for _, r := range slices.CompactFunc(saved, func(a, b *request) bool { return a.last == b.last }) {

@@ -38,6 +38,8 @@ type holdModel struct {
 	isMissedAgain func(round int) bool
 	// After restartRound, the rule keeps only its stored state.
 	restartRound int
+	// outageStrideShift is that of the outage's last header.
+	outageStrideShift uint8
 	// isPause makes the outage's rounds void.
 	isPause bool
 	// cause is what the member's health shows during the outage. It sends nothing for barredCount rounds after it.
@@ -61,6 +63,8 @@ type holdModel struct {
 	forgetDelay, extraReleaseCount int
 	// holdsNewEntries gives every entry the debt of the backlog.
 	holdsNewEntries bool
+	// The first unbarredCount rounds of barredCount carry entries.
+	unbarredCount int
 	// creditsBarrier lowers the debts in the rounds of barredCount.
 	creditsBarrier bool
 	// throttlesBatches limits batches to one write even when the roster has no backlog.
@@ -122,6 +126,13 @@ func (m holdModel) takeEntries(rule *hold.Rule, queue []modelEntry, roundsSinceR
 
 // checkHistory applies only the rules of a timeline, so the blocks need no signatures.
 func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
+	c := m.generateHistory(genesis)
+	c.checkTimelines(c.checkAllowances())
+	return &c.Report
+}
+
+// generateHistory returns a checker that has loaded the blocks and the requests.
+func (m holdModel) generateHistory(genesis *ledger.Genesis) *checker {
 	configuration, random := genesis.Configuration, rand.New(rand.NewPCG(m.seed, 0))
 	rule, blocks, headers := hold.NewRule(random, hold.State{}), map[uint64]*client.Block{}, map[uint64]ledger.Header{}
 	var events []Event
@@ -160,7 +171,7 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 		if !isOutage && !isRestarting {
 			participation = hold.ParticipationAccepted
 			rule.StartRound(block.Round, len(configuration.Members))
-			if round < returnRound || round >= returnRound+m.barredCount {
+			if round < returnRound+m.unbarredCount || round >= returnRound+m.barredCount {
 				block.Entries, queue = m.takeEntries(rule, queue, round-returnRound)
 			} else if !m.creditsBarrier {
 				participation = hold.ParticipationStale
@@ -168,6 +179,9 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 		}
 		if !isOutage || !m.isPause {
 			header := ledger.Header{Height: block.Height, Round: block.Round, Rate: ledger.MaxRate}
+			if round == returnRound-1 {
+				header.StrideShift = m.outageStrideShift
+			}
 			blocks[block.Height], headers[block.Height] = block, header
 			rule.ObserveBlock(&header, participation, &configuration.Parameters)
 			addEvent(Event{Kind: KindBlock, Block: block})
@@ -202,8 +216,7 @@ func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
 	c.checkChain()
 	c.loadRequests()
 	c.checkRequests()
-	c.checkTimelines(c.checkAllowances())
-	return &c.Report
+	return c
 }
 
 var (
@@ -230,6 +243,8 @@ func TestCheckHoldRule(t *testing.T) {
 		"no barrier after a partition":            {holdModel{missedCount: 60, cause: causePartition}, RuleUnheld},
 		"short barrier after a partition":         {holdModel{missedCount: 60, cause: causePartition, barredCount: 2}, RuleUnheld},
 		"short barrier after a freeze":            {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 2}, RuleUnheld},
+		"long barrier under a stride":             {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 6, outageStrideShift: 1}, ""},
+		"short barrier under a stride":            {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 5, outageStrideShift: 1}, RuleUnheld},
 		"fast release":                            {holdModel{missedCount: 60, extraReleaseCount: 5}, RuleUnheld},
 		"new entries are held":                    {holdModel{missedCount: 60, holdsNewEntries: true}, RuleOverheld},
 		"new entries are held after a power loss": {holdModel{missedCount: 60, restart: KindLedgerLoss, holdsNewEntries: true}, RuleOverheld},
@@ -258,6 +273,7 @@ func TestCheckLongBarrier(t *testing.T) {
 	}{
 		"debts rise in the barrier":   {holdModel{missedCount: 31, cause: causeFreeze, barredCount: 16}, ""},
 		"debts fall in the barrier":   {holdModel{missedCount: 31, cause: causeFreeze, barredCount: 16, creditsBarrier: true}, RuleUnheld},
+		"late barrier":                {holdModel{missedCount: 16, cause: causeFreeze, barredCount: 16, unbarredCount: 3}, RuleUnheld},
 		"barrier after an exclusion":  {holdModel{missedCount: 20, cause: causeExclusion, barredCount: 16}, RuleOverheld},
 		"barrier after a short break": {holdModel{missedCount: 15, cause: causeFreeze, barredCount: 16}, RuleOverheld},
 	} {

@@ -60,7 +60,7 @@ func (c *checker) checkTimelines(entryCounts map[memberRound]int) {
 			t.checkHeldRelease(o)
 		}
 		t.checkBarriers()
-		t.checkFullSpeedRelease()
+		t.checkFullSpeedRelease(t.listBacklogSteps())
 		t.checkCollisions()
 	}
 }
