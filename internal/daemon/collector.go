@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"math"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -14,6 +15,10 @@ const (
 	maxSmallHeapSize   = 5 << 20
 	smallHeapGCPercent = 150
 	largeHeapGCPercent = 50
+	// A server keeps Go's default up to maxSmallServerHeapSize. Above it, that default would double
+	// the memory of stalled clients' buffers.
+	maxSmallServerHeapSize   = 64 << 20
+	smallServerHeapGCPercent = 100
 )
 
 // collector is the state of the garbage collector, which all gates of a process share.
@@ -68,14 +73,24 @@ func setGCPercent(percent int) {
 	}
 }
 
+// gcPolicy selects smallHeapPercent up to a live heap of maxSmallHeapSize, and largeHeapGCPercent above it.
+type gcPolicy struct {
+	maxSmallHeapSize uint64
+	smallHeapPercent int
+}
+
 // adaptGCPercent selects the percentage for the live heap, now and after every collection.
-func adaptGCPercent(previousPercent int) {
+// GOGC in the environment takes precedence.
+func (p gcPolicy) adaptGCPercent(previousPercent int) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
 	percent := largeHeapGCPercent
-	if readRuntimeMetric("/gc/heap/live:bytes") <= maxSmallHeapSize {
-		percent = smallHeapGCPercent
+	if readRuntimeMetric("/gc/heap/live:bytes") <= p.maxSmallHeapSize {
+		percent = p.smallHeapPercent
 	}
 	if percent != previousPercent {
 		setGCPercent(percent)
 	}
-	runtime.AddCleanup(new(*byte), adaptGCPercent, percent)
+	runtime.AddCleanup(new(*byte), p.adaptGCPercent, percent)
 }

@@ -65,9 +65,7 @@ type Member struct {
 // memory grows with the collector's headroom and the number of processors. GOGC
 // and GOMAXPROCS in the environment take precedence.
 func TuneMemberProcess() {
-	if os.Getenv("GOGC") == "" {
-		adaptGCPercent(0)
-	}
+	gcPolicy{maxSmallHeapSize, smallHeapGCPercent}.adaptGCPercent(0)
 	if os.Getenv("GOMAXPROCS") == "" {
 		limitProcessors()
 	}

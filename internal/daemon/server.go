@@ -86,6 +86,7 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 	// GOMAXPROCS follows the affinity mask and the processor quota until ReserveProcessors raises it.
 	resourceMeter := meter.New(runtime.GOMAXPROCS(0))
 	transport.ReserveProcessors()
+	gcPolicy{maxSmallServerHeapSize, smallServerHeapGCPercent}.adaptGCPercent(0)
 	options.GetBusyDuration, options.MeasureResources = transport.GetBusyDuration, resourceMeter.Measure
 	host := transport.NewHost()
 	defer host.Close()
