@@ -1,7 +1,9 @@
 package aggregator
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
@@ -16,14 +18,16 @@ type Presence struct {
 	// Round is 0 before the first audit.
 	Round uint64
 	// AbsentMembers are the active members that were not accepted, and ConnectedPendingMembers
-	// the pending ones that reached all three groups. Both are in roster order.
+	// the pending ones that reached all three groups in it or in one of the previous maxBriefMissCount
+	// audits. Both are in roster order.
 	AbsentMembers, ConnectedPendingMembers []uint32
 	// BrieflyAbsentMembers are the AbsentMembers that one of the previous maxBriefMissCount audits accepted.
 	BrieflyAbsentMembers []uint32
 	// IsProvisional means that a member has missed every audit of this term as aggregator, and that those are few.
 	IsProvisional bool
-	missCounts    map[uint32]int
-	auditCount    int
+	// missCounts has the consecutive misses of AbsentMembers, and pendingMissCounts those of ConnectedPendingMembers.
+	missCounts, pendingMissCounts map[uint32]int
+	auditCount                    int
 }
 
 // GetPresence returns the latest Presence, which is immutable.
@@ -56,7 +60,7 @@ func (a *Aggregator) classifyLoad(bundles [ledger.GroupCount]*protocol.AuditBund
 
 func (a *Aggregator) recordPresence(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
 	reachedGroups := findNamingGroups(bundles, func(list *protocol.AuditList) []uint32 { return list.PendingMembers })
-	presence := Presence{Round: r.number, missCounts: map[uint32]int{}, auditCount: 1}
+	presence := Presence{Round: r.number, missCounts: map[uint32]int{}, pendingMissCounts: map[uint32]int{}, auditCount: 1}
 	if r.number <= a.presence.Round+maxBriefMissCount<<ledger.MaxStrideShift {
 		presence.auditCount += a.presence.auditCount
 	}
@@ -74,8 +78,13 @@ func (a *Aggregator) recordPresence(r *round, bundles [ledger.GroupCount]*protoc
 				presence.BrieflyAbsentMembers = append(presence.BrieflyAbsentMembers, index)
 			}
 		case reachedGroups[index] == 1<<ledger.GroupCount-1:
-			presence.ConnectedPendingMembers = append(presence.ConnectedPendingMembers, index)
+			presence.pendingMissCounts[index] = 0
+		case presence.auditCount > 1:
+			if missCount, wasConnected := a.presence.pendingMissCounts[index]; wasConnected && missCount < maxBriefMissCount {
+				presence.pendingMissCounts[index] = missCount + 1
+			}
 		}
 	}
+	presence.ConnectedPendingMembers = slices.Sorted(maps.Keys(presence.pendingMissCounts))
 	a.presence = presence
 }
