@@ -3,12 +3,12 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -26,8 +26,7 @@ import (
 // roundProcessorTime is what a padded round of the test's 30 nodes needs, with a quarter to spare.
 const roundProcessorTime = 800 * time.Millisecond
 
-var holdRoundDuration = flag.Duration("hold-round", max(125*time.Millisecond, (roundProcessorTime/time.Duration(runtime.GOMAXPROCS(0))).Round(25*time.Millisecond)),
-	"round duration of the hold rule's test")
+var holdRoundDuration = flag.Duration("hold-round", 0, "round duration of the hold rule's test; 0 scales it to the available processors")
 
 const (
 	// entriesPerRound is about one for each member.
@@ -49,7 +48,7 @@ type holdCase struct {
 // run with longer rounds, which the machine can keep. A violation in any history fails the test.
 func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
 	executable := testutil.BuildExecutable(t, injectionEdits...)
-	for roundDuration := *holdRoundDuration; ; roundDuration *= 2 {
+	for roundDuration := cmp.Or(*holdRoundDuration, testutil.ScaleRoundDuration(t, 125*time.Millisecond, roundProcessorTime)); ; roundDuration *= 2 {
 		var report *history.Report
 		if !t.Run(roundDuration.String(), func(t *testing.T) { report = runHoldSchedules(t, executable, roundDuration) }) || report == nil {
 			return

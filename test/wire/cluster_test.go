@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -30,12 +29,13 @@ const (
 	// kernel treats a connection as idle between rounds, as it does in production.
 	minRoundDuration = 250 * time.Millisecond
 	// roundProcessorTime is what a round of the short scenarios needs, with room for the private processes.
-	// Those have a lower priority, and do not run at all while the rounds saturate the processors.
+	// Those have a lower priority, and starve while the rounds saturate the processors.
 	roundProcessorTime = 2 * time.Second
 	readyTimeout       = 3 * time.Minute
 )
 
-var roundDuration = max(minRoundDuration, (roundProcessorTime / time.Duration(runtime.GOMAXPROCS(0))).Round(25*time.Millisecond))
+// roundDuration is set by TestWire before its first cluster starts.
+var roundDuration = minRoundDuration
 
 // testbed is a cluster whose members 2k and 2k+1 form a pair in every trial. With
 // an odd count, the last member takes part in no trial.

@@ -44,6 +44,7 @@ func prepareExecutable(t *testing.T, edits ...testutil.Edit) string {
 
 func TestWire(t *testing.T) {
 	executable := prepareExecutable(t)
+	roundDuration = testutil.ScaleRoundDuration(t, minRoundDuration, roundProcessorTime)
 	runSubtest := func(name string, test func(*testing.T, string)) {
 		t.Run(name, func(t *testing.T) { test(t, executable) })
 	}
