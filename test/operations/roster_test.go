@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/server/admin"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // findAggregator returns the only replica of group that knows which members are present.
@@ -25,8 +26,11 @@ func (d *deployment) findAggregator(group string) (aggregator *node) {
 }
 
 func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
+	// Under a stride, the hold rule needs minutes to release the entry that was queued while pending.
+	scaledDuration := testutil.ScaleRoundDuration(t, roundDuration, 2*roundDuration)
 	t.Parallel()
-	d := startDeployment(t)
+	d := createDeploymentWith(t, executable, scaledDuration)
+	d.startFoundingNodes()
 	var names, flags []string
 	for index := range 8 {
 		name := fmt.Sprint("new-", index)

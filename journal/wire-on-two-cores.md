@@ -1,0 +1,21 @@
+# The wire test failed on two cores
+
+**Found by** runs of `make test` on two cores and on saturated machines.
+
+**Symptom.** On two idle cores, a member gave no entry statuses for three minutes. Earlier runs had no regular round, or the frames of a lossy path
+([test duration](test-duration.md)). Clients also got "the node is starting" with status 503.
+
+**Causes.** Both are faults of the test.
+
+- Its 25 nodes keep two cores about 80% busy even with rounds of 750 ms. With 250 ms the cluster is overloaded throughout, and the private processes, which have the lower priority, starve first.
+  The error behind the three minutes was not logged, so that cause is inferred. The test now prints it.
+- A crashed member serves its API before its outbox is open, and answers 503 as documented. The test excused only a refused connection. This could fail on any machine.
+
+**Fix.** The test measures the processor time that it can get, and gives a round 2 s of it: 250 ms from eight processors on, and at most the default 1 s. Workloads and faults are defined
+per round, and the features and thresholds are unchanged. That one 503 is excused for a member that the trial crashes.
+
+The hold test had scaled its rounds by the number of processors, whatever else used them. It now takes the same measurement.
+
+**Test.** `TestWire`. **Cost.** Its rounds are four times as long on two cores.
+
+**Left.** Load that begins after the measurement can still overload the cluster.
