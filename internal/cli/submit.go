@@ -134,7 +134,7 @@ func (f *submitFlags) reportStatuses(s *memberSession, sources []string, statuse
 	}
 	switch code := client.GetStatusCode(err); {
 	case err == nil:
-		return checkAbandoned(statuses)
+		return cmp.Or(checkAbandoned(statuses), checkCancelling(sources, statuses))
 	case code == http.StatusConflict && !f.firstSubmissionTime.IsZero():
 		s.printNotice("If this input was never posted before, run the command again with the current time, over a minute after the time that the error names.")
 	case code == http.StatusConflict:
@@ -169,6 +169,17 @@ func checkAbandoned(statuses []client.EntryStatus) error {
 	for _, status := range statuses {
 		if !status.State.IsPending() && status.State != client.StateSaved {
 			return &exitError{exitCodeRefused, fmt.Errorf("%s is %s; 'meridian submit' posts it again only with a new --batch-id", status.ID, formatState(status))}
+		}
+	}
+	return nil
+}
+
+// checkCancelling fails if one of statuses repeats a submission whose cancellation is stored, but undecided.
+func checkCancelling(sources []string, statuses []client.EntryStatus) error {
+	for index, status := range statuses {
+		if status.Reason == "cancelling" {
+			return &exitError{exitCodeIncomplete, fmt.Errorf(
+				"%s is being cancelled, and is not sent again: run the command again to learn the outcome; a cancelled record is posted only with a new --batch-id", sources[index])}
 		}
 	}
 	return nil

@@ -63,6 +63,19 @@ func TestRefusalOfAnUnknownPastNamesItsRemedy(parent *testing.T) {
 	}
 }
 
+func TestRepetitionOfARecordWithAPendingCancellationIsNoSuccess(parent *testing.T) {
+	t := newMemberTest(parent)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusAccepted)
+		must.Succeed(json.NewEncoder(w).Encode(client.BatchResponse{Statuses: []client.EntryStatus{
+			{State: client.StateQueued, Reason: "paused"}, {State: client.StateSubmitted, Reason: "cancelling"},
+		}}))
+	}))
+	defer node.Close()
+	t.writeFile("events.jsonl", "1\n2\n")
+	t.expectExitCode(exitCodeIncomplete, "submit --url "+node.URL+" --token-file api.token --public events.jsonl", "events.jsonl:2 is being cancelled")
+}
+
 func TestJSONOutputHasEntryIDsOfPackedRecords(parent *testing.T) {
 	t := newMemberTest(parent)
 	t.standardInput = "1\n2\n"

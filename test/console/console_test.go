@@ -67,6 +67,7 @@ func TestConsole(t *testing.T) {
 		{"slow post", testSlowPost},
 		{"lost response", testLostResponse},
 		{"repetition in another tab", testRepetitionInAnotherTab},
+		{"repetition after a browser crash", testRepetitionAfterBrowserCrash},
 		{"enter key", testEnterDoesNotPost},
 		{"failed public post", testFailedPublicPost},
 		{"refused cancellation", testRefusedCancellation},

@@ -6,7 +6,7 @@ import { clearError, runAction } from "./errors.js";
 import { formatCount, formatTime } from "./format.js";
 import { suggestMemberNames } from "./members.js";
 import { addRecentPost } from "./overview.js";
-import { renderUnconfirmed, sendIdempotently } from "./unconfirmed.js";
+import { initializeUnconfirmed, sendIdempotently } from "./unconfirmed.js";
 
 /** @import {EntryStatus} from "../types" */
 
@@ -35,8 +35,7 @@ export function initializePostForm() {
   // Only the button posts. Enter in a field, which also accepts a suggested name, does nothing.
   handleSubmissions("post-form", () => {});
   handleClicks("post-button", () => form.reportValidity() && runAction(getElement("post-button"), errorOutput, postRecord));
-  addEventListener("storage", renderUnconfirmed);
-  renderUnconfirmed();
+  initializeUnconfirmed();
   renderForm();
 }
 

@@ -1,8 +1,10 @@
 // The idempotency keys of posts that the node may have queued without acknowledging them.
-// They are in local storage, so they survive a reload and a closed tab. No content is stored.
+// They are in local storage, which all tabs share, and in durable storage, which survives a crash.
+// No content is stored.
 
 import { ApiError, estimateNodeTime, getNodeTime } from "./api.js";
 import { createElement, createNotice, getElement, updateRows } from "./dom.js";
+import { runTransaction } from "./durable-storage.js";
 import { formatTime } from "./format.js";
 
 const STORAGE_KEY_PREFIX = "meridian-unconfirmed-v1:";
@@ -18,6 +20,22 @@ const STORAGE_KEY_PREFIX = "meridian-unconfirmed-v1:";
  * @type {Map<string, UnconfirmedPost>}
  */
 const unansweredPosts = new Map();
+
+/** Returns to local storage the posts that a crash has removed from it. */
+async function recoverPosts() {
+  for (const { key, value } of await runTransaction("readonly", (store) => store.getAll())) localStorage.setItem(key, value);
+}
+
+/** @param {unknown} cause @returns {never} */
+function throwStorageError(cause) {
+  throw new Error("The browser could not store the key that prevents a duplicate. Nothing was sent: free disk space, or let this site store data.", { cause });
+}
+
+export async function initializeUnconfirmed() {
+  addEventListener("storage", renderUnconfirmed);
+  await recoverPosts().catch(() => {}); // sendIdempotently repeats it, and reports its error.
+  renderUnconfirmed();
+}
 
 /**
  * Uses 32-bit FNV-1a, because crypto.subtle is absent on a remote origin without TLS. A collision
@@ -35,7 +53,8 @@ function loadPost(storageKey) {
 }
 
 /** @param {string} storageKey */
-function removePost(storageKey) {
+async function removePost(storageKey) {
+  await runTransaction("readwrite", (store) => store.delete(storageKey)).catch(() => {}); // At worst, its notice returns.
   localStorage.removeItem(storageKey);
   unansweredPosts.delete(storageKey);
 }
@@ -49,6 +68,7 @@ function removePost(storageKey) {
  */
 export async function sendIdempotently(content, description, sendRequest) {
   const storageKey = computeStorageKey(content);
+  await recoverPosts().catch(throwStorageError);
   const previous = loadPost(storageKey);
   const post = previous ?? {
     idempotency_key: crypto.getRandomValues(new Uint32Array(4)).join("-"),
@@ -57,22 +77,24 @@ export async function sendIdempotently(content, description, sendRequest) {
     description,
   };
   const postTime = post.postTime ?? post.first_submission_time;
-  localStorage.setItem(storageKey, JSON.stringify(post));
+  const value = JSON.stringify(post);
+  await runTransaction("readwrite", (store) => store.put({ key: storageKey, value })).catch(throwStorageError);
+  localStorage.setItem(storageKey, value);
   unansweredPosts.set(storageKey, post);
   try {
     const response = await sendRequest({ idempotency_key: post.idempotency_key, first_submission_time: post.first_submission_time }, postTime);
-    removePost(storageKey);
+    await removePost(storageKey);
     return { response, firstSubmissionTime: previous ? postTime : undefined };
   } catch (error) {
     // The refusal of a repetition says nothing about the first request.
-    if (!previous && error instanceof ApiError && error.statusCode < 500) removePost(storageKey);
+    if (!previous && error instanceof ApiError && error.statusCode < 500) await removePost(storageKey);
     throw error;
   } finally {
     renderUnconfirmed();
   }
 }
 
-export function renderUnconfirmed() {
+function renderUnconfirmed() {
   const storageKeys = [...new Set([...Object.keys(localStorage), ...unansweredPosts.keys()])].filter((key) => key.startsWith(STORAGE_KEY_PREFIX)).sort();
   updateRows(getElement("unconfirmed"), storageKeys, (key) => key, createUnconfirmedNotice);
 }
@@ -85,8 +107,8 @@ function createUnconfirmedNotice(storageKey) {
     (post?.description ? `It had ${post.description}. ` : "") +
     "Choose the same readers and post the same content again: it is saved only once. After you dismiss this notice, the same content counts as a new record.");
   const button = Object.assign(createElement("button", "", "Dismiss"), { type: "button" });
-  button.addEventListener("click", () => {
-    removePost(storageKey);
+  button.addEventListener("click", async () => {
+    await removePost(storageKey);
     renderUnconfirmed();
   });
   notice.append(button);
