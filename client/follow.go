@@ -25,7 +25,7 @@ const (
 //
 // Once the node has answered, it resumes by itself after a restart of the node, a silent
 // or broken connection, and any error of a proxy. The sequence ends with an error if the
-// first connection fails, the node refuses the request for good or ctx is done.
+// first request gets no answer, the node refuses the request for good or ctx is done.
 func (c *Client) FollowBlocks(ctx context.Context, query BlockQuery) iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
 		next, previousHash := query, ledger.Hash{}
@@ -82,8 +82,12 @@ func (c *Client) FollowInbox(ctx context.Context, query InboxQuery) iter.Seq2[Re
 
 // followPages yields the elements of successive calls of readPage.
 func followPages[T any](ctx context.Context, c Client, yield func(T, error) bool, readPage func(*Client, time.Duration) ([]T, error)) {
-	maxSilenceTimeout, wait := c.SilenceTimeout, min(followWait, c.SilenceTimeout)
+	maxSilenceTimeout := c.SilenceTimeout
 	for hasAnswered := false; ; {
+		var wait time.Duration // A failure of the first request is final, so that is no long poll.
+		if hasAnswered {
+			wait = min(followWait, maxSilenceTimeout)
+		}
 		startTime := time.Now()
 		elements, err := readPage(&c, wait)
 		// An answer can wait for the next block, which on a ledger with long rounds is no silence.

@@ -44,3 +44,28 @@ func TestFollowerAdaptsToLongRounds(t *testing.T) {
 		testutil.RequireEqual(t, "duration", time.Since(startTime), 2*longRound+15*time.Second+retryDelay)
 	})
 }
+
+// restartingInbox is empty until it breaks a long poll, and then has a record.
+type restartingInbox struct{ hasRestarted bool }
+
+func (i *restartingInbox) RoundTrip(r *http.Request) (*http.Response, error) {
+	body := `{"records": []}`
+	if wait, _ := time.ParseDuration(r.URL.Query().Get("wait")); i.hasRestarted {
+		body = `{"records": [{}]}`
+	} else if wait > 0 {
+		i.hasRestarted = true
+		return nil, io.ErrUnexpectedEOF
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}, nil
+}
+
+func TestFollowerSurvivesARestartInItsFirstLongPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := must.Get(client.New("http://127.0.0.1", "token"))
+		c.HTTPClient = &http.Client{Transport: &restartingInbox{}}
+		for _, err := range c.FollowInbox(t.Context(), client.InboxQuery{}) {
+			testutil.RequireSuccess(t, err)
+			break
+		}
+	})
+}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // watchedFiles holds the latest valid value of files that may be replaced while the node runs.
@@ -116,6 +118,8 @@ type fileVersion struct {
 	Device, Inode          uint64
 	Mode                   os.FileMode
 	Size, ModificationTime int64
+	// ChangeTime also shows a copy that preserves ModificationTime.
+	ChangeTime int64
 }
 
 // readFileVersion returns zero if path is inaccessible. A write to a stream does not change its version.
@@ -129,6 +133,9 @@ func readFileVersion(path string) (version fileVersion) {
 	}
 	if version.Mode = info.Mode().Type(); !version.isStream() {
 		version.Mode, version.Size, version.ModificationTime = info.Mode(), info.Size(), info.ModTime().UnixNano()
+		if status := new(unix.Stat_t); unix.Stat(path, status) == nil { // The name of this field in syscall.Stat_t depends on the system.
+			version.ChangeTime = status.Ctim.Nano()
+		}
 	}
 	return version
 }

@@ -39,3 +39,21 @@ func TestReplacedFileAppliesDuringAConcurrentCheck(t *testing.T) {
 		time.Sleep(time.Hour)
 	})
 }
+
+func TestOverwriteThatKeepsSizeAndModificationTimeApplies(t *testing.T) {
+	path := testutil.WriteTemporaryFile(t, "old")
+	files := watchFiles(func(string, func(string) bool) (string, error) { return testutil.ReadFile(t, path), nil }, path)
+	overwriteAndLoad := func(content string) string {
+		must.Succeed(os.WriteFile(path, []byte(content), 0o600))
+		must.Succeed(os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
+		return must.Get(files.getValue())
+	}
+	overwriteAndLoad("old")
+	// The file system's clock can have a resolution of one second.
+	for attemptCount := 0; overwriteAndLoad("new") != "new"; attemptCount++ {
+		if attemptCount == 200 {
+			t.Fatal("the value is still old, expected new")
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}

@@ -24,10 +24,12 @@ func testRepetitionAfterBrowserCrash(f *fixture) {
 	f.proxy.clearHandlers()
 	f.reloadPage()
 	f.waitForText("#unconfirmed", "is not confirmed")
+	f.waitForExactText(latestPost+" pre", body) // The first refresh can scroll the button away from a click.
 	f.postText("member-2", body)
 	f.waitForText("#post-result", "one copy of this post")
 	f.requireSubmissions(2, body, 1)
 	f.reloadPage()
+	f.waitForExactText(latestPost+" pre", body)
 	f.postText("member-2", body)
 	f.waitForText("#post-result", "accepted")
 	f.requireSubmissions(2, body, 2)
