@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/cli/display"
+	"meridian.example/meridian/ledger"
 )
 
 // excerptLength is the number of characters of a body in a list.
@@ -152,6 +153,7 @@ func formatRecord(record client.Record, body string) string {
 	}
 	heading := fmt.Sprintf("Record %s\n%s, %s, %s", record.ID, party, formatLedgerTime(record.Time),
 		formatState(client.EntryStatus{State: record.State, Height: record.Height, Detail: record.Detail}))
+	heading += formatResealedID(record.RecordID)
 	if record.Cursor != "" {
 		heading += ", cursor " + record.Cursor
 	}
@@ -159,6 +161,14 @@ func formatRecord(record client.Record, body string) string {
 		heading += "\n" + retiredKeyWarning
 	}
 	return joinHeadingAndBody(heading, body)
+}
+
+// formatResealedID returns the suffix of a state for client.EntryStatus.RecordID, or "" if that is zero.
+func formatResealedID(recordID ledger.Hash) string {
+	if recordID == (ledger.Hash{}) {
+		return ""
+	}
+	return ", sealed again as " + recordID.String()
 }
 
 // joinHeadingAndBody indents the body, so that it cannot imitate the heading of another record.

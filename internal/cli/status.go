@@ -83,7 +83,7 @@ func (s *memberSession) fillEntryIDs(status *client.EntryStatus) error {
 }
 
 func (s *memberSession) printEntryStatus(status client.EntryStatus) error {
-	return s.printResult(status, fmt.Sprintf("%s  %s\n", status.ID, formatState(status)))
+	return s.printResult(status, fmt.Sprintf("%s  %s\n", status.ID, formatState(status)+formatResealedID(status.RecordID)))
 }
 
 func (s *memberSession) printEntryStatuses(ids []ledger.Hash, shouldWait bool) error {
