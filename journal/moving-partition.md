@@ -22,3 +22,10 @@ With six members on real processes and six moves, the longest distance between b
 
 **Cost.** One repeated early part per exchange. After a brief cut, a worker's members stay away for 24 to 47 rounds in a group of three.
 After a lasting one they keep it as their standby, and try it up to three more times, before they replace it.
+
+## Still open: most members are distant
+
+If all members have a round trip of 250 ms, blocks still come over 8 s apart (`TestKnownIssueMovingPartitionDelaysBlocksOfDistantMembers`).
+The void rounds cause a stride. Servers also take the heartbeats that TCP delivers after a cut for congestion, and then need 2 s to detect the next cut.
+
+Ignoring heartbeats that are over 4 s late shortened the gaps in one simulated run, and passed `TestLoadScenarios`. Another run still exceeded 8 s, so that change was not kept.

@@ -253,3 +253,14 @@ votes the simulation removed are a quorum. A replica leaves that set as soon as 
 Seed 937841 resumes 1.98 s later at 2a1370c.
 
 Seeds 1100000 to 1199999 ran once, at 8dcd3cd, and all passed. 1155548, 1171454 and 1198814 waited for a stopped replica, so the old check would have failed them.
+
+## Seeds 700000 to 704499 at 9b9c813
+
+None violated a safety property or failed to resume. Two resumed late, and neither cause is fixed.
+
+| Seed | Resumed after | Trace |
+| --- | --- | --- |
+| 701379 | 5.44 s | Both members were needed, under a stride. One changed from a running worker to its preferred one, which had lost power, and so voided another round |
+| 701858 | 5.10 s | After an outage of all replicas and a group's empty disks, two replicas of another group took no part in consensus for 4.5 s after their recovery. By reading, they waited for witnesses |
+
+Seeds 710000 to 710749 passed after the fix of the [moving partition](moving-partition.md).

@@ -15,6 +15,7 @@ import (
 var (
 	errBlockReplaced  = errors.New("another block has the height of a certified block")
 	errLateResumption = errors.New("rounds do not resume in time although every group has a running majority")
+	errSlowCatchUp    = errors.New("a member that has returned still lacks blocks")
 )
 
 // runCheck calls check at startTime, on three members and groups of three replicas.
@@ -136,4 +137,33 @@ func TestKnownIssueRoundsResumeLateOnLongPaths(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+// The stripes take 57% of the declared link rate, so the budget for catch-up is at its minimum.
+func TestKnownIssueReturningMembersCatchUpSlowlyOnBusyLinks(t *testing.T) {
+	t.Parallel()
+	const replicaCount, memberCount, linkUse = 3, 6, 0.57
+	result := runSchedule(newOptions(0), func(s *simulation) {
+		s.buildLoadCluster(loadScenario{replicaCount: replicaCount, memberCount: memberCount, isWorldwide: true})
+		blockSize := ledger.MaxBlockSize(s.chain.getTip().Configuration.Parameters.GetAttemptCount())
+		for _, m := range s.listByRole(RoleReplica) {
+			m.declaredRate = float64(memberCount*blockSize) / (replicaCount * ledger.GroupCount) / linkUse
+		}
+		s.runUntil(startupDuration)
+		endTime := s.now + 30*time.Second
+		memberLoss.inject(s, endTime)
+		s.runUntil(endTime)
+		height := s.chain.getTip().Height
+		s.runUntil(endTime + convergenceTimeout)
+		var err error
+		for _, m := range s.listFarMembers() {
+			if m.process.checkedHeight < height {
+				err = fmt.Errorf("%w: %s has height %d after %v, expected at least %d", errSlowCatchUp, m.name, m.process.checkedHeight, convergenceTimeout, height)
+			}
+		}
+		testutil.ExpectFailure(t, errSlowCatchUp, err)
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
 }

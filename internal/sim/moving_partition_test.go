@@ -41,6 +41,23 @@ func TestBlocksContinueDuringAMovingMinorityPartition(t *testing.T) {
 	})
 }
 
+// All members have a round trip of 250 ms.
+func TestKnownIssueMovingPartitionDelaysBlocksOfDistantMembers(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, errLateResumption, checkEachPhase(func(s *simulation) error {
+		for _, m := range s.listByRole(RoleMember) {
+			m.pathDelay = 125 * time.Millisecond
+		}
+		s.runUntil(s.now + 6*time.Second)
+		testutil.RequireSuccess(t, s.checkBlockWithin(resumeTimeout))
+		err := s.checkMovingPartition()
+		if s.waitForBlock(); s.result.Violation != nil {
+			return s.result.Violation
+		}
+		return err
+	}))
+}
+
 // A member alternates between two isolated workers, and must still dial a third one.
 func TestMembersReplaceAnIsolatedStandby(t *testing.T) {
 	t.Parallel()

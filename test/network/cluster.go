@@ -27,6 +27,9 @@ const (
 	adminAddress   = "127.0.0.1:7001"
 	startupTimeout = 2 * time.Minute
 	statusTimeout  = 5 * time.Second
+	drainTimeout   = time.Minute
+	// exitTimeout counts from the end of the load. A member that lacks blocks outlasts drainTimeout.
+	exitTimeout = 2 * drainTimeout
 )
 
 // server is a replica and its host.
@@ -86,7 +89,7 @@ func (c *cluster) start(ctx context.Context) error {
 	s := c.scenario
 	arguments := []any{
 		"--members", s.memberCount, "--replicas", s.replicaCount, "--write-count", s.getParameters().WriteCount,
-		"--rate", s.getEntryRate(), "--duration", s.duration, "--drain-timeout", time.Minute,
+		"--rate", s.getEntryRate(), "--duration", s.duration, "--drain-timeout", drainTimeout,
 	}
 	for group := range ledger.GroupCount {
 		addresses, err := c.addGroup(group)

@@ -124,6 +124,9 @@ func (c *cluster) runLoad(ctx context.Context) (links []linkCounters, err error)
 		return err
 	})
 	tasks.Go(func() error {
+		cause := fmt.Errorf("some member is still running %s after the end of the load", exitTimeout)
+		ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(c.scenario.duration+exitTimeout), cause)
+		defer cancel()
 		return c.listProcesses().WaitUntil(ctx, func() bool { return !slices.ContainsFunc(c.memberProcesses, (*devnet.Process).IsRunning) })
 	})
 	err = tasks.Wait()
