@@ -31,7 +31,7 @@ func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) 
 	if err != nil {
 		return nil, err
 	}
-	destination, err := store.Open(directory, store.Options{Genesis: l.Genesis, DiscardsCache: true})
+	destination, err := store.Open(directory, store.Options{Genesis: l.Genesis, DiscardsCache: true, KeepsHashes: true})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", destinationPath, err)
 	}

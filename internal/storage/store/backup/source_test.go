@@ -83,6 +83,17 @@ func TestImportRefusesAShorterBranch(t *testing.T) {
 	testutil.RequireErrorContains(t, err, "another branch")
 }
 
+func TestImportKeepsTheHashesOfItsBlocks(t *testing.T) {
+	path, genesis := createMemberDirectory(t)
+	destinationPath := t.TempDir()
+	tip := requireIntact(t, must.Get(newLayout(genesis).Import(t.Context(), path, destinationPath))).Ledger
+	_, blocks, err := openSource(destinationPath, genesis)
+	testutil.RequireSuccess(t, err)
+	isEqual, _, err := blocks.ComparePrunedHash(tip.Height, tip.Hash)
+	testutil.RequireSuccess(t, err)
+	testutil.RequireEqual(t, "the hash of the last imported block is stored", isEqual, true)
+}
+
 func TestForeignAndTemporaryFilesAreIgnored(t *testing.T) {
 	path, genesis := createMemberDirectory(t)
 	layout, ctx, backupPath := newLayout(genesis), t.Context(), t.TempDir()
