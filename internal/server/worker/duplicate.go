@@ -27,6 +27,7 @@ func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) 
 	w := s.worker
 	if kind == protocol.KindEarlyPart {
 		s.hasRandomIncarnation = header.Height != protocol.StartTimeMarker
+		s.hasStartTimeMarker = !s.hasRandomIncarnation
 	}
 	holder, now := w.submitters[s.member], w.options.Host.Now()
 	shareTime, isPunctual := w.computeShareTime(header.Round, now)

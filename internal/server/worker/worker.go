@@ -68,6 +68,8 @@ type Worker struct {
 	liveCount     int
 	failoverRound uint64
 	listedCount   uint32
+	// tipRound is the round of the latest block, and strideRound that of the latest one with a stride, or 0.
+	tipRound, strideRound uint64
 
 	// mutex guards the fields below against sessions. Methods of Worker may read
 	// identity, height and closedRound without it, since only they write them.
