@@ -95,6 +95,7 @@ type savedMarker struct {
 // markerState is what the blocks up to tipHash show of the rotation markers.
 type markerState struct {
 	tipHash ledger.Hash
+	tipTime int64 // in Unix milliseconds
 	saved   []savedMarker
 	// In lostRanges, a node may have used a secret that the key file lacks.
 	lostRanges []archive.Gap
@@ -115,7 +116,7 @@ func (c *coverageMap) readMarkers() (_ *markerState, err error) {
 	if cached != nil && cached.tipHash == tip.Hash {
 		return cached, nil
 	}
-	state := &markerState{tipHash: tip.Hash}
+	state := &markerState{tipHash: tip.Hash, tipTime: tip.GetTime().UnixMilli()}
 	if cached != nil && c.isChildWithoutMarker(tip.Height, cached.tipHash) {
 		state.saved = cached.saved
 	} else if state.saved, err = c.findMarkers(); err != nil {
@@ -203,15 +204,26 @@ func (c *coverageMap) preserveMarkers() (*markerState, error) {
 	if err != nil {
 		return nil, err
 	}
-	horizon := c.getLostSecretHorizon(c.getStored().Gaps)
+	horizon, hasRegainedSecret := c.getLostSecretHorizon(c.getStored().Gaps), c.hasRegainedSecret(state)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if hasRegainedSecret { // The part that expireGaps has added is at most PrunedHorizon.
+		c.stored.KeyHorizon = min(c.stored.KeyHorizon, c.stored.PrunedHorizon)
+	}
 	c.stored.KeyHorizon = max(c.stored.KeyHorizon, horizon)
 	for _, marker := range state.saved {
 		c.extendGapTo(marker.retirementHeight)
 		c.extendGapTo(marker.successionHeight)
 	}
 	return state, nil
+}
+
+// hasRegainedSecret reports whether the key file has the successor of every marker up to the stored
+// KeyHorizon, and the archive has no block that it scanned without a key.
+func (c *coverageMap) hasRegainedSecret(state *markerState) bool {
+	sent := c.sent.getArchive()
+	return len(state.saved) > 0 && len(state.lostRanges) == 0 && state.tipTime >= c.getStored().KeyHorizon &&
+		sent != nil && sent.GetGaps()[archive.GapKeyless].LastHeight == 0 && c.store.FirstHeight() <= c.roster.getTrace().admissionHeight+1
 }
 
 // extendGapTo makes the last gap that begins at or below height include it. The caller holds c.mutex.
