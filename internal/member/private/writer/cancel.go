@@ -27,8 +27,8 @@ func (re *reviser) Cancel(id ledger.Hash) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	if item.GetOutcome() == outbox.OutcomeUnverifiable {
-		resolved, _ := re.tracker.resolveUnverifiable(&item) // either outcome is refused
+	if mayBeSavedElsewhere(&item) {
+		resolved, _ := re.tracker.resolveUnverifiable(&item) // a damaged source has its own alarm
 		item = *resolved
 	}
 	switch item.GetOutcome() {

@@ -20,7 +20,7 @@ import (
 func (t *tracker) findArchivedRecord(stored *outbox.Item) (_ archive.SavedRecord, isFound bool, _ error) {
 	record, err := t.sent.findRecord(stored.RecordID)
 	isSealed := stored.Request.Kind == outbox.KindRecord || stored.Request.Kind == outbox.KindPack
-	isUndecided := stored.GetOutcome() == outbox.OutcomePending || stored.GetOutcome() == outbox.OutcomeUnverifiable
+	isUndecided := stored.GetOutcome() == outbox.OutcomePending || mayBeSavedElsewhere(stored)
 	if errors.Is(err, archive.ErrNotFound) && isSealed && len(stored.Seeds) > 0 && isUndecided {
 		record, err = t.sent.findRecord(seal.ComputeRequestID(t.roster.getTrace().index, getSealDraft(&stored.StoredSubmission).Tag, stored.Body))
 	}
@@ -62,7 +62,7 @@ func (l *lister) listDivergentSubmissions(ctx context.Context) (map[ledger.Hash]
 		if isArchived && (record.ID != stored.RecordID || record.Time.UnixMilli() != stored.GetTime()) {
 			cache.submissions[record.ID] = submissionReference{stored.Sequence, stored.ID}
 		}
-		mayBeFound := !isArchived && stored.GetOutcome() == outbox.OutcomeUnverifiable && height < l.outbox.GetCursor().Height
+		mayBeFound := !isArchived && mayBeSavedElsewhere(&stored) && height < l.outbox.GetCursor().Height
 		if isFinal = isFinal && !mayBeFound && computeState(stored.GetOutcome(), &stored.Request.Progress, height).IsFinal(); isFinal {
 			cache.examinedSequence = stored.Sequence
 		}

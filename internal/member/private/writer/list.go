@@ -147,7 +147,7 @@ func (l *lister) newSelection(ctx context.Context, f Filter) (s *selection, err 
 	hasTimes := !f.Since.IsZero() || !f.Until.IsZero()
 	s.hasUnresolved = (f.State != "" || hasTimes) && l.sender.hasUnresolvedRequests()
 	s.stored.Refine = l.getStateTest(s)
-	if f.State == StateSaved || f.State == StateUnverifiable || f.State == "" && hasTimes {
+	if f.State == StateSaved || f.State == StateUnverifiable || f.State == StateCancelled || f.State == "" && hasTimes {
 		s.resolved, err = l.listResolvedSubmissions(ctx)
 	}
 	return s, err

@@ -160,7 +160,7 @@ func (t *tracker) decideItemPast(item *outbox.Item) (past, error) {
 // no answer waits for the reviser. isCancelling means that the item has a tombstone, but may
 // still turn out to be saved.
 func (t *tracker) resolveItem(item *outbox.Item) (resolved *outbox.Item, isCancelling bool, _ error) {
-	if item.GetOutcome() == outbox.OutcomeUnverifiable {
+	if mayBeSavedElsewhere(item) {
 		resolved, err := t.resolveUnverifiable(item)
 		return resolved, false, err
 	}

@@ -1,7 +1,8 @@
 package writer
 
 // The outbox never changes a finished submission. One that it has as unverifiable is still reported
-// saved once the node has regained the blocks, the archive or the key that show it.
+// saved once the node has regained the blocks, the archive or the key that show it. So is a cancelled one
+// that a second node saved before the ledger had its tombstone.
 
 import (
 	"cmp"
@@ -9,6 +10,11 @@ import (
 
 	"meridian.example/meridian/internal/member/private/outbox"
 )
+
+// mayBeSavedElsewhere reports whether the ledger can contradict the final outcome of item.
+func mayBeSavedElsewhere(item *outbox.Item) bool {
+	return item.GetOutcome() == outbox.OutcomeUnverifiable || item.GetOutcome() == outbox.OutcomeCancelled
+}
 
 // resolveUnverifiable returns item as certified if the node now finds it, and otherwise item itself.
 func (t *tracker) resolveUnverifiable(item *outbox.Item) (*outbox.Item, error) {
@@ -19,13 +25,25 @@ func (t *tracker) resolveUnverifiable(item *outbox.Item) (*outbox.Item, error) {
 	if saved == nil {
 		return item, err
 	}
-	saved.Failure = nil
+	saved.Failure, saved.Cancelled = nil, nil
 	return &outbox.Item{StoredSubmission: saved.Submissions[0], Request: saved}, nil
 }
 
 // listResolvedSubmissions returns the submissions that resolveUnverifiable finds.
-func (l *lister) listResolvedSubmissions(ctx context.Context) (references []submissionReference, _ error) {
-	for stored, err := range l.outbox.ListItems(outbox.Filter{Outcome: outbox.OutcomeUnverifiable}, 0, false) {
+// It reads the cancelled ones only if the archive has more records than the outbox has saved.
+func (l *lister) listResolvedSubmissions(ctx context.Context) ([]submissionReference, error) {
+	references, err := l.appendResolvedSubmissions(ctx, nil, outbox.OutcomeUnverifiable)
+	if err != nil {
+		return nil, err
+	}
+	if surplusCount, _ := l.compareWithArchive(ctx, Filter{}); surplusCount <= 0 { // a damaged archive has its own alarm
+		return references, nil
+	}
+	return l.appendResolvedSubmissions(ctx, references, outbox.OutcomeCancelled)
+}
+
+func (l *lister) appendResolvedSubmissions(ctx context.Context, references []submissionReference, outcome outbox.Outcome) ([]submissionReference, error) {
+	for stored, err := range l.outbox.ListItems(outbox.Filter{Outcome: outcome}, 0, false) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}

@@ -1,0 +1,95 @@
+package writer
+
+import (
+	"errors"
+	"testing"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
+)
+
+func (h *harness) reportDuplicate() {
+	h.view.IsDuplicate = true
+	h.advanceWriter()
+	h.view.IsDuplicate = false
+}
+
+// submitAfterLateRotation restarts standby with a rotated key file after it has seen the active node's marker.
+func submitAfterLateRotation(standby *harness) error {
+	standby.saveAll(mixedBatch[1])
+	standby.openWithLossDetection(standby.disk)
+	standby.runRounds(5)
+	standby.reportDuplicate()
+	active := standby.startSecondProcess(memfs.New(2))
+	active.rotateKeyFile()
+	active.restartMember(active.disk)
+	active.runRounds(5)
+	standby.takeOverFrom(active)
+	standby.runRounds(10)
+	standby.requireSuccess(standby.writer.outbox.Sync())
+	standby.keyring = active.keyring
+	standby.restartWithLossDetection(standby.disk)
+	standby.runRounds(10)
+	_, err := standby.writer.Submit(mixedBatch[2:3])
+	return err
+}
+
+func TestRotatedKeyFileEndsTheRefusalsOfAStandby(t *testing.T) {
+	testutil.RequireSuccess(t, submitAfterLateRotation(newArchiveHarness(t)))
+}
+
+func TestKnownIssuePrunedStandbyRefusesRequestsAfterALateRotation(t *testing.T) {
+	standby := newPruningHarness(t)
+	standby.runRounds(5)
+	standby.pruneBlocks()
+	testutil.ExpectFailure(t, ErrUnverifiable, submitAfterLateRotation(standby))
+}
+
+func TestCancelledRequestThatAStandbySavedIsReportedSaved(t *testing.T) {
+	for _, submission := range mixedBatch[:2] {
+		h := newArchiveHarness(t)
+		id := h.submitAll(submission)[0]
+		must.Get(h.writer.Cancel(id))
+		beforeTombstones := h.backUpOutbox()
+		h.restartMember(memfs.New(2))
+		h.saveAll(submission)
+		h.restartMember(beforeTombstones)
+		h.runRounds(5)
+		h.expectState(id, StateSaved, "")
+		h.expectNotCancellable(id, "in block")
+		h.expectList(Filter{}, id)
+		h.expectList(Filter{State: StateSaved}, id)
+		h.expectList(Filter{State: StateCancelled})
+	}
+}
+
+func TestKnownIssueReturnedNodeMissesPublicEntriesOfItsStandby(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.saveAll(mixedBatch[1])
+	h.openWithLossDetection(h.disk)
+	h.runRounds(5)
+	standby := h.startSecondProcess(memfs.New(2))
+	standby.runRounds(5)
+	standby.saveAll(mixedBatch[0])
+	h.takeOverFrom(standby)
+	h.reportDuplicate()
+	h.runRounds(5)
+	var result error
+	expected := errors.New("no gap covers the public entry of the standby")
+	if h.sent.GetGaps()[archive.GapOutbox].LastHeight == 0 {
+		result = expected
+	}
+	testutil.ExpectFailure(t, expected, result)
+}
+
+func TestKnownIssueRepeatedPublicEntryIsNotArchived(t *testing.T) {
+	h := newArchiveHarness(t)
+	ids := h.saveAll(mixedBatch[0])
+	h.loseDerivedData(nil)
+	h.restartMember(memfs.New(2))
+	h.expectRepetition(ids, mixedBatch[0])
+	_, err := h.writer.coverage.sent.findRecord(ids[0])
+	testutil.ExpectFailure(t, archive.ErrNotFound, err)
+}
