@@ -28,6 +28,8 @@ const (
 	minResponseRatio = 200
 	// maxCoalescedCount is the number of rounds, with two frames each, that a stalled connection may merge.
 	maxCoalescedCount = 4
+	// resendBurstCount counts the four blocks that a worker resends, and a new one that joins them.
+	resendBurstCount = maxCoalescedCount + 1
 	// minSplitSize is below the first segment of any write that TCP splits on loopback.
 	minSplitSize    = 16 << 10
 	maxWelcomeCount = 2
@@ -116,15 +118,23 @@ func findFrames(types []frameType, size, maxCount int) (frames []frameType, isFo
 	return nil, size == 0
 }
 
-// addBytes returns the frames that a segment of size bytes completes.
-func (d *direction) addBytes(types []frameType, size int) ([]frameType, error) {
-	d.pendingSize += size
+// addBytes returns the frames that a segment of size bytes completes. burst is the only
+// sequence of frames that may exceed maxCoalescedCount rounds.
+func (d *direction) addBytes(types, burst []frameType, size int) ([]frameType, error) {
+	burstSize := 0
+	for _, frame := range burst {
+		burstSize += frame.size
+	}
+	if d.pendingSize += size; d.pendingSize == burstSize {
+		d.pendingSize = 0
+		return burst, nil
+	}
 	if frames, isFound := findFrames(types, d.pendingSize, 2*maxCoalescedCount); isFound {
 		d.pendingSize = 0
 		return frames, nil
 	}
 	largest := slices.MaxFunc(types, func(a, b frameType) int { return cmp.Compare(a.size, b.size) })
-	if d.pendingSize < minSplitSize || d.pendingSize > maxCoalescedCount*(largest.size+maxControlSegmentSize) {
+	if d.pendingSize < minSplitSize || d.pendingSize > max(burstSize, maxCoalescedCount*(largest.size+maxControlSegmentSize)) {
 		return nil, fmt.Errorf("a write has %d bytes, expected frames of %v", d.pendingSize, types)
 	}
 	return nil, nil
@@ -184,7 +194,7 @@ func (s *sizeChecker) checkUpload(c *connectionState, size int) []frameType {
 	if !c.hasSubmitted || size == 0 {
 		return nil
 	}
-	frames, err := c.upload.addBytes(s.uploadTypes, size)
+	frames, err := c.upload.addBytes(s.uploadTypes, nil, size)
 	c.err = cmp.Or(c.err, err)
 	return frames
 }
@@ -195,7 +205,7 @@ func (s *sizeChecker) checkDownload(c *connectionState, size int) error {
 	if !c.isEstablished || size == 0 {
 		return nil
 	}
-	frames, err := c.download.addBytes(s.downloadTypes, size)
+	frames, err := c.download.addBytes(s.downloadTypes, slices.Repeat([]frameType{s.keySummary, s.stripe}, resendBurstCount), size)
 	for _, frame := range frames {
 		switch {
 		case frame == s.welcome:
@@ -257,6 +267,10 @@ func TestSizeCheck(t *testing.T) {
 	repeatAfterStart := func(count int, sizes ...int) []int {
 		return append([]int{welcome, late}, slices.Repeat(sizes, count)...)
 	}
+	splitWrite := func(size int) []int {
+		const segmentSize = 32 << 10
+		return append(repeatAfterStart(size/segmentSize, segmentSize), size%segmentSize)
+	}
 	for name, test := range map[string]struct {
 		sizes   []int
 		isValid bool
@@ -266,6 +280,10 @@ func TestSizeCheck(t *testing.T) {
 		"coalesced writes":          {[]int{welcome, early + late, 2*summary + welcome}, true},
 		"split writes":              {[]int{2 * welcome, early + 9, -9, 20_000, stripe - 20_000, summary}, true},
 		"regular rounds":            {repeatAfterStart(3, early, late, stripe, summary), true},
+		"resend and a new block":    {splitWrite(5 * (stripe + summary)), true},
+		"long resend":               {splitWrite(5*(stripe+summary) + 1), false},
+		"short resend":              {append(splitWrite(5*(stripe+summary)-1), summary), false},
+		"six coalesced blocks":      {splitWrite(6 * (stripe + summary)), false},
 		"two stripes a round":       {repeatAfterStart(4, stripe, stripe, summary), false},
 		"extra late parts":          {repeatAfterStart(6, late), false},
 		"extra early parts":         {repeatAfterStart(4, early), false},

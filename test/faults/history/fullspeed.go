@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/ledger"
 )
 
@@ -20,6 +21,8 @@ const (
 	// consecutive cases lack an entry. If collisions affect 3% of a member's rounds, that
 	// has a probability below maxTailProbability.
 	maxShortfallCount, shortfallWindowLength = 8, 12
+	// A cancellation has tombstonesPerCancellation tombstones, and a round has at most as many.
+	tombstonesPerCancellation = 2
 )
 
 // checkFullSpeedRelease requires that a member uses its whole allowance for entries that
@@ -27,6 +30,7 @@ const (
 func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
 	readyCounts, batchLimits, caseNumber := t.countReadyEntries(backlogSteps), t.listBatchLimits(), 0
 	var shortfalls []int // case numbers
+	tombstoneCounts := t.listTombstoneCounts()
 	for index, s := range t.steps {
 		expected := min(readyCounts[index].singleCount+min(readyCounts[index].batchCount, batchLimits[index]), t.getAllowance(s.height))
 		if expected == 0 || !t.isSteady(index) {
@@ -35,7 +39,7 @@ func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
 		t.countCase(RuleOverheld)
 		caseNumber++
 		shortfalls = slices.DeleteFunc(shortfalls, func(number int) bool { return number <= caseNumber-shortfallWindowLength })
-		if s.entryCount < expected {
+		if s.entryCount+tombstoneCounts[index] < expected {
 			shortfalls = append(shortfalls, caseNumber)
 		}
 		if len(shortfalls) == maxShortfallCount {
@@ -44,6 +48,25 @@ func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
 				t.node, maxShortfallCount, s.round, s.entryCount, expected)
 		}
 	}
+}
+
+// listTombstoneCounts returns, for each step, the writes that tombstones may have used. They look like decoys,
+// so each is assigned to the first unused write of a steady step from the report of its cancellation on.
+func (t *timeline) listTombstoneCounts() []int {
+	addedCounts := make([]int, len(t.steps)+1)
+	for _, r := range t.ownRequests {
+		if index := slices.IndexFunc(r.observations, func(event *Event) bool { return event.Status.State == client.StateCancelled }); index >= 0 {
+			addedCounts[t.findStepAfter(t.getRound(r.observations[index].EndTime))] += tombstonesPerCancellation
+		}
+	}
+	counts, unsentCount := make([]int, len(t.steps)), 0
+	for index, s := range t.steps {
+		if unsentCount += addedCounts[index]; unsentCount > 0 && t.isSteady(index) {
+			counts[index] = max(0, min(unsentCount, tombstonesPerCancellation, t.getAllowance(s.height)-s.entryCount))
+			unsentCount -= counts[index]
+		}
+	}
+	return counts
 }
 
 // listBatchLimits returns, for each step, the number of writes that batches may certainly use.
