@@ -50,13 +50,22 @@ func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
 	}
 }
 
+// getCancellationRound returns the round in which r was first reported cancelled, or 0.
+func (t *timeline) getCancellationRound(r *request) int {
+	index := slices.IndexFunc(r.observations, func(event *Event) bool { return event.Status.State == client.StateCancelled })
+	if index < 0 {
+		return 0
+	}
+	return t.getRound(r.observations[index].EndTime)
+}
+
 // listTombstoneCounts returns, for each step, the writes that tombstones may have used. They look like decoys,
 // so each is assigned to the first unused write of a steady step from the report of its cancellation on.
 func (t *timeline) listTombstoneCounts() []int {
 	addedCounts := make([]int, len(t.steps)+1)
 	for _, r := range t.ownRequests {
-		if index := slices.IndexFunc(r.observations, func(event *Event) bool { return event.Status.State == client.StateCancelled }); index >= 0 {
-			addedCounts[t.findStepAfter(t.getRound(r.observations[index].EndTime))] += tombstonesPerCancellation
+		if round := t.getCancellationRound(r); round > 0 {
+			addedCounts[t.findStepAfter(round)] += tombstonesPerCancellation
 		}
 	}
 	counts, unsentCount := make([]int, len(t.steps)), 0
@@ -108,6 +117,7 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 	readyCounts, tails := make([]readyCount, len(t.steps)), map[queueID]queueTail{}
 	isIndependentBatch := t.findIndependentBatches()
 	saved := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return !r.isSaved })
+	cancelled := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return t.getCancellationRound(r) == 0 })
 	slices.SortStableFunc(saved, func(a, b *request) int { return comparePositions(a.last, b.last) })
 	for _, r := range slices.CompactFunc(saved, func(a, b *request) bool { return a.last == b.last }) {
 		queues := r.listQueues()
@@ -126,6 +136,12 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 		}
 		entry := ownEntry{t.getRound(startTime), t.getQueuedRound(r), int(t.blocks[r.last.height].Round)}
 		readyRound := max(predecessorRound, entry.queuedRound, t.computeReleaseRound(startTime, r), computeFIFOReleaseRound(backlogSteps, entry, isIndependentBatch[r.batch]))
+		// Until its cancellation is confirmed, a request may be saved, and blocks its pack and its queues.
+		for _, other := range cancelled {
+			if other.StartTime <= r.acknowledgedTime && r.sharesQueue(other) {
+				readyRound = max(readyRound, t.getCancellationRound(other))
+			}
+		}
 		for _, location := range r.positions {
 			for index := t.findStepAfter(int(t.blocks[location.height].Round)) - 1; index >= 0 && t.steps[index].round-sendDelay >= readyRound; index-- {
 				if r.batch != 0 {

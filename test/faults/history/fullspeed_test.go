@@ -6,6 +6,34 @@ import (
 	"meridian.example/meridian/client"
 )
 
+// addCancellation adds a request that precedes all others, and is reported cancelled in round.
+func (t *timeline) addCancellation(orderingKey string, round int) {
+	event := &Event{
+		EndTime: modelGenesis.Configuration.RoundStart(uint64(round)).UnixNano(),
+		Request: &Request{OrderingKey: orderingKey}, Status: &client.EntryStatus{State: client.StateCancelled},
+	}
+	t.ownRequests = append(t.ownRequests, &request{Event: event, observations: []*Event{event}})
+}
+
+// One entry with the ordering key "1" waits for delayRounds rounds.
+func TestCancellationExcusesOnlyItsQueueUntilItIsConfirmed(t *testing.T) {
+	const arrivalRound, delayRounds = 20, 30
+	model := holdModel{hasOneOrderingKey: true, delayRounds: delayRounds, countArrivals: func(round int) int { return map[int]int{arrivalRound: 1}[round] }}
+	for _, test := range []struct {
+		orderingKey       string
+		cancellationRound int
+		isViolation       bool
+	}{{"1", arrivalRound + delayRounds, false}, {"2", arrivalRound + delayRounds, true}, {"1", arrivalRound + delayRounds/2, true}} {
+		c := model.generateHistory(modelGenesis)
+		member := c.listTimelines(c.checkAllowances())[0]
+		member.addCancellation(test.orderingKey, test.cancellationRound)
+		member.checkFullSpeedRelease(nil)
+		if count := c.ViolationCounts[RuleOverheld]; (count > 0) != test.isViolation {
+			t.Errorf("%+v has %d violations of %s", test, count, RuleOverheld)
+		}
+	}
+}
+
 // The member has a backlog without a debt, and ten consecutive blocks each lack unusedCount of its entries.
 func TestOverheldCountsEachTombstoneOnce(t *testing.T) {
 	const firstRound, blockCount = modelOutageRound + sendDelay, 10
@@ -25,12 +53,8 @@ func TestOverheldCountsEachTombstoneOnce(t *testing.T) {
 		for index := range blockCount {
 			member.steps[member.findStepAfter(firstRound-1)+index].entryCount -= test.unusedCount
 		}
-		cancellation := &Event{
-			EndTime: modelGenesis.Configuration.RoundStart(uint64(test.cancellationRound)).UnixNano(),
-			Request: new(Request), Status: &client.EntryStatus{State: client.StateCancelled},
-		}
 		for range test.cancellationCount {
-			member.ownRequests = append(member.ownRequests, &request{Event: cancellation, observations: []*Event{cancellation}})
+			member.addCancellation("", test.cancellationRound)
 		}
 		member.checkFullSpeedRelease(nil)
 		if count := c.ViolationCounts[RuleOverheld]; (count > 0) != test.isViolation {
