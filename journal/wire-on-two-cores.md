@@ -16,6 +16,15 @@ per round, and the features and thresholds are unchanged. That one 503 is excuse
 
 The hold test had scaled its rounds by the number of processors, whatever else used them. It now takes the same measurement.
 
-**Test.** `TestWire`. **Cost.** Its rounds are four times as long on two cores.
+The size check also rejected two things that workers do for idle and busy members alike.
 
-**Left.** Load that begins after the measurement can still overload the cluster.
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A write of exactly five blocks, in the long form too | A worker resends up to four, and a new one can join them | That one size is accepted in a download |
+| Three stripes without a summary, at three members in one run with rounds of 1 s | A replica that gets a block by catch-up lacks the keys for the content that it has sent ahead, and sends another stripe. Short rounds had hidden that, since each report of a late block offsets a stripe | The test's executable logs each discarded content, which allows one stripe on that server's connections |
+
+The second cause is inferred. Injected disk stalls of 200 to 600 ms gave three and five discards in two runs, but did not repeat the failure.
+
+**Tests.** `TestWire`, `TestSizeCheck`, `TestEachDiscardedContentAllowsOneStripe`. **Cost.** Rounds are four times as long on two cores.
+
+**Left.** Load that begins after the measurement can still overload the cluster. `make test` takes about 25 minutes on two cores, and misses its target of ten.
