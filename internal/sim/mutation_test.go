@@ -71,7 +71,7 @@ var otherMutations = []mutation{
 	)).withScenario("TestReportFromOldHeartbeatsAnswersNoLaterRead"),
 	newMutation("member stays on an isolated worker", PropertyProgress, testutil.ReplaceSource(
 		"internal/member/public/send.go", "l.judgeIsolation()", "",
-	)).withScenario("TestMembersLeaveIsolatedServers/replicas_of_two_groups"),
+	)).withScenario("TestMembersLeaveIsolatedServers/workers_of_one_group"),
 	newMutation("member uploads nothing", PropertyRestoration, testutil.ReplaceSource(
 		"internal/protocol/witness/frames.go", "Window = 100_000", "Window = 0",
 	)),
