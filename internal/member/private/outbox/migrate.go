@@ -119,6 +119,7 @@ func (o *Outbox) migrateVersion1() error {
 		}
 		o.history.size.Store(size)
 		o.counters.Sequence += converted.Sequence
+		o.lastSequence = o.counters.Sequence
 		for _, r := range o.live.requests {
 			r.submissions[0].sequence += converted.Sequence
 		}

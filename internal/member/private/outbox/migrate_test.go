@@ -60,6 +60,11 @@ func TestMigrationSurvivesEveryFault(t *testing.T) {
 	migrateOutbox(disk)
 }
 
+func TestLastSequenceIncludesTheMigratedHistory(t *testing.T) {
+	o := must.Get(Open(Options{FS: loadVersion1Disk(t), LedgerID: testLedgerID}))
+	testutil.RequireEqual(t, "last sequence", o.GetLastSequence(), 3)
+}
+
 func TestCheckLogDoesNotMigrate(t *testing.T) {
 	disk := loadVersion1Disk(t)
 	before := readFile(t, disk, logFileName)
