@@ -120,18 +120,22 @@ func (c *coverageMap) skipPrunedBlocks() uint64 {
 	if prunedHeight < firstHeight {
 		return 0
 	}
-	prunedRound := c.store.Tip().Round
-	if block, err := c.store.ReadBlock(prunedHeight + 1); err == nil {
-		prunedRound = block.Header.Round
-	}
 	for _, gap := range c.stored.Gaps {
 		// A key that the store does not name was not in use in the pruned blocks.
 		if trace.isFound && gap.FirstHeight <= prunedHeight && firstHeight <= getLastHeight(gap) {
-			prunedTime := c.roster.getTimeline().GetTime(prunedRound).UnixMilli()
-			markUnread(&c.stored, min(prunedTime, getLastTime(gap)))
+			markUnread(&c.stored, min(c.getPrunedTime(prunedHeight), getLastTime(gap)))
 		}
 	}
 	return prunedHeight
+}
+
+// getPrunedTime returns a Unix millisecond that no block up to prunedHeight follows.
+func (c *coverageMap) getPrunedTime(prunedHeight uint64) int64 {
+	round := c.store.Tip().Round
+	if block, err := c.store.ReadBlock(prunedHeight + 1); err == nil {
+		round = block.Header.Round
+	}
+	return c.roster.getTimeline().GetTime(round).UnixMilli()
 }
 
 // markUnread records that nothing is known about the gaps up to horizon, not even their header version.

@@ -73,10 +73,19 @@ func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.
 		default:
 			continue
 		}
-		return past{verdict: verdictUnknown, reason: pair.reason, err: fmt.Errorf("%w: its outbox may lack submissions and cancellations up to %s, and %s",
-			ErrUnverifiable, time.UnixMilli(horizon).UTC().Format(time.RFC3339), cause)}
+		return newHiddenPast(pair.reason, horizon, cause)
+	}
+	if submission.UncheckedTime != 0 && isHidden(c.getStored().Version1Time) { // 0 if an earlier release accepted it
+		if horizon := c.getUntrackedHorizon(); isHidden(horizon) && (firstTime != outbox.UnstatedTime || horizon >= recentTime) {
+			return newHiddenPast(ReasonLedgerPruned, horizon, "the first release's blocks of that time are pruned")
+		}
 	}
 	return result
+}
+
+func newHiddenPast(reason Reason, horizon int64, cause string) past {
+	return past{verdict: verdictUnknown, reason: reason, err: fmt.Errorf("%w: its outbox may lack submissions and cancellations up to %s, and %s",
+		ErrUnverifiable, time.UnixMilli(horizon).UTC().Format(time.RFC3339), cause)}
 }
 
 // getReportedLossHeight returns the last block for which the outbox is incomplete or reported lost, or 0.

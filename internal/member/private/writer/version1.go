@@ -31,10 +31,23 @@ const version1AcceptanceMilliseconds = 10 * 60 * 1000
 // markVersion1Cursor raises Version1Time if the loaded cursor, at height, is in a block of that
 // release. The gap that follows need not have such a block.
 func (c *coverageMap) markVersion1Cursor(height uint64) {
+	if height > 0 && height+1 == c.store.FirstHeight() { // skipPrunedBlocks covers a lower cursor
+		height++
+	}
 	if block, err := c.store.ReadBlock(height); err == nil && block.Header.IsVersion1 {
 		blockTime := c.roster.getTimeline().GetTime(block.Header.Round).UnixMilli()
 		c.stored.Version1Time = max(c.stored.Version1Time, blockTime+version1AcceptanceMilliseconds)
 	}
+}
+
+// getUntrackedHorizon returns the horizon of the pruned blocks of that release before the first gap.
+// Its outbox recorded no gaps, so a restored one can lack the entries of any of them.
+func (c *coverageMap) getUntrackedHorizon() int64 {
+	coverage, firstHeight, admissionHeight := c.getStored(), c.store.FirstHeight(), c.roster.getTrace().admissionHeight
+	if coverage.Version1Time == 0 || firstHeight <= admissionHeight+1 || len(coverage.Gaps) > 0 && coverage.Gaps[0].FirstHeight <= admissionHeight+1 {
+		return 0
+	}
+	return min(c.getPrunedTime(firstHeight-1), coverage.Version1Time-version1AcceptanceMilliseconds)
 }
 
 // getVersion1Horizon returns the horizon of the gaps in which findVersion1Record can miss a record.

@@ -3,6 +3,7 @@ package writer
 import (
 	"testing"
 
+	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
@@ -56,4 +57,42 @@ func TestVersion1RecordInAnExpiredLaterBlockIsRefused(t *testing.T) {
 	h.requireSuccess(h.sent.Close())
 	h.restartMember(h.disk)
 	h.expectRefusal(ErrUnverifiable, "pruned", record)
+}
+
+// upgradeRestoredVersion1Outbox returns a saved and pruned public entry that the outbox lacks. As after
+// a conversion from format version 1, the outbox's cursor has passed that block without a gap.
+func upgradeRestoredVersion1Outbox(t *testing.T) (*harness, SubmissionInput) {
+	h := newArchiveHarness(t)
+	h.chain, h.retainBlocks = h.chain.NewChain(), 2
+	h.chain.Version1Height = 1000
+	h.chain.AppendBlock()
+	h.loseDerivedData(nil)
+	h.disk = memfs.New(1)
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	entry := stateTime(mixedBatch[0], h.getTime())
+	h.saveAll(entry)
+	h.pruneBlocks()
+	h.chain.Version1Height = h.chain.Tip.Height
+	disk := memfs.New(2)
+	converted := must.Get(outbox.Open(outbox.Options{FS: disk, LedgerID: h.chain.Genesis.LedgerID()}))
+	converted.SetCursor(outbox.Cursor{Height: h.chain.Tip.Height})
+	h.requireSuccess(converted.Append(nil))
+	h.requireSuccess(converted.Close())
+	h.sentDisk = memfs.New(3)
+	h.restartMember(disk)
+	h.runRounds(80) // a stated time counts as a minute earlier
+	return h, entry
+}
+
+func TestRepetitionFromAPrunedBlockOfVersion1IsRefused(t *testing.T) {
+	h, entry := upgradeRestoredVersion1Outbox(t)
+	h.expectRefusal(ErrUnverifiable, "pruned", entry)
+	h.expectRefusal(ErrUnverifiable, "pruned", mixedBatch[0])
+	h.saveAll(stateTime(newPublic("new entry", ""), h.getTime()))
+	h.restartMember(h.disk)
+	h.view.NextRound += 2 * roundsPerDay
+	h.runRounds(5)
+	h.saveAll(newPublic("undated entry", ""))
+	h.expectRefusal(ErrUnverifiable, "pruned", entry)
 }
