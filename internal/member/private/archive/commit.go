@@ -53,10 +53,14 @@ type version3State struct {
 	LogSize int64
 }
 
+func decodeVersion2State(data []byte) (old version2State, isVersion2 bool) {
+	err := codec.Unmarshal(data, &old)
+	return old, err == nil && old.Version == 2
+}
+
 // decodeState also converts versions 2 and 3.
 func decodeState(data []byte) (decoded state, _ error) {
-	var old version2State
-	if codec.Unmarshal(data, &old) == nil && old.Version == 2 {
+	if old, isVersion2 := decodeVersion2State(data); isVersion2 {
 		coverage := Coverage{FirstHeight: old.Coverage.FirstHeight, Height: old.Coverage.Height}
 		coverage.Gaps[GapInitial].Extend(Gap{FirstHeight: 1, LastHeight: max(coverage.FirstHeight, 1) - 1})
 		coverage.Gaps[GapPruned].Extend(Gap{FirstHeight: old.Coverage.MissedHeight, LastHeight: old.Coverage.LastMissedHeight})
@@ -85,7 +89,13 @@ type commitFile struct {
 	// saved is the content of the file, unless isUncertain.
 	saved       state
 	isUncertain bool
+	// isVersion2 means that the file still has that format version.
+	isVersion2 bool
 }
+
+// HasVersion2Commit reports whether the commit file has format version 2, which lacks GapOutbox.
+// Only the writing goroutine calls it.
+func (a *Archive) HasVersion2Commit() bool { return a.commit.isVersion2 }
 
 func (c *commitFile) openFile() (*store.StateFile, []byte, error) {
 	if err := zeroBadSectors(c.directory, CommitFileName); err != nil {
@@ -102,6 +112,7 @@ func (c *commitFile) loadState(expected state) (isFound bool, err error) {
 	if err != nil || data == nil {
 		return false, err
 	}
+	_, c.isVersion2 = decodeVersion2State(data)
 	c.saved, err = decodeState(data)
 	switch {
 	case err != nil:
@@ -129,7 +140,7 @@ func (c *commitFile) saveState(next state) error {
 	err := c.file.Save(codec.Marshal(next))
 	c.isUncertain = err != nil
 	if err == nil {
-		c.saved = next
+		c.saved, c.isVersion2 = next, false
 	}
 	return err
 }

@@ -90,6 +90,8 @@ type Scanner struct {
 	importer *importer
 	// ownName is the name of the member, or "" before its admission.
 	ownName string
+	// isOutboxVerified means that inferOutboxGap has found every archived record in the outbox.
+	isOutboxVerified bool
 	// lossCopy is nil until restoreReportedLoss has read it.
 	lossCopy *reportedLoss
 	// recentRecipients holds the seal keys that opened entries of the outbox, latest first.

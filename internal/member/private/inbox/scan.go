@@ -66,6 +66,9 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 	if err := s.inferKeylessGap(&transaction.Coverage); err != nil {
 		return err
 	}
+	if err := s.inferOutboxGap(&transaction.Coverage); err != nil {
+		return fmt.Errorf("compare the upgraded archive with the outbox: %w", err)
+	}
 	s.skipPrunedBlocks(&transaction.Coverage)
 	s.restoreReportedLoss(&transaction.Coverage)
 	s.removeDismissedGaps(&transaction.Coverage)
