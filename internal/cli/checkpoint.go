@@ -102,7 +102,7 @@ func (s *tipSource) loadState(ctx context.Context, needsPresence bool) (ceremony
 	if err != nil {
 		return ceremony.State{}, err
 	}
-	state := ceremony.State{Configuration: chain.tip.Configuration, PastGroups: ceremony.ListPastGroups(chain.genesis, chain.checkpoint.Transitions)}
+	state := ceremony.State{Configuration: chain.tip.Configuration, PastGroups: config.ListPastGroups(chain.genesis, chain.checkpoint.Transitions)}
 	if chain.client != nil {
 		state.Presence, err = chain.client.FetchPresence(ctx, state.Configuration)
 	} else if needsPresence {
@@ -121,9 +121,11 @@ func newCheckpointCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	source, printResult := addAdminFlags(export), addReportFormatFlag(export)
-	outputPath := export.Flags().StringP("output", "o", "checkpoint.json", "`FILE` to write; only another checkpoint is overwritten")
+	outputPath := export.Flags().StringP("output", "o", "checkpoint.json", "`FILE` to write; only a checkpoint that is not newer is overwritten")
 	export.RunE = func(command *cobra.Command, _ []string) error {
-		if _, err := config.LoadCheckpoint(*outputPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		previous, err := config.LoadCheckpoint(*outputPath)
+		hasPrevious := err == nil
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("--output %s exists and is not a checkpoint: choose another path", *outputPath)
 		}
 		chain, err := source.loadChain(command.Context())
@@ -133,6 +135,12 @@ func newCheckpointCommand() *cobra.Command {
 		checkpoint, tip := chain.checkpoint, chain.tip
 		if tip.Height == 0 {
 			return fmt.Errorf("--admin %s has no checkpoint: it is not a replica, or has no block yet", source.adminAddress)
+		}
+		if hasPrevious {
+			if previousTip, err := previous.Verify(chain.genesis); err == nil && previousTip.Height > tip.Height {
+				return fmt.Errorf("--admin %s is at height %d, below the height %d of --output %s: ask a current replica, or choose another path",
+					source.adminAddress, tip.Height, previousTip.Height, *outputPath)
+			}
 		}
 		if err := config.SaveDocument(*outputPath, checkpoint); err != nil {
 			return err

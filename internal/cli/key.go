@@ -45,7 +45,7 @@ func newKeyPruneCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	return setChainAction(command, func(chain verifiedChain, arguments []string) error {
-		count, err := config.EraseRetiredKeys(arguments[0], chain.tip.Configuration)
+		count, err := config.EraseRetiredKeys(arguments[0], chain.tip.Configuration, config.ListPastGroups(chain.genesis, chain.checkpoint.Transitions))
 		if err != nil {
 			return err
 		}

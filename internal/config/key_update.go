@@ -35,10 +35,11 @@ func LockKeyFile(path string, action func(keyring *Keyring, resolvedPath string)
 	return action(keyring, resolvedPath)
 }
 
-// EraseRetiredKeys removes from a server's, group's or operator's key file the keys that are
-// older than one that configuration names, and returns their count. Newer keys await their
-// change and are kept.
-func EraseRetiredKeys(path string, configuration *ledger.Configuration) (erasedCount int, err error) {
+// EraseRetiredKeys removes the retired keys from a server's, group's or operator's key file that has
+// a key of configuration, and returns their count. A group or operator key is retired only if pastGroups
+// names it, since a change may put any other in force. For a server key, or if pastGroups is nil,
+// the keys that are older than that of configuration are retired.
+func EraseRetiredKeys(path string, configuration *ledger.Configuration, pastGroups []ledger.Group) (erasedCount int, err error) {
 	// Most calls erase nothing, and must not make a concurrent rotation fail on the lock.
 	keyring, err := LoadKeyring(path)
 	switch {
@@ -46,28 +47,52 @@ func EraseRetiredKeys(path string, configuration *ledger.Configuration) (erasedC
 		return 0, err
 	case len(keyring.SealKeys) > 0:
 		return 0, fmt.Errorf("%s is a member's key file, whose old keys open and identify its earlier records", path)
-	case keyring.removeRetiredKeys(configuration) == 0:
+	case keyring.removeRetiredKeys(configuration, pastGroups) == 0:
 		return 0, nil
 	}
 	err = LockKeyFile(path, func(keyring *Keyring, resolvedPath string) error {
-		erasedCount = keyring.removeRetiredKeys(configuration)
+		erasedCount = keyring.removeRetiredKeys(configuration, pastGroups)
 		return keyring.Save(resolvedPath)
 	})
 	return erasedCount, err
 }
 
-func (k *Keyring) removeRetiredKeys(configuration *ledger.Configuration) (removedCount int) {
-	groups := configuration.Groups[:]
-	isSigningKeyInForce := func(key ed25519.PrivateKey) bool {
-		publicKey := ledger.GetPublicKey(key)
-		_, isServer := configuration.FindServer(publicKey)
-		return isServer || slices.ContainsFunc(groups, func(g ledger.Group) bool { return g.OperatorKey == publicKey })
+func (k *Keyring) removeRetiredKeys(configuration *ledger.Configuration, pastGroups []ledger.Group) (removedCount int) {
+	groups, keyCount := configuration.Groups[:], len(k.SigningKeys)+len(k.GroupKeys)
+	serverIndex := slices.IndexFunc(k.SigningKeys, func(key ed25519.PrivateKey) bool {
+		_, isServer := configuration.FindServer(ledger.GetPublicKey(key))
+		return isServer
+	})
+	k.SigningKeys = removeReplacedKeys(k.SigningKeys[max(0, serverIndex):], groups, pastGroups, func(g ledger.Group, key ed25519.PrivateKey) bool {
+		return g.OperatorKey == ledger.GetPublicKey(key)
+	})
+	k.GroupKeys = removeReplacedKeys(k.GroupKeys, groups, pastGroups, func(g ledger.Group, key *envelope.SecretKey) bool {
+		return g.EncryptionKey == key.PublicKey()
+	})
+	return keyCount - len(k.SigningKeys) - len(k.GroupKeys)
+}
+
+// removeReplacedKeys applies the rule of EraseRetiredKeys to group keys or operator keys.
+func removeReplacedKeys[Key any](keys []Key, groups, pastGroups []ledger.Group, hasKey func(ledger.Group, Key) bool) []Key {
+	isNamedBy := func(groups []ledger.Group, key Key) bool {
+		return slices.ContainsFunc(groups, func(g ledger.Group) bool { return hasKey(g, key) })
 	}
-	isGroupKeyInForce := func(key *envelope.SecretKey) bool {
-		return slices.ContainsFunc(groups, func(g ledger.Group) bool { return g.EncryptionKey == key.PublicKey() })
+	currentIndex := slices.IndexFunc(keys, func(key Key) bool { return isNamedBy(groups, key) })
+	if currentIndex < 0 || pastGroups == nil {
+		return keys[max(0, currentIndex):]
 	}
-	signingIndex := max(0, slices.IndexFunc(k.SigningKeys, isSigningKeyInForce))
-	groupIndex := max(0, slices.IndexFunc(k.GroupKeys, isGroupKeyInForce))
-	k.SigningKeys, k.GroupKeys = k.SigningKeys[signingIndex:], k.GroupKeys[groupIndex:]
-	return signingIndex + groupIndex
+	return slices.DeleteFunc(keys, func(key Key) bool { return isNamedBy(pastGroups, key) && !isNamedBy(groups, key) })
+}
+
+// ListPastGroups returns every form that a group has had in a chain with these transitions.
+func ListPastGroups(genesis *ledger.Genesis, transitions []*ledger.Block) (groups []ledger.Group) {
+	groups = append(groups, genesis.Configuration.Groups[:]...)
+	for _, block := range transitions {
+		for _, group := range block.Change.Groups {
+			if group != nil {
+				groups = append(groups, *group)
+			}
+		}
+	}
+	return groups
 }

@@ -17,16 +17,16 @@ const (
 // eraseRetiredKeys removes from a server's key files each key that a certified change has
 // replaced, until ctx ends. A quorum of retired keys could forge receipts of their period.
 // syncBlocks makes the change durable first, since a server that loses it needs the old keys.
-func eraseRetiredKeys(ctx context.Context, paths []string, getConfiguration func() *ledger.Configuration, syncBlocks func() error, logger *slog.Logger) {
+func eraseRetiredKeys(ctx context.Context, paths []string, getTip func() ledger.Tip, listPastGroups func(height uint64) []ledger.Group, syncBlocks func() error, logger *slog.Logger) {
 	var checkedSequence uint64
 	for {
 		delay := keyCheckInterval
-		if configuration := getConfiguration(); configuration.Sequence != checkedSequence {
+		if tip := getTip(); tip.Configuration.Sequence != checkedSequence {
 			if err := syncBlocks(); err != nil {
 				logger.Error("cannot sync the ledger, so retired keys are kept", "error", err)
 				delay = keyRetryInterval
-			} else if eraseFromFiles(paths, configuration, logger) {
-				checkedSequence = configuration.Sequence
+			} else if eraseFromFiles(paths, tip.Configuration, listPastGroups(tip.Height), logger) {
+				checkedSequence = tip.Configuration.Sequence
 			} else {
 				delay = keyRetryInterval
 			}
@@ -39,10 +39,10 @@ func eraseRetiredKeys(ctx context.Context, paths []string, getConfiguration func
 	}
 }
 
-func eraseFromFiles(paths []string, configuration *ledger.Configuration, logger *slog.Logger) (isComplete bool) {
+func eraseFromFiles(paths []string, configuration *ledger.Configuration, pastGroups []ledger.Group, logger *slog.Logger) (isComplete bool) {
 	isComplete = true
 	for _, path := range paths {
-		if count, err := config.EraseRetiredKeys(path, configuration); err != nil {
+		if count, err := config.EraseRetiredKeys(path, configuration, pastGroups); err != nil {
 			isComplete = false
 			logger.Error("cannot erase retired keys: run `meridian key prune` as the file's owner", "path", path, "error", err)
 		} else if count > 0 {

@@ -23,7 +23,7 @@ func TestRetiredKeyIsKeptUntilItsChangeIsDurable(t *testing.T) {
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
 	for index, syncErr := range []error{syscall.EIO, nil} {
-		eraseRetiredKeys(expired, []string{path}, func() *ledger.Configuration { return chain.Tip.Configuration }, func() error { return syncErr }, slog.New(slog.DiscardHandler))
+		eraseRetiredKeys(expired, []string{path}, func() ledger.Tip { return chain.Tip }, func(uint64) []ledger.Group { return nil }, func() error { return syncErr }, slog.New(slog.DiscardHandler))
 		testutil.RequireEqual(t, "key count", len(must.Get(config.LoadKeyring(path)).SigningKeys), 2-index)
 	}
 }

@@ -58,7 +58,7 @@ func (a *AdminClient) requestPresence(ctx context.Context, c *ledger.Configurati
 // State is what a change is proposed and reviewed against.
 type State struct {
 	Configuration *ledger.Configuration
-	// PastGroups is the result of ListPastGroups.
+	// PastGroups is the result of config.ListPastGroups.
 	PastGroups []ledger.Group
 	// Presence is nil if it is unknown. Every member then counts as connected.
 	Presence *admin.Presence

@@ -7,19 +7,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// ListPastGroups returns every form that a group has had in a chain with these transitions.
-func ListPastGroups(genesis *ledger.Genesis, transitions []*ledger.Block) (groups []ledger.Group) {
-	groups = append(groups, genesis.Configuration.Groups[:]...)
-	for _, block := range transitions {
-		for _, group := range block.Change.Groups {
-			if group != nil {
-				groups = append(groups, *group)
-			}
-		}
-	}
-	return groups
-}
-
 // checkRetiredKeys refuses the return of a group key or an operator key. Its secret has been
 // erased, so that would end all rounds or all changes.
 func (s State) checkRetiredKeys(next *ledger.Configuration) error {
