@@ -33,7 +33,7 @@ func (s *Store) OpenExtension(firstHeight uint64) (*Extension, error) {
 	if firstHeight >= endHeight {
 		return nil, directory.removeFiles()
 	}
-	earlier, err := Open(directory, Options{Genesis: s.options.Genesis, AllowsRetries: s.options.AllowsRetries, segmentSpan: s.getSegmentSpan()})
+	earlier, err := Open(directory, Options{Genesis: s.options.Genesis, AllowsRetries: s.options.AllowsRetries, KeepsHashes: s.options.KeepsHashes, segmentSpan: s.getSegmentSpan()})
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +93,9 @@ func (e *Extension) Commit() error {
 	}
 	if s.firstHeight == e.endHeight {
 		if err := cmp.Or(s.getWriteError(), e.checkLink(), e.earlier.Sync(), e.earlier.closeActiveFile()); err != nil {
+			return err
+		}
+		if err := s.copyHashRecords(e.earlier, e.earlier.firstHeight, e.endHeight); err != nil {
 			return err
 		}
 		if err := e.moveSegments(); err != nil {

@@ -47,6 +47,22 @@ func (s *Store) writeHashRecord(tip ledger.Tip) error {
 	return vfs.WriteFileAt(s.directory, name, encodeHashRecord(tip.Height, tip.Hash[:hashPrefixSize]), offset)
 }
 
+// copyHashRecords copies the records that source has from firstHeight to below endHeight.
+func (s *Store) copyHashRecords(source *Store, firstHeight, endHeight uint64) error {
+	for height := firstHeight; height < endHeight; height += hashesPerFile - height%hashesPerFile {
+		sourceName, offset := source.locateHashRecord(height)
+		records, err := vfs.ReadFile(source.directory, sourceName)
+		// An unreadable file only leaves its hashes unknown.
+		if endOffset := min(int64(len(records)), offset+int64((endHeight-height)*hashRecordSize)); err == nil && offset < endOffset {
+			name, _ := s.locateHashRecord(height)
+			if err := vfs.WriteFileAt(s.directory, name, records[offset:endOffset], offset); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // ComparePrunedHash reports whether the pruned block of height had hash. isKnown is false if no
 // store with Options.KeepsHashes appended that block, or if its record is damaged.
 func (s *Store) ComparePrunedHash(height uint64, hash ledger.Hash) (isEqual, isKnown bool, _ error) {
