@@ -203,7 +203,7 @@ func (f freshReader) newLedgerSource() source {
 func (f freshReader) newRecordSource(components component) source {
 	blocks, scans := f.newLedgerSource(), &scanCheck{view: f.nodeView, components: components}
 	from := source{getChanged: f.node.Changed, scans: scans, checkCurrent: func() error {
-		if err := blocks.checkCurrent(); err != nil && !f.hasFinalBlock() {
+		if err := f.checkOwnBlocks(blocks.checkCurrent); err != nil {
 			return err
 		}
 		return scans.checkScanned()
@@ -212,6 +212,14 @@ func (f freshReader) newRecordSource(components component) source {
 		from.getChanged = f.node.Received().Changed
 	}
 	return from
+}
+
+// checkOwnBlocks is checkBlocks for the blocks that can hold records of this member.
+func (f freshReader) checkOwnBlocks(checkBlocks func() error) error {
+	if err := checkBlocks(); err != nil && !f.hasFinalBlock() {
+		return err
+	}
+	return nil
 }
 
 // hasFinalBlock reports whether the store has the block that revoked the member, which

@@ -71,7 +71,7 @@ type outboxCoverage struct {
 
 func (c *outboxCoverage) checkCurrent() error {
 	c.omissions = nil
-	behindErr := c.checkBlocks()
+	behindErr := c.checkOwnBlocks(c.checkBlocks)
 	if err := c.checkNotCatchingUp(); err != nil || !c.includesSaved {
 		return err
 	}

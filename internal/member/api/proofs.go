@@ -48,9 +48,14 @@ func (h proofHandler) serveProof(r *request, prove func(id ledger.Hash) (answer,
 }
 
 func (h proofHandler) getReceipt(r *request) error {
-	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
+	err := h.serveProof(r, func(id ledger.Hash) (answer, error) {
 		return newReceiptAnswer(h.buildReceipt(id))
 	})
+	// The ID can be that of another member's entry in a later block.
+	if err != nil && convertError(err).StatusCode == http.StatusNotFound && h.hasFinalBlock() && !r.parseBool("stale") {
+		return newError(http.StatusServiceUnavailable, "%v and ends with this member's revocation at height %d; ask another member's node", err, h.store.Tip().Height)
+	}
+	return err
 }
 
 func newReceiptAnswer(receipt *ledger.Receipt, isFinal bool, err error) (answer, error) {

@@ -1,9 +1,11 @@
 package api_test
 
 import (
+	"net/http"
 	"testing"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
@@ -40,4 +42,29 @@ func TestRevokedAndCutOffMemberProvesItsAuthorship(t *testing.T) {
 	receipt := must.Get(node.Client.ProveAuthorship(t.Context(), id, "claim 7"))
 	testutil.RequireSuccess(t, receipt.Verify(cluster.Chain.Genesis))
 	testutil.RequireEqual(t, "author", receipt.Authorship.MemberName, "member-0")
+}
+
+func TestRevokedMemberKnowsOnlyItsOwnRecordsAreComplete(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t)
+	node := startNode(t, cluster, 0)
+	id := submitRecord(t, node, "record", "member-1")
+	cluster.SaveQueuedEntries()
+	revocation := cluster.Chain.AppendChange(&ledger.Change{Revoke: []string{"member-0"}})
+	cluster.PublishBlock(revocation)
+	_, err := node.Client.GetReceipt(t.Context(), ledger.Hash{1}) // Status 404 waits for all scans.
+	requireStatusCode(t, err, http.StatusNotFound)
+	node.EditHealth(func(health *public.Health) {
+		health.Membership, health.TipHeight = mailbox.MembershipRevoked, revocation.Header.Height
+		health.IsCatchingUp, health.Alarms = true, []public.Alarm{{Kind: public.AlarmRevoked}}
+	})
+	t.Run("own_records", func(t *testing.T) {
+		page := must.Get(node.Client.ReadOutbox(t.Context(), client.RecordQuery{}))
+		testutil.RequireEqual(t, "record and omission counts", [2]int{len(page.Records), len(page.Omissions)}, [2]int{1, 0})
+		testutil.RequireSuccess(t, must.Get(node.Client.GetReceipt(t.Context(), id)).Verify(cluster.Chain.Genesis))
+	})
+	t.Run("later_entry", func(t *testing.T) {
+		_, err := node.Client.GetReceipt(t.Context(), ledger.Hash{1})
+		requireStatusCode(t, err, http.StatusServiceUnavailable)
+	})
 }

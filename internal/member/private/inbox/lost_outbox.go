@@ -78,8 +78,8 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, scanned *ledger.Block, lastR
 	if box.isUnused() && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
 		d.isOutboxLost, d.mayBeMoved = true, false
 	}
-	if box.isUnused() && d.isDiskEmpty && !d.isOutboxLost && header.Round < startRound && s.isActive() && hasPublicEntry(scanned) {
-		d.isOutboxLost, d.mayBeMoved = true, true
+	if d.isDiskEmpty && !d.isOutboxLost && header.Round < startRound && hasPublicEntry(scanned) {
+		s.presumeLossOnEmptyDisk()
 	}
 	if (!d.isOutboxLost || d.mayBeMoved) && lastRecordID != (ledger.Hash{}) {
 		wasKnown, err := box.HadRecordAtStart(lastRecordID)
@@ -147,10 +147,21 @@ func (s *Scanner) beginDowntime(gaps *archive.Gaps, header *ledger.Header) {
 	lossHeight, mayBeMoved := box.describeLoss()
 	d.mayBeMoved, d.hasVersion1Queue = mayBeMoved, s.mayLackVersion1Queue(lossHeight) || isVersion1GapUnfinished(gaps, header)
 	d.isReleaseUnknown = s.isReleaseUnknown(lossHeight)
+	d.isDiskEmpty = d.firstHeight == 1 && d.storedHeight == 0
+	if header.Height-1 > s.membership.admissionHeight { // Any skipped block may hold a public entry.
+		s.presumeLossOnEmptyDisk()
+	}
 	if d.isOutboxLost && d.firstHeight < header.Height {
 		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: d.firstHeight, LastHeight: header.Height - 1, LastRound: header.Round - 1})
 	}
-	d.isDiskEmpty, d.firstHeight = d.firstHeight == 1 && d.storedHeight == 0, 0
+	d.firstHeight = 0
+}
+
+// presumeLossOnEmptyDisk handles a block of the downtime that may hold a public entry of this member.
+func (s *Scanner) presumeLossOnEmptyDisk() {
+	if d := &s.downtime; s.options.Outbox.isUnused() && d.isDiskEmpty && !d.isOutboxLost && s.isActive() {
+		d.isOutboxLost, d.mayBeMoved = true, true
+	}
 }
 
 func (box *OutboxState) isIncomplete() bool { return box.IsIncomplete != nil && box.IsIncomplete() }

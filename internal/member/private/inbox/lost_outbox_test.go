@@ -100,3 +100,18 @@ func TestDismissalDuringAPauseIsFinal(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyDiskReportsALossForTheBlocksBeforeItsCheckpoint(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	for range 10 {
+		l.AppendBlock()
+	}
+	l.PrunedHeight = 8
+	options := l.GetOptions(0, disk)
+	options.Outbox = &inbox.OutboxState{IsNew: true, GetStartTime: func() time.Time { return l.Genesis.Configuration.RoundStart(8) }}
+	testutil.RequireSuccess(t, inboxtest.OpenAndScan(t, inbox.OpenSent, options).Close())
+	// The member uses its new outbox, and then fetches the whole ledger.
+	l.PrunedHeight, options.Outbox.IsNew = 0, false
+	gaps := inboxtest.OpenAndScan(t, inbox.OpenSent, options).GetGaps()
+	testutil.RequireEqual(t, "gaps", gaps, archive.Gaps{archive.GapOutbox: {FirstHeight: 1, LastHeight: 10, LastRound: 10}})
+}
