@@ -15,8 +15,8 @@ func (s *Scanner) coverAbsence(gaps *archive.Gaps, block *ledger.Block, lastReco
 	if box.FindAbsence == nil || !s.roster.GetConfiguration().RoundStart(header.Round).After(box.GetStartTime()) || header.Height <= s.dismissedHeight.Load() {
 		return nil
 	}
-	firstHeight, hadOtherNode := box.FindAbsence(header.Height)
-	isGap := (hadOtherNode || firstHeight > 0 && firstHeight <= s.foreignAbsenceHeight) && hasPublicEntry(block)
+	firstHeight, _ := box.FindAbsence(header.Height)
+	isGap := firstHeight > 0 && firstHeight <= s.foreignAbsenceHeight && hasPublicEntry(block)
 	firstHeight = cmp.Or(firstHeight, header.Height)
 	if lastRecordID != (ledger.Hash{}) {
 		isKnown, err := box.HasRecord(lastRecordID)
@@ -31,6 +31,32 @@ func (s *Scanner) coverAbsence(gaps *archive.Gaps, block *ledger.Block, lastReco
 		gaps[archive.GapOutbox].Extend(archive.Gap{FirstHeight: max(firstHeight, s.dismissedHeight.Load()+1), LastHeight: header.Height, LastRound: header.Round})
 	}
 	return nil
+}
+
+// trackPublicEntries updates s.unknownEntryBlock if block has a public entry that is not among ownEntries.
+func (s *Scanner) trackPublicEntries(block *ledger.Block, ownEntries []ledger.IncludedEntry) {
+	if s.options.Outbox == nil {
+		return
+	}
+	for index, entry := range block.Entries {
+		if archive.IsVisiblyPublic(entry.Payload) && !slices.ContainsFunc(ownEntries, func(own ledger.IncludedEntry) bool { return own.Index == index }) {
+			s.unknownEntryBlock = newBlockGap(&block.Header)
+			return
+		}
+	}
+}
+
+// coverOtherNode makes the absence up to s.unknownEntryBlock a gap if workers have reported another
+// node in it. It also runs without a new block, because that report can follow the scan.
+func (s *Scanner) coverOtherNode(coverage *archive.Coverage) {
+	box, gap, dismissedHeight := s.options.Outbox, s.unknownEntryBlock, s.dismissedHeight.Load()
+	if gap.LastHeight <= dismissedHeight || gap.LastHeight > coverage.Height || box.FindAbsence == nil {
+		return
+	}
+	if firstHeight, hadOtherNode := box.FindAbsence(gap.LastHeight); hadOtherNode {
+		gap.FirstHeight = max(firstHeight, dismissedHeight+1)
+		coverage.Gaps[archive.GapOutbox].Extend(gap)
+	}
 }
 
 func hasPublicEntry(block *ledger.Block) bool {

@@ -72,6 +72,7 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 	s.skipPrunedBlocks(&transaction.Coverage)
 	s.restoreReportedLoss(&transaction.Coverage)
 	s.removeDismissedGaps(&transaction.Coverage)
+	s.coverOtherNode(&transaction.Coverage)
 	if transaction.Coverage.Gaps[archive.GapOutbox].LastHeight == 0 { // The copy must not outlast a dismissal.
 		if err := s.copyReportedLoss(reportedLoss{}); err != nil {
 			return err
@@ -131,6 +132,8 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 	if err := s.coverBlock(transaction, block.Block); err != nil {
 		return err
 	}
+	s.trackPublicEntries(block.Block, entries)
+	s.coverOtherNode(&transaction.Coverage)
 	previous := s.roster.GetConfiguration()
 	if err := s.roster.applyBlock(block.Block); err != nil {
 		return err

@@ -65,15 +65,55 @@ func TestCancelledRequestThatAStandbySavedIsReportedSaved(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReturnedNodeMissesPublicEntriesOfItsStandby(t *testing.T) {
-	h := newArchiveHarness(t)
+// returnAfterFailover returns a node that has scanned its standby's public entry at height, and has no report of that node yet.
+func returnAfterFailover(t *testing.T, isRestarted bool) (h *harness, height uint64) {
+	h = newArchiveHarness(t)
 	h.saveAll(mixedBatch[1])
 	h.openWithLossDetection(h.disk)
 	h.runRounds(5)
 	standby := h.startSecondProcess(memfs.New(2))
 	standby.runRounds(5)
-	standby.saveAll(mixedBatch[0])
+	height = standby.expectState(standby.saveAll(mixedBatch[0])[0], StateSaved, "").Location.Height
+	standby.runRounds(5)
+	if isRestarted {
+		h.view.NextRound = standby.view.NextRound
+		h.openWithLossDetection(h.disk)
+	}
 	h.takeOverFrom(standby)
+	return h, height
+}
+
+func TestReturnedNodeReportsPublicEntriesOfItsStandby(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		h, height := returnAfterFailover(t, isRestarted)
+		h.expectLossReport(false)
+		h.reportDuplicate()
+		scanAllBlocks(h.sent)
+		testutil.RequireEqual(t, "last height of the gap", h.sent.GetGaps()[archive.GapOutbox].LastHeight, height)
+		h.sent.DismissOutboxLoss(height)
+		h.reportDuplicate()
+		h.expectLossReport(false)
+		h.openWithLossDetection(h.disk)
+		h.reportDuplicate()
+		h.runRounds(5)
+		h.expectLossReport(false)
+	}
+}
+
+func TestOwnPublicEntryIsNotAttributedToAnotherNode(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.saveAll(mixedBatch[1])
+	h.openWithLossDetection(h.disk)
+	h.runRounds(5)
+	h.saveAll(mixedBatch[0])
+	h.reportDuplicate()
+	h.runRounds(5)
+	h.expectLossReport(false)
+}
+
+func TestKnownIssueRestartBeforeTheDuplicateReportHidesPublicEntries(t *testing.T) {
+	h, _ := returnAfterFailover(t, true)
+	h.openWithLossDetection(h.disk)
 	h.reportDuplicate()
 	h.runRounds(5)
 	var result error
