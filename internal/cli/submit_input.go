@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,10 @@ import (
 
 // assumedRequestAge is the age that a node assumes for a request without a first submission time.
 const assumedRequestAge = 24 * time.Hour
+
+// signalGracePeriod is the wait after the end of a pipe. Ctrl-C also ends the pipe's producer,
+// and the end of its truncated output can arrive before the signal.
+const signalGracePeriod = 100 * time.Millisecond
 
 // flagNamesByFormat has the flags that apply to only one value of --split.
 var flagNamesByFormat = map[batch.Format][]string{
@@ -118,8 +123,10 @@ func (f *submitFlags) readInput(command *cobra.Command, builder *batch.Builder, 
 		defer file.Close()
 		input.Name, input.Reader = path, file
 	}
-	if input.FirstSubmissionTime.IsZero() {
-		input.FirstSubmissionTime = getStatedTime(input.Reader)
+	if info := statRegularFile(input.Reader); info == nil {
+		defer time.Sleep(signalGracePeriod)
+	} else if input.FirstSubmissionTime.IsZero() {
+		input.FirstSubmissionTime = getStatedTime(info)
 	}
 	return builder.AddInput(input)
 }
@@ -135,13 +142,21 @@ func (f *submitFlags) selectFormat(command *cobra.Command, path string) batch.Fo
 // getStatedTime returns the first submission time to state for input, or zero. A copy of a
 // file that was posted has a new modification time, so that time may only make a request
 // older than the node assumes, never newer.
-func getStatedTime(input io.Reader) time.Time {
-	if file, isFile := input.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && time.Since(info.ModTime()) > assumedRequestAge {
-			return info.ModTime()
-		}
+func getStatedTime(input fs.FileInfo) time.Time {
+	if time.Since(input.ModTime()) > assumedRequestAge {
+		return input.ModTime()
 	}
 	return time.Time{}
+}
+
+// statRegularFile returns nil unless input is a regular file.
+func statRegularFile(input io.Reader) fs.FileInfo {
+	if file, isFile := input.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return info
+		}
+	}
+	return nil
 }
 
 // previewOutput is the JSON form of a record of --dry-run.
