@@ -72,6 +72,7 @@ func (script followScript) connect(t *testing.T, parameter string) *client.Clien
 			t.Errorf("%s is %q, expected %q", parameter, position, exchange.position)
 		}
 		if exchange.body != "" {
+			w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 			w.WriteHeader(cmp.Or(exchange.statusCode, http.StatusOK))
 			fmt.Fprint(w, exchange.body)
 			w.(http.Flusher).Flush()

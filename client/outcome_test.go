@@ -21,11 +21,19 @@ func TestOnlyTheNodesRefusalIsAnError(t *testing.T) {
 		{http.StatusServiceUnavailable, `{"error":"behind"}`, true, false},
 		{http.StatusInternalServerError, `{"error":"fsync failed"}`, false, false},
 		{http.StatusBadGateway, `{"error":"upstream closed"}`, false, true},
+		{http.StatusServiceUnavailable, `{"error":"upstream closed"}`, false, true},
+		{http.StatusNotFound, `{"error":"no route"}`, false, true},
+		{http.StatusNotFound, `{"error":"unknown ID"}`, true, false},
 		{http.StatusServiceUnavailable, "<html>", false, true},
 		{http.StatusGatewayTimeout, "<html>", false, true},
 		{http.StatusNotFound, "<html>", false, true},
 	} {
-		c := connectToHandler(t, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, test.body, test.statusCode) })
+		c := connectToHandler(t, func(w http.ResponseWriter, _ *http.Request) {
+			if !test.isForeign {
+				w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+			}
+			http.Error(w, test.body, test.statusCode)
+		})
 		_, err := c.Submit(t.Context(), client.Submission{IsPublic: true, Payload: []byte("a")})
 		_, isRefusal := errors.AsType[*client.Error](err)
 		if isRefusal != test.isRefusal || errors.Is(err, client.ErrForeignResponse) != test.isForeign || client.GetStatusCode(err) != test.statusCode {

@@ -90,12 +90,20 @@ func (c *Client) copyResponse(ctx context.Context, output io.Writer, r request) 
 	refusal := &Error{StatusCode: response.StatusCode}
 	hasMessage := json.NewDecoder(io.LimitReader(body, maxErrorBodySize)).Decode(refusal) == nil && refusal.Message != ""
 	switch code := response.StatusCode; {
-	case !hasMessage || code > http.StatusInternalServerError && code != http.StatusServiceUnavailable:
+	case !hasMessage || isProxyResponse(response):
 		return &unknownOutcomeError{code, fmt.Errorf("%s %s: %w", httpRequest.Method, body.url, ErrForeignResponse)}
 	case code == http.StatusInternalServerError: // A write that failed may still have reached the disk.
 		return &unknownOutcomeError{code, errors.New(refusal.Message)}
 	}
 	return refusal
+}
+
+// isProxyResponse classifies an error response in the node's JSON format, which proxies also use.
+func isProxyResponse(response *http.Response) bool {
+	if code := response.StatusCode; code != http.StatusNotFound && code != http.StatusServiceUnavailable {
+		return code > http.StatusInternalServerError
+	}
+	return response.Header.Get("Cross-Origin-Resource-Policy") == "" // Every release of the node sets it.
 }
 
 // copyJSON fails unless body starts with a whole JSON value. HTTP does not always show that a
