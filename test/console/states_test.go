@@ -48,6 +48,12 @@ func testUnsavedStates(f *fixture) {
 		f.waitForExactText(latestPost+` :is(.status, pre, button:not([aria-disabled="true"]))`, expected+"|"+string(state)+"|Download")
 	}
 	f.checkLayout("unsaved")
+
+	f.overrideStatuses(client.EntryStatus{State: client.StateUnverifiable})
+	f.postText("member-2", "found later")
+	f.waitForExactText(latestPost+" :is(.badge, pre)", "Unverifiable|found later")
+	f.proxy.clearHandlers()
+	f.waitForExactText(latestPost+" .badge", "Saved")
 }
 
 // expectPostsAfterReload needs paused rounds, so that its posts stay queued.

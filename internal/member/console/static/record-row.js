@@ -66,6 +66,8 @@ export class RecordRow {
   #errorOutput = createErrorOutput();
   #isCancellationRequested = false;
   isPending = true;
+  /** An unverifiable post is not pending, but the node can still find its outcome. */
+  isFinal = false;
 
   /** @param {LedgerRecord} record */
   constructor(record) {
@@ -111,8 +113,9 @@ export class RecordRow {
 
   /** @param {EntryStatus} status ignored after a final state, since responses can be reordered */
   renderStatus(status) {
-    if (!this.isPending) return;
+    if (this.isFinal || (!this.isPending && isPending(status))) return;
     this.isPending = isPending(status);
+    this.isFinal = !this.isPending && status.state !== "unverifiable";
     const [severity, label] = STATE_BADGES[status.state];
     const remark = this.#isCancellationRequested && status.state === "saved" ? ". Too late to cancel." : "";
     this.#statusLine.replaceChildren(createBadge(severity, label), createElement("span", "", ...describeStatus(status), remark));
@@ -125,7 +128,7 @@ export class RecordRow {
 
 /** @param {RecordRow[]} rows @param {AbortSignal} signal */
 export async function refreshStatuses(rows, signal) {
-  const pendingRows = rows.filter((row) => row.isPending);
+  const pendingRows = rows.filter((row) => !row.isFinal);
   const statuses = await fetchStatuses(pendingRows.map((row) => row.id), signal);
   statuses.forEach((status, index) => pendingRows[index].renderStatus(status));
 }
