@@ -154,7 +154,8 @@ type Record struct {
 	Matches []ByteRange `json:"matches,omitempty"`
 
 	// The remaining fields are set only for DirectionSent. Recipients is empty, and
-	// SubmissionTime zero, if the outbox did not store them.
+	// SubmissionTime zero, if the outbox did not store them. A timeline of both directions
+	// also has the Recipients of a record that the member received from itself.
 	Recipients     []string  `json:"to,omitzero"`
 	IsPublic       bool      `json:"public,omitempty"`
 	SubmissionTime time.Time `json:"submission_time,omitzero"`

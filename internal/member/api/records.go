@@ -45,6 +45,9 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		// All sources end at one height, so that the page's cursor skips nothing.
 		search.query.End = archive.Cursor{Height: page.ScannedHeight + 1}
 		isFull, err := h.fillRecordPage(&page, search.listRecords(r.Context()), query.Limit)
+		if err == nil && query.Filter.Direction == "" {
+			err = h.addOwnRecipients(page.Records)
+		}
 		if err != nil {
 			return answer{}, err
 		}
@@ -82,6 +85,21 @@ func (h recordHandler) fillRecordPage(page *client.RecordPage, records recordSeq
 		}
 	}
 	return false, nil
+}
+
+// addOwnRecipients completes the records that the member also sent to itself. A timeline lists each once, as received.
+func (h recordHandler) addOwnRecipients(records []client.Record) error {
+	name := h.node.GetHealth().Name
+	for index, record := range records {
+		if record.Direction == client.DirectionReceived && record.Author == name && h.node.Writer() != nil {
+			status, err := h.findStatus(record.ID)
+			if err != nil {
+				return err
+			}
+			records[index].Recipients = status.Recipients
+		}
+	}
+	return nil
 }
 
 // describeRecord adds what the outbox knows about a sent record.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/client"
@@ -23,4 +24,14 @@ func TestRecordAlsoSentToOneselfIsListedByItsOtherRecipient(t *testing.T) {
 	testutil.RequireEqual(t, "count", *page.Count, 1)
 	testutil.RequireEqual(t, "listed records", len(page.Records), 1)
 	testutil.RequireEqual(t, "body", string(page.Records[0].Body), "bill of lading")
+}
+
+func TestTimelineHasTheRecipientsOfARecordToOneself(t *testing.T) {
+	cluster := newCluster(t)
+	node := startNode(t, cluster, 0)
+	submitRecord(t, node, "bill of lading", "member-0", "member-1")
+	cluster.SaveQueuedEntries()
+	page := must.Get(node.Client.ReadTimeline(t.Context(), client.RecordQuery{}))
+	testutil.RequireEqual(t, "listed records", len(page.Records), 1)
+	testutil.RequireEqual(t, "recipients", strings.Join(page.Records[0].Recipients, ","), "member-0,member-1")
 }
