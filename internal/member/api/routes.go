@@ -2,6 +2,8 @@ package api
 
 import (
 	_ "embed"
+	"errors"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"slices"
@@ -127,7 +129,12 @@ func (s *Service) serveRoute(routes []route, w http.ResponseWriter, r *http.Requ
 		if err := s.reader.waitUntilOpen(r, route.components); err != nil {
 			return err
 		}
-		return route.handle(r)
+		err := route.handle(r)
+		// A write keeps status 500, because it may have reached the file before that was closed.
+		if route.method == http.MethodGet && errors.Is(err, fs.ErrClosed) {
+			return newError(http.StatusServiceUnavailable, "the node closed a file during the request, as it does when it stops: %v", err)
+		}
+		return err
 	})
 }
 

@@ -47,6 +47,7 @@ type Node struct {
 	writer         *writer.Writer
 	received, sent *inbox.Scanner
 	scans          sync.WaitGroup
+	closeOnce      sync.Once
 	stopScans      context.CancelFunc
 
 	mutex   sync.Mutex
@@ -124,9 +125,16 @@ func (n *Node) close() {
 	n.Client.Close()
 	n.Server.CloseClientConnections()
 	n.Server.Close()
-	n.stopScans()
-	n.scans.Wait()
-	must.Succeed(errors.Join(n.writer.Close(), n.received.Close(), n.sent.Close(), n.store.Close()))
+	n.CloseStores()
+}
+
+// CloseStores closes the node's files but not its server, as a stop does under a request in progress.
+func (n *Node) CloseStores() {
+	n.closeOnce.Do(func() {
+		n.stopScans()
+		n.scans.Wait()
+		must.Succeed(errors.Join(n.writer.Close(), n.received.Close(), n.sent.Close(), n.store.Close()))
+	})
 }
 
 // ListQueuedEntries returns the unsaved entries on the outbox's disk, in submission order.

@@ -169,6 +169,9 @@ func (l *lister) ListItems(ctx context.Context, f Filter) (Page, error) {
 		return Page{}, err
 	}
 	page, size := Page{Cursor: cmp.Or(f.Cursor, "0")}, 0
+	if f.IsDescending && f.Cursor == "0" { // To a descending selection, the zero cursor means the end.
+		return page, nil
+	}
 	for listed, err := range l.selectItems(ctx, s) {
 		if err != nil {
 			return Page{}, err
