@@ -26,6 +26,7 @@ func TestKnownIssueSearchMissesIdentifiersThatResembleQuantities(t *testing.T) {
 	expectWrongVerdicts(t, []oracleCase{
 		{"847130", "laptops 8471.30", true},
 		{"tariff 847130", "tariff 8471.30", true},
+		{"847130", "HS,8471.30", true},
 		{"12-14C", "voyage 1214C", true},
 		{"Booking No 123456", "Booking No:-123456", true},
 		{"TSTU4100237", "TSTU 410023 7,950 kg", true},
@@ -41,6 +42,7 @@ func TestKnownIssueSearchMissesWindows1252ThatIsCommonUTF8(t *testing.T) {
 func TestKnownIssueSearchMatchesQuantitiesThatResembleIdentifiers(t *testing.T) {
 	expectWrongVerdicts(t, []oracleCase{
 		{"12 drums", "1-2 drums", false},
+		{"125050", "paid to H.S. 1250.50", false},
 		{"TEMP 18C", "TEMP-18C", false},
 		{"Suez 1250000", "Suez 125000.0", false},
 	})
