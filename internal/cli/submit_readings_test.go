@@ -20,6 +20,8 @@ func TestOtherReadingOfAPostedFileIsRefused(parent *testing.T) {
 		{table + "Total,11\n(2 rows)", csv + "--pad-rows --summary-rows omit --record-lines 5", csv + "--summary-rows omit", resumed + "omit --record-lines 5"},
 		{table + strings.Repeat("Total,11\nA1,5\nA2,6\n", 9), csv + "--summary-rows omit", csv + "--summary-rows keep", resumed + "omit"},
 		{table + "TBA,unknown\nTotal,11", csv + "--header-line 1 --summary-rows omit --record-lines 4", csv + "--header-line 1 --summary-rows keep", resumed + "omit --record-lines 4 --header-line 1"},
+		{table + "Total,11\nTotal,5,400", csv + "--summary-rows omit", csv + "--summary-rows omit --record-lines 4", resumed + "omit"},
+		{table + "Total,11\nTotal,5,", csv + "--summary-rows omit --record-lines 4", csv + "--summary-rows omit", resumed + "omit --record-lines 4"},
 		{dittoMarks, csv + "--quotes enclose", csv + "--quotes text", resumed + "keep --quotes enclose"},
 		{table, csv, csv + "--header-line 1 --columns container,weight", resumed + "keep --header-line 1"},
 		{"Vessel,Nord\n" + table, csv + "--header-line 1 --summary-rows keep", csv + "--header-line 2", resumed + "keep --header-line 1"},
@@ -41,15 +43,24 @@ func TestOtherReadingOfAPostedFileIsRefused(parent *testing.T) {
 	}
 }
 
-// Neither the file nor the second command has the first command's column names.
+// The flags of the second command do not lead to the reading of the first.
 func TestKnownIssueOtherReadingPostsAFileAgain(parent *testing.T) {
-	t, errPostedAgain := newMemberTest(parent), errors.New("an unchanged file was queued again")
-	t.writeFile("input.csv", "A1,5\nA2,6")
-	t.runCommand("submit --public --split csv --columns id,kg input.csv")
-	t.runCommand("submit --public --split csv --columns id,weight input.csv")
-	var result error
-	if len(t.node.ListQueuedEntries()) == 4 {
-		result = errPostedAgain
+	for _, c := range []struct{ text, first, second string }{
+		{"A1,5\nA2,6", "--columns id,kg", "--columns id,weight"},
+		{"id,kg\nA1,5\n\"A2\",6", "--quotes text", ""},
+		{"id,kg\nA1,5\nid,kg\nA2,6", "--record-lines 3", ""},
+	} {
+		parent.Run(c.first, func(parent *testing.T) {
+			t, errPostedAgain := newMemberTest(parent), errors.New("an unchanged file was queued again")
+			t.writeFile("input.csv", c.text)
+			t.runCommand("submit --public --split csv input.csv %s", c.first)
+			queuedCount := len(t.node.ListQueuedEntries())
+			t.runCommand("submit --public --split csv input.csv %s", c.second)
+			var result error
+			if len(t.node.ListQueuedEntries()) == queuedCount+2 {
+				result = errPostedAgain
+			}
+			testutil.ExpectFailure(parent, errPostedAgain, result)
+		})
 	}
-	testutil.ExpectFailure(parent, errPostedAgain, result)
 }

@@ -11,8 +11,8 @@ import (
 var (
 	quotedTextPattern = regexp.MustCompile(`"[^"]*"`)
 	// integerEndPattern and fractionStartPattern match the two sides of a comma in a quantity.
-	integerEndPattern    = regexp.MustCompile(`(^|[\s\p{Sc}(])[-+]?\d+(\.\d{3})*$`)
-	fractionStartPattern = regexp.MustCompile(`^(\d+|\d{3}\.\d+)\D*$`)
+	integerEndPattern    = regexp.MustCompile(`(^|[\s\p{Sc}(])[-+]?\d+(\.\d{3})*$|\b[A-Z]{3}[1-9]\d{0,2}$`)
+	fractionStartPattern = regexp.MustCompile(`^(\d+|\d{3}\.\d+)\D*(?i:(m|ft)[23]\D*)?$`)
 )
 
 // mayHaveSplitValue reports whether an unquoted delimiter of row also reads as text: as the comma of
@@ -37,7 +37,6 @@ func (s csvSyntax) mayHaveSplitValue(row csvRow) bool {
 // widthTracker compares the widths of the records with each other and with the header.
 type widthTracker struct {
 	csvSyntax
-	allowsUnequalRows      bool
 	nameCount, headerWidth int
 	// widest ignores the rows that are padded like the header.
 	narrowest, widest csvRow
@@ -61,7 +60,7 @@ func (w *widthTracker) addRow(row csvRow) error {
 	if !isPadded && width > len(w.widest.cells) {
 		w.widest = row
 	}
-	if !w.allowsUnequalRows && len(w.widest.cells) > max(w.nameCount, len(w.narrowest.cells)) {
+	if len(w.widest.cells) > max(w.nameCount, len(w.narrowest.cells)) {
 		return w.newWidthError(w.widest)
 	}
 	return nil

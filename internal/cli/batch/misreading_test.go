@@ -187,13 +187,14 @@ func TestUnquotedDelimiterBeforeAnEmptyLastCellIsRefused(t *testing.T) {
 	expectError(t, Options{}, FormatCSV, "id,kg,port,note,\n"+regular+shifted, "has 5 cells")
 	const expected = `{"id":"A1","kg":"5"} {"id":"A2","kg":"6"}`
 	expectRecords(t, Options{}, FormatCSV, "id,kg\nA1,5,\nA2,6,", expected)
-	expectRecords(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, "id,kg\nA1,5\nA2,6,", expected)
+	expectRecords(t, Options{CSV: CSVOptions{HasTrailingDelimiters: true}}, FormatCSV, "id,kg\nA1,5\nA2,6,", expected)
+	expectError(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, "id,port,note\nA1,Hamburg,ok\nA2,Rotterdam,NL,", "has 4 cells")
 }
 
 func TestSurplusCellAfterASplitValueIsRefused(t *testing.T) {
 	for _, text := range []string{
 		"id,kg,note\nA1,12,500,", "id,price,note\r\nA1,EUR 12,50,\r\nA2,$7,25,\r\n", "id,shipper,note\nA1,Acme, Inc,\nA2,Bolt, Ltd,", "id;goods;note\nA1;nuts; bolts;",
-		"id,kg,port,note,\nA2,12,500,,\nA1,870,,", "id,kg,port,note,\nA2,12,500,,,\nA1,870,,,",
+		"id,kg,port,note,\nA2,12,500,,\nA1,870,,", "id,kg,port,note,\nA2,12,500,,,\nA1,870,,,", "id,volume,note\nA1,12,500 m3,", "id,price,note\nA1,USD12,500,",
 	} {
 		expectError(t, Options{}, FormatCSV, text, "line 2")
 		expectError(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, text, "--trailing-delimiters")
@@ -212,11 +213,13 @@ func TestSurplusCellAfterASplitValueIsRefused(t *testing.T) {
 // The same bytes are also a row with the note Inc that ends with a delimiter.
 func TestKnownIssueUnquotedDelimiterInEveryRowShiftsValues(t *testing.T) {
 	errShifted := errors.New("a row with an unquoted delimiter was accepted")
-	var result error
-	if submissions, err := buildSubmissions(Options{}, FormatCSV, "id,shipper,note\nA1,Acme,Inc,"); err == nil && strings.Contains(string(submissions[0].Payload), `"note":"Inc"`) {
-		result = errShifted
+	for _, text := range []string{"id,shipper,note\nA1,Acme,Inc,", "id,shipper,note,kg,\nA1,Acme,Inc,,\nA2,Bolt,,"} {
+		var result error
+		if submissions, err := buildSubmissions(Options{}, FormatCSV, text); err == nil && strings.Contains(string(submissions[0].Payload), `"note":"Inc"`) {
+			result = errShifted
+		}
+		testutil.ExpectFailure(t, errShifted, result)
 	}
-	testutil.ExpectFailure(t, errShifted, result)
 }
 
 func TestRecordLinesDecideSingleRows(t *testing.T) {

@@ -101,7 +101,7 @@ func (in splitInput) splitRecords(options Options) *Builder {
 // listReadings returns the readings of the input that differ from that of options, and possibly that one.
 func (in splitInput) listReadings(options Options) (readings []reading) {
 	hasRowFlags := options.CSV.SummaryRows != "" || len(options.CSV.RecordLines) > 0
-	options.CSV.SummaryRows, options.CSV.RecordLines, options.CSV.ShouldPadRows = PolicyKeep, nil, true
+	options.CSV.SummaryRows, options.CSV.RecordLines, options.CSV.shouldSkipWidthChecks = PolicyKeep, nil, true
 	for index, variant := range listOptionVariants(in.format, options) {
 		if index == 0 && !hasRowFlags {
 			continue

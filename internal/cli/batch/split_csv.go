@@ -26,6 +26,8 @@ type CSVOptions struct {
 	ShouldPadRows bool
 	// HasTrailingDelimiters means that a row's surplus empty cells are no sign of an unquoted delimiter.
 	HasTrailingDelimiters bool
+	// shouldSkipWidthChecks lets listReadings read a row that would be refused unless it is omitted.
+	shouldSkipWidthChecks bool
 }
 
 func (o CSVOptions) validate() error {
@@ -78,7 +80,7 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 	if header.lineNumber > 0 {
 		sample = sample[1:]
 	}
-	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), &widthTracker{csvSyntax: table.csvSyntax, allowsUnequalRows: options.CSV.ShouldPadRows, nameCount: len(names.cells), headerWidth: len(header.cells)}, sink}
+	converter := rowConverter{options.CSV, names.cells, newSummaryDetector(names, sample), newHeaderDetector(names.cells, header.cells), &widthTracker{csvSyntax: table.csvSyntax, nameCount: len(names.cells), headerWidth: len(header.cells)}, sink}
 	recordLines := slices.Compact(slices.Sorted(slices.Values(options.CSV.RecordLines)))
 	for row, err := range table.readRows() {
 		switch {
@@ -153,6 +155,9 @@ func (c rowConverter) addRecord(row csvRow) error {
 }
 
 func (c rowConverter) checkWidth(row csvRow) error {
+	if c.options.shouldSkipWidthChecks {
+		return nil
+	}
 	if len(row.cells) < len(c.names) && !c.options.ShouldPadRows {
 		return fmt.Errorf("%v has %d of %d cells: pass --pad-rows if the missing cells are the last ones, and empty", row, len(row.cells), len(c.names))
 	}
