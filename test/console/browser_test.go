@@ -104,8 +104,22 @@ func (b *tab) clickElement(selector string) {
 	b.Helper()
 	selector += `:not([aria-disabled="true"], [aria-busy="true"])`
 	b.waitForCondition(fmt.Sprintf(`!!document.querySelector(%q)?.checkVisibility({visibilityProperty: true})`, selector))
-	b.runScript(fmt.Sprintf(`document.querySelector(%q).scrollIntoView({block: "center"})`, selector))
-	runAction(b, chromedp.Click(chromedp.CSS(selector)))
+	// A refresh can move the element between the measurement of its position and the click. Such a click
+	// is discarded and repeated.
+	if waitUntil(b.T, func() bool {
+		b.runScript(fmt.Sprintf(`window.pendingClick?.abort()
+			window.pendingClick = new AbortController()
+			addEventListener("click", (event) => {
+				if (event.target.closest(%[1]q)) return pendingClick.abort()
+				event.preventDefault()
+				event.stopImmediatePropagation()
+			}, {capture: true, signal: pendingClick.signal})
+			document.querySelector(%[1]q).scrollIntoView({block: "center"})`, selector))
+		runAction(b, chromedp.Click(chromedp.CSS(selector)))
+		return runAction(b, chromedp.Evaluate[bool](`window.pendingClick?.signal.aborted ?? true`))
+	}) != nil {
+		b.Fatalf("no click reaches %s within %v", selector, stepTimeout)
+	}
 }
 
 func (b *tab) typeText(selector, text string) {

@@ -24,7 +24,7 @@ func testRepetitionAfterBrowserCrash(f *fixture) {
 	f.proxy.clearHandlers()
 	f.reloadPage()
 	f.waitForText("#unconfirmed", "is not confirmed")
-	f.waitForExactText(latestPost+" pre", body) // The first refresh can scroll the button away from a click.
+	f.waitForExactText(latestPost+" pre", body)
 	f.postText("member-2", body)
 	f.waitForText("#post-result", "one copy of this post")
 	f.requireSubmissions(2, body, 1)

@@ -325,7 +325,7 @@ func (f *fixture) checkLostResponse(body string, isClockFrozen bool) {
 	f.proxy.setHandler("/v1/batch", forwardRequest)
 	f.reloadPage()
 	f.waitForText("#unconfirmed", "Your post of "+shownTime+" is not confirmed")
-	f.waitForExactText(latestPost+" pre", body) // The first refresh can scroll the button away from a click.
+	f.waitForExactText(latestPost+" pre", body)
 	f.postText("member-2", "unrelated")
 	f.waitForExactText(latestPost+" pre", "unrelated")
 	<-requests
