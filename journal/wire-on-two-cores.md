@@ -21,10 +21,10 @@ The size check also rejected two things that workers do for idle and busy member
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A write of exactly five blocks, in the long form too | A worker resends up to four, and a new one can join them | That one size is accepted in a download |
-| Three stripes without a summary, at three members in one run with rounds of 1 s | A replica that gets a block by catch-up lacks the keys for the content that it has sent ahead, and sends another stripe. Short rounds had hidden that, since each report of a late block offsets a stripe | The test's executable logs each discarded content, which allows one stripe on that server's connections |
+| Three stripes without a summary, at three members in one run with rounds of 1 s | A replica that gets a block by catch-up lacks the keys for the content that it has sent ahead, and sends another stripe. Short rounds had hidden that, since each report of a late block offsets a stripe | None. We allowed one stripe for each content that a worker had discarded, and undid that: an independent checker planted a worker that discards every second content, and it passed |
 
 The second cause is inferred. Injected disk stalls of 200 to 600 ms gave three and five discards in two runs, but did not repeat the failure.
 
-**Tests.** `TestWire`, `TestSizeCheck`, `TestEachDiscardedContentAllowsOneStripe`. **Cost.** Rounds are four times as long on two cores.
+**Tests.** `TestWire`, `TestSizeCheck`. **Cost.** Rounds are four times as long on two cores.
 
 **Left.** Load that begins after the measurement can still overload the cluster. `make test` takes about 25 minutes on two cores, and misses its target of ten.

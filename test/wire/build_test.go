@@ -14,16 +14,11 @@ const (
 	sendPhaseVariable     = "WIRE_SEND_PHASE"
 )
 
-// discardPrefix precedes the Unix time, in nanoseconds, at which a worker discarded a content that it had sent ahead.
-const discardPrefix = "wire: discarded content "
-
 var wireEdits = []testutil.Edit{
 	// Each member dials from its own loopback address, as it would from its own host.
 	testutil.ReplaceSource("internal/transport/host.go", "tcp, err := dialer.DialContext(", "dialer.LocalAddr = &net.TCPAddr{IP: sourceAddress}\n$0"),
 	testutil.AddSource("internal/transport/injected.go", `package transport; import ("net"; "os")
 		var sourceAddress = net.ParseIP(os.Getenv("`+sourceAddressVariable+`"))`),
-
-	testutil.ReplaceSource("internal/server/worker/content.go", "f.stripes.dropContent(early.content)", `if early.isSent { print("`+discardPrefix+`", time.Now().UnixNano(), "\n") }; $0`),
 
 	// The planted leak delays a late part that carries an attempt. The phase moves the send window.
 	testutil.ReplaceSource("internal/member/public/shares.go", "r.header.Height = ", "n.sender.sendTime += sendPhase\n$0"),

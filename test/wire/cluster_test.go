@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"testing"
@@ -19,7 +18,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/internal/tools/leakcheck"
@@ -217,7 +215,6 @@ func (b *testbed) runTrial(workloads []workload, f fault, roundCount int) {
 func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakcheck.Schedule) {
 	packets, err := b.capture.TakePackets()
 	testutil.RequireSuccess(b.t, err)
-	b.sizes.discardTimes = b.readDiscardTimes()
 	memberPackets := map[netip.Addr][]leakcheck.Packet{}
 	for _, packet := range packets {
 		memberPackets[packet.Client.Addr()] = append(memberPackets[packet.Client.Addr()], packet)
@@ -249,17 +246,6 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 		}
 		b.results = append(b.results, r)
 	}
-}
-
-func (b *testbed) readDiscardTimes() map[netip.AddrPort][]int64 {
-	times, pattern := map[netip.AddrPort][]int64{}, regexp.MustCompile(discardPrefix+`(\d+)\n`)
-	for _, server := range b.Servers {
-		address := netip.MustParseAddrPort(server.Addresses.Listen)
-		for _, match := range pattern.FindAllStringSubmatch(testutil.ReadFile(b.t, server.LogFile), -1) {
-			times[address] = append(times[address], must.Get(strconv.ParseInt(match[1], 10, 64)))
-		}
-	}
-	return times
 }
 
 func (b *testbed) countAttempts(s *subject, r *result) {

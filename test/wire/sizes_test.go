@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -56,9 +55,6 @@ type sizeChecker struct {
 	late, welcome, report, summary, keySummary, stripe frameType
 	uploadTypes, downloadTypes                         []frameType
 	connections                                        map[leakcheck.Flow]*connectionState
-	// discardTimes has, by server, the times of discardPrefix. The block then needs another stripe, as
-	// when a stalled replica gets it by catch-up and lacks its keys.
-	discardTimes map[netip.AddrPort][]int64
 }
 
 type connectionState struct {
@@ -66,11 +62,9 @@ type connectionState struct {
 	// isEstablished is true from the client's second TLS flight on.
 	isEstablished, hasSubmitted bool
 	welcomeCount                int
-	// stripeSurplus counts the stripes in excess of the summaries and the discarded contents.
+	// stripeSurplus counts the stripes in excess of the summaries.
 	stripeSurplus int
-	// downloadTime is that of the latest downloaded packet.
-	downloadTime int64
-	err          error
+	err           error
 }
 
 type direction struct {
@@ -161,12 +155,6 @@ func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (parts []sentP
 				parts = append(parts, sentPart{packet, frame.kind})
 			}
 		} else {
-			for _, discardTime := range s.discardTimes[packet.Server] {
-				if c.hasSubmitted && c.downloadTime < discardTime && discardTime <= packet.Time {
-					c.stripeSurplus = max(c.stripeSurplus-1, -maxCoalescedCount)
-				}
-			}
-			c.downloadTime = max(c.downloadTime, packet.Time)
 			c.err = cmp.Or(c.err, s.checkDownload(c, c.download.AddPacket(packet)))
 		}
 		if cause := c.getError(); cause != nil {
@@ -325,25 +313,6 @@ func TestSizeCheck(t *testing.T) {
 		err = errors.Join(err, checkFrameCounts(parts, leakcheck.Schedule{Start: time.Unix(0, 0), RoundDuration: roundDuration, RoundCount: 1}))
 		if (err == nil) != test.isValid {
 			t.Errorf("%s: error is %v, expected validity %t", name, err, test.isValid)
-		}
-	}
-}
-
-func TestEachDiscardedContentAllowsOneStripe(t *testing.T) {
-	const roundCount = 4
-	genesis := ledgertest.New(ledgertest.Options{MemberCount: shortMemberCount, Parameters: newParameters(0, true)}).Genesis
-	for discardCount := range roundCount {
-		s := newSizeChecker(genesis)
-		s.connections[leakcheck.Flow{}] = &connectionState{isEstablished: true, hasSubmitted: true, welcomeCount: 1}
-		s.discardTimes = map[netip.AddrPort][]int64{{}: []int64{2, 5, 8}[:discardCount]}
-		var packets []leakcheck.Packet
-		sequence := uint32(0)
-		for index, size := range slices.Repeat([]int{s.stripe.size, s.stripe.size, s.keySummary.size}, roundCount) {
-			packets = append(packets, leakcheck.Packet{Time: int64(index + 1), Size: uint16(size), Sequence: sequence})
-			sequence += uint32(size)
-		}
-		if _, err := s.checkFrameSizes(packets); (err == nil) != (roundCount+1-discardCount <= maxStripeSurplus) {
-			t.Errorf("two stripes in each of %d rounds with discardCount = %d have the error %v", roundCount, discardCount, err)
 		}
 	}
 }
