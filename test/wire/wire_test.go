@@ -20,7 +20,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-var isLong = flag.Bool("long", false, "observe more than 100,000 member-rounds, which takes about 18 minutes")
+var isLong = flag.Bool("long", false, "observe more than 100,000 member-rounds, which takes about 28 minutes")
 
 const (
 	longMemberCount, longRoundCount   = 48, 64
