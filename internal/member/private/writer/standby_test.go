@@ -16,22 +16,26 @@ func (h *harness) reportDuplicate() {
 	h.view.IsDuplicate = false
 }
 
-// submitAfterLateRotation restarts standby with a rotated key file after it has seen the active node's marker.
+// restartAfterLateRotation restarts a standby with a rotated key file after it has seen the active node's marker.
+func (h *harness) restartAfterLateRotation() {
+	active := h.startSecondProcess(memfs.New(2))
+	active.rotateKeyFile()
+	active.restartMember(active.disk)
+	active.runRounds(5)
+	h.takeOverFrom(active)
+	h.runRounds(10)
+	h.requireSuccess(h.writer.outbox.Sync())
+	h.keyring = active.keyring
+	h.restartWithLossDetection(h.disk)
+	h.runRounds(10)
+}
+
 func submitAfterLateRotation(standby *harness) error {
 	standby.saveAll(mixedBatch[1])
 	standby.openWithLossDetection(standby.disk)
 	standby.runRounds(5)
 	standby.reportDuplicate()
-	active := standby.startSecondProcess(memfs.New(2))
-	active.rotateKeyFile()
-	active.restartMember(active.disk)
-	active.runRounds(5)
-	standby.takeOverFrom(active)
-	standby.runRounds(10)
-	standby.requireSuccess(standby.writer.outbox.Sync())
-	standby.keyring = active.keyring
-	standby.restartWithLossDetection(standby.disk)
-	standby.runRounds(10)
+	standby.restartAfterLateRotation()
 	_, err := standby.writer.Submit(mixedBatch[2:3])
 	return err
 }
@@ -45,6 +49,21 @@ func TestKnownIssuePrunedStandbyRefusesRequestsAfterALateRotation(t *testing.T) 
 	standby.runRounds(5)
 	standby.pruneBlocks()
 	testutil.ExpectFailure(t, ErrUnverifiable, submitAfterLateRotation(standby))
+}
+
+func TestKnownIssueTakeoverWithThePreviousKeyFileDropsQueuedRecords(t *testing.T) {
+	standby := newArchiveHarness(t)
+	standby.saveAll(mixedBatch[1])
+	standby.openWithLossDetection(standby.disk)
+	standby.runRounds(5)
+	standby.reportDuplicate()
+	id := standby.submitAll(mixedBatch[2])[0]
+	standby.restartAfterLateRotation()
+	var result error
+	if status := must.Get(standby.writer.GetStatus(id)); status.State == StateUnverifiable && status.Reason == ReasonKeyFileReplaced {
+		result = ErrUnverifiable
+	}
+	testutil.ExpectFailure(t, ErrUnverifiable, result)
 }
 
 func TestCancelledRequestThatAStandbySavedIsReportedSaved(t *testing.T) {
