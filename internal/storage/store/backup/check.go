@@ -87,7 +87,7 @@ func (l Layout) Check(ctx context.Context, path string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return report, l.checkUncopiedFiles(ctx, path, report)
+	return report, l.checkUncopiedFiles(ctx, path, true, report)
 }
 
 // checkFrom is Check without checkUncopiedFiles and the blocks below fromHeight.
@@ -110,14 +110,15 @@ func (l Layout) checkFrom(ctx context.Context, path string, fromHeight uint64) (
 }
 
 // checkUncopiedFiles is the part of Check whose evidence a copy of root lacks.
-func (l Layout) checkUncopiedFiles(ctx context.Context, path string, report *Report) error {
+func (l Layout) checkUncopiedFiles(ctx context.Context, path string, mayBeDataDirectory bool, report *Report) error {
 	root, err := vfs.OpenReadOnly(path)
 	if err != nil {
 		return err
 	}
-	report.addProblem(datadir.ConsensusName, vfs.IgnoreNotExist(report.checkConsensusState(root)))
-	if !report.HasConsensusState {
-		report.addProblem("incomplete copy", checkTransfer(root, path))
+	err = report.checkConsensusState(root)
+	report.addProblem(datadir.ConsensusName, vfs.IgnoreNotExist(err))
+	if errors.Is(err, os.ErrNotExist) { // No copy has that file.
+		report.addProblem("incomplete copy", checkTransfer(root, mayBeFinished(path) || mayBeDataDirectory && mayBeRestored(path)))
 	}
 	problems, err := l.checkManifest(ctx, root)
 	report.Problems = append(report.Problems, problems...)

@@ -78,7 +78,7 @@ func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
 // stageAndCheck fills the staging directory. The report also has the damage that only the source shows.
 func (c copier) stageAndCheck(ctx context.Context, source, destination vfs.FS, blocks *store.Store) (*Report, error) {
 	var sourceReport Report
-	if err := c.layout.checkUncopiedFiles(ctx, c.sourcePath, &sourceReport); err != nil {
+	if err := c.layout.checkUncopiedFiles(ctx, c.sourcePath, c.partSize > 0, &sourceReport); err != nil {
 		return nil, err
 	}
 	sharedHeight, baseProblem, err := c.findSharedHeight(ctx, blocks)

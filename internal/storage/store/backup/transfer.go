@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
@@ -28,17 +29,29 @@ func mayBeFinished(path string) bool {
 	return !isMarked || isVerified(path)
 }
 
+// mayBeRestored reports whether path has the files of a release's restore: the lock file and the owner
+// markers, but neither of the files that end a backup.
+func mayBeRestored(path string) bool {
+	for _, name := range []string{".", datadir.LedgerName, datadir.OutboxName} {
+		entries, err := os.ReadDir(filepath.Join(path, name))
+		if err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return datadir.IsMarker(entry.Name()) }) {
+			return false
+		}
+	}
+	return hasFile(path, vfs.LockFileName) && !isVerified(path) && !hasFile(path, datadir.ManifestName)
+}
+
 // checkTransfer refuses a copy whose ledger or outbox may be short or empty only because files are missing.
-func checkTransfer(root vfs.FS, path string) error {
+func checkTransfer(root vfs.FS, mayBeComplete bool) error {
 	blocks, err := root.Sub(datadir.LedgerName)
 	if err != nil || store.HasIndex(blocks) { // No copy has an index.
 		return err
 	}
-	if err := store.CheckSyncedMarker(blocks, mayBeFinished(path)); err != nil {
+	if err := store.CheckSyncedMarker(blocks, mayBeComplete); err != nil {
 		return fmt.Errorf("%s: %w", datadir.LedgerName, err)
 	}
 	outbox, err := storedDirectory{FS: root}.openSubdirectory(datadir.OutboxName)
-	if err != nil || mayBeFinished(path) {
+	if err != nil || mayBeComplete {
 		return vfs.IgnoreNotExist(err)
 	}
 	count, err := vfs.ReadFile(outbox, datadir.AcknowledgedName)

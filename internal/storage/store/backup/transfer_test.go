@@ -16,6 +16,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// restoredFilePattern matches the files that a release restored for a member without blocks or submissions.
+const restoredFilePattern = "LOCK|owner.*|inbox.*|(ledger|outbox)(/owner.*|/.*first)?"
+
 // transferFiles copies the files and directories of sourcePath whose relative paths match pattern.
 func transferFiles(t *testing.T, sourcePath, pattern string) string {
 	destinationPath, selection := t.TempDir(), regexp.MustCompile("^("+pattern+")$")
@@ -88,6 +91,34 @@ func TestBackupWithoutBlocksIsRestored(t *testing.T) {
 		must.Succeed(os.Remove(findFile(backupPath, pattern)))
 	}
 	requireRestorable()
+}
+
+// A release's restore wrote neither a manifest nor, without blocks, a marker of the height.
+func TestDirectoryThatAReleaseRestoredIsIntact(t *testing.T) {
+	genesis, path, unlockedPath := ledgertest.New(ledgertest.Options{}).NewChain().Genesis, t.TempDir(), t.TempDir()
+	layout := newLayout(genesis)
+	openMemberStorage(t, path, genesis, 0)
+	must.Succeed(os.CopyFS(unlockedPath, os.DirFS(path)))
+	backupPath := createOwnedBackup(t, unlockedPath, layout)
+	addReleaseMarker(backupPath)
+	restoredPath := transferFiles(t, backupPath, restoredFilePattern)
+	requireIntact(t, must.Get(layout.Check(t.Context(), restoredPath)))
+	requireIntact(t, must.Get(layout.Create(t.Context(), restoredPath, "", t.TempDir())))
+	testutil.RequireEqual(t, "problems as the source of a restore", len(must.Get(layout.Restore(t.Context(), restoredPath, t.TempDir())).Problems), 1)
+}
+
+func TestKnownIssuePartOfABackupPassesForARestoredDirectory(t *testing.T) {
+	errAccepted := errors.New("a backup without its blocks passed the check")
+	path, genesis := createMemberDirectory(t)
+	layout, unlockedPath := newLayout(genesis), t.TempDir()
+	must.Succeed(os.CopyFS(unlockedPath, os.DirFS(path)))
+	backupPath := createOwnedBackup(t, unlockedPath, layout)
+	addReleaseMarker(backupPath)
+	var result error
+	if report := must.Get(layout.Check(t.Context(), transferFiles(t, backupPath, restoredFilePattern))); len(report.Problems) == 0 {
+		result = errAccepted
+	}
+	testutil.ExpectFailure(t, errAccepted, result)
 }
 
 // The same files are also the first release's complete backup of a replica without blocks.
