@@ -68,6 +68,7 @@ func TestConsole(t *testing.T) {
 		{"lost response", testLostResponse},
 		{"repetition in another tab", testRepetitionInAnotherTab},
 		{"repetition after a browser crash", testRepetitionAfterBrowserCrash},
+		{"confirmation before a browser crash", testConfirmationBeforeBrowserCrash},
 		{"enter key", testEnterDoesNotPost},
 		{"failed public post", testFailedPublicPost},
 		{"refused cancellation", testRefusedCancellation},

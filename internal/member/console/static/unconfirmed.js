@@ -8,11 +8,13 @@ import { runTransaction } from "./durable-storage.js";
 import { formatTime } from "./format.js";
 
 const STORAGE_KEY_PREFIX = "meridian-unconfirmed-v1:";
+/** The item of durable storage that distinguishes it from one that the browser has evicted. */
+const DATABASE_ID_KEY = "meridian-database-id-v1";
 
 /** @typedef {{idempotency_key: string, first_submission_time: string}} RequestIdentity */
 /**
  * first_submission_time is only a lower bound of postTime. Earlier releases stored no optional field.
- * @typedef {RequestIdentity & {postTime?: string, description?: string}} UnconfirmedPost
+ * @typedef {RequestIdentity & {postTime?: string, description?: string, databaseId?: string}} UnconfirmedPost
  */
 
 /**
@@ -21,9 +23,25 @@ const STORAGE_KEY_PREFIX = "meridian-unconfirmed-v1:";
  */
 const unansweredPosts = new Map();
 
-/** Returns to local storage the posts that a crash has removed from it. */
+/**
+ * Repeats the writes and removals that local storage has lost in a crash.
+ * @returns {Promise<string | undefined>} the value of DATABASE_ID_KEY
+ */
 async function recoverPosts() {
-  for (const { key, value } of await runTransaction("readonly", (store) => store.getAll())) localStorage.setItem(key, value);
+  // Read first: another tab's later post can be missing from the transaction's result.
+  const localItems = Object.entries(localStorage).filter(([key]) => key.startsWith(STORAGE_KEY_PREFIX));
+  const durableItems = new Map((await runTransaction("readonly", (store) => store.getAll())).map(({ key, value }) => [key, value]));
+  const databaseId = durableItems.get(DATABASE_ID_KEY);
+  durableItems.delete(DATABASE_ID_KEY);
+  for (const [key, value] of localItems) {
+    if (databaseId && !durableItems.has(key) && JSON.parse(value).databaseId === databaseId) localStorage.removeItem(key);
+  }
+  for (const [key, value] of durableItems) localStorage.setItem(key, value);
+  return databaseId;
+}
+
+function generateRandomId() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
 /** @param {unknown} cause @returns {never} */
@@ -68,17 +86,20 @@ async function removePost(storageKey) {
  */
 export async function sendIdempotently(content, description, sendRequest) {
   const storageKey = computeStorageKey(content);
-  await recoverPosts().catch(throwStorageError);
+  const databaseId = (await recoverPosts().catch(throwStorageError)) ?? generateRandomId();
   const previous = loadPost(storageKey);
   const post = previous ?? {
-    idempotency_key: crypto.getRandomValues(new Uint32Array(4)).join("-"),
+    idempotency_key: generateRandomId(),
     first_submission_time: getNodeTime().toISOString(),
     postTime: estimateNodeTime().toISOString(),
     description,
   };
   const postTime = post.postTime ?? post.first_submission_time;
-  const value = JSON.stringify(post);
-  await runTransaction("readwrite", (store) => store.put({ key: storageKey, value })).catch(throwStorageError);
+  const value = JSON.stringify({ ...post, databaseId });
+  await runTransaction("readwrite", (store) => {
+    store.put({ key: DATABASE_ID_KEY, value: databaseId });
+    return store.put({ key: storageKey, value });
+  }).catch(throwStorageError);
   localStorage.setItem(storageKey, value);
   unansweredPosts.set(storageKey, post);
   try {
