@@ -23,6 +23,16 @@ With six members on real processes and six moves, the longest distance between b
 **Cost.** One repeated early part per exchange. After a brief cut, a worker's members stay away for 24 to 47 rounds in a group of three.
 After a lasting one they keep it as their standby, and try it up to three more times, before they replace it.
 
+## Regression: members concentrate on one replica
+
+**Found by** an independent tester of this fix, on real processes. After a 3 s cut of two replicas, the third kept 12 of 18 members. Operators size it for 9.
+
+**Cause.** Members also exchanged workers while the whole group was paused. A standby sends no report, so nothing reverted the exchange.
+
+**Attempt.** The bug is open. Reverting the exchanges once all three workers report the group's pause removed it in the simulator, but that change was not fully verified.
+
+**Test.** `TestKnownIssueBriefQuorumLossConcentratesMembers`.
+
 ## Still open: most members are distant
 
 If all members have a round trip of 250 ms, blocks still come over 8 s apart (`TestKnownIssueMovingPartitionDelaysBlocksOfDistantMembers`).

@@ -263,4 +263,7 @@ None violated a safety property or failed to resume. Two resumed late, and neith
 | 701379 | 5.44 s | Both members were needed, under a stride. One changed from a running worker to its preferred one, which had lost power, and so voided another round |
 | 701858 | 5.10 s | After an outage of all replicas and a group's empty disks, two replicas of another group took no part in consensus for 4.5 s after their recovery. By reading, they waited for witnesses |
 
+701379 now passes, although no fix was aimed at it, and is a case of `TestSeedsThatFailedEarlier`.
+701858 still takes 5.10 s (`TestKnownIssueRoundsResumeLateAfterAnOutageWithEmptyDisks`).
+
 Seeds 710000 to 710749 passed after the fix of the [moving partition](moving-partition.md).

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -71,5 +72,29 @@ func TestMembersReplaceAnIsolatedStandby(t *testing.T) {
 	})
 	if result.Violation != nil {
 		t.Error(result.Violation)
+	}
+}
+
+// Without two of its replicas, a group has no quorum. The third must not keep their members afterwards.
+func TestKnownIssueBriefQuorumLossConcentratesMembers(t *testing.T) {
+	errExcessMembers := errors.New("a replica has more members than after the failure of one peer")
+	for _, duration := range []time.Duration{1500 * time.Millisecond, 2 * time.Second, 3 * time.Second, 4500 * time.Millisecond, 10 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			runSizedScenario(t, ledgertest.Options{MemberCount: 6}, 0, func(s *simulation) []*machine {
+				replicas := s.listByGroup(0, RoleReplica)
+				s.runUntil(10 * time.Second)
+				s.cutPaths(replicas[:2], s.listByRole(serverRoles...), s.now+duration)
+				s.runUntil(s.now + duration + 15*time.Second)
+				members := s.listMachines(func(m *machine) bool {
+					return m.role == RoleMember && m.process.member.GetHealth().Groups[0].Worker == replicas[2].name
+				})
+				var err error
+				if len(members) > 3 {
+					err = fmt.Errorf("%w: %d of 6, expected at most 3", errExcessMembers, len(members))
+				}
+				testutil.ExpectFailure(t, errExcessMembers, err)
+				return nil
+			})
+		})
 	}
 }

@@ -57,7 +57,7 @@ func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
 func TestSeedsThatFailedEarlier(t *testing.T) {
 	binaryPath := filepath.Join(t.TempDir(), "sim.test")
 	buildBinary(t, binaryPath)
-	for seed, isLoadSeed := range map[int]bool{20851: false, 21094: false, 13: true, 34: true, 56: true} {
+	for seed, isLoadSeed := range map[int]bool{20851: false, 21094: false, 701379: false, 13: true, 34: true, 56: true} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if output, err := runBinary(t, binaryPath, fmt.Sprint("-sim.first=", seed), "-sim.count=1", fmt.Sprint("-sim.load=", isLoadSeed)); err != nil {
@@ -65,4 +65,17 @@ func TestSeedsThatFailedEarlier(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Seed 701858 has an outage of all replicas, and one group's disks are empty afterwards.
+func TestKnownIssueRoundsResumeLateAfterAnOutageWithEmptyDisks(t *testing.T) {
+	t.Parallel()
+	var err error
+	if result := Run(newOptions(701858)); result.Violation != nil {
+		err = result.Violation
+		if result.Violation.Property == PropertyResumption && result.ResumeDelay > resumeTimeout {
+			err = fmt.Errorf("%w: %w", errLateResumption, err)
+		}
+	}
+	testutil.ExpectFailure(t, errLateResumption, err)
 }
