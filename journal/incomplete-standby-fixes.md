@@ -7,4 +7,15 @@
 3. A sealed record had no proof of authorship. One-time keys were recovered only for certified submissions.
 4. A standby that takes over with the previous key file makes its queued records `unverifiable`. That outcome is final, so the new file does not undo it.
 
-All four are open, with tests in README.md.
+**Fix of 1.** The scan searches a history with a cancelled or unverifiable submission at every height (`TestCancelledEntryThatAStandbySavedIsArchived`).
+
+**Fix of 2.** The history keeps the seed input of such submissions (`TestCancelledEntryThatARotatedStandbySavedIsReportedSaved`).
+
+**Cost.** Such a node does one index lookup for each entry that it scans, which was not timed, and keeps 32 more bytes for each such submission. Neither fix repairs what an
+earlier release has scanned or compacted.
+
+**Open**, with tests in README.md:
+
+- After a rotation, 1 remains: the outbox has no index of entry IDs under a later secret.
+- For 3, resolving the submission in `RecoverOneTimeKey` passed a unit test without a rotation, but not one with it, nor the tester's script. It was left out.
+- For 4, no fix was attempted.

@@ -168,7 +168,7 @@ func (r *Request) removePayloads(removesBodies bool) {
 		}
 		if r.Kind != KindPublic {
 			submission.Seeds = submission.Seeds[:min(len(submission.Seeds), 1)]
-		} else {
+		} else if !computeOutcome(submission.Index, r.Cancelled, r.Failure, &r.Progress).IsRevisable() {
 			submission.Origin = nil
 		}
 	}

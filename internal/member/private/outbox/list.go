@@ -172,8 +172,13 @@ func (o *Outbox) CountItems(f Filter) (int, error) {
 }
 
 // CountRetainedBodies returns the number of submissions whose body the history keeps.
-func (o *Outbox) CountRetainedBodies() (count int, _ error) {
-	walk := historyWalk{history: o.history, filter: &Filter{HasBody: true}, groupTotal: &count}
+func (o *Outbox) CountRetainedBodies() (int, error) {
+	return o.countHistoryItems(Filter{HasBody: true})
+}
+
+// countHistoryItems counts with the index alone, so f must select whole groups.
+func (o *Outbox) countHistoryItems(f Filter) (count int, _ error) {
+	walk := historyWalk{history: o.history, filter: &f, groupTotal: &count}
 	err := walk.visitAll(o.GetLastSequence())
 	return count, err
 }

@@ -26,15 +26,15 @@ func (o *Outbox) FindUnaddressedItems(block *ledger.Block) (map[int]Item, error)
 	isInLog := slices.ContainsFunc(o.live.requests, func(r *liveRequest) bool { return len(r.recipients) == 0 })
 	o.mutex.Unlock()
 	historySize := o.history.size.Load()
-	heightValue, err := o.history.findValue(computeHeightKey(block.Header.Height))
-	if err != nil || !isInLog && heightValue == 0 {
+	mayBeInHistory, err := o.mayHistoryHaveEntries(block.Header.Height)
+	if err != nil || !isInLog && !mayBeInHistory {
 		return nil, err
 	}
 	items := map[int]Item{}
 	for index, entry := range block.Entries {
 		id := entry.ID()
 		item, err := o.readLiveItem(func() (reference, bool) { return o.live.findSubmission(id) })
-		if errors.Is(err, ErrNotFound) && (heightValue > 0 || historySize != o.history.size.Load()) {
+		if errors.Is(err, ErrNotFound) && (mayBeInHistory || historySize != o.history.size.Load()) {
 			item, err = o.history.findItem(id)
 		}
 		if err != nil && !errors.Is(err, ErrNotFound) {
@@ -45,6 +45,18 @@ func (o *Outbox) FindUnaddressedItems(block *ledger.Block) (map[int]Item, error)
 		}
 	}
 	return items, nil
+}
+
+// mayHistoryHaveEntries reports whether the block at height can hold an entry of the history. The index
+// has no height for a submission that another node saved.
+func (o *Outbox) mayHistoryHaveEntries(height uint64) (bool, error) {
+	for _, outcome := range revisableOutcomes {
+		if count, err := o.countHistoryItems(Filter{Outcome: outcome}); err != nil || count > 0 {
+			return count > 0, err
+		}
+	}
+	heightValue, err := o.history.findValue(computeHeightKey(height))
+	return heightValue > 0, err
 }
 
 // readLiveItem reads the submission that find returns while the mutex is held.

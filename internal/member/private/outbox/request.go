@@ -57,6 +57,12 @@ const (
 	OutcomeUnverifiable
 )
 
+// revisableOutcomes are the final outcomes that the ledger can contradict.
+var revisableOutcomes = []Outcome{OutcomeCancelled, OutcomeUnverifiable}
+
+// IsRevisable reports whether o is final, although another node may save the submission.
+func (o Outcome) IsRevisable() bool { return slices.Contains(revisableOutcomes, o) }
+
 // Request is a list of entries that may be sent in parallel, and the submissions that
 // are saved once all of them are.
 type Request struct {
@@ -130,7 +136,7 @@ type StoredSubmission struct {
 	// sealed one has its seed and, from format version 3 until it is finished, that of its ID key.
 	Seeds [][32]byte
 	// Origin identifies the submission where Seeds and the IDs do not. It holds
-	//   - for a pending public submission with an idempotency key, the input of its seeds;
+	//   - for a pending or revisable public submission with an idempotency key, the input of its seeds;
 	//   - for a migrated record that is sealed again, the request tag that replaces that of its seed;
 	//   - for a record that was found in the archive, its aliases.
 	Origin []byte

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"errors"
 	"testing"
 
 	"meridian.example/meridian/internal/member/private/archive"
@@ -29,27 +28,32 @@ func (h *harness) saveCancelledAtStandby(submission SubmissionInput, isRotated b
 	return id
 }
 
-func TestKnownIssueCancelledEntryThatAStandbySavedIsNotArchived(t *testing.T) {
+func TestCancelledEntryThatAStandbySavedIsArchived(t *testing.T) {
 	h := newArchiveHarness(t)
 	id := h.saveCancelledAtStandby(mixedBatch[0], false)
-	h.expectState(id, StateSaved, "")
 	_, err := h.writer.coverage.sent.findRecord(id)
+	h.requireSuccess(err)
+	h.expectList(Filter{State: StateSaved}, id)
+	h.expectList(Filter{State: StateCancelled})
+}
+
+func TestCancelledEntryThatARotatedStandbySavedIsReportedSaved(t *testing.T) {
+	h := newArchiveHarness(t)
+	id := h.saveCancelledAtStandby(mixedBatch[0], true)
+	h.expectState(id, StateSaved, "")
+	h.expectNotCancellable(id, "in block")
+}
+
+func TestKnownIssueCancelledEntryThatARotatedStandbySavedIsNotArchived(t *testing.T) {
+	h := newArchiveHarness(t)
+	saved := h.expectState(h.saveCancelledAtStandby(mixedBatch[0], true), StateSaved, "")
+	_, err := h.writer.coverage.sent.findRecord(saved.RecordID)
 	testutil.ExpectFailure(t, archive.ErrNotFound, err)
 }
 
-func TestKnownIssueEntryThatARotatedStandbySavedStaysCancelled(t *testing.T) {
-	h := newArchiveHarness(t)
-	id := h.saveCancelledAtStandby(mixedBatch[0], true)
-	var result error
-	expected := errors.New("the saved entry has the state cancelled")
-	if must.Get(h.writer.GetStatus(id)).State == StateCancelled {
-		result = expected
-	}
-	testutil.ExpectFailure(t, expected, result)
-}
-
 func TestKnownIssueCancelledRecordThatAStandbySavedHasNoOneTimeKey(t *testing.T) {
-	h := newArchiveHarness(t)
-	id := h.saveCancelledAtStandby(mixedBatch[1], false)
-	testutil.ExpectFailure(t, ErrNotFound, h.recoverLastKey(id))
+	for _, isRotated := range []bool{false, true} {
+		h := newArchiveHarness(t)
+		testutil.ExpectFailure(t, ErrNotFound, h.recoverLastKey(h.saveCancelledAtStandby(mixedBatch[1], isRotated)))
+	}
 }

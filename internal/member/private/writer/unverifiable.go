@@ -13,7 +13,7 @@ import (
 
 // mayBeSavedElsewhere reports whether the ledger can contradict the final outcome of item.
 func mayBeSavedElsewhere(item *outbox.Item) bool {
-	return item.GetOutcome() == outbox.OutcomeUnverifiable || item.GetOutcome() == outbox.OutcomeCancelled
+	return item.GetOutcome().IsRevisable()
 }
 
 // resolveUnverifiable returns item as certified if the node now finds it, and otherwise item itself.
