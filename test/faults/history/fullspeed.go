@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
@@ -57,6 +58,21 @@ func (t *timeline) getCancellationRound(r *request) int {
 		return 0
 	}
 	return t.getRound(r.observations[index].EndTime)
+}
+
+// getLastBlockedRound returns the round up to which the cancelled request r may block its queues:
+// that of the confirmation, but for at most an attempt window and sendDelay steady rounds.
+func (t *timeline) getLastBlockedRound(r *request) int {
+	round, steadyCount := t.getCancellationRound(r), 0
+	for index := t.findStepAfter(t.getRound(r.StartTime)); index < t.findStepAfter(round); index++ {
+		if t.isSteady(index) {
+			steadyCount++
+		}
+		if steadyCount >= sendDelay+int(protocol.GetAttemptWindow(t.getConfiguration(t.steps[index].height).Parameters.RoundDuration)) {
+			return t.steps[index].round
+		}
+	}
+	return round
 }
 
 // listTombstoneCounts returns, for each step, the writes that tombstones may have used. They look like decoys,
@@ -139,7 +155,7 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 		// Until its cancellation is confirmed, a request may be saved, and blocks its pack and its queues.
 		for _, other := range cancelled {
 			if other.StartTime <= r.acknowledgedTime && r.sharesQueue(other) {
-				readyRound = max(readyRound, t.getCancellationRound(other))
+				readyRound = max(readyRound, t.getLastBlockedRound(other))
 			}
 		}
 		for _, location := range r.positions {

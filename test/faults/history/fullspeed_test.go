@@ -7,26 +7,27 @@ import (
 )
 
 // addCancellation adds a request that precedes all others, and is reported cancelled in round.
-func (t *timeline) addCancellation(orderingKey string, round int) {
+func (t *timeline) addCancellation(orderingKey string, round int) *Event {
 	event := &Event{
 		EndTime: modelGenesis.Configuration.RoundStart(uint64(round)).UnixNano(),
 		Request: &Request{OrderingKey: orderingKey}, Status: &client.EntryStatus{State: client.StateCancelled},
 	}
 	t.ownRequests = append(t.ownRequests, &request{Event: event, observations: []*Event{event}})
+	return event
 }
 
 // One entry with the ordering key "1" waits for delayRounds rounds.
 func TestCancellationExcusesOnlyItsQueueUntilItIsConfirmed(t *testing.T) {
-	const arrivalRound, delayRounds = 20, 30
-	model := holdModel{hasOneOrderingKey: true, delayRounds: delayRounds, countArrivals: func(round int) int { return map[int]int{arrivalRound: 1}[round] }}
+	const arrivalRound = 20
 	for _, test := range []struct {
-		orderingKey       string
-		cancellationRound int
-		isViolation       bool
-	}{{"1", arrivalRound + delayRounds, false}, {"2", arrivalRound + delayRounds, true}, {"1", arrivalRound + delayRounds/2, true}} {
+		orderingKey                    string
+		delayRounds, cancellationRound int
+		isViolation                    bool
+	}{{"1", 12, arrivalRound + 12, false}, {"2", 12, arrivalRound + 12, true}, {"1", 12, arrivalRound + 1, true}, {"1", 30, arrivalRound + 30, true}} {
+		model := holdModel{hasOneOrderingKey: true, delayRounds: test.delayRounds, countArrivals: func(round int) int { return map[int]int{arrivalRound: 1}[round] }}
 		c := model.generateHistory(modelGenesis)
 		member := c.listTimelines(c.checkAllowances())[0]
-		member.addCancellation(test.orderingKey, test.cancellationRound)
+		member.addCancellation(test.orderingKey, test.cancellationRound).StartTime = modelGenesis.Configuration.RoundStart(arrivalRound - 1).UnixNano()
 		member.checkFullSpeedRelease(nil)
 		if count := c.ViolationCounts[RuleOverheld]; (count > 0) != test.isViolation {
 			t.Errorf("%+v has %d violations of %s", test, count, RuleOverheld)
