@@ -9,3 +9,9 @@
 **Fix.** A server that is not ready needs every quorum to become so. Its part in rounds is unchanged.
 
 **Tests.** `TestUnreadyServerStaysUnreadyDuringTheQuorumGracePeriod`, and the metrics test without its wait. **Cost.** None.
+
+## Stand-alone workers
+
+An independent tester of that fix found that a stand-alone worker stayed ready while another group had no quorum, since it has links only to its own.
+Its status now also follows its replicas' reports about the other groups (`TestNoWorkerIsReadyWhileAnyGroupLacksItsQuorum`).
+The cost is that it has no grace period for them, so its `/readyz` can fail during a brief stall. It serves members as before.

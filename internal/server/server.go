@@ -131,7 +131,7 @@ type Server struct {
 	loopback []*protocol.Message
 	busy     busyMeter
 	// isServing becomes true when the server first welcomes members, and hasJoinedRounds when it first takes
-	// part in rounds. Both stay true through pauses, so that members' traffic continues. isReady is Status.IsReady.
+	// part in rounds. Both stay true through pauses, so that members' traffic continues. Status.IsReady requires isReady.
 	isServing, hasJoinedRounds, isReady bool
 	supervision                         supervision
 	evidence                            evidenceState
@@ -292,8 +292,10 @@ func (s *Server) Recorder() *telemetry.Recorder { return s.recorder }
 func (s *Server) CountMemberConnections() int { return s.worker.CountSessions() }
 
 func (s *Server) publishStatus() {
+	// isReady covers only the groups to which the server has links.
+	isWorkerInPause := s.replica == nil && s.supervision.pausedGroups != 0
 	s.status.Store(&Status{
-		Tip: s.tip, Identity: s.identity, IsReady: s.isReady, IsAggregator: s.isAggregator(),
+		Tip: s.tip, Identity: s.identity, IsReady: s.isReady && !isWorkerInPause, IsAggregator: s.isAggregator(),
 		KnownHeight: s.getKnownHeight(), Fork: s.evidence.fork, IsRestoring: s.restoration.isActive, LacksGroupKey: s.lacksGroupKey(),
 		LiveReplicaCounts: s.countLiveReplicas(), ClockOffset: s.clock.GetWallOffset(), UpdateTime: s.options.Host.Now(),
 	})

@@ -87,6 +87,20 @@ func TestMemberOfStandAloneWorkersRecognizesAPause(t *testing.T) {
 	})
 }
 
+func TestNoWorkerIsReadyWhileAnyGroupLacksItsQuorum(t *testing.T) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 4, WorkerCount: 1}, 0, func(s *simulation) []*machine {
+		const endTime = 12 * time.Second
+		s.runUntil(5 * time.Second)
+		injectEach(s.listByGroup(1, RoleReplica)[:2], endTime, injectKill)
+		s.runUntil(9 * time.Second)
+		for _, m := range s.listByRole(RoleWorker) {
+			testutil.RequireEqual(t, m.name+" is ready", m.process.server.GetStatus().IsReady, false)
+		}
+		s.runUntil(endTime)
+		return nil
+	})
+}
+
 func TestServersThatRestartInAPauseConfirmReads(t *testing.T) {
 	runScenario(t, func(s *simulation) []*machine {
 		const endTime = 45 * time.Second
