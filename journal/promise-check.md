@@ -462,3 +462,19 @@ It then wrote the fixes below, so they have had no independent review.
 `test/wire`, `test/operations` and `test/cluster` passed at 2aeb1db, and the last two at b21fdfc. In between, at a load average of about 800, up to 97% of the rounds were void
 and nine of their tests failed. Five timed out, the second node's test among them. Three found a text from standard error before the JSON that they read.
 `TestLostQuorumPausesRoundsUntilItReturns` had a block in the first round of its pause. None of its entries was saved during the pause; a late detection of the loss fits that, but we did not show it.
+
+## On one machine, with cover members
+
+Two runs at 9b9c813 had nine replicas and 12 recording members that posted 40 entries a second. The faults were kills, pauses, a lost quorum, and old and empty disks of
+replicas and members, with one configuration change and no network fault. **Neither passed.**
+
+| Members; processors | Load | Faults | Blocks; void rounds | Violations |
+| --- | --- | --- | --- | --- |
+| 32; shared with other work | 330 s | 15 | 605; 62 | 1 `overheld`, [a fault of the checker](overheld-and-cancellations.md) |
+| 762; 8, which they overloaded | 31 minutes | 16 | 1,402; 1,505 | 9,872 `lost`, 11 `progress`, and one each of `change`, `overheld` and `unheld` |
+
+We ended the second run's recorders 17 minutes after the load, before the queues had drained. After a restart, the eight members that had kept their disks knew every
+request that they had acknowledged, and 9,871 of those were still queued. No rule on forks, duplicates, order, retractions or receipts was violated.
+
+Two findings are not traced. The member with `unheld` sent 42 of 49 old entries within 19 rounds after an outage, at about its rate before it. FIFO order, which that rule
+does not model, would explain that. Its recorder also gave up on two requests, and the one that we read had been cancelled shortly before the member lost its disk.
