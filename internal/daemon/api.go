@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/console"
@@ -18,17 +17,26 @@ import (
 const (
 	// openRetryInterval is the delay after a failure to open the outbox.
 	openRetryInterval = time.Second
-	// An exiting process may close its socket after it has released its lock.
-	listenTimeout, listenRetryInterval = 250 * time.Millisecond, time.Millisecond
+	// A killed process keeps its socket until its writes have ended, and no lock shows that process
+	// if data_dir has been replaced.
+	listenTimeout, listenRetryInterval = 10 * time.Second, time.Millisecond
+	// waitWarningDelay is the time after which a wait for a process of an earlier run is logged.
+	waitWarningDelay = 2 * time.Second
 )
 
-func listenOnAPIAddress(settings *config.MemberSettings, timeout time.Duration) (net.Listener, error) {
-	for startTime := time.Now(); ; time.Sleep(listenRetryInterval) {
-		listener, err := net.Listen("tcp", settings.APIAddress)
+// listenOnAPIAddress retries while api_address is in use, until listenTimeout has passed or ctx ends.
+func (s *memberSetup) listenOnAPIAddress(ctx context.Context) (net.Listener, error) {
+	defer time.AfterFunc(waitWarningDelay, func() {
+		s.options.Logger.Warn("api_address is in use; the node waits for its release", "api_address", s.settings.APIAddress, "timeout", listenTimeout.String())
+	}).Stop()
+	ctx, cancel := context.WithTimeout(ctx, listenTimeout)
+	defer cancel()
+	for ; ; time.Sleep(listenRetryInterval) {
+		listener, err := net.Listen("tcp", s.settings.APIAddress)
 		if err == nil {
 			return listener, nil
 		}
-		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(startTime) > timeout {
+		if !errors.Is(err, syscall.EADDRINUSE) || ctx.Err() != nil {
 			return nil, fmt.Errorf("api_address: %w", err)
 		}
 	}

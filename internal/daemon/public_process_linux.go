@@ -24,10 +24,6 @@ import (
 const (
 	// restartDelay is the time from the exit of a private process to the start of the next.
 	restartDelay = time.Second
-	// attachWarningDelay is the time after which a wait for an earlier private process is logged.
-	attachWarningDelay = 2 * time.Second
-	// predecessorListenTimeout replaces listenTimeout after that wait, since that process has a low priority.
-	predecessorListenTimeout = 10 * time.Second
 	// executablePath names the running executable even after an upgrade has replaced its file.
 	executablePath = "/proc/self/exe"
 )
@@ -51,12 +47,12 @@ type supervisor struct {
 }
 
 // startProcesses runs the public half in the calling process, and the private half in a child.
-func (s *memberSetup) startProcesses() (*Member, error) {
+func (s *memberSetup) startProcesses(startContext context.Context) (*Member, error) {
 	child := &supervisor{setup: s}
 	// The private process of a killed member holds api_address until its exit, which takes longer with
 	// a larger outbox. Only runProcesses may wait for that.
 	if !vfs.IsAttached(s.settings.DataDirectory) {
-		if err := child.openListener(listenTimeout); err != nil {
+		if err := child.openListener(startContext); err != nil {
 			return nil, err
 		}
 	}
@@ -111,11 +107,11 @@ func duplicateDescriptor(source syscall.Conn) (*os.File, error) {
 }
 
 // openListener binds api_address, unless it has done so before. Only private processes accept connections.
-func (s *supervisor) openListener(timeout time.Duration) error {
+func (s *supervisor) openListener(ctx context.Context) error {
 	if s.listener != nil {
 		return nil
 	}
-	listener, err := listenOnAPIAddress(s.setup.settings, timeout)
+	listener, err := s.setup.listenOnAPIAddress(ctx)
 	if err != nil {
 		return err
 	}
@@ -169,7 +165,7 @@ func (s *supervisor) createResources() (_ *sharedMemory, err error) {
 // lockAttachment waits for the private process of a killed member, and returns a lock that children inherit.
 func (s *supervisor) lockAttachment(ctx context.Context) (*os.File, error) {
 	path := s.setup.settings.DataDirectory
-	defer time.AfterFunc(attachWarningDelay, func() {
+	defer time.AfterFunc(waitWarningDelay, func() {
 		s.setup.options.Logger.Warn("the API starts when the private process of the previous run has exited and released its lock", "data_dir", path)
 	}).Stop()
 	lock, err := vfs.LockAttachment(ctx, path)
@@ -190,7 +186,7 @@ func (s *supervisor) runProcesses(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	if err := s.openListener(predecessorListenTimeout); err != nil {
+	if err := s.openListener(ctx); err != nil {
 		return err
 	}
 	defer s.listener.Close()

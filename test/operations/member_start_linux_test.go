@@ -58,6 +58,18 @@ func TestAPIAddressStaysBoundWithoutPrivateProcess(t *testing.T) {
 	d.waitForHealthResponse()
 }
 
+// The listener stands for a killed private process, whose lock was in a replaced data_dir.
+func TestStartWaitsForTheAddressOfAPredecessorWithoutLock(t *testing.T) {
+	t.Parallel()
+	d := createDeployment(t)
+	listener := must.Get(net.Listen("tcp", d.nodes["carrier"].httpAddress))
+	defer listener.Close()
+	d.startNodes("carrier")
+	d.waitForLogText("api_address is in use", "carrier")
+	d.requireSuccess(listener.Close())
+	d.waitForHealthResponse()
+}
+
 func TestWaitForPredecessorIsLoggedAndAddressConflictIsFatal(t *testing.T) {
 	t.Parallel()
 	d := createDeployment(t)
@@ -66,12 +78,7 @@ func TestWaitForPredecessorIsLoggedAndAddressConflictIsFatal(t *testing.T) {
 	lock := must.Get(vfs.LockAttachment(t.Context(), path))
 	defer must.Get(net.Listen("tcp", carrier.httpAddress)).Close()
 	d.startNodes("carrier")
-	d.waitUntil(func() error {
-		if log := d.readFile("carrier/log"); !strings.Contains(log, "private process of the previous run") {
-			return fmt.Errorf("the log does not mention the wait: %q", log)
-		}
-		return nil
-	})
+	d.waitForLogText("private process of the previous run", "carrier")
 	d.requireSuccess(lock.Close())
 	ctx, cancel := context.WithTimeout(t.Context(), timeoutRounds*roundDuration)
 	defer cancel()

@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 func (d *deployment) swapPaths(first, second string) {
@@ -62,7 +64,7 @@ func TestWrongOrMissingDirectoryIsRefused(t *testing.T) {
 	d.waitForParticipants(len(foundingMemberNames))
 	d.expectRefusedEntry("carrier")
 
-	d.killNodes("carrier", "terminal", "customs")
+	d.controlNodes((*devnet.Process).KillWithChildren, "carrier", "terminal", "customs")
 	d.swapPaths("carrier/data/outbox", "terminal/data/outbox")
 	d.startNodes("carrier", "terminal", "customs")
 	d.waitForAllNodes()

@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/tools/devnet"
 )
 
 const exitCodeDamagedStore = 2
 
 func (d *deployment) destroyDisks(names ...string) {
-	d.killNodes(names...)
+	d.controlNodes((*devnet.Process).KillWithChildren, names...)
 	for _, name := range names {
 		d.requireSuccess(os.RemoveAll(d.getPath(name + "/data")))
 	}
