@@ -9,8 +9,6 @@
 **Fix.** A directory with a consensus file is no copy. One with the lock file and the owner markers, and with neither final file, may be a restored one.
 `store restore`, whose source must be a backup, still refuses it.
 
-**Not fixed.** A part of a backup can have exactly those files (`TestKnownIssuePartOfABackupPassesForARestoredDirectory`).
+A part of a backup can have exactly those files, so a [later fix](part-of-a-backup.md) asks for a confirmation.
 
-**Test.** `TestDirectoryThatAReleaseRestoredIsIntact`.
-
-**Cost.** `check`, `backup` and `import` accept such a part.
+**Test.** `TestDirectoryThatAReleaseRestoredIsIntactOnceConfirmed`.

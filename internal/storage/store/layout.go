@@ -76,14 +76,14 @@ func HasIndex(directory vfs.FS) bool {
 	return err == nil
 }
 
-// CheckSyncedMarker refuses a result of CopyFiles that lacks the marker of its height. The releases
-// wrote none for a store without blocks, and isEmptyAllowed accepts the files of such a copy.
-func CheckSyncedMarker(directory vfs.FS, isEmptyAllowed bool) error {
+// CheckSyncedMarker reports whether a result of CopyFiles has the marker of its height. Its absence is
+// an error, except among the files of a store without blocks, for which the releases wrote none.
+func CheckSyncedMarker(directory vfs.FS) (hasMarker bool, _ error) {
 	names, err := directory.List()
-	if err != nil || slices.ContainsFunc(names, IsSyncedMarkerName) || isEmptyAllowed && isEmptyStore(names) {
-		return err
+	if hasMarker = slices.ContainsFunc(names, IsSyncedMarkerName); err != nil || hasMarker || isEmptyStore(names) {
+		return hasMarker, err
 	}
-	return fmt.Errorf("no file ends in %q, so blocks may be missing", syncedSuffix)
+	return false, fmt.Errorf("no file ends in %q, so blocks may be missing", syncedSuffix)
 }
 
 // isEmptyStore reports whether names are the files of an opened store that has never had a block.

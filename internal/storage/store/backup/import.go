@@ -27,6 +27,12 @@ func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) 
 		return nil, err
 	}
 	defer root.Close()
+	// The destination is new, or is about to lose its manifest.
+	if !hasFile(destinationPath, datadir.LedgerName) || hasFile(destinationPath, datadir.ManifestName) {
+		if err := vfs.WriteFile(root, datadir.RestoredName, nil); err != nil {
+			return nil, err
+		}
+	}
 	directory, err := root.Sub(datadir.LedgerName)
 	if err != nil {
 		return nil, err
@@ -45,7 +51,7 @@ func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) 
 			return nil, err
 		}
 	}
-	sourceReport, err := l.Check(ctx, sourcePath)
+	sourceReport, err := l.checkImportSource(ctx, sourcePath, source)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +68,23 @@ func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) 
 		report.Problems = append(report.Problems, fmt.Sprintf("source %s: %s", sourcePath, problem))
 	}
 	return report, nil
+}
+
+// checkImportSource is Check, except that a member may share its ledger without its private directories.
+func (l Layout) checkImportSource(ctx context.Context, path string, blocks *store.Store) (*Report, error) {
+	isPrivate := func(private PrivateDirectory) bool { return hasFile(path, private.Name) }
+	if slices.ContainsFunc(l.PrivateDirectories, isPrivate) || hasFile(path, datadir.ConsensusName) || hasFile(path, datadir.ManifestName) {
+		return l.Check(ctx, path)
+	}
+	root, err := vfs.OpenReadOnly(path)
+	if err != nil {
+		return nil, err
+	}
+	report, err := checkLedger(ctx, blocks, 1)
+	if err == nil {
+		report.addProblem(transferProblemName, l.checkTransfer(root, path, true))
+	}
+	return report, err
 }
 
 func appendLaterBlocks(ctx context.Context, source, destination *store.Store) error {

@@ -1,18 +1,17 @@
 package backup
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
-	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -49,6 +48,20 @@ func addReleaseMarker(backupPath string) {
 	must.Succeed(os.WriteFile(syncedPath[:strings.LastIndex(syncedPath, "-")]+"-000000000001.first", nil, 0o600))
 }
 
+func expectRefusal(t *testing.T, layout Layout, partPath, description string, acceptingCommands ...string) {
+	t.Helper()
+	for command, report := range map[string]*Report{
+		"check":   must.Get(layout.Check(t.Context(), partPath)),
+		"backup":  must.Get(layout.Create(t.Context(), partPath, "", t.TempDir())),
+		"restore": must.Get(layout.Restore(t.Context(), partPath, t.TempDir())),
+		"import":  must.Get(layout.Import(t.Context(), partPath, t.TempDir())),
+	} {
+		if isAccepted := len(report.Problems) == 0; isAccepted != slices.Contains(acceptingCommands, command) {
+			t.Errorf("%s of a backup that has only %s reports the problems %q", command, description, report.Problems)
+		}
+	}
+}
+
 func TestInterruptedTransferIsRefused(t *testing.T) {
 	path, genesis := createMemberDirectory(t)
 	layout, unlockedPath := newLayout(genesis), t.TempDir()
@@ -56,22 +69,21 @@ func TestInterruptedTransferIsRefused(t *testing.T) {
 	backupPath := createOwnedBackup(t, unlockedPath, layout)
 	expectRefusals := func(patterns ...string) {
 		for _, pattern := range patterns {
-			partPath := transferFiles(t, backupPath, pattern)
-			for command, report := range map[string]*Report{
-				"check":   must.Get(layout.Check(t.Context(), partPath)),
-				"backup":  must.Get(layout.Create(t.Context(), partPath, "", t.TempDir())),
-				"restore": must.Get(layout.Restore(t.Context(), partPath, t.TempDir())),
-				"import":  must.Get(layout.Import(t.Context(), partPath, t.TempDir())),
-			} {
-				if len(report.Problems) == 0 {
-					t.Errorf("%s accepts a backup that has only %s", command, pattern)
-				}
-			}
+			expectRefusal(t, layout, transferFiles(t, backupPath, pattern), pattern)
 		}
 	}
-	expectRefusals("ledger", "ledger(/.*first)?", "verified.*|owner.*|(in|out)box.*|ledger", "ledger.*", "verified.*|owner.*|inbox.*|ledger.*|outbox", "inbox.*|ledger.*|outbox")
+	expectRefusals("ledger", "ledger(/.*first)?", "verified.*|owner.*|(in|out)box.*|ledger", "verified.*|owner.*|inbox.*|ledger.*|outbox", "inbox.*|ledger.*|outbox")
 	addReleaseMarker(backupPath)
 	expectRefusals("ledger(/.*(first|blocks))?", "ledger(/.*first|/owner.*)?", "verified.*|owner-requires.*|ledger(/.*first)?")
+}
+
+func TestLedgerOfAMemberIsImportedWithoutItsPrivateDirectories(t *testing.T) {
+	path, genesis := createMemberDirectory(t)
+	layout, unlockedPath := newLayout(genesis), t.TempDir()
+	must.Succeed(os.CopyFS(unlockedPath, os.DirFS(path)))
+	for _, sourcePath := range []string{createOwnedBackup(t, unlockedPath, layout), unlockedPath} {
+		expectRefusal(t, layout, transferFiles(t, sourcePath, "ledger.*"), "its ledger", "import")
+	}
 }
 
 func TestBackupWithoutBlocksIsRestored(t *testing.T) {
@@ -90,11 +102,12 @@ func TestBackupWithoutBlocksIsRestored(t *testing.T) {
 	for _, pattern := range []string{"ledger/*.synced", datadir.ManifestName, verifiedName} {
 		must.Succeed(os.Remove(findFile(backupPath, pattern)))
 	}
+	layout.IsAssumedComplete = true
 	requireRestorable()
 }
 
 // A release's restore wrote neither a manifest nor, without blocks, a marker of the height.
-func TestDirectoryThatAReleaseRestoredIsIntact(t *testing.T) {
+func TestDirectoryThatAReleaseRestoredIsIntactOnceConfirmed(t *testing.T) {
 	genesis, path, unlockedPath := ledgertest.New(ledgertest.Options{}).NewChain().Genesis, t.TempDir(), t.TempDir()
 	layout := newLayout(genesis)
 	openMemberStorage(t, path, genesis, 0)
@@ -102,35 +115,38 @@ func TestDirectoryThatAReleaseRestoredIsIntact(t *testing.T) {
 	backupPath := createOwnedBackup(t, unlockedPath, layout)
 	addReleaseMarker(backupPath)
 	restoredPath := transferFiles(t, backupPath, restoredFilePattern)
+	layout.IsAssumedComplete = true
 	requireIntact(t, must.Get(layout.Check(t.Context(), restoredPath)))
 	requireIntact(t, must.Get(layout.Create(t.Context(), restoredPath, "", t.TempDir())))
-	testutil.RequireEqual(t, "problems as the source of a restore", len(must.Get(layout.Restore(t.Context(), restoredPath, t.TempDir())).Problems), 1)
 }
 
-func TestKnownIssuePartOfABackupPassesForARestoredDirectory(t *testing.T) {
-	errAccepted := errors.New("a backup without its blocks passed the check")
+func TestPartThatEqualsACompleteCopyOfAReleaseNeedsConfirmation(t *testing.T) {
 	path, genesis := createMemberDirectory(t)
 	layout, unlockedPath := newLayout(genesis), t.TempDir()
 	must.Succeed(os.CopyFS(unlockedPath, os.DirFS(path)))
 	backupPath := createOwnedBackup(t, unlockedPath, layout)
 	addReleaseMarker(backupPath)
-	var result error
-	if report := must.Get(layout.Check(t.Context(), transferFiles(t, backupPath, restoredFilePattern))); len(report.Problems) == 0 {
-		result = errAccepted
+	confirmed := layout
+	confirmed.IsAssumedComplete = true
+	for name, pattern := range map[string]string{
+		"restored directory":         restoredFilePattern,
+		"backup without blocks":      "ledger(/.*first)?",
+		"backup of an unused outbox": "verified.*|owner-v1.*|inbox.*|ledger.*|outbox(/owner.*)?",
+		"first-release replica":      "ledger(/v.*)?",
+	} {
+		t.Run(name, func(t *testing.T) {
+			partPath, restoredPath, importedPath := transferFiles(t, backupPath, pattern), t.TempDir(), t.TempDir()
+			var acceptingCommands []string
+			if name == "first-release replica" {
+				acceptingCommands = []string{"import"}
+			}
+			expectRefusal(t, layout, partPath, pattern, acceptingCommands...)
+			requireIntact(t, must.Get(confirmed.Restore(t.Context(), partPath, restoredPath)))
+			requireIntact(t, must.Get(confirmed.Import(t.Context(), partPath, importedPath)))
+			// The results need no further confirmation.
+			requireIntact(t, must.Get(layout.Check(t.Context(), restoredPath)))
+			requireIntact(t, must.Get(layout.Check(t.Context(), importedPath)))
+		})
 	}
-	testutil.ExpectFailure(t, errAccepted, result)
-}
-
-// The same files are also the first release's complete backup of a replica without blocks.
-func TestKnownIssuePartOfABackupPassesForAnOlderBackup(t *testing.T) {
-	errAccepted := errors.New("a backup without its blocks was restored")
-	path, genesis := createMemberDirectory(t)
-	layout, backupPath := newLayout(genesis), t.TempDir()
-	requireIntact(t, must.Get(layout.Create(t.Context(), path, "", backupPath)))
-	addReleaseMarker(backupPath)
-	var result error
-	if report := must.Get(layout.Restore(t.Context(), transferFiles(t, backupPath, "ledger(/.*first)?"), t.TempDir())); len(report.Problems) == 0 {
-		result = errAccepted
-	}
-	testutil.ExpectFailure(t, errAccepted, result)
+	expectRefusal(t, confirmed, transferFiles(t, backupPath, "ledger(/.*(first|blocks))?"), "blocks without the marker of their height")
 }
