@@ -14,8 +14,6 @@
 **Cost.** Such a node does one index lookup for each entry that it scans, which was not timed, and keeps 32 more bytes for each such submission. Neither fix repairs what an
 earlier release has scanned or compacted.
 
-**Open**, with tests in README.md:
+The rest of 1 is in [rotated-standby-entry.md](rotated-standby-entry.md), and 4 in [takeover-with-previous-key.md](takeover-with-previous-key.md).
 
-- After a rotation, 1 remains: the outbox has no index of entry IDs under a later secret.
-- For 3, resolving the submission in `RecoverOneTimeKey` passed a unit test without a rotation, but not one with it, nor the tester's script. It was left out.
-- For 4, no fix was attempted.
+**Open**, with a test in README.md: for 3, resolving the submission in `RecoverOneTimeKey` passed a unit test without a rotation, but not one with it, nor the tester's script. It was left out.

@@ -22,5 +22,5 @@ and two new events in `TestRandomEventsKeepEveryAnswerTrue`.
 node that starts from a checkpoint after its marker, and before the change, saves [another one](repeated-marker.md).
 
 **Open.** Without a readable marker the loss stays unnoticed: an earlier release made the rotation, or the restored node's checkpoint follows it. Such a node has the same files as
-one that never rotated, and cannot tell the blocks apart. We tried a key horizon at the end of every gap that begins below the checkpoint. That stopped the repetition in
-`TestKnownIssueCheckpointHidesAPendingRotation`, but refused new requests after an ordinary start (`TestFirstStartFromACheckpointAcceptsANewRequest`), so we removed it.
+one that never rotated, and cannot tell the blocks apart. We tried a key horizon at the end of every gap that begins below the checkpoint. That refused new requests after an ordinary start
+(`TestFirstStartFromACheckpointAcceptsANewRequest`), so it now applies [only while the loss is reported](checkpoint-hides-rotation.md).

@@ -15,5 +15,5 @@ The index stores which period it covers, so an upgrade, an old backup and damage
 **Cost.** 40 to 80 bytes for ever per public entry of any member in the missed blocks, each of which is read once more before it is pruned.
 A stolen key file identifies the member's tombstones, as it does its sealed records.
 
-**What remains.** A public entry of 1,024 random bytes and an earlier release's tombstone look like every other entry, and keeping all IDs would take 470 MB per missed day at 136 entries a block
-(`TestKnownIssueOpaqueEntryIsSavedTwiceAfterAnUnnoticedRestore`). Blocks that a checkpoint has skipped cannot be indexed. Refusing instead would end keyed requests without a time on nodes that merely restarted.
+**What remains.** A public entry of 1,024 random bytes and an earlier release's tombstone look like every other entry, and keeping all IDs would take 470 MB per missed day at 136 entries a block.
+The former is [refused](opaque-entry-saved-twice.md). Blocks that a checkpoint has skipped cannot be indexed (`TestKnownIssueEntryOfASkippedBlockIsSavedTwiceAfterADismissal`).

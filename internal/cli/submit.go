@@ -161,7 +161,7 @@ func printStatuses(s *memberSession, sources []string, statuses []client.EntrySt
 
 // isBlockedStatus reports whether a submission waits for more than its turn.
 func isBlockedStatus(status client.EntryStatus) bool {
-	return status.State.IsPending() && slices.Contains([]string{"paused", "not_active", "scanning", "held"}, status.Reason)
+	return status.State.IsPending() && slices.Contains([]string{"paused", "not_active", "scanning", "missing_key", "held"}, status.Reason)
 }
 
 // checkAbandoned fails if the node has stopped trying to save one of statuses.

@@ -26,6 +26,7 @@ const REASON_TEXTS = {
   cancelling: "Cancellation pending. It is not sent again.",
   held: "Held briefly after a disruption, to hide who posts.",
   in_flight: "Sent, and waiting for its block.",
+  missing_key: "Waiting until the node's operator confirms its key file.",
   next_round: "Leaves in the next round.",
   not_active: "Waiting until your membership is active.",
   ordering_key: "Waiting for an earlier post, to keep the order.",

@@ -32,6 +32,8 @@ type content struct {
 	Lineage    *storedLineage    `cbor:"9,keyasint,omitempty"`
 	// SubmittedAt accompanies Submission, in a frame of timedSubmissionFormat.
 	SubmittedAt int64 `cbor:"10,keyasint,omitempty"`
+	// Inclusion accompanies Submission, in a frame of provedSubmissionFormat.
+	Inclusion *Inclusion `cbor:"11,keyasint,omitempty"`
 }
 
 // storedLineage relates a commit to the chain (rollback.go) and to the acknowledged changes.
@@ -138,7 +140,7 @@ func decodeContent(data []byte) (*content, error) {
 		return nil, err
 	}
 	if decoded.Submission != nil {
-		decoded.Submission.SubmittedAt = decoded.SubmittedAt
+		decoded.Submission.SubmittedAt, decoded.Submission.Inclusion = decoded.SubmittedAt, decoded.Inclusion
 	}
 	return decoded, decoded.validate()
 }
@@ -153,7 +155,7 @@ func (c *content) validate() error {
 		r := c.Request
 		isValid = len(r.Entries) <= MaxEntryCount && len(r.Progress.Locations) == len(r.Entries) &&
 			len(r.Cancelled) <= r.SubmissionCount && r.SubmissionCount <= MaxSubmissionCount && slices.IsSorted(r.Cancelled)
-	case content{Submission: c.Submission, SubmittedAt: c.SubmittedAt}:
+	case content{Submission: c.Submission, SubmittedAt: c.SubmittedAt, Inclusion: c.Inclusion}:
 		isValid = c.Submission != nil
 	case content{Update: c.Update}, content{Commit: c.Commit, Attributes: c.Attributes, Lineage: c.Lineage},
 		content{Cancellation: c.Cancellation}, content{Removal: c.Removal}:

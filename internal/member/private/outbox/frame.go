@@ -19,6 +19,9 @@ var version2Format = framing.Format{Kind: frameFormat.Kind, Version: 2, MaxPaylo
 // timedSubmissionFormat is that of the frames with content.SubmittedAt, in the log and in the history.
 var timedSubmissionFormat = framing.Format{Kind: frameFormat.Kind, Version: 5, MaxPayloadSize: frameFormat.MaxPayloadSize}
 
+// provedSubmissionFormat is that of the frames with content.Inclusion.
+var provedSubmissionFormat = framing.Format{Kind: frameFormat.Kind, Version: 6, MaxPayloadSize: frameFormat.MaxPayloadSize}
+
 const writeBufferSize = 64 << 10
 
 // frame is a decoded frame.
@@ -73,8 +76,10 @@ func (r frameReader) readFrame(offset int64) (frame, error) {
 
 func (r frameReader) readCopy(copyIndex int, offset int64) (framing.Frame, error) {
 	found, err := r.format.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
-	if errors.Is(err, framing.ErrVersion) && offset > 0 {
-		found, err = timedSubmissionFormat.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
+	for _, format := range [...]framing.Format{timedSubmissionFormat, provedSubmissionFormat} {
+		if errors.Is(err, framing.ErrVersion) && offset > 0 {
+			found, err = format.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
+		}
 	}
 	if err == nil && found.Sequence != uint64(offset) {
 		err = framing.ErrCorrupt
@@ -134,7 +139,9 @@ type frameWriter struct {
 
 func (w *frameWriter) writeFrame(added content) {
 	size, format := len(w.buffer), getFormat(w.isHistory)
-	if added.SubmittedAt != 0 {
+	if added.Inclusion != nil {
+		format = provedSubmissionFormat
+	} else if added.SubmittedAt != 0 {
 		format = timedSubmissionFormat
 	}
 	w.buffer = format.Append(w.buffer, uint64(w.end), codec.Marshal(&added))
@@ -161,7 +168,7 @@ func (w *frameWriter) writeRequest(request *Request) extent {
 	w.writeFrame(content{Request: request})
 	for index, submission := range request.Submissions {
 		span.submissionOffsets[index], submission.Distance = w.end, w.end-span.offset
-		w.writeFrame(content{Submission: &submission, SubmittedAt: submission.SubmittedAt})
+		w.writeFrame(content{Submission: &submission, SubmittedAt: submission.SubmittedAt, Inclusion: submission.Inclusion})
 	}
 	span.end = w.end
 	return span

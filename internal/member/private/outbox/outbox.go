@@ -37,6 +37,9 @@ type Options struct {
 	// IsArchived, if not nil, reports whether the archive has the record, so that the
 	// history need not keep its body. No lock is held during a call.
 	IsArchived func(recordID ledger.Hash) bool
+	// ListAlternateIDs, if not nil, returns the entry IDs of a public submission under the other entry
+	// secrets. It must not call the outbox.
+	ListAlternateIDs func(*StoredSubmission) []ledger.Hash
 	// GetRoundTime returns the ledger time of a round in Unix milliseconds. Only RollBack and
 	// the migration from format version 1 call it.
 	GetRoundTime func(round uint64) int64
@@ -52,6 +55,7 @@ type Options struct {
 type Outbox struct {
 	options    Options
 	history    *history
+	alternates alternateIndex
 	isUpgraded bool
 	// loadedPosition is that of the last commit before Open.
 	loadedPosition branch.Position

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,9 +9,21 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// FindItem returns the submission that has key as its ID, record ID or idempotency key,
+// FindItem returns the submission that has key as its ID, record ID, alternate ID or idempotency key,
 // or the first submission of the request that has key as an entry ID, or ErrNotFound.
 func (o *Outbox) FindItem(key ledger.Hash) (Item, error) {
+	found, err := o.findByStoredKey(key)
+	if !errors.Is(err, ErrNotFound) {
+		return found, err
+	}
+	alternateIDs, err := o.loadAlternateIDs()
+	if id, isAlternate := alternateIDs[key]; isAlternate {
+		return o.findByStoredKey(id)
+	}
+	return Item{}, cmp.Or(err, ErrNotFound)
+}
+
+func (o *Outbox) findByStoredKey(key ledger.Hash) (Item, error) {
 	// A request enters the history before it leaves the log, so this order cannot miss it.
 	found, err := o.readLiveItem(func() (reference, bool) { return o.live.findSubmission(key) })
 	if errors.Is(err, ErrNotFound) {
@@ -30,9 +43,14 @@ func (o *Outbox) FindUnaddressedItems(block *ledger.Block) (map[int]Item, error)
 	if err != nil || !isInLog && !mayBeInHistory {
 		return nil, err
 	}
+	alternateIDs, err := o.loadAlternateIDs()
+	if err != nil {
+		return nil, err
+	}
 	items := map[int]Item{}
 	for index, entry := range block.Entries {
 		id := entry.ID()
+		id = cmp.Or(alternateIDs[id], id)
 		item, err := o.readLiveItem(func() (reference, bool) { return o.live.findSubmission(id) })
 		if errors.Is(err, ErrNotFound) && (mayBeInHistory || historySize != o.history.size.Load()) {
 			item, err = o.history.findItem(id)

@@ -152,8 +152,19 @@ type StoredSubmission struct {
 
 	// SubmittedAt, unless 0, replaces that of a merged request. It is stored as content.SubmittedAt.
 	SubmittedAt int64 `cbor:"-"`
+	// Inclusion is nil, except for a repeated public entry that the archive lacks. It is stored as content.Inclusion.
+	Inclusion *Inclusion `cbor:"-"`
 	// Position orders the new submissions of one Append. It is not stored.
 	Position int `cbor:"-"`
+}
+
+// Inclusion proves that an entry is in the block of its Location.
+type Inclusion struct {
+	_ struct{} `cbor:",toarray"`
+	// Header is the binary encoding of a ledger.Checkpoint without transitions.
+	Header []byte
+	// Proof is the audit path of the entry.
+	Proof []ledger.Hash
 }
 
 // UnstatedTime is the StoredSubmission.UncheckedTime of a possible repetition of unknown age.

@@ -106,6 +106,9 @@ func (o *Outbox) relocateRequest(request *Request, r *Rollback) (isChanged bool,
 		return false, nil
 	}
 	progress.Time = 0
+	for index := range request.Submissions {
+		request.Submissions[index].Inclusion = nil
+	}
 	if wasCertified && progress.countPending() > 0 && request.Kind != KindTombstone {
 		request.discardEntries(&r.Failure)
 	} else if last := progress.GetLastLocation(); last.Height > 0 {

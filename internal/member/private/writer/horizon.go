@@ -44,8 +44,8 @@ func (c *coverageMap) listHorizons() []horizonPair {
 //
 // Every restart leaves a gap that finally passes a horizon. Unless the outbox is known to be lost, such
 // gaps count as downtime once they are older than defaultRequestAge, except for a submission that
-// is known to be as old and that the node could not find if it was saved.
-func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, hasTombstone bool, now time.Time) past {
+// the node could not find if it was saved, and that is known to be as old or is an opaque public entry.
+func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, now time.Time) past {
 	firstTime, isUnopened := request.GetUncheckedTime(submission), c.sent.getOpened != nil && c.sent.getArchive() == nil
 	recentTime := min(now.Add(-defaultRequestAge).UnixMilli(), request.SubmittedAt)
 	isHidden := func(horizon int64) bool { return horizon > 0 && firstTime <= horizon }
@@ -68,17 +68,30 @@ func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.
 		case horizon >= recentTime:
 		case c.isOutboxLostBy(pair.lastHeight, isOpaque):
 			cause += " (the outbox is reported lost; `meridian outbox dismiss-loss` declares that no client will repeat an earlier request)"
-		case (firstTime != outbox.UnstatedTime || isOpaque && hasTombstone) && isHidden(savedHorizon): // a cancellation can have been too late
+		case (firstTime != outbox.UnstatedTime || isOpaque) && isHidden(savedHorizon):
 			horizon = savedHorizon
 		default:
 			continue
 		}
-		return newHiddenPast(pair.reason, horizon, cause)
+		result = newHiddenPast(pair.reason, horizon, cause)
+		result.isReversible = pair.reason == ReasonKeyFileReplaced && c.hasOtherNodeRotated()
+		return result
 	}
-	if submission.UncheckedTime != 0 && isHidden(c.getStored().Version1Time) { // 0 if an earlier release accepted it
-		if horizon := c.getUntrackedHorizon(); isHidden(horizon) && (firstTime != outbox.UnstatedTime || horizon >= recentTime) {
+	if submission.UncheckedTime == 0 { // It has no idempotency key, or an earlier release accepted it.
+		return result
+	}
+	isHiddenAtPresumedAge := func(horizon int64) bool {
+		return isHidden(horizon) && (firstTime != outbox.UnstatedTime || horizon >= recentTime)
+	}
+	if isHidden(c.getStored().Version1Time) {
+		if horizon := c.getUntrackedHorizon(); isHiddenAtPresumedAge(horizon) {
 			return newHiddenPast(ReasonLedgerPruned, horizon, "the first release's blocks of that time are pruned")
 		}
+	}
+	if horizon := c.getSkippedMarkerHorizon(); isHiddenAtPresumedAge(horizon) {
+		result = newHiddenPast(ReasonKeyFileReplaced, horizon, "the blocks that it has skipped may show a `key rotate` that its key file lacks "+
+			"(if the key file is the member's newest, `meridian outbox dismiss-loss` ends this refusal)")
+		result.isReversible = true
 	}
 	return result
 }

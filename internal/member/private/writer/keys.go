@@ -89,6 +89,16 @@ func (k *keySource) listPublicSeeds(submission *outbox.StoredSubmission) [][32]b
 	return slices.Concat(submission.Seeds, added)
 }
 
+// listAlternateIDs is outbox.Options.ListAlternateIDs.
+func (k *keySource) listAlternateIDs(submission *outbox.StoredSubmission) (ids []ledger.Hash) {
+	for _, seed := range k.listPublicSeeds(submission) {
+		if id := newEntry(seed, submission.Body).ID; id != submission.ID {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // lacksPublicSeeds reports whether listPublicSeeds is incomplete, because an earlier release stored
 // the submission without its Origin, and the key was rotated since. Format version 1 had one secret and no Seeds.
 func (k *keySource) lacksPublicSeeds(submission *outbox.StoredSubmission) bool {

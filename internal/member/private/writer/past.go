@@ -33,6 +33,8 @@ type past struct {
 	// reason and err, which matches ErrUnverifiable, explain verdictUnknown.
 	reason Reason
 	err    error
+	// isReversible with verdictUnknown means that the operator can still make the past known.
+	isReversible bool
 }
 
 // pastQuery decides the past of the submissions of one request. Its flags are read before any
@@ -91,8 +93,9 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 		return past{hasTombstone: hasTombstone}, err
 	}
 	// The horizons follow the lookups, during which blocks can be pruned or their index found damaged.
-	result := q.coverage.checkHorizons(q.request, submission, hasTombstone, q.sender.getTime())
+	result := q.coverage.checkHorizons(q.request, submission, q.sender.getTime())
 	progress := &q.request.Progress
+	result.isReversible = result.isReversible && !progress.MayBeSaved
 	if progress.MayBeSaved && result.verdict != verdictUnknown && (progress.NeedsNewEntries || hasTombstone || q.isLossSuspected()) {
 		result = newUnscannedPast()
 	} else if q.request.Kind == outbox.KindPublic && q.keys.lacksPublicSeeds(submission) && (q.isLossSuspected() || q.hasMissedLaterKey(submission)) {

@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 )
 
@@ -84,10 +85,33 @@ func TestLaterGapsDoNotHideTheLossOfThePermanentIndex(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOpaqueEntryIsSavedTwiceAfterAnUnnoticedRestore(t *testing.T) {
+func TestOpaqueEntryIsNotSavedTwiceAfterAnUnnoticedRestore(t *testing.T) {
 	h := newArchiveHarness(t)
 	firstTime := h.getTime()
 	h.rollBackUnnoticed(0, func() { h.saveAll(newOpaquePublic()) })
 	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(newOpaquePublic(), firstTime))
-	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(newOpaquePublic()))
+	h.expectRefusal(ErrUnverifiable, "state the time", newOpaquePublic())
+	h.runRounds(80) // beyond clientClockTolerance
+	withoutKey, withTime := newOpaquePublic(), stateTime(newOpaquePublic(), h.getTime())
+	withoutKey.IdempotencyKey, withTime.IdempotencyKey = "", "new key"
+	ids := h.submitSingly(withoutKey, withTime)
+	h.restartMember(h.disk)
+	h.drainQueue()
+	for _, id := range ids {
+		h.expectState(id, StateSaved, "")
+	}
+}
+
+func TestKnownIssueEntryOfASkippedBlockIsSavedTwiceAfterADismissal(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.saveAll(mixedBatch[0])
+	h.runRounds(4)
+	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	h.openWithLossDetection(memfs.New(2))
+	h.runRounds(5)
+	h.expectLossReport(true)
+	h.sent.DismissOutboxLoss(h.chain.Tip.Height)
+	h.view.NextRound += 2 * roundsPerDay
+	h.runRounds(5)
+	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(mixedBatch[0]))
 }

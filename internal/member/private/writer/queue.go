@@ -56,6 +56,8 @@ type request struct {
 	isRemoved                     bool
 	// isFull means that the next request of its packGroup did not fit.
 	isFull bool
+	// isSecretMissing means that its verification ended with errSecretMissing.
+	isSecretMissing bool
 }
 
 func (r *request) countCertified() int { return len(r.states) - int(r.remainingCount) }

@@ -197,6 +197,39 @@ func (c *coverageMap) getLostSecretHorizon(gaps []outbox.Gap) (horizon int64) {
 	return horizon
 }
 
+// getSkippedMarkerHorizon returns the horizon of a reported loss of the outbox that includes skipped
+// blocks. Those may hold a marker, after which the lost outbox used a secret that the key file lacks.
+func (c *coverageMap) getSkippedMarkerHorizon() int64 {
+	sent := c.sent.getArchive()
+	if sent == nil {
+		return 0
+	}
+	loss, skippedHeight := sent.GetGaps()[archive.GapOutbox], sent.GetProgress().SkippedHeight
+	if loss.LastHeight == 0 || loss.FirstHeight > skippedHeight+1 || skippedHeight <= c.roster.getTrace().admissionHeight {
+		return 0
+	}
+	coverage := c.getStored()
+	horizon := coverage.PrunedHorizon // expireGaps has raised it to the end of an expired gap
+	for _, gap := range coverage.Gaps {
+		if gap.FirstHeight <= skippedHeight {
+			horizon = max(horizon, getLastTime(gap))
+		}
+	}
+	return min(horizon, c.roster.getTimeline().GetTime(loss.LastRound).UnixMilli())
+}
+
+// hasOtherNodeRotated reports whether this process has run beside another node, and has read a marker
+// whose successor the key file lacks.
+func (c *coverageMap) hasOtherNodeRotated() bool {
+	state := c.markerState.Load()
+	return state != nil && len(state.lostRanges) > 0 && c.duplicateHeight.Load() > 0
+}
+
+// mayLackNewestSecret reports whether a past can have isReversible.
+func (c *coverageMap) mayLackNewestSecret() bool {
+	return c.hasOtherNodeRotated() || c.getSkippedMarkerHorizon() > 0
+}
+
 // preserveMarkers is readMarkers, and makes its result outlast the dismissal of a loss and the pruning
 // of the markers. It extends a gap to each, since the permanent index covers only gaps.
 func (c *coverageMap) preserveMarkers() (*markerState, error) {

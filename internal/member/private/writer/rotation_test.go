@@ -113,18 +113,64 @@ func TestMarkerFromARetiredKeyFileIsIgnored(t *testing.T) {
 	testutil.RequireEqual(t, "GapKeyless", h.sent.GetGaps()[archive.GapKeyless], archive.Gap{})
 }
 
-func TestKnownIssueCheckpointHidesAPendingRotation(t *testing.T) {
-	h := newArchiveHarness(t)
+// loseDiskDuringRotation restores the previous key file on an empty disk, with a checkpoint between
+// the marker and saved. The writer has yet to see a block.
+func (h *harness) loseDiskDuringRotation() (saved SubmissionInput, newest *config.Keyring) {
 	previous, _ := h.rotateKeyFile()
 	h.restartMember(h.disk)
 	h.runRounds(4)
 	checkpoint := h.chain.GetCheckpoint(h.chain.Tip.Height)
 	h.runRounds(80) // a stated time must follow the checkpoint by over a minute
-	saved := stateTime(mixedBatch[0], h.getTime())
+	saved = stateTime(mixedBatch[0], h.getTime())
 	h.saveAll(saved)
-	h.keyring = previous
+	newest, h.keyring = h.keyring, previous
 	h.loseDerivedData(checkpoint)
-	h.restartMember(memfs.New(2))
+	h.openWithLossDetection(memfs.New(2))
+	return saved, newest
+}
+
+func TestCheckpointHidesNoPendingRotationWhileTheLossIsReported(t *testing.T) {
+	h := newArchiveHarness(t)
+	saved, _ := h.loseDiskDuringRotation()
+	for range 2 {
+		h.runRounds(80) // beyond clientClockTolerance
+		h.expectRefusal(ErrUnverifiable, "key rotate", saved)
+		id := h.submitAll(stateTime(newRecord(fmt.Sprint(h.chain.Tip.Height), "member-1"), h.getTime()))[0]
+		h.openWithLossDetection(h.disk)
+		h.drainQueue()
+		h.expectState(id, StateSaved, "")
+	}
+}
+
+func TestRequestsBeforeTheLossReportWaitForItsDismissal(t *testing.T) {
+	h := newArchiveHarness(t)
+	saved, newest := h.loseDiskDuringRotation()
+	record := stateTime(mixedBatch[2], h.getTime())
+	ids := h.submitSingly(saved, record)
+	testutil.RequireEqual(t, "entries with the previous key file", h.runRounds(10), 0)
+	for _, id := range ids {
+		h.expectState(id, StateQueued, ReasonMissingKey)
+	}
+	h.runRounds(70) // beyond clientClockTolerance
+	otherID := h.submitAll(stateTime(newPublic("does not wait", "another key"), h.getTime()))[0]
+	h.runRounds(3)
+	h.expectState(otherID, StateSaved, "")
+	h.keyring = newest
+	h.openWithLossDetection(h.disk)
+	h.runRounds(10)
+	h.expectState(ids[0], StateSaved, "")
+	h.expectState(ids[1], StateQueued, ReasonMissingKey)
+	h.sent.DismissOutboxLoss(h.chain.Tip.Height)
+	h.drainQueue()
+	h.expectInbox(h.chain.Members[1], record)
+}
+
+func TestKnownIssueCheckpointHidesAPendingRotation(t *testing.T) {
+	h := newArchiveHarness(t)
+	saved, _ := h.loseDiskDuringRotation()
+	h.runRounds(5)
+	h.sent.DismissOutboxLoss(h.chain.Tip.Height)
+	h.runRounds(1)
 	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(saved))
 }
 

@@ -170,6 +170,8 @@ func (s *sender) getWaitingReason(number uint64) Reason {
 		return ReasonPaused
 	case s.coverage.barrierHeight.Load() == 0:
 		return ReasonStarting
+	case r != nil && r.isSecretMissing:
+		return ReasonMissingKey
 	case r == nil || !s.isScanned(r) || !s.isVerified(r) || s.queue.isMarkerMissing:
 		return ReasonScanning
 	case r.blockedCount > 0:

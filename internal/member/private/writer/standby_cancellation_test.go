@@ -3,7 +3,6 @@ package writer
 import (
 	"testing"
 
-	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -44,11 +43,19 @@ func TestCancelledEntryThatARotatedStandbySavedIsReportedSaved(t *testing.T) {
 	h.expectNotCancellable(id, "in block")
 }
 
-func TestKnownIssueCancelledEntryThatARotatedStandbySavedIsNotArchived(t *testing.T) {
+func TestCancelledEntryThatARotatedStandbySavedIsArchived(t *testing.T) {
 	h := newArchiveHarness(t)
-	saved := h.expectState(h.saveCancelledAtStandby(mixedBatch[0], true), StateSaved, "")
-	_, err := h.writer.coverage.sent.findRecord(saved.RecordID)
-	testutil.ExpectFailure(t, archive.ErrNotFound, err)
+	id := h.saveCancelledAtStandby(mixedBatch[0], true)
+	for range 2 {
+		saved := h.expectState(id, StateSaved, "")
+		must.Get(h.writer.coverage.sent.findRecord(saved.RecordID))
+		key := must.Get(h.writer.GetOneTimeKey(saved.RecordID))
+		testutil.RequireEqual(t, "entry ID of the one-time key", ledger.Entry{PublicKey: ledger.GetPublicKey(key), Payload: mixedBatch[0].Body}.ID(), saved.RecordID)
+		h.expectList(Filter{State: StateSaved, Query: string(mixedBatch[0].Body)}, id)
+		h.expectList(Filter{Query: saved.RecordID.String()}, id)
+		h.expectList(Filter{State: StateCancelled})
+		h.restartMember(h.disk)
+	}
 }
 
 func TestKnownIssueCancelledRecordThatAStandbySavedHasNoOneTimeKey(t *testing.T) {

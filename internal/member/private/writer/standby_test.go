@@ -51,19 +51,50 @@ func TestKnownIssuePrunedStandbyRefusesRequestsAfterALateRotation(t *testing.T) 
 	testutil.ExpectFailure(t, ErrUnverifiable, submitAfterLateRotation(standby))
 }
 
-func TestKnownIssueTakeoverWithThePreviousKeyFileDropsQueuedRecords(t *testing.T) {
+func newStandbyHarness(t *testing.T) *harness {
 	standby := newArchiveHarness(t)
-	standby.saveAll(mixedBatch[1])
+	standby.saveAll(mixedBatch[0])
 	standby.openWithLossDetection(standby.disk)
 	standby.runRounds(5)
 	standby.reportDuplicate()
+	return standby
+}
+
+func TestTakeoverWithThePreviousKeyFileKeepsQueuedRecords(t *testing.T) {
+	standby := newStandbyHarness(t)
 	id := standby.submitAll(mixedBatch[2])[0]
 	standby.restartAfterLateRotation()
-	var result error
-	if status := must.Get(standby.writer.GetStatus(id)); status.State == StateUnverifiable && status.Reason == ReasonKeyFileReplaced {
-		result = ErrUnverifiable
+	standby.drainQueue()
+	standby.expectState(id, StateSaved, "")
+	standby.expectInbox(standby.chain.Members[1], mixedBatch[2])
+}
+
+func TestStandbyWithThePreviousKeyFileSendsNothingThatTheActiveNodeDecided(t *testing.T) {
+	standby := newStandbyHarness(t)
+	records := []SubmissionInput{newRecord("saved", "member-1"), newRecord("cancelled", "member-1"), newRecord("new", "member-1"), newRecord("stopped", "member-2")}
+	ids := standby.submitSingly(records...)
+	active := standby.startSecondProcess(memfs.New(2))
+	active.rotateKeyFile()
+	active.restartMember(active.disk)
+	active.runRounds(5)
+	active.saveAll(records[0])
+	must.Get(active.writer.Cancel(active.submitAll(records[1])[0]))
+	active.runRounds(5)
+	standby.takeOverFrom(active)
+	testutil.RequireEqual(t, "entries with the previous key file", standby.runRounds(10), 0)
+	for _, id := range ids {
+		standby.expectState(id, StateQueued, ReasonMissingKey)
 	}
-	testutil.ExpectFailure(t, ErrUnverifiable, result)
+	standby.expectNotCancellable(ids[3], "entry secret")
+	standby.runRounds(1)
+	standby.expectState(ids[3], StateUnverifiable, ReasonKeyFileReplaced)
+	standby.keyring = active.keyring
+	standby.openWithLossDetection(standby.disk)
+	standby.drainQueue()
+	for index, expected := range []State{StateSaved, StateCancelled, StateSaved} {
+		standby.expectState(ids[index], expected, "")
+	}
+	standby.expectInbox(standby.chain.Members[1], records[0], records[2])
 }
 
 func TestCancelledRequestThatAStandbySavedIsReportedSaved(t *testing.T) {
@@ -141,14 +172,4 @@ func TestKnownIssueRestartBeforeTheDuplicateReportHidesPublicEntries(t *testing.
 		result = expected
 	}
 	testutil.ExpectFailure(t, expected, result)
-}
-
-func TestKnownIssueRepeatedPublicEntryIsNotArchived(t *testing.T) {
-	h := newArchiveHarness(t)
-	ids := h.saveAll(mixedBatch[0])
-	h.loseDerivedData(nil)
-	h.restartMember(memfs.New(2))
-	h.expectRepetition(ids, mixedBatch[0])
-	_, err := h.writer.coverage.sent.findRecord(ids[0])
-	testutil.ExpectFailure(t, archive.ErrNotFound, err)
 }

@@ -39,6 +39,7 @@ const (
 	ReasonStarting    Reason = "starting"
 	ReasonPaused      Reason = "paused"
 	ReasonScanning    Reason = "scanning"
+	ReasonMissingKey  Reason = "missing_key"
 	ReasonOrderingKey Reason = "ordering_key"
 	ReasonInFlight    Reason = "in_flight"
 	ReasonNextRound   Reason = "next_round"
@@ -59,6 +60,7 @@ var waitingDetails = map[Reason]string{
 	ReasonStarting:    "the node has just started or has missed rounds, and waits for the rounds that another process with its key can have used",
 	ReasonPaused:      "the node has no recent block: rounds are paused, or it is cut off",
 	ReasonScanning:    "the node is checking that the submission is not saved already and that its keys are current; for a record, that needs a readable archive of sent records",
+	ReasonMissingKey:  "another node may have saved or cancelled it after a `key rotate` that this node's key file lacks; restart with the member's newest key file, and run `meridian outbox dismiss-loss` if the node started from a checkpoint",
 	ReasonOrderingKey: "an earlier submission with the same ordering key is not saved yet; " + outbox.OrderingRemedy,
 	ReasonInFlight:    "it was sent, and waits for the block of its round",
 	ReasonNextRound:   "it is sent in the next round",

@@ -235,6 +235,9 @@ func (b *intakeBatch) requireSaved(template *outbox.Request, refusal error) (req
 		if result.verdict != verdictSaved {
 			return nil, &ItemError{submission.Position, refusal}
 		}
+		if err := query.attachInclusion(result.saved); err != nil {
+			return nil, err
+		}
 		requests = appendSaved(requests, result.saved)
 	}
 	return requests, nil
@@ -288,6 +291,9 @@ func (b *intakeBatch) extractDecided(template *outbox.Request, author uint32) (s
 		}
 		switch result.verdict {
 		case verdictSaved:
+			if err := query.attachInclusion(result.saved); err != nil {
+				return nil, false, err
+			}
 			saved = appendSaved(saved, result.saved)
 			continue
 		case verdictUnknown:

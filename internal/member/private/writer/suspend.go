@@ -63,7 +63,7 @@ type candidate struct {
 
 // listVerifiable returns the most urgent unverified requests whose state is known: they
 // have no attempt in flight, and no unscanned block can hold them.
-func (s *sender) listVerifiable(scan scanState) (view mailbox.View, candidates []candidate) {
+func (s *sender) listVerifiable(scan scanState, mayLackNewestSecret bool) (view mailbox.View, candidates []candidate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unverified = slices.DeleteFunc(s.unverified, func(r *request) bool { return r.isRemoved || s.isVerified(r) })
@@ -72,7 +72,8 @@ func (s *sender) listVerifiable(scan scanState) (view mailbox.View, candidates [
 	hasKey := s.view.Membership != mailbox.MembershipKeyReplaced && s.view.Membership != mailbox.MembershipUnknown
 	for _, r := range s.unverified {
 		isKnown := r.inFlightCount == 0 && s.isScanned(r) && (r.checks.IsUnique || scan.isCompleteFor(r.kind))
-		if hasKey && isKnown && len(candidates) < maxVerifiedCount {
+		r.isSecretMissing = r.isSecretMissing && mayLackNewestSecret && s.view.Membership != mailbox.MembershipRevoked
+		if hasKey && isKnown && !r.isSecretMissing && len(candidates) < maxVerifiedCount {
 			candidates = append(candidates, candidate{r, r.checks.IsUnique})
 		}
 	}
@@ -90,7 +91,13 @@ func (s *sender) resumeRequest(r *request, nextSequence uint64) {
 func (s *sender) requireLookup(r *request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.checks.IsUnique = false
+	r.checks.IsUnique, r.isSecretMissing = false, false
+}
+
+func (s *sender) markSecretMissing(r *request) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r.isSecretMissing = true
 }
 
 // removeIfFinished drops r if the outbox has replaced it, or cancelled all its submissions.

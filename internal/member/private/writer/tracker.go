@@ -134,6 +134,13 @@ func (t *tracker) GetOneTimeKey(entryID ledger.Hash) (ed25519.PrivateKey, error)
 		return nil, err
 	}
 	seed := findKeySeed(item.Request, entryID)
+	if seed == [32]byte{} && item.Request.Kind == outbox.KindPublic { // entryID may be an alternate ID
+		for _, candidate := range t.keys.listPublicSeeds(&item.StoredSubmission) {
+			if newEntry(candidate, item.Body).ID == entryID {
+				seed = candidate
+			}
+		}
+	}
 	if seed == [32]byte{} {
 		return nil, ErrNotFound
 	}

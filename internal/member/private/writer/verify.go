@@ -20,6 +20,9 @@ const maxVerifiedCount = 256
 // errPastPending postpones the verification of a request.
 var errPastPending = errors.New("a submission has verdictPending")
 
+// errSecretMissing postpones it until coverageMap.mayLackNewestSecret is false.
+var errSecretMissing = errors.New("a submission has a reversible verdictUnknown")
+
 // reviser changes the requests that the outbox already has: it cancels them (cancel.go), and
 // replaces those whose entries must not be sent.
 type reviser struct {
@@ -44,7 +47,7 @@ func (re *reviser) verifyRequests() error {
 	}
 	defer re.mutex.Unlock()
 	defer re.sender.refreshState()
-	view, candidates := re.sender.listVerifiable(re.coverage.getScanState())
+	view, candidates := re.sender.listVerifiable(re.coverage.getScanState(), re.coverage.mayLackNewestSecret())
 	for count := 0; count < maxVerifiedCount && len(candidates) > 0; candidates = candidates[1:] {
 		r := candidates[0].request
 		stored, err := re.outbox.ReadRequest(r.number)
@@ -58,6 +61,10 @@ func (re *reviser) verifyRequests() error {
 		err = v.verifyRequest()
 		if errors.Is(err, archive.ErrDamaged) || errors.Is(err, errPastPending) {
 			continue // r waits for the archive, or for the latest blocks
+		}
+		if errors.Is(err, errSecretMissing) {
+			re.sender.markSecretMissing(r)
+			continue
 		}
 		if err != nil {
 			return fmt.Errorf("verify a queued request: %w", err)
@@ -166,8 +173,14 @@ func (v *verification) extractDecided() error {
 		case verdictPending:
 			return cmp.Or(err, errPastPending)
 		case verdictSaved:
+			if err := query.attachInclusion(result.saved); err != nil {
+				return err
+			}
 			saved = appendSaved(saved, result.saved)
 		case verdictUnknown:
+			if result.isReversible && v.view.Membership != mailbox.MembershipRevoked {
+				return errSecretMissing
+			}
 			unknown = result
 		case verdictUntouched:
 			if result.hasTombstone {

@@ -101,7 +101,7 @@ func Open(o Options) (*Writer, error) {
 	}
 	members, sent := &roster{genesis: o.Genesis, store: o.Store, keyring: o.Keyring}, &sentArchive{getOpened: o.GetArchive}
 	guard := &branchGuard{store: o.Store, needsBarrier: o.ReplacesWriter}
-	box, err := guard.openOutbox(newOutboxOptions(&o, members.getTimeline(), sent))
+	box, err := guard.openOutbox(newOutboxOptions(&o, members.getTimeline(), sent, keys))
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func Open(o Options) (*Writer, error) {
 	return w, nil
 }
 
-func newOutboxOptions(o *Options, timeline ledger.Timeline, sent *sentArchive) outbox.Options {
+func newOutboxOptions(o *Options, timeline ledger.Timeline, sent *sentArchive, keys *keySource) outbox.Options {
 	options := outbox.Options{
 		FS: o.FS, ReadFileIdentity: o.ReadFileIdentity, LedgerID: o.Genesis.LedgerID(), MaxQueuedEntries: o.MaxQueuedEntries,
 		SkipsRecipientOrder: o.OrderRecordsWithoutKey != nil && !*o.OrderRecordsWithoutKey,
@@ -139,6 +139,9 @@ func newOutboxOptions(o *Options, timeline ledger.Timeline, sent *sentArchive) o
 	}
 	if o.GetArchive != nil {
 		options.IsArchived = sent.hasRecord
+	}
+	if len(keys.secrets) > 1 {
+		options.ListAlternateIDs = keys.listAlternateIDs
 	}
 	return options
 }
