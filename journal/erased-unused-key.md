@@ -4,7 +4,7 @@
 
 **Cause.** Erasure took every key that was older than the current one, but the review refused only keys that the ledger had used.
 
-**Fix.** Both use the ledger's history. A group or operator key is erased exactly if the ledger has replaced it. Server keys, which a change can always replace, and the files of a worker, which has no history, keep the rule of age.
+**Fix.** Both use the ledger's history. A group or operator key is erased exactly if the ledger has replaced it. Server keys, which a change can always replace, and the files of a worker, which has no history, followed [later](erased-unused-server-key.md).
 
 **Test.** `TestUnusedKeyBetweenTwoRotationsStaysUsable`.
 

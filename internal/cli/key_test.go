@@ -34,3 +34,25 @@ func TestUnusedKeyBetweenTwoRotationsStaysUsable(parent *testing.T) {
 		testutil.RequireEqual(t, "key count", len(keyring.SigningKeys)+len(keyring.GroupKeys), 1)
 	}
 }
+
+func TestServerKeyIsErasedOnlyIfItCannotReturn(parent *testing.T) {
+	t := newOperatorTest(parent)
+	online := t.startEndpoint(&mockAdminEndpoint{savedStatus: http.StatusAccepted})
+	applyChange := func(changePath, flags string) {
+		t.proposeAndSign(changePath, flags, online)
+		t.runCommand("change submit %s %s", changePath, online)
+		t.runCommand("key prune extra.key %s", online)
+	}
+	t.runCommand("key generate replica extra.key --name extra --group group-0 --address 127.0.0.1:7400")
+	applyChange("add.json", "--add extra.pub")
+	for _, publicPath := range []string{"first.pub", "middle.pub"} {
+		t.requireSuccess(os.WriteFile(publicPath, []byte(testutil.ReadFile(t, "extra.pub")), 0o600))
+		t.runCommand("key rotate extra.key")
+	}
+	applyChange("newest.json", "--update extra.pub")
+	t.expectFailure("change propose return.json --allow-pause --update first.pub"+online, "used before")
+	applyChange("middle.json", "--update middle.pub")
+	keyring := must.Get(config.LoadKeyring("extra.key"))
+	testutil.RequireEqual(t, "extra.key has the key in force", keyring.FindSigningKey(t.loadIdentity("middle.pub").PublicKey) != nil, true)
+	testutil.RequireEqual(t, "key count", len(keyring.SigningKeys), 1)
+}

@@ -36,9 +36,8 @@ func LockKeyFile(path string, action func(keyring *Keyring, resolvedPath string)
 }
 
 // EraseRetiredKeys removes the retired keys from a server's, group's or operator's key file that has
-// a key of configuration, and returns their count. A group or operator key is retired only if pastGroups
-// names it, since a change may put any other in force. For a server key, or if pastGroups is nil,
-// the keys that are older than that of configuration are retired.
+// a key of configuration, and returns their count. A key is retired only if pastGroups names it,
+// since a change may put any other in force.
 func EraseRetiredKeys(path string, configuration *ledger.Configuration, pastGroups []ledger.Group) (erasedCount int, err error) {
 	// Most calls erase nothing, and must not make a concurrent rotation fail on the lock.
 	keyring, err := LoadKeyring(path)
@@ -59,12 +58,9 @@ func EraseRetiredKeys(path string, configuration *ledger.Configuration, pastGrou
 
 func (k *Keyring) removeRetiredKeys(configuration *ledger.Configuration, pastGroups []ledger.Group) (removedCount int) {
 	groups, keyCount := configuration.Groups[:], len(k.SigningKeys)+len(k.GroupKeys)
-	serverIndex := slices.IndexFunc(k.SigningKeys, func(key ed25519.PrivateKey) bool {
-		_, isServer := configuration.FindServer(ledger.GetPublicKey(key))
-		return isServer
-	})
-	k.SigningKeys = removeReplacedKeys(k.SigningKeys[max(0, serverIndex):], groups, pastGroups, func(g ledger.Group, key ed25519.PrivateKey) bool {
-		return g.OperatorKey == ledger.GetPublicKey(key)
+	k.SigningKeys = removeReplacedKeys(k.SigningKeys, groups, pastGroups, func(g ledger.Group, key ed25519.PrivateKey) bool {
+		publicKey := ledger.GetPublicKey(key)
+		return g.OperatorKey == publicKey || slices.ContainsFunc(slices.Concat(g.Replicas, g.Workers), func(server ledger.Server) bool { return server.PublicKey == publicKey })
 	})
 	k.GroupKeys = removeReplacedKeys(k.GroupKeys, groups, pastGroups, func(g ledger.Group, key *envelope.SecretKey) bool {
 		return g.EncryptionKey == key.PublicKey()
@@ -72,14 +68,13 @@ func (k *Keyring) removeRetiredKeys(configuration *ledger.Configuration, pastGro
 	return keyCount - len(k.SigningKeys) - len(k.GroupKeys)
 }
 
-// removeReplacedKeys applies the rule of EraseRetiredKeys to group keys or operator keys.
+// removeReplacedKeys applies the rule of EraseRetiredKeys to signing keys or group keys.
 func removeReplacedKeys[Key any](keys []Key, groups, pastGroups []ledger.Group, hasKey func(ledger.Group, Key) bool) []Key {
 	isNamedBy := func(groups []ledger.Group, key Key) bool {
 		return slices.ContainsFunc(groups, func(g ledger.Group) bool { return hasKey(g, key) })
 	}
-	currentIndex := slices.IndexFunc(keys, func(key Key) bool { return isNamedBy(groups, key) })
-	if currentIndex < 0 || pastGroups == nil {
-		return keys[max(0, currentIndex):]
+	if !slices.ContainsFunc(keys, func(key Key) bool { return isNamedBy(groups, key) }) {
+		return keys
 	}
 	return slices.DeleteFunc(keys, func(key Key) bool { return isNamedBy(pastGroups, key) && !isNamedBy(groups, key) })
 }

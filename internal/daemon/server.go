@@ -137,14 +137,11 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 		return runTicks(ctx, stripeRequests, func() (time.Duration, error) { return node.SendStripes(), nil })
 	})
 	tasks.Go(func() error {
-		syncBlocks, listPastGroups := func() error { return nil }, func(uint64) []ledger.Group { return nil }
+		syncBlocks := func() error { return nil }
 		if options.Storage != nil {
 			syncBlocks = options.Storage.Blocks.Sync
-			listPastGroups = func(height uint64) []ledger.Group {
-				return config.ListPastGroups(options.Genesis, options.Storage.Blocks.GetTransitions(height))
-			}
 		}
-		eraseRetiredKeys(ctx, settings.KeyFiles, func() ledger.Tip { return node.GetStatus().Tip }, listPastGroups, syncBlocks, options.Logger)
+		eraseRetiredKeys(ctx, settings.KeyFiles, func() ledger.Tip { return node.GetStatus().Tip }, node.ListPastGroups, syncBlocks, options.Logger)
 		return nil
 	})
 	return tasks.Wait()

@@ -274,6 +274,11 @@ func (s *Server) Close() {
 // GetStatus returns the latest snapshot. It never blocks.
 func (s *Server) GetStatus() *Status { return s.status.Load() }
 
+// ListPastGroups returns the groups of each configuration that a change up to height has replaced.
+func (s *Server) ListPastGroups(height uint64) []ledger.Group {
+	return s.monitor.ListPastGroups(height)
+}
+
 // GetPresence describes the latest round that this server audited as its group's aggregator
 // under configuration, the one in force.
 func (s *Server) GetPresence() (presence aggregator.Presence, configuration *ledger.Configuration) {

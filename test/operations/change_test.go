@@ -148,6 +148,26 @@ func TestMemberAndParameterChanges(t *testing.T) {
 	}
 }
 
+// checkUnusedKeyIsKept rotates a server's key twice, and applies the two changes in reverse order.
+func (d *deployment) checkUnusedKeyIsKept(name string) {
+	keyPath := name + "/node.key"
+	d.runCommand("key rotate %s", keyPath)
+	d.copyFile(name+"/node.pub", name+"/middle.pub")
+	d.runCommand("key rotate %s", keyPath)
+	d.restartNodes(name)
+	for index, publicName := range []string{"node.pub", "middle.pub"} {
+		d.applyChange("--update " + name + "/" + publicName)
+		d.waitUntil(func() error {
+			keyring, err := config.LoadKeyring(d.getPath(keyPath))
+			if expected := 2 - index; err == nil && len(keyring.SigningKeys) != expected {
+				err = fmt.Errorf("%s has %d keys after the change to %s, expected %d", keyPath, len(keyring.SigningKeys), publicName, expected)
+			}
+			return err
+		})
+	}
+	d.restartNodes(name)
+}
+
 func TestServerChanges(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
@@ -162,6 +182,7 @@ func TestServerChanges(t *testing.T) {
 
 	d.applyChange(startServer("worker", "west-worker1"))
 	d.applyChange(startServer("worker", "west-worker2")+" --remove-server west-worker1", "west-worker1")
+	d.checkUnusedKeyIsKept("west-worker2")
 	d.createServer("worker", "west-offline")
 	d.applyChange("--add west-offline/node.pub")
 	d.applyChange("--remove-server west-worker2", "west-worker2")

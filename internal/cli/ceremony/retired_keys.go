@@ -7,8 +7,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// checkRetiredKeys refuses the return of a group key or an operator key. Its secret has been
-// erased, so that would end all rounds or all changes.
+// checkRetiredKeys refuses the return of a key that a rotation has replaced. Its secret has been
+// erased, so that would end all rounds, all changes or a server's part in them.
 func (s State) checkRetiredKeys(next *ledger.Configuration) error {
 	for index, after := range next.Groups {
 		before := s.Configuration.Groups[index]
@@ -17,9 +17,31 @@ func (s State) checkRetiredKeys(next *ledger.Configuration) error {
 				after.OperatorKey != before.OperatorKey && after.OperatorKey == past.OperatorKey {
 				return fmt.Errorf("group %q would get a group or operator key that the ledger has used before, and whose secret may be erased: pass the public file of a new key", after.Name)
 			}
+			if name := findReturningServer(past, before, after); name != "" {
+				return fmt.Errorf("server %q would get a key that it has used before, and whose secret may be erased: pass the public file of a new key", name)
+			}
 		}
 	}
 	return nil
+}
+
+// findReturningServer returns the name of a server whose key changes from before to after, and back to that in past, or "".
+func findReturningServer(past, before, after ledger.Group) string {
+	pastKeys, currentKeys := mapServerKeys(past), mapServerKeys(before)
+	for _, server := range slices.Concat(after.Replicas, after.Workers) {
+		if key, isCurrent := currentKeys[server.Name]; isCurrent && key != server.PublicKey && pastKeys[server.Name] == server.PublicKey {
+			return server.Name
+		}
+	}
+	return ""
+}
+
+func mapServerKeys(group ledger.Group) map[string]ledger.PublicKey {
+	keys := map[string]ledger.PublicKey{}
+	for _, server := range slices.Concat(group.Replicas, group.Workers) {
+		keys[server.Name] = server.PublicKey
+	}
+	return keys
 }
 
 // checkServerRoles refuses a new server whose key has had the other role. A server starts from the

@@ -97,6 +97,17 @@ func (m *Monitor) Advance(tip ledger.Tip, next CertifiedHeader) {
 	m.setView(view)
 }
 
+// ListPastGroups returns the groups of each configuration that a change up to height has replaced.
+func (m *Monitor) ListPastGroups(height uint64) (groups []ledger.Group) {
+	view := m.view.Load()
+	for index, transition := range view.transitions {
+		if transition.Header.Height <= height {
+			groups = append(groups, view.signerGroups[index][:]...)
+		}
+	}
+	return groups
+}
+
 func (v *chainView) extend(tip ledger.Tip, next *CertifiedHeader) *chainView {
 	appendBounded := func(headers []*CertifiedHeader, maxCount int, added ...*CertifiedHeader) []*CertifiedHeader {
 		return slices.Concat(headers[max(0, len(headers)+len(added)-maxCount):], added)
