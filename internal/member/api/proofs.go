@@ -65,7 +65,7 @@ func newReceiptAnswer(receipt *ledger.Receipt, isFinal bool, err error) (answer,
 	return answer{value: receipt}, err
 }
 
-// buildReceipt proves a whole record of this member, or any entry of the retained blocks.
+// buildReceipt proves a whole record or a public entry of this member, or any entry of the retained blocks.
 // The result is not final while the scans may still find that the entry begins a record.
 func (h proofHandler) buildReceipt(id ledger.Hash) (_ *ledger.Receipt, isFinal bool, _ error) {
 	receipt, err := h.mergeArchives(componentsAll).GetReceipt(id)
@@ -73,6 +73,11 @@ func (h proofHandler) buildReceipt(id ledger.Hash) (_ *ledger.Receipt, isFinal b
 		return receipt, true, err
 	}
 	location, isFound, err := h.store.FindEntry(id)
+	if outbox := h.node.Writer(); !isFound && err == nil && outbox != nil {
+		if receipt, err := outbox.BuildStoredReceipt(id); !errors.Is(err, writer.ErrNotFound) {
+			return receipt, true, err
+		}
+	}
 	if !isFound {
 		return nil, false, cmp.Or(err, newError(http.StatusNotFound, "entry %s is not in this node's ledger copy, which starts at height %d", id, h.store.FirstHeight()))
 	}
