@@ -10,5 +10,4 @@
 
 **Cost.** An upgrade without the ledger copy serves requests only after that catch-up.
 
-**What remains.** With only public entries, or with pruned blocks, the directory is what this member's own could be, and no wait brings evidence
-(`TestKnownIssueVersion1DirectoryWithoutEvidenceIsAdopted`). A refusal would stop the ordinary upgrade of every such member.
+With only public entries, or with pruned blocks, no wait brings evidence. A [later fix](unproven-owner.md) asks the operator.

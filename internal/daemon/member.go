@@ -35,6 +35,8 @@ type MemberOptions struct {
 	SizeLimit          store.SizeLimit
 	MaxQueuedEntries   int
 	BootstrapAddresses []string
+	// DataDirectoryOwner is as in config.MemberSettings.
+	DataDirectoryOwner string
 	// OrderRecordsWithoutKey is as in member.Options.
 	OrderRecordsWithoutKey *bool
 	// WrapDirectory, if not nil, returns the directory to use in place of the open data directory.
