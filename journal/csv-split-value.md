@@ -9,7 +9,7 @@
 **Fix.** A row with a surplus cell has a second plausible reading if a delimiter in it reads as text, as in `12,500` or `Acme, Inc`. It is refused unless all rows
 have its width, and so does the header or a row without such a delimiter. `--trailing-delimiters` decides, since `--pad-rows` is passed for other reasons.
 
-**Not fixed.** `A1,Acme,Inc,` shows no such sign (`TestKnownIssueUnquotedDelimiterInEveryRowShiftsValues`). Refusing it would refuse every export whose rows end with a delimiter.
+`A1,Acme,Inc,` shows no such sign, and was [fixed later](csv-split-value-in-every-row.md).
 
 **Test.** `TestSurplusCellAfterASplitValueIsRefused`. The results for 149 generated variants of three files did not change.
 

@@ -4,34 +4,23 @@ package batch
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 )
 
-var (
-	quotedTextPattern = regexp.MustCompile(`"[^"]*"`)
-	// integerEndPattern and fractionStartPattern match the two sides of a comma in a quantity.
-	integerEndPattern    = regexp.MustCompile(`(^|[\s\p{Sc}(])[-+]?\d+(\.\d{3})*$|\b[A-Z]{3}[1-9]\d{0,2}$`)
-	fractionStartPattern = regexp.MustCompile(`^(\d+|\d{3}\.\d+)\D*(?i:(m|ft)[23]\D*)?$`)
-)
-
-// mayHaveSplitValue reports whether an unquoted delimiter of row also reads as text: as the comma of
-// 12,500, or before a space that another delimiter lacks, as in Acme, Inc.
+// mayHaveSplitValue reports whether row has two adjacent cells that are filled and not enclosed in
+// quotes. They also read as one value, such as 12,500 or Smith,John.
 func (s csvSyntax) mayHaveSplitValue(row csvRow) bool {
-	parts := strings.Split(row.text, string(s.delimiter))
-	if len(parts) > len(row.cells) {
-		parts = strings.Split(quotedTextPattern.ReplaceAllString(row.text, quote), string(s.delimiter))
-	}
-	hasSpace, lacksSpace := false, false
-	for index, part := range parts[1:] {
-		if s.delimiter == ',' && integerEndPattern.MatchString(parts[index]) && fractionStartPattern.MatchString(part) {
+	rest, followsUnquotedCell := row.text, false
+	for _, cell := range row.cells {
+		rest = s.skipPadding(rest)
+		isUnquoted := cell != "" && strings.HasPrefix(rest, cell)
+		if isUnquoted && followsUnquotedCell {
 			return true
 		}
-		if strings.TrimSpace(part) != "" {
-			hasSpace, lacksSpace = hasSpace || part[0] == ' ', lacksSpace || part[0] != ' '
-		}
+		_, rest, _ = s.parseCell(rest) // readRows has parsed row.text.
+		rest, followsUnquotedCell = strings.TrimPrefix(rest, string(s.delimiter)), isUnquoted
 	}
-	return hasSpace && lacksSpace
+	return false
 }
 
 // widthTracker compares the widths of the records with each other and with the header.
@@ -76,5 +65,5 @@ func (w *widthTracker) checkSplitValues() error {
 }
 
 func (w *widthTracker) newWidthError(row csvRow) error {
-	return fmt.Errorf("%v has %d cells for %d columns: quote cells that contain the delimiter, or pass --trailing-delimiters if every value is in its column", row, len(row.cells), w.nameCount)
+	return fmt.Errorf("%v has %d cells for %d columns and ends with a delimiter: quote cells that contain the delimiter, or pass --trailing-delimiters if every value is in its column", row, len(row.cells), w.nameCount)
 }

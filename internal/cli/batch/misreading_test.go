@@ -186,7 +186,7 @@ func TestUnquotedDelimiterBeforeAnEmptyLastCellIsRefused(t *testing.T) {
 	expectError(t, Options{}, FormatCSV, strings.ReplaceAll(header+regular+shifted, "\n", ",,\n"), "has 7 cells")
 	expectError(t, Options{}, FormatCSV, "id,kg,port,note,\n"+regular+shifted, "has 5 cells")
 	const expected = `{"id":"A1","kg":"5"} {"id":"A2","kg":"6"}`
-	expectRecords(t, Options{}, FormatCSV, "id,kg\nA1,5,\nA2,6,", expected)
+	expectRecords(t, Options{}, FormatCSV, "id,kg,\nA1,5,\nA2,6,", expected)
 	expectRecords(t, Options{CSV: CSVOptions{HasTrailingDelimiters: true}}, FormatCSV, "id,kg\nA1,5\nA2,6,", expected)
 	expectError(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, "id,port,note\nA1,Hamburg,ok\nA2,Rotterdam,NL,", "has 4 cells")
 }
@@ -195,6 +195,8 @@ func TestSurplusCellAfterASplitValueIsRefused(t *testing.T) {
 	for _, text := range []string{
 		"id,kg,note\nA1,12,500,", "id,price,note\r\nA1,EUR 12,50,\r\nA2,$7,25,\r\n", "id,shipper,note\nA1,Acme, Inc,\nA2,Bolt, Ltd,", "id;goods;note\nA1;nuts; bolts;",
 		"id,kg,port,note,\nA2,12,500,,\nA1,870,,", "id,kg,port,note,\nA2,12,500,,,\nA1,870,,,", "id,volume,note\nA1,12,500 m3,", "id,price,note\nA1,USD12,500,",
+		"id,shipper,note\nA1,Acme,Inc,", "id,shipper,note,kg,\nA1,Acme,Inc,,\nA2,Bolt,,", "id,driver,note\nA1,Smith,John,\nA2,Meyer,Eva,", "id,kg,note\nA1,12,500,\nA2,7,5 t net,",
+		"id;seals;note\nA1;4711;4712;", "id|tags|note\nA1|wet|torn|", "id\tgoods\tnote\n\"A1\"\t40\" pipe\tsteel\t",
 	} {
 		expectError(t, Options{}, FormatCSV, text, "line 2")
 		expectError(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, text, "--trailing-delimiters")
@@ -202,23 +204,11 @@ func TestSurplusCellAfterASplitValueIsRefused(t *testing.T) {
 	}
 	expectError(t, Options{CSV: CSVOptions{ShouldPadRows: true}}, FormatCSV, "id,kg,note\nA1,870\nA2,12,500,", "line 3")
 	for _, text := range []string{
-		"id,count,kg,\nA1,12,500,", "id,count,kg\nA1,12,500,\nA2,,7,", "id;count;kg\nA1;12;500;", "id,shipper,kg\nA1,\"Acme, Inc\",5,", "id, shipper, kg\nA1, Acme, 5, ",
-		"id,date,kg\nA1,2027-01-09,500,", "id,kg,type\nA1,500,22G1,",
+		"id,count,kg,\nA1,12,500,", "id,count,kg\nA1,12,500,\nA2,,7,", "id,shipper,kg\nA1,\"Acme, Inc\",5,", "id, shipper, kg, \nA1, Acme, 5, ",
+		"id;port;kg\r\n\"A1\";\"NLRTM\";500;\r\n",
 	} {
 		_, err := buildSubmissions(Options{}, FormatCSV, text)
 		testutil.RequireSuccess(t, err)
-	}
-}
-
-// The same bytes are also a row with the note Inc that ends with a delimiter.
-func TestKnownIssueUnquotedDelimiterInEveryRowShiftsValues(t *testing.T) {
-	errShifted := errors.New("a row with an unquoted delimiter was accepted")
-	for _, text := range []string{"id,shipper,note\nA1,Acme,Inc,", "id,shipper,note,kg,\nA1,Acme,Inc,,\nA2,Bolt,,"} {
-		var result error
-		if submissions, err := buildSubmissions(Options{}, FormatCSV, text); err == nil && strings.Contains(string(submissions[0].Payload), `"note":"Inc"`) {
-			result = errShifted
-		}
-		testutil.ExpectFailure(t, errShifted, result)
 	}
 }
 
