@@ -3,6 +3,8 @@ package textindex
 import (
 	"encoding/binary"
 	"html"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -21,12 +23,14 @@ type decoder struct {
 	order binary.ByteOrder
 	// prefersWindows1252 also applies that encoding where mayBeWindows1252.
 	prefersWindows1252 bool
+	// hasInvalidUTF8 is evidence that all of text is Windows-1252.
+	hasInvalidUTF8 bool
 }
 
 // rareLetters are the characters of two bytes that no common language writes after an ASCII letter.
 // They omit the letters of Vietnamese, Azerbaijani and Romanian, pinyin, apostrophes and accents.
 var rareLetters = &unicode.RangeTable{R16: []unicode.Range16{
-	{Lo: 0x180, Hi: 0x18e, Stride: 1}, {Lo: 0x190, Hi: 0x19f, Stride: 1}, {Lo: 0x1b1, Hi: 0x1cc, Stride: 1}, {Lo: 0x1dd, Hi: 0x217, Stride: 1},
+	{Lo: 0x156, Hi: 0x157, Stride: 1}, {Lo: 0x180, Hi: 0x18e, Stride: 1}, {Lo: 0x190, Hi: 0x19f, Stride: 1}, {Lo: 0x1b1, Hi: 0x1cc, Stride: 1}, {Lo: 0x1dd, Hi: 0x217, Stride: 1},
 	{Lo: 0x21c, Hi: 0x258, Stride: 1}, {Lo: 0x25a, Hi: 0x2af, Stride: 1}, {Lo: 0x700, Hi: 0x7ff, Stride: 1},
 }}
 
@@ -40,7 +44,38 @@ func (d *decoder) mayBeWindows1252() bool {
 	previous, rest := rune(d.text[d.offset-1]), d.text[d.offset:]
 	character, size := utf8.DecodeRune(rest)
 	return unicode.Is(rareLetters, character) && (unicode.IsUpper(previous) || rest[0] == sharpS && unicode.IsLower(previous)) ||
-		size == 3 && string(rest[1:3]) == noBreakSpaceAndGuillemet && unicode.IsLower(previous)
+		size == 3 && string(rest[1:3]) == noBreakSpaceAndGuillemet && unicode.IsLower(previous) ||
+		size > 1 && d.mayEndWindows1252Word(previous, character, size)
+}
+
+// The characters of Windows-1252 that can follow a word, and are continuation bytes of UTF-8. The
+// others are an ellipsis, two dashes, two guillemets, two trademark signs and a no-break space.
+const (
+	closingQuotes      = "\x91\x92\x93\x94"
+	closingPunctuation = closingQuotes + "\x85\x96\x97\x9b\xbb\x99\xae\xa0"
+)
+
+// possessiveSuffix matches the S of UMEÅ’S.
+var possessiveSuffix = regexp.MustCompile(`^[Ss](?:$|[^\pL])`)
+
+// mayEndWindows1252Word reports whether the next character, which has size bytes, also reads as the last
+// letter of a word and closingPunctuation, and the text supports that reading.
+func (d *decoder) mayEndWindows1252Word(previous, character rune, size int) bool {
+	const aWithTilde, aWithDiaeresis, aWithCircumflex, apostrophe, firstGreekLetter = 0xc3, 0xc4, 0xe2, 0x92, 0x370
+	rest, punctuation := d.text[d.offset:], closingPunctuation
+	switch first := rest[0]; {
+	case first < aWithTilde || first == aWithCircumflex: // These begin the spaces and punctuation of UTF-8.
+		return false
+	case !unicode.IsLetter(previous) || size == 2 && !unicode.IsUpper(previous): // Two bytes begin with a capital.
+		return false
+	case first == aWithTilde: // It begins the accented letters of UTF-8.
+		punctuation = closingQuotes
+	}
+	if slices.ContainsFunc(rest[1:size], func(value byte) bool { return strings.IndexByte(punctuation, value) < 0 }) {
+		return false
+	}
+	isPossessive := rest[0] >= aWithDiaeresis && rest[1] == apostrophe && possessiveSuffix.Match(rest[size:])
+	return d.hasInvalidUTF8 || size == 2 && (character >= firstGreekLetter || isPossessive)
 }
 
 func newDecoder(text []byte) decoder {

@@ -29,14 +29,14 @@ func TestKnownIssueSearchMissesIdentifiersThatResembleQuantities(t *testing.T) {
 		{"847130", "HS,8471.30", true},
 		{"12-14C", "voyage 1214C", true},
 		{"Booking No 123456", "Booking No:-123456", true},
-		{"TSTU4100237", "TSTU 410023 7,950 kg", true},
-		{"TSTU4100279", "TSTU 410027-922G1", true},
+		{"TSTU4100237", "TSTU 410023 7,5 t", true},
 		{"BK100234", "BK 100 234,40HC", true},
 	})
 }
 
+// The same bytes are UMEŠC in UTF-8.
 func TestKnownIssueSearchMissesWindows1252ThatIsCommonUTF8(t *testing.T) {
-	expectWrongVerdicts(t, []oracleCase{{"Umeå", "UME\xc5\x92S", true}})
+	expectWrongVerdicts(t, []oracleCase{{"Umeå", "UME\xc5\xa0C", true}})
 }
 
 func TestKnownIssueSearchMatchesQuantitiesThatResembleIdentifiers(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 
 // Version identifies the layout of segments, the normalization and the Unicode tables behind it.
 // Segments of another version must be built again.
-const Version = "5/" + unicode.Version + "/" + norm.Version
+const Version = "6/" + unicode.Version + "/" + norm.Version
 
 // Range is the bytes from Start to End, exclusive.
 type Range struct{ Start, End int }

@@ -165,6 +165,8 @@ func TestContainerNumberSpellingsMatchTheSameDocuments(t *testing.T) {
 		"TSTU 410023 7,22G1": true, "TSTU 410023 7,21500": true, "TSTU 410023 7,21.5": true, "TSTU 410023 7,40HC,NLRTM": true,
 		"TSTU 410023 7,40HC\r\n": true, "BK1,TSTU 410023 7,9 Jan 2027,NLRTM": true, "TSTU 410023 7,12 pallets,NLRTM": true,
 		`TSTU 410023 7,40,"Acme, Inc"`: true, "TSTU 410023 7,21": true, "TSTU 410023 7,950 kg,NLRTM": true,
+		"TSTU 410023 7,950 kg": true, "BK1,TSTU 410023 7,21 t\r\n": true, "TSTU 410023-722G1": true, "TSTU 410023 745R1NLRTM": true, "TSTU 410023 740HC": true,
+		"TSTU410023 720kg": false, "TSTU410023 740m3": false,
 		"TSTU410023 75 kg": false, "TSTU410023 7.5 t": false, "TSTU410023 7,5 t": false, "TSTU410023;7,5t": false, "TSTU410023,7.5": false, "TSTU410023 -7 degC": false,
 	}
 	for _, query := range queries {

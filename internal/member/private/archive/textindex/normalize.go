@@ -89,7 +89,7 @@ func (n *normalizer) normalizeText(text []byte, selected variant) (applicable va
 	} else if input.order != nil {
 		applicable |= variantBytes
 	}
-	input.prefersWindows1252 = selected&variantWindows1252 != 0
+	input.prefersWindows1252, input.hasInvalidUTF8 = selected&variantWindows1252 != 0, !utf8.Valid(text)
 	isBinary := bytes.IndexByte(text, 0) >= 0
 	for input.offset < len(text) {
 		if !isBinary && input.mayBeWindows1252() {

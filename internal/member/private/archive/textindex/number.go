@@ -118,8 +118,8 @@ func (m numberMark) hasSamePoint(other numberMark) bool {
 // commaFraction matches a comma, up to three digits and a unit, unless a further field or number adjoins.
 var commaFraction = regexp.MustCompile(`^,\d{1,3}\pL{0,3}[.,]?(?:$|[^\pL\d.,/:-])`)
 
-// measuredFraction is a commaFraction with one of measureUnits. After a check digit, any other comma is a delimiter.
-var measuredFraction = regexp.MustCompile(`^,\d{1,3} ?(?:` + measureUnits + `)(?:$|, |[^\pL\d,/-])`)
+// measuredFraction is a commaFraction of one digit with one of measureUnits. After a check digit, any other comma is a delimiter.
+var measuredFraction = regexp.MustCompile(`^,\d ?(?:` + measureUnits + `)(?:$|, |[^\pL\d,/-])`)
 
 // hasFractionAt reports whether the number before offset continues with a decimal mark. A comma
 // is also the delimiter of CSV, as in 410023-7,5 and 7,22G1, so it counts only within a separate quantity.

@@ -23,6 +23,9 @@ const (
 // containerNumber matches a normalized number of ISO 6346 without separators.
 var containerNumber = regexp.MustCompile(`[a-z]{3}[ujz][0-9]{7}`)
 
+// sizeTypeCode matches a common size and type of a container, such as 22g1 or 40hc.
+var sizeTypeCode = regexp.MustCompile(`^[24][025](?:[bghprstuv]\d|hc)`)
+
 // pattern is a normalized query. A literal pattern matches itself as a substring. A respaced one
 // matches the same letters and digits with other separators, as in TSTU 410023-7, but with the
 // same signs and decimal marks. Such a form must end where a number or word ends if it divides
@@ -261,6 +264,8 @@ func (p *pattern) canEndAt(text []byte, end int, state matchState) bool {
 		return false
 	case p.isRespaced && p.endsWithSeparator:
 		return following < classLetter && !hasFractionAt(text, end, last.isCheckDigit)
+	case state.isDividedDifferently && last.isCheckDigit && sizeTypeCode.Match(text[end:]):
+		return true
 	case state.isDividedDifferently:
 		return following != last.class && !hasFractionAt(text, end, last.isCheckDigit)
 	}
