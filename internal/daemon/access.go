@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 
@@ -12,9 +13,11 @@ import (
 	"meridian.example/meridian/internal/member/api"
 )
 
-// loadTokens returns the permissions of each configured API token. The other parameters are those of a loadFunc.
+// loadTokens returns the permissions of each configured API token. An unusable file keeps its previous token, and
+// does not prevent the replacement of the others. The other parameters are those of a loadFunc.
 func loadTokens(settings *config.MemberSettings, previous map[string]api.Permission, isConsumed func(string) bool) (map[string]api.Permission, error) {
 	tokens, previousTokens := map[string]api.Permission{}, map[api.Permission]string{}
+	var readErr error
 	for token, permission := range previous {
 		previousTokens[permission] = token
 	}
@@ -32,15 +35,22 @@ func loadTokens(settings *config.MemberSettings, previous map[string]api.Permiss
 		}
 		token := previousTokens[setting.permission]
 		if !isConsumed(setting.path) {
-			var err error
-			if token, err = config.ReadToken(setting.path); err != nil {
+			switch stored, err := config.ReadToken(setting.path); {
+			case err == nil:
+				token = stored
+			case token == "":
 				return nil, fmt.Errorf("%s: %w", setting.name, err)
+			default:
+				readErr = errors.Join(readErr, fmt.Errorf("%s: %w", setting.name, err))
 			}
 		}
 		if tokens[token] != 0 {
 			return nil, fmt.Errorf("%s: %s has the same token as another token file, and would grant its permissions too", setting.name, setting.path)
 		}
 		tokens[token] = setting.permission
+	}
+	if readErr != nil {
+		return tokens, partialLoadError{readErr}
 	}
 	return tokens, nil
 }

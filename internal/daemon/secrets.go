@@ -79,7 +79,12 @@ func watchKeyFiles(loaded *config.Keyring, paths ...string) (checkKeys func() er
 	if slices.ContainsFunc(paths, func(path string) bool { return readFileVersion(path).isStream() }) {
 		return func() error { return nil } // A second read would fail or block.
 	}
-	files := watchFiles(func(*config.Keyring, func(string) bool) (*config.Keyring, error) { return config.LoadKeyring(paths...) }, paths...)
+	files := watchFiles(func(previous *config.Keyring, isConsumed func(string) bool) (*config.Keyring, error) {
+		if slices.ContainsFunc(paths, isConsumed) {
+			return previous, nil // getValue reports the new stream.
+		}
+		return config.LoadKeyring(paths...)
+	}, paths...)
 	return func() error {
 		stored, err := files.getValue()
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"meridian.example/meridian/internal/config"
@@ -49,4 +50,8 @@ func TestReplacedSecretTakesEffectOrIsReported(t *testing.T) {
 
 	must.Succeed(must.Get(config.GenerateMemberKeyring(rand.Reader)).Save(settings.KeyFile))
 	testutil.RequireErrorContains(t, secrets.checkFiles(), "only when this node restarts")
+
+	must.Succeed(os.Remove(settings.KeyFile))
+	must.Succeed(syscall.Mkfifo(settings.KeyFile, 0o600))
+	testutil.RequireErrorContains(t, secrets.checkFiles(), "is a new pipe")
 }

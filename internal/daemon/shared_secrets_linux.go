@@ -24,31 +24,37 @@ func (s *memberSecrets) shareSecrets(shared *sharedSecrets) error {
 type sharedValue struct {
 	Value    []byte
 	Versions []fileVersion
+	// IsPartial means that Value has the previous content of an unusable file.
+	IsPartial bool
 }
 
 // shareValue initializes w from buffer, or an empty buffer from w, and makes w write each
 // later value to buffer. w must not be in use yet.
 func shareValue[T any](w *watchedFiles[T], buffer *ipc.DoubleBuffer, encode func(T) ([]byte, error), decode func([]byte) (T, error)) error {
-	w.saveValue = func(value T, versions []fileVersion) error {
-		encoded, err := encode(value)
+	w.saveValue = func(result loadResult[T], versions []fileVersion) error {
+		encoded, err := encode(result.value)
 		if err != nil {
 			return err
 		}
-		if encoded, err = json.Marshal(sharedValue{encoded, versions}); err != nil {
+		if encoded, err = json.Marshal(sharedValue{encoded, versions, result.err != nil}); err != nil {
 			return err
 		}
 		return buffer.WriteValue(encoded)
 	}
 	if len(buffer.ReadValue()) == 0 {
-		return w.saveValue(w.result.Load().value, w.versions)
+		return w.saveValue(*w.result.Load(), w.versions)
 	}
 	var shared sharedValue
 	if err := json.Unmarshal(buffer.ReadValue(), &shared); err != nil {
 		return err
 	}
 	value, err := decode(shared.Value)
+	result := &loadResult[T]{value: value}
+	if shared.IsPartial {
+		result.err = errors.New("a file was unusable") // The next check loads the files again.
+	}
 	w.versions = shared.Versions
-	w.result.Store(&loadResult[T]{value: value})
+	w.result.Store(result)
 	return err
 }
 

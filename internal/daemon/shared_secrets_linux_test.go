@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/testutil"
@@ -64,5 +66,53 @@ func TestCertificateIsRenewedWhileItsKeyIsOnAPipe(t *testing.T) {
 	must.Succeed(errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)))
 	for range 2 {
 		testutil.RequireErrorContains(t, secrets.reloadFiles(), "read only when the node starts")
+	}
+}
+
+func TestTokenIsReplacedWhileAnotherTokenFileIsUnusable(t *testing.T) {
+	for name, c := range map[string]struct {
+		startsAsPipe  bool
+		createFile    func(path string) error
+		expectedError string
+	}{
+		"recreated pipe":      {true, func(path string) error { return syscall.Mkfifo(path, 0o600) }, "read only when the node starts"},
+		"pipe after a file":   {false, func(path string) error { return syscall.Mkfifo(path, 0o600) }, "read only when the node starts"},
+		"removed file":        {false, func(string) error { return nil }, "api_read_token_file"},
+		"world-readable file": {false, func(path string) error { return vfs.WriteFileAtomically(path, []byte("exposed"), 0o644) }, "api_read_token_file"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, shared := t.TempDir(), new(sharedSecrets)
+			settings := &config.MemberSettings{APITokenFile: filepath.Join(directory, "full"), APIReadTokenFile: filepath.Join(directory, "read")}
+			writeToken := func(path, token string) { must.Succeed(vfs.WriteFileAtomically(path, []byte(token), 0o600)) }
+			writeToken(settings.APITokenFile, "first")
+			if c.startsAsPipe {
+				must.Succeed(syscall.Mkfifo(settings.APIReadTokenFile, 0o600))
+				go func() { must.Succeed(os.WriteFile(settings.APIReadTokenFile, []byte("read"), 0o600)) }()
+			} else {
+				writeToken(settings.APIReadTokenFile, "read")
+			}
+			secrets := must.Get(watchMemberSecrets(settings, nil))
+			must.Succeed(secrets.shareSecrets(shared))
+			expectTokens := func(fullToken, readToken string) {
+				t.Helper()
+				if actual := secrets.getTokens(); !maps.Equal(actual, map[string]api.Permission{fullToken: api.PermissionAll, readToken: api.PermissionRead}) {
+					t.Fatalf("tokens are %v, expected %q and %q", actual, fullToken, readToken)
+				}
+			}
+			// The rename keeps the inode number in use.
+			must.Succeed(errors.Join(os.Rename(settings.APIReadTokenFile, filepath.Join(directory, "previous")), c.createFile(settings.APIReadTokenFile)))
+			for _, token := range []string{"second", "third"} {
+				writeToken(settings.APITokenFile, token)
+				expectTokens(token, "read")
+				testutil.RequireErrorContains(t, secrets.reloadFiles(), c.expectedError)
+				secrets = newMemberSecrets(settings, nil)
+				must.Succeed(secrets.shareSecrets(shared))
+				testutil.RequireErrorContains(t, secrets.reloadFiles(), c.expectedError)
+				expectTokens(token, "read")
+			}
+			writeToken(settings.APIReadTokenFile, "repaired")
+			expectTokens("third", "repaired")
+			testutil.RequireSuccess(t, secrets.reloadFiles())
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -17,16 +18,19 @@ type watchedFiles[T any] struct {
 	paths  []string
 	load   loadFunc[T]
 	result atomic.Pointer[loadResult[T]]
-	// running is the check in progress, or nil. It owns versions, which describe the files before the latest valid load.
+	// running is the check in progress, or nil. It owns versions, which describe the files before the load of the value in effect.
 	running  atomic.Pointer[fileCheck]
 	versions []fileVersion
 	// saveValue, if not nil, must succeed before a loaded value takes effect.
-	saveValue func(T, []fileVersion) error
+	saveValue func(loadResult[T], []fileVersion) error
 }
 
 // loadFunc reads the files. It must not open a path for which isConsumed is true: that is a stream, whose
 // content is part of previous, the latest valid value.
 type loadFunc[T any] func(previous T, isConsumed func(path string) bool) (T, error)
+
+// partialLoadError accompanies a valid value, in which the unusable files have their previous content.
+type partialLoadError struct{ error }
 
 // maxCheckDuration is the time after which the disk of a check is taken to hang.
 const maxCheckDuration = 2 * time.Second
@@ -49,7 +53,7 @@ func watchFiles[T any](load loadFunc[T], paths ...string) *watchedFiles[T] {
 }
 
 // getValue loads the files again if they have changed. If that fails, it returns the previous
-// value with the error. So it does if a concurrent check hangs. Otherwise the result is that of a
+// value, or that of a partialLoadError, with the error. So it does if a concurrent check hangs. Otherwise the result is that of a
 // check which began after the call: one in progress may have missed a replacement.
 func (w *watchedFiles[T]) getValue() (T, error) {
 	for earlier := w.running.Load(); ; {
@@ -79,38 +83,41 @@ func (w *watchedFiles[T]) getValue() (T, error) {
 
 func (w *watchedFiles[T]) reloadFiles() {
 	previous := w.result.Load()
-	versions, err := w.readVersions()
-	if previous.err == nil && slices.Equal(versions, w.versions) {
+	versions, streamPaths, streamErr := w.readVersions()
+	if previous.err == nil && streamErr == nil && slices.Equal(versions, w.versions) {
 		return
 	}
-	var value T
-	if err == nil {
-		value, err = w.load(previous.value, func(path string) bool { return w.versions != nil && versions[slices.Index(w.paths, path)].isStream() })
+	value, err := w.load(previous.value, func(path string) bool { return slices.Contains(streamPaths, path) })
+	_, isPartial := errors.AsType[partialLoadError](err)
+	result, isValid := loadResult[T]{value, errors.Join(streamErr, err)}, err == nil || isPartial
+	if isValid && w.saveValue != nil {
+		err = w.saveValue(result, versions)
+		result.err, isValid = errors.Join(result.err, err), err == nil
 	}
-	if err == nil && w.saveValue != nil {
-		err = w.saveValue(value, versions)
+	if isValid {
+		w.versions = versions
+	} else {
+		result.value = previous.value
 	}
-	if err != nil {
-		value, versions = previous.value, w.versions
-	}
-	w.versions = versions
-	w.result.Store(&loadResult[T]{value, err})
+	w.result.Store(&result)
 }
 
-// readVersions fails for a stream that the first load has not read, because opening it can block. A
-// stream that has been read keeps its version after its removal.
-func (w *watchedFiles[T]) readVersions() (versions []fileVersion, err error) {
+// readVersions also lists the streams, which only the first load may open, because that can block. A new
+// stream is an error, and keeps the previous version. So does a stream after its removal, without an error.
+func (w *watchedFiles[T]) readVersions() (versions []fileVersion, streamPaths []string, err error) {
 	for _, path := range w.paths {
 		versions = append(versions, readFileVersion(path))
 	}
 	for index, previous := range w.versions {
-		if previous.isStream() && versions[index] == (fileVersion{}) {
-			versions[index] = previous
-		} else if versions[index].isStream() && versions[index] != previous {
+		current := versions[index]
+		if current.isStream() || previous.isStream() && current == (fileVersion{}) {
+			versions[index], streamPaths = previous, append(streamPaths, w.paths[index])
+		}
+		if current.isStream() && current != previous {
 			err = fmt.Errorf("%s is a new pipe or device, which is read only when the node starts", w.paths[index])
 		}
 	}
-	return versions, err
+	return versions, streamPaths, err
 }
 
 // fileVersion changes when a file is replaced or modified.
