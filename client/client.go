@@ -79,6 +79,9 @@ type Client struct {
 	// AllowsStaleReads makes a node that is behind answer reads from its own copy, which
 	// may lack recent blocks and records, in place of status 503.
 	AllowsStaleReads bool
+	// AllowsLinkedEntries makes [Client.GetReceipt] return the receipt of a record in a pack of
+	// version 1, in place of status 409. It lists all entries of the pack, which can identify their author.
+	AllowsLinkedEntries bool
 	// OnRetry, if not nil, receives each failure after which a Follow method tries again.
 	OnRetry func(error)
 	// OnOmission, if not nil, is told of the records that [Client.FollowInbox] may lack.

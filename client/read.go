@@ -59,7 +59,9 @@ func (c *Client) ListBlocks(ctx context.Context, fromHeight uint64, limit int) (
 // GetReceipt returns a proof that an entry or a record is saved, which
 // [ledger.Receipt.Verify] checks offline.
 func (c *Client) GetReceipt(ctx context.Context, id ledger.Hash) (*ledger.Receipt, error) {
-	return fetchJSON[*ledger.Receipt](ctx, c, c.newRead("/v1/entries/"+id.String()+"/receipt", 0))
+	r := c.newRead("/v1/entries/"+id.String()+"/receipt", 0)
+	setParameter(&r, "allow_linked_entries", c.AllowsLinkedEntries)
+	return fetchJSON[*ledger.Receipt](ctx, c, r)
 }
 
 // GetRecordReceipts returns a receipt for each entry of a record that the node's

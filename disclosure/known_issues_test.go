@@ -2,7 +2,6 @@ package disclosure_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/seal"
@@ -90,18 +89,6 @@ func TestKnownIssueRetiredKeysStillProveRecords(t *testing.T) {
 		_, err = verifyFile(l.Genesis, file)
 		testutil.ExpectFailure(t, errMisleadingProof, checkRefusal(t, err))
 	})
-}
-
-// The receipt of a packed record must show one entry, since linked entries reveal their author's rounds.
-func TestKnownIssueReceiptOfAnOldPackLinksItsEntries(t *testing.T) {
-	errLinkedEntries := errors.New("the receipt links several entries of one author")
-	receipt := must.Get(ledger.ParseReceipt(readReleasedFile("receipt-packed")))
-	testutil.RequireSuccess(t, receipt.Verify(must.Get(ledger.ParseGenesis(readReleasedFile("genesis")))))
-	var result error
-	if count := len(receipt.Record.Entries); count > 1 {
-		result = fmt.Errorf("%w: %d, expected 1", errLinkedEntries, count)
-	}
-	testutil.ExpectFailure(t, errLinkedEntries, result)
 }
 
 // A key file that is stolen after a rotation must not open the records from before it.

@@ -7,7 +7,7 @@
 The saved commitment is one hash over the bindings of all entries, so a verifier needs all of them to recompute it. Listing the bindings instead of the
 entries hides nothing, because anybody with the blocks computes each entry's binding. Only a zero-knowledge proof of that hash would do, which is new
 cryptography. Refusing the receipt would take the only proof from saved records; their disclosures list the same entries. The author can post such a
-record again. Test: `TestKnownIssueReceiptOfAnOldPackLinksItsEntries`.
+record again. The node now [asks for consent](linked-receipt.md).
 
 ## A key file opens all earlier records
 

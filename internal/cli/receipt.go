@@ -17,6 +17,7 @@ type receiptFlags struct {
 	outputPath                        *string
 	outputDirectory, statement        string
 	shouldWait, shouldProveAuthorship bool
+	allowsLinkedEntries               bool
 }
 
 func newReceiptCommand() *cobra.Command {
@@ -43,10 +44,12 @@ can identify it. Pass on the record's own receipt instead.`,
 	flags.BoolVar(&f.shouldProveAuthorship, "prove-authorship", false, "also prove that this member wrote the entry")
 	flags.StringVar(&f.statement, "statement", "", "`TEXT` that the authorship proof signs, such as the verifier's challenge")
 	flags.BoolVar(&f.shouldWait, "wait", false, "wait until this node's submission is saved")
+	flags.BoolVar(&f.allowsLinkedEntries, "allow-linked-entries", false, "for a pack of version 1: write a receipt that lists all its entries, which can identify their author")
 	command.MarkFlagsMutuallyExclusive("output", "output-directory")
 	cobra.CheckErr(command.MarkFlagDirname("output-directory"))
 	addStaleFlag(command)
 	setMemberAction(command, func(s *memberSession, arguments []string) error {
+		s.client.AllowsLinkedEntries = f.allowsLinkedEntries
 		ids, err := parseEntryIDs(arguments)
 		switch {
 		case err != nil:
@@ -83,9 +86,6 @@ func (f *receiptFlags) writeReceipts(s *memberSession, id ledger.Hash) error {
 		receipt, err := f.fetchReceipt(s, id)
 		if err != nil {
 			return err
-		}
-		if record := receipt.Record; record != nil && record.Pack != nil && record.EntryCount > 1 {
-			s.command.PrintErrf("Warning: this record is in a pack of version 1, so its receipt links %d entries, which can identify their author.\n", record.EntryCount)
 		}
 		return s.writeOutput(*f.outputPath, func(output io.Writer) error { return writeJSONLine(output, receipt) })
 	}

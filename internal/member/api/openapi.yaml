@@ -158,6 +158,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Stale"
+        - name: allow_linked_entries
+          in: query
+          description: The receipt of a record in a pack of version 1 lists all entries of that pack, which can identify their author. Unless this is true, it gets 409.
+          schema: {type: boolean, default: false}
       responses: &receiptResponses
         "200":
           description: A receipt that `meridian verify` checks with the genesis file alone.
@@ -481,7 +485,7 @@ components:
     NotFound: {description: The node does not know the ID or height., content: *errorContent}
     KeyConflict: {description: "The idempotency key was used with other content, or the node cannot know whether the request is saved.", content: *errorContent}
     NotCancellable: {description: "The submission is saved, or may be. If its reason is now `cancelling`, it is cancelled unless an earlier attempt has saved one of its entries.", content: *errorContent}
-    NotSaved: {description: "The submission is not saved, or is public and has no disclosure.", content: *errorContent}
+    NotSaved: {description: "The submission is not saved, is public and has no disclosure, or needs `allow_linked_entries`.", content: *errorContent}
     Pruned: {description: The block is below the first height that the node retains., content: *errorContent}
     TooLarge: {description: The request exceeds a limit., content: *errorContent}
     OutboxFull: {description: The outbox is full; nothing was queued., content: *errorContent}

@@ -48,8 +48,14 @@ func (h proofHandler) serveProof(r *request, prove func(id ledger.Hash) (answer,
 }
 
 func (h proofHandler) getReceipt(r *request) error {
+	allowsLinkedEntries := r.parseBool("allow_linked_entries")
 	err := h.serveProof(r, func(id ledger.Hash) (answer, error) {
-		return newReceiptAnswer(h.buildReceipt(id))
+		receipt, isFinal, err := h.buildReceipt(id)
+		if err == nil && !allowsLinkedEntries && receipt.IsCommitmentOnly() && receipt.Record.EntryCount > 1 {
+			err = newError(http.StatusConflict, "%s is in a pack of version 1, so its receipt links %d entries, which can identify their author; "+
+				"to accept that, run 'meridian receipt' with --allow-linked-entries, or pass allow_linked_entries=true", id, receipt.Record.EntryCount)
+		}
+		return newReceiptAnswer(receipt, isFinal, err)
 	})
 	// The ID can be that of another member's entry in a later block.
 	if err != nil && convertError(err).StatusCode == http.StatusNotFound && h.hasFinalBlock() && !r.parseBool("stale") {

@@ -54,7 +54,7 @@ func (s *Service) listRoutes() []route {
 
 		{get, "/v1/records/{id}/disclosure", proofs.discloseRecord, read, classProof, all, "stale"},
 		{get, "/v1/disclosure", records.discloseMatches, read, classBulkProof, all, "through direction counterparty" + filter},
-		{get, "/v1/entries/{id}/receipt", proofs.getReceipt, read, classProof, all, "stale"},
+		{get, "/v1/entries/{id}/receipt", proofs.getReceipt, read, classProof, all, "stale allow_linked_entries"},
 		{get, "/v1/records/{id}/receipts", proofs.listRecordReceipts, read, classProof, all, "stale"},
 		{post, "/v1/entries/{id}/authorship", proofs.proveAuthorship, permissionOwner, classProof, all, ""},
 		{get, "/v1/checkpoint", proofs.getCheckpoint, read, classProof, 0, "stale"},
