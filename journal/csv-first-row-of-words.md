@@ -10,6 +10,15 @@
 
 **Not fixed.** Only the meaning of its words tells `Spare,Rotterdam,light` from `Container,Port,weight` (`TestKnownIssueFirstRowOfWordsIsTakenForAHeader`).
 
+Two more rules were built, and tried on 14 headers in ten languages and 6 first records, all written for that trial. The current rule accepts all 20.
+
+| A header must have | Headers refused | Records still taken for a header |
+| --- | --- | --- |
+| One of 30 common column names | 9 | 3, such as `Spare,Port Said,light` |
+| One letter case in all cells | 2, among them `Container,Port,weight` | 0, but it cannot see `Spare,Rotterdam,Light` |
+
+Both were removed: each refuses ordinary files, and neither closes the bug.
+
 **Test.** `TestFirstRowOfPlaceholdersOrCodesIsRefused`.
 
 **Cost.** A header such as `Container,PLACE,kg` above port codes needs `--header-line 1`.

@@ -8,8 +8,7 @@
 
 **Fix.** That pass checks no widths. It posts nothing.
 
-**Not fixed.** A command without flags derives no other reading, so it posts a file again after `--quotes text`, or after `--record-lines` for an exact repetition of
-the header (`TestKnownIssueOtherReadingPostsAFileAgain`). No fix was tried.
+A command without flags derived no other reading, which was [fixed later](csv-other-reading-without-flags.md).
 
 **Test.** `TestOtherReadingOfAPostedFileIsRefused`.
 

@@ -110,6 +110,9 @@ func (f *submitFlags) readInputs(s *memberSession, paths []string) (*batch.Build
 	for _, omission := range builder.Omissions {
 		s.printNotice("Omitted: %s.", omission)
 	}
+	for _, description := range builder.Copies {
+		s.printNotice("%s, so they are posted once.", description)
+	}
 	return builder, nil
 }
 

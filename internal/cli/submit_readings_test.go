@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -23,6 +24,10 @@ func TestOtherReadingOfAPostedFileIsRefused(parent *testing.T) {
 		{table + "Total,11\nTotal,5,400", csv + "--summary-rows omit", csv + "--summary-rows omit --record-lines 4", resumed + "omit"},
 		{table + "Total,11\nTotal,5,", csv + "--summary-rows omit --record-lines 4", csv + "--summary-rows omit", resumed + "omit --record-lines 4"},
 		{dittoMarks, csv + "--quotes enclose", csv + "--quotes text", resumed + "keep --quotes enclose"},
+		{table + `"A3",7`, csv + "--quotes text", csv, resumed + "keep --quotes text"},
+		{table + "id,kg\nA3,7", csv + "--record-lines 4", csv, resumed + "keep --record-lines 4"},
+		{table + "id,kg\nA3,7\nTotal,18", csv + "--summary-rows omit --record-lines 4", csv + "--summary-rows keep", resumed + "omit --record-lines 4"},
+		{table + "id,kg\nA3,7", csv, csv + "--record-lines 4", resumed + "keep"},
 		{table, csv, csv + "--header-line 1 --columns container,weight", resumed + "keep --header-line 1"},
 		{"Vessel,Nord\n" + table, csv + "--header-line 1 --summary-rows keep", csv + "--header-line 2", resumed + "keep --header-line 1"},
 		{`{"sender":"a","events":[{"id":1}]}`, "--split json --envelope omit", "--split json --envelope keep", "--split json --envelope omit"},
@@ -47,8 +52,7 @@ func TestOtherReadingOfAPostedFileIsRefused(parent *testing.T) {
 func TestKnownIssueOtherReadingPostsAFileAgain(parent *testing.T) {
 	for _, c := range []struct{ text, first, second string }{
 		{"A1,5\nA2,6", "--columns id,kg", "--columns id,weight"},
-		{"id,kg\nA1,5\n\"A2\",6", "--quotes text", ""},
-		{"id,kg\nA1,5\nid,kg\nA2,6", "--record-lines 3", ""},
+		{"id,kg\nA1,5\nA2,6", "--header-line 1 --columns container,weight", ""},
 	} {
 		parent.Run(c.first, func(parent *testing.T) {
 			t, errPostedAgain := newMemberTest(parent), errors.New("an unchanged file was queued again")
@@ -62,5 +66,28 @@ func TestKnownIssueOtherReadingPostsAFileAgain(parent *testing.T) {
 			}
 			testutil.ExpectFailure(parent, errPostedAgain, result)
 		})
+	}
+}
+
+func TestCopyOfAFileInOneCommandIsPostedOnce(parent *testing.T) {
+	for _, flags := range []string{"--public", "--to member-1", "--public --unordered", "--to member-1 --batch-id call-7"} {
+		for _, isPostedEarlier := range []bool{false, true} {
+			parent.Run(fmt.Sprint(flags, " ", isPostedEarlier), func(parent *testing.T) {
+				t := newMemberTest(parent)
+				t.writeFile("list.csv", "id,kg\nA1,5\nA1,5\n")
+				t.writeFile("copy.csv", "id;kg\r\nA1;5\r\nA1;5\r\n")
+				t.writeFile("other.csv", "id,kg\nA1,5\n")
+				if isPostedEarlier {
+					t.runCommand("submit --split csv list.csv %s", flags)
+				}
+				var ids []string
+				for line := range strings.Lines(t.runCommand("submit --split csv list.csv other.csv copy.csv %s", flags)) {
+					ids = append(ids, strings.Fields(line)[0])
+				}
+				testutil.RequireEqual(parent, "IDs of the copy", fmt.Sprint(ids[3:]), fmt.Sprint(ids[:2]))
+				t.cluster.SaveQueuedEntries()
+				testutil.RequireEqual(parent, "saved records", strings.Count(t.runCommand("outbox --json"), "\n"), 3)
+			})
+		}
 	}
 }

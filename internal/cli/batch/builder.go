@@ -92,19 +92,33 @@ type Builder struct {
 	Sources []string
 	// Omissions describes the parts of the inputs that are in no submission.
 	Omissions []string
+	// Copies describes the inputs that have the records, and so the idempotency keys, of an earlier one.
+	Copies []string
 
 	options         Options
 	orderingField   orderingField
 	totalSize       int
 	ambiguousInputs []ambiguousInput
+	// repeatedHeaderLines is as in splitInput, for the latest input.
+	repeatedHeaderLines []int
 	// occurrenceCounts distinguishes submissions with equal batch and payload.
 	occurrenceCounts map[ledger.Hash]uint64
+	inputsByContent  map[ledger.Hash]addedInput
+}
+
+// addedInput locates an input in Builder.Submissions.
+type addedInput struct {
+	name       string
+	firstIndex int
 }
 
 // NewBuilder returns an empty Builder.
 func NewBuilder(options Options) (*Builder, error) {
 	options.Recipients = slices.Compact(slices.Sorted(slices.Values(options.Recipients)))
-	builder := &Builder{options: options, orderingField: parseOrderingField(options.OrderingField), occurrenceCounts: map[ledger.Hash]uint64{}}
+	builder := &Builder{
+		options: options, orderingField: parseOrderingField(options.OrderingField),
+		occurrenceCounts: map[ledger.Hash]uint64{}, inputsByContent: map[ledger.Hash]addedInput{},
+	}
 	return builder, options.CSV.validate()
 }
 
@@ -112,6 +126,7 @@ func NewBuilder(options Options) (*Builder, error) {
 func (b *Builder) AddInput(input Input) (err error) {
 	var text []byte
 	firstIndex := len(b.Submissions)
+	b.repeatedHeaderLines = nil
 	if input.Format == FormatDocument {
 		if err := b.addDocument(input); err != nil {
 			return fmt.Errorf("%s: %w", input.Name, err)
@@ -122,9 +137,9 @@ func (b *Builder) AddInput(input Input) (err error) {
 	if len(b.Submissions) == firstIndex {
 		return fmt.Errorf("%s: input has no records", input.Name)
 	}
-	b.assignKeys(b.Submissions[firstIndex:], input.FirstSubmissionTime)
+	b.assignKeys(input, firstIndex)
 	if b.options.BatchID == "" && (input.Format == FormatCSV || input.Format == FormatJSON) {
-		split := splitInput{name: input.Name, format: input.Format, text: text}
+		split := splitInput{name: input.Name, format: input.Format, text: text, repeatedHeaderLines: b.repeatedHeaderLines}
 		b.addReadings(split, &Builder{Submissions: b.Submissions[firstIndex:]})
 	}
 	return nil
@@ -178,6 +193,10 @@ func (s recordSink) reportOmission(description string) {
 	s.builder.Omissions = append(s.builder.Omissions, s.inputName+", "+description)
 }
 
+func (s recordSink) reportRepeatedHeader(lineNumber int) {
+	s.builder.repeatedHeaderLines = append(s.builder.repeatedHeaderLines, lineNumber)
+}
+
 // readText returns input as UTF-8 without a byte order mark.
 func readText(input io.Reader) ([]byte, error) {
 	text, err := config.ReadText(input, maxTotalSize)
@@ -219,22 +238,33 @@ func (b *Builder) addPayload(source string, payload, text []byte) (err error) {
 	return cmp.Or(err, submission.ValidateKeys())
 }
 
-// assignKeys sets the idempotency keys of the submissions of one input. A key depends
-// on the batch, the recipients, the payload and the number of equal submissions before
-// it, and not on the input's name, line numbers or text encoding.
-func (b *Builder) assignKeys(submissions []client.Submission, firstSubmissionTime time.Time) {
-	batchHash := hashBatchID(b.options.BatchID)
-	if b.options.BatchID == "" {
-		for _, submission := range submissions {
-			batchHash = extendBatchHash(batchHash, submission.Payload)
-		}
+// assignKeys sets the idempotency keys of the submissions of input, which start at firstIndex. A key depends
+// on the batch, the recipients, the payload and the number of equal submissions before it, and not on the
+// input's name, line numbers or text encoding. A copy of an earlier input gets that input's keys.
+func (b *Builder) assignKeys(input Input, firstIndex int) {
+	submissions, batchHash := b.Submissions[firstIndex:], hashBatchID("")
+	for _, submission := range submissions {
+		batchHash = extendBatchHash(batchHash, submission.Payload)
+	}
+	original, isCopy := b.inputsByContent[batchHash]
+	if isCopy {
+		b.Copies = append(b.Copies, input.Name+" has the same records as "+original.name)
+	} else {
+		b.inputsByContent[batchHash] = addedInput{input.Name, firstIndex}
+	}
+	if b.options.BatchID != "" {
+		batchHash = hashBatchID(b.options.BatchID)
 	}
 	for index := range submissions {
 		submission := &submissions[index]
-		itemHash := computeItemHash(batchHash, b.options.Recipients, submission.Payload)
-		submission.IdempotencyKey = computeKey(itemHash, b.occurrenceCounts[itemHash])
-		b.occurrenceCounts[itemHash]++
-		submission.FirstSubmissionTime = firstSubmissionTime
+		if isCopy {
+			submission.IdempotencyKey = b.Submissions[original.firstIndex+index].IdempotencyKey
+		} else {
+			itemHash := computeItemHash(batchHash, b.options.Recipients, submission.Payload)
+			submission.IdempotencyKey = computeKey(itemHash, b.occurrenceCounts[itemHash])
+			b.occurrenceCounts[itemHash]++
+		}
+		submission.FirstSubmissionTime = input.FirstSubmissionTime
 		if b.options.IsUnordered {
 			submission.OrderingKey = submission.IdempotencyKey
 		}

@@ -4,6 +4,7 @@ package batch
 // is asked for the first key of each such reading before anything is posted.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type splitInput struct {
 	name   string
 	format Format
 	text   []byte
+	// repeatedHeaderLines are the numbers of the lines that were skipped because they equal the header.
+	repeatedHeaderLines []int
 }
 
 // ambiguousInput has the selected reading of an input, and then at least one other.
@@ -54,9 +57,9 @@ type reading struct {
 	firstKey string
 }
 
-// listOptionVariants returns options, followed by its other answers to the questions that it decides.
-func listOptionVariants(format Format, options Options) []Options {
-	variants := []Options{options}
+// listOptionVariants returns options, followed by its other answers to the questions that it or the input raises.
+func (in splitInput) listOptionVariants(options Options) []Options {
+	variants, format := []Options{options}, in.format
 	addVariants := func(changes ...func(*Options)) {
 		for _, original := range slices.Clone(variants) {
 			for _, change := range changes {
@@ -80,10 +83,14 @@ func listOptionVariants(format Format, options Options) []Options {
 	case csv.Columns != nil || csv.HeaderLine != nil && *csv.HeaderLine > 1:
 		addVariants(useFirstLine)
 	}
-	switch csv.Quotes {
-	case QuotesText:
+	if len(in.repeatedHeaderLines) > 0 {
+		addVariants(func(o *Options) { o.CSV.RecordLines = in.repeatedHeaderLines })
+	}
+	switch {
+	case format != FormatCSV || !bytes.Contains(in.text, []byte(quote)):
+	case csv.Quotes == QuotesText:
 		addVariants(func(o *Options) { o.CSV.Quotes = QuotesEnclose })
-	case QuotesEnclose:
+	default:
 		addVariants(func(o *Options) { o.CSV.Quotes = QuotesText })
 	}
 	return variants
@@ -102,18 +109,18 @@ func (in splitInput) splitRecords(options Options) *Builder {
 func (in splitInput) listReadings(options Options) (readings []reading) {
 	hasRowFlags := options.CSV.SummaryRows != "" || len(options.CSV.RecordLines) > 0
 	options.CSV.SummaryRows, options.CSV.RecordLines, options.CSV.shouldSkipWidthChecks = PolicyKeep, nil, true
-	for index, variant := range listOptionVariants(in.format, options) {
+	for index, variant := range in.listOptionVariants(options) {
 		if index == 0 && !hasRowFlags {
 			continue
 		}
-		records := in.splitRecords(variant)
+		records, headerLines := in.splitRecords(variant), variant.CSV.RecordLines
 		var doubtful []string
 		if hasRowFlags {
 			variant.CSV.SummaryRows = policyOmitDoubtful
 			doubtful = subtractSources(records.Sources, in.splitRecords(variant).Sources)
 		}
 		for _, omitted := range listSubsets(doubtful) {
-			variant.CSV.SummaryRows, variant.CSV.RecordLines = PolicyKeep, nil
+			variant.CSV.SummaryRows, variant.CSV.RecordLines = PolicyKeep, slices.Clone(headerLines)
 			if len(omitted) > 0 {
 				variant.CSV.SummaryRows = PolicyOmit
 				for _, source := range subtractSources(doubtful, omitted) {

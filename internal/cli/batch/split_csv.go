@@ -91,6 +91,8 @@ func splitCSV(text []byte, options Options, sink recordSink) error {
 			err = newRecordLineError(recordLines[0])
 		case !slices.Equal(row.getUsedCells(), header.getUsedCells()):
 			err = converter.convertRow(row)
+		case row.lineNumber > header.lineNumber:
+			sink.reportRepeatedHeader(row.lineNumber)
 		}
 		if err != nil {
 			return err
