@@ -89,7 +89,7 @@ func (m *Member) openScanner(slot *archiveSlot) error {
 	if err != nil {
 		return err
 	}
-	options := inbox.Options{FS: directory, Ledger: m.Store(), Genesis: o.Genesis, Keyring: o.Keyring, Logger: o.Logger, Outbox: slot.outbox}
+	options := inbox.Options{FS: directory, Ledger: m.Store(), Genesis: o.Genesis, Keyring: o.Keyring, Logger: o.Logger, Outbox: slot.outbox, ApplyPruneLimit: m.applyPruneLimit}
 	if slot.needsWriter {
 		options.FindOwnEntries = func(block *ledger.Block) ([]archive.OwnEntry, error) { return m.Writer().FindOwnEntries(block) }
 		options.ListLostSecretRanges = func() ([]archive.Gap, error) { return m.Writer().ListLostSecretRanges() }
@@ -155,7 +155,7 @@ func (m *Member) getSentArchive() *archive.Archive {
 	return nil
 }
 
-// getArchivedHeight returns the height that every archive has durably scanned.
+// getArchivedHeight returns the highest height that no archive needs. It is 0 until both are open.
 func (m *Member) getArchivedHeight() uint64 {
 	height := uint64(math.MaxUint64)
 	for _, slot := range m.listArchiveSlots() {
@@ -163,7 +163,7 @@ func (m *Member) getArchivedHeight() uint64 {
 		if scanner == nil {
 			return 0
 		}
-		height = min(height, scanner.GetDurableHeight())
+		height = min(height, scanner.GetPruneLimit())
 	}
 	return height
 }

@@ -99,7 +99,7 @@ func newMember(options Options) (*Member, public.Options, error) {
 	return m, public.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keys: options.Keyring.SigningKeys, Directory: ledgerDirectory, ForkDirectory: options.Directory,
 		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, GetPruneLimit: m.getPruneLimit, BootstrapAddresses: options.BootstrapAddresses,
-		Mailbox: &m.mailbox, OnChange: m.signalWork, Host: options.Host, Random: options.Random, Logger: options.Logger,
+		SetPruningHeight: m.private.pruningHeight.Store, Mailbox: &m.mailbox, OnChange: m.signalWork, Host: options.Host, Random: options.Random, Logger: options.Logger,
 	}, nil
 }
 

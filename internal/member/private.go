@@ -21,6 +21,8 @@ type privateHalf struct {
 	archives atomic.Pointer[archiveSlots]
 	// outboxHeight is the latest result of ReleaseBlocks.
 	outboxHeight atomic.Uint64
+	// pruningHeight is the argument of store.Options.SetPruningHeight, unless the halves are two processes.
+	pruningHeight atomic.Uint64
 	// mutex serializes processWriter and closePrivateHalf, and guards releasePeriod.
 	mutex         sync.Mutex
 	releasePeriod uint64
@@ -95,6 +97,18 @@ func (m *Member) reopenWriter(w *writer.Writer) error {
 // The ledger loop calls it, so it takes no lock of the private half.
 func (m *Member) getPruneLimit() uint64 {
 	return min(m.private.outboxHeight.Load(), m.getArchivedHeight())
+}
+
+// applyPruneLimit puts the result of getPruneLimit into effect, without waiting for the ledger loop.
+// It returns the height up to which blocks may have been pruned under an earlier limit.
+func (m *Member) applyPruneLimit() (prunedHeight uint64) {
+	pruningHeight := &m.private.pruningHeight
+	if m.split.exchange != nil {
+		m.publishPruneLimit()
+		pruningHeight = &m.split.exchange.pruningHeight
+	}
+	prunedHeight = pruningHeight.Load() // Once it is 0 again, FirstHeight covers the earlier removals.
+	return max(prunedHeight+1, m.refreshNode().Store().FirstHeight()) - 1
 }
 
 // releaseBlocks raises outboxHeight to the blocks that leave the retained window before

@@ -23,6 +23,8 @@ type Exchange struct {
 	slot mailbox.Slot
 	// pruneLimit is the latest result of getPruneLimit in a private process.
 	pruneLimit atomic.Uint64
+	// pruningHeight is the argument of store.Options.SetPruningHeight.
+	pruningHeight atomic.Uint64
 	// hasBeenFollowed is true once a private process may have made an offer.
 	hasBeenFollowed atomic.Bool
 	state           public.SharedState
@@ -37,6 +39,8 @@ type split struct {
 	// follower is set only in a private process. isReplacement means that it is not the first.
 	follower      *public.Follower
 	isReplacement bool
+	// pruneLimitMutex keeps an older prune limit from replacing a newer one.
+	pruneLimitMutex sync.Mutex
 }
 
 // OpenPublicProcess is OpenPublicHalf for a member whose private half is another process. exchange
@@ -48,7 +52,7 @@ func OpenPublicProcess(options Options, exchange *Exchange) (*Member, error) {
 	}
 	exchange.slot.Prefault()
 	m.mailbox.SharedSlot = &exchange.slot
-	publicOptions.GetPruneLimit = exchange.pruneLimit.Load
+	publicOptions.GetPruneLimit, publicOptions.SetPruningHeight = exchange.pruneLimit.Load, exchange.pruningHeight.Store
 	publicOptions.OnPrune = func() { _, _ = m.publishSnapshot() } // RunPublishLoop reports a failure.
 	if m.Node, err = public.Open(publicOptions); err != nil {
 		return nil, err
@@ -129,7 +133,11 @@ func (m *Member) RunPruneLimitLoop(ctx context.Context) {
 	}
 }
 
-func (m *Member) publishPruneLimit() { m.split.exchange.pruneLimit.Store(m.getPruneLimit()) }
+func (m *Member) publishPruneLimit() {
+	m.split.pruneLimitMutex.Lock()
+	defer m.split.pruneLimitMutex.Unlock()
+	m.split.exchange.pruneLimit.Store(m.getPruneLimit())
+}
 
 // refreshNode returns m.Node, which is then as recent in a private process as in the public one.
 func (m *Member) refreshNode() *public.Node {

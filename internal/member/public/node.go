@@ -36,8 +36,9 @@ type Options struct {
 	Directory, ForkDirectory vfs.FS
 	SizeLimit                store.SizeLimit
 	RetainBlocks             uint64
-	// GetPruneLimit and OnPrune are as in store.Options.
+	// GetPruneLimit, SetPruningHeight and OnPrune are as in store.Options.
 	GetPruneLimit      func() uint64
+	SetPruningHeight   func(height uint64)
 	OnPrune            func()
 	BootstrapAddresses []string
 	Mailbox            *mailbox.Mailbox
@@ -76,7 +77,8 @@ func (n *Node) getStoreOptions() store.Options {
 	options := &n.options
 	return store.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, IndexEntries: true, KeepsHashes: true, HasPrivateReads: true, AllowsRetries: true,
-		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, SegmentPhase: n.sender.seed, GetPruneLimit: options.GetPruneLimit, OnPrune: options.OnPrune,
+		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, SegmentPhase: n.sender.seed,
+		GetPruneLimit: options.GetPruneLimit, SetPruningHeight: options.SetPruningHeight, OnPrune: options.OnPrune,
 	}
 }
 

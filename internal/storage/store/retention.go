@@ -115,6 +115,19 @@ func (s *Store) isPrunable(oldest segment) bool {
 	return s.isExpired(oldest) && (s.options.GetPruneLimit == nil || oldest.last <= s.options.GetPruneLimit())
 }
 
+// confirmPruning announces the removal of oldest, and repeats isPrunable, since GetPruneLimit can have fallen.
+func (s *Store) confirmPruning(oldest segment) bool {
+	if s.options.SetPruningHeight == nil {
+		return true
+	}
+	s.options.SetPruningHeight(oldest.last)
+	isConfirmed := s.isPrunable(oldest)
+	if !isConfirmed {
+		s.options.SetPruningHeight(0)
+	}
+	return isConfirmed
+}
+
 // recordUnexpiredHeight stores where the store would start without GetPruneLimit, if that holds back a segment.
 func (s *Store) recordUnexpiredHeight() error {
 	height := s.unexpiredMarker.height
@@ -126,7 +139,7 @@ func (s *Store) recordUnexpiredHeight() error {
 
 // pruneSegments schedules the removal of the segments outside RetainBlocks or SizeLimit.
 func (s *Store) pruneSegments() error {
-	for len(s.segments) > 1 && s.isPrunable(s.segments[0]) {
+	for len(s.segments) > 1 && s.isPrunable(s.segments[0]) && s.confirmPruning(s.segments[0]) {
 		oldest := s.segments[0]
 		s.obsoleteNames = append(s.obsoleteNames, s.getSegmentName(oldest, blocksSuffix))
 		if oldest.hasOffsetsFile() {

@@ -27,6 +27,18 @@ func TestPruningWaitsForReaders(t *testing.T) {
 	}
 }
 
+func TestPruningObeysALimitThatFallsBeforeItsAnnouncement(t *testing.T) {
+	var limit, pruningHeight, lastPruningHeight uint64 = 100, 0, 0
+	s := openStore(t, memfs.New(1), Options{IndexEntries: true, RetainBlocks: 16, GetPruneLimit: func() uint64 { return limit }, SetPruningHeight: func(height uint64) {
+		if height > 8 {
+			limit = 0
+		}
+		pruningHeight, lastPruningHeight = height, max(lastPruningHeight, height)
+	}})
+	appendBlocks(t, s, 100)
+	testutil.RequireEqual(t, "first height, current and highest announcement", [3]uint64{s.FirstHeight(), pruningHeight, lastPruningHeight}, [3]uint64{9, 0, 16})
+}
+
 func TestSizeLimitHoldsAcrossCapacityChanges(t *testing.T) {
 	t.Parallel()
 	const maxSize = 4_000_000

@@ -68,6 +68,10 @@ type Options struct {
 	// more, even after a crash. Later blocks are kept whatever the retention is. Open
 	// and Append call it, so it must not block.
 	GetPruneLimit func() uint64
+	// SetPruningHeight, if not nil, receives the last height of a segment before the call of GetPruneLimit
+	// that decides its removal, and 0 if the segment stays. A reader that lowers the limit and then loads
+	// that height and FirstHeight therefore knows which blocks remain. It must not block.
+	SetPruningHeight func(height uint64)
 	// OnPrune, if not nil, is called after FirstHeight has risen and before a file is removed.
 	OnPrune func()
 	// segmentSpan, unless 0, replaces the span that follows from the retention.

@@ -184,6 +184,7 @@ func SetLogAside(directory vfs.FS) error {
 // Update completes it.
 func (a *Archive) Reset() error {
 	a.isResetPending, a.isExtentLoaded = true, false
+	a.durableHeight.Store(0)      // The blocks are needed also if saveState fails.
 	gaps := a.state.Coverage.Gaps // No scan restores the outbox.
 	a.state.Coverage, a.state.LogSize = Coverage{
 		Gaps: Gaps{GapOutbox: gaps[GapOutbox], GapOutboxVersion1: gaps[GapOutboxVersion1]}, OutboxLossHeight: a.state.Coverage.OutboxLossHeight,

@@ -74,10 +74,20 @@ func (s *Scanner) mayUseLostSecret(height uint64) bool {
 	return !s.downtime.isOver
 }
 
-// canRebuild reports whether a new scan would find everything that coverage holds.
-func (s *Scanner) canRebuild(coverage archive.Coverage) bool {
+func (s *Scanner) getPrunedHeight() uint64 { return max(s.options.Ledger.FirstHeight(), 1) - 1 }
+
+// applyPruneLimit is Options.ApplyPruneLimit.
+func (s *Scanner) applyPruneLimit() (prunedHeight uint64) {
+	if s.options.ApplyPruneLimit == nil {
+		return s.getPrunedHeight()
+	}
+	return s.options.ApplyPruneLimit()
+}
+
+// canRebuild reports whether a new scan of the blocks after prunedHeight would find everything that coverage holds.
+func (s *Scanner) canRebuild(coverage archive.Coverage, prunedHeight uint64) bool {
 	height := s.options.Ledger.Tip().Height
-	if s.options.Ledger.FirstHeight() > max(coverage.FirstHeight, s.membership.admissionHeight+1, 1) || height < coverage.Height {
+	if prunedHeight+1 > max(coverage.FirstHeight, s.membership.admissionHeight+1, 1) || height < coverage.Height {
 		return false
 	}
 	latest, err := loadRoster(s.options, height)
@@ -93,9 +103,9 @@ func (s *Scanner) canFillGap() bool {
 
 // replaceCommitFile makes an archive openable whose commit file is missing or unreadable.
 func (s *Scanner) replaceCommitFile(options archive.Options) error {
-	prunedHeight := max(s.options.Ledger.FirstHeight(), 1) - 1
+	prunedHeight := s.applyPruneLimit()
 	switch {
-	case s.canRebuild(archive.Coverage{}):
+	case s.canRebuild(archive.Coverage{}, prunedHeight):
 		return archive.SetLogAside(options.FS)
 	case s.membership.lostKeyHeight > prunedHeight:
 		return archive.RecoverCommitFile(options, archive.GapKeyless, s.membership.lostKeyHeight)

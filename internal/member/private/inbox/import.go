@@ -48,7 +48,7 @@ func (s *Scanner) advanceImport() (hasMore bool, err error) {
 	if err == nil {
 		_, err = s.Update(func(transaction *archive.Transaction) error { return next.importNodes(transaction, state) })
 	}
-	if errors.Is(err, archive.ErrDamaged) && s.canRebuild(archive.Coverage{FirstHeight: state.FirstHeight, Height: state.Height}) {
+	if errors.Is(err, archive.ErrDamaged) && s.canRebuild(archive.Coverage{FirstHeight: state.FirstHeight, Height: state.Height}, s.getPrunedHeight()) {
 		return true, s.abandonImport()
 	}
 	if err != nil {

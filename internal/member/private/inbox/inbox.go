@@ -47,6 +47,9 @@ type Options struct {
 	ListLostSecretRanges func() ([]archive.Gap, error)
 	// Outbox, which may be nil, lets a scanner from OpenSent detect lost submissions.
 	Outbox *OutboxState
+	// ApplyPruneLimit, which may be nil, puts Scanner.GetPruneLimit into effect, or 0 while the scanner
+	// is being opened. It returns the height up to which blocks may have been pruned under an earlier limit.
+	ApplyPruneLimit func() (prunedHeight uint64)
 }
 
 // OutboxState describes the outbox at the start of this process.
@@ -88,6 +91,8 @@ type Scanner struct {
 	unknownEntryBlock archive.Gap
 	// dismissedHeight is the argument of DismissOutboxLoss.
 	dismissedHeight atomic.Uint64
+	// isRebuildStarting keeps all blocks until Reset has lowered the durable height.
+	isRebuildStarting atomic.Bool
 	// importer is not nil while the directory holds an inbox of version 1.
 	importer *importer
 	// ownName is the name of the member, or "" before its admission.
@@ -174,6 +179,14 @@ func (s *Scanner) Run(ctx context.Context, getChanged func() <-chan struct{}) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// GetPruneLimit returns the highest height that the archive does not need. It never blocks.
+func (s *Scanner) GetPruneLimit() uint64 {
+	if s.isRebuildStarting.Load() {
+		return 0
+	}
+	return s.GetDurableHeight()
 }
 
 // GetTimeline returns the times of the rounds of the ledger copy.

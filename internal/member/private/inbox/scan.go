@@ -29,14 +29,8 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 	if err := s.loadLostSecretRanges(); err != nil {
 		return false, err
 	}
-	if (s.GetDamage() != nil || s.canFillGap()) && s.canRebuild(s.GetCoverage()) {
-		gaps, err := s.findUnrecognizedBlocks()
-		if err != nil {
-			return false, fmt.Errorf("compare the archive with the outbox: %w", err)
-		}
-		s.ExtendGaps(gaps)
-		s.roster = nil
-		if err := s.Reset(); err != nil {
+	if (s.GetDamage() != nil || s.canFillGap()) && s.canRebuild(s.GetCoverage(), s.getPrunedHeight()) {
+		if err := s.startRebuild(); err != nil {
 			return false, err
 		}
 	}
@@ -60,6 +54,22 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 		s.downtime = previousDowntime // Its blocks are scanned again.
 	}
 	return !isCommitted || s.IsIndexing() || s.GetCoverage().Height < s.options.Ledger.Tip().Height, err
+}
+
+// startRebuild suspends pruning, and empties the archive if the ledger copy then still has its blocks.
+func (s *Scanner) startRebuild() error {
+	s.isRebuildStarting.Store(true)
+	defer s.isRebuildStarting.Store(false)
+	if !s.canRebuild(s.GetCoverage(), s.applyPruneLimit()) {
+		return nil
+	}
+	gaps, err := s.findUnrecognizedBlocks()
+	if err != nil {
+		return fmt.Errorf("compare the archive with the outbox: %w", err)
+	}
+	s.ExtendGaps(gaps)
+	s.roster = nil
+	return s.Reset()
 }
 
 func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {

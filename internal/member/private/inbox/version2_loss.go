@@ -28,7 +28,7 @@ func (s *Scanner) inferOutboxGap(coverage *archive.Coverage) error {
 // hasRecordWithoutSubmission is also true if the log is damaged and no rebuild repeats the comparison.
 func (s *Scanner) hasRecordWithoutSubmission() (bool, error) {
 	for record, err := range s.Search(context.Background(), archive.Query{}) {
-		if errors.Is(err, archive.ErrDamaged) && s.GetDamage() != nil && !s.canRebuild(s.GetCoverage()) {
+		if errors.Is(err, archive.ErrDamaged) && s.GetDamage() != nil && !s.canRebuild(s.GetCoverage(), s.getPrunedHeight()) {
 			return true, nil
 		} else if err != nil {
 			return false, err
