@@ -17,14 +17,14 @@ const upgradeBlockCount = 1000
 
 // VerifyAuthor returns the name of the member that signed m, which the block of header completed.
 // history is at the configuration that certified that block, and transitions are the chain's
-// blocks with a change, at least those below it.
+// blocks with a change, at least those below it. With ErrRetiredKey, name is the owner of that key.
 func (m *Message) VerifyAuthor(history *ledger.History, transitions []*ledger.Block, header *ledger.Header) (name string, isKeyRetired bool, err error) {
 	name, isKeyRetired, isSigned := history.FindSigner(m.Author, m.isSignedBy)
 	if !isSigned {
 		return "", false, fmt.Errorf("no key of the member with index %d signed it", m.Author)
 	}
 	if isKeyRetired && !AcceptsRetiredKey(name, transitions, header) {
-		return "", false, fmt.Errorf("it names the author %q, but %w in block %d", name, ErrRetiredKey, header.Height)
+		return name, true, fmt.Errorf("it names the author %q, but %w in block %d", name, ErrRetiredKey, header.Height)
 	}
 	return name, isKeyRetired, nil
 }

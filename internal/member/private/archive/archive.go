@@ -103,6 +103,8 @@ type Archive struct {
 	generation     int
 	isExtentLoaded bool
 	isResetPending bool
+	// retiredKeyRecords is nil until a transaction needs it.
+	retiredKeyRecords *retiredKeyRecords
 }
 
 // Open opens or creates an archive. Its duration does not depend on the archive's size.
@@ -196,7 +198,7 @@ func (a *Archive) Reset() error {
 	if err := cmp.Or(SetLogAside(a.options.FS), a.openLog()); err != nil {
 		return err
 	}
-	a.isResetPending = false
+	a.isResetPending, a.retiredKeyRecords = false, nil
 	a.logDamage.Store(nil)
 	return nil
 }

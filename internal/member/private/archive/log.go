@@ -128,6 +128,18 @@ func (l itemLog) readItem(offset int64) (*item, int64, error) {
 	return decoded, frame.End(), nil
 }
 
+// visitIntactItems calls visit for the items up to the offset end, and skips damaged frames.
+func (l itemLog) visitIntactItems(end int64, visit func(offset int64, value *item) error) error {
+	_, err := logFormat.Scan(&zeroingReader{file: l}, 0, end, func(frame framing.Frame) error {
+		var value item
+		if frame.Sequence != uint64(frame.Offset) || codec.Unmarshal(frame.Payload, &value) != nil {
+			return nil
+		}
+		return visit(frame.Offset, &value)
+	})
+	return err
+}
+
 // isInsideItem reports whether the log is intact up to offset, and has no item that starts there.
 func (l itemLog) isInsideItem(offset int64) bool {
 	var next int64

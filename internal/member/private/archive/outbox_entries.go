@@ -1,10 +1,6 @@
 package archive
 
-import (
-	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/storage/framing"
-	"meridian.example/meridian/ledger"
-)
+import "meridian.example/meridian/ledger"
 
 // VisitOutboxEntries calls visit, at least once, with the position of each entry that only the
 // outbox can recognize: the public ones, and those in blocks of version 1. It skips damaged frames.
@@ -15,10 +11,8 @@ func (a *Archive) VisitOutboxEntries(visit func(height uint64, index int) error)
 		return err
 	}
 	isVersion1 := false
-	_, err = logFormat.Scan(&zeroingReader{file: a.log}, 0, min(size, a.state.LogSize), func(frame framing.Frame) error {
-		var value item
-		switch isIntact := frame.Sequence == uint64(frame.Offset) && codec.Unmarshal(frame.Payload, &value) == nil; {
-		case !isIntact:
+	return a.log.visitIntactItems(min(size, a.state.LogSize), func(_ int64, value *item) error {
+		switch {
 		case value.Header != nil:
 			var checkpoint ledger.Checkpoint
 			isVersion1 = checkpoint.UnmarshalBinary(value.Header) == nil && checkpoint.Header.IsVersion1
@@ -29,5 +23,4 @@ func (a *Archive) VisitOutboxEntries(visit func(height uint64, index int) error)
 		}
 		return nil
 	})
-	return err
 }

@@ -1,8 +1,10 @@
 package inbox
 
 import (
+	"errors"
 	"fmt"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/ledger"
 )
@@ -154,15 +156,24 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 
 func (s *Scanner) archiveFragment(transaction *archive.Transaction, block *openedBlock, entry ledger.IncludedEntry, arrival archive.Arrival) error {
 	chains, err := transaction.AddFragment(block.Block, entry, block.fragments[entry.Index])
+	if err != nil {
+		return err
+	}
 	for _, chain := range chains {
 		// A member that has stolen a retired entry secret cannot add its own records to the sent ones.
 		author, isKeyRetired, refusal := chain.VerifyAuthor(s.roster.History, s.options.Ledger.GetTransitions(entry.Height), &block.Header)
-		if refusal == nil && (!s.isSent || author == s.ownName) {
+		isAccepted := refusal == nil
+		if errors.Is(refusal, seal.ErrRetiredKey) {
+			if isAccepted, err = transaction.WasArchivedWithRetiredKey(chain, arrival.Cursor); err != nil {
+				return fmt.Errorf("read the replaced log: %w", err)
+			}
+		}
+		if isAccepted && (!s.isSent || author == s.ownName) {
 			arrival.Author, arrival.IsAuthorKeyRetired = author, isKeyRetired
 			return transaction.AddRecords(chain, arrival)
 		}
 	}
-	return err
+	return nil
 }
 
 // findOwnName uses the latest configuration, since a replaced key file matches no earlier one.
