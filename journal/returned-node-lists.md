@@ -10,5 +10,4 @@
 
 **Cost.** The returned node needs `outbox dismiss-loss`, as a standby does.
 
-**Still open.** That block is only in memory, so a second stop before the workers' report loses it (`TestKnownIssueRestartBeforeTheDuplicateReportHidesPublicEntries`).
-Storing it needs a new format of the commit file. Reading the absence again at each start would undo a standby's dismissal.
+That block was at first [only in memory](restart-before-duplicate-report.md).

@@ -95,7 +95,7 @@ type Archive struct {
 	isBranchUnverified atomic.Bool
 
 	// The remaining fields belong to the writing goroutine. state differs from commit.saved at
-	// most in the scanned height.
+	// most in the scanned height and in UnknownEntryBlock.
 	log    itemLog
 	commit commitFile
 	state  state
@@ -245,7 +245,7 @@ func (a *Archive) prepareFiles() (isReady bool, err error) {
 
 func (a *Archive) commitTransaction(transaction *Transaction) error {
 	next := a.state
-	next.Coverage, next.LogSize = transaction.Coverage, transaction.logSize
+	next.Coverage, next.UnknownEntryBlock, next.LogSize = transaction.Coverage, transaction.UnknownEntryBlock, transaction.logSize
 	if next.LogSize > a.state.LogSize {
 		if err := a.log.Sync(); err != nil {
 			return errors.Join(err, a.log.DiscardCache())
@@ -255,6 +255,9 @@ func (a *Archive) commitTransaction(transaction *Transaction) error {
 	advanced.Coverage.Height = min(next.Coverage.Height, advanced.Coverage.Height+maxUnsavedBlockCount-1)
 	if advanced.Coverage.Hash != (ledger.Hash{}) {
 		advanced.Coverage.Hash = next.Coverage.Hash
+	}
+	if next.UnknownEntryBlock.LastHeight > a.commit.saved.Coverage.Height { // A scan after a crash finds it again.
+		advanced.UnknownEntryBlock = next.UnknownEntryBlock
 	}
 	if next != advanced {
 		if err := a.saveState(next); err != nil {

@@ -9,9 +9,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// commitVersion is the version of the commit file. Version 2 recorded only unscanned blocks, and
-// version 3 neither a hash nor incomplete blocks.
-const commitVersion = 4
+// commitVersion is the version of the commit file. Version 2 recorded only unscanned blocks,
+// version 3 neither a hash nor incomplete blocks, and version 4 no UnknownEntryBlock.
+const commitVersion = 5
 
 // state is the content of the commit file. Whatever follows LogSize in the log is left from
 // an interrupted transaction, and is overwritten.
@@ -22,6 +22,8 @@ type state struct {
 	IsSent   bool
 	Coverage Coverage
 	LogSize  int64
+	// UnknownEntryBlock is as in Transaction.
+	UnknownEntryBlock Gap
 }
 
 func newState(options Options) state {
@@ -53,12 +55,21 @@ type version3State struct {
 	LogSize int64
 }
 
+type version4State struct {
+	_        struct{} `cbor:",toarray"`
+	Version  uint8
+	LedgerID ledger.Hash
+	IsSent   bool
+	Coverage Coverage
+	LogSize  int64
+}
+
 func decodeVersion2State(data []byte) (old version2State, isVersion2 bool) {
 	err := codec.Unmarshal(data, &old)
 	return old, err == nil && old.Version == 2
 }
 
-// decodeState also converts versions 2 and 3.
+// decodeState also converts versions 2 to 4.
 func decodeState(data []byte) (decoded state, _ error) {
 	if old, isVersion2 := decodeVersion2State(data); isVersion2 {
 		coverage := Coverage{FirstHeight: old.Coverage.FirstHeight, Height: old.Coverage.Height}
@@ -72,6 +83,9 @@ func decodeState(data []byte) (decoded state, _ error) {
 		copy(coverage.Gaps[:], previous.Coverage.Gaps[:])
 		coverage.Gaps[GapExpiredPartial], coverage.Gaps[GapPartial] = coverage.Gaps[GapPartial], Gap{}
 		return state{Version: commitVersion, LedgerID: previous.LedgerID, IsSent: previous.IsSent, Coverage: coverage, LogSize: previous.LogSize}, nil
+	}
+	if old := new(version4State); codec.Unmarshal(data, old) == nil && old.Version == 4 {
+		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: old.Coverage, LogSize: old.LogSize}, nil
 	}
 	if err := codec.Unmarshal(data, &decoded); err != nil {
 		return decoded, fmt.Errorf("archive's file %q is not in format version 2 to %d: %w", CommitFileName, commitVersion, err)

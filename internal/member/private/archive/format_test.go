@@ -28,7 +28,7 @@ func TestFileFormats(t *testing.T) {
 		l.AppendBlock(inboxtest.SealDrafts(parties, drafts...).Entries...)
 	}
 	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, disk).Close())
-	for name, version := range map[string]string{archive.CommitFileName: "v4", "log": "v2"} {
+	for name, version := range map[string]string{archive.CommitFileName: "v5", "log": "v2"} {
 		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), must.Get(vfs.ReadFile(disk, name)))
 	}
 }
@@ -81,4 +81,16 @@ func TestCommitFileOfVersion3Opens(t *testing.T) {
 	received := l.ScanReceived(t, ownIndex, disk)
 	testutil.RequireEqual(t, "progress", received.GetProgress(), archive.Progress{Height: 3, RecordCount: 2})
 	testutil.RequireEqual(t, "coverage", received.GetCoverage(), archive.Coverage{FirstHeight: 1, Height: 3, Hash: l.Tip().Hash})
+}
+
+func TestCommitFileOfVersion4Opens(t *testing.T) {
+	l, disk := inboxtest.NewLedger(), memfs.New(1)
+	for _, path := range []string{"testdata/v4/commit", "testdata/v2/log"} {
+		testutil.RequireSuccess(t, vfs.WriteFile(disk, filepath.Base(path), []byte(testutil.ReadFile(t, path))))
+		l.PrunedHeight = l.AppendBlock().Header.Height
+	}
+	received := must.Get(inbox.OpenReceived(l.GetOptions(ownIndex, disk)))
+	progress := received.GetProgress()
+	testutil.RequireEqual(t, "height and record count", [2]uint64{progress.Height, progress.RecordCount}, [2]uint64{2, 1})
+	testutil.RequireEqual(t, "gaps", received.GetGaps(), archive.Gaps{})
 }

@@ -38,6 +38,9 @@ type Chain struct {
 type Transaction struct {
 	// Coverage is committed with the records. The caller modifies it.
 	Coverage Coverage
+	// UnknownEntryBlock, which the caller also modifies, is the latest scanned block with a public entry
+	// that the outbox lacks. It is empty if that block is dismissed.
+	UnknownEntryBlock Gap
 
 	base    *snapshot
 	logSize int64
@@ -53,7 +56,9 @@ type Transaction struct {
 }
 
 func newTransaction(a *Archive) *Transaction {
-	return &Transaction{Coverage: a.state.Coverage, base: a.current.Load(), logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{}}
+	return &Transaction{
+		Coverage: a.state.Coverage, UnknownEntryBlock: a.state.UnknownEntryBlock, base: a.current.Load(), logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{},
+	}
 }
 
 // FinishBlock extends the coverage to the block of header, whose entries have been added.

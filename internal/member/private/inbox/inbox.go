@@ -87,8 +87,6 @@ type Scanner struct {
 	lostSecretRanges []archive.Gap
 	// foreignAbsenceHeight is the first block of the latest absence with a record of another node.
 	foreignAbsenceHeight uint64
-	// unknownEntryBlock is the latest block that this process has scanned with a public entry that the outbox lacks.
-	unknownEntryBlock archive.Gap
 	// dismissedHeight is the argument of DismissOutboxLoss.
 	dismissedHeight atomic.Uint64
 	// isRebuildStarting keeps all blocks until Reset has lowered the durable height.

@@ -33,24 +33,28 @@ func (s *Scanner) coverAbsence(gaps *archive.Gaps, block *ledger.Block, lastReco
 	return nil
 }
 
-// trackPublicEntries updates s.unknownEntryBlock if block has a public entry that is not among ownEntries.
-func (s *Scanner) trackPublicEntries(block *ledger.Block, ownEntries []ledger.IncludedEntry) {
+// trackPublicEntries updates UnknownEntryBlock if block has a public entry that is not among ownEntries.
+func (s *Scanner) trackPublicEntries(transaction *archive.Transaction, block *ledger.Block, ownEntries []ledger.IncludedEntry) {
 	if s.options.Outbox == nil {
 		return
 	}
 	for index, entry := range block.Entries {
 		if archive.IsVisiblyPublic(entry.Payload) && !slices.ContainsFunc(ownEntries, func(own ledger.IncludedEntry) bool { return own.Index == index }) {
-			s.unknownEntryBlock = newBlockGap(&block.Header)
+			transaction.UnknownEntryBlock = newBlockGap(&block.Header)
 			return
 		}
 	}
 }
 
-// coverOtherNode makes the absence up to s.unknownEntryBlock a gap if workers have reported another
-// node in it. It also runs without a new block, because that report can follow the scan.
-func (s *Scanner) coverOtherNode(coverage *archive.Coverage) {
-	box, gap, dismissedHeight := s.options.Outbox, s.unknownEntryBlock, s.dismissedHeight.Load()
-	if gap.LastHeight <= dismissedHeight || gap.LastHeight > coverage.Height || box.FindAbsence == nil {
+// coverOtherNode makes the absence up to UnknownEntryBlock a gap if workers have reported another
+// node in it. It also runs without a new block, because that report can follow the scan, and a restart.
+func (s *Scanner) coverOtherNode(transaction *archive.Transaction) {
+	box, coverage, gap, dismissedHeight := s.options.Outbox, &transaction.Coverage, transaction.UnknownEntryBlock, s.dismissedHeight.Load()
+	if gap.LastHeight <= dismissedHeight {
+		transaction.UnknownEntryBlock = archive.Gap{} // The next process does not know dismissedHeight.
+		return
+	}
+	if gap.LastHeight > coverage.Height || box == nil || box.FindAbsence == nil {
 		return
 	}
 	if firstHeight, hadOtherNode := box.FindAbsence(gap.LastHeight); hadOtherNode {

@@ -25,7 +25,7 @@ func TestUpgradeReportsALossOfTheOutboxUnderVersion2(t *testing.T) {
 		var fields []any
 		testutil.RequireSuccess(t, errors.Join(err, codec.Unmarshal(data, &fields)))
 		fields[0], fields[3] = 2, []uint64{1, 2, 0, 0} // the format version, and its coverage
-		testutil.RequireSuccess(t, errors.Join(file.Save(codec.Marshal(fields)), file.Close()))
+		testutil.RequireSuccess(t, errors.Join(file.Save(codec.Marshal(fields[:5])), file.Close()))
 
 		hasRecord := func(id ledger.Hash) (bool, error) { return !isLost || id != firstID, nil }
 		options.Outbox = &inbox.OutboxState{

@@ -1,0 +1,27 @@
+package writer
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/testutil"
+)
+
+func TestRestartBeforeTheDuplicateReportHidesNoPublicEntry(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		h, height := returnAfterFailover(t, isRestarted)
+		h.openWithLossDetection(h.disk)
+		h.openWithLossDetection(h.disk)
+		h.expectLossReport(false)
+		h.reportDuplicate()
+		h.runRounds(5)
+		testutil.RequireEqual(t, "last height of the gap", h.sent.GetGaps()[archive.GapOutbox].LastHeight, height)
+		h.sent.DismissOutboxLoss(height)
+		h.reportDuplicate()
+		h.runRounds(1)
+		h.openWithLossDetection(h.disk)
+		h.reportDuplicate()
+		h.runRounds(5)
+		h.expectLossReport(false)
+	}
+}
