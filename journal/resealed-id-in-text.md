@@ -4,6 +4,6 @@
 
 **Cause.** Only the JSON output had `record_id`.
 
-**Fix.** The text has it after the state. CSV exports keep the columns of the releases, so two parties join such records by their JSON Lines exports.
+**Fix.** The text has it after the state. [CSV exports](resealed-id-in-csv.md) followed.
 
 **Test.** `TestTextOutputHasTheIDOfAResealedRecord`. **Cost.** None.

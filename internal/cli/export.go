@@ -20,7 +20,9 @@ type exportKind struct {
 	readPage pageReader
 	// columns and flags are separated by spaces. A flag of another kind is refused.
 	columns, flags string
-	maxBodySize    int
+	// lastColumn is as in csvTable.
+	lastColumn  string
+	maxBodySize int
 }
 
 const (
@@ -29,10 +31,10 @@ const (
 )
 
 var exportKinds = map[string]exportKind{
-	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags, client.MaxRecordSize},
-	"outbox":  {(*client.Client).ReadOutbox, recordColumns + " to state", recordExportFlags + " state", client.MaxRecordSize},
-	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction", client.MaxRecordSize},
-	"entries": {nil, "id height round index text base64 time", "from-height to-height all", ledger.MaxPayloadSize},
+	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags, "", client.MaxRecordSize},
+	"outbox":  {(*client.Client).ReadOutbox, recordColumns + " to state", recordExportFlags + " state", "record_id", client.MaxRecordSize},
+	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction", "record_id", client.MaxRecordSize},
+	"entries": {nil, "id height round index text base64 time", "from-height to-height all", "", ledger.MaxPayloadSize},
 }
 
 type exportFlags struct {
@@ -55,7 +57,8 @@ records of both directions (records), or the readable entries of the retained bl
 CSV is meant for spreadsheets: it starts with a byte order mark, escapes control
 characters, and puts an apostrophe before text that would become a formula, number
 or date. A body that exceeds one cell continues in the columns text_2, base64_2 and
-so on. JSON Lines has the exact values.`,
+so on. JSON Lines has the exact values. The last column of outbox and records,
+record_id, is the ID by which the recipients know a record.`,
 		Example: `  meridian export inbox -o inbox.csv
   meridian export records --query TSTU0000001 -o container.csv
   meridian export entries --from-height 1000 --to-height 2000 > entries.jsonl`,
@@ -89,7 +92,7 @@ func (f *exportFlags) writeExport(s *memberSession, kindName, outputPath string)
 	f.listing.readPage = kind.readPage
 	err := s.writeOutput(outputPath, func(output io.Writer) error {
 		if cmp.Or(f.format, strings.TrimPrefix(strings.ToLower(filepath.Ext(outputPath)), ".")) == "csv" {
-			f.table = newCSVTable(strings.Fields(kind.columns), kind.maxBodySize)
+			f.table = newCSVTable(strings.Fields(kind.columns), kind.lastColumn, kind.maxBodySize)
 			if err := f.table.writeHeader(output); err != nil {
 				return err
 			}
@@ -108,7 +111,8 @@ func (f *exportFlags) writeRecordRow(output io.Writer, r recordOutput) error {
 	if r.Direction == client.DirectionSent {
 		audience = describeAudience(r.Record)
 	}
-	return f.writeRow(output, r, r.ID, r.Height, r.Round, r.Author, r.IsAuthorKeyRetired, r.Text, r.Body, r.Time, audience, string(r.State), string(r.Direction))
+	return f.writeRow(output, r, r.ID, r.Height, r.Round, r.Author, r.IsAuthorKeyRetired, r.Text, r.Body, r.Time, audience, string(r.State), string(r.Direction),
+		cmp.Or(r.RecordID, r.ID))
 }
 
 // writeRow writes jsonValue, or as many of csvValues as there are columns.

@@ -22,11 +22,13 @@ type csvTable struct {
 	// continuationCounts has, by column name, the number of extra columns at the end of a row
 	// in which a value continues if it exceeds one cell.
 	continuationCounts map[string]int
-	rowCount           atomic.Int64
+	// lastColumn, unless empty, follows the extra columns, and has the last value of a row.
+	lastColumn string
+	rowCount   atomic.Int64
 }
 
-func newCSVTable(columns []string, maxBodySize int) *csvTable {
-	return &csvTable{columns: columns, continuationCounts: map[string]int{
+func newCSVTable(columns []string, lastColumn string, maxBodySize int) *csvTable {
+	return &csvTable{columns: columns, lastColumn: lastColumn, continuationCounts: map[string]int{
 		"text":   maxBodySize * display.MaxEscapeLength / display.MinCellPartLength,
 		"base64": base64.StdEncoding.EncodedLen(maxBodySize) / display.MinCellPartLength,
 	}}
@@ -38,6 +40,9 @@ func (t *csvTable) writeHeader(output io.Writer) error {
 		for index := range t.continuationCounts[name] {
 			names = append(names, fmt.Sprint(name, "_", index+2))
 		}
+	}
+	if t.lastColumn != "" {
+		names = append(names, t.lastColumn)
 	}
 	// Without a byte order mark, spreadsheets assume a legacy encoding.
 	_, err := io.WriteString(output, "\ufeff"+strings.Join(names, ",")+"\r\n")
@@ -55,6 +60,9 @@ func (t *csvTable) writeRow(output io.Writer, values []any) error {
 		parts = append(parts, make([]string, max(1+t.continuationCounts[name]-len(parts), 0))...)
 		cells[index] = parts[0]
 		cells = append(cells, parts[1:]...)
+	}
+	if t.lastColumn != "" {
+		cells = append(cells, formatCells(values[len(values)-1])[0])
 	}
 	writer := csv.NewWriter(output)
 	writer.UseCRLF = true

@@ -1,13 +1,14 @@
 package cli
 
 import (
-	"errors"
+	"encoding/csv"
 	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -24,22 +25,18 @@ func TestTextOutputHasTheIDOfAResealedRecord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCSVExportLacksTheIDOfAResealedRecord(t *testing.T) {
-	errMissingID := errors.New("the CSV row lacks record_id")
-	record := client.Record{ID: ledger.Hash{0xab}, RecordID: ledger.Hash{0xcd}, Direction: client.DirectionSent}
-	formatRow := func(table *csvTable) string {
-		var output strings.Builder
-		testutil.RequireSuccess(t, (&exportFlags{table: table}).writeRecordRow(&output, newRecordOutput(record)))
-		return output.String()
-	}
-	testutil.RequireEqual(t, "record_id in JSON Lines", strings.Contains(formatRow(nil), record.RecordID.String()), true)
+func TestCSVExportEndsWithTheIDThatRecipientsKnow(t *testing.T) {
+	id, newID := ledger.Hash{0xab}, ledger.Hash{0xcd}
 	for _, kind := range []exportKind{exportKinds["outbox"], exportKinds["records"]} {
-		row := formatRow(newCSVTable(strings.Fields(kind.columns), kind.maxBodySize))
-		testutil.RequireEqual(t, "id in "+row, strings.Contains(row, record.ID.String()), true)
-		var result error
-		if !strings.Contains(row, record.RecordID.String()) {
-			result = errMissingID
+		for recordID, expected := range map[ledger.Hash]ledger.Hash{{}: id, newID: newID} {
+			var output strings.Builder
+			f := &exportFlags{table: newCSVTable(strings.Fields(kind.columns), kind.lastColumn, kind.maxBodySize)}
+			testutil.RequireSuccess(t, f.table.writeHeader(&output))
+			record := client.Record{ID: id, RecordID: recordID, Direction: client.DirectionSent, Body: make([]byte, client.MaxRecordSize)}
+			testutil.RequireSuccess(t, f.writeRecordRow(&output, newRecordOutput(record)))
+			rows := must.Get(csv.NewReader(strings.NewReader(output.String())).ReadAll())
+			last := len(rows[0]) - 1
+			testutil.RequireEqual(t, "id and last column", [3]string{rows[1][0], rows[0][last], rows[1][last]}, [3]string{id.String(), "record_id", expected.String()})
 		}
-		testutil.ExpectFailure(t, errMissingID, result)
 	}
 }
