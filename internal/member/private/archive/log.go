@@ -132,10 +132,10 @@ func (l itemLog) readItem(offset int64) (*item, int64, error) {
 func (l itemLog) visitIntactItems(end int64, visit func(offset int64, value *item) error) error {
 	_, err := logFormat.Scan(&zeroingReader{file: l}, 0, end, func(frame framing.Frame) error {
 		var value item
-		if frame.Sequence != uint64(frame.Offset) || codec.Unmarshal(frame.Payload, &value) != nil {
-			return nil
+		if frame.Sequence == uint64(frame.Offset) && codec.Unmarshal(frame.Payload, &value) == nil {
+			return visit(frame.Offset, &value)
 		}
-		return visit(frame.Offset, &value)
+		return nil
 	})
 	return err
 }
