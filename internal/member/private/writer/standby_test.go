@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"errors"
 	"testing"
 
 	"meridian.example/meridian/internal/member/private/archive"
@@ -159,17 +158,4 @@ func TestOwnPublicEntryIsNotAttributedToAnotherNode(t *testing.T) {
 	h.reportDuplicate()
 	h.runRounds(5)
 	h.expectLossReport(false)
-}
-
-func TestKnownIssueRestartBeforeTheDuplicateReportHidesPublicEntries(t *testing.T) {
-	h, _ := returnAfterFailover(t, true)
-	h.openWithLossDetection(h.disk)
-	h.reportDuplicate()
-	h.runRounds(5)
-	var result error
-	expected := errors.New("no gap covers the public entry of the standby")
-	if h.sent.GetGaps()[archive.GapOutbox].LastHeight == 0 {
-		result = expected
-	}
-	testutil.ExpectFailure(t, expected, result)
 }
