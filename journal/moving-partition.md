@@ -29,9 +29,12 @@ After a lasting one they keep it as their standby, and try it up to three more t
 
 **Cause.** Members also exchanged workers while the whole group was paused. A standby sends no report, so nothing reverted the exchange.
 
-**Attempt.** The bug is open. Reverting the exchanges once all three workers report the group's pause removed it in the simulator, but that change was not fully verified.
+**Fix.** A member reverts a group's exchanges once all three workers report, for one submission, that the group lacks its quorum, and one of them has its own.
+A worker that the member has judged isolated stays avoided. The tester's script now ends with 6 members on each replica, 10 s after the cut, in one run.
 
-**Test.** `TestKnownIssueBriefQuorumLossConcentratesMembers`.
+**Test.** `TestBriefQuorumLossDoesNotConcentrateMembers`.
+
+**Cost.** A member that returns to a worker which is still cut off after the pause needs one more report to leave it.
 
 ## Still open: most members are distant
 

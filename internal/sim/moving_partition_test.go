@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -76,8 +75,7 @@ func TestMembersReplaceAnIsolatedStandby(t *testing.T) {
 }
 
 // Without two of its replicas, a group has no quorum. The third must not keep their members afterwards.
-func TestKnownIssueBriefQuorumLossConcentratesMembers(t *testing.T) {
-	errExcessMembers := errors.New("a replica has more members than after the failure of one peer")
+func TestBriefQuorumLossDoesNotConcentrateMembers(t *testing.T) {
 	for _, duration := range []time.Duration{1500 * time.Millisecond, 2 * time.Second, 3 * time.Second, 4500 * time.Millisecond, 10 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
 			runSizedScenario(t, ledgertest.Options{MemberCount: 6}, 0, func(s *simulation) []*machine {
@@ -88,11 +86,9 @@ func TestKnownIssueBriefQuorumLossConcentratesMembers(t *testing.T) {
 				members := s.listMachines(func(m *machine) bool {
 					return m.role == RoleMember && m.process.member.GetHealth().Groups[0].Worker == replicas[2].name
 				})
-				var err error
 				if len(members) > 3 {
-					err = fmt.Errorf("%w: %d of 6, expected at most 3", errExcessMembers, len(members))
+					t.Errorf("%s has %d of 6 members, expected at most 3, as after the failure of one replica", replicas[2].name, len(members))
 				}
-				testutil.ExpectFailure(t, errExcessMembers, err)
 				return nil
 			})
 		})

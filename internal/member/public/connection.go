@@ -296,7 +296,7 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
 	quorum := &l.history.submissions[index].quorums[c.group]
 	quorum.isReported, quorum.pausedGroups = true, state.pausedGroups
-	c.recordQuorums(state.pausedGroups)
+	c.recordQuorums(&l.history.submissions[index].quorums)
 	// This needs no second welcome, which does not come during a pause.
 	signedHeight := report.Height
 	if report.IsNextBlockSigned {

@@ -82,6 +82,17 @@ func (q *quorumReports) getIsolation(group uint8) isolationLevel {
 	return level
 }
 
+// isGroupPaused reports whether the workers of all groups have reported that group lacks its quorum, and one
+// of them has the quorum of its own group.
+func (q *quorumReports) isGroupPaused(group uint8) bool {
+	for _, report := range q {
+		if report.pausedGroups&(1<<group) == 0 {
+			return false
+		}
+	}
+	return q.getIsolation(group) == isolationNone
+}
+
 // findIsolation returns the level that the latest reportCount reports of group all show. Unless
 // w is nil, they must all be from w.
 func (h *submissionHistory) findIsolation(group uint8, w *workerRecord, reportCount int) isolationLevel {
@@ -114,15 +125,27 @@ func (l *links) judgeIsolation() {
 	}
 }
 
-// recordQuorums applies protocol.Report.PausedGroups. A worker without any quorum is exchanged with
-// the standby at once, since that needs no dial.
-func (c *connection) recordQuorums(pausedGroups uint8) {
-	switch record := &c.worker.isolation; pausedGroups {
+// recordQuorums applies the report that c has added to reports. A worker without any quorum is exchanged with
+// the standby at once, since that needs no dial. A pause of the whole group reverts the exchanges: they do not
+// help, and would leave most members on a minority of its workers.
+func (c *connection) recordQuorums(reports *quorumReports) {
+	now := c.links.host.Now()
+	switch record := &c.worker.isolation; reports[c.group].pausedGroups {
 	case 0:
 		*record = isolationRecord{}
 	case allGroups:
-		record.standbyUntil = c.links.host.Now() + c.links.getIsolationDuration(c.group, c.worker)
+		record.standbyUntil = now + c.links.getIsolationDuration(c.group, c.worker)
 		record.cutOffCount++
+	}
+	for group, workers := range c.links.pool.workers {
+		if !reports.isGroupPaused(uint8(group)) {
+			continue
+		}
+		for _, w := range workers {
+			if w.isolation.getLevel(now) == isolationNone {
+				w.isolation.standbyUntil, w.isolation.cutOffCount = 0, 0
+			}
+		}
 	}
 }
 
