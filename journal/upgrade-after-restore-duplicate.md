@@ -4,7 +4,7 @@
 
 **Cause.** Outbox format 1 has no gaps, and its converted cursor counted as proof that the outbox knew every earlier block.
 
-**Fix.** That release's pruned blocks before the first gap have a horizon. A keyed request that may be as old, and that the node does not find, gets 409. Requests that an earlier release queued are exempt. An outbox that the second or third release converted does not get this horizon.
+**Fix.** That release's pruned blocks before the first gap have a horizon. A keyed request that may be as old, and that the node does not find, gets 409. Requests that an earlier release queued are exempt. [A later fix](chained-upgrade-duplicate.md) covers an outbox that the second or third release converted.
 
 **Test.** `TestRepetitionFromAPrunedBlockOfVersion1IsRefused`.
 

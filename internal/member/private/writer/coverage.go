@@ -47,6 +47,8 @@ type coverageMap struct {
 	duplicateHeight atomic.Uint64
 	// isOutboxIncomplete is outbox.Outbox.IsIncomplete.
 	isOutboxIncomplete func() bool
+	// findUpgradeTime is the method of lister.
+	findUpgradeTime func() (int64, error)
 
 	markers     []markerIDs
 	markerMutex sync.Mutex // serializes the updates of markerState

@@ -45,7 +45,7 @@ func (c *coverageMap) listHorizons() []horizonPair {
 // Every restart leaves a gap that finally passes a horizon. Unless the outbox is known to be lost, such
 // gaps count as downtime once they are older than defaultRequestAge, except for a submission that
 // the node could not find if it was saved, and that is known to be as old or is an opaque public entry.
-func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, now time.Time) past {
+func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, upgradeTime int64, now time.Time) past {
 	firstTime, isUnopened := request.GetUncheckedTime(submission), c.sent.getOpened != nil && c.sent.getArchive() == nil
 	recentTime := min(now.Add(-defaultRequestAge).UnixMilli(), request.SubmittedAt)
 	isHidden := func(horizon int64) bool { return horizon > 0 && firstTime <= horizon }
@@ -83,8 +83,8 @@ func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.
 	isHiddenAtPresumedAge := func(horizon int64) bool {
 		return isHidden(horizon) && (firstTime != outbox.UnstatedTime || horizon >= recentTime)
 	}
-	if isHidden(c.getStored().Version1Time) {
-		if horizon := c.getUntrackedHorizon(); isHiddenAtPresumedAge(horizon) {
+	if bound := c.boundUntrackedHorizon(upgradeTime); isHiddenAtPresumedAge(bound) {
+		if horizon := min(bound, c.getPrunedTime(c.store.FirstHeight()-1)); isHiddenAtPresumedAge(horizon) {
 			return newHiddenPast(ReasonLedgerPruned, horizon, "the first release's blocks of that time are pruned")
 		}
 	}

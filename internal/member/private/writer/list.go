@@ -34,6 +34,7 @@ type lister struct {
 	unarchived           unarchivedSet
 	divergences          divergenceCache
 	lastMigratedSequence atomic.Pointer[uint64]
+	upgradeTime          atomic.Int64
 }
 
 func newLister(t *tracker) *lister {

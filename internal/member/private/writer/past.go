@@ -89,11 +89,12 @@ func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error
 	}
 	hasTombstone, err := q.hasTombstone(submission)
 	_, markerErr := q.coverage.readMarkers()
-	if err := errors.Join(savedErr, err, markerErr); err != nil {
+	upgradeTime, upgradeErr := q.coverage.findUpgradeTime()
+	if err := errors.Join(savedErr, err, markerErr, upgradeErr); err != nil {
 		return past{hasTombstone: hasTombstone}, err
 	}
 	// The horizons follow the lookups, during which blocks can be pruned or their index found damaged.
-	result := q.coverage.checkHorizons(q.request, submission, q.sender.getTime())
+	result := q.coverage.checkHorizons(q.request, submission, upgradeTime, q.sender.getTime())
 	progress := &q.request.Progress
 	result.isReversible = result.isReversible && !progress.MayBeSaved
 	if progress.MayBeSaved && result.verdict != verdictUnknown && (progress.NeedsNewEntries || hasTombstone || q.isLossSuspected()) {

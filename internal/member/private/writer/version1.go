@@ -1,9 +1,12 @@
 package writer
 
 import (
+	"cmp"
 	"compress/flate"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"math"
 	"sync"
 
 	"meridian.example/meridian/internal/member/private/outbox"
@@ -40,14 +43,39 @@ func (c *coverageMap) markVersion1Cursor(height uint64) {
 	}
 }
 
-// getUntrackedHorizon returns the horizon of the pruned blocks of that release before the first gap.
-// Its outbox recorded no gaps, so a restored one can lack the entries of any of them.
-func (c *coverageMap) getUntrackedHorizon() int64 {
-	coverage, firstHeight, admissionHeight := c.getStored(), c.store.FirstHeight(), c.roster.getTrace().admissionHeight
-	if coverage.Version1Time == 0 || firstHeight <= admissionHeight+1 || len(coverage.Gaps) > 0 && coverage.Gaps[0].FirstHeight <= admissionHeight+1 {
+// findUpgradeTime returns the time of the first submission after those of format version 1,
+// math.MaxInt64 if it is unknown, or 0 if the outbox has none of that format.
+func (l *lister) findUpgradeTime() (upgradeTime int64, _ error) {
+	if cached := l.upgradeTime.Load(); cached > 0 || !l.outbox.IsUpgraded() {
+		return cached, nil
+	}
+	lastSequence, err := l.findLastMigratedSequence()
+	if err == nil && lastSequence > 0 {
+		var first outbox.Item
+		if first, err = l.outbox.FindSequence(lastSequence + 1); err == nil {
+			upgradeTime = first.GetSubmissionTime()
+			l.upgradeTime.Store(upgradeTime)
+		}
+	}
+	if errors.Is(err, ErrNotFound) || errors.Is(err, outbox.ErrDamaged) {
+		return math.MaxInt64, nil
+	}
+	return upgradeTime, err
+}
+
+// boundUntrackedHorizon returns a time that none of that release's blocks before the first gap follows, or 0 if none is
+// pruned. Its outbox recorded no gaps, so a restored one can lack the entries of any of them. The next two releases
+// stored no time of the conversion, but every stored time follows it. upgradeTime is the result of findUpgradeTime.
+func (c *coverageMap) boundUntrackedHorizon(upgradeTime int64) int64 {
+	coverage, admissionHeight := c.getStored(), c.roster.getTrace().admissionHeight
+	if coverage.Version1Time == 0 && upgradeTime == 0 || c.store.FirstHeight() <= admissionHeight+1 || len(coverage.Gaps) > 0 && coverage.Gaps[0].FirstHeight <= admissionHeight+1 {
 		return 0
 	}
-	return min(c.getPrunedTime(firstHeight-1), coverage.Version1Time-version1AcceptanceMilliseconds)
+	bound := min(cmp.Or(upgradeTime, math.MaxInt64), cmp.Or(coverage.Version1Time, math.MaxInt64), cmp.Or(coverage.PrunedHorizon, math.MaxInt64))
+	if len(coverage.Gaps) > 0 {
+		bound = min(bound, getLastTime(coverage.Gaps[0]))
+	}
+	return bound
 }
 
 // getVersion1Horizon returns the horizon of the gaps in which findVersion1Record can miss a record.

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
@@ -95,4 +96,44 @@ func TestRepetitionFromAPrunedBlockOfVersion1IsRefused(t *testing.T) {
 	h.runRounds(5)
 	h.saveAll(newPublic("undated entry", ""))
 	h.expectRefusal(ErrUnverifiable, "pruned", entry)
+}
+
+func TestRepetitionFromAPrunedBlockOfVersion1IsRefusedAfterALaterRelease(t *testing.T) {
+	for _, storesVersion1Time := range []bool{false, true} {
+		h := newArchiveHarness(t)
+		h.upgradeMember(nil)
+		h.drainQueue()
+		lost := stateTime(newPublic("saved after the backup", ""), h.getTime())
+		backup := h.backUpOutbox()
+		h.saveAll(lost)
+		h.runRounds(10)
+		h.retainBlocks = 2
+		h.loseDerivedData(nil)
+		h.restartMember(h.disk)
+		h.pruneBlocks()
+
+		// The cursor passed that block without a gap. The second and third release then stored their first gap.
+		converted, height, upgradeTime := must.Get(outbox.Open(outbox.Options{FS: backup, LedgerID: h.chain.Genesis.LedgerID()})), h.chain.Tip.Height, h.getTime().UnixMilli()
+		coverage := outbox.Coverage{Gaps: []outbox.Gap{{FirstHeight: height, LastHeight: height, LastTime: upgradeTime}}, ReleasedHeight: height}
+		if storesVersion1Time {
+			coverage.Version1Time = upgradeTime
+		}
+		converted.SetCursor(outbox.Cursor{Height: height, Coverage: coverage})
+		h.requireSuccess(converted.Append(nil))
+		h.requireSuccess(converted.Close())
+		h.sentDisk = memfs.New(3)
+		h.restartMember(backup)
+		h.runRounds(80) // a stated time counts as a minute earlier
+		h.expectRefusal(ErrUnverifiable, "pruned", lost)
+
+		laterTime := h.getTime()
+		h.saveAll(SubmissionInput{IsPublic: true, Body: []byte("first after the upgrade")})
+		h.runRounds(80)
+		old := stateTime(newPublic("two days old", ""), laterTime.Add(70*time.Second))
+		h.restartMember(h.disk)
+		h.expireMissedBlocks()
+		h.expectRefusal(ErrUnverifiable, "pruned", lost)
+		h.saveAll(newPublic("undated entry", ""))
+		h.saveAll(old)
+	}
 }
