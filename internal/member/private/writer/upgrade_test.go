@@ -1,12 +1,16 @@
 package writer
 
 import (
+	"errors"
 	"testing"
 
+	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -62,4 +66,22 @@ func TestUpgradeKeepsTheQueueOfANodeStartedFromACheckpoint(t *testing.T) {
 	h.runRounds(20)
 	h.expectState(id, StateSaved, "")
 	h.expectInbox(h.chain.Members[1], mixedBatch[2])
+}
+
+func TestKnownIssueFalseLossReportOfTheThirdReleaseRemains(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.saveAll(mixedBatch[2])
+	h.sentDisk = memfs.New(2) // The first release had no archive of sent records.
+	h.openWithLossDetection(h.disk)
+	h.outboxState.HadRecordAtStart = func(ledger.Hash) (bool, error) { return false, nil } // as after that release's conversion
+	h.runRounds(5)
+	h.expectLossReport(true)
+	h.openWithLossDetection(h.disk)
+	h.runRounds(5)
+	var result error
+	expected := errors.New("an intact outbox is reported lost")
+	if h.sent.GetGaps()[archive.GapOutbox].LastHeight > 0 {
+		result = expected
+	}
+	testutil.ExpectFailure(t, expected, result)
 }

@@ -121,7 +121,7 @@ func Open(o Options) (*Writer, error) {
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
 	w.tracker = &tracker{branch: guard, outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = newLister(w.tracker)
-	coverage.findUpgradeTime = w.lister.findUpgradeTime
+	coverage.findUpgradeTime = w.findUpgradeTime
 	w.reviser = &reviser{outbox: box, keys: keys, roster: members, coverage: coverage, migrated: migrated, sealer: sealing, tracker: w.tracker, sender: w.sender}
 	w.intake = &intake{
 		outbox: box, keys: keys, roster: members, coverage: coverage, sealer: sealing, tracker: w.tracker, sender: w.sender,
