@@ -9,3 +9,6 @@
 **Test.** `TestLastSequenceIncludesTheMigratedHistory`.
 
 **Cost.** None.
+
+**Open.** The third release has the same bug, and its stored report outlasts the next upgrade (`TestKnownIssueFalseLossReportOfTheThirdReleaseRemains`). Removing reports
+of that release would also hide true losses of public entries, which leave no other evidence.
