@@ -12,6 +12,7 @@ import (
 	"encoding/hex"
 	"regexp"
 	"slices"
+	"strconv"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
@@ -28,7 +29,7 @@ type Range struct{ Start, End int }
 
 // Matcher tests documents for one query. It ignores case, accents and character encoding,
 // and the separators that [pattern] describes. An escape, such as \u00fc or &#252; in a document
-// or \xFC in the query, matches both itself and its character.
+// or \xFC or \n in the query, matches both itself and its character.
 // It is not safe for concurrent use.
 type Matcher struct {
 	// patterns are the variants of the query; any of them may match.
@@ -40,15 +41,34 @@ type Matcher struct {
 
 var byteEscape = regexp.MustCompile(`(?i)\\x[89a-f][0-9a-f]`)
 
+// displayEscape matches what the commands and the console print in place of a byte or a control character.
+var displayEscape = regexp.MustCompile(`\\(?:[abfnrtv]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4}|U[[:xdigit:]]{8})`)
+
+// whiteSpaceEscape may also begin a name in a Windows path, so its character matches only itself.
+var whiteSpaceEscape = regexp.MustCompile(`\\[fnrtv]`)
+
+func decodeDisplayEscape(escape []byte) []byte {
+	decoded, err := strconv.Unquote(`"` + string(escape) + `"`)
+	if err != nil { // It is a surrogate, or beyond Unicode.
+		return escape
+	}
+	return []byte(decoded)
+}
+
 // NewMatcher returns the matcher of query. An empty query matches every document.
 func NewMatcher(query string) *Matcher {
 	m := new(Matcher)
 	unescaped := byteEscape.ReplaceAllFunc([]byte(query), func(escape []byte) []byte { return must.Get(hex.AppendDecode(nil, escape[2:])) })
-	for _, text := range slices.CompactFunc([][]byte{[]byte(query), unescaped}, bytes.Equal) {
+	decoded := displayEscape.ReplaceAllFunc(unescaped, decodeDisplayEscape)
+	for _, text := range slices.CompactFunc([][]byte{[]byte(query), unescaped, decoded}, bytes.Equal) {
 		m.normalizer.normalizeText(text, 0)
 		// A query of which nothing remains, such as one accent, must not match every document.
 		if normalized := bytes.Clone(m.normalizer.output); len(normalized) > 0 || query == "" {
-			m.patterns = append(m.patterns, compilePatterns(normalized)...)
+			if bytes.Equal(text, decoded) && whiteSpaceEscape.MatchString(query) {
+				m.patterns = append(m.patterns, newPattern(normalized, modeLiteral))
+			} else {
+				m.patterns = append(m.patterns, compilePatterns(normalized)...)
+			}
 			m.indexKeys = append(m.indexKeys, computeQueryKey(normalized))
 		}
 	}

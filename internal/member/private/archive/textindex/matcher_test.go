@@ -95,6 +95,21 @@ var spellings = map[string][]string{
 	"BK1002347C":     {"«BK 100234-7 C»"},
 	"Suez 1250000":   {"«Suez 1.250.000»", "Suez 12500.00"},
 	"Suez 12500.00":  {"«Suez 12,500.00»", "Suez 1250000"},
+
+	`"temperature":-18`:     {"{\n  «\"temperature\": -18»\n}", "«\"temperature\"\t:\r\n-18»", `"temperature": 18`, `"temperature": - 18`, `"temperature": -1 8`, `"tempera ture":-18`},
+	`"port": "Malmö", "kg"`: {`{«"port":"MALMOE","kg"»:5}`, "«\"port\": \"Malmo\",\n    \"kg\"»", `"port":"Malmo e","kg"`, `"port";"Malmö";"kg"`},
+	`"kg":[1,5]`:            {"«\"kg\": [\n 1,\n 5\n]»", `"kg":[15]`},
+	"kg=12,500":             {"«kg = 12,500»", "kg=12, 500 cartons"},
+	"<a><b>x y</b>":         {"«<a>\n  <b>x\n y</b>»", "<a><b>xy</b>"},
+	"RETURN = -11":          {"«RETURN    = -11»", "«RETURN=-11»", "RETURN = 11"},
+	`A1    12" pipe`:        {"«A1\t12\" pipe»", `A112" pipe`},
+	" kg=5 ":                {"x\t«kg = 5»\n", "a «kg = 5»", "-kg = 5", "kg = 5.5", "kg = 50"},
+	"gate 4":                {"«gate\r\n\r\n\r\n4»"},
+	"B 5":                   {"«B\t5»", "B5", "B -5"},
+	" \t":                   {"gate"},
+	`EQD\x1dCN\u001d4`:      {"«EQD\x1dCN\x1d4»", `«EQD\x1dCN\u001d4»`},
+	`broken\r\nat`:          {"«broken\r\nat»", `«broken\r\nat»`, "broken\r\ngate"},
+	`\tom`:                  {`CORP«\tom»`, "seal omitted"},
 }
 
 // encodeDocument converts a document of spellings with encode.

@@ -3,6 +3,7 @@ package textindex
 import (
 	"bytes"
 	"regexp"
+	"strings"
 	"unicode/utf8"
 
 	"meridian.example/meridian/internal/gate"
@@ -18,6 +19,18 @@ const (
 	maxPunctuationCount = 3
 	// syntaxCharacters mark a query as a fragment of JSON or XML, whose punctuation is significant.
 	syntaxCharacters = `"=<>{}`
+	// structuralCharacters are those of such a fragment beside which white space is insignificant.
+	structuralCharacters = syntaxCharacters + "[]:,"
+)
+
+// matchMode is the way in which the separators of a text may differ from those of a pattern.
+type matchMode uint8
+
+const (
+	modeLiteral matchMode = iota
+	// modeReindented equates all runs of white space.
+	modeReindented
+	modeRespaced
 )
 
 // containerNumber matches a normalized number of ISO 6346 without separators.
@@ -37,8 +50,8 @@ type pattern struct {
 	query  []byte
 	tokens []token
 	// prefix starts every match.
-	prefix     []byte
-	isRespaced bool
+	prefix []byte
+	mode   matchMode
 	// endsWithSeparator requires a separator after a respaced form.
 	endsWithSeparator bool
 
@@ -59,26 +72,47 @@ type matchState struct {
 // compilePatterns returns the patterns of a normalized query, of which any may match. All
 // spellings of a container number have the same respaced pattern.
 func compilePatterns(query []byte) []*pattern {
-	literal, respaced := newPattern(query, false), newPattern(query, true)
-	if len(respaced.tokens) < minRespacedLength || bytes.ContainsAny(query, syntaxCharacters) {
-		return []*pattern{literal}
-	}
-	if compact := respaced.formatCompact(); len(containerNumber.Find(compact)) == len(compact) {
-		if container := newPattern(compact, true); container.matchesText(query) {
-			return []*pattern{literal, container}
+	literal, respaced := newPattern(query, modeLiteral), newPattern(query, modeRespaced)
+	patterns, hasSyntax := []*pattern{literal}, bytes.ContainsAny(query, syntaxCharacters)
+	if len(respaced.tokens) >= minRespacedLength && !hasSyntax {
+		if compact := respaced.formatCompact(); len(containerNumber.Find(compact)) == len(compact) {
+			if container := newPattern(compact, modeRespaced); container.matchesText(query) {
+				return []*pattern{literal, container}
+			}
 		}
+		patterns = append(patterns, respaced)
 	}
-	return []*pattern{literal, respaced}
+	if reindented := newPattern(query, modeReindented); len(reindented.tokens) > 0 && (hasSyntax || len(reindented.tokens) < len(literal.tokens)) {
+		if hasSyntax {
+			reindented.markOptionalWhiteSpace()
+		}
+		patterns = append(patterns, reindented)
+	}
+	return patterns
 }
 
-func newPattern(query []byte, isRespaced bool) *pattern {
-	p := &pattern{query: query, prefix: query, isRespaced: isRespaced, endsWithSeparator: !endsWithSignificant(query)}
+// markOptionalWhiteSpace sets hasOptionalWhiteSpace beside structuralCharacters. Outside an array, a comma
+// between two digits may be part of a number.
+func (p *pattern) markOptionalWhiteSpace() {
+	hasArray := bytes.ContainsAny(p.query, "[]")
+	isStructural := func(index int) bool {
+		t := p.tokens[index]
+		isInNumber := t.character == ',' && !hasArray && isDigitAt(p.query, t.Start-1) && index+1 < len(p.tokens) && p.tokens[index+1].class == classDigit
+		return strings.ContainsRune(structuralCharacters, t.character) && !isInNumber
+	}
+	for index := range p.tokens {
+		p.tokens[index].hasOptionalWhiteSpace = isStructural(index) || index > 0 && isStructural(index-1)
+	}
+}
+
+func newPattern(query []byte, mode matchMode) *pattern {
+	p := &pattern{query: query, prefix: query, mode: mode, endsWithSeparator: !endsWithSignificant(query)}
 	for next := (token{}); next.End < len(query); {
-		if next.readToken(query, next.End, isRespaced, &p.steps); next.Start < next.End {
+		if next.readToken(query, next.End, mode, &p.steps); next.Start < next.End {
 			p.tokens = append(p.tokens, next)
 		}
 	}
-	if isRespaced && len(p.tokens) > 0 {
+	if mode != modeLiteral && len(p.tokens) > 0 {
 		p.prefix = query[p.tokens[0].Start:p.tokens[0].End]
 	} else if index := bytes.IndexAny(query, "aou"); index >= 0 {
 		p.prefix = query[:index+1] // An optional letter may follow.
@@ -90,7 +124,7 @@ func newPattern(query []byte, isRespaced bool) *pattern {
 			digits[6].isCheckDigit = true
 		}
 	}
-	if isRespaced {
+	if mode == modeRespaced {
 		p.markQuantities(query)
 	}
 	p.stateGenerations = make([]int, 2*(len(p.tokens)+1))
@@ -141,7 +175,7 @@ func (p *pattern) visitMatches(text []byte, visit func(Range) bool) bool {
 				break
 			}
 		}
-		if actual.readToken(text, offset, p.isRespaced, &p.steps); actual.Start == actual.End {
+		if actual.readToken(text, offset, p.mode, &p.steps); actual.Start == actual.End {
 			break
 		}
 		p.advanceStates(text, &actual)
@@ -164,7 +198,7 @@ func (p *pattern) findStart(text []byte, offset int) int {
 		}
 		offset += distance
 		next := offset + len(p.prefix)
-		if !p.isRespaced || p.tokens[1].isOptional || next == len(text) {
+		if p.mode != modeRespaced || p.tokens[1].isOptional || next == len(text) {
 			return offset
 		}
 		// The prefix is one character, so most of its occurrences precede another letter or digit.
@@ -214,6 +248,9 @@ func (p *pattern) addState(state matchState) {
 // compareSeparators compares the separators before actual with those before tokens[index], for an index above 0.
 func (p *pattern) compareSeparators(index int, text []byte, actual *token) (isAllowed, dividesDifferently bool) {
 	expected := &p.tokens[index]
+	if p.mode == modeReindented {
+		return expected.hasOptionalWhiteSpace || (len(expected.separators) == 0) == (len(actual.separators) == 0), false
+	}
 	if bytes.Equal(expected.separators, actual.separators) {
 		return expected.mark.hasSameSign(actual.mark), false // The sign may precede a currency code.
 	}
@@ -249,6 +286,10 @@ func (p *pattern) changesRange(index int, actual *token) bool {
 
 func (p *pattern) canStartAt(text []byte, actual *token) bool {
 	expected, mark := &p.tokens[0], actual.mark
+	if p.mode == modeReindented {
+		return actual.character == expected.character && !actual.isOptional &&
+			(len(expected.separators) == 0 || expected.hasOptionalWhiteSpace || actual.Start == 0 || endsWithWhiteSpace(text[:actual.Start]))
+	}
 	if mark.point == ',' { // It may be the delimiter of CSV.
 		mark = numberMark{}
 	}
@@ -262,7 +303,9 @@ func (p *pattern) canEndAt(text []byte, end int, state matchState) bool {
 	switch {
 	case continuesSyllable(text, end):
 		return false
-	case p.isRespaced && p.endsWithSeparator:
+	case p.mode == modeReindented:
+		return last.End == len(p.query) || end == len(text) || startsWithWhiteSpace(text[end:])
+	case p.mode == modeRespaced && p.endsWithSeparator:
 		return following < classLetter && !hasFractionAt(text, end, last.isCheckDigit)
 	case state.isDividedDifferently && last.isCheckDigit && sizeTypeCode.Match(text[end:]):
 		return true

@@ -61,6 +61,16 @@ func endsWithSignificant(text []byte) bool {
 	return kind >= classLetter
 }
 
+func startsWithWhiteSpace(text []byte) bool {
+	character, _ := utf8.DecodeRune(text)
+	return unicode.IsSpace(character)
+}
+
+func endsWithWhiteSpace(text []byte) bool {
+	character, _ := utf8.DecodeLastRune(text)
+	return unicode.IsSpace(character)
+}
+
 // token is a character of a normalized text, with the separators that were skipped before it.
 type token struct {
 	// Range excludes the separators. It is empty at the end of the text.
@@ -78,16 +88,18 @@ type token struct {
 	// The remaining fields are set only in a pattern. startsDigitGroup marks the first and fourth
 	// digit and the check digit of a container number. isInQuantity marks a digit of a queryQuantity.
 	startsDigitGroup, isCheckDigit, isInQuantity bool
+	// hasOptionalWhiteSpace applies to the separators in modeReindented.
+	hasOptionalWhiteSpace bool
 }
 
 // readToken sets t to the token of the normalized text at offset.
-func (t *token) readToken(text []byte, offset int, skipsSeparators bool, steps *gate.StepCounter) {
+func (t *token) readToken(text []byte, offset int, mode matchMode, steps *gate.StepCounter) {
 	*t = token{Range: Range{offset, offset}}
 	for {
 		steps.AddSteps(1)
 		kind, size := readClass(text[t.End:])
 		t.class, t.Start, t.End = kind, t.End, t.End+size
-		if kind >= classLetter || size == 0 || !skipsSeparators {
+		if kind >= classLetter || size == 0 || mode == modeLiteral || mode == modeReindented && !startsWithWhiteSpace(text[t.Start:]) {
 			break
 		}
 		if kind != classSpace {
@@ -100,7 +112,7 @@ func (t *token) readToken(text []byte, offset int, skipsSeparators bool, steps *
 	if t.character == optionalA || t.character == optionalE {
 		t.character, t.isOptional = unicode.ToLower(t.character), true
 	}
-	if t.class == classDigit && skipsSeparators {
+	if t.class == classDigit && mode == modeRespaced {
 		t.mark = readNumberMark(text, t.Start)
 	}
 }
