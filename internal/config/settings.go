@@ -75,6 +75,9 @@ type MemberSettings struct {
 	TrustedCheckpoint string `toml:"trusted_checkpoint,omitempty"`
 	// Checkpoint is an optional file after whose height an empty store starts.
 	Checkpoint string `toml:"checkpoint,omitempty"`
+	// ForkFreeHeight confirms that no fork began up to that height, so that private data of those
+	// blocks is used although the ledger copy has no hash to compare.
+	ForkFreeHeight uint64 `toml:"fork_free_height,omitempty"`
 	// AllowRemoteAPI permits an APIAddress other than loopback. API traffic
 	// shows when the member writes.
 	AllowRemoteAPI bool `toml:"allow_remote_api,omitempty"`

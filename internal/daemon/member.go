@@ -35,8 +35,9 @@ type MemberOptions struct {
 	SizeLimit          store.SizeLimit
 	MaxQueuedEntries   int
 	BootstrapAddresses []string
-	// DataDirectoryOwner is as in config.MemberSettings.
+	// DataDirectoryOwner and ForkFreeHeight are as in config.MemberSettings.
 	DataDirectoryOwner string
+	ForkFreeHeight     uint64
 	// OrderRecordsWithoutKey is as in member.Options.
 	OrderRecordsWithoutKey *bool
 	// WrapDirectory, if not nil, returns the directory to use in place of the open data directory.
@@ -121,7 +122,7 @@ func startPublicHalf(options MemberOptions, pauses *pauseState, open func(member
 
 func (o *MemberOptions) buildOptions(directory vfs.FS, host node.Host) member.Options {
 	return member.Options{
-		Genesis: o.Genesis, Checkpoint: o.Checkpoint, Keyring: o.Keyring, Directory: directory, DirectoryPath: o.DataDirectory,
+		Genesis: o.Genesis, Checkpoint: o.Checkpoint, ForkFreeHeight: o.ForkFreeHeight, Keyring: o.Keyring, Directory: directory, DirectoryPath: o.DataDirectory,
 		RetainBlocks: o.RetainBlocks, SizeLimit: o.SizeLimit, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
 		MaxQueuedEntries: o.MaxQueuedEntries, BootstrapAddresses: o.BootstrapAddresses,
 		Host: host, Random: rand.Reader, Logger: o.Logger,

@@ -32,6 +32,8 @@ type Options struct {
 	// Checkpoint, if set, is where an empty ledger copy starts.
 	Checkpoint *ledger.Checkpoint
 	Keyring    *config.Keyring
+	// ForkFreeHeight is as in config.MemberSettings.
+	ForkFreeHeight uint64
 	// Directory is the data directory. The caller closes it after Close.
 	Directory vfs.FS
 	// DirectoryPath is the path of Directory, or "" if that is in memory.
@@ -99,7 +101,7 @@ func newMember(options Options) (*Member, public.Options, error) {
 	return m, public.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keys: options.Keyring.SigningKeys, Directory: ledgerDirectory, ForkDirectory: options.Directory,
 		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, GetPruneLimit: m.getPruneLimit, BootstrapAddresses: options.BootstrapAddresses,
-		SetPruningHeight: m.private.pruningHeight.Store, Mailbox: &m.mailbox, OnChange: m.signalWork, Host: options.Host, Random: options.Random, Logger: options.Logger,
+		SetPruningHeight: m.private.pruningHeight.Store, Mailbox: &m.mailbox, OnChange: m.signalWork, Host: options.Host, Random: options.Random, Logger: options.Logger, ForkFreeHeight: options.ForkFreeHeight,
 	}, nil
 }
 

@@ -30,6 +30,8 @@ type Options struct {
 	Genesis *ledger.Genesis
 	// Checkpoint, if set, is where an empty ledger copy starts.
 	Checkpoint *ledger.Checkpoint
+	// ForkFreeHeight is as in config.MemberSettings.
+	ForkFreeHeight uint64
 	// Keys are the member's signing keys, newest last.
 	Keys []ed25519.PrivateKey
 	// Directory holds the ledger copy, and ForkDirectory the evidence of forks.
@@ -77,7 +79,8 @@ func (n *Node) getStoreOptions() store.Options {
 	options := &n.options
 	return store.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, IndexEntries: true, KeepsHashes: true, HasPrivateReads: true, AllowsRetries: true,
-		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, SegmentPhase: n.sender.seed,
+		MinComparedHeight: options.ForkFreeHeight + 1,
+		RetainBlocks:      options.RetainBlocks, SizeLimit: options.SizeLimit, SegmentPhase: n.sender.seed,
 		GetPruneLimit: options.GetPruneLimit, SetPruningHeight: options.SetPruningHeight, OnPrune: options.OnPrune,
 	}
 }

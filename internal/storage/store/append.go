@@ -135,7 +135,7 @@ func (s *Store) maintainFiles() error {
 	if err := cmp.Or(s.pruneSegments(), s.updateSnapshot()); err != nil {
 		return err
 	}
-	if len(s.obsoleteNames) > 0 {
+	if len(s.obsoleteNames) > 0 && s.completeHashRecords(s.obsoleteNames[0]) {
 		isRemoved, err := vfs.RemoveIncrementally(s.directory, s.obsoleteNames[0])
 		if err != nil {
 			return err

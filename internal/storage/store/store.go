@@ -46,6 +46,8 @@ type Options struct {
 	IndexEntries bool
 	// KeepsHashes enables ComparePrunedHash for the blocks that Append stores.
 	KeepsHashes bool
+	// MinComparedHeight, unless 0, is the lowest height at which an unknown hash must not count as equal.
+	MinComparedHeight uint64
 	// HasPrivateReads keeps damage that a read finds out of the result of Scrub. A
 	// repair request would tell a replica which block was read.
 	HasPrivateReads bool
@@ -110,6 +112,7 @@ type Store struct {
 	// unexpiredMarker, if it exceeds firstHeight, is where the store would start without GetPruneLimit.
 	unexpiredMarker      marker
 	obsoleteNames        []string
+	hashCursor           hashCursor
 	hasHeaderVersionFile bool
 	// earlier is nil, or the store of the latest Extension.
 	earlier *Store

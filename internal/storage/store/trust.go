@@ -64,3 +64,8 @@ func (s *Store) GetMajorityRotationHeight() (height uint64) {
 	}
 	return height
 }
+
+// NeedsComparison reports whether data that was derived from the block of height must be refused if that block's hash is unknown.
+func (s *Store) NeedsComparison(height uint64) bool {
+	return s.options.MinComparedHeight > 0 && height >= s.options.MinComparedHeight
+}

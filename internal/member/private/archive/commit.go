@@ -69,6 +69,11 @@ func decodeVersion2State(data []byte) (old version2State, isVersion2 bool) {
 	return old, err == nil && old.Version == 2
 }
 
+func decodeVersion3State(data []byte) (old version3State, isVersion3 bool) {
+	err := codec.Unmarshal(data, &old)
+	return old, err == nil && old.Version == 3
+}
+
 // decodeState also converts versions 2 to 4.
 func decodeState(data []byte) (decoded state, _ error) {
 	if old, isVersion2 := decodeVersion2State(data); isVersion2 {
@@ -77,8 +82,7 @@ func decodeState(data []byte) (decoded state, _ error) {
 		coverage.Gaps[GapPruned].Extend(Gap{FirstHeight: old.Coverage.MissedHeight, LastHeight: old.Coverage.LastMissedHeight})
 		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: coverage, LogSize: old.LogSize}, nil
 	}
-	var previous version3State
-	if codec.Unmarshal(data, &previous) == nil && previous.Version == 3 {
+	if previous, isVersion3 := decodeVersion3State(data); isVersion3 {
 		coverage := Coverage{FirstHeight: previous.Coverage.FirstHeight, Height: previous.Coverage.Height}
 		copy(coverage.Gaps[:], previous.Coverage.Gaps[:])
 		coverage.Gaps[GapExpiredPartial], coverage.Gaps[GapPartial] = coverage.Gaps[GapPartial], Gap{}
@@ -103,13 +107,13 @@ type commitFile struct {
 	// saved is the content of the file, unless isUncertain.
 	saved       state
 	isUncertain bool
-	// isVersion2 means that the file still has that format version.
-	isVersion2 bool
+	// isReleased means that the file still has format version 2 or 3.
+	isReleased bool
 }
 
-// HasVersion2Commit reports whether the commit file has format version 2, which lacks GapOutbox.
+// HasReleasedCommit reports whether the commit file has format version 2, which lacks GapOutbox, or 3, which may be its conversion.
 // Only the writing goroutine calls it.
-func (a *Archive) HasVersion2Commit() bool { return a.commit.isVersion2 }
+func (a *Archive) HasReleasedCommit() bool { return a.commit.isReleased }
 
 func (c *commitFile) openFile() (*store.StateFile, []byte, error) {
 	if err := zeroBadSectors(c.directory, CommitFileName); err != nil {
@@ -126,7 +130,9 @@ func (c *commitFile) loadState(expected state) (isFound bool, err error) {
 	if err != nil || data == nil {
 		return false, err
 	}
-	_, c.isVersion2 = decodeVersion2State(data)
+	_, isVersion2 := decodeVersion2State(data)
+	_, isVersion3 := decodeVersion3State(data)
+	c.isReleased = isVersion2 || isVersion3
 	c.saved, err = decodeState(data)
 	switch {
 	case err != nil:
@@ -154,7 +160,7 @@ func (c *commitFile) saveState(next state) error {
 	err := c.file.Save(codec.Marshal(next))
 	c.isUncertain = err != nil
 	if err == nil {
-		c.saved, c.isVersion2 = next, false
+		c.saved, c.isReleased = next, false
 	}
 	return err
 }

@@ -15,7 +15,7 @@ import (
 var ErrForkPointPruned = errors.New(`it has data of a discarded branch, and the ledger copy lacks the blocks that show which; ` +
 	`move "ledger" away and fetch it again without retention or checkpoint, or restore "outbox", "inbox" and "sent" from before the fork`)
 
-// ErrBranchUnknown reports private data that precedes both the ledger copy and what may be the resolution of a fork.
+// ErrBranchUnknown reports private data that precedes the ledger copy, so that a fork may have been resolved since.
 var ErrBranchUnknown = errors.New("it may have data of a discarded branch")
 
 // Ledger is the part of *store.Store that this package reads.
@@ -25,6 +25,7 @@ type Ledger interface {
 	ReadBlock(height uint64) (*ledger.Block, error)
 	ComparePrunedHash(height uint64, hash ledger.Hash) (isEqual, isKnown bool, _ error)
 	GetMajorityRotationHeight() uint64
+	NeedsComparison(height uint64) bool
 }
 
 // Position identifies a block, and thereby all earlier ones. Hash is zero if it is unknown.
@@ -95,6 +96,10 @@ func (p Position) CompareLatest(blocks Ledger) (Relation, error) {
 	if height := blocks.GetMajorityRotationHeight(); height > p.Height {
 		return RelationPending, fmt.Errorf(`%w: the ledger copy lacks its block %d, and block %d rotated the replica keys as after a fork; `+
 			`move "ledger" away and fetch it again without a checkpoint, or with one from well before the missing block`, ErrBranchUnknown, p.Height, height)
+	}
+	if blocks.NeedsComparison(p.Height) {
+		return RelationPending, fmt.Errorf(`%w: the ledger copy lacks its block %d; move "ledger" away and fetch it again without a checkpoint, `+
+			`or, if the operators confirm that the ledger has had no fork, set fork_free_height = %d and restart`, ErrBranchUnknown, p.Height, blocks.FirstHeight()-1)
 	}
 	return RelationUnknown, nil
 }

@@ -84,6 +84,20 @@ func TestArchiveStallsIfItsLedgerCopyStartsAfterTheResolutionOfAFork(t *testing.
 	requireRecords(t, b, common)
 }
 
+func TestArchiveBelowItsLedgerCopyStallsUntilItsBranchIsConfirmed(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	l.scanDiscardedBranch(disk)
+	for range 10 {
+		l.AppendBlock()
+	}
+	l.PrunedHeight, l.IsComparisonNeeded = l.Tip().Height-1, true
+	b := must.Get(inbox.OpenReceived(l.GetOptions(ownIndex, disk)))
+	testutil.RequireErrorContains(t, inboxtest.ScanAllBlocks(b), "fork_free_height")
+	testutil.RequireEqual(t, "IsBranchUnverified", b.GetProgress().IsBranchUnverified, true)
+	l.IsComparisonNeeded = false
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+}
+
 func TestLostCommitFileRestoresNoDiscardedRecord(t *testing.T) {
 	l, disk := newTestLedger(t), memfs.New(1)
 	common := l.saveRecords(0, 10)

@@ -7,10 +7,11 @@ import (
 	"meridian.example/meridian/internal/member/private/archive"
 )
 
-// inferOutboxGap reports a loss of the outbox that a commit file of format version 2 could not record.
+// inferOutboxGap reports a loss of the outbox that a commit file of format version 2 could not record,
+// and that its conversion to version 3 did not look for.
 // The time of the loss is unknown, so the gap has all scanned blocks.
 func (s *Scanner) inferOutboxGap(coverage *archive.Coverage) error {
-	if box := s.options.Outbox; box == nil || box.HasRecord == nil || s.isOutboxVerified || !s.HasVersion2Commit() {
+	if box := s.options.Outbox; box == nil || box.HasRecord == nil || s.isOutboxVerified || !s.HasReleasedCommit() {
 		return nil
 	}
 	isLost, err := s.hasRecordWithoutSubmission()

@@ -16,6 +16,14 @@ import (
 )
 
 func TestUpgradeReportsALossOfTheOutboxUnderVersion2(t *testing.T) {
+	checkLossReport(t, 2, []uint64{1, 2, 0, 0})
+}
+
+func TestUpgradeReportsALossThatVersion3DidNotRecord(t *testing.T) {
+	checkLossReport(t, 3, []any{1, 2, [archive.GapExpiredPartial]archive.Gap{}})
+}
+
+func checkLossReport(t *testing.T, commitVersion int, storedCoverage any) {
 	for isLost, expected := range map[bool]archive.Gap{false: {}, true: {FirstHeight: 1, LastHeight: 2}} {
 		l, disk := newTestLedger(t), memfs.New(1)
 		options, firstID := l.GetOptions(0, disk), l.saveRecords(0, 10).IDs[0]
@@ -24,7 +32,7 @@ func TestUpgradeReportsALossOfTheOutboxUnderVersion2(t *testing.T) {
 		file, data, err := store.OpenStateFile(disk, archive.CommitFileName)
 		var fields []any
 		testutil.RequireSuccess(t, errors.Join(err, codec.Unmarshal(data, &fields)))
-		fields[0], fields[3] = 2, []uint64{1, 2, 0, 0} // the format version, and its coverage
+		fields[0], fields[3] = commitVersion, storedCoverage
 		testutil.RequireSuccess(t, errors.Join(file.Save(codec.Marshal(fields[:5])), file.Close()))
 
 		hasRecord := func(id ledger.Hash) (bool, error) { return !isLost || id != firstID, nil }

@@ -1,11 +1,12 @@
 package writer
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -123,15 +124,17 @@ func TestOutboxStaysClosedIfACheckpointFollowsTheResolutionOfAFork(t *testing.T)
 }
 
 // No rotation shows that a fork was resolved, so the node sees what it sees after a long downtime.
-func TestKnownIssueCheckpointHidesADiscardedBranch(t *testing.T) {
-	errStillSaved := errors.New("a submission of the discarded branch is reported as saved")
+func TestOutboxBelowACheckpointStaysClosedUntilItsBranchIsConfirmed(t *testing.T) {
 	h := newHarness(t)
-	id := h.saveOnDiscardedBranch(newPublic("discarded", ""))[0]
-	h.replaceStore(h.chain.GetCheckpoint(h.chain.Tip.Height))
-	h.requireSuccess(h.openWriter())
-	status, err := h.writer.GetStatus(id)
-	if status.State == StateSaved {
-		err = errStillSaved
+	h.saveOnDiscardedBranch(newPublic("discarded", ""))
+	height := h.chain.Tip.Height
+	openAbove := func(forkFreeHeight uint64) error {
+		options := store.Options{Genesis: h.chain.Genesis, Checkpoint: h.chain.GetCheckpoint(height), IndexEntries: true, MinComparedHeight: forkFreeHeight + 1}
+		h.store = must.Get(store.Open(memfs.New(1), options))
+		return h.openWriter()
 	}
-	testutil.ExpectFailure(t, errStillSaved, err)
+	for _, forkFreeHeight := range []uint64{0, 1} {
+		testutil.RequireErrorContains(t, openAbove(forkFreeHeight), fmt.Sprint("fork_free_height = ", height))
+	}
+	h.requireSuccess(openAbove(height))
 }

@@ -25,6 +25,7 @@ type Ledger struct {
 	// The blocks up to PrunedHeight are unreadable.
 	PrunedHeight           uint64
 	MajorityRotationHeight uint64
+	IsComparisonNeeded     bool
 	Keyrings               []*config.Keyring
 	Random                 *rand.ChaCha8
 }
@@ -67,6 +68,9 @@ func (l *Ledger) ComparePrunedHash(uint64, ledger.Hash) (isEqual, isKnown bool, 
 
 // GetMajorityRotationHeight implements inbox.Ledger.
 func (l *Ledger) GetMajorityRotationHeight() uint64 { return l.MajorityRotationHeight }
+
+// NeedsComparison implements inbox.Ledger.
+func (l *Ledger) NeedsComparison(uint64) bool { return l.IsComparisonNeeded }
 
 // FindEntry implements inbox.Ledger.
 func (l *Ledger) FindEntry(id ledger.Hash) (store.Location, bool, error) {
