@@ -61,8 +61,6 @@ type MemberSettings struct {
 	KeyFile       string `toml:"key_file"`
 	DataDirectory string `toml:"data_dir"`
 	APIAddress    string `toml:"api_address,omitempty"`
-	// DataDirectoryOwner names the member that wrote a directory of the first release, which has no owner marker.
-	DataDirectoryOwner string `toml:"data_dir_owner,omitempty"`
 	// APITokenFile has the token with all permissions. The other three are optional.
 	APITokenFile        string `toml:"api_token_file"`
 	APIReadTokenFile    string `toml:"api_read_token_file,omitempty"`

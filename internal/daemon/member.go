@@ -35,9 +35,8 @@ type MemberOptions struct {
 	SizeLimit          store.SizeLimit
 	MaxQueuedEntries   int
 	BootstrapAddresses []string
-	// DataDirectoryOwner and ForkFreeHeight are as in config.MemberSettings.
-	DataDirectoryOwner string
-	ForkFreeHeight     uint64
+	// ForkFreeHeight is as in config.MemberSettings.
+	ForkFreeHeight uint64
 	// OrderRecordsWithoutKey is as in member.Options.
 	OrderRecordsWithoutKey *bool
 	// WrapDirectory, if not nil, returns the directory to use in place of the open data directory.

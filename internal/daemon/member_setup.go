@@ -23,7 +23,7 @@ type memberSetup struct {
 func newMemberSetup(settings *config.MemberSettings) *memberSetup {
 	s := &memberSetup{settings: settings, options: MemberOptions{
 		DataDirectory: settings.DataDirectory, MaxQueuedEntries: settings.MaxQueuedEntries, BootstrapAddresses: settings.BootstrapAddresses,
-		OrderRecordsWithoutKey: settings.OrderRecordsWithoutKey, DataDirectoryOwner: settings.DataDirectoryOwner, ForkFreeHeight: settings.ForkFreeHeight,
+		OrderRecordsWithoutKey: settings.OrderRecordsWithoutKey, ForkFreeHeight: settings.ForkFreeHeight,
 	}}
 	s.options.setRetention(settings)
 	return s

@@ -18,7 +18,7 @@ func newOwner(role datadir.Role, genesis *ledger.Genesis, keyring *config.Keyrin
 
 func newMemberOwner(options MemberOptions) datadir.Owner {
 	owner := newOwner(datadir.RoleMember, options.Genesis, options.Keyring)
-	owner.CheckContents = (&ownership.Checker{Genesis: options.Genesis, Keyring: options.Keyring, OwnerName: options.DataDirectoryOwner}).CheckContents
+	owner.CheckContents = (&ownership.Checker{Genesis: options.Genesis, Keyring: options.Keyring}).CheckContents
 	return owner
 }
 

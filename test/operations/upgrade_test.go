@@ -75,16 +75,6 @@ func (d *deployment) installProgram(program string, names ...string) {
 	}
 }
 
-// upgradeNodes installs the current program on stopped nodes. The sealed records of carrier prove that its directory is its own.
-func (r release) upgradeNodes(d *deployment, names ...string) {
-	d.installProgram(executable, names...)
-	for _, name := range names {
-		if r.commit == "edd0bbd" && name != "carrier" && slices.Contains(foundingMemberNames, name) && !strings.Contains(d.readFile(name+"/settings.toml"), "data_dir_owner") {
-			d.addSettings(name, "data_dir_owner = '"+name+"'")
-		}
-	}
-}
-
 func (d *deployment) waitForLogText(text string, names ...string) {
 	d.Helper()
 	for _, name := range names {
@@ -161,13 +151,7 @@ func (r release) checkUpgrade(t *testing.T) {
 
 	// The member forwarder is upgraded before the servers.
 	d.stopNodes("forwarder")
-	if r.commit == "edd0bbd" { // Its outbox has only a public entry.
-		d.installProgram(executable, "forwarder")
-		d.startNodes("forwarder")
-		d.waitForLogText("set data_dir_owner", "forwarder")
-		d.stopNodes("forwarder")
-	}
-	r.upgradeNodes(d, "forwarder")
+	d.installProgram(executable, "forwarder")
 	d.startNodes("forwarder")
 	if r.refusalText != "" {
 		d.waitForLogText(upgradeAdvice, "forwarder")
@@ -191,7 +175,7 @@ func (r release) checkUpgrade(t *testing.T) {
 	for _, name := range upgraded {
 		d.runCommand("store check --genesis genesis.json %s/data", name)
 	}
-	r.upgradeNodes(d, upgraded...)
+	d.installProgram(executable, upgraded...)
 	d.startNodes(upgraded...)
 	d.waitForHeight(oldTip.Height + 1)
 	next := d.getBlock(oldTip.Height + 1)
@@ -200,7 +184,7 @@ func (r release) checkUpgrade(t *testing.T) {
 
 	r.checkOutdatedMember(d)
 	d.stopNodes("terminal")
-	r.upgradeNodes(d, "terminal")
+	d.installProgram(executable, "terminal")
 	d.startNodes("terminal")
 	d.waitForAllNodes()
 	if r.hasLargeTable {

@@ -9,7 +9,6 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/daemon"
-	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
@@ -101,24 +100,11 @@ func (l *Layout) PrepareServer(id ledger.ServerID, files NodeFiles, isNewLedger 
 	return config.SaveSettings(files.SettingsFile, settings)
 }
 
-// confirmOwner sets data_dir_owner for a member of a cluster that the first release created.
-func confirmOwner(files NodeFiles, name string) error {
-	if role, isMarked := datadir.FindRole(files.DataDirectory); isMarked || role != datadir.RoleMember {
-		return nil
-	}
-	settings, err := config.LoadMemberSettings(files.SettingsFile)
-	if err != nil || settings.DataDirectoryOwner != "" || settings.DataDirectory != files.DataDirectory {
-		return err
-	}
-	settings.DataDirectoryOwner = name
-	return config.SaveSettings(files.SettingsFile, settings)
-}
-
 // PrepareMember writes the files of the API member with a roster index, unless its
 // settings exist. The paths must be absolute.
 func (l *Layout) PrepareMember(index int, files NodeFiles) error {
 	if FileExists(files.SettingsFile) {
-		return confirmOwner(files, l.Genesis.Configuration.Members[index].Name)
+		return nil
 	}
 	if err := saveKeyring(files.KeyFile, func() (*config.Keyring, error) { return l.DeriveMemberKeyring(index) }); err != nil {
 		return err

@@ -3,7 +3,6 @@ package inbox
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/store"
@@ -13,12 +12,6 @@ import (
 
 // ErrLedgerBehind reports that a retry can succeed once the ledger copy has grown.
 var ErrLedgerBehind = errors.New("the node has yet to fetch the blocks that show the owner of this directory")
-
-// HasVersion1Files reports whether directory holds an inbox of version 1.
-func HasVersion1Files(directory vfs.FS) (bool, error) {
-	names, err := directory.List()
-	return slices.Contains(names, version1StateName) || slices.Contains(names, version1SequenceName), err
-}
 
 // ReadLatestVersion1Entry returns an entry of the newest record with a readable block in an
 // inbox of version 1, or nil. If only blocks above the tip of blocks can have one, it returns

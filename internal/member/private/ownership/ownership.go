@@ -1,13 +1,11 @@
 // Package ownership finds out whether an outbox or an inbox of format version 1, which names
 // no owner, is another member's. A sealed record in an outbox names its author, and one in an
-// inbox opens only with a recipient's key. Only the former proves that a directory is this member's,
-// since a record can have several recipients. Without one, the operator must name the owner.
+// inbox opens only with a recipient's key. Public entries and pruned blocks show nothing.
 package ownership
 
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -22,38 +20,21 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// ErrUnconfirmedOwner reports a directory whose contents do not prove its owner, and that Checker.OwnerName does not confirm.
-var ErrUnconfirmedOwner = errors.New("the first release wrote the directory, and nothing in it proves which member it belongs to")
-
 // Checker checks the subdirectories of one data directory. It is not safe for concurrent use.
 type Checker struct {
 	Genesis *ledger.Genesis
 	Keyring *config.Keyring
-	// OwnerName is the setting data_dir_owner. It never overrides the contents.
-	OwnerName string
 	// authorName caches the result of a search that costs one X25519 operation per member.
 	authorName string
 }
 
 // CheckContents is a datadir.Owner.CheckContents.
-func (c *Checker) CheckContents(name string, directory vfs.FS, blocks *store.Store) (err error) {
-	isVersion1 := false
+func (c *Checker) CheckContents(name string, directory vfs.FS, blocks *store.Store) error {
 	switch name {
 	case datadir.OutboxName:
-		isVersion1, err = c.checkOutbox(directory, blocks)
+		return c.checkOutbox(directory, blocks)
 	case datadir.InboxName:
-		if isVersion1, err = inbox.HasVersion1Files(directory); isVersion1 {
-			err = c.checkInbox(directory, blocks)
-		}
-	}
-	if err != nil || !isVersion1 {
-		return err
-	}
-	switch _, ownName := c.listMembers(blocks); {
-	case ownName == "":
-		return fmt.Errorf("%w: the ledger copy does not name the key file's member yet", ErrUnconfirmedOwner)
-	case ownName != c.authorName && ownName != c.OwnerName:
-		return fmt.Errorf("%w: check data_dir, and if %s wrote it, set data_dir_owner = %[2]q and restart", ErrUnconfirmedOwner, ownName)
+		return c.checkInbox(directory, blocks)
 	}
 	return nil
 }
@@ -79,26 +60,26 @@ func newOwnerError(ownName, evidence string) error {
 	return fmt.Errorf("%w: %s, but the key file is that of %s; correct data_dir or the key file", datadir.ErrWrongOwner, evidence, ownName)
 }
 
-func (c *Checker) checkOutbox(directory vfs.FS, blocks *store.Store) (isVersion1 bool, err error) {
+func (c *Checker) checkOutbox(directory vfs.FS, blocks *store.Store) (err error) {
 	members, ownName := c.listMembers(blocks)
 	isBehind := false
 	if c.authorName == "" {
-		isVersion1, err = outbox.VisitVersion1Records(directory, c.Genesis.LedgerID(), func(request *outbox.Request) bool {
+		err = outbox.VisitVersion1Records(directory, c.Genesis.LedgerID(), func(request *outbox.Request) bool {
 			c.authorName = findAuthorName(readEntries(request, blocks), members, blocks.Tip())
 			isBehind = isBehind || request.Progress.GetLastLocation().Height > blocks.Tip().Height
 			return c.authorName == ""
 		})
 	}
 	if err != nil {
-		return false, fmt.Errorf("read the outbox: %w", err)
+		return fmt.Errorf("read the outbox: %w", err)
 	}
 	if c.authorName == "" && isBehind {
-		return false, inbox.ErrLedgerBehind
+		return inbox.ErrLedgerBehind
 	}
 	if c.authorName == "" || c.authorName == ownName {
-		return isVersion1, nil
+		return nil
 	}
-	return false, newOwnerError(ownName, "its outbox has a record that "+c.authorName+" wrote")
+	return newOwnerError(ownName, "its outbox has a record that "+c.authorName+" wrote")
 }
 
 // readEntries returns nil if a payload is neither in request nor in a readable block.

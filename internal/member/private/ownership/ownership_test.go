@@ -27,9 +27,6 @@ func TestVersion1ContentsShowTheOwner(t *testing.T) {
 			if index == ownerIndex {
 				expected = nil
 			}
-			if test.name == datadir.InboxName || index != ownerIndex { // The setting does not override the contents.
-				checker.OwnerName = genesis.Configuration.Members[index].Name
-			}
 			if err := checker.CheckContents(test.name, must.Get(vfs.OpenReadOnly("testdata/"+test.path)), blocks); !errors.Is(err, expected) {
 				t.Errorf("directory %s, member %d: error is %v, expected %v", test.path, index, err, expected)
 			}
@@ -44,20 +41,5 @@ func TestVersion1DirectoryWaitsForTheBlocksThatShowItsOwner(t *testing.T) {
 	checker := Checker{Genesis: genesis, Keyring: must.Get(config.LoadKeyring(keyPath))}
 	if err := checker.CheckContents(datadir.InboxName, must.Get(vfs.OpenReadOnly("testdata/inbox")), blocks); !errors.Is(err, inbox.ErrLedgerBehind) {
 		t.Errorf("error is %v, expected %v", err, inbox.ErrLedgerBehind)
-	}
-}
-
-// The ledger copy starts above the block of this inbox's only sealed record.
-func TestVersion1DirectoryWithoutEvidenceNeedsItsOwnersName(t *testing.T) {
-	genesis := must.Get(config.LoadGenesis("testdata/genesis.json"))
-	checkpoint := must.Get(must.Get(store.OpenReadOnly(must.Get(vfs.OpenReadOnly("testdata/ledger")), genesis)).GetCheckpoint())
-	blocks := must.Get(store.Open(memfs.New(1), store.Options{Genesis: genesis, Checkpoint: checkpoint}))
-	keyring := must.Get(config.LoadKeyring(testutil.WriteTemporaryFile(t, testutil.ReadFile(t, "testdata/keys-2.json"))))
-	members := genesis.Configuration.Members
-	for ownerName, expected := range map[string]error{"": ErrUnconfirmedOwner, members[1].Name: ErrUnconfirmedOwner, members[2].Name: nil} {
-		checker := Checker{Genesis: genesis, Keyring: keyring, OwnerName: ownerName}
-		if err := checker.CheckContents(datadir.InboxName, must.Get(vfs.OpenReadOnly("testdata/inbox")), blocks); !errors.Is(err, expected) {
-			t.Errorf("OwnerName is %q: error is %v, expected %v", ownerName, err, expected)
-		}
 	}
 }
