@@ -10,7 +10,7 @@ cases: a member's `ledger/` alone passed for a replica's backup, and an `outbox/
 **Fix.** Every copy gets that marker, also for height 0, and needs it. A release's backup without blocks is accepted if it has exactly the ledger files of one, and
 the file by which that release ended a backup. An outbox without a log needs that file too. The owner marker in `ledger/` also states the role.
 
-**Fixed [later](part-of-a-backup.md).** A part can have the same files as a complete backup of a release: only the marker of first height 1, an empty outbox without a manifest, or a member's
+**Not fixed**, except for [a part without any data](part-of-a-backup.md). A part can have the same files as a complete backup of a release: only the marker of first height 1, an empty outbox without a manifest, or a member's
 whole ledger without any owner marker. Refusing those would refuse that backup. New copies omit the marker of first height 1, so none passes without its blocks.
 
 **Tests.** `TestInterruptedTransferIsRefused`, `TestBackupWithoutBlocksIsRestored`. Of 479 cuts of eight backups

@@ -9,6 +9,6 @@
 **Fix.** A directory with a consensus file is no copy. One with the lock file and the owner markers, and with neither final file, may be a restored one.
 `store restore`, whose source must be a backup, still refuses it.
 
-A part of a backup can have exactly those files, so a [later fix](part-of-a-backup.md) asks for a confirmation.
+**Not fixed.** [A part of a backup](part-of-a-backup.md) can have exactly those files, and `check`, `backup` and `import` accept it if it has blocks or submissions.
 
-**Test.** `TestDirectoryThatAReleaseRestoredIsIntactOnceConfirmed`.
+**Test.** `TestCopyOfAReleaseWithBlocksOrSubmissionsIsIntact`.

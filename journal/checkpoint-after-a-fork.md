@@ -15,5 +15,5 @@ Fetching the one missing block was rejected: its height would show the servers w
 
 **Cost.** A member cannot skip such a rotation by a checkpoint and keep its private data, even if there was no fork.
 
-**What remains.** Without such a rotation above its height, the node has the same files as after a long downtime without a fork (`TestKnownIssueCheckpointHidesADiscardedBranch`).
-A refusal would end every restore of a backup on a node that starts from a checkpoint.
+**What remains.** Without such a rotation above its height, the node has the same files as after a long downtime without a fork.
+A [later fix](uncomparable-branch.md) asks the operator.

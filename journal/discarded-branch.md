@@ -18,5 +18,5 @@ and on real processes `TestForkStopsNodesUntilOperatorsResolveIt`.
 
 **Cost.** Version 4 of the outbox's log and of the archive's commit file. A node that has lost blocks serves no saved record until it has them again, unless the read allows stale answers.
 
-**What remains.** A ledger copy that starts above the stored block has no hash to compare (`TestKnownIssueCheckpointHidesADiscardedBranch`). Refusing that case would
-refuse every old backup on a node that starts from a checkpoint. Data that an earlier release left on a discarded branch has no hash either.
+**What remains.** A ledger copy that starts above the stored block has no hash to compare, so a [later fix](uncomparable-branch.md)
+asks the operator. Data that an earlier release left on a discarded branch has no hash either.

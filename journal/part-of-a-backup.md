@@ -7,10 +7,13 @@ first-release replica, or those of a directory that a release had restored.
 
 **Cause.** The files cannot tell such a part from the complete copy, and the commands assumed the better case.
 
-**Fix.** They report it as an incomplete copy, unless the operator passes `--assume-complete`. `restore` and `import` write `restored-v1`, which no backup has,
-so their result needs no confirmation. The owner markers of `outbox/` and `inbox/` also show that a backup needs `sent/`.
+**Fix.** They refuse a copy that has neither the marker of its height nor submissions. The complete copy with those files holds no data.
 
-**Test.** `TestPartThatEqualsACompleteCopyOfAReleaseNeedsConfirmation`. Of 450 random cuts of 18 backups, by the three releases and by this version, `check` accepted 17 that lacked
-data before, and none now. All 18 restore when complete, two of them with the flag.
+**Tried and undone.** A refusal of all such files, with a flag for the operator's confirmation, left none of 450 random cuts of 18 backups accepted that lacked data, instead of 17.
+But it also refused two of the complete backups, of a first-release replica and of a second-release member with an unused outbox. A release's backup must restore without a flag.
 
-**Cost.** The flag is needed for a first-release replica's backup, a second-release backup with an unused outbox, and any release's backup without blocks.
+**Not fixed.** `TestKnownIssuePartOfABackupPassesForAnOlderBackup` and `TestKnownIssuePartOfABackupPassesForARestoredDirectory`.
+
+**Tests.** `TestInterruptedTransferIsRefused`, `TestCopyOfAReleaseWithBlocksOrSubmissionsIsIntact`.
+
+**Cost.** A release's backup without any block or submission is refused. An empty `data_dir` replaces it.

@@ -15,5 +15,5 @@ Refusing every checkpoint below the first retained block was rejected. By defaul
 
 **Cost.** One more write per block, and 12 bytes that are never pruned: 380 MB a year.
 
-**What remains.** There is no hash of a block that an earlier release stored, or that precedes the copy
+**What remains.** There is no hash of a block that an earlier release pruned, or that precedes the copy
 (`TestKnownIssueCopyWithoutHashesIsNotComparedWithAnOlderCheckpoint`). Changes are always compared, so a checkpoint from after the resolution of a fork is never affected.

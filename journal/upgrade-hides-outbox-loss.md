@@ -4,7 +4,7 @@
 
 **Cause.** Commit format 2 could not record a loss, and only newly scanned blocks were compared with the outbox.
 
-**Fix.** Before it replaces that commit file, the scan looks up each archived record in the outbox. If one is missing, it reports `lost_outbox` for all scanned blocks. A loss of only public entries leaves no evidence. An archive that the third release converted is not compared, since its report may have been dismissed.
+**Fix.** Before it replaces that commit file, the scan looks up each archived record in the outbox. If one is missing, it reports `lost_outbox` for all scanned blocks. A loss of only public entries leaves no evidence. An archive that the third release converted followed [later](chained-upgrade-hides-loss.md).
 
 **Test.** `TestUpgradeReportsALossOfTheOutboxUnderVersion2`.
 

@@ -77,16 +77,13 @@ func configureStoreCommand(run func(context.Context, []string, backup.Layout) (*
 	var genesisPath string
 	addGenesisFlag(command, &genesisPath)
 	printResult := addReportFormatFlag(command)
-	isAssumedComplete := command.Flags().Bool("assume-complete", false, "confirm that no file is missing from an earlier release's backup that cannot show this")
 	command.Long = fmt.Sprintf("%s.\nThe exit code is %d if the command completes but finds damage.", command.Short, exitCodeDamagedStore)
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		genesis, err := config.LoadGenesis(genesisPath)
 		if err != nil {
 			return err
 		}
-		layout := newStoreLayout(genesis)
-		layout.IsAssumedComplete = *isAssumedComplete
-		report, err := run(command.Context(), paths, layout)
+		report, err := run(command.Context(), paths, newStoreLayout(genesis))
 		if err != nil {
 			return err
 		}

@@ -166,12 +166,7 @@ func (r release) checkUpgrade(t *testing.T) {
 	upgraded := slices.Concat(replicas, foundingMemberNames[:4])
 	d.stopNodes(upgraded...)
 	d.executable = executable
-	restoreArguments := "--genesis genesis.json customs/backup customs/restored"
-	if r.commit == "1436264" { // Its backup of an unused outbox has neither a log nor a manifest.
-		d.expectExitCode(exitCodeDamagedStore, "store restore %s", restoreArguments)
-		restoreArguments += " --assume-complete"
-	}
-	d.runCommand("store restore %s", restoreArguments)
+	d.runCommand("store restore --genesis genesis.json customs/backup customs/restored")
 	for _, name := range upgraded {
 		d.runCommand("store check --genesis genesis.json %s/data", name)
 	}

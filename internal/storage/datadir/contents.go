@@ -49,7 +49,6 @@ func newContentRule(policy BackupPolicy, patterns ...string) contentRule {
 var contentRules = []contentRule{
 	newContentRule(PolicyOmitted,
 		vfs.LockFileName,
-		RestoredName,
 		`.*`+regexp.QuoteMeta(vfs.TemporarySuffix),
 		// Old votes would make a restored replica claim knowledge that it has lost.
 		ConsensusName,

@@ -30,8 +30,6 @@ const (
 	StagingName = "incomplete"
 	// ManifestName lists the private files of a backup. It is void once a node uses the directory.
 	ManifestName = "manifest-v1.json"
-	// RestoredName is an empty file that tells the result of a restore or an import from a part of a backup, which never has it.
-	RestoredName = "restored-v1"
 	// PartInfix is in the names of the parts into which a backup splits a large file.
 	PartInfix = ".part-v1-"
 )

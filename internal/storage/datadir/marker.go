@@ -28,18 +28,22 @@ func IsMarker(name string) bool { return strings.HasPrefix(name, markerPrefix) }
 // FindRole returns the role of the node that wrote the data directory or backup at path, and
 // whether a marker states it.
 func FindRole(path string) (role Role, isMarked bool) {
-	for _, name := range []string{".", LedgerName, OutboxName, InboxName} {
-		entries, _ := os.ReadDir(filepath.Join(path, name))
-		for _, entry := range entries {
-			if fields := strings.Split(entry.Name(), "-"); IsMarker(entry.Name()) && len(fields) == 5 {
-				return Role(fields[3]), true
-			}
+	entries, _ := os.ReadDir(path)
+	ledgerEntries, _ := os.ReadDir(filepath.Join(path, LedgerName))
+	for _, entry := range append(entries, ledgerEntries...) {
+		if fields := strings.Split(entry.Name(), "-"); IsMarker(entry.Name()) && len(fields) == 5 {
+			return Role(fields[3]), true
 		}
 	}
 	if (&boundDirectory{path: path}).hasPrivateDirectories() {
 		return RoleMember, false
 	}
 	return RoleReplica, false
+}
+
+// HasReleaseMarker reports whether the third release, or a later one, wrote the data directory or backup at path.
+func HasReleaseMarker(path string) bool {
+	return (&boundDirectory{path: path}).hasEntry(releaseMarkerName)
 }
 
 func (o *Owner) formatMarker(key ledger.PublicKey) string {

@@ -76,11 +76,11 @@ func HasIndex(directory vfs.FS) bool {
 	return err == nil
 }
 
-// CheckSyncedMarker reports whether a result of CopyFiles has the marker of its height. Its absence is
-// an error, except among the files of a store without blocks, for which the releases wrote none.
-func CheckSyncedMarker(directory vfs.FS) (hasMarker bool, _ error) {
+// CheckSyncedMarker refuses a result of CopyFiles that lacks the marker of its height. The releases
+// wrote none for a store without blocks, and isEmptyAllowed accepts the files of such a copy.
+func CheckSyncedMarker(directory vfs.FS, isEmptyAllowed bool) (hasMarker bool, _ error) {
 	names, err := directory.List()
-	if hasMarker = slices.ContainsFunc(names, IsSyncedMarkerName); err != nil || hasMarker || isEmptyStore(names) {
+	if hasMarker = slices.ContainsFunc(names, IsSyncedMarkerName); err != nil || hasMarker || isEmptyAllowed && isEmptyStore(names) {
 		return hasMarker, err
 	}
 	return false, fmt.Errorf("no file ends in %q, so blocks may be missing", syncedSuffix)

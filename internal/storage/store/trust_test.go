@@ -76,7 +76,7 @@ func TestPrunedCopyIsComparedWithAnOlderCheckpoint(t *testing.T) {
 	testutil.RequireSuccess(t, err)
 }
 
-// Earlier releases kept no hashes, and the two chains have no change that differs.
+// Earlier releases pruned without keeping hashes, and the two chains have no change that differs.
 func TestKnownIssueCopyWithoutHashesIsNotComparedWithAnOlderCheckpoint(t *testing.T) {
 	errAccepted := errors.New("a copy of another branch opens")
 	disk, _ := createPrunedDisk(t, false)

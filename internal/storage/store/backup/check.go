@@ -21,8 +21,6 @@ type Layout struct {
 	Genesis *ledger.Genesis
 	// PrivateDirectories are a member's, in the order in which they must be copied.
 	PrivateDirectories []PrivateDirectory
-	// IsAssumedComplete accepts a release's copy whose files could also be a part of a larger backup.
-	IsAssumedComplete bool
 }
 
 // PrivateDirectory is a subdirectory that only a member has. One file commits the lengths of the
@@ -89,7 +87,7 @@ func (l Layout) Check(ctx context.Context, path string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return report, l.checkUncopiedFiles(ctx, path, report)
+	return report, l.checkUncopiedFiles(ctx, path, true, report)
 }
 
 // checkFrom is Check without checkUncopiedFiles and the blocks below fromHeight.
@@ -112,7 +110,7 @@ func (l Layout) checkFrom(ctx context.Context, path string, fromHeight uint64) (
 }
 
 // checkUncopiedFiles is the part of Check whose evidence a copy of root lacks.
-func (l Layout) checkUncopiedFiles(ctx context.Context, path string, report *Report) error {
+func (l Layout) checkUncopiedFiles(ctx context.Context, path string, mayBeDataDirectory bool, report *Report) error {
 	root, err := vfs.OpenReadOnly(path)
 	if err != nil {
 		return err
@@ -120,7 +118,7 @@ func (l Layout) checkUncopiedFiles(ctx context.Context, path string, report *Rep
 	err = report.checkConsensusState(root)
 	report.addProblem(datadir.ConsensusName, vfs.IgnoreNotExist(err))
 	if errors.Is(err, os.ErrNotExist) { // No copy has that file.
-		report.addProblem(transferProblemName, l.checkTransfer(root, path, false))
+		report.addProblem(transferProblemName, checkTransfer(root, mayBeFinished(path) || mayBeDataDirectory && mayBeRestored(path)))
 	}
 	problems, err := l.checkManifest(ctx, root)
 	report.Problems = append(report.Problems, problems...)

@@ -78,7 +78,7 @@ func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
 // stageAndCheck fills the staging directory. The report also has the damage that only the source shows.
 func (c copier) stageAndCheck(ctx context.Context, source, destination vfs.FS, blocks *store.Store) (*Report, error) {
 	var sourceReport Report
-	if err := c.layout.checkUncopiedFiles(ctx, c.sourcePath, &sourceReport); err != nil {
+	if err := c.layout.checkUncopiedFiles(ctx, c.sourcePath, c.partSize > 0, &sourceReport); err != nil {
 		return nil, err
 	}
 	sharedHeight, baseProblem, err := c.findSharedHeight(ctx, blocks)
@@ -103,7 +103,7 @@ func (c copier) stageAndCheck(ctx context.Context, source, destination vfs.FS, b
 	if c.partSize > 0 && len(report.Problems) == 0 {
 		err = errors.Join(c.layout.writeManifest(ctx, staging, c.getStagingPath()), vfs.WriteFile(staging, verifiedName, nil))
 	} else if c.partSize == 0 {
-		err = errors.Join(c.markRestoredOutbox(staging), vfs.WriteFile(staging, datadir.RestoredName, nil))
+		err = c.markRestoredOutbox(staging)
 	}
 	return report, errors.Join(err, staging.Sync())
 }

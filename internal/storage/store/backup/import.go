@@ -27,12 +27,6 @@ func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) 
 		return nil, err
 	}
 	defer root.Close()
-	// The destination is new, or is about to lose its manifest.
-	if !hasFile(destinationPath, datadir.LedgerName) || hasFile(destinationPath, datadir.ManifestName) {
-		if err := vfs.WriteFile(root, datadir.RestoredName, nil); err != nil {
-			return nil, err
-		}
-	}
 	directory, err := root.Sub(datadir.LedgerName)
 	if err != nil {
 		return nil, err
@@ -82,7 +76,7 @@ func (l Layout) checkImportSource(ctx context.Context, path string, blocks *stor
 	}
 	report, err := checkLedger(ctx, blocks, 1)
 	if err == nil {
-		report.addProblem(transferProblemName, l.checkTransfer(root, path, true))
+		report.addProblem(transferProblemName, checkTransfer(root, false))
 	}
 	return report, err
 }

@@ -134,7 +134,7 @@ func isUsedByNode(path string) bool {
 		switch {
 		case name == lostAndFoundName:
 			return fs.SkipDir
-		case name != vfs.LockFileName && name != datadir.RestoredName && datadir.GetBackupPolicy(name) == datadir.PolicyOmitted:
+		case name != vfs.LockFileName && datadir.GetBackupPolicy(name) == datadir.PolicyOmitted:
 			return fs.ErrExist
 		}
 		return err

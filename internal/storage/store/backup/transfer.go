@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
@@ -20,38 +21,53 @@ func hasFile(path ...string) bool {
 	return err == nil
 }
 
-// checkTransfer refuses the copy at path if its ledger or outbox may be short or absent only because files are missing.
-// With isLedgerOnly, the caller needs only its blocks.
-func (l Layout) checkTransfer(root vfs.FS, path string, isLedgerOnly bool) error {
+// mayBeFinished reports whether the backup at path has the files by which its release ended one. The
+// second release introduced owner markers and verifiedName, and the third its own marker and the manifest.
+func mayBeFinished(path string) bool {
+	if datadir.HasReleaseMarker(path) {
+		return hasFile(path, datadir.ManifestName)
+	}
+	_, isMarked := datadir.FindRole(path)
+	return !isMarked || isVerified(path)
+}
+
+// mayBeRestored reports whether path has the files of a release's restore: the lock file and the owner
+// markers, but neither of the files that end a backup.
+func mayBeRestored(path string) bool {
+	for _, name := range []string{".", datadir.LedgerName, datadir.OutboxName} {
+		entries, err := os.ReadDir(filepath.Join(path, name))
+		if err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return datadir.IsMarker(entry.Name()) }) {
+			return false
+		}
+	}
+	return hasFile(path, vfs.LockFileName) && !isVerified(path) && !hasFile(path, datadir.ManifestName)
+}
+
+// checkTransfer refuses a copy whose ledger or outbox may be short or empty only because files are missing.
+func checkTransfer(root vfs.FS, mayBeComplete bool) error {
 	blocks, err := root.Sub(datadir.LedgerName)
 	if err != nil || store.HasIndex(blocks) { // No copy has an index.
 		return err
 	}
-	hasMarker, err := store.CheckSyncedMarker(blocks)
-	switch {
-	case err != nil:
+	hasMarker, err := store.CheckSyncedMarker(blocks, mayBeComplete)
+	if err != nil {
 		return fmt.Errorf("%s: %w", datadir.LedgerName, err)
-	case l.IsAssumedComplete || hasFile(path, datadir.RestoredName):
-		return nil
-	case !hasMarker:
-		return newAmbiguityError(datadir.LedgerName + " has no blocks")
-	case isLedgerOnly || hasFile(path, datadir.ManifestName):
-		return nil
-	}
-	if role, isMarked := datadir.FindRole(path); role == datadir.RoleReplica && !isMarked {
-		return newAmbiguityError("it has only a ledger, and no marker shows that it is a replica's")
 	}
 	outbox, err := storedDirectory{FS: root}.openSubdirectory(datadir.OutboxName)
-	if err != nil {
-		return vfs.IgnoreNotExist(err)
+	hasOutbox, isUsed := err == nil, false
+	if hasOutbox {
+		isUsed, err = outbox.hasCompletedWrite()
 	}
-	if isUsed, err := outbox.hasCompletedWrite(); err != nil || isUsed {
+	switch {
+	case vfs.IgnoreNotExist(err) != nil || isUsed:
 		return err
+	case !hasMarker:
+		return errors.New("it has neither blocks nor submissions, and does not show that the node had none; if so, start the node on an empty data_dir")
+	case !hasOutbox || mayBeComplete:
+		return nil
 	}
-	return newAmbiguityError(datadir.OutboxName + " has no log")
-}
-
-// newAmbiguityError describes files that are both a part of one backup and a release's complete copy of another node.
-func newAmbiguityError(finding string) error {
-	return errors.New(finding + ", so files may be missing; if it has all the files that an earlier release wrote, pass --assume-complete")
+	if count, err := vfs.ReadFile(outbox, datadir.AcknowledgedName); err == nil && len(count) == 0 {
+		return nil // A restore has emptied that file.
+	}
+	return errors.New(datadir.OutboxName + ": it has no log, and no manifest shows that it was unused")
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -74,7 +76,7 @@ func TestInterruptedTransferIsRefused(t *testing.T) {
 	}
 	expectRefusals("ledger", "ledger(/.*first)?", "verified.*|owner.*|(in|out)box.*|ledger", "verified.*|owner.*|inbox.*|ledger.*|outbox", "inbox.*|ledger.*|outbox")
 	addReleaseMarker(backupPath)
-	expectRefusals("ledger(/.*(first|blocks))?", "ledger(/.*first|/owner.*)?", "verified.*|owner-requires.*|ledger(/.*first)?")
+	expectRefusals("ledger(/.*(first|blocks))?", "ledger(/.*first|/owner.*)?", "verified.*|owner-requires.*|ledger(/.*first)?", "ledger(/.*first)?", restoredFilePattern)
 }
 
 func TestLedgerOfAMemberIsImportedWithoutItsPrivateDirectories(t *testing.T) {
@@ -87,66 +89,53 @@ func TestLedgerOfAMemberIsImportedWithoutItsPrivateDirectories(t *testing.T) {
 }
 
 func TestBackupWithoutBlocksIsRestored(t *testing.T) {
-	genesis, path, backupPath := ledgertest.New(ledgertest.Options{}).NewChain().Genesis, t.TempDir(), t.TempDir()
+	genesis, path, backupPath, restoredPath := ledgertest.New(ledgertest.Options{}).NewChain().Genesis, t.TempDir(), t.TempDir(), t.TempDir()
 	layout := newLayout(genesis)
 	openMemberStorage(t, path, genesis, 0)
 	requireIntact(t, must.Get(layout.Create(t.Context(), path, "", backupPath)))
-	requireRestorable := func() {
-		restoredPath := t.TempDir()
-		requireIntact(t, must.Get(layout.Restore(t.Context(), backupPath, restoredPath)))
-		requireIntact(t, must.Get(layout.Check(t.Context(), restoredPath)))
-		must.Get(openMemberStorage(t, restoredPath, genesis, 0).runRound(ledgertest.New(ledgertest.Options{}).NewChain()))
-	}
-	requireRestorable()
-	addReleaseMarker(backupPath)
-	for _, pattern := range []string{"ledger/*.synced", datadir.ManifestName, verifiedName} {
-		must.Succeed(os.Remove(findFile(backupPath, pattern)))
-	}
-	layout.IsAssumedComplete = true
-	requireRestorable()
-}
-
-// A release's restore wrote neither a manifest nor, without blocks, a marker of the height.
-func TestDirectoryThatAReleaseRestoredIsIntactOnceConfirmed(t *testing.T) {
-	genesis, path, unlockedPath := ledgertest.New(ledgertest.Options{}).NewChain().Genesis, t.TempDir(), t.TempDir()
-	layout := newLayout(genesis)
-	openMemberStorage(t, path, genesis, 0)
-	must.Succeed(os.CopyFS(unlockedPath, os.DirFS(path)))
-	backupPath := createOwnedBackup(t, unlockedPath, layout)
-	addReleaseMarker(backupPath)
-	restoredPath := transferFiles(t, backupPath, restoredFilePattern)
-	layout.IsAssumedComplete = true
+	requireIntact(t, must.Get(layout.Restore(t.Context(), backupPath, restoredPath)))
 	requireIntact(t, must.Get(layout.Check(t.Context(), restoredPath)))
-	requireIntact(t, must.Get(layout.Create(t.Context(), restoredPath, "", t.TempDir())))
+	must.Get(openMemberStorage(t, restoredPath, genesis, 0).runRound(ledgertest.New(ledgertest.Options{}).NewChain()))
 }
 
-func TestPartThatEqualsACompleteCopyOfAReleaseNeedsConfirmation(t *testing.T) {
+// createReleasePart returns the files that match pattern of a release's backup of a member with blocks and submissions.
+func createReleasePart(t *testing.T, pattern string) (Layout, string) {
 	path, genesis := createMemberDirectory(t)
 	layout, unlockedPath := newLayout(genesis), t.TempDir()
 	must.Succeed(os.CopyFS(unlockedPath, os.DirFS(path)))
 	backupPath := createOwnedBackup(t, unlockedPath, layout)
 	addReleaseMarker(backupPath)
-	confirmed := layout
-	confirmed.IsAssumedComplete = true
-	for name, pattern := range map[string]string{
-		"restored directory":         restoredFilePattern,
-		"backup without blocks":      "ledger(/.*first)?",
-		"backup of an unused outbox": "verified.*|owner-v1.*|inbox.*|ledger.*|outbox(/owner.*)?",
-		"first-release replica":      "ledger(/v.*)?",
-	} {
-		t.Run(name, func(t *testing.T) {
-			partPath, restoredPath, importedPath := transferFiles(t, backupPath, pattern), t.TempDir(), t.TempDir()
-			var acceptingCommands []string
-			if name == "first-release replica" {
-				acceptingCommands = []string{"import"}
-			}
-			expectRefusal(t, layout, partPath, pattern, acceptingCommands...)
-			requireIntact(t, must.Get(confirmed.Restore(t.Context(), partPath, restoredPath)))
-			requireIntact(t, must.Get(confirmed.Import(t.Context(), partPath, importedPath)))
-			// The results need no further confirmation.
-			requireIntact(t, must.Get(layout.Check(t.Context(), restoredPath)))
-			requireIntact(t, must.Get(layout.Check(t.Context(), importedPath)))
-		})
+	return layout, transferFiles(t, backupPath, pattern)
+}
+
+// A release's restore wrote neither a manifest nor, without blocks, a marker of the height.
+func TestCopyOfAReleaseWithBlocksOrSubmissionsIsIntact(t *testing.T) {
+	for _, pattern := range []string{restoredFilePattern + "|ledger/.*", restoredFilePattern + "|outbox/.*"} {
+		layout, restoredPath := createReleasePart(t, pattern)
+		requireIntact(t, must.Get(layout.Check(t.Context(), restoredPath)))
+		requireIntact(t, must.Get(layout.Create(t.Context(), restoredPath, "", t.TempDir())))
+		testutil.RequireEqual(t, "problems as the source of a restore", len(must.Get(layout.Restore(t.Context(), restoredPath, t.TempDir())).Problems), 1)
 	}
-	expectRefusal(t, confirmed, transferFiles(t, backupPath, "ledger(/.*(first|blocks))?"), "blocks without the marker of their height")
+}
+
+// The same files are also a directory that a release restored for a member without submissions.
+func TestKnownIssuePartOfABackupPassesForARestoredDirectory(t *testing.T) {
+	errAccepted := errors.New("a backup without its outbox passed the check")
+	layout, partPath := createReleasePart(t, restoredFilePattern+"|ledger/.*")
+	var result error
+	if report := must.Get(layout.Check(t.Context(), partPath)); len(report.Problems) == 0 {
+		result = errAccepted
+	}
+	testutil.ExpectFailure(t, errAccepted, result)
+}
+
+// The same files are also the first release's complete backup of a replica.
+func TestKnownIssuePartOfABackupPassesForAnOlderBackup(t *testing.T) {
+	errAccepted := errors.New("a member's backup without its private directories was restored")
+	layout, partPath := createReleasePart(t, "ledger(/v.*)?")
+	var result error
+	if report := must.Get(layout.Restore(t.Context(), partPath, t.TempDir())); len(report.Problems) == 0 {
+		result = errAccepted
+	}
+	testutil.ExpectFailure(t, errAccepted, result)
 }
