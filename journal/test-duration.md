@@ -78,3 +78,11 @@ On two idle cores, `make test` reached the wire test after about 6 minutes, and 
 regular. A light first trial was tried and removed, because it alone satisfied that coverage check. With it, three runs failed the size check, which passes on 30 cores. It found five blocks in one segment, where it allows
 four: a worker resends up to four, and a new one can join them. It also found frames of exactly one and two quarter stripes, and summaries on standby connections. So a restarted
 member had taken the delays of the saturated machine for a long, lossy path. The check was left as strict as it is.
+
+## Clusters at once
+
+Go runs one parallel test per core, and each operator procedure has a cluster that needs about a core. So `test/operations` saturated any machine by itself, and the nodes of a CI run on 32 cores logged `congested`.
+With 16 procedures on 10 cores, four of the first 29 failed. Three had met [a bug](address-after-replaced-directory.md), which now has a forced test.
+In the fourth, a starved private process did not answer for 60 s, which is the recorded cost of its [low priority](private-process.md).
+
+`make` now runs one procedure per four cores, and at least two. No test's workload, faults, timeouts or assertions changed. The procedures no longer run under accidental overload; `test/faults` and the simulator overload clusters on purpose.

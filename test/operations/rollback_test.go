@@ -116,6 +116,26 @@ func TestChangeIsSavedWithoutEnoughParticipants(t *testing.T) {
 	d.saveEntry("carrier", "after the revocation")
 }
 
+// retireForkEvidence runs steps 2 and 3 of the fork procedure, and starts the named nodes.
+func (d *deployment) retireForkEvidence(names ...string) {
+	replicas := listReplicaNames(groupNames...)
+	for _, name := range replicas {
+		paths, err := filepath.Glob(d.getPath(name + "/data/fork-*.json"))
+		d.requireSuccess(err)
+		testutil.RequireEqual(d, "evidence file count of "+name, len(paths), 1)
+		d.requireSuccess(os.Rename(paths[0], paths[0]+".accepted"))
+	}
+	d.runCommand("key rotate east-1/node.key")
+	d.runCommand("key rotate east-2/node.key")
+	d.startNodes(names...)
+	d.waitForAlarm("fork", false, replicas...)
+	d.runCommand("change propose change.json --allow-pause --update east-1/node.pub --update east-2/node.pub %s", d.getAdminFlags("east"))
+	for _, group := range groupNames {
+		d.runCommand("change sign change.json --allow-pause --key %s/operator.key %s", group, d.getAdminFlags(group))
+	}
+	d.runCommand("change submit change.json --timeout %v %s", timeoutRounds*roundDuration, d.getAdminFlags("east"))
+}
+
 // The only node that is not rolled back is offline until its heights have other blocks.
 func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 	t.Parallel()
@@ -141,21 +161,7 @@ func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 	testutil.RequireErrorContains(t, err, "has the certified hashes")
 	d.stopNodes("east-1")
 
-	for _, name := range replicas {
-		paths, err := filepath.Glob(d.getPath(name + "/data/fork-*.json"))
-		d.requireSuccess(err)
-		testutil.RequireEqual(t, "evidence file count of "+name, len(paths), 1)
-		d.requireSuccess(os.Rename(paths[0], paths[0]+".accepted"))
-	}
-	d.runCommand("key rotate east-1/node.key")
-	d.runCommand("key rotate east-2/node.key")
-	d.startNodes(all...)
-	d.waitForAlarm("fork", false, replicas...)
-	d.runCommand("change propose change.json --allow-pause --update east-1/node.pub --update east-2/node.pub %s", d.getAdminFlags("east"))
-	for _, group := range groupNames {
-		d.runCommand("change sign change.json --allow-pause --key %s/operator.key %s", group, d.getAdminFlags(group))
-	}
-	d.runCommand("change submit change.json --timeout %v %s", timeoutRounds*roundDuration, d.getAdminFlags("east"))
+	d.retireForkEvidence(all...)
 	d.waitForAlarm("fork", false, others...)
 	d.waitForAlarm("fork", true, witness)
 	d.saveEntry("carrier", "after the fork")
@@ -175,6 +181,37 @@ func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 		return errors.Join(fmt.Errorf("%d submissions have failed, expected 1", len(page.Records)), err, listErr)
 	})
 	testutil.RequireEqual(t, "the repetition is saved later", d.saveEntry(witness, "on the abandoned branch").Height > height, true)
+}
+
+func TestForkIsResolvedToABranchThatOnlyAMemberHolds(t *testing.T) {
+	t.Parallel()
+	const extraBlockCount = 60
+	d, replicas, holder := startDeployment(t), listReplicaNames(groupNames...), foundingMemberNames[4]
+	others := slices.Concat(replicas, foundingMemberNames[:4])
+	d.takeSnapshots(others...)
+	saved := d.saveEntry(holder, "on the longer branch")
+	d.waitForBlocks(extraBlockCount)
+	d.stopNodes(holder)
+	d.restoreSnapshots(others...)
+	d.startNodes(others...)
+	d.waitForHeight(saved.Height)
+	// Without members the shorter branch ends here.
+	d.controlNodes((*devnet.Process).KillWithChildren, foundingMemberNames[:4]...)
+	d.startNodes(holder)
+	d.waitForAlarm("fork", true, replicas...)
+
+	d.stopNodes(append(replicas, holder)...)
+	for _, name := range others {
+		d.requireSuccess(os.Rename(d.getPath(name+"/data/ledger"), d.getPath(name+"/discarded")))
+	}
+	d.requireSuccess(os.CopyFS(d.getPath("copy/ledger"), os.DirFS(d.getPath(holder+"/data/ledger"))))
+	for _, name := range replicas {
+		d.runCommand("store import --genesis genesis.json copy %s/data", name)
+	}
+	d.retireForkEvidence(append(others, holder)...)
+	d.waitForAlarm("fork", false, foundingMemberNames...)
+	d.saveEntry("carrier", "after the fork")
+	testutil.RequireEqual(t, "the longer branch's entry is in the ledger", slices.Contains(d.listPayloads(), "on the longer branch"), true)
 }
 
 func TestRollbackAcrossARotationOfAllReplicaKeys(t *testing.T) {
