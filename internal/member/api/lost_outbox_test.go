@@ -71,7 +71,9 @@ func TestKnownIssueSnapshotHidesLostPublicEntries(t *testing.T) {
 	saveInitials(t, cluster, intact, "A", "")
 	snapshot := intact.Clone()
 	saveInitials(t, cluster, intact, "BCDE", "")
-	testutil.ExpectFailure(t, errLossUnreported, checkLossReported(t, cluster.RestoreNode(0, snapshot)))
+	restored := cluster.RestoreNode(0, snapshot)
+	passBarrier(t, cluster, restored)
+	testutil.ExpectFailure(t, errLossUnreported, checkLossReported(t, restored))
 }
 
 func TestEarlyDiskLossIsReported(t *testing.T) {

@@ -20,7 +20,10 @@ func (h recordHandler) readOutbox(r *request) error {
 		State: writer.State(query.Filter.State), Query: query.Filter.Text, Recipient: query.Filter.Counterparty,
 		Since: query.Filter.Since, Until: query.Filter.Until, Cursor: selectCursor(query), IsDescending: query.Before != "", Limit: query.Limit,
 	}}
-	coverage := &outboxCoverage{freshReader: h.freshReader, includesSaved: includesSaved, checkBlocks: h.checkCaughtUp, scans: scanCheck{view: h.nodeView, components: componentSent}}
+	coverage := &outboxCoverage{
+		freshReader: h.freshReader, includesSaved: includesSaved, checkBlocks: h.checkCaughtUp, search: h.newRecordSearch(query.Filter),
+		scans: scanCheck{view: h.nodeView, components: componentSent},
+	}
 	// Only these filters omit a submission whose block is in transit, unless another node has made it.
 	mayOmit := query.Filter.State == client.StateSaved || includesSaved && (!query.Filter.Since.IsZero() || h.node.GetHealth().IsDuplicate)
 	if mayOmit && (r.parseErr != nil || query.ShouldCount || !list.isPageFinal(r.Context(), h.store.Tip().Round)) {
@@ -43,7 +46,7 @@ func (h recordHandler) readOutbox(r *request) error {
 		}
 		var omissions []client.Omission
 		if includesSaved {
-			omissions, err = h.newRecordSearch(query.Filter).listOmissions(r.Context(), 0, true)
+			omissions, err = coverage.search.listOmissions(r.Context(), 0, true)
 		}
 		isLossListed := slices.ContainsFunc(omissions, func(o client.Omission) bool { return o.Kind == client.OmissionLostOutbox })
 		if query.Filter.State != client.StateSaved && !isLossListed {
@@ -63,6 +66,7 @@ type outboxCoverage struct {
 	includesSaved bool
 	// checkBlocks fails while the node may lack a block that adds to the list.
 	checkBlocks func() error
+	search      recordSearch
 	scans       scanCheck
 	// omissions has what the latest check tolerated. A later look could miss it, since the archive can
 	// open and the node can reconnect during the read.
@@ -83,7 +87,10 @@ func (c *outboxCoverage) checkCurrent() error {
 		c.omissions = append(c.omissions, newClosedArchiveOmission(err))
 		return nil
 	}
-	return c.scans.checkScanned()
+	if err := c.scans.checkScanned(); err != nil || len(c.omissions) > 0 {
+		return err
+	}
+	return c.search.checkAbsenceDecided()
 }
 
 // outboxList is the recordCounter of GET /v1/outbox.

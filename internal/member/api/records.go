@@ -40,6 +40,13 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		minHeight = cursor.Height // A follower is not told of a gap for ever.
 	}
 	from := h.newRecordSource(search.components)
+	checkScanned := from.checkCurrent
+	from.checkCurrent = func() error {
+		if err := checkScanned(); err != nil {
+			return err
+		}
+		return search.checkAbsenceDecided()
+	}
 	return h.serveRead(r, from, func() (answer, error) {
 		page := h.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()), listStaleOmission(r, from))
 		// All sources end at one height, so that the page's cursor skips nothing.
@@ -51,6 +58,7 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		if err != nil {
 			return answer{}, err
 		}
+		undecidedHeight := search.findUndecidedHeight() // Whatever is decided by now is among the omissions.
 		omissions, err := search.listOmissions(r.Context(), minHeight, true)
 		if err != nil {
 			return answer{}, err
@@ -61,6 +69,10 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		result, err := newPageAnswer(page, len(page.Records), isFull && query.Before == "" && !query.ShouldCount)
 		if isFull {
 			result.archivedHeight = page.Records[len(page.Records)-1].Height
+		}
+		// The omission could end before the cursor of this page, so no later page would report it.
+		if undecidedHeight > 0 && undecidedHeight <= result.archivedHeight {
+			result.validity = validIfCurrent
 		}
 		return result, err
 	})
