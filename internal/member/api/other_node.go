@@ -23,7 +23,7 @@ func (search recordSearch) findUndecidedHeight() uint64 {
 	return node.Writer().FindUndecidedAbsence(height)
 }
 
-// checkAbsenceDecided follows the check that the node is caught up. It fails unless findUndecidedHeight
+// checkAbsenceDecided follows the check of a read barrier. It fails unless findUndecidedHeight
 // is 0, or no decision is to be expected: only further blocks of an active member end an absence.
 func (search recordSearch) checkAbsenceDecided() error {
 	height := search.findUndecidedHeight()
