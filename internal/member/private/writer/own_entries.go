@@ -56,13 +56,17 @@ func (w *Writer) HasRecord(id ledger.Hash) (bool, error) {
 	return err == nil, err
 }
 
+// maxReportDelayBlocks bounds how late after a gap workers report a node that ran in it. Two nodes
+// that submit to different workers can both pass their barriers first.
+const maxReportDelayBlocks = 64
+
 // FindAbsence returns the first block of the gap that includes height, or 0. hadOtherNode means that
-// workers reported another node with this key during that gap.
+// workers reported another node with this key during that gap, or up to maxReportDelayBlocks after it.
 func (w *Writer) FindAbsence(height uint64) (firstHeight uint64, hadOtherNode bool) {
 	for _, gap := range w.coverage.getStored().Gaps {
-		isInGap := func(height uint64) bool { return gap.FirstHeight <= height && height <= getLastHeight(gap) }
-		if isInGap(height) {
-			return gap.FirstHeight, isInGap(w.coverage.duplicateHeight.Load())
+		if gap.FirstHeight <= height && height <= getLastHeight(gap) {
+			reportHeight := w.coverage.duplicateHeight.Load()
+			return gap.FirstHeight, reportHeight >= gap.FirstHeight && reportHeight-min(reportHeight, getLastHeight(gap)) <= maxReportDelayBlocks
 		}
 	}
 	return 0, false

@@ -25,3 +25,14 @@ func TestRestartBeforeTheDuplicateReportHidesNoPublicEntry(t *testing.T) {
 		h.expectLossReport(false)
 	}
 }
+
+func TestDuplicateReportAfterTheBarrierCoversTheAbsence(t *testing.T) {
+	for roundCount, isReported := range map[int]bool{5: true, 20: true, 2 * maxReportDelayBlocks: false} {
+		h, height := returnAfterFailover(t, false)
+		h.runRounds(roundCount)
+		h.expectLossReport(false)
+		h.reportDuplicate()
+		scanAllBlocks(h.sent)
+		testutil.RequireEqual(t, "the gap ends at the standby's entry", h.sent.GetGaps()[archive.GapOutbox].LastHeight == height, isReported)
+	}
+}
