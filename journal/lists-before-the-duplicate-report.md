@@ -4,7 +4,7 @@
 timeline got neither the standby's entry nor an omission, `export records` exited with 0, and `/v1/outbox` counted 1 of 2 entries.
 
 **Cause.** The node scans the missed blocks before workers report the other node. The later omission ends at the entry's block, before those clients' cursors.
-The rerun showed a second cause: in 2 of about 36 returns after a partition, the omission had not come when the script ended. The one return that was logged
+With the wait below, 2 of 51 returns after a partition still gave such lists. In the one that was logged, the omission did not even follow the alarm, which
 fits a report that followed the node's start-up barrier, which had ended the absence.
 
 **Fix.** While an open absence has a public entry that the outbox lacks, a list of sent records waits until the node has passed its barrier or stored the
