@@ -36,6 +36,8 @@ type chain struct {
 	gap               atomic.Pointer[catchup.Gap]
 	// divergentHeight is the latest height whose certified block did not extend the ledger copy.
 	divergentHeight atomic.Uint64
+	// mismatchedState is the latest state whose tip a later, untrusted checkpoint did not extend.
+	mismatchedState atomic.Pointer[chainState]
 	// storeTip and retainedCount are copied from the store, whose own methods share locks with the private half.
 	storeTip      atomic.Pointer[ledger.Tip]
 	retainedCount atomic.Uint64

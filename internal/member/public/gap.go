@@ -135,6 +135,13 @@ func (c *chain) addCheckpoint(checkpoint *ledger.Checkpoint) error {
 	tip, err := state.tip.SkipTo(checkpoint)
 	if err != nil {
 		c.witness.RecordMismatch()
+		c.mismatchedState.Store(state)
+		// If the branches have different configurations, only a transition has one that this node knows.
+		for _, block := range checkpoint.Transitions {
+			if block != nil {
+				c.witness.CheckHeader(witness.NewCertifiedHeader(block))
+			}
+		}
 		return err
 	}
 	transitions := slices.Concat(c.transitions, slices.DeleteFunc(slices.Clone(checkpoint.Transitions), func(block *ledger.Block) bool {

@@ -303,14 +303,17 @@ func (m *Monitor) GetWitnessedHeight() uint64 {
 // GetEvidence returns the frames that a server needs whose latest known height is
 // peerHeight: none if it has the tip and there is no fork or mismatch.
 func (m *Monitor) GetEvidence(peerHeight uint64) []node.Frame {
-	if fork := m.GetFork(); fork != nil {
-		return []node.Frame{NewFrame(KindFork, fork)}
-	}
 	view := m.view.Load()
 	var frames []node.Frame
-	if m.mismatchedView.Load() == view && len(view.recent) > 0 {
+	hasMismatch := m.mismatchedView.Load() == view
+	if hasMismatch {
 		frames = m.GetTransitionProof(int(m.pageCount.Add(1) - 1))
-	} else if peerHeight >= view.tip.Height || len(view.recent) == 0 {
+	}
+	if fork := m.GetFork(); fork != nil {
+		// A server on the other branch may lack the configuration of one header, and then needs the transitions.
+		return append(frames, NewFrame(KindFork, fork))
+	}
+	if !hasMismatch && peerHeight >= view.tip.Height || len(view.recent) == 0 {
 		return nil
 	}
 	var proof Proof
