@@ -25,3 +25,6 @@ These limits are expected failures, on the real hold rule or writer.
 
 **Tried and undone.** We stopped a loss from enlarging the checker's FIFO backlog. Random histories of the real rule with a lost state then had false alarms in 19 of 400 seeds instead of 13,
 and the third test above shows why. The 13 were not traced, and that model starts a round without the barrier of a real start.
+
+For the last row, we barred attempts whenever the node had missed the tip's round and the round before the next could complete an absence. The expected failure went away.
+But a node also loses that round while its report is merely late, which failed `TestOfferIsEncryptedAgainForAnotherRoundOrConfiguration`. We did not keep a delay for an attempt that duplicates nothing.

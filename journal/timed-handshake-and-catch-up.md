@@ -33,6 +33,17 @@ One connection fetched responses of 1.5 MiB on loopback, with an MTU of 1,500, o
 
 **Cost.** A connection carries at most 1 MiB per round trip, so the eight of a gap reach its 56 MiB/s only up to 140 ms. That is calculated: the test kernel has no netem.
 
+**Distant members.** An independent tester saw a catch-up take 63 s instead of 36 s, in one run. We repeated it behind emulated links, with both versions side by side on
+one loaded ledger with rounds of 500 ms, three times before this fix and four times after it. The gap takes about the same bytes and time, so the transfer does not starve.
+
+| Link and gap | Before | After |
+| --- | --- | --- |
+| 600 ms, 10 Mbit/s, 140 blocks | 19 to 21 s, 10.9 to 12.3 MB | 18 to 21 s, 10.8 to 11.8 MB |
+| 1 s, 20 Mbit/s, about 250 blocks | 31 to 35 s, 20.2 to 20.7 MB | 30 to 38 s, 20.1 to 21.4 MB |
+
+The tester's figure was the time until `is_caught_up`, which rarely holds when the round trip exceeds a round. Sampled once a second for 80 s, it never held on the first link,
+in either version. On the second it first held after 37, 61 and 80 s before, and after 50 s, 76 s and twice never afterwards. These runs are too few to exclude a cost there.
+
 ## What remains
 
 A server that sends more than about 2 MiB ahead of the reader closes the window, and sees the read that opens it. Any finite buffer has that limit.
