@@ -25,6 +25,12 @@ func (h recordHandler) discloseMatches(r *request) error {
 	if filter == (client.RecordFilter{}) {
 		return newError(http.StatusBadRequest, "no filter is set, which would disclose every record: pass query, counterparty, direction, since or until")
 	}
+	// An unset shell variable must not widen a disclosure.
+	for _, name := range []string{"query", "counterparty", "direction", "since", "until"} {
+		if r.query.Has(name) && r.query.Get(name) == "" {
+			return newError(http.StatusBadRequest, "%s is empty, which would widen the disclosure: give it a value, or omit it", name)
+		}
+	}
 	search := h.newRecordSearch(filter)
 	from := h.newRecordSource(search.components)
 	if _, err := h.readFresh(r, from, func() (answer, error) { return answer{}, nil }); err != nil {
