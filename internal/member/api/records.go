@@ -66,6 +66,9 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		if err := completePage(r.Context(), &page, query, search, omissions); err != nil {
 			return answer{}, err
 		}
+		if err := search.checkCursorBranch(r.Context(), &page); err != nil {
+			return answer{}, err
+		}
 		result, err := newPageAnswer(page, len(page.Records), isFull && query.Before == "" && !query.ShouldCount)
 		if isFull {
 			result.archivedHeight = page.Records[len(page.Records)-1].Height
