@@ -18,6 +18,10 @@ var (
 	countPattern = regexp.MustCompile(`^(?:\D*[^\pL\d])?(\d+(?:[.,]\d{3})*)(?:[^\pL\d]\D*)?$`)
 )
 
+// footerLabelPattern matches the label of a statistic, of a report's origin or of a page, or any label with a colon.
+var footerLabelPattern = regexp.MustCompile(`(?i)^(average|avg|mean|median|min(imum)?|max(imum)?|durchschnitt|mittelwert|gemiddelde|moyenne|promedio)[.:]?$|` +
+	`^(report )?(printed|generated|exported|created|prepared|page|gedruckt|erstellt|seite)( (on|at|by|am|von)\b|:| \d|$)|^\pL[^\d:]*:$`)
+
 // sumTolerance covers the rounding of float64 sums, relative to the sum.
 const sumTolerance = 1e-9
 
@@ -73,7 +77,8 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 		return "a total"
 	case d.isRowCount(row, label, hasUnusualKey):
 		return "a row count"
-	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && (quantityCount == 0 || hasLetter(label)):
+	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && (quantityCount == 0 || hasLetter(label)),
+		hasUnusualKey && isSparse && footerLabelPattern.MatchString(row.getCell(d.keyColumn)):
 		return "a note"
 	case hasUnusualKey && quantityCount == 0 && d.hasTextAboveQuantity(row):
 		return "a row of units"

@@ -226,3 +226,26 @@ func TestRecordLinesDecideSingleRows(t *testing.T) {
 		expectError(t, options, FormatCSV, text, fmt.Sprint("--record-lines has ", lineNumber))
 	}
 }
+
+func TestReportFooterIsNotARecord(t *testing.T) {
+	const table = "id,note,kg\nA1,x,100\nA2,y,200\n"
+	for _, footer := range []string{
+		"Printed 2027-01-09 08:00,,Page 1 of 1", "Average,,150", "Generated on,09/01/2027,", "Prepared by:,J. Jansen,", "Max.,,200", "Vessel:,Nord Star,", "Page 1 of 1,2027-01-09,", "Durchschnitt,,150",
+	} {
+		expectError(t, Options{}, FormatCSV, table+footer, "--summary-rows omit")
+		expectRecords(t, Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV, table+footer, encodeTextRows("A1~x~100\nA2~y~200"))
+	}
+	for _, record := range []string{"Printed circuit boards,,150", "Max Bolt,,150", "MAX-4711,,150", "Created,at the gate,150"} {
+		testutil.RequireEqual(t, record, len(must.Get(buildSubmissions(Options{}, FormatCSV, table+record))), 3)
+	}
+}
+
+// Keskiarvo is Finnish for average. The same bytes are also a record with that ID.
+func TestKnownIssueFooterWithAnUnknownLabelIsPosted(t *testing.T) {
+	errFooterPosted := errors.New("a footer became a record")
+	var result error
+	if submissions, err := buildSubmissions(Options{}, FormatCSV, "id,note,kg\nA1,x,100\nA2,y,200\nKeskiarvo,,150"); err == nil && len(submissions) == 3 {
+		result = errFooterPosted
+	}
+	testutil.ExpectFailure(t, errFooterPosted, result)
+}

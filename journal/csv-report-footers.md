@@ -1,0 +1,13 @@
+# Footers of reports became records
+
+**Found by** an independent tester of the clients.
+
+**Symptom.** The last rows `Printed 2027-01-09 08:00,,,Page 1 of 1`, `Average,,,7150` and `Generated on,09/01/2027,,` were posted without a notice.
+
+**Cause.** A row with an unusual first cell was a note only if it had no other cell.
+
+**Fix.** So is a sparse row whose unusual first cell names a statistic, the report's origin or a page, or ends with a colon.
+
+**Not fixed.** Only its meaning tells another label from the ID of a sparse record, such as `Spare,,,500` (`TestKnownIssueFooterWithAnUnknownLabelIsPosted`).
+
+**Test.** `TestReportFooterIsNotARecord`. The tester's script passes. **Cost.** A record with such a first cell needs `--record-lines`.
