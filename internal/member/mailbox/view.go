@@ -52,6 +52,8 @@ type View struct {
 	BarrierRound uint64
 	// IsDuplicate is true while the node stands down for another process with its key.
 	IsDuplicate bool
+	// HasDuplicateReport is true while any group reports such a process. One group does not make the node stand down.
+	HasDuplicateReport bool
 	// AcceptedRounds lists the recent rounds in which the groups reported this
 	// member's share accepted.
 	AcceptedRounds []uint64

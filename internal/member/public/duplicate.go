@@ -15,7 +15,7 @@ import (
 const standDownRounds = 4
 
 // duplicateDetector decides whether an older process has this node's key. The report of
-// one group only raises an alarm, so that no single group can silence a member.
+// one group only raises an alarm and an omission, so that no single group can silence a member.
 type duplicateDetector struct {
 	// roundGroups has bit g set if group g has reported a duplicate since the latest
 	// maintenance, and previousGroups is its value before that.
@@ -25,6 +25,9 @@ type duplicateDetector struct {
 }
 
 func (d *duplicateDetector) isStandingDown() bool { return d.remainingRounds > 0 }
+
+// hasReport reports whether any group has reported a duplicate in this round or the previous one.
+func (d *duplicateDetector) hasReport() bool { return d.roundGroups|d.previousGroups != 0 }
 
 func (d *duplicateDetector) recordReport(group uint8, state *chainState) {
 	d.roundGroups |= 1 << group
@@ -46,7 +49,7 @@ func (d *duplicateDetector) endRound(history *submissionHistory) (groups uint8) 
 // listProbeTargets returns the connections that have no late part for round and need a probe. After
 // a report, those are all of them, since the other process may submit to a standby of this one.
 func (d *duplicateDetector) listProbeTargets(pool *workerPool, round uint64) (targets []*connection) {
-	if d.roundGroups|d.previousGroups == 0 && !d.isStandingDown() {
+	if !d.hasReport() && !d.isStandingDown() {
 		return nil
 	}
 	for _, w := range slices.Concat(pool.workers[:]...) {

@@ -66,3 +66,14 @@ func TestSecondNodeDoesNotResumeDuringAnOutage(t *testing.T) {
 	s.runRoundsWithGroups(20, membertest.Group{IsSilent: true})
 	testutil.RequireEqual(t, "the node stands down", s.GetHealth().IsDuplicate, true)
 }
+
+func TestDuplicateReportOfOneGroupReachesThePrivateHalf(t *testing.T) {
+	s := newCurrentFixture(t)
+	for _, isDuplicate := range []bool{false, true, false} {
+		s.Groups[0].EditReport = func(report *protocol.Report) { report.IsDuplicate = isDuplicate }
+		s.runRounds(4)
+		testutil.RequireEqual(t, "HasDuplicateReport", s.getView().HasDuplicateReport, isDuplicate)
+		testutil.RequireEqual(t, "IsDuplicate of the health", s.GetHealth().IsDuplicate, isDuplicate)
+		testutil.RequireEqual(t, "IsDuplicate of the view", s.getView().IsDuplicate, false)
+	}
+}

@@ -25,7 +25,7 @@ type Health struct {
 	BehindCause  string
 	// IsPaused is true if rounds are paused because a group has no quorum.
 	IsPaused bool
-	// IsDuplicate is true while the node stands down for an older process with its key.
+	// IsDuplicate is true while the node stands down for an older process with its key, or any group reports one.
 	IsDuplicate bool
 	// StrideShift is that of the latest header.
 	StrideShift uint8
@@ -78,7 +78,7 @@ func (n *Node) GetHealth() Health {
 		Round: configuration.RoundAt(n.clock.Now()), ClockOffset: n.clock.GetWallOffset(), SendLead: n.sender.getLead(),
 		TipHeight: state.tip.Height, StrideShift: state.strideShift,
 		ParticipantCount: state.headers.latest[0].participantCount, RosterSize: configuration.CountActiveMembers(),
-		Groups: links.groups, Alarms: slices.Clone(links.alarms), IsDuplicate: links.isDuplicate,
+		Groups: links.groups, Alarms: slices.Clone(links.alarms), IsDuplicate: links.isDuplicate || links.hasDuplicateReport,
 		IsPaused:       slices.ContainsFunc(links.groups[:], func(g GroupHealth) bool { return g.IsPaused }),
 		SentRoundCount: traffic.sentRoundCount, UploadBytes: traffic.uploadBytes, DownloadBytes: traffic.downloadBytes,
 	}

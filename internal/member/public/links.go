@@ -46,15 +46,16 @@ type links struct {
 // linkState is an immutable snapshot of links.
 type linkState struct {
 	// barrierRound is 0 while it is unknown.
-	barrierRound      uint64
-	attendedRounds    []uint64
-	acceptedRounds    []uint64
-	reports           groupReports
-	groups            [ledger.GroupCount]GroupHealth
-	traffic           trafficTotals
-	alarms            []Alarm
-	isDuplicate       bool
-	latePartsDuration time.Duration
+	barrierRound       uint64
+	attendedRounds     []uint64
+	acceptedRounds     []uint64
+	reports            groupReports
+	groups             [ledger.GroupCount]GroupHealth
+	traffic            trafficTotals
+	alarms             []Alarm
+	isDuplicate        bool
+	hasDuplicateReport bool
+	latePartsDuration  time.Duration
 }
 
 // publishState ends every event that changes the snapshot. The caller holds the mutex.
@@ -62,7 +63,7 @@ func (l *links) publishState() {
 	state := &linkState{
 		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), attendedRounds: l.history.listAttendedRounds(), reports: l.reports,
 		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
-		latePartsDuration: slices.Max(l.latePartsDurations[:]),
+		hasDuplicateReport: l.duplicate.hasReport(), latePartsDuration: slices.Max(l.latePartsDurations[:]),
 	}
 	for group := range uint8(ledger.GroupCount) {
 		health := l.pool.getGroupHealth(group, l.host.Now())
@@ -70,7 +71,7 @@ func (l *links) publishState() {
 		state.groups[group] = health
 	}
 	previous := l.state.Swap(state)
-	if previous == nil || previous.barrierRound != state.barrierRound || previous.isDuplicate != state.isDuplicate ||
+	if previous == nil || previous.barrierRound != state.barrierRound || previous.isDuplicate != state.isDuplicate || previous.hasDuplicateReport != state.hasDuplicateReport ||
 		len(previous.alarms) != len(state.alarms) || !slices.Equal(previous.acceptedRounds, state.acceptedRounds) ||
 		!slices.Equal(previous.attendedRounds, state.attendedRounds) {
 		l.onChange()

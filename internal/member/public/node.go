@@ -134,7 +134,8 @@ func (n *Node) buildView(chain *chainState, links *linkState) mailbox.View {
 	return mailbox.View{
 		Tip: chain.tip, HeaderRound: headers.latest[0].round, Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
 		NextRound: nextRound, Admission: headers.getAdmission(nextRound, chain.tip.Configuration.Parameters),
-		BarrierRound: links.barrierRound, IsDuplicate: links.isDuplicate, AcceptedRounds: links.acceptedRounds, AttendedRounds: links.attendedRounds,
+		BarrierRound: links.barrierRound, IsDuplicate: links.isDuplicate, HasDuplicateReport: links.hasDuplicateReport,
+		AcceptedRounds: links.acceptedRounds, AttendedRounds: links.attendedRounds,
 	}
 }
 

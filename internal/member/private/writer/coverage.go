@@ -43,7 +43,7 @@ type coverageMap struct {
 	accountedHeight atomic.Uint64
 	// hasOnlyLaterGaps caches that hasVersion1Gap is false.
 	hasOnlyLaterGaps atomic.Bool
-	// duplicateHeight follows the tip of the latest view with IsDuplicate.
+	// duplicateHeight follows the tip of the latest view with IsDuplicate or HasDuplicateReport.
 	duplicateHeight atomic.Uint64
 	// isOutboxIncomplete is outbox.Outbox.IsIncomplete.
 	isOutboxIncomplete func() bool

@@ -1,8 +1,12 @@
 package writer
 
 import (
+	"errors"
 	"testing"
 
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 )
 
@@ -13,4 +17,41 @@ func TestKnownIssueKillAtTheStartOfAPausePreventsCancellation(t *testing.T) {
 	h.restartInPause(h.disk)
 	_, err := h.writer.Cancel(h.submitAll(newRecord("never sent", "member-1"))[0])
 	testutil.ExpectFailure(t, ErrUnconfirmed, err)
+}
+
+func TestKnownIssueRepetitionBetweenPagesListsARecordTwice(t *testing.T) {
+	h := newArchiveHarness(t)
+	id := h.saveAll(mixedBatch[2])[0]
+	h.restartMember(memfs.New(2))
+	first := must.Get(h.writer.ListItems(t.Context(), Filter{}))
+	testutil.RequireEqual(t, "ID in the first page", first.Items[0].ID, id)
+	h.submitAll(mixedBatch[2])
+	var result error
+	expected := errors.New("the next page has the same record")
+	if next := must.Get(h.writer.ListItems(t.Context(), Filter{Cursor: first.Cursor})); len(next.Items) > 0 && next.Items[0].ID == id {
+		result = expected
+	}
+	testutil.ExpectFailure(t, expected, result)
+}
+
+func TestKnownIssueSecondNodeCanHidePublicEntries(t *testing.T) {
+	expected := errors.New("no gap covers the public entry of the other node")
+	for _, isReported := range []bool{false, true} {
+		h, entry := newStandbyHarness(t), newOpaquePublic()
+		if h.runRounds(20); !isReported {
+			entry = newPublic("berth 5 is closed", "")
+		}
+		other := h.startSecondProcess(memfs.New(2))
+		other.runRounds(5)
+		other.saveAll(entry)
+		if h.takeOverFrom(other); isReported {
+			h.reportDuplicate()
+		}
+		h.runRounds(10)
+		var result error
+		if h.sent.GetGaps()[archive.GapOutbox].LastHeight == 0 {
+			result = expected
+		}
+		testutil.ExpectFailure(t, expected, result)
+	}
 }

@@ -82,7 +82,7 @@ func (s *sender) applyView(view mailbox.View) error {
 	if view.Epoch != s.view.Epoch {
 		s.attendedRound = min(s.attendedRound, view.Tip.Round)
 	}
-	if view.IsDuplicate {
+	if view.IsDuplicate || view.HasDuplicateReport {
 		s.coverage.duplicateHeight.Store(view.Tip.Height + 1)
 	}
 	s.view = view

@@ -159,3 +159,12 @@ func TestOwnPublicEntryIsNotAttributedToAnotherNode(t *testing.T) {
 	h.runRounds(5)
 	h.expectLossReport(false)
 }
+
+func TestDuplicateReportOfOneGroupSufficesForTheOmission(t *testing.T) {
+	h, height := returnAfterFailover(t, true)
+	h.expectLossReport(false)
+	h.view.HasDuplicateReport = true
+	h.advanceWriter()
+	scanAllBlocks(h.sent)
+	testutil.RequireEqual(t, "last height of the gap", h.sent.GetGaps()[archive.GapOutbox].LastHeight, height)
+}
