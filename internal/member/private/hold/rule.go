@@ -113,23 +113,47 @@ func (r *Rule) AddEntries(arrival Arrival) {
 	r.queues[arrival.Queue] = append(r.queues[arrival.Queue], added)
 }
 
-// RemoveEntries drops count saved or cancelled entries of queue, ready ones first.
+// RemoveEntries drops count sent entries of queue, ready ones first.
 func (r *Rule) RemoveEntries(queue QueueID, count int) {
-	cohorts, remainingCount := r.queues[queue], int16(count)
-	subtractCount := func(counter *int16) {
-		removedCount := min(*counter, remainingCount)
-		*counter, remainingCount = *counter-removedCount, remainingCount-removedCount
+	count = r.subtractEntries(queue, count, getReadyCounter)
+	r.subtractEntries(queue, count, getHeldCounter)
+}
+
+// WithdrawEntries drops count unsent entries of queue that were submitted for round, with their debt. If
+// older entries have used their release, it drops held ones first, so that no later entry inherits a debt.
+func (r *Rule) WithdrawEntries(queue QueueID, round uint64, count int) {
+	for _, getCounter := range []func(*cohort) *int16{getHeldCounter, getReadyCounter} {
+		count = r.subtractEntries(queue, count, func(c *cohort) *int16 {
+			if c.round != round {
+				return nil
+			}
+			return getCounter(c)
+		})
 	}
-	for index := 0; index < len(cohorts) && remainingCount > 0; index++ {
-		subtractCount(&cohorts[index].readyCount)
+	r.RemoveEntries(queue, r.subtractEntries(queue, count, getHeldCounter))
+}
+
+func getReadyCounter(c *cohort) *int16 { return &c.readyCount }
+func getHeldCounter(c *cohort) *int16  { return &c.heldCount }
+
+// subtractEntries takes count from the counters of the cohorts of queue, and returns what they lacked.
+// getCounter returns nil to skip a cohort.
+func (r *Rule) subtractEntries(queue QueueID, count int, getCounter func(*cohort) *int16) (remainingCount int) {
+	if count == 0 {
+		return 0
 	}
-	for index := 0; index < len(cohorts) && remainingCount > 0; index++ {
-		subtractCount(&cohorts[index].heldCount)
+	cohorts := r.queues[queue]
+	for index := 0; index < len(cohorts) && count > 0; index++ {
+		if counter := getCounter(&cohorts[index]); counter != nil {
+			removedCount := min(int(*counter), count)
+			*counter, count = *counter-int16(removedCount), count-removedCount
+		}
 	}
 	r.queues[queue] = slices.DeleteFunc(cohorts, func(c cohort) bool { return c.readyCount+c.heldCount == 0 })
 	if len(r.queues[queue]) == 0 {
 		delete(r.queues, queue)
 	}
+	return count
 }
 
 // MoveEntries appends the entries of source, with their debts, to destination.

@@ -106,6 +106,34 @@ func TestNoPatternOfBadRoundsRaisesTheLoad(t *testing.T) {
 	}
 }
 
+func TestWithdrawalDropsTheDebtOfItsOwnEntries(t *testing.T) {
+	for name, c := range map[string]struct {
+		isNewWithdrawn                bool
+		sentCount, expectedReadyCount int
+	}{
+		"held entry":                            {false, 0, 2},
+		"ready entry":                           {true, 0, 1},
+		"entry whose release an older one used": {true, 1, 1},
+	} {
+		d := newDriver()
+		withdrawnRound := d.round
+		d.submitEntries(1, 1)
+		d.observeBlocks(60, ledger.TableDecoded, ParticipationMissed)
+		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		if c.isNewWithdrawn {
+			withdrawnRound = d.round
+		}
+		for range 2 {
+			d.submitEntries(1, 1)
+			d.StartRound(d.round, d.rosterSize)
+			d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		}
+		d.RemoveEntries(1, c.sentCount)
+		d.WithdrawEntries(1, withdrawnRound, 1)
+		testutil.RequireEqual(t, name+": ready count", d.CountReady(1), c.expectedReadyCount)
+	}
+}
+
 func TestDamagedTableAllowsRetriesAtOneWrite(t *testing.T) {
 	for header, expected := range map[ledger.Header]int{
 		{Rate: ledger.RateOne, EntryCount: 64}: 1, {Rate: ledger.RateOne, EntryCount: 63}: 0, {Rate: 2 * ledger.RateOne, EntryCount: 100}: 0,

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -64,6 +65,22 @@ func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
 		if queuedCount, roundCount := h.writer.GetQueuedCount(), 50+h.drainQueue(); queuedCount < 150 || queuedCount > 220 || roundCount > 105 {
 			t.Errorf("%s: %d entries remain after 50 rounds and none after %d, expected about 180 and 100", cause, queuedCount, roundCount)
 		}
+	}
+}
+
+func TestCancelledEntryPassesOnNoDebt(t *testing.T) {
+	for _, cause := range outageCauses {
+		h := newHarness(t)
+		h.submitUnorderedEntries("backlog", 40) // The extra release of a small roster goes to these.
+		h.runRounds(1)
+		heldID := h.submitEntry("held", "key")
+		h.runOutage(60, cause)
+		h.runRounds(2)
+		h.expectState(heldID, StateQueued, ReasonHeld)
+		newID := h.submitEntry("new", "key")
+		testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(heldID)).State, StateCancelled)
+		h.runRounds(4)
+		h.expectState(newID, StateSaved, "")
 	}
 }
 

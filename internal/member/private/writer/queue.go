@@ -42,10 +42,12 @@ const (
 type request struct {
 	number, order uint64
 	firstSequence uint64
-	checks        outbox.Checks
-	orderingKeys  []uint64
-	entryIDs      []ledger.Hash
-	states        []entryState
+	// round is that of its hold.Arrival.
+	round        uint64
+	checks       outbox.Checks
+	orderingKeys []uint64
+	entryIDs     []ledger.Hash
+	states       []entryState
 	// packGroup is zero unless the request may be merged with others.
 	packGroup unique.Handle[packGroup]
 	// blockedCount counts the ordering keys that have an earlier request.
@@ -124,7 +126,7 @@ func newQueue(rule *hold.Rule) *queue {
 // before it sees another block. addRequest follows once they are looked up in the store.
 func (q *queue) newRequest(pending outbox.Pending) *request {
 	r := &request{
-		number: pending.Number, order: pending.Order, firstSequence: pending.FirstSequence, checks: pending.Checks, kind: pending.Kind,
+		number: pending.Number, order: pending.Order, firstSequence: pending.FirstSequence, round: pending.Round, checks: pending.Checks, kind: pending.Kind,
 		orderingKeys: pending.OrderingKeys, entryIDs: pending.EntryIDs, states: make([]entryState, len(pending.EntryIDs)),
 	}
 	if pending.Kind == outbox.KindTombstone {
@@ -216,7 +218,7 @@ func (q *queue) removeRequest(r *request) {
 	for _, id := range r.entryIDs {
 		delete(q.entries, shortID(id[:]))
 	}
-	q.rule.RemoveEntries(r.getHoldQueue(), int(r.remainingCount))
+	q.rule.WithdrawEntries(r.getHoldQueue(), r.round, int(r.remainingCount))
 	q.addBlockedCount(r, 1)
 	for _, key := range r.orderingKeys {
 		wasFirst := q.lists[key][0] == r
