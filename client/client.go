@@ -40,7 +40,7 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode)
 }
 
-// ErrForeignResponse reports an error response of a proxy or of another server. It says nothing
+// ErrForeignResponse reports a response of a proxy or of another server. It says nothing
 // about the request, which may have reached the node.
 var ErrForeignResponse = errors.New("the response is not from a Meridian member node")
 

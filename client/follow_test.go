@@ -14,6 +14,11 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
+func newNodeResponse(body string) *http.Response {
+	header := http.Header{"Cross-Origin-Resource-Policy": {"same-origin"}}
+	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: io.NopCloser(strings.NewReader(body))}
+}
+
 // delayedInbox answers each request with one record, after the next of its delays.
 type delayedInbox struct{ delays []time.Duration }
 
@@ -24,7 +29,7 @@ func (d *delayedInbox) RoundTrip(r *http.Request) (*http.Response, error) {
 	case <-r.Context().Done():
 		return nil, context.Cause(r.Context())
 	case <-time.After(delay):
-		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"records": [{}]}`))}, nil
+		return newNodeResponse(`{"records": [{}]}`), nil
 	}
 }
 
@@ -56,7 +61,7 @@ func (i *restartingInbox) RoundTrip(r *http.Request) (*http.Response, error) {
 		i.hasRestarted = true
 		return nil, io.ErrUnexpectedEOF
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}, nil
+	return newNodeResponse(body), nil
 }
 
 func TestFollowerSurvivesARestartInItsFirstLongPoll(t *testing.T) {

@@ -27,6 +27,8 @@ func TestOnlyTheNodesRefusalIsAnError(t *testing.T) {
 		{http.StatusServiceUnavailable, "<html>", false, true},
 		{http.StatusGatewayTimeout, "<html>", false, true},
 		{http.StatusNotFound, "<html>", false, true},
+		{http.StatusOK, `{"status":"maintenance"}`, false, true},
+		{http.StatusAccepted, `{"status":"maintenance"}`, false, true},
 	} {
 		c := connectToHandler(t, func(w http.ResponseWriter, _ *http.Request) {
 			if !test.isForeign {
@@ -46,7 +48,10 @@ func TestOnlyTheNodesRefusalIsAnError(t *testing.T) {
 func TestEveryPrefixOfADownloadIsAnError(t *testing.T) {
 	const document = `{"disclosure":1,"messages":[` + "\n" + `{"records":["}"]}` + "\n" + `],"record_count":12}` + "\n"
 	for length := range len(document) + 1 {
-		c := connectToHandler(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, document[:length]) })
+		c := connectToHandler(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+			_, _ = io.WriteString(w, document[:length])
+		})
 		var output bytes.Buffer
 		_, statusErr := c.GetStatus(t.Context())
 		for _, err := range []error{c.DiscloseRecord(t.Context(), io.Discard, ledger.Hash{}), c.DiscloseRecords(t.Context(), &output, client.RecordFilter{}), statusErr} {

@@ -81,6 +81,10 @@ func (c *Client) copyResponse(ctx context.Context, output io.Writer, r request) 
 	}
 	defer response.Body.Close()
 	body := timedReader{response.Body, timer, c.SilenceTimeout, c.baseURL + r.path}
+	foreignErr := &unknownOutcomeError{response.StatusCode, fmt.Errorf("%s %s: %w", httpRequest.Method, body.url, ErrForeignResponse)}
+	if isProxyResponse(response) {
+		return foreignErr
+	}
 	if response.StatusCode < http.StatusMultipleChoices {
 		if r.onHeader != nil {
 			r.onHeader(response.Header)
@@ -90,17 +94,17 @@ func (c *Client) copyResponse(ctx context.Context, output io.Writer, r request) 
 	refusal := &Error{StatusCode: response.StatusCode}
 	hasMessage := json.NewDecoder(io.LimitReader(body, maxErrorBodySize)).Decode(refusal) == nil && refusal.Message != ""
 	switch code := response.StatusCode; {
-	case !hasMessage || isProxyResponse(response):
-		return &unknownOutcomeError{code, fmt.Errorf("%s %s: %w", httpRequest.Method, body.url, ErrForeignResponse)}
+	case !hasMessage:
+		return foreignErr
 	case code == http.StatusInternalServerError: // A write that failed may still have reached the disk.
 		return &unknownOutcomeError{code, errors.New(refusal.Message)}
 	}
 	return refusal
 }
 
-// isProxyResponse classifies an error response in the node's JSON format, which proxies also use.
+// isProxyResponse classifies a response by its status and header, since proxies also answer in JSON.
 func isProxyResponse(response *http.Response) bool {
-	if code := response.StatusCode; code != http.StatusNotFound && code != http.StatusServiceUnavailable {
+	if code := response.StatusCode; code >= http.StatusMultipleChoices && code != http.StatusNotFound && code != http.StatusServiceUnavailable {
 		return code > http.StatusInternalServerError
 	}
 	return response.Header.Get("Cross-Origin-Resource-Policy") == "" // Every release of the node sets it.

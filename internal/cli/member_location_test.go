@@ -14,7 +14,10 @@ import (
 )
 
 func TestRunningCommandAcceptsARenewedCertificate(t *testing.T) {
-	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) }))
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+		_, _ = w.Write([]byte("{}"))
+	}))
 	defer server.Close()
 	renewed, previous := server.Certificate().Raw, slices.Clone(server.Certificate().Raw)
 	previous[len(previous)-1]++

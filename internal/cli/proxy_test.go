@@ -44,6 +44,7 @@ func TestProxyErrorMeansThatTheNodeIsUnreachable(parent *testing.T) {
 func TestCutDisclosureLeavesNoFile(parent *testing.T) {
 	t := newMemberTest(parent)
 	flags := t.startProxy(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		_, _ = w.Write([]byte(`{"disclosure":1,"messages":[{}`))
 		return true
 	})

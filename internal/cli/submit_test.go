@@ -66,6 +66,7 @@ func TestRefusalOfAnUnknownPastNamesItsRemedy(parent *testing.T) {
 func TestRepetitionOfARecordWithAPendingCancellationIsNoSuccess(parent *testing.T) {
 	t := newMemberTest(parent)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		w.WriteHeader(http.StatusAccepted)
 		must.Succeed(json.NewEncoder(w).Encode(client.BatchResponse{Statuses: []client.EntryStatus{
 			{State: client.StateQueued, Reason: "paused"}, {State: client.StateSubmitted, Reason: "cancelling"},
