@@ -23,6 +23,9 @@ func TestOtherReadingOfAPostedFileIsRefused(parent *testing.T) {
 		{table + "TBA,unknown\nTotal,11", csv + "--header-line 1 --summary-rows omit --record-lines 4", csv + "--header-line 1 --summary-rows keep", resumed + "omit --record-lines 4 --header-line 1"},
 		{table + "Total,11\nTotal,5,400", csv + "--summary-rows omit", csv + "--summary-rows omit --record-lines 4", resumed + "omit"},
 		{table + "Total,11\nTotal,5,", csv + "--summary-rows omit --record-lines 4", csv + "--summary-rows omit", resumed + "omit --record-lines 4"},
+		// Each first run posts what the third release posts with --summary-rows omit.
+		{"id,kg\n" + strings.Repeat("A1,5\nA2,7\nSubtotal,12\nAverage,6\n", 3), csv + "--summary-rows omit --record-lines 5,9,13", csv + "--summary-rows omit", resumed + "omit --record-lines 5,9,13"},
+		{"id,kg\n" + strings.Repeat("A1,5\nA2,7\nSubtotal,12\nRows,2\n", 3), csv + "--summary-rows omit --record-lines 5,9,13", csv + "--summary-rows omit", resumed + "omit --record-lines 5,9,13"},
 		{dittoMarks, csv + "--quotes enclose", csv + "--quotes text", resumed + "keep --quotes enclose"},
 		{table + `"A3",7`, csv + "--quotes text", csv, resumed + "keep --quotes text"},
 		{table + "id,kg\nA3,7", csv + "--record-lines 4", csv, resumed + "keep --record-lines 4"},

@@ -58,6 +58,8 @@ const (
 	PolicyOmit Policy = "omit"
 	// policyOmitDoubtful also omits the CSV rows that PolicyOmit refuses as possible headers.
 	policyOmitDoubtful Policy = "omit-doubtful"
+	// policyOmitAsThirdRelease omits the CSV rows that PolicyOmit omits in the third release.
+	policyOmitAsThirdRelease Policy = "omit-as-third-release"
 )
 
 // Format is the way in which an input is split into submissions.

@@ -62,8 +62,9 @@ func (d *summaryDetector) computeKeyPattern(row csvRow) string {
 }
 
 // classifyRow returns what row may be other than a record, such as "a total". For a
-// record it returns "", and remembers the pattern of its key.
-func (d *summaryDetector) classifyRow(row csvRow) string {
+// record it returns "", and remembers the pattern of its key. The third release
+// recognizes no row counts and fewer notes.
+func (d *summaryDetector) classifyRow(row csvRow, isThirdRelease bool) string {
 	keyPattern := d.computeKeyPattern(row)
 	hasUnusualKey := !d.keyPatterns[keyPattern]
 	filledCount, quantityCount := row.countCells(isFilled), row.countCells(isQuantity)
@@ -75,10 +76,10 @@ func (d *summaryDetector) classifyRow(row csvRow) string {
 		(hasTotalLabel || hasUnusualKey) && d.hasSum(row),
 		hasUnusualKey && keyPattern == "" && quantityCount == filledCount:
 		return "a total"
-	case d.isRowCount(row, label, hasUnusualKey):
+	case !isThirdRelease && d.isRowCount(row, label, hasUnusualKey):
 		return "a row count"
-	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && (quantityCount == 0 || hasLetter(label)),
-		hasUnusualKey && isSparse && footerLabelPattern.MatchString(row.getCell(d.keyColumn)):
+	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && (quantityCount == 0 || !isThirdRelease && hasLetter(label)),
+		!isThirdRelease && hasUnusualKey && isSparse && footerLabelPattern.MatchString(row.getCell(d.keyColumn)):
 		return "a note"
 	case hasUnusualKey && quantityCount == 0 && d.hasTextAboveQuantity(row):
 		return "a row of units"

@@ -114,12 +114,19 @@ func (in splitInput) listReadings(options Options) (readings []reading) {
 			continue
 		}
 		records, headerLines := in.splitRecords(variant), variant.CSV.RecordLines
-		var doubtful []string
-		if hasRowFlags {
-			variant.CSV.SummaryRows = policyOmitDoubtful
-			doubtful = subtractSources(records.Sources, in.splitRecords(variant).Sources)
+		listOmitted := func(policy Policy) []string {
+			if !hasRowFlags {
+				return nil
+			}
+			variant.CSV.SummaryRows = policy
+			return subtractSources(records.Sources, in.splitRecords(variant).Sources)
 		}
-		for _, omitted := range listSubsets(doubtful) {
+		doubtful, omittedByRelease := listOmitted(policyOmitDoubtful), listOmitted(policyOmitAsThirdRelease)
+		subsets := listSubsets(doubtful)
+		if !slices.ContainsFunc(subsets, func(subset []string) bool { return slices.Equal(subset, omittedByRelease) }) {
+			subsets = append(subsets, omittedByRelease)
+		}
+		for _, omitted := range subsets {
 			variant.CSV.SummaryRows, variant.CSV.RecordLines = PolicyKeep, slices.Clone(headerLines)
 			if len(omitted) > 0 {
 				variant.CSV.SummaryRows = PolicyOmit

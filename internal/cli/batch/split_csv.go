@@ -126,6 +126,8 @@ func (c rowConverter) convertRow(row csvRow) error {
 	var kind string
 	switch {
 	case c.options.SummaryRows == PolicyKeep:
+	case c.options.SummaryRows == policyOmitAsThirdRelease:
+		kind = c.detector.classifyRow(row, true)
 	case c.headers.repeatsNames(row):
 		kind = "a repetition of the header"
 	case c.headers.mayBeOtherHeader(row):
@@ -134,7 +136,7 @@ func (c rowConverter) convertRow(row csvRow) error {
 		}
 		return fmt.Errorf("%v may be the header of another table: submit each table as its own file, or pass --record-lines %d if it is a record (--summary-rows keep if all rows are)", row, row.lineNumber)
 	default:
-		kind = c.detector.classifyRow(row)
+		kind = c.detector.classifyRow(row, false)
 	}
 	if kind != "" {
 		if c.options.SummaryRows == "" {
