@@ -103,6 +103,7 @@ func (s *tipSource) loadState(ctx context.Context, needsPresence bool) (ceremony
 		return ceremony.State{}, err
 	}
 	state := ceremony.State{Configuration: chain.tip.Configuration, PastGroups: config.ListPastGroups(chain.genesis, chain.checkpoint.Transitions)}
+	state.PastMemberKeys = ceremony.CollectMemberKeys(chain.genesis, chain.checkpoint.Transitions)
 	if chain.client != nil {
 		state.Presence, err = chain.client.FetchPresence(ctx, state.Configuration)
 	} else if needsPresence {

@@ -101,6 +101,22 @@ func TestRetiredKeyCannotReturn(parent *testing.T) {
 	t.expectFailure("change propose return.json --allow-pause --update retired.pub"+online, "used before")
 }
 
+func TestRetiredMemberKeyCannotReturn(parent *testing.T) {
+	t := newOperatorTest(parent)
+	online := t.startEndpoint(&mockAdminEndpoint{savedStatus: http.StatusAccepted})
+	for index, name := range []string{"admitted", "rotated", "current"} {
+		t.runCommand("key generate member %s.key --name insurer", name)
+		t.proposeAndSign(name+".json", []string{"--add ", "--update "}[min(index, 1)]+name+".pub", online)
+		t.runCommand("change submit %s.json %s", name, online)
+	}
+	for _, name := range []string{"admitted", "rotated"} {
+		t.expectFailure("change propose return.json --allow-pause --update "+name+".pub"+online, "used before")
+		t.requireSuccess(os.Remove(name + ".pub"))
+		t.runCommand("key export member %s.key --name other", name)
+		t.expectFailure("change propose return.json --add "+name+".pub"+online, "used before")
+	}
+}
+
 func TestServerNeedsANewKeyForAnotherRole(parent *testing.T) {
 	t := newOperatorTest(parent)
 	online := t.startEndpoint(&mockAdminEndpoint{savedStatus: http.StatusAccepted})

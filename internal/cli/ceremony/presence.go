@@ -60,6 +60,8 @@ type State struct {
 	Configuration *ledger.Configuration
 	// PastGroups is the result of config.ListPastGroups.
 	PastGroups []ledger.Group
+	// PastMemberKeys is the result of CollectMemberKeys.
+	PastMemberKeys map[ledger.PublicKey]bool
 	// Presence is nil if it is unknown. Every member then counts as connected.
 	Presence *admin.Presence
 }

@@ -7,9 +7,27 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// CollectMemberKeys returns every signing key that a member has had in a chain with these transitions.
+func CollectMemberKeys(genesis *ledger.Genesis, transitions []*ledger.Block) map[ledger.PublicKey]bool {
+	members, keys := slices.Clone(genesis.Configuration.Members), map[ledger.PublicKey]bool{}
+	for _, block := range transitions {
+		members = append(append(members, block.Change.Admit...), block.Change.Rotate...)
+	}
+	for _, member := range members {
+		keys[member.PublicKey] = true
+	}
+	return keys
+}
+
 // checkRetiredKeys refuses the return of a key that a rotation has replaced. Its secret has been
-// erased, so that would end all rounds, all changes or a server's part in them.
+// erased, so that would end all rounds, all changes or a server's part in them. A member's may be stolen.
 func (s State) checkRetiredKeys(next *ledger.Configuration) error {
+	for index, after := range next.Members {
+		isUnchanged := index < len(s.Configuration.Members) && s.Configuration.Members[index].PublicKey == after.PublicKey
+		if !isUnchanged && s.PastMemberKeys[after.PublicKey] {
+			return fmt.Errorf("member %q would get a key that the ledger has used before, and that may be stolen: pass the public file of a new key", after.Name)
+		}
+	}
 	for index, after := range next.Groups {
 		before := s.Configuration.Groups[index]
 		for _, past := range s.PastGroups {
