@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"meridian.example/meridian/internal/storage/vfs"
 )
@@ -77,4 +78,23 @@ func (s *Store) renameSegment(g, prefix segment) error {
 		err = vfs.IgnoreNotExist(s.directory.Rename(s.getSegmentName(g, offsetsSuffix), s.getSegmentName(prefix, offsetsSuffix)))
 	}
 	return cmp.Or(err, s.directory.Sync())
+}
+
+// HasSplitSegment takes two listings of a store's directory, and reports whether a segment of
+// the earlier one has been replaced by segments with some of its heights.
+func HasSplitSegment(earlierNames, laterNames []string) bool {
+	earlier, later := parseSegmentNames(earlierNames), parseSegmentNames(laterNames)
+	return slices.ContainsFunc(earlier, func(g segment) bool {
+		return !slices.Contains(later, g) && slices.ContainsFunc(later, func(part segment) bool { return g.first <= part.first && part.last <= g.last })
+	})
+}
+
+func parseSegmentNames(names []string) (segments []segment) {
+	for _, name := range names {
+		s := Store{prefix: prefixPattern.FindString(name)}
+		if g, isValid := s.parseSegmentName(name, blocksSuffix); isValid {
+			segments = append(segments, g)
+		}
+	}
+	return segments
 }

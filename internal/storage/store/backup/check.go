@@ -83,11 +83,13 @@ func openSource(path string, genesis *ledger.Genesis) (vfs.FS, *store.Store, err
 // Check verifies the chain at path against the genesis, and the checksums of the
 // consensus state and a member's files. It modifies nothing, so the node may run.
 func (l Layout) Check(ctx context.Context, path string) (*Report, error) {
-	report, err := l.checkFrom(ctx, path, 1)
-	if err != nil {
-		return nil, err
-	}
-	return report, l.checkUncopiedFiles(ctx, path, true, report)
+	return retryAfterSplit(ctx, path, func(func() bool) (*Report, error) {
+		report, err := l.checkFrom(ctx, path, 1)
+		if err != nil {
+			return nil, err
+		}
+		return report, l.checkUncopiedFiles(ctx, path, true, report)
+	})
 }
 
 // checkFrom is Check without checkUncopiedFiles and the blocks below fromHeight.

@@ -50,6 +50,10 @@ func (c copier) getStagingPath() string { return filepath.Join(c.destinationPath
 func isVerified(path string) bool { return hasFile(path, verifiedName) }
 
 func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
+	return retryAfterSplit(ctx, c.sourcePath, func(hasSplit func() bool) (*Report, error) { return c.attemptCopy(ctx, hasSplit) })
+}
+
+func (c copier) attemptCopy(ctx context.Context, hasSplit func() bool) (*Report, error) {
 	source, blocks, err := openSource(c.sourcePath, c.layout.Genesis)
 	if err != nil {
 		return nil, err
@@ -69,7 +73,7 @@ func (c copier) copyAndCheck(ctx context.Context) (*Report, error) {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	report, err := c.stageAndCheck(ctx, source, destination, blocks)
-	if err != nil || c.isDamageRefused && len(report.Problems) > 0 {
+	if err != nil || len(report.Problems) > 0 && (c.isDamageRefused || hasSplit()) {
 		return report, errors.Join(err, os.RemoveAll(c.getStagingPath()), destination.Sync())
 	}
 	return report, c.publishCopy(destination)

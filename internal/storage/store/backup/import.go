@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"meridian.example/meridian/internal/storage/datadir"
@@ -15,6 +16,10 @@ import (
 // the first damaged one, to the data directory of a stopped node. The report covers those blocks, and
 // has the problems of the source.
 func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) (*Report, error) {
+	return retryAfterSplit(ctx, sourcePath, func(func() bool) (*Report, error) { return l.attemptImport(ctx, sourcePath, destinationPath) })
+}
+
+func (l Layout) attemptImport(ctx context.Context, sourcePath, destinationPath string) (*Report, error) {
 	if err := checkFinished(destinationPath); err != nil {
 		return nil, err
 	}
@@ -31,7 +36,9 @@ func (l Layout) Import(ctx context.Context, sourcePath, destinationPath string) 
 	if err != nil {
 		return nil, err
 	}
-	destination, err := store.Open(directory, store.Options{Genesis: l.Genesis, DiscardsCache: true, KeepsHashes: true})
+	// This limit prunes nothing, but lets a member's default limit apply to a new store.
+	sizeLimit := store.SizeLimit{MaxSize: math.MaxInt64, IsDefault: true}
+	destination, err := store.Open(directory, store.Options{Genesis: l.Genesis, DiscardsCache: true, KeepsHashes: true, SizeLimit: sizeLimit})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", destinationPath, err)
 	}

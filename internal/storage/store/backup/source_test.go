@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/hashindex"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -92,6 +94,28 @@ func TestImportKeepsTheHashesOfItsBlocks(t *testing.T) {
 	isEqual, _, err := blocks.ComparePrunedHash(tip.Height, tip.Hash)
 	testutil.RequireSuccess(t, err)
 	testutil.RequireEqual(t, "the hash of the last imported block is stored", isEqual, true)
+}
+
+func TestDefaultSizeLimitAppliesToACopyThatImportCreated(t *testing.T) {
+	path, genesis := createMemberDirectory(t)
+	for _, hasUnlimitedCopy := range []bool{false, true} {
+		destinationPath := t.TempDir()
+		useStore := func(limit store.SizeLimit, use func(*store.Store)) {
+			root := must.Get(vfs.OpenDirectory(destinationPath))
+			blocks := must.Get(store.Open(must.Get(root.Sub(datadir.LedgerName)), store.Options{Genesis: genesis, SizeLimit: limit}))
+			use(blocks)
+			testutil.RequireSuccess(t, errors.Join(blocks.Close(), root.Close()))
+		}
+		if hasUnlimitedCopy {
+			_, source, err := openSource(path, genesis)
+			testutil.RequireSuccess(t, err)
+			useStore(store.SizeLimit{}, func(blocks *store.Store) { must.Succeed(appendLaterBlocks(t.Context(), source, blocks)) })
+		}
+		requireIntact(t, must.Get(newLayout(genesis).Import(t.Context(), path, destinationPath)))
+		useStore(store.SizeLimit{MaxSize: 25e9, IsDefault: true}, func(blocks *store.Store) {
+			testutil.RequireEqual(t, "the store keeps all blocks", blocks.GetRetainBlocks() == 0, hasUnlimitedCopy)
+		})
+	}
 }
 
 func TestForeignAndTemporaryFilesAreIgnored(t *testing.T) {
