@@ -108,7 +108,7 @@ func (l *links) checkHealth(state *chainState) {
 func (i *identity) getAlarm() Alarm {
 	switch i.membership {
 	case mailbox.MembershipRevoked:
-		return Alarm{AlarmRevoked, fmt.Sprintf("the operators have revoked member %s: this node sends nothing and gets no further blocks", i.name)}
+		return Alarm{AlarmRevoked, fmt.Sprintf("the operators have revoked member %s: this node sends nothing and gets no further blocks. A new admission needs a new key file and an empty data_dir", i.name)}
 	case mailbox.MembershipKeyReplaced:
 		return Alarm{AlarmNotInRoster, fmt.Sprintf("this member's key has been replaced, and key_file lacks the key of configuration %d", i.configuration.Sequence)}
 	default:
