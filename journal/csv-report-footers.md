@@ -8,6 +8,9 @@
 
 **Fix.** So is a sparse row whose unusual first cell names a statistic, the report's origin or a page, or ends with a colon.
 
+**Regression.** A tester of the fix found that the records `Created,2027-01-07 08:00,DEHAM,` and `Max,3,1500` were taken for notes, and lost under `--summary-rows omit`.
+A verb alone is no label now, a footer follows a record, and a full row with several numbers is a record.
+
 **Not fixed.** Only its meaning tells another label from the ID of a sparse record, such as `Spare,,,500` (`TestKnownIssueFooterWithAnUnknownLabelIsPosted`).
 
 **Test.** `TestReportFooterIsNotARecord`. The tester's script passes. **Cost.** A record with such a first cell needs `--record-lines`.

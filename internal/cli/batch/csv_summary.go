@@ -19,8 +19,10 @@ var (
 )
 
 // footerLabelPattern matches the label of a statistic, of a report's origin or of a page, or any label with a colon.
+// A verb alone, such as "Created", is the status of a record.
 var footerLabelPattern = regexp.MustCompile(`(?i)^(average|avg|mean|median|min(imum)?|max(imum)?|durchschnitt|mittelwert|gemiddelde|moyenne|promedio)[.:]?$|` +
-	`^(report )?(printed|generated|exported|created|prepared|page|gedruckt|erstellt|seite)( (on|at|by|am|von)\b|:| \d|$)|^\pL[^\d:]*:$`)
+	`^report (printed|generated|exported|created|prepared)$|` +
+	`^(report )?(printed|generated|exported|created|prepared|page|gedruckt|erstellt|seite)( (on|at|by|am|von)\b|:| \d)|^\pL[^\d:]*:$`)
 
 // sumTolerance covers the rounding of float64 sums, relative to the sum.
 const sumTolerance = 1e-9
@@ -79,7 +81,7 @@ func (d *summaryDetector) classifyRow(row csvRow, isThirdRelease bool) string {
 	case !isThirdRelease && d.isRowCount(row, label, hasUnusualKey):
 		return "a row count"
 	case hasUnusualKey && filledCount == 1 && d.nameCount > 1 && (quantityCount == 0 || !isThirdRelease && hasLetter(label)),
-		!isThirdRelease && hasUnusualKey && isSparse && footerLabelPattern.MatchString(row.getCell(d.keyColumn)):
+		!isThirdRelease && hasUnusualKey && d.isFooter(row):
 		return "a note"
 	case hasUnusualKey && quantityCount == 0 && d.hasTextAboveQuantity(row):
 		return "a row of units"
@@ -98,6 +100,13 @@ func (d *summaryDetector) addRecord(row csvRow) {
 			}
 		}
 	}
+}
+
+// isFooter reports whether row follows a record, and has a footer's label with one value or an empty cell.
+func (d *summaryDetector) isFooter(row csvRow) bool {
+	filledCount := row.countCells(isFilled)
+	isSparse := filledCount < d.nameCount || filledCount == 2 && row.countCells(isQuantity) == 1
+	return d.recordCount > 0 && isSparse && footerLabelPattern.MatchString(row.getCell(d.keyColumn))
 }
 
 // isRowCount reports whether row has the label of a count, or is sparse and has the number of records.

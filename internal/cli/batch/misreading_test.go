@@ -235,9 +235,10 @@ func TestReportFooterIsNotARecord(t *testing.T) {
 		expectError(t, Options{}, FormatCSV, table+footer, "--summary-rows omit")
 		expectRecords(t, Options{CSV: CSVOptions{SummaryRows: PolicyOmit}}, FormatCSV, table+footer, encodeTextRows("A1~x~100\nA2~y~200"))
 	}
-	for _, record := range []string{"Printed circuit boards,,150", "Max Bolt,,150", "MAX-4711,,150", "Created,at the gate,150"} {
+	for _, record := range []string{"Printed circuit boards,,150", "Max Bolt,,150", "MAX-4711,,150", "Created,at the gate,150", "Exported,2027-01-09 10:00,", "Max,3,1500"} {
 		testutil.RequireEqual(t, record, len(must.Get(buildSubmissions(Options{}, FormatCSV, table+record))), 3)
 	}
+	testutil.RequireEqual(t, "records from the first row on", len(must.Get(buildSubmissions(Options{}, FormatCSV, "id,note,kg\nCreated by,,100\nA2,y,200\nA3,z,300"))), 3)
 }
 
 // Keskiarvo is Finnish for average. The same bytes are also a record with that ID.
