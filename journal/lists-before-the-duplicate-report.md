@@ -17,4 +17,5 @@ A first attempt waited only for the read barrier, and failed: after a partition 
 
 **Cost.** After a restart or an outage during which any member saved a public entry, those lists wait or get 503 until the node can write.
 
-**Still open.** A list that is read between the barrier and a later report lacks the entry, as it does if no report ever comes.
+**Still open.** A list that is read in a pause, or between the barrier and a later report, lacks the entry (`TestKnownIssueListBeforeALateDuplicateReportLacksPublicEntries`), as it does if no report ever comes.
+An omission for the duration of the pause is untried.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"testing"
 
 	"meridian.example/meridian/client"
@@ -72,4 +73,30 @@ func TestListsOfAReturnedNodeWaitOnlyWhileAReportCanCome(t *testing.T) {
 	cluster, node := returnAfterFailover(t)
 	passBarrier(t, cluster, node)
 	expectLists(t, node, client.RecordFilter{}, "c", "A", "Ac")
+}
+
+func TestKnownIssueListBeforeALateDuplicateReportLacksPublicEntries(t *testing.T) {
+	expected := errors.New("the timeline has neither the standby's public entry nor an omission")
+	for name, endWait := range map[string]func(*testing.T, *apitest.Cluster, *apitest.Node){
+		"in a pause": func(_ *testing.T, _ *apitest.Cluster, node *apitest.Node) {
+			node.EditHealth(func(h *public.Health) { h.IsPaused = true })
+		},
+		"after the barrier": passBarrier,
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, node := returnAfterFailover(t)
+			endWait(t, cluster, node)
+			query := client.RecordQuery{Filter: client.RecordFilter{Direction: client.DirectionSent}}
+			var result error
+			if page, err := node.Client.ReadTimeline(t.Context(), query); err == nil && len(page.Records) == 1 && len(page.Omissions) == 0 {
+				result = expected
+			}
+			// The report shows that the node could detect the entry.
+			node.EditHealth(func(h *public.Health) { h.IsDuplicate = true })
+			testutil.RequireSuccess(t, node.Writer().Advance(mailbox.View{Tip: node.Store().Tip(), BarrierRound: 1, IsDuplicate: true}))
+			node.EditHealth(func(*public.Health) {})
+			checkResponseContains(t, node, newRequest("GET /v1/records", ""), 200, string(client.OmissionLostOutbox))
+			testutil.ExpectFailure(t, expected, result)
+		})
+	}
 }
