@@ -29,9 +29,6 @@ join_patterns = '$(shell echo $(1) | tr ' ' '|')'
 PROCESS_PACKAGES := $(addprefix ./test/,cluster console faults member wire)
 COMPUTE_PACKAGES := ./ledger $(addprefix ./test/,adversary collusion countleak faults/history) \
 	$(addprefix ./internal/,sim sequence storage/... crypto/... member/private/... protocol/...)
-# Each operator procedure runs its own cluster, which needs about a core. Go's default of one test per
-# core would saturate any machine.
-PARALLEL_CLUSTER_COUNT := $(shell count=$$(($$(nproc) / 4)); echo $$((count > 2 ? count : 2)))
 OTHER_PACKAGES = $(filter-out $(shell go list ./test/operations $(PROCESS_PACKAGES) $(COMPUTE_PACKAGES)),$(shell go list ./...))
 
 # To take about ten minutes on two cores, the target test leaves the longest runs to test-full.
@@ -59,7 +56,7 @@ test-packages:
 
 test-processes:
 	@$(RUN_TESTS) -p 1 $(SKIP_FLAG) $(PROCESS_PACKAGES)
-	@$(RUN_TESTS) -parallel $(PARALLEL_CLUSTER_COUNT) -run $(call join_patterns,$(OPERATIONS_TESTS)) ./test/operations
+	@$(RUN_TESTS) -run $(call join_patterns,$(OPERATIONS_TESTS)) ./test/operations
 	@GOGC=400 $(RUN_TESTS) $(OTHER_PACKAGES)
 
 test-compute:

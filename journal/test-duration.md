@@ -85,4 +85,4 @@ Go runs one parallel test per core, and each operator procedure has a cluster th
 With 16 procedures on 10 cores, four of the first 29 failed. Three had met [a bug](address-after-replaced-directory.md), which now has a forced test.
 In the fourth, a starved private process did not answer for 60 s, which is the recorded cost of its [low priority](private-process.md).
 
-`make` now runs one procedure per four cores, and at least two. No test's workload, faults, timeouts or assertions changed. The procedures no longer run under accidental overload; the simulator overloads clusters on purpose.
+We limited the run to one procedure per four cores, and undid that. An independent checker found it looser, because that load had exposed both behaviours. The starvation is a known issue.

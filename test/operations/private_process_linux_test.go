@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/must"
@@ -147,4 +148,19 @@ func TestKnownIssueBothProcessesShareAControlGroup(t *testing.T) {
 		result = errShared
 	}
 	testutil.ExpectFailure(t, errShared, result)
+}
+
+// The API's priority keeps private work from delaying packets, and also lets every other process go first.
+func TestKnownIssueAPIYieldsToOtherProcesses(t *testing.T) {
+	t.Parallel()
+	d := createDeployment(t)
+	d.startNodes("carrier")
+	d.waitForHealthResponse()
+	readAttributes := func(pid int) *unix.SchedAttr { return must.Get(unix.SchedGetAttr(pid, 0)) }
+	errYields := errors.New("the private process has a lower priority than the process that started the node")
+	var result error
+	if own, private := readAttributes(0), readAttributes(d.nodes["carrier"].ListPIDs()[1]); private.Nice > own.Nice || private.Policy != own.Policy {
+		result = errYields
+	}
+	testutil.ExpectFailure(t, errYields, result)
 }
