@@ -24,12 +24,12 @@ const (
 	waitWarningDelay = 2 * time.Second
 )
 
-// listenOnAPIAddress retries while api_address is in use, until listenTimeout has passed or ctx ends.
-func (s *memberSetup) listenOnAPIAddress(ctx context.Context) (net.Listener, error) {
+// listenOnAPIAddress retries while api_address is in use, until timeout has passed or ctx ends.
+func (s *memberSetup) listenOnAPIAddress(ctx context.Context, timeout time.Duration) (net.Listener, error) {
 	defer time.AfterFunc(waitWarningDelay, func() {
-		s.options.Logger.Warn("api_address is in use; the node waits for its release", "api_address", s.settings.APIAddress, "timeout", listenTimeout.String())
+		s.options.Logger.Warn("api_address is in use; the node waits for its release", "api_address", s.settings.APIAddress, "timeout", timeout.String())
 	}).Stop()
-	ctx, cancel := context.WithTimeout(ctx, listenTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ; ; time.Sleep(listenRetryInterval) {
 		listener, err := net.Listen("tcp", s.settings.APIAddress)

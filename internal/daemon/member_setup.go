@@ -53,7 +53,7 @@ func RunMember(ctx context.Context, settings *config.MemberSettings) error {
 	if err := s.loadFiles(); err != nil {
 		return err
 	}
-	return s.runMember(ctx, closeInFixedTime, func() (*Member, error) { return s.startProcesses(ctx) })
+	return s.runMember(ctx, closeInFixedTime, s.startProcesses)
 }
 
 // runMember completes s, calls start, and passes the member's Close to stop when ctx ends or it fails.

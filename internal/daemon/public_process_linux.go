@@ -47,12 +47,12 @@ type supervisor struct {
 }
 
 // startProcesses runs the public half in the calling process, and the private half in a child.
-func (s *memberSetup) startProcesses(startContext context.Context) (*Member, error) {
+func (s *memberSetup) startProcesses() (*Member, error) {
 	child := &supervisor{setup: s}
 	// The private process of a killed member holds api_address until its exit, which takes longer with
 	// a larger outbox. Only runProcesses may wait for that.
 	if !vfs.IsAttached(s.settings.DataDirectory) {
-		if err := child.openListener(startContext); err != nil {
+		if err := child.openListener(context.Background(), 0); err != nil && !errors.Is(err, syscall.EADDRINUSE) {
 			return nil, err
 		}
 	}
@@ -107,11 +107,11 @@ func duplicateDescriptor(source syscall.Conn) (*os.File, error) {
 }
 
 // openListener binds api_address, unless it has done so before. Only private processes accept connections.
-func (s *supervisor) openListener(ctx context.Context) error {
+func (s *supervisor) openListener(ctx context.Context, timeout time.Duration) error {
 	if s.listener != nil {
 		return nil
 	}
-	listener, err := s.setup.listenOnAPIAddress(ctx)
+	listener, err := s.setup.listenOnAPIAddress(ctx, timeout)
 	if err != nil {
 		return err
 	}
@@ -186,7 +186,9 @@ func (s *supervisor) runProcesses(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	if err := s.openListener(ctx); err != nil {
+	if err := s.openListener(ctx, listenTimeout); ctx.Err() != nil && err != nil {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer s.listener.Close()

@@ -10,8 +10,8 @@ import (
 
 // startProcesses runs both halves in the calling process. This system has no memory that a child
 // can share without a file, to which the attempts would be written.
-func (s *memberSetup) startProcesses(ctx context.Context) (*Member, error) {
-	listener, err := s.listenOnAPIAddress(ctx)
+func (s *memberSetup) startProcesses() (*Member, error) {
+	listener, err := s.listenOnAPIAddress(context.Background(), listenTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -64,8 +65,26 @@ func TestStartWaitsForTheAddressOfAPredecessorWithoutLock(t *testing.T) {
 	d := createDeployment(t)
 	listener := must.Get(net.Listen("tcp", d.nodes["carrier"].httpAddress))
 	defer listener.Close()
+	var dialCount atomic.Int32
+	for _, name := range listReplicaNames(groupNames...) {
+		server := must.Get(net.Listen("tcp", d.nodes[name].listenAddress))
+		defer server.Close()
+		go func() {
+			if connection, err := server.Accept(); err == nil {
+				dialCount.Add(1)
+				connection.Close()
+			}
+		}()
+	}
 	d.startNodes("carrier")
 	d.waitForLogText("api_address is in use", "carrier")
+	// The predecessor's exit depends on its outbox, so the first packet must not wait for it.
+	d.waitUntil(func() error {
+		if dialCount.Load() == 0 {
+			return errors.New("the node has dialed no server while api_address is in use")
+		}
+		return nil
+	})
 	d.requireSuccess(listener.Close())
 	d.waitForHealthResponse()
 }

@@ -194,7 +194,7 @@ func TestForkIsResolvedToABranchThatOnlyAMemberHolds(t *testing.T) {
 	d.stopNodes(holder)
 	d.restoreSnapshots(others...)
 	d.startNodes(others...)
-	d.waitForHeight(saved.Height)
+	d.waitUntil(func() error { return d.checkReadiness(d.nodes[replicas[0]], saved.Height) })
 	// Without members the shorter branch ends here.
 	d.controlNodes((*devnet.Process).KillWithChildren, foundingMemberNames[:4]...)
 	d.startNodes(holder)
