@@ -12,3 +12,17 @@ Those that it accepted before the report [wait](takeover-with-previous-key.md). 
 **Cost.** Until the dismissal, such a node refuses unsaved keyed requests with a time before a minute after its start, and for a day those without a time.
 
 **Open.** After a dismissal with the previous key file, the repetition is sent (`TestKnownIssueCheckpointHidesAPendingRotation`). So is one after an earlier release's rotation.
+
+## Regression
+
+**Found by** an independent tester of the fixes. A standby that had started from a checkpoint refused new keyed requests for a minute after its takeover, and held earlier ones until `dismiss-loss`. No key had been rotated.
+
+**Cause.** A standby passes no barrier, so its unknown past ended at the active node's latest record.
+
+**Fix.** Once its key file recognizes a record that the other node saved after its start, the unknown past ends at that start. Ending it there in every case was rejected: a standby with the previous key file would send more repetitions.
+
+**Tests.** `TestStandbyFromACheckpointSendsRequestsThatFollowItsStart`, `TestRecordOfANewerSecretDoesNotConfirmAStandbysKeyFile`.
+
+**Cost.** Without such a record since its latest start, a standby still refuses and waits up to the last public entry before its takeover. By the code, a record that was sealed before the rotation and saved after that start would also count.
+
+**Open.** A standby with the previous key file sends a repetition if no public entry follows the first copy (`TestKnownIssueCheckpointHidesARotationFromAStandby`). It sees no trace of the active node's records.

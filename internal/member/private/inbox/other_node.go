@@ -25,6 +25,9 @@ func (s *Scanner) coverAbsence(gaps *archive.Gaps, block *ledger.Block, lastReco
 		}
 		if !isKnown {
 			isGap, s.foreignAbsenceHeight = true, firstHeight
+			if box.ConfirmKeyFile != nil {
+				box.ConfirmKeyFile(box.GetStartTime())
+			}
 		}
 	}
 	if isGap {

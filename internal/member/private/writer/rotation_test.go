@@ -2,6 +2,7 @@ package writer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -172,6 +173,64 @@ func TestKnownIssueCheckpointHidesAPendingRotation(t *testing.T) {
 	h.sent.DismissOutboxLoss(h.chain.Tip.Height)
 	h.runRounds(1)
 	testutil.ExpectFailure(t, errRepetitionSent, h.checkRepetitionIsNotSent(saved))
+}
+
+// startStandbyFromCheckpoint returns the active node, which has keyring. The standby h keeps its key file.
+func (h *harness) startStandbyFromCheckpoint(keyring *config.Keyring) (active *harness) {
+	active = h.startSecondProcess(memfs.New(3))
+	active.keyring = keyring
+	active.restartMember(active.disk)
+	active.runRounds(5)
+	checkpoint := h.chain.GetCheckpoint(h.chain.Tip.Height)
+	active.runRounds(2)
+	h.view.NextRound, h.view.IsDuplicate = active.view.NextRound, true
+	h.updateTime()
+	h.loseDerivedData(checkpoint)
+	h.openWithLossDetection(memfs.New(2))
+	h.advanceWriter()
+	active.runRounds(80) // beyond clientClockTolerance
+	h.view.NextRound = active.view.NextRound
+	h.advanceWriter()
+	return active
+}
+
+func TestStandbyFromACheckpointSendsRequestsThatFollowItsStart(t *testing.T) {
+	h := newArchiveHarness(t)
+	active := h.startStandbyFromCheckpoint(h.keyring)
+	id := h.submitAll(stateTime(newRecord("before the takeover", "member-1"), h.getTime()))[0]
+	saved := stateTime(newRecord("saved by the active node", "member-2"), active.getTime())
+	active.saveAll(saved)
+	h.takeOverFrom(active)
+	h.runRounds(10)
+	h.expectLossReport(true)
+	h.expectState(id, StateSaved, "")
+	h.expectState(h.saveAll(stateTime(newRecord("after the takeover", "member-1"), h.getTime()))[0], StateSaved, "")
+	testutil.RequireSuccess(t, h.checkRepetitionIsNotSent(saved))
+}
+
+// repeatAfterHiddenRotation repeats the first of submissions on a standby with the previous key file
+// and a checkpoint after the marker. The active node has saved them all.
+func repeatAfterHiddenRotation(t *testing.T, submissions ...SubmissionInput) error {
+	h := newArchiveHarness(t)
+	previous, _ := h.rotateKeyFile()
+	newest := h.keyring
+	h.keyring = previous
+	active := h.startStandbyFromCheckpoint(newest)
+	saved := stateTime(submissions[0], active.getTime())
+	for _, submission := range slices.Concat([]SubmissionInput{saved}, submissions[1:]) {
+		active.saveAll(submission)
+	}
+	h.takeOverFrom(active)
+	h.runRounds(10)
+	return h.checkRepetitionIsNotSent(saved)
+}
+
+func TestRecordOfANewerSecretDoesNotConfirmAStandbysKeyFile(t *testing.T) {
+	testutil.RequireSuccess(t, repeatAfterHiddenRotation(t, mixedBatch[1], mixedBatch[0]))
+}
+
+func TestKnownIssueCheckpointHidesARotationFromAStandby(t *testing.T) {
+	testutil.ExpectFailure(t, errRepetitionSent, repeatAfterHiddenRotation(t, mixedBatch[1]))
 }
 
 func TestFirstStartFromACheckpointAcceptsANewRequest(t *testing.T) {
