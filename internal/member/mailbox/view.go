@@ -54,6 +54,8 @@ type View struct {
 	IsDuplicate bool
 	// HasDuplicateReport is true while any group reports such a process. One group does not make the node stand down.
 	HasDuplicateReport bool
+	// IsDuplicateUnknown is true until workers have answered enough shares to have reported such a process.
+	IsDuplicateUnknown bool
 	// AcceptedRounds lists the recent rounds in which the groups reported this
 	// member's share accepted.
 	AcceptedRounds []uint64

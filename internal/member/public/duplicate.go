@@ -14,6 +14,9 @@ import (
 // resolved before this one can make any.
 const standDownRounds = 4
 
+// minAnsweredShareCount is the number of answered shares by which a worker has reported an older process.
+const minAnsweredShareCount = 3
+
 // duplicateDetector decides whether an older process has this node's key. The report of
 // one group only raises an alarm and an omission, so that no single group can silence a member.
 type duplicateDetector struct {
@@ -83,6 +86,10 @@ func (r *shareRun) recordSubmission(configuration *ledger.Configuration, round u
 }
 
 func (s submittedRound) isAnswered() bool { return s.arrivalDelay > 0 }
+
+func (h *submissionHistory) isDuplicateUnknown() bool {
+	return len(h.listRounds(submittedRound.isAnswered)) < minAnsweredShareCount
+}
 
 // findAnsweredRound returns the latest round with a share that a worker has answered, or 0.
 func (l *links) findAnsweredRound() uint64 {

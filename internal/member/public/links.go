@@ -55,6 +55,7 @@ type linkState struct {
 	alarms             []Alarm
 	isDuplicate        bool
 	hasDuplicateReport bool
+	isDuplicateUnknown bool
 	latePartsDuration  time.Duration
 }
 
@@ -63,7 +64,7 @@ func (l *links) publishState() {
 	state := &linkState{
 		barrierRound: l.barrier.round, acceptedRounds: l.history.listAcceptedRounds(), attendedRounds: l.history.listAttendedRounds(), reports: l.reports,
 		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
-		hasDuplicateReport: l.duplicate.hasReport(), latePartsDuration: slices.Max(l.latePartsDurations[:]),
+		hasDuplicateReport: l.duplicate.hasReport(), isDuplicateUnknown: l.history.isDuplicateUnknown(), latePartsDuration: slices.Max(l.latePartsDurations[:]),
 	}
 	for group := range uint8(ledger.GroupCount) {
 		health := l.pool.getGroupHealth(group, l.host.Now())
@@ -72,7 +73,7 @@ func (l *links) publishState() {
 	}
 	previous := l.state.Swap(state)
 	if previous == nil || previous.barrierRound != state.barrierRound || previous.isDuplicate != state.isDuplicate || previous.hasDuplicateReport != state.hasDuplicateReport ||
-		len(previous.alarms) != len(state.alarms) || !slices.Equal(previous.acceptedRounds, state.acceptedRounds) ||
+		previous.isDuplicateUnknown != state.isDuplicateUnknown || len(previous.alarms) != len(state.alarms) || !slices.Equal(previous.acceptedRounds, state.acceptedRounds) ||
 		!slices.Equal(previous.attendedRounds, state.attendedRounds) {
 		l.onChange()
 	} else {

@@ -135,7 +135,7 @@ func (n *Node) buildView(chain *chainState, links *linkState) mailbox.View {
 		Tip: chain.tip, HeaderRound: headers.latest[0].round, Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
 		NextRound: nextRound, Admission: headers.getAdmission(nextRound, chain.tip.Configuration.Parameters),
 		BarrierRound: links.barrierRound, IsDuplicate: links.isDuplicate, HasDuplicateReport: links.hasDuplicateReport,
-		AcceptedRounds: links.acceptedRounds, AttendedRounds: links.attendedRounds,
+		IsDuplicateUnknown: links.isDuplicateUnknown, AcceptedRounds: links.acceptedRounds, AttendedRounds: links.attendedRounds,
 	}
 }
 

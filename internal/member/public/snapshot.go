@@ -42,7 +42,7 @@ func (s *snapshot) listFields() []any {
 	l := &s.links
 	fields := []any{
 		&s.view, &s.extent, &s.strideShift, &s.participantCount, &s.fork, &s.gap, &s.divergentHeight, &s.clockOffset, &s.times,
-		&l.barrierRound, &l.attendedRounds, &l.acceptedRounds, &l.groups, &l.alarms, &l.isDuplicate, &l.hasDuplicateReport, &l.latePartsDuration,
+		&l.barrierRound, &l.attendedRounds, &l.acceptedRounds, &l.groups, &l.alarms, &l.isDuplicate, &l.hasDuplicateReport, &l.isDuplicateUnknown, &l.latePartsDuration,
 		&l.traffic.sentRoundCount, &l.traffic.uploadBytes, &l.traffic.downloadBytes, &l.traffic.earlier, &l.traffic.latest,
 	}
 	for group := range l.reports {

@@ -55,3 +55,22 @@ func TestKnownIssueSecondNodeCanHidePublicEntries(t *testing.T) {
 		testutil.ExpectFailure(t, expected, result)
 	}
 }
+
+// No worker reports the standby, which is the writer after the pause.
+func TestKnownIssueUnreportedStandbySendsARequestCancelledInAPause(t *testing.T) {
+	h, record := newArchiveHarness(t), newRecord("cancelled", "member-1")
+	id := h.submitAll(record)[0]
+	standby := h.startSecondProcess(memfs.New(2))
+	standbyID := standby.submitAll(record)[0]
+	h.requireSuccess(h.writer.Close())
+	h.restartInPause(h.disk)
+	status, err := h.writer.Cancel(id)
+	standby.runRounds(20)
+	standby.expectState(standbyID, StateSaved, "")
+	var result error
+	expected := errors.New("the standby has saved a request that was reported cancelled")
+	if err == nil && status.State == StateCancelled {
+		result = expected
+	}
+	testutil.ExpectFailure(t, expected, result)
+}

@@ -69,11 +69,17 @@ func (t *tracker) areAttemptsSettled(request *outbox.Request) bool {
 func (t *tracker) hasScannedGaps(request *outbox.Request) bool {
 	height, cursor := t.coverage.barrierHeight.Load(), t.outbox.GetCursor()
 	if height == 0 && request.Progress.Attempts == 0 {
-		if tip, err := t.getCurrentTip(); err == nil && tip.Height == cursor.PausedHeight {
+		if tip, err := t.getCurrentTip(); err == nil && tip.Height == cursor.PausedHeight && t.isOnlyProcessAt(tip.Height) {
 			height = tip.Height
 		}
 	}
 	return cursor.Height >= height && t.coverage.getScanStateAt(height).isCompleteFor(request.Kind) && t.roster.getTrace().isFound
+}
+
+// isOnlyProcessAt reports whether workers would have reported another process since the block at
+// height, and have not. Such a process could send a repetition as soon as a pause ends.
+func (t *tracker) isOnlyProcessAt(height uint64) bool {
+	return !t.sender.getView().IsDuplicateUnknown && t.coverage.duplicateHeight.Load() <= height
 }
 
 // decidePast looks submission up under every entry secret. That it finds nothing counts only if the

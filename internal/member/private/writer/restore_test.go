@@ -130,6 +130,25 @@ func TestCancellationInAPauseAfterARestart(t *testing.T) {
 	h.expectInbox(h.chain.Members[1], newRecord("saved", "member-1"))
 }
 
+func TestCancellationInAPauseAfterARestartExcludesAStandby(t *testing.T) {
+	for _, hasStandby := range []bool{false, true} {
+		h := newArchiveHarness(t)
+		h.requireSuccess(h.writer.Close())
+		h.view.IsDuplicateUnknown = true
+		h.restartInPause(h.disk)
+		id := h.submitAll(newRecord("a", "member-1"))[0]
+		h.expectUnconfirmedCancellation(id)
+		h.view.IsDuplicateUnknown, h.view.HasDuplicateReport = false, hasStandby
+		h.advanceWriter()
+		h.view.HasDuplicateReport = false
+		if h.advanceWriter(); hasStandby {
+			h.expectUnconfirmedCancellation(id)
+		} else {
+			testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(id)).State, StateCancelled)
+		}
+	}
+}
+
 func TestCancellationInAPauseAfterACleanStopWithAnUnusedOutbox(t *testing.T) {
 	h := newArchiveHarness(t)
 	h.requireSuccess(h.writer.Close())
