@@ -92,6 +92,7 @@ func TestFullOutboxPageNeedsNoBarrier(t *testing.T) {
 	submitRecord(t, node, "gate in", "member-1")
 	cluster.SaveQueuedEntries()
 	submitRecord(t, node, "gate out", "member-1")
+	checkResponseContains(t, node, newRequest("GET /v1/outbox", ""), 200, "member-1") // waits for the scan
 	for query, expected := range map[string]bool{
 		"state=saved&limit=1": false, "state=saved&limit=2": true, "state=saved&limit=1&before=end": true, "state=saved&limit=1&count=true": true,
 	} {
