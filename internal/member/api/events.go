@@ -41,7 +41,7 @@ func (h blockHandler) streamEvents(r *request) error {
 	return nil
 }
 
-// writeEvents returns once the client has disconnected or a block is unreadable.
+// writeEvents returns once the client has disconnected, its token is replaced or a block is unreadable.
 func (h blockHandler) writeEvents(r *request, sentHeight uint64, isReadableOnly bool) {
 	var heartbeatTime time.Time
 	for err := error(nil); err == nil && r.Context().Err() == nil; {
@@ -52,6 +52,7 @@ func (h blockHandler) writeEvents(r *request, sentHeight uint64, isReadableOnly 
 			err = h.writeEvent(r, sentHeight, isReadableOnly)
 		case time.Now().Before(heartbeatTime):
 			r.Suspend(func() { r.waitForSignal(changed, time.Until(heartbeatTime)) })
+			err = r.checkToken()
 			continue
 		default:
 			_, err = r.Write([]byte(": heartbeat\n\n"))

@@ -120,6 +120,9 @@ func (f freshReader) readFresh(r *request, from source, read func() (answer, err
 		}
 		if result.isAwaited && time.Now().Before(waitDeadline) && r.Context().Err() == nil {
 			r.Suspend(func() { r.waitForSignal(changed, time.Until(waitDeadline)) })
+			if err := r.checkToken(); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		required := result.validity

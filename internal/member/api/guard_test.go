@@ -9,7 +9,9 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/api"
@@ -188,6 +190,39 @@ func TestEmptyTokenGrantsNothing(t *testing.T) {
 	request.Header.Set("Authorization", "Bearer ")
 	if code := serveRequest(t, node, request).Code; code != http.StatusUnauthorized {
 		t.Errorf("status is %d, expected 401", code)
+	}
+}
+
+func TestReplacedTokenEndsItsLongPollAndItsStream(t *testing.T) {
+	for target, expectedCode := range map[string]int{"/v1/inbox?wait=10m": http.StatusUnauthorized, "/v1/events": http.StatusOK} {
+		var isReplaced atomic.Bool
+		cluster := newCluster(t)
+		node := cluster.StartNode(0, func(options *api.Options) {
+			options.GetTokens = func() map[string]api.Permission {
+				if isReplaced.Swap(true) {
+					return nil
+				}
+				return getScopedTokens()
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		response, served := httptest.NewRecorder(), make(chan struct{})
+		go func() {
+			defer close(served)
+			node.Service.ServeHTTP(response, newRequest("GET "+target, "").WithContext(ctx))
+		}()
+		for isServed := false; !isServed; {
+			select {
+			case <-served:
+				isServed = true
+			case <-time.After(10 * time.Millisecond):
+				cluster.PublishBlock(cluster.Chain.AppendBlock())
+			}
+		}
+		if ctx.Err() != nil || response.Code != expectedCode {
+			t.Errorf("%s ends with status %d and context error %v, expected %d and none", target, response.Code, ctx.Err(), expectedCode)
+		}
+		cancel()
 	}
 }
 

@@ -26,6 +26,8 @@ import (
 type request struct {
 	*httpserver.Request
 	query url.Values
+	// checkToken repeats the authorization, since the token may be replaced during a long wait.
+	checkToken func() error
 	// parseErr is the first error of the parse methods, which treat empty text as absent.
 	parseErr error
 }

@@ -114,7 +114,8 @@ func (s *Service) serveRoute(routes []route, w http.ResponseWriter, r *http.Requ
 		return newError(http.StatusMethodNotAllowed, "method of %s is %.20q, expected %s", routes[0].path, r.Method, strings.Join(methods, " or "))
 	}
 	route := routes[index]
-	if err := s.guard.checkToken(r, route.permissions); err != nil {
+	checkToken := func() error { return s.guard.checkToken(r, route.permissions) }
+	if err := checkToken(); err != nil {
 		return err
 	}
 	query, err := route.parseQuery(r.URL.RawQuery)
@@ -125,7 +126,7 @@ func (s *Service) serveRoute(routes []route, w http.ResponseWriter, r *http.Requ
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}
 	return s.limiters[selectClass(route.class, query)].ServeRequest(w, r, func(admitted *httpserver.Request) error {
-		r := &request{Request: admitted, query: query}
+		r := &request{Request: admitted, query: query, checkToken: checkToken}
 		if err := s.reader.waitUntilOpen(r, route.components); err != nil {
 			return err
 		}
