@@ -5,7 +5,7 @@
 **Cause.** The archive had scanned the block before the repetition identified the entry, and is append-only.
 
 **Fix.** The outbox stores the block's certified header and the entry's audit path in the frame of the repeated submission, so they are durable with it and in every backup.
-A receipt falls back to them.
+A receipt falls back to them. So does the list of a record's receipts, in which a tester of this fix still got 410.
 
 **Tests.** `TestRepeatedPublicEntryKeepsItsReceipt`, `TestRepeatedPublicEntryKeepsItsProofs`.
 

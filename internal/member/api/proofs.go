@@ -98,7 +98,13 @@ func (h proofHandler) buildReceipt(id ledger.Hash) (_ *ledger.Receipt, isFinal b
 
 func (h proofHandler) listRecordReceipts(r *request) error {
 	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
-		if _, err := h.findArchivedRecord(id); err != nil {
+		_, err := h.findArchivedRecord(id)
+		if outbox := h.node.Writer(); err != nil && convertError(err).StatusCode == http.StatusNotFound && outbox != nil {
+			if receipt, err := outbox.BuildStoredReceipt(id); !errors.Is(err, writer.ErrNotFound) {
+				return newFinalAnswer(newListStream("receipts", []*ledger.Receipt{receipt}), err)
+			}
+		}
+		if err != nil {
 			return answer{}, err
 		}
 		receipts, err := h.mergeArchives(componentsAll).ListEntryReceipts(id)

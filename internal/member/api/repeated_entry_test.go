@@ -25,5 +25,10 @@ func TestRepeatedPublicEntryKeepsItsProofs(t *testing.T) {
 	testutil.RequireSuccess(t, err)
 	testutil.RequireSuccess(t, receipt.Verify(cluster.Chain.Genesis))
 	testutil.RequireEqual(t, "ID of the receipt", receipt.ID(), id)
+	receipts, err := node.Client.GetRecordReceipts(ctx, id)
+	testutil.RequireSuccess(t, err)
+	testutil.RequireEqual(t, "receipt count", len(receipts), 1)
+	testutil.RequireSuccess(t, receipts[0].Verify(cluster.Chain.Genesis))
+	testutil.RequireEqual(t, "ID of the listed receipt", receipts[0].EntryID, id)
 	testutil.RequireSuccess(t, must.Get(node.Client.ProveAuthorship(ctx, id, "claim")).Verify(cluster.Chain.Genesis))
 }
