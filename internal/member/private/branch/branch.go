@@ -18,6 +18,9 @@ var ErrForkPointPruned = errors.New(`it has data of a discarded branch, and the 
 // ErrBranchUnknown reports private data that precedes the ledger copy, so that a fork may have been resolved since.
 var ErrBranchUnknown = errors.New("it may have data of a discarded branch")
 
+// refetchRemedy names retain_blocks because a ledger copy with retention starts at the member's admission.
+const refetchRemedy = `move "ledger" away and fetch it again without a checkpoint (and with retain_blocks = 0 if the missing block precedes the member's admission)`
+
 // Ledger is the part of *store.Store that this package reads.
 type Ledger interface {
 	Tip() ledger.Tip
@@ -95,11 +98,11 @@ func (p Position) CompareLatest(blocks Ledger) (Relation, error) {
 	}
 	if height := blocks.GetMajorityRotationHeight(); height > p.Height {
 		return RelationPending, fmt.Errorf(`%w: the ledger copy lacks its block %d, and block %d rotated the replica keys as after a fork; `+
-			`move "ledger" away and fetch it again without a checkpoint, or with one from well before the missing block`, ErrBranchUnknown, p.Height, height)
+			refetchRemedy+`, or with a checkpoint from well before the missing block`, ErrBranchUnknown, p.Height, height)
 	}
 	if blocks.NeedsComparison(p.Height) {
-		return RelationPending, fmt.Errorf(`%w: the ledger copy lacks its block %d; move "ledger" away and fetch it again without a checkpoint, `+
-			`or, if the operators confirm that the ledger has had no fork, set fork_free_height = %d and restart`, ErrBranchUnknown, p.Height, blocks.FirstHeight()-1)
+		return RelationPending, fmt.Errorf(`%w: the ledger copy lacks its block %d; `+refetchRemedy+
+			`, or, if the operators confirm that the ledger has had no fork, set fork_free_height = %d and restart`, ErrBranchUnknown, p.Height, blocks.FirstHeight()-1)
 	}
 	return RelationUnknown, nil
 }

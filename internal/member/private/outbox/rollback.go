@@ -18,6 +18,20 @@ func (o *Outbox) GetPosition() branch.Position {
 	return cmp.Or(o.options.GetPosition(), o.loadedPosition)
 }
 
+// HasLocation reports whether an outbox that has just been opened stores any entry as certified.
+func (o *Outbox) HasLocation() (isFound bool, _ error) {
+	for _, live := range o.live.requests {
+		if slices.ContainsFunc(live.progress.Locations, func(location Location) bool { return location.Height > 0 }) {
+			return true, nil
+		}
+	}
+	_, _, err := o.relocateHistory(&Rollback{FindLocation: func(_ ledger.Hash, stored Location) (Location, error) {
+		isFound = true
+		return stored, nil
+	}})
+	return isFound, err
+}
+
 // Rollback moves an outbox from a discarded branch to the accepted one.
 type Rollback struct {
 	// FindLocation returns the location on the accepted branch of an entry that is stored as

@@ -18,7 +18,7 @@ import (
 )
 
 // ErrDiscardedBranch tells the caller of Advance to close the Writer and to open a new one, which
-// rolls the outbox back.
+// rolls the outbox back, or refuses it if the branches cannot be compared.
 var ErrDiscardedBranch = errors.New("the outbox belongs to another branch than the ledger copy")
 
 // branchGuard compares the outbox's position with the ledger copy, once that has reached it. It is
@@ -28,6 +28,8 @@ type branchGuard struct {
 	// loaded is the outbox's position at Open.
 	loaded     branch.Position
 	isVerified atomic.Bool
+	// fitsAnyBranch means that at Open the outbox had neither passed a barrier nor stored a location.
+	fitsAnyBranch bool
 	// viewPosition is the latest tip of a view that continued the store.
 	viewPosition atomic.Pointer[branch.Position]
 	// needsBarrier is Options.ReplacesWriter until minBarrierRound is set.
@@ -42,7 +44,11 @@ func (g *branchGuard) openOutbox(options outbox.Options) (*outbox.Outbox, error)
 	if err != nil {
 		return nil, err
 	}
-	g.loaded = box.GetPosition()
+	g.loaded, g.fitsAnyBranch = box.GetPosition(), false
+	if g.loaded.Height > 0 && getLoadedHeight(box.GetCursor()) == 0 {
+		hasLocation, err := box.HasLocation()
+		g.fitsAnyBranch = err == nil && !hasLocation // A damaged history may have a location.
+	}
 	if err := g.verifyBranch(); errors.Is(err, branch.ErrBranchUnknown) {
 		return nil, errors.Join(err, box.Close())
 	} else if !errors.Is(err, ErrDiscardedBranch) {
@@ -62,6 +68,14 @@ func (g *branchGuard) openOutbox(options outbox.Options) (*outbox.Outbox, error)
 	return g.openOutbox(options)
 }
 
+// getLoadedHeight returns the height of a stored cursor, or 0 if its outbox has never passed a barrier.
+func getLoadedHeight(cursor outbox.Cursor) uint64 {
+	if gaps := cursor.Coverage.Gaps; len(gaps) > 0 && gaps[0].FirstHeight == 1 && gaps[0].LastHeight == 0 {
+		return 0
+	}
+	return cursor.Height
+}
+
 func toPosition(tip ledger.Tip) branch.Position {
 	return branch.Position{Height: tip.Height, Hash: tip.Hash}
 }
@@ -73,6 +87,8 @@ func (g *branchGuard) verifyBranch() error {
 	relation, err := g.loaded.CompareLatest(g.store)
 	if relation == branch.RelationDiverged {
 		return ErrDiscardedBranch
+	} else if g.fitsAnyBranch && errors.Is(err, branch.ErrBranchUnknown) {
+		relation, err = branch.RelationUnknown, nil
 	}
 	g.isVerified.Store(relation != branch.RelationPending)
 	return err
@@ -81,7 +97,9 @@ func (g *branchGuard) verifyBranch() error {
 // restrictView verifies the branch. It delays the barrier of view while the chain may be shorter
 // than the outbox's, and until the attempts of a replaced Writer have ended.
 func (g *branchGuard) restrictView(view *mailbox.View) error {
-	if err := g.verifyBranch(); err != nil {
+	if err := g.verifyBranch(); errors.Is(err, branch.ErrBranchUnknown) {
+		return errors.Join(ErrDiscardedBranch, err) // An open Writer would accept submissions that it never sends.
+	} else if err != nil {
 		return err
 	}
 	if g.needsBarrier {

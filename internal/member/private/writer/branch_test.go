@@ -1,10 +1,12 @@
 package writer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -137,4 +139,70 @@ func TestOutboxBelowACheckpointStaysClosedUntilItsBranchIsConfirmed(t *testing.T
 		testutil.RequireErrorContains(t, openAbove(forkFreeHeight), fmt.Sprint("fork_free_height = ", height))
 	}
 	h.requireSuccess(openAbove(height))
+}
+
+// openStoreAt replaces the store by an empty one that refuses every unknown hash. checkpoint may be nil.
+func (h *harness) openStoreAt(checkpoint *ledger.Checkpoint) {
+	h.store = must.Get(store.Open(memfs.New(1), store.Options{Genesis: h.chain.Genesis, Checkpoint: checkpoint, IndexEntries: true, MinComparedHeight: 1}))
+}
+
+func TestOutboxThatNeverConnectedOpensBelowACheckpoint(t *testing.T) {
+	for _, skipsAfterOpen := range []bool{false, true} {
+		h := newHarness(t)
+		h.disk = memfs.New(1)
+		h.openStoreAt(h.chain.GetCheckpoint(h.chain.Tip.Height))
+		h.requireSuccess(h.openWriter())
+		h.requireSuccess(h.writer.Advance(mailbox.View{Tip: h.chain.Tip}))
+		h.submitAll(SubmissionInput{IsPublic: true, Body: []byte("before the first connection")})
+		h.requireSuccess(h.writer.Close())
+		for range 3 {
+			h.appendBlock(h.view.NextRound)
+			h.view.NextRound++
+		}
+
+		checkpoint := h.chain.GetCheckpoint(h.chain.Tip.Height)
+		if skipsAfterOpen {
+			h.openStoreAt(nil)
+			h.requireSuccess(h.openWriter())
+			h.requireSuccess(h.store.SkipTo(checkpoint))
+		} else {
+			h.openStoreAt(checkpoint)
+			h.requireSuccess(h.openWriter())
+		}
+		h.view.Tip = h.chain.Tip
+		h.advanceWriter()
+		id := h.submitAll(SubmissionInput{IsPublic: true, Body: []byte("after the restart")})[0]
+		h.runRounds(10)
+		h.expectState(id, StateSaved, "")
+	}
+}
+
+func TestOutboxWithALocationNeedsItsBranchEvenBeforeItsFirstBarrier(t *testing.T) {
+	h := newHarness(t)
+	h.disk = memfs.New(1)
+	h.requireSuccess(h.openWriter())
+	id := h.submitAll(SubmissionInput{IsPublic: true, Body: []byte("saved by another process")})[0]
+	backup := h.backUpOutbox()
+	h.runRounds(10)
+	h.disk, h.view.BarrierRound = backup, 1000
+	h.requireSuccess(h.openWriter())
+	h.runRounds(2)
+	h.expectState(id, StateSaved, "")
+	h.requireSuccess(h.writer.Close())
+	testutil.RequireEqual(t, "loaded height", getLoadedHeight(h.writer.outbox.GetCursor()), 0)
+	h.appendBlock(h.view.NextRound)
+	h.openStoreAt(h.chain.GetCheckpoint(h.chain.Tip.Height))
+	testutil.RequireErrorContains(t, h.openWriter(), "fork_free_height")
+}
+
+func TestWriterIsClosedIfTheStoreSkipsItsPositionAfterOpen(t *testing.T) {
+	h := newHarness(t)
+	h.saveOnDiscardedBranch(newPublic("discarded", ""))
+	h.openStoreAt(nil)
+	h.requireSuccess(h.openWriter())
+	h.requireSuccess(h.store.SkipTo(h.chain.GetCheckpoint(h.chain.Tip.Height)))
+	h.view.Tip = h.chain.Tip
+	testutil.RequireEqual(t, "Advance returns ErrDiscardedBranch", errors.Is(h.writer.Advance(h.view), ErrDiscardedBranch), true)
+	h.requireSuccess(h.writer.Close())
+	testutil.RequireErrorContains(t, h.openWriter(), "retain_blocks = 0")
 }

@@ -114,10 +114,7 @@ func Open(o Options) (*Writer, error) {
 	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys, hasArchive: o.GetArchive != nil}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
 
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}
-	w.loadedHeight, w.wasBehindStore = box.GetCursor().Height, o.Store.FirstHeight() > coverage.stored.ReleasedHeight+1
-	if gaps := box.GetCursor().Coverage.Gaps; len(gaps) > 0 && gaps[0].FirstHeight == 1 && gaps[0].LastHeight == 0 {
-		w.loadedHeight = 0
-	}
+	w.loadedHeight, w.wasBehindStore = getLoadedHeight(box.GetCursor()), o.Store.FirstHeight() > coverage.stored.ReleasedHeight+1
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
 	w.tracker = &tracker{branch: guard, outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = newLister(w.tracker)
