@@ -172,6 +172,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A held rotation marker delayed new submissions](held-marker.md)
 - [A later entry inherited the debt of a cancelled one](debt-of-a-cancelled-entry.md)
 - [A list request during a stop got status 500](read-during-a-stop.md)
+- [A long poll outlived its token](long-poll-outlived-its-token.md)
 - [A loss of the outbox went unreported after a start in a pause](loss-during-a-pause.md)
 - [A lost body was returned as an empty one](lost-body.md)
 - [A lost commit file ended the report of a lost outbox](loss-report-copy.md)
@@ -185,9 +186,11 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A member that missed the resolution of a fork kept its discarded branch](resolved-fork-with-a-change.md)
 - [A minority partition that moves stops all blocks](moving-partition.md)
 - [A moved or upgraded node refused keyed requests](move-refused-requests.md)
+- [A newcomer's outbox stayed closed or silent after its first start with a checkpoint](newcomer-with-checkpoint.md)
 - [A newly generated key undid cancellations](replaced-key-cancellation.md)
 - [A node refused to cancel a record and then sent it](cancellation-after-checkpoint.md)
 - [A node reported `cancelled` for a record that its standby had saved](cancelled-but-saved-by-a-standby.md)
+- [A node that restarted in a pause confirmed a cancellation that its standby ignored](cancellation-in-a-pause-beside-a-standby.md)
 - [A parent directory without fsync stopped a node](parent-directory-fsync.md)
 - [A part of a backup passed for a release's complete copy](part-of-a-backup.md)
 - [A proxy's JSON 404 or 503 counted as the node's refusal](proxy-json-errors.md)

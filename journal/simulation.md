@@ -264,6 +264,7 @@ None violated a safety property or failed to resume. Two resumed late, and neith
 | 701858 | 5.10 s | After an outage of all replicas and a group's empty disks, two replicas of another group took no part in consensus for 4.5 s after their recovery. By reading, they waited for witnesses |
 
 701379 now passes, although no fix was aimed at it, and is a case of `TestSeedsThatFailedEarlier`.
-701858 still takes 5.10 s (`TestKnownIssueRoundsResumeLateAfterAnOutageWithEmptyDisks`).
+An unrelated fix moved the random draws of 701858, which then passed. With its schedule and 320 other draws, 10 runs resume late, after up to 6.06 s.
+`TestKnownIssueRoundsResumeLateAfterAnOutageWithEmptyDisks` therefore searches those variants. We did not trace whether they share the cause above.
 
 Seeds 710000 to 710749 passed after the fix of the [moving partition](moving-partition.md).

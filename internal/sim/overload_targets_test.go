@@ -67,14 +67,18 @@ func TestSeedsThatFailedEarlier(t *testing.T) {
 	}
 }
 
-// Seed 701858 has an outage of all replicas, and one group's disks are empty afterwards.
+// Seed 701858 has an outage of all replicas, and one group's disks are empty afterwards. Any change of
+// the nodes' code moves the random draws, so the test takes the first variant with a violation.
 func TestKnownIssueRoundsResumeLateAfterAnOutageWithEmptyDisks(t *testing.T) {
 	t.Parallel()
+	const variantCount = 320
 	var err error
-	if result := Run(newOptions(701858)); result.Violation != nil {
-		err = result.Violation
-		if result.Violation.Property == PropertyResumption && result.ResumeDelay > resumeTimeout {
-			err = fmt.Errorf("%w: %w", errLateResumption, err)
+	for options := newOptions(701858); err == nil && options.Variant < variantCount; options.Variant++ {
+		if result := Run(options); result.Violation != nil {
+			err = result.Violation
+			if result.Violation.Property == PropertyResumption && result.ResumeDelay > resumeTimeout {
+				err = fmt.Errorf("%w: %w", errLateResumption, err)
+			}
 		}
 	}
 	testutil.ExpectFailure(t, errLateResumption, err)

@@ -26,6 +26,8 @@ import (
 // Options select a run.
 type Options struct {
 	Seed uint64
+	// Variant, if not 0, gives Run other random draws once the faults and requests of Seed are scheduled.
+	Variant uint64
 	// Log, if not nil, receives the faults, the blocks and the nodes' log records.
 	Log io.Writer
 	// LogsFrames adds every frame other than heartbeats, and debug records, to Log.
@@ -120,6 +122,9 @@ func Run(options Options) Result {
 		})
 		s.scheduleFaults()
 		s.scheduleRequests()
+		if options.Variant != 0 {
+			s.random = rand.New(rand.NewPCG(options.Seed, options.Variant))
+		}
 		s.runOperator()
 		s.runUntil(s.faults.endTime)
 		s.checkProgress(s.stopMinority())
