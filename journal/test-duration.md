@@ -86,3 +86,6 @@ With 16 procedures on 10 cores, four of the first 29 failed. Three had met [a bu
 In the fourth, a starved private process did not answer for 60 s, which is the recorded cost of its [low priority](private-process.md).
 
 We limited the run to one procedure per four cores, and undid that. An independent checker found it looser, because that load had exposed both behaviours. The starvation is a known issue.
+
+`TestAPIRefusesRequestsWhileThePrivateProcessCannotOpenItsDirectory` failed once in seven runs of the package. It posted as soon as the restarted private process answered `/v1/health`, and got the documented 503 "the node is starting":
+a node with a storage alarm does not wait for its outbox. The test now waits until the node is writable and takes part in a block.

@@ -209,7 +209,7 @@ func TestAPIRefusesRequestsWhileThePrivateProcessCannotOpenItsDirectory(t *testi
 	}
 	d.waitForFullBlocks(3)
 	d.requireSuccess(os.Rename(path+".moved", path))
-	d.waitForHealthResponse()
+	d.waitForAllNodes()
 	d.saveEntry("carrier", "after the move")
 	d.checkLedger()
 }
