@@ -6,6 +6,6 @@
 
 **Cause.** The token was checked only before the wait.
 
-**Fix.** Polls and streams check it again whenever they wake. A poll then gets 401, and a stream ends.
+**Fix.** Polls and streams check it again whenever they wake, and a stream also before each block: a second tester had shown that a slow reader never waits. A poll then gets 401, and a stream ends.
 
-**Test.** `TestReplacedTokenEndsItsLongPollAndItsStream`. **Cost.** One look at the token files per wake-up.
+**Test.** `TestReplacedTokenEndsItsLongPollAndItsStream`. **Cost.** One look at the token files per wake-up and event.

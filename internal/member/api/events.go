@@ -47,12 +47,13 @@ func (h blockHandler) writeEvents(r *request, sentHeight uint64, isReadableOnly 
 	for err := error(nil); err == nil && r.Context().Err() == nil; {
 		changed := h.node.Changed()
 		switch {
+		case r.checkToken() != nil:
+			return
 		case sentHeight < h.store.Tip().Height:
 			sentHeight++
 			err = h.writeEvent(r, sentHeight, isReadableOnly)
 		case time.Now().Before(heartbeatTime):
 			r.Suspend(func() { r.waitForSignal(changed, time.Until(heartbeatTime)) })
-			err = r.checkToken()
 			continue
 		default:
 			_, err = r.Write([]byte(": heartbeat\n\n"))

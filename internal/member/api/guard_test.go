@@ -194,7 +194,7 @@ func TestEmptyTokenGrantsNothing(t *testing.T) {
 }
 
 func TestReplacedTokenEndsItsLongPollAndItsStream(t *testing.T) {
-	for target, expectedCode := range map[string]int{"/v1/inbox?wait=10m": http.StatusUnauthorized, "/v1/events": http.StatusOK} {
+	for target, expectedCode := range map[string]int{"/v1/inbox?wait=10m": http.StatusUnauthorized, "/v1/events": http.StatusOK, "/v1/events?from=1": http.StatusOK} {
 		var isReplaced atomic.Bool
 		cluster := newCluster(t)
 		node := cluster.StartNode(0, func(options *api.Options) {
@@ -205,6 +205,7 @@ func TestReplacedTokenEndsItsLongPollAndItsStream(t *testing.T) {
 				return getScopedTokens()
 			}
 		})
+		cluster.PublishBlock(cluster.Chain.AppendBlock())
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		response, served := httptest.NewRecorder(), make(chan struct{})
 		go func() {
@@ -219,8 +220,8 @@ func TestReplacedTokenEndsItsLongPollAndItsStream(t *testing.T) {
 				cluster.PublishBlock(cluster.Chain.AppendBlock())
 			}
 		}
-		if ctx.Err() != nil || response.Code != expectedCode {
-			t.Errorf("%s ends with status %d and context error %v, expected %d and none", target, response.Code, ctx.Err(), expectedCode)
+		if ctx.Err() != nil || response.Code != expectedCode || strings.Contains(response.Body.String(), "data:") {
+			t.Errorf("%s ends with status %d, context error %v and body %.100q, expected %d without an error or an event", target, response.Code, ctx.Err(), response.Body, expectedCode)
 		}
 		cancel()
 	}
