@@ -19,10 +19,7 @@ Those that it accepted before the report [wait](takeover-with-previous-key.md). 
 
 **Cause.** A standby passes no barrier, so its unknown past ended at the active node's latest record.
 
-**Fix.** Once its key file recognizes a record that the other node saved after its start, the unknown past ends at that start. Ending it there in every case was rejected: a standby with the previous key file would send more repetitions.
-
-**Tests.** `TestStandbyFromACheckpointSendsRequestsThatFollowItsStart`, `TestRecordOfANewerSecretDoesNotConfirmAStandbysKeyFile`.
-
-**Cost.** Without such a record since its latest start, a standby still refuses and waits up to the last public entry before its takeover. By the code, a record that was sealed before the rotation and saved after that start would also count.
+**Tried and undone.** We ended the unknown past at the standby's start once its key file had recognized a later record. Another tester showed that a backlog from before a rotation
+is recognized too: a standby with the previous key file then delivered a cancelled record. A wait is the lesser fault, so it stays (`TestKnownIssueStandbyFromACheckpointHoldsLaterRequests`).
 
 **Open.** A standby with the previous key file sends a repetition if no public entry follows the first copy (`TestKnownIssueCheckpointHidesARotationFromAStandby`). It sees no trace of the active node's records.

@@ -57,7 +57,6 @@ func (m *Member) inspectOutbox() *inbox.OutboxState {
 		CreateLog:        func() error { return m.Writer().CreateLog() },
 		HasRecord:        func(id ledger.Hash) (bool, error) { return m.Writer().HasRecord(id) },
 		FindAbsence:      func(height uint64) (uint64, bool) { return m.Writer().FindAbsence(height) },
-		ConfirmKeyFile:   func(startTime time.Time) { m.Writer().ConfirmKeyFile(startTime) },
 	}
 	if directory, err := m.options.Directory.Sub("outbox"); err == nil {
 		names, err := directory.List()

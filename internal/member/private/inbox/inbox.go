@@ -71,8 +71,6 @@ type OutboxState struct {
 	CreateLog   func() error
 	HasRecord   func(id ledger.Hash) (bool, error)
 	FindAbsence func(height uint64) (firstHeight uint64, hadOtherNode bool)
-	// ConfirmKeyFile, which may be nil, is the method of writer.Writer.
-	ConfirmKeyFile func(startTime time.Time)
 }
 
 // Scanner fills an archive. One goroutine calls Run or ScanBlocks, and then Close.

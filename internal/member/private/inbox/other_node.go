@@ -25,9 +25,6 @@ func (s *Scanner) coverAbsence(gaps *archive.Gaps, block *ledger.Block, lastReco
 		}
 		if !isKnown {
 			isGap, s.foreignAbsenceHeight = true, firstHeight
-			if box.ConfirmKeyFile != nil {
-				box.ConfirmKeyFile(box.GetStartTime())
-			}
 		}
 	}
 	if isGap {

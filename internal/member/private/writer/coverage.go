@@ -45,8 +45,6 @@ type coverageMap struct {
 	hasOnlyLaterGaps atomic.Bool
 	// duplicateHeight follows the tip of the latest view with IsDuplicate or HasDuplicateReport.
 	duplicateHeight atomic.Uint64
-	// confirmedStartTime is the argument of ConfirmKeyFile in Unix milliseconds, or 0.
-	confirmedStartTime atomic.Int64
 	// isOutboxIncomplete is outbox.Outbox.IsIncomplete.
 	isOutboxIncomplete func() bool
 	// findUpgradeTime is the method of lister.

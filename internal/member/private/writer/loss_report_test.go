@@ -23,7 +23,6 @@ func (h *harness) openWithLossDetection(disk vfs.FS) {
 	w := h.writer
 	state.HadRecordAtStart, state.IsIncomplete, state.ClearIncomplete, state.DescribeLoss = w.HadRecordAtStart, w.IsIncomplete, w.ClearIncomplete, w.DescribeLoss
 	state.CreateLog, state.HasRecord, state.FindAbsence = w.CreateLog, w.HasRecord, w.FindAbsence
-	state.ConfirmKeyFile = w.ConfirmKeyFile
 }
 
 func (h *harness) expectLossReport(expected bool) {

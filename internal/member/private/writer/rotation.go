@@ -8,7 +8,6 @@ package writer
 import (
 	"math"
 	"slices"
-	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -216,16 +215,7 @@ func (c *coverageMap) getSkippedMarkerHorizon() int64 {
 			horizon = max(horizon, getLastTime(gap))
 		}
 	}
-	if startTime := c.confirmedStartTime.Load(); startTime > 0 {
-		horizon = min(horizon, startTime)
-	}
 	return min(horizon, c.roster.getTimeline().GetTime(loss.LastRound).UnixMilli())
-}
-
-// ConfirmKeyFile records that the key file has recognized a record which another node saved after
-// startTime, the start of this process. A skipped marker then hides none of that node's later requests.
-func (w *Writer) ConfirmKeyFile(startTime time.Time) {
-	w.coverage.confirmedStartTime.Store(startTime.UnixMilli())
 }
 
 // hasOtherNodeRotated reports whether this process has run beside another node, and has read a marker
