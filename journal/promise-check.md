@@ -478,3 +478,12 @@ request that they had acknowledged, and 9,871 of those were still queued. No rul
 
 Two findings are not traced. The member with `unheld` sent 42 of 49 old entries within 19 rounds after an outage, at about its rate before it. FIFO order, which that rule
 does not model, would explain that. Its recorder also gave up on two requests, and the one that we read had been cancelled shortly before the member lost its disk.
+
+Two later runs had 212 members on 6 cores, 15 entries a second for 30 minutes, and 14 such faults. **Neither had a violation** in its 33,614 requests. `collision` and `unheld` had no case.
+
+| Commit | Blocks | Void rounds |
+| --- | --- | --- |
+| 70a7880 | 1,811 | 194 |
+| 98cd4fc | 1,585 | 545, beside more load on the other cores. We did not trace the difference |
+
+No recorded run with padded rounds had 6,000 members.

@@ -28,3 +28,12 @@ The second cause is inferred. Injected disk stalls of 200 to 600 ms gave three a
 **Tests.** `TestWire`, `TestSizeCheck`. **Cost.** Rounds are four times as long on two cores.
 
 **Left.** Load that begins after the measurement can still overload the cluster. `make test` takes about 25 minutes on two cores, and misses its target of ten.
+
+## Long runs
+
+The long form ran twice with padded rounds, each time on 8 cores of a busy machine. Neither detected a leak with the default settings.
+
+| Commit | Result | AUC per round; per member | One-core members |
+| --- | --- | --- | --- |
+| 9b9c813 | Failed its size check, for the five blocks above | 0.501; 0.497 | 0.540; 0.654, which we did not explain |
+| 98cd4fc | Passed | 0.499; 0.493 | 0.519; 0.514 |
