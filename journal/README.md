@@ -219,6 +219,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A restart before the duplicate report hid a standby's public entries](restart-before-duplicate-report.md)
 - [A restart cancelled a partly saved record](partly-saved-cancellation.md)
 - [A restart showed which member had a backlog](restart-shows-backlog.md)
+- [A restarted member sent nothing on a saturated host](recheck-on-a-saturated-host.md)
 - [A restore during a key rotation delivered a cancelled record](pending-rotation-restore.md)
 - [A restore ended the authorship proofs of sealed records](authorship-after-restore.md)
 - [A restored archive was called damaged](restored-archive-index.md)
