@@ -16,4 +16,4 @@ inbox makes the private half refuse while cover traffic continues. Idempotency k
 entries shows no owner; neither does a replica's consensus state.
 
 Detachment is checked after each sync and before each use of a path, by comparing inodes. A sticky flag would let a submission
-change what the ledger loop sees, so the check keeps no state. The outbox itself detects [an overwritten log](overwritten-outbox-log.md).
+change what the ledger loop sees, so the check keeps no state. The outbox itself detects [an overwritten log](bugs/overwritten-outbox-log.md).

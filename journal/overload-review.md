@@ -64,7 +64,7 @@ member had returned by the time of the check. That test now checks every round, 
 - Members choose their position in the fan-out by their arrival time. Adjacent ones that acknowledge nothing can close the stall window for 150 ms at a time.
 - A server's handshake waits in the same queue as members' handshakes, since it is not authenticated yet.
 - A group can exclude a member from one round in 30 without an alarm.
-- If pruning was held back beyond even the raised retention, the member fetches nothing, and replicas can see that. This was [fixed later](held-back-pruning.md).
+- If pruning was held back beyond even the raised retention, the member fetches nothing, and replicas can see that. This was [fixed later](bugs/held-back-pruning.md).
 
 ## Changed fault tests
 

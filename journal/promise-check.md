@@ -470,7 +470,7 @@ replicas and members, with one configuration change and no network fault. **Neit
 
 | Members; processors | Load | Faults | Blocks; void rounds | Violations |
 | --- | --- | --- | --- | --- |
-| 32; shared with other work | 330 s | 15 | 605; 62 | 1 `overheld`, [a fault of the checker](overheld-and-cancellations.md) |
+| 32; shared with other work | 330 s | 15 | 605; 62 | 1 `overheld`, [a fault of the checker](bugs/overheld-and-cancellations.md) |
 | 762; 8, which they overloaded | 31 minutes | 16 | 1,402; 1,505 | 9,872 `lost`, 11 `progress`, and one each of `change`, `overheld` and `unheld` |
 
 We ended the second run's recorders 17 minutes after the load, before the queues had drained. After a restart, the eight members that had kept their disks knew every

@@ -267,4 +267,4 @@ None violated a safety property or failed to resume. Two resumed late, and neith
 An unrelated fix moved the random draws of 701858, which then passed. With its schedule and 320 other draws, 10 runs resume late, after up to 6.06 s.
 `TestKnownIssueRoundsResumeLateAfterAnOutageWithEmptyDisks` therefore searches those variants. We did not trace whether they share the cause above.
 
-Seeds 710000 to 710749 passed after the fix of the [moving partition](moving-partition.md).
+Seeds 710000 to 710749 passed after the fix of the [moving partition](bugs/moving-partition.md).

@@ -82,8 +82,8 @@ member had taken the delays of the saturated machine for a long, lossy path. The
 ## Clusters at once
 
 Go runs one parallel test per core, and each operator procedure has a cluster that needs about a core. So `test/operations` saturated any machine by itself, and the nodes of a CI run on 32 cores logged `congested`.
-With 16 procedures on 10 cores, four of the first 29 failed. Three had met [a bug](address-after-replaced-directory.md), which now has a forced test.
-In the fourth, a starved private process did not answer for 60 s, which is the recorded cost of its [low priority](private-process.md).
+With 16 procedures on 10 cores, four of the first 29 failed. Three had met [a bug](bugs/address-after-replaced-directory.md), which now has a forced test.
+In the fourth, a starved private process did not answer for 60 s, which is the recorded cost of its [low priority](bugs/private-process.md).
 
 We limited the run to one procedure per four cores, and undid that. An independent checker found it looser, because that load had exposed both behaviours. The starvation is a known issue.
 

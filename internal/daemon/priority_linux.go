@@ -13,7 +13,7 @@ const (
 	// privateProcessName replaces "exe" in process listings, which show 15 bytes.
 	privateProcessName = "meridian-priv"
 	// The private process has about a tenth of the public one's weight. With SCHED_IDLE, a busy
-	// host would stop its API and its entries (journal/private-process.md).
+	// host would stop its API and its entries (journal/bugs/private-process.md).
 	niceIncrement, maxNice = 10, 19
 	// privateTimeSlice exceeds the default, so that from Linux 6.12 on a waking thread of the
 	// public process need not wait for its end. Earlier versions ignore it.

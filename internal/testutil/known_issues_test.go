@@ -8,11 +8,13 @@ import (
 	"testing"
 )
 
-func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
+func TestManualListsExactlyTheExpectedFailures(t *testing.T) {
 	const root = "../.."
 	isDefined, definitionPattern := map[string]bool{}, regexp.MustCompile(`(?m)^func (TestKnownIssue\w+)`)
-	for _, name := range regexp.MustCompile(`TestKnownIssue\w+`).FindAllString(ReadFile(t, root+"/README.md"), -1) {
-		isDefined[name] = false
+	for _, page := range []string{"known-issues.md", "threat-model.md", "upgrading.md"} {
+		for _, name := range regexp.MustCompile(`TestKnownIssue\w+`).FindAllString(ReadFile(t, root+"/docs/"+page), -1) {
+			isDefined[name] = false
+		}
 	}
 	RequireSuccess(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
@@ -20,7 +22,7 @@ func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
 		}
 		for _, match := range definitionPattern.FindAllStringSubmatch(ReadFile(t, path), -1) {
 			if _, isListed := isDefined[match[1]]; !isListed {
-				t.Errorf("README.md lacks %s of %s", match[1], path)
+				t.Errorf("docs/known-issues.md lacks %s of %s", match[1], path)
 			}
 			isDefined[match[1]] = true
 		}
@@ -28,7 +30,7 @@ func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
 	}))
 	for name := range isDefined {
 		if !isDefined[name] {
-			t.Errorf("README.md lists %s, which no longer exists", name)
+			t.Errorf("the manual lists %s, which no longer exists", name)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # A first record of placeholders became the header
 
-**Found by** the review of [input files](input-files.md).
+**Found by** the review of [input files](../input-files.md).
 
 **Symptom.** `TBN,NLRTM,unknown` above `TSTU1000001,DEHAM,18500` became the column names.
 

@@ -1,6 +1,6 @@
 # Anybody could postdate a receipt
 
-**Found by** the [review of sealed records](seal-review.md). An unrelated later entry in a receipt's `record` made `verify` and `Receipt.GetTime` give
+**Found by** the [review of sealed records](../seal-review.md). An unrelated later entry in a receipt's `record` made `verify` and `Receipt.GetTime` give
 that entry's height and time. This worked for public entries too, and needed only public data.
 
 **Cause.** The verifier dated a receipt by its last entry, although the link between the entries of an unpacked record is encrypted.

@@ -1,7 +1,7 @@
 # A rebuild dropped records with a retired key
 
 **Found by** an independent review of the known issues, by reading. The second release archived records that were
-[signed with a retired key](retired-member-keys.md). One damaged bit anywhere in that archive's log removed all of them, without an omission.
+[signed with a retired key](../retired-member-keys.md). One damaged bit anywhere in that archive's log removed all of them, without an omission.
 
 **Cause.** A rebuild judged each record by the ledger alone, where an honest one looks like a thief's. It ignored that the member already had the record.
 

@@ -6,7 +6,7 @@ We looked for a fix for each of these. [Later attempts](muting-attempts.md) clos
 
 A member with one entry sees the same headers after a pause at the mean load and at peak, because every table is padded. A rule that sends it within 15 s in the first case
 puts 200 attempts a round into the second, and K is 160. Some load in between lies at the threshold, where an overflow shows single members to one group.
-[Rules that react to the first overflow leak too](off-peak-drain.md). Only a larger table allows a faster drain.
+[Rules that react to the first overflow leak too](../off-peak-drain.md). Only a larger table allows a faster drain.
 
 ## Dishonest members and strangers
 

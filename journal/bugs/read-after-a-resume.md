@@ -1,6 +1,6 @@
 # A resumed virtual machine answered from its old tip
 
-**Found by** our review of [freshness](caught-up.md), and shown on a simulated clock.
+**Found by** our review of [freshness](../caught-up.md), and shown on a simulated clock.
 
 **Symptom.** For up to 2.4 s after a machine resumed with both clocks unchanged, a read denied blocks that other members had. So it did after a backward
 [step of ledger time](read-after-a-time-step.md) that the member had not noticed.

@@ -1,6 +1,6 @@
 # The node issued a receipt that can identify an author
 
-**Found by** the [review of sealed records](seal-review.md). A later review by a model pointed out that the node could refuse it.
+**Found by** the [review of sealed records](../seal-review.md). A later review by a model pointed out that the node could refuse it.
 
 **Symptom.** The receipt of a record in a second-release pack lists all entries of that pack. The command printed a warning; the API and the console did not,
 and the console's button says that a receipt does not reveal the author.

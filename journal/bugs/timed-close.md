@@ -1,6 +1,6 @@
 # A server could time a member's close
 
-**Found by** the [review of our assumptions about the kernel](kernel-assumptions.md), and now measured. On a `dev` cluster, a proxy gave two members
+**Found by** the [review of our assumptions about the kernel](../kernel-assumptions.md), and now measured. On a `dev` cluster, a proxy gave two members
 an invalid TLS record about once a second for 150 s, and timed the close. Both had `GOMAXPROCS=1`, and one posted batches without pause. The
 second run swapped their roles. The machine's load average was over 200 on 32 cores.
 

@@ -1,6 +1,6 @@
 # Two leaks of sealed records that have no fix
 
-**Found by** the [review of sealed records](seal-review.md).
+**Found by** the [review of sealed records](../seal-review.md).
 
 ## The receipt of a second-release pack links its entries
 

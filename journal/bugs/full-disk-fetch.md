@@ -1,6 +1,6 @@
 # A full disk causes a second fetch
 
-**Found by** reading the code that [buffers blocks](gap-schedule.md). After ten minutes with a full disk, a member drops blocks from memory, and later fetches
+**Found by** reading the code that [buffers blocks](../gap-schedule.md). After ten minutes with a full disk, a member drops blocks from memory, and later fetches
 them again. Its own or received records can have filled the disk. Test: `TestKnownIssueFullDiskCausesASecondFetch`.
 
 **No fix is possible.** Take two members with equal disks, of which one has filled its disk with records that it must keep. Blocks go on arriving, and its

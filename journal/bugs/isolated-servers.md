@@ -9,7 +9,7 @@ members. Every group had a quorum, and no block came for 130 s. Killing those se
 round was void.
 
 **Fix.** Reports already name the groups in which the worker finds no quorum. The member now compares its three workers' reports of one round, and
-[leaves](../docs/protocol.md#a-members-choice-of-workers) one that lacks what another has. If all three lack their own groups, it tries others after
+[leaves](../../docs/protocol.md#a-members-choice-of-workers) one that lacks what another has. If all three lack their own groups, it tries others after
 a longer wait. The decision reads only reports and the member's public key.
 
 Leaving every worker without a quorum was rejected, because all members would then dial throughout an ordinary pause. Here they dial nothing in a pause

@@ -1,6 +1,6 @@
 # A disclosure and a retired key confirmed the recipients
 
-**Found by** the [review of sealed records](seal-review.md). Whoever held the author's key file from before a rotation, and guessed the idempotency
+**Found by** the [review of sealed records](../seal-review.md). Whoever held the author's key file from before a rotation, and guessed the idempotency
 key, could test guesses of a later record's recipients against its disclosure.
 
 **Cause.** A keyed record's request tag derives from the first entry secret, so that a repetition is recognized after any rotation. The disclosure of

@@ -13,7 +13,7 @@ collection of the outbox's heap, and for threads whose share of the core the pri
 ## Fix
 
 On Linux, `meridian member` keeps the public half and starts itself again for the private half and the API.
-[Architecture](../docs/architecture.md#the-two-halves-of-a-member) lists what they share.
+[Architecture](../../docs/architecture.md#the-two-halves-of-a-member) lists what they share.
 
 - **The public process owns the ledger copy**, because catch-up and repair follow its state. The private one reads the files, and learns
   their extent from snapshots. A snapshot precedes each removal, so a slow reader finds a block pruned and not damaged.

@@ -27,7 +27,7 @@ We first blamed the replicas' start-up recovery. In the traced phase their query
 The dial schedule hides the size of the outbox, and the probe detects a second process with the same key, so neither was shortened.
 
 Without the lost disks, the first 20 phases take longer: 5.4 to 6.4 s. Only a lost disk starts the view changes of recovery before a candidate exists.
-Starting them at every restart was [tried earlier](simulation.md#the-tail-of-resumption), and could at best reach the first figures.
+Starting them at every restart was [tried earlier](../simulation.md#the-tail-of-resumption), and could at best reach the first figures.
 
 ## Still open: low participation after distant members return
 

@@ -1,6 +1,6 @@
 # An unwritable index directory grew memory
 
-**Found by** a [review of the member's disk](member-disk.md). While only the index could not be written, a member kept 40 more bytes for each entry.
+**Found by** a [review of the member's disk](../member-disk.md). While only the index could not be written, a member kept 40 more bytes for each entry.
 
 **Cause.** `Add` took its entries before it tried to flush, so each retry of the owner added more.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the clients. With default settings and no fault, 24 single records to one recipient arrived with 10 inversions.
 
-**Cause.** [An earlier decision](single-records.md) left such records unordered to gain throughput. Entries of one round are shuffled and collide
+**Cause.** [An earlier decision](../single-records.md) left such records unordered to gain throughput. Entries of one round are shuffled and collide
 independently, so order exists only where one request at a time is in flight. The product promises that entries are never misordered.
 
 **Fix.** A request with a keyless submission has one queue key per recipient (`outbox/order.go`). The keys derive from the stored recipients, so no format
@@ -15,6 +15,6 @@ cancellation would leave a hole, and a counter shows a recipient the author's vo
 earlier one to its recipient waits. The two tests that asserted unordered records keep their assertions under the explicit `false`, and
 `TestOrderedStreamWithoutKeyBuildsNoBacklog` holds the default to the same backlog limit.
 
-**Cost.** The p99 rises by 0.6 to 1.2 s ([measurements](../docs/performance.md#records-without-an-ordering-key)).
+**Cost.** The p99 rises by 0.6 to 1.2 s ([measurements](../../docs/performance.md#records-without-an-ordering-key)).
 Records whose recipient sets overlap but differ cannot be packed, so few are saved per round until the client sends an `Ordering-Key` per
 container. The waiting reason and the 429 say so. A single record waits behind a keyless batch to the same recipient.

@@ -1,6 +1,6 @@
 # The alarm `exclusion` can name an honest group
 
-**Found by** our tests of [dishonest members](dishonest-members.md). **The bug is open.**
+**Found by** our tests of [dishonest members](../dishonest-members.md). **The bug is open.**
 
 **Symptom.** Over 5% of the members send shares to two groups only, and the alarm names the third.
 

@@ -6,7 +6,7 @@
 can cause. It was 0.60 without a stride on a ledger that had kept the second release's `round_capacity` of 160. The target is 0.55.
 
 **Cause.** Four members add 32 attempts. Whenever the honest load comes that close to K, they choose whether the table overflows, and
-[each overflow compares the real count with their threshold](overflow-leak.md). At stride 2 the honest load is about 91, and K was 136.
+[each overflow compares the real count with their threshold](../overflow-leak.md). At stride 2 the honest load is about 91, and K was 136.
 
 **Fix.**
 
@@ -20,7 +20,7 @@ can cause. It was 0.60 without a stride on a ledger that had kept the second rel
 | Stride 2, default table | 0.755 ± 0.042 | 0.527 ± 0.021 | 19.1 | 0 |
 | Cancelled tables, capacity 160 | 0.575 ± 0.040 | 0.521 ± 0.018 | 0.89 | 0.04 |
 
-The first row's second run had 128 cells. [The results](../docs/count-leak.md#results) have the final code on other seeds.
+The first row's second run had 128 cells. [The results](../../docs/count-leak.md#results) have the final code on other seeds.
 
 **Test.** `TestTablesLeaveRoomForFourColluders`.
 

@@ -3,7 +3,7 @@
 **Found by** runs of `make test` on two cores and on saturated machines.
 
 **Symptom.** On two idle cores, a member gave no entry statuses for three minutes. Earlier runs had no regular round, or the frames of a lossy path
-([test duration](test-duration.md)). Clients also got "the node is starting" with status 503.
+([test duration](../test-duration.md)). Clients also got "the node is starting" with status 503.
 
 **Causes.** Both are faults of the test.
 

@@ -17,7 +17,7 @@ The target's 7 rounds are two blocks that omit it, three void rounds, and two mo
 
 This takes a whole group. One worker cannot do it (`TestFalseFutureCannotBlockRestartedMemberUndetected`), although the README said so.
 
-With the median of the three confirmed heights in the [barrier](restart-barrier.md), the member writes again. But two dishonest groups then choose the
+With the median of the three confirmed heights in the [barrier](../restart-barrier.md), the member writes again. But two dishonest groups then choose the
 height, so the barrier can end before an earlier attempt is decided. `TestBarrierRoundCoversEveryEarlierWindow` failed with that change. The three barrier tests
 of `test/collusion` did not notice it. Demanding a certificate for a height would not help, since the group can also confirm nothing.
 

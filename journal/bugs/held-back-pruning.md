@@ -1,6 +1,6 @@
 # Replicas could see that private work had held back pruning
 
-**Found by** the [review of overload](overload-review.md), by reading. After its retention is raised, a member fetches the earlier blocks. If its outbox
+**Found by** the [review of overload](../overload-review.md), by reading. After its retention is raised, a member fetches the earlier blocks. If its outbox
 or an archive had delayed pruning beyond the new retention, it fetched nothing.
 
 **Cause.** The store's first height decided whether to fetch.

@@ -1,6 +1,6 @@
 # A server could time a member's handshake and its catch-up reads
 
-**Found by** the [review of our assumptions about the kernel](kernel-assumptions.md). [The fix of the close](timed-close.md) left both.
+**Found by** the [review of our assumptions about the kernel](../kernel-assumptions.md). [The fix of the close](timed-close.md) left both.
 
 ## Handshake
 
