@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/server/replica"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/internal/version"
@@ -54,7 +55,12 @@ func InitializeReplica(settings *config.ServerSettings, genesis *ledger.Genesis)
 }
 
 // RunServer runs a replica or a stand-alone worker until ctx ends or it fails.
-func RunServer(ctx context.Context, settings *config.ServerSettings) (err error) {
+func RunServer(ctx context.Context, settings *config.ServerSettings) error {
+	return RunObservedServer(ctx, settings, nil)
+}
+
+// RunObservedServer is [RunServer], and passes the end of every stage to observer unless that is nil.
+func RunObservedServer(ctx context.Context, settings *config.ServerSettings, observer telemetry.StageObserver) (err error) {
 	logger, stopLogger, err := startLogger(settings.LogLevel)
 	if err != nil {
 		return err
@@ -74,15 +80,15 @@ func RunServer(ctx context.Context, settings *config.ServerSettings) (err error)
 		return err
 	}
 	if settings.DataDirectory == "" {
-		return serve(ctx, settings, options)
+		return serve(ctx, settings, options, observer)
 	}
 	return useStorage(settings.DataDirectory, options.Genesis, options.Keyring, func(storage *replica.Storage) error {
 		options.Storage = storage
-		return serve(ctx, settings, options)
+		return serve(ctx, settings, options, observer)
 	})
 }
 
-func serve(ctx context.Context, settings *config.ServerSettings, options server.Options) error {
+func serve(ctx context.Context, settings *config.ServerSettings, options server.Options, observer telemetry.StageObserver) error {
 	// GOMAXPROCS follows the affinity mask and the processor quota until ReserveProcessors raises it.
 	resourceMeter := meter.New(runtime.GOMAXPROCS(0))
 	transport.ReserveProcessors()
@@ -102,7 +108,7 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 		return err
 	}
 	defer node.Close()
-	options.Logger = node.Recorder().Logger
+	options.Logger, node.Recorder().StageObserver = node.Recorder().Logger, observer
 	listener, err := transport.Listen(settings.ListenAddress, node)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)

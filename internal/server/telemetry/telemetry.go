@@ -18,21 +18,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// Stage is a step of a round.
-type Stage string
-
-// The stages, in order.
-const (
-	StageCollect Stage = "collect"
-	StageAudit   Stage = "audit"
-	StageSelect  Stage = "select"
-	StageCombine Stage = "combine"
-	StageOrder   Stage = "order"
-	StageDecrypt Stage = "decrypt"
-	StageCertify Stage = "certify"
-	StageRelease Stage = "release"
-)
-
 // ShareResult is what became of a share that arrived in time.
 type ShareResult string
 
@@ -124,6 +109,8 @@ type Recorder struct {
 	Logger *slog.Logger
 	// Registry holds the server's metrics.
 	Registry *prometheus.Registry
+	// StageObserver may be set before the server runs.
+	StageObserver StageObserver
 
 	clock                           *clock.Clock
 	groups                          atomic.Pointer[groupNames]
@@ -181,18 +168,6 @@ func (r *Recorder) createSeries() {
 			r.alarms.WithLabelValues(string(kind), r.formatGroup(group))
 		}
 	}
-}
-
-// RecordStage records that stage of round has just ended.
-func (r *Recorder) RecordStage(stage Stage, configuration *ledger.Configuration, round uint64) {
-	elapsed := r.clock.Now().Sub(configuration.RoundStart(round))
-	r.stageSeconds.WithLabelValues(string(stage), r.formatOwnGroup()).Observe(elapsed.Seconds())
-	r.Logger.Debug("stage ended", "round", round, "stage", stage, "elapsed_ms", elapsed.Milliseconds())
-}
-
-// RecordArrival records that the result of stage has just arrived from group.
-func (r *Recorder) RecordArrival(stage Stage, group uint8, configuration *ledger.Configuration, round uint64) {
-	r.arrivalSeconds.WithLabelValues(string(stage), r.formatGroup(group)).Observe(r.clock.Now().Sub(configuration.RoundStart(round)).Seconds())
 }
 
 // CountShares adds count shares with the given result.

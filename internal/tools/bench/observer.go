@@ -92,7 +92,7 @@ func (o *observer) waitUntilDrained(ctx context.Context) error {
 func (o *observer) logBlock(header *ledger.Header, unsavedCount int) {
 	delay := time.Since(o.member.Store().Tip().Configuration.RoundStart(header.Round))
 	slog.Info("block", "round", header.Round, "delay_ms", delay.Milliseconds(), "participants", header.ParticipantCount,
-		"table", header.Table, "stride", 1<<header.StrideShift, "allowance", header.Admission.Allowance, "unsaved", unsavedCount)
+		"table", header.Table, "allowance", header.Admission.Allowance, "unsaved", unsavedCount)
 }
 
 // waitUntilChainStops returns once member has received no block for two rounds and
