@@ -142,3 +142,8 @@ func (f *headerFollower) advance(state *chainState) (hasAdvanced bool) {
 		hasAdvanced = true
 	}
 }
+
+// getSchedule returns the used rounds as the member knows them. It takes no lock.
+func (l *links) getSchedule() *admission.Schedule {
+	return &l.headers.getHeaders(l.chain.getState()).schedule
+}

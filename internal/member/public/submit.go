@@ -72,7 +72,7 @@ func (n *Node) sendParts(state *chainState) {
 // announceRoundAfter names the next round even if the member plans to skip it. That round can be
 // restored at its last instant, and a share that the writer could not fill is known to be empty.
 func (n *Node) announceRoundAfter(state *chainState, round uint64) {
-	n.announceRound(n.links.headers.getHeaders(state).findUsedRound(round))
+	n.announceRound(n.links.getSchedule().FindNextRound(round))
 }
 
 // announceRound tells the writer which round to prepare.
