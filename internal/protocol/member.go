@@ -94,13 +94,15 @@ type Report struct {
 	IsDuplicate bool
 	// LatePartsDuration is the time for which the late parts of one round occupy the worker's link.
 	LatePartsDuration time.Duration
+	// Ejected has the servers of all groups that members should leave, as far as the worker knows.
+	Ejected ServerSet
 }
 
 // The encoded sizes of the fixed-layout headers.
 const (
 	WelcomeSize          = 18
 	SubmissionHeaderSize = 42
-	ReportSize           = 52
+	ReportSize           = 148
 )
 
 // FixedHeader is a header that is encoded as its big-endian fields in order.

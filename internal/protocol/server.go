@@ -50,24 +50,10 @@ type ServerStatus struct {
 	// ListedCount is the number of members in the sender's latest audit list.
 	ListedCount uint32
 	// GroupsWithoutQuorum has bit g set if the sender, a replica, reaches no majority of group g.
-	GroupsWithoutQuorum uint8 `cbor:"-"`
-}
-
-// encodedStatus has GroupsWithoutQuorum in the bits of TrustedReplicas above ledger.MaxReplicaCount.
-// Servers that do not know the field ignore those bits, so the wire version is the same.
-type encodedStatus ServerStatus
-
-// MarshalCBOR implements cbor.Marshaler.
-func (s ServerStatus) MarshalCBOR() ([]byte, error) {
-	s.TrustedReplicas |= s.GroupsWithoutQuorum << ledger.MaxReplicaCount
-	return codec.Marshal(encodedStatus(s)), nil
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (s *ServerStatus) UnmarshalCBOR(data []byte) error {
-	err := codec.Unmarshal(data, (*encodedStatus)(s))
-	s.GroupsWithoutQuorum, s.TrustedReplicas = s.TrustedReplicas>>ledger.MaxReplicaCount, s.TrustedReplicas&(1<<ledger.MaxReplicaCount-1)
-	return err
+	GroupsWithoutQuorum uint8
+	// Ejected has the servers of its own group that the sender, a replica, votes to eject, and those
+	// that the other groups have ejected.
+	Ejected ServerSet
 }
 
 // Candidate is the result of one round before ordering and decryption.

@@ -55,7 +55,7 @@ func (s *Server) applyConfiguration() {
 	if s.options.Storage != nil {
 		s.aggregator = aggregator.New(aggregator.Options{
 			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
-			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, WasCongested: s.detector.WasCongested,
+			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected, WasCongested: s.detector.WasCongested,
 			IsRoundUnused: func(round uint64) bool { return s.replica == nil || s.replica.MayLeaveOutRound(round) },
 		})
 	}

@@ -38,7 +38,7 @@ func (s *Server) endorseChange(round uint64) {
 	}
 	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent, Load: admission.LoadNormal}
 	for group := range uint8(ledger.GroupCount) {
-		aggregator, isElected := s.detector.GetAggregator(group)
+		aggregator, isElected := s.detector.GetAggregator(group, round)
 		if !isElected {
 			return
 		}

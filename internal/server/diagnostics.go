@@ -130,7 +130,7 @@ func (s *Server) raiseOverloadAlarm(kind telemetry.AlarmKind, reports []Report, 
 }
 
 func (s *Server) logAggregator() {
-	id, isElected := s.detector.GetAggregator(s.identity.Self.Group)
+	id, isElected := s.detector.GetCurrentAggregator(s.identity.Self.Group)
 	if server, _ := s.tip.Configuration.GetServer(id); isElected && server.Name != s.diagnostics.aggregatorName {
 		s.recorder.Logger.Info("aggregator is elected", "server", server.Name, "previous_server", s.diagnostics.aggregatorName)
 		s.diagnostics.aggregatorName = server.Name

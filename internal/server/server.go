@@ -216,7 +216,7 @@ func (s *Server) startReplica() {
 	s.replica = replica.New(replica.Options{
 		Storage: s.options.Storage, Repairer: s.repairer, FindGroupKey: s.options.Keyring.FindGroupKey,
 		Host: s.options.Host, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder,
-		IsReady: s.detector.IsOrdering, GetEchoTime: s.detector.GetEchoTime, IsCongested: s.detector.IsCongested,
+		IsReady: s.detector.IsOrdering, IsEjected: s.detector.IsEjected, GetEchoTime: s.detector.GetEchoTime, IsCongested: s.detector.IsCongested,
 	}, s.identity)
 }
 
@@ -323,6 +323,6 @@ func (s *Server) isAggregator() bool {
 	if s.identity == nil {
 		return false
 	}
-	elected, ok := s.detector.GetAggregator(s.identity.Self.Group)
+	elected, ok := s.detector.GetCurrentAggregator(s.identity.Self.Group)
 	return ok && elected == s.identity.Self
 }

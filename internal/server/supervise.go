@@ -162,7 +162,7 @@ func (s *Server) updateReadiness() {
 			// The grace period keeps an aggregator, but a minority elects no new one.
 			status.TrustedReplicas &= 1 << s.supervision.aggregator.Index
 		} else {
-			s.supervision.aggregator, _ = s.detector.GetAggregator(s.identity.Self.Group)
+			s.supervision.aggregator, _ = s.detector.GetCurrentAggregator(s.identity.Self.Group)
 		}
 		s.detector.SetStatus(status)
 	}

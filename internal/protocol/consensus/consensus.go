@@ -37,6 +37,9 @@ type Options struct {
 	IsValid func(data []byte) bool
 	// IsSuspected is the failure detector. It affects only latency.
 	IsSuspected func(ledger.ServerID) bool
+	// IsSlow, if not nil, reports whether a replica should not propose. Its first view is then skipped,
+	// so that another replica becomes the next height's first proposer. It affects only latency.
+	IsSlow func(ledger.ServerID) bool
 	// IsCongested, if not nil, reports whether messages are slow. Steps then get the longest timeout.
 	IsCongested func() bool
 	// BaseTimeout is the timeout of each step of view 0. It must be positive.

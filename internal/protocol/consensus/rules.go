@@ -64,7 +64,7 @@ func (i *Instance) proposeValue() {
 	case i.state.Lock != nil:
 		i.signVote(view.prevotes, kindPrevote, i.lockHash)
 		i.broadcastStatus().Lock = i.state.Lock
-	case i.candidate != nil:
+	case i.candidate != nil && !i.isProposerSkipped():
 		view.proposal, view.proposalHash = i.candidate, i.candidate.computeHash()
 		i.signVote(view.prevotes, kindPrevote, view.proposalHash)
 		i.broadcastStatus().Proposal = view.proposal
@@ -162,8 +162,13 @@ func (i *Instance) isViewBlocked() bool {
 	return i.isAbstaining() ||
 		view.isProposalRejected ||
 		view.proposal != nil && !i.isLockedInView() && i.conflictsWithLock(view.proposalHash) ||
-		view.prevotes[view.proposer] == nil && !isParticipating(view.proposer) ||
+		view.prevotes[view.proposer] == nil && (!isParticipating(view.proposer) || i.isProposerSkipped()) ||
 		len(view.timeouts) > 0 && !i.options.Configuration.HasQuorum(isParticipating)
+}
+
+// isProposerSkipped holds only in the first rotation, so a height is decided even if all replicas seem slow.
+func (i *Instance) isProposerSkipped() bool {
+	return i.options.IsSlow != nil && uint64(i.state.View) < uint64(len(i.proposers)) && i.options.IsSlow(i.view.proposer)
 }
 
 // advanceView starts the next view on a timeout quorum, and reports whether it did.

@@ -51,19 +51,21 @@ func (a *Aggregator) HandleBundle(sender ledger.ServerID, bundle *protocol.Audit
 }
 
 // hasEnoughLists reports whether every ready worker has sent its list, or the
-// missing ones are overdue and the round can succeed without them.
+// missing ones are overdue or ejected, and the round can succeed without them.
 func (a *Aggregator) hasEnoughLists(r *round) bool {
-	itemCount, isComplete := 0, true
+	itemCount, isComplete, lacksOnlyEjected := 0, true, true
 	for _, worker := range a.Configuration.ListServers(a.Self.Group) {
 		list, ok := r.lists[worker.Index]
 		itemCount += list.CountItems()
-		isComplete = isComplete && (ok || !a.IsReady(worker))
+		if !ok && a.IsReady(worker) {
+			isComplete, lacksOnlyEjected = false, lacksOnlyEjected && a.IsEjected(worker)
+		}
 	}
 	parameters := a.Configuration.Parameters
 	// After a failover, each worker sends its list when it notices the change, which can be after the deadline.
 	now := a.Clock.Now()
 	waitDuration := min(now.Sub(a.Configuration.RoundStart(r.number))-parameters.SubmissionDeadline, now.Sub(r.firstListTime))
-	return len(r.lists) > 0 && isComplete || itemCount >= a.Configuration.MinParticipants() && waitDuration > parameters.RoundDuration/4
+	return len(r.lists) > 0 && isComplete || itemCount >= a.Configuration.MinParticipants() && (lacksOnlyEjected || waitDuration > parameters.RoundDuration/4)
 }
 
 // exchangeBundles sends the group's bundle to the elected aggregators, and ends the audit
@@ -73,7 +75,7 @@ func (a *Aggregator) exchangeBundles(r *round) {
 	if r.audit != nil || r.bundles[a.Self] == nil && !a.hasEnoughLists(r) {
 		return
 	}
-	committee, isMember := a.getCommittee()
+	committee, isMember := a.getCommittee(r.number)
 	if a.canKeepFirstCommittee(r) {
 		committee = r.firstCommittee
 	} else if !isMember {

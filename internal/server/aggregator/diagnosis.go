@@ -37,7 +37,7 @@ func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, 
 		return telemetry.VoidCongested, telemetry.UnknownGroup
 	case r == nil || r.bundles[a.Self] == nil:
 		for group := range uint8(ledger.GroupCount) {
-			if _, isElected := a.GetAggregator(group); !isElected {
+			if _, isElected := a.GetAggregator(group, number); !isElected {
 				return telemetry.VoidMissingBundle, group
 			}
 		}

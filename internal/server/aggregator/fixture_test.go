@@ -72,7 +72,7 @@ func newNetwork(t *testing.T, seed byte) *network {
 	}
 	host := constantClock{tip.Configuration.RoundStart(roundNumber)}
 	n.clock = clock.New(host)
-	getAggregator := func(group uint8) (ledger.ServerID, bool) {
+	getAggregator := func(group uint8, _ uint64) (ledger.ServerID, bool) {
 		return ledger.ServerID{Group: group, Index: n.committee[group]}, true
 	}
 	recorder := telemetry.NewRecorder(slog.New(slog.DiscardHandler), n.clock)
@@ -83,7 +83,7 @@ func newNetwork(t *testing.T, seed byte) *network {
 		n.workers[id].Configure(identity, 0)
 		n.aggregators[id] = aggregator.New(aggregator.Options{
 			Identity: identity, Clock: n.clock, Random: n.random, Recorder: recorder, Send: send, GetAggregator: getAggregator,
-			IsReady: func(id ledger.ServerID) bool { return !n.isDown[id] },
+			IsReady: func(id ledger.ServerID) bool { return !n.isDown[id] }, IsEjected: func(ledger.ServerID) bool { return false },
 		})
 	}
 	return n

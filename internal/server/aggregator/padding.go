@@ -33,11 +33,12 @@ func (s *session) erase() {
 // prepareSession starts the session of the next round a quarter of a round ahead, which
 // takes the seeds and the garbled circuit off the critical path.
 func (a *Aggregator) prepareSession(now time.Time) {
-	committee, isMember := a.getCommittee()
+	number := a.Configuration.RoundAt(now.Add(a.Configuration.Parameters.RoundDuration / 4))
+	committee, isMember := a.getCommittee(number)
 	if !isMember {
 		return
 	}
-	if r := a.getRound(a.Configuration.RoundAt(now.Add(a.Configuration.Parameters.RoundDuration / 4))); r != nil {
+	if r := a.getRound(number); r != nil {
 		a.getSession(r, committee)
 	}
 }

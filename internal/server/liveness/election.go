@@ -24,9 +24,25 @@ const (
 	reconnectionDuration = 3 * time.Second
 )
 
-// GetAggregator returns the first ready replica of group that a majority of the
+// GetAggregator returns the aggregator of group for a round.
+func (d *Detector) GetAggregator(group uint8, _ uint64) (aggregator ledger.ServerID, isFound bool) {
+	return d.GetCurrentAggregator(group)
+}
+
+// IsEjected reports whether a majority of the replicas of its group have found server id slower than its peers.
+func (d *Detector) IsEjected(id ledger.ServerID) bool {
+	voters, voteCount := d.identity.ListGroupReplicas(id.Group), 0
+	for _, voter := range voters {
+		if status := d.GetStatus(voter); status.Ejected.Contains(id) {
+			voteCount++
+		}
+	}
+	return 2*voteCount > len(voters)
+}
+
+// GetCurrentAggregator returns the first ready replica of group that a majority of the
 // group trusts. Without such a majority it returns the most trusted one.
-func (d *Detector) GetAggregator(group uint8) (aggregator ledger.ServerID, isFound bool) {
+func (d *Detector) GetCurrentAggregator(group uint8) (aggregator ledger.ServerID, isFound bool) {
 	replicas, bestCount := d.identity.ListGroupReplicas(group), 0
 	for _, candidate := range replicas {
 		if trustCount := min(d.countTrust(candidate), len(replicas)/2+1); trustCount > bestCount && d.IsReady(candidate) {
@@ -166,7 +182,7 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 	if round > e.demotionRound+demotionRounds {
 		e.demoted = 0
 	}
-	aggregator, ok := e.detector.GetAggregator(e.detector.identity.Self.Group)
+	aggregator, ok := e.detector.GetCurrentAggregator(e.detector.identity.Self.Group)
 	if !ok || !e.detector.ownStatus.IsReady {
 		e.blocklessRounds, e.candidateRound, e.hasMetDeadline = 0, 0, false
 		return

@@ -45,6 +45,7 @@ func (r *Replica) newConsensusOptions() consensus.Options {
 		PreviousProposer: r.history.proposer,
 		BaseTimeout:      baseTimeout,
 		IsCongested:      r.IsCongested,
+		IsSlow:           r.IsEjected,
 		IsSuspected:      func(id ledger.ServerID) bool { return id != r.identity.Self && !r.IsReady(id) },
 		IsValid: func(data []byte) bool {
 			_, err := verifyProposal(tip, data)

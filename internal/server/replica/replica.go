@@ -39,6 +39,8 @@ type Options struct {
 	FindGroupKey func(publicKey envelope.PublicKey) *envelope.SecretKey
 	// IsReady reports whether a replica is expected to take part in ordering.
 	IsReady func(replica ledger.ServerID) bool
+	// IsEjected, if not nil, reports whether a replica is too slow to propose.
+	IsEjected func(replica ledger.ServerID) bool
 	// GetEchoTime and IsCongested are the methods of liveness.Detector.
 	GetEchoTime func(replica ledger.ServerID) time.Duration
 	IsCongested func() bool
@@ -81,6 +83,7 @@ type earlyMessage struct {
 // New returns a replica in start-up recovery. identity may be nil.
 func New(options Options, identity *protocol.Identity) *Replica {
 	r := &Replica{Options: options, tip: options.Storage.Blocks.Tip(), identity: identity}
+	r.Storage.timer.clock = options.Host
 	r.recovery, r.err = newRecovery(options.Random)
 	return r
 }

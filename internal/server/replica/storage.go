@@ -40,6 +40,7 @@ type Storage struct {
 	isRestored bool
 	// hasUnsyncedBlocks is true if Blocks has appends that may not be durable.
 	hasUnsyncedBlocks bool
+	timer             syncTimer
 }
 
 // OpenStorage opens or creates the files of a replica in directory.
@@ -97,7 +98,7 @@ func (s *Storage) saveState(state consensus.State, block *ledger.Block) error {
 		return err
 	}
 	next := durableState{Version: stateVersion, Consensus: state, Block: block}
-	if err := s.stateFile.Save(codec.Marshal(&next)); err != nil {
+	if err := s.timer.timeSync(func() error { return s.stateFile.Save(codec.Marshal(&next)) }); err != nil {
 		return fmt.Errorf("save the consensus state of height %d: %w", state.Height, err)
 	}
 	s.state, s.isInitialized = next, true
@@ -117,7 +118,7 @@ func (s *Storage) SyncBlocks() error {
 	if !s.hasUnsyncedBlocks {
 		return nil
 	}
-	if err := s.Blocks.Sync(); err != nil {
+	if err := s.timer.timeSync(s.Blocks.Sync); err != nil {
 		return fmt.Errorf("sync the ledger: %w", err)
 	}
 	s.hasUnsyncedBlocks = false

@@ -122,7 +122,7 @@ func (w *Worker) sendAuditList(r *round) {
 		return
 	}
 	identity := w.identity
-	aggregator, isElected := w.options.GetAggregator(identity.Self.Group)
+	aggregator, isElected := w.options.GetAggregator(identity.Self.Group, r.list.Round)
 	if _, hasList := r.listSignatures[aggregator]; hasList || !isElected {
 		return
 	}

@@ -23,7 +23,7 @@ func (c constantClock) WallTime() time.Time { return c.wallTime }
 func startWorker(fixture *ledgertest.Fixture, ledgerClock *clock.Clock, send protocol.SendFunc) *Worker {
 	w := New(Options{
 		Host: constantClock{}, Clock: ledgerClock, Recorder: telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock), Send: send,
-		GetAggregator: func(uint8) (ledger.ServerID, bool) { return ledger.ServerID{}, true },
+		GetAggregator: func(uint8, uint64) (ledger.ServerID, bool) { return ledger.ServerID{}, true },
 	})
 	w.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]), 0)
 	return w

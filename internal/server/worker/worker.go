@@ -39,8 +39,8 @@ type Options struct {
 	Clock    *clock.Clock
 	Recorder *telemetry.Recorder
 	Send     protocol.SendFunc
-	// GetAggregator returns the current aggregator of a group.
-	GetAggregator func(group uint8) (ledger.ServerID, bool)
+	// GetAggregator returns the aggregator of a group for a round.
+	GetAggregator func(group uint8, round uint64) (ledger.ServerID, bool)
 	// IsSaturated, if not nil, reports whether the server could not have carried twice its load since the previous call.
 	IsSaturated func() bool
 	LinkOptions
@@ -100,6 +100,7 @@ type Worker struct {
 	// pausedGroups and isNextBlockSigned are the arguments of SetLedgerState.
 	pausedGroups      uint8
 	isNextBlockSigned bool
+	ejected           protocol.ServerSet
 	// retained are the latest released blocks, oldest first.
 	retained []*certifiedBlock
 	overload overloadState
@@ -119,6 +120,13 @@ func (w *Worker) SetLedgerState(pausedGroups uint8, isNextBlockSigned bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pausedGroups, w.isNextBlockSigned = pausedGroups, isNextBlockSigned
+}
+
+// SetEjectedServers sets Ejected in later instances of protocol.Report.
+func (w *Worker) SetEjectedServers(ejected protocol.ServerSet) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.ejected = ejected
 }
 
 // Configure starts serving as identity at the certified height, or stops serving
