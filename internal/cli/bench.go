@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +18,9 @@ import (
 	"meridian.example/meridian/internal/tools/bench"
 	"meridian.example/meridian/internal/tools/devnet"
 )
+
+// drainTimeoutPerListedRecord gives a list of 10,000 records ten minutes.
+const drainTimeoutPerListedRecord = 60 * time.Millisecond
 
 func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -99,8 +104,13 @@ func addBenchSetupFlags(command *cobra.Command) *benchSetupFlags {
 	flags.Uint64Var(&plan.Seed, "seed", 0, "seed of the schedule (default: random)")
 	flags.IntVar(&plan.OrderingKeyCount, "ordering-keys", plan.OrderingKeyCount, "ordering keys per author")
 	flags.IntVar(&plan.ExternalMemberCount, "external-members", 0, "members at the end of the roster that the benchmark neither runs nor measures")
-	flags.IntVar(&plan.APIMemberCount, "api-members", 0, "number of the busiest authors that post sealed records to each other through the HTTP API")
-	flags.BoolVar(&plan.HasAPIOrderingKey, "api-ordering-key", false, "give all records of each of those authors one ordering key and the same recipients")
+	flags.IntVar(&plan.APIMemberCount, "api-members", 0, "number of the busiest authors that post sealed records through the HTTP API (default 10, or 1 with --rate 0)")
+	flags.IntVar(&plan.ShipperCount, "shippers", plan.ShipperCount, "a record goes to customs, the carrier and one of this many shippers, if the roster has them")
+	flags.Float64Var(&plan.PortRate, "port-rate", 0, "mean records per second that the busiest author posts in addition to its part of --rate")
+	flags.IntVar(&plan.ListSize, "list-size", 0, "records of a list that the busiest author posts at the start")
+	flags.BoolVar(&plan.HasAPIOrderingKey, "api-ordering-key", false, "give all records outside the list one ordering key")
+	flags.BoolVar(&plan.HasKeyPerRecord, "key-per-record", false, "give each record outside the list its own ordering key")
+	flags.BoolVar(&plan.HasSmallRecords, "small-records", false, "make the records outside the list about 100 bytes, and send them only to customs")
 	flags.IntVar(&plan.BurstMemberCount, "burst-members", 0, "members that each submit one more entry in the same second")
 	flags.DurationVar(&plan.BurstOffset, "burst-at", 0, "offset of the burst in the load")
 	flags.DurationVar(&plan.DrainTimeout, "drain-timeout", plan.DrainTimeout, "after the load, end the run if no entry is saved for this long")
@@ -113,7 +123,10 @@ func (f *benchSetupFlags) resolve(command *cobra.Command) (devnet.Shape, bench.P
 		f.plan.Seed = rand.Uint64N(1 << 53) // exact in every JSON parser
 	}
 	if !command.Flags().Changed("drain-timeout") {
-		f.plan.DrainTimeout = max(f.plan.DrainTimeout, 10*f.shape.Parameters.RoundDuration)
+		f.plan.DrainTimeout = max(f.plan.DrainTimeout, 10*f.shape.Parameters.RoundDuration, time.Duration(f.plan.ListSize)*drainTimeoutPerListedRecord)
+	}
+	if !command.Flags().Changed("api-members") {
+		f.plan.APIMemberCount = f.plan.GetDefaultAPIMemberCount(f.shape.GetRosterSize())
 	}
 	err := f.scaleDefaults(command)
 	return f.shape, f.plan, err
@@ -160,22 +173,30 @@ func (f *benchOutputFlags) printReport(command *cobra.Command, r *bench.Report) 
 }
 
 func formatBenchReport(r *bench.Report) string {
-	text := fmt.Appendf(nil, `Entries  %d submitted, %d saved, %d rejected, %d lost, %d duplicated, %d altered, %d misordered
+	text := fmt.Appendf(nil, `Entries  %d submitted, %d saved, %d queued, %d rejected, %d lost, %d duplicated, %d altered, %d misordered
 Latency  p50 %.0f ms, p99 %.0f ms, max %.0f ms
-Rounds   %d saved, %d void, at least %d participants, at most %.0f ms between blocks
+Rounds   %d saved, %d void, %d skipped, at least %d participants, at most %.0f ms between blocks
 Backlog  drained %.0f ms after the longest gap between blocks
 CPU      %.2f cores for %d servers (%s kernel), %.2f cores for %d members
 Traffic  %d bytes up and %d bytes down per member and round, %d changes of worker
 `,
-		r.Submitted, r.Saved, r.Rejected, r.Lost, r.Duplicated, r.Altered, r.Misordered,
+		r.Submitted, r.Saved, r.Queued, r.Rejected, r.Lost, r.Duplicated, r.Altered, r.Misordered,
 		r.LatencyP50, r.LatencyP99, r.LatencyMax,
-		r.Blocks, r.VoidRounds, r.MinParticipantCount, r.MaxBlockGap,
+		r.Blocks, r.VoidRounds, r.SkippedRounds, r.MinParticipantCount, r.MaxBlockGap,
 		r.GapDrainDuration,
 		r.ServerCores, r.SampledServers, r.Kernel, r.MemberCores, r.Members,
 		r.UploadBytes, r.DownloadBytes, r.WorkerChanges)
-	if r.Delivered+r.Undelivered > 0 {
-		text = fmt.Appendf(text, "Records  %d delivered, %d undelivered, %d misdelivered, p99 %.0f ms, and %.0f ms for the busiest author\n",
-			r.Delivered, r.Undelivered, r.Misdelivered, r.LatencyP99API, r.LatencyP99BusiestAPI)
+	if len(r.RealMembers) > 0 {
+		text = fmt.Appendf(text, "Records  p99 %.0f ms, and %.0f ms for the busiest author\n", r.LatencyP99API, r.LatencyP99BusiestAPI)
+		text = fmt.Appendf(text, "Inboxes  %d delivered, %d undelivered, %d misdelivered; p50 %.0f ms, p99 %.0f ms, max %.0f ms\n",
+			r.Delivered, r.Undelivered, r.Misdelivered, r.DeliveryP50, r.DeliveryP99, r.DeliveryMax)
+		busiest := slices.MaxFunc(r.RealMembers, func(a, b bench.RealMemberReport) int { return cmp.Compare(a.CorePercent, b.CorePercent) })
+		idlest := slices.MinFunc(r.RealMembers, func(a, b bench.RealMemberReport) int { return cmp.Compare(a.CorePercent, b.CorePercent) })
+		text = fmt.Appendf(text, "Nodes    %d real members use from %.2f%% of a core and %d MB (%s) to %.2f%% and %d MB (%s)\n", len(r.RealMembers),
+			idlest.CorePercent, idlest.ResidentBytes/1e6, idlest.Role, busiest.CorePercent, busiest.ResidentBytes/1e6, busiest.Role)
+	}
+	if list := r.List; list != nil {
+		text = fmt.Appendf(text, "List     %d of %d saved after %.0f ms, and delivered after %.0f ms\n", list.Saved, list.Size, list.SavedDuration, list.DeliveredDuration)
 	}
 	for _, part := range r.MemberRanges {
 		text = fmt.Appendf(text, "Members  %d-%d: %d saved, p50 %.0f ms, p99 %.0f ms, max %.0f ms\n",

@@ -89,7 +89,7 @@ func (c *cluster) start(ctx context.Context) error {
 	s := c.scenario
 	arguments := []any{
 		"--members", s.memberCount, "--replicas", s.replicaCount, "--write-count", s.getParameters().WriteCount,
-		"--rate", s.getEntryRate(), "--duration", s.duration, "--drain-timeout", drainTimeout,
+		"--rate", s.getEntryRate(), "--duration", s.duration, "--drain-timeout", drainTimeout, "--api-members", 0,
 	}
 	for group := range ledger.GroupCount {
 		addresses, err := c.addGroup(group)

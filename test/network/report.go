@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,7 +84,7 @@ func measureFault(f fault, report *bench.Report, entries []savedEntry) []measure
 		}
 	}
 	var recoverySeconds float64
-	for _, offset := range report.VoidRoundOffsets {
+	for _, offset := range slices.Concat(report.VoidRoundOffsets, report.SkippedRoundOffsets) {
 		recoverySeconds = max(recoverySeconds, offset-f.endOffset.Seconds())
 	}
 	return []measurement{{metricDegradedP99, bench.ComputePercentile(degraded, 99) / 1000}, {metricRecovery, recoverySeconds}, {metricDrain, drainDuration.Seconds()}}
@@ -103,7 +104,7 @@ func (c *cluster) printReport(ctx context.Context, links []linkCounters) error {
 	if err := errors.Join(err, os.WriteFile(c.getPath("report.json"), output, 0o600)); err != nil {
 		return err
 	}
-	fmt.Printf("  %d of %d entries saved, %d blocks, %d void rounds, %d changes of worker\n", r.Saved, r.Submitted, r.Blocks, r.VoidRounds, r.WorkerChanges)
+	fmt.Printf("  %d of %d entries saved, %d blocks, %d void and %d skipped rounds, %d changes of worker\n", r.Saved, r.Submitted, r.Blocks, r.VoidRounds, r.SkippedRounds, r.WorkerChanges)
 	printTraffic(links, c.scenario.duration)
 	measurements := []measurement{
 		{metricP50, r.LatencyP50 / 1000}, {metricP99, r.LatencyP99 / 1000},

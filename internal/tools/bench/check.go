@@ -12,11 +12,13 @@ import (
 
 // Violations counts the wrong or missing answers of a run.
 type Violations struct {
-	// Lost entries were accepted by their author's node and are not in the ledger.
+	// Lost entries were accepted by their author's node, and are neither in the ledger nor pending.
 	Lost int `json:"lost"`
+	// Queued entries were still pending when the run ended. They are missing answers, not wrong ones.
+	Queued int `json:"queued"`
 	// Duplicated counts the copies of scheduled payloads beyond the first.
 	Duplicated int `json:"duplicated"`
-	// Misordered entries precede an earlier entry of the same author and ordering key.
+	// Misordered entries precede an earlier entry of the same author and ordering key, in the ledger or in an inbox.
 	Misordered int `json:"misordered"`
 	// Altered entries have their ID with another payload, or the reverse.
 	Altered int `json:"altered"`
@@ -59,6 +61,9 @@ func (v Violations) Err() error {
 	if v == (Violations{}) {
 		return nil
 	}
+	if v == (Violations{Queued: v.Queued}) {
+		return fmt.Errorf("no answer is wrong, but %d entries were still queued when drain-timeout expired", v.Queued)
+	}
 	return fmt.Errorf("the check against the ledger failed: %+v", v)
 }
 
@@ -98,13 +103,12 @@ func (r *result) getLongestLedger() ledgerCopy {
 
 // checkRun compares the schedule and the nodes' answers with the ledger. Payloads,
 // authors and order come from the schedule, never from a node.
-func checkRun(w *workload, r *result, roster []ledger.Member) Verdict {
-	var verdict Verdict
+func checkRun(w *workload, r *result, roster []ledger.Member) (verdict Verdict, deliveries []delivery) {
 	verdict.checkEntries(w, r)
-	verdict.checkRecords(w, r, roster)
+	deliveries = verdict.checkRecords(w, r, roster)
 	verdict.Unsubmitted = len(w.arrivals) - verdict.Submitted - verdict.Rejected
 	verdict.checkTips(w, r)
-	return verdict
+	return verdict, deliveries
 }
 
 type occurrence struct {
@@ -113,7 +117,8 @@ type occurrence struct {
 }
 
 func (v *Verdict) checkEntries(w *workload, r *result) {
-	occurrences, savedIDs := v.findOccurrences(w, r.getLongestLedger())
+	chain := r.getLongestLedger()
+	occurrences, savedIDs := v.findOccurrences(w, chain)
 	type sequence struct{ author, orderingKey int }
 	type predecessor struct {
 		position    position
@@ -133,6 +138,10 @@ func (v *Verdict) checkEntries(w *workload, r *result) {
 			continue
 		}
 		v.Submitted++
+		if record.isQueued() && (!savedIDs[record.ID] && !isFound || found.id == record.ID && found.Height > chain.FinalHeight) {
+			v.Queued++
+			continue
+		}
 		if !isFound && !savedIDs[record.ID] {
 			v.Lost++
 			continue

@@ -2,76 +2,143 @@ package bench
 
 import (
 	"slices"
+	"time"
 
 	"meridian.example/meridian/ledger"
 )
 
-// checkRecords checks the answers about sealed records against the ledger and the inboxes.
+// recordCheck checks the answers about sealed records against the ledger and the inboxes.
 // Only a recipient can open a record, so its inbox is the evidence of the content.
-func (v *Verdict) checkRecords(w *workload, r *result, roster []ledger.Member) {
-	positions := make(map[ledger.Hash][]position)
-	for blockIndex, block := range r.getLongestLedger().Blocks {
+type recordCheck struct {
+	*Verdict
+	workload  *workload
+	roster    []ledger.Member
+	chain     ledgerCopy
+	positions map[ledger.Hash][]position
+	// accepted maps the hash of a body to its record, and expected a real member to its
+	// records in submission order.
+	accepted map[ledger.Hash]entryOutcome
+	expected map[int][]entryOutcome
+	// endOffset is the latest time at which an author reported a status.
+	endOffset  time.Duration
+	deliveries []delivery
+}
+
+// recordSequence identifies the records that every inbox must have in submission order.
+type recordSequence struct {
+	author      int
+	orderingKey string
+}
+
+func (c *recordCheck) getSequence(index int) recordSequence {
+	return recordSequence{c.workload.arrivals[index].author, c.workload.getOrderingKey(index)}
+}
+
+func (v *Verdict) checkRecords(w *workload, r *result, roster []ledger.Member) []delivery {
+	c := &recordCheck{
+		Verdict: v, workload: w, roster: roster, chain: r.getLongestLedger(), positions: make(map[ledger.Hash][]position),
+		accepted: make(map[ledger.Hash]entryOutcome), expected: make(map[int][]entryOutcome),
+	}
+	for blockIndex, block := range c.chain.Blocks {
 		for entryIndex, entry := range block.Entries {
-			positions[entry.ID] = append(positions[entry.ID], position{uint64(blockIndex + 1), entryIndex})
+			c.positions[entry.ID] = append(c.positions[entry.ID], position{uint64(blockIndex + 1), entryIndex})
 		}
 	}
-	accepted := make(map[ledger.Hash]entryOutcome) // by the hash of the body
 	for _, record := range r.Submissions {
 		switch {
 		case !w.isSealed(record.Index):
 		case record.IsRejected:
 			v.Rejected++
 		case record.ID != ledger.Hash{}:
-			v.Submitted++
-			v.checkRecordEntries(record, positions)
-			accepted[hashPayload(w.generatePayload(record.Index))] = record
-			v.Undelivered += len(w.listRecipients(record.Index))
+			c.addAcceptedRecord(record)
 		}
 	}
 	for _, member := range r.Members {
-		v.checkInbox(w, member, accepted, roster)
+		c.checkInbox(member)
 	}
-	v.Undelivered -= v.Delivered
+	return c.deliveries
 }
 
-func (v *Verdict) checkRecordEntries(record entryOutcome, positions map[ledger.Hash][]position) {
-	if len(record.EntryIDs) == 0 || slices.ContainsFunc(record.EntryIDs, func(id ledger.Hash) bool { return positions[id] == nil }) {
-		v.Lost++
+func (c *recordCheck) addAcceptedRecord(record entryOutcome) {
+	c.Submitted++
+	c.checkRecordEntries(record)
+	c.accepted[hashPayload(c.workload.generatePayload(record.Index))] = record
+	c.endOffset = max(c.endOffset, record.SavedOffset, record.QueuedOffset)
+	for _, recipient := range c.workload.listRecipients(record.Index) {
+		if c.workload.isRealMember(recipient) {
+			c.expected[recipient] = append(c.expected[recipient], record)
+		}
+	}
+}
+
+func (c *recordCheck) isInLedger(p position) bool {
+	return p.Height > 0 && p.Height <= uint64(len(c.chain.Blocks)) && p.Index < len(c.chain.Blocks[p.Height-1].Entries)
+}
+
+func (c *recordCheck) checkRecordEntries(record entryOutcome) {
+	if record.isQueued() {
+		c.Queued++
 		return
 	}
-	v.Saved++
+	if !record.isSaved() || slices.ContainsFunc(record.EntryIDs, func(id ledger.Hash) bool { return c.positions[id] == nil }) {
+		c.Lost++
+		return
+	}
+	c.Saved++
 	var last position
 	for _, id := range record.EntryIDs {
-		v.Duplicated += len(positions[id]) - 1
-		if last.isBefore(positions[id][0]) {
-			last = positions[id][0]
+		c.Duplicated += len(c.positions[id]) - 1
+		if last.isBefore(c.positions[id][0]) {
+			last = c.positions[id][0]
 		}
 	}
-	if last != record.Position {
-		v.Misreported++
+	if len(record.EntryIDs) > 0 && last != record.Position || !c.isInLedger(record.Position) {
+		c.Misreported++
 	}
 }
 
-func (v *Verdict) checkInbox(w *workload, member memberRecord, accepted map[ledger.Hash]entryOutcome, roster []ledger.Member) {
-	isDelivered, latestIndices := make(map[int]bool), make(map[int]int)
+// isCorrectCopy compares a copy with the answers of its author's node. A record can be in one
+// pack for each recipient, and its author reports the height of the last.
+func (c *recordCheck) isCorrectCopy(received receivedRecord, record entryOutcome) bool {
+	return received.ID == record.ID && received.Author == c.roster[c.workload.arrivals[record.Index].author].Name &&
+		received.Height > 0 && (record.isQueued() || received.Height <= record.Position.Height)
+}
+
+func (c *recordCheck) checkInbox(member memberRecord) {
+	offsets, latestIndices := make(map[int]time.Duration), make(map[recordSequence]int)
 	for _, received := range member.Inbox {
-		record, isAccepted := accepted[received.BodyHash]
-		if !isAccepted || !slices.Contains(w.listRecipients(record.Index), member.Index) {
-			v.Misdelivered++
-			continue
-		}
-		author := w.arrivals[record.Index].author
-		switch {
-		case isDelivered[record.Index]:
-			v.Duplicated++
-		case received != receivedRecord{record.ID, roster[author].Name, received.BodyHash, record.Position.Height}:
-			v.Misdelivered++
+		record, isAccepted := c.accepted[received.BodyHash]
+		switch _, isRepeated := offsets[record.Index]; {
+		case !isAccepted || !slices.Contains(c.workload.listRecipients(record.Index), member.Index) || !c.isCorrectCopy(received, record):
+			c.Misdelivered++
+		case isRepeated:
+			c.Duplicated++
 		default:
-			v.Delivered++
-			if w.plan.HasAPIOrderingKey && record.Index < latestIndices[author] {
-				v.Misordered++
+			c.Delivered++
+			sequence := c.getSequence(record.Index)
+			if record.Index < latestIndices[sequence] {
+				c.Misordered++
 			}
-			isDelivered[record.Index], latestIndices[author] = true, max(latestIndices[author], record.Index)
+			offsets[record.Index], latestIndices[sequence] = received.Offset, max(latestIndices[sequence], record.Index)
 		}
+	}
+	// An inbox may lack a record that was not saved at its height, and the later ones of its sequence.
+	isWaiting := make(map[recordSequence]bool)
+	for _, record := range c.expected[member.Index] {
+		sequence := c.getSequence(record.Index)
+		offset, isDelivered := offsets[record.Index]
+		switch {
+		case isDelivered && isWaiting[sequence]:
+			c.Misordered++
+		case isDelivered:
+		case record.isQueued() || record.Position.Height > member.Height:
+			isWaiting[sequence] = true
+		case !isWaiting[sequence]:
+			c.Undelivered++
+		}
+		if !isDelivered {
+			offset = c.endOffset
+		}
+		c.deliveries = append(c.deliveries, delivery{record.Index, offset})
 	}
 }

@@ -29,7 +29,7 @@ var (
 func newCorrectRun() (*workload, *result) {
 	w := &workload{
 		plan: Plan{Duration: 4 * time.Second}, memberCount: 2, startTime: testOrigin.Add(time.Second / 2),
-		arrivals: []arrival{{0, 0, 7}, {time.Second, 0, 7}, {2 * time.Second, 0, 8}, {3 * time.Second, 1, 8}},
+		arrivals: []arrival{{0, 0, 7, false}, {time.Second, 0, 7, false}, {2 * time.Second, 0, 8, false}, {3 * time.Second, 1, 8, false}},
 	}
 	r := &result{Version: formatVersion, StartTime: w.startTime, CPUSeconds: 2}
 	chain := ledgerCopy{FinalHeight: 4}
@@ -70,6 +70,8 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		"rejected but saved": {func(r *result, _ []blockRecord) { r.Submissions[0] = entryOutcome{IsRejected: true} }, Violations{Altered: 1}},
 		"same key swap":      {func(r *result, _ []blockRecord) { swapEntries(r, 0, 1) }, Violations{Misordered: 1}},
 		"lost":               {func(_ *result, b []blockRecord) { b[2].Entries = nil }, Violations{Lost: 1}},
+		"queued":             {func(r *result, b []blockRecord) { markQueued(&r.Submissions[2]); b[2].Entries = nil }, Violations{Queued: 1}},
+		"queued but saved":   {func(r *result, _ []blockRecord) { markQueued(&r.Submissions[2]) }, Violations{Misreported: 1}},
 		"duplicate":          {func(_ *result, b []blockRecord) { b[3].Entries = append(b[3].Entries, b[0].Entries[0]) }, Violations{Duplicated: 1}},
 		"duplicate with new ID": {func(_ *result, b []blockRecord) {
 			b[3].Entries = append(b[3].Entries, entryRecord{ledger.Hash{9}, b[0].Entries[0].PayloadHash})
@@ -128,10 +130,20 @@ func TestReportFigures(t *testing.T) {
 		Blocks: 4, VoidRounds: 2, VoidRoundOffsets: []float64{3.5}, MinParticipantCount: 1, MaxBlockGap: 3000, DrainDuration: 2250,
 		Goodput: 0.64, SavedBySecond: []int{0, 1, 1, 1, 0, 0, 1},
 		ServerCores: 2, SampledServers: 1, ServerMaxResidentBytes: 7, MemberCores: 0.5, UploadBytes: 100, DownloadBytes: 200,
-		workload: w, result: r, saved: r.Submissions,
+		workload: w, result: r, saved: r.Submissions, live: r.Submissions,
 	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("report is\n%+v, expected\n%+v", actual, expected)
+	}
+}
+
+func TestSkippedRoundIsNotVoid(t *testing.T) {
+	w, r := newCorrectRun()
+	last := &r.Ledgers[0].Blocks[3]
+	last.Round, last.SkippedRounds = 7, []uint64{5}
+	report, err := newReport(testConfiguration, w, r, nil)
+	if err != nil || report.VoidRounds != 1 || report.SkippedRounds != 1 || report.VoidRoundOffsets != nil || !slices.Equal(report.SkippedRoundOffsets, []float64{3.5}) {
+		t.Errorf("newReport returned %+v and error %v, expected round 5 to be skipped and round 6 to be void", report, err)
 	}
 }
 

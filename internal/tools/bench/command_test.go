@@ -65,7 +65,7 @@ func (w workspace) requireCorrectRun(arguments string) bench.Report {
 
 func TestLocalRunWithLostQuorum(t *testing.T) {
 	t.Parallel()
-	report := workspace{t, t.TempDir()}.requireCorrectRun("--dir run --members-per-process 3 --fault kill --fault-target quorum --fault-duration 1500ms" + loadFlags)
+	report := workspace{t, t.TempDir()}.requireCorrectRun("--dir run --api-members 0 --members-per-process 3 --fault kill --fault-target quorum --fault-duration 1500ms" + loadFlags)
 	if report.VoidRounds == 0 {
 		t.Error("void_rounds is 0, expected the fault to pause rounds")
 	}
@@ -82,7 +82,7 @@ func TestRunFromSeparateCommands(t *testing.T) {
 		w.requireSuccess(err)
 		addresses = append(addresses, address)
 	}
-	w.requireSuccess(w.newCommand("prepare --layout layout --api-members 2" + loadFlags + fmt.Sprintf(strings.Repeat(" --servers %s,%s,%s", 3), addresses...)).Run())
+	w.requireSuccess(w.newCommand("prepare --layout layout --api-members 2 --list-size 20 --api-ordering-key" + loadFlags + fmt.Sprintf(strings.Repeat(" --servers %s,%s,%s", 3), addresses...)).Run())
 	const directoryFlags = " --layout layout --data-dir data --results results"
 	for index := range addresses {
 		server := w.newCommand(fmt.Sprintf("server --group %d --index %d", index/3, index%3) + directoryFlags)
@@ -94,7 +94,7 @@ func TestRunFromSeparateCommands(t *testing.T) {
 	w.requireSuccess(first.Start())
 	w.requireSuccess(w.newCommand(members + " --first 3 --count 2 --members-per-process 1").Run())
 	w.requireSuccess(first.Wait())
-	if report := w.requireCorrectRun("report --layout layout --member-range 0-4 results"); report.Delivered == 0 || report.MemberRanges[0].Saved != report.Saved {
+	if report := w.requireCorrectRun("report --layout layout --member-range 0-4 results"); report.Delivered == 0 || report.List.Saved != 20 || report.DeliveryP99 == 0 || report.MemberRanges[0].Saved != report.Saved {
 		t.Errorf("report is %+v, expected delivered records and a member range with all entries", report)
 	}
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/daemon"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/tools/devnet"
@@ -93,6 +94,9 @@ func (g *loadGenerator) waitUntilSaved(ctx context.Context, member *daemon.Membe
 		}
 		select {
 		case <-ctx.Done():
+			if client.State(status.State).IsPending() {
+				record.QueuedOffset = time.Since(g.workload.startTime)
+			}
 			return nil
 		case <-changed:
 		}

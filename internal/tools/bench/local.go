@@ -114,7 +114,7 @@ func (r *localRun) runLoad(ctx context.Context) error {
 	if err := devnet.WriteJSON(r.startFile, startTime); err != nil {
 		return err
 	}
-	fmt.Fprintf(r.options.Progress, "Offering %g entries per second for %s with seed %d\n", plan.Rate, plan.Duration, plan.Seed)
+	fmt.Fprintf(r.options.Progress, "Offering %g entries per second for %s with seed %d\n", plan.Rate+plan.PortRate, plan.Duration, plan.Seed)
 	tasks, ctx := errgroup.WithContext(ctx)
 	faultContext, cancelFault := context.WithCancel(ctx)
 	if r.options.Fault.Action != "" {

@@ -58,13 +58,13 @@ func (o MemberOptions) getStartTime(ctx context.Context, waitUntilReady func(con
 	return now.Add(startTime.Sub(now)), nil
 }
 
-// splitRange returns the members of each process. An API member has its own.
+// splitRange returns the members of each process. A real member has its own.
 func (o MemberOptions) splitRange(w *workload) (parts []devnet.MemberRange) {
 	first := o.First
 	addSwarms := func(end int) {
 		parts = append(parts, devnet.MemberRange{First: first, Count: end - first}.Split(o.MembersPerProcess)...)
 	}
-	for _, member := range slices.Sorted(slices.Values(w.apiMembers)) {
+	for _, member := range w.realMembers {
 		if o.Contains(member) {
 			addSwarms(member)
 			parts, first = append(parts, devnet.MemberRange{First: member, Count: 1}), member+1
@@ -86,8 +86,8 @@ func RunMembers(ctx context.Context, setup *Setup, options MemberOptions) error 
 	run, w := runSwarm, setup.newWorkload(time.Time{})
 	if len(options.splitRange(w)) > 1 {
 		run = runMemberProcesses
-	} else if w.isAPIMember(options.First) {
-		run = runAPIMember
+	} else if w.isRealMember(options.First) {
+		run = runRealMember
 	}
 	record, err := run(ctx, setup, options)
 	if err != nil {
@@ -106,10 +106,27 @@ func runMemberProcesses(ctx context.Context, setup *Setup, options MemberOptions
 	if err := processes.Start(); err != nil {
 		return nil, err
 	}
+	if options.StartFile != "" {
+		if err := waitUntilReady(ctx, processes, options); err != nil {
+			return nil, err
+		}
+	}
 	if err := processes.WaitUntil(ctx, func() bool { return haveExited(processes) }); err != nil {
 		return nil, err
 	}
 	return readResults(setup, []string{options.ResultDirectory})
+}
+
+// waitUntilReady creates the ready file of the whole range once each of its processes has one.
+func waitUntilReady(ctx context.Context, processes devnet.Processes, options MemberOptions) error {
+	isStarting := func(p *devnet.Process) bool {
+		return !devnet.FileExists(devnet.GetReadyPath(filepath.Join(options.DataDirectory, p.Name)))
+	}
+	if err := processes.WaitUntil(ctx, func() bool { return !slices.ContainsFunc(processes, isStarting) }); err != nil {
+		return err
+	}
+	directory := options.getSwarmDirectory()
+	return errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(devnet.GetReadyPath(directory), nil, 0o600))
 }
 
 func haveExited(processes devnet.Processes) bool {

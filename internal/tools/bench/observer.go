@@ -17,36 +17,44 @@ import (
 // channel, and no member leaves while another still needs participants.
 type drainProgress struct {
 	workload      *workload
+	configuration *ledger.Configuration
 	unsaved       map[ledger.Hash]int // by payload hash
-	lastLoadRound uint64
-	// progressOffset is the end of the load, or the latest save after it.
-	progressOffset time.Duration
+	// progressRound is the last round of the load, or that of the latest save after it.
+	progressRound uint64
 }
 
+// stallGraceRounds is how long after DrainTimeout a process waits for the block that ends a stalled run.
+const stallGraceRounds = 4
+
 func newDrainProgress(w *workload, configuration *ledger.Configuration) *drainProgress {
-	p := &drainProgress{w, w.indexPayloads(), configuration.RoundAt(w.getEndTime()), w.plan.Duration}
-	for _, member := range w.apiMembers {
+	p := &drainProgress{w, configuration, w.indexPayloads(), configuration.RoundAt(w.getEndTime())}
+	for _, member := range w.realMembers {
 		p.unsaved[hashPayload(w.generateEndMarker(member))] = -1
 	}
 	return p
 }
 
-func (p *drainProgress) addPayload(payload []byte) {
+func (p *drainProgress) addPayload(round uint64, payload []byte) {
 	unsavedCount := len(p.unsaved)
 	delete(p.unsaved, hashPayload(payload))
 	if len(p.unsaved) < unsavedCount {
-		p.progressOffset = max(p.progressOffset, time.Since(p.workload.startTime))
+		p.progressRound = max(p.progressRound, round)
 	}
 }
 
-// isFinalRound reports whether round follows the load and leaves no entry unsaved.
-func (p *drainProgress) isFinalRound(round uint64) bool {
-	return len(p.unsaved) == 0 && round >= p.lastLoadRound
+// getStallTime returns when no entry will have been saved for DrainTimeout.
+func (p *drainProgress) getStallTime() time.Time {
+	return p.configuration.RoundStart(p.progressRound + 1).Add(p.workload.plan.DrainTimeout)
 }
 
-// getStallTimeout returns the time until no entry will have been saved for DrainTimeout.
+// isFinalRound reports whether round follows the load, and leaves no entry unsaved or ends a stalled run.
+func (p *drainProgress) isFinalRound(round uint64) bool {
+	return len(p.unsaved) == 0 && round >= p.progressRound || !p.configuration.RoundStart(round).Before(p.getStallTime())
+}
+
+// getStallTimeout returns the time after which the run ends even without a block.
 func (p *drainProgress) getStallTimeout() time.Duration {
-	return p.progressOffset + p.workload.plan.DrainTimeout - time.Since(p.workload.startTime)
+	return time.Until(p.getStallTime()) + stallGraceRounds*p.configuration.Parameters.RoundDuration
 }
 
 // observer follows the ledger copy of one member of a swarm.
@@ -72,7 +80,7 @@ func (o *observer) waitUntilDrained(ctx context.Context) error {
 			}
 			o.logBlock(&block.Header, len(progress.unsaved))
 			for _, entry := range block.Entries {
-				progress.addPayload(entry.Payload)
+				progress.addPayload(block.Header.Round, entry.Payload)
 			}
 			if progress.isFinalRound(block.Header.Round) {
 				return nil
@@ -112,6 +120,7 @@ func waitUntilChainStops(ctx context.Context, member *daemon.Member, timeout tim
 // again from genesis.
 func readLedger(genesis *ledger.Genesis, source *store.Store, arrivalOffsets []time.Duration) ([]blockRecord, error) {
 	records, tip := make([]blockRecord, source.Tip().Height), genesis.Tip()
+	rounds := newRoundHistory(genesis)
 	for index := range records {
 		block, err := source.ReadBlock(tip.Height + 1)
 		if err == nil {
@@ -124,6 +133,7 @@ func readLedger(genesis *ledger.Genesis, source *store.Store, arrivalOffsets []t
 		*record = blockRecord{
 			Round: tip.Round, Hash: tip.Hash, ParticipantCount: int(block.Header.ParticipantCount),
 			AdmittedWrites: float64(admission.Allowance) * float64(admission.Probability) / ledger.ProbabilityOne,
+			SkippedRounds:  rounds.addHeader(&block.Header),
 		}
 		if index < len(arrivalOffsets) {
 			record.ArrivalOffset = arrivalOffsets[index]

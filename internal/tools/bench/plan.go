@@ -22,11 +22,12 @@ import (
 )
 
 const (
-	formatVersion     = 1
-	planFileName      = "plan.json"
-	maxEntryCount     = 2_000_000
-	maxAPIMemberCount = 100
-	maxDuration       = 24 * time.Hour
+	formatVersion         = 1
+	planFileName          = "plan.json"
+	maxEntryCount         = 2_000_000
+	maxAPIMemberCount     = 100
+	defaultAPIMemberCount = 10
+	maxDuration           = 24 * time.Hour
 )
 
 // Plan defines the load. Every process derives the same schedule from it.
@@ -47,16 +48,40 @@ type Plan struct {
 	// ExternalMemberCount members at the end of the roster are neither run nor
 	// measured. Another program may run them.
 	ExternalMemberCount int `json:"external_member_count,omitempty"`
-	// The APIMemberCount busiest authors each run as a `meridian member` process, and post
-	// sealed records to each other through its HTTP API.
+	// The APIMemberCount busiest authors each run as a `meridian member` process, and post sealed
+	// records through its HTTP API: each to customs, the carrier and one of ShipperCount shippers.
 	APIMemberCount int `json:"api_member_count,omitempty"`
-	// HasAPIOrderingKey gives all records of such an author one ordering key and the same recipients.
+	ShipperCount   int `json:"shipper_count,omitempty"`
+	// The busiest author is the port. It also posts a mean of PortRate records per second, and
+	// at the start one list of ListSize records. All other records are live.
+	PortRate float64 `json:"port_rate,omitempty"`
+	ListSize int     `json:"list_size,omitempty"`
+	// Live records have no ordering key, unless HasAPIOrderingKey gives all of them the same
+	// or HasKeyPerRecord each its own.
 	HasAPIOrderingKey bool `json:"has_api_ordering_key,omitempty"`
+	HasKeyPerRecord   bool `json:"has_key_per_record,omitempty"`
+	// HasSmallRecords replaces the live records by short ones that go only to customs.
+	HasSmallRecords bool `json:"has_small_records,omitempty"`
 }
 
 // DefaultPlan returns one minute of peak load with seed 0.
 func DefaultPlan() Plan {
-	return Plan{Version: formatVersion, Rate: 40, Duration: time.Minute, OrderingKeyCount: 256, DrainTimeout: 30 * time.Second}
+	return Plan{Version: formatVersion, Rate: 40, Duration: time.Minute, OrderingKeyCount: 256, DrainTimeout: 30 * time.Second, ShipperCount: 300}
+}
+
+// GetDefaultAPIMemberCount returns the APIMemberCount for a roster of memberCount: the ten
+// busiest authors, or only the port if it has the whole load.
+func (p Plan) GetDefaultAPIMemberCount(memberCount int) int {
+	count := defaultAPIMemberCount
+	if p.Rate == 0 {
+		count = 1
+	}
+	return min(count, p.getMaxAPIMemberCount(memberCount))
+}
+
+// getMaxAPIMemberCount excludes the two members that keep the whole ledger.
+func (p Plan) getMaxAPIMemberCount(memberCount int) int {
+	return min(max(memberCount-p.ExternalMemberCount-2, 0), maxAPIMemberCount)
 }
 
 // Validate checks the plan for a roster of memberCount.
@@ -64,7 +89,7 @@ func (p Plan) Validate(memberCount int) error {
 	return errors.Join(
 		checkVersion(p.Version), p.checkAPIMembers(memberCount),
 		devnet.CheckRange("duration", p.Duration, time.Second, maxDuration),
-		devnet.CheckRange("rate", p.Rate, 0, math.Floor(maxEntryCount/max(p.Duration.Seconds(), 1))),
+		devnet.CheckRange("rate", p.Rate, 0, p.getMaxRate()),
 		devnet.CheckRange("ordering-keys", p.OrderingKeyCount, 1, 1<<30),
 		devnet.CheckRange("external-members", p.ExternalMemberCount, 0, max(memberCount-1, 0)/2),
 		devnet.CheckRange("burst-members", p.BurstMemberCount, 0, max(memberCount-p.ExternalMemberCount, 0)),
@@ -74,11 +99,23 @@ func (p Plan) Validate(memberCount int) error {
 }
 
 func (p Plan) checkAPIMembers(memberCount int) error {
-	if p.APIMemberCount == 0 && !p.HasAPIOrderingKey {
+	switch hasRecordOptions := p.PortRate != 0 || p.ListSize != 0 || p.HasAPIOrderingKey || p.HasKeyPerRecord || p.HasSmallRecords; {
+	case p.APIMemberCount == 0 && !hasRecordOptions:
 		return nil
+	case p.APIMemberCount == 0:
+		return errors.New("api-members is 0, but port-rate, list-size, small-records and the ordering keys of records need at least 1, and 3 members")
+	case p.HasAPIOrderingKey && p.HasKeyPerRecord:
+		return errors.New("api-ordering-key and key-per-record exclude each other")
 	}
-	return devnet.CheckRange("api-members", p.APIMemberCount, 2, min(memberCount-p.ExternalMemberCount-2, maxAPIMemberCount))
+	return errors.Join(
+		devnet.CheckRange("api-members", p.APIMemberCount, 1, p.getMaxAPIMemberCount(memberCount)),
+		devnet.CheckRange("shippers", p.ShipperCount, 1, ledger.MaxMemberCount),
+		devnet.CheckRange("port-rate", p.PortRate, 0, p.getMaxRate()),
+		devnet.CheckRange("list-size", p.ListSize, 0, maxEntryCount),
+	)
 }
+
+func (p Plan) getMaxRate() float64 { return math.Floor(maxEntryCount / max(p.Duration.Seconds(), 1)) }
 
 func checkVersion(version int) error {
 	if version != formatVersion {

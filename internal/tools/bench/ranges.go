@@ -26,8 +26,13 @@ func (r *Report) AddMemberRange(members devnet.MemberRange) {
 	chains := slices.DeleteFunc(slices.Clone(r.result.Ledgers), func(chain ledgerCopy) bool { return !members.Contains(chain.Member) })
 	maxGap, _ := findLongestGap(chains, r.workload.plan.Duration)
 	part := RangeReport{
-		First: members.First, Last: members.First + members.Count - 1, Saved: len(latencies), MaxBlockGap: toMilliseconds(maxGap),
+		First: members.First, Last: members.First + members.Count - 1, MaxBlockGap: toMilliseconds(maxGap),
 		LatencyP50: ComputePercentile(latencies, 50), LatencyP99: ComputePercentile(latencies, 99), LatencyMax: ComputePercentile(latencies, 100),
+	}
+	for _, record := range r.saved {
+		if members.Contains(r.workload.arrivals[record.Index].author) {
+			part.Saved++
+		}
 	}
 	for _, member := range r.result.Members {
 		if members.Contains(member.Index) {
@@ -37,9 +42,9 @@ func (r *Report) AddMemberRange(members devnet.MemberRange) {
 	r.MemberRanges = append(r.MemberRanges, part)
 }
 
-// listLatencies returns the latency of each saved entry that isSelected accepts.
+// listLatencies returns the latency of each live entry that isSelected accepts.
 func (r *Report) listLatencies(isSelected func(arrival) bool) (latencies []time.Duration) {
-	for _, record := range r.saved {
+	for _, record := range r.live {
 		if isSelected(r.workload.arrivals[record.Index]) {
 			latencies = append(latencies, r.getLatency(record))
 		}

@@ -4,61 +4,132 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 )
 
-// maxRecipientCount bounds the recipients of a scheduled record.
-const maxRecipientCount = 3
+const (
+	// The first recipients of a workload are customs and the carrier. The others are shippers.
+	customsRank, carrierRank, firstShipperRank = 0, 1, 2
+	// realRecipientCount recipients run as real members, whose inboxes are checked.
+	realRecipientCount = 4
+	// sharedOrderingKey is the key of all live records if Plan.HasAPIOrderingKey is set.
+	sharedOrderingKey = "shipments"
+)
 
-// selectAPIMembers returns the count busiest authors. It first gives the first and the last
-// member lower ranks than those, because their ledger copies are read without the API.
-func selectAPIMembers(authorsByRank []int, count int) []int {
-	isChecker := func(author int) bool { return author == 0 || author == len(authorsByRank)-1 }
+// moveCheckers gives the first and the last member lower ranks than the count busiest
+// authors, because their ledger copies are read without the API.
+func moveCheckers(authorsByRank []int, count int) {
 	for rank, nextRank := 0, count; rank < count; rank++ {
-		for ; isChecker(authorsByRank[rank]); nextRank++ {
+		for ; isChecker(authorsByRank[rank], len(authorsByRank)); nextRank++ {
 			authorsByRank[rank], authorsByRank[nextRank] = authorsByRank[nextRank], authorsByRank[rank]
 		}
 	}
-	return authorsByRank[:count]
 }
 
-// isAPIMember reports whether member posts sealed records through its HTTP API.
-func (w *workload) isAPIMember(member int) bool { return slices.Contains(w.apiMembers, member) }
+// isChecker reports whether member keeps the whole ledger.
+func isChecker(member, memberCount int) bool { return member == 0 || member == memberCount-1 }
 
-// listRecipients returns the other API members to which the record with index is sealed. With
-// an ordering key they depend only on the author.
+// assignRoles selects the busiest authors as API members and the least busy ones as
+// recipients. In a small roster, a member can have several roles.
+func (w *workload) assignRoles(authorsByRank []int) {
+	if w.plan.APIMemberCount == 0 {
+		return
+	}
+	moveCheckers(authorsByRank, w.plan.APIMemberCount)
+	candidates := slices.DeleteFunc(slices.Clone(authorsByRank), func(member int) bool { return isChecker(member, w.memberCount) })
+	w.apiMembers = authorsByRank[:w.plan.APIMemberCount]
+	for rank := range max(min(firstShipperRank+w.plan.ShipperCount, len(candidates)), firstShipperRank+1) {
+		w.recipients = append(w.recipients, candidates[len(candidates)-1-rank%len(candidates)])
+	}
+	w.realMembers = slices.Concat(w.apiMembers, w.recipients[:min(realRecipientCount, len(w.recipients))])
+	slices.Sort(w.realMembers)
+	w.realMembers = slices.Compact(w.realMembers)
+}
+
+// isRealMember reports whether member runs as `meridian member`. All its entries are sealed records.
+func (w *workload) isRealMember(member int) bool {
+	_, isFound := slices.BinarySearch(w.realMembers, member)
+	return isFound
+}
+
+// getRole names the first role of a real member.
+func (w *workload) getRole(member int) string {
+	switch {
+	case slices.Contains(w.apiMembers, member):
+		return "author"
+	case member == w.recipients[customsRank]:
+		return "customs"
+	case member == w.recipients[carrierRank]:
+		return "carrier"
+	}
+	return "shipper"
+}
+
+// listRecipients returns the distinct members to which the record with index is sealed.
 func (w *workload) listRecipients(index int) []int {
-	author := w.arrivals[index].author
-	if w.plan.HasAPIOrderingKey {
-		index = author
+	if w.isSmall(index) {
+		return w.recipients[:1]
 	}
-	random := rand.New(rand.NewPCG(w.plan.Seed, uint64(index)))
-	others := slices.DeleteFunc(slices.Clone(w.apiMembers), func(member int) bool { return member == author })
-	random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return others[:1+random.IntN(min(maxRecipientCount, len(others)))]
+	shippers := w.recipients[firstShipperRank:]
+	recipients := []int{w.recipients[customsRank], w.recipients[carrierRank], shippers[rand.New(rand.NewPCG(w.plan.Seed, uint64(index))).IntN(len(shippers))]}
+	slices.Sort(recipients)
+	return slices.Compact(recipients)
 }
 
-// generateEvent returns a shipping event in the EPCIS 2.0 format, of about 0.9 to 1.6 KB.
+func (w *workload) isSmall(index int) bool {
+	return w.plan.HasSmallRecords && !w.arrivals[index].isListed
+}
+
+// getOrderingKey returns the ordering key of the sealed record with index, or "" for none.
+func (w *workload) getOrderingKey(index int) string {
+	switch {
+	case w.arrivals[index].isListed:
+		return ""
+	case w.plan.HasKeyPerRecord:
+		return strconv.Itoa(index)
+	case w.plan.HasAPIOrderingKey:
+		return sharedOrderingKey
+	}
+	return ""
+}
+
+func selectRandomly(random *rand.Rand, values ...string) string {
+	return values[random.IntN(len(values))]
+}
+
+func generateUUID(random *rand.Rand) string {
+	return fmt.Sprintf("%08x-%04x-4%03x-a%03x-%012x", random.Uint32(), random.IntN(1<<16), random.IntN(1<<12), random.IntN(1<<12), random.Int64N(1<<48))
+}
+
+func generateContainerNumber(random *rand.Rand) string {
+	return fmt.Sprintf("%s%07d", selectRandomly(random, "ABCU", "BRTU", "CNXU", "DLKU", "EMRU", "FGHU"), random.IntN(1e7))
+}
+
+// generateSmallRecord returns a gate report of about 100 bytes.
+func generateSmallRecord(random *rand.Rand, eventTime time.Time) []byte {
+	return fmt.Appendf(nil, `{"id":"%016x","container":%q,"event":%q,"time":%q}`,
+		random.Uint64(), generateContainerNumber(random), selectRandomly(random, "GTIN", "GTOT"), eventTime.UTC().Format(time.RFC3339))
+}
+
+// generateEvent returns an equipment event with the fields of DCSA Track and Trace, of about 900 bytes.
 func generateEvent(random *rand.Rand, eventTime time.Time) []byte {
-	shipper, consignee := random.IntN(1e7), random.IntN(1e7)
-	pallets := make([]string, 1+random.IntN(20))
-	for index := range pallets {
-		pallets[index] = fmt.Sprintf(`"urn:epc:id:sscc:%07d.%010d"`, shipper, random.Int64N(1e10))
-	}
-	return fmt.Appendf(nil, `{"eventID":"ni:///sha-256;%016x%016x%016x%016x?ver=CBV2.0","type":"ObjectEvent","action":"OBSERVE",`+
-		`"bizStep":"shipping","disposition":"in_transit","eventTime":%q,"eventTimeZoneOffset":"+00:00","epcList":[%s],`+
-		`"bizTransactionList":[{"type":"po","bizTransaction":"urn:epcglobal:cbv:bt:%013d:PO%08d"},`+
-		`{"type":"bol","bizTransaction":"urn:epcglobal:cbv:bt:%013d:BL%09d"}],`+
-		`"sensorElementList":[{"sensorReport":[{"type":"Temperature","value":%.1f,"uom":"CEL"}]}],`+
-		`"readPoint":{"id":"urn:epc:id:sgln:%07[12]d.00001.12"},"bizLocation":{"id":"urn:epc:id:sgln:%07[12]d.00001.0"},`+
-		`"sourceList":[{"type":"owning_party","source":"urn:epc:id:pgln:%07[12]d.00000"}],`+
-		`"destinationList":[{"type":"owning_party","destination":"urn:epc:id:pgln:%07[13]d.00000"}]}`,
-		random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64(), eventTime.UTC().Format(time.RFC3339Nano), strings.Join(pallets, ","),
-		random.Int64N(1e13), random.IntN(1e8), random.Int64N(1e13), random.IntN(1e9), 2+6*random.Float64(), shipper, consignee)
+	eventTime, location := eventTime.UTC(), selectRandomly(random, "NLRTM", "DEHAM", "BEANR", "SGSIN", "CNSHA", "USLAX")
+	return fmt.Appendf(nil, `{"eventID":%q,"eventType":"EQUIPMENT","eventClassifierCode":"ACT","eventDateTime":%q,"eventCreatedDateTime":%q,`+
+		`"equipmentEventTypeCode":%q,"equipmentReference":%q,"ISOEquipmentCode":%q,"emptyIndicatorCode":%q,`+
+		`"transportCall":{"transportCallID":%q,"carrierServiceCode":"FE%d","exportVoyageNumber":"%04dW","UNLocationCode":%q,`+
+		`"facilityCode":"%sT%d","facilityTypeCode":"POTE","modeOfTransport":"VESSEL","vessel":{"vesselIMONumber":"9%06d","vesselFlag":%q}},`+
+		`"documentReferences":[{"documentReferenceType":"BKG","documentReferenceValue":"BK%010d"},`+
+		`{"documentReferenceType":"TRD","documentReferenceValue":"BL%012d"}],`+
+		`"references":[{"referenceType":"PO","referenceValue":"PO-%08d"}],"seals":[{"sealNumber":"S%09d","sealSource":"CAR","sealType":"BLT"}]}`,
+		generateUUID(random), eventTime.Add(-time.Duration(random.IntN(600))*time.Second).Format(time.RFC3339), eventTime.Format(time.RFC3339),
+		selectRandomly(random, "LOAD", "DISC", "GTIN", "GTOT"), generateContainerNumber(random), selectRandomly(random, "22G1", "42G1", "45G1", "45R1"),
+		selectRandomly(random, "LADEN", "EMPTY"), generateUUID(random), 1+random.IntN(9), random.IntN(1e4), location,
+		location[2:], 1+random.IntN(5), random.IntN(1e6), selectRandomly(random, "PA", "LR", "MH", "SG"),
+		random.Int64N(1e10), random.Int64N(1e12), random.IntN(1e8), random.IntN(1e9))
 }
 
-// generateEndMarker returns the public entry that an API member posts once its records are
+// generateEndMarker returns the public entry that a real member posts once its records are
 // saved. Other members cannot recognize those records, so they wait for this entry.
 func (w *workload) generateEndMarker(member int) []byte {
 	return fmt.Appendf(nil, "end of the records of member %d in the run of %d", member, w.startTime.UnixNano())

@@ -28,13 +28,17 @@ type Report struct {
 	Attempts       int `json:"attempts"`
 	Collisions     int `json:"collisions"`
 
-	LatencyP50                float64 `json:"latency_p50_ms"`
-	LatencyP99                float64 `json:"latency_p99_ms"`
-	LatencyMax                float64 `json:"latency_max_ms"`
-	LatencyP99WithinAllowance float64 `json:"latency_p99_within_allowance_ms"`
-	LatencyP99LowRate         float64 `json:"latency_p99_low_rate_ms"`
-	LatencyP99API             float64 `json:"latency_p99_api_ms,omitempty"`
-	LatencyP99BusiestAPI      float64 `json:"latency_p99_busiest_api_ms,omitempty"`
+	LatencyP50                float64     `json:"latency_p50_ms"`
+	LatencyP99                float64     `json:"latency_p99_ms"`
+	LatencyMax                float64     `json:"latency_max_ms"`
+	LatencyP99WithinAllowance float64     `json:"latency_p99_within_allowance_ms"`
+	LatencyP99LowRate         float64     `json:"latency_p99_low_rate_ms"`
+	LatencyP99API             float64     `json:"latency_p99_api_ms,omitempty"`
+	LatencyP99BusiestAPI      float64     `json:"latency_p99_busiest_api_ms,omitempty"`
+	DeliveryP50               float64     `json:"delivery_p50_ms,omitempty"`
+	DeliveryP99               float64     `json:"delivery_p99_ms,omitempty"`
+	DeliveryMax               float64     `json:"delivery_max_ms,omitempty"`
+	List                      *ListReport `json:"list,omitempty"`
 
 	WorkerChanges int `json:"worker_changes"`
 	// MemberRanges has the results of AddMemberRange.
@@ -43,6 +47,8 @@ type Report struct {
 	Blocks              int       `json:"blocks"`
 	VoidRounds          int       `json:"void_rounds"`
 	VoidRoundOffsets    []float64 `json:"void_round_offsets_s,omitempty"`
+	SkippedRounds       int       `json:"skipped_rounds"`
+	SkippedRoundOffsets []float64 `json:"skipped_round_offsets_s,omitempty"`
 	MinParticipantCount int       `json:"min_participant_count"`
 	MaxBlockGap         float64   `json:"max_block_gap_ms"`
 	GapDrainDuration    float64   `json:"gap_drain_ms"`
@@ -50,17 +56,27 @@ type Report struct {
 	Goodput             float64   `json:"goodput_per_second"`
 	SavedBySecond       []int     `json:"saved_by_second"`
 
-	ServerCores            float64 `json:"server_cores"`
-	SampledServers         int     `json:"sampled_servers"`
-	ServerMaxResidentBytes int64   `json:"server_max_resident_bytes"`
-	MemberCores            float64 `json:"member_cores"`
-	MemberMaxResidentBytes int64   `json:"member_process_max_resident_bytes"`
-	UploadBytes            uint64  `json:"upload_bytes_per_member_round"`
-	DownloadBytes          uint64  `json:"download_bytes_per_member_round"`
+	ServerCores            float64            `json:"server_cores"`
+	SampledServers         int                `json:"sampled_servers"`
+	ServerMaxResidentBytes int64              `json:"server_max_resident_bytes"`
+	MemberCores            float64            `json:"member_cores"`
+	MemberMaxResidentBytes int64              `json:"member_process_max_resident_bytes"`
+	RealMembers            []RealMemberReport `json:"real_members,omitempty"`
+	UploadBytes            uint64             `json:"upload_bytes_per_member_round"`
+	DownloadBytes          uint64             `json:"download_bytes_per_member_round"`
 
 	workload *workload
 	result   *result
 	saved    []entryOutcome // the entries that were reported as saved
+	live     []entryOutcome // the saved and the queued entries, except those of the list
+}
+
+// RealMemberReport covers both processes of one `meridian member`.
+type RealMemberReport struct {
+	Index         int     `json:"index"`
+	Role          string  `json:"role"`
+	CorePercent   float64 `json:"core_percent"`
+	ResidentBytes int64   `json:"resident_bytes"`
 }
 
 // ComputeReport merges the result and sample files at or below paths and checks the
@@ -87,34 +103,42 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 	if err := merged.validate(w); err != nil {
 		return nil, err
 	}
+	verdict, deliveries := checkRun(w, merged, configuration.Members)
 	r := &Report{
 		Members: w.memberCount, Rate: w.plan.Rate, DurationSeconds: w.plan.Duration.Seconds(), Seed: w.plan.Seed,
-		Verdict: checkRun(w, merged, configuration.Members), workload: w, result: merged,
+		Verdict: verdict, workload: w, result: merged,
 	}
 	for _, record := range merged.Submissions {
 		r.Attempts += record.Attempts
 		r.Collisions += record.Collisions
-		if record.Position.Height == 0 {
+		if !record.isSaved() && !record.isQueued() {
 			continue
 		}
 		if latency := r.getLatency(record); latency < 0 || latency > maxDuration {
 			return nil, fmt.Errorf("entry %d has a latency of %s, expected 0s to %s", record.Index, latency, maxDuration)
 		}
-		r.saved = append(r.saved, record)
+		if record.isSaved() {
+			r.saved = append(r.saved, record)
+		}
+		if !w.arrivals[record.Index].isListed {
+			r.live = append(r.live, record)
+		}
 	}
 	admittedRate := r.measureBlocks(configuration, merged.getLongestLedger())
 	maxGap, gapEndOffset := findLongestGap(merged.Ledgers, w.plan.Duration)
 	r.MaxBlockGap = toMilliseconds(maxGap)
 	r.measureGapDrain(gapEndOffset, configuration.Parameters.RoundDuration)
 	r.measureLatency(admittedRate)
+	r.measureDeliveries(deliveries)
 	r.measureGoodput()
 	r.measureMembers(merged)
 	r.measureServers(servers)
 	return r, nil
 }
 
+// getLatency returns a lower bound for a queued entry.
 func (r *Report) getLatency(record entryOutcome) time.Duration {
-	return record.SavedOffset - r.workload.arrivals[record.Index].offset
+	return max(record.SavedOffset, record.QueuedOffset) - r.workload.arrivals[record.Index].offset
 }
 
 // measureBlocks covers the rounds from the first that starts during the load to the
@@ -122,7 +146,7 @@ func (r *Report) getLatency(record entryOutcome) time.Duration {
 func (r *Report) measureBlocks(configuration *ledger.Configuration, chain ledgerCopy) (admittedRate float64) {
 	firstRound, lastRound := configuration.RoundAt(r.workload.startTime)+1, configuration.RoundAt(r.workload.getEndTime())
 	var admittedWrites float64
-	hasBlock := make(map[uint64]bool)
+	hasBlock, isSkipped := make(map[uint64]bool), make(map[uint64]bool)
 	for _, block := range chain.Blocks[:chain.FinalHeight] {
 		if block.Round < firstRound {
 			continue
@@ -132,11 +156,20 @@ func (r *Report) measureBlocks(configuration *ledger.Configuration, chain ledger
 		}
 		lastRound, hasBlock[block.Round] = max(lastRound, block.Round), true
 		admittedWrites += block.AdmittedWrites
+		for _, round := range block.SkippedRounds {
+			if round >= firstRound {
+				r.SkippedRounds++
+				isSkipped[round] = true
+			}
+		}
 	}
-	r.VoidRounds = int(lastRound+1-firstRound) - r.Blocks
+	r.VoidRounds = int(lastRound+1-firstRound) - r.Blocks - r.SkippedRounds
 	for round := firstRound; round <= configuration.RoundAt(r.workload.getEndTime()); round++ {
-		if !hasBlock[round] {
-			r.VoidRoundOffsets = append(r.VoidRoundOffsets, roundToThousandths(configuration.RoundStart(round).Sub(r.workload.startTime).Seconds()))
+		offset := roundToThousandths(configuration.RoundStart(round).Sub(r.workload.startTime).Seconds())
+		if isSkipped[round] {
+			r.SkippedRoundOffsets = append(r.SkippedRoundOffsets, offset)
+		} else if !hasBlock[round] {
+			r.VoidRoundOffsets = append(r.VoidRoundOffsets, offset)
 		}
 	}
 	return admittedWrites / float64(max(r.Blocks, 1)) / configuration.Parameters.RoundDuration.Seconds()
@@ -153,7 +186,7 @@ func (r *Report) measureLatency(admittedRate float64) {
 	r.LatencyP50, r.LatencyP99, r.LatencyMax = ComputePercentile(all, 50), ComputePercentile(all, 99), ComputePercentile(all, 100)
 	r.LatencyP99WithinAllowance, r.LatencyP99LowRate = ComputePercentile(withinAllowance, 99), ComputePercentile(lowRate, 99)
 	if w := r.workload; len(w.apiMembers) > 0 {
-		r.LatencyP99API = ComputePercentile(r.listLatencies(func(entry arrival) bool { return w.isAPIMember(entry.author) }), 99)
+		r.LatencyP99API = ComputePercentile(r.listLatencies(func(entry arrival) bool { return w.isRealMember(entry.author) }), 99)
 		r.LatencyP99BusiestAPI = ComputePercentile(r.listLatencies(func(entry arrival) bool { return entry.author == w.apiMembers[0] }), 99)
 	}
 }
@@ -180,6 +213,11 @@ func (r *Report) measureMembers(merged *result) {
 		r.WorkerChanges += member.WorkerChangeCount
 		if member.IsOverdue {
 			r.OverdueMembers++
+		}
+		if r.workload.isRealMember(member.Index) {
+			r.RealMembers = append(r.RealMembers, RealMemberReport{
+				member.Index, r.workload.getRole(member.Index), math.Round(1e4*member.CPUSeconds/r.DurationSeconds) / 100, member.ResidentBytes,
+			})
 		}
 	}
 	r.UploadBytes, r.DownloadBytes = uploadBytes/max(roundCount, 1), downloadBytes/max(roundCount, 1)

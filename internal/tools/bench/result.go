@@ -47,15 +47,18 @@ type memberRecord struct {
 	DownloadBytes  uint64      `json:"download_bytes"`
 	// WorkerChangeCount is the sum over the three groups.
 	WorkerChangeCount int `json:"worker_changes,omitempty"`
-	// Inbox is that of an API member, in order.
-	Inbox []receivedRecord `json:"inbox,omitempty"`
+	// The remaining fields are those of a real member. CPUSeconds covers the load, and ResidentBytes is from its end.
+	CPUSeconds    float64          `json:"cpu_seconds,omitempty"`
+	ResidentBytes int64            `json:"resident_bytes,omitempty"`
+	Inbox         []receivedRecord `json:"inbox,omitempty"`
 }
 
 type receivedRecord struct {
-	ID       ledger.Hash `json:"id"`
-	Author   string      `json:"author"`
-	BodyHash ledger.Hash `json:"body_hash"`
-	Height   uint64      `json:"height"`
+	ID       ledger.Hash   `json:"id"`
+	Author   string        `json:"author"`
+	BodyHash ledger.Hash   `json:"body_hash"`
+	Height   uint64        `json:"height"`
+	Offset   time.Duration `json:"offset_ns"`
 }
 
 // entryOutcome is what an author's node answered about one scheduled entry.
@@ -66,11 +69,16 @@ type entryOutcome struct {
 	// Position is zero unless the node reported the entry as saved, at SavedOffset.
 	Position    position      `json:"position"`
 	SavedOffset time.Duration `json:"saved_offset_ns"`
-	Attempts    int           `json:"attempts"`
-	Collisions  int           `json:"collisions"`
-	// EntryIDs are the entries that hold a saved sealed record.
+	// QueuedOffset is set if the node still reported the entry as pending at the end of the run.
+	QueuedOffset time.Duration `json:"queued_offset_ns,omitempty"`
+	Attempts     int           `json:"attempts"`
+	Collisions   int           `json:"collisions"`
+	// EntryIDs are the entries that hold a saved sealed record. A batch status omits them for a record in a pack.
 	EntryIDs []ledger.Hash `json:"entry_ids,omitempty"`
 }
+
+func (o *entryOutcome) isSaved() bool  { return o.Position.Height > 0 }
+func (o *entryOutcome) isQueued() bool { return o.QueuedOffset > 0 }
 
 type position struct {
 	Height uint64 `json:"height"`
@@ -98,6 +106,8 @@ type blockRecord struct {
 	AdmittedWrites float64       `json:"admitted_writes"`
 	ArrivalOffset  time.Duration `json:"arrival_offset_ns"`
 	Entries        []entryRecord `json:"entries"`
+	// SkippedRounds are the rounds since the previous block that the ledger did not use.
+	SkippedRounds []uint64 `json:"skipped_rounds,omitempty"`
 }
 
 type entryRecord struct {

@@ -51,7 +51,7 @@ func runSwarm(ctx context.Context, setup *Setup, options MemberOptions) (_ *resu
 
 // isChecker reports whether the member with a roster index keeps the whole ledger.
 func (r *swarmRun) isChecker(index int) bool {
-	return index == 0 || index == r.setup.CountMeasuredMembers()-1
+	return isChecker(index, r.setup.CountMeasuredMembers())
 }
 
 func (r *swarmRun) getRetainBlocks(index int) uint64 {

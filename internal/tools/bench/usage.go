@@ -10,6 +10,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // usageSample is the resource use of one process since its start.
@@ -32,6 +34,24 @@ func sampleUsage() usageSample {
 		sample.MaxResidentBytes *= 1024
 	}
 	return sample
+}
+
+// readProcessUsage returns the CPU time and the memory of other processes, in which a page that n
+// processes share counts 1/n. Both are 0 without /proc.
+func readProcessUsage(pids []int) (cpuSeconds float64, residentBytes int64) {
+	for _, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			continue
+		}
+		if status, err := process.Stat(); err == nil {
+			cpuSeconds += status.CPUTime()
+		}
+		if memory, err := process.ProcSMapsRollup(); err == nil {
+			residentBytes += int64(memory.Pss)
+		}
+	}
+	return cpuSeconds, residentBytes
 }
 
 // serverUsage is the record of one server process. Its file has this object as

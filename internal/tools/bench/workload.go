@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,7 +16,8 @@ import (
 type arrival struct {
 	offset      time.Duration // from the start of the load
 	author      int
-	orderingKey int
+	orderingKey int  // of a public entry
+	isListed    bool // part of the port's list
 }
 
 // workload is the schedule of a run. The index in arrivals identifies an entry.
@@ -25,6 +27,8 @@ type workload struct {
 	startTime   time.Time
 	arrivals    []arrival // sorted by offset
 	apiMembers  []int     // by rank
+	recipients  []int     // customs, the carrier, and then the shippers
+	realMembers []int     // sorted
 }
 
 func newWorkload(plan Plan, memberCount int, startTime time.Time) *workload {
@@ -32,27 +36,43 @@ func newWorkload(plan Plan, memberCount int, startTime time.Time) *workload {
 	random := rand.New(rand.NewChaCha8(ledger.ComputeHash("bench/schedule", fmt.Append(nil, plan.Seed))))
 	// rand.Zipf requires an exponent above 1, so the distribution is inverted here.
 	authorsByRank := random.Perm(memberCount)
-	w.apiMembers = selectAPIMembers(authorsByRank, plan.APIMemberCount)
+	w.assignRoles(authorsByRank)
+	for range plan.ListSize {
+		w.arrivals = append(w.arrivals, arrival{author: authorsByRank[0], isListed: true})
+	}
 	cumulativeWeights, totalWeight := make([]float64, memberCount), 0.0
 	for rank := range cumulativeWeights {
 		totalWeight += 1 / float64(rank+1)
 		cumulativeWeights[rank] = totalWeight
 	}
-	for seconds := random.ExpFloat64() / plan.Rate; seconds < plan.Duration.Seconds(); seconds += random.ExpFloat64() / plan.Rate {
+	for offset := range generatePoissonOffsets(random, plan.Rate, plan.Duration) {
 		rank, _ := slices.BinarySearch(cumulativeWeights, random.Float64()*totalWeight)
-		w.arrivals = append(w.arrivals, arrival{time.Duration(seconds * float64(time.Second)), authorsByRank[rank], random.IntN(plan.OrderingKeyCount)})
+		w.arrivals = append(w.arrivals, arrival{offset: offset, author: authorsByRank[rank], orderingKey: random.IntN(plan.OrderingKeyCount)})
 	}
 	for _, author := range random.Perm(memberCount)[:plan.BurstMemberCount] {
 		offset := plan.BurstOffset + time.Duration(random.Int64N(int64(time.Second)))
-		w.arrivals = append(w.arrivals, arrival{offset, author, random.IntN(plan.OrderingKeyCount)})
+		w.arrivals = append(w.arrivals, arrival{offset: offset, author: author, orderingKey: random.IntN(plan.OrderingKeyCount)})
+	}
+	for offset := range generatePoissonOffsets(random, plan.PortRate, plan.Duration) {
+		w.arrivals = append(w.arrivals, arrival{offset: offset, author: authorsByRank[0]})
 	}
 	slices.SortStableFunc(w.arrivals, func(a, b arrival) int { return cmp.Compare(a.offset, b.offset) })
 	return w
 }
 
+// generatePoissonOffsets yields the arrivals of a Poisson process with a mean of rate per second.
+func generatePoissonOffsets(random *rand.Rand, rate float64, duration time.Duration) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		seconds := random.ExpFloat64() / rate
+		for seconds < duration.Seconds() && yield(time.Duration(seconds*float64(time.Second))) {
+			seconds += random.ExpFloat64() / rate
+		}
+	}
+}
+
 func (w *workload) getEndTime() time.Time { return w.startTime.Add(w.plan.Duration) }
 
-func (w *workload) isSealed(index int) bool { return w.isAPIMember(w.arrivals[index].author) }
+func (w *workload) isSealed(index int) bool { return w.isRealMember(w.arrivals[index].author) }
 
 // listSubmissions returns an empty outcome for each entry of members.
 func (w *workload) listSubmissions(members devnet.MemberRange) (outcomes []entryOutcome) {
@@ -69,7 +89,11 @@ func (w *workload) listSubmissions(members devnet.MemberRange) (outcomes []entry
 func (w *workload) generatePayload(index int) []byte {
 	seed := ledger.ComputeHash("bench/payload", fmt.Appendf(nil, "%d/%d/%d", w.plan.Seed, w.startTime.UnixNano(), index))
 	if w.isSealed(index) {
-		return generateEvent(rand.New(rand.NewChaCha8(seed)), w.startTime.Add(w.arrivals[index].offset))
+		generate := generateEvent
+		if w.isSmall(index) {
+			generate = generateSmallRecord
+		}
+		return generate(rand.New(rand.NewChaCha8(seed)), w.startTime.Add(w.arrivals[index].offset))
 	}
 	payload := make([]byte, ledger.MaxPayloadSize)
 	_, _ = rand.NewChaCha8(seed).Read(payload) // ChaCha8.Read never fails.
