@@ -15,6 +15,8 @@ const (
 	SealSlotsSize = 128
 	// MaxPackRecordCount limits the number of records that are sealed together.
 	MaxPackRecordCount = 1024
+	// PackVersion is the version of the packs that members write.
+	PackVersion = 3
 
 	sealHeaderSize = 11
 )
@@ -27,7 +29,12 @@ func ComputeSealBinding(ledgerID Hash, oneTimeKey PublicKey, slots []byte) Hash 
 // ComputePackedID returns the ID of the packed record with the Merkle leaf leaf.
 func ComputePackedID(leaf Hash) Hash { return ComputeHash("seal/packed-id", leaf[:]) }
 
-// ComputePackCommitment returns the value by which the first entry of a pack commits to
+// ComputeEntryCommitment returns the start of the payload of an entry whose pack has the Merkle root root.
+func ComputeEntryCommitment(root, salt Hash) Hash {
+	return ComputeHash("seal/3/commitment", root[:], salt[:])
+}
+
+// ComputePackCommitment returns the value by which the first entry of a pack of version 1 or 2 commits to
 // all its entries and records. bindings is the concatenation of the entries' bindings.
 func ComputePackCommitment(bindings []byte, recordCount int, root, salt Hash) Hash {
 	return ComputeHash("seal/pack-commitment", bindings, appendCount(nil, recordCount), root[:], salt[:])
@@ -36,6 +43,8 @@ func ComputePackCommitment(bindings []byte, recordCount int, root, salt Hash) Ha
 // PackProof shows that a pack commits to one record. It reveals neither an author, a body
 // nor another record's ID. Only that of a pack of version 1 reveals the number of records.
 type PackProof struct {
+	// Version is PackVersion, or 0 for a pack of version 1 or 2.
+	Version int `json:"version,omitempty"`
 	// Leaf is the salted hash of the record's author and body.
 	Leaf        Hash `json:"leaf"`
 	Index       int  `json:"index"`
@@ -65,8 +74,8 @@ func (t *PackTree) ProveRecord(index int) (*PackProof, error) {
 	return &PackProof{Leaf: t.Leaves[index], Index: index, RecordCount: len(t.Leaves), Proof: proof, Root: Hash(root), Salt: t.Salt}, nil
 }
 
-// Verify checks that entries are all the entries of a pack, in order, and that the pack
-// commits to p.Leaf.
+// Verify checks that entries commit to p.Leaf. They are one entry of a pack, or all entries of a
+// pack of version 1, in order.
 func (p *PackProof) Verify(ledgerID Hash, entries []IncludedEntry) error {
 	if err := checkRange("record_count", p.RecordCount, 1, MaxPackRecordCount); err != nil {
 		return err
@@ -74,6 +83,27 @@ func (p *PackProof) Verify(ledgerID Hash, entries []IncludedEntry) error {
 	if tlog.CheckRecord(convertHashes[tlog.Hash](p.Proof), int64(p.RecordCount), tlog.Hash(p.Root), int64(p.Index), tlog.RecordHash(p.Leaf[:])) != nil {
 		return fmt.Errorf("proof does not show leaf %s at index %d of the pack", p.Leaf, p.Index)
 	}
+	switch p.Version {
+	case 0:
+		return p.verifyVersion1Commitment(ledgerID, entries)
+	case PackVersion:
+		return p.verifyCommitment(entries)
+	}
+	return fmt.Errorf("pack has version %d, expected none or %d", p.Version, PackVersion)
+}
+
+func (p *PackProof) verifyCommitment(entries []IncludedEntry) error {
+	if len(entries) != 1 || len(entries[0].Payload) != MaxPayloadSize || p.RecordCount != MaxPackRecordCount {
+		return fmt.Errorf("proof has %d entries and record_count %d, expected one entry of %d bytes and %d", len(entries), p.RecordCount, MaxPayloadSize, MaxPackRecordCount)
+	}
+	if Hash(entries[0].Payload) != ComputeEntryCommitment(p.Root, p.Salt) {
+		return fmt.Errorf("the entry does not commit to the pack with root %s", p.Root)
+	}
+	return nil
+}
+
+// verifyVersion1Commitment also serves version 2, in which each entry is like a pack of version 1.
+func (p *PackProof) verifyVersion1Commitment(ledgerID Hash, entries []IncludedEntry) error {
 	var bindings []byte
 	for index, entry := range entries {
 		if len(entry.Payload) != MaxPayloadSize {

@@ -34,6 +34,11 @@ func BenchmarkTrialDecryption(b *testing.B) {
 		keys = append(keys, member.SealKey)
 		measureScan(fmt.Sprintf("keys=%d", len(keys)), func() { opener.OpenEntries(keys, entries) })
 	}
+	exchanges := ComputeExchanges(keys[:1], entries, nil)
+	measureScan("exchange", func() { ComputeExchanges(keys[:1], entries, nil) })
+	measureScan("old-hashes", func() { opener.OpenExchangedEntries(exchanges, entries) })
+	measureScan("received-hashes", func() { reader.OpenReceived(1, exchanges, entries) })
+	measureScan("sent", func() { reader.OpenSent([][32]byte{{1}}, entries) })
 	measureScan("author", func() { opener.OpenOwnEntries([][32]byte{{1}}, entries) })
 }
 
@@ -56,5 +61,22 @@ func BenchmarkEncrypt2000Events(b *testing.B) {
 	for b.Loop() {
 		packs := encryptAll(newRequest(nil, 1, 2).Parties, drafts)
 		b.ReportMetric(float64(countPackEntries(packs)), "entries")
+	}
+}
+
+func BenchmarkFitRecords(b *testing.B) {
+	isolated := generateEvents(100)
+	for index := range isolated {
+		isolated[index].Group = 0
+	}
+	for name, records := range map[string][]Record{"single": isolated[:1], "isolated": isolated, "grouped": generateEvents(1024)} {
+		b.Run(name, func(b *testing.B) {
+			var contents Contents
+			for b.Loop() {
+				contents = must.Get(FitRecords(records, 8, nil))
+			}
+			b.ReportMetric(float64(contents.Size())/float64(contents.RecordCount), "B/record")
+			b.ReportMetric(float64(contents.RecordCount), "records")
+		})
 	}
 }

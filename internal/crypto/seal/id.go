@@ -37,7 +37,8 @@ func DeriveIDSeed(authorSecret, firstSeed [32]byte) [32]byte {
 // IDSalt hides a packed record's author and body in its ID. A disclosure reveals it.
 type IDSalt [16]byte
 
-func (k IDKey) computeSalt(tag RequestTag) IDSalt {
+// ComputeSalt returns the salt of the record with tag.
+func (k IDKey) ComputeSalt(tag RequestTag) IDSalt {
 	if k == (IDKey{}) {
 		return IDSalt(tag)
 	}
@@ -75,5 +76,5 @@ func (d Draft) ComputePackedID(ledgerID ledger.Hash, author uint32) ledger.Hash 
 }
 
 func (d Draft) computeLeaf(ledgerID ledger.Hash, author uint32) ledger.Hash {
-	return computeLeaf(ledgerID, author, d.IDKey.computeSalt(d.getTag()), d.Body)
+	return computeLeaf(ledgerID, author, d.IDKey.ComputeSalt(d.getTag()), d.Body)
 }

@@ -123,7 +123,7 @@ func convertPrivateKey(seed [32]byte) *x25519.Key {
 // convertPublicKeys returns the X25519 form (1+y)/(1-y) of each entry's one-time key, with
 // one inversion for all. It computes no square root: a y that is not on the curve gives a
 // point of the twist, on which X25519 is safe. The identity gives zero.
-func convertPublicKeys(entries []ledger.Entry) []x25519.Key {
+func convertPublicKeys(entries []ledger.Entry) [][32]byte {
 	one := new(field.Element).One()
 	fractions := make([]struct{ numerator, denominator field.Element }, len(entries))
 	product := new(field.Element).One() // of the denominators so far
@@ -136,9 +136,9 @@ func convertPublicKeys(entries []ledger.Entry) []x25519.Key {
 		product.Multiply(product, fraction.denominator.Subtract(one, y))
 	}
 	inverse := new(field.Element).Invert(product)
-	keys := make([]x25519.Key, len(entries))
+	keys := make([][32]byte, len(entries))
 	for index, fraction := range slices.Backward(fractions) {
-		keys[index] = x25519.Key(new(field.Element).Multiply(&fraction.numerator, inverse).Bytes())
+		keys[index] = [32]byte(new(field.Element).Multiply(&fraction.numerator, inverse).Bytes())
 		inverse.Multiply(inverse, &fraction.denominator)
 	}
 	return keys

@@ -42,6 +42,7 @@ type OpenedRecord struct {
 	Tag       RequestTag
 	// IDSalt is zero for a single record.
 	IDSalt IDSalt
+	Fields Fields
 	Body   []byte
 }
 

@@ -54,6 +54,11 @@ func (t *trial) trySlots(recipient ledger.PublicKey, privateKey, publicKey *x255
 	if !x25519.Shared(&exchange.sharedSecret, privateKey, publicKey) {
 		return nil // publicKey has small order.
 	}
+	return t.tryExchange(exchange)
+}
+
+// tryExchange is trySlots for a known shared secret.
+func (t *trial) tryExchange(exchange agreement) *Fragment {
 	candidates := exchange.deriveSlotMasks(slotsLabel)
 	subtle.XORBytes(candidates, candidates, t.entry.Payload)
 	for slot := range slotCount {
@@ -87,9 +92,16 @@ type Opener struct {
 // OpenEntries returns the fragment of each entry that is sealed to one of keys, and nil for
 // the others. It costs one X25519 operation for each entry and key.
 func (o Opener) OpenEntries(keys []*ecdh.PrivateKey, entries []ledger.Entry) []*Fragment {
-	oneTimeKeys := convertPublicKeys(entries)
-	return tryEntries(o, entries, keys, func(attempt trial, index int, key *ecdh.PrivateKey) *Fragment {
-		return attempt.trySlots(ledger.PublicKey(key.PublicKey().Bytes()), (*x25519.Key)(key.Bytes()), &oneTimeKeys[index])
+	return o.OpenExchangedEntries(ComputeExchanges(keys, entries, o.Yield), entries)
+}
+
+// OpenExchangedEntries is OpenEntries for a result of ComputeExchanges.
+func (o Opener) OpenExchangedEntries(exchanges []Exchange, entries []ledger.Entry) []*Fragment {
+	return tryEntries(o, entries, exchanges, func(attempt trial, index int, exchange Exchange) *Fragment {
+		if exchange.SharedSecrets[index] == [32]byte{} {
+			return nil
+		}
+		return attempt.tryExchange(agreement{o.LedgerID, attempt.entry.PublicKey, exchange.SealKey, exchange.SharedSecrets[index]})
 	})
 }
 

@@ -118,7 +118,7 @@ func parseRecords(contents cryptobyte.String, idKeySize, expansionLimit int, yie
 			return nil, nil, fmt.Errorf("record %d of the pack is truncated", index)
 		}
 		records[index].Tag = RequestTag(tags[index*requestTagSize:])
-		records[index].IDSalt = key.computeSalt(records[index].Tag)
+		records[index].IDSalt = key.ComputeSalt(records[index].Tag)
 	}
 	if !group.Empty() {
 		return nil, nil, fmt.Errorf("%d bytes follow the last record of the pack", len(group))

@@ -82,7 +82,7 @@ func checkPack(t *testing.T, pack Pack, fragments []*Fragment, drafts []Draft) {
 	}
 	for index, record := range records {
 		tag, body := ComputeRequestTag(drafts[index].Seed), drafts[index].Body
-		if expected := (OpenedRecord{pack.IDs[index], ComputeRequestID(0, tag, body), tag, record.IDSalt, body}); !reflect.DeepEqual(record, expected) {
+		if expected := (OpenedRecord{pack.IDs[index], ComputeRequestID(0, tag, body), tag, record.IDSalt, Fields{}, body}); !reflect.DeepEqual(record, expected) {
 			t.Fatalf("record %d is %.200x, expected %.200x", index, record, expected)
 		}
 		proof := must.Get(prove(index, index%len(entries)))
