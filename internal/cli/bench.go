@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -137,6 +135,7 @@ type benchOutputFlags struct {
 	isJSON       bool
 	latencyFile  string
 	memberRanges []devnet.MemberRange
+	distances    bench.Distances
 }
 
 func addBenchOutputFlags(command *cobra.Command) *benchOutputFlags {
@@ -161,6 +160,7 @@ func (f *benchOutputFlags) printReport(command *cobra.Command, r *bench.Report) 
 	for _, members := range f.memberRanges {
 		r.AddMemberRange(members)
 	}
+	r.AddBreakdown(f.distances)
 	if f.isJSON {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(r)
 	} else {
@@ -170,37 +170,4 @@ func (f *benchOutputFlags) printReport(command *cobra.Command, r *bench.Report) 
 		err = errors.Join(err, r.WriteLatencies(f.latencyFile))
 	}
 	return errors.Join(err, r.Err())
-}
-
-func formatBenchReport(r *bench.Report) string {
-	text := fmt.Appendf(nil, `Entries  %d submitted, %d saved, %d queued, %d rejected, %d lost, %d duplicated, %d altered, %d misordered
-Latency  p50 %.0f ms, p99 %.0f ms, max %.0f ms
-Rounds   %d saved, %d void, %d skipped, at least %d participants, at most %.0f ms between blocks
-Backlog  drained %.0f ms after the longest gap between blocks
-CPU      %.2f cores for %d servers (%s kernel), %.2f cores for %d members
-Traffic  %d bytes up and %d bytes down per member and round, %d changes of worker
-`,
-		r.Submitted, r.Saved, r.Queued, r.Rejected, r.Lost, r.Duplicated, r.Altered, r.Misordered,
-		r.LatencyP50, r.LatencyP99, r.LatencyMax,
-		r.Blocks, r.VoidRounds, r.SkippedRounds, r.MinParticipantCount, r.MaxBlockGap,
-		r.GapDrainDuration,
-		r.ServerCores, r.SampledServers, r.Kernel, r.MemberCores, r.Members,
-		r.UploadBytes, r.DownloadBytes, r.WorkerChanges)
-	if len(r.RealMembers) > 0 {
-		text = fmt.Appendf(text, "Records  p99 %.0f ms, and %.0f ms for the busiest author\n", r.LatencyP99API, r.LatencyP99BusiestAPI)
-		text = fmt.Appendf(text, "Inboxes  %d delivered, %d undelivered, %d misdelivered; p50 %.0f ms, p99 %.0f ms, max %.0f ms\n",
-			r.Delivered, r.Undelivered, r.Misdelivered, r.DeliveryP50, r.DeliveryP99, r.DeliveryMax)
-		busiest := slices.MaxFunc(r.RealMembers, func(a, b bench.RealMemberReport) int { return cmp.Compare(a.CorePercent, b.CorePercent) })
-		idlest := slices.MinFunc(r.RealMembers, func(a, b bench.RealMemberReport) int { return cmp.Compare(a.CorePercent, b.CorePercent) })
-		text = fmt.Appendf(text, "Nodes    %d real members use from %.2f%% of a core and %d MB (%s) to %.2f%% and %d MB (%s)\n", len(r.RealMembers),
-			idlest.CorePercent, idlest.ResidentBytes/1e6, idlest.Role, busiest.CorePercent, busiest.ResidentBytes/1e6, busiest.Role)
-	}
-	if list := r.List; list != nil {
-		text = fmt.Appendf(text, "List     %d of %d saved after %.0f ms, and delivered after %.0f ms\n", list.Saved, list.Size, list.SavedDuration, list.DeliveredDuration)
-	}
-	for _, part := range r.MemberRanges {
-		text = fmt.Appendf(text, "Members  %d-%d: %d saved, p50 %.0f ms, p99 %.0f ms, max %.0f ms\n",
-			part.First, part.Last, part.Saved, part.LatencyP50, part.LatencyP99, part.LatencyMax)
-	}
-	return string(text)
 }

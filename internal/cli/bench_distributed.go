@@ -114,6 +114,8 @@ func newBenchReportCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	output := addBenchOutputFlags(command)
+	command.Flags().DurationVar(&output.distances.MemberRoundTrip, "member-round-trip", 0, "round trip between a member and a server, for the limit")
+	command.Flags().DurationVar(&output.distances.ServerRoundTrip, "server-round-trip", 0, "round trip between two servers, for the limit")
 	setBenchAction(command, func(setup *bench.Setup, paths []string) error {
 		report, err := bench.ComputeReport(setup, paths)
 		if err != nil {

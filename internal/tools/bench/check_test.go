@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/bench/timeline"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
@@ -130,11 +132,26 @@ func TestReportFigures(t *testing.T) {
 		Blocks: 4, VoidRounds: 2, VoidRoundOffsets: []float64{3.5}, MinParticipantCount: 1, MaxBlockGap: 3000, DrainDuration: 2250,
 		Goodput: 0.64, SavedBySecond: []int{0, 1, 1, 1, 0, 0, 1},
 		ServerCores: 2, SampledServers: 1, ServerMaxResidentBytes: 7, MemberCores: 0.5, UploadBytes: 100, DownloadBytes: 200,
-		workload: w, result: r, saved: r.Submissions, live: r.Submissions,
+		configuration: testConfiguration, servers: []*serverUsage{server}, workload: w, result: r, saved: r.Submissions, live: r.Submissions,
 	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("report is\n%+v, expected\n%+v", actual, expected)
 	}
+}
+
+func TestBreakdownOfEntries(t *testing.T) {
+	w, r := newCorrectRun()
+	r.Submissions[3].SavedOffset += time.Second
+	server := &serverUsage{Trace: timeline.Trace{Samples: make([]timeline.Sample, 1)}}
+	for _, block := range r.Ledgers[0].Blocks {
+		end := timeline.StageEnd{Stage: telemetry.StageCertify, Round: block.Round, Time: testConfiguration.RoundStart(block.Round).Add(300 * time.Millisecond)}
+		server.Samples[0].StageEnds = append(server.Samples[0].StageEnds, end)
+	}
+	report, err := newReport(testConfiguration, w, r, []*serverUsage{server})
+	testutil.RequireSuccess(t, err)
+	report.AddBreakdown(Distances{})
+	testutil.RequireEqual(t, "typical entries", report.Breakdown.Typical, EntryBreakdown{Count: 2, Queued: 500, Certifying: 300, Delivering: 450, Attempts: 1})
+	testutil.RequireEqual(t, "slowest entries", report.Breakdown.Slowest, EntryBreakdown{Count: 1, Queued: 500, Certifying: 300, Delivering: 1450, Attempts: 1})
 }
 
 func TestSkippedRoundIsNotVoid(t *testing.T) {
@@ -206,7 +223,10 @@ func FuzzReport(f *testing.F) {
 			return
 		}
 		report, err := newReport(testConfiguration, w, &r, []*serverUsage{server})
-		if err == nil && report.Err() == nil && report.Saved+report.Rejected != len(w.arrivals) {
+		if err != nil {
+			return
+		}
+		if report.AddBreakdown(Distances{}); report.Err() == nil && report.Saved+report.Rejected != len(w.arrivals) {
 			t.Errorf("a run passed with verdict %+v", report.Verdict)
 		}
 	})

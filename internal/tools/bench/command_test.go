@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/cli"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/bench"
 	"meridian.example/meridian/internal/tools/devnet"
@@ -59,6 +60,9 @@ func (w workspace) requireCorrectRun(arguments string) bench.Report {
 	report, err := w.runReport(arguments)
 	if err != nil || report.Saved == 0 || report.Saved != report.Submitted || report.SampledServers != 9 || report.UploadBytes == 0 {
 		w.Fatalf("report is %+v with error %v, expected a complete and correct run", report, err)
+	}
+	if b := report.Breakdown; b == nil || len(b.Phases) != len(telemetry.Stages)+1 || b.Limit.P99 == 0 || b.Slowest.Certifying <= 0 {
+		w.Errorf("breakdown is %+v, expected every phase, the limit and the slowest entries", b)
 	}
 	return report
 }

@@ -106,15 +106,23 @@ func runMemberProcesses(ctx context.Context, setup *Setup, options MemberOptions
 	if err := processes.Start(); err != nil {
 		return nil, err
 	}
-	if options.StartFile != "" {
-		if err := waitUntilReady(ctx, processes, options); err != nil {
-			return nil, err
-		}
-	}
-	if err := processes.WaitUntil(ctx, func() bool { return haveExited(processes) }); err != nil {
+	startTime, err := options.getStartTime(ctx, func(ctx context.Context) error { return waitUntilReady(ctx, processes, options) })
+	if err != nil {
 		return nil, err
 	}
-	return readResults(setup, []string{options.ResultDirectory})
+	traceContext, stopTracing := context.WithCancel(ctx)
+	traces := make(chan memberTrace, 1)
+	go func() { traces <- traceProcess(traceContext, setup, setup.newWorkload(startTime), options.MemberRange) }()
+	err = processes.WaitUntil(ctx, func() bool { return haveExited(processes) })
+	stopTracing()
+	if err != nil {
+		return nil, err
+	}
+	merged, err := readResults(setup, []string{options.ResultDirectory})
+	if err == nil {
+		merged.Traces = append(merged.Traces, <-traces)
+	}
+	return merged, err
 }
 
 // waitUntilReady creates the ready file of the whole range once each of its processes has one.

@@ -65,10 +65,15 @@ type Report struct {
 	UploadBytes            uint64             `json:"upload_bytes_per_member_round"`
 	DownloadBytes          uint64             `json:"download_bytes_per_member_round"`
 
-	workload *workload
-	result   *result
-	saved    []entryOutcome // the entries that were reported as saved
-	live     []entryOutcome // the saved and the queued entries, except those of the list
+	// Breakdown is the result of AddBreakdown.
+	Breakdown *Breakdown `json:"breakdown,omitempty"`
+
+	configuration *ledger.Configuration
+	servers       []*serverUsage
+	workload      *workload
+	result        *result
+	saved         []entryOutcome // the entries that were reported as saved
+	live          []entryOutcome // the saved and the queued entries, except those of the list
 }
 
 // RealMemberReport covers both processes of one `meridian member`.
@@ -106,7 +111,7 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 	verdict, deliveries := checkRun(w, merged, configuration.Members)
 	r := &Report{
 		Members: w.memberCount, Rate: w.plan.Rate, DurationSeconds: w.plan.Duration.Seconds(), Seed: w.plan.Seed,
-		Verdict: verdict, workload: w, result: merged,
+		Verdict: verdict, configuration: configuration, servers: servers, workload: w, result: merged,
 	}
 	for _, record := range merged.Submissions {
 		r.Attempts += record.Attempts
@@ -228,11 +233,11 @@ func (r *Report) measureServers(servers []*serverUsage) {
 	names, kernels := make(map[string]bool), make(map[string]bool)
 	var totalSeconds float64
 	for _, server := range servers {
-		seconds := server.interpolateCPUSeconds(r.workload.getEndTime()) - server.interpolateCPUSeconds(r.workload.startTime)
+		seconds := server.Measure(r.workload.startTime, r.workload.getEndTime()).CPUSeconds
 		if seconds > 0 {
 			totalSeconds += seconds
 			names[server.Name], kernels[server.Kernel] = true, true
-			r.ServerMaxResidentBytes = max(r.ServerMaxResidentBytes, server.samples[len(server.samples)-1].MaxResidentBytes)
+			r.ServerMaxResidentBytes = max(r.ServerMaxResidentBytes, server.Samples[len(server.Samples)-1].MaxResidentBytes)
 		}
 	}
 	r.ServerCores, r.SampledServers = roundToThousandths(totalSeconds/r.DurationSeconds), len(names)

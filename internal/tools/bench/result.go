@@ -26,6 +26,7 @@ type result struct {
 	Members     []memberRecord `json:"members"`
 	Submissions []entryOutcome `json:"submissions"`
 	Ledgers     []ledgerCopy   `json:"ledgers"`
+	Traces      []memberTrace  `json:"traces,omitempty"`
 	// CPUSeconds is the sum over the processes during the load, and
 	// MaxResidentBytes the largest peak of one process.
 	CPUSeconds       float64 `json:"cpu_seconds"`
@@ -46,7 +47,8 @@ type memberRecord struct {
 	UploadBytes    uint64      `json:"upload_bytes"`
 	DownloadBytes  uint64      `json:"download_bytes"`
 	// WorkerChangeCount is the sum over the three groups.
-	WorkerChangeCount int `json:"worker_changes,omitempty"`
+	WorkerChangeCount int            `json:"worker_changes,omitempty"`
+	BlockArrivals     []blockArrival `json:"block_arrivals,omitempty"`
 	// The remaining fields are those of a real member. CPUSeconds covers the load, and ResidentBytes is from its end.
 	CPUSeconds    float64          `json:"cpu_seconds,omitempty"`
 	ResidentBytes int64            `json:"resident_bytes,omitempty"`
@@ -139,6 +141,7 @@ func mergeResultFiles(paths []string, ledgerID ledger.Hash) (*result, error) {
 		merged.Members = append(merged.Members, part.Members...)
 		merged.Submissions = append(merged.Submissions, part.Submissions...)
 		merged.Ledgers = append(merged.Ledgers, part.Ledgers...)
+		merged.Traces = append(merged.Traces, part.Traces...)
 		merged.CPUSeconds += part.CPUSeconds
 		merged.MaxResidentBytes = max(merged.MaxResidentBytes, part.MaxResidentBytes)
 	}

@@ -4,20 +4,19 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/daemon"
+	"meridian.example/meridian/internal/tools/bench/timeline"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
-
-const sampleInterval = 500 * time.Millisecond
 
 // ServerOptions configures RunServer.
 type ServerOptions struct {
@@ -54,29 +53,32 @@ func RunServer(ctx context.Context, setup *Setup, options ServerOptions) error {
 	if err := os.MkdirAll(options.ResultDirectory, 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(options.ResultDirectory, name+"-*"+sampleFileSuffix)
+	pattern := name + "-*" + sampleFileSuffix
+	earlierFiles, err := fs.Glob(os.DirFS(options.ResultDirectory), pattern)
+	if err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(options.ResultDirectory, pattern)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return daemon.RunServer(ctx, settings) })
-	tasks.Go(func() error { return recordUsage(ctx, name, json.NewEncoder(file)) })
-	return tasks.Wait()
-}
-
-func recordUsage(ctx context.Context, name string, encoder *json.Encoder) error {
-	if err := encoder.Encode(serverUsage{Version: formatVersion, Name: name, Kernel: dpf.KernelName()}); err != nil {
-		return err
-	}
-	for {
-		if err := encoder.Encode(sampleUsage()); err != nil {
+	header := serverUsage{formatVersion, dpf.KernelName(), timeline.Trace{Name: name, Hardware: timeline.DescribeHardware()}}
+	header.Hardware.LinkRate = settings.GetFanoutRate()
+	// A restart is part of a fault, which the measurement must not prolong.
+	if len(earlierFiles) == 0 {
+		if err := header.Hardware.MeasureSpeeds(directory); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return encoder.Encode(sampleUsage())
-		case <-time.After(sampleInterval):
-		}
 	}
+	encoder, recorder := json.NewEncoder(file), timeline.NewRecorder(setup.Genesis.Configuration)
+	if err := encoder.Encode(header); err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return daemon.RunObservedServer(ctx, settings, recorder.ObserveStage) })
+	tasks.Go(func() error {
+		return recorder.Run(ctx, func(sample timeline.Sample) error { return encoder.Encode(sample) })
+	})
+	return tasks.Wait()
 }

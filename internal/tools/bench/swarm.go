@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/daemon"
+	"meridian.example/meridian/internal/tools/bench/timeline"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
@@ -72,6 +73,7 @@ func (r *swarmRun) runLoad(ctx context.Context) error {
 	load := newLoadGenerator(r.workload, r.members, tasks)
 	load.startAuthors(authorContext, r.swarm.Members)
 	tasks.Go(func() error { return r.measureUsage(ctx) })
+	arrivals := r.startTracing(authorContext, tasks)
 	tasks.Go(func() error {
 		defer stopAuthors()
 		if err := r.observer.waitUntilDrained(ctx); err != nil {
@@ -86,7 +88,29 @@ func (r *swarmRun) runLoad(ctx context.Context) error {
 	})
 	err := tasks.Wait()
 	r.result.Submissions = load.submissions
+	for offset := range arrivals {
+		r.result.Members[offset].BlockArrivals = arrivals[offset]
+	}
 	return err
+}
+
+// startTracing returns the arrivals of the blocks by member, which are complete once tasks has ended.
+func (r *swarmRun) startTracing(ctx context.Context, tasks *errgroup.Group) [][]blockArrival {
+	arrivals := make([][]blockArrival, r.members.Count)
+	for offset := 0; offset < r.members.Count; offset += (r.members.Count + maxTimedMemberCount - 1) / maxTimedMemberCount {
+		tasks.Go(func() error {
+			arrivals[offset] = timeBlocks(ctx, r.workload, r.swarm.Members[offset])
+			return nil
+		})
+	}
+	// Sampling in each of hundreds of processes would load their machine, so their parent does it.
+	if r.members.Count > 1 {
+		tasks.Go(func() error {
+			r.result.Traces = []memberTrace{traceProcess(ctx, r.setup, r.workload, r.members)}
+			return nil
+		})
+	}
+	return arrivals
 }
 
 // measureUsage records the CPU time and the traffic between the start and the end
@@ -95,7 +119,7 @@ func (r *swarmRun) measureUsage(ctx context.Context) error {
 	if err := devnet.SleepUntil(ctx, r.workload.startTime); err != nil {
 		return err
 	}
-	initial := sampleUsage()
+	initial := timeline.SampleProcess()
 	for offset, member := range r.swarm.Members {
 		health := member.GetHealth()
 		r.result.Members[offset] = memberRecord{
@@ -106,7 +130,7 @@ func (r *swarmRun) measureUsage(ctx context.Context) error {
 	if err := r.countWorkerChanges(ctx); err != nil {
 		return err
 	}
-	final := sampleUsage()
+	final := timeline.SampleProcess()
 	r.result.CPUSeconds, r.result.MaxResidentBytes = final.CPUSeconds-initial.CPUSeconds, final.MaxResidentBytes
 	for offset, member := range r.swarm.Members {
 		health, record := member.GetHealth(), &r.result.Members[offset]

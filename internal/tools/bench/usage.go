@@ -6,35 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
-	"slices"
-	"syscall"
-	"time"
 
 	"github.com/prometheus/procfs"
+
+	"meridian.example/meridian/internal/tools/bench/timeline"
 )
-
-// usageSample is the resource use of one process since its start.
-type usageSample struct {
-	Time             time.Time `json:"time"`
-	CPUSeconds       float64   `json:"cpu_seconds"`
-	MaxResidentBytes int64     `json:"max_resident_bytes"`
-	GoroutineCount   int       `json:"goroutines"`
-}
-
-func sampleUsage() usageSample {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only on invalid arguments.
-	sample := usageSample{
-		Time:           time.Now(),
-		CPUSeconds:     time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
-		GoroutineCount: runtime.NumGoroutine(), MaxResidentBytes: usage.Maxrss,
-	}
-	if runtime.GOOS != "darwin" {
-		sample.MaxResidentBytes *= 1024
-	}
-	return sample
-}
 
 // readProcessUsage returns the CPU time and the memory of other processes, in which a page that n
 // processes share counts 1/n. Both are 0 without /proc.
@@ -54,13 +30,12 @@ func readProcessUsage(pids []int) (cpuSeconds float64, residentBytes int64) {
 	return cpuSeconds, residentBytes
 }
 
-// serverUsage is the record of one server process. Its file has this object as
-// the first line and one sample on each further line.
+// serverUsage is the record of one server process. Its file has this object, without
+// samples, as the first line and one sample on each further line.
 type serverUsage struct {
 	Version int    `json:"version"`
-	Name    string `json:"name"`
 	Kernel  string `json:"kernel"`
-	samples []usageSample
+	timeline.Trace
 }
 
 func readServerUsage(path string) (*serverUsage, error) {
@@ -85,30 +60,13 @@ func decodeServerUsage(source io.Reader) (*serverUsage, error) {
 		return nil, err
 	}
 	for {
-		var sample usageSample
+		var sample timeline.Sample
 		switch err := decoder.Decode(&sample); {
 		case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 			return &usage, checkVersion(usage.Version)
 		case err != nil:
 			return nil, err
 		}
-		usage.samples = append(usage.samples, sample)
+		usage.Samples = append(usage.Samples, sample)
 	}
-}
-
-// interpolateCPUSeconds returns the CPU time at instant. It is constant before the
-// first sample and after the last.
-func (u *serverUsage) interpolateCPUSeconds(instant time.Time) float64 {
-	index := slices.IndexFunc(u.samples, func(sample usageSample) bool { return sample.Time.After(instant) })
-	switch {
-	case len(u.samples) == 0:
-		return 0
-	case index == 0:
-		return u.samples[0].CPUSeconds
-	case index < 0:
-		return u.samples[len(u.samples)-1].CPUSeconds
-	}
-	before, after := u.samples[index-1], u.samples[index]
-	fraction := instant.Sub(before.Time).Seconds() / after.Time.Sub(before.Time).Seconds()
-	return before.CPUSeconds + fraction*(after.CPUSeconds-before.CPUSeconds)
 }
