@@ -48,7 +48,7 @@ func openTab(t *testing.T) *tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-sync", true),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+		chromedp.IgnoreCertErrors, chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	allocator, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	var listeners sync.WaitGroup
@@ -83,6 +83,15 @@ func openTab(t *testing.T) *tab {
 	testutil.RequireSuccess(t, err)
 	b.setDevice(1200, "light")
 	return b
+}
+
+// openSecondTab opens a tab that shares b's storage.
+func (b *tab) openSecondTab() *tab {
+	ctx, closeTab := chromedp.NewContext(b.ctx)
+	b.Cleanup(closeTab)
+	_, err := chromedp.Run(ctx, chromedp.Navigate("about:blank")) // The first action's context bounds the tab's lifetime.
+	testutil.RequireSuccess(b.T, err)
+	return &tab{T: b.T, ctx: ctx, downloadDirectory: b.downloadDirectory}
 }
 
 func runAction[T any](b *tab, action chromedp.Action[T]) T {

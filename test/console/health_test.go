@@ -97,7 +97,7 @@ func testCatchingUp(f *fixture) {
 	modifyResponses(f.proxy, "/v1/health", func(health *client.Health) { health.IsCaughtUp, health.BehindCause = false, "verified round 3 of 90" })
 	for _, path := range []string{"/v1/inbox", "/v1/batch"} {
 		f.proxy.setHandler(path, func(w http.ResponseWriter, _ *http.Request) {
-			http.Error(w, `{"error": "verified round 3 of 90"}`, http.StatusServiceUnavailable)
+			writeNodeError(w, http.StatusServiceUnavailable, "verified round 3 of 90")
 		})
 	}
 	f.waitForExactText("#node-state, #alarms strong", "Catching up|The node is catching up with the ledger.")

@@ -44,7 +44,7 @@ func testPendingCancellation(f *fixture) {
 	f.waitForExactText(latestPost+" pre", body)
 	f.proxy.setHandler("/v1/entries/"+f.requireSubmissions(2, body, 1)[0].ID.String(), func(w http.ResponseWriter, _ *http.Request) {
 		f.overrideStatuses(client.EntryStatus{State: client.StateQueued, Reason: "cancelling"})
-		http.Error(w, `{"error": "the node cannot confirm yet"}`, http.StatusConflict)
+		writeNodeError(w, http.StatusConflict, "the node cannot confirm yet")
 	})
 	f.clickElement(latestPost + " .cancel")
 	f.waitForText(latestPost+" .status", "Cancellation pending")
@@ -118,6 +118,7 @@ func testRepairedList(f *fixture) {
 	f.proxy.setHandler("/v1/disclosure", func(w http.ResponseWriter, r *http.Request) {
 		response := httptest.NewRecorder()
 		f.proxy.upstream.ServeHTTP(response, r)
+		markAsNodeResponse(w)
 		_, _ = w.Write(response.Body.Next(response.Body.Len() / 2))
 	})
 	f.clickElement("#search-disclosure")

@@ -33,6 +33,7 @@ func formatTime(value time.Time) string {
 // postText submits the form, and does not wait for the response.
 func (f *fixture) postText(recipients, text string) {
 	f.Helper()
+	f.waitForText("#post-button", "P") // Signing in clears the form, and then shows it.
 	f.setValue("#recipients", recipients)
 	f.setValue("#body", text)
 	f.clickElement("#post-button")
@@ -317,7 +318,7 @@ func (f *fixture) checkLostResponse(body string, isClockFrozen bool) {
 
 	// The refusal of a repetition must not discard the idempotency key.
 	f.proxy.setHandler("/v1/batch", func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, `{"error": "outbox is full"}`, http.StatusTooManyRequests)
+		writeNodeError(w, http.StatusTooManyRequests, "outbox is full")
 	})
 	f.clickElement("#post-button")
 	f.waitForText("#post-error", "outbox is full")

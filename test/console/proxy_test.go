@@ -51,6 +51,16 @@ func (p *faultProxy) setHandler(path string, handler http.HandlerFunc) {
 
 func (p *faultProxy) clearHandlers() { p.handlersByPath.Clear() }
 
+func markAsNodeResponse(w http.ResponseWriter) {
+	w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+}
+
+// writeNodeError answers as the node itself would.
+func writeNodeError(w http.ResponseWriter, statusCode int, message string) {
+	markAsNodeResponse(w)
+	http.Error(w, `{"error": "`+message+`"}`, statusCode)
+}
+
 // modifyResponses applies modify to every successful response for path.
 func modifyResponses[T any](p *faultProxy, path string, modify func(*T)) {
 	p.setHandler(path, newResponseModifier(p, modify))
@@ -60,6 +70,7 @@ func newResponseModifier[T any](p *faultProxy, modify func(*T)) http.HandlerFunc
 	return func(w http.ResponseWriter, r *http.Request) {
 		response := httptest.NewRecorder()
 		p.upstream.ServeHTTP(response, r)
+		markAsNodeResponse(w)
 		w.WriteHeader(response.Code)
 		var value T
 		if response.Code != http.StatusOK || json.Unmarshal(response.Body.Bytes(), &value) != nil {

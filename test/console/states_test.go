@@ -28,7 +28,7 @@ func testRefusedCancellation(f *fixture) {
 	f.waitForExactText(latestPost+" pre", "cancelled too late")
 	id := f.requireSubmissions(2, "cancelled too late", 1)[0].ID
 	f.proxy.setHandler("/v1/entries/"+id.String(), func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, `{"error": "an entry is in flight"}`, http.StatusConflict)
+		writeNodeError(w, http.StatusConflict, "an entry is in flight")
 	})
 	f.clickElement(latestPost + " .cancel")
 	f.waitForText(latestPost+" .alert", "in flight")

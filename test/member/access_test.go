@@ -2,13 +2,9 @@ package member
 
 import (
 	"bufio"
-	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,31 +12,18 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/internal/proxytest"
 )
-
-// writeCertificate writes NAME.crt and NAME.key for 127.0.0.1.
-func (t *memberTest) writeCertificate(name string) *x509.CertPool {
-	publicKey, key, err := ed25519.GenerateKey(nil)
-	t.requireSuccess(err)
-	template := &x509.Certificate{IPAddresses: []net.IP{{127, 0, 0, 1}}, NotAfter: time.Now().Add(time.Hour)}
-	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(rand.Reader, template, template, publicKey, key))})
-	t.writeFile(name+".crt", string(certificate))
-	t.writeFile(name+".key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))})))
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificate)
-	return roots
-}
 
 func TestTokensAndTLS(parent *testing.T) {
 	parent.Parallel()
 	t := newMemberTest(parent, 2)
-	t.writeCertificate("api")
+	proxytest.WriteCertificate(t, filepath.Join(t.directory, "api"))
 	settings := testutil.ReadFile(t, t.node.SettingsFile) + fmt.Sprintf("api_tls_certificate_file = '%[1]s/api.crt'\napi_tls_key_file = '%[1]s/api.key'\n", t.directory)
 	for _, name := range []string{"read", "post", "metrics"} {
 		settings += fmt.Sprintf("api_%s_token_file = '%s'\n", name, t.writeFile(name+".token", rand.Text()))
@@ -62,35 +45,11 @@ func TestTokensAndTLS(parent *testing.T) {
 	for _, name := range []string{"post", "metrics"} {
 		t.expectExit(3, "does not permit", "inbox %s %s.token --ca-file api.crt", remote, name)
 	}
-	t.writeCertificate("api") // A renewal needs no restart.
+	proxytest.WriteCertificate(t, filepath.Join(t.directory, "api")) // A renewal needs no restart.
 	t.waitUntil(func() bool {
 		output, err := t.newCommand("inbox %s read.token --ca-file api.crt", remote).Output()
 		return err == nil && strings.Count(string(output), "berth closed") == 1
 	})
-}
-
-// startProxy runs the example configuration of nginx with the test's paths and addresses.
-func (t *memberTest) startProxy() (_ *devnet.Process, address string) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		t.Skip(err)
-	}
-	var ports devnet.PortReservation
-	t.Cleanup(ports.Release)
-	address = must.Get(ports.ReserveAddress())
-	settings := strings.NewReplacer("10.0.0.2:7443", address, "127.0.0.1:7400", t.getAddress(), "/etc/meridian", t.directory).
-		Replace(testutil.ReadFile(t, "../../deploy/nginx/member.conf"))
-	if !strings.Contains(settings, "listen "+address) || !strings.Contains(settings, "proxy_pass "+t.node.APIURL) {
-		t.Fatal("the addresses in the example configuration have changed")
-	}
-	for _, name := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		settings += name + "_temp_path temporary;\n"
-	}
-	path := t.writeFile("nginx.conf", "daemon off; master_process off; pid nginx.pid; error_log stderr; events {} http { access_log off;\n"+settings+"}")
-	proxy := &devnet.Process{Name: "nginx", Command: []string{"nginx", "-p", t.directory, "-e", "stderr", "-c", path}, LogFile: t.directory + "/nginx.log"}
-	t.requireSuccess(proxy.Start())
-	t.Cleanup(func() { t.requireSuccess(proxy.Kill()) })
-	t.requireSuccess(devnet.Processes{proxy}.WaitUntil(t.ctx, func() bool { return isListening(address) }))
-	return proxy, address
 }
 
 func (t *memberTest) readUntil(lines *bufio.Reader, text string) {
@@ -103,8 +62,8 @@ func (t *memberTest) readUntil(lines *bufio.Reader, text string) {
 func TestReverseProxy(parent *testing.T) {
 	parent.Parallel()
 	t := newMemberTest(parent, 0)
-	roots := t.writeCertificate("proxy")
-	proxy, address := t.startProxy()
+	roots := proxytest.WriteCertificate(t, filepath.Join(t.directory, "proxy"))
+	proxy, address := proxytest.StartNginx(t, t.directory, t.node.APIURL)
 	remote := must.Get(client.New("https://"+address, t.node.APIToken))
 	remote.SetRootCertificates(roots)
 	for origin, expectedCode := range map[string]int{"https://" + address: http.StatusOK, "https://other.invalid": http.StatusForbidden} {

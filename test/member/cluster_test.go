@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -20,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/internal/proxytest"
 )
 
 const (
@@ -89,19 +89,14 @@ func (t *memberTest) writeFile(name, content string) string {
 func (t *memberTest) restartNode(modify func()) {
 	t.Helper()
 	const minStopDuration = 2 * time.Second
-	isRunning, startTime := isListening(t.getAddress()), time.Now()
+	isRunning, startTime := proxytest.IsListening(t.getAddress()), time.Now()
 	t.requireSuccess(t.node.Stop())
 	if duration := time.Since(startTime); isRunning && duration < minStopDuration {
 		t.Errorf("the node exits %v after SIGTERM, expected at least %v whatever its outbox holds", duration, minStopDuration)
 	}
 	modify()
 	t.requireSuccess(t.node.Start())
-	t.waitUntil(func() bool { return isListening(t.getAddress()) })
-}
-
-func isListening(address string) bool {
-	connection, err := net.Dial("tcp", address)
-	return err == nil && connection.Close() == nil
+	t.waitUntil(func() bool { return proxytest.IsListening(t.getAddress()) })
 }
 
 func (t *memberTest) getAddress() string { return strings.TrimPrefix(t.node.APIURL, "http://") }

@@ -14,33 +14,54 @@ import (
 	"meridian.example/meridian/internal/sequence"
 )
 
-// discloseMatches proves the sealed matches of a filter that it can, and reports the others in a header.
-func (h recordHandler) discloseMatches(r *request) error {
+// parseDisclosureSearch waits until the archives are current, and returns a search that ends at their height.
+func (h recordHandler) parseDisclosureSearch(r *request) (search recordSearch, from source, staleOmission []client.Omission, _ error) {
 	filter := r.parseFilter("counterparty")
 	last, err := archive.ParseCursor(r.query.Get("through"))
 	r.checkValue(err == nil && (last.Height > 0 || !r.query.Has("through")), "through", r.query.Get("through"), "the cursor of a record")
 	if err := h.checkCounterparty(r, "counterparty"); err != nil {
-		return err
+		return search, from, nil, err
 	}
 	if filter == (client.RecordFilter{}) {
-		return newError(http.StatusBadRequest, "no filter is set, which would disclose every record: pass query, counterparty, direction, since or until")
+		return search, from, nil, newError(http.StatusBadRequest, "no filter is set, which would disclose every record: pass query, counterparty, direction, since or until")
 	}
 	// An unset shell variable must not widen a disclosure.
 	for _, name := range []string{"query", "counterparty", "direction", "since", "until"} {
 		if r.query.Has(name) && r.query.Get(name) == "" {
-			return newError(http.StatusBadRequest, "%s is empty, which would widen the disclosure: give it a value, or omit it", name)
+			return search, from, nil, newError(http.StatusBadRequest, "%s is empty, which would widen the disclosure: give it a value, or omit it", name)
 		}
 	}
-	search := h.newRecordSearch(filter)
-	from := h.newRecordSource(search.components)
+	search = h.newRecordSearch(filter)
+	from = h.newRecordSource(search.components)
 	if _, err := h.readFresh(r, from, func() (answer, error) { return answer{}, nil }); err != nil {
-		return err
+		return search, from, nil, err
 	}
-	staleOmission := listStaleOmission(r, from)
+	staleOmission = listStaleOmission(r, from)
 	search.query.End = archive.Cursor{Height: h.getScannedHeight(search.components) + 1}
 	if last.Height > 0 && last.Compare(search.query.End) < 0 {
 		last.PackIndex++
 		search.query.End = last
+	}
+	return search, from, staleOmission, nil
+}
+
+func (h recordHandler) countDisclosableMatches(r *request) error {
+	search, from, _, err := h.parseDisclosureSearch(r)
+	if err != nil {
+		return err
+	}
+	recordCount, err := sequence.Count(search.listProvableRecords(r, from.scans, func(archive.SavedRecord, error) {}))
+	if err != nil {
+		return err
+	}
+	return r.writeValue(http.StatusOK, map[string]int{"record_count": recordCount})
+}
+
+// discloseMatches proves the sealed matches of a filter that it can, and reports the others in a header.
+func (h recordHandler) discloseMatches(r *request) error {
+	search, from, staleOmission, err := h.parseDisclosureSearch(r)
+	if err != nil {
+		return err
 	}
 	omissions, err := search.checkDisclosure(r, from.scans)
 	if err != nil {

@@ -243,7 +243,7 @@ paths:
     get:
       operationId: discloseRecords
       summary: Get one disclosure of all sealed records that GET /v1/records finds. At least one filter is required.
-      parameters:
+      parameters: &disclosureParameters
         - {name: through, in: query, description: The cursor in GET /v1/records of the last record to disclose., schema: {type: string}}
         - $ref: "#/components/parameters/Direction"
         - $ref: "#/components/parameters/Counterparty"
@@ -252,6 +252,16 @@ paths:
         - $ref: "#/components/parameters/Until"
         - $ref: "#/components/parameters/Stale"
       responses: *disclosureResponses
+  /v1/disclosure/count:
+    get:
+      operationId: countDisclosableRecords
+      summary: Count the records that GET /v1/disclosure would reveal. Public posts have no disclosure.
+      parameters: *disclosureParameters
+      responses:
+        "200":
+          description: The count.
+          content: {application/json: {schema: {type: object, required: [record_count], properties: {record_count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/inbox:
     get:
       operationId: readInbox

@@ -53,6 +53,7 @@ func (s *Service) listRoutes() []route {
 		{http.MethodDelete, "/v1/omissions/lost_outbox", records.dismissOutboxLoss, permissionOwner, classRead, componentSent, ""},
 
 		{get, "/v1/records/{id}/disclosure", proofs.discloseRecord, read, classProof, all, "stale"},
+		{get, "/v1/disclosure/count", records.countDisclosableMatches, read, classBulkProof, all, "through direction counterparty" + filter},
 		{get, "/v1/disclosure", records.discloseMatches, read, classBulkProof, all, "through direction counterparty" + filter},
 		{get, "/v1/entries/{id}/receipt", proofs.getReceipt, read, classProof, all, "stale allow_linked_entries"},
 		{get, "/v1/records/{id}/receipts", proofs.listRecordReceipts, read, classProof, all, "stale"},

@@ -81,13 +81,14 @@ export async function fetchResponse(path, { body, method = body ? "POST" : "GET"
       cache: "no-store",
       signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), ...(signal ? [signal] : [])]),
     });
+    // The node sets this header on every response, and a proxy sets it on none of its own.
+    if (!response.headers.has("Cross-Origin-Resource-Policy")) throw new Error(`status ${response.status} is not from the node`);
     nodeTime = new Date(response.headers.get("Date") ?? Date.now());
     clockOffsetMs = nodeTime.getTime() - Date.now();
-    // A proxy's error page, and a response that a proxy has cut short, are not JSON.
+    // A response that a proxy has cut short is not JSON.
     const content = await response.blob();
     const value = JSON.parse(await content.text());
     if (response.ok) return { headers: response.headers, content, value };
-    if (typeof value.error !== "string" || (response.status > 500 && response.status !== 503)) throw new Error(`status ${response.status} is not from the node`);
     refusal = new ApiError(response.status, value.error);
   } catch (cause) {
     signal?.throwIfAborted();

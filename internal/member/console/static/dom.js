@@ -82,7 +82,7 @@ export function createBadge(severity, text) {
 }
 
 /**
- * @param {"warning" | "bad"} severity @param {string} title @param {string} explanation
+ * @param {"good" | "warning" | "bad"} severity @param {string} title @param {string} explanation
  * @param {string} detail the technical cause, for the node's administrator
  */
 export function createNotice(severity, title, explanation, detail = "") {

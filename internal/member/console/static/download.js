@@ -19,10 +19,12 @@ export function downloadFile(fileName, content) {
  * Saves a JSON response. If the node reports omissions, the file's name says so, and an error follows.
  * @param {string} baseName @param {string} path
  * @param {(value: {record_count: number}) => Promise<void>} [checkValue] prevents the saving by throwing
+ * @param {AbortSignal} [signal]
  */
-export async function downloadResponse(baseName, path, checkValue) {
-  const { headers, content, value } = await fetchResponse(path, { timeoutMs: DOWNLOAD_TIMEOUT_MS });
+export async function downloadResponse(baseName, path, checkValue, signal) {
+  const { headers, content, value } = await fetchResponse(path, { timeoutMs: DOWNLOAD_TIMEOUT_MS, signal });
   await checkValue?.(value);
+  signal?.throwIfAborted();
   const omissions = formatOmissions(JSON.parse(headers.get("Meridian-Omissions") ?? "[]"));
   downloadFile(`${baseName}${omissions ? "-incomplete" : ""}.json`, content);
   if (omissions) throw new Error(`The file is valid, but may be incomplete. ${omissions}`);

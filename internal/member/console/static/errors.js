@@ -7,10 +7,15 @@ const MIN_DISPLAY_DURATION_MS = 3000;
 
 /**
  * The elements that show an outage. If `isAlarmPossible`, an active alarm may be its cause.
- * @type {Map<HTMLElement, {startTime: number, isAlarmPossible: boolean}>}
+ * `laterText` replaces the error once the outage has ended.
+ * @type {Map<HTMLElement, {startTime: number, isAlarmPossible: boolean, laterText: string}>}
  */
 const outages = new Map();
 let isNodeCaughtUp = true;
+
+export function isNodeBehind() {
+  return !isNodeCaughtUp;
+}
 
 /** @param {unknown} error */
 function isUnavailableError(error) {
@@ -35,8 +40,9 @@ export function describeError(error) {
 /**
  * Runs a user's action with `button` disabled, and shows its failure in `output`.
  * @param {HTMLElement} button @param {HTMLElement} output @param {() => Promise<unknown>} action
+ * @param {string} laterText replaces an outage's error once the node is available again
  */
-export async function runAction(button, output, action) {
+export async function runAction(button, output, action, laterText = `“${button.textContent}” did not succeed. The node is available now, so try again.`) {
   if (button.ariaBusy === "true" || button.ariaDisabled === "true") return;
   button.ariaBusy = "true";
   clearError(output);
@@ -45,7 +51,7 @@ export async function runAction(button, output, action) {
   } catch (error) {
     output.textContent = describeError(error);
     if (error instanceof ConnectionError || isUnavailableError(error)) {
-      outages.set(output, { startTime: performance.now(), isAlarmPossible: isUnavailableError(error) && !isBehindError(error) });
+      outages.set(output, { startTime: performance.now(), isAlarmPossible: isUnavailableError(error) && !isBehindError(error), laterText });
     }
   }
   button.ariaBusy = null;
@@ -58,13 +64,15 @@ export function clearError(output) {
 }
 
 /**
- * Takes the result of a health request, and clears the errors of an outage that has ended.
+ * Takes the result of a health request, and replaces the errors of an outage that has ended.
  * @param {import("../types").Health} health
  */
 export function updateOutageErrors(health) {
   isNodeCaughtUp = health.is_caught_up;
-  for (const [output, { startTime, isAlarmPossible }] of outages) {
+  for (const [output, { startTime, isAlarmPossible, laterText }] of outages) {
     const hasEnded = health.is_caught_up && !(isAlarmPossible && health.alarms.length > 0);
-    if (hasEnded && performance.now() - startTime > MIN_DISPLAY_DURATION_MS) clearError(output);
+    if (!hasEnded || performance.now() - startTime <= MIN_DISPLAY_DURATION_MS) continue;
+    output.textContent = laterText;
+    outages.delete(output);
   }
 }

@@ -7,7 +7,7 @@ import { getElement, getTypedElement, handleClicks, handleSubmissions, setConten
 import { describeError, updateOutageErrors } from "./errors.js";
 import { renderHealth, renderUnreachable } from "./health.js";
 import { clearTabPosts, openOverview, refreshOverview } from "./overview.js";
-import { initializePostForm } from "./post.js";
+import { initializePostForm, resetPostForm } from "./post.js";
 import { initializeRecords, openRecords, refreshRecords } from "./records.js";
 import { getRoute } from "./route.js";
 import { renderTraffic } from "./traffic.js";
@@ -75,7 +75,10 @@ async function refreshHealth(signal) {
 
 /** @param {string[]} tokens empty to show the sign-in form */
 function startSession(tokens, errorMessage = "") {
-  if (tokens.join() !== getTokens().join()) clearTabPosts();
+  if (tokens.join() !== getTokens().join()) {
+    clearTabPosts();
+    resetPostForm();
+  }
   setTokens(tokens);
   isSignedIn = false;
   healthController.abort();

@@ -10,11 +10,13 @@ import { RecordRow, refreshStatuses, renderOmissions } from "./record-row.js";
 const RECENT_POST_COUNT = 5;
 /** Without the permission to read the outbox, this list is the only way to cancel a post. */
 const TAB_POST_COUNT = 100;
+/** How often a list that may be incomplete is requested again. */
+const RELOAD_INTERVAL_MS = 3000;
 const TAB_POSTS_STORAGE_KEY = "meridian-tab-posts-v1";
 
 /** Newest first. Only the user's own actions add a row, so that none moves unexpectedly. @type {RecordRow[]} */
 let rows = [];
-let isLoaded = false;
+let nextLoadTime = 0;
 
 /** @param {RecordRow[]} newRows */
 function setRows(newRows) {
@@ -41,21 +43,16 @@ export function addRecentPost(record) {
   sessionStorage.setItem(TAB_POSTS_STORAGE_KEY, JSON.stringify(posts.slice(0, TAB_POST_COUNT)));
 }
 
-/** @param {AbortSignal} signal @returns {Promise<LedgerRecord[]>} */
+/** @param {AbortSignal} signal @returns {Promise<Pick<RecordPage, "records" | "omissions">>} */
 async function fetchRecentPosts(signal) {
-  if (hasPermission("read")) {
-    /** @type {RecordPage} */
-    const { records, omissions = [] } = await fetchJson(`outbox?before=end&limit=${RECENT_POST_COUNT}`, { signal });
-    renderOmissions("submissions-warning", omissions);
-    return records;
-  }
+  if (hasPermission("read")) return fetchJson(`outbox?before=end&limit=${RECENT_POST_COUNT}`, { signal });
   const posts = loadTabPosts();
   const statuses = await fetchStatuses(posts.map(({ id }) => id), signal);
-  return posts.map((post, index) => ({ ...post, reason: undefined, detail: undefined, ...statuses[index] }));
+  return { records: posts.map((post, index) => ({ ...post, reason: undefined, detail: undefined, ...statuses[index] })) };
 }
 
 export function openOverview() {
-  isLoaded = false;
+  nextLoadTime = 0;
   setRows([]);
   setContent("submissions-warning");
 }
@@ -67,11 +64,14 @@ export async function refreshOverview(signal) {
   setContent("height", String(status.height));
   setContent("ledger-time", status.time ? formatTime(status.time) : "");
   setContent("queued-count", status.queued_count < 0 ? "–" : formatNumber(status.queued_count));
-  if (isLoaded) return refreshStatuses(rows, signal);
+  if (nextLoadTime > 0) await refreshStatuses(rows, signal);
+  if (performance.now() < nextLoadTime) return;
   const previousRows = rows;
-  const records = await fetchRecentPosts(signal);
+  const { records, omissions = [] } = await fetchRecentPosts(signal);
+  renderOmissions("submissions-warning", omissions);
   // The response may lack a post that was acknowledged meanwhile.
   if (rows !== previousRows) return;
-  setRows(records.map((record) => new RecordRow(record)));
-  isLoaded = true;
+  // A repeated load keeps the rows, which may show an error, unless the node had lacked some posts.
+  if (nextLoadTime === 0 || omissions.length === 0) setRows(records.map((record) => rows.find(({ id }) => id === record.id) ?? new RecordRow(record)));
+  nextLoadTime = omissions.length > 0 ? performance.now() + RELOAD_INTERVAL_MS : Infinity;
 }

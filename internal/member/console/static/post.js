@@ -19,6 +19,8 @@ const publicInput = getTypedElement("is-public", HTMLInputElement);
 const recipientsInput = getTypedElement("recipients", HTMLInputElement);
 const bodyInput = getTypedElement("body", HTMLTextAreaElement);
 const fileInput = getTypedElement("file", HTMLInputElement);
+const orderingKeyInput = getTypedElement("ordering-key", HTMLInputElement);
+const postButton = getElement("post-button");
 const errorOutput = getElement("post-error");
 
 /** @type {Blob | undefined} */
@@ -34,9 +36,22 @@ export function initializePostForm() {
   });
   // Only the button posts. Enter in a field, which also accepts a suggested name, does nothing.
   handleSubmissions("post-form", () => {});
-  handleClicks("post-button", () => form.reportValidity() && runAction(getElement("post-button"), errorOutput, postRecord));
+  handleClicks("post-button", handlePostClick);
   initializeUnconfirmed();
   renderForm();
+}
+
+/** Removes the draft, which the user of another token must not see. */
+export function resetPostForm() {
+  form.reset();
+  getElement("republish-hint").hidden = true;
+  handleEdit();
+}
+
+function handlePostClick() {
+  if (postButton.ariaBusy === "true") errorOutput.textContent = "The node has not answered your previous post yet. This one was not sent.";
+  // After an outage, the notice of the unconfirmed post takes the place of the error.
+  else if (form.reportValidity()) runAction(postButton, errorOutput, postRecord, "");
 }
 
 function removeFile() {
@@ -95,7 +110,7 @@ async function postRecord() {
   const text = bodyInput.value;
   const recipients = recipientsInput.value;
   const audience = publicInput.checked ? { public: true } : { to: [...new Set(recipients.split(/[,\s]+/).filter(Boolean))].sort() };
-  const orderingKey = getTypedElement("ordering-key", HTMLInputElement).value.trim();
+  const orderingKey = orderingKeyInput.value.trim();
   setContent("post-result");
   if (audience.to?.length === 0) throw new Error("Name at least one recipient.");
   const content = { ...audience, payload: await readPayload(file ?? new Blob([text])) };
@@ -114,10 +129,16 @@ async function postRecord() {
     getElement("republish-hint").hidden = !audience.public;
     throw error;
   });
+  const isReplaced = fileInput.files?.[0] !== file || (!file && bodyInput.value !== text);
   if (!audience.public && recipientsInput.value === recipients) recipientsInput.value = "";
+  if (orderingKeyInput.value.trim() === orderingKey) orderingKeyInput.value = "";
   if (file && fileInput.files?.[0] === file) fileInput.value = "";
   if (!file && bodyInput.value === text) bodyInput.value = "";
   renderForm();
-  setContent("post-result", firstSubmissionTime ? `The node has one copy of this post, which you first submitted at ${formatTime(firstSubmissionTime)}.` : "The node has accepted your post.");
+  clearError(errorOutput);
+  const earlierPost = isReplaced && `your earlier post of ${description}`;
+  setContent("post-result", firstSubmissionTime
+    ? `The node has one copy of ${earlierPost || "this post"}, which you first submitted at ${formatTime(firstSubmissionTime)}.`
+    : `The node has accepted ${earlierPost || "your post"}.`, isReplaced ? " What the form holds now has not been posted." : "");
   addRecentPost({ ...response, ...audience, direction: "sent", body: content.payload, author: "", is_author_key_retired: false, cursor: "" });
 }

@@ -1,10 +1,10 @@
 // The inbox, outbox and timeline views. A page is loaded once per history entry: later
 // records only add a notice, so that no row moves.
 
-import { appendQuery, fetchResponse } from "./api.js";
+import { appendQuery, fetchJson, fetchResponse } from "./api.js";
 import { getElement, handleClicks, handleSubmissions, setContent, setEnabled } from "./dom.js";
 import { downloadResponse } from "./download.js";
-import { clearError, isBehindError, runAction } from "./errors.js";
+import { clearError, isBehindError, isNodeBehind, runAction } from "./errors.js";
 import { formatCount, formatNumber } from "./format.js";
 import { suggestMemberNames } from "./members.js";
 import { countArrivals, countShownMatches, loadPage } from "./record-page.js";
@@ -35,6 +35,9 @@ let rows = [];
 /** The applied filter, which the form's fields may no longer show. @type {RouteParameters} */
 let filter = {};
 let nextSearchTime = 0;
+/** The number of matches that a disclosure would hold. */
+let disclosableCount = 0;
+let disclosureController = new AbortController();
 
 export function initializeRecords() {
   suggestMemberNames("counterparty");
@@ -42,35 +45,55 @@ export function initializeRecords() {
   getElement("search-form").addEventListener("input", renderDisclosureToolbar);
   handleClicks("search-clear", () => pushRoute({}));
   handleClicks("records-stale", () => pushRoute({ ...getRoute().parameters, stale: "true" }));
-  handleClicks("records-latest", () => pushRoute({ ...filter, before: "end" }));
-  handleClicks("records-newer", () => pushRoute({ ...filter, after: page?.records.at(-1)?.cursor }));
-  handleClicks("records-older", () => pushRoute({ ...filter, before: page?.records[0].cursor }));
+  handleClicks("records-latest", () => pushRoute({ ...filter, stale: allowsStale(), before: "end" }));
+  handleClicks("records-newer", () => pushRoute({ ...filter, stale: allowsStale(), after: page?.records.at(-1)?.cursor }));
+  handleClicks("records-older", () => pushRoute({ ...filter, stale: allowsStale(), before: page?.records[0].cursor }));
   handleClicks("search-disclosure", () => runAction(getElement("search-disclosure"), getElement("search-error"), downloadDisclosure));
+}
+
+/** The user's consent to an outdated answer ends when the node has caught up. */
+function allowsStale() {
+  return isNodeBehind() ? getRoute().parameters.stale : undefined;
 }
 
 /** A disclosure is offered only while the form, the list and the file have the same filter. */
 function renderDisclosureToolbar() {
   const matchCount = page?.matchCount ?? 0;
-  getElement("disclosure-toolbar").hidden = getRoute().view === "outbox" || !hasCondition(filter) || matchCount === 0;
+  getElement("disclosure-toolbar").hidden = !page || disclosableCount === 0;
+  const matches = formatCount(matchCount, "match", "matches");
+  const contents = disclosableCount < matchCount ? `${formatNumber(disclosableCount)} of the ${matches}. The others, such as public posts, have no such proof` : matches;
   setEnabled("search-disclosure", isShownInForm(filter));
   setContent("disclosure-hint", isShownInForm(filter)
-    ? `One file that proves author, time and content of ${formatCount(matchCount, "match", "matches")}, except public posts. Whoever gets it can read them.`
+    ? `One file that proves author, time and content of ${contents}. Whoever gets it can read the records.`
     : "The filter has changed. Choose Search first, to see which records the file would reveal.");
 }
 
-/** Excludes the records that arrived after the displayed count. */
+/** Excludes the records that arrived after the displayed count. @param {string} latestCursor */
+function getDisclosureQuery(latestCursor) {
+  return { ...convertDates(filter), direction: getRoute().view === "inbox" ? "received" : filter.direction, through: latestCursor };
+}
+
+/** @param {LoadedPage} loaded @param {AbortSignal} signal @returns {Promise<number>} */
+async function countDisclosableMatches({ matchCount, anchor }, signal) {
+  if (getRoute().view === "outbox" || !hasCondition(filter) || !anchor) return 0;
+  const query = getDisclosureQuery(anchor.latestCursor);
+  if (query.direction === "received" || filter.counterparty) return matchCount; // No public post matches.
+  // The node has just caught up for the page.
+  return (await fetchJson(appendQuery("disclosure/count", { ...query, stale: true }), { signal })).record_count;
+}
+
 async function downloadDisclosure() {
   // Not every change of a field causes an input event.
   renderDisclosureToolbar();
   if (!isShownInForm(filter) || !page?.anchor) return;
-  const direction = getRoute().view === "inbox" ? "received" : filter.direction;
   const { matchCount, anchor: { latestCursor } } = page;
-  const fetchPage = createPageFetcher();
-  await downloadResponse("disclosure-search", appendQuery("disclosure", { ...convertDates(filter), direction, through: latestCursor }), async (file) => {
-    if (file.record_count <= matchCount && (await countShownMatches(fetchPage, latestCursor)).matchCount === matchCount) return;
+  const { signal } = disclosureController = new AbortController();
+  const fetchPage = createPageFetcher(signal);
+  await downloadResponse("disclosure-search", appendQuery("disclosure", { ...getDisclosureQuery(latestCursor), stale: allowsStale() }), async (file) => {
+    if (file.record_count <= disclosableCount && (await countShownMatches(fetchPage, latestCursor)).matchCount === matchCount) return;
     discardPage();
     throw new Error("No file was saved, because the matches have changed since this list was shown. Check the new list first.");
-  });
+  }, signal);
 }
 
 /** Makes the next refresh load the list anew. */
@@ -98,6 +121,7 @@ async function updatePage(fetchPage, shown, latestCursor) {
 
 export function openRecords() {
   const { view } = getRoute();
+  disclosureController.abort(new Error("No file was saved, because you left the list before its disclosure arrived."));
   page = undefined;
   rows = [];
   nextSearchTime = 0;
@@ -123,13 +147,13 @@ export async function refreshRecords(signal) {
     let waitMs = 0;
     const fetchPage = createPageFetcher(signal, (durationMs) => { waitMs += durationMs; });
     if (page?.anchor) await updatePage(fetchPage, page, page.anchor.latestCursor);
-    if (!page?.anchor) await showPage(fetchPage);
+    if (!page?.anchor) await showPage(fetchPage, signal);
     nextSearchTime = performance.now() + Math.min((performance.now() - startTime - waitMs) * SEARCH_DELAY_FACTOR, MAX_SEARCH_DELAY_MS);
     getElement("records-stale").hidden = true;
   } catch (error) {
     if (signal.aborted || page?.anchor) throw error;
     setContent("record-count", "Not available");
-    getElement("records-stale").hidden = !isBehindError(error) || Boolean(filter.stale);
+    getElement("records-stale").hidden = !isBehindError(error) || Boolean(allowsStale());
     throw error;
   }
 }
@@ -143,21 +167,23 @@ function createPageFetcher(signal, addWait) {
   const { path, counterpartyParameter } = LISTS[getRoute().view];
   const { counterparty, ...parameters } = convertDates(filter);
   return async (query) => {
-    const { headers, value } = await fetchResponse(appendQuery(path, { ...parameters, [counterpartyParameter]: counterparty, ...query }), { signal });
+    const { headers, value } = await fetchResponse(appendQuery(path, { ...parameters, [counterpartyParameter]: counterparty, stale: allowsStale(), ...query }), { signal });
     signal?.throwIfAborted();
     for (const [, durationMs] of (headers.get("Server-Timing") ?? "").matchAll(/wait;dur=(\d+)/g)) addWait?.(Number(durationMs));
     return value;
   };
 }
 
-/** @param {PageFetcher} fetchPage */
-async function showPage(fetchPage) {
+/** @param {PageFetcher} fetchPage @param {AbortSignal} signal */
+async function showPage(fetchPage, signal) {
   const { view, parameters } = getRoute();
   const { after, before = after || view === "timeline" ? undefined : "end" } = parameters;
   const { anchor } = getViewState();
   const restored = anchor && await loadPage(fetchPage, anchor);
   // The records of an anchor can leave the list, such as that of queued posts.
-  page = restored?.records.length ? restored : await loadPage(fetchPage, { after, before, limit: PAGE_LENGTH });
+  const loaded = restored?.records.length ? restored : await loadPage(fetchPage, { after, before, limit: PAGE_LENGTH });
+  disclosableCount = await countDisclosableMatches(loaded, signal);
+  page = loaded;
   if (page.records.length > 0) updateViewState({ anchor: page.anchor });
   rows = (view === "timeline" ? page.records : page.records.toReversed()).map((record) => new RecordRow(record));
   getElement("records").replaceChildren(...rows.map((row) => row.element));

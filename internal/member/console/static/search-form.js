@@ -18,8 +18,7 @@ export function fillSearchForm() {
 
 /** @returns {RouteParameters} */
 export function readFilter() {
-  const values = fields.filter((field) => !field.closest("label")?.hidden).map((field) => [field.name, field.value.trim()]);
-  return { ...Object.fromEntries(values), stale: getRoute().parameters.stale };
+  return Object.fromEntries(fields.filter((field) => !field.closest("label")?.hidden).map((field) => [field.name, field.value.trim()]));
 }
 
 /** @param {RouteParameters} filter */

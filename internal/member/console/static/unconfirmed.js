@@ -22,6 +22,9 @@ const DATABASE_ID_KEY = "meridian-database-id-v1";
  * @type {Map<string, UnconfirmedPost>}
  */
 const unansweredPosts = new Map();
+/** The idempotency keys that the node has acknowledged to another tab. @type {Set<string>} */
+const keysConfirmedElsewhere = new Set();
+const confirmationChannel = new BroadcastChannel("meridian-confirmations-v1");
 
 /**
  * Repeats the writes and removals that local storage has lost in a crash.
@@ -51,6 +54,10 @@ function throwStorageError(cause) {
 
 export async function initializeUnconfirmed() {
   addEventListener("storage", renderUnconfirmed);
+  confirmationChannel.addEventListener("message", ({ data }) => {
+    keysConfirmedElsewhere.add(data);
+    renderUnconfirmed();
+  });
   await recoverPosts().catch(() => {}); // sendIdempotently repeats it, and reports its error.
   renderUnconfirmed();
 }
@@ -105,6 +112,7 @@ export async function sendIdempotently(content, description, sendRequest) {
   try {
     const response = await sendRequest({ idempotency_key: post.idempotency_key, first_submission_time: post.first_submission_time }, postTime);
     await removePost(storageKey);
+    confirmationChannel.postMessage(post.idempotency_key);
     return { response, firstSubmissionTime: previous ? postTime : undefined };
   } catch (error) {
     // The refusal of a repetition says nothing about the first request.
@@ -117,16 +125,23 @@ export async function sendIdempotently(content, description, sendRequest) {
 
 function renderUnconfirmed() {
   const storageKeys = [...new Set([...Object.keys(localStorage), ...unansweredPosts.keys()])].filter((key) => key.startsWith(STORAGE_KEY_PREFIX)).sort();
-  updateRows(getElement("unconfirmed"), storageKeys, (key) => key, createUnconfirmedNotice);
+  updateRows(getElement("unconfirmed"), storageKeys, (key) => `${key} ${isConfirmedElsewhere(key)}`, createUnconfirmedNotice);
+}
+
+/** @param {string} storageKey */
+function isConfirmedElsewhere(storageKey) {
+  return keysConfirmedElsewhere.has(loadPost(storageKey)?.idempotency_key ?? "");
 }
 
 /** @param {string} storageKey */
 function createUnconfirmedNotice(storageKey) {
   const post = loadPost(storageKey);
   const time = post?.postTime ?? post?.first_submission_time;
-  const notice = createNotice("warning", `Your post${time ? ` of ${formatTime(time)}` : ""} is not confirmed.`,
-    (post?.description ? `It had ${post.description}. ` : "") +
-    "Choose the same readers and post the same content again: it is saved only once. After you dismiss this notice, the same content counts as a new record.");
+  const [severity, outcome, advice] = isConfirmedElsewhere(storageKey)
+    ? /** @type {const} */ (["good", "was confirmed in another tab", "Posting it again here adds no copy."])
+    : /** @type {const} */ (["warning", "is not confirmed", "Choose the same readers and post the same content again: it is saved only once."]);
+  const notice = createNotice(severity, `Your post${time ? ` of ${formatTime(time)}` : ""} ${outcome}.`,
+    `${post?.description ? `It had ${post.description}. ` : ""}${advice} After you dismiss this notice, the same content counts as a new record.`);
   const button = Object.assign(createElement("button", "", "Dismiss"), { type: "button" });
   button.addEventListener("click", async () => {
     await removePost(storageKey);
