@@ -99,12 +99,13 @@ func runDevCluster(ctx context.Context, cluster *devnet.Cluster, maxDiskSize int
 	member := cluster.Members[0]
 	fmt.Fprintf(output, `Ready after %.1[1]fs. Nodes, tokens and logs are listed in %[2]s
 
-Post a first entry:
-  curl -H 'Authorization: Bearer %[4]s' --data-binary 'Container discharged' %[3]s/v1/entries
+Post a first record, which is sealed to %[7]s:
+  curl -H 'Authorization: Bearer %[4]s' --data-binary 'Container discharged' '%[3]s/v1/records?to=%[7]s'
 
 Or use the commands, in another terminal:
   %[5]s
-  echo 'Container discharged' | meridian submit --public --wait
+  echo 'Container discharged' | meridian submit --to %[7]s --wait
+  meridian search Container
 
 Open the console:
   %[3]s/#token=%[4]s
@@ -113,7 +114,7 @@ Decoys, which look like sealed records, fill every block. Readable entries are p
 The cluster stops at %.3[6]g GB of disk space. Press Ctrl-C to stop it earlier.
 
 `, time.Since(startTime).Seconds(), cluster.GetManifestPath(), member.APIURL, member.APIToken, formatConfigExport(member.SettingsFile),
-		float64(maxDiskSize)/devnet.Gigabyte)
+		float64(maxDiskSize)/devnet.Gigabyte, cluster.Members[1%len(cluster.Members)].Name)
 	// A goroutine prints, so that a full output pipe cannot block the shutdown.
 	go cluster.WatchBlocks(ctx, func(block client.Block) { fmt.Fprint(output, formatDevBlock(block)) })
 	return explainDiskLimit(cluster, devnet.WatchDiskUsage(ctx, cluster.Directory, maxDiskSize))
