@@ -10,70 +10,62 @@ SIMD_ENVIRONMENT := $(shell \
 TUNED_GO := $(SIMD_ENVIRONMENT) CGO_ENABLED=0 go
 TYPESCRIPT_VERSION := 5.9.3
 
-.PHONY: build test test-full test-packages test-processes test-compute test-quick test-race test-planted test-network lint install release
+.PHONY: build test test-full test-network lint install release
 
 build:
 	$(TUNED_GO) build -trimpath -o bin/meridian ./cmd/meridian
 
-# Tests also build executables, including both releases. With -trimpath those builds share their
+# Tests also build executables, including the releases. With -trimpath those builds share their
 # compiled dependencies. Tests need no debug information, and the target lint runs go vet.
 TEST_ENVIRONMENT := CGO_ENABLED=0 GOFLAGS='$(shell go env GOFLAGS) -trimpath -vet=off -gcflags=all=-dwarf=false -ldflags=-w'
 TEST_GO := $(TEST_ENVIRONMENT) $(SIMD_ENVIRONMENT) go
 # Go's cache of test results does not notice a change in the source of those executables.
-RUN_TESTS = $(TEST_GO) test -count=1 -timeout 60m
-IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice -n 19) env GOGC=400
-join_patterns = '$(shell echo $(1) | tr ' ' '|')'
+TEST_ARGUMENTS = test -count=1 -timeout 60m $(TEST_FLAGS)
+RUN_TESTS = $(TEST_GO) $(TEST_ARGUMENTS)
+IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice -n 19)
 
-# Process tests run clusters in real time, so they run one at a time. Compute tests have
-# no real-time timeout, so they can use just the processor time that those leave idle.
-PROCESS_PACKAGES := $(addprefix ./test/,cluster console faults member wire)
-COMPUTE_PACKAGES := ./ledger $(addprefix ./test/,adversary collusion countleak faults/history) \
-	$(addprefix ./internal/,sim sequence storage/... crypto/... member/private/... protocol/...)
-OTHER_PACKAGES = $(filter-out $(shell go list ./test/operations $(PROCESS_PACKAGES) $(COMPUTE_PACKAGES)),$(shell go list ./...))
+# `make suite-NAME` runs one suite, with the flags of `go test` in TEST_FLAGS.
+# A process suite runs clusters in real time. A compute suite has no real-time timeout.
+PROCESS_SUITES := cluster console faults member operations wire
+COMPUTE_SUITES := simulator adversary compute
+packages.simulator := ./internal/sim
+packages.adversary := $(addprefix ./test/,adversary collusion countleak)
+packages.compute := ./ledger ./test/faults/history $(addprefix ./internal/,sequence storage/... crypto/... member/private/... protocol/...)
+# The suite `other` has every remaining package, so that no new one is left out.
+packages.other = $(filter-out $(shell go list $(PROCESS_SUITES:%=./test/%) $(foreach suite,$(COMPUTE_SUITES),$(packages.$(suite)))),$(shell go list ./...))
 
-# To take about ten minutes on two cores, the target test leaves the longest runs to test-full.
-# It runs QUICK_CASES of them, and three of the operator procedures (journal/test-duration.md).
-LONG_TESTS := TestDefaultRange/properties_hold TestDefaultRange/recovery_is_bounded TestMutationIsDetected \
-	TestResumptionWithoutIntactDisksForks TestDishonestServersCannotExcludeMemberUndetected \
-	TestOnlyBacklogsOfOutagesAreHeld TestWire/planted_delay TestLongGapDoesNotShowADiskStall \
-	TestNoKindOfClientStarvesAnother TestReleasedClientsStillWork TestKnownIssueOverloadExceedsRecoveryTargets \
-	TestTablesLeaveRoomForFourColluders/long_repeated_pauses
-QUICK_OPERATIONS := TestDiskLoss TestRolledBackReplicasLoseNothing TestRosterMoreThanDoublesInTwoChanges
-QUICK_CASES := TestMutationIsDetected/replica_skips_fsync TestDishonestServersCannotExcludeMemberUndetected/false_tag
-SKIP_FLAG = -skip $(call join_patterns,$(SKIPPED_TESTS))
+# The short tier. Process suites run one at a time, and compute suites use the processor time that they leave idle.
+test: TEST_FLAGS := -short
+test test-full: compile-tests
+	@$(MAKE) --no-print-directory --keep-going --jobs=2 TEST_FLAGS='$(TEST_FLAGS)' process-suites compute-suites
 
-test:
-	@$(MAKE) --no-print-directory test-packages SKIPPED_TESTS='$(LONG_TESTS)' OPERATIONS_TESTS='$(QUICK_OPERATIONS)'
-	@GOGC=400 $(RUN_TESTS) -run $(call join_patterns,$(QUICK_CASES)) ./internal/sim ./test/adversary
-
-# Every test, and those of the kernels again in a build without the simd experiment.
-test-full: test-packages
-	GOGC=400 $(TEST_ENVIRONMENT) go test -timeout 60m $(addprefix ./internal/crypto/,dpf/... curve count)
-
-test-packages:
+# Fills the build cache, so that compilers do not compete with real-time tests.
+compile-tests:
 	GOGC=400 $(TEST_GO) build ./...
-	@$(MAKE) --no-print-directory --jobs=2 test-processes test-compute
 
-test-processes:
-	@$(RUN_TESTS) -p 1 $(SKIP_FLAG) $(PROCESS_PACKAGES)
-	@$(RUN_TESTS) -run $(call join_patterns,$(OPERATIONS_TESTS)) ./test/operations
-	@GOGC=400 $(RUN_TESTS) $(OTHER_PACKAGES)
+process-suites:
+	@$(MAKE) --no-print-directory --jobs=1 $(PROCESS_SUITES:%=suite-%) suite-other
 
-test-compute:
-	@$(IDLE_PRIORITY) $(RUN_TESTS) $(SKIP_FLAG) $(COMPUTE_PACKAGES)
+compute-suites:
+	@$(IDLE_PRIORITY) $(MAKE) --no-print-directory --jobs=1 $(COMPUTE_SUITES:%=suite-%)
 
-# The packages that start no cluster and no simulation.
-test-quick:
-	GOGC=400 $(TEST_GO) test ./client ./disclosure ./ledger \
-		$(addprefix ./internal/,crypto/... server/... protocol protocol/admission protocol/capacity protocol/delivery member/mailbox sequence)
+$(PROCESS_SUITES:%=suite-%): suite-%:
+	@$(RUN_TESTS) ./test/$*
+
+$(COMPUTE_SUITES:%=suite-%) suite-other: suite-%:
+	@GOGC=400 $(RUN_TESTS) $(packages.$*)
+
+# The kernels in a build without the simd experiment.
+suite-portable:
+	@GOGC=400 $(TEST_ENVIRONMENT) GOEXPERIMENT=nosimd go $(TEST_ARGUMENTS) ./internal/crypto/...
 
 # The race detector needs cgo, which the product does not use.
-test-race:
-	$(SIMD_ENVIRONMENT) go test -race -timeout 60m ./client ./ledger $(addprefix ./internal/,cli/... crypto/count daemon gate \
+suite-race:
+	@$(SIMD_ENVIRONMENT) go $(TEST_ARGUMENTS) -race ./client ./ledger $(addprefix ./internal/,cli/... crypto/count daemon gate \
 		httpserver member/... meter parallel protocol/... server/... storage/... transport)
 
-test-planted:
-	GOGC=400 $(RUN_TESTS) -run TestMutationIsDetected ./internal/sim -sim.mutations
+suite-planted:
+	@GOGC=400 $(RUN_TESTS) -run TestMutationIsDetected ./internal/sim -sim.mutations
 
 # Real processes behind emulated links. SCENARIOS selects some (docs/benchmarking.md).
 test-network: build

@@ -11,6 +11,14 @@ import (
 	"testing"
 )
 
+// SkipIfShort leaves a long test out of the short tier, which make test runs. CI runs every tier.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test is too long for -short")
+	}
+}
+
 // RequireSuccess ends the test if err is not nil.
 func RequireSuccess(t testing.TB, err error) {
 	t.Helper()
