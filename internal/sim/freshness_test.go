@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -58,6 +59,7 @@ func TestWorkerListsMembersAfterACheckpointInAPause(t *testing.T) {
 // Slow rounds are certified after the last heartbeat that reaches the stand-alone workers, which
 // still count their replicas as live at the report deadline.
 func TestReportFromOldHeartbeatsAnswersNoLaterRead(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// With short rounds, that also holds for the report on the member's next submission.
 	for _, roundDuration := range []time.Duration{time.Second, 250 * time.Millisecond} {
 		options := ledgertest.Options{MemberCount: 4, WorkerCount: 1}

@@ -141,6 +141,7 @@ func TestKnownIssueRoundsResumeLateOnLongPaths(t *testing.T) {
 
 // The stripes take 57% of the declared link rate, so the budget for catch-up is at its minimum.
 func TestKnownIssueReturningMembersCatchUpSlowlyOnBusyLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const replicaCount, memberCount, linkUse = 3, 6, 0.57
 	result := runSchedule(newOptions(0), func(s *simulation) {

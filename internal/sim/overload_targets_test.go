@@ -19,6 +19,7 @@ var overloadTargets = map[string]loadScenario{
 
 // TestOverloadTargets runs in the memoizing binary.
 func TestOverloadTargets(t *testing.T) {
+	testutil.SkipIfShort(t)
 	if !*hasLoad {
 		t.Skip("-sim.load is not set")
 	}
@@ -40,11 +41,13 @@ func runOverloadTarget(t *testing.T, name string) (output string, err error) {
 }
 
 func TestStarvedProcessorsCauseFewWorkerChanges(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, err := runOverloadTarget(t, "worker_changes")
 	testutil.RequireSuccess(t, err)
 }
 
 func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
+	testutil.SkipIfShort(t)
 	errExcessCost := errors.New("a recovery exceeds its target")
 	output, err := runOverloadTarget(t, "block_gap")
 	if violation := regexp.MustCompile(`seed \d+: .* the cost is .*`).FindString(output); violation != "" {
@@ -55,6 +58,7 @@ func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
 
 // A seed keeps its cluster and its first faults when the code changes, but not its exact timing.
 func TestSeedsThatFailedEarlier(t *testing.T) {
+	testutil.SkipIfShort(t)
 	binaryPath := filepath.Join(t.TempDir(), "sim.test")
 	buildBinary(t, binaryPath)
 	for seed, isLoadSeed := range map[int]bool{20851: false, 21094: false, 701379: false, 13: true, 34: true, 56: true} {

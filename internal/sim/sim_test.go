@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/parallel"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -129,6 +130,7 @@ func TestDefaultRange(t *testing.T) {
 		"recovery is bounded": {"-sim.load", "-test.run=^TestLoadScenarios$"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testutil.SkipIfShort(t)
 			output, err := runBinary(t, binaryPath, arguments...)
 			if t.Log(output); err != nil {
 				t.Error(err)

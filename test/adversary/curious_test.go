@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
 )
@@ -256,6 +257,7 @@ func findHighestScore(scores map[string]float64, prefix string) (highestName str
 }
 
 func TestCuriousServers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	recorded, rounds := recordTranscript(t)
 	t.Run("two groups learn no author", func(t *testing.T) { checkAuthorsAreHidden(t, recorded) })

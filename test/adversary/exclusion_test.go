@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 
@@ -160,6 +161,7 @@ func (s scenario) checkExclusion(t *testing.T, c *coalition) {
 }
 
 func TestDishonestServersCannotExcludeMemberUndetected(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) { runRoles(t, s.checkExclusion, s.role, twoGroups) })
@@ -215,6 +217,7 @@ func (c *coalition) recordOverdueExclusion() []roundRecord {
 // A worker that delays its tables becomes the aggregator of a ledger that is always
 // overdue. A delay is then no fault, and only the bound in blocks remains.
 func TestAlwaysOverdueAggregatorExcludesFromFewBlocks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startCoalition(t, oneWorker)
 	records := c.recordOverdueExclusion()

@@ -35,6 +35,7 @@ func TestKnownIssuePartialSubmissionsBlameAnHonestGroup(t *testing.T) {
 // Rounds must go on while every group has an honest majority. The worker can become the
 // aggregator, whose table is the group's sum.
 func TestKnownIssueWorkerThatWithholdsItsTableHaltsTheLedger(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	errHalted := errors.New("one dishonest worker stops all blocks")
 	c := startCoalition(t, oneWorker)
@@ -48,6 +49,7 @@ func TestKnownIssueWorkerThatWithholdsItsTableHaltsTheLedger(t *testing.T) {
 }
 
 func TestKnownIssueAlwaysOverdueAggregatorMutesAMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	var result error
 	if count := computeLongestRun(startCoalition(t, oneWorker).recordOverdueExclusion(), isServed, nil); count > maxExcludedRoundCount {
@@ -58,6 +60,7 @@ func TestKnownIssueAlwaysOverdueAggregatorMutesAMember(t *testing.T) {
 
 // The start-up barrier needs a confirmed height from every group.
 func TestKnownIssueOneGroupMutesARestartedMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startCoalition(t, newGroupRole(0))
 	c.rewriteSent(func(frame *lockstep.Frame) bool {

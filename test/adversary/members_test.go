@@ -84,6 +84,7 @@ func TestJammersOnlyDelayHonestEntries(t *testing.T) {
 
 // Release edd0bbd met the limit with this capacity, and without extra rounds for any entry.
 func TestKnownIssueJammersDelayEntriesOfASmallTable(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	// Each subtest has its own seed, and a few seeds meet the limit.
 	var err error

@@ -265,6 +265,7 @@ func (c *paddedCoalition) checkDeviation(d stepDeviation, rounds [2]uint64) {
 }
 
 func TestDeviationFromPaddedRoundRevealsNoRealCount(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runEachGroup(t, writeInOddRounds, func(_ *testing.T, c *paddedCoalition) {
 		editsByRound := map[uint64]edits{}
 		c.rewriteSent(func(frame *lockstep.Frame) bool {

@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 
@@ -121,6 +122,7 @@ func (c *coalition) readTelemetry() (telemetry []byte) {
 }
 
 func TestServersRetainNoShareOrUnsavedAttempt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	disks := new(writeLog)
 	c := &coalition{role: twoGroups, t: t, Cluster: lockstep.Start(t, lockstep.Options{

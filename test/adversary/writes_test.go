@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
 	"meridian.example/meridian/test/internal/lockstep"
@@ -158,6 +159,7 @@ func (d *deviationTest) checkDeviation(t *testing.T, category dishonest.Category
 }
 
 func TestInvalidSubmissionsAffectNoHonestEntry(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, category := range map[string]dishonest.Category{"malformed": dishonest.Malformed, "duplicated": dishonest.Duplicated, "partial": dishonest.Partial} {
 		t.Run(name, func(t *testing.T) {

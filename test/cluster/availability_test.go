@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/protocol/submission"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -29,6 +30,7 @@ func TestKilledReplicaOnlyDelaysEntries(t *testing.T) {
 }
 
 func TestLostQuorumPausesRoundsUntilItReturns(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	// A group tolerates the loss of the listed replicas, and not of replica 0 as well.
 	for replicaCount, tolerated := range map[int][]uint8{3: {2}, 4: {3}, 5: {3, 4}} {

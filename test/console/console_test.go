@@ -26,6 +26,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// shortSubtestCount is the number of subtests that run with -short.
+const shortSubtestCount = 4
+
 // fixture is one subtest's use of the shared cluster and browser tab.
 type fixture struct {
 	*tab
@@ -54,7 +57,7 @@ func TestConsole(t *testing.T) {
 	defer cancel()
 	testutil.RequireSuccess(t, cluster.WaitUntilReady(ctx))
 
-	for _, subtest := range []struct {
+	for index, subtest := range []struct {
 		name string
 		run  func(*fixture)
 	}{
@@ -106,6 +109,9 @@ func TestConsole(t *testing.T) {
 		{"stopped processes", testStoppedProcesses},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {
+			if index >= shortSubtestCount {
+				testutil.SkipIfShort(t)
+			}
 			subtestTab := *sharedTab
 			subtestTab.T = t
 			subtest.run(&fixture{tab: &subtestTab, cluster: cluster, tokens: tokens})

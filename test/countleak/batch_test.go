@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/parallel"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // findBatchAuthor returns the member whose exclusions best explain the transcript.
@@ -38,6 +39,7 @@ func (e *experiment) countNamedAuthors(sampleCount int) []atomic.Int64 {
 }
 
 func TestBatchAuthorIsNotNamed(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runOnBothTables(t, checkBatchAuthorIsNotNamed)
 }
 

@@ -70,6 +70,7 @@ func newTablePrimitives(projectionCount, cellCount, writeCount, roundCapacity in
 // The tables and limits are those of release edd0bbd. Its sixth table has fewer cells than attempts,
 // which CheckLimits refuses.
 func TestKnownIssueFirstReleaseOverloadGoodput(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	burst := workload{load: load{rate: 1}, burstMemberCount: fullRosterSize, burstSize: 8, roundCount: 50}
 	for _, test := range []struct{ projectionCount, cellCount, writeCount, roundCapacity, minGoodput int }{

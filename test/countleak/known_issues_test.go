@@ -25,6 +25,7 @@ func (e experiment) checkAnonymity(attacker coalition, targetRate float64) error
 
 // A supplier learns whether its decoy was used, which depends on the number of real entries.
 func TestKnownIssueSuppliersRecognizeABusyMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, rosterSize := range []int{12, 300} {
 		t.Run(fmt.Sprint("one member of ", rosterSize), func(t *testing.T) {
 			e := experiment{getPrimitives(rosterSize), cut, meanLoad}
@@ -35,6 +36,7 @@ func TestKnownIssueSuppliersRecognizeABusyMember(t *testing.T) {
 
 // Each overflow compares the number of real entries with a threshold that the colluders choose.
 func TestKnownIssueOverflowsRevealAModerateRate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		table    *primitives
 		strategy strategy

@@ -123,6 +123,7 @@ func TestModelMatchesRealProtocol(t *testing.T) {
 }
 
 func TestRealProtocolWithoutPaddingDiffersFromModel(t *testing.T) {
+	testutil.SkipIfShort(t)
 	skipUnlessLong(t)
 	overlay := testutil.WriteOverlay(t, testutil.ReplaceSource("internal/server/aggregator/padding.go", "range result.Decoys", "$0[:0]"))
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", "TestModelMatchesRealProtocol", ".").CombinedOutput()

@@ -3,10 +3,13 @@ package countleak
 import (
 	"slices"
 	"testing"
+
+	"meridian.example/meridian/internal/testutil"
 )
 
 // Without an overflow, four colluders learn only what any four suppliers do. The long run also checks the AUC.
 func TestTablesLeaveRoomForFourColluders(t *testing.T) {
+	testutil.SkipIfShort(t)
 	cancelledTables := singleStrategies[slices.IndexFunc(singleStrategies, func(s strategy) bool { return s.name == "cancelled tables" })]
 	// These outages put all members in FIFO order.
 	newRepeatedPauses := func(roundCount uint64, strideShift uint8) strategy {

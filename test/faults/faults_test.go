@@ -41,6 +41,7 @@ const (
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	executable := testutil.BuildExecutable(t, injectionEdits...)
 	for offset := range uint64(*clusterCount) {
 		seed := *firstSeed + offset

@@ -47,6 +47,7 @@ type holdCase struct {
 // Void rounds give every entry a debt, and can leave a rule without a case. The schedules then also
 // run with longer rounds, which the machine can keep. A violation in any history fails the test.
 func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
+	testutil.SkipIfShort(t)
 	executable := testutil.BuildExecutable(t, injectionEdits...)
 	for roundDuration := cmp.Or(*holdRoundDuration, testutil.ScaleRoundDuration(t, 125*time.Millisecond, roundProcessorTime)); ; roundDuration *= 2 {
 		var report *history.Report

@@ -19,6 +19,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 )
 
 const (
@@ -62,6 +63,7 @@ func (t *memberTest) startClients(clientCount int, text string, expectedCode int
 }
 
 func TestNoKindOfClientStarvesAnother(parent *testing.T) {
+	testutil.SkipIfShort(parent)
 	t := newMemberTest(parent, 1)
 	for _, pid := range t.node.ListPIDs() {
 		t.requireSuccess(unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryLimit, Max: memoryLimit}, nil))

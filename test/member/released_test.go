@@ -11,6 +11,7 @@ import (
 )
 
 func TestReleasedClientsStillWork(parent *testing.T) {
+	testutil.SkipIfShort(parent)
 	// The first release cannot hash a later block header, so it reads no receipt or checkpoint.
 	for commit, readsProofs := range map[string]bool{"edd0bbd": false, "1436264": true, "359ac9d": true} {
 		t := newMemberTest(parent, 2)

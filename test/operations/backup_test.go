@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/testutil"
 )
 
 // checkBackupPolicies requires that a backup either copies or knowingly omits each file of each node.
@@ -25,6 +26,7 @@ func (d *deployment) checkBackupPolicies() {
 
 // The blocks that a member missed are pruned, so only its pruned index shows that a key is new.
 func TestRestoredMemberKnowsItsPrunedBlocks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := createDeployment(t)
 	d.addSettings("carrier", "retain_blocks = 1")

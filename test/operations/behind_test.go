@@ -39,6 +39,7 @@ func (d *deployment) expectFirstAnswer(name string, expected int, call func() er
 }
 
 func TestMemberThatIsBehindGivesNoWrongAnswer(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.takeSnapshots("carrier")

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -89,6 +90,7 @@ func (d *deployment) verifyReceipt(member string, id ledger.Hash, payload string
 }
 
 func TestMemberAndParameterChanges(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startLoad(observerName, "carrier", "customs", "terminal")
@@ -169,6 +171,7 @@ func (d *deployment) checkUnusedKeyIsKept(name string) {
 }
 
 func TestServerChanges(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startLoad(foundingMemberNames...)
@@ -222,6 +225,7 @@ func TestServerChanges(t *testing.T) {
 }
 
 func TestBootstrapAfterAllReplicasMoved(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startLoad(foundingMemberNames...)

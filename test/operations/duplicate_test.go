@@ -46,6 +46,7 @@ func (d *deployment) expectInboxCount(member string, expected int) {
 }
 
 func TestRepetitionAfterOldBackupIsSavedOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const entryCount, recordCount = 10, 3
 	d := createDeployment(t)
@@ -79,6 +80,7 @@ func TestRepetitionAfterOldBackupIsSavedOnce(t *testing.T) {
 }
 
 func TestFileIsPostedOnceAfterLostDiskAndRotation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const recordCount = 2000
 	d := startDeployment(t)

@@ -61,6 +61,7 @@ func TestAPIAddressStaysBoundWithoutPrivateProcess(t *testing.T) {
 
 // The listener stands for a killed private process, whose lock was in a replaced data_dir.
 func TestStartWaitsForTheAddressOfAPredecessorWithoutLock(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := createDeployment(t)
 	listener := must.Get(net.Listen("tcp", d.nodes["carrier"].httpAddress))
@@ -90,6 +91,7 @@ func TestStartWaitsForTheAddressOfAPredecessorWithoutLock(t *testing.T) {
 }
 
 func TestWaitForPredecessorIsLoggedAndAddressConflictIsFatal(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := createDeployment(t)
 	carrier, path := d.nodes["carrier"], d.getPath("carrier/data")
@@ -106,6 +108,7 @@ func TestWaitForPredecessorIsLoggedAndAddressConflictIsFatal(t *testing.T) {
 }
 
 func TestMemberStartsWithInheritedDescriptorsAndLimits(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, c := range []struct{ name, script, file, path string }{
 		{"token on a pipe", `mkfifo -m 600 pipe; (cat api.token >pipe &); exec "$@"`, "api.token", "pipe"},
@@ -151,6 +154,7 @@ func TestReplacementKeepsTheLatestValidToken(t *testing.T) {
 }
 
 func TestFrozenPublicProcessFailsTheLivenessProbe(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	carrier := d.nodes["carrier"]
@@ -178,6 +182,7 @@ func TestFrozenPublicProcessFailsTheLivenessProbe(t *testing.T) {
 }
 
 func TestAPIRefusesRequestsWhileThePrivateProcessCannotOpenItsDirectory(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	carrier, path := d.nodes["carrier"], d.getPath("carrier/data")
@@ -215,6 +220,7 @@ func TestAPIRefusesRequestsWhileThePrivateProcessCannotOpenItsDirectory(t *testi
 }
 
 func TestConnectionsAreRefusedWhileThePrivateProcessCannotBeExecuted(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := createDeployment(t)
 	carrier, program := d.nodes["carrier"], d.getPath("carrier/meridian")
@@ -248,6 +254,7 @@ func TestConnectionsAreRefusedWhileThePrivateProcessCannotBeExecuted(t *testing.
 }
 
 func TestTokenIsReplacedWhileAnotherIsOnAPipe(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, c := range []struct{ name, script, path string }{
 		{"named pipe", `mkfifo -m 600 pipe; (echo read-token >pipe &); exec "$@"`, "pipe"},

@@ -48,6 +48,7 @@ func formatChangeRequest(body string, missingSize int) string {
 }
 
 func TestStalledClientsKeepAServerWithinItsMemory(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const memberCount, connectionsPerMember = 200, 6
 	cluster := must.Get(devnet.Open(t.TempDir(), devnet.Options{Executable: executable, Shape: devnet.Shape{SwarmMemberCount: memberCount, ReplicaCount: 3, Parameters: ledger.DefaultParameters()}}))
 	defer cluster.Close()

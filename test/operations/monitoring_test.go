@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/testutil"
 )
 
 var metricNamePattern = regexp.MustCompile(`\b(?:meridian|process)_[a-z_]*[a-z]\b`)
@@ -74,6 +76,7 @@ func (d *deployment) checkMetricNames(path string, names ...string) {
 }
 
 func TestMetricsDescribeFailures(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startLoad(observerName, "carrier")

@@ -57,6 +57,7 @@ func (d *deployment) waitForFullBlocks(blockCount int) {
 
 // SIGSTOP is the limit of private work that does not yield, such as a garbage collection.
 func TestSendPathDoesNotWaitForThePrivateHalf(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startLoad("carrier")
@@ -104,6 +105,7 @@ func TestPrivateProcessIsReplacedWithoutLossOrDuplicate(t *testing.T) {
 }
 
 func TestFrozenPublicProcessCausesNoStaleAnswer(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	carrier := d.nodes["carrier"]
@@ -119,6 +121,7 @@ func TestFrozenPublicProcessCausesNoStaleAnswer(t *testing.T) {
 }
 
 func TestFrozenPrivateProcessEndsWithItsNode(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startLoad("carrier")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
 )
 
@@ -47,6 +48,7 @@ func (d *deployment) waitUntilPruned(member string, height uint64) {
 }
 
 func TestRollingRestart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startLoad(foundingMemberNames...)
@@ -68,6 +70,7 @@ func TestRollingRestart(t *testing.T) {
 }
 
 func TestDiskLoss(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startLoad(foundingMemberNames...)
@@ -106,6 +109,7 @@ func TestDiskLoss(t *testing.T) {
 }
 
 func TestCheckpointAndRetention(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	// offlineBlockCount is several segments of a member with retain_blocks = 1.
 	const offlineBlockCount = 40

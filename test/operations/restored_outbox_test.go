@@ -3,9 +3,12 @@ package operations
 import (
 	"os"
 	"testing"
+
+	"meridian.example/meridian/internal/testutil"
 )
 
 func TestRestoredOutboxOfPublicEntriesIsReported(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const exitCodeIncomplete, listCommand = 6, "outbox --config carrier/settings.toml"
 	d := startDeployment(t)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/testutil"
 )
 
 var outageDuration = flag.Duration("outage", 0, "outage after which TestTimeToSaveAfterReturn measures; 0 skips it")
@@ -37,6 +38,7 @@ func (d *deployment) measureReturn(name string) {
 
 // This measurement has rounds of the default duration, and needs an idle machine.
 func TestTimeToSaveAfterReturn(t *testing.T) {
+	testutil.SkipIfShort(t)
 	if *outageDuration == 0 {
 		t.Skip("pass -outage 10m")
 	}

@@ -67,6 +67,7 @@ func (d *deployment) expectSameChain(name string, injectFault func()) {
 }
 
 func TestRolledBackReplicasLoseNothing(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d, replicas := startDeployment(t), listReplicaNames(groupNames...)
 	d.startLoad(observerName, "customs")
@@ -138,6 +139,7 @@ func (d *deployment) retireForkEvidence(names ...string) {
 
 // The only node that is not rolled back is offline until its heights have other blocks.
 func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d, replicas, witness := startDeployment(t), listReplicaNames(groupNames...), foundingMemberNames[4]
 	others, all := slices.Concat(replicas, foundingMemberNames[:4]), slices.Concat(replicas, foundingMemberNames)
@@ -184,6 +186,7 @@ func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 }
 
 func TestForkIsResolvedToABranchThatOnlyAMemberHolds(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const extraBlockCount = 60
 	d, replicas, holder := startDeployment(t), listReplicaNames(groupNames...), foundingMemberNames[4]
@@ -215,6 +218,7 @@ func TestForkIsResolvedToABranchThatOnlyAMemberHolds(t *testing.T) {
 }
 
 func TestRollbackAcrossARotationOfAllReplicaKeys(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d, replicas := startDeployment(t), listReplicaNames(groupNames...)
 	flags := "--allow-pause"

@@ -34,6 +34,7 @@ func (d *deployment) requireOnlyCarrierWrites() {
 }
 
 func TestSecondNodeWithTheSameKeyStandsDown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.createCopyOfCarrier()
@@ -46,6 +47,7 @@ func TestSecondNodeWithTheSameKeyStandsDown(t *testing.T) {
 }
 
 func TestFirstNodeKeepsItsKeyAcrossWorkersUntilItFreezes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := createDeploymentWith(t, executable, 500*time.Millisecond)
 	d.startFoundingNodes()

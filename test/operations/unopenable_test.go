@@ -5,9 +5,12 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/testutil"
 )
 
 func TestUnopenableFilesKeepCoverTraffic(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.saveEntry("carrier", "before the fault", "terminal")

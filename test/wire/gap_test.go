@@ -42,6 +42,7 @@ func measureDownload(packets []leakcheck.Packet, member int) (totalSize int, dur
 }
 
 func TestLongGapDoesNotShowADiskStall(t *testing.T) {
+	testutil.SkipIfShort(t)
 	executable, directory := prepareExecutable(t, diskStallEdits...), filepath.Join(t.TempDir(), "cluster")
 	testutil.RunGo(t, "run", "../largeledger", "--dir", directory, "--members", "5", "--blocks", "2000", "--entries", "64000")
 	cluster := must.Get(devnet.Open(directory, devnet.Options{Executable: executable}))

@@ -43,6 +43,7 @@ func prepareExecutable(t *testing.T, edits ...testutil.Edit) string {
 }
 
 func TestWire(t *testing.T) {
+	testutil.SkipIfShort(t)
 	executable := prepareExecutable(t)
 	roundDuration = testutil.ScaleRoundDuration(t, minRoundDuration, roundProcessorTime)
 	runSubtest := func(name string, test func(*testing.T, string)) {

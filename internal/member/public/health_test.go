@@ -80,6 +80,7 @@ func TestUnadmittedNodeShowsWhyItGetsNoConfiguration(t *testing.T) {
 }
 
 func TestSecondNodeWithTheSameKeyStandsDown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := newCurrentFixture(t)
 	testutil.RequireEqual(t, "sequence of the first submission", s.Headers[0].ConfigurationSequence, protocol.ProbeSequence)
 	reportDuplicate := func(report *protocol.Report) { report.IsDuplicate = true }
