@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/network/emulator"
 )
 
 const (
@@ -34,7 +35,7 @@ const (
 
 // server is a replica and its host.
 type server struct {
-	*host
+	*emulator.Host
 	*devnet.Process
 }
 
@@ -43,10 +44,10 @@ type cluster struct {
 	options   options
 	scenario  scenario
 	directory string
-	router    router
+	router    emulator.Router
 	servers   []server
 	// farHost has the last third of the members.
-	farHost         *host
+	farHost         *emulator.Host
 	memberProcesses devnet.Processes
 }
 
@@ -78,10 +79,10 @@ func (c *cluster) runCommand(ctx context.Context, subcommand string, arguments .
 	return command.Output()
 }
 
-func (c *cluster) newProcess(h *host, name, subcommand string, arguments ...any) *devnet.Process {
+func (c *cluster) newProcess(h *emulator.Host, name, subcommand string, arguments ...any) *devnet.Process {
 	command := c.formatCommand(subcommand, append(arguments, "--data-dir", c.getPath("data"), "--results", c.getPath("results"))...)
 	// The reference machines have four cores.
-	return &devnet.Process{Name: name, Command: h.wrapCommand(command...), LogFile: c.getPath("logs", name+".log"), Environment: []string{"GOMAXPROCS=4"}}
+	return &devnet.Process{Name: name, Command: h.WrapCommand(command...), LogFile: c.getPath("logs", name+".log"), Environment: []string{"GOMAXPROCS=4"}}
 }
 
 // start returns once all members are writable. The network runs until ctx ends.
@@ -110,7 +111,7 @@ func (c *cluster) start(ctx context.Context) error {
 		return fmt.Errorf("run %s bench prepare: %w", c.options.executable, err)
 	}
 	c.setLinkRates(s.getLinkRates())
-	c.router.start(ctx)
+	c.router.Start(ctx)
 	if err := c.listProcesses().Start(); err != nil {
 		return err
 	}
@@ -125,20 +126,20 @@ func (c *cluster) start(ctx context.Context) error {
 
 func (c *cluster) addGroup(group int) (addresses []string, err error) {
 	for index := range c.scenario.replicaCount {
-		h, err := c.router.addHost(lanPath, true)
+		h, err := c.router.AddHost(lanPath, true)
 		if err != nil {
 			return nil, err
 		}
 		egress, _ := c.scenario.getLinkRates()
-		arguments := []any{"--group", group, "--index", index, "--admin-address", adminAddress, "--fanout-mbit-per-second", int(egress.memberRate / bytesPerMegabit)}
+		arguments := []any{"--group", group, "--index", index, "--admin-address", adminAddress, "--fanout-mbit-per-second", int(egress.MemberRate / bytesPerMegabit)}
 		c.servers = append(c.servers, server{h, c.newProcess(h, fmt.Sprintf("replica-%d-%d", group, index), "server", arguments...)})
-		addresses = append(addresses, netip.AddrPortFrom(h.address, serverPort).String())
+		addresses = append(addresses, netip.AddrPortFrom(h.Address, serverPort).String())
 	}
 	return addresses, nil
 }
 
-func (c *cluster) addMembers(hostPath path, members devnet.MemberRange) (*host, error) {
-	h, err := c.router.addHost(hostPath, false)
+func (c *cluster) addMembers(hostPath emulator.Path, members devnet.MemberRange) (*emulator.Host, error) {
+	h, err := c.router.AddHost(hostPath, false)
 	if err != nil {
 		return nil, err
 	}
@@ -149,26 +150,26 @@ func (c *cluster) addMembers(hostPath path, members devnet.MemberRange) (*host, 
 	return h, nil
 }
 
-func (c *cluster) setLinkRates(egress, ingress linkRates) {
+func (c *cluster) setLinkRates(egress, ingress emulator.LinkRates) {
 	for _, s := range c.servers {
-		s.egress.setRates(egress)
-		s.ingress.setRates(ingress)
+		s.Egress.SetRates(egress)
+		s.Ingress.SetRates(ingress)
 	}
 }
 
 // measureLinks returns what both links of every server carry from now until endTime.
-func (c *cluster) measureLinks(ctx context.Context, endTime time.Time) ([]linkCounters, error) {
-	var links []*link
+func (c *cluster) measureLinks(ctx context.Context, endTime time.Time) ([]emulator.LinkCounters, error) {
+	var links []*emulator.Link
 	for _, s := range c.servers {
-		links = append(links, &s.egress, &s.ingress)
+		links = append(links, &s.Egress, &s.Ingress)
 	}
-	counters := make([]linkCounters, len(links))
+	counters := make([]emulator.LinkCounters, len(links))
 	for index, l := range links {
-		counters[index] = l.getCounters()
+		counters[index] = l.GetCounters()
 	}
 	err := devnet.SleepUntil(ctx, endTime)
 	for index, l := range links {
-		counters[index] = l.getCounters().subtract(counters[index])
+		counters[index] = l.GetCounters().Subtract(counters[index])
 	}
 	return counters, err
 }
@@ -178,7 +179,7 @@ func (s server) getStatus(ctx context.Context) (status admin.Status, err error) 
 	if err != nil {
 		return status, err
 	}
-	httpClient := http.Client{Transport: &http.Transport{DialContext: s.dialInside, DisableKeepAlives: true}, Timeout: statusTimeout}
+	httpClient := http.Client{Transport: &http.Transport{DialContext: s.DialInside, DisableKeepAlives: true}, Timeout: statusTimeout}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return status, fmt.Errorf("get the status of %s: %w", s.Name, err)
@@ -191,6 +192,6 @@ func (s server) getStatus(ctx context.Context) (status admin.Status, err error) 
 // close stops the processes and removes their data. Logs and results remain.
 func (c *cluster) close() error {
 	err := c.listProcesses().Stop()
-	c.router.close()
+	c.router.Close()
 	return errors.Join(err, os.RemoveAll(c.getPath("data")))
 }

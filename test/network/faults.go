@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/network/emulator"
 )
 
 const (
@@ -37,7 +38,7 @@ type injector func(ctx context.Context, c *cluster, startTime, endTime time.Time
 
 // cutOffHosts returns the injector that drops all packets of the hosts that selectHosts
 // returns at the start of the fault.
-func cutOffHosts(selectHosts func(context.Context, *cluster) ([]*host, error)) injector {
+func cutOffHosts(selectHosts func(context.Context, *cluster) ([]*emulator.Host, error)) injector {
 	return func(ctx context.Context, c *cluster, startTime, endTime time.Time) error {
 		if err := devnet.SleepUntil(ctx, startTime); err != nil {
 			return err
@@ -47,25 +48,27 @@ func cutOffHosts(selectHosts func(context.Context, *cluster) ([]*host, error)) i
 			return err
 		}
 		for _, h := range hosts {
-			h.isCutOff.Store(true)
-			defer h.isCutOff.Store(false)
+			h.IsCutOff.Store(true)
+			defer h.IsCutOff.Store(false)
 		}
 		return devnet.SleepUntil(ctx, endTime)
 	}
 }
 
-func selectFarHost(_ context.Context, c *cluster) ([]*host, error) { return []*host{c.farHost}, nil }
+func selectFarHost(_ context.Context, c *cluster) ([]*emulator.Host, error) {
+	return []*emulator.Host{c.farHost}, nil
+}
 
-func selectAggregators(ctx context.Context, c *cluster) ([]*host, error) {
+func selectAggregators(ctx context.Context, c *cluster) ([]*emulator.Host, error) {
 	return selectReplicas(ctx, c, true)
 }
 
-func selectOtherReplicas(ctx context.Context, c *cluster) ([]*host, error) {
+func selectOtherReplicas(ctx context.Context, c *cluster) ([]*emulator.Host, error) {
 	return selectReplicas(ctx, c, false)
 }
 
 // selectReplicas returns the first replica of each group whose status has isAggregator.
-func selectReplicas(ctx context.Context, c *cluster, isAggregator bool) (hosts []*host, err error) {
+func selectReplicas(ctx context.Context, c *cluster, isAggregator bool) (hosts []*emulator.Host, err error) {
 	for group := range slices.Chunk(c.servers, c.scenario.replicaCount) {
 		for _, s := range group {
 			status, err := s.getStatus(ctx)
@@ -73,7 +76,7 @@ func selectReplicas(ctx context.Context, c *cluster, isAggregator bool) (hosts [
 				return nil, err
 			}
 			if status.IsAggregator == isAggregator {
-				hosts = append(hosts, s.host)
+				hosts = append(hosts, s.Host)
 				break
 			}
 		}
@@ -97,7 +100,7 @@ func limitLinks(fraction float64) injector {
 		}
 		var factor float64
 		for _, counters := range links {
-			factor = max(factor, fraction*counters.busyDuration.Seconds()/needInterval.Seconds())
+			factor = max(factor, fraction*counters.BusyDuration.Seconds()/needInterval.Seconds())
 		}
 		fmt.Printf("  Each server's link is limited to %.1f Mbit/s\n", factor*c.scenario.linkMbitPerSecond)
 		limited := c.scenario.topology

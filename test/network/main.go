@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/network/emulator"
 )
 
 // warmUpDuration passes between the start of the last member and that of the load.
@@ -107,7 +108,7 @@ func runScenario(ctx context.Context, o options, s scenario) (err error) {
 
 // runLoad injects the faults and waits until the members have ended. It returns what the
 // servers' links carried during the load.
-func (c *cluster) runLoad(ctx context.Context) (links []linkCounters, err error) {
+func (c *cluster) runLoad(ctx context.Context) (links []emulator.LinkCounters, err error) {
 	startTime := time.Now().Add(warmUpDuration)
 	if err := devnet.WriteJSON(c.getPath("start.json"), startTime); err != nil {
 		return nil, err

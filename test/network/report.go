@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/tools/bench"
+	"meridian.example/meridian/test/network/emulator"
 )
 
 // metric names a figure in seconds. docs/benchmarking.md defines them.
@@ -92,7 +93,7 @@ func measureFault(f fault, report *bench.Report, entries []savedEntry) []measure
 
 // printReport checks the finished run, in which the servers' links carried links. It returns
 // an error for a wrong answer and for each missed limit.
-func (c *cluster) printReport(ctx context.Context, links []linkCounters) error {
+func (c *cluster) printReport(ctx context.Context, links []emulator.LinkCounters) error {
 	_, far := c.scenario.splitRoster()
 	output, checkErr := c.runCommand(ctx, "report", c.getPath("results"), "--json", "--latency-file", c.getPath("latencies.csv"),
 		"--member-range", fmt.Sprintf("0-%d", far.First-1), "--member-range", fmt.Sprintf("%d-%d", far.First, c.scenario.memberCount-1))
@@ -117,13 +118,13 @@ func (c *cluster) printReport(ctx context.Context, links []linkCounters) error {
 	return errors.Join(checkErr, printMeasurements(measurements, c.scenario.limits))
 }
 
-func printTraffic(links []linkCounters, duration time.Duration) {
+func printTraffic(links []emulator.LinkCounters, duration time.Duration) {
 	var sentBytes, droppedBytes int64
 	var maxBusyDuration time.Duration
 	for _, counters := range links {
-		sentBytes += counters.sentBytes
-		droppedBytes += counters.droppedBytes
-		maxBusyDuration = max(maxBusyDuration, counters.busyDuration)
+		sentBytes += counters.SentBytes
+		droppedBytes += counters.DroppedBytes
+		maxBusyDuration = max(maxBusyDuration, counters.BusyDuration)
 	}
 	fmt.Printf("  The servers' links carried %.1f MB/s and dropped %.2f MB/s; the busiest was %.0f%% used\n",
 		float64(sentBytes)/1e6/duration.Seconds(), float64(droppedBytes)/1e6/duration.Seconds(), 100*maxBusyDuration.Seconds()/duration.Seconds())

@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/network/emulator"
 )
 
 // The deployment that the scenarios model.
@@ -28,18 +29,21 @@ type topology struct {
 	linkMbitPerSecond         float64
 	// isScaled makes the members load each server's link as fullMemberCount members would.
 	isScaled          bool
-	nearPath, farPath path
+	nearPath, farPath emulator.Path
 }
+
+// bytesPerMegabit converts Mbit/s to bytes per second.
+const bytesPerMegabit = 1e6 / 8
 
 // jumboMTU saves the router's processor time on the paths without random loss.
 const jumboMTU = 9000
 
 var (
-	lanPath = path{mtu: jumboMTU}
+	lanPath = emulator.Path{MTU: jumboMTU}
 
 	referenceTopology = topology{
 		memberCount: scaledMemberCount, replicaCount: 5, linkMbitPerSecond: 1000, isScaled: true,
-		nearPath: path{jumboMTU, 30 * time.Millisecond, 0}, farPath: path{1500, 250 * time.Millisecond, 0.005},
+		nearPath: emulator.Path{MTU: jumboMTU, RoundTrip: 30 * time.Millisecond}, farPath: emulator.Path{MTU: 1500, RoundTrip: 250 * time.Millisecond, LossProbability: 0.005},
 	}
 	lanTopology    = topology{memberCount: scaledMemberCount, replicaCount: 3, linkMbitPerSecond: 2500, isScaled: true, nearPath: lanPath, farPath: lanPath}
 	smallTopology  = topology{memberCount: 12, replicaCount: 3, linkMbitPerSecond: 1000, nearPath: lanPath, farPath: lanPath}
@@ -60,13 +64,13 @@ func (t topology) getParameters() ledger.Parameters {
 }
 
 // getLinkRates returns the rates of a server's links without a fault.
-func (t topology) getLinkRates() (egress, ingress linkRates) {
+func (t topology) getLinkRates() (egress, ingress emulator.LinkRates) {
 	rate := t.linkMbitPerSecond * bytesPerMegabit
 	if !t.isScaled {
-		return linkRates{rate, rate}, linkRates{rate, rate}
+		return emulator.LinkRates{MemberRate: rate, ServerRate: rate}, emulator.LinkRates{MemberRate: rate, ServerRate: rate}
 	}
-	egress = linkRates{rate * float64(t.memberCount) / fullMemberCount, rate}
-	return egress, linkRates{rate * t.computeGroupInputSize() / topology{memberCount: fullMemberCount}.computeGroupInputSize(), rate}
+	egress = emulator.LinkRates{MemberRate: rate * float64(t.memberCount) / fullMemberCount, ServerRate: rate}
+	return egress, emulator.LinkRates{MemberRate: rate * t.computeGroupInputSize() / topology{memberCount: fullMemberCount}.computeGroupInputSize(), ServerRate: rate}
 }
 
 // computeGroupInputSize returns the bytes that the members send to a group in a round.

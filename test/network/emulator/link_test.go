@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package emulator
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 
 func TestLinkSharesOneBoundedQueue(t *testing.T) {
 	// A burst takes 15 ms longer at the members' rate.
-	l, start := &link{rates: linkRates{memberRate: 5e6, serverRate: 1e7}}, time.Now()
+	l, start := &Link{rates: LinkRates{MemberRate: 5e6, ServerRate: 1e7}}, time.Now()
 	for _, step := range []struct {
 		arrivalOffset    time.Duration
 		size             int
@@ -31,5 +31,5 @@ func TestLinkSharesOneBoundedQueue(t *testing.T) {
 			testutil.RequireEqual(t, "offset of the departure", sentTime.Sub(start), step.expectedOffset)
 		}
 	}
-	testutil.RequireEqual(t, "counters", l.getCounters(), linkCounters{355_000, 500, 68 * time.Millisecond})
+	testutil.RequireEqual(t, "counters", l.GetCounters(), LinkCounters{355_000, 500, 68 * time.Millisecond})
 }

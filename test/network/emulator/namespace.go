@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package emulator
 
 import (
 	"context"
@@ -16,7 +16,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const deviceName = "uplink"
+const (
+	deviceName = "uplink"
+	// deviceQueueLength packets may wait until the router reads them.
+	deviceQueueLength = 1 << 14
+)
 
 // namespace is a new network namespace whose only interfaces are loopback and one TUN device,
 // so no packet leaves it except through this process.
@@ -37,7 +41,7 @@ func createNamespace(address netip.Prefix, mtu int) (*namespace, error) {
 			call()
 		}
 	}()
-	if err := n.runInside(func() error { return n.initialize(address, mtu) }); err != nil {
+	if err := n.RunInside(func() error { return n.initialize(address, mtu) }); err != nil {
 		n.close()
 		return nil, err
 	}
@@ -54,7 +58,7 @@ func (n *namespace) initialize(address netip.Prefix, mtu int) (err error) {
 	}
 	command := exec.Command("ip", "-batch", "-")
 	command.Stdin = strings.NewReader(fmt.Sprintf("link set lo up\nlink set %[1]s mtu %[2]d txqueuelen %[3]d up\naddress add %[4]s dev %[1]s\n",
-		deviceName, mtu, delayLineCapacity, address))
+		deviceName, mtu, deviceQueueLength, address))
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("configure the device %s with ip: %w: %s", deviceName, err, output)
 	}
@@ -77,20 +81,21 @@ func openDevice() (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), deviceName), nil
 }
 
-func (n *namespace) runInside(call func() error) error {
+// RunInside runs call in the namespace. The sockets that it creates stay there.
+func (n *namespace) RunInside(call func() error) error {
 	result := make(chan error)
 	n.calls <- func() { result <- call() }
 	return <-result
 }
 
-// wrapCommand returns the command that runs command in the namespace, with the same process ID.
-func (n *namespace) wrapCommand(command ...string) []string {
+// WrapCommand returns the command that runs command in the namespace, with the same process ID.
+func (n *namespace) WrapCommand(command ...string) []string {
 	return append([]string{"nsenter", "--net=" + n.path}, command...)
 }
 
-// dialInside connects from the namespace. address must have a literal IP address.
-func (n *namespace) dialInside(ctx context.Context, network, address string) (connection net.Conn, err error) {
-	err = n.runInside(func() (err error) {
+// DialInside connects from the namespace. address must have a literal IP address.
+func (n *namespace) DialInside(ctx context.Context, network, address string) (connection net.Conn, err error) {
+	err = n.RunInside(func() (err error) {
 		connection, err = new(net.Dialer).DialContext(ctx, network, address)
 		return err
 	})
