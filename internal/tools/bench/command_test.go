@@ -68,6 +68,7 @@ func (w workspace) requireCorrectRun(arguments string) bench.Report {
 }
 
 func TestLocalRunWithLostQuorum(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	report := workspace{t, t.TempDir()}.requireCorrectRun("--dir run --api-members 0 --members-per-process 3 --fault kill --fault-target quorum --fault-duration 1500ms" + loadFlags)
 	if report.VoidRounds == 0 {
