@@ -14,14 +14,6 @@ const (
 	incarnationTimeMask  = 1<<(64-incarnationNonceBits) - 1
 )
 
-// HasStartTime reports whether i states that its process sends no shares, or a time from a year before
-// ledgerTime to a day after it. Earlier releases send random values, of which one in 200 does.
-func (i Incarnation) HasStartTime(ledgerTime time.Time) bool {
-	deciseconds := int64(i >> incarnationNonceBits)
-	age := ledgerTime.Sub(time.UnixMilli(deciseconds * 100))
-	return deciseconds == incarnationTimeMask || age > -24*time.Hour && age < 365*24*time.Hour
-}
-
 // NewIncarnation returns the incarnation of a process that has sent shares since startTime,
 // which is the zero time if it sends none.
 func NewIncarnation(startTime time.Time, nonce uint64) Incarnation {

@@ -40,19 +40,13 @@ type Welcome struct {
 	// IsConfirmed means that no block above Height had been certified when the
 	// connection opened, according to a majority of the group's replicas.
 	IsConfirmed bool
-	// IsFirstHeight means that the worker's process has confirmed no lower height. A member of
-	// the previous wire version may then have made attempts after that block.
-	IsFirstHeight bool
 }
 
 // ProbeSequence is the ConfigurationSequence of a submission that has zeros instead of
 // a share. A worker answers it like any submission for another configuration.
 const ProbeSequence = ^uint64(0)
 
-// StartTimeMarker is the Height of an early part whose Incarnation has a start time. Earlier releases never send it.
-const StartTimeMarker = ^uint64(0)
-
-// SubmissionHeader precedes each part of a share. Only a late part has Stripe, ResendHeight and a real Height.
+// SubmissionHeader precedes each part of a share. Only a late part has Stripe, ResendHeight and Height.
 type SubmissionHeader struct {
 	Round uint64
 	// ConfigurationSequence identifies the configuration that the share is for.
@@ -100,7 +94,7 @@ type Report struct {
 
 // The encoded sizes of the fixed-layout headers.
 const (
-	WelcomeSize          = 18
+	WelcomeSize          = 17
 	SubmissionHeaderSize = 42
 	ReportSize           = 148
 )

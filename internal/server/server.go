@@ -203,9 +203,6 @@ func (s *Server) loadChain() error {
 			return fmt.Errorf("verify the ledger in data_dir against trusted_checkpoint: %w", err)
 		}
 	}
-	if checkpoint != nil {
-		s.worker.RecordTip(&checkpoint.Header)
-	}
 	s.monitor = witness.NewMonitor(s.options.Genesis, s.tip, checkpoint)
 	return s.monitor.LoadForks(storage.Directory)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // ApplicationProtocol is the ALPN name, and the version of the frame format.
-const ApplicationProtocol = "meridian/3"
+const ApplicationProtocol = "meridian/4"
 
 type publicKey = [ed25519.PublicKeySize]byte
 

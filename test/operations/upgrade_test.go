@@ -34,22 +34,19 @@ type release struct {
 	commit string
 	// certifyPath is the source file with blockBuilding.
 	certifyPath string
-	// refusalText is what its member shows, at logLevel, when current servers refuse it. It is empty
-	// if the release has the current wire protocol.
+	// refusalText is what its member shows, at logLevel, when current servers refuse it.
 	logLevel, refusalText string
 	// hasLargeTable is true if its default table ignores the size of the roster.
 	hasLargeTable bool
-	// downgradeAlarm is what its member raises on a current data directory. If it is empty, its
-	// members and replicas exit instead.
-	downgradeAlarm string
 }
 
 const upgradeAdvice = "upgrade the older of the two programs"
 
 var releases = []release{
-	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true, ""},
-	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false, ""},
-	{"359ac9d", "internal/server/replica/certify.go", "info", "", false, "sent_archive"},
+	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true},
+	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false},
+	{"359ac9d", "internal/server/replica/certify.go", "info", upgradeAdvice, false},
+	{"b02b658", "internal/server/replica/certify.go", "info", upgradeAdvice, false},
 }
 
 // buildProgram builds the release from the repository's history.
@@ -113,6 +110,7 @@ func (d *deployment) expectDisclosure(member string, id ledger.Hash, author, bod
 }
 
 func TestUpgradeContinuesTheChain(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, earlier := range releases {
 		t.Run(earlier.commit, earlier.checkUpgrade)
@@ -153,9 +151,7 @@ func (r release) checkUpgrade(t *testing.T) {
 	d.stopNodes("forwarder")
 	d.installProgram(executable, "forwarder")
 	d.startNodes("forwarder")
-	if r.refusalText != "" {
-		d.waitForLogText(upgradeAdvice, "forwarder")
-	}
+	d.waitForLogText(upgradeAdvice, "forwarder")
 	d.waitUntil(func() error {
 		_, err := d.nodes["forwarder"].fetchStatus()
 		return err
@@ -208,12 +204,8 @@ func (r release) checkUpgrade(t *testing.T) {
 	}
 	d.expectDisclosure("carrier", queued.ID, "carrier", "queued record")
 
-	if r.downgradeAlarm == "" {
-		d.expectRefusedDowngrade(previous, "carrier")
-		d.expectRefusedDowngrade(previous, "east-1")
-	} else {
-		d.expectAlarmAfterDowngrade(previous, "carrier", r.downgradeAlarm)
-	}
+	d.expectRefusedDowngrade(previous, "carrier")
+	d.expectRefusedDowngrade(previous, "east-1")
 	d.waitForAllNodes()
 	d.expectDisclosure("carrier", record.ID, "carrier", longBody)
 	d.checkLedger()
@@ -221,11 +213,6 @@ func (r release) checkUpgrade(t *testing.T) {
 
 // checkOutdatedMember submits an entry at terminal, which runs the release among current servers.
 func (r release) checkOutdatedMember(d *deployment) {
-	if r.refusalText == "" {
-		d.waitForParticipants(len(foundingMemberNames))
-		d.saveEntry("terminal", "queued by an earlier program")
-		return
-	}
 	d.waitForParticipants(len(foundingMemberNames) - 1)
 	d.waitForAlarm("disconnected", true, "terminal")
 	d.waitUntil(func() error {
@@ -254,15 +241,4 @@ func (d *deployment) expectRefusedDowngrade(program, name string) {
 		testutil.RequireEqual(d, "hash of "+path, actual[path], hash)
 	}
 	d.startNodes(name)
-}
-
-// expectAlarmAfterDowngrade requires that program raises alarm on a member's directory, and that the
-// current program then runs without it.
-func (d *deployment) expectAlarmAfterDowngrade(program, name, alarm string) {
-	for _, installed := range []string{program, executable} {
-		d.stopNodes(name)
-		d.installProgram(installed, name)
-		d.startNodes(name)
-		d.waitForAlarm(alarm, installed == program, name)
-	}
 }

@@ -16,15 +16,13 @@ type barrier struct {
 	// one worker cannot postpone the barrier. It is valid if isConfirmed[g] is true.
 	heights     [ledger.GroupCount]uint64
 	isConfirmed [ledger.GroupCount]bool
-	// isFirstHeight[g] is protocol.Welcome.IsFirstHeight of heights[g].
-	isFirstHeight [ledger.GroupCount]bool
 	// round is the bound, or 0 while it is unknown.
 	round uint64
 }
 
-func (b *barrier) recordHeight(group uint8, height uint64, isFirstHeight bool) {
+func (b *barrier) recordHeight(group uint8, height uint64) {
 	if !b.isConfirmed[group] || height < b.heights[group] {
-		b.heights[group], b.isConfirmed[group], b.isFirstHeight[group] = height, true, isFirstHeight
+		b.heights[group], b.isConfirmed[group] = height, true
 	}
 }
 
@@ -34,18 +32,14 @@ func (b *barrier) updateRound(tip ledger.Tip) {
 	if slices.Contains(b.isConfirmed[:], false) || tip.Height < height {
 		return
 	}
-	mayFollowUpgrade := false
-	for group, isFirst := range b.isFirstHeight {
-		mayFollowUpgrade = mayFollowUpgrade || isFirst && b.heights[group] == height
-	}
-	if round := computeBarrierRound(tip, height, mayFollowUpgrade); b.round == 0 || round < b.round {
+	if round := computeBarrierRound(tip, height); b.round == 0 || round < b.round {
 		b.round = round
 	}
 }
 
 // computeBarrierRound returns a positive upper bound of the attempt windows of the
 // blocks up to height, which is at most tip.Height.
-func computeBarrierRound(tip ledger.Tip, height uint64, mayFollowUpgrade bool) uint64 {
+func computeBarrierRound(tip ledger.Tip, height uint64) uint64 {
 	if height == 0 {
 		// No process passes its barrier before the first block.
 		return 1
@@ -53,10 +47,6 @@ func computeBarrierRound(tip ledger.Tip, height uint64, mayFollowUpgrade bool) u
 	// Block rounds increase, so this is at least the round of the block at height.
 	blockRound := tip.Round - (tip.Height - height)
 	round := protocol.GetAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, blockRound)
-	if mayFollowUpgrade {
-		// With wire version 2, the window reached the next round of the longest stride.
-		round = max(round, (blockRound>>ledger.MaxStrideShift+1)<<ledger.MaxStrideShift)
-	}
 	if changeRound := tip.Configuration.StartRound - 1; changeRound > 0 {
 		// Before changeRound, a shorter round duration may have given a longer window.
 		round = max(round, min(blockRound, changeRound)+protocol.GetAttemptWindow(ledger.MinRoundDuration))

@@ -203,7 +203,7 @@ func (c *connection) handleWelcome(body []byte) error {
 	l.claim.recordHeight(welcome.Height, l.chain.getState(), l.host.Now())
 	if welcome.IsConfirmed {
 		c.isConfirmed, c.confirmedHeight = true, max(c.confirmedHeight, welcome.Height)
-		l.barrier.recordHeight(c.group, c.confirmedHeight, welcome.IsFirstHeight)
+		l.barrier.recordHeight(c.group, c.confirmedHeight)
 		l.barrier.updateRound(l.chain.getState().tip)
 		// This passes no read barrier, because rolled-back servers send it before they have heard any witness.
 		c.addBound(heightBound{height: c.confirmedHeight, time: c.dialTime})

@@ -33,9 +33,7 @@ func (r *roundShares) sendEarlyPart(c *connection) {
 			// A worker that has lost a change may close the connection at this part, so the proof goes first.
 			c.Send(c.links.chain.witness.GetEvidence(c.workerHeight)...)
 		}
-		header := r.header
-		header.Height = protocol.StartTimeMarker
-		c.Send(r.newFrame(protocol.KindEarlyPart, header, r.earlyParts[c.group]))
+		c.Send(r.newFrame(protocol.KindEarlyPart, r.header, r.earlyParts[c.group]))
 	}
 }
 

@@ -12,9 +12,8 @@ const duplicateRounds = 4
 
 // memberProcess is a process that has submitted shares with a member's key.
 type memberProcess struct {
+	// incarnation orders the processes of a member. The lowest has precedence.
 	incarnation protocol.Incarnation
-	// rank orders the processes of a member. The lowest has precedence.
-	rank protocol.Incarnation
 	// shareTime is the latest monotonic time at which its shares show that it ran.
 	shareTime time.Duration
 }
@@ -25,13 +24,9 @@ type memberProcess struct {
 // A restart thus costs no round, although the connections of the old process may stay open.
 func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) bool {
 	w := s.worker
-	if kind == protocol.KindEarlyPart {
-		s.hasRandomIncarnation = header.Height != protocol.StartTimeMarker
-		s.hasStartTimeMarker = !s.hasRandomIncarnation
-	}
 	holder, now := w.submitters[s.member], w.options.Host.Now()
 	shareTime, isPunctual := w.computeShareTime(header.Round, now)
-	sender := memberProcess{header.Incarnation, s.computeRank(header.Incarnation, shareTime), shareTime}
+	sender := memberProcess{header.Incarnation, shareTime}
 	hasOtherHolder := holder != nil && holder != s
 	s.isDuplicate = hasOtherHolder && s.isExcludedBy(holder.process, sender, now)
 	if s.isDuplicate || kind != protocol.KindLatePart || header.ConfigurationSequence == protocol.ProbeSequence {
@@ -47,28 +42,13 @@ func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) 
 	return true
 }
 
-// computeRank returns incarnation if it has a start time. Any other process ranks by the start of
-// its uninterrupted shares at this worker.
-func (s *Session) computeRank(incarnation protocol.Incarnation, shareTime time.Duration) protocol.Incarnation {
-	ledgerTime := s.worker.options.Clock.Now()
-	if !s.hasRandomIncarnation && incarnation.HasStartTime(ledgerTime) {
-		return incarnation
-	}
-	for _, known := range [...]*Session{s.worker.submitters[s.member], s} {
-		if known != nil && known.process.incarnation == incarnation && s.worker.isRunning(known.process, shareTime) {
-			return known.process.rank
-		}
-	}
-	return protocol.NewIncarnation(ledgerTime, uint64(incarnation))
-}
-
 func (w *Worker) isRunning(process memberProcess, now time.Duration) bool {
 	return now-process.shareTime <= duplicateRounds*w.identity.Configuration.Parameters.RoundDuration
 }
 
 // isExcludedBy reports whether own, the process behind s, is a duplicate of other.
 func (s *Session) isExcludedBy(other, own memberProcess, now time.Duration) bool {
-	return other.incarnation != own.incarnation && other.rank < own.rank && other.shareTime > s.openTime && s.worker.isRunning(other, now)
+	return other.incarnation < own.incarnation && other.shareTime > s.openTime && s.worker.isRunning(other, now)
 }
 
 // computeShareTime returns a monotonic time at which the sender of a late part for round ran. An

@@ -55,20 +55,6 @@ type manualClock struct {
 func (c *manualClock) Now() time.Duration { return c.now }
 
 func TestSlowFirstProcessKeepsItsKey(t *testing.T) {
-	t.Run("incarnations with a start time", func(t *testing.T) {
-		checkPrecedence(t, func(now time.Time) [3]protocol.Incarnation {
-			return [...]protocol.Incarnation{protocol.NewIncarnation(now, 0), protocol.NewIncarnation(now, 1), protocol.NewIncarnation(now, 2)}
-		})
-	})
-	// A process of an earlier release keeps its random incarnation after an interruption.
-	for _, incarnations := range [][3]protocol.Incarnation{{1 << 60, 15 << 60, 1 << 60}, {15 << 60, 1 << 60, 15 << 60}} {
-		t.Run(fmt.Sprintf("random incarnations %x", incarnations), func(t *testing.T) {
-			checkPrecedence(t, func(time.Time) [3]protocol.Incarnation { return incarnations })
-		})
-	}
-}
-
-func checkPrecedence(t *testing.T, listIncarnations func(ledgerTime time.Time) [3]protocol.Incarnation) {
 	// resumed is the incarnation of the first process after an interruption.
 	const first, second, resumed = 0, 1, 2
 	// share is a late part for round that arrives in arrivalRound. The second process connects in round 0.
@@ -95,7 +81,10 @@ func checkPrecedence(t *testing.T, listIncarnations func(ledgerTime time.Time) [
 		const startTime = 10 * time.Second
 		advanceTo(startTime)
 		startRound := f.identity.Configuration.RoundAt(f.options.Clock.Now())
-		incarnations := listIncarnations(f.options.Clock.Now())
+		var incarnations [3]protocol.Incarnation
+		for index := range incarnations {
+			incarnations[index] = protocol.NewIncarnation(f.options.Clock.Now(), uint64(index))
+		}
 		var sessions [2]*Session
 		sessions[first], _ = f.openSession(0)
 		sessions[first].claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: startRound, Incarnation: incarnations[first]})
@@ -118,25 +107,8 @@ func TestFirstProcessHasPrecedenceAtTheWorkerOfTheSecond(t *testing.T) {
 	round := f.closedRound + 1
 	second.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round, Incarnation: protocol.NewIncarnation(startTime, 2)})
 	for _, kind := range []node.Kind{protocol.KindEarlyPart, protocol.KindLatePart} {
-		testutil.RequireEqual(t, "the first process submits", first.claimMember(kind, protocol.SubmissionHeader{Round: round + 1, Height: protocol.StartTimeMarker, Incarnation: protocol.NewIncarnation(startTime, 1)}), true)
+		testutil.RequireEqual(t, "the first process submits", first.claimMember(kind, protocol.SubmissionHeader{Round: round + 1, Incarnation: protocol.NewIncarnation(startTime, 1)}), true)
 	}
 	testutil.RequireEqual(t, "the next report of the second process has IsDuplicate", second.newReport(0).IsDuplicate, true)
-	testutil.RequireEqual(t, "the second process submits", second.claimMember(protocol.KindEarlyPart, protocol.SubmissionHeader{Round: round + 2, Height: protocol.StartTimeMarker, Incarnation: protocol.NewIncarnation(startTime, 2)}), false)
-}
-
-func TestRandomIncarnationThatResemblesATimeDisplacesNobody(t *testing.T) {
-	// After a failover, an earlier release's early part has the height of its tip.
-	for height, expectsPrecedence := range map[uint64]bool{0: false, 7: false, protocol.StartTimeMarker: true} {
-		f := newFanoutFixture()
-		now, round := f.options.Clock.Now(), f.closedRound+1
-		first, _ := f.openSession(0)
-		second, _ := f.openSession(0)
-		second.openTime--
-		first.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round, Incarnation: protocol.NewIncarnation(now.Add(-time.Minute), 1)})
-		header := protocol.SubmissionHeader{Round: round + 1, Height: height, Incarnation: protocol.NewIncarnation(now.Add(-time.Hour), 2)}
-		for _, kind := range []node.Kind{protocol.KindEarlyPart, protocol.KindLatePart} {
-			testutil.RequireEqual(t, fmt.Sprintf("a part of kind %d counts after an early part with Height %d", kind, height), second.claimMember(kind, header), expectsPrecedence)
-			header.Height = 7
-		}
-	}
+	testutil.RequireEqual(t, "the second process submits", second.claimMember(protocol.KindEarlyPart, protocol.SubmissionHeader{Round: round + 2, Incarnation: protocol.NewIncarnation(startTime, 2)}), false)
 }

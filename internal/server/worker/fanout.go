@@ -54,7 +54,6 @@ func (w *Worker) getReleaseTime(round uint64) time.Time {
 // AddBlock queues the next certified block for the members. It precedes the call
 // of Configure that the block's change causes.
 func (w *Worker) AddBlock(block *ledger.Block) {
-	w.RecordTip(&block.Header)
 	if w.identity == nil {
 		return
 	}
@@ -80,7 +79,6 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 // SkipTo is AddBlock for a server that jumps to the header of a checkpoint. It drops the older
 // blocks, whose reports would state an outdated height.
 func (w *Worker) SkipTo(header *ledger.Header) {
-	w.RecordTip(header)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.advanceChain(header)

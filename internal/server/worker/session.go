@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -22,12 +21,6 @@ type Session struct {
 	openTime time.Duration
 	// process sent the latest share.
 	process memberProcess
-	// hasRandomIncarnation is true if the latest early part lacked protocol.StartTimeMarker.
-	hasRandomIncarnation bool
-	// hasStartTimeMarker is true if it had the marker. Both are false before the first early part.
-	hasStartTimeMarker bool
-	// strideRound is that of the worker when it could first confirm a height to this session.
-	strideRound uint64
 	// queuedStripes are the latest stripes for this session.
 	queuedStripes []queuedStripe
 	// delayCount is the length of the current run of delays, the latest at delayHeight.
@@ -65,9 +58,6 @@ func (w *Worker) OpenSession(member uint32, key ledger.PublicKey, connection nod
 
 // ConfirmHeight sends the second welcome to the sessions that opened before
 // confirmationTime, a monotonic time at which no block above height was certified.
-//
-// The start-up barrier of an earlier release covers only the short attempt window of the confirmed
-// block. A session without protocol.StartTimeMarker therefore waits until that covers the long ones.
 func (w *Worker) ConfirmHeight(height uint64, confirmationTime time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -75,34 +65,13 @@ func (w *Worker) ConfirmHeight(height uint64, confirmationTime time.Duration) {
 		if session.openTime >= confirmationTime {
 			return false
 		}
-		session.strideRound = cmp.Or(session.strideRound, w.strideRound)
-		if session.strideRound > 0 && !session.hasStartTimeMarker && w.identity != nil {
-			roundDuration := w.identity.Configuration.Parameters.RoundDuration
-			if protocol.GetAttemptWindowEnd(roundDuration, w.tipRound) < protocol.GetLongAttemptWindowEnd(roundDuration, session.strideRound) {
-				return false
-			}
-		}
 		w.sendWelcome(session, height, true)
 		return true
 	})
 }
 
-// RecordTip tells ConfirmHeight the latest certified header, also while the worker does not serve.
-func (w *Worker) RecordTip(header *ledger.Header) {
-	w.tipRound = header.Round
-	if header.StrideShift > 0 {
-		w.strideRound = header.Round
-	}
-}
-
 func (w *Worker) sendWelcome(session *Session, height uint64, isConfirmed bool) {
 	welcome := protocol.Welcome{SendTime: w.options.Clock.Now().UnixNano(), Height: height, IsConfirmed: isConfirmed}
-	if isConfirmed {
-		if w.firstConfirmedHeight == nil {
-			w.firstConfirmedHeight = new(height)
-		}
-		welcome.IsFirstHeight = height <= *w.firstConfirmedHeight
-	}
 	session.connection.Send(node.Frame{Kind: protocol.KindWelcome, Body: protocol.EncodeHeader(welcome)})
 }
 

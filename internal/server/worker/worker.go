@@ -68,8 +68,6 @@ type Worker struct {
 	liveCount     int
 	failoverRound uint64
 	listedCount   uint32
-	// tipRound is the round of the latest block, and strideRound that of the latest one with a stride, or 0.
-	tipRound, strideRound uint64
 
 	// mutex guards the fields below against sessions. Methods of Worker may read
 	// identity, height and closedRound without it, since only they write them.
@@ -85,8 +83,6 @@ type Worker struct {
 	sessions    []*Session
 	// submitters has, for each member, the session of its latest share.
 	submitters map[uint32]*Session
-	// firstConfirmedHeight is nil until a welcome has confirmed a height.
-	firstConfirmedHeight *uint64
 	// unconfirmedSessions await their second welcome, oldest first.
 	unconfirmedSessions []*Session
 	rounds              map[uint64]*round

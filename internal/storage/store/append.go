@@ -63,7 +63,7 @@ func (s *Store) writeBlock(block *ledger.Block, tip ledger.Tip, frame []byte) er
 		return err
 	}
 	if !block.Header.IsVersion1 && !s.hasHeaderVersionFile {
-		if err := vfs.WriteFile(s.directory, s.getHeaderVersionName(), nil); err != nil {
+		if err := vfs.WriteFile(s.directory, s.getHeaderVersionName(3), nil); err != nil {
 			return err
 		}
 		s.hasHeaderVersionFile, s.hasUnsyncedMetadata = true, true

@@ -62,7 +62,7 @@ func (s *Store) CopyFiles(ctx context.Context, destination vfs.FS, sharedHeight 
 		}
 	}
 	// Transitions are written before their blocks, so they are copied after them.
-	for _, name := range append(append(names, s.getSnapshotName(), s.getWindowName(), s.getHeaderVersionName()), s.getTransitionsNames()...) {
+	for _, name := range append(append(names, s.getSnapshotName(), s.getWindowName(), s.getHeaderVersionName(2), s.getHeaderVersionName(3)), s.getTransitionsNames()...) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

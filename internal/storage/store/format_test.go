@@ -92,10 +92,10 @@ func FuzzStateFile(f *testing.F) {
 	})
 }
 
-func TestVersion2HeadersChangeTheFilePrefixes(t *testing.T) {
+func TestVersion3HeadersChangeTheFilePrefixes(t *testing.T) {
 	for height, expectedCount := range map[uint64]int{66: 0, 67: 1} {
 		backup := memfs.New(1)
 		testutil.RequireSuccess(t, openStore(t, createDisk(t, Options{}, height), Options{}).CopyFiles(t.Context(), backup, 0, nil))
-		testutil.RequireEqual(t, "count of names that the first release refuses", strings.Count(fmt.Sprint(backup.ListPaths()), " v2-"), expectedCount)
+		testutil.RequireEqual(t, "count of names that earlier releases refuse", strings.Count(fmt.Sprint(backup.ListPaths()), " v3-"), expectedCount)
 	}
 }

@@ -51,10 +51,10 @@ func formatPrefix(ledgerID ledger.Hash) string {
 	return fmt.Sprintf("v%s-%x-", layoutVersion, ledgerID[:8])
 }
 
-// getHeaderVersionName returns the empty file that precedes the first block header of version 2.
-// Its prefix makes the first release refuse the directory, instead of dropping those blocks as torn.
-func (s *Store) getHeaderVersionName() string {
-	return "v2" + strings.TrimPrefix(s.prefix, "v"+layoutVersion) + "headers"
+// getHeaderVersionName returns the empty file that precedes the first block header of version. Its
+// prefix makes earlier releases refuse the directory, instead of dropping those blocks as torn.
+func (s *Store) getHeaderVersionName(version int) string {
+	return fmt.Sprintf("v%d%sheaders", version, strings.TrimPrefix(s.prefix, "v"+layoutVersion))
 }
 
 func (s *Store) getSegmentName(g segment, suffix string) string {
@@ -132,7 +132,7 @@ func CheckLedger(directory vfs.FS, genesis *ledger.Genesis) error {
 
 // checkPrefix refuses the file of another ledger or layout version.
 func (s *Store) checkPrefix(name string) error {
-	if strings.HasPrefix(name, s.prefix) || name == s.getHeaderVersionName() {
+	if strings.HasPrefix(name, s.prefix) || name == s.getHeaderVersionName(2) || name == s.getHeaderVersionName(3) {
 		return nil
 	}
 	switch match := prefixPattern.FindStringSubmatch(name); {

@@ -58,7 +58,7 @@ func OpenReadOnly(directory vfs.FS, genesis *ledger.Genesis) (*Store, error) {
 func (s *Store) prepareWrites(names []string) error {
 	s.writeErr.Store(nil)
 	s.hasUnsyncedMetadata, s.rollbackSize = true, s.activeSize
-	s.hasHeaderVersionFile = slices.Contains(names, s.getHeaderVersionName())
+	s.hasHeaderVersionFile = slices.Contains(names, s.getHeaderVersionName(3))
 	if err := s.removeUnusedFiles(names); err != nil {
 		return err
 	}
