@@ -63,16 +63,18 @@ func (c Certificate) Verify(configuration *Configuration, digest Hash) error {
 			return fmt.Errorf("certificate has %d signatures of group %q, expected %d", count, group.Name, group.MajoritySize())
 		}
 	}
-	for _, item := range c {
-		replica, _ := configuration.GetServer(item.Replica)
+	keys, signatures := make([]*curve.VerifyingKey, len(c)), make([][len(Signature{})]byte, len(c))
+	for index, item := range c {
 		// This is PublicKey.Verify with the key's tables computed once.
-		key := configuration.replicaKeys[item.Replica.Group][item.Replica.Index].getValue(func() *curve.VerifyingKey {
+		signatures[index], keys[index] = item.Signature, configuration.replicaKeys[item.Replica.Group][item.Replica.Index].getValue(func() *curve.VerifyingKey {
+			replica, _ := configuration.GetServer(item.Replica)
 			expanded, _ := curve.NewExpandedKey(replica.PublicKey)
 			return expanded
 		})
-		if key == nil || !key.Verify(digest[:], item.Signature) {
-			return fmt.Errorf("certificate has an invalid signature of replica %q", replica.Name)
-		}
+	}
+	if index := curve.FindInvalidSignature(keys, digest[:], signatures); index >= 0 {
+		replica, _ := configuration.GetServer(c[index].Replica)
+		return fmt.Errorf("certificate has an invalid signature of replica %q", replica.Name)
 	}
 	return nil
 }

@@ -64,10 +64,12 @@ func (g generator) scaleBy(factor *scalar) curve.Term {
 // opening opens the Pedersen commitment value*G + blinding*H.
 type opening struct{ value, blinding scalar }
 
-// computeCommitment runs in constant time.
-func (o *opening) computeCommitment() *point {
-	return curve.SumTerms(valueGenerator.scaleBy(&o.value), blindingGenerator.scaleBy(&o.blinding))
+func (o *opening) listTerms() []curve.Term {
+	return []curve.Term{valueGenerator.scaleBy(&o.value), blindingGenerator.scaleBy(&o.blinding)}
 }
+
+// computeCommitment runs in constant time.
+func (o *opening) computeCommitment() *point { return curve.SumTerms(o.listTerms()...) }
 
 func (o *opening) matchesCommitment(commitment *point) bool {
 	return curve.HasSmallOrder(new(point).Subtract(commitment, o.computeCommitment()))

@@ -100,10 +100,11 @@ type prover struct {
 	derivedCount byte
 
 	commitments   [groupCount]*point // C_g
-	totalBlinding scalar             // r
-	bits, nonces  [bitCount]*scalar  // b_i, a_i
-	bitCommitment *point             // B
-	bitBlinding   *scalar            // r_B
+	openings      [groupCount]opening
+	totalBlinding scalar            // r
+	bits, nonces  [bitCount]*scalar // b_i, a_i
+	bitCommitment *point            // B
+	bitBlinding   *scalar           // r_B
 }
 
 func (p *prover) erase() {
@@ -128,12 +129,12 @@ func (p *prover) splitValue(value *scalar) (shares [groupCount]Share) {
 		}
 		remainder.Subtract(&remainder, &share.value)
 		p.totalBlinding.Add(&p.totalBlinding, &share.blinding)
-		shares[group], p.commitments[group] = share.encodeShare(), share.computeCommitment()
+		shares[group], p.openings[group] = share.encodeShare(), share
 	}
 	return shares
 }
 
-// commitBits computes B = sum(b_i*G_i + a_i*(1-2b_i)*H_i) + r_B*H.
+// commitBits computes each C_g, and B = sum(b_i*G_i + a_i*(1-2b_i)*H_i) + r_B*H.
 func (p *prover) commitBits(bits [bitCount]int) {
 	p.bitBlinding = p.deriveScalar()
 	terms := append(make([]curve.Term, 0, bitCount+1), blindingGenerator.scaleBy(p.bitBlinding))
@@ -142,7 +143,8 @@ func (p *prover) commitBits(bits [bitCount]int) {
 		factor := new(scalar).Subtract(smallScalars[1], convertToScalar(2*bit))
 		terms = append(terms, productGenerators[index].scaleBy(factor.Multiply(factor, p.nonces[index])))
 	}
-	p.bitCommitment = curve.SumTerms(terms...)
+	sums := curve.SumTermLists(p.openings[0].listTerms(), p.openings[1].listTerms(), p.openings[2].listTerms(), terms)
+	p.commitments, p.bitCommitment = [groupCount]*point(sums), sums[groupCount]
 	for index, bit := range bits {
 		p.bitCommitment.Select(new(point).Add(p.bitCommitment, bitGenerators[index].point), p.bitCommitment, bit)
 	}

@@ -1,6 +1,6 @@
 // Package curve holds what Meridian needs beyond filippo.io/edwards25519: point
-// encodings, multiplication tables for points that are used many times, and an
-// AVX2 kernel for sums of products. The library does all other arithmetic.
+// encodings, multiplication tables for points that are used many times, and vector
+// kernels for many products at once. The library does all other arithmetic.
 package curve
 
 import (
@@ -29,22 +29,35 @@ var (
 
 type affinePoint struct{ x, y field.Element }
 
-// convertToAffine runs in constant time, with one inversion for all points.
-func convertToAffine(points []*edwards25519.Point) []affinePoint {
-	converted := make([]affinePoint, len(points))
-	product := *one
-	for index, point := range points {
-		x, y, z, _ := point.ExtendedCoordinates()
-		converted[index].x.Multiply(x, &product)
-		converted[index].y.Multiply(y, &product)
-		product.Multiply(&product, z)
+// invertElements replaces each element by its inverse, and leaves 0 unchanged. It runs in constant
+// time, with one inversion for all.
+func invertElements(elements []field.Element) {
+	var zero, factor field.Element
+	prefixes, product := make([]field.Element, len(elements)), *one
+	for index := range elements {
+		isZero := elements[index].Equal(&zero)
+		prefixes[index].Select(&zero, &product, isZero)
+		product.Multiply(&product, elements[index].Select(one, &elements[index], isZero))
 	}
 	inverse := product.Invert(&product)
-	for index := len(points) - 1; index >= 0; index-- {
-		converted[index].x.Multiply(&converted[index].x, inverse)
-		converted[index].y.Multiply(&converted[index].y, inverse)
-		_, _, z, _ := points[index].ExtendedCoordinates()
-		inverse.Multiply(inverse, z)
+	for index := len(elements) - 1; index >= 0; index-- {
+		factor = elements[index]
+		elements[index].Multiply(&prefixes[index], inverse)
+		inverse.Multiply(inverse, &factor)
+	}
+}
+
+// convertToAffine runs in constant time.
+func convertToAffine(points []*edwards25519.Point) []affinePoint {
+	converted, inverses := make([]affinePoint, len(points)), make([]field.Element, len(points))
+	for index, point := range points {
+		x, y, z, _ := point.ExtendedCoordinates()
+		converted[index], inverses[index] = affinePoint{*x, *y}, *z
+	}
+	invertElements(inverses)
+	for index := range converted {
+		converted[index].x.Multiply(&converted[index].x, &inverses[index])
+		converted[index].y.Multiply(&converted[index].y, &inverses[index])
 	}
 	return converted
 }

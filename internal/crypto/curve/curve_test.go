@@ -168,3 +168,32 @@ func BenchmarkVerify(b *testing.B) {
 		}
 	})
 }
+
+func TestFindInvalidSignature(t *testing.T) {
+	const keyCount = 11
+	message, keys, signatures := []byte("message"), make([]*VerifyingKey, keyCount), make([][ed25519.SignatureSize]byte, keyCount)
+	for index := range keys {
+		privateKey, newKey := ed25519.NewKeyFromSeed(newScalar(index).Bytes()), NewExpandedKey
+		if index%5 == 1 {
+			newKey = NewVerifyingKey
+		}
+		keys[index], signatures[index] = must.Get(newKey([32]byte(privateKey[32:]))), [ed25519.SignatureSize]byte(ed25519.Sign(privateKey, message))
+	}
+	if index := FindInvalidSignature(keys, message, signatures); index != -1 {
+		t.Fatalf("valid signature %d is refused", index)
+	}
+	// The offsets are in R, in its sign, in S, and in the bits that make S non-canonical.
+	for _, offset := range []int{0, 31, 32, 63} {
+		modified := slices.Clone(signatures)
+		for expected := keyCount - 1; expected >= 0; expected-- {
+			modified[expected][offset] ^= 0x80
+			if index := FindInvalidSignature(keys, message, modified); index != expected {
+				t.Errorf("with byte %d changed from signature %d on, the result is %d", offset, expected, index)
+			}
+		}
+	}
+	keys[3] = nil
+	if index := FindInvalidSignature(keys, message, signatures); index != 3 {
+		t.Errorf("with a nil key at index 3, the result is %d", index)
+	}
+}

@@ -2,4 +2,4 @@
 
 package curve
 
-func selectKernel() kernel { return portableKernel }
+func listVectorKernels() []kernel { return nil }

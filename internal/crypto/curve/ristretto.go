@@ -5,6 +5,8 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+
+	"meridian.example/meridian/internal/crypto/curve/radix"
 )
 
 // RistrettoSize is the size of an encoded ristretto255 element in bytes.
@@ -13,7 +15,7 @@ const RistrettoSize = fieldSize
 var (
 	minusOne              = new(field.Element).Negate(one)
 	sqrtMinusOne, _       = new(field.Element).SqrtRatio(minusOne, one)
-	inverseSqrtAMinusD, _ = new(field.Element).SqrtRatio(one, new(field.Element).Subtract(minusOne, curveD))
+	inverseSqrtAMinusD, _ = new(field.Element).SqrtRatio(one, new(field.Element).Subtract(minusOne, radix.CurveD))
 
 	errInvalidRistretto = errors.New("not a canonical ristretto255 element")
 )
@@ -28,7 +30,7 @@ func DecodeRistretto(encoded []byte) (*edwards25519.Point, error) {
 	t.Square(&s)
 	u1.Subtract(one, &t)
 	u2Squared.Square(u2.Add(one, &t))
-	v.Multiply(curveD, v.Square(&u1))
+	v.Multiply(radix.CurveD, v.Square(&u1))
 	v.Negate(v.Add(&v, &u2Squared))
 	_, isSquare := inverseSqrt.SqrtRatio(one, t.Multiply(&v, &u2Squared))
 

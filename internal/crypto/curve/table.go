@@ -6,24 +6,13 @@ import (
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 
+	"meridian.example/meridian/internal/crypto/curve/radix"
 	"meridian.example/meridian/internal/must"
 )
 
-// A scalar is 64 signed digits in base 16. Digit rowIndex*passCount+pass is
-// looked up in row rowIndex, and the passes are combined by Horner's rule.
-const (
-	digitBits  = 4
-	digitCount = 8 * ScalarSize / digitBits
-	maxDigit   = 1 << (digitBits - 1)
-	passCount  = laneCount
-	rowCount   = digitCount / passCount
-)
-
-// curveD is the constant d = -121665/121666 of the curve equation.
-var curveD = func() *field.Element {
-	d := new(field.Element).Mult32(one, 121666)
-	return d.Negate(d.Mult32(d.Invert(d), 121665))
-}()
+// portablePassCount is the pass count of the portable kernel. Digit rowIndex*passCount+pass of a
+// scalar is looked up in row rowIndex of a Table, and the passes are combined by Horner's rule.
+const portablePassCount = 4
 
 // tableEntry is the point (x, y) as y+x, y-x and 2dxy.
 type tableEntry struct{ sum, difference, product field.Element }
@@ -31,23 +20,20 @@ type tableEntry struct{ sum, difference, product field.Element }
 func newTableEntry(point *affinePoint) (entry tableEntry) {
 	entry.sum.Add(&point.y, &point.x)
 	entry.difference.Subtract(&point.y, &point.x)
-	entry.product.Multiply(entry.product.Multiply(&point.x, &point.y), curveD)
+	entry.product.Multiply(entry.product.Multiply(&point.x, &point.y), radix.CurveD)
 	entry.product.Add(&entry.product, &entry.product)
 	return entry
 }
 
-// Table holds multiples of one point, in 15 KB. It is immutable.
+// Table holds multiples of one point, in at most 18 KB. It is immutable.
 type Table struct {
 	// Only the field that the active kernel reads is set.
-	rows           *tableRows
-	transposedRows *[rowCount]transposedRow //nolint:unused,nolintlint // Only the vector kernel uses it.
+	rows       []tableRow
+	vectorRows []radix.Row
 }
 
-// tableRows[i][j] is (j+1) * 2^(16i) times a point.
-type tableRows [rowCount][maxDigit]tableEntry
-
-// transposedRow is a row of tableRows, indexed by coordinate, limb and column.
-type transposedRow = [3][limbCount][maxDigit]uint32 //nolint:unused,nolintlint // Only the vector kernel uses it.
+// tableRow number i holds 1 to radix.MaxDigit times 16^(passCount*i) times a point.
+type tableRow [radix.MaxDigit]tableEntry
 
 // Term is the product of Scalar and the point of Table.
 type Term struct {
@@ -56,22 +42,24 @@ type Term struct {
 }
 
 // NewTable costs about as much as two multiplications without a table.
-func NewTable(point *edwards25519.Point) *Table {
-	multiples := make([]edwards25519.Point, rowCount*maxDigit)
+func NewTable(point *edwards25519.Point) *Table { return activeKernel.newTable(point) }
+
+func computeTableRows(point *edwards25519.Point, passCount int) []tableRow {
+	rows := make([]tableRow, radix.DigitCount/passCount)
+	multiples := make([]edwards25519.Point, len(rows)*radix.MaxDigit)
 	pointers := make([]*edwards25519.Point, len(multiples))
 	base := new(edwards25519.Point).Set(point)
-	for start := 0; start < len(multiples); start += maxDigit {
+	for start := 0; start < len(multiples); start += radix.MaxDigit {
 		pointers[start] = multiples[start].Set(base)
-		for index := start + 1; index < start+maxDigit; index++ {
+		for index := start + 1; index < start+radix.MaxDigit; index++ {
 			pointers[index] = multiples[index].Add(pointers[index-1], base)
 		}
-		doubleRepeatedly(base, passCount*digitBits)
+		doubleRepeatedly(base, passCount*radix.DigitBits)
 	}
-	rows := new(tableRows)
 	for index, multiple := range convertToAffine(pointers) {
-		rows[index/maxDigit][index%maxDigit] = newTableEntry(&multiple)
+		rows[index/radix.MaxDigit][index%radix.MaxDigit] = newTableEntry(&multiple)
 	}
-	return activeKernel.newTable(rows)
+	return rows
 }
 
 func doubleRepeatedly(point *edwards25519.Point, count int) {
@@ -81,18 +69,24 @@ func doubleRepeatedly(point *edwards25519.Point, count int) {
 }
 
 // SumTerms returns the sum of terms, in constant time.
-func SumTerms(terms ...Term) *edwards25519.Point { return sumTerms(terms, true) }
+func SumTerms(terms ...Term) *edwards25519.Point { return SumTermLists(terms)[0] }
+
+// SumTermLists returns SumTerms of each list. Up to eight lists share the fixed cost of a sum.
+func SumTermLists(lists ...[]Term) []*edwards25519.Point { return activeKernel.sumTerms(lists, true) }
 
 // SumPublicTerms returns the sum of terms. Its timing depends on their scalars.
-func SumPublicTerms(terms ...Term) *edwards25519.Point { return sumTerms(terms, false) }
+func SumPublicTerms(terms ...Term) *edwards25519.Point {
+	return activeKernel.sumTerms([][]Term{terms}, false)[0]
+}
 
-func sumPassesPortable(terms []Term, isSecret bool) (passes [passCount]accumulator) {
+func sumTermsPortable(terms []Term, isSecret bool) *edwards25519.Point {
+	var passes [portablePassCount]accumulator
 	for pass := range passes {
 		passes[pass] = accumulator{y: *one, z: *one}
 	}
 	for _, term := range terms {
-		for index, digit := range computeDigits(term.Scalar) {
-			row, sum := &term.Table.rows[index/passCount], &passes[index%passCount]
+		for index, digit := range radix.ComputeDigits(term.Scalar) {
+			row, sum := &term.Table.rows[index/portablePassCount], &passes[index%portablePassCount]
 			switch {
 			case isSecret:
 				sum.addSecretMultiple(row, digit)
@@ -105,31 +99,14 @@ func sumPassesPortable(terms []Term, isSecret bool) (passes [passCount]accumulat
 			}
 		}
 	}
-	return passes
-}
-
-func sumTerms(terms []Term, isSecret bool) *edwards25519.Point {
-	passes, total := activeKernel.sumPasses(terms, isSecret), edwards25519.NewIdentityPoint()
-	for pass := passCount - 1; pass >= 0; pass-- {
+	total := edwards25519.NewIdentityPoint()
+	for pass := portablePassCount - 1; pass >= 0; pass-- {
 		total.Add(total, passes[pass].convertToPoint(new(edwards25519.Point)))
 		if pass > 0 {
-			doubleRepeatedly(total, digitBits)
+			doubleRepeatedly(total, radix.DigitBits)
 		}
 	}
 	return total
-}
-
-// computeDigits returns digits from -8 to 7, least significant first, in
-// constant time. No carry remains, because scalar is below 2^253.
-func computeDigits(scalar *edwards25519.Scalar) (digits [digitCount]int8) {
-	encoded := scalar.Bytes()
-	var carry int8
-	for index := range digits {
-		digit := int8(encoded[index/2]>>(index%2*digitBits)&0xf) + carry
-		carry = (digit + maxDigit) >> digitBits
-		digits[index] = digit - carry<<digitBits
-	}
-	return digits
 }
 
 // negateIf negates e if condition is 1, in constant time.
@@ -146,7 +123,7 @@ func (p *accumulator) convertToPoint(output *edwards25519.Point) *edwards25519.P
 }
 
 // addSecretMultiple adds digit * row[0]. It reads every entry of row.
-func (p *accumulator) addSecretMultiple(row *[maxDigit]tableEntry, digit int8) {
+func (p *accumulator) addSecretMultiple(row *tableRow, digit int8) {
 	signMask := digit >> 7
 	magnitude := uint8((digit ^ signMask) - signMask)
 	entry := tableEntry{sum: *one, difference: *one}

@@ -24,6 +24,10 @@ func listMontgomeryEdgeKeys() (keys [][32]byte) {
 }
 
 func TestSharedSecretsAgreeWithStandardLibrary(t *testing.T) {
+	forEachKernel(func(name string) { t.Run(name, checkSharedSecrets) })
+}
+
+func checkSharedSecrets(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{1})
 	for _, randomCount := range []int{0, 1, 7, 8, 23, 100} {
 		var privateKey [32]byte

@@ -19,7 +19,7 @@ const (
 	// minChunkLength and maxChunkLength bound the terms of one multi-scalar
 	// multiplication: a short chunk repeats the doublings, and the lookup
 	// tables of a long one exceed the CPU cache.
-	minChunkLength = 8
+	minChunkLength = 32
 	maxChunkLength = 128
 )
 
@@ -77,9 +77,13 @@ func (b *Batch) CreateShares(group int, key *SecretKey) ([]byte, error) {
 	size := getSharesSize(len(shares))
 	encoded := make([]byte, size-proofSize, size)
 	encoded[0] = formatVersion
-	parallel.ForEach(len(shares), func(index int) {
-		shares[index] = new(edwards25519.Point).ScalarMult(key.scalar, b.ephemerals[index])
-		copy(getEncodedShare(encoded, index), curve.AppendRistretto(nil, shares[index]))
+	chunks := slices.Collect(slices.Chunk(b.ephemerals, minChunkLength))
+	parallel.ForEach(len(chunks), func(chunkIndex int) {
+		for offset, share := range curve.MultiplyPoints(slices.Repeat([]*edwards25519.Scalar{key.scalar}, len(chunks[chunkIndex])), chunks[chunkIndex]) {
+			index := chunkIndex*minChunkLength + offset
+			shares[index] = share
+			copy(getEncodedShare(encoded, index), curve.AppendRistretto(nil, share))
+		}
 	})
 	transcript := b.computeSharesTranscript(group, encoded)
 	equality := statement{transcript: transcript, base: computeWeightedSum(transcript, b.ephemerals)}
@@ -195,7 +199,7 @@ func computeWeightedSum(transcript []byte, elements []*edwards25519.Point) *edwa
 		for offset := range weights {
 			weights[offset] = computeWeight(transcript, chunkIndex*chunkLength+offset)
 		}
-		partialSums[chunkIndex] = new(edwards25519.Point).VarTimeMultiScalarMult(weights, chunks[chunkIndex])
+		partialSums[chunkIndex] = curve.SumPublicProducts(weights, chunks[chunkIndex])
 	})
 	sum := edwards25519.NewIdentityPoint()
 	for _, partialSum := range partialSums {
