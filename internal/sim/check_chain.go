@@ -26,11 +26,13 @@ type chainChecker struct {
 	changeContents []*delivery.Content
 	// requests holds every request that was passed to a member, by entry ID.
 	requests map[ledger.Hash]*request
+	// opaqueRequests stand for the entries of random bytes: decoys, sealed entries and tombstones.
+	opaqueRequests map[ledger.PublicKey]*request
 }
 
 func newChainChecker(s *simulation) chainChecker {
 	tip := s.fixture.Genesis.Tip()
-	return chainChecker{sim: s, tips: []ledger.Tip{tip}, windowEnds: []uint64{0}, barrierRounds: []uint64{0}, configurations: []*ledger.Configuration{tip.Configuration}, requests: map[ledger.Hash]*request{}}
+	return chainChecker{sim: s, tips: []ledger.Tip{tip}, windowEnds: []uint64{0}, barrierRounds: []uint64{0}, configurations: []*ledger.Configuration{tip.Configuration}, requests: map[ledger.Hash]*request{}, opaqueRequests: map[ledger.PublicKey]*request{}}
 }
 
 func (c *chainChecker) getTip() ledger.Tip { return c.tips[len(c.tips)-1] }
@@ -114,6 +116,10 @@ func (c *chainChecker) checkEntries(block *ledger.Block) {
 		location := store.Location{Height: block.Header.Height, Round: block.Header.Round, Index: index}
 		switch r := c.requests[entry.ID()]; {
 		case r == nil && isDecoy(entry):
+			if r = c.getOpaqueRequest(entry); r.location.Height != 0 {
+				c.sim.reportViolation(PropertyEntries, "the one-time key of the entry at %+v recurs at %+v", r.location, location)
+			}
+			r.location = location
 		case r == nil || r.payload != string(entry.Payload):
 			c.sim.reportViolation(PropertyEntries, "no client submitted the entry at %+v", location)
 		case r.location.Height != 0:
@@ -125,6 +131,14 @@ func (c *chainChecker) checkEntries(block *ledger.Block) {
 			c.sim.countEvent("chain/entry")
 		}
 	}
+}
+
+// getOpaqueRequest returns the same request for all entries with one public key, since that key links them.
+func (c *chainChecker) getOpaqueRequest(entry ledger.Entry) *request {
+	if c.opaqueRequests[entry.PublicKey] == nil {
+		c.opaqueRequests[entry.PublicKey] = &request{name: fmt.Sprintf("opaque/%.8s", entry.PublicKey)}
+	}
+	return c.opaqueRequests[entry.PublicKey]
 }
 
 func (c *chainChecker) openCopy(disk *memfs.FS) (*store.Store, error) {

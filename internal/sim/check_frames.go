@@ -117,6 +117,10 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 
 // checkStripeRequest checks the header that p sends to a standby, behind its late parts.
 func (s *simulation) checkStripeRequest(p *process, header protocol.SubmissionHeader) {
+	if header.Stripe.Count == 0 && header.ConfigurationSequence == protocol.ProbeSequence && p.machine.hasSecondNode() {
+		s.countEvent("round/probe for a second node")
+		return
+	}
 	s.countEvent("fan-out/request to a standby")
 	if header.ConfigurationSequence != protocol.ProbeSequence || header.Round != p.latePartRound || header.Stripe.Count < 2 || p.requestedStripes>>header.Stripe.Index&1 != 0 {
 		s.reportViolation(PropertyTraffic, "%s sent the header %+v without a part, expected one request per redundant stripe in round %d", p.machine.name, header, p.latePartRound)
@@ -127,14 +131,14 @@ func (s *simulation) checkStripeRequest(p *process, header protocol.SubmissionHe
 // checkProbe checks a part of p that has padding instead of a share.
 func (s *simulation) checkProbe(p *process, kind node.Kind, round uint64, padding []byte) {
 	s.countEvent("round/probe")
-	if !s.faults.hasClockFault && p.startRound != 0 {
+	if !s.faults.hasClockFault && p.startRound != 0 && !p.machine.hasSecondNode() {
 		s.reportViolation(PropertyTraffic, "%s sent a probe for round %d after its first share and without a clock fault", p.machine.name, round)
 	}
 	if bytes.Count(padding, []byte{0}) != len(padding) {
 		s.reportViolation(PropertyTraffic, "the probe of %s for round %d is not all zeros", p.machine.name, round)
 	}
 	s.checkSize(p, kind, len(padding), func(c *ledger.Configuration) []int {
-		member, _ := c.FindMemberByName(p.machine.name)
+		member, _ := c.FindMemberByName(p.machine.getMemberName())
 		switch {
 		case c.Sequence < p.sentSequence:
 			return nil

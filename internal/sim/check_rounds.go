@@ -110,12 +110,23 @@ func (r *roundRecord) listAcceptedSets() (sets [][]*sentSubmission) {
 					return !slices.Contains(second, sent) || !slices.Contains(third, sent)
 				})
 				if len(common) > 0 {
-					sets = append(sets, common)
+					sets = append(sets, listOnePerMember(common)...)
 				}
 			}
 		}
 	}
 	return sets
+}
+
+// listOnePerMember returns each subset of submissions that has one of every member's. Two nodes with one key send two.
+func listOnePerMember(submissions []*sentSubmission) [][]*sentSubmission {
+	for index, sent := range submissions {
+		if earlier := slices.IndexFunc(submissions[:index], func(other *sentSubmission) bool { return sent != nil && other != nil && other.member == sent.member }); earlier >= 0 {
+			removeAt := func(index int) []*sentSubmission { return slices.Delete(slices.Clone(submissions), index, index+1) }
+			return append(listOnePerMember(removeAt(index)), listOnePerMember(removeAt(earlier))...)
+		}
+	}
+	return [][]*sentSubmission{submissions}
 }
 
 // countFreeSlots returns the number of decoys that fill the table of accepted. It is negative after an overflow.

@@ -77,7 +77,7 @@ func (c *roundChecker) addEarlyPart(p *process, group uint8, round submission.Ro
 	}
 	if sent == nil || sent.round != round || sent.sendTime != 0 && sent.sendTime != c.sim.now {
 		sent = &sentSubmission{round: round, storedHeight: p.getTip().Height}
-		sent.member, _ = round.Configuration.FindMemberByName(p.machine.name)
+		sent.member, _ = round.Configuration.FindMemberByName(p.machine.getMemberName())
 	}
 	p.submission, sent.earlyParts[group] = sent, part
 	sent.shares[group], err = dpf.ParseShare(dpf.Statement{
@@ -158,10 +158,11 @@ func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configurat
 	s, tip := c.sim, c.sim.chain.getTip()
 	entry := s.decryptAttempts(configuration, round, ciphertext)[0]
 	r := s.chain.requests[entry.ID()]
-	switch {
-	case r == nil && isDecoy(entry):
+	if r == nil && isDecoy(entry) {
 		s.countEvent("round/decoy of a member")
-		return
+		r = s.chain.getOpaqueRequest(entry)
+	}
+	switch {
 	case r == nil:
 		s.reportViolation(PropertyEntries, "round %d has an attempt that no client submitted", round)
 		return

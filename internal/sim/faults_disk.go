@@ -17,12 +17,17 @@ const backupInterval = 400 * time.Millisecond
 type backup struct {
 	disk              *memfs.FS
 	acknowledgedCount int
+	acknowledgedCalls [][]ledger.Hash
+}
+
+func (m *machine) takeBackup() *backup {
+	return &backup{disk: m.disk.Clone(), acknowledgedCount: m.client.acknowledgedCount, acknowledgedCalls: slices.Clip(m.acknowledgedCalls)}
 }
 
 func (s *simulation) scheduleBackups() {
 	if s.now < s.faults.endTime {
 		m := drawItem(s, s.listByRole(storageRoles...))
-		m.backup = &backup{disk: m.disk.Clone(), acknowledgedCount: m.client.acknowledgedCount}
+		m.backup = m.takeBackup()
 		s.scheduleAfter(backupInterval, s.scheduleBackups)
 	}
 }
@@ -124,12 +129,15 @@ func (m *machine) replaceDisk(restored *backup, endTime time.Duration) bool {
 		return false
 	}
 	m.restoreBackup(restored, endTime)
+	if m.application != nil {
+		m.application.recordOutboxLoss(m, false)
+	}
 	return true
 }
 
 func (m *machine) restoreBackup(restored *backup, startTime time.Duration) {
 	m.killProcess(startTime)
-	m.disk, m.client.acknowledgedCount = restored.disk.Clone(), restored.acknowledgedCount
+	m.disk, m.client.acknowledgedCount, m.acknowledgedCalls = restored.disk.Clone(), restored.acknowledgedCount, restored.acknowledgedCalls
 	m.disk.SetCapacity(memfs.Unlimited)
 	m.disk.LosePower()
 	m.hasLostVotes = m.hasLostDisk()

@@ -37,7 +37,7 @@ func (s *simulation) takeSnapshot(machines []*machine) *snapshot {
 		if !m.syncLedger() {
 			return nil
 		}
-		taken.backups = append(taken.backups, &backup{disk: m.disk.Clone(), acknowledgedCount: m.client.acknowledgedCount})
+		taken.backups = append(taken.backups, m.takeBackup())
 		taken.height = min(taken.height, m.process.getTip().Height)
 	}
 	return taken

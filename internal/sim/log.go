@@ -39,7 +39,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	if name == "log/alarm/"+string(telemetry.AlarmInvalidMessage) || name == "log/alarm/"+public.AlarmInvalidFrame {
 		h.machine.sim.reportViolation(PropertyNoFalseAlarm, "%s rejected the message of an honest node: %v", h.machine.name, attributes)
 	}
-	if name == "log/alarm/"+string(telemetry.AlarmFork) && !h.machine.sim.faults.hasForgery || name == "log/alarm/"+public.AlarmDuplicateKey {
+	if name == "log/alarm/"+string(telemetry.AlarmFork) && !h.machine.sim.faults.hasForgery || name == "log/alarm/"+public.AlarmDuplicateKey && !h.machine.hasSecondNode() {
 		h.machine.sim.reportViolation(PropertyNoFalseAlarm, "%s raised a false alarm: %v", h.machine.name, attributes)
 	}
 	return nil

@@ -39,6 +39,10 @@ type machine struct {
 	disk    *memfs.FS
 	backup  *backup
 	client  client
+	// application is nil unless the run has sealed records. acknowledgedCalls has one element for each
+	// of its calls that this node has finished: the IDs that disk has acknowledged.
+	application       *application
+	acknowledgedCalls [][]ledger.Hash
 	// unusedAddress refuses connections. The server has moved from it, or is about to move there.
 	unusedAddress string
 	// trustedGenesis, if not nil, is the genesis with the node's trusted checkpoint.
@@ -106,6 +110,17 @@ func (s *simulation) addMember(name string, keys ledgertest.MemberKeys) *machine
 	m.keyring.EntrySecret = keys.EntrySecret
 	return m
 }
+
+// getMemberName returns the name in the roster, which two nodes can share.
+func (m *machine) getMemberName() string {
+	if m.application != nil {
+		return m.application.name
+	}
+	return m.name
+}
+
+// hasSecondNode reports whether another machine has had the keys of m.
+func (m *machine) hasSecondNode() bool { return m.application != nil && len(m.application.nodes) > 1 }
 
 // listMachines returns the machines that are not retired and satisfy predicate.
 func (s *simulation) listMachines(predicate func(*machine) bool) []*machine {

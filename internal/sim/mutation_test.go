@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -162,7 +163,7 @@ var otherMutations = []mutation{
 }
 
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range otherMutations {
+	for _, m := range slices.Concat(otherMutations, recordMutations) {
 		t.Run(m.name, func(t *testing.T) { testutil.WriteOverlay(t, m.edits...) })
 	}
 }
@@ -170,7 +171,7 @@ func TestMutationsMatchTheSource(t *testing.T) {
 func TestMutationIsDetected(t *testing.T) {
 	mutations := defaultMutations
 	if *runsAllMutations {
-		mutations = append(mutations, otherMutations...)
+		mutations = slices.Concat(mutations, otherMutations, recordMutations)
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {

@@ -26,6 +26,8 @@ const (
 type operator struct {
 	// groupKeys[g] holds every key of group g, newest last.
 	groupKeys [ledger.GroupCount][]*envelope.SecretKey
+	// kinds are the changes that it makes. The default is changeKinds.
+	kinds []changeKind
 	// changeProbability is the chance of a new change in one operatorInterval.
 	changeProbability float64
 	// change is signed and not in the chain yet, or nil.
@@ -106,7 +108,7 @@ func (s *simulation) isConfigurationSettled() bool {
 }
 
 func (s *simulation) proposeChange(configuration *ledger.Configuration) {
-	o, kind, group := &s.operator, drawItem(s, changeKinds), uint8(s.random.IntN(ledger.GroupCount))
+	o, kind, group := &s.operator, drawItem(s, s.operator.kinds), uint8(s.random.IntN(ledger.GroupCount))
 	o.changeCount++
 	e := &edit{sim: s, parameters: configuration.Parameters, groupIndex: group, group: configuration.Groups[group].Clone()}
 	if kind.build(e) {

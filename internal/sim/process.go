@@ -3,10 +3,12 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
+	apiclient "meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/server"
@@ -36,6 +38,8 @@ type process struct {
 	server *server.Server
 	member *member.Member
 	blocks *store.Store
+	// api is nil unless the machine has an application.
+	api *apiclient.Client
 
 	sockets     []*socket
 	clockOrigin time.Duration
@@ -109,6 +113,7 @@ func (m *machine) startProcess() {
 			return err
 		}
 		p.inspect(m.checkAcknowledgedRequests)
+		p.inspect(m.checkAcknowledgedRecords)
 		return p.tick()
 	})
 }
@@ -123,13 +128,9 @@ func (p *process) openNode() (err error) {
 		addresses = append(addresses, other.address)
 	}
 	if m.role == RoleMember {
-		if p.member, err = member.Open(member.Options{
+		return p.openMember(member.Options{
 			Genesis: genesis, Keyring: &p.keyring, Directory: m.disk, RetainBlocks: m.retainBlocks, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger,
-		}); err == nil {
-			p.blocks = p.member.Store()
-			p.startRead()
-		}
-		return err
+		})
 	}
 	options := server.Options{Genesis: genesis, Keyring: &p.keyring, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger}
 	options.RequestStripes = func() { p.scheduleTick(0) }
@@ -142,6 +143,26 @@ func (p *process) openNode() (err error) {
 	}
 	p.server, err = server.New(options)
 	return err
+}
+
+// openMember opens the archives and the API only for a machine with an application.
+func (p *process) openMember(options member.Options) error {
+	opened, err := member.OpenPublicHalf(options)
+	if err != nil {
+		return err
+	}
+	if p.machine.application != nil {
+		opened.OpenArchives()
+	}
+	if err := opened.OpenPrivateHalf(); err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	p.member, p.blocks = opened, opened.Store()
+	if p.machine.application != nil {
+		p.api = p.newAPIClient()
+	}
+	p.startRead()
+	return nil
 }
 
 // scheduleStep runs action after delay, or once the process has resumed, unless it
@@ -185,6 +206,7 @@ func (p *process) runStep(action func() error) {
 func (p *process) runPrivateHalf() error {
 	<-p.member.Work()
 	p.isWorkScheduled = false
+	defer p.scanArchives()
 	if err := p.member.Process(); !p.hasDiskError {
 		return err
 	}

@@ -4,8 +4,8 @@
 // A run injects faults (faults.go) and configuration changes (operator.go) while
 // clients submit entries (client.go). The safety checks (check_*.go) see every
 // frame and every stored block. When the faults end, progress.go requires rounds
-// to resume and all nodes to converge. Other runs (load.go) have limited links and
-// processors, and bound the cost of a recovery. docs/simulation.md describes the model.
+// to resume and all nodes to converge. Other runs have limited links and processors (load.go),
+// or sealed records (records.go). docs/simulation.md describes the model.
 package sim
 
 import (
@@ -76,6 +76,12 @@ const (
 	PropertyDetection    Property = "fork detection"
 	PropertyRecovery     Property = "recovery"
 	PropertyRepair       Property = "repair"
+	PropertyInbox        Property = "inbox"
+	PropertyRecordOrder  Property = "record order"
+	PropertyRecordID     Property = "record ID"
+	PropertyRecordStatus Property = "record status"
+	PropertyCancellation Property = "cancellation"
+	PropertyCursor       Property = "cursor"
 )
 
 // Violation is a counterexample to a property.
@@ -108,6 +114,10 @@ type simulation struct {
 	recovery *recoveryMeter
 	// memberHeight is the highest height that a member has stored.
 	memberHeight uint64
+	// Only RunRecords uses the remaining fields. records is keyed by name.
+	applications []*application
+	records      map[string]*record
+	workload     workload
 }
 
 // Run simulates one seed on the calling goroutine. Concurrent runs are independent.
@@ -134,6 +144,7 @@ func Run(options Options) Result {
 // runSchedule calls schedule with a new simulation, and reports a panic as a violation.
 func runSchedule(options Options, schedule func(*simulation)) (result Result) {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), trace: sha256.New()}
+	s.operator.kinds = changeKinds
 	s.result.Coverage = map[string]int{}
 	defer func() {
 		if cause := recover(); cause != nil {

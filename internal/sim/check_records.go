@@ -1,0 +1,233 @@
+package sim
+
+// The promises of docs/outbox.md, docs/records.md and docs/archives.md, as the HTTP API shows them.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	apiclient "meridian.example/meridian/client"
+	"meridian.example/meridian/ledger"
+)
+
+// inboxListing is what a reader has got from one inbox, page by page.
+type inboxListing struct {
+	cursor string
+	items  []inboxItem
+	// omissions are those of all pages, except OmissionBehind.
+	omissions     []apiclient.Omission
+	scannedHeight uint64
+}
+
+type inboxItem struct {
+	record *record
+	height uint64
+	cursor string
+}
+
+func (l *inboxListing) findItem(r *record) int {
+	return slices.IndexFunc(l.items, func(item inboxItem) bool { return item.record == r })
+}
+
+// listUnscanned returns the omissions of blocks that the node lacks.
+func (l *inboxListing) listUnscanned() []apiclient.Omission {
+	return slices.DeleteFunc(slices.Clone(l.omissions), func(o apiclient.Omission) bool { return o.Kind != apiclient.OmissionUnscannedBlocks })
+}
+
+// isOmitted reports whether an omission of unscanned blocks includes one from firstHeight to lastHeight.
+func (l *inboxListing) isOmitted(firstHeight, lastHeight uint64) bool {
+	return slices.ContainsFunc(l.listUnscanned(), func(o apiclient.Omission) bool { return o.FirstHeight <= lastHeight && firstHeight <= o.LastHeight })
+}
+
+// checkAcknowledgment checks the answer to the submission of r, which may be a repetition.
+func (r *record) checkAcknowledgment(status apiclient.EntryStatus) {
+	s := r.author.sim
+	s.countEventIf(r.deliveredID != ledger.Hash{}, "records/delivered record repeated")
+	if r.id != (ledger.Hash{}) && r.id != status.ID && !r.hasLostOutbox {
+		s.reportViolation(PropertyRecordID, "the repetition of %s has ID %s, expected %s", r.name, status.ID, r.id)
+	}
+	r.id, r.status = status.ID, apiclient.EntryStatus{}
+	r.checkStatus(status)
+}
+
+// checkStatus checks a status that the active node of the author reports.
+func (r *record) checkStatus(status apiclient.EntryStatus) {
+	s, previous := r.author.sim, r.status.State
+	if status.State != previous {
+		s.logf("%s is %s, reason %q, height %d, ID %s", r.name, status.State, status.Reason, status.Height, status.ID)
+		s.countEvent("records/" + string(status.State))
+	}
+	r.status = status
+	if id := cmp.Or(status.RecordID, status.ID); !slices.Contains(r.ids, id) {
+		r.ids = append(r.ids, id)
+	}
+	isPermitted := true
+	switch status.State {
+	case apiclient.StateUnknown:
+		s.reportViolation(PropertyDurability, "the node of %s does not know the acknowledged record %s", r.author.name, r.name)
+	case apiclient.StateSaved:
+		r.saved = *cmp.Or(r.getSavedStatus(), &status)
+		isPermitted = status.Height == r.saved.Height && status.Height <= s.chain.getTip().Height
+	case apiclient.StateCancelled:
+		r.isCancelled = r.isCancelled || !r.hasSecondCopy
+		isPermitted = r.hasCancelRequest && (r.getSavedStatus() == nil || r.hasSecondCopy)
+	case apiclient.StateFailed:
+		isPermitted = r.hasRevokedParty() && r.getSavedStatus() == nil
+	case apiclient.StateUnverifiable:
+		isPermitted = r.author.mayLackBlocks()
+	}
+	if status.ID != r.id || !isPermitted {
+		s.reportViolation(PropertyRecordStatus, "%s with ID %s has the status %+v after the state %q and the saved height %d", r.name, r.id, status, previous, r.saved.Height)
+	}
+	if r.isCancelled && status.State == apiclient.StateSaved {
+		s.reportViolation(PropertyCancellation, "%s is saved after its cancellation was confirmed", r.name)
+	}
+	r.checkCancellation()
+}
+
+func (r *record) getSavedStatus() *apiclient.EntryStatus {
+	if r.saved.Height == 0 {
+		return nil
+	}
+	return &r.saved
+}
+
+func (r *record) checkCancellation() {
+	switch isDelivered := r.deliveredID != (ledger.Hash{}); {
+	case isDelivered && r.isCancelled:
+		r.author.sim.reportViolation(PropertyCancellation, "%s is in an inbox, and its cancellation is confirmed", r.name)
+	case isDelivered && r.status.State == apiclient.StateFailed:
+		r.author.sim.reportViolation(PropertyRecordStatus, "%s is in an inbox, and has failed", r.name)
+	}
+}
+
+// readInbox adds the records after the cursor of listing, in pages of pageLength. It reports whether it has reached the end.
+func (a *application) readInbox(p *process, listing *inboxListing, pageLength int) bool {
+	for !p.isDead && a.sim.result.Violation == nil {
+		page, err := p.api.ReadInbox(context.Background(), apiclient.InboxQuery{After: listing.cursor, Limit: pageLength})
+		if !p.checkReadError(err) {
+			return false
+		}
+		for _, omission := range page.Omissions {
+			if omission.Kind != apiclient.OmissionBehind && !slices.Contains(listing.omissions, omission) {
+				listing.omissions = append(listing.omissions, omission)
+				a.sim.logf("inbox of %s: omission %+v", a.name, omission)
+				a.sim.countEvent("records/omission/" + string(omission.Kind))
+			}
+		}
+		for _, received := range page.Records {
+			a.checkReceived(listing, received)
+		}
+		if listing.cursor, listing.scannedHeight = page.Cursor, page.ScannedHeight; len(page.Records) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// checkReceived checks the next record of listing, and appends it.
+func (a *application) checkReceived(listing *inboxListing, received apiclient.Record) {
+	s := a.sim
+	name, _, _ := bytes.Cut(received.Body, []byte(" "))
+	r := s.records[string(name)]
+	if listing == &a.follower {
+		s.logf("inbox of %s: %.40s at height %d, cursor %s", a.name, name, received.Height, received.Cursor)
+		s.countEvent("records/delivered")
+	}
+	switch {
+	case r == nil || !bytes.Equal(received.Body, r.submission.Payload) || received.Author != r.author.name:
+		s.reportViolation(PropertyInbox, "%s has a record of %s with %d bytes, which starts with %.40q and which no client submitted", a.name, received.Author, len(received.Body), name)
+		return
+	case !slices.Contains(r.recipients, a):
+		s.reportViolation(PropertyInbox, "%s has %s, whose recipients are %v", a.name, r.name, r.submission.Recipients)
+	case listing.findItem(r) >= 0 && len(listing.listUnscanned()) == 0:
+		s.reportViolation(PropertyInbox, "%s has %s twice, at the cursors %s and %s", a.name, r.name, listing.items[listing.findItem(r)].cursor, received.Cursor)
+	case received.ID != cmp.Or(r.deliveredID, received.ID):
+		s.reportViolation(PropertyRecordID, "%s has %s under ID %s, and an inbox had it under %s", a.name, r.name, received.ID, r.deliveredID)
+	}
+	r.deliveredID = received.ID
+	r.checkCancellation()
+	listing.items = append(listing.items, inboxItem{record: r, height: received.Height, cursor: received.Cursor})
+}
+
+// mustPrecede reports whether r has to arrive before later, at each recipient that they share.
+func (r *record) mustPrecede(later *record) bool {
+	// The loss of an outbox can void a cancellation after later records have passed it.
+	isExempt := r.isAbandoned || later.isAbandoned || r.hasLostOutbox && r.hasCancelRequest
+	return r.author == later.author && r.index < later.index && r.submission.OrderingKey == later.submission.OrderingKey && !isExempt
+}
+
+// checkInboxOrder checks the order of listing. complete lists the same inbox after the last record was saved.
+func (a *application) checkInboxOrder(listing, complete *inboxListing) {
+	for index, item := range listing.items {
+		// After the loss of an outbox, a repeated record may arrive behind an omission that stays in the inbox.
+		mayBeLate := item.record.hasLostOutbox && item.record.submission.OrderingKey == "" && len(complete.omissions) > 0
+		for _, earlier := range listing.items[:index] {
+			if item.record.mustPrecede(earlier.record) && !mayBeLate {
+				a.sim.reportViolation(PropertyRecordOrder, "%s has %s before %s, both with the ordering key %q", a.name, earlier.record.name, item.record.name, item.record.submission.OrderingKey)
+			}
+		}
+	}
+}
+
+// checkLedgerOrder checks the saved positions of the records with explicit ordering keys.
+func (a *application) checkLedgerOrder() {
+	for _, later := range a.records {
+		for _, r := range a.records[:later.index] {
+			if r.submission.OrderingKey != "" && r.mustPrecede(later) && later.saved.Height > 0 && r.saved.Height > later.saved.Height {
+				a.sim.reportViolation(PropertyRecordOrder, "%s is saved at height %d, after %s at height %d with the same ordering key", r.name, r.saved.Height, later.name, later.saved.Height)
+			}
+		}
+	}
+}
+
+// checkInbox checks complete, a listing from the first record on after all were saved, and compares the follower's with it.
+func (a *application) checkInbox(complete *inboxListing) {
+	s := a.sim
+	hasExcuse := slices.ContainsFunc(s.applications, func(author *application) bool { return author.hasLostOutbox || author.isRevoked })
+	for _, omission := range complete.omissions {
+		if omission.Kind == apiclient.OmissionMissingKey || omission.Kind == apiclient.OmissionUnscannedBlocks && !a.hasPrunedLoss || !hasExcuse {
+			s.reportViolation(PropertyInbox, "the inbox of %s has an omission without a cause: %+v", a.name, omission)
+		}
+	}
+	for _, listing := range []*inboxListing{complete, &a.follower} {
+		a.checkInboxOrder(listing, complete)
+	}
+	for _, author := range s.applications {
+		for _, r := range author.records {
+			if slices.Contains(r.recipients, a) {
+				a.checkDelivery(r, complete)
+			}
+		}
+	}
+	if len(complete.listUnscanned())+len(a.follower.listUnscanned()) == 0 && !slices.Equal(complete.items, a.follower.items) {
+		s.reportViolation(PropertyCursor, "the follower of %s has got %v, and its inbox now lists %v", a.name, a.follower.items, complete.items)
+	}
+}
+
+// checkDelivery checks that complete and the follower have r if it is saved, or any other inbox has it.
+func (a *application) checkDelivery(r *record, complete *inboxListing) {
+	s, isSaved := a.sim, r.saved.Height > 0
+	if isSaved && r.deliveredID != (ledger.Hash{}) && !slices.Contains(r.ids, r.deliveredID) {
+		s.reportViolation(PropertyRecordID, "%s is delivered under ID %s, and its author knows %v", r.name, r.deliveredID, r.ids)
+	}
+	// A record without an ordering key may be in several packs, and its status has the height of the last.
+	index, firstHeight := complete.findItem(r), r.saved.Height
+	if r.submission.OrderingKey == "" {
+		firstHeight = r.creationHeight + 1
+	}
+	if isSaved && index < 0 && !complete.isOmitted(firstHeight, r.saved.Height) {
+		s.reportViolation(PropertyInbox, "%s lacks %s, which is saved at height %d, and has the omissions %+v", a.name, r.name, r.saved.Height, complete.omissions)
+	}
+	if index >= 0 && isSaved && (complete.items[index].height < firstHeight || complete.items[index].height > r.saved.Height) {
+		s.reportViolation(PropertyRecordStatus, "%s has %s at height %d, and its author at height %d", a.name, r.name, complete.items[index].height, r.saved.Height)
+	}
+	if index >= 0 && a.follower.findItem(r) < 0 && !a.follower.isOmitted(complete.items[index].height, complete.items[index].height) {
+		s.reportViolation(PropertyCursor, "the follower of %s has skipped %s at cursor %s", a.name, r.name, complete.items[index].cursor)
+	}
+}
+
+// String implements fmt.Stringer.
+func (i inboxItem) String() string { return i.record.name + "@" + i.cursor }

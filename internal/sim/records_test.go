@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/testutil"
+)
+
+// recordSeedCount is the size of the default range of RunRecords, from which recordEvents are expected.
+const recordSeedCount = 40
+
+var recordEvents = []string{
+	"records/batch", "records/cancelled", "records/cancellation not confirmed", "records/delivered record repeated", "records/failed",
+	"records/failover to a second node", "records/pruned ledger", "change/rotate all keys of a member", "change/revoke an author or recipient",
+	"fault/empty disk/member", "fault/old disk/member", "chain/skipped round", "round/collision", "round/retry",
+}
+
+const apiDirectory = "internal/member/api/"
+
+var recordMutations = []mutation{
+	newRecordMutation("node ignores the order of records", PropertyRecordOrder, testutil.ReplaceSource(
+		apiDirectory+"submit.go", "OrderingKey: item.OrderingKey", "OrderingKey: item.IdempotencyKey",
+	)),
+	newRecordMutation("node ignores idempotency keys", PropertyInbox, testutil.ReplaceSource(
+		apiDirectory+"submit.go", "IdempotencyKey: item.IdempotencyKey, ", "",
+	)),
+	newRecordMutation("node adds a recipient", PropertyInbox, testutil.ReplaceSource(
+		apiDirectory+"submit.go", `strings.Split(names, ",")`, `strings.Split(strings.Replace(names, "member-3", "member-0", 1-strings.Count(names, "member-0")), ",")`,
+	)),
+	newRecordMutation("node confirms a cancellation that came too late", PropertyCancellation, testutil.ReplaceSource(
+		apiDirectory+"cancel.go", "if errors.Is(err, writer.ErrNotFound) {", "if errors.Is(err, writer.ErrUnconfirmed) || errors.Is(err, writer.ErrNotCancellable) { status, err = writer.Status{ID: id, RecordID: id, State: writer.StateCancelled}, nil }; $0",
+	)),
+	newRecordMutation("cursor of a page skips the rest of its block", PropertyCursor, testutil.ReplaceSource(
+		apiDirectory+"records.go", "if len(page.Records) == limit ||", "if len(page.Records) == limit && limit < 100 { page.Cursor = archive.Cursor{Height: archived.Cursor.Height + 1}.String() }; $0",
+	)),
+	newRecordMutation("inbox changes the ID of a record", PropertyRecordID, testutil.ReplaceSource(
+		apiDirectory+"records.go", "if archived.IsSent {", "record.ID[0] ^= 1; $0",
+	)),
+}
+
+func newRecordMutation(name string, property Property, edits ...testutil.Edit) mutation {
+	return newMutation(name, property, edits...).withScenario("TestRecordSeeds")
+}
+
+// TestRecordSeeds is TestSeeds for RunRecords.
+func TestRecordSeeds(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("-sim.count is not set")
+	}
+	total := runSeeds(t, newOptions(*firstSeed), *seedCount, RunRecords)
+	for _, name := range slices.Sorted(maps.Keys(total.coverage)) {
+		t.Logf("%9d %s", total.coverage[name], name)
+	}
+	t.Logf("trace hash %s", total.traceHash)
+	for _, name := range recordEvents {
+		if total.coverage["seeds"] >= recordSeedCount && total.coverage[name] == 0 {
+			t.Errorf("coverage of %q is 0, expected at least 1", name)
+		}
+	}
+}
+
+func TestRecordRange(t *testing.T) {
+	binaryPath, count := filepath.Join(t.TempDir(), "sim.test"), recordSeedCount
+	buildBinary(t, binaryPath)
+	if testing.Short() {
+		count = 6
+	}
+	t.Run("properties hold", func(t *testing.T) {
+		output, err := runBinary(t, binaryPath, "-test.run=^TestRecordSeeds$", "-sim.count="+strconv.Itoa(count))
+		if t.Log(output); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("seed determines trace", func(t *testing.T) {
+		expected := RunRecords(Options{Log: io.Discard}).TraceHash
+		if output, _ := runBinary(t, binaryPath, "-test.run=^TestRecordSeeds$", "-sim.count=1"); !strings.Contains(output, expected.String()) {
+			t.Errorf("expected the trace hash %s in the output:\n%s", expected, output)
+		}
+	})
+}

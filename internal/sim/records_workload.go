@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	apiclient "meridian.example/meridian/client"
+	"meridian.example/meridian/ledger"
+)
+
+// maxCancelCount bounds the cancellations of one author, and so the wait for its tombstones.
+const maxCancelCount = 5
+
+// record is the history of one sealed record.
+type record struct {
+	// name is the idempotency key, if the record has one, and the start of its payload.
+	name       string
+	submission apiclient.Submission
+	author     *application
+	recipients []*application
+	// index is the position among the author's records.
+	index int
+	// creationHeight is that of the chain when the client created the record.
+	creationHeight uint64
+
+	// id is that of the latest acknowledgment, and ids has every ID that the author's nodes have reported.
+	id  ledger.Hash
+	ids []ledger.Hash
+	// status is the latest one since that acknowledgment, and saved the first with StateSaved.
+	status, saved apiclient.EntryStatus
+	// deliveredID is zero until an inbox has the record.
+	deliveredID ledger.Hash
+
+	hasCancelRequest bool
+	// isCancelled is true after a confirmation that no later loss of the outbox has voided.
+	isCancelled bool
+	// hasLostOutbox is true if the author lost an outbox, or changed nodes, after the first submission.
+	hasLostOutbox bool
+	// hasSecondCopy is true if an outbox that does not know its cancellation may send the record.
+	hasSecondCopy bool
+	// isAbandoned is true if the client can no longer learn the outcome. The record may then arrive at most once, at any time.
+	isAbandoned bool
+}
+
+// call is one request to the API: a single record or a batch.
+type call struct {
+	records []*record
+	isBatch bool
+	// isSent is true once the node may have stored it.
+	isSent bool
+}
+
+// isRepeatable reports whether the records have idempotency keys. All of one call have one, or none.
+func (c *call) isRepeatable() bool { return c.records[0].submission.IdempotencyKey != "" }
+
+// workload is the distribution of the records of one run.
+type workload struct {
+	// hubs receive most records, as customs and a carrier do.
+	hubs []*application
+	// The probabilities are per call, except those of an ordering key and of a large payload.
+	batchProbability, orderingKeyProbability, largeProbability, unrepeatableProbability, cancelProbability float64
+	// hasPortPattern sends each record to the hubs and one other member. Otherwise the recipients are any subset.
+	hasPortPattern bool
+	// remainingCount is the number of records that may still be created.
+	remainingCount int
+}
+
+func (s *simulation) drawWorkload() workload {
+	return workload{
+		hubs:                    s.applications[1 : 2+s.random.IntN(2)],
+		batchProbability:        drawItem(s, []float64{0, 0.1, 0.4}),
+		orderingKeyProbability:  drawItem(s, []float64{0, 0, 0.3, 1}),
+		largeProbability:        drawItem(s, []float64{0, 0.1, 0.3}),
+		unrepeatableProbability: drawItem(s, []float64{0, 0, 0.3}),
+		cancelProbability:       drawItem(s, []float64{0, 0.1, 0.4}),
+		hasPortPattern:          s.drawBool(0.6),
+		remainingCount:          drawItem(s, []int{20, 40, 80}),
+	}
+}
+
+// scheduleCalls creates calls in bursts until the faults end. The first member is the busiest author.
+func (s *simulation) scheduleCalls() {
+	if s.now >= s.faults.endTime {
+		return
+	}
+	author := s.applications[0]
+	if s.drawBool(0.25) {
+		author = drawItem(s, s.applications)
+	}
+	for range min(1+s.random.IntN(8), s.workload.remainingCount) {
+		author.createCall()
+	}
+	s.scheduleAfter(s.drawDuration(0, 3*time.Second), s.scheduleCalls)
+}
+
+func (a *application) createCall() {
+	s, w := a.sim, &a.sim.workload
+	created, count, isRepeatable := &call{isBatch: s.drawBool(w.batchProbability)}, 1, !s.drawBool(w.unrepeatableProbability)
+	if created.isBatch {
+		count += s.random.IntN(16)
+	}
+	recipients := a.drawRecipients()
+	for range count {
+		if s.drawBool(0.6) {
+			recipients = a.drawRecipients()
+		}
+		created.records = append(created.records, a.createRecord(recipients, isRepeatable))
+	}
+	w.remainingCount -= count
+	a.calls = append(a.calls, created)
+	if a.cancelCount < maxCancelCount && s.drawBool(w.cancelProbability) {
+		a.cancelCount++
+		// The record may by then be queued, in flight, partly saved or saved.
+		cancelled := drawItem(s, created.records)
+		s.scheduleAfter(s.drawDuration(0, 4*time.Second), func() { a.cancellations = append(a.cancellations, cancelled) })
+	}
+}
+
+func (a *application) drawRecipients() []*application {
+	s := a.sim
+	recipients := []*application{drawItem(s, s.applications)}
+	for _, other := range s.applications {
+		isHub := slices.Contains(s.workload.hubs, other)
+		if other != recipients[0] && (s.workload.hasPortPattern && isHub || !s.workload.hasPortPattern && s.drawBool(0.3)) {
+			recipients = append(recipients, other)
+		}
+	}
+	return recipients
+}
+
+func (a *application) createRecord(recipients []*application, isRepeatable bool) *record {
+	s := a.sim
+	r := &record{name: fmt.Sprintf("%s/%d", a.name, len(a.records)), author: a, recipients: recipients, index: len(a.records), creationHeight: s.chain.getTip().Height}
+	r.submission.Payload = s.drawPayload(r.name)
+	for _, recipient := range recipients {
+		r.submission.Recipients = append(r.submission.Recipients, recipient.name)
+	}
+	if isRepeatable {
+		r.submission.IdempotencyKey = r.name
+	}
+	if s.drawBool(s.workload.orderingKeyProbability) {
+		r.submission.OrderingKey = drawItem(s, []string{"a", "b", r.name})
+	}
+	a.records, s.records[r.name] = append(a.records, r), r
+	return r
+}
+
+// drawPayload returns name, a space, compressible text and incompressible bytes.
+func (s *simulation) drawPayload(name string) []byte {
+	payload := []byte(name + " " + strings.Repeat("container ", s.random.IntN(90)))
+	randomSize := s.random.IntN(drawItem(s, []int{20, 300, 800}))
+	if s.drawBool(s.workload.largeProbability) {
+		randomSize = 600 + s.random.IntN(2400)
+	}
+	for range randomSize {
+		payload = append(payload, byte(s.random.Uint32()))
+	}
+	return payload
+}
