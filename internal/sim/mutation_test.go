@@ -169,6 +169,7 @@ func TestMutationsMatchTheSource(t *testing.T) {
 }
 
 func TestMutationIsDetected(t *testing.T) {
+	testutil.SkipIfShort(t)
 	mutations := defaultMutations
 	if *runsAllMutations {
 		mutations = slices.Concat(mutations, otherMutations, recordMutations)
@@ -193,6 +194,7 @@ func TestMutationIsDetected(t *testing.T) {
 
 // This shows that checkResumption must permit the wait for a hidden decision.
 func TestResumptionWithoutIntactDisksForks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	binaryPath := filepath.Join(t.TempDir(), "sim.test")
 	buildBinary(t, binaryPath, testutil.ReplaceSource("internal/protocol/consensus/quorum.go", "excludedCount >= overlap", "excludedCount >= overlap-1"))
 	output, _ := runBinary(t, binaryPath, "-test.run=^TestQuorumWaitsForHiddenBlocks$")

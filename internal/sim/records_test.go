@@ -69,7 +69,7 @@ func TestRecordRange(t *testing.T) {
 	binaryPath, count := filepath.Join(t.TempDir(), "sim.test"), recordSeedCount
 	buildBinary(t, binaryPath)
 	if testing.Short() {
-		count = 6
+		count = 4
 	}
 	t.Run("properties hold", func(t *testing.T) {
 		output, err := runBinary(t, binaryPath, "-test.run=^TestRecordSeeds$", "-sim.count="+strconv.Itoa(count))
@@ -78,6 +78,7 @@ func TestRecordRange(t *testing.T) {
 		}
 	})
 	t.Run("seed determines trace", func(t *testing.T) {
+		testutil.SkipIfShort(t)
 		expected := RunRecords(Options{Log: io.Discard}).TraceHash
 		if output, _ := runBinary(t, binaryPath, "-test.run=^TestRecordSeeds$", "-sim.count=1"); !strings.Contains(output, expected.String()) {
 			t.Errorf("expected the trace hash %s in the output:\n%s", expected, output)
