@@ -28,6 +28,9 @@ const (
 	OmissionMissingBodies OmissionKind = "missing_bodies"
 	// OmissionUnprovableRecords means that a disclosure lacks matches for which the node has no proof.
 	OmissionUnprovableRecords OmissionKind = "unprovable_records"
+	// OmissionHeldRecords means that saved records wait for an earlier one of their author. A list
+	// that continues from the answer's cursor gets them once they are released.
+	OmissionHeldRecords OmissionKind = "held_records"
 	// OmissionBehind means that the node may lack the latest blocks. A stale read has it, and
 	// so does the outbox of a node that is cut off.
 	OmissionBehind OmissionKind = "behind"

@@ -136,7 +136,8 @@ type Record struct {
 	// State is StateSaved for a received record.
 	State State `json:"state"`
 	// Author is the name of the member that signed the record.
-	Author   string        `json:"author"`
+	Author string `json:"author"`
+	Fields
 	Body     []byte        `json:"body"`
 	EntryIDs []ledger.Hash `json:"entry_ids"`
 	// Height, Round and Time are those of the block that completed the record. Until a
@@ -148,6 +149,9 @@ type Record struct {
 	// before that block. Such a record is delivered only if the first release saved it or
 	// rotated that key: it was queued during the change, or somebody else holds the old key.
 	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
+	// FollowsGap reports that the author's previous record to this member had not arrived when the
+	// node stopped waiting for it. It may never arrive, or arrive later.
+	FollowsGap bool `json:"follows_gap,omitempty"`
 	// Cursor resumes reading after this record, in the list that returned it.
 	Cursor string `json:"cursor,omitempty"`
 	// Matches locates the first [MaxMatchCount] occurrences of [RecordFilter.Text] in Body.
@@ -163,6 +167,15 @@ type Record struct {
 	RecordID ledger.Hash `json:"record_id,omitzero"`
 	Reason   string      `json:"reason,omitempty"`
 	Detail   string      `json:"detail,omitempty"`
+}
+
+// Fields are sealed and signed with a record's body.
+type Fields struct {
+	// Subject names what the record is about, such as a container.
+	Subject string `json:"subject,omitzero"`
+	// Acknowledges and Corrects are the IDs of other records, or zero.
+	Acknowledges ledger.Hash `json:"acknowledges,omitzero"`
+	Corrects     ledger.Hash `json:"corrects,omitzero"`
 }
 
 // ByteRange is the part Body[Start:End] of a record.

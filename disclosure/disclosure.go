@@ -22,6 +22,15 @@ import (
 // FormatVersion is the value of a file's field "disclosure".
 const FormatVersion = 1
 
+// Fields are sealed and signed with a record's body.
+type Fields struct {
+	// Subject names what the record is about, such as a container.
+	Subject string `json:"subject,omitzero"`
+	// Acknowledges and Corrects are the IDs of other records, or zero.
+	Acknowledges ledger.Hash `json:"acknowledges,omitzero"`
+	Corrects     ledger.Hash `json:"corrects,omitzero"`
+}
+
 // Record is what a disclosure proves about one record.
 type Record struct {
 	ID ledger.Hash `json:"id"`
@@ -37,7 +46,8 @@ type Record struct {
 	Height uint64    `json:"height"`
 	Round  uint64    `json:"round"`
 	Time   time.Time `json:"time"`
-	Body   []byte    `json:"body"`
+	Fields
+	Body []byte `json:"body"`
 	// IsCommitmentOnly is set for a packed record, whose body the listed entries do not show. It may
 	// have been saved after that block, or never. [Verify] sets it.
 	IsCommitmentOnly bool `json:"-"`
@@ -47,11 +57,14 @@ type Record struct {
 
 // Message is the evidence for a single record, or for some records of one pack.
 type Message struct {
+	// Version is [ledger.PackVersion], or 0 for the formats of earlier releases.
+	Version int     `json:"version,omitempty"`
 	Records []Claim `json:"records"`
 	// Inclusion lists one entry of a pack. Of a single record, or a pack of version 1, it lists
 	// all entries in the order in which they were sealed.
 	ledger.Inclusion
-	// Keys[i] is the 16-byte key of Entries[i]. The keys of a pack do not decrypt its records.
+	// Keys[i] is a 16-byte key that decrypts the signature of Entries[i]. In version 3, the data key follows
+	// it for a single record. The keys of a pack do not decrypt its records.
 	Keys [][]byte `json:"keys"`
 	// Transitions are the blocks with a change up to the last header that no earlier message
 	// of the file lists.

@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,9 +27,9 @@ func newVerifier(genesis *ledger.Genesis) *verifier {
 }
 
 func (v *verifier) verifyMessage(m *Message) error {
-	if count := len(m.Entries); count > seal.MaxEntryCount || len(m.Keys) != count || len(m.Records) == 0 {
+	if count := len(m.Entries); count > seal.MaxPackEntryCount || len(m.Keys) != count || len(m.Records) == 0 {
 		return fmt.Errorf("it has %d entries, %d keys and %d records, expected at most %d entries, a key for each, and a record",
-			count, len(m.Keys), len(m.Records), seal.MaxEntryCount)
+			count, len(m.Keys), len(m.Records), seal.MaxPackEntryCount)
 	}
 	if len(m.Headers) == 0 {
 		return errors.New("it has no headers")
@@ -36,6 +37,50 @@ func (v *verifier) verifyMessage(m *Message) error {
 	if err := v.verifyPosition(m); err != nil {
 		return err
 	}
+	switch m.Version {
+	case 0:
+		return v.verifyReleasedMessage(m)
+	case ledger.PackVersion:
+		return v.verifyPack(m)
+	}
+	return fmt.Errorf("it has version %d, expected none or %d", m.Version, ledger.PackVersion)
+}
+
+// verifyPack checks the records of a message of version 3.
+func (v *verifier) verifyPack(m *Message) error {
+	const keySize = len(seal.Key{})
+	reader, isSingleRecord := seal.Reader{LedgerID: v.ledgerID, Members: v.history.GetConfiguration().Members}, m.Records[0].Pack == nil
+	var author uint32
+	var entries []ledger.Entry
+	var dataKeys []seal.Key
+	for index, key := range m.Keys {
+		switch {
+		case isSingleRecord && len(key) == 2*keySize:
+			entries, dataKeys = append(entries, m.Entries[index].Entry), append(dataKeys, seal.Key(key[keySize:]))
+		case isSingleRecord || len(key) != keySize:
+			return fmt.Errorf("key %d has %d bytes, expected %d for a pack and %d for a single record", index, len(key), keySize, 2*keySize)
+		}
+		signer, _, isSigned := reader.VerifyAuthor(m.Entries[index].Entry, seal.Key(key))
+		if !isSigned || index > 0 && signer != author {
+			return fmt.Errorf("entry %d is not signed with the key that its author had in block %d", index, v.checkpoint.Header.Height)
+		}
+		author = signer
+	}
+	if err := v.verifyAuthorAndTime(m, reader.Members[author].Name, false); err != nil {
+		return err
+	}
+	if !isSingleRecord {
+		return v.verifyPackedRecords(m, author)
+	}
+	pack, err := seal.OpenDisclosedPack(v.ledgerID, author, entries, dataKeys)
+	if err != nil {
+		return err
+	}
+	return verifySingleRecord(m, pack.Records)
+}
+
+// verifyReleasedMessage checks the records of a message in the format of an earlier release.
+func (v *verifier) verifyReleasedMessage(m *Message) error {
 	fragments := make([]*seal.Fragment, len(m.Entries))
 	for index, key := range m.Keys {
 		if len(key) == len(seal.Key{}) {
@@ -46,13 +91,21 @@ func (v *verifier) verifyMessage(m *Message) error {
 	if err != nil {
 		return err
 	}
-	if err := v.verifyAuthorAndTime(m, sealed); err != nil {
+	author, isKeyRetired, err := sealed.VerifyAuthor(v.history, v.checkpoint.Transitions, &v.checkpoint.Header)
+	if err != nil {
+		return err
+	}
+	if err := v.verifyAuthorAndTime(m, author, isKeyRetired); err != nil {
 		return err
 	}
 	if sealed.IsPack() {
 		return v.verifyPackedRecords(m, sealed.Author)
 	}
-	return verifySingleRecord(m, sealed)
+	records, _, err := sealed.DecodeRecords()
+	if err != nil {
+		return err
+	}
+	return verifySingleRecord(m, records)
 }
 
 // verifyPosition checks that the entries are saved, and leaves history at the
@@ -99,11 +152,7 @@ func (v *verifier) applyTransitions() error {
 	return nil
 }
 
-func (v *verifier) verifyAuthorAndTime(m *Message, sealed *seal.Message) error {
-	author, isKeyRetired, err := sealed.VerifyAuthor(v.history, v.checkpoint.Transitions, &v.checkpoint.Header)
-	if err != nil {
-		return err
-	}
+func (v *verifier) verifyAuthorAndTime(m *Message, author string, isKeyRetired bool) error {
 	header, instant := &v.checkpoint.Header, v.checkpoint.GetTime(v.genesis).Format(time.RFC3339Nano)
 	for _, claim := range m.Records {
 		switch claimedInstant := claim.Time.Format(time.RFC3339Nano); {
@@ -118,14 +167,13 @@ func (v *verifier) verifyAuthorAndTime(m *Message, sealed *seal.Message) error {
 	return nil
 }
 
-func verifySingleRecord(m *Message, sealed *seal.Message) error {
-	records, _, err := sealed.DecodeRecords()
+func verifySingleRecord(m *Message, records []seal.OpenedRecord) error {
 	switch claim := m.Records[0]; {
-	case err != nil:
-		return err
+	case len(records) != 1:
+		return fmt.Errorf("its entries hold %d records, expected a single one", len(records))
 	case len(m.Records) > 1 || claim.Pack != nil || claim.RequestTag != nil:
 		return errors.New("its entries hold a single record, not a pack")
-	case claim.ID != records[0].ID || !bytes.Equal(claim.Body, records[0].Body):
+	case claim.ID != records[0].ID || !bytes.Equal(claim.Body, records[0].Body) || seal.Fields(claim.Fields) != records[0].Fields:
 		return fmt.Errorf("id or body of record %s differs from what its entries hold", claim.ID)
 	}
 	return nil
@@ -134,16 +182,21 @@ func verifySingleRecord(m *Message, sealed *seal.Message) error {
 func (v *verifier) verifyPackedRecords(m *Message, author uint32) error {
 	for index, claim := range m.Records {
 		switch {
-		case claim.Pack == nil || len(claim.RequestTag) != len(seal.IDSalt{}):
+		case claim.Pack == nil || claim.Pack.Version != m.Version || len(claim.RequestTag) != len(seal.IDSalt{}):
 			return fmt.Errorf("packed record %s lacks a valid pack or request_tag", claim.ID)
 		case index > 0 && claim.Pack.Index <= m.Records[index-1].Pack.Index:
 			return fmt.Errorf("record %s is repeated or out of order", claim.ID)
-		case claim.ID != ledger.ComputePackedID(claim.Pack.Leaf) || claim.ID != seal.ComputePackedID(v.ledgerID, author, seal.IDSalt(claim.RequestTag), claim.Body):
+		case claim.ID != ledger.ComputePackedID(claim.Pack.Leaf) || claim.ID != claim.convertRecord().ComputeID(v.ledgerID, author):
 			return fmt.Errorf("id or body of record %s differs from what its leaf commits to", claim.ID)
 		}
-		if err := claim.Pack.Verify(v.ledgerID, m.Entries); err != nil {
+		if err := cmp.Or(claim.convertRecord().Validate(), claim.Pack.Verify(v.ledgerID, m.Entries)); err != nil {
 			return fmt.Errorf("record %s: %w", claim.ID, err)
 		}
 	}
 	return nil
+}
+
+// convertRecord takes a claim with a request tag of the right size.
+func (c *Claim) convertRecord() seal.Record {
+	return seal.Record{Salt: seal.IDSalt(c.RequestTag), Fields: seal.Fields(c.Fields), Body: c.Body}
 }

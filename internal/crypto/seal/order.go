@@ -21,6 +21,7 @@ const (
 // Order is a pack's index among its author's packs to one recipient. Only that recipient can read
 // it, and it depends on no pack to anybody else.
 type Order struct {
+	_ struct{} `cbor:",toarray"`
 	// Run is a random ID. The author opens a new run only when all its earlier packs to the recipient
 	// are saved. A pack with Run 0 has no position, and is delivered at once.
 	Run uint32

@@ -573,6 +573,10 @@ components:
         is_author_key_retired:
           type: boolean
           description: The signing key was rotated out or revoked before the block that completed the record.
+        subject: {type: string, maxLength: 256, description: "What the record is about, such as a container."}
+        acknowledges: {$ref: "#/components/schemas/Hash"}
+        corrects: {$ref: "#/components/schemas/Hash"}
+        follows_gap: {type: boolean, description: The author's previous record to this member had not arrived when the node stopped waiting for it.}
         cursor: {type: string, description: Resumes the list that returned this record.}
         matches:
           type: array
@@ -596,7 +600,7 @@ components:
         kind:
           type: string
           description: >-
-            unscanned_blocks, missing_key, lost_outbox, unknown_recipients, missing_bodies, unprovable_records or behind.
+            unscanned_blocks, missing_key, lost_outbox, unknown_recipients, missing_bodies, unprovable_records, held_records or behind.
             Later versions may add kinds.
         detail: {type: string, description: A sentence for the user.}
         count: {type: integer, description: An upper bound of their number.}

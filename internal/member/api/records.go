@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/must"
 )
 
 // recordHandler lists and searches the records that the member sent or received.
@@ -32,6 +33,9 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		return newError(http.StatusBadRequest, "%v", err)
 	}
 	search.query.Cursor, search.query.IsDescending = cursor, query.Before != ""
+	if r.query.Has("wait") {
+		search.minHoldBlockCount = followerHoldBlockCount
+	}
 	if query.Before != "" && query.Before != client.InboxEnd && cursor.Height == 0 {
 		search.query.Cursor.Index = 1 // To a descending search, the zero cursor means the end.
 	}
@@ -71,7 +75,7 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		}
 		result, err := newPageAnswer(page, len(page.Records), isFull && query.Before == "" && !query.ShouldCount)
 		if isFull {
-			result.archivedHeight = page.Records[len(page.Records)-1].Height
+			result.archivedHeight = must.Get(archive.ParseCursor(page.Cursor)).Height
 		}
 		// The omission could end before the cursor of this page, so no later page would report it.
 		if undecidedHeight > 0 && undecidedHeight <= result.archivedHeight {
@@ -130,7 +134,8 @@ func (h recordHandler) describeRecord(archived archive.SavedRecord) (client.Reco
 	}
 	record.State, record.Author, record.IsAuthorKeyRetired = client.StateSaved, archived.Author, archived.IsAuthorKeyRetired
 	record.Body, record.EntryIDs, record.Cursor = archived.Body, archived.EntryIDs, archived.Cursor.String()
-	record.Height, record.Round, record.Time = archived.Cursor.Height, archived.Round, archived.Time
+	record.Height, record.Round, record.Time = archived.GetCompletion().Height, archived.Round, archived.Time
+	record.Fields, record.FollowsGap = client.Fields(archived.Fields), archived.FollowsGap
 	return record, nil
 }
 

@@ -21,11 +21,13 @@ type recordSearch struct {
 	query      archive.Query
 	// counterparty is set if sent records are selected by recipient, which only the outbox knows.
 	counterparty string
+	// minHoldBlockCount is the age from which held records are an omission.
+	minHoldBlockCount uint64
 }
 
 func (v nodeView) newRecordSearch(filter client.RecordFilter) recordSearch {
 	query := archive.Query{Text: filter.Text, ID: archive.ParseID(filter.Text), Since: filter.Since, Until: filter.Until}
-	search := recordSearch{v, componentsAll, query, filter.Counterparty}
+	search := recordSearch{view: v, components: componentsAll, query: query, counterparty: filter.Counterparty}
 	// A record to oneself is in both archives.
 	if filter.Direction == client.DirectionReceived || filter.Direction == "" && filter.Counterparty != "" && filter.Counterparty == v.node.GetHealth().Name {
 		return search.selectReceived()
@@ -69,19 +71,19 @@ func (search recordSearch) countRecords(ctx context.Context) (int, error) {
 	return sentCount + receivedCount, err
 }
 
-// countOlderRecords counts the matches before record: those of earlier blocks, and those of its own.
-func (search recordSearch) countOlderRecords(ctx context.Context, record client.Record) (_ int, err error) {
+// countOlderRecords counts the matches before record: those with an earlier time, and the others.
+func (search recordSearch) countOlderRecords(ctx context.Context, record client.Record) (int, error) {
+	cursor, err := archive.ParseCursor(record.Cursor)
+	if err != nil {
+		return 0, err
+	}
 	earlier, sameBlock := search, search
-	earlier.query.Until = record.Time.Add(-time.Millisecond)
+	earlier.query.Until, earlier.query.End = record.Time.Add(-time.Millisecond), cursor // A held record can follow a later one.
 	earlierCount, err := earlier.countRecords(ctx)
 	if err != nil {
 		return 0, err
 	}
-	sameBlock.query.Since, sameBlock.query.IsDescending = record.Time, true
-	sameBlock.query.Cursor, err = archive.ParseCursor(record.Cursor)
-	if err != nil {
-		return 0, err
-	}
+	sameBlock.query.Since, sameBlock.query.Cursor, sameBlock.query.IsDescending = record.Time, cursor, true
 	sameBlockCount, err := sequence.Count(sameBlock.listRecords(ctx))
 	return earlierCount + sameBlockCount, err
 }

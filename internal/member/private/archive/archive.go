@@ -2,7 +2,7 @@
 // for ever and with their proofs. It searches them and builds their receipts and disclosures.
 // Package inbox fills it.
 //
-// Records are ordered by the position of the entry that completed them, and that position is
+// Records are ordered by the position of the entry that completed or released them, and that position is
 // their cursor, so an archive that is rebuilt from the ledger has the same order and cursors.
 //
 // Two files hold the data: an append-only log, and a commit file with the log's length. The
@@ -188,9 +188,9 @@ func (a *Archive) Reset() error {
 	a.isResetPending, a.isExtentLoaded = true, false
 	a.durableHeight.Store(0)      // The blocks are needed also if saveState fails.
 	gaps := a.state.Coverage.Gaps // No scan restores the outbox.
-	a.state.Coverage, a.state.LogSize = Coverage{
+	a.state.Coverage, a.state.LogSize, a.state.HoldsOffset = Coverage{
 		Gaps: Gaps{GapOutbox: gaps[GapOutbox], GapOutboxVersion1: gaps[GapOutboxVersion1]}, OutboxLossHeight: a.state.Coverage.OutboxLossHeight,
-	}, 0
+	}, 0, 0
 	a.invalidateSnapshots()
 	if err := a.saveState(a.state); err != nil {
 		return err
@@ -246,6 +246,7 @@ func (a *Archive) prepareFiles() (isReady bool, err error) {
 func (a *Archive) commitTransaction(transaction *Transaction) error {
 	next := a.state
 	next.Coverage, next.UnknownEntryBlock, next.LogSize = transaction.Coverage, transaction.UnknownEntryBlock, transaction.logSize
+	next.HoldsOffset = transaction.holdsOffset
 	if next.LogSize > a.state.LogSize {
 		if err := a.log.Sync(); err != nil {
 			return errors.Join(err, a.log.DiscardCache())
@@ -286,7 +287,13 @@ func (a *Archive) updateIndex() (isComplete bool, err error) {
 	isComplete, err = a.index.advance(a.log, a.state.LogSize)
 	a.isExtentLoaded = err == nil
 	if current := a.current.Load(); err == nil && isComplete && (!current.isReadable || current.state != a.state) {
-		a.publishSnapshot(snapshot{isReadable: true, state: a.state, extent: a.index.extent, log: a.log, scanErr: current.scanErr})
+		next := snapshot{archive: a, isReadable: true, state: a.state, extent: a.index.extent, log: a.log, holds: current.holds, scanErr: current.scanErr}
+		if current.state.HoldsOffset != a.state.HoldsOffset {
+			if err := next.loadHolds(); err != nil {
+				return false, err
+			}
+		}
+		a.publishSnapshot(next)
 	}
 	return isComplete, err
 }
@@ -307,7 +314,7 @@ func (a *Archive) reportDamage(err error) error {
 	switch {
 	case errors.Is(err, errIndexDamaged):
 		a.isIndexDamaged.Store(true)
-	case errors.Is(err, ErrDamaged) && !errors.Is(err, errRebuilding):
+	case isLogDamage(err):
 		a.logDamage.CompareAndSwap(nil, new(err))
 	}
 	return err

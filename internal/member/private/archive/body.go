@@ -21,8 +21,8 @@ func (r *bodyReader) readBody(log itemLog, offset int64) ([]byte, error) {
 // findBody returns the last field of an encoded item with a storedRecord, and nil for other
 // items. It skips CBOR heads up to the byte string that ends payload.
 func findBody(payload []byte) []byte {
-	const recordKey, byteString, textString, firstLongArgument = 5, 2, 3, 24
-	if len(payload) < 2 || payload[1] != recordKey {
+	const detailsKey, recordKey, byteString, textString, firstLongArgument = 0, 5, 2, 3, 24
+	if len(payload) < 2 || payload[1] != recordKey && payload[1] != detailsKey {
 		return nil
 	}
 	for len(payload) > 0 {

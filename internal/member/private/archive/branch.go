@@ -40,7 +40,7 @@ func (a *Archive) VerifyBranch() (isVerified bool, _ error) {
 // keeps a copy of the old log.
 func (a *Archive) removeDiscardedBlocks() error {
 	next := a.state
-	shared, logSize, err := a.findSharedPrefix()
+	shared, logSize, holdsOffset, err := a.findSharedPrefix()
 	if err != nil {
 		return fmt.Errorf("roll the archive back: %w", err)
 	}
@@ -53,7 +53,7 @@ func (a *Archive) removeDiscardedBlocks() error {
 			return err
 		}
 	}
-	next.LogSize, next.Coverage.Height, next.Coverage.Hash = logSize, shared.Height, shared.Hash
+	next.LogSize, next.HoldsOffset, next.Coverage.Height, next.Coverage.Hash = logSize, holdsOffset, shared.Height, shared.Hash
 	next.Coverage.removeIncompleteBlocks(func(block incompleteBlock) bool { return block.Height > shared.Height })
 	a.invalidateSnapshots()
 	a.isExtentLoaded = false
@@ -67,36 +67,39 @@ func (a *Archive) removeDiscardedBlocks() error {
 	return cmp.Or(a.log.Truncate(logSize), a.log.Sync())
 }
 
-// findSharedPrefix returns the last block of the log that the ledger copy also has, and the size of
-// the log up to the end of its items. Both are zero if every item is of the discarded branch.
-func (a *Archive) findSharedPrefix() (shared branch.Position, logSize int64, _ error) {
+// findSharedPrefix returns the last block of the log that the ledger copy also has, the size of the log
+// up to the end of its items, and the offset of its holds. All are zero if every item is of the discarded branch.
+func (a *Archive) findSharedPrefix() (shared branch.Position, logSize, holdsOffset int64, _ error) {
 	log, isShared := a.log.addReadBuffer(), true
 	for logSize < a.state.LogSize {
 		value, nextOffset, err := log.readItem(logSize)
 		if err != nil {
-			return shared, 0, err
+			return shared, 0, 0, err
 		}
 		if value.Header != nil {
 			certified, err := log.readHeader(logSize)
 			if err != nil {
-				return shared, 0, err
+				return shared, 0, 0, err
 			}
 			position := branch.Position{Height: certified.Header.Height, Hash: certified.Header.Hash()}
 			relation, err := position.Compare(a.options.Ledger)
 			if err != nil {
-				return shared, 0, err
+				return shared, 0, 0, err
 			} else if relation == branch.RelationDiverged {
 				break
 			}
 			shared, isShared = position, relation == branch.RelationSame
 		}
 		isShared = isShared && value.getHeight() <= shared.Height // An imported record may have no header.
+		if value.Holds != nil {
+			holdsOffset = logSize
+		}
 		logSize = nextOffset
 	}
 	if !isShared {
-		return shared, 0, branch.ErrForkPointPruned
+		return shared, 0, 0, branch.ErrForkPointPruned
 	}
-	return shared, logSize, nil
+	return shared, logSize, holdsOffset, nil
 }
 
 // checkBranch fails for a record of a discarded block that VerifyBranch has yet to remove.

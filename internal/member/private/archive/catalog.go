@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// The catalog has one row for each record, in ledger order. A row is the fields of
+// The catalog has one row for each record, in the order of the cursors. A row is the fields of
 // catalogRow and a checksum that also covers the row's index.
 const (
 	rowChecksumOffset = 40
@@ -21,6 +21,8 @@ const (
 	// A read grows from minReadRowCount to maxReadRowCount rows while the access is sequential.
 	minReadRowCount = 64
 	maxReadRowCount = 2048
+	// selfAddressedFlag shares a field with the cursor's index.
+	selfAddressedFlag = 1 << 31
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -31,6 +33,7 @@ type catalogRow struct {
 	recordOffset    int64
 	unixNanoseconds int64
 	authorHash      uint64
+	isSelfAddressed bool
 }
 
 func hashAuthor(name string) uint64 {
@@ -46,9 +49,12 @@ func computeRowChecksum(index int, data []byte) uint32 {
 
 // appendRow appends row index, which describes the record at recordOffset.
 func appendRow(buffer []byte, index int, stored *storedRecord, recordOffset int64) []byte {
-	start := len(buffer)
+	start, entryIndex := len(buffer), stored.Cursor.Index
+	if stored.Details.IsSelfAddressed {
+		entryIndex |= selfAddressedFlag
+	}
 	for _, field := range [...]uint64{
-		stored.Cursor.Height, uint64(stored.Cursor.Index)<<32 | uint64(stored.Cursor.PackIndex),
+		stored.Cursor.Height, uint64(entryIndex)<<32 | uint64(stored.Cursor.PackIndex),
 		uint64(recordOffset), uint64(stored.UnixNanoseconds), hashAuthor(stored.Author),
 	} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
@@ -91,7 +97,7 @@ func (c *catalogReader) readRow(index int) (catalogRow, error) {
 		return catalogRow{}, fmt.Errorf("%w: checksum mismatch in row %d of the catalog", errIndexDamaged, index)
 	}
 	return catalogRow{
-		cursor:       Cursor{order.Uint64(data), order.Uint32(data[8:]), order.Uint32(data[12:])},
+		cursor: Cursor{order.Uint64(data), order.Uint32(data[8:]) &^ selfAddressedFlag, order.Uint32(data[12:])}, isSelfAddressed: order.Uint32(data[8:])&selfAddressedFlag != 0,
 		recordOffset: int64(order.Uint64(data[16:])), unixNanoseconds: int64(order.Uint64(data[24:])), authorHash: order.Uint64(data[32:]),
 	}, nil
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // commitVersion is the version of the commit file. Version 2 recorded only unscanned blocks,
-// version 3 neither a hash nor incomplete blocks, and version 4 no UnknownEntryBlock.
-const commitVersion = 5
+// version 3 neither a hash nor incomplete blocks, version 4 no UnknownEntryBlock, and version 5 no HoldsOffset.
+const commitVersion = 6
 
 // state is the content of the commit file. Whatever follows LogSize in the log is left from
 // an interrupted transaction, and is overwritten.
@@ -24,6 +24,8 @@ type state struct {
 	LogSize  int64
 	// UnknownEntryBlock is as in Transaction.
 	UnknownEntryBlock Gap
+	// HoldsOffset is that of the latest storedHolds, or 0.
+	HoldsOffset int64
 }
 
 func newState(options Options) state {
@@ -64,6 +66,16 @@ type version4State struct {
 	LogSize  int64
 }
 
+type version5State struct {
+	_                 struct{} `cbor:",toarray"`
+	Version           uint8
+	LedgerID          ledger.Hash
+	IsSent            bool
+	Coverage          Coverage
+	LogSize           int64
+	UnknownEntryBlock Gap
+}
+
 func decodeVersion2State(data []byte) (old version2State, isVersion2 bool) {
 	err := codec.Unmarshal(data, &old)
 	return old, err == nil && old.Version == 2
@@ -74,7 +86,7 @@ func decodeVersion3State(data []byte) (old version3State, isVersion3 bool) {
 	return old, err == nil && old.Version == 3
 }
 
-// decodeState also converts versions 2 to 4.
+// decodeState also converts versions 2 to 5.
 func decodeState(data []byte) (decoded state, _ error) {
 	if old, isVersion2 := decodeVersion2State(data); isVersion2 {
 		coverage := Coverage{FirstHeight: old.Coverage.FirstHeight, Height: old.Coverage.Height}
@@ -90,6 +102,9 @@ func decodeState(data []byte) (decoded state, _ error) {
 	}
 	if old := new(version4State); codec.Unmarshal(data, old) == nil && old.Version == 4 {
 		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: old.Coverage, LogSize: old.LogSize}, nil
+	}
+	if old := new(version5State); codec.Unmarshal(data, old) == nil && old.Version == 5 {
+		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: old.Coverage, LogSize: old.LogSize, UnknownEntryBlock: old.UnknownEntryBlock}, nil
 	}
 	if err := codec.Unmarshal(data, &decoded); err != nil {
 		return decoded, fmt.Errorf("archive's file %q is not in format version 2 to %d: %w", CommitFileName, commitVersion, err)

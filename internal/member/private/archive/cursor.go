@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// Cursor is the position in the ledger of the entry that completed a record, and the
-// record's index in its pack. The zero value precedes every record.
+// Cursor is the position in the ledger of the entry that completed or released a record, and the
+// record's index among those of that entry. The zero value precedes every record.
 type Cursor struct {
 	Height    uint64 `cbor:"1,keyasint"`
 	Index     uint32 `cbor:"2,keyasint"`
@@ -32,6 +32,11 @@ func ParseCursor(text string) (cursor Cursor, err error) {
 		return Cursor{}, fmt.Errorf("cursor %.100q is malformed, expected the cursor of an earlier response", text)
 	}
 	return cursor, nil
+}
+
+// hasEntryOf reports whether c and other differ at most in PackIndex.
+func (c Cursor) hasEntryOf(other Cursor) bool {
+	return c.Height == other.Height && c.Index == other.Index
 }
 
 // Compare orders cursors as the ledger orders their records.

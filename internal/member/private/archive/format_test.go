@@ -28,7 +28,7 @@ func TestFileFormats(t *testing.T) {
 		l.AppendBlock(inboxtest.SealDrafts(parties, drafts...).Entries...)
 	}
 	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, disk).Close())
-	for name, version := range map[string]string{archive.CommitFileName: "v5", "log": "v2"} {
+	for name, version := range map[string]string{archive.CommitFileName: "v6", "log": "v2"} {
 		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), must.Get(vfs.ReadFile(disk, name)))
 	}
 }
@@ -83,9 +83,13 @@ func TestCommitFileOfVersion3Opens(t *testing.T) {
 	testutil.RequireEqual(t, "coverage", received.GetCoverage(), archive.Coverage{FirstHeight: 1, Height: 3, Hash: l.Tip().Hash})
 }
 
-func TestCommitFileOfVersion4Opens(t *testing.T) {
+func TestCommitFileOfVersion4Opens(t *testing.T) { checkCommitFileOpens(t, "testdata/v4/commit") }
+func TestCommitFileOfVersion5Opens(t *testing.T) { checkCommitFileOpens(t, "testdata/v5/commit") }
+
+func checkCommitFileOpens(t *testing.T, commitPath string) {
+	t.Helper()
 	l, disk := inboxtest.NewLedger(), memfs.New(1)
-	for _, path := range []string{"testdata/v4/commit", "testdata/v2/log"} {
+	for _, path := range []string{commitPath, "testdata/v2/log"} {
 		testutil.RequireSuccess(t, vfs.WriteFile(disk, filepath.Base(path), []byte(testutil.ReadFile(t, path))))
 		l.PrunedHeight = l.AppendBlock().Header.Height
 	}

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/crypto/seal"
@@ -15,9 +17,11 @@ import (
 // The sequence number of a frame of the log is its offset.
 var logFormat = framing.Format{Kind: 'A', Version: FormatVersion, MaxPayloadSize: 2 * seal.MaxRecordSize}
 
-// item is the payload of a frame. Exactly one field is set. Items refer to earlier items by
-// their offsets.
+// item is the payload of a frame. Exactly one field is set, apart from Details and Part. Items refer to
+// earlier items by their offsets.
 type item struct {
+	// Details extends Record, and precedes it so that the body ends the frame.
+	Details recordDetails `cbor:"0,keyasint,omitzero"`
 	// Header is the binary encoding of a ledger.Checkpoint without transitions.
 	Header  []byte         `cbor:"1,keyasint,omitempty"`
 	Entry   *storedEntry   `cbor:"2,keyasint,omitempty"`
@@ -25,13 +29,18 @@ type item struct {
 	Message *storedMessage `cbor:"4,keyasint,omitempty"`
 	Record  *storedRecord  `cbor:"5,keyasint,omitempty"`
 	Alias   *storedAlias   `cbor:"6,keyasint,omitempty"`
+	// Part extends Entry.
+	Part          *storedPart          `cbor:"7,keyasint,omitempty"`
+	Run           *storedRun           `cbor:"8,keyasint,omitempty"`
+	Holds         *storedHolds         `cbor:"9,keyasint,omitempty"`
+	PartialCopies *storedPartialCopies `cbor:"10,keyasint,omitempty"`
 }
 
 // storedEntry is a public or sealed entry with its audit path.
 type storedEntry struct {
 	_  struct{} `cbor:",toarray"`
 	ID ledger.Hash
-	// Link is the value of Fragment.ComputeLink, or zero for a public entry.
+	// Link is the value of seal.Part.ComputeLink or seal.Fragment.ComputeLink, or zero for a public entry.
 	Link              ledger.Hash
 	PublicKey         ledger.PublicKey
 	Payload           []byte
@@ -41,6 +50,22 @@ type storedEntry struct {
 	EntryKey, PackKey seal.Key
 	// Unproved replaces the fields from PublicKey on if the block was not available.
 	Unproved *storedFragment
+	// Part is that of the item. It is nil unless the entry belongs to a pack of version 3.
+	Part *storedPart `cbor:"-"`
+}
+
+// storedPart holds the fields of a seal.Part that the entry key does not reveal, and its verified author.
+type storedPart struct {
+	Author uint32     `cbor:"1,keyasint"`
+	Order  seal.Order `cbor:"2,keyasint,omitzero"`
+	Note   seal.Note  `cbor:"3,keyasint,omitzero"`
+}
+
+// storedPartialCopies lists the records of a sent pack that have seal.Record.IsPartial.
+type storedPartialCopies struct {
+	_               struct{} `cbor:",toarray"`
+	IsSelfAddressed bool
+	RequestIDs      []ledger.Hash
 }
 
 type storedLocation struct {
@@ -81,6 +106,18 @@ type storedRecord struct {
 	IsPublic, IsPacked, IsAuthorKeyRetired bool
 	MessageOffset                          int64
 	Body                                   []byte
+	// Details is that of the item.
+	Details recordDetails `cbor:"-"`
+}
+
+// recordDetails has the fields that only a record of a pack of version 3 can have.
+type recordDetails struct {
+	Fields seal.Fields `cbor:"1,keyasint,omitzero"`
+	// Completion and FollowsGap are as in SavedRecord.
+	Completion Cursor `cbor:"2,keyasint,omitzero"`
+	FollowsGap bool   `cbor:"3,keyasint,omitzero"`
+	// IsSelfAddressed is set for a sent record that the member also receives.
+	IsSelfAddressed bool `cbor:"4,keyasint,omitzero"`
 }
 
 // storedAlias is the ID of a repetition, which was not archived again.
@@ -96,10 +133,20 @@ func computeWaiterKey(link ledger.Hash) ledger.Hash {
 	return ledger.ComputeHash("archive/waiter", link[:])
 }
 
+func computeRunKey(author uint32) ledger.Hash {
+	return ledger.ComputeHash("archive/run", binary.BigEndian.AppendUint32(nil, author))
+}
+
+func computePartialCopyKey(requestID ledger.Hash, isSelfAddressed bool) ledger.Hash {
+	return ledger.ComputeHash("archive/partial-copy", requestID[:], strconv.AppendBool(nil, isSelfAddressed))
+}
+
 // listKeys returns the hashes by which the item is found. Their labels differ, so they share
 // one key space.
-func (i *item) listKeys() []ledger.Hash {
+func (i *item) listKeys() (keys []ledger.Hash) {
 	switch {
+	case i.Entry != nil && i.Part != nil:
+		return []ledger.Hash{computeEntryKey(i.Entry.ID), i.Entry.Link}
 	case i.Entry != nil && i.Entry.Link != ledger.Hash{}:
 		return []ledger.Hash{computeEntryKey(i.Entry.ID)}
 	case i.Waiter != nil:
@@ -108,8 +155,14 @@ func (i *item) listKeys() []ledger.Hash {
 		return []ledger.Hash{i.Record.ID, i.Record.RequestID}
 	case i.Alias != nil:
 		return []ledger.Hash{i.Alias.ID}
+	case i.Run != nil:
+		return []ledger.Hash{computeRunKey(i.Run.Author)}
+	case i.PartialCopies != nil:
+		for _, id := range i.PartialCopies.RequestIDs {
+			keys = append(keys, computePartialCopyKey(id, i.PartialCopies.IsSelfAddressed))
+		}
 	}
-	return nil
+	return keys
 }
 
 // itemLog is the append-only file from which everything else is derived.
@@ -124,6 +177,11 @@ func (l itemLog) readItem(offset int64) (*item, int64, error) {
 	decoded := new(item)
 	if err != nil || frame.Sequence != uint64(offset) || codec.Unmarshal(frame.Payload, decoded) != nil {
 		return nil, 0, fmt.Errorf("%w: its log has no intact frame at offset %d", ErrDamaged, offset)
+	}
+	if decoded.Entry != nil {
+		decoded.Entry.Part = decoded.Part
+	} else if decoded.Record != nil {
+		decoded.Record.Details = decoded.Details
 	}
 	return decoded, frame.End(), nil
 }
@@ -187,6 +245,10 @@ func (l itemLog) readMessage(offset int64) (*storedMessage, error) {
 
 func (l itemLog) readRecord(offset int64) (*storedRecord, error) {
 	return readField(l, offset, func(i *item) *storedRecord { return i.Record })
+}
+
+func (l itemLog) readHolds(offset int64) (*storedHolds, error) {
+	return readField(l, offset, func(i *item) *storedHolds { return i.Holds })
 }
 
 func (l itemLog) readHeader(offset int64) (*ledger.CertifiedHeader, error) {

@@ -3,16 +3,10 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"io"
-	"iter"
 	"maps"
 	"slices"
-	"time"
 
-	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/internal/crypto/seal"
-	"meridian.example/meridian/internal/gate"
-	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
 
@@ -89,27 +83,41 @@ type packEvidence struct {
 	// entries holds those that a proof must show.
 	entries     []*storedEntry
 	records     []seal.OpenedRecord
-	proveRecord func(packIndex uint32) (*ledger.PackProof, error)
+	proveRecord func(recordIndex int) (*ledger.PackProof, error)
 }
 
 // openPack selects the entry that completed the pack, whose block gives the records their time.
 func (e *evidence) openPack() (*packEvidence, error) {
+	last := e.getLastEntry()
+	pack, prove := &packEvidence{entries: []*storedEntry{last}}, seal.PackProver(nil)
+	pack.proveRecord = func(recordIndex int) (*ledger.PackProof, error) {
+		return prove(recordIndex, slices.Index(e.entries, last))
+	}
+	if last.Part != nil {
+		opened, err := openParts(e.source.state.LedgerID, e.entries)
+		if err != nil {
+			return nil, err
+		}
+		pack.records, prove = opened.Records, opened.ProveRecord
+		return pack, nil
+	}
 	message, err := assembleMessage(e.source.state.LedgerID, e.entries)
 	if err != nil {
 		return nil, err
 	}
-	records, prove, err := message.DecodeRecords()
-	if err != nil {
-		return nil, err
+	if !message.IsProvedByOneEntry() {
+		pack.entries = e.entries
 	}
-	last := e.getLastEntry()
-	pack := &packEvidence{entries: e.entries, records: records, proveRecord: func(packIndex uint32) (*ledger.PackProof, error) {
-		return prove(int(packIndex), slices.Index(e.entries, last))
-	}}
-	if message.IsProvedByOneEntry() {
-		pack.entries = []*storedEntry{last}
+	pack.records, prove, err = message.DecodeRecords()
+	return pack, err
+}
+
+// findRecord returns the lowest index from start on of the record id, or -1.
+func (p *packEvidence) findRecord(id ledger.Hash, start int) int {
+	if index := slices.IndexFunc(p.records[start:], func(record seal.OpenedRecord) bool { return record.ID == id }); index >= 0 {
+		return start + index
 	}
-	return pack, nil
+	return -1
 }
 
 // listTransitions returns all known transitions. It fails if the ledger copy was replaced and
@@ -152,7 +160,7 @@ func (r Reader) GetReceipt(id ledger.Hash) (*ledger.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	proof, err := pack.proveRecord(stored.Cursor.PackIndex)
+	proof, err := pack.proveRecord(pack.findRecord(stored.ID, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -187,131 +195,4 @@ func (r Reader) ListEntryReceipts(id ledger.Hash) ([]*ledger.Receipt, error) {
 		}
 	}
 	return receipts, nil
-}
-
-// CheckDisclosable returns ErrPublic or ErrNoProof if record, which r has returned, has no disclosure.
-func (r Reader) CheckDisclosable(record SavedRecord) error {
-	switch {
-	case record.IsPublic:
-		return ErrPublic
-	case slices.Contains(record.Locations, store.Location{}):
-		return ErrNoProof
-	case !record.IsAuthorKeyRetired:
-		return nil
-	}
-	_, err := r.buildMessage([]SavedRecord{record})
-	return err
-}
-
-// retiredKeyError is ErrNoProof for a record that an earlier release archived although nobody
-// can tell it from a forgery.
-type retiredKeyError struct{}
-
-func (retiredKeyError) Error() string {
-	return "the record's author cannot be proved: " + seal.ErrRetiredKey.Error()
-}
-func (retiredKeyError) Unwrap() error { return ErrNoProof }
-
-// DiscloseRecord writes the disclosure of the record id.
-func (r Reader) DiscloseRecord(output io.Writer, id ledger.Hash) error {
-	record, err := r.GetRecord(id)
-	if err == nil && record.IsPublic {
-		return ErrPublic
-	}
-	return r.WriteDisclosure(output, func(yield func(SavedRecord, error) bool) { yield(record, err) })
-}
-
-// WriteDisclosure writes one disclosure of records, which r has returned, in ascending order of
-// their cursors. It skips public entries. It writes nothing before the first record is proved,
-// and an error leaves a file that does not verify.
-func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[SavedRecord, error]) error {
-	chain := r.archives[0].options.Ledger
-	writer := disclosure.NewWriter(output, chain.Tip().LedgerID, chain.GetTransitions)
-	var group []SavedRecord // of one message
-	var previous Cursor
-	for record, err := range records {
-		switch {
-		case err != nil:
-			return err
-		case record.IsPublic:
-			continue
-		case record.Cursor.Compare(previous) <= 0:
-			return fmt.Errorf("disclose the record with cursor %s after %s: expected ascending order", record.Cursor, previous)
-		case len(group) > 0 && (record.Cursor.Height != previous.Height || record.Cursor.Index != previous.Index):
-			if err := r.discloseMessage(writer, group); err != nil {
-				return err
-			}
-			group = nil
-		}
-		group, previous = append(group, record), record.Cursor
-	}
-	if len(group) == 0 {
-		return ErrNotFound
-	}
-	if err := r.discloseMessage(writer, group); err != nil {
-		return err
-	}
-	return writer.Close()
-}
-
-func (r Reader) discloseMessage(writer *disclosure.Writer, records []SavedRecord) error {
-	message, err := r.buildMessage(records)
-	if err != nil {
-		return fmt.Errorf("disclose record %s of %s: %w", records[0].ID, records[0].Time.Format(time.RFC3339), err)
-	}
-	return writer.WriteMessage(*message)
-}
-
-// buildMessage returns the disclosure of some records of one message.
-func (r Reader) buildMessage(records []SavedRecord) (*disclosure.Message, error) {
-	stored, e, err := r.findEvidence(records[0].ID)
-	if err != nil {
-		return nil, err
-	}
-	message, entries := &disclosure.Message{Records: buildClaims(records)}, e.entries
-	if stored.IsPacked {
-		entries, err = e.provePackedClaims(message.Records, records)
-		if err != nil {
-			return nil, err
-		}
-	}
-	for _, entry := range entries {
-		message.Keys = append(message.Keys, entry.EntryKey[:])
-	}
-	message.Inclusion, err = e.readInclusion(entries)
-	if err != nil {
-		return nil, err
-	}
-	transitions, err := e.listTransitions(message.Inclusion)
-	if err == nil && stored.IsAuthorKeyRetired && !seal.AcceptsRetiredKey(stored.Author, transitions, &message.GetLastHeader().Header) {
-		return nil, retiredKeyError{}
-	}
-	return message, err
-}
-
-func buildClaims(records []SavedRecord) []disclosure.Claim {
-	claims := make([]disclosure.Claim, len(records))
-	for index, record := range records {
-		claims[index].Record = disclosure.Record{
-			ID: record.ID, Author: record.Author, IsAuthorKeyRetired: record.IsAuthorKeyRetired,
-			Height: record.Cursor.Height, Round: record.Round, Time: record.Time, Body: record.Body,
-		}
-	}
-	return claims
-}
-
-// provePackedClaims completes the claims about records, and returns the entries that they need.
-func (e *evidence) provePackedClaims(claims []disclosure.Claim, records []SavedRecord) ([]*storedEntry, error) {
-	pack, err := e.openPack()
-	if err != nil {
-		return nil, err
-	}
-	for index, record := range gate.All(records) {
-		claims[index].Pack, err = pack.proveRecord(record.Cursor.PackIndex)
-		if err != nil {
-			return nil, err
-		}
-		claims[index].RequestTag = pack.records[record.Cursor.PackIndex].IDSalt[:]
-	}
-	return pack.entries, nil
 }

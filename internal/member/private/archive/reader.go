@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive/textindex"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
@@ -19,11 +20,16 @@ type SavedRecord struct {
 	// RequestID is seal.ComputeRequestID, or ID for a public entry.
 	RequestID ledger.Hash
 	Author    string
+	Fields    seal.Fields
 	Body      []byte
-	// Cursor, Round and Time are those of the block that completed the record.
-	Cursor Cursor
-	Round  uint64
-	Time   time.Time
+	Cursor    Cursor
+	// Completion is zero unless the record was held. It is then the position of the entry that completed it.
+	Completion Cursor
+	// Round and Time are those of the block that completed the record.
+	Round uint64
+	Time  time.Time
+	// FollowsGap means that the record was released without an earlier one of its author.
+	FollowsGap bool
 
 	IsSent, IsPublic, IsPacked, IsAuthorKeyRetired bool
 
@@ -31,6 +37,11 @@ type SavedRecord struct {
 	// so the caller must not modify them. The location of an entry without a proof is zero.
 	EntryIDs  []ledger.Hash
 	Locations []store.Location
+}
+
+// GetCompletion returns the position of the entry that completed the record. Its PackIndex is 0.
+func (r *SavedRecord) GetCompletion() Cursor {
+	return cmp.Or(r.Completion, Cursor{Height: r.Cursor.Height, Index: r.Cursor.Index})
 }
 
 // Query selects records. A zero field selects all.
@@ -89,7 +100,7 @@ func NewMatcher(text string) *Matcher { return textindex.NewMatcher(text) }
 type Reader struct{ archives []*Archive }
 
 // Merge returns the timeline of archives. A record that several of them hold appears once, from
-// the first. Searches end at the lowest scanned height, so that a cursor skips nothing.
+// the first, or as received if it has version 3. Searches end at the lowest scanned height, so that a cursor skips nothing.
 func Merge(archives ...*Archive) Reader { return Reader{archives} }
 
 // GetRecord returns the record whose ID or RequestID is id, or that id repeated.
@@ -135,6 +146,7 @@ func (r Reader) startSearch(query Query) *mergedSearch {
 	for _, a := range r.archives {
 		source := a.current.Load()
 		merged.searches, merged.height = append(merged.searches, newSearch(source, query)), min(merged.height, source.state.Coverage.Height)
+		merged.searches[len(merged.searches)-1].skipsSelfAddressed = len(r.archives) > 1
 	}
 	return merged
 }
@@ -181,7 +193,7 @@ func (r Reader) ReadPage(ctx context.Context, query Query, maxCount, maxSize int
 func (r Reader) CountRecords(ctx context.Context, query Query) (count int, err error) {
 	query.Cursor = Cursor{}
 	merged := r.startSearch(query)
-	if only := merged.searches[0]; len(merged.searches) == 1 && query.Text == "" && query.Author == "" {
+	if only := merged.searches[0]; len(merged.searches) == 1 && query.Text == "" && query.Author == "" && only.hasExactTimeRange() {
 		err := only.source.checkResult(only.narrowRange(merged.height))
 		return only.end - only.start, err
 	}

@@ -20,7 +20,7 @@ func RecoverCommitFile(options Options, kind GapKind, unscannableHeight uint64) 
 		return err
 	}
 	recovered, log := newState(options), itemLog{file}.addReadBuffer()
-	coverage, lastBlockOffset := &recovered.Coverage, int64(0)
+	coverage, beforeLastBlock := &recovered.Coverage, recovered
 	for recovered.LogSize < size {
 		value, next, err := log.readItem(recovered.LogSize)
 		if errors.Is(err, ErrDamaged) && coverage.Height > unscannableHeight {
@@ -29,12 +29,15 @@ func RecoverCommitFile(options Options, kind GapKind, unscannableHeight uint64) 
 			return fmt.Errorf("recover its file %q: %w", CommitFileName, err)
 		}
 		if height := value.getHeight(); height > coverage.Height {
-			coverage.Height, lastBlockOffset = height, recovered.LogSize
+			coverage.Height, beforeLastBlock = height, recovered
+		}
+		if value.Holds != nil {
+			recovered.HoldsOffset = recovered.LogSize
 		}
 		recovered.LogSize = next
 	}
 	if coverage.Height > unscannableHeight {
-		coverage.Height, recovered.LogSize = coverage.Height-1, lastBlockOffset
+		coverage.Height, recovered.LogSize, recovered.HoldsOffset = coverage.Height-1, beforeLastBlock.LogSize, beforeLastBlock.HoldsOffset
 	}
 	coverage.FirstHeight, coverage.Height = 1, max(coverage.Height, unscannableHeight)
 	coverage.Gaps[kind].Extend(Gap{FirstHeight: 1, LastHeight: unscannableHeight})
@@ -68,13 +71,15 @@ func (a *Archive) isCommitOutdated() (bool, error) {
 	}
 }
 
-// getHeight returns the block of an entry or a record, and 0 for other items.
+// getHeight returns the block of an entry, a record or a run, and 0 for other items.
 func (i *item) getHeight() uint64 {
 	switch {
 	case i.Entry != nil:
 		return i.Entry.Location.Height
 	case i.Record != nil:
 		return i.Record.Cursor.Height
+	case i.Run != nil:
+		return i.Run.Height
 	}
 	return 0
 }

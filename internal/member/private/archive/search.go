@@ -22,6 +22,9 @@ type search struct {
 	bodies     bodyReader
 	catalog    catalogReader
 	converter  recordConverter
+	// skipsSelfAddressed leaves a record that the member sent to itself to the other archive, where its
+	// cursor may differ.
+	skipsSelfAddressed bool
 
 	// The rows from start to end, exclusive, are not yet examined.
 	start, end int
@@ -46,22 +49,28 @@ func newSearch(source *snapshot, query Query) *search {
 	}
 }
 
-// narrowRange excludes the rows above height, and those outside the query's times and cursor.
+// narrowRange excludes the rows above height, and those outside the query's times and cursor. The time of
+// a held record is up to maxDelay before that of an earlier row, so the range of times is wider by that.
 func (s *search) narrowRange(height uint64) (err error) {
-	q := &s.query
+	q, maxDelay := &s.query, s.source.holds.MaxDelay
 	s.end, err = s.catalog.findFirstRow(s.start, s.end, func(row catalogRow) bool {
-		return row.cursor.Height > height || !q.Until.IsZero() && row.getTime().After(q.Until) || q.endsBefore(row.cursor)
+		return row.cursor.Height > height || !q.Until.IsZero() && row.getTime().After(q.Until.Add(maxDelay)) || q.endsBefore(row.cursor)
 	})
 	if err != nil {
 		return err
 	}
 	s.start, err = s.catalog.findFirstRow(s.start, s.end, func(row catalogRow) bool {
-		return !row.getTime().Before(q.Since) && !q.startsAfter(row.cursor)
+		return !row.getTime().Before(q.Since.Add(-maxDelay)) && !q.startsAfter(row.cursor)
 	})
 	if err != nil || q.ID == (ledger.Hash{}) {
 		return err
 	}
 	return s.locateID()
+}
+
+// hasExactTimeRange reports whether narrowRange excludes all rows outside the query's times.
+func (s *search) hasExactTimeRange() bool {
+	return s.source.holds.MaxDelay == 0 || s.query.Since.IsZero() && s.query.Until.IsZero()
 }
 
 func (s *search) locateID() error {
@@ -100,7 +109,8 @@ func (s *search) testRow(index int) (isMatch bool, err error) {
 		}
 	}
 	s.row, err = s.catalog.readRow(index)
-	if err != nil || s.query.Author != "" && s.row.authorHash != s.authorHash {
+	if err != nil || s.query.Author != "" && s.row.authorHash != s.authorHash || s.skipsSelfAddressed && s.row.isSelfAddressed ||
+		s.row.getTime().Before(s.query.Since) || !s.query.Until.IsZero() && s.row.getTime().After(s.query.Until) {
 		return false, err
 	}
 	if !needsText {

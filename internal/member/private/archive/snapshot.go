@@ -20,6 +20,7 @@ type snapshot struct {
 	state      state
 	extent     indexExtent
 	log        itemLog
+	holds      storedHolds
 }
 
 // checkResult returns the error to report for a read that ended with err, which may be nil.
@@ -86,6 +87,7 @@ func (c *recordConverter) convertRecord(stored *storedRecord) (SavedRecord, erro
 		ID: stored.ID, RequestID: stored.RequestID, Author: stored.Author, Body: stored.Body,
 		Cursor: stored.Cursor, Round: stored.Round, Time: time.Unix(0, stored.UnixNanoseconds).UTC(),
 		IsSent: c.source.state.IsSent, IsPublic: stored.IsPublic, IsPacked: stored.IsPacked, IsAuthorKeyRetired: stored.IsAuthorKeyRetired,
+		Fields: stored.Details.Fields, Completion: stored.Details.Completion, FollowsGap: stored.Details.FollowsGap,
 		EntryIDs: c.entryIDs, Locations: c.locations,
 	}, nil
 }

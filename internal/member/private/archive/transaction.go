@@ -49,6 +49,12 @@ type Transaction struct {
 	// The latest header item is that of headerHeight.
 	headerHeight uint64
 	headerOffset int64
+	// holds is the item at holdsOffset, except that its MaxDelay may exceed storedMaxDelay. changedRuns
+	// holds the runs that the current block has loaded, by author.
+	holds          storedHolds
+	holdsOffset    int64
+	storedMaxDelay time.Duration
+	changedRuns    map[uint32]*storedRun
 	// The remaining fields describe the items since FinishBlock. unusedOffsets holds the entries
 	// that belong to no message.
 	unusedOffsets []int64
@@ -56,8 +62,10 @@ type Transaction struct {
 }
 
 func newTransaction(a *Archive) *Transaction {
+	base := a.current.Load()
 	return &Transaction{
-		Coverage: a.state.Coverage, UnknownEntryBlock: a.state.UnknownEntryBlock, base: a.current.Load(), logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{},
+		Coverage: a.state.Coverage, UnknownEntryBlock: a.state.UnknownEntryBlock, base: base, logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{},
+		holds: base.holds, holdsOffset: a.state.HoldsOffset, storedMaxDelay: base.holds.MaxDelay, changedRuns: map[uint32]*storedRun{},
 	}
 }
 
@@ -111,18 +119,23 @@ func (t *Transaction) findItem(key ledger.Hash) (*item, int64, error) {
 	return value, offset, err
 }
 
-// buildEntry returns the stored form of an entry of block, and appends the block's header
-// unless that is the latest.
+// appendHeader appends the header of block unless that is the latest.
+func (t *Transaction) appendHeader(block *ledger.Block) error {
+	if t.headerHeight == block.Header.Height {
+		return nil
+	}
+	encoded, err := (&ledger.Checkpoint{Header: block.Header, Certificate: block.Certificate}).MarshalBinary()
+	if err == nil {
+		t.headerHeight = block.Header.Height
+		t.headerOffset, err = t.appendItem(item{Header: encoded})
+	}
+	return err
+}
+
+// buildEntry returns the stored form of an entry of block, and appends the block's header.
 func (t *Transaction) buildEntry(block *ledger.Block, entry ledger.IncludedEntry) (*storedEntry, error) {
-	if t.headerHeight != entry.Height {
-		encoded, err := (&ledger.Checkpoint{Header: block.Header, Certificate: block.Certificate}).MarshalBinary()
-		if err == nil {
-			t.headerOffset, err = t.appendItem(item{Header: encoded})
-		}
-		if err != nil {
-			return nil, err
-		}
-		t.headerHeight = entry.Height
+	if err := t.appendHeader(block); err != nil {
+		return nil, err
 	}
 	return &storedEntry{
 		ID: entry.ID(), PublicKey: entry.PublicKey, Payload: entry.Payload, Proof: entry.Proof, HeaderOffset: t.headerOffset,
@@ -278,7 +291,7 @@ func (t *Transaction) appendRecord(stored *storedRecord) error {
 	switch {
 	case err != nil:
 	case original.Record == nil:
-		_, err = t.appendItem(item{Record: stored})
+		_, err = t.appendItem(item{Record: stored, Details: stored.Details})
 	case original.Record.ID != stored.ID:
 		_, err = t.appendItem(item{Alias: &storedAlias{ID: stored.ID, RecordOffset: offset}})
 	}

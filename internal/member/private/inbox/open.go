@@ -21,7 +21,9 @@ const (
 // openedBlock is a block and the member's entries in it.
 type openedBlock struct {
 	*ledger.Block
-	// fragments[i] is nil unless entry i is decrypted.
+	// parts[i] is nil unless entry i belongs to a pack of version 3 of the member, and fragments[i] unless
+	// it is decrypted in an earlier format.
+	parts         []*seal.Part
 	fragments     []*seal.Fragment
 	publicIndexes []int
 }
@@ -29,7 +31,7 @@ type openedBlock struct {
 func (b *openedBlock) proveOwnEntries() ([]ledger.IncludedEntry, error) {
 	var indexes []int
 	for index, fragment := range b.fragments {
-		if fragment != nil || slices.Contains(b.publicIndexes, index) {
+		if fragment != nil || b.parts[index] != nil || slices.Contains(b.publicIndexes, index) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -63,14 +65,16 @@ func (s *Scanner) openBlocks(firstHeight, lastHeight uint64) ([]*openedBlock, er
 	ledgerID, keyring := s.options.Ledger.Tip().LedgerID, s.options.Keyring
 	secrets := append([][32]byte{keyring.EntrySecret}, keyring.RetiredEntrySecrets...)
 	opener := seal.Opener{LedgerID: ledgerID, Yield: gate.Wait}
+	reader := seal.Reader{LedgerID: ledgerID, Members: s.roster.GetConfiguration().Members, Yield: gate.Wait}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxParallelBlockCount)
 	for _, block := range blocks {
 		tasks.Go(func() error {
 			if s.isSent {
-				block.fragments = opener.OpenOwnEntries(secrets, block.Entries)
+				block.parts, block.fragments = reader.OpenSent(secrets, block.Entries), opener.OpenOwnEntries(secrets, block.Entries)
 			} else {
-				block.fragments = opener.OpenEntries(s.roster.ownKeys, block.Entries)
+				exchanges := seal.ComputeExchanges(s.roster.ownKeys, block.Entries, gate.Wait)
+				block.parts, block.fragments = reader.OpenReceived(uint32(s.roster.ownIndex), exchanges, block.Entries), opener.OpenExchangedEntries(exchanges, block.Entries)
 			}
 			return nil
 		})
@@ -91,7 +95,7 @@ func (s *Scanner) addOutboxEntries(ledgerID ledger.Hash, block *openedBlock) err
 	for _, own := range entries {
 		if own.IsPublic {
 			block.publicIndexes = append(block.publicIndexes, own.Index)
-		} else if block.fragments[own.Index] == nil {
+		} else if block.fragments[own.Index] == nil && block.parts[own.Index] == nil && own.KeySeed != [32]byte{} {
 			block.fragments[own.Index] = s.openWithKeySeed(ledgerID, seal.Entry{Entry: block.Entries[own.Index], KeySeed: own.KeySeed})
 		}
 	}

@@ -131,15 +131,24 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 			Cursor: archive.Cursor{Height: entry.Height, Index: uint32(entry.Index)},
 			Round:  block.Header.Round, Time: timeline.GetTime(block.Header.Round),
 		}
-		if block.fragments[entry.Index] != nil {
+		switch part := block.parts[entry.Index]; {
+		case part != nil:
+			// A member that has stolen a retired entry secret cannot add its own records to the sent ones.
+			if arrival.Author = s.roster.GetConfiguration().Members[part.Author].Name; !s.isSent || arrival.Author == s.ownName {
+				err = transaction.AddPart(block.Block, entry, part, arrival)
+			}
+		case block.fragments[entry.Index] != nil:
 			err = s.archiveFragment(transaction, block, entry, arrival)
-		} else {
+		default:
 			arrival.Author = s.ownName
 			err = transaction.AddPublicEntry(block.Block, entry, arrival)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if err := transaction.StoreRuns(block.Block, timeline.GetTime(block.Header.Round)); err != nil {
+		return err
 	}
 	if err := s.coverBlock(transaction, block.Block); err != nil {
 		return err
