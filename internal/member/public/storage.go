@@ -162,8 +162,9 @@ func (c *chain) scanBlocks() error {
 		return nil
 	}
 	blockCount := uint64(scanBlockCount)
-	if retainedCount := c.retainedCount.Load(); retainedCount > 0 {
-		// A short ledger copy is pruned before a repair would be of use.
+	// A short ledger copy is pruned before a repair would be of use, unless the damaged block is still
+	// unread. That follows a power loss, so the first cycle has the full rate.
+	if retainedCount := c.retainedCount.Load(); retainedCount > 0 && c.store.HasScrubbedInitialBlocks() {
 		blockCount = min(blockCount, 1+retainedCount/scanRoundInterval)
 	}
 	_, err := c.repairer.ScanBlocks(int(blockCount))

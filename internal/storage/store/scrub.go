@@ -27,6 +27,8 @@ type scrubber struct {
 	nextHeight uint64
 	// restartHeight is where the scan continues after the tip, if it is retained.
 	restartHeight uint64
+	// initialCount is the number of blocks that were stored at Open, less the number scanned since.
+	initialCount int64
 	// damagedHeights is sorted and holds what the next Scrub returns.
 	damagedHeights []uint64
 }
@@ -36,9 +38,10 @@ type scrubber struct {
 func newScrubber(firstHeight uint64, tip ledger.Tip) scrubber {
 	blockCount := tip.Height + 1 - firstHeight
 	if blockCount <= recentBlockCount {
-		return scrubber{}
+		return scrubber{initialCount: int64(blockCount)}
 	}
 	return scrubber{
+		initialCount:  int64(blockCount),
 		nextHeight:    tip.Height + 1 - recentBlockCount,
 		restartHeight: firstHeight + binary.BigEndian.Uint64(tip.Hash[:])%blockCount,
 	}
@@ -83,7 +86,16 @@ func (s *Store) advanceScrubber() uint64 {
 	}
 	height := max(s.scrubber.nextHeight, s.FirstHeight())
 	s.scrubber.nextHeight = height + 1
+	s.scrubber.initialCount--
 	return height
+}
+
+// HasScrubbedInitialBlocks reports whether Scrub has verified as many blocks as the store had at Open.
+// That covers those that a power loss can have damaged.
+func (s *Store) HasScrubbedInitialBlocks() bool {
+	s.scrubberMutex.Lock()
+	defer s.scrubberMutex.Unlock()
+	return s.scrubber.initialCount <= 0
 }
 
 func (s *Store) scrubTransitions() error {
