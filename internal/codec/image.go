@@ -1,37 +1,155 @@
 package codec
 
+// An image is a copy of a value's memory for another process of the same executable, unexported
+// fields included. A member encodes about 15 of them a round, which CBOR made a tenth of its work.
+
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
-
-	"github.com/fxamacker/cbor/v2"
-
-	"meridian.example/meridian/internal/must"
+	"reflect"
+	"sync"
+	"time"
+	"unsafe"
 )
 
-// These modes keep nanoseconds and invalid UTF-8.
 var (
-	fieldEncoder = must.Get(cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode())
-	fieldDecoder = must.Get(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 24}.DecMode())
+	imageLayouts sync.Map // reflect.Type to []imagePart
+	timeType     = reflect.TypeFor[time.Time]()
+
+	errShortImage = errors.New("the image is truncated")
 )
 
-// AppendFields appends the values that fields point to, for another process of the same executable.
-func AppendFields(buffer []byte, fields []any) ([]byte, error) {
+// imagePart is a range of a value's memory. It holds no pointer if indirectType is nil, and
+// otherwise one value of that type.
+type imagePart struct {
+	offset, size uintptr
+	indirectType reflect.Type
+}
+
+func getImageLayout(valueType reflect.Type) []imagePart {
+	layout, isCached := imageLayouts.Load(valueType)
+	if !isCached {
+		layout, _ = imageLayouts.LoadOrStore(valueType, appendImageParts(nil, valueType, 0))
+	}
+	return layout.([]imagePart)
+}
+
+func appendImageParts(parts []imagePart, valueType reflect.Type, offset uintptr) []imagePart {
+	switch kind, last := valueType.Kind(), len(parts)-1; {
+	case kind == reflect.Struct && valueType != timeType:
+		for field := range valueType.Fields() {
+			parts = appendImageParts(parts, field.Type, offset+field.Offset)
+		}
+	case kind == reflect.Array:
+		for index := range uintptr(valueType.Len()) {
+			parts = appendImageParts(parts, valueType.Elem(), offset+index*valueType.Elem().Size())
+		}
+	case kind > reflect.Complex128:
+		parts = append(parts, imagePart{offset, valueType.Size(), valueType})
+	case last >= 0 && parts[last].indirectType == nil:
+		parts[last].size = offset + valueType.Size() - parts[last].offset
+	default:
+		parts = append(parts, imagePart{offset: offset, size: valueType.Size()})
+	}
+	return parts
+}
+
+// AppendFields appends the images of the values that fields point to. The values must have no
+// cycle. A map, interface, channel or function in them must be nil, and a time loses its location.
+func AppendFields(buffer []byte, fields []any) (_ []byte, err error) {
 	for _, field := range fields {
-		data, err := fieldEncoder.Marshal(field)
-		if err != nil {
+		pointer := reflect.ValueOf(field)
+		if buffer, err = appendImages(buffer, pointer.Type().Elem(), pointer.UnsafePointer(), 1); err != nil {
 			return nil, fmt.Errorf("encode %T: %w", field, err)
 		}
-		buffer = append(buffer, data...)
 	}
 	return buffer, nil
 }
 
-// UnmarshalFields decodes a result of AppendFields into the zero values that fields point to.
+// appendImages appends count consecutive values that begin at start.
+func appendImages(buffer []byte, valueType reflect.Type, start unsafe.Pointer, count int) (_ []byte, err error) {
+	layout := getImageLayout(valueType)
+	for index := range uintptr(count) {
+		for _, part := range layout {
+			address := unsafe.Add(start, index*valueType.Size()+part.offset)
+			if part.indirectType == nil {
+				buffer = append(buffer, unsafe.Slice((*byte)(address), part.size)...)
+			} else if buffer, err = appendIndirect(buffer, reflect.NewAt(part.indirectType, address).Elem()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return buffer, nil
+}
+
+// appendIndirect appends 0 for a zero value, and otherwise its length plus 1 and its elements.
+func appendIndirect(buffer []byte, value reflect.Value) ([]byte, error) {
+	switch kind := value.Kind(); {
+	case value.IsZero():
+		return append(buffer, 0), nil
+	case kind == reflect.String:
+		return append(binary.AppendUvarint(buffer, uint64(value.Len()+1)), value.String()...), nil
+	case kind == reflect.Slice:
+		return appendImages(binary.AppendUvarint(buffer, uint64(value.Len()+1)), value.Type().Elem(), value.UnsafePointer(), value.Len())
+	case kind == reflect.Pointer:
+		return appendImages(append(buffer, 2), value.Type().Elem(), value.UnsafePointer(), 1)
+	case value.Type() == timeType:
+		encoded, err := value.Interface().(time.Time).UTC().MarshalBinary()
+		return append(binary.AppendUvarint(buffer, uint64(len(encoded)+1)), encoded...), err
+	}
+	return nil, fmt.Errorf("a %s that is not nil has no image", value.Type())
+}
+
+// UnmarshalFields decodes a result of AppendFields into the zero values that fields point to. They
+// must have the types of the encoded ones: data is trusted, and only its length is checked.
 func UnmarshalFields(data []byte, fields []any) (err error) {
 	for _, field := range fields {
-		if data, err = fieldDecoder.UnmarshalFirst(data, field); err != nil {
+		pointer := reflect.ValueOf(field)
+		if data, err = readImages(data, pointer.Type().Elem(), pointer.UnsafePointer(), 1); err != nil {
 			return fmt.Errorf("decode %T: %w", field, err)
 		}
 	}
 	return nil
+}
+
+func readImages(data []byte, valueType reflect.Type, start unsafe.Pointer, count int) (remainder []byte, err error) {
+	layout := getImageLayout(valueType)
+	for index := range uintptr(count) {
+		for _, part := range layout {
+			switch address := unsafe.Add(start, index*valueType.Size()+part.offset); {
+			case part.indirectType != nil:
+				if data, err = readIndirect(data, reflect.NewAt(part.indirectType, address).Elem()); err != nil {
+					return nil, err
+				}
+			case uintptr(len(data)) < part.size:
+				return nil, errShortImage
+			default:
+				data = data[copy(unsafe.Slice((*byte)(address), part.size), data):]
+			}
+		}
+	}
+	return data, nil
+}
+
+func readIndirect(data []byte, value reflect.Value) (remainder []byte, err error) {
+	header, headerSize := binary.Uvarint(data)
+	if headerSize <= 0 || header > uint64(len(data)-headerSize+1) {
+		return nil, errShortImage
+	}
+	data, length := data[headerSize:], int(header)-1
+	switch kind := value.Kind(); {
+	case header == 0:
+		return data, nil
+	case kind == reflect.String:
+		value.SetString(string(data[:length]))
+		return data[length:], nil
+	case kind == reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), length, length))
+	case kind == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+	default:
+		return data[length:], value.Addr().Interface().(*time.Time).UnmarshalBinary(data[:length])
+	}
+	return readImages(data, value.Type().Elem(), value.UnsafePointer(), length)
 }
