@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+
+	"meridian.example/meridian/internal/avx"
 )
 
 const labelPrefix = "meridian/v1/"
@@ -16,6 +18,7 @@ type Hash [sha256.Size]byte
 // each preceded by its length as a big-endian uint64.
 func ComputeHash(label string, parts ...[]byte) Hash {
 	var buffer [96]byte
+	avx.ClearUpperBits()
 	prefix := binary.BigEndian.AppendUint64(buffer[:0], uint64(len(labelPrefix)+len(label)))
 	state := sha256.New()
 	state.Write(append(append(prefix, labelPrefix...), label...))
