@@ -166,6 +166,6 @@ func postJSON[T any](ctx context.Context, c *Client, r request, body any) (resul
 	if err != nil {
 		return result, err
 	}
-	r.method, r.body, r.header = http.MethodPost, encoded, http.Header{"Content-Type": {"application/json"}}
+	r.method, r.body, r.header = cmp.Or(r.method, http.MethodPost), encoded, http.Header{"Content-Type": {"application/json"}}
 	return fetchJSON[T](ctx, c, r)
 }

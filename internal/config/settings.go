@@ -79,6 +79,9 @@ type MemberSettings struct {
 	// AllowRemoteAPI permits an APIAddress other than loopback. API traffic
 	// shows when the member writes.
 	AllowRemoteAPI bool `toml:"allow_remote_api,omitempty"`
+	// AllowRemoteWebhooks permits webhooks on other machines. It is off because their
+	// traffic shows when the member receives a record; set it only on a private network.
+	AllowRemoteWebhooks bool `toml:"allow_remote_webhooks,omitempty"`
 	// RetainGigabytes bounds the ledger copy; 0 selects the default.
 	RetainGigabytes uint32 `toml:"retain_gb,omitempty"`
 	// RetainBlocks, if set, is instead the number of recent blocks to keep; 0 keeps all from the genesis.

@@ -52,10 +52,13 @@ func (s *memberSetup) buildAPIOptions(node api.Node) api.Options {
 // startAPI serves the API of m, and opens its private stores in the background.
 func (s *memberSetup) startAPI(m *Member, listener net.Listener) {
 	options, secrets := &s.options, s.secrets
-	service := api.New(s.buildAPIOptions(m))
+	apiOptions := s.buildAPIOptions(m)
+	apiOptions.Directory, apiOptions.AllowRemoteWebhooks = m.GetDirectory(), s.settings.AllowRemoteWebhooks
+	service := api.New(apiOptions)
 	options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
 	m.startLoop(m.openPrivateStores)
+	m.startLoop(service.RunWebhooks)
 	m.tasks.Go(func() error { return httpserver.Serve(m.ctx, listener, service.GetServerOptions()) })
 	m.tasks.Go(func() error {
 		return runTicks(m.ctx, nil, func() (time.Duration, error) {

@@ -136,3 +136,6 @@ func (m *Member) closePrivateHalf() error {
 	}
 	return m.closeArchives()
 }
+
+// GetDirectory returns the data directory, whose operations wait for the gate.
+func (m *Member) GetDirectory() vfs.FS { return m.options.Directory }

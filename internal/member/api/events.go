@@ -9,6 +9,12 @@ import (
 // heartbeatInterval is the longest silence on an event stream.
 const heartbeatInterval = 15 * time.Second
 
+func (r *request) setEventStreamHeaders() {
+	r.GetResponseHeader().Set("Content-Type", "text/event-stream")
+	// nginx and similar proxies otherwise hold events back.
+	r.GetResponseHeader().Set("X-Accel-Buffering", "no")
+}
+
 // streamEvents reads every block from the store, so a slow client needs no buffer and
 // misses nothing.
 func (h blockHandler) streamEvents(r *request) error {
@@ -30,9 +36,7 @@ func (h blockHandler) streamEvents(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.GetResponseHeader().Set("Content-Type", "text/event-stream")
-	// nginx and similar proxies otherwise hold events back.
-	r.GetResponseHeader().Set("X-Accel-Buffering", "no")
+	r.setEventStreamHeaders()
 	if from == "" && lastID == "" {
 		// An ID without data is no event, but a client that reconnects before its first block sends it back.
 		_, _ = fmt.Fprintf(r, "id: %d\n\n", sentHeight) // writeEvents ends after a failed write

@@ -18,11 +18,13 @@ import (
 
 // newValidRequest returns a well-formed request for an operation, about id and height 1.
 func newValidRequest(operation string, id ledger.Hash) *http.Request {
-	replace := strings.NewReplacer("{id}", id.String(), "{height}", "1").Replace
+	replace := strings.NewReplacer("{id}", id.String(), "{height}", "1", "{name}", "erp").Replace
 	body, isJSON := map[string]string{
-		"POST /v1/batch":                   `{"items":[{"payload":"eA==","to":["member-1"]}]}`,
-		"POST /v1/batch/status":            `{"ids":["{id}"]}`,
-		"POST /v1/entries/{id}/authorship": "{}",
+		"POST /v1/batch":                    `{"items":[{"payload":"eA==","to":["member-1"]}]}`,
+		"PUT /v1/subscriptions/{name}":      "{}",
+		"POST /v1/subscriptions/{name}/ack": `{"cursor":"1-0"}`,
+		"POST /v1/batch/status":             `{"ids":["{id}"]}`,
+		"POST /v1/entries/{id}/authorship":  "{}",
 	}[operation]
 	line := replace(operation) + map[string]string{"POST /v1/records": "?to=member-1", "GET /v1/disclosure": "?query=gate", "GET /v1/disclosure/count": "?query=gate"}[operation]
 	if isJSON {
@@ -33,7 +35,7 @@ func newValidRequest(operation string, id ledger.Hash) *http.Request {
 
 func TestNodeThatIsBehindGivesNoWrongAnswer(t *testing.T) {
 	const monitoring = "GET /(healthz|metrics|v1/health)"
-	const independent = monitoring + "|GET /v1/openapi.yaml|POST /v1/entries"
+	const independent = monitoring + "|GET /v1/openapi.yaml|POST /v1/entries|(GET|PUT) /v1/subscriptions(/{name})?|DELETE /v1/subscriptions/{name}"
 	node := startNode(t, newCluster(t), 0)
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -46,6 +48,7 @@ func TestNodeThatIsBehindGivesNoWrongAnswer(t *testing.T) {
 			h.IsCatchingUp, h.Alarms = true, []public.Alarm{{Kind: alarmKind, Message: "cause"}}
 		})
 		for operation := range node.Service.ListOperations() {
+			serveRequest(t, node, newValidRequest("PUT /v1/subscriptions/{name}", ledger.Hash{}))
 			request, isAnswered := newValidRequest(operation, ledger.Hash{1}), regexp.MustCompile("^("+answered+")$").MatchString(operation)
 			if !isAnswered {
 				request = request.WithContext(expired)

@@ -86,7 +86,7 @@ func TestEachTokenGrantsOnlyItsOperations(t *testing.T) {
 		"":        probes,
 		"metrics": probes + common + "|GET /metrics",
 		"post":    probes + common + "|POST /v1/(entries|records|batch|batch/status)|(GET|DELETE) /v1/entries/{id}|GET /v1/members",
-		"read":    probes + "|GET /metrics|GET /v1/.*|POST /v1/batch/status",
+		"read":    probes + "|GET /metrics|GET /v1/.*|POST /v1/batch/status|PUT /v1/subscriptions/{name}|POST /v1/subscriptions/{name}/ack",
 	} {
 		for operation := range node.Service.ListOperations() {
 			// The unknown parameter ends every authorized request with status 400.

@@ -278,6 +278,86 @@ paths:
         - $ref: "#/components/parameters/Until"
         - $ref: "#/components/parameters/Stale"
       responses: *recordResponses
+  /v1/subscriptions:
+    get:
+      operationId: listSubscriptions
+      summary: List the subscriptions by name.
+      responses:
+        "200":
+          description: All subscriptions.
+          content:
+            application/json:
+              schema: {type: object, required: [subscriptions], properties: {subscriptions: {type: array, items: {$ref: "#/components/schemas/Subscription"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscriptions/{name}:
+    parameters: &subscriptionName
+      - {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}}
+    put:
+      operationId: subscribe
+      summary: Create a subscription at the start of the inbox, or set the webhook of one with the same filter. A webhook needs the full token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                query: {type: string, maxLength: 256}
+                author: {type: string}
+                since: {$ref: "#/components/schemas/Time"}
+                until: {$ref: "#/components/schemas/Time"}
+                webhook:
+                  type: object
+                  required: [url, secret]
+                  properties:
+                    url: {type: string, description: On loopback unless `allow_remote_webhooks` is set.}
+                    secret: {type: string, description: "`whsec_` and 24 to 64 bytes in base64."}
+      responses: &subscriptionResponses
+        "200":
+          description: The subscription.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Subscription"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getSubscription
+      summary: Show a subscription.
+      responses: *subscriptionResponses
+    delete:
+      operationId: unsubscribe
+      summary: Delete a subscription. It needs the full token.
+      responses: *subscriptionResponses
+  /v1/subscriptions/{name}/records:
+    parameters: *subscriptionName
+    get:
+      operationId: readSubscription
+      summary: Read the oldest records that are not acknowledged, optionally waiting for one.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Stale"
+      responses: *recordResponses
+  /v1/subscriptions/{name}/events:
+    parameters: *subscriptionName
+    get:
+      operationId: streamSubscription
+      summary: Stream the records that are not acknowledged. This acknowledges none.
+      parameters:
+        - {name: Last-Event-ID, in: header, description: A cursor after which to resume., schema: {type: string}}
+        - $ref: "#/components/parameters/Stale"
+      responses:
+        "200":
+          description: One event for each record, with its cursor as the ID. An event `omissions` has the new array whenever that changes.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscriptions/{name}/ack:
+    parameters: *subscriptionName
+    post:
+      operationId: acknowledge
+      summary: Durably acknowledge every record up to a cursor. An earlier cursor changes nothing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [cursor], properties: {cursor: {type: string}}}}}
+      responses: *subscriptionResponses
   /v1/outbox:
     get:
       operationId: readOutbox
@@ -592,6 +672,18 @@ components:
         record_id: *recordID
         reason: *reason
         detail: *detail
+    Subscription:
+      type: object
+      required: [name, cursor]
+      properties:
+        name: {type: string}
+        query: {type: string}
+        author: {type: string}
+        since: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
+        webhook: {type: object, required: [url], properties: {url: {type: string}}}
+        cursor: {type: string, description: That of the last acknowledged record.}
+        webhook_error: {type: string, description: Why the latest delivery failed.}
     Omission:
       type: object
       description: Records that may match the filter, and that the answer lacks.

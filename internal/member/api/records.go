@@ -20,17 +20,25 @@ func (h recordHandler) readInbox(r *request) error {
 
 func (h recordHandler) readTimeline(r *request) error { return h.serveRecords(r, "counterparty", "") }
 
-// serveRecords takes an empty direction from the request.
 func (h recordHandler) serveRecords(r *request, counterpartyName string, direction client.Direction) error {
+	page, err := h.readRecordPage(r, counterpartyName, direction)
+	if err != nil {
+		return err
+	}
+	return r.WriteJSON(http.StatusOK, page)
+}
+
+// readRecordPage takes an empty direction from the request.
+func (h recordHandler) readRecordPage(r *request, counterpartyName string, direction client.Direction) (page client.RecordPage, _ error) {
 	query := r.parseRecordQuery(counterpartyName)
 	query.Filter.Direction = cmp.Or(direction, query.Filter.Direction)
 	if err := h.checkCounterparty(r, counterpartyName); err != nil {
-		return err
+		return page, err
 	}
 	search := h.newRecordSearch(query.Filter)
 	cursor, err := archive.ParseCursor(selectCursor(query))
 	if err != nil {
-		return newError(http.StatusBadRequest, "%v", err)
+		return page, newError(http.StatusBadRequest, "%v", err)
 	}
 	search.query.Cursor, search.query.IsDescending = cursor, query.Before != ""
 	if r.query.Has("wait") {
@@ -51,8 +59,8 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		}
 		return search.checkAbsenceDecided()
 	}
-	return h.serveRead(r, from, func() (answer, error) {
-		page := h.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()), listStaleOmission(r, from))
+	_, err = h.readFresh(r, from, func() (answer, error) {
+		page = h.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()), listStaleOmission(r, from))
 		// All sources end at one height, so that the page's cursor skips nothing.
 		search.query.End = archive.Cursor{Height: page.ScannedHeight + 1}
 		isFull, err := h.fillRecordPage(&page, search.listRecords(r.Context()), query.Limit)
@@ -83,6 +91,7 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 		}
 		return result, err
 	})
+	return page, err
 }
 
 func (h recordHandler) fillRecordPage(page *client.RecordPage, records recordSequence, limit int) (isFull bool, _ error) {

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/subscription"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/storage/store"
 )
@@ -21,6 +22,10 @@ var statusCodes = []struct {
 	code int
 }{
 	{writer.ErrInvalidRequest, http.StatusBadRequest},
+	{subscription.ErrInvalid, http.StatusBadRequest},
+	{subscription.ErrNotFound, http.StatusNotFound},
+	{subscription.ErrConflict, http.StatusConflict},
+	{subscription.ErrUnavailable, http.StatusServiceUnavailable},
 	{writer.ErrRevoked, http.StatusForbidden},
 	{writer.ErrNotFound, http.StatusNotFound},
 	{archive.ErrNotFound, http.StatusNotFound},

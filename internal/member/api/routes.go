@@ -37,7 +37,7 @@ func (s *Service) listRoutes() []route {
 	)
 	submissions, records := submissionHandler{s.reader}, recordHandler{s.reader}
 	proofs, blocks := proofHandler{s.reader, s.options.Keyring}, blockHandler{s.reader, s.options.Genesis}
-	status := statusHandler{s.reader, s.guard}
+	status, subscriptions := statusHandler{s.reader, s.guard}, s.newSubscriptionHandler()
 	return []route{
 		{post, "/v1/entries", submissions.submitEntry, write, classSubmission, outbox, ""},
 		{post, "/v1/records", submissions.submitRecord, write, classSubmission, outbox, "to"},
@@ -52,6 +52,13 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/records/{id}", records.getRecord, read, classRead, all, "stale"},
 		{http.MethodDelete, "/v1/omissions/lost_outbox", records.dismissOutboxLoss, permissionOwner, classRead, componentSent, ""},
 
+		{get, "/v1/subscriptions", subscriptions.listSubscriptions, read, classRead, 0, ""},
+		{get, "/v1/subscriptions/{name}", subscriptions.getSubscription, read, classRead, 0, ""},
+		{http.MethodPut, "/v1/subscriptions/{name}", subscriptions.putSubscription, read, classRead, 0, ""},
+		{http.MethodDelete, "/v1/subscriptions/{name}", subscriptions.deleteSubscription, permissionOwner, classRead, 0, ""},
+		{get, "/v1/subscriptions/{name}/records", subscriptions.readSubscription, read, classFilteredPoll, componentReceived, "limit wait stale"},
+		{get, "/v1/subscriptions/{name}/events", subscriptions.streamRecords, read, classStream, componentReceived, "stale"},
+		{post, "/v1/subscriptions/{name}/ack", subscriptions.acknowledgeRecords, read, classRead, componentReceived, ""},
 		{get, "/v1/records/{id}/disclosure", proofs.discloseRecord, read, classProof, all, "stale"},
 		{get, "/v1/disclosure/count", records.countDisclosableMatches, read, classBulkProof, all, "through direction counterparty" + filter},
 		{get, "/v1/disclosure", records.discloseMatches, read, classBulkProof, all, "through direction counterparty" + filter},

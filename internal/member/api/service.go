@@ -15,6 +15,8 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/member/private/subscription"
+	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 
@@ -29,6 +31,10 @@ type Options struct {
 	// default because the timing of requests reveals the member's activity even under
 	// TLS; set it only on a network that is as trusted as the node.
 	AllowRemote bool
+	// Directory is the data directory, which holds the subscriptions.
+	Directory vfs.FS
+	// AllowRemoteWebhooks is the member's setting of that name.
+	AllowRemoteWebhooks bool
 	// TLS is nil for an unencrypted API.
 	TLS *tls.Config
 	// Logger may be nil. It never receives an ID, key, name or payload of a request.
@@ -46,6 +52,7 @@ type Service struct {
 	guard    *guard
 	mux      *http.ServeMux
 	metrics  *metrics
+	pusher   *subscription.Pusher
 	limiters [classCount]*httpserver.Limiter
 }
 
@@ -56,6 +63,7 @@ func New(options Options) *Service {
 		s.limiters[class] = httpserver.NewLimiter(limits)
 	}
 	s.metrics = newMetrics(statusHandler{s.reader, s.guard})
+	s.pusher = &subscription.Pusher{Store: subscription.NewStore(options.Directory), ReadPage: s.readWebhookPage, AllowsRemote: options.AllowRemoteWebhooks}
 	s.mux = s.buildMux()
 	return s
 }

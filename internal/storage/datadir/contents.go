@@ -61,6 +61,7 @@ var contentRules = []contentRule{
 	newContentRule(PolicyCopied,
 		`((ledger|inbox|sent|outbox)/)?`+markerPrefix+`[^/]*`,
 		`fork-[^/]*`,
+		SubscriptionsName,
 		`ledger/v\d-[0-9a-f]{16}-(\d+-\d+\.(blocks|offsets)|\d+\.(first|synced|hashes)|[ab]\.transitions|configuration\.snapshot|window|headers)`,
 		`outbox/(log|finished|history)`,
 		`outbox/`+AcknowledgedName,

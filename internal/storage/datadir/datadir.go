@@ -26,6 +26,8 @@ const (
 	OutboxName    = "outbox"
 	InboxName     = "inbox"
 	SentName      = "sent"
+	// SubscriptionsName is the file with a member's subscriptions and their cursors.
+	SubscriptionsName = "subscriptions-v1"
 	// StagingName is the subdirectory that holds a backup or a restore until it is complete.
 	StagingName = "incomplete"
 	// ManifestName lists the private files of a backup. It is void once a node uses the directory.

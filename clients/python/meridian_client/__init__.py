@@ -1,0 +1,173 @@
+"""Client of a Meridian member node: post, wait, follow and acknowledge."""
+
+from __future__ import annotations
+
+import base64
+import http.client
+import json
+import os
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+import uuid
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from email.utils import parsedate_to_datetime
+from pathlib import Path
+from typing import Any
+
+__all__ = ["Client", "IncompleteError", "Record", "RefusalError", "Status", "UnavailableError"]
+
+_POLL_WAIT_SECONDS = 20
+_SILENCE_TIMEOUT_SECONDS = 30
+_MAX_RETRY_DELAY_SECONDS = 5
+_RETRIED_STATUS_CODES = (408, 429, 500, 503)
+# The node sets this header on every response, and a proxy sets it on none of its own.
+_NODE_HEADER = "Cross-Origin-Resource-Policy"
+
+
+class RefusalError(Exception):
+    """The node refused the request. Repeating it does not help."""
+
+    def __init__(self, status_code: int, message: str) -> None:
+        super().__init__(f"status {status_code}: {message}")
+        self.status_code = status_code
+
+
+class UnavailableError(Exception):
+    """The node gave no final answer within retry_timeout. A post may still be saved."""
+
+
+class IncompleteError(Exception):
+    """The node has lost records that may match the subscription."""
+
+
+@dataclass(frozen=True)
+class Status:
+    """The progress of a post. state ends as saved, cancelled, failed or unverifiable."""
+
+    id: str
+    state: str
+    height: int
+    detail: str
+
+
+@dataclass(frozen=True)
+class Record:
+    """A received record. cursor is the argument of Client.acknowledge."""
+
+    id: str
+    author: str
+    body: bytes
+    time: str
+    cursor: str
+
+
+class _RedirectRefusal(urllib.request.HTTPRedirectHandler):
+    """Keeps the token from reaching another host."""
+
+    def redirect_request(self, *arguments: Any, **keywords: Any) -> None:
+        return None
+
+
+def _parse_status(value: Mapping[str, Any]) -> Status:
+    return Status(value["id"], value["state"], value["height"], value.get("detail", ""))
+
+
+def _get_subscription_path(name: str) -> str:
+    return "/v1/subscriptions/" + urllib.parse.quote(name, safe="")
+
+
+def _raise_incomplete(details: Sequence[str]) -> None:
+    raise IncompleteError(" ".join(details))
+
+
+class Client:
+    """Talks to one node. url and token default to MERIDIAN_URL and the file MERIDIAN_TOKEN_FILE.
+
+    Every request is repeated for up to retry_timeout seconds while its outcome is unknown.
+    """
+
+    def __init__(self, url: str | None = None, token: str | None = None, retry_timeout: float = 60) -> None:
+        self._url = (url or os.environ.get("MERIDIAN_URL") or "http://127.0.0.1:7400").rstrip("/")
+        if token is None and "MERIDIAN_TOKEN_FILE" not in os.environ:
+            raise ValueError("pass token, or set MERIDIAN_TOKEN_FILE")
+        self._token = (Path(os.environ["MERIDIAN_TOKEN_FILE"]).read_text("utf-8-sig") if token is None else token).strip()
+        self._retry_timeout = retry_timeout
+        self._node_time: datetime | None = None
+        # A proxy from the environment would see the records.
+        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), _RedirectRefusal)
+
+    def post(self, body: bytes, to: Sequence[str], idempotency_key: str | None = None, ordering_key: str = "") -> Status:
+        """Seals body to the named members, and returns once it is durable in the outbox.
+
+        Pass an idempotency_key of your own to make the call safe to repeat after your program restarts.
+        """
+        if isinstance(to, str):
+            raise TypeError(f"to is the string {to!r}, expected a list of member names")
+        item = {"payload": base64.b64encode(body).decode(), "to": list(to), "idempotency_key": idempotency_key or uuid.uuid4().hex, "ordering_key": ordering_key}
+        if not idempotency_key and self._node_time:
+            item["first_submission_time"] = self._node_time.astimezone(timezone.utc).isoformat()
+        return _parse_status(self._send_request("POST", "/v1/batch", {"items": [item]})["statuses"][0])
+
+    def wait(self, post_id: str) -> Status:
+        """Blocks until the post's state is final. Check that it is "saved"."""
+        while True:
+            status = _parse_status(self._send_request("GET", f"/v1/entries/{urllib.parse.quote(post_id, safe='')}?wait={_POLL_WAIT_SECONDS}s"))
+            if status.state not in ("queued", "submitted"):
+                return status
+
+    def subscribe(self, name: str, **inbox_filter: str) -> None:
+        """Creates a durable subscription unless it exists. inbox_filter has query, author, since and until."""
+        self._send_request("PUT", _get_subscription_path(name), inbox_filter)
+
+    def follow(self, name: str, on_omissions: Callable[[Sequence[str]], None] = _raise_incomplete) -> Iterator[Record]:
+        """Yields the subscription's records in order, without end.
+
+        A page is acknowledged when the loop asks for the record after it, so a crash repeats records
+        and skips none. on_omissions gets the node's reports of lost records, and by default raises IncompleteError.
+        """
+        while True:
+            page = self._send_request("GET", f"{_get_subscription_path(name)}/records?wait={_POLL_WAIT_SECONDS}s")
+            if details := [omission["detail"] for omission in page.get("omissions", []) if omission["kind"] != "held_records"]:
+                on_omissions(details)
+            for record in page["records"]:
+                yield Record(record["id"], record["author"], base64.b64decode(record["body"]), record["time"], record["cursor"])
+            if page["records"]:
+                self.acknowledge(name, page["cursor"])
+
+    def acknowledge(self, name: str, cursor: str) -> None:
+        """Durably acknowledges every record up to cursor."""
+        self._send_request("POST", _get_subscription_path(name) + "/ack", {"cursor": cursor})
+
+    def _send_request(self, method: str, path: str, body: object = None) -> Any:
+        headers = {"Authorization": "Bearer " + self._token, "Content-Type": "application/json"}
+        request = urllib.request.Request(self._url + path, None if body is None else json.dumps(body).encode(), headers, method=method)
+        deadline, delay = None, 0.1
+        while True:
+            try:
+                return self._send_once(request)
+            except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+                deadline = deadline or time.monotonic() + self._retry_timeout
+                if time.monotonic() + delay > deadline:
+                    raise UnavailableError(f"{method} {self._url}{path}: {error}") from error
+            time.sleep(delay)
+            delay = min(2 * delay, _MAX_RETRY_DELAY_SECONDS)
+
+    def _send_once(self, request: urllib.request.Request) -> Any:
+        try:
+            response = self._opener.open(request, timeout=_POLL_WAIT_SECONDS + _SILENCE_TIMEOUT_SECONDS)
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            if _NODE_HEADER not in response.headers:
+                raise ConnectionError(f"status {response.status} is not from the node")
+            self._node_time = parsedate_to_datetime(response.headers["Date"])
+            value = json.load(response)
+        if response.status in _RETRIED_STATUS_CODES:
+            raise ConnectionError(f"status {response.status}: {value['error']}")
+        if response.status >= 300:
+            raise RefusalError(response.status, value["error"])
+        return value

@@ -1,0 +1,190 @@
+// Package subscription keeps named positions in a member's inbox, and pushes the records after them to webhooks.
+package subscription
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"regexp"
+	"slices"
+	"sync"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/framing"
+	"meridian.example/meridian/internal/storage/vfs"
+)
+
+// Errors of a Store. Repeating the call does not help.
+var (
+	ErrNotFound = errors.New("subscription does not exist")
+	ErrInvalid  = errors.New("subscription is invalid")
+	ErrConflict = errors.New("subscription cannot be created")
+)
+
+// ErrUnavailable reports that the file is unreadable. The next call reads it again.
+var ErrUnavailable = errors.New("subscriptions are unavailable")
+
+var (
+	// The file is one frame with a JSON object that maps names to subscriptions.
+	fileFormat  = framing.Format{Kind: 'U', Version: 1, MaxPayloadSize: 1 << 20}
+	namePattern = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9][A-Za-z0-9._-]{0,%d}$`, client.MaxSubscriptionNameSize-1))
+)
+
+type table = map[string]client.Subscription
+
+// Store holds the subscriptions in one file. Every change is durable when its method returns.
+// It is safe for concurrent use.
+type Store struct {
+	directory vfs.FS
+	// changed is signalled when a webhook may have been added, replaced or removed.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	// stored is nil until the file is read, and after a write with an unknown outcome.
+	stored table
+}
+
+// NewStore returns the store of a data directory. It reads the file at the first use.
+func NewStore(directory vfs.FS) *Store {
+	return &Store{directory: directory, changed: make(chan struct{}, 1)}
+}
+
+func (s *Store) loadTable() error {
+	if s.stored != nil {
+		return nil
+	}
+	loaded := table{}
+	data, err := vfs.ReadFile(s.directory, datadir.SubscriptionsName)
+	if err == nil {
+		var frame framing.Frame
+		if frame, err = fileFormat.Decode(data); err == nil {
+			err = json.Unmarshal(frame.Payload, &loaded)
+		}
+	}
+	if err == nil {
+		err = s.directory.Sync() // A process that ended before its sync may have renamed the file.
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: file %q: %w; restore it, or delete it and subscribe again", ErrUnavailable, datadir.SubscriptionsName, err)
+	}
+	s.stored = loaded
+	return nil
+}
+
+// List returns all subscriptions, sorted by name.
+func (s *Store) List() ([]client.Subscription, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err, list := s.loadTable(), []client.Subscription{}
+	for _, name := range slices.Sorted(maps.Keys(s.stored)) {
+		list = append(list, s.stored[name])
+	}
+	return list, err
+}
+
+// Get returns one subscription.
+func (s *Store) Get(name string) (client.Subscription, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.loadTable(); err != nil {
+		return client.Subscription{}, err
+	}
+	return findSubscription(s.stored, name)
+}
+
+func findSubscription(subscriptions table, name string) (client.Subscription, error) {
+	found, exists := subscriptions[name]
+	if !exists {
+		return found, fmt.Errorf("%w: %.100q; create it with PUT /v1/subscriptions/{name}", ErrNotFound, name)
+	}
+	return found, nil
+}
+
+// updateTable stores what edit makes of a copy of the table, unless edit fails or changes nothing.
+func (s *Store) updateTable(edit func(table) (client.Subscription, error)) (client.Subscription, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.loadTable(); err != nil {
+		return client.Subscription{}, err
+	}
+	edited := maps.Clone(s.stored)
+	result, err := edit(edited)
+	encoded := must.Get(json.Marshal(edited))
+	if err != nil || string(encoded) == string(must.Get(json.Marshal(s.stored))) {
+		return result, err
+	}
+	if !maps.Equal(listWebhooks(s.stored), listWebhooks(edited)) {
+		select {
+		case s.changed <- struct{}{}:
+		default:
+		}
+	}
+	s.stored = nil
+	if err := vfs.ReplaceFile(s.directory, datadir.SubscriptionsName, fileFormat.Append(nil, 0, encoded)); err != nil {
+		return result, fmt.Errorf("store the subscriptions: %w", err)
+	}
+	s.stored = edited
+	return result, nil
+}
+
+func listWebhooks(subscriptions table) map[string]client.Webhook {
+	webhooks := map[string]client.Webhook{}
+	for name, s := range subscriptions {
+		if s.Webhook != nil {
+			webhooks[name] = *s.Webhook
+		}
+	}
+	return webhooks
+}
+
+// Put creates a subscription, or sets the webhook of one with the same filter.
+func (s *Store) Put(name string, settings client.SubscriptionSettings) (client.Subscription, error) {
+	if !namePattern.MatchString(name) {
+		return client.Subscription{}, fmt.Errorf(`%w: name is %.100q, expected 1 to %d letters, digits, ".", "_" and "-", with a letter or digit first`,
+			ErrInvalid, name, client.MaxSubscriptionNameSize)
+	}
+	settings.Since, settings.Until = settings.Since.UTC(), settings.Until.UTC()
+	return s.updateTable(func(subscriptions table) (client.Subscription, error) {
+		existing, exists := subscriptions[name]
+		switch {
+		case exists && existing.SubscriptionFilter != settings.SubscriptionFilter:
+			return existing, fmt.Errorf("%w: %q exists with the filter %s; delete it, or choose another name", ErrConflict, name, must.Get(json.Marshal(existing.SubscriptionFilter)))
+		case !exists && len(subscriptions) >= client.MaxSubscriptionCount:
+			return existing, fmt.Errorf("%w: the node has the limit of %d subscriptions", ErrConflict, client.MaxSubscriptionCount)
+		case !exists:
+			existing = client.Subscription{Name: name, Cursor: archive.Cursor{}.String()}
+		}
+		existing.SubscriptionSettings = settings
+		subscriptions[name] = existing
+		return existing, nil
+	})
+}
+
+// Delete removes a subscription, and returns its last state.
+func (s *Store) Delete(name string) (client.Subscription, error) {
+	return s.updateTable(func(subscriptions table) (client.Subscription, error) {
+		defer delete(subscriptions, name)
+		return findSubscription(subscriptions, name)
+	})
+}
+
+// Acknowledge raises a subscription's cursor. An earlier cursor changes nothing, so requests may be repeated and reordered.
+func (s *Store) Acknowledge(name string, cursor archive.Cursor) (client.Subscription, error) {
+	return s.updateTable(func(subscriptions table) (client.Subscription, error) {
+		found, err := findSubscription(subscriptions, name)
+		if err != nil {
+			return found, err
+		}
+		previous, err := archive.ParseCursor(found.Cursor)
+		if err == nil && cursor.Compare(previous) > 0 {
+			found.Cursor = cursor.String()
+			subscriptions[name] = found
+		}
+		return found, err
+	})
+}
