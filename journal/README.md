@@ -59,6 +59,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Answers of a node that is behind](fresh-reads.md)
 - [Bounding an HTTP listener](http-limits.md)
 - [Console: repeated posts and stable lists](console.md)
+- [Subscriptions, webhooks and small clients](subscriptions.md)
 
 ## Storage and operations
 

@@ -252,6 +252,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [The acknowledged ID of a resealed record was lost with the outbox](resealed-record-id.md)
 - [The alarm `exclusion` can name an honest group](false-exclusion-alarm.md)
 - [The alarm for a missing group key expired](missing-key-alarm.md)
+- [The console answered for an earlier state of the page](console-pending-requests.md)
 - [The console announced new records late](console-late-notices.md)
 - [The console misreported five outcomes](console-outcomes.md)
 - [The fork procedure halted the ledger if only members held the longer branch](fork-held-only-by-members.md)
