@@ -31,6 +31,7 @@ var (
 	maxDuration     = flag.Duration("max-duration", 2*time.Second, "longest duration of a fault")
 	replicaCount    = flag.Int("replicas", 3, "replicas per group")
 	tableRosterSize = flag.Int("table-roster", 0, "larger roster size whose default table is used")
+	portRate        = flag.Float64("port-rate", 0, "sealed events per second of the port, which also submits lists")
 	outputDirectory = flag.String("output", "", "existing directory that keeps data, logs and histories")
 )
 
@@ -77,7 +78,7 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 	tasks.Go(func() { h.superviseNodes(ctx) })
 	tasks.Go(func() { h.injectFaults(seed); close(loadEnd) })
 	h.reportError(workload.Run(ctx, workload.Options{
-		Layout: h.cluster.Layout, Members: h.cluster.Members, History: h.history, Rate: entryRate, Seed: seed, ProgressTimeout: progressTimeout,
+		Layout: h.cluster.Layout, Members: h.cluster.Members, History: h.history, Rate: entryRate, PortRate: *portRate, Seed: seed, ProgressTimeout: progressTimeout,
 		Replicas: replicas, UnrepeatedBatchInterval: 50,
 	}, loadEnd))
 	h.verifyRecovery()

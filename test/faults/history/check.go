@@ -99,6 +99,9 @@ type Report struct {
 	// KeylessCount the saved records with Request.IsKeyless.
 	MergedCount  int `json:"merged_record_count"`
 	KeylessCount int `json:"keyless_record_count"`
+	// SplitCount counts the records with several copies, and HeldCount the deliveries after a record that was saved later.
+	SplitCount int `json:"split_record_count"`
+	HeldCount  int `json:"held_record_count"`
 	// BarrierCount counts the blocks in which the barrier after an absence was checked.
 	BarrierCount int `json:"barrier_count"`
 	// TableCounts has the number of blocks for each table state.
@@ -124,7 +127,14 @@ type position struct {
 	index  int
 }
 
+// unknownIndex is the index of an entry of which only the block is known.
+const unknownIndex = -1
+
+// comparePositions returns 0 for two positions of one block if either has unknownIndex.
 func comparePositions(a, b position) int {
+	if min(a.index, b.index) == unknownIndex {
+		return cmp.Compare(a.height, b.height)
+	}
 	return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.index, b.index))
 }
 

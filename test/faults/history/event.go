@@ -35,7 +35,8 @@ const (
 	// KindCheckpoint is a node's Checkpoint, which shows the configuration changes. With
 	// IsStale, the client permitted an answer from a node that is behind.
 	KindCheckpoint Kind = "checkpoint"
-	// KindInbox is the next page of the reader Stream, which began without a cursor.
+	// KindInbox is the next page of the reader Stream, which began without a cursor, and its
+	// Omissions. With IsFollower, the request waited for a record.
 	KindInbox Kind = "inbox"
 	// KindListing is all Records of the list that Query selects, and the Omissions of its pages.
 	KindListing Kind = "listing"
@@ -94,6 +95,7 @@ type Event struct {
 	Omissions     []client.Omission   `json:"omissions,omitempty"`
 	Disclosure    []byte              `json:"disclosure,omitempty"`
 	IsStale       bool                `json:"is_stale,omitempty"`
+	IsFollower    bool                `json:"is_follower,omitempty"`
 	IsFinalPoll   bool                `json:"is_final_poll,omitempty"`
 	ScannedHeight uint64              `json:"scanned_height,omitempty"`
 	Fault         string              `json:"fault,omitempty"`
@@ -111,8 +113,10 @@ type Request struct {
 	BodyHash   ledger.Hash `json:"body_hash"`
 	// Label is text that follows BodyPrefix, and occurs nowhere else in any body.
 	Label string `json:"label,omitempty"`
-	// IsKeyless reports a sealed record without an ordering key that is submitted alone.
+	// IsKeyless reports a sealed record without an ordering key.
 	IsKeyless bool `json:"is_keyless,omitempty"`
+	// IsEvent reports that the body is compressible text after Label.
+	IsEvent bool `json:"is_event,omitempty"`
 	// HasNoAudience reports that the request is a batch item with neither "to" nor "public".
 	HasNoAudience bool `json:"has_no_audience,omitempty"`
 	// IsInInvalidBatch reports that another item of the request's batch is invalid.
@@ -150,12 +154,13 @@ type ListedRecord struct {
 	Height             uint64        `json:"height,omitempty"`
 	Time               time.Time     `json:"time,omitzero"`
 	IsAuthorKeyRetired bool          `json:"is_author_key_retired,omitempty"`
+	FollowsGap         bool          `json:"follows_gap,omitempty"`
 }
 
 // DescribeRecords converts the records of a page.
 func DescribeRecords(records []client.Record) (described []ListedRecord) {
 	for _, r := range records {
-		described = append(described, ListedRecord{r.ID, r.EntryIDs, r.Author, HashBody(r.Body), r.State, r.Recipients, r.Height, r.Time, r.IsAuthorKeyRetired})
+		described = append(described, ListedRecord{r.ID, r.EntryIDs, r.Author, HashBody(r.Body), r.State, r.Recipients, r.Height, r.Time, r.IsAuthorKeyRetired, r.FollowsGap})
 	}
 	return described
 }

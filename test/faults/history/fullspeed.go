@@ -150,6 +150,11 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 				startTime = min(startTime, tail.startTime)
 			}
 		}
+		for _, end := range r.copyEnds { // The last copy waits for the others.
+			if end != r.last {
+				predecessorRound = max(predecessorRound, int(t.blocks[end.height].Round))
+			}
+		}
 		entry := ownEntry{t.getRound(startTime), t.getQueuedRound(r), int(t.blocks[r.last.height].Round)}
 		readyRound := max(predecessorRound, entry.queuedRound, t.computeReleaseRound(startTime, r), computeFIFOReleaseRound(backlogSteps, entry, isIndependentBatch[r.batch]))
 		// Until its cancellation is confirmed, a request may be saved, and blocks its pack and its queues.
@@ -159,6 +164,9 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 			}
 		}
 		for _, location := range r.positions {
+			if comparePositions(location, r.first) < 0 {
+				continue // The entries of an earlier copy are shared with other records.
+			}
 			for index := t.findStepAfter(int(t.blocks[location.height].Round)) - 1; index >= 0 && t.steps[index].round-sendDelay >= readyRound; index-- {
 				if r.batch != 0 {
 					readyCounts[index].batchCount++

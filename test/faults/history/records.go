@@ -16,14 +16,16 @@ func (c *checker) getBlockTime(height uint64) time.Time {
 	return c.getConfiguration(height).RoundStart(c.blocks[height].Round)
 }
 
-// checkDate requires that event gives r the height and the time of the block that completed it.
+// checkDate requires that event gives r the height and the time of the block that completed it:
+// for a recipient its own copy, and for the author the last copy.
 func (c *checker) checkDate(event *Event, r *request, height uint64, ledgerTime time.Time) {
 	if event.StartTime < c.upgradeTime {
 		return
 	}
 	c.countCase(RuleTime)
-	if !r.isSaved || height != r.last.height || !ledgerTime.Equal(c.getBlockTime(height)) {
-		c.reportViolation(RuleTime, "a %s event of %s gives %s height %d and time %s, expected those of %+v", event.Kind, event.Node, r.Key, height, ledgerTime, r.last)
+	isExpected := height == r.getPosition(event.Node).height || event.Node == r.Node && event.Kind != KindInbox && height == r.last.height
+	if !r.isSaved || !isExpected || !ledgerTime.Equal(c.getBlockTime(height)) {
+		c.reportViolation(RuleTime, "a %s event of %s gives %s height %d and time %s, expected those of %+v", event.Kind, event.Node, r.Key, height, ledgerTime, r.getPosition(event.Node))
 	}
 }
 
@@ -55,7 +57,11 @@ func (c *checker) mayBeUnarchived(r *request, event *Event) bool {
 }
 
 // isOmitted reports whether the list of event says that it may lack r, and a lost outbox or a closed archive explains that.
+// A held record is an omission too, and checkInboxes requires its cause.
 func (c *checker) isOmitted(r *request, event *Event) bool {
+	if event.Query.List == ListInbox && r.Request.IsKeyless && isHeld(event, r.getPosition(event.Node).height) {
+		return true
+	}
 	if slices.ContainsFunc(event.Omissions, func(o client.Omission) bool {
 		return event.Query.IsTemporary(o) && (o.Kind == client.OmissionMissingBodies && r.isSaved || c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime))
 	}) {
@@ -81,6 +87,9 @@ func (c *checker) checkOmissions(event *Event) {
 		return fault.StartTime <= event.EndTime && slices.Contains(strings.Split(fault.Node, ","), event.Node)
 	})
 	isUnexplained := slices.ContainsFunc(event.Omissions, func(o client.Omission) bool {
+		if o.Kind == client.OmissionHeldRecords {
+			return event.Query.List != ListInbox
+		}
 		return !event.Query.IsTemporary(o) || o.Kind == client.OmissionMissingBodies && !wasFaultTarget
 	})
 	if isUnexplained && c.upgradeTime == 0 && !c.hasLoss(KindOutboxLoss, event.Node, 0, event.EndTime) && !c.hasLoss(KindLedgerLoss, event.Node, 0, event.EndTime) {
@@ -122,7 +131,11 @@ func (c *checker) checkListings() {
 			if !query.matches(event.Node, r) {
 				continue
 			}
-			isRequired := r.isSaved && r.last.height <= knownHeight && !c.getBlockTime(r.last.height).Before(query.Since)
+			height := r.last.height
+			if query.List == ListInbox {
+				height = r.getPosition(event.Node).height
+			}
+			isRequired := r.isSaved && height <= knownHeight && !c.getBlockTime(height).Before(query.Since)
 			if query.List == ListOutbox {
 				isRequired = isRequired || r.acknowledgedTime < event.StartTime && !c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, event.EndTime)
 			}
@@ -144,7 +157,7 @@ func (c *checker) checkCancellation(r *request, event *Event) {
 		return
 	}
 	c.countCase(RuleCancelled)
-	if len(r.positions) > 0 || slices.ContainsFunc(r.observations, func(later *Event) bool {
+	if len(r.positions)+len(r.receivedCopies) > 0 || slices.ContainsFunc(r.observations, func(later *Event) bool {
 		return later.StartTime > event.EndTime && later.Status.State != client.StateCancelled
 	}) {
 		c.reportViolation(RuleCancelled, "%s was cancelled, but has another state later or the entries %+v", r.Key, r.positions)

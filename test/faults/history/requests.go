@@ -15,6 +15,8 @@ import (
 // request collects all events of one idempotency key.
 type request struct {
 	*Event
+	// number is the index in the order of first transmission.
+	number int
 	// observations are the acknowledgments and polled statuses, sorted by EndTime.
 	observations []*Event
 	// refusals are the responses that rightly refuse the request unless it is saved.
@@ -22,12 +24,19 @@ type request struct {
 	// identities has the entry IDs, if known, of each ID that a node reported. A record that
 	// is sealed or packed again has several.
 	identities []identity
-	// identity is the one that the ledger has or, without one, the latest.
+	// identity is the last one that the ledger has or, without one, the latest.
 	identity
-	positions []position // of the entries that the ledger has
-	// isSaved reports that the ledger has all entries, from first to last.
+	// positions are those of the entries that the ledger has, of identity and of the earlier copies.
+	positions []position
+	// isSaved reports that the ledger has all entries of identity, from first to last.
 	isSaved     bool
 	first, last position
+	// copyEnds has the last position of each complete pack. Only a record without an ordering key can have several.
+	copyEnds []position
+	// receivedCopies has, by recipient, the first description of the record in its inbox that has the most entry IDs.
+	receivedCopies map[string]ListedRecord
+	// receivedPositions has, by recipient, the end of that copy.
+	receivedPositions map[string]position
 	// The times of the first acknowledgment and first saved status, or MaxInt64.
 	acknowledgedTime, savedTime int64
 	// batch identifies the first acknowledged batch that had the request, or is 0.
@@ -56,6 +65,9 @@ func (r *request) addIdentity(id ledger.Hash, entryIDs []ledger.Hash) {
 	}
 }
 
+// getPosition returns the position of the entry that completed the copy of r that node reports.
+func (r *request) getPosition(node string) position { return cmp.Or(r.receivedPositions[node], r.last) }
+
 func (r *request) isSealed() bool { return len(r.Request.Recipients) > 0 }
 
 // isPending reports whether the latest status of r is neither final nor unknown.
@@ -75,7 +87,7 @@ func (r *request) findSavedStatus() *client.EntryStatus {
 
 func (c *checker) loadRequests() {
 	for _, event := range c.events[KindRequest] {
-		r := &request{Event: event, acknowledgedTime: math.MaxInt64, savedTime: math.MaxInt64}
+		r := &request{Event: event, number: len(c.requests), acknowledgedTime: math.MaxInt64, savedTime: math.MaxInt64, receivedCopies: map[string]ListedRecord{}, receivedPositions: map[string]position{}}
 		c.requests, c.requestsByKey[event.Key], c.requestsByBody[event.Request.BodyHash] = append(c.requests, r), r, r
 	}
 	events := slices.Concat(c.events[KindResponse], c.events[KindStatus])
@@ -104,6 +116,9 @@ func (c *checker) loadRequests() {
 		for _, record := range event.Records {
 			if r := c.requestsByBody[record.BodyHash]; r != nil {
 				r.addIdentity(record.ID, record.EntryIDs)
+				if known, isKnown := r.receivedCopies[event.Node]; !isKnown || len(record.EntryIDs) > len(known.EntryIDs) {
+					r.receivedCopies[event.Node] = record
+				}
 			}
 		}
 	}
@@ -133,8 +148,8 @@ func (c *checker) checkRequests() {
 		if r.isSaved && slices.ContainsFunc(r.refusals, func(event *Event) bool { return r.last.height <= c.getKnownHeight(event) }) {
 			c.reportViolation(RuleIdempotency, "a repetition of %s was refused after it was saved at %+v", r.Key, r.last)
 		}
-		for _, id := range r.entryIDs {
-			delete(unclaimed, id)
+		for _, location := range r.positions {
+			delete(unclaimed, c.blocks[location.height].Entries[location.index].ID)
 		}
 	}
 	c.CaseCounts[RuleForeign] = len(c.idPositions)
@@ -154,22 +169,28 @@ func (c *checker) locateRequest(r *request) {
 		id := c.blocks[bodyPosition.height].Entries[bodyPosition.index].ID
 		r.addIdentity(id, []ledger.Hash{id})
 	}
+	var copyPositions []position
 	for _, candidate := range r.identities {
-		var positions []position
-		for _, id := range candidate.entryIDs {
-			if location, exists := c.idPositions[id]; exists {
-				positions = append(positions, location)
+		positions := c.listPositions(candidate.entryIDs)
+		if len(positions) == 0 || len(positions) < len(candidate.entryIDs) {
+			if !r.isSaved && len(positions) >= len(r.positions) {
+				r.identity, r.positions = candidate, positions
 			}
+			continue
 		}
-		isSaved := len(positions) > 0 && len(positions) == len(candidate.entryIDs)
-		if isSaved && r.isSaved {
-			c.reportViolation(RuleDuplicated, "%s is saved at %+v and at %+v", r.Key, r.positions, positions)
-		} else if isSaved || !r.isSaved && len(positions) >= len(r.positions) {
-			r.identity, r.positions, r.isSaved = candidate, positions, isSaved
+		last := slices.MaxFunc(positions, comparePositions)
+		if r.isSaved && (!r.Request.IsKeyless || len(r.copyEnds) == len(r.Request.Recipients) || candidate.id != r.id) {
+			c.reportViolation(RuleDuplicated, "%s is saved at %+v and at %+v", r.Key, r.copyEnds, positions)
+			continue
 		}
+		if !r.isSaved || comparePositions(last, r.last) > 0 {
+			r.identity, r.isSaved, r.first, r.last = candidate, true, slices.MinFunc(positions, comparePositions), last
+		}
+		copyPositions = append(copyPositions, positions...)
+		r.positions, r.copyEnds = copyPositions, append(r.copyEnds, last)
 	}
-	if r.isSaved {
-		r.first, r.last = slices.MinFunc(r.positions, comparePositions), slices.MaxFunc(r.positions, comparePositions)
+	if r.isSaved && r.Request.IsKeyless {
+		c.locateCopies(r)
 	}
 	if r.isSaved && r.isPacked() {
 		c.PackedCount++
@@ -178,6 +199,32 @@ func (c *checker) locateRequest(r *request) {
 	}
 	if !r.isSealed() && r.last != bodyPosition {
 		c.reportViolation(RuleAltered, "%s has its ID at %+v and its payload at %+v", r.Key, r.last, bodyPosition)
+	}
+}
+
+// listPositions returns the positions of those of entryIDs that the ledger has.
+func (c *checker) listPositions(entryIDs []ledger.Hash) (positions []position) {
+	for _, id := range entryIDs {
+		if location, exists := c.idPositions[id]; exists {
+			positions = append(positions, location)
+		}
+	}
+	return positions
+}
+
+// locateCopies sets r.receivedPositions. If the history lacks the entries of an earlier copy, it has only its height.
+func (c *checker) locateCopies(r *request) {
+	for node, record := range r.receivedCopies {
+		if positions := c.listPositions(record.EntryIDs); len(positions) > 0 {
+			r.receivedPositions[node] = slices.MaxFunc(positions, comparePositions)
+		} else if index := slices.IndexFunc(r.copyEnds, func(end position) bool { return end.height == record.Height }); index >= 0 {
+			r.receivedPositions[node] = r.copyEnds[index]
+		} else if block := c.blocks[record.Height]; block != nil && record.Height < r.last.height && len(r.Request.Recipients) > 1 {
+			r.receivedPositions[node] = position{record.Height, unknownIndex}
+		}
+	}
+	if len(r.copyEnds) > 1 {
+		c.SplitCount++
 	}
 }
 
@@ -262,9 +309,16 @@ func (r *request) sharesQueue(other *request) bool {
 	return slices.ContainsFunc(r.listQueues(), func(queue queueID) bool { return slices.Contains(otherQueues, queue) })
 }
 
-// checkOrder compares each request with those of its queues that were
-// acknowledged before it was sent, or precede it in its batch. A request that may
-// have been lost with its outbox before it was saved constrains no later one.
+// mustPrecede reports whether earlier shares a queue with r, and was acknowledged before r was sent or precedes it
+// in its batch. A request that may have been lost with its outbox before it was saved constrains no later one.
+func (c *checker) mustPrecede(earlier, r *request) bool {
+	isEarlier := earlier.acknowledgedTime <= r.StartTime || r.batch != 0 && r.batch == earlier.batch
+	return isEarlier && earlier.number < r.number && !c.isUnordered(earlier) && !c.isUnordered(r) && r.sharesQueue(earlier) &&
+		!c.hasLoss(KindOutboxLoss, earlier.Node, earlier.StartTime, earlier.savedTime)
+}
+
+// checkOrder checks the ledger order of the requests of each ordering key. checkInboxOrder checks
+// the order within a pack, and that of the records without a key.
 func (c *checker) checkOrder() {
 	queues := map[[2]string][]*request{}
 	for _, r := range c.requests {
@@ -273,25 +327,20 @@ func (c *checker) checkOrder() {
 		}
 		if r.Request.IsKeyless {
 			c.KeylessCount++
-		}
-		if c.isUnordered(r) {
 			continue
 		}
 		queue := [2]string{r.Node, r.Request.OrderingKey}
 		for _, earlier := range queues[queue] {
-			if earlier.acknowledgedTime > r.StartTime && (r.batch == 0 || r.batch != earlier.batch) || !r.sharesQueue(earlier) {
+			if !c.mustPrecede(earlier, r) {
 				continue
 			}
 			if earlier.savedTime > r.StartTime {
 				c.OrderedPairs++
 			}
-			// checkInboxes checks the order within a pack.
 			if c.countCase(RuleMisordered); earlier.last.height >= r.first.height && (earlier.last != r.last || !r.isPacked()) {
 				c.reportViolation(RuleMisordered, "%s at %+v is not in a later block than %s at %+v", r.Key, r.first, earlier.Key, earlier.last)
 			}
 		}
-		if !c.hasLoss(KindOutboxLoss, r.Node, r.StartTime, r.savedTime) {
-			queues[queue] = append(queues[queue], r)
-		}
+		queues[queue] = append(queues[queue], r)
 	}
 }

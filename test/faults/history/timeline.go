@@ -142,11 +142,13 @@ func (t *timeline) loadEntries() {
 			entries[r.id] = entry
 		}
 		for _, id := range r.entryIDs {
-			if location, isSaved := t.idPositions[id]; isSaved {
-				entries[id] = ownEntry{entry.sentRound, entry.queuedRound, int(t.blocks[location.height].Round)}
-			} else if r.isPending() {
+			if r.isPending() {
 				entries[id] = entry
 			}
+		}
+		for _, location := range r.positions {
+			block := t.blocks[location.height]
+			entries[block.Entries[location.index].ID] = ownEntry{entry.sentRound, entry.queuedRound, int(block.Round)}
 		}
 	}
 	t.entries = slices.Collect(maps.Values(entries))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sort"
 	"time"
 
@@ -174,9 +175,31 @@ func (r *inboxReader) readPage(ctx context.Context, wait time.Duration) (client.
 	if err != nil {
 		return page, fmt.Errorf("read inbox: %w", err)
 	}
-	r.recordEvent(history.Event{Kind: history.KindInbox, StartTime: startTime, Stream: r.stream, ScannedHeight: page.ScannedHeight, Records: history.DescribeRecords(page.Records)})
+	if wait == 0 {
+		if err := r.addEntryIDs(ctx, page.Records); err != nil {
+			return page, err
+		}
+	}
+	r.recordEvent(history.Event{
+		Kind: history.KindInbox, StartTime: startTime, Stream: r.stream, IsFollower: wait > 0,
+		ScannedHeight: page.ScannedHeight, Records: history.DescribeRecords(page.Records), Omissions: page.Omissions,
+	})
 	r.cursor = page.Cursor
 	return page, nil
+}
+
+// addEntryIDs fetches what a page omits: the entries of this member's copy of each packed record of another member.
+func (r *inboxReader) addEntryIDs(ctx context.Context, records []client.Record) error {
+	for index, listed := range records {
+		if len(listed.EntryIDs) == 0 && listed.Author != r.name {
+			record, _, err := callAPI(ctx, r.driver, func(ctx context.Context) (client.Record, error) { return r.member.Client.GetRecord(ctx, listed.ID) })
+			if err != nil {
+				return fmt.Errorf("get the received record %s: %w", listed.ID, err)
+			}
+			records[index].EntryIDs = record.EntryIDs
+		}
+	}
+	return nil
 }
 
 func (r *inboxReader) readToHeight(ctx context.Context, height uint64) error {
@@ -187,6 +210,8 @@ func (r *inboxReader) readToHeight(ctx context.Context, height uint64) error {
 		case len(page.Records) > 0:
 		case page.ScannedHeight < height:
 			return fmt.Errorf("the inbox is scanned to height %d, expected %d", page.ScannedHeight, height)
+		case slices.ContainsFunc(page.Omissions, func(o client.Omission) bool { return o.Kind == client.OmissionHeldRecords }):
+			return fmt.Errorf("the inbox has the omissions %+v after the faults, expected no held records", page.Omissions)
 		default:
 			return nil
 		}

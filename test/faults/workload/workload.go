@@ -38,7 +38,9 @@ type Options struct {
 	PreviousEvents []history.Event
 	// Rate is the number of entries per second of all of the layout's API members.
 	Rate float64
-	Seed uint64
+	// PortRate, unless 0, is the number of further sealed events per second of the last API member. It also submits lists.
+	PortRate float64
+	Seed     uint64
 	// Backlogs, if not nil, delivers numbers of further public requests that a member creates at once.
 	Backlogs <-chan int
 	// UnrepeatedBatchInterval, if not 0, is the number of a member's requests after which it also
@@ -69,11 +71,15 @@ type driver struct {
 // Run offers the load until loadEnd is closed. It then waits until all requests
 // are saved, and reads each member's statuses, ledger and inbox again.
 func Run(ctx context.Context, options Options, loadEnd <-chan struct{}) error {
+	if count := options.Layout.Shape.MemberCount; options.PortRate > 0 && count < minPortMemberCount {
+		return fmt.Errorf("the layout has %d API members, and a port needs at least %d", count, minPortMemberCount)
+	}
 	failures := make([]error, len(options.Members)+len(options.Replicas))
-	var tasks sync.WaitGroup
+	var tasks, drains sync.WaitGroup
+	drains.Add(len(options.Members))
 	for index, member := range options.Members {
 		d := &driver{Options: options, member: member, name: options.getMemberName(member.Index)}
-		tasks.Go(func() { failures[index] = d.driveMember(ctx, loadEnd) })
+		tasks.Go(func() { failures[index] = d.driveMember(ctx, loadEnd, &drains) })
 	}
 	for index, id := range options.Replicas {
 		tasks.Go(func() { failures[len(options.Members)+index] = options.watchReplica(ctx, id, loadEnd) })
@@ -102,7 +108,8 @@ func (d *driver) restoreRequests() {
 	d.requests = slices.DeleteFunc(d.requests, func(r *request) bool { return isUnrepeated[r.key] && r.status.State == "" })
 }
 
-func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error {
+// driveMember reads the final inbox only once all drains are done, so that it has the records of all members.
+func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}, drains *sync.WaitGroup) error {
 	d.restoreRequests()
 	d.recordOutage(0, errors.New("the recorder was not running"))
 	ctx, cancel := context.WithCancel(ctx)
@@ -124,7 +131,12 @@ func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error
 	for _, step := range steps {
 		clients.Go(func() { repeatStep(clientContext, step) })
 	}
+	var port sync.WaitGroup
+	if d.isPort() {
+		port.Go(func() { d.generateEvents(ctx, loadEnd) })
+	}
 	d.generateRequests(ctx, loadEnd)
+	port.Wait()
 	err := d.drainRequests(ctx)
 	if err != nil {
 		// Answers about blocks after the last one read below could not be checked.
@@ -132,6 +144,8 @@ func (d *driver) driveMember(ctx context.Context, loadEnd <-chan struct{}) error
 		clients.Wait()
 		err = errors.Join(err, d.recordFinalStatuses(ctx))
 	}
+	drains.Done()
+	drains.Wait()
 	err = errors.Join(err, d.completeHistory(ctx))
 	cancel()
 	clients.Wait()

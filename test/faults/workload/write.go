@@ -54,6 +54,8 @@ type request struct {
 	key string
 	// isRecorded and shouldCancel belong to the request's sender.
 	isRecorded, shouldCancel bool
+	// isListed means that the request is submitted in one batch with the adjacent ones that have it.
+	isListed bool
 	// hasEntryIDs reports a recorded status with the saved entries, and belongs to the driver's mutex.
 	hasEntryIDs bool
 	// status is the latest one, and is guarded by the driver's mutex.
@@ -73,6 +75,9 @@ func (r *request) isFinished() bool {
 func (r *request) deriveBody() []byte {
 	body := make([]byte, r.BodySize)
 	_, _ = rand.NewChaCha8(history.HashBody([]byte(r.key))).Read(body) // It never fails.
+	if r.IsEvent {
+		writeEvent(body[prefixSize+len(r.Label)+2:])
+	}
 	if r.Label != "" {
 		copy(body[prefixSize:], " "+r.Label+" ")
 	}
@@ -181,6 +186,10 @@ func (r *request) makePublic(orderingKey string) {
 
 func (r *request) makeSealed(random *rand.Rand, recipients []string, maxSize int) {
 	r.Recipients, r.Label, r.BodySize = recipients, drawLabel(random), minRecordSize+random.IntN(maxSize-minRecordSize)
+	r.describeBody()
+}
+
+func (r *request) describeBody() {
 	body := r.deriveBody()
 	r.BodyPrefix, r.BodyHash = body[:prefixSize], history.HashBody(body)
 }
@@ -208,14 +217,16 @@ func (d *driver) addRequests(requests ...*request) {
 func (d *driver) sendRequests(ctx context.Context, sender int) error {
 	pending := d.selectRequests(func(r *request) bool { return !r.isAcknowledged() && r.getSender() == sender })
 	if sender == batchSender && len(pending) > 0 {
-		batch := pending[:min(len(pending), client.MaxBatchItemCount)]
-		if err := d.submitBatch(ctx, batch); err != nil {
-			return err
-		}
-		d.cancelRequests(ctx, batch...)
-		return nil
+		return d.sendBatch(ctx, pending)
 	}
-	for _, r := range pending {
+	for index, r := range pending {
+		if r.isListed {
+			list := pending[index:]
+			if end := slices.IndexFunc(list, func(r *request) bool { return !r.isListed }); end >= 0 {
+				list = list[:end]
+			}
+			return d.sendBatch(ctx, list)
+		}
 		d.recordRequest(r)
 		err := d.submitRequest(ctx, r)
 		if r.OrderingKey == revocableOrderingKey && client.GetStatusCode(err) == http.StatusBadRequest {
@@ -227,6 +238,16 @@ func (d *driver) sendRequests(ctx context.Context, sender int) error {
 		d.cancelRequests(ctx, r)
 	}
 	return nil
+}
+
+// sendBatch submits as many of requests as fit in one batch.
+func (d *driver) sendBatch(ctx context.Context, requests []*request) error {
+	batch := requests[:min(len(requests), client.MaxBatchItemCount)]
+	err := d.submitBatch(ctx, batch)
+	if err == nil {
+		d.cancelRequests(ctx, batch...)
+	}
+	return err
 }
 
 // cancelRequests tries once to cancel those of the acknowledged requests that should be.

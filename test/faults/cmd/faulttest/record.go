@@ -24,6 +24,7 @@ func newRecordCommand() *cobra.Command {
 	duration := flags.Duration("duration", time.Minute, "duration of the load")
 	changeReplica := flags.String("change-replica", "", "replica on this machine that receives a configuration change after half of --duration")
 	flags.Float64Var(&options.Rate, "rate", 40, "entries per second of all machines together")
+	flags.Float64Var(&options.PortRate, "port-rate", 0, "further sealed events per second of the last member, which also submits lists")
 	backlogSize := flags.Int("backlog", 0, "further requests that the only member submits at once at the start")
 	flags.IntVar(&options.UnrepeatedBatchInterval, "batch-interval", 50, "requests of a member between two batches that it does not repeat; 0 for none")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the load")
@@ -33,7 +34,7 @@ func newRecordCommand() *cobra.Command {
 		if !slices.Contains([]history.Kind{"", history.KindLedgerLoss, history.KindOutboxLoss}, options.OutageKind) {
 			return fmt.Errorf("--outage is %q, expected ledger_loss or outbox_loss", options.OutageKind)
 		}
-		if err := errors.Join(devnet.CheckRange("--rate", options.Rate, 0, 10_000), devnet.CheckRange("--backlog", *backlogSize, 0, 10_000)); err != nil {
+		if err := errors.Join(devnet.CheckRange("--rate", options.Rate, 0, 10_000), devnet.CheckRange("--port-rate", options.PortRate, 0, 10_000), devnet.CheckRange("--backlog", *backlogSize, 0, 10_000)); err != nil {
 			return err
 		}
 		if *backlogSize > 0 && len(names) != 1 {
