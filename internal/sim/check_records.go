@@ -16,15 +16,16 @@ import (
 type inboxListing struct {
 	cursor string
 	items  []inboxItem
-	// omissions are those of all pages, except OmissionBehind.
+	// omissions are those of all pages, except OmissionBehind and the held records of a follower, which it gets later.
 	omissions     []apiclient.Omission
 	scannedHeight uint64
 }
 
 type inboxItem struct {
-	record *record
-	height uint64
-	cursor string
+	record     *record
+	height     uint64
+	cursor     string
+	followsGap bool
 }
 
 func (l *inboxListing) findItem(r *record) int {
@@ -36,9 +37,9 @@ func (l *inboxListing) listUnscanned() []apiclient.Omission {
 	return slices.DeleteFunc(slices.Clone(l.omissions), func(o apiclient.Omission) bool { return o.Kind != apiclient.OmissionUnscannedBlocks })
 }
 
-// isOmitted reports whether an omission of unscanned blocks includes one from firstHeight to lastHeight.
+// isOmitted reports whether an omission includes a block from firstHeight to lastHeight.
 func (l *inboxListing) isOmitted(firstHeight, lastHeight uint64) bool {
-	return slices.ContainsFunc(l.listUnscanned(), func(o apiclient.Omission) bool { return o.FirstHeight <= lastHeight && firstHeight <= o.LastHeight })
+	return slices.ContainsFunc(l.omissions, func(o apiclient.Omission) bool { return o.FirstHeight <= lastHeight && firstHeight <= o.LastHeight })
 }
 
 // checkAcknowledgment checks the answer to the submission of r, which may be a repetition.
@@ -111,10 +112,11 @@ func (a *application) readInbox(p *process, listing *inboxListing, pageLength in
 			return false
 		}
 		for _, omission := range page.Omissions {
-			if omission.Kind != apiclient.OmissionBehind && !slices.Contains(listing.omissions, omission) {
+			a.sim.countEvent("records/omission/" + string(omission.Kind))
+			isTemporary := omission.Kind == apiclient.OmissionBehind || omission.Kind == apiclient.OmissionHeldRecords && listing == &a.follower
+			if !isTemporary && !slices.Contains(listing.omissions, omission) {
 				listing.omissions = append(listing.omissions, omission)
 				a.sim.logf("inbox of %s: omission %+v", a.name, omission)
-				a.sim.countEvent("records/omission/" + string(omission.Kind))
 			}
 		}
 		for _, received := range page.Records {
@@ -147,9 +149,13 @@ func (a *application) checkReceived(listing *inboxListing, received apiclient.Re
 	case received.ID != cmp.Or(r.deliveredID, received.ID):
 		s.reportViolation(PropertyRecordID, "%s has %s under ID %s, and an inbox had it under %s", a.name, r.name, received.ID, r.deliveredID)
 	}
+	if received.FollowsGap && !r.author.hasLostOutbox && !r.author.isRevoked && !a.hasPrunedLoss {
+		s.reportViolation(PropertyRecordOrder, "%s has %s without its predecessor, and nobody has lost a disk", a.name, r.name)
+	}
+	s.countEventIf(received.FollowsGap, "records/released without a predecessor")
 	r.deliveredID = received.ID
 	r.checkCancellation()
-	listing.items = append(listing.items, inboxItem{record: r, height: received.Height, cursor: received.Cursor})
+	listing.items = append(listing.items, inboxItem{record: r, height: received.Height, cursor: received.Cursor, followsGap: received.FollowsGap})
 }
 
 // mustPrecede reports whether r has to arrive before later, at each recipient that they share.
@@ -159,14 +165,15 @@ func (r *record) mustPrecede(later *record) bool {
 	return r.author == later.author && r.index < later.index && r.submission.OrderingKey == later.submission.OrderingKey && !isExempt
 }
 
-// checkInboxOrder checks the order of listing. complete lists the same inbox after the last record was saved.
-func (a *application) checkInboxOrder(listing, complete *inboxListing) {
+func (a *application) checkInboxOrder(listing *inboxListing) {
 	for index, item := range listing.items {
-		// After the loss of an outbox, a repeated record may arrive behind an omission that stays in the inbox.
-		mayBeLate := item.record.hasLostOutbox && item.record.submission.OrderingKey == "" && len(complete.omissions) > 0
+		r, hasGap := item.record, false
+		// After the loss of an outbox, a repeated record may arrive late. The first that has passed it says so.
+		mayBeLate := r.hasLostOutbox && r.submission.OrderingKey == ""
 		for _, earlier := range listing.items[:index] {
-			if item.record.mustPrecede(earlier.record) && !mayBeLate {
-				a.sim.reportViolation(PropertyRecordOrder, "%s has %s before %s, both with the ordering key %q", a.name, earlier.record.name, item.record.name, item.record.submission.OrderingKey)
+			hasGap = hasGap || earlier.followsGap && earlier.record.author == r.author && earlier.record.index > r.index
+			if r.mustPrecede(earlier.record) && (!mayBeLate || !hasGap && len(listing.listUnscanned()) == 0) {
+				a.sim.reportViolation(PropertyRecordOrder, "%s has %s before %s, both with the ordering key %q", a.name, earlier.record.name, r.name, r.submission.OrderingKey)
 			}
 		}
 	}
@@ -186,15 +193,15 @@ func (a *application) checkLedgerOrder() {
 // checkInbox checks complete, a listing from the first record on after all were saved, and compares the follower's with it.
 func (a *application) checkInbox(complete *inboxListing) {
 	s := a.sim
-	hasExcuse := slices.ContainsFunc(s.applications, func(author *application) bool { return author.hasLostOutbox || author.isRevoked })
+	// An author that lacks its outbox and its blocks cannot know which of its records are held.
+	mayHold := slices.ContainsFunc(s.applications, (*application).mayLackBlocks)
 	for _, omission := range complete.omissions {
-		if omission.Kind == apiclient.OmissionMissingKey || omission.Kind == apiclient.OmissionUnscannedBlocks && !a.hasPrunedLoss || !hasExcuse {
+		if (omission.Kind != apiclient.OmissionUnscannedBlocks || !a.mayLackBlocks()) && (omission.Kind != apiclient.OmissionHeldRecords || !mayHold) {
 			s.reportViolation(PropertyInbox, "the inbox of %s has an omission without a cause: %+v", a.name, omission)
 		}
 	}
-	for _, listing := range []*inboxListing{complete, &a.follower} {
-		a.checkInboxOrder(listing, complete)
-	}
+	a.checkInboxOrder(complete)
+	a.checkInboxOrder(&a.follower)
 	for _, author := range s.applications {
 		for _, r := range author.records {
 			if slices.Contains(r.recipients, a) {
