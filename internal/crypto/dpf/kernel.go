@@ -23,16 +23,14 @@ type expansion struct {
 	scratch     [blockSize]byte // for arguments that would escape to the heap
 }
 
-// kernel is one implementation of expansion and of correctionPass. All kernels
-// give identical results.
+// kernel is one implementation of expansion. All kernels give identical results.
 type kernel struct {
-	name    string
-	expand  func(*expansion)
-	correct func(*correctionPass)
+	name   string
+	expand func(*expansion)
 }
 
 var (
-	portableKernel = kernel{"portable", expandPortable, correctPortable}
+	portableKernel = kernel{"portable", expandPortable}
 	// supportedKernels lists the kernels of this build and CPU, fastest first.
 	supportedKernels = append(removeIncorrectKernels(listVectorKernels()), portableKernel)
 )
@@ -59,9 +57,6 @@ func expandFixedInput(k kernel) []byte {
 		fillRandom(stream, input)
 	}
 	k.expand(e)
-	pass := &correctionPass{cells: e.cells, parts: []latePart{{words: make([]byte, MaxPointCount*CellSize), controls: []byte{0x5a, 0xc3, 0x27}}}}
-	fillRandom(stream, pass.parts[0].words)
-	k.correct(pass)
 	return slices.Concat(e.hashes, e.cells)
 }
 

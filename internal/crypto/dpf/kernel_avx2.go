@@ -130,58 +130,6 @@ func (s states256) encryptRound(key archsimd.Uint32x8) states256 {
 	return states256{s.a.AESEncryptOneRound(key), s.b.AESEncryptOneRound(key), s.c.AESEncryptOneRound(key), s.d.AESEncryptOneRound(key)}
 }
 
-// correctAVX2 implements correctionPass with 256-bit vectors. It completes one column of the
-// table at a time, which stays in the L2 cache, while the subset sums stay in the L1 cache.
-func correctAVX2(pass *correctionPass) {
-	for offset := 0; offset < CellSize; offset += columnSize {
-		for index := 0; index < len(pass.parts); index += 2 {
-			first, second := &pass.parts[index], &pass.parts[min(index+1, len(pass.parts)-1)]
-			setColumnSums256(&pass.columnSums[0], first.words, offset)
-			secondSums := &zeroColumnSums
-			if second != first {
-				secondSums = &pass.columnSums[1]
-				setColumnSums256(secondSums, second.words, offset)
-			}
-			correctColumn256(pass.cells[offset:], &pass.columnSums[0], secondSums, first.controls, second.controls)
-		}
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-// zeroColumnSums is read-only.
-var zeroColumnSums columnSums
-
-// setColumnSums256 is correctionTable.setWords for the column at offset.
-func setColumnSums256(table *columnSums, words []byte, offset int) {
-	for point := range len(words) / CellSize {
-		sums, bit, word := &table[point/nibbleBitCount], 1<<(point%nibbleBitCount), (*columnPart)(words[point*CellSize+offset:])
-		left, right := word.loadLeft(), word.loadRight()
-		for subset := range bit {
-			source, target := &sums[subset], &sums[bit+subset]
-			left.xor(source.loadLeft()).store((*stripe256)(target[:]))
-			right.xor(source.loadRight()).store((*stripe256)(target[stripeSize256:]))
-		}
-	}
-}
-
-// correctColumn256 adds two parts to the column at the start of cells.
-func correctColumn256(cells []byte, first, second *columnSums, firstControls, secondControls []byte) {
-	const nibbleMask = 1<<nibbleBitCount - 1
-	for index, x := range firstControls {
-		y := secondControls[index]
-		addColumnSums256((*columnPart)(cells[index*CellSize:]), &first[0][x&nibbleMask], &first[1][x>>nibbleBitCount], &second[0][y&nibbleMask], &second[1][y>>nibbleBitCount])
-	}
-}
-
-// addColumnSums256 is a separate function because the compiler folds no variable offset into a vector load.
-func addColumnSums256(target, a, b, c, d *columnPart) {
-	target.loadLeft().xor(a.loadLeft()).xor(b.loadLeft()).xor(c.loadLeft()).xor(d.loadLeft()).store((*stripe256)(target[:]))
-	target.loadRight().xor(a.loadRight()).xor(b.loadRight()).xor(c.loadRight()).xor(d.loadRight()).store((*stripe256)(target[stripeSize256:]))
-}
-
-func (p *columnPart) loadLeft() states256  { return loadStripe256((*stripe256)(p[:])) }
-func (p *columnPart) loadRight() states256 { return loadStripe256((*stripe256)(p[stripeSize256:])) }
-
 func loadStripe256(s *stripe256) states256 {
 	return states256{
 		archsimd.LoadUint8x32((*[32]byte)(s[:])), archsimd.LoadUint8x32((*[32]byte)(s[32:])),
@@ -191,11 +139,4 @@ func loadStripe256(s *stripe256) states256 {
 
 func (s states256) xor(other states256) states256 {
 	return states256{s.a.Xor(other.a), s.b.Xor(other.b), s.c.Xor(other.c), s.d.Xor(other.d)}
-}
-
-func (s states256) store(target *stripe256) {
-	s.a.Store((*[32]byte)(target[:]))
-	s.b.Store((*[32]byte)(target[32:]))
-	s.c.Store((*[32]byte)(target[64:]))
-	s.d.Store((*[32]byte)(target[96:]))
 }

@@ -50,8 +50,8 @@ func listVectorKernels() []kernel {
 	if !archsimd.X86.AVX2() || !archsimd.X86.AVXAES() || !archsimd.X86.VAES() {
 		return nil
 	}
-	kernels := []kernel{{"avx512-vaes", expandAVX512, correctGFNI}, {"avx2-vaes", expandAVX2, correctAVX2}}
-	if !archsimd.X86.AVX512() || !archsimd.X86.AVX512VAES() || !archsimd.X86.AVX512GFNI() || !archsimd.X86.AVX512VBMI() {
+	kernels := []kernel{{"avx512-vaes", expandAVX512}, {"avx2-vaes", expandAVX2}}
+	if !archsimd.X86.AVX512() || !archsimd.X86.AVX512VAES() {
 		return kernels[1:]
 	}
 	return kernels

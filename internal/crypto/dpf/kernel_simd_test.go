@@ -15,9 +15,7 @@ func TestKernelMachineCode(t *testing.T) {
 	binary := testutil.BuildVectorBinary(t)
 	for _, kernel := range []testutil.VectorKernel{
 		{Symbol: prefix + "expandAVX2", ExpectedInstruction: "vaesenc %ymm"},
-		{Symbol: prefix + "correctAVX2", ExpectedInstruction: "vpxor"},
 		{Symbol: prefix + "expandAVX512", ExpectedInstruction: "vaesenc %zmm", AllowsEVEX: true},
-		{Symbol: prefix + "correctGFNI", ExpectedInstruction: "vgf2p8affineqb", AllowsEVEX: true},
 	} {
 		kernel.CheckMachineCode(t, binary)
 	}

@@ -7,13 +7,12 @@ import (
 
 func TestOnlyIncorrectKernelsAreRemoved(t *testing.T) {
 	incorrect := []kernel{
-		{"incorrect cell", func(e *expansion) { expandPortable(e); e.cells[len(e.cells)-1] ^= 1 }, correctPortable},
-		{"incorrect hash", func(e *expansion) { expandPortable(e); e.hashes[len(e.hashes)-1] ^= 1 }, correctPortable},
-		{"ignored counter", func(e *expansion) { clear(e.counter[:]); expandPortable(e) }, correctPortable},
-		{"ignored hash input", func(e *expansion) { clear(e.hashes); expandPortable(e) }, correctPortable},
-		{"ignored cell input", func(e *expansion) { clear(e.cells); expandPortable(e) }, correctPortable},
-		{"ignored corrections", func(e *expansion) { e.corrections = &zeroCorrections; expandPortable(e) }, correctPortable},
-		{"ignored late part", expandPortable, func(*correctionPass) {}},
+		{"incorrect cell", func(e *expansion) { expandPortable(e); e.cells[len(e.cells)-1] ^= 1 }},
+		{"incorrect hash", func(e *expansion) { expandPortable(e); e.hashes[len(e.hashes)-1] ^= 1 }},
+		{"ignored counter", func(e *expansion) { clear(e.counter[:]); expandPortable(e) }},
+		{"ignored hash input", func(e *expansion) { clear(e.hashes); expandPortable(e) }},
+		{"ignored cell input", func(e *expansion) { clear(e.cells); expandPortable(e) }},
+		{"ignored corrections", func(e *expansion) { e.corrections = &zeroCorrections; expandPortable(e) }},
 	}
 	expected := ListKernels()
 	for _, actual := range [][]kernel{supportedKernels, removeIncorrectKernels(slices.Concat(incorrect, expected))} {

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -63,7 +64,8 @@ func listIndices(g dpf.Geometry, value *dpf.Cell) []int {
 func getCiphertext(value *dpf.Cell) []byte { return value[ciphertextOffset:getCiphertextEnd(value)] }
 
 func (f *fixture) addPoint(projection, index int, value *dpf.Cell) {
-	xorCell((*dpf.Cell)(f.table[(projection*f.Geometry.CellCount+index)*dpf.CellSize:]), value)
+	cell := f.table[(projection*f.Geometry.CellCount+index)*dpf.CellSize:][:dpf.CellSize]
+	subtle.XORBytes(cell, cell, value[:])
 }
 
 // addEntry writes value to all of its cells, as an honest member does.

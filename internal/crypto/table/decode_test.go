@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/dpf"
+	"meridian.example/meridian/internal/crypto/peeling"
 )
 
 func containsValue(result Result, value *dpf.Cell) bool {
@@ -139,7 +140,7 @@ func TestDishonestWritesBlockOnlyTheirOwnCells(t *testing.T) {
 }
 
 func TestPartialValuesDoNotDestroyAnotherCell(t *testing.T) {
-	for partialCount := 1; partialCount <= maxBacktrackCount; partialCount++ {
+	for partialCount := 1; partialCount <= peeling.MaxBacktrackCount; partialCount++ {
 		f := newFixture(newTestGeometry(2, 8), partialCount)
 		// Cell 0 of projection 1 is the only way to blocked. The decoder reaches
 		// the partial values, which claim that cell too, before neighbor.
