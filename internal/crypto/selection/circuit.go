@@ -5,6 +5,8 @@
 // that their tables and common labels are equal, and runs an Evaluation. That
 // is secure against one deviating party. Package padding exchanges the
 // messages, and docs/padding.md specifies them.
+//
+// [NewBundleCircuit] is the circuit of package combine, which selects among joint decoys.
 package selection
 
 import (
@@ -27,7 +29,8 @@ type Input struct {
 	Mask uint64
 	// Rotation is uniform below D.
 	Rotation uint32
-	// Pad holds a bit for each position, as 0 or 1. The pair of garblers has none.
+	// Pad holds a bit for each position or bundle, as 0 or 1. The pair of garblers has
+	// none for positions.
 	Pad []byte
 }
 
@@ -46,17 +49,26 @@ type Circuit struct {
 	pairs  [GarblerCount]inputWires
 	// outputs are the overflow bit and then the positions.
 	outputs []wire
+	// publicOutputCount is the number of outputs, from the first, that the evaluator decodes too.
+	publicOutputCount int
+}
+
+func checkLimits(attemptCount, maxTotal int) error {
+	if attemptCount < 1 || attemptCount > MaxAttemptCount {
+		return fmt.Errorf("selection: attemptCount is %d, expected 1 to %d", attemptCount, MaxAttemptCount)
+	}
+	if maxTotal < 1 || maxTotal > math.MaxInt32 {
+		return fmt.Errorf("selection: maxTotal is %d, expected 1 to %d", maxTotal, math.MaxInt32)
+	}
+	return nil
 }
 
 // NewCircuit returns the circuit for K = attemptCount and any n up to maxTotal.
 func NewCircuit(attemptCount, maxTotal int) (*Circuit, error) {
-	if attemptCount < 1 || attemptCount > MaxAttemptCount {
-		return nil, fmt.Errorf("selection: attemptCount is %d, expected 1 to %d", attemptCount, MaxAttemptCount)
+	if err := checkLimits(attemptCount, maxTotal); err != nil {
+		return nil, err
 	}
-	if maxTotal < 1 || maxTotal > math.MaxInt32 {
-		return nil, fmt.Errorf("selection: maxTotal is %d, expected 1 to %d", maxTotal, math.MaxInt32)
-	}
-	c := &Circuit{attemptCount: attemptCount}
+	c := &Circuit{attemptCount: attemptCount, publicOutputCount: 1}
 	positionCount := c.GetPositionCount()
 	signedWidth, indexWidth := bits.Len(uint(max(attemptCount, maxTotal)))+1, bits.Len(uint(positionCount-1))
 	c.addInput(1) // oneWire
@@ -96,8 +108,10 @@ func (c *Circuit) GetPositionCount() int { return 2 * c.attemptCount }
 
 // GetTablesSize returns the size in bytes of the tables from Garble: two rows
 // for each AND gate, two commitments for each wire of the pairs' inputs, and
-// the decoding bit of the overflow output.
-func (c *Circuit) GetTablesSize() int { return c.getCommitmentOffset(wire(c.inputCount)) + 1 }
+// the decoding bit of each public output.
+func (c *Circuit) GetTablesSize() int {
+	return c.getCommitmentOffset(wire(c.inputCount)) + c.publicOutputCount
+}
 
 func (c *Circuit) getCommitmentOffset(input wire) int {
 	return 2*labelSize*c.andCount + 2*sha256.Size*int(input-c.pairs[0].summand[0])

@@ -78,7 +78,12 @@ func (e *Evaluation) Evaluate(commonLabels []byte) (isOverflow bool, output []by
 	for index, w := range c.outputs {
 		outputLabels[index] = e.labels[w]
 	}
-	return outputLabels[0].getPermutationBit() != e.tables[len(e.tables)-1], e.salt.encodeOutput(outputLabels), nil
+	return e.decodePublicOutput(0) == 1, e.salt.encodeOutput(outputLabels), nil
+}
+
+func (e *Evaluation) decodePublicOutput(index int) byte {
+	c := e.circuit
+	return e.labels[c.outputs[index]].getPermutationBit() ^ e.tables[len(e.tables)-c.publicOutputCount+index]
 }
 
 // Erase overwrites the labels. The evaluation is unusable afterwards.

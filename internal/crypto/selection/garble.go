@@ -48,7 +48,10 @@ func (c *Circuit) Garble(seed [32]byte, salt Salt) (garbling *Garbling, tables [
 			tables = append(tables, commitment[:]...)
 		}
 	}
-	return g, append(tables, g.zeroLabels[c.outputs[0]].getPermutationBit())
+	for _, output := range c.outputs[:c.publicOutputCount] {
+		tables = append(tables, g.zeroLabels[output].getPermutationBit())
+	}
+	return g, tables
 }
 
 // appendAND appends the two half gates of Zahur, Rosulek and Evans, and sets the label of output.
@@ -90,8 +93,8 @@ func (g *Garbling) EncodeCommonInput(maskedTotal uint64, input Input) []byte {
 	return g.appendInput(labels, GarblerCount, g.circuit.common, input)
 }
 
-// DecodeOutput authenticates the evaluator's output. For each position it
-// returns the selection bit XOR both pads, as 0 or 1, in constant time.
+// DecodeOutput authenticates the evaluator's output. For each position or bundle it
+// returns the selection bit XOR its pads, as 0 or 1, in constant time.
 func (g *Garbling) DecodeOutput(output []byte) (isOverflow bool, paddedBits []byte, err error) {
 	if err := checkSize("output", output, g.circuit.GetOutputSize()); err != nil {
 		return false, nil, err
