@@ -18,6 +18,13 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Service under jamming](jamming.md)
 - [The pacing state across restarts](pacing-state.md)
 
+## Round protocol 4
+
+- [Decoys that nobody knows: overview, evidence and the switch](protocol-4.md)
+- [Attempts for which every string is valid](uniform-attempts.md)
+- [Joint decoys and the aggregators' session](joint-decoys.md)
+- [One FIFO rule, and the size of a table](fifo-release.md)
+
 ## Cryptography
 
 - [The DPF construction](construction.md)
