@@ -3,6 +3,7 @@ package daemon
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -18,7 +19,19 @@ const (
 	// privateTimeSlice exceeds the default, so that from Linux 6.12 on a waking thread of the
 	// public process need not wait for its end. Earlier versions ignore it.
 	privateTimeSlice = 4 * time.Millisecond
+	// privateTimerSlack is how late the kernel may end a sleep of the private process. While that process
+	// works, the Go runtime's monitor thread otherwise wakes every 70 microseconds.
+	privateTimerSlack = time.Millisecond
 )
+
+// startWithTimerSlack starts the private process. Its monitor thread can only inherit a slack. The
+// caller has locked its thread.
+func startWithTimerSlack(command *exec.Cmd) error {
+	// A failure only costs processor time. The value 0 restores the default.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(privateTimerSlack), 0, 0, 0)
+	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }()
+	return command.Start()
+}
 
 // lowerPriority applies to all threads of the process, and so to those that they create.
 func lowerPriority() error {

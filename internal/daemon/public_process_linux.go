@@ -237,7 +237,7 @@ func (s *supervisor) runProcess(ctx context.Context) error {
 		return err
 	}
 	command.Env = append(os.Environ(), fmt.Sprintf("%s=%d", inputVariable, inherited.Fd()))
-	err = command.Start()
+	err = startWithTimerSlack(command)
 	inherited.Close()
 	if err != nil {
 		return err
