@@ -69,6 +69,22 @@ func TestSystemdUnits(t *testing.T) {
 	}
 }
 
+func TestMemberHasTheHighestWeightAtTheTopLevel(t *testing.T) {
+	// A dash in the name of a slice would nest it.
+	slice := regexp.MustCompile(`\nSlice=(\w+\.slice)\n`).FindStringSubmatch(testutil.ReadFile(t, "systemd/meridian-member.service"))
+	if slice == nil || !strings.Contains(testutil.ReadFile(t, "systemd/"+slice[1]), "\nCPUWeight=10000\n") {
+		t.Errorf("the member's slice is %q, expected a top-level one with CPUWeight=10000", slice)
+	}
+}
+
+func TestSupportingUnits(t *testing.T) {
+	for _, name := range []string{"meridian.slice", "meridian-clock.service"} {
+		if output := runTool(t, "systemd-analyze", "verify", "systemd/"+name); regexp.MustCompile(name + `:\d`).MatchString(output) {
+			t.Error(output)
+		}
+	}
+}
+
 func TestPrometheusRules(t *testing.T) {
 	runTool(t, "promtool", "check", "config", "--syntax-only", "prometheus/server.yml", "prometheus/member.yml")
 	runTool(t, "promtool", "check", "rules", "prometheus/server-alerts.yml", "prometheus/member-alerts.yml")

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/httpserver"
 	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/console"
+	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/internal/version"
 )
 
@@ -22,6 +23,8 @@ const (
 	listenTimeout, listenRetryInterval = 10 * time.Second, time.Millisecond
 	// waitWarningDelay is the time after which a wait for a process of an earlier run is logged.
 	waitWarningDelay = 2 * time.Second
+	// alarmShaping is the kind of the alarm for a result of transport.CheckShaping.
+	alarmShaping = "shaping"
 )
 
 // listenOnAPIAddress retries while api_address is in use, until timeout has passed or ctx ends.
@@ -63,6 +66,10 @@ func (s *memberSetup) startAPI(m *Member, listener net.Listener) {
 	m.tasks.Go(func() error {
 		return runTicks(m.ctx, nil, func() (time.Duration, error) {
 			m.ReportFailure(alarmSecretFile, secrets.checkFiles())
+			// Open connections keep their buffers, so only a restart ends this alarm.
+			if err := transport.CheckShaping(); err != nil {
+				m.ReportFailure(alarmShaping, err)
+			}
 			return keyCheckInterval, nil
 		})
 	})

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"syscall"
@@ -41,7 +42,8 @@ func setPeriodicOptions(network, address string, raw syscall.RawConn) error {
 		// A system that does not permit CUBIC keeps its default.
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
 	})
-	return errors.Join(err, setUserTimeout(network, address, raw))
+	// With a limit in net.ipv4.tcp_notsent_lowat, a submission would need several writes, whose times follow the load.
+	return errors.Join(err, setOption(raw, "TCP_NOTSENT_LOWAT", unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, math.MaxInt32), setUserTimeout(network, address, raw))
 }
 
 // maximizeReceiveBuffer enlarges the receive buffer to the limit of autotuning, which
@@ -54,6 +56,26 @@ func (s *socket) maximizeReceiveBuffer() error {
 
 // raiseLowWaterMark suppresses readiness notifications.
 func (s *socket) raiseLowWaterMark() error { return s.setLowWaterMark(lowWaterMark) }
+
+// CheckShaping reports a host setting that weakens a ShapedHost. Linux silently limits SO_RCVLOWAT to half
+// of the maximum in tcp_rmem, so it reads the option back from a new socket. It sends no packet.
+func CheckShaping() error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil //nolint:nilerr // A lack of descriptors says nothing about the setting.
+	}
+	defer unix.Close(descriptor)
+	setErr := unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterMark)
+	mark, getErr := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT)
+	if err := errors.Join(setErr, getErr); err != nil {
+		return fmt.Errorf("set and read SO_RCVLOWAT: %w", err)
+	}
+	if mark < lowWaterMark {
+		return fmt.Errorf("the maximum in net.ipv4.tcp_rmem is %d bytes, so acknowledgments can show whether this node is busy: raise it to at least %d, and restart the node",
+			2*mark, 2*lowWaterMark)
+	}
+	return nil
+}
 
 func (s *socket) setLowWaterMark(size int) error {
 	return setOption(s.raw, "SO_RCVLOWAT", unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)

@@ -21,3 +21,6 @@ func (*socket) raiseLowWaterMark() error { return nil }
 func (*socket) restoreReceiveOptions() {}
 
 func (s *socket) getSendState() node.SendState { return node.SendState{IsConnected: true} }
+
+// CheckShaping has no setting to check, because input is not shaped outside Linux.
+func CheckShaping() error { return nil }

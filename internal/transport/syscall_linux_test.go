@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -71,6 +72,18 @@ func TestAutotuningCannotEnlargePolledReceiveBuffer(t *testing.T) {
 			t.Errorf("SO_RCVBUF is %d, expected at least the tcp_rmem maximum %d", size, maxSize)
 		}
 	}))
+}
+
+func TestCheckShapingFindsASmallReceiveBuffer(t *testing.T) {
+	// The thread ends with the test, and its network namespace with it.
+	runtime.LockOSThread()
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skipf("create a network namespace: %v", err)
+	}
+	testutil.RequireSuccess(t, os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", []byte("4096 131072 4194304"), 0))
+	testutil.RequireSuccess(t, CheckShaping())
+	testutil.RequireSuccess(t, os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", []byte("4096 131072 3932160"), 0))
+	testutil.RequireErrorContains(t, CheckShaping(), "tcp_rmem is 3932160 bytes")
 }
 
 func TestPolledReadReportsCloseAfterAllInput(t *testing.T) {

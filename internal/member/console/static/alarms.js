@@ -26,6 +26,7 @@ const ALARM_TEXTS = {
   paused: ["Rounds are paused.", QUEUE_IS_SAFE],
   revoked: ["Your membership has been revoked.", "You can no longer post or receive new records. Contact the ledger's operators."],
   stalled: ["The node's process that connects to the servers is not running.", "Have your node's administrator resume or restart the node."],
+  shaping: ["A setting of the node's host lets an observer see when the node is busy.", "Have your node's administrator raise net.ipv4.tcp_rmem, and restart the node."],
   secret_file: ["A replaced token, certificate or key file is not in effect.", "Have your node's administrator correct the file. A new key file needs a restart."],
   sent_archive: ["The node cannot open its copy of your sent records.", "They cannot be shown, but posts are still sent. Tell your node's administrator."],
   short_tables: ["Blocks have too few decoys.", "Others may be able to tell how much is posted. Tell all three operators."],
