@@ -1,6 +1,10 @@
 package envelope
 
-import "crypto/ed25519"
+import (
+	"crypto/ed25519"
+
+	"meridian.example/meridian/internal/crypto/keystream"
+)
 
 // EncryptedEntrySize is the size of the part of a ciphertext that holds its entry:
 // the encrypted body without its signature.
@@ -20,6 +24,6 @@ type EntryBuffer [bodySize]byte
 func DecryptEntry(body *EntryBuffer, key [CipherKeySize]byte, encrypted *[EncryptedEntrySize]byte) (publicKey [ed25519.PublicKeySize]byte, payload []byte) {
 	copy(body[:], encrypted[:signatureOffset])
 	copy(body[lengthOffset:], encrypted[signatureOffset:])
-	newKeystream(key).XORKeyStream(body[:], body[:])
+	keystream.Apply(&key, 0, body[:], body[:])
 	return splitBody(body[:])
 }

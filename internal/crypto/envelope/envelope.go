@@ -9,8 +9,6 @@
 package envelope
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -21,7 +19,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"meridian.example/meridian/internal/crypto/curve"
-	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/crypto/keystream"
 )
 
 const (
@@ -140,7 +138,7 @@ func deriveCipherKey(c Context, ephemeral []byte, shared *edwards25519.Point) [C
 // once, so the IV is zero. The proof of knowledge authenticates the result.
 func applyKeystream(key [CipherKeySize]byte, input []byte) []byte {
 	output := make([]byte, len(input))
-	newKeystream(key).XORKeyStream(output, input)
+	keystream.Apply(&key, 0, output, input)
 	return output
 }
 
@@ -176,11 +174,4 @@ func checkFormat(encoded []byte, expectedSize int) error {
 		return fmt.Errorf("version is %d, expected %d", encoded[0], formatVersion)
 	}
 	return nil
-}
-
-// zeroCounter is read-only.
-var zeroCounter [aes.BlockSize]byte
-
-func newKeystream(key [CipherKeySize]byte) cipher.Stream {
-	return cipher.NewCTR(must.Get(aes.NewCipher(key[:])), zeroCounter[:])
 }
