@@ -42,7 +42,7 @@ func (b *Block) VerifyBody() error {
 	if _, err := b.computeEntriesSize(); err != nil {
 		return err
 	}
-	return cmp.Or(checkEntries(&b.Header, len(b.Entries), Hash(computeTreeHash(b.Entries, Entry.ID))), b.checkChangeHash())
+	return cmp.Or(checkEntries(&b.Header, len(b.Entries), ComputeEntriesRoot(computeEntryIDs(b.Entries))), b.checkChangeHash())
 }
 
 func checkEntries(h *Header, count int, root Hash) error {

@@ -3,11 +3,11 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/multihash"
 )
 
 // MaxPayloadSize is the size limit of an entry's payload: 1,024 bytes.
@@ -15,6 +15,8 @@ const MaxPayloadSize = envelope.MaxPayloadSize
 
 // entryOverhead is the encoded size of an entry without its payload.
 const entryOverhead = len(PublicKey{}) + 2
+
+const entryLabel = "entry"
 
 // Entry is one record of the ledger.
 type Entry struct {
@@ -24,7 +26,7 @@ type Entry struct {
 }
 
 // ID returns the hash that identifies the entry.
-func (e Entry) ID() Hash { return ComputeHash("entry", e.PublicKey[:], e.Payload) }
+func (e Entry) ID() Hash { return ComputeHash(entryLabel, e.PublicKey[:], e.Payload) }
 
 func appendEntry(buffer []byte, e Entry) []byte {
 	buffer = append(buffer, e.PublicKey[:]...)
@@ -44,30 +46,32 @@ func (d *decoder) readEntry() (e Entry) {
 
 func checkPayloadSize(size int) error { return checkRange("payload size", size, 0, MaxPayloadSize) }
 
+// computeEntryIDs returns Entry.ID of each entry.
 func computeEntryIDs(entries []Entry) []Hash {
 	ids := make([]Hash, len(entries))
-	for index, entry := range entries {
-		ids[index] = entry.ID()
-	}
+	multihash.SumMessages(ids, func(buffer []byte, index int) []byte {
+		return appendHashPart(appendHashPart(appendHashLabel(buffer, entryLabel), entries[index].PublicKey[:]), entries[index].Payload)
+	})
 	return ids
 }
 
 // ComputeEntriesRoot returns the RFC 6962 Merkle tree hash of ids.
 func ComputeEntriesRoot(ids []Hash) Hash {
-	return Hash(computeTreeHash(ids, func(id Hash) Hash { return id }))
-}
-
-// computeTreeHash equals tlog.TreeHash, but needs no storage for the tree.
-func computeTreeHash[T any](leaves []T, getID func(T) Hash) tlog.Hash {
-	switch len(leaves) {
-	case 0:
+	const leafPrefix, nodePrefix = 0, 1
+	if len(ids) == 0 {
 		return sha256.Sum256(nil)
-	case 1:
-		id := getID(leaves[0])
-		return tlog.RecordHash(id[:])
 	}
-	split := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
-	return tlog.NodeHash(computeTreeHash(leaves[:split], getID), computeTreeHash(leaves[split:], getID))
+	level := make([]Hash, len(ids))
+	multihash.SumMessages(level, func(buffer []byte, index int) []byte { return append(append(buffer, leafPrefix), ids[index][:]...) })
+	for len(level) > 1 {
+		pairCount := len(level) / 2
+		multihash.SumMessages(level[:pairCount], func(buffer []byte, index int) []byte {
+			return append(append(append(buffer, nodePrefix), level[2*index][:]...), level[2*index+1][:]...)
+		})
+		// A node without a sibling moves up unchanged.
+		level = append(level[:pairCount], level[2*pairCount:]...)
+	}
+	return level[0]
 }
 
 func verifyInclusion(header *Header, id Hash, index int, proof []Hash) error {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -124,6 +126,22 @@ func TestEntriesRootFollowsRFC6962(t *testing.T) {
 		if actual := ledger.ComputeEntriesRoot(ids[:count]); actual != expected {
 			t.Errorf("root of %d IDs is %s, expected %s", count, actual, expected)
 		}
+	}
+}
+
+func TestEntriesRootAgreesWithAuditPaths(t *testing.T) {
+	block := new(ledger.Block)
+	for count := 1; count <= 70; count++ {
+		block.Entries = append(block.Entries, ledger.Entry{PublicKey: ledger.PublicKey{byte(count)}, Payload: make([]byte, count*count%1025)})
+		ids := block.Summarize().EntryIDs
+		entries, err := block.ProveEntries([]int{count / 2})
+		testutil.RequireSuccess(t, err)
+		var proof tlog.RecordProof
+		for _, hash := range entries[0].Proof {
+			proof = append(proof, tlog.Hash(hash))
+		}
+		id := entries[0].ID()
+		testutil.RequireSuccess(t, tlog.CheckRecord(proof, int64(count), tlog.Hash(ledger.ComputeEntriesRoot(ids)), int64(count/2), tlog.RecordHash(id[:])))
 	}
 }
 

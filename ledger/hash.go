@@ -19,14 +19,22 @@ type Hash [sha256.Size]byte
 func ComputeHash(label string, parts ...[]byte) Hash {
 	var buffer [96]byte
 	avx.ClearUpperBits()
-	prefix := binary.BigEndian.AppendUint64(buffer[:0], uint64(len(labelPrefix)+len(label)))
 	state := sha256.New()
-	state.Write(append(append(prefix, labelPrefix...), label...))
+	state.Write(appendHashLabel(buffer[:0], label))
 	for _, part := range parts {
 		state.Write(binary.BigEndian.AppendUint64(buffer[:0], uint64(len(part))))
 		state.Write(part)
 	}
 	return Hash(state.Sum(buffer[:0]))
+}
+
+// appendHashLabel and appendHashPart build the input of ComputeHash.
+func appendHashLabel(input []byte, label string) []byte {
+	return append(append(binary.BigEndian.AppendUint64(input, uint64(len(labelPrefix)+len(label))), labelPrefix...), label...)
+}
+
+func appendHashPart(input, part []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(input, uint64(len(part))), part...)
 }
 
 // ParseHash decodes 64 hexadecimal digits.

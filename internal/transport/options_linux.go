@@ -62,7 +62,7 @@ func (s *socket) raiseLowWaterMark() error { return s.setLowWaterMark(lowWaterMa
 func CheckShaping() error {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil //nolint:nilerr // A lack of descriptors says nothing about the setting.
+		return nil // A lack of descriptors says nothing about the setting.
 	}
 	defer unix.Close(descriptor)
 	setErr := unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterMark)
