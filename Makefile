@@ -29,7 +29,7 @@ IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || 
 PROCESS_SUITES := clients cluster console faults member operations wire
 COMPUTE_SUITES := simulator adversary compute
 packages.simulator := ./internal/sim
-packages.adversary := $(addprefix ./test/,adversary collusion countleak)
+packages.adversary := $(addprefix ./test/,adversary collusion countleak defences)
 packages.compute := ./ledger ./test/faults/history $(addprefix ./internal/,sequence storage/... crypto/... member/private/... protocol/...)
 # The suite `other` has every remaining package, so that no new one is left out.
 packages.other = $(filter-out $(shell go list $(PROCESS_SUITES:%=./test/%) $(foreach suite,$(COMPUTE_SUITES),$(packages.$(suite)))),$(shell go list ./...))

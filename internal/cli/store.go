@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/daemon"
+	"meridian.example/meridian/internal/storage/cold"
 	"meridian.example/meridian/internal/storage/store/backup"
 )
 
@@ -76,6 +77,8 @@ func newStoreRestoreCommand() *cobra.Command {
 func configureStoreCommand(run func(context.Context, []string, backup.Layout) (*backup.Report, error), command *cobra.Command) *cobra.Command {
 	var genesisPath string
 	addGenesisFlag(command, &genesisPath)
+	archive := command.Flags().String("archive", "", "directory or `URL` of a replica's cold archive, if that is not in its data directory")
+	credentialsFile := command.Flags().String("archive-credentials", "", "`FILE` with the credentials for the archive's URL")
 	printResult := addReportFormatFlag(command)
 	command.Long = fmt.Sprintf("%s.\nThe exit code is %d if the command completes but finds damage.", command.Short, exitCodeDamagedStore)
 	command.RunE = func(command *cobra.Command, paths []string) error {
@@ -83,7 +86,13 @@ func configureStoreCommand(run func(context.Context, []string, backup.Layout) (*
 		if err != nil {
 			return err
 		}
-		report, err := run(command.Context(), paths, newStoreLayout(genesis))
+		layout := newStoreLayout(genesis)
+		if *archive != "" {
+			if layout.Bucket, err = cold.OpenBucket(*archive, *credentialsFile); err != nil {
+				return fmt.Errorf("--archive: %w", err)
+			}
+		}
+		report, err := run(command.Context(), paths, layout)
 		if err != nil {
 			return err
 		}
@@ -101,6 +110,11 @@ func formatStoreReport(path string, report *backup.Report) string {
 	chain := &report.Ledger
 	text := fmt.Sprintf("Directory:\t%s\nFirst height:\t%d\nTip:\theight %d, hash %s\nVerified:\t%d blocks, %d entries\n",
 		path, chain.FirstHeight, chain.Height, chain.Hash, chain.BlockCount, chain.EntryCount)
+	if archived := report.Archive; archived != nil {
+		text += fmt.Sprintf("Cold archive:\t%d blocks, %d entries, up to height %d\n", archived.BlockCount, archived.EntryCount, archived.Height)
+	} else if report.HasConsensusState && chain.FirstHeight > 1 {
+		text += "Cold archive:\tnot checked; name it with --archive\n"
+	}
 	if report.HasConsensusState {
 		text += "Consensus state:\tintact\n"
 	}

@@ -8,7 +8,8 @@ type BlockRequest struct {
 	FromHeight uint64
 	// AllowsCheckpoint lets the replica send its tip instead, unless FromHeight is recent.
 	AllowsCheckpoint bool
-	// MaxCount, unless 0, bounds the number of blocks.
+	// MaxCount, unless 0, bounds the number of blocks. A server then gets the checkpoint that many blocks
+	// below the tip, and only if it lacks twice as many.
 	MaxCount uint64
 }
 

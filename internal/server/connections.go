@@ -199,12 +199,10 @@ func (in *inbound) HandleFrame(kind node.Kind, body []byte) error {
 	case witness.KindUpload:
 		return in.handleUpload(body)
 	case protocol.KindBlockRequest:
-		response, err := in.server.responder.BuildResponse(&in.requester, body)
-		if err == nil {
+		return in.server.responder.HandleRequest(&in.requester, body, func(response node.Frame) {
 			in.server.worker.ReserveLink(response.Size())
 			in.connection.Send(response)
-		}
-		return err
+		})
 	}
 	message := new(protocol.Message)
 	if err := codec.Unmarshal(body, message); err != nil {

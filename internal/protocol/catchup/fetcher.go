@@ -278,3 +278,14 @@ func (f *Fetcher) ResetBackoff() {
 	}
 	f.failureCount = 0
 }
+
+// Close ends all connections. A later Poll opens a new one.
+func (f *Fetcher) Close() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, s := range append(slices.Clone(f.hedged), f.current) {
+		if s != nil {
+			s.close()
+		}
+	}
+}

@@ -37,10 +37,18 @@ const (
 // behind, and members that are far behind have separate rate limits, so none of
 // them can starve another or the live rounds. It is safe for concurrent use.
 type Responder struct {
+	// Archive, unless nil, has the blocks below the store. It is set before the first request.
+	Archive BlockReader
+
 	clock                                                           node.Clock
 	store                                                           *store.Store
 	retired                                                         retiredKeys
 	serverLimiter, recentLimiter, historicalLimiter, retiredLimiter *rate.Limiter
+}
+
+// BlockReader is a source of blocks like store.Store.
+type BlockReader interface {
+	ReadEncoded(from uint64, maxBytes int) ([][]byte, error)
 }
 
 // NewResponder returns a responder that reads from blocks.
@@ -61,35 +69,53 @@ type Requester struct {
 	// RetirementHeight, unless 0, is the result of FindRetirement. No later block is served.
 	RetirementHeight uint64
 	limiter          *rate.Limiter
+	queue            requestQueue
 }
 
-// BuildResponse returns the frame that answers an encoded BlockRequest.
-func (r *Responder) BuildResponse(requester *Requester, encodedRequest []byte) (node.Frame, error) {
+// HandleRequest passes the answer to an encoded BlockRequest to send. Answers keep the order of their requests.
+// One that needs the archive is sent from another goroutine, so that a slow archive delays no other work.
+func (r *Responder) HandleRequest(requester *Requester, encodedRequest []byte, send func(node.Frame)) error {
 	var request protocol.BlockRequest
 	if err := codec.Unmarshal(encodedRequest, &request); err != nil {
-		return node.Frame{}, err
+		return err
 	}
+	isSlow := r.Archive != nil && request.FromHeight > 0 && request.FromHeight < r.store.FirstHeight()
 	if requester.limiter == nil {
 		requester.limiter = rate.NewLimiter(requestsPerSecond, maxPendingCount)
 	}
+	// The caller may change its fields of requester meanwhile.
+	snapshot := &Requester{IsServer: requester.IsServer, RetirementHeight: requester.RetirementHeight, limiter: requester.limiter}
+	return requester.queue.runInOrder(isSlow, func() { send(r.buildResponse(snapshot, request, isSlow)) })
+}
+
+func (r *Responder) buildResponse(requester *Requester, request protocol.BlockRequest, readsArchive bool) node.Frame {
 	response := protocol.BlockResponse{Height: cmp.Or(requester.RetirementHeight, r.store.Tip().Height)}
 	isRecent := request.FromHeight+recentBlockCount > response.Height
 	// A new member needs a checkpoint to find its admission, however short the chain is.
 	needsCheckpoint := request.AllowsCheckpoint && (!isRecent || request.FromHeight == 1 && !requester.IsServer)
+	if needsCheckpoint && requester.IsServer && request.MaxCount > 0 {
+		needsCheckpoint = response.Height >= request.FromHeight+2*request.MaxCount
+	}
 	limiter, now := r.selectLimiter(requester, isRecent || needsCheckpoint), time.Unix(0, 0).Add(r.clock.Now())
 	if requester.limiter.AllowN(now, 1) && limiter.TokensAt(now) > 0 && request.FromHeight <= response.Height {
 		// A read error gives an empty response, and the requester asks another replica.
-		if needsCheckpoint {
+		switch source := BlockReader(r.store); {
+		case needsCheckpoint && requester.IsServer && request.MaxCount > 0:
+			response.Checkpoint = r.getEarlierCheckpoint(response.Height - request.MaxCount)
+		case needsCheckpoint:
 			response.Checkpoint = r.getCheckpoint(requester, request.FromHeight)
-		} else {
-			response.Blocks = r.readBlocks(request.FromHeight, limiter.Burst()/2, min(cmp.Or(request.MaxCount, maxBatchLength), maxBatchLength, response.Height+1-request.FromHeight))
+		case readsArchive:
+			source = r.Archive
+			fallthrough
+		default:
+			response.Blocks = r.readBlocks(source, request.FromHeight, limiter.Burst()/2, min(cmp.Or(request.MaxCount, maxBatchLength), maxBatchLength, response.Height+1-request.FromHeight))
 		}
 	}
 	// A pooled body counts toward the listener's bound on memory.
 	encoded := codec.Marshal(&response)
 	frame := node.Frame{Kind: protocol.KindBlockResponse, Body: append(node.AcquireBuffer(len(encoded))[:0], encoded...), IsPooled: true}
 	limiter.ReserveN(now, min(frame.Size(), limiter.Burst()))
-	return frame, nil
+	return frame
 }
 
 func (r *Responder) selectLimiter(requester *Requester, isUrgent bool) *rate.Limiter {
@@ -119,13 +145,22 @@ func (r *Responder) getCheckpoint(requester *Requester, fromHeight uint64) *ledg
 	return checkpoint
 }
 
+// getEarlierCheckpoint returns nil if the window lacks the block of height.
+func (r *Responder) getEarlierCheckpoint(height uint64) *ledger.Checkpoint {
+	block, err := r.store.ReadBlock(height)
+	if err != nil {
+		return nil
+	}
+	return &ledger.Checkpoint{Transitions: r.store.GetTransitions(height), Header: block.Header, Certificate: block.Certificate}
+}
+
 func (r *Responder) getBlockSize() int {
 	return ledger.MaxBlockSize(r.store.Tip().Configuration.Parameters.RoundCapacity)
 }
 
 // readBlocks returns at most maxCount blocks of about maxSize bytes, and reads few more than that.
-func (r *Responder) readBlocks(from uint64, maxSize int, maxCount uint64) [][]byte {
-	blocks, err := r.store.ReadEncoded(from, min(maxBatchSize, maxSize, int(maxCount)*r.getBlockSize()))
+func (r *Responder) readBlocks(source BlockReader, from uint64, maxSize int, maxCount uint64) [][]byte {
+	blocks, err := source.ReadEncoded(from, min(maxBatchSize, maxSize, int(maxCount)*r.getBlockSize()))
 	if err != nil {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/store"
@@ -33,8 +34,9 @@ func TestRetiredKeyGetsNoBlockAfterItsRetirement(t *testing.T) {
 		testutil.RequireEqual(t, "retirement height", responder.FindRetirement(key), expected)
 	}
 	getResponse := func(request protocol.BlockRequest) (response protocol.BlockResponse) {
-		frame := must.Get(responder.BuildResponse(&Requester{RetirementHeight: revocation.Height}, codec.Marshal(&request)))
-		testutil.RequireSuccess(t, codec.Unmarshal(frame.Body, &response))
+		must.Succeed(responder.HandleRequest(&Requester{RetirementHeight: revocation.Height}, codec.Marshal(&request), func(frame node.Frame) {
+			testutil.RequireSuccess(t, codec.Unmarshal(frame.Body, &response))
+		}))
 		testutil.RequireEqual(t, "height", response.Height, revocation.Height)
 		return response
 	}

@@ -26,6 +26,8 @@ const (
 	OutboxName    = "outbox"
 	InboxName     = "inbox"
 	SentName      = "sent"
+	// ColdName is the default directory of a replica's cold archive.
+	ColdName = "cold"
 	// SubscriptionsName is the file with a member's subscriptions and their cursors.
 	SubscriptionsName = "subscriptions-v1"
 	// StagingName is the subdirectory that holds a backup or a restore until it is complete.

@@ -44,7 +44,7 @@ func (s *Store) Append(block *ledger.Block, tip ledger.Tip) (err error) {
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
-	if *buffer, err = appendBlockFrame((*buffer)[:0], blockFormat, block); err != nil {
+	if *buffer, err = appendBlockFrame((*buffer)[:0], BlockFormat, block); err != nil {
 		return err
 	}
 	if err := s.writeBlock(block, tip, *buffer); err != nil {

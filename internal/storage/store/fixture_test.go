@@ -104,7 +104,7 @@ func readFile(t testing.TB, directory vfs.FS, name string) []byte {
 }
 
 func encodeFrame(t testing.TB, block *ledger.Block) []byte {
-	frame, err := appendBlockFrame(nil, blockFormat, block)
+	frame, err := appendBlockFrame(nil, BlockFormat, block)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -64,7 +64,7 @@ func FuzzFramePayloads(f *testing.F) {
 	f.Add(encodeFrame(f, getChain().Blocks[1])[framing.HeaderSize:])
 	f.Add(bytes.Repeat([]byte{0x7f}, offsetFormat.MaxPayloadSize))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		for suffix, format := range map[string]framing.Format{blocksSuffix: blockFormat, offsetsSuffix: offsetFormat, ".transitions": transitionFormat} {
+		for suffix, format := range map[string]framing.Format{blocksSuffix: BlockFormat, offsetsSuffix: offsetFormat, ".transitions": transitionFormat} {
 			disk := original.Clone()
 			frame := format.Append(nil, 1, payload[:min(len(payload), format.MaxPayloadSize)])
 			testutil.RequireSuccess(t, vfs.WriteFileAt(disk, listPaths(disk, suffix)[0], frame, 0))

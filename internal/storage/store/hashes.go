@@ -157,7 +157,7 @@ func (s *Store) readBlockHash(g segment, file vfs.File, height uint64) (ledger.H
 			return next.PreviousHash, nil
 		}
 	}
-	_, err = blockFormat.ReadAt(file, offset, nil)
+	_, err = BlockFormat.ReadAt(file, offset, nil)
 	return header.Hash(), err
 }
 

@@ -32,7 +32,8 @@ const (
 var (
 	maxEncodedBlockSize = ledger.MaxBlockSize(ledger.MaxRoundCapacity) + ledger.MaxChangeSize
 
-	blockFormat      = framing.Format{Kind: 'B', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
+	// BlockFormat is that of a stored block, whose height is the sequence number.
+	BlockFormat      = framing.Format{Kind: 'B', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
 	transitionFormat = framing.Format{Kind: 'T', Version: 1, MaxPayloadSize: maxEncodedBlockSize}
 	offsetFormat     = framing.Format{Kind: 'P', Version: 1, MaxPayloadSize: offsetPageSize - framing.HeaderSize}
 	snapshotFormat   = framing.Format{Kind: 'C', Version: 1, MaxPayloadSize: ledger.MaxDocumentSize}

@@ -114,7 +114,7 @@ func (s *Store) findOffset(g segment, file vfs.File, height uint64) (int64, erro
 	}
 	for current < height {
 		offset := page.getOffset(current)
-		header, err := blockFormat.ReadHeaderAt(file, offset)
+		header, err := BlockFormat.ReadHeaderAt(file, offset)
 		if err == nil {
 			err = checkSequence(header.Sequence, current)
 		}

@@ -151,7 +151,7 @@ func (r *blockReader) readEncoded(height uint64, buffer []byte) ([]byte, error) 
 			return nil, err
 		}
 	}
-	stored, err := blockFormat.ReadAt(r.file, offset, buffer)
+	stored, err := BlockFormat.ReadAt(r.file, offset, buffer)
 	if err == nil {
 		err = checkSequence(stored.Sequence, height)
 	}

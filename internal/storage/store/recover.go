@@ -235,7 +235,7 @@ func (r *recovery) scanTail(g segment, maxHeight uint64) (last *ledger.Block, er
 		return nil, err
 	}
 	var page, trustedPage offsetPage
-	_, err = blockFormat.Scan(file, start, size, func(stored framing.Frame) error {
+	_, err = BlockFormat.Scan(file, start, size, func(stored framing.Frame) error {
 		height := stored.Sequence
 		if height < nextHeight || height > maxHeight || height == g.first && stored.Offset != 0 {
 			return framing.ErrCorrupt
@@ -276,7 +276,7 @@ func (r *recovery) findScanStart(g segment, file vfs.File, maxHeight uint64) (he
 	for height := maxHeight; height >= g.first+offsetsPerPage; height -= offsetsPerPage {
 		page := r.loadOffsetPage(g, height)
 		if offset := page.getOffset(page.firstHeight); offset != unknownOffset {
-			if stored, err := blockFormat.ReadAt(file, offset, nil); err == nil && stored.Sequence == page.firstHeight {
+			if stored, err := BlockFormat.ReadAt(file, offset, nil); err == nil && stored.Sequence == page.firstHeight {
 				return page.firstHeight, offset
 			}
 		}

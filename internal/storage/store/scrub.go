@@ -129,14 +129,14 @@ func (s *Store) Repair(block *ledger.Block) error {
 	if _, err := s.findSegment(height); err != nil {
 		return err
 	}
-	if err := s.verifyReplacement(block); err != nil {
+	if err := s.VerifyEarlierBlock(block); err != nil {
 		return err
 	}
-	frame, err := appendBlockFrame(nil, blockFormat, block)
+	frame, err := appendBlockFrame(nil, BlockFormat, block)
 	if err != nil {
 		return err
 	}
-	if stored, err := s.loadBlock(height); err != nil || s.verifyReplacement(stored) != nil {
+	if stored, err := s.loadBlock(height); err != nil || s.VerifyEarlierBlock(stored) != nil {
 		if err := s.overwriteFrame(height, frame); err != nil {
 			return err
 		}
@@ -149,9 +149,9 @@ func (s *Store) Repair(block *ledger.Block) error {
 	return nil
 }
 
-// verifyReplacement checks the certificate and the body of block, and its links
-// to the adjacent blocks that are readable.
-func (s *Store) verifyReplacement(block *ledger.Block) error {
+// VerifyEarlierBlock checks the certificate and the body of a block up to the tip, which may be
+// pruned, and its links to the adjacent blocks that are readable.
+func (s *Store) VerifyEarlierBlock(block *ledger.Block) error {
 	s.verifierMutex.Lock()
 	defer s.verifierMutex.Unlock()
 	header, tip := &block.Header, s.Tip()

@@ -127,7 +127,7 @@ func TestOpenRefusesForeignFiles(t *testing.T) {
 
 	newerLayout := disk.Clone()
 	testutil.RequireSuccess(t, newerLayout.Rename(name, "v2"+name[2:]))
-	newerFormat := blockFormat
+	newerFormat := BlockFormat
 	newerFormat.Version++
 	testutil.RequireSuccess(t, vfs.WriteFile(disk, name, newerFormat.Append(readFile(t, disk, name), 11, nil)))
 	for _, newer := range []*memfs.FS{newerLayout, disk} {

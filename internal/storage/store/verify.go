@@ -99,16 +99,17 @@ func (s *Store) verifyBatch(batch []verification, report *Report) (err error) {
 			report.BlockCount++
 			report.EntryCount += uint64(len(current.block.Entries))
 		} else if height >= firstHeight {
-			report.addDamage(height, current.err)
+			report.AddDamage(height, height, current.err)
 		}
 	}
 	return err
 }
 
-func (r *Report) addDamage(height uint64, cause error) {
-	if count := len(r.Damage); count > 0 && r.Damage[count-1].LastHeight+1 == height {
-		r.Damage[count-1].LastHeight = height
+// AddDamage appends a range of heights, or extends the last one.
+func (r *Report) AddDamage(firstHeight, lastHeight uint64, cause error) {
+	if count := len(r.Damage); count > 0 && r.Damage[count-1].LastHeight+1 == firstHeight {
+		r.Damage[count-1].LastHeight = lastHeight
 	} else {
-		r.Damage = append(r.Damage, Damage{height, height, cause.Error()})
+		r.Damage = append(r.Damage, Damage{firstHeight, lastHeight, cause.Error()})
 	}
 }

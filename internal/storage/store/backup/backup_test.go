@@ -25,7 +25,7 @@ func newLayout(genesis *ledger.Genesis) Layout {
 		_, err := outbox.CheckLog(directory, genesis.LedgerID())
 		return err
 	}
-	return Layout{genesis, []PrivateDirectory{
+	return Layout{Genesis: genesis, PrivateDirectories: []PrivateDirectory{
 		{Name: datadir.OutboxName, CommitFileNames: []string{"log"}, IndexNames: []string{datadir.PrunedIndexName}, Check: checkOutbox, IsEmptyUntilUsed: true},
 		{Name: datadir.InboxName, CommitFileNames: []string{archive.CommitFileName}, Check: func(directory vfs.FS, _ *Report) error { return archive.CheckLog(directory) }},
 	}}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"meridian.example/meridian/internal/storage/cold"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -21,6 +22,16 @@ type Layout struct {
 	Genesis *ledger.Genesis
 	// PrivateDirectories are a member's, in the order in which they must be copied.
 	PrivateDirectories []PrivateDirectory
+	// Bucket is a replica's cold archive. If it is nil, that is the subdirectory datadir.ColdName, if there is one.
+	Bucket cold.Bucket
+}
+
+// findArchive returns the cold archive of the directory at path, whose ledger is blocks.
+func (l Layout) findArchive(path string, blocks *store.Store) (_ cold.Archive, exists bool) {
+	if l.Bucket != nil {
+		return cold.Archive{Bucket: l.Bucket, Window: blocks}, true
+	}
+	return cold.Archive{Bucket: cold.DirectoryBucket(filepath.Join(path, datadir.ColdName)), Window: blocks}, hasFile(path, datadir.ColdName)
 }
 
 // PrivateDirectory is a subdirectory that only a member has. One file commits the lengths of the
@@ -42,6 +53,8 @@ type PrivateDirectory struct {
 // Report describes a data directory.
 type Report struct {
 	Ledger store.Report `json:"ledger"`
+	// Archive is nil unless the blocks below Ledger were checked in a cold archive.
+	Archive *store.Report `json:"archive,omitempty"`
 	// HasConsensusState is false for a member, a backup and a replica's lost disk.
 	HasConsensusState bool `json:"has_consensus_state"`
 	// QueuedEntryCount is the number of entries that wait in a member's outbox.
@@ -102,6 +115,14 @@ func (l Layout) checkFrom(ctx context.Context, path string, fromHeight uint64) (
 	if err != nil {
 		return nil, err
 	}
+	if archive, exists := l.findArchive(path, blocks); exists && archive.CountObjects() > 0 {
+		archived, err := archive.Verify(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("check the cold archive: %w", err)
+		}
+		report.Archive = &archived
+		report.addDamage(datadir.ColdName, archived.Damage)
+	}
 	role, isMarked := datadir.FindRole(path)
 	for _, private := range l.PrivateDirectories {
 		if _, err := root.Sub(private.Name); role == datadir.RoleMember && (err == nil || isMarked || !private.IsAbsentInFirstRelease) {
@@ -133,10 +154,14 @@ func checkLedger(ctx context.Context, blocks *store.Store, fromHeight uint64) (r
 	if err != nil {
 		return nil, err
 	}
-	for _, damage := range report.Ledger.Damage {
-		report.Problems = append(report.Problems, fmt.Sprintf("%s: blocks %d to %d: %s", datadir.LedgerName, damage.FirstHeight, damage.LastHeight, damage.Cause))
-	}
+	report.addDamage(datadir.LedgerName, report.Ledger.Damage)
 	return report, nil
+}
+
+func (r *Report) addDamage(name string, ranges []store.Damage) {
+	for _, damage := range ranges {
+		r.Problems = append(r.Problems, fmt.Sprintf("%s: blocks %d to %d: %s", name, damage.FirstHeight, damage.LastHeight, damage.Cause))
+	}
 }
 
 func (r *Report) addProblem(name string, err error) {

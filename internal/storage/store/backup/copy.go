@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"meridian.example/meridian/internal/storage/cold"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -151,6 +152,11 @@ func (c copier) stageCopy(ctx context.Context, source, staging vfs.FS, blocks *s
 	err := root.copySubdirectory(datadir.LedgerName, func(d *directoryCopier) error {
 		return errors.Join(blocks.CopyFiles(ctx, d.destination, sharedHeight, d.linkFile), d.copySelectedFiles(ctx, datadir.IsMarker))
 	})
+	if err == nil {
+		err = root.copySubdirectory(datadir.ColdName, func(d *directoryCopier) error {
+			return d.copyArchive(ctx, cold.Archive{Window: blocks}.ListDirectories())
+		})
+	}
 	for _, private := range c.layout.PrivateDirectories {
 		if err == nil {
 			err = root.copySubdirectory(private.Name, func(d *directoryCopier) error { return d.copyPrivateFiles(ctx, private) })

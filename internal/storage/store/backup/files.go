@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -156,6 +157,20 @@ func (c *directoryCopier) copySelectedFiles(ctx context.Context, isSelected func
 		return err
 	}
 	return c.copyFiles(ctx, slices.DeleteFunc(names, func(name string) bool { return !isSelected(name) }))
+}
+
+// copyArchive follows the copy of the ledger, so it has every block that was pruned meanwhile.
+func (c *directoryCopier) copyArchive(ctx context.Context, names []string) error {
+	for _, name := range names {
+		err := c.copySubdirectory(name, func(objects *directoryCopier) error {
+			objects.partSize = min(objects.partSize, 1) * math.MaxInt64 // An object never grows, so parts would gain nothing.
+			return objects.copySelectedFiles(ctx, func(string) bool { return true })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *directoryCopier) copyPrivateFiles(ctx context.Context, private PrivateDirectory) error {

@@ -7,9 +7,11 @@ import (
 	"math"
 	"slices"
 
+	"meridian.example/meridian/internal/storage/cold"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
 )
 
 // Import checks any node's data directory or backup at sourcePath, and appends its later blocks, up to
@@ -43,7 +45,8 @@ func (l Layout) attemptImport(ctx context.Context, sourcePath, destinationPath s
 		return nil, fmt.Errorf("%s: %w", destinationPath, err)
 	}
 	fromHeight := destination.Tip().Height + 1
-	importErr := appendLaterBlocks(ctx, source, destination)
+	archive, _ := l.findArchive(sourcePath, source)
+	importErr := appendLaterBlocks(ctx, archive, destination)
 	if err := errors.Join(destination.Sync(), destination.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", destinationPath, errors.Join(importErr, err))
 	}
@@ -88,22 +91,38 @@ func (l Layout) checkImportSource(ctx context.Context, path string, blocks *stor
 	return report, err
 }
 
-func appendLaterBlocks(ctx context.Context, source, destination *store.Store) error {
+// readNextBlocks returns one or more consecutive blocks of the window or the archive.
+func readNextBlocks(ctx context.Context, source cold.Archive, height uint64) ([]*ledger.Block, error) {
+	block, err := source.Window.ReadBlock(height)
+	if !errors.Is(err, store.ErrPruned) {
+		return []*ledger.Block{block}, err
+	}
+	blocks, archiveErr := source.ReadBlocks(ctx, height)
+	if archiveErr != nil {
+		return nil, fmt.Errorf("%w, and no cold archive has it: %w", err, archiveErr)
+	}
+	return blocks, nil
+}
+
+func appendLaterBlocks(ctx context.Context, archive cold.Archive, destination *store.Store) error {
+	source := archive.Window
 	// Extend makes this comparison if the source is ahead.
 	if block, err := destination.ReadBlock(source.Tip().Height); err == nil && block.Header.Hash() != source.Tip().Hash {
 		return fmt.Errorf("the source is on another branch: its block %d has hash %s, expected %s", source.Tip().Height, source.Tip().Hash, block.Header.Hash())
 	}
 	for ctx.Err() == nil && destination.Tip().Height < source.Tip().Height {
-		block, err := source.ReadBlock(destination.Tip().Height + 1)
+		blocks, err := readNextBlocks(ctx, archive, destination.Tip().Height+1)
 		if err != nil {
 			return err
 		}
-		tip, err := destination.Tip().Extend(block)
-		if err != nil {
-			return err
-		}
-		if err := destination.Append(block, tip); err != nil {
-			return err
+		for _, block := range blocks {
+			tip, err := destination.Tip().Extend(block)
+			if err == nil {
+				err = destination.Append(block, tip)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return ctx.Err()

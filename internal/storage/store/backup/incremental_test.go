@@ -37,7 +37,7 @@ func TestIncrementalBackup(t *testing.T) {
 	defer blocks.Close()
 	sent, log := must.Get(root.Sub(datadir.SentName)), ""
 	testutil.RequireSuccess(t, vfs.WriteFile(sent, "commit", nil))
-	layout := Layout{chain.Genesis, []PrivateDirectory{{Name: datadir.SentName, CommitFileNames: []string{"commit"}, Check: func(directory vfs.FS, _ *Report) error {
+	layout := Layout{Genesis: chain.Genesis, PrivateDirectories: []PrivateDirectory{{Name: datadir.SentName, CommitFileNames: []string{"commit"}, Check: func(directory vfs.FS, _ *Report) error {
 		if string(must.Get(vfs.ReadFile(directory, "log"))) != log {
 			return errors.New("the log differs")
 		}

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/cold"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/hashindex"
 	"meridian.example/meridian/internal/storage/store"
@@ -109,7 +110,9 @@ func TestDefaultSizeLimitAppliesToACopyThatImportCreated(t *testing.T) {
 		if hasUnlimitedCopy {
 			_, source, err := openSource(path, genesis)
 			testutil.RequireSuccess(t, err)
-			useStore(store.SizeLimit{}, func(blocks *store.Store) { must.Succeed(appendLaterBlocks(t.Context(), source, blocks)) })
+			useStore(store.SizeLimit{}, func(blocks *store.Store) {
+				must.Succeed(appendLaterBlocks(t.Context(), cold.Archive{Window: source}, blocks))
+			})
 		}
 		requireIntact(t, must.Get(newLayout(genesis).Import(t.Context(), path, destinationPath)))
 		useStore(store.SizeLimit{MaxSize: 25e9, IsDefault: true}, func(blocks *store.Store) {
