@@ -42,6 +42,7 @@ import (
 	"encoding/binary"
 
 	"meridian.example/meridian/internal/crypto/curve"
+	"meridian.example/meridian/internal/crypto/keystream"
 	"meridian.example/meridian/internal/must"
 )
 
@@ -112,8 +113,7 @@ func decodePayload(plaintext []byte) []byte {
 
 // applyKeystream encrypts or decrypts input, which starts at the block boundary bodyOffset.
 func (k *CipherKey) applyKeystream(output, input []byte, bodyOffset int) {
-	counter := [aes.BlockSize]byte{aes.BlockSize - 1: byte(bodyOffset / aes.BlockSize)}
-	cipher.NewCTR(must.Get(aes.NewCipher(k[:])), counter[:]).XORKeyStream(output, input)
+	keystream.Apply((*[32]byte)(k), bodyOffset, output, input)
 }
 
 // newKeystream returns the AES-256-CTR keystream of the start of seed.
