@@ -28,6 +28,9 @@ type Frame struct {
 	// IsPooled transfers ownership of Body to the connection, which passes it
 	// to ReleaseBuffer once the frame is written or dropped.
 	IsPooled bool
+	// IsPublic lets the connection send most of Body without encryption or authentication. Body
+	// must be no secret from the network, and the receiver must verify it by other means.
+	IsPublic bool
 }
 
 // Size returns the number of bytes that the frame occupies before encryption.

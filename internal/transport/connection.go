@@ -160,7 +160,7 @@ func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.C
 
 // receiveFrames passes frames to handler until an error occurs.
 func (c *connection) receiveFrames(handler node.Handler) error {
-	reader := &frameReader{source: c.stream, getLimit: handler.GetFrameLimit, expectBody: func(size int) {
+	reader := &frameReader{source: c.stream, publicSource: c.socket, getLimit: handler.GetFrameLimit, expectBody: func(size int) {
 		c.budget.addBytes(&c.input, size)
 		c.socket.expectBody(size)
 	}}
@@ -310,7 +310,11 @@ func (c *connection) encryptBatch() {
 	}
 	c.remainingKeyBytes -= int64(size)
 	for _, frame := range c.batch {
-		if err := writeFrame(c.stream, frame); err != nil {
+		publicData, err := writeFrame(c.stream, frame)
+		if err == nil && len(publicData) > 0 {
+			err = c.socket.writePublicRecords(publicData)
+		}
+		if err != nil {
 			c.cancel(err)
 			return
 		}

@@ -27,6 +27,9 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 	for index := range 150 {
 		frames = append(frames, node.Frame{Kind: node.Kind(index), Prefix: data[index:][:random.IntN(20000)], Body: data[:random.IntN(1<<random.IntN(18))]})
 	}
+	for _, size := range []int{0, firstBodySize, firstBodySize + 1, firstBodySize + maxRecordPayload, 200_000, 3 * maxScratchSize} {
+		frames = slices.Insert(frames, random.IntN(len(frames)), node.Frame{Body: data[1:][:size], IsPublic: true})
+	}
 	client.Send(frames[:100]...)
 	for _, frame := range frames[100:] {
 		client.Send(frame)

@@ -26,29 +26,33 @@ func GetWireSize(frameSize int) int {
 
 // writeFrame writes frame as full TLS records and one remainder. Frames never
 // share a record, so the record sizes depend on frame.Size() alone: neither on
-// timing nor on the split between Prefix and Body.
-func writeFrame(stream io.Writer, frame node.Frame) error {
+// timing nor on the split between Prefix and Body. It returns the end of a public
+// frame's body, which the caller must pass to writePublicRecords.
+func writeFrame(stream io.Writer, frame node.Frame) (publicData []byte, err error) {
+	lengthField := uint32(frame.Size() - node.FrameHeaderSize)
+	if frame.IsPublic && !frame.IsPooled && len(frame.Prefix) == 0 && len(frame.Body) > firstBodySize {
+		lengthField, frame.Body, publicData = lengthField|publicFlag, frame.Body[:firstBodySize], frame.Body[firstBodySize:]
+	}
 	scratch := acquireScratch(maxRecordPayload)
 	defer releaseScratch(scratch)
 	defer clear((*scratch)[:min(frame.Size(), maxRecordPayload)])
 
 	record := (*scratch)[:0]
 	record = append(record, byte(frame.Kind))
-	record = binary.BigEndian.AppendUint32(record, uint32(frame.Size()-node.FrameHeaderSize))
+	record = binary.BigEndian.AppendUint32(record, lengthField)
 	prefix, body := frame.Prefix, frame.Body
 	for len(record) > 0 || len(prefix) > 0 {
 		record, prefix = fillRecord(record, prefix)
 		record, body = fillRecord(record, body)
 		if _, err := stream.Write(record); err != nil {
-			return err
+			return nil, err
 		}
 		record = record[:0]
 	}
-	if len(body) == 0 {
-		return nil
+	if len(body) > 0 {
+		_, err = stream.Write(body)
 	}
-	_, err := stream.Write(body)
-	return err
+	return publicData, err
 }
 
 func fillRecord(record, data []byte) (filled, remainder []byte) {
@@ -58,8 +62,9 @@ func fillRecord(record, data []byte) (filled, remainder []byte) {
 
 // frameReader decodes frames from an untrusted stream.
 type frameReader struct {
-	source   io.Reader
-	getLimit func(node.Kind) int
+	// publicSource is the stream below source.
+	source, publicSource io.Reader
+	getLimit             func(node.Kind) int
 	// expectBody is called with 0 after a frame's first byte, and with the size of
 	// its body after the header.
 	expectBody func(size int)
@@ -78,6 +83,8 @@ func (r *frameReader) readFrame() (node.Kind, []byte, error) {
 		return 0, nil, err
 	}
 	kind, size := node.Kind(r.header[0]), binary.BigEndian.Uint32(r.header[1:])
+	isPublic := size&publicFlag != 0
+	size &^= publicFlag
 	limit := min(r.getLimit(kind), MaxFrameSize)
 	if limit < 0 {
 		return 0, nil, fmt.Errorf("%w: kind %d is not allowed", ErrFrameRefused, kind)
@@ -87,7 +94,14 @@ func (r *frameReader) readFrame() (node.Kind, []byte, error) {
 	}
 	r.expectBody(int(size))
 	body := node.AcquireBuffer(int(size))
-	if err := r.readRemainder(body); err != nil {
+	encryptedSize := len(body)
+	if isPublic {
+		encryptedSize = min(encryptedSize, firstBodySize)
+	}
+	if err = r.readRemainder(body[:encryptedSize]); err == nil && encryptedSize < len(body) {
+		err = r.explainIncomplete(readPublicRecords(r.publicSource, body[encryptedSize:]))
+	}
+	if err != nil {
 		node.ReleaseBuffer(body)
 		return 0, nil, err
 	}
@@ -96,6 +110,10 @@ func (r *frameReader) readFrame() (node.Kind, []byte, error) {
 
 func (r *frameReader) readRemainder(buffer []byte) error {
 	_, err := io.ReadFull(r.source, buffer)
+	return r.explainIncomplete(err)
+}
+
+func (r *frameReader) explainIncomplete(err error) error {
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}

@@ -20,7 +20,7 @@ func TestFrameVector(t *testing.T) {
 		t.Fatal(err)
 	}
 	var actual strings.Builder
-	err = writeFrame(hex.NewEncoder(&actual), node.Frame{Kind: 7, Prefix: []byte("ab"), Body: []byte("cde")})
+	_, err = writeFrame(hex.NewEncoder(&actual), node.Frame{Kind: 7, Prefix: []byte("ab"), Body: []byte("cde")})
 	if err != nil || actual.String() != strings.TrimSpace(string(expected)) {
 		t.Errorf("frame is %s with error %v, expected %s", &actual, err, expected)
 	}
@@ -41,7 +41,7 @@ func TestRecordSizesIgnorePrefixSize(t *testing.T) {
 	expected := recordSizes{16384, 16384, 7237}
 	for _, prefixSize := range []int{0, 1, 16378, 16379, 16380, 32763, 39999, 40000} {
 		var actual recordSizes
-		err := writeFrame(&actual, node.Frame{Prefix: data[:prefixSize], Body: data[prefixSize:]})
+		_, err := writeFrame(&actual, node.Frame{Prefix: data[:prefixSize], Body: data[prefixSize:]})
 		if err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("prefixSize %d: records are %v with error %v, expected %v", prefixSize, actual, err, expected)
 		}
@@ -83,7 +83,10 @@ func FuzzReadFrame(f *testing.F) {
 			if len(body) > getLimit(kind) {
 				t.Fatalf("kind %d has %d bytes, above its limit", kind, len(body))
 			}
-			if err := writeFrame(&encoded, node.Frame{Kind: kind, Body: body}); err != nil || !bytes.HasPrefix(data, encoded.Bytes()) {
+			start := encoded.Len()
+			_, err = writeFrame(&encoded, node.Frame{Kind: kind, Body: body})
+			encoded.Bytes()[start+1] |= data[start+1] & (publicFlag >> 24) // It has no effect on a short frame.
+			if err != nil || !bytes.HasPrefix(data, encoded.Bytes()) {
 				t.Fatalf("frames encode to %x with error %v, expected a prefix of the input", encoded.Bytes(), err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -55,6 +56,10 @@ type socket struct {
 	writeMutex sync.Mutex
 	output     *[]byte // nil outside a batch
 	outputSize int
+	// segments are the unwritten parts of the batch, in output and in the bodies of public frames.
+	segments net.Buffers
+	// endsInOutput is true if the last segment ends at outputSize.
+	endsInOutput bool
 	// missingSize is the part of the batch that Write has not received yet.
 	missingSize int
 }
@@ -186,7 +191,7 @@ func (s *socket) endBatch() error {
 func (s *socket) endWrittenBatch() bool {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.outputSize == 0 {
+	if len(s.segments) == 0 {
 		releaseScratch(s.output)
 		s.output = nil
 	}
@@ -212,16 +217,27 @@ func (s *socket) Write(data []byte) (int, error) {
 		return 0, errUnscheduledWrite
 	}
 	s.missingSize -= len(data)
-	for remainder := data; ; {
-		count := copy((*s.output)[s.outputSize:], remainder)
-		s.outputSize += count
-		if remainder = remainder[count:]; len(remainder) == 0 {
-			return len(data), nil
-		}
-		if err := s.flushOutput(); err != nil {
-			return 0, err
-		}
+	if err := s.copyToBatch(data); err != nil {
+		return 0, err
 	}
+	return len(data), nil
+}
+
+// copyToBatch requires writeMutex.
+func (s *socket) copyToBatch(data []byte) error {
+	for len(data) > 0 {
+		if s.outputSize == len(*s.output) {
+			if err := s.flushOutput(); err != nil {
+				return err
+			}
+		}
+		if !s.endsInOutput {
+			s.segments, s.endsInOutput = append(s.segments, (*s.output)[s.outputSize:s.outputSize]), true
+		}
+		count, last := copy((*s.output)[s.outputSize:], data), &s.segments[len(s.segments)-1]
+		*last, s.outputSize, data = (*last)[:len(*last)+count], s.outputSize+count, data[count:]
+	}
+	return nil
 }
 
 // writeAvailable writes as much of the current batch as the kernel takes without
@@ -229,30 +245,44 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) writeAvailable() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.outputSize == 0 {
+	if len(s.segments) == 0 {
 		return
 	}
 	_ = s.raw.Control(func(descriptor uintptr) {
-		if count, err := writeNonblocking(int(descriptor), (*s.output)[:s.outputSize]); err == nil {
-			s.outputSize = copy(*s.output, (*s.output)[count:s.outputSize])
+		count, err := writeNonblocking(int(descriptor), s.segments)
+		if err != nil {
+			return
+		}
+		writtenCount := 0
+		for ; writtenCount < len(s.segments) && count >= len(s.segments[writtenCount]); writtenCount++ {
+			count -= len(s.segments[writtenCount])
+		}
+		if s.segments = slices.Delete(s.segments, 0, writtenCount); len(s.segments) > 0 {
+			s.segments[0] = s.segments[0][count:]
+		} else {
+			s.outputSize, s.endsInOutput = 0, false
 		}
 	})
 }
 
-func (s *socket) flushOutput() error {
-	if s.outputSize == 0 {
-		return nil
+func (s *socket) flushOutput() (err error) {
+	if len(s.segments) > 0 {
+		_, err = s.writeWithTimeout(s.segments...)
 	}
-	_, err := s.writeWithTimeout((*s.output)[:s.outputSize])
-	s.outputSize = 0
+	s.segments, s.outputSize, s.endsInOutput = slices.Delete(s.segments, 0, len(s.segments)), 0, false
 	return err
 }
 
-func (s *socket) writeWithTimeout(data []byte) (int, error) {
-	if err := s.SetWriteDeadline(s.computeDeadline(len(data))); err != nil {
+func (s *socket) writeWithTimeout(segments ...[]byte) (int, error) {
+	size := 0
+	for _, segment := range segments {
+		size += len(segment)
+	}
+	if err := s.SetWriteDeadline(s.computeDeadline(size)); err != nil {
 		return 0, err
 	}
-	return s.TCPConn.Write(data)
+	count, err := (*net.Buffers)(&segments).WriteTo(s.TCPConn)
+	return int(count), err
 }
 
 // recordScanner follows the record boundaries of a TLS byte stream.

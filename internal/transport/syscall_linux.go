@@ -65,8 +65,23 @@ func readNonblocking(descriptor int, buffer []byte) (int, error) {
 	return receiveNonblocking(descriptor, buffer, 0)
 }
 
-func writeNonblocking(descriptor int, data []byte) (int, error) {
-	return transferNonblocking(unix.SYS_WRITE, descriptor, data, 0)
+// writeNonblocking writes a prefix of segments, none of which is empty.
+func writeNonblocking(descriptor int, segments [][]byte) (int, error) {
+	if len(segments) == 1 {
+		return transferNonblocking(unix.SYS_WRITE, descriptor, segments[0], 0)
+	}
+	// A batch of maxScratchSize has at most this many segments.
+	var vectors [2*maxScratchSize/maxRecordPayload + 1]unix.Iovec
+	segments = segments[:min(len(segments), len(vectors))]
+	for index, segment := range segments {
+		vectors[index].Base = &segment[0]
+		vectors[index].SetLen(len(segment))
+	}
+	count, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors)), uintptr(len(segments)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }
 
 func transferNonblocking(callNumber uintptr, descriptor int, buffer []byte, flags uintptr) (int, error) {

@@ -114,7 +114,7 @@ func TestCatchUpReadSendsNoAcknowledgment(t *testing.T) {
 		<-mayRead
 		return nil
 	}))
-	sendFrame := func() { testutil.RequireSuccess(t, writeFrame(server, node.Frame{Body: []byte{1}})) }
+	sendFrame := func() { must.Get(writeFrame(server, node.Frame{Body: []byte{1}})) }
 	sendFrame()
 	receiveValue(t, isHandling)
 	var sentCount uint32

@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-var readNonblocking, writeNonblocking = syscall.Read, syscall.Write
+var readNonblocking = syscall.Read
+
+func writeNonblocking(descriptor int, segments [][]byte) (int, error) {
+	return syscall.Write(descriptor, segments[0])
+}
 
 type polledReader struct{}
 

@@ -37,7 +37,7 @@ func TestFullSocketBufferDoesNotBlockSharedWriters(t *testing.T) {
 	active := dialServer(t, server.Address(), clientKey)
 	toActive := receiveValue(t, accepted)
 	for index := range byte(frameCount) {
-		toPaused.Send(node.Frame{Body: bytes.Repeat([]byte{index}, bodySize)})
+		toPaused.Send(node.Frame{Body: bytes.Repeat([]byte{index}, bodySize), IsPublic: index%3 > 0})
 		toActive.Send(node.Frame{})
 		receiveValue(t, active.frames)
 	}
