@@ -58,8 +58,10 @@ const stripeHeaderSize = 22
 // Content is a candidate's encrypted entries, or a whole encoded block. It is not safe
 // for concurrent use.
 type Content struct {
-	ID   ContentID
-	data []byte
+	ID ContentID
+	// IsEncrypted is true for encrypted entries, whose stripes need no encryption in transit.
+	IsEncrypted bool
+	data        []byte
 	// paddedSize is at least len(data).
 	paddedSize int
 	stripes    map[Stripe][]byte

@@ -1,6 +1,10 @@
 package archive
 
-import "meridian.example/meridian/ledger"
+import (
+	"bytes"
+
+	"meridian.example/meridian/ledger"
+)
 
 // minRandomByteValueCount is 13 standard deviations below the mean number of distinct byte values
 // in a random payload of the full size.
@@ -12,13 +16,9 @@ func IsVisiblyPublic(payload []byte) bool {
 	if len(payload) < ledger.MaxPayloadSize {
 		return true
 	}
-	var isSeen [256]bool
-	valueCount := 0
+	var isSeen [256]byte
 	for _, value := range payload {
-		if !isSeen[value] {
-			isSeen[value] = true
-			valueCount++
-		}
+		isSeen[value] = 1 // A branch here would be unpredictable, and take five times as long.
 	}
-	return valueCount < minRandomByteValueCount
+	return bytes.Count(isSeen[:], []byte{1}) < minRandomByteValueCount
 }
