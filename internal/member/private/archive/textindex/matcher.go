@@ -33,10 +33,20 @@ type Range struct{ Start, End int }
 // It is not safe for concurrent use.
 type Matcher struct {
 	// patterns are the variants of the query; any of them may match.
-	patterns []*pattern
+	patterns []textPattern
 	// indexKeys has the results of computeQueryKey for patterns.
 	indexKeys  [][]byte
 	normalizer normalizer
+}
+
+// textPattern is one way to find a query in a normalized text.
+type textPattern interface {
+	// visitMatches visits the matches in the order of their end. It returns false as soon as visit does.
+	visitMatches(text []byte, visit func(Range) bool) bool
+}
+
+func matchesText(p textPattern, text []byte) bool {
+	return !p.visitMatches(text, func(Range) bool { return false })
 }
 
 var byteEscape = regexp.MustCompile(`(?i)\\x[89a-f][0-9a-f]`)
@@ -72,6 +82,11 @@ func NewMatcher(query string) *Matcher {
 			m.indexKeys = append(m.indexKeys, computeQueryKey(normalized))
 		}
 	}
+	for _, p := range m.patterns {
+		if x12, isX12 := p.(*x12Pattern); isX12 {
+			m.indexKeys = append(m.indexKeys, x12.listQueryKeys()...)
+		}
+	}
 	return m
 }
 
@@ -79,7 +94,7 @@ func NewMatcher(query string) *Matcher {
 func (m *Matcher) Matches(document []byte) (isFound bool) {
 	m.normalizer.hasSources = false
 	m.normalizer.visitVariants(document, func() bool {
-		isFound = slices.ContainsFunc(m.patterns, func(p *pattern) bool { return p.matchesText(m.normalizer.output) })
+		isFound = slices.ContainsFunc(m.patterns, func(p textPattern) bool { return matchesText(p, m.normalizer.output) })
 		return !isFound
 	})
 	return isFound
@@ -106,7 +121,7 @@ func (m *Matcher) FindMatches(document []byte, maxCount int) (disjoint []Range) 
 
 // findPatternMatches returns the sources of the disjoint matches of p in the normalizer's output.
 // It stops once it has more than maxCount.
-func (m *Matcher) findPatternMatches(p *pattern, maxCount int) (matches []Range) {
+func (m *Matcher) findPatternMatches(p textPattern, maxCount int) (matches []Range) {
 	p.visitMatches(m.normalizer.output, func(match Range) bool {
 		if match.End == 0 {
 			return false

@@ -71,13 +71,13 @@ type matchState struct {
 
 // compilePatterns returns the patterns of a normalized query, of which any may match. All
 // spellings of a container number have the same respaced pattern.
-func compilePatterns(query []byte) []*pattern {
+func compilePatterns(query []byte) []textPattern {
 	literal, respaced := newPattern(query, modeLiteral), newPattern(query, modeRespaced)
-	patterns, hasSyntax := []*pattern{literal}, bytes.ContainsAny(query, syntaxCharacters)
+	patterns, hasSyntax := []textPattern{literal}, bytes.ContainsAny(query, syntaxCharacters)
 	if len(respaced.tokens) >= minRespacedLength && !hasSyntax {
 		if compact := respaced.formatCompact(); len(containerNumber.Find(compact)) == len(compact) {
-			if container := newPattern(compact, modeRespaced); container.matchesText(query) {
-				return []*pattern{literal, container}
+			if container := newPattern(compact, modeRespaced); matchesText(container, query) {
+				return []textPattern{literal, container, newX12Pattern(compact)}
 			}
 		}
 		patterns = append(patterns, respaced)
@@ -157,12 +157,7 @@ func (p *pattern) formatCompact() []byte {
 	return compact
 }
 
-func (p *pattern) matchesText(text []byte) bool {
-	return !p.visitMatches(text, func(Range) bool { return false })
-}
-
-// visitMatches visits the matches in the normalized text in the order of their end. It returns
-// false as soon as visit does.
+// visitMatches implements textPattern.
 func (p *pattern) visitMatches(text []byte, visit func(Range) bool) bool {
 	if len(p.tokens) == 0 {
 		return visit(Range{})
