@@ -1,6 +1,7 @@
 package disclosure_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"testing"
@@ -35,4 +36,30 @@ func TestReleasedDisclosureOfKeyRetiredAfterUpgradeIsRefused(t *testing.T) {
 	if !errors.Is(err, seal.ErrRetiredKey) {
 		t.Errorf("error is %v, expected ErrRetiredKey", err)
 	}
+}
+
+// Release b02b658 wrote these files. They prove a single record and a pack of three.
+func TestProofsOfFourthReleaseVerifyAndCannotBeAltered(t *testing.T) {
+	t.Parallel()
+	readFile := func(name string) []byte { return must.Get(os.ReadFile("testdata/b02b658/" + name + ".json")) }
+	genesis := must.Get(ledger.ParseGenesis(readFile("genesis")))
+	records := must.Get(verifyFile(genesis, readFile("all")))
+	if len(records) != 4 || records[0].IsCommitmentOnly || !records[1].IsCommitmentOnly || !bytes.HasPrefix(records[3].Body, []byte("packed ")) {
+		t.Fatalf("the file proves %.40v, expected a single record and three packed ones", records)
+	}
+	requireAlterationsRefused(t, readFile("all"), func(altered []byte) error {
+		_, err := verifyFile(genesis, altered)
+		return err
+	})
+	for _, name := range []string{"receipt-packed", "receipt-single"} {
+		requireAlterationsRefused(t, readFile(name), func(altered []byte) error { return verifyReceipt(genesis, altered) })
+	}
+}
+
+func verifyReceipt(genesis *ledger.Genesis, document []byte) error {
+	receipt, err := ledger.ParseReceipt(document)
+	if err != nil {
+		return err
+	}
+	return receipt.Verify(genesis)
 }

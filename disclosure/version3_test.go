@@ -67,11 +67,7 @@ func TestEveryAlterationOfProofsOfVersion3IsRefused(t *testing.T) {
 		return err
 	})
 	requireAlterationsRefused(t, must.Get(json.Marshal(must.Get(s.sent.GetReceipt(s.single.IDs[0])))), func(altered []byte) error {
-		receipt, err := ledger.ParseReceipt(altered)
-		if err != nil {
-			return err
-		}
-		return receipt.Verify(s.Genesis)
+		return verifyReceipt(s.Genesis, altered)
 	})
 }
 
