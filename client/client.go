@@ -82,6 +82,9 @@ type Client struct {
 	// AllowsLinkedEntries makes [Client.GetReceipt] return the receipt of a record in a pack of
 	// version 1, in place of status 409. It lists all entries of the pack, which can identify their author.
 	AllowsLinkedEntries bool
+	// TrustedHeight, unless 0, omits the configuration changes up to it from receipts and disclosures, whose
+	// size then does not grow with them. They verify only with a trusted checkpoint of at least that height.
+	TrustedHeight uint64
 	// OnRetry, if not nil, receives each failure after which a Follow method tries again.
 	OnRetry func(error)
 	// OnOmission, if not nil, is told of the records that [Client.FollowInbox] may lack.

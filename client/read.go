@@ -56,10 +56,16 @@ func (c *Client) ListBlocks(ctx context.Context, fromHeight uint64, limit int) (
 	return c.ReadBlocks(ctx, BlockQuery{FromHeight: fromHeight, Limit: limit})
 }
 
+func (c *Client) newProofRead(path string) request {
+	r := c.newRead(path, 0)
+	setParameter(&r, "trusted_height", c.TrustedHeight)
+	return r
+}
+
 // GetReceipt returns a proof that an entry or a record is saved, which
 // [ledger.Receipt.Verify] checks offline.
 func (c *Client) GetReceipt(ctx context.Context, id ledger.Hash) (*ledger.Receipt, error) {
-	r := c.newRead("/v1/entries/"+id.String()+"/receipt", 0)
+	r := c.newProofRead("/v1/entries/" + id.String() + "/receipt")
 	setParameter(&r, "allow_linked_entries", c.AllowsLinkedEntries)
 	return fetchJSON[*ledger.Receipt](ctx, c, r)
 }
@@ -67,7 +73,7 @@ func (c *Client) GetReceipt(ctx context.Context, id ledger.Hash) (*ledger.Receip
 // GetRecordReceipts returns a receipt for each entry of a record that the node's
 // member submitted or received.
 func (c *Client) GetRecordReceipts(ctx context.Context, id ledger.Hash) ([]*ledger.Receipt, error) {
-	list, err := fetchJSON[ReceiptList](ctx, c, c.newRead("/v1/records/"+id.String()+"/receipts", 0))
+	list, err := fetchJSON[ReceiptList](ctx, c, c.newProofRead("/v1/records/"+id.String()+"/receipts"))
 	return list.Receipts, err
 }
 
@@ -75,6 +81,7 @@ func (c *Client) GetRecordReceipts(ctx context.Context, id ledger.Hash) ([]*ledg
 // entry, and signs statement. Everybody who obtains it learns the entry's author.
 func (c *Client) ProveAuthorship(ctx context.Context, id ledger.Hash, statement string) (*ledger.Receipt, error) {
 	r := request{path: "/v1/entries/" + id.String() + "/authorship"}
+	setParameter(&r, "trusted_height", c.TrustedHeight)
 	return postJSON[*ledger.Receipt](ctx, c, r, AuthorshipRequest{Statement: statement})
 }
 

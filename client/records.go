@@ -90,14 +90,14 @@ func (c *Client) GetRecord(ctx context.Context, id ledger.Hash) (Record, error) 
 // disclosure verifies offline. Everybody who obtains it can read the record. Discard the
 // output after an error.
 func (c *Client) DiscloseRecord(ctx context.Context, output io.Writer, id ledger.Hash) error {
-	return c.copyResponse(ctx, output, c.newRead("/v1/records/"+id.String()+"/disclosure", 0))
+	return c.copyResponse(ctx, output, c.newProofRead("/v1/records/"+id.String()+"/disclosure"))
 }
 
 // DiscloseRecords is [Client.DiscloseRecord] for all sealed records that
 // [Client.ReadTimeline] finds with filter. The status code is 404 if there is none.
 // After an [*IncompleteError], the output is a valid disclosure of the provable matches.
 func (c *Client) DiscloseRecords(ctx context.Context, output io.Writer, filter RecordFilter) error {
-	r := c.newRead("/v1/disclosure", 0)
+	r := c.newProofRead("/v1/disclosure")
 	filter.setParameters(&r, "counterparty")
 	var encoded string
 	r.onHeader = func(header http.Header) { encoded = header.Get(OmissionsHeader) }

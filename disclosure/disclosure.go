@@ -69,6 +69,8 @@ type Message struct {
 	// Transitions are the blocks with a change up to the last header that no earlier message
 	// of the file lists.
 	Transitions []*ledger.Block `json:"transitions,omitempty"`
+	// OmittedTransitionCount more of them precede those, and come from the verifier's trusted checkpoint.
+	OmittedTransitionCount int `json:"omitted_transition_count,omitempty"`
 }
 
 // Claim is an unverified Record. Its further fields are set only for a packed record.

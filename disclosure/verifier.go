@@ -112,6 +112,11 @@ func (v *verifier) verifyReleasedMessage(m *Message) error {
 // configuration that certified the last of them.
 func (v *verifier) verifyPosition(m *Message) error {
 	header, previous := m.GetLastHeader(), &v.checkpoint.Header
+	omitted, err := v.genesis.GetTrustedTransitions(len(v.checkpoint.Transitions), m.OmittedTransitionCount)
+	if err != nil {
+		return err
+	}
+	m.Transitions = slices.Concat(omitted, m.Transitions)
 	// A change at or below the previous message's block is one that this block's chain lacks.
 	hasEarlierChange := slices.ContainsFunc(m.Transitions, func(block *ledger.Block) bool { return block != nil && block.Header.Height <= previous.Height })
 	if hasEarlierChange || header.Header.Height == previous.Height && header.Header != *previous {

@@ -14,6 +14,9 @@ var ErrEmpty = errors.New("disclosure has no records")
 
 // Writer writes a disclosure file, one message at a time.
 type Writer struct {
+	// TrustedHeight omits the transitions up to it. The file then needs a trusted checkpoint of at least that height.
+	TrustedHeight uint64
+
 	output                       io.Writer
 	ledgerID                     ledger.Hash
 	getTransitions               func(height uint64) []*ledger.Block
@@ -30,7 +33,7 @@ func NewWriter(output io.Writer, ledgerID ledger.Hash, getTransitions func(heigh
 // order in which the ledger completed them.
 func (w *Writer) WriteMessage(message Message) error {
 	transitions := w.getTransitions(message.GetLastHeader().Header.Height)
-	message.Transitions = transitions[min(w.transitionCount, len(transitions)):]
+	message.Transitions, message.OmittedTransitionCount = ledger.OmitTrustedTransitions(transitions[min(w.transitionCount, len(transitions)):], w.TrustedHeight)
 	encoded, err := json.Marshal(message)
 	if err != nil {
 		return err

@@ -50,6 +50,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Fetching a gap on a public schedule](gap-schedule.md)
 - [Has this node caught up?](caught-up.md)
 - [Ledger formats, receipts and operator procedures](ledger-formats.md)
+- [Proofs that do not grow with the roster's history](receipt-size.md)
 - [Limits of a configuration, and growing a roster](configuration-limits.md)
 
 ## Members

@@ -22,3 +22,22 @@ condition or gives 503. The zero value is the strictest, and a test calls every 
 
 **Wrong guess.** `export entries` took its last height from the status, which a node that is cut off still gives. It now
 asks for the latest block.
+
+## A list that never ended
+
+A client that read `/v1/blocks?from=` until a page was empty never finished: the proof that a page is current takes about a round, and that round adds a block.
+A busy inbox has the same fault.
+
+| Option | Result |
+| --- | --- |
+| Omit whatever was saved after the request arrived | By reasoning, it never ends either. The omitted block is there when the next request arrives, which then waits for another. |
+| Answer a page with elements at once | A client that reads one page would miss a record that its author has seen saved. |
+| Skip the wait if the cursor is that of the last answer | The same, for a client that polls. |
+| Omit the later elements only if that leaves the page empty | Chosen. |
+
+A block was saved after the request if its round began later. The node bounds the ledger time of the request from two groups' answers to a later submission, so a stopped
+local clock or one dishonest group can only make the page longer. That proof fails for a block that was in flight when the request arrived, and the wait can end in exactly
+that phase every time. A last page with elements therefore also waits for the block in flight, and the next request arrives between two blocks.
+
+With a record in every round on a local cluster, 16 lists ended after 2 to 4 requests and 1.3 to 3.2 s. If blocks take longer than a round to reach the node, one is
+always in flight, and such a client must pass `stale=true` after its first page. Servers would have to state when each block was certified to remove that limit.

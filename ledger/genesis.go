@@ -16,6 +16,9 @@ type Genesis struct {
 	Name string
 	// Configuration has Sequence 0 and StartRound 1.
 	Configuration *Configuration
+
+	// trustedTransitions are those of the trusted checkpoint.
+	trustedTransitions []*Block
 }
 
 // ParseGenesis decodes and validates a genesis file.

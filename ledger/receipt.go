@@ -22,6 +22,8 @@ type Receipt struct {
 	Index      int        `json:"index"`
 	Proof      []Hash     `json:"proof"`
 	Checkpoint Checkpoint `json:"checkpoint"`
+	// OmittedTransitionCount is the number of transitions that precede those of Checkpoint; see [Receipt.OmitTransitions].
+	OmittedTransitionCount int `json:"omitted_transition_count,omitempty"`
 	// Record is set for a packed record and for a record that was completed after the block
 	// of its first entry.
 	Record     *RecordProof `json:"record,omitempty"`
@@ -77,6 +79,13 @@ func NewRecordReceipt(ledgerID Hash, transitions []*Block, inclusion Inclusion, 
 	return r
 }
 
+// OmitTransitions removes the transitions up to trustedHeight, so that the size of the receipt does not
+// depend on them. It then verifies only with a trusted checkpoint of at least that height.
+func (r *Receipt) OmitTransitions(trustedHeight uint64) {
+	remaining, count := OmitTrustedTransitions(r.Checkpoint.Transitions, trustedHeight)
+	r.Checkpoint.Transitions, r.OmittedTransitionCount = remaining, r.OmittedTransitionCount+count
+}
+
 // ParseReceipt decodes a receipt without verifying it.
 func ParseReceipt(data []byte) (*Receipt, error) {
 	r := new(Receipt)
@@ -86,7 +95,8 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 	return r, nil
 }
 
-// Verify checks every field of the receipt against genesis.
+// Verify checks every field of the receipt against genesis. It first restores any omitted transitions
+// from the trusted checkpoint of genesis, which the other methods need.
 func (r *Receipt) Verify(genesis *Genesis) error {
 	if err := checkVersion(r.Version, recordReceiptVersion); err != nil {
 		return err
@@ -96,6 +106,11 @@ func (r *Receipt) Verify(genesis *Genesis) error {
 	}
 	if id := genesis.LedgerID(); r.LedgerID != id {
 		return fmt.Errorf("receipt has ledger_id %s, but the genesis has ledger ID %s", r.LedgerID, id)
+	}
+	if omitted, err := genesis.GetTrustedTransitions(0, r.OmittedTransitionCount); err != nil {
+		return err
+	} else if len(omitted) > 0 {
+		r.Checkpoint.Transitions, r.OmittedTransitionCount = slices.Concat(omitted, r.Checkpoint.Transitions), 0
 	}
 	if err := r.verifyEntries(genesis); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 )
 
 // ErrUntrusted reports a block that cannot be in the chain of the trusted checkpoint,
@@ -36,7 +37,26 @@ func (g *Genesis) WithTrustedCheckpoint(checkpoint *Checkpoint) (*Genesis, error
 	if !checkpoint.Header.HasChange() {
 		c.trusted = append(c.trusted, checkpoint.Header)
 	}
-	return &Genesis{Name: g.Name, Configuration: c}, nil
+	return &Genesis{Name: g.Name, Configuration: c, trustedTransitions: slices.Clone(checkpoint.Transitions)}, nil
+}
+
+// OmitTrustedTransitions returns the transitions above trustedHeight, and the number of the others. A
+// verifier whose trusted checkpoint has that height has those already.
+func OmitTrustedTransitions(transitions []*Block, trustedHeight uint64) (remaining []*Block, omittedCount int) {
+	omittedCount = sort.Search(len(transitions), func(index int) bool { return transitions[index].Header.Height > trustedHeight })
+	return transitions[omittedCount:], omittedCount
+}
+
+// GetTrustedTransitions returns count transitions of the trusted checkpoint, from the index start on.
+func (g *Genesis) GetTrustedTransitions(start, count int) ([]*Block, error) {
+	switch availableCount := len(g.trustedTransitions) - start; {
+	case count == 0:
+		return nil, nil
+	case count < 0 || count > availableCount:
+		return nil, fmt.Errorf("omitted_transition_count is %d, but a trusted checkpoint supplies %d: pass the checkpoint for which the proof was made, or a later one",
+			count, max(availableCount, 0))
+	}
+	return g.trustedTransitions[start:][:count], nil
 }
 
 // GetTrustedHeight returns the height of the trusted checkpoint, or 0 without one.

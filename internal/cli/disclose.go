@@ -31,7 +31,9 @@ It reveals no long-term key and no other record.`,
 	var filter client.RecordFilter
 	outputPath := addOutputFileFlag(command)
 	addDirectionFlag(command, &filter)
+	trustedHeight := addTrustedHeightFlag(command)
 	addFilterFlags(command, setMemberAction(command, func(s *memberSession, arguments []string) error {
+		s.client.TrustedHeight = *trustedHeight
 		// An unset shell variable must not widen a disclosure.
 		if command.Flags().Changed("query") && strings.TrimSpace(filter.Text) == "" {
 			return newInputError("--query is empty, which would match every record")
@@ -43,7 +45,7 @@ It reveals no long-term key and no other record.`,
 			return newInputError("expected either an ID, or flags such as --query that select records")
 		}
 		incomplete := new(client.IncompleteError)
-		err = s.writeOutput(*outputPath, func(output io.Writer) error {
+		err = s.downloadOutput(*outputPath, func(output io.Writer) error {
 			// A refusal precedes all output, so a repetition writes nothing twice.
 			_, err := callNode(s, func() (any, error) {
 				if len(ids) > 0 {

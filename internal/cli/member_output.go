@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -81,6 +82,40 @@ func (s *memberSession) writeOutput(path string, write func(io.Writer) error) er
 		return err
 	}
 	return file.CloseAtomicallyReplace()
+}
+
+// downloadOutput is writeOutput for one long response. The node drops a client that stops reading, so
+// standard output gets the response from a temporary file, and only if it is complete.
+func (s *memberSession) downloadOutput(path string, download func(io.Writer) error) error {
+	if path != "-" {
+		return s.writeOutput(path, download)
+	}
+	file, err := createUnnamedFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := bufio.NewWriter(file)
+	if err := cmp.Or(download(buffer), buffer.Flush()); err != nil {
+		return err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	_, err = io.Copy(s.command.OutOrStdout(), file)
+	return err
+}
+
+// createUnnamedFile returns a temporary file that no exit of the process leaves behind.
+func createUnnamedFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "meridian-")
+	if err != nil {
+		return nil, fmt.Errorf("%w; set TMPDIR to a writable directory", err)
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // saveInDirectory writes one file of --output-directory and returns its path.

@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
 func TestCargoClaim(parent *testing.T) {
@@ -96,4 +99,46 @@ func TestFollowedInboxWithALimitReportsOmissions(parent *testing.T) {
 
 func TestUntilInYearOneIsRefused(parent *testing.T) {
 	newMemberTest(parent).expectExitCode(exitCodeLeak, "search --until 0001-01-01T00:00:00Z", "after 0001-01-01")
+}
+
+func TestProofsForATrustedCheckpoint(parent *testing.T) {
+	t := newMemberTest(parent)
+	t.cluster.PublishBlock(t.cluster.Chain.AppendChange(&ledger.Change{Revoke: []string{"member-5"}}))
+	t.requireSuccess(config.SaveDocument("checkpoint.json", t.cluster.Chain.GetCheckpoint(1)))
+	id := t.submitText("gate in", "--to member-1")
+	t.cluster.SaveQueuedEntries()
+	for _, line := range []string{"receipt " + id, "receipt --prove-authorship " + id, "disclose " + id, "disclose --query gate"} {
+		t.standardInput = t.runCommand("%s --trusted-height 1", line)
+		testutil.RequireEqual(t, line+" has a change", strings.Contains(t.standardInput, `"change"`), false)
+		t.expectText(t.runCommand("verify --genesis genesis.json --trusted-checkpoint checkpoint.json -"), "is valid", "configuration 1")
+		t.expectFailure("verify --genesis genesis.json -", "pass the checkpoint for which the proof was made")
+	}
+}
+
+// pausingOutput calls pause before its first write.
+type pausingOutput struct {
+	strings.Builder
+	pause func()
+}
+
+func (o *pausingOutput) Write(data []byte) (int, error) {
+	if o.Len() == 0 {
+		o.pause()
+	}
+	return o.Builder.Write(data)
+}
+
+func TestDisclosureSurvivesAReaderThatPausesUntilTheNodeDisconnects(parent *testing.T) {
+	t := newMemberTest(parent)
+	var lines strings.Builder
+	for index := range 200 { // The disclosure exceeds the buffers of both sockets.
+		fmt.Fprintf(&lines, `{"index":%d,"note":%q}`+"\n", index, strings.Repeat("berth ", 10_000))
+	}
+	t.submitText(lines.String(), "--to member-1 --split jsonl")
+	t.cluster.SaveQueuedEntries()
+	root, output := newRootCommand(), &pausingOutput{pause: t.node.Server.CloseClientConnections}
+	root.SetArgs([]string{"disclose", "--query", "berth"})
+	root.SetOut(output)
+	t.requireSuccess(root.ExecuteContext(t.Context()))
+	testutil.RequireEqual(t, "the output is complete", strings.HasSuffix(output.String(), `"record_count":200}`+"\n"), true)
 }

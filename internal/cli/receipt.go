@@ -48,8 +48,9 @@ can identify it. Pass on the record's own receipt instead.`,
 	command.MarkFlagsMutuallyExclusive("output", "output-directory")
 	cobra.CheckErr(command.MarkFlagDirname("output-directory"))
 	addStaleFlag(command)
+	trustedHeight := addTrustedHeightFlag(command)
 	setMemberAction(command, func(s *memberSession, arguments []string) error {
-		s.client.AllowsLinkedEntries = f.allowsLinkedEntries
+		s.client.AllowsLinkedEntries, s.client.TrustedHeight = f.allowsLinkedEntries, *trustedHeight
 		ids, err := parseEntryIDs(arguments)
 		switch {
 		case err != nil:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"strings"
 
 	"meridian.example/meridian/disclosure"
@@ -30,14 +29,11 @@ type disclosedOutput struct {
 // verifyDisclosure prints no record until the whole input is verified. Since that can exceed
 // the memory, the records wait in a temporary file without a name.
 func (v proofVerifier) verifyDisclosure(input io.Reader) error {
-	file, err := os.CreateTemp("", "meridian-verify-")
+	file, err := createUnnamedFile()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := os.Remove(file.Name()); err != nil {
-		return err
-	}
 	buffer, recordCount := bufio.NewWriter(file), 0
 	encoder := gob.NewEncoder(buffer)
 	var periods []certifiedPeriod

@@ -18,6 +18,11 @@ func addTrustFlags(command *cobra.Command) func() (*ledger.Genesis, error) {
 	return func() (*ledger.Genesis, error) { return config.LoadTrustedGenesis(genesisPath, *checkpointPath) }
 }
 
+// addTrustedHeightFlag adds the flag of a command that writes a proof.
+func addTrustedHeightFlag(command *cobra.Command) *uint64 {
+	return command.Flags().Uint64("trusted-height", 0, "omit the configuration changes up to `HEIGHT`; the proof then needs a --trusted-checkpoint of at least that height")
+}
+
 // formatCertification returns the line that says whose keys a proof relies on.
 func formatCertification(c ledger.Certification) string {
 	status := fmt.Sprintf("not replaced up to the trusted height %d", c.TrustedHeight)

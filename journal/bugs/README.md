@@ -124,6 +124,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A search found an amount after the letters HS](search-amount-after-a-label.md)
 - [A search found opposite signs and ranges](search-signs-and-ranges.md)
 - [A search found other numbers](search-numbers.md)
+- [A search missed X12 messages with the check digit in its own element](search-x12-check-digit.md)
 - [A search missed amounts with European grouping](search-grouped-amounts.md)
 - [A search missed container numbers in CSV rows](search-csv-rows.md)
 - [A search missed names in mixed spellings](search-names.md)
@@ -277,6 +278,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [`cancel` stopped at its first ID](cancel-every-id.md)
 - [`change show` omitted a new order of replicas](hidden-server-order.md)
 - [`checkpoint export` replaced a checkpoint with an older one](checkpoint-export-overwrites-newer.md)
+- [`disclose` failed if its reader paused](disclose-to-paused-reader.md)
 - [`inbox --follow --limit` succeeded despite omissions](followed-inbox-omissions.md)
 - [`store import` turned off a new member's pruning](import-disabled-pruning.md)
 - [`submit` succeeded for a record that was being cancelled](submit-during-a-cancellation.md)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
 
 	"meridian.example/meridian/client"
@@ -62,8 +63,8 @@ func (h blockHandler) getBlock(r *request) error {
 func (h blockHandler) listBlocks(r *request) error {
 	from := r.query.Get("from")
 	fromHeight, limit, isReadableOnly := max(r.parseHeight("from", from), 1), r.parseLimit(), r.parseBool("readable")
-	return h.serveRead(r, h.newLedgerSource(), func() (answer, error) {
-		tipHeight, blocks, size := h.store.Tip().Height, []client.Block{}, 0
+	page, err := h.readPage(r, h.newLedgerSource(), from != "", func(lastHeight uint64) (answer, uint64, error) {
+		tipHeight, blocks, size := min(h.store.Tip().Height, lastHeight), []client.Block{}, 0
 		isFull := func() bool { return len(blocks) == limit || size >= maxPageSize }
 		for !isFull() {
 			height := fromHeight + uint64(len(blocks))
@@ -75,16 +76,24 @@ func (h blockHandler) listBlocks(r *request) error {
 			}
 			block, err := h.describeBlock(height, isReadableOnly)
 			if err != nil {
-				return answer{}, err
+				return answer{}, 0, err
 			}
 			blocks = append(blocks, block)
 			size += len(block.Entries) * ledger.MaxPayloadSize
 		}
 		if from == "" {
 			slices.Reverse(blocks)
-			return answer{value: client.BlockPage{Blocks: blocks, NextHeight: tipHeight + 1}}, nil
+			return answer{value: client.BlockPage{Blocks: blocks, NextHeight: tipHeight + 1}}, 0, nil
 		}
 		page := client.BlockPage{Blocks: blocks, NextHeight: fromHeight + uint64(len(blocks))}
-		return newPageAnswer(page, len(blocks), isFull())
+		result, err := newPageAnswer(page, len(blocks), isFull())
+		if len(blocks) == 0 {
+			return result, 0, err
+		}
+		return result, fromHeight, err
 	})
+	if err != nil {
+		return err
+	}
+	return r.WriteJSON(http.StatusOK, page)
 }

@@ -59,6 +59,7 @@ func (h recordHandler) countDisclosableMatches(r *request) error {
 
 // discloseMatches proves the sealed matches of a filter that it can, and reports the others in a header.
 func (h recordHandler) discloseMatches(r *request) error {
+	trustedHeight := r.parseTrustedHeight()
 	search, from, staleOmission, err := h.parseDisclosureSearch(r)
 	if err != nil {
 		return err
@@ -71,7 +72,7 @@ func (h recordHandler) discloseMatches(r *request) error {
 		r.GetResponseHeader().Set(client.OmissionsHeader, string(must.Get(json.Marshal(all))))
 	}
 	return r.writeValue(http.StatusOK, jsonStream(func(output io.Writer) error {
-		return search.getReader().WriteDisclosure(output, search.listProvableRecords(r, from.scans, func(archive.SavedRecord, error) {}))
+		return search.getReader().WithTrustedHeight(trustedHeight).WriteDisclosure(output, search.listProvableRecords(r, from.scans, func(archive.SavedRecord, error) {}))
 	}))
 }
 

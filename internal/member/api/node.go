@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -23,6 +24,7 @@ type Node interface {
 	NewReadBarrier() public.ReadBarrier
 	CheckCaughtUp(public.ReadBarrier) error
 	CheckTipCurrent(public.ReadBarrier) error
+	GetBarrierTime(public.ReadBarrier) time.Time
 	Changed() <-chan struct{}
 
 	// The next three return nil until the component is open, and GetFailure the cause.

@@ -157,6 +157,7 @@ paths:
       summary: Get a proof that an entry of any author, or a record of this member, is saved.
       parameters:
         - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/TrustedHeight"
         - $ref: "#/components/parameters/Stale"
         - name: allow_linked_entries
           in: query
@@ -177,6 +178,7 @@ paths:
       description: For a packed record, it is the receipt of the entry that completed its pack, and has that entry's ID.
       parameters:
         - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/TrustedHeight"
       requestBody:
         required: true
         content:
@@ -193,6 +195,7 @@ paths:
       summary: Get a receipt for every entry of a record that this member sent or received.
       parameters:
         - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/TrustedHeight"
         - $ref: "#/components/parameters/Stale"
       responses:
         "200":
@@ -226,6 +229,7 @@ paths:
       summary: Get a proof of the author, time and body of a sealed record that this member sent or received.
       parameters:
         - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/TrustedHeight"
         - $ref: "#/components/parameters/Stale"
       responses: &disclosureResponses
         "200":
@@ -243,20 +247,28 @@ paths:
     get:
       operationId: discloseRecords
       summary: Get one disclosure of all sealed records that GET /v1/records finds. At least one filter is required.
-      parameters: &disclosureParameters
-        - {name: through, in: query, description: The cursor in GET /v1/records of the last record to disclose., schema: {type: string}}
+      parameters:
+        - &through {name: through, in: query, description: The cursor in GET /v1/records of the last record to disclose., schema: {type: string}}
         - $ref: "#/components/parameters/Direction"
         - $ref: "#/components/parameters/Counterparty"
         - $ref: "#/components/parameters/Query"
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
         - $ref: "#/components/parameters/Stale"
+        - $ref: "#/components/parameters/TrustedHeight"
       responses: *disclosureResponses
   /v1/disclosure/count:
     get:
       operationId: countDisclosableRecords
       summary: Count the records that GET /v1/disclosure would reveal. Public posts have no disclosure.
-      parameters: *disclosureParameters
+      parameters:
+        - *through
+        - $ref: "#/components/parameters/Direction"
+        - $ref: "#/components/parameters/Counterparty"
+        - $ref: "#/components/parameters/Query"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/Stale"
       responses:
         "200":
           description: The count.
@@ -265,7 +277,7 @@ paths:
   /v1/inbox:
     get:
       operationId: readInbox
-      summary: Read or search the records sealed to this member in ledger order, optionally waiting for one.
+      summary: Read or search the records sealed to this member in the order of delivery, optionally waiting for one.
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Before"
@@ -527,6 +539,11 @@ components:
   parameters:
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
     From: {name: from, in: query, description: The first height., schema: {$ref: "#/components/schemas/Unsigned"}}
+    TrustedHeight:
+      name: trusted_height
+      in: query
+      description: Omits the configuration changes up to this height. The proof then needs a trusted checkpoint of at least that height.
+      schema: {$ref: "#/components/schemas/Unsigned"}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 100}}
     Wait: {name: wait, in: query, description: "How long to block, at most 10m.", schema: {type: string, example: 30s}}
     After: {name: after, in: query, description: The cursor of a page or record., schema: {type: string}}

@@ -23,7 +23,7 @@ type proofHandler struct {
 // serveProof answers with the result of prove for the ledger's ID of the path's record or
 // entry, which must not be an unsaved submission.
 func (h proofHandler) serveProof(r *request, prove func(id ledger.Hash) (answer, error)) error {
-	id := r.parseID()
+	id, trustedHeight := r.parseID(), r.parseTrustedHeight()
 	return h.serveRead(r, h.newRecordSource(componentsAll), func() (answer, error) {
 		// The status is read first, so that "saved but absent" can only mean pruned.
 		status, err := h.findStatus(id)
@@ -43,8 +43,29 @@ func (h proofHandler) serveProof(r *request, prove func(id ledger.Hash) (answer,
 		if err != nil && convertError(err).StatusCode == http.StatusNotFound && status.State == writer.StateSaved {
 			err = newError(http.StatusGone, "%s is saved at height %d, but this node no longer has its proof: %v", id, status.Location.Height, err)
 		}
+		if err == nil {
+			result.value = omitTransitions(result.value, trustedHeight)
+		}
 		return result, err
 	})
+}
+
+func (r *request) parseTrustedHeight() uint64 {
+	return r.parseHeight("trusted_height", r.query.Get("trusted_height"))
+}
+
+// omitTransitions returns the response for a receipt or a list of them, and any other proof as it is.
+func omitTransitions(proof any, trustedHeight uint64) any {
+	switch receipts := proof.(type) {
+	case *ledger.Receipt:
+		receipts.OmitTransitions(trustedHeight)
+	case []*ledger.Receipt:
+		for _, receipt := range receipts {
+			receipt.OmitTransitions(trustedHeight)
+		}
+		return newListStream("receipts", receipts)
+	}
+	return proof
 }
 
 func (h proofHandler) getReceipt(r *request) error {
@@ -101,14 +122,14 @@ func (h proofHandler) listRecordReceipts(r *request) error {
 		_, err := h.findArchivedRecord(id)
 		if outbox := h.node.Writer(); err != nil && convertError(err).StatusCode == http.StatusNotFound && outbox != nil {
 			if receipt, err := outbox.BuildStoredReceipt(id); !errors.Is(err, writer.ErrNotFound) {
-				return newFinalAnswer(newListStream("receipts", []*ledger.Receipt{receipt}), err)
+				return newFinalAnswer([]*ledger.Receipt{receipt}, err)
 			}
 		}
 		if err != nil {
 			return answer{}, err
 		}
 		receipts, err := h.mergeArchives(componentsAll).ListEntryReceipts(id)
-		return newFinalAnswer(newListStream("receipts", receipts), err)
+		return newFinalAnswer(receipts, err)
 	})
 }
 
@@ -159,7 +180,9 @@ func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (_ 
 func (h proofHandler) discloseRecord(r *request) error {
 	return h.serveProof(r, func(id ledger.Hash) (answer, error) {
 		archived, err := h.findArchivedRecord(id)
-		disclosure := jsonStream(func(output io.Writer) error { return h.mergeArchives(componentsAll).DiscloseRecord(output, id) })
+		disclosure := jsonStream(func(output io.Writer) error {
+			return h.mergeArchives(componentsAll).WithTrustedHeight(r.parseTrustedHeight()).DiscloseRecord(output, id)
+		})
 		return answer{value: disclosure, validity: validUnlessForked, archivedHeight: archived.Cursor.Height}, err
 	})
 }

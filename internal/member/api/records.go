@@ -59,8 +59,9 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 		}
 		return search.checkAbsenceDecided()
 	}
-	_, err = h.readFresh(r, from, func() (answer, error) {
+	_, err = h.readPage(r, from, query.After != "", func(lastHeight uint64) (_ answer, firstHeight uint64, _ error) {
 		page = h.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()), listStaleOmission(r, from))
+		page.ScannedHeight = min(page.ScannedHeight, lastHeight)
 		// All sources end at one height, so that the page's cursor skips nothing.
 		search.query.End = archive.Cursor{Height: page.ScannedHeight + 1}
 		isFull, err := h.fillRecordPage(&page, search.listRecords(r.Context()), query.Limit)
@@ -68,18 +69,18 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 			err = h.addOwnRecipients(page.Records)
 		}
 		if err != nil {
-			return answer{}, err
+			return answer{}, 0, err
 		}
 		undecidedHeight := search.findUndecidedHeight() // Whatever is decided by now is among the omissions.
 		omissions, err := search.listOmissions(r.Context(), minHeight, true)
 		if err != nil {
-			return answer{}, err
+			return answer{}, 0, err
 		}
 		if err := completePage(r.Context(), &page, query, search, omissions); err != nil {
-			return answer{}, err
+			return answer{}, 0, err
 		}
 		if err := search.checkCursorBranch(r.Context(), &page); err != nil {
-			return answer{}, err
+			return answer{}, 0, err
 		}
 		result, err := newPageAnswer(page, len(page.Records), isFull && query.Before == "" && !query.ShouldCount)
 		if isFull {
@@ -89,7 +90,10 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 		if undecidedHeight > 0 && undecidedHeight <= result.archivedHeight {
 			result.validity = validIfCurrent
 		}
-		return result, err
+		if len(page.Records) > 0 {
+			firstHeight = must.Get(archive.ParseCursor(page.Records[0].Cursor)).Height
+		}
+		return result, firstHeight, err
 	})
 	return page, err
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/client"
@@ -49,10 +50,12 @@ type Node struct {
 	scans          sync.WaitGroup
 	closeOnce      sync.Once
 	stopScans      context.CancelFunc
+	barrierCount   atomic.Int64
 
-	mutex   sync.Mutex
-	changed chan struct{}
-	health  public.Health
+	mutex       sync.Mutex
+	changed     chan struct{}
+	health      public.Health
+	barrierTime time.Time
 }
 
 // StartNode starts the member with the given roster index on an empty disk, with all
@@ -207,7 +210,27 @@ func (n *Node) CheckTipCurrent(public.ReadBarrier) error {
 }
 
 // NewReadBarrier implements api.Node.
-func (n *Node) NewReadBarrier() public.ReadBarrier { return public.ReadBarrier{} }
+func (n *Node) NewReadBarrier() public.ReadBarrier {
+	n.barrierCount.Add(1)
+	return public.ReadBarrier{}
+}
+
+// GetBarrierCount returns the number of calls of NewReadBarrier.
+func (n *Node) GetBarrierCount() int64 { return n.barrierCount.Load() }
+
+// SetBarrierTime sets the result of GetBarrierTime.
+func (n *Node) SetBarrierTime(ledgerTime time.Time) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.barrierTime = ledgerTime
+}
+
+// GetBarrierTime implements api.Node.
+func (n *Node) GetBarrierTime(public.ReadBarrier) time.Time {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.barrierTime
+}
 
 // GetFailure implements api.Node.
 func (n *Node) GetFailure(string) error { return nil }

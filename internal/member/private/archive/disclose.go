@@ -38,6 +38,12 @@ func (retiredKeyError) Error() string {
 }
 func (retiredKeyError) Unwrap() error { return ErrNoProof }
 
+// WithTrustedHeight returns a reader whose disclosures have disclosure.Writer.TrustedHeight.
+func (r Reader) WithTrustedHeight(height uint64) Reader {
+	r.trustedHeight = height
+	return r
+}
+
 // DiscloseRecord writes the disclosure of the record id.
 func (r Reader) DiscloseRecord(output io.Writer, id ledger.Hash) error {
 	record, err := r.GetRecord(id)
@@ -65,6 +71,7 @@ func newPendingMessage(record *SavedRecord) *pendingMessage {
 func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[SavedRecord, error]) error {
 	chain := r.archives[0].options.Ledger
 	writer := disclosure.NewWriter(output, chain.Tip().LedgerID, chain.GetTransitions)
+	writer.TrustedHeight = r.trustedHeight
 	// A file is in ledger order, so a message waits in queue until no held record can precede it.
 	var queue []*pendingMessage
 	var latest *pendingMessage
@@ -120,11 +127,11 @@ func (r Reader) discloseMessage(writer *disclosure.Writer, pending *pendingMessa
 // preferDirection returns r with the archives of one direction first. The other archive may have a
 // record from another pack.
 func (r Reader) preferDirection(isSent bool) Reader {
-	archives := slices.Clone(r.archives)
-	if archives[0].options.IsSent != isSent {
-		slices.Reverse(archives)
+	if r.archives[0].options.IsSent != isSent {
+		r.archives = slices.Clone(r.archives)
+		slices.Reverse(r.archives)
 	}
-	return Reader{archives}
+	return r
 }
 
 func (r Reader) buildMessage(pending *pendingMessage) (*disclosure.Message, error) {

@@ -97,11 +97,14 @@ type Matcher = textindex.Matcher
 func NewMatcher(text string) *Matcher { return textindex.NewMatcher(text) }
 
 // Reader reads one archive, or several as one. It is safe for concurrent use.
-type Reader struct{ archives []*Archive }
+type Reader struct {
+	archives      []*Archive
+	trustedHeight uint64
+}
 
 // Merge returns the timeline of archives. A record that several of them hold appears once, from
 // the first, or as received if it has version 3. Searches end at the lowest scanned height, so that a cursor skips nothing.
-func Merge(archives ...*Archive) Reader { return Reader{archives} }
+func Merge(archives ...*Archive) Reader { return Reader{archives: archives} }
 
 // GetRecord returns the record whose ID or RequestID is id, or that id repeated.
 func (r Reader) GetRecord(id ledger.Hash) (SavedRecord, error) {
