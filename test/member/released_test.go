@@ -13,7 +13,7 @@ import (
 func TestReleasedClientsStillWork(parent *testing.T) {
 	testutil.SkipIfShort(parent)
 	// The first release cannot hash a later block header, so it reads no receipt or checkpoint.
-	for commit, readsProofs := range map[string]bool{"edd0bbd": false, "1436264": true, "359ac9d": true} {
+	for commit, readsProofs := range map[string]bool{"edd0bbd": false, "1436264": true, "359ac9d": true, "b02b658": true} {
 		t := newMemberTest(parent, 2)
 		archive, program := filepath.Join(t.directory, "source.tar"), filepath.Join(t.directory, "program")
 		output, err := exec.CommandContext(t.ctx, "git", "-C", "../..", "archive", "--output", archive, commit).CombinedOutput()

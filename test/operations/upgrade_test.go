@@ -38,15 +38,17 @@ type release struct {
 	logLevel, refusalText string
 	// hasLargeTable is true if its default table ignores the size of the roster.
 	hasLargeTable bool
+	// hasPacks is true if it packs and cancels records, and ordersRecords if it orders those without an ordering key.
+	hasPacks, ordersRecords bool
 }
 
 const upgradeAdvice = "upgrade the older of the two programs"
 
 var releases = []release{
-	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true},
-	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false},
-	{"359ac9d", "internal/server/replica/certify.go", "info", upgradeAdvice, false},
-	{"b02b658", "internal/server/replica/certify.go", "info", upgradeAdvice, false},
+	{"edd0bbd", "internal/replica/certify.go", "debug", "tls: no application protocol", true, false, false},
+	{"1436264", "internal/server/replica/certify.go", "info", upgradeAdvice, false, true, true},
+	{"359ac9d", "internal/server/replica/certify.go", "info", upgradeAdvice, false, true, false},
+	{"b02b658", "internal/server/replica/certify.go", "info", upgradeAdvice, false, true, true},
 }
 
 // buildProgram builds the release from the repository's history.
@@ -140,9 +142,16 @@ func (r release) checkUpgrade(t *testing.T) {
 	oldPage, err := d.nodes["customs"].client.ReadInbox(t.Context(), client.InboxQuery{})
 	d.requireSuccess(err)
 
+	var stored *storedOutbox
+	if r.hasPacks {
+		stored = d.fillOutbox()
+	}
 	uncertified := d.submitEntry("carrier", uncertifiedPayload)
 	d.waitForLogText(uncertifiedPayload, listReplicaNames("west")...)
 	d.waitForRounds(1)
+	if r.hasPacks {
+		stored.requirePartlySaved()
+	}
 	oldTip := d.getBlock(d.getHeight())
 	queued := d.submitEntry("carrier", "queued record", "customs")
 	d.submitEntry("forwarder", "queued entry")
@@ -188,6 +197,9 @@ func (r release) checkUpgrade(t *testing.T) {
 		d.waitForEmptyOutbox(name)
 		_, err := d.nodes[name].client.GetBlock(t.Context(), 1)
 		d.requireSuccess(err)
+	}
+	if r.hasPacks {
+		stored.checkUpgraded(r.ordersRecords)
 	}
 	payloads := slices.DeleteFunc(d.listPayloads(), func(payload string) bool { return len(payload) == ledger.MaxPayloadSize })
 	slices.Sort(payloads)
