@@ -33,6 +33,8 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Table geometry and peeling](table.md)
 - [Attempt encryption](envelope.md)
 - [Sealed records and the inbox](seal.md)
+- [Packs of version 3, and delivery by position](record-format.md)
+- [Compressing a port's list](record-compression.md)
 - [Packs, receipts and disclosures](packs.md)
 - [Proofs that show one entry of a pack](pack-proofs.md)
 - [One curve library](curve-library.md)

@@ -11,9 +11,28 @@ import (
 type OpenedPack struct {
 	// Records is empty if the pack only fills a position.
 	Records []OpenedRecord
+	Outline Outline
+}
 
-	id   PackID
-	tree *paddedTree
+// Outline is what a proof of any record of a pack needs. Storing it saves decompressing the pack again.
+type Outline struct {
+	_  struct{} `cbor:",toarray"`
+	ID PackID
+	// Leaves[i] and Salts[i] are those of record i.
+	Leaves []ledger.Hash
+	Salts  []IDSalt
+}
+
+// NewProver returns the prover of the pack's records.
+func (o *Outline) NewProver() PackProver {
+	tree := buildPaddedTree(Key(o.ID), o.Leaves)
+	return func(recordIndex, entryIndex int) (*ledger.PackProof, error) {
+		proof, err := tree.proveLeaf(recordIndex, o.ID.computeSalt(entryIndex))
+		if err == nil {
+			proof.Version = ledger.PackVersion
+		}
+		return proof, err
+	}
 }
 
 // OpenPack decodes the pack of author that consists of entries, in order. keys[i] is the entry key of
@@ -40,18 +59,19 @@ func openPack(ledgerID ledger.Hash, author uint32, entries []ledger.Entry, dataK
 	if err != nil {
 		return nil, err
 	}
-	pack, leaves := &OpenedPack{Records: make([]OpenedRecord, len(records)), id: id}, make([]ledger.Hash, len(records))
+	leaves := make([]ledger.Hash, len(records))
+	pack := &OpenedPack{Records: make([]OpenedRecord, len(records)), Outline: Outline{ID: id, Leaves: leaves, Salts: make([]IDSalt, len(records))}}
 	for index, record := range records {
 		yield.call()
-		leaves[index] = record.computeLeaf(ledgerID, author)
+		leaves[index], pack.Outline.Salts[index] = record.computeLeaf(ledgerID, author), record.GetSalt()
 		pack.Records[index] = OpenedRecord{
 			ID: ledger.ComputePackedID(leaves[index]), RequestID: record.ComputeRequestID(author),
 			Tag: record.Tag, IDSalt: record.GetSalt(), Fields: record.Fields, Body: record.Body,
 		}
 	}
-	pack.tree = buildPaddedTree(Key(id), leaves)
+	root := buildPaddedTree(Key(id), leaves).getRoot()
 	for index, entry := range entries {
-		if ledger.Hash(entry.Payload) != ledger.ComputeEntryCommitment(pack.tree.getRoot(), id.computeSalt(index)) {
+		if ledger.Hash(entry.Payload) != ledger.ComputeEntryCommitment(root, id.computeSalt(index)) {
 			return nil, fmt.Errorf("commitment of entry %d does not match the pack's records", index)
 		}
 	}
@@ -78,13 +98,4 @@ func joinData(entries []ledger.Entry, dataKeys []Key) (id PackID, data []byte, _
 		data = append(data, entryData...)
 	}
 	return id, data, nil
-}
-
-// ProveRecord returns the proof that the entry entryIndex commits to Records[recordIndex].
-func (p *OpenedPack) ProveRecord(recordIndex, entryIndex int) (*ledger.PackProof, error) {
-	proof, err := p.tree.proveLeaf(recordIndex, p.id.computeSalt(entryIndex))
-	if err == nil {
-		proof.Version = ledger.PackVersion
-	}
-	return proof, err
 }

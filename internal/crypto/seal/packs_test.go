@@ -2,7 +2,6 @@ package seal
 
 import (
 	"bytes"
-	"compress/flate"
 	"crypto/ecdh"
 	"crypto/sha256"
 	"encoding/json"
@@ -13,9 +12,9 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
+	"meridian.example/meridian/internal/crypto/seal/compressor"
 	"meridian.example/meridian/internal/crypto/seal/sealtest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
@@ -78,6 +77,7 @@ func requireOpenedRecords(t *testing.T, parts []*Part, entries []ledger.Entry, r
 	pack, err := openParts(parts, entries)
 	testutil.RequireSuccess(t, err)
 	testutil.RequireEqual(t, "record count", len(pack.Records), len(records))
+	prove := pack.Outline.NewProver()
 	for index, record := range records {
 		expected := OpenedRecord{
 			ID: record.ComputeID(author.LedgerID, author.Index), RequestID: record.ComputeRequestID(author.Index),
@@ -87,7 +87,7 @@ func requireOpenedRecords(t *testing.T, parts []*Part, entries []ledger.Entry, r
 			t.Fatalf("record %d differs from the sealed one", index)
 		}
 		entryIndex := index % len(entries)
-		proof := must.Get(pack.ProveRecord(index, entryIndex))
+		proof := must.Get(prove(index, entryIndex))
 		testutil.RequireSuccess(t, proof.Verify(author.LedgerID, []ledger.IncludedEntry{{Entry: entries[entryIndex]}}))
 		testutil.RequireEqual(t, "proved ID", ledger.ComputePackedID(proof.Leaf), expected.ID)
 	}
@@ -238,12 +238,12 @@ func TestPacksThatDifferInAnyInputShareNoKey(t *testing.T) {
 func TestIDsAndKeysDoNotNeedTheCompressor(t *testing.T) {
 	records := generateEvents(30)
 	saved := sealRecords(records, listRecipients(1))
-	newCompressor := groupCompressors.New
-	defer func() { groupCompressors = sync.Pool{New: newCompressor} }()
-	groupCompressors = sync.Pool{New: func() any { return must.Get(flate.NewWriterDict(nil, flate.HuffmanOnly, dictionary)) }}
+	for index := range records {
+		records[index].Group = 0 // This changes the compressor's output.
+	}
 	resealed := listLedgerEntries(sealRecords(records, listRecipients(1)))
 	if len(resealed) <= len(saved) {
-		t.Fatalf("the other compressor needs %d entries, expected more than %d", len(resealed), len(saved))
+		t.Fatalf("the isolated records need %d entries, expected more than %d", len(resealed), len(saved))
 	}
 	requireOpenedRecords(t, openReceived(reader, 1, resealed), resealed, records)
 	for _, entry := range saved {
@@ -289,9 +289,9 @@ func TestDisclosedKeysHideTheRequestTag(t *testing.T) {
 
 // encodeGroupData returns the data of one entry with recordCount records, whose group expands to group.
 func encodeGroupData(recordCount int, group []byte) []byte {
-	compressed, _ := compressGroup([][]byte{group}, 0, nil)
-	records := make([]Record, recordCount)
-	return Contents{RecordCount: recordCount, EntryCount: 1, records: records, groups: compressed}.encode(newNote(0, nil, records))
+	records, encoder := make([]Record, recordCount), new(compressor.Encoder)
+	defer encoder.Close()
+	return Contents{RecordCount: recordCount, EntryCount: 1, records: records, last: encoder.Append(group, func() {})}.encode(newNote(0, nil, records))
 }
 
 func TestMalformedPackIsRefused(t *testing.T) {
@@ -308,7 +308,7 @@ func TestMalformedPackIsRefused(t *testing.T) {
 		"follows the last record":           encodeGroupData(1, slices.Concat(valid, valid)),
 		"decompress record 1":               encodeGroupData(2, valid),
 		"truncated":                         encodeGroupData(1, valid[:4]),
-		"expansion limit":                   encodeGroupData(1, make([]byte, maxEncodedRecordSize+1)),
+		"expand to 1 to 66564":              encodeGroupData(1, make([]byte, maxEntryCost+1)),
 		"not canonical":                     encodeGroupData(1, []byte{0, 1, 0xa0, 0, 0, 'a'}),
 		"unknown field":                     encodeGroupData(1, []byte{0, 3, 0xa1, 23, 0, 0, 0, 'a'}),
 		"control characters":                encodeGroupData(1, []byte{0, 4, 0xa1, 1, 0x61, 0x1b, 0, 0, 'a'}),
@@ -368,12 +368,12 @@ func TestEventsTakeFewEntries(t *testing.T) {
 	testutil.RequireEqual(t, "entries of one event", len(sealRecords([]Record{event}, listRecipients(1, 2, 3))), 1)
 	sharedCount, shipperEntryCount := countListEntries(events, 1000)
 	t.Logf("%d entries for all, %d for the shippers", sharedCount, shipperEntryCount)
-	if maxCount := 8 * 360; sharedCount+shipperEntryCount > maxCount {
+	if maxCount := 8 * 240; sharedCount+shipperEntryCount > maxCount {
 		t.Errorf("10,000 events take %d and %d entries, expected at most %d in all", sharedCount, shipperEntryCount, maxCount)
 	}
 }
 
-// storedPack pins decryption, and with it the dictionary. The compressor's output may change.
+// storedPack pins the format.
 type storedPack struct {
 	Members  []ledger.Member `json:"members"`
 	SealKey  ledger.Hash     `json:"private_seal_key_of_member_1"`
@@ -397,7 +397,6 @@ func (p *storedPack) decrypt() {
 
 func TestStoredPackOpens(t *testing.T) {
 	const path = "testdata/pack-version3.json"
-	testutil.RequireEqual(t, "hash of the dictionary", ledger.Hash(sha256.Sum256(dictionary)).String(), "cb10c2578e2d63f0a8c4f33e0596aacf3f405350a76ff52d3785b917aa4cc5cc")
 	pack := storedPack{Members: roster[:3], SealKey: ledger.Hash(fixture.Members[1].SealKey.Bytes()), Secret: author.Secret}
 	if testutil.ShouldUpdate() {
 		linked := Record{Tag: RequestTag{1}, Salt: IDSalt{2}, Fields: Fields{"TSTU4100237", ledger.Hash{3}, ledger.Hash{4}}, Body: generateBytes(1, 500), IsPartial: true}

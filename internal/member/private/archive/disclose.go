@@ -139,13 +139,9 @@ func (r Reader) buildMessage(pending *pendingMessage) (*disclosure.Message, erro
 	if err != nil {
 		return nil, err
 	}
-	first := disclosure.Record{
-		ID: stored.ID, Author: stored.Author, IsAuthorKeyRetired: stored.IsAuthorKeyRetired, Body: stored.Body,
-		Height: cmp.Or(stored.Details.Completion, stored.Cursor).Height, Round: stored.Round, Time: time.Unix(0, stored.UnixNanoseconds).UTC(),
-	}
-	message, entries := &disclosure.Message{Records: []disclosure.Claim{{Record: first}}}, e.entries
+	message, entries := &disclosure.Message{Records: []disclosure.Claim{stored.buildClaim()}}, e.entries
 	if stored.IsPacked {
-		message.Records, entries, err = e.provePackedRecords(first, pending.ids)
+		message.Records, entries, err = e.provePackedRecords(stored, pending.ids)
 		if err != nil {
 			return nil, err
 		}
@@ -179,26 +175,34 @@ func (e *storedEntry) getDisclosedKey(isSingleRecord bool) []byte {
 	return keys.Signature[:]
 }
 
-// provePackedRecords returns the claims about the records ids, which are in the order of their pack, and
-// the entries that they need. template has their author and their block. A pack of version 3 with one
-// record is disclosed whole, which proves that the body is saved.
-func (e *evidence) provePackedRecords(template disclosure.Record, ids []ledger.Hash) (claims []disclosure.Claim, _ []*storedEntry, _ error) {
-	pack, err := e.openPack()
+func (r *storedRecord) buildClaim() disclosure.Claim {
+	return disclosure.Claim{Record: disclosure.Record{
+		ID: r.ID, Author: r.Author, IsAuthorKeyRetired: r.IsAuthorKeyRetired, Fields: disclosure.Fields(r.Details.Fields), Body: r.Body,
+		Height: cmp.Or(r.Details.Completion, r.Cursor).Height, Round: r.Round, Time: time.Unix(0, r.UnixNanoseconds).UTC(),
+	}}
+}
+
+// provePackedRecords returns the claims about the records ids, which are in the order of their pack and
+// begin with first, and the entries that they need. A pack of version 3 with one record is disclosed whole,
+// which proves that the body is saved.
+func (e *evidence) provePackedRecords(first *storedRecord, ids []ledger.Hash) (claims []disclosure.Claim, _ []*storedEntry, _ error) {
+	pack, err := e.openPack(first)
 	if err != nil {
 		return nil, nil, err
 	}
-	index := 0
+	if len(pack.ids) == 1 && e.entries[0].Part != nil {
+		return []disclosure.Claim{first.buildClaim()}, e.entries, nil
+	}
 	for _, id := range gate.All(ids) {
-		index = pack.findRecord(id, index)
-		claim := disclosure.Claim{Record: template}
+		stored, err := e.source.findRecord(id)
+		if err := e.source.checkResult(err); err != nil || stored == nil {
+			return nil, nil, cmp.Or(err, ErrNotFound)
+		}
+		claim, index := stored.buildClaim(), slices.Index(pack.ids, id)
 		if claim.Pack, err = pack.proveRecord(index); err != nil {
 			return nil, nil, err
 		}
-		record := &pack.records[index]
-		claim.ID, claim.Body, claim.Fields, claim.RequestTag = id, record.Body, disclosure.Fields(record.Fields), record.IDSalt[:]
-		if len(pack.records) == 1 && e.entries[0].Part != nil {
-			return []disclosure.Claim{{Record: claim.Record}}, e.entries, nil
-		}
+		claim.RequestTag = pack.salts[index][:]
 		claims = append(claims, claim)
 	}
 	return claims, pack.entries, nil

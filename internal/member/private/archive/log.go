@@ -34,6 +34,7 @@ type item struct {
 	Run           *storedRun           `cbor:"8,keyasint,omitempty"`
 	Holds         *storedHolds         `cbor:"9,keyasint,omitempty"`
 	PartialCopies *storedPartialCopies `cbor:"10,keyasint,omitempty"`
+	Outline       *seal.Outline        `cbor:"11,keyasint,omitempty"`
 }
 
 // storedEntry is a public or sealed entry with its audit path.
@@ -117,7 +118,8 @@ type recordDetails struct {
 	Completion Cursor `cbor:"2,keyasint,omitzero"`
 	FollowsGap bool   `cbor:"3,keyasint,omitzero"`
 	// IsSelfAddressed is set for a sent record that the member also receives.
-	IsSelfAddressed bool `cbor:"4,keyasint,omitzero"`
+	IsSelfAddressed bool  `cbor:"4,keyasint,omitzero"`
+	OutlineOffset   int64 `cbor:"5,keyasint,omitzero"`
 }
 
 // storedAlias is the ID of a repetition, which was not archived again.

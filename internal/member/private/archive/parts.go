@@ -53,8 +53,12 @@ func (t *Transaction) deliverPack(pack completePack, to *delivery) error {
 		return err
 	}
 	opened, _ := openParts(t.base.state.LedgerID, entries)
-	if opened == nil {
+	if opened == nil || len(opened.Records) == 0 {
 		return nil
+	}
+	outlineOffset, err := t.appendItem(item{Outline: &opened.Outline})
+	if err != nil {
+		return err
 	}
 	first := entries[0].Part
 	partial := storedPartialCopies{IsSelfAddressed: slices.Contains(first.Note.Recipients, first.Author)}
@@ -62,7 +66,7 @@ func (t *Transaction) deliverPack(pack completePack, to *delivery) error {
 		stored := storedRecord{
 			ID: record.ID, RequestID: record.RequestID, Author: to.author, Cursor: to.cursor, Round: pack.Round, UnixNanoseconds: pack.UnixNanoseconds,
 			IsPacked: true, MessageOffset: pack.MessageOffset, Body: record.Body,
-			Details: recordDetails{Fields: record.Fields, FollowsGap: to.followsGap},
+			Details: recordDetails{Fields: record.Fields, FollowsGap: to.followsGap, OutlineOffset: outlineOffset},
 		}
 		to.cursor.PackIndex++
 		if !pack.Completion.hasEntryOf(to.cursor) {

@@ -81,24 +81,30 @@ func (e *evidence) readInclusion(entries []*storedEntry) (inclusion ledger.Inclu
 // packEvidence proves the records of one pack.
 type packEvidence struct {
 	// entries holds those that a proof must show.
-	entries     []*storedEntry
-	records     []seal.OpenedRecord
+	entries []*storedEntry
+	// ids[i] and salts[i] are those of record i.
+	ids         []ledger.Hash
+	salts       []seal.IDSalt
 	proveRecord func(recordIndex int) (*ledger.PackProof, error)
 }
 
-// openPack selects the entry that completed the pack, whose block gives the records their time.
-func (e *evidence) openPack() (*packEvidence, error) {
+// openPack returns the evidence of the pack of stored. It selects the entry that completed the pack, whose
+// block gives the records their time.
+func (e *evidence) openPack(stored *storedRecord) (*packEvidence, error) {
 	last := e.getLastEntry()
 	pack, prove := &packEvidence{entries: []*storedEntry{last}}, seal.PackProver(nil)
 	pack.proveRecord = func(recordIndex int) (*ledger.PackProof, error) {
 		return prove(recordIndex, slices.Index(e.entries, last))
 	}
 	if last.Part != nil {
-		opened, err := openParts(e.source.state.LedgerID, e.entries)
+		outline, err := readField(e.source.log, stored.Details.OutlineOffset, func(i *item) *seal.Outline { return i.Outline })
 		if err != nil {
-			return nil, err
+			return nil, e.source.checkResult(err)
 		}
-		pack.records, prove = opened.Records, opened.ProveRecord
+		for _, leaf := range outline.Leaves {
+			pack.ids = append(pack.ids, ledger.ComputePackedID(leaf))
+		}
+		pack.salts, prove = outline.Salts, outline.NewProver()
 		return pack, nil
 	}
 	message, err := assembleMessage(e.source.state.LedgerID, e.entries)
@@ -108,16 +114,11 @@ func (e *evidence) openPack() (*packEvidence, error) {
 	if !message.IsProvedByOneEntry() {
 		pack.entries = e.entries
 	}
-	pack.records, prove, err = message.DecodeRecords()
-	return pack, err
-}
-
-// findRecord returns the lowest index from start on of the record id, or -1.
-func (p *packEvidence) findRecord(id ledger.Hash, start int) int {
-	if index := slices.IndexFunc(p.records[start:], func(record seal.OpenedRecord) bool { return record.ID == id }); index >= 0 {
-		return start + index
+	records, prove, err := message.DecodeRecords()
+	for _, record := range records {
+		pack.ids, pack.salts = append(pack.ids, record.ID), append(pack.salts, record.IDSalt)
 	}
-	return -1
+	return pack, err
 }
 
 // listTransitions returns all known transitions. It fails if the ledger copy was replaced and
@@ -156,11 +157,11 @@ func (r Reader) GetReceipt(id ledger.Hash) (*ledger.Receipt, error) {
 	if stored == nil || !stored.IsPacked {
 		return e.buildReceipt(e.selectReceiptEntries(), nil)
 	}
-	pack, err := e.openPack()
+	pack, err := e.openPack(stored)
 	if err != nil {
 		return nil, err
 	}
-	proof, err := pack.proveRecord(pack.findRecord(stored.ID, 0))
+	proof, err := pack.proveRecord(slices.Index(pack.ids, stored.ID))
 	if err != nil {
 		return nil, err
 	}
