@@ -8,6 +8,9 @@ const (
 	ResourceNone Resource = iota
 	ResourceLink
 	ResourceProcessors
+	ResourceDisk
+	// ResourceCount is the number of values.
+	ResourceCount = iota
 )
 
 // ResourceUse has the means of a few seconds.
@@ -33,6 +36,8 @@ type ServerLoad struct {
 	OverdueCount uint32 `json:"overdue_member_count"`
 	// StrideShift was in force during the measurement.
 	StrideShift uint8 `json:"stride_shift"`
+	// SyncMilliseconds is the duration of the latest slow write to the disk, or 0.
+	SyncMilliseconds uint32 `json:"slow_sync_milliseconds"`
 	// Bottleneck is ResourceNone unless the server is overloaded.
 	Bottleneck Resource `cbor:"bottleneck" json:"-"`
 }

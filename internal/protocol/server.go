@@ -54,6 +54,28 @@ type ServerStatus struct {
 	// Ejected has the servers of its own group that the sender, a replica, votes to eject, and those
 	// that the other groups have ejected.
 	Ejected ServerSet
+	// HasResigned is true while the sender, a replica, does not reach the aggregator of a lower group.
+	HasResigned bool
+	// Nomination is the vote of the sender, a replica, for the aggregator of its group.
+	Nomination Nomination
+	// Lag is the part of a round by which the sender's transfers or computations for its members are too slow.
+	Lag time.Duration
+}
+
+// Nomination names the replica Index as the aggregator from FirstRound on, and PreviousIndex before
+// that. The zero value names nobody.
+type Nomination struct {
+	_                    struct{} `cbor:",toarray"`
+	FirstRound           uint64
+	Index, PreviousIndex uint8
+}
+
+// GetIndex returns the nominee for round.
+func (n Nomination) GetIndex(round uint64) uint8 {
+	if round < n.FirstRound {
+		return n.PreviousIndex
+	}
+	return n.Index
 }
 
 // Candidate is the result of one round before ordering and decryption.

@@ -12,3 +12,15 @@ func (s *ServerSet) Add(id ledger.ServerID) { s[id.Group][id.Index/8] |= 1 << (i
 func (s *ServerSet) Contains(id ledger.ServerID) bool {
 	return s[id.Group][id.Index/8]>>(id.Index%8)&1 != 0
 }
+
+// ContainsAll reports whether the set has every server of other.
+func (s *ServerSet) ContainsAll(other *ServerSet) bool {
+	for group := range s {
+		for index, bits := range other[group] {
+			if bits&^s[group][index] != 0 {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -2,11 +2,11 @@ package server
 
 import (
 	"errors"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/server/aggregator"
-	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -36,7 +36,7 @@ func (s *Server) applyConfiguration() {
 		s.recorder.Logger.Error("the server cannot take its role", "error", err)
 		s.identity = nil
 	}
-	s.aggregator, s.elector, s.loopback = nil, nil, nil
+	s.aggregator, s.loopback = nil, nil
 	if s.replica != nil {
 		s.replica.SetIdentity(s.identity)
 	}
@@ -51,11 +51,11 @@ func (s *Server) applyConfiguration() {
 		return
 	}
 	s.detector.Configure(s.identity)
-	s.elector = liveness.NewElector(s.detector)
+	s.elector.Configure()
 	if s.options.Storage != nil {
 		s.aggregator = aggregator.New(aggregator.Options{
 			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
-			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected, WasCongested: s.detector.WasCongested,
+			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected, WasCongested: func(time.Duration) bool { return s.detector.IsCongested() },
 			IsRoundUnused: func(round uint64) bool { return s.replica == nil || s.replica.MayLeaveOutRound(round) },
 		})
 	}
@@ -106,7 +106,7 @@ func (s *Server) listAssignedWorkers() []ledger.ServerID {
 			if suppliers[int(id.Index)%len(suppliers)] == s.identity.Self {
 				assigned = append(assigned, id)
 			}
-		case id == s.identity.Self || s.detector.IsReady(id):
+		case id == s.identity.Self || s.detector.IsAvailable(id):
 			suppliers = append(suppliers, id)
 		}
 	}

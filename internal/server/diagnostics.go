@@ -24,6 +24,8 @@ type Report struct {
 	Name        string          `json:"name"`
 	Group       string          `json:"group"`
 	IsReachable bool            `json:"reachable"`
+	// IsEjected means that the server's group does without it, because it is or was down or slow.
+	IsEjected bool `json:"ejected"`
 	// Failure is the cause for a peer that has been unreachable for some seconds.
 	Failure string `json:"failure,omitempty"`
 	// Load is nil without a recent heartbeat.
@@ -40,6 +42,7 @@ type diagnostics struct {
 	overload       string
 	overloadTime   time.Duration
 	aggregatorName string
+	ejected        protocol.ServerSet
 }
 
 // ListReports returns the latest reports, the server's own one first. It never blocks.
@@ -75,7 +78,7 @@ func (s *Server) updateDiagnostics(now time.Duration) {
 
 func (s *Server) buildReport(id ledger.ServerID) Report {
 	server, _ := s.tip.Configuration.GetServer(id)
-	report := Report{ID: id, Name: server.Name, Group: s.tip.Configuration.Groups[id.Group].Name, IsReachable: s.detector.IsLive(id)}
+	report := Report{ID: id, Name: server.Name, Group: s.tip.Configuration.Groups[id.Group].Name, IsReachable: s.detector.IsLive(id), IsEjected: s.detector.IsEjected(id)}
 	if load, isKnown := s.detector.GetLoad(id); isKnown {
 		report.Load = &load
 	}
@@ -114,6 +117,7 @@ func (s *Server) raiseServerAlarms(group uint8, reports []Report, now time.Durat
 	}
 	s.raiseOverloadAlarm(telemetry.AlarmLinkOverload, overloaded[protocol.ResourceLink], now)
 	s.raiseOverloadAlarm(telemetry.AlarmProcessorOverload, overloaded[protocol.ResourceProcessors], now)
+	s.raiseOverloadAlarm(telemetry.AlarmDiskOverload, overloaded[protocol.ResourceDisk], now)
 }
 
 // raiseOverloadAlarm describes the first of reports, which have one group and bottleneck, and names the others.
@@ -127,6 +131,16 @@ func (s *Server) raiseOverloadAlarm(kind telemetry.AlarmKind, reports []Report, 
 	}
 	s.diagnostics.overload, s.diagnostics.overloadTime = message, now
 	s.recorder.RaiseAlarm(kind, reports[0].ID.Group, message)
+}
+
+// logEjections records the changes in this server's group.
+func (s *Server) logEjections(ejected protocol.ServerSet) {
+	for _, id := range s.tip.Configuration.ListServers(s.identity.Self.Group) {
+		if isEjected := ejected.Contains(id); isEjected != s.diagnostics.ejected.Contains(id) && s.isReady {
+			s.recorder.Logger.Info("ejection changed", "server", protocol.ListServerNames(s.tip.Configuration, id)[0], "ejected", isEjected)
+		}
+	}
+	s.diagnostics.ejected = ejected
 }
 
 func (s *Server) logAggregator() {

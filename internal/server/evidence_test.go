@@ -85,8 +85,7 @@ func TestServerWithoutQuorumTakesNoBlockFromMembers(t *testing.T) {
 	h, chain, member := startOutdatedServer(t)
 	testutil.RequireSuccess(t, member.DeliverFrame(witness.KindProof, encodeProof(chain.Blocks[9])))
 	h.advanceClock(2 * restoreDelay)
-	h.host.Elapsed += liveness.FailureTimeout
-	must.Get(h.Tick())
+	h.silencePeers(liveness.FailureTimeout)
 	testutil.RequireSuccess(t, member.DeliverFrame(witness.KindUpload, encodeUpload(chain.Blocks...)))
 	testutil.RequireEqual(t, "height", h.GetStatus().Tip.Height, 0)
 }

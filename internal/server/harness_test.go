@@ -82,6 +82,15 @@ func (h *harness) advanceClock(duration time.Duration) {
 	}
 }
 
+// silencePeers runs the server for duration, while no peer answers.
+func (h *harness) silencePeers(duration time.Duration) {
+	for range duration / maxTickDelay {
+		h.host.Elapsed += maxTickDelay
+		_, err := h.Tick()
+		testutil.RequireSuccess(h.t, err)
+	}
+}
+
 func (h *harness) answerMessage(peer ledger.ServerID, encoded []byte) {
 	var message protocol.Message
 	testutil.RequireSuccess(h.t, codec.Unmarshal(encoded, &message))

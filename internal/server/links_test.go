@@ -18,7 +18,7 @@ import (
 
 func TestRestartOfASilentPeerCausesOneRedial(t *testing.T) {
 	h, peer := startAggregator(t, ledgertest.New(ledgertest.Options{})), ledger.ServerID{Group: 1}
-	h.host.Elapsed += liveness.FailureTimeout
+	h.silencePeers(liveness.FailureTimeout)
 	for _, step := range []struct {
 		incarnation   uint64
 		expectsRedial bool

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/capacity"
+	"meridian.example/meridian/internal/server/worker"
 )
 
 const (
@@ -19,19 +20,68 @@ const (
 	saturatedUse = 0.9
 	// maxStalledPercent is the share of stalls from which they explain a symptom.
 	maxStalledPercent = 20
+	// minSlowDuration is the time from which one write to the disk, the stalls of one round or the
+	// delay of the typical heartbeat explain a symptom.
+	minSlowDuration = 100 * time.Millisecond
+	// toleratedSlowDivisor gives the share of a worker's transfers that may be slow without a lag.
+	toleratedSlowDivisor = 4
 )
 
 // loadMonitor is what the server knows about its own resources.
 type loadMonitor struct {
 	load protocol.ServerLoad
-	// round is the latest one that measureLoad has seen.
-	round uint64
+	// computeLag is the part of the latest used round, beyond half, that work for members took.
+	computeLag time.Duration
+	// stallTime is the monotonic time at which the latest stall ended.
+	stallTime time.Duration
+	// round is the latest one that measureLoad has seen, at the monotonic roundTime.
+	round     uint64
+	roundTime time.Duration
+	// busyDuration was Options.GetBusyDuration then, and the server has since not run for stalledDuration.
+	busyDuration, stalledDuration time.Duration
+	// wasLinkSlow is true if the server has since had slow transfers, or lost the quorum of its group.
+	wasLinkSlow bool
 	// measurementTime is the monotonic time of the latest call of Options.MeasureResources.
 	measurementTime time.Duration
 	// symptoms has bit i set if the server seemed overloaded i used rounds ago.
 	symptoms uint16
-	// processorShortages is the same for processors that were too busy. A symptom can follow its cause by seconds.
-	processorShortages uint8
+	// shortages has the same for each resource that was slow. A symptom can follow its cause by seconds.
+	shortages [protocol.ResourceCount]uint8
+}
+
+// roundSample describes the time between two report deadlines.
+type roundSample struct {
+	duration, busyDuration, stalledDuration, syncDuration time.Duration
+	// isLedgerSlow means that rounds are overdue or left out.
+	isLedgerSlow, isEjected bool
+	// isCongested and isDelayed mean that most peers' heartbeats are very late, and late or lost.
+	isCongested, isDelayed bool
+}
+
+func (s *Server) discountStall() {
+	if stall := s.detector.DiscountStall(); stall > 0 {
+		s.diagnostics.stalledDuration += stall
+		s.diagnostics.stallTime = s.options.Host.Now()
+	}
+}
+
+// computeLinkLag expresses the excess of slow transfers as a part of roundDuration.
+func computeLinkLag(backlog worker.Backlog, roundDuration time.Duration) time.Duration {
+	excessCount := backlog.SlowCount - max(1, backlog.TotalCount/toleratedSlowDivisor)
+	return roundDuration * time.Duration(max(0, excessCount)) / time.Duration(max(1, backlog.TotalCount))
+}
+
+// measureLag returns ServerStatus.Lag. It runs once per heartbeat.
+func (s *Server) measureLag() time.Duration {
+	m, roundDuration := &s.diagnostics.loadMonitor, s.tip.Configuration.Parameters.RoundDuration
+	inbound, outbound := s.worker.MeasureBacklog()
+	linkLag := computeLinkLag(outbound, roundDuration)
+	// Peers measure a stall themselves, and its effect on the parts of a round must not count again.
+	if s.options.Host.Now()-m.stallTime > roundDuration {
+		linkLag = max(linkLag, computeLinkLag(inbound, roundDuration))
+	}
+	m.wasLinkSlow = m.wasLinkSlow || linkLag > 0 || s.hasJoinedRounds && s.detector.GetGroupsWithoutQuorum()>>s.identity.Self.Group&1 != 0
+	return max(linkLag, m.computeLag)
 }
 
 // measureLoad updates the server's load after the report deadline of each used round.
@@ -46,38 +96,79 @@ func (s *Server) measureLoad(now time.Duration) {
 		m.load.ResourceUse = s.options.MeasureResources()
 		m.measurementTime, m.load.StrideShift = now, s.getStrideShift(round)
 	}
-	m.updateBottleneck(len(s.supervision.diagnoses) > 1 || s.getStrideShift(round) > 0, s.detector.IsOwnLinkCongested())
+	sample := roundSample{
+		duration: now - m.roundTime, stalledDuration: m.stalledDuration,
+		isLedgerSlow: len(s.supervision.diagnoses) > 1 || s.getStrideShift(round) > 0, isEjected: s.detector.IsEjected(s.identity.Self),
+		isCongested: s.detector.IsCongested(), isDelayed: m.wasLinkSlow || s.detector.GetTypicalDelay() >= minSlowDuration,
+	}
+	if s.options.GetBusyDuration != nil {
+		total := s.options.GetBusyDuration()
+		sample.busyDuration, m.busyDuration = total-m.busyDuration, total
+	}
+	if s.replica != nil {
+		sample.syncDuration = s.replica.TakeMaxSyncDuration()
+	}
+	m.roundTime, m.stalledDuration, m.wasLinkSlow = now, 0, false
+	m.addSample(sample)
 }
 
-// updateBottleneck blames the link for an overload that busy processors do not explain.
-// isLedgerSlow means that rounds are overdue or skipped.
-func (m *loadMonitor) updateBottleneck(isLedgerSlow, isCongested bool) {
-	processorUse := capacity.GetUse(m.load).Processors
-	hasSymptom := m.load.OverdueCount > max(1, m.load.MemberCount/3) || isLedgerSlow && (isCongested || processorUse >= saturatedUse)
-	m.symptoms <<= 1
-	if hasSymptom {
-		m.symptoms |= 1
+// addSample updates computeLag and the bottleneck. An ejected server has no load, so it keeps
+// the bottleneck that it had at the ejection.
+func (m *loadMonitor) addSample(sample roundSample) {
+	load, processorUse := &m.load, capacity.GetUse(m.load).Processors
+	m.computeLag = max(0, sample.busyDuration-sample.duration/2)
+	hasOverdueMembers := load.OverdueCount > max(1, load.MemberCount/3)
+	isDiskSlow := sample.syncDuration >= minSlowDuration
+	if isDiskSlow {
+		load.SyncMilliseconds = uint32(sample.syncDuration.Milliseconds())
 	}
-	m.processorShortages <<= 1
-	if math.Ldexp(processorUse, int(m.load.StrideShift)) >= capacity.MaxUse || m.load.StalledPercent >= maxStalledPercent {
-		m.processorShortages |= 1
+	for resource, isSlow := range [...]bool{
+		protocol.ResourceDisk: isDiskSlow,
+		protocol.ResourceProcessors: math.Ldexp(processorUse, int(load.StrideShift)) >= capacity.MaxUse || load.StalledPercent >= maxStalledPercent ||
+			m.computeLag >= minSlowDuration || sample.stalledDuration >= 2*minSlowDuration,
+		protocol.ResourceLink: sample.isDelayed || hasOverdueMembers,
+	} {
+		m.shortages[resource] = m.shortages[resource]<<1 | getBit(isSlow)
 	}
+	hasSymptom := hasOverdueMembers || sample.isLedgerSlow && (sample.isCongested || isDiskSlow || processorUse >= saturatedUse)
+	m.symptoms = m.symptoms<<1 | uint16(getBit(hasSymptom))
 	switch {
-	case !hasSymptom || bits.OnesCount16(m.symptoms) < overloadRoundCount:
-		m.load.Bottleneck = protocol.ResourceNone
-	case m.processorShortages != 0:
-		m.load.Bottleneck = protocol.ResourceProcessors
+	case sample.isEjected && load.Bottleneck != protocol.ResourceNone:
+	case sample.isEjected || hasSymptom && bits.OnesCount16(m.symptoms) >= overloadRoundCount:
+		load.Bottleneck = m.findBottleneck()
 	default:
-		m.load.Bottleneck = protocol.ResourceLink
+		load.Bottleneck = protocol.ResourceNone
 	}
+}
+
+func getBit(isSet bool) uint8 {
+	if isSet {
+		return 1
+	}
+	return 0
+}
+
+// findBottleneck returns the first cause in the chain: a blocking disk stalls the process, and a stall delays its messages.
+func (m *loadMonitor) findBottleneck() protocol.Resource {
+	for _, resource := range [...]protocol.Resource{protocol.ResourceDisk, protocol.ResourceProcessors, protocol.ResourceLink} {
+		if m.shortages[resource] != 0 {
+			return resource
+		}
+	}
+	return protocol.ResourceNone
 }
 
 // describeOverload explains the bottleneck of a server, and its remedy.
 func describeOverload(report Report) string {
 	load := *report.Load
 	symptom := "messages from other servers are delayed"
-	if load.OverdueCount > 0 {
+	if report.IsEjected {
+		symptom = "it has been slower than its peers, which have taken over its work"
+	} else if load.OverdueCount > 0 {
 		symptom = fmt.Sprintf("%d of its %d members are running but overdue", load.OverdueCount, load.MemberCount)
+	}
+	if load.Bottleneck == protocol.ResourceDisk {
+		return fmt.Sprintf("the disk of %s is slow: a write has taken %d ms, and %s; check the disk and its other users", report.Name, load.SyncMilliseconds, symptom)
 	}
 	if load.Bottleneck == protocol.ResourceProcessors {
 		return fmt.Sprintf("the processors of %s are overloaded: its %d cores are %.0f%% busy, it cannot run for %d%% of the time, and %s; check its quota and other processes, or add cores or workers",
@@ -87,5 +178,5 @@ func describeOverload(report Report) string {
 		symptom = fmt.Sprintf("it carries %.1f Mbit/s of a nominal %.0f, and %s",
 			capacity.ToMbitPerSecond(float64(load.Throughput)), capacity.ToMbitPerSecond(float64(load.LinkRate)), symptom)
 	}
-	return fmt.Sprintf("the link of %s is overloaded: %s; repair or upgrade the path to its members, or add workers", report.Name, symptom)
+	return fmt.Sprintf("the link of %s is overloaded or unreliable: %s; repair or upgrade the path to its members, or add workers", report.Name, symptom)
 }

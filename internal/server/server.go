@@ -116,7 +116,7 @@ type Server struct {
 	mutex    sync.Mutex
 	isClosed bool
 	tip      ledger.Tip
-	// identity and elector are nil while the configuration does not name the
+	// identity is nil while the configuration does not name the
 	// server. aggregator is also nil on a stand-alone worker.
 	identity   *protocol.Identity
 	worker     *worker.Worker
@@ -151,6 +151,7 @@ func New(options Options) (*Server, error) {
 	s := &Server{options: options, clock: clock.New(options.Host), tip: options.Genesis.Tip()}
 	s.recorder = telemetry.NewRecorder(options.Logger, s.clock)
 	s.detector = liveness.NewDetector(options.Host, s.clock, incarnation)
+	s.elector = liveness.NewElector(s.detector)
 	s.worker = worker.New(worker.Options{
 		Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send,
 		GetAggregator: s.detector.GetAggregator, IsSaturated: s.isSaturated, LinkOptions: options.LinkOptions,
@@ -161,7 +162,7 @@ func New(options Options) (*Server, error) {
 		// The replica that a quorum lacks may be the only one with the block that rotated its key.
 		AcceptsAnyKey: func() bool { return s.supervision.isQuorumLost },
 		IsPreferred: func(replica ledger.ServerID, height uint64) bool {
-			return s.identity != nil && replica != s.identity.Self && s.detector.GetStatus(replica).Height >= height
+			return s.identity != nil && replica != s.identity.Self && s.detector.GetStatus(replica).Height >= height && !s.detector.IsEjected(replica)
 		},
 	})
 	s.restoration = newRestoration(incarnation)
@@ -225,6 +226,7 @@ func (s *Server) Tick() (time.Duration, error) {
 	if s.isClosed {
 		return 0, errClosed
 	}
+	s.discountStall()
 	s.applyEvidence()
 	s.updateReportedState(s.tip.Height)
 	s.worker.Tick()

@@ -27,8 +27,6 @@ const (
 
 // supervision is the state of the server's periodic checks.
 type supervision struct {
-	// aggregator is this group's aggregator when a quorum was last live.
-	aggregator                                   ledger.ServerID
 	nextHeartbeatTime, nextProbeTime, readyUntil time.Duration
 	// startTime is the monotonic time at which the server was created.
 	startTime time.Duration
@@ -138,6 +136,9 @@ func (s *Server) updateReadiness() {
 	if s.replica != nil && isQuorumLost && !isInRounds {
 		// Rounds that were combined after the quorum was lost belong to the pause.
 		s.replica.DropCandidates()
+		if s.detector.IsReady(s.identity.Self) {
+			s.aggregator.DropLists()
+		}
 	}
 	s.hasJoinedRounds = s.hasJoinedRounds || isInRounds
 	if !s.isServing && (isInRounds || s.canServeInPause(now)) {
@@ -145,27 +146,35 @@ func (s *Server) updateReadiness() {
 		s.supervision.overdueRound = protocol.GetOverdueRound(s.tip.Configuration, s.clock.Now())
 		s.worker.Configure(s.identity, s.tip.Height)
 	}
-	status := protocol.ServerStatus{Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses, ListedCount: s.worker.CountListedMembers()}
-	s.detector.SetStatus(status)
-	s.worker.SetLiveCount(s.detector.CountLiveServers())
+	s.updateStatus(isInRounds)
+}
+
+// updateStatus sets what the server's next heartbeats and reports say.
+func (s *Server) updateStatus(isInRounds bool) {
+	status := protocol.ServerStatus{
+		Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses, ListedCount: s.worker.CountListedMembers(), Lag: s.measureLag(),
+	}
 	if s.replica != nil {
-		s.elector.RecordReadiness()
-		status.DecidedHeight, status.TrustedReplicas = liveness.UnknownHeight, s.elector.GetTrustedReplicas()
-		status.SignedHeight, status.GroupsWithoutQuorum = liveness.UnknownHeight, s.detector.GetGroupsWithoutQuorum()
+		status.DecidedHeight, status.SignedHeight, status.GroupsWithoutQuorum = liveness.UnknownHeight, liveness.UnknownHeight, s.detector.GetGroupsWithoutQuorum()
 		if s.options.Storage.IsInitialized() {
 			status.SignedHeight = s.replica.GetSignedHeight()
 		}
 		if s.replica.IsRecovered() && s.evidence.fork == nil {
 			status.DecidedHeight = max(s.replica.GetDecidedHeight(), s.getCertifiedHeight())
 		}
-		if isQuorumLost {
-			// The grace period keeps an aggregator, but a minority elects no new one.
-			status.TrustedReplicas &= 1 << s.supervision.aggregator.Index
-		} else {
-			s.supervision.aggregator, _ = s.detector.GetCurrentAggregator(s.identity.Self.Group)
-		}
-		s.detector.SetStatus(status)
 	}
+	s.detector.SetStatus(status)
+	if s.replica != nil {
+		s.elector.CastVotes()
+	}
+	ejected := s.detector.GetEjectedServers()
+	s.logEjections(ejected)
+	if s.supervision.isQuorumLost {
+		// A server that is cut off cannot hear its ejection.
+		ejected.Add(s.identity.Self)
+	}
+	s.worker.SetEjectedServers(ejected)
+	s.worker.SetLiveCount(s.detector.CountAvailableServers())
 }
 
 // updateReportedState precedes the worker's reports of height. Members take a report as a

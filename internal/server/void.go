@@ -29,11 +29,12 @@ func (s *Server) isStartingUp() bool {
 }
 
 func (s *Server) diagnoseRound(round uint64) diagnosis {
-	d, awaited := diagnosis{round: round, reason: telemetry.VoidSeeAggregator, group: telemetry.UnknownGroup}, []ledger.ServerID{s.supervision.aggregator}
+	aggregator, _ := s.detector.GetAggregator(s.identity.Self.Group, round)
+	d, awaited := diagnosis{round: round, reason: telemetry.VoidSeeAggregator, group: telemetry.UnknownGroup}, []ledger.ServerID{aggregator}
 	if group, isLost := s.detector.FindGroupWithoutQuorum(); isLost {
 		d.reason, d.group = telemetry.VoidNoQuorum, group
 		awaited = slices.DeleteFunc(slices.Clone(s.identity.ListGroupReplicas(group)), s.detector.IsLive)
-	} else if s.isAggregator() {
+	} else if aggregator == s.identity.Self {
 		d.reason, d.group = s.aggregator.DiagnoseRound(round)
 		awaited = s.aggregator.ListAwaitedServers(round)
 	}

@@ -173,8 +173,8 @@ func TestOnlyTheRotatedReplicaHasTheCertificate(t *testing.T) {
 		height := s.chain.getTip().Height + 1
 		testutil.RequireSuccess(t, rotated.process.server.SubmitChange(s.fixture.SignChange(configuration, &e.Change)))
 		s.waitUntil(PropertyProgress, 10*time.Microsecond, func() error {
-			if !slices.ContainsFunc(s.listByRole(RoleReplica), func(m *machine) bool { return m.process != nil && m.process.releasedHeight == height }) {
-				return fmt.Errorf("no replica has decided height %d", height)
+			if !slices.ContainsFunc(s.listByRole(RoleReplica), func(m *machine) bool { return m != rotated && m.process != nil && m.process.releasedHeight == height }) {
+				return fmt.Errorf("no other replica has decided height %d", height)
 			}
 			return nil
 		})

@@ -1,5 +1,5 @@
-// Package liveness derives from heartbeats which servers are reachable, which
-// replica aggregates for each group, and what the ledger time is.
+// Package liveness derives from heartbeats which servers are reachable, which are slower than
+// their peers, which replica aggregates for each group, and what the ledger time is.
 //
 // Servers that disagree on those void a round. The package also bounds the certified height, on
 // which members' reads and start-up barriers rely.
@@ -19,7 +19,7 @@ import (
 const (
 	// HeartbeatInterval is the time between two heartbeats to one peer.
 	HeartbeatInterval = 100 * time.Millisecond
-	// FailureTimeout is how long a peer counts as live after it last proved that
+	// FailureTimeout is the least time for which a peer counts as live after it last proved that
 	// it receives this server's heartbeats.
 	FailureTimeout = 500 * time.Millisecond
 	// UnknownHeight is the DecidedHeight of a replica that has not finished start-up
@@ -36,6 +36,8 @@ type Detector struct {
 	ownStatus   protocol.ServerStatus
 	// statusTime is when ownStatus was set.
 	statusTime time.Duration
+	// stepTime is that of the latest DiscountStall.
+	stepTime time.Duration
 	// peers is keyed by public key, which outlasts a change of configuration.
 	peers map[ledger.PublicKey]*peer
 }
@@ -47,9 +49,9 @@ type peer struct {
 	startTime time.Duration
 	// liveUntil moves only when the echo advances, which shows that the link
 	// works in both directions, whatever its round-trip time.
-	liveUntil      time.Duration
-	bounds         clock.Bounds
-	congestedUntil time.Duration
+	liveUntil time.Duration
+	bounds    clock.Bounds
+	delay     pathDelay
 }
 
 // NewDetector returns a detector that has heard from nobody. incarnation must be
@@ -96,7 +98,9 @@ func (d *Detector) HandleHeartbeat(sender ledger.PublicKey, heartbeat *protocol.
 		d.peers[sender] = p
 	}
 	now := d.source.Now()
-	p.recordDelay(heartbeat, now)
+	if heartbeat.Echo.Incarnation == d.incarnation {
+		p.recordDelay(heartbeat, now)
+	}
 	if heartbeat.Echo.Incarnation == d.incarnation && heartbeat.Echo != p.latest.Echo {
 		p.liveUntil = now + d.getFailureTimeout(p)
 		p.bounds = clock.NewBounds(heartbeat.LedgerTime, now).Narrow(heartbeat.LedgerTime-int64(heartbeat.EchoDelay), heartbeat.Echo.Time)
@@ -114,6 +118,11 @@ func (d *Detector) GetStartTime(key ledger.PublicKey) time.Duration {
 		return p.startTime
 	}
 	return 0
+}
+
+func (d *Detector) findPeer(id ledger.ServerID) *peer {
+	server, _ := d.identity.Configuration.GetServer(id)
+	return d.peers[server.PublicKey]
 }
 
 func (d *Detector) findLivePeer(id ledger.ServerID) *peer {
@@ -139,10 +148,10 @@ func (d *Detector) IsLive(id ledger.ServerID) bool {
 	return id == d.identity.Self || d.findLivePeer(id) != nil
 }
 
-// CountLiveServers returns the number of servers of this server's group for which IsLive holds.
-func (d *Detector) CountLiveServers() (count int) {
+// CountAvailableServers returns the number of servers of this server's group that are live and not ejected.
+func (d *Detector) CountAvailableServers() (count int) {
 	for _, id := range d.identity.Configuration.ListServers(d.identity.Self.Group) {
-		if d.IsLive(id) {
+		if d.IsLive(id) && !d.IsEjected(id) {
 			count++
 		}
 	}

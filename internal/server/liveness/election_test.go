@@ -1,32 +1,265 @@
 package liveness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/clock"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
-func TestOnlyCongestionOfBothOtherGroupsPostponesADemotion(t *testing.T) {
-	fixture, status := ledgertest.New(ledgertest.Options{}), protocol.ServerStatus{IsReady: true, TrustedReplicas: 0b111}
-	for congestedGroups, expectedRound := range map[uint8]uint64{0b000: 4, 0b011: 4, 0b110: 13} {
-		detector := NewDetector(constantClock{}, clock.New(constantClock{}), 1)
-		detector.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0]))
-		detector.SetStatus(status)
-		for _, id := range fixture.Genesis.Configuration.ListReplicas() {
-			detector.peers[ledger.GetPublicKey(fixture.GetServerKey(id))] = &peer{
-				latest: protocol.Heartbeat{Status: status}, liveUntil: time.Hour, congestedUntil: time.Duration(congestedGroups>>id.Group&1) * congestionDuration,
+// testReplica is the liveness state of one replica of a testNetwork.
+type testReplica struct {
+	*Elector
+	id  ledger.ServerID
+	key ledger.PublicKey
+	// A replica that is down or frozen takes no step. A frozen one gets its heartbeats afterwards.
+	isDown, isFrozen bool
+	lag              time.Duration
+	inbox            []func()
+}
+
+// testNetwork exchanges the heartbeats of three groups of five replicas without delay.
+type testNetwork struct {
+	host          *nodetest.Host
+	configuration *ledger.Configuration
+	replicas      []*testReplica
+}
+
+// newTestNetwork returns a network in which replica 0 of each group has had a candidate decided.
+func newTestNetwork() *testNetwork {
+	fixture := ledgertest.New(ledgertest.Options{ReplicaCount: 5})
+	n := &testNetwork{configuration: fixture.Genesis.Configuration}
+	n.host = &nodetest.Host{StartTime: n.configuration.StartTime, Elapsed: time.Minute}
+	for index, id := range n.configuration.ListReplicas() {
+		detector := NewDetector(n.host, clock.New(n.host), uint64(1+index))
+		detector.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[id.Group][id.Index:][:1]))
+		n.replicas = append(n.replicas, &testReplica{Elector: NewElector(detector), id: id, key: ledger.GetPublicKey(fixture.GetServerKey(id))})
+	}
+	n.runFor(5 * time.Second)
+	n.decideRound(ledger.TableDecoded)
+	return n
+}
+
+func (n *testNetwork) getReplica(group, index uint8) *testReplica {
+	return n.replicas[slices.IndexFunc(n.replicas, func(r *testReplica) bool { return r.id == ledger.ServerID{Group: group, Index: index} })]
+}
+
+// getObserver returns a replica of another group than the one that the tests disturb.
+func (n *testNetwork) getObserver() *Detector { return n.getReplica(2, 4).detector }
+
+func (n *testNetwork) getRound() uint64 { return n.configuration.RoundAt(n.host.WallTime()) }
+
+func (n *testNetwork) getAggregator(round uint64) uint8 {
+	aggregator, _ := n.getObserver().GetAggregator(0, round)
+	return aggregator.Index
+}
+
+func (n *testNetwork) runFor(duration time.Duration) {
+	for range duration / HeartbeatInterval {
+		n.host.Elapsed += HeartbeatInterval
+		for _, r := range n.replicas {
+			if !r.isDown && !r.isFrozen {
+				n.stepReplica(r)
 			}
 		}
-		elector, round := NewElector(detector), uint64(0)
-		for elector.GetTrustedReplicas() == status.TrustedReplicas && round < 100 {
-			round++
-			elector.EndRound(round, false)
+	}
+}
+
+func (n *testNetwork) stepReplica(r *testReplica) {
+	r.detector.DiscountStall()
+	missingGroups := r.detector.GetGroupsWithoutQuorum()
+	r.detector.SetStatus(protocol.ServerStatus{IsReady: missingGroups == 0, GroupsWithoutQuorum: missingGroups, Lag: r.lag})
+	r.CastVotes()
+	for _, deliver := range r.inbox {
+		deliver()
+	}
+	r.inbox = nil
+	for _, other := range n.replicas {
+		heartbeat := r.detector.BuildHeartbeat(other.key)
+		switch deliver := func() { other.detector.HandleHeartbeat(r.key, heartbeat) }; {
+		case other == r || other.isDown:
+		case other.isFrozen || len(other.inbox) > 0:
+			other.inbox = append(other.inbox, deliver)
+		default:
+			deliver()
 		}
-		testutil.RequireEqual(t, "round of the demotion", round, expectedRound)
+	}
+}
+
+// freezeReplicas stops replicas for duration.
+func (n *testNetwork) freezeReplicas(duration time.Duration, replicas ...*testReplica) {
+	for _, isFrozen := range []bool{true, false} {
+		for _, r := range replicas {
+			r.isFrozen = isFrozen
+		}
+		if isFrozen {
+			n.runFor(duration)
+		}
+	}
+}
+
+// decideRound shows all replicas a candidate of the current round with the lists of all servers but omitted.
+func (n *testNetwork) decideRound(table ledger.TableState, omitted ...uint8) {
+	all := []uint8{0, 1, 2, 3, 4}
+	listed := slices.DeleteFunc(slices.Clone(all), func(index uint8) bool { return slices.Contains(omitted, index) })
+	candidate := &protocol.Candidate{Round: n.getRound(), Table: table, Workers: [...][]uint8{listed, all, all}}
+	candidate.Aggregators[0] = n.getAggregator(candidate.Round)
+	for _, r := range n.replicas {
+		r.CheckCandidate(candidate)
+		r.RecordBlock()
+	}
+}
+
+// runRound runs a round from its start, and decides it after decisionDelay unless that is 0.
+func (n *testNetwork) runRound(decisionDelay time.Duration, table ledger.TableState, omitted ...uint8) {
+	n.runFor(time.Second - n.host.Elapsed%time.Second)
+	for elapsed := HeartbeatInterval; elapsed < time.Second; elapsed += HeartbeatInterval {
+		n.runFor(HeartbeatInterval)
+		if elapsed == 8*HeartbeatInterval {
+			for _, r := range n.replicas {
+				r.EndRound(n.getRound(), false)
+			}
+		}
+		if elapsed == decisionDelay {
+			n.decideRound(table, omitted...)
+		}
+	}
+}
+
+func TestSlowAggregatorIsReplacedAheadAndDoesNotReturn(t *testing.T) {
+	n := newTestNetwork()
+	slow := n.getReplica(0, 0)
+	slow.lag = time.Second
+	for n.getAggregator(distantRound) == 0 && n.host.Elapsed < 2*time.Minute {
+		n.runFor(HeartbeatInterval)
+	}
+	n.runFor(2 * HeartbeatInterval)
+	testutil.RequireEqual(t, "IsEjected", n.getObserver().IsEjected(slow.id), true)
+	for _, r := range n.replicas {
+		current, _ := r.detector.GetCurrentAggregator(0)
+		later, _ := r.detector.GetAggregator(0, n.getRound()+2)
+		testutil.RequireEqual(t, "aggregators of the current round and two rounds later", [2]uint8{current.Index, later.Index}, [2]uint8{0, 1})
+	}
+	slow.lag = 0
+	n.runFor(minProbation + time.Second)
+	testutil.RequireEqual(t, "IsEjected after the probation", n.getObserver().IsEjected(slow.id), false)
+	testutil.RequireEqual(t, "aggregator after the probation", n.getAggregator(n.getRound()), 1)
+	n.getReplica(0, 1).isDown = true
+	n.runFor(FailureTimeout + HeartbeatInterval)
+	testutil.RequireEqual(t, "aggregator after the failure of the successor", n.getAggregator(n.getRound()), 0)
+}
+
+func TestProbationDoublesAndIsShortAfterARestart(t *testing.T) {
+	n := newTestNetwork()
+	flapping := n.getReplica(0, 3)
+	for _, expected := range []time.Duration{restartProbation, 2 * restartProbation, 4 * minProbation} {
+		flapping.isDown = true
+		n.runFor(3 * time.Second)
+		flapping.isDown = false
+		if expected < minProbation {
+			flapping.detector.incarnation += 100
+		}
+		n.runFor(expected - time.Second)
+		testutil.RequireEqual(t, "IsEjected a second before "+expected.String(), n.getObserver().IsEjected(flapping.id), true)
+		n.runFor(2 * time.Second)
+		testutil.RequireEqual(t, "IsEjected a second after "+expected.String(), n.getObserver().IsEjected(flapping.id), false)
+	}
+}
+
+func TestOnlyAnOutlierIsEjected(t *testing.T) {
+	for name, test := range map[string]struct {
+		disturb  func(*testNetwork)
+		expected int
+	}{
+		"one freeze": {func(n *testNetwork) { n.freezeReplicas(400*time.Millisecond, n.getReplica(0, 0)) }, 0},
+		"repeated freezes": {func(n *testNetwork) {
+			for range 4 {
+				n.freezeReplicas(400*time.Millisecond, n.getReplica(0, 0))
+				n.runFor(time.Second)
+			}
+		}, 1},
+		"freezes of all in turn": {func(n *testNetwork) {
+			for step := range 10 * len(n.replicas) {
+				n.freezeReplicas(400*time.Millisecond, n.replicas[step%len(n.replicas)], n.replicas[(step+7)%len(n.replicas)])
+			}
+		}, 0},
+		"one long freeze of all": {func(n *testNetwork) { n.freezeReplicas(time.Second, n.replicas...) }, 0},
+		"a lag of all": {func(n *testNetwork) {
+			for _, r := range n.replicas {
+				r.lag = time.Second
+			}
+		}, 0},
+		"a lag of more than the group can spare": {func(n *testNetwork) { n.getReplica(0, 0).lag, n.getReplica(0, 1).lag = time.Second, time.Second }, 1},
+	} {
+		n := newTestNetwork()
+		test.disturb(n)
+		n.runFor(3 * time.Second)
+		ejected := slices.DeleteFunc(slices.Clone(n.replicas), func(r *testReplica) bool { return !n.getObserver().IsEjected(r.id) })
+		testutil.RequireEqual(t, "ejected servers after "+name, len(ejected), test.expected)
+		testutil.RequireEqual(t, "aggregator is replaced after "+name, n.getAggregator(distantRound) != 0, test.expected > 0)
+	}
+}
+
+func TestMinorityNeitherEjectsNorNominates(t *testing.T) {
+	n := newTestNetwork()
+	for _, r := range []*testReplica{n.getReplica(0, 3), n.getReplica(0, 4)} {
+		status := &r.detector.ownStatus
+		status.TrustedReplicas, status.Nomination = 1<<4, protocol.Nomination{FirstRound: 1, Index: 4}
+		status.Ejected.Add(ledger.ServerID{})
+		n.getReplica(2, 0).detector.HandleHeartbeat(r.key, r.detector.BuildHeartbeat(n.getReplica(2, 0).key))
+	}
+	aggregator, _ := n.getReplica(2, 0).detector.GetCurrentAggregator(0)
+	testutil.RequireEqual(t, "aggregator", aggregator.Index, 0)
+	testutil.RequireEqual(t, "IsEjected", n.getReplica(2, 0).detector.IsEjected(aggregator), false)
+}
+
+func TestTwoFaultsDemoteAnAggregator(t *testing.T) {
+	const fast, slow, overdue = 200 * time.Millisecond, 600 * time.Millisecond, 900 * time.Millisecond
+	for name, test := range map[string]struct {
+		usualDelay, delay time.Duration
+		table             ledger.TableState
+		omitted           []uint8
+		isFault           bool
+	}{
+		"damaged table":                  {fast, fast, ledger.TableDamaged, nil, true},
+		"omitted worker":                 {fast, fast, ledger.TableDecoded, []uint8{2}, true},
+		"void round":                     {fast, 0, ledger.TableDecoded, nil, true},
+		"void round of a slow ledger":    {slow, 0, ledger.TableDecoded, nil, true},
+		"overdue round":                  {fast, overdue, ledger.TableDecoded, nil, true},
+		"overdue round of a slow ledger": {slow, overdue, ledger.TableDecoded, nil, false},
+	} {
+		n := newTestNetwork()
+		for faultCount := range 2 {
+			for range 8 + 24*(1-faultCount) {
+				n.runRound(test.usualDelay, ledger.TableDecoded)
+			}
+			testutil.RequireEqual(t, "aggregator before the second "+name, n.getAggregator(distantRound), 0)
+			n.runRound(test.delay, test.table, test.omitted...)
+		}
+		n.runRound(test.usualDelay, ledger.TableDecoded)
+		testutil.RequireEqual(t, "aggregator is replaced after the second "+name, n.getAggregator(distantRound) != 0, test.isFault)
+	}
+}
+
+func TestOneCongestedGroupPostponesNoDemotion(t *testing.T) {
+	for congestedGroups, expectedCount := range map[uint8]int{0b000: 4, 0b010: 4, 0b110: 13} {
+		n := newTestNetwork()
+		r, roundCount := n.getReplica(0, 1), 0
+		r.forgetRounds()
+		for _, other := range n.replicas {
+			if congestedGroups>>other.id.Group&1 != 0 {
+				r.detector.findPeer(other.id).delay.peak.addSample(congestedDelay, n.host.Now())
+			}
+		}
+		for ; r.demoted == 0 && roundCount < 100; roundCount++ {
+			r.EndRound(n.getRound()+uint64(roundCount), false)
+		}
+		testutil.RequireEqual(t, "rounds without a block until the demotion", roundCount, expectedCount)
 	}
 }

@@ -76,12 +76,13 @@ const (
 	AlarmUnreachableServer  AlarmKind = "unreachable_server"
 	AlarmLinkOverload       AlarmKind = "link_overload"
 	AlarmProcessorOverload  AlarmKind = "processor_overload"
+	AlarmDiskOverload       AlarmKind = "disk_overload"
 )
 
 var alarmKinds = []AlarmKind{
 	AlarmExclusion, AlarmOmittedWorker, AlarmInvalidMessage, AlarmClockSkew, AlarmDamagedStore, AlarmMissingKey,
 	AlarmFork, AlarmMissingBlocks, AlarmTooFewParticipants, AlarmFailedPadding, AlarmOverflowedTables, AlarmDamagedTables, AlarmShortTables, AlarmLongerRounds,
-	AlarmFailover, AlarmUnreachableServer, AlarmLinkOverload, AlarmProcessorOverload,
+	AlarmFailover, AlarmUnreachableServer, AlarmLinkOverload, AlarmProcessorOverload, AlarmDiskOverload,
 }
 
 // UnknownGroup stands for the group of an event that cannot be attributed.

@@ -60,8 +60,9 @@ type LinkOptions struct {
 // Worker serves members. The caller serializes calls of its methods. The methods
 // of its sessions may run concurrently with them and with each other.
 type Worker struct {
-	options Options
-	fanout  fanout
+	options  Options
+	fanout   fanout
+	delivery deliveryMeter
 	// witnessedHeight is the argument of SetWitnessedHeight.
 	witnessedHeight uint64
 	// liveCount and failoverRound follow from SetLiveCount.

@@ -1,0 +1,140 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// maxFailureTimeout bounds the timeout of a slow network. A longer gap is an outage, and no sample of delay.
+	maxFailureTimeout = 4 * FailureTimeout
+	// peakHalfLife is the time in which a peak falls by half.
+	peakHalfLife = 4 * time.Second
+	// congestedDelay is the typical delay from which the network is congested.
+	congestedDelay = 300 * time.Millisecond
+	// loadLifetime is how long a peer's load counts. It outlasts the peer's liveness, because an
+	// overloaded server's heartbeats have gaps.
+	loadLifetime = 10 * time.Second
+)
+
+// peak is the maximum of a series of delays, with exponential decay. Its times are monotonic.
+type peak struct{ value, sampleTime time.Duration }
+
+func (p *peak) getValue(now time.Duration) time.Duration {
+	age := now - p.sampleTime
+	value := p.value >> (age / peakHalfLife)
+	return value - value*((age%peakHalfLife)/time.Millisecond)/(2*peakHalfLife/time.Millisecond)
+}
+
+func (p *peak) addSample(sample, now time.Duration) {
+	if sample >= p.getValue(now) {
+		p.value, p.sampleTime = sample, now
+	}
+}
+
+// pathDelay measures how late the heartbeats between this server and one peer are. A queue, a
+// retransmission, a starved processor and a blocking disk at either end all show in it.
+type pathDelay struct {
+	// minRoundTrip is that of the idle path. It rises slowly, so that it follows a change of the route.
+	minRoundTrip time.Duration
+	// latest is the delay of the latest heartbeat.
+	latest time.Duration
+	peak   peak
+	// meanSample belongs to the healthMonitor.
+	meanSample time.Duration
+}
+
+// recordDelay precedes the replacement of p.latest by heartbeat, which echoes one of this process.
+func (p *peer) recordDelay(heartbeat *protocol.Heartbeat, now time.Duration) {
+	d, roundTrip := &p.delay, max(1, now-heartbeat.Echo.Time-heartbeat.EchoDelay)
+	if d.minRoundTrip == 0 {
+		d.minRoundTrip = roundTrip
+	}
+	d.minRoundTrip = min(roundTrip, d.minRoundTrip+HeartbeatInterval/1000)
+	d.latest = max(roundTrip-d.minRoundTrip, heartbeat.EchoDelay-HeartbeatInterval)
+	sample := max(d.latest, now-p.receiveTime-HeartbeatInterval)
+	if heartbeat.Sent.Incarnation == p.latest.Sent.Incarnation && sample < maxFailureTimeout {
+		d.peak.addSample(min(sample, maxFailureTimeout/2), now)
+	}
+}
+
+// getCurrentDelay includes the time by which the next heartbeat is overdue.
+func (p *peer) getCurrentDelay(now time.Duration) time.Duration {
+	return max(p.delay.latest, now-p.receiveTime-HeartbeatInterval)
+}
+
+// computeTypicalValue returns the lower median of getValue over the other replicas that this server is linked
+// to. On a replica, no single group can raise it.
+func (d *Detector) computeTypicalValue(getValue func(*peer) time.Duration) time.Duration {
+	values := make([]time.Duration, 0, ledger.GroupCount*ledger.MaxReplicaCount)
+	for _, group := range d.listLinkedGroups() {
+		for _, id := range d.identity.ListGroupReplicas(group) {
+			if p := d.findPeer(id); p != nil {
+				values = append(values, getValue(p))
+			} else if id != d.identity.Self {
+				values = append(values, 0)
+			}
+		}
+	}
+	return computeLowerMedian(values)
+}
+
+func computeLowerMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// GetTypicalDelay returns the recent peak delay of the median peer. It is high if the whole network
+// is slow, or this server itself.
+func (d *Detector) GetTypicalDelay() time.Duration {
+	now := d.source.Now()
+	return d.computeTypicalValue(func(p *peer) time.Duration { return p.delay.peak.getValue(now) })
+}
+
+// IsCongested reports whether the heartbeats of most peers have recently been much delayed.
+func (d *Detector) IsCongested() bool { return d.GetTypicalDelay() >= congestedDelay }
+
+// getFailureTimeout keeps a slow network from costing the quorum.
+func (d *Detector) getFailureTimeout(p *peer) time.Duration {
+	return min(max(FailureTimeout, 4*p.delay.peak.getValue(d.source.Now()), 4*d.GetTypicalDelay()), maxFailureTimeout)
+}
+
+// DiscountStall precedes each step of the server, and returns the time for which the server has not run
+// since the previous one. Peers get that much longer, because their heartbeats may be waiting to be read.
+func (d *Detector) DiscountStall() time.Duration {
+	previousTime := d.stepTime
+	d.stepTime = d.source.Now()
+	stall := d.stepTime - previousTime - HeartbeatInterval
+	if stall <= 0 || previousTime == 0 {
+		return 0
+	}
+	for _, p := range d.peers {
+		if previousTime < p.liveUntil {
+			p.liveUntil += min(stall, maxFailureTimeout)
+		}
+	}
+	return stall
+}
+
+// GetEchoTime returns the monotonic time of the latest heartbeat that server id has echoed, or 0.
+// Every earlier message to that server has arrived or is lost.
+func (d *Detector) GetEchoTime(id ledger.ServerID) time.Duration {
+	if p := d.findPeer(id); p != nil && p.latest.Echo.Incarnation == d.incarnation {
+		return p.latest.Echo.Time
+	}
+	return 0
+}
+
+// GetLoad returns the load in a recent heartbeat of the peer id.
+func (d *Detector) GetLoad(id ledger.ServerID) (load protocol.ServerLoad, isKnown bool) {
+	if p := d.findPeer(id); p != nil && d.source.Now()-p.receiveTime < loadLifetime {
+		return p.latest.Load, true
+	}
+	return load, false
+}

@@ -1,0 +1,220 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// A sample is a server's delay or lag at one heartbeat, up to maxSample.
+	maxSample = 200 * time.Millisecond
+	// A server may exceed 1.5 times the typical mean of the samples by sampleTolerance.
+	sampleTolerance = 25 * time.Millisecond
+	// The cumulative sum (CUSUM) of the samples beyond that ejects it at minExcess plus twice the typical peak delay.
+	// That is multiplied by spareFactor if the group can spare no further server, since the others then carry more.
+	minExcess, spareFactor = 600 * time.Millisecond, 8
+	// overloadSample is the typical mean from which all servers are slow, and none that runs can be spared.
+	overloadSample = 90 * time.Millisecond
+	// meanDivisor is the number of heartbeats over which samples are smoothed.
+	meanDivisor = 32
+	// An ejected server must measure well for its probation. That is long unless a restart explains
+	// the ejection, because a server without members measures well whatever its capacity.
+	restartProbation, minProbation = 8 * time.Second, time.Minute
+	// maxProbationLevel is the number of times that a probation can double.
+	maxProbationLevel = 4
+	// probationMemory is the multiple of its probation within which another ejection of a server doubles it.
+	probationMemory = 4
+	// maxHeightLag is the number of blocks that an available server may lack.
+	maxHeightLag = 3
+	// spareServerDivisor bounds the ejection of servers that run: a group spares that part of its servers, and at least one.
+	spareServerDivisor = 4
+)
+
+// IsEjected reports whether a majority of the replicas of its group have voted to eject server id. A
+// stand-alone worker takes the result of another group from its own replicas.
+func (d *Detector) IsEjected(id ledger.ServerID) bool {
+	voters, voteCount := d.identity.ListGroupReplicas(id.Group), 0
+	if self := d.identity.Self; !d.identity.Configuration.IsReplica(self) {
+		voters = d.identity.ListGroupReplicas(self.Group)
+	}
+	for _, voter := range voters {
+		if status := d.GetStatus(voter); status.Ejected.Contains(id) {
+			voteCount++
+		}
+	}
+	return 2*voteCount > len(voters)
+}
+
+// IsAvailable reports whether server id is ready and not ejected.
+func (d *Detector) IsAvailable(id ledger.ServerID) bool { return d.IsReady(id) && !d.IsEjected(id) }
+
+// GetEjectedServers returns the servers of all groups for which IsEjected holds.
+func (d *Detector) GetEjectedServers() (ejected protocol.ServerSet) {
+	for group := range uint8(ledger.GroupCount) {
+		for _, id := range d.identity.Configuration.ListServers(group) {
+			if d.IsEjected(id) {
+				ejected.Add(id)
+			}
+		}
+	}
+	return ejected
+}
+
+// healthRecord is one replica's measurement of a server of its group. Its times are monotonic, or 0.
+type healthRecord struct {
+	// isUp is true if the server was ready and had the recent blocks at the latest measurement.
+	isUp bool
+	// downTime is the latest time at which it was not, after it had been. delayTime is the latest
+	// one at which it was delayed enough to miss a round.
+	downTime, delayTime time.Duration
+	excess              time.Duration
+	// badTime is that of the latest bad measurement. Its probation has doubled level times.
+	badTime time.Duration
+	level   int
+	// incarnation is that of the server's process before that ejection, and hasRestarted is true if it has changed since.
+	incarnation  uint64
+	hasRestarted bool
+}
+
+func (r *healthRecord) getProbation() time.Duration {
+	if r.hasRestarted {
+		return restartProbation << r.level
+	}
+	return minProbation << r.level
+}
+
+func (r *healthRecord) getProbationEnd() time.Duration {
+	if r.badTime == 0 {
+		return 0
+	}
+	return r.badTime + r.getProbation()
+}
+
+// startProbation starts or extends an ejection.
+func (r *healthRecord) startProbation(now time.Duration) {
+	switch end := r.getProbationEnd(); {
+	case now < end:
+	case end != 0 && now < end+probationMemory*r.getProbation():
+		r.level, r.hasRestarted = min(r.level+1, maxProbationLevel), false
+	default:
+		r.level, r.hasRestarted = 0, false
+	}
+	r.badTime = now
+}
+
+// healthMonitor compares the servers of one replica's group with their peers.
+type healthMonitor struct {
+	detector *Detector
+	// records is keyed by public key, which outlasts a change of configuration.
+	records map[ledger.PublicKey]*healthRecord
+}
+
+func (m *healthMonitor) listServers() []ledger.ServerID {
+	return m.detector.identity.Configuration.ListServers(m.detector.identity.Self.Group)
+}
+
+func (m *healthMonitor) getRecord(id ledger.ServerID) *healthRecord {
+	server, _ := m.detector.identity.Configuration.GetServer(id)
+	if m.records[server.PublicKey] == nil {
+		m.records[server.PublicKey] = new(healthRecord)
+	}
+	return m.records[server.PublicKey]
+}
+
+// measureServers runs once per HeartbeatInterval. A replica without a quorum cannot tell a
+// peer's failure from its own.
+func (m *healthMonitor) measureServers() {
+	d, now := m.detector, m.detector.source.Now()
+	hasQuorum := d.ownStatus.IsReady && d.GetGroupsWithoutQuorum() == 0
+	typical, isOverloaded := m.updateTypicalSample()
+	allowance, excessLimit := sampleTolerance+typical*3/2, minExcess+2*d.GetTypicalDelay()
+	hasSpare := len(m.selectEjected()) < m.countSpareServers()
+	for _, id := range m.listServers() {
+		r, status := m.getRecord(id), d.GetStatus(id)
+		delay, incarnation := time.Duration(0), d.incarnation
+		if p := d.findPeer(id); p != nil {
+			delay, incarnation = p.getCurrentDelay(now), p.latest.Sent.Incarnation
+		}
+		if delay > d.identity.Configuration.Parameters.RoundDuration/5 {
+			r.delayTime = now
+		}
+		wasUp := r.isUp
+		r.isUp = status.IsReady && status.Height+maxHeightLag >= d.ownStatus.Height
+		if !r.isUp && (wasUp || r.downTime != 0) {
+			r.downTime = now
+		}
+		switch {
+		case isOverloaded && hasQuorum:
+			r.excess, r.badTime = 0, 0
+		case !hasQuorum:
+		case !r.isUp:
+			r.excess = 0
+			if wasUp || now < r.getProbationEnd() {
+				r.startProbation(now)
+			}
+		default:
+			r.excess = max(0, r.excess+computeSample(delay, status.Lag)-allowance)
+			if r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {
+				r.excess = minExcess / 2
+				r.startProbation(now)
+				r.incarnation = incarnation
+			}
+		}
+		if now < r.getProbationEnd() {
+			r.hasRestarted = incarnation != r.incarnation
+		} else if r.isUp {
+			r.incarnation = incarnation
+		}
+	}
+}
+
+func computeSample(delay, lag time.Duration) time.Duration {
+	return min(max(0, delay, lag), maxSample)
+}
+
+// updateTypicalSample returns the median of the mean samples of all replicas, or of the group's servers if that
+// is higher. It is at least the median of the latest samples, which covers a stall of this replica itself.
+func (m *healthMonitor) updateTypicalSample() (typical time.Duration, isOverloaded bool) {
+	d, now := m.detector, m.detector.source.Now()
+	getSample := func(p *peer) time.Duration { return computeSample(p.getCurrentDelay(now), p.latest.Status.Lag) }
+	for _, p := range d.peers {
+		p.delay.meanSample += (getSample(p) - p.delay.meanSample) / meanDivisor
+	}
+	getTypical := func(p *peer) time.Duration { return max(p.delay.meanSample, getSample(p)*2/3) }
+	groupSamples := []time.Duration{computeSample(0, d.ownStatus.Lag)}
+	for _, id := range m.listServers() {
+		if p := d.findLivePeer(id); p != nil {
+			groupSamples = append(groupSamples, getTypical(p))
+		}
+	}
+	isOverloaded = d.computeTypicalValue(func(p *peer) time.Duration { return p.delay.meanSample }) >= overloadSample
+	return max(d.computeTypicalValue(getTypical), computeLowerMedian(groupSamples)), isOverloaded
+}
+
+func (m *healthMonitor) countSpareServers() int {
+	return max(1, len(m.listServers())/spareServerDivisor)
+}
+
+func (m *healthMonitor) isOnProbation(id ledger.ServerID) bool {
+	return m.detector.source.Now() < m.getRecord(id).getProbationEnd()
+}
+
+// selectEjected returns this replica's vote: the servers that are down, and as many of those
+// on probation as the group can spare.
+func (m *healthMonitor) selectEjected() (ejected []ledger.ServerID) {
+	var slow []ledger.ServerID
+	for _, id := range m.listServers() {
+		if !m.getRecord(id).isUp {
+			ejected = append(ejected, id)
+		} else if m.isOnProbation(id) {
+			slow = append(slow, id)
+		}
+	}
+	slices.SortStableFunc(slow, func(a, b ledger.ServerID) int { return cmp.Compare(m.getRecord(b).badTime, m.getRecord(a).badTime) })
+	spareCount := m.countSpareServers() - len(ejected)
+	return append(ejected, slow[:max(0, min(spareCount, len(slow)))]...)
+}
