@@ -71,7 +71,7 @@ var otherMutations = []mutation{
 		"internal/member/public/connection.go", " - protocol.MaxStatusAge", "",
 	)).withScenario("TestReportFromOldHeartbeatsAnswersNoLaterRead"),
 	newMutation("member stays on an isolated worker", PropertyProgress, testutil.ReplaceSource(
-		"internal/member/public/send.go", "l.judgeIsolation()", "",
+		"internal/member/public/connection.go", "l.pool.recordEjections(c.worker, &report, l.host.Now())", "",
 	)).withScenario("TestMembersLeaveIsolatedServers/workers_of_one_group"),
 	newMutation("member uploads nothing", PropertyRestoration, testutil.ReplaceSource(
 		"internal/protocol/witness/frames.go", "Window = 100_000", "Window = 0",

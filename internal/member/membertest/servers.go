@@ -154,6 +154,9 @@ func (s *Servers) answerSubmission(connection *nodetest.Connection, group Group,
 		}
 	}
 	report.Height = s.Ledger.Tip.Height
+	if self, _ := s.Ledger.Tip.Configuration.FindServer(connection.Endpoint.RemoteKey); s.PausedGroups != 0 {
+		report.Ejected.Add(self)
+	}
 	if group.EditReport != nil {
 		group.EditReport(&report)
 	}

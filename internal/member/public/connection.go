@@ -14,13 +14,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-const (
-	// maxDelayedBytes is the size of a last segment whose acknowledgment the peer may delay.
-	maxDelayedBytes = 1500
-	// minSilentDuration exceeds two retransmission timeouts of a short path.
-	minSilentDuration = 700 * time.Millisecond
-)
-
 // connection is the handler of one connection to a worker. The mutex of links
 // guards its fields.
 type connection struct {
@@ -52,18 +45,16 @@ type connection struct {
 	// sentRound is the latest submitted round, and sendTime is when it left.
 	sentRound uint64
 	sendTime  time.Duration
-	// answerDeadline is when the report for the oldest unanswered submission is overdue.
-	answerDeadline time.Duration
-	// holdDuration is the time that the worker took for its latest report, by its own clock.
-	holdDuration time.Duration
-	// graceEnd is the end of the time after a failover to this worker, in which its reports may be later.
-	graceEnd time.Duration
+	// The report for the oldest unanswered submission is due at dueTime, and overdue at answerDeadline.
+	// Those are at least extraTimeout apart, which follows from the worker's smoothed delay.
+	dueTime, answerDeadline, extraTimeout time.Duration
+	// isOverdue is true from the timeout until the next answer.
+	isOverdue bool
+	// isExcused defers the timeout of a single submission: another group's worker has reported on it
+	// without blaming this one.
+	isExcused bool
 	// backlogDeadline is 0 unless the latest report shows a backlog. Then it is when the next one is overdue.
 	backlogDeadline time.Duration
-	// isAccepted is true once any group has reported the acceptance of sentRound.
-	isAccepted bool
-	// backlogCount is the number of consecutive late parts on a lossy path that have left behind unacknowledged bytes.
-	backlogCount int
 
 	// Only the calls of node.Handler use the fields below, without the mutex.
 	// isAwaitingKeys is true from a stripe that precedes its announcement until the next summary frame.
@@ -75,40 +66,6 @@ type connection struct {
 }
 
 func (c *connection) isOpen() bool { return c.worker.connection == c }
-
-// countOverdueAnswers is like unansweredCount, but excuses recent submissions, and one that is known
-// to be accepted. The worker was alive at that audit, and its frames are probably queued.
-func (c *connection) countOverdueAnswers(now time.Duration) int {
-	if c.unansweredCount == 1 && c.isAccepted || now < c.answerDeadline {
-		return 0
-	}
-	return c.unansweredCount
-}
-
-// checkReachability makes the answer overdue at once if the worker's kernel has acknowledged
-// nothing for most of a round, and for longer than the retransmission of a lost segment takes.
-func (c *connection) checkReachability(now, roundDuration time.Duration) {
-	if c.unansweredCount == 0 || now < c.graceEnd {
-		return
-	}
-	state := c.getSendState()
-	if state.PendingBytes > 0 && min(state.SilentDuration, now-c.pendingTime) > max(roundDuration*3/4, 3*state.MinRoundTrip, minSilentDuration) {
-		c.answerDeadline, c.isAccepted = 0, false
-	}
-}
-
-func (c *connection) isResponsive(now time.Duration) bool {
-	return c.isOpen() && c.countOverdueAnswers(now) == 0
-}
-
-// recordBacklog precedes a late part. The next submission avoids a connection whose congestion
-// window has become too small for one per round.
-func (c *connection) recordBacklog(path pathEstimate) {
-	c.backlogCount++
-	if !path.hasLoss || c.getSendState().PendingBytes <= maxDelayedBytes {
-		c.backlogCount = 0
-	}
-}
 
 // getSendState returns the zero value if the environment does not provide the state.
 func (c *connection) getSendState() node.SendState {
@@ -126,7 +83,7 @@ func (c *connection) Send(frames ...node.Frame) {
 	c.Connection.Send(frames...)
 }
 
-func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Duration) {
+func (c *connection) sendSubmission(frame node.Frame, round uint64, lead, now time.Duration) {
 	c.unansweredCount++
 	if c.unansweredCount == 1 {
 		c.pendingTime = now
@@ -134,8 +91,9 @@ func (c *connection) sendSubmission(frame node.Frame, round uint64, now time.Dur
 			c.pendingTime = c.earlyTime
 		}
 		c.waitTime = now
+		c.startTimeout(round, lead)
 	}
-	c.sentRound, c.sendTime, c.isAccepted = round, now, false
+	c.sentRound, c.sendTime, c.isExcused = round, now, false
 	if c.isDivergent {
 		c.Send(c.links.chain.witness.GetTransitionProof(c.proofCount)...)
 		c.proofCount++
@@ -214,10 +172,6 @@ func (c *connection) handleWelcome(body []byte) error {
 	}
 	c.workerHeight = welcome.Height
 	l.stall.recordHeight(c.group, welcome.Height)
-	if c.worker.failureCount > 0 && l.pool.isReachable(c.group) {
-		// A server that returns has blocks to fetch and handshakes to finish.
-		c.worker.avoid(l.host.Now(), l.pool.getRoundDuration())
-	}
 	c.isWelcomed, c.answerTime, c.worker.failureCount = true, l.host.Now(), 0
 	l.timing.recordWelcome(l.clock, c.group, clock.NewBounds(welcome.SendTime, l.host.Now()).Narrow(welcome.SendTime, c.waitTime))
 	return nil
@@ -252,10 +206,13 @@ func (c *connection) applyReport(report protocol.Report) error {
 	l.latePartsDurations[c.group] = report.LatePartsDuration
 	l.stall.recordHeight(c.group, report.Height)
 	l.history.recordArrival(c, report)
+	isAnswer := report.Round != 0 || report.SubmissionRound == c.sentRound
+	if c.recordReport(isAnswer, l.host.Now()); isAnswer {
+		c.answerTime = l.host.Now()
+	}
 	c.recordUnreadParts(report)
-	if report.Round != 0 || report.SubmissionRound == c.sentRound {
-		c.unansweredCount, c.answerTime = 0, l.host.Now()
-		c.holdDuration = time.Duration(report.SendTime - report.ArrivalTime)
+	if l.history.isActive(c) || report.PausedGroups == 0 {
+		l.pool.recordEjections(c.worker, &report, l.host.Now())
 	}
 	if l.history.isActive(c) {
 		bounds := clock.NewBounds(report.SendTime, l.host.Now())
@@ -294,9 +251,6 @@ func (c *connection) recordLedgerState(report protocol.Report) {
 	sendTime, state := l.history.submissions[index].sendTime, &l.reports[c.group]
 	holdDuration := min(max(time.Duration(report.SendTime-report.ArrivalTime), 0), l.host.Now()-sendTime.monotonic, l.pool.getRoundDuration())
 	state.pausedGroups, state.time = report.PausedGroups&allGroups, sendTime.add(holdDuration)
-	quorum := &l.history.submissions[index].quorums[c.group]
-	quorum.isReported, quorum.pausedGroups = true, state.pausedGroups
-	c.recordQuorums(&l.history.submissions[index].quorums)
 	// This needs no second welcome, which does not come during a pause.
 	signedHeight := report.Height
 	if report.IsNextBlockSigned {

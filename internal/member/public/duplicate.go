@@ -56,7 +56,7 @@ func (d *duplicateDetector) listProbeTargets(pool *workerPool, round uint64) (ta
 		return nil
 	}
 	for _, w := range slices.Concat(pool.workers[:]...) {
-		if w.isReady() && w.connection.sentRound != round {
+		if w.isConnected() && w.connection.sentRound != round {
 			targets = append(targets, w.connection)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // maxAbsentCount is the number of newly absent members up to which participation is normal.
-// So few members overload no worker by moving to it.
+// In a small roster it is one in maxAbsentCount, and at least 4. So few members overload no worker by moving to it.
 const maxAbsentCount = 16
 
 // headerHistory is what the latest certified headers say about the coming rounds. It is immutable.
@@ -68,7 +68,7 @@ func (h *headerHistory) checkParticipation(round uint64) (hasBlock, isNormal boo
 			hasBlock, count = true, header.participantCount
 		}
 	}
-	return hasBlock, maxCount-count <= maxAbsentCount
+	return hasBlock, maxCount-count <= min(maxAbsentCount, max(4, maxCount/maxAbsentCount))
 }
 
 // headerFollower extends the chain's headers by those of blocks whose contents have not arrived.

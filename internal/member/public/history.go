@@ -36,7 +36,8 @@ type submittedRound struct {
 	// tardyGroups has bit g set if the worker of group g has reported that it lacked the share, or
 	// got it after the round could have closed.
 	tardyGroups uint8
-	quorums     quorumReports
+	// wasStalled is true if the member's process sent the late parts too late for an early close.
+	wasStalled, hasLossyPath bool
 }
 
 // trafficTotals counts round frames since the start.
@@ -179,12 +180,15 @@ func (h *submissionHistory) recordOutcome(c *connection, round uint64, outcome p
 	isReporterSuspect := newBits&protocol.OutcomeMismatch != 0 && !slices.Contains(sent.workers[:], nil) && index > 0 &&
 		h.submissions[index-1].outcome&protocol.OutcomeMismatch != 0 && h.submissions[index-1].workers[c.group] == c.worker
 	for group, w := range sent.workers {
+		if w != nil && w.connection != nil && w.connection.sentRound == round {
+			w.connection.isExcused = !sent.outcome.IsBlamed(uint8(group))
+		}
 		switch {
 		case w == nil:
 		case newBits.IsBlamed(uint8(group)) || w == c.worker && isReporterSuspect:
 			blamed = append(blamed, w)
 		case newBits == protocol.OutcomeAccepted:
-			w.recordAcceptance(round)
+			w.recordAcceptance()
 		}
 	}
 	return blamed

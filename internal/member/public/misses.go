@@ -8,73 +8,76 @@ import (
 	"meridian.example/meridian/internal/protocol/admission"
 )
 
-// A member leaves a worker after minSharedMissCount to maxSharedMissCount blocks that lacked
-// many members, this one included. The number depends on the member's key.
-const minSharedMissCount, maxSharedMissCount = 2, 4
-
-// missCause is the most likely reason for which a round lacked the member.
-type missCause int
-
 const (
-	// causeUnknown means that the round's header has not arrived yet.
-	causeUnknown missCause = iota
-	// causeNoWorker means that another worker would not have helped.
-	causeNoWorker
-	causeOverload
-	causeExclusion
+	// A worker gets a penalty once its misses weigh penaltyWeight. Each accepted submission subtracts 1.
+	penaltyWeight = 20
+	// doubtfulWeight is that of a miss which the member's path or an overload may have caused. Three in a row suffice.
+	doubtfulWeight = 8
 )
+
+// missRecord holds the rounds that lacked the member and for which one worker is blamed.
+type missRecord struct {
+	// pendingRounds are those that judgeMisses has yet to weigh.
+	pendingRounds []uint64
+	weight        int
+	// blameLevel rises with each of them, and falls like the worker's penaltyLevel.
+	blameLevel, acceptedCount int
+}
+
+func (w *workerRecord) recordAcceptance() {
+	m := &w.misses
+	m.weight, m.acceptedCount = max(0, m.weight-1), m.acceptedCount+1
+	if m.acceptedCount >= levelDecayRounds {
+		w.penaltyLevel, m.blameLevel, m.acceptedCount = max(w.penaltyLevel-1, 0), max(m.blameLevel-1, 0), 0
+	}
+}
 
 // judgeMisses leaves the workers that may have excluded the member. The caller holds the mutex.
 func (l *links) judgeMisses(state *chainState) {
+	now, headers := l.host.Now(), l.headers.getHeaders(state)
 	for _, w := range slices.Concat(l.pool.workers[:]...) {
-		w.blamedRounds = slices.DeleteFunc(w.blamedRounds, func(round uint64) bool {
-			cause := l.findMissCause(round, l.headers.getHeaders(state))
-			if cause == causeExclusion || cause == causeOverload && w.countSharedMiss() {
-				w.recordMiss(l.host.Now(), l.pool.getRoundDuration())
-				w.isOverloaded = cause == causeOverload
+		m := &w.misses
+		m.pendingRounds = slices.DeleteFunc(m.pendingRounds, func(round uint64) bool {
+			weight, isKnown := l.weighMiss(round, headers)
+			if m.weight += weight; m.weight >= penaltyWeight {
+				m.weight = 0
+				l.pool.suspectWorker(w, now, func() { w.addPenalty(now, l.pool.getRoundDuration()) })
 			}
-			return cause != causeUnknown
+			return isKnown
 		})
 	}
 }
 
-// findMissCause takes a void round, one that lacked many members, or a delay or backlog at several groups
-// for overload. If all members left their workers after it, they would overload the next ones.
-func (l *links) findMissCause(round uint64, headers *headerHistory) missCause {
+// weighMiss returns how strongly the miss of round points at the blamed worker. isKnown is false
+// until the round's header has arrived. If all members left their workers in an overload, they would overload the next ones.
+func (l *links) weighMiss(round uint64, headers *headerHistory) (weight int, isKnown bool) {
 	index, isFound := l.history.findRound(round)
 	if !isFound {
-		return causeNoWorker
+		return 0, true
 	}
 	sent := &l.history.submissions[index]
 	hasBlock, isNormal := headers.checkParticipation(round)
 	switch {
 	case sent.outcome&protocol.OutcomeAccepted != 0:
 		// The groups contradict each other.
-		return causeExclusion
-	case l.stall.isOverloadShared:
-		return causeNoWorker
+		return penaltyWeight, true
 	case round > headers.latest[0].round:
-		return causeUnknown
-	case isNormal && bits.OnesCount8(sent.tardyGroups) <= 1:
-		return causeExclusion
-	case hasBlock:
-		return causeOverload
+		return 0, false
+	case !hasBlock || sent.wasStalled || !isNormal && headers.schedule.GetGap() > 1:
+		return 0, true
+	case !isNormal || sent.hasLossyPath || bits.OnesCount8(sent.tardyGroups) > 1:
+		return doubtfulWeight, true
 	}
-	return causeNoWorker
+	return penaltyWeight, true
 }
 
 // recordBlame notes that a report blames w for a miss in round. Whatever becomes of the rounds, it
 // raises an alarm if the history has another miss, or if w has not made up for its earlier ones.
 func (l *links) recordBlame(w *workerRecord, round uint64) {
-	w.blamedRounds = append(slices.Delete(w.blamedRounds, 0, max(0, len(w.blamedRounds)+1-admission.HistoryLength)), round)
-	if slices.ContainsFunc(l.history.submissions, func(s submittedRound) bool { return s.Round != round && s.outcome&protocol.OutcomeMismatch != 0 }) || w.blameLevel > 0 {
+	m := &w.misses
+	m.pendingRounds = append(slices.Delete(m.pendingRounds, 0, max(0, len(m.pendingRounds)+1-admission.HistoryLength)), round)
+	if slices.ContainsFunc(l.history.submissions, func(s submittedRound) bool { return s.Round != round && s.outcome&protocol.OutcomeMismatch != 0 }) || m.blameLevel > 0 {
 		l.monitor.recordEvent(AlarmExcluded, "submissions were repeatedly not accepted, last in round %d through %s", round, w.server.Name)
 	}
-	w.blameLevel, w.acceptedCount = min(w.blameLevel+1, maxMissLevel), 0
-}
-
-// countSharedMiss reports whether it is the member's turn to leave w.
-func (w *workerRecord) countSharedMiss() bool {
-	w.sharedMissCount++
-	return w.sharedMissCount >= minSharedMissCount+w.jitter%(maxSharedMissCount-minSharedMissCount+1)
+	m.blameLevel, m.acceptedCount = min(m.blameLevel+1, maxPenaltyLevel), 0
 }

@@ -10,7 +10,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-func TestMissCauseFollowsCertifiedParticipation(t *testing.T) {
+func TestMissWeightFollowsCertifiedParticipation(t *testing.T) {
 	const normalRound, voidRound, smallRound, futureRound = 2, 3, 4, 5
 	var headers headerHistory
 	for _, header := range []ledger.Header{
@@ -23,30 +23,24 @@ func TestMissCauseFollowsCertifiedParticipation(t *testing.T) {
 	for name, test := range map[string]struct {
 		round    uint64
 		sent     submittedRound
-		expected missCause
+		expected int
 	}{
-		"few absent members":  {normalRound, submittedRound{}, causeExclusion},
-		"delay at one group":  {normalRound, submittedRound{tardyGroups: 0b001}, causeExclusion},
-		"delay at two groups": {normalRound, submittedRound{tardyGroups: 0b101}, causeOverload},
-		"many absent members": {smallRound, submittedRound{}, causeOverload},
-		"void round":          {voidRound, submittedRound{}, causeNoWorker},
-		"no header":           {futureRound, submittedRound{}, causeUnknown},
-		"contradiction":       {futureRound, submittedRound{outcome: protocol.OutcomeAccepted}, causeExclusion},
+		"few absent members":  {normalRound, submittedRound{}, penaltyWeight},
+		"delay at one group":  {normalRound, submittedRound{tardyGroups: 0b001}, penaltyWeight},
+		"delay at two groups": {normalRound, submittedRound{tardyGroups: 0b101}, doubtfulWeight},
+		"lossy path":          {normalRound, submittedRound{hasLossyPath: true}, doubtfulWeight},
+		"stalled member":      {normalRound, submittedRound{wasStalled: true}, 0},
+		"many absent members": {smallRound, submittedRound{}, doubtfulWeight},
+		"void round":          {voidRound, submittedRound{}, 0},
+		"no header":           {futureRound, submittedRound{}, 0},
+		"contradiction":       {futureRound, submittedRound{outcome: protocol.OutcomeAccepted}, penaltyWeight},
 	} {
 		var l links
 		test.sent.Round = test.round
 		l.history.addSubmission(test.sent)
-		testutil.RequireEqual(t, name, l.findMissCause(test.round, &headers), test.expected)
-	}
-}
-
-func TestMembersLeaveAnOverloadedWorkerAfterDifferentMissCounts(t *testing.T) {
-	for jitter, expected := range []int{2, 3, 4, 2} {
-		w, missCount := workerRecord{jitter: jitter}, 1
-		for !w.countSharedMiss() {
-			missCount++
-		}
-		testutil.RequireEqual(t, fmt.Sprint("misses with jitter ", jitter), missCount, expected)
+		weight, isKnown := l.weighMiss(test.round, &headers)
+		testutil.RequireEqual(t, "weight of "+name, weight, test.expected)
+		testutil.RequireEqual(t, "isKnown of "+name, isKnown, name != "no header")
 	}
 }
 
@@ -62,7 +56,7 @@ func TestExclusionAmongManyAbsentMembersRaisesAnAlarmAndEnds(t *testing.T) {
 		s.Groups[group].EditReport = func(report *protocol.Report) { report.Outcome = protocol.BlameGroup(1) }
 	}
 	excluding := s.links.pool.selectActiveWorkers(s.Host.Now())[1]
-	excluding.jitter = maxSharedMissCount - minSharedMissCount
+	const maxSharedMissCount = 3
 	for missCount := range maxSharedMissCount + 1 {
 		testutil.RequireEqual(t, fmt.Sprintf("alarm after %d misses", missCount), s.hasAlarm(AlarmExcluded), missCount >= 2)
 		s.runUntilHeight(s.Ledger.Tip.Height+1, s.processIgnoringErrors)

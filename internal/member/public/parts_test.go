@@ -14,12 +14,12 @@ func TestLatePartFollowsEarlyPartUnlessWorkerFails(t *testing.T) {
 	if !c.canCompleteSubmission(preferred, pathEstimate{}, 0) {
 		t.Error("the member returns to its preferred worker between the parts of a submission")
 	}
-	c.unansweredCount = 1
+	c.isOverdue = true
 	if c.canCompleteSubmission(preferred, pathEstimate{}, 0) {
 		t.Error("a silent worker gets the late part")
 	}
-	c.unansweredCount = 0
-	standby.recordMiss(0, time.Second)
+	c.isOverdue = false
+	standby.addPenalty(0, time.Second)
 	if c.canCompleteSubmission(preferred, pathEstimate{}, 0) {
 		t.Error("a blamed worker gets the late part on a short path")
 	}

@@ -18,6 +18,10 @@ const (
 	// busyTimeoutFactor extends that for a peer that may only be busy. Under overload, the
 	// handshakes of new connections would take the time that the rounds need.
 	busyTimeoutFactor = 6
+	// standbySpreadRounds is the least number of rounds over which the members of a failed
+	// worker dial a new standby. With one round per membersPerSpreadRound members of a worker,
+	// their handshakes add about 2% to its load.
+	standbySpreadRounds, membersPerSpreadRound = 8, 64
 )
 
 // workerPool keeps an active and a standby connection to each group.
@@ -29,6 +33,7 @@ type workerPool struct {
 	standbyDialTimes [ledger.GroupCount]time.Duration
 	// hasLostIdleConnection is true from the failure of a standby at its first use until maintenance.
 	hasLostIdleConnection bool
+	votes                 ejectionVotes
 }
 
 func (p *workerPool) getRoundDuration() time.Duration {
@@ -41,16 +46,18 @@ func (p *workerPool) configure(next *identity) {
 		return
 	}
 	hasSameKey := p.identity != nil && next.key.Equal(p.identity.key)
-	p.identity = next
+	// A change can move a server to another index.
+	p.identity, p.votes = next, ejectionVotes{}
 	for group, previous := range p.workers {
 		p.workers[group] = nil
 		servers := next.configuration.ListServers(uint8(group))
 		for _, index := range protocol.OrderServers(next.index, next.configuration, uint8(group)) {
 			server, _ := next.configuration.GetServer(servers[index])
 			if known := slices.IndexFunc(previous, func(w *workerRecord) bool { return w.server == server }); known >= 0 && hasSameKey {
+				previous[known].id = servers[index]
 				p.workers[group] = append(p.workers[group], previous[known])
 			} else if next.key != nil {
-				p.workers[group] = append(p.workers[group], &workerRecord{server: server, jitter: int(ledger.GetPublicKey(next.key)[0])})
+				p.workers[group] = append(p.workers[group], &workerRecord{id: servers[index], server: server, jitter: int(ledger.GetPublicKey(next.key)[0])})
 			}
 		}
 		closeOthers(previous, p.workers[group])
@@ -76,7 +83,7 @@ func (p *workerPool) closeSuspectStandbys(now time.Duration) {
 	p.hasLostIdleConnection = false
 	for _, workers := range p.workers {
 		closeOthers(workers, slices.DeleteFunc(slices.Clone(workers), func(w *workerRecord) bool {
-			return w.isReady() && w.connection.unansweredCount == 0 && p.isIdleAt(w.connection, now)
+			return w.isConnected() && w.connection.unansweredCount == 0 && p.isIdleAt(w.connection, now)
 		}))
 	}
 }
@@ -110,7 +117,7 @@ func (p *workerPool) closeIfSilent(w *workerRecord, now time.Duration) {
 // the member lacks only a worker of that group.
 func (p *workerPool) mayBeBusy(c *connection, now time.Duration) bool {
 	isServed := func(offset uint8) bool {
-		return hasHealthyConnection(p.workers[(c.group+offset)%ledger.GroupCount], now)
+		return hasReadyWorker(p.workers[(c.group+offset)%ledger.GroupCount], now)
 	}
 	state := c.getSendState()
 	isReachable := state.IsConnected && (state.PendingBytes == 0 || state.SilentDuration < connectionTimeout)
@@ -126,13 +133,13 @@ func (p *workerPool) replaceConnections(now time.Duration, dial func(w *workerRe
 		}
 		selected := selectConnected(workers, now)
 		// A working connection is given up only once its replacement is ready, and has taken over.
-		if !slices.ContainsFunc(selected, func(w *workerRecord) bool { return w.failureCount == 0 && !w.isReady() }) {
+		if !slices.ContainsFunc(selected, func(w *workerRecord) bool { return w.failureCount == 0 && !w.isConnected() }) {
 			busy := slices.DeleteFunc(slices.Clone(workers), func(w *workerRecord) bool {
-				return !w.isReady() || w.missLevel >= disconnectMissLevel || w.connection.unansweredCount == 0 && p.isIdleAt(w.connection, now)
+				return !w.isConnected() || w.connection.unansweredCount == 0 && p.isIdleAt(w.connection, now)
 			})
 			closeOthers(workers, append(busy, selected...))
 		}
-		isStandbyDeferred := now < p.standbyDialTimes[group] && hasHealthyConnection(workers, now)
+		isStandbyDeferred := now < p.standbyDialTimes[group] && hasReadyWorker(workers, now)
 		for _, w := range selected {
 			if w.connection == nil && (!isStandbyDeferred || w.failureCount > 0) {
 				w.connection = dial(w, uint8(group))
@@ -156,6 +163,15 @@ func (p *workerPool) deferStandbyDial(group uint8, now time.Duration) {
 	p.standbyDialTimes[group] = now + p.getRoundDuration()*time.Duration(delayRounds)
 }
 
+// suspectWorker calls extendSuspicion, which makes w suspect. A ready worker takes over at once, and
+// the next standby is dialed only if the suspicion lasts.
+func (p *workerPool) suspectWorker(w *workerRecord, now time.Duration, extendSuspicion func()) {
+	if w.isConnected() && w.getSuspicionEnd(now) == now {
+		p.deferStandbyDial(w.id.Group, now)
+	}
+	extendSuspicion()
+}
+
 func (p *workerPool) recordFailure(w *workerRecord, now time.Duration, cause error) {
 	if c := w.connection; c.isWelcomed {
 		p.deferStandbyDial(c.group, now)
@@ -174,7 +190,7 @@ func (p *workerPool) selectActiveWorkers(now time.Duration) (active [ledger.Grou
 }
 
 func (p *workerPool) isReachable(group uint8) bool {
-	return slices.ContainsFunc(p.workers[group], (*workerRecord).isReady)
+	return slices.ContainsFunc(p.workers[group], (*workerRecord).isConnected)
 }
 
 // hasOnlyFailures reports whether every group has a failed connection and no ready one.
@@ -202,17 +218,17 @@ func (p *workerPool) getGroupHealth(group uint8, now time.Duration) GroupHealth 
 	health := GroupHealth{Name: p.identity.configuration.Groups[group].Name, Failure: p.describeFailures(group)}
 	if active := selectActive(p.workers[group], now); active != nil {
 		health.Worker, health.IsConnected = active.server.Name, true
-		health.HasStandby = slices.ContainsFunc(p.workers[group], func(w *workerRecord) bool { return w != active && w.isReady() })
+		health.HasStandby = slices.ContainsFunc(p.workers[group], func(w *workerRecord) bool { return w != active && w.isConnected() })
 	}
 	return health
 }
 
-// listResponsiveReplicas returns the connected replicas that have answered every
+// listResponsiveReplicas returns the ready replicas that have answered every
 // submission whose round has ended.
 func (p *workerPool) listResponsiveReplicas(now time.Duration) (replicas []ledger.Server) {
 	for group, workers := range p.workers {
 		for _, w := range workers {
-			if c := w.connection; w.isReady() && (c.unansweredCount == 0 || now-c.waitTime < p.getRoundDuration()) &&
+			if c := w.connection; w.getState(now) == stateReady && (c.unansweredCount == 0 || now-c.waitTime < p.getRoundDuration()) &&
 				slices.Contains(p.identity.configuration.Groups[group].Replicas, w.server) {
 				replicas = append(replicas, w.server)
 			}

@@ -96,6 +96,6 @@ func (l *links) recordInvalidBlocks(errs [ledger.GroupCount]error) {
 }
 
 func (c *connection) recordInvalidFrame(err error) {
-	c.worker.recordMiss(c.links.host.Now(), c.links.pool.getRoundDuration())
+	c.worker.addPenalty(c.links.host.Now(), c.links.pool.getRoundDuration())
 	c.links.monitor.recordEvent(AlarmInvalidFrame, "%s sent an invalid frame: %v", c.worker.server.Name, err)
 }

@@ -9,14 +9,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-const (
-	// After a failover, the new worker's reports may be graceDelayRounds later, for graceRounds. When
-	// all servers are slow, a member thus repeats its early part once, and not in every round.
-	graceRounds, graceDelayRounds = 16, 2
-	// maxReturnDelay is the longest one-way delay of a report.
-	maxReturnDelay = 400 * time.Millisecond
-)
-
 func (r *roundShares) newFrame(kind node.Kind, header protocol.SubmissionHeader, part []byte) node.Frame {
 	frame := node.Frame{Kind: kind, Prefix: protocol.EncodeHeader(header), Body: node.AcquireBuffer(len(part)), IsPooled: true}
 	copy(frame.Body, part)
@@ -38,20 +30,17 @@ func (r *roundShares) sendEarlyPart(c *connection) {
 }
 
 // reviewWorkers precedes the choice of the workers for a part.
-func (l *links) reviewWorkers() {
+func (l *links) reviewWorkers(wasStalled bool) {
 	l.judgeMisses(l.chain.getState())
-	l.judgeIsolation()
-	for _, w := range slices.Concat(l.pool.workers[:]...) {
-		if w.isReady() {
-			w.connection.checkReachability(l.host.Now(), l.pool.getRoundDuration())
-		}
+	for _, workers := range l.pool.workers {
+		l.pool.checkTimeouts(workers, wasStalled, l.host.Now())
 	}
 }
 
-func (l *links) sendEarlyParts(r *roundShares) {
+func (l *links) sendEarlyParts(r *roundShares, wasStalled bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.reviewWorkers()
+	l.reviewWorkers(wasStalled)
 	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
 		if w != nil {
 			r.sendEarlyPart(w.connection)
@@ -62,67 +51,43 @@ func (l *links) sendEarlyParts(r *roundShares) {
 // canCompleteSubmission reports whether c, which has the early part, gets the late part even
 // if active is another worker. A worker waits for a missing late part until its deadline, which
 // delays every member. On a long path, active would not get the early part in time. So the
-// member changes between the parts only if the worker has failed, is isolated, or has excluded few members.
+// member changes between the parts only if the worker has failed, or on a short path has become suspect.
 func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstimate, now time.Duration) bool {
-	if c.worker.isolation.standbyUntil > now && active.isolation.standbyUntil <= now {
-		return false
-	}
-	return c.isResponsive(now) && (path.isLong || c.worker.isOverloaded || c.worker.avoidUntil <= max(now, active.avoidUntil))
-}
-
-// getAnswerTimeout returns the time from a late part until its report is overdue. A worker that
-// was slow in the previous round is more likely busy than frozen.
-func (c *connection) getAnswerTimeout(parameters ledger.Parameters, lead, now time.Duration) time.Duration {
-	timeout := lead + min(lead, maxReturnDelay) + protocol.GetReportDeadline(parameters)
-	if c.links.stall.isOverloadShared {
-		return timeout + overloadDelayRounds*parameters.RoundDuration
-	}
-	if now < c.graceEnd {
-		return timeout + graceDelayRounds*parameters.RoundDuration
-	}
-	wasUsed := c.links.history.isActive(c) || c.links.stripes.requested.getStripe(c).Count > 0
-	if wasUsed && c.holdDuration > lead+parameters.RoundDuration/3 {
-		timeout += parameters.RoundDuration / 2
-	}
-	return timeout
+	return c.isResponsive() && (path.isLong || c.worker.getSuspicionEnd(now) <= active.getSuspicionEnd(now))
 }
 
 // selectLateWorkers returns the worker of each group that gets the late part of r, or nil.
 func (l *links) selectLateWorkers(r *roundShares, path pathEstimate, now time.Duration) [ledger.GroupCount]*workerRecord {
-	l.reviewWorkers()
-	workers, roundDuration := l.pool.selectActiveWorkers(now), l.pool.getRoundDuration()
+	workers := l.pool.selectActiveWorkers(now)
 	for group, c := range r.earlyConnections {
-		switch {
-		case c == nil || workers[group] == nil || workers[group] == c.worker:
-		case c.canCompleteSubmission(workers[group], path, now):
+		if c != nil && workers[group] != nil && c.canCompleteSubmission(workers[group], path, now) {
 			workers[group] = c.worker
-		case c.isOpen() && !c.isResponsive(now):
-			c.worker.avoid(now, roundDuration)
-			workers[group].connection.graceEnd = now + graceRounds*roundDuration
 		}
 	}
 	return workers
 }
 
 // sendLateParts completes the submission r, whose send window opened lead before its round.
-func (l *links) sendLateParts(r *roundShares, lead time.Duration) {
+func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, header, configuration := l.host.Now(), r.header, l.pool.identity.configuration
 	path := l.history.estimatePath(configuration.Parameters)
+	l.reviewWorkers(wasStalled)
 	sent := submittedRound{
 		RoundTraffic: RoundTraffic{Round: header.Round}, sendTime: readInstant(l.host), windowTime: configuration.RoundStart(header.Round).Add(-lead),
-		workers: l.selectLateWorkers(r, path, now), sequence: header.ConfigurationSequence,
+		workers: l.selectLateWorkers(r, path, now), sequence: header.ConfigurationSequence, wasStalled: wasStalled,
 	}
+	// One worker can make the path look lossy by its reports, but cannot lengthen the round trips to two groups.
+	longPaths := slices.DeleteFunc(slices.Clone(sent.workers[:]), func(w *workerRecord) bool { return w == nil || !w.connection.isLong() })
+	sent.hasLossyPath = path.hasLoss && len(longPaths) > ledger.GroupCount/2
 	request, needsResend := l.stripes.selectStripes(&l.pool, sent.workers, path, now), l.stripes.hasLostStripes(now)
 	sendPart := func(c *connection, part []byte) {
 		header.Stripe, header.ResendHeight = request.getStripe(c), 0
 		if header.Stripe.Count > 0 && (r.followsSkippedRound || needsResend && header.Stripe != l.stripes.requested.getStripe(c)) {
 			header.ResendHeight = l.chain.getState().tip.Height + 1
 		}
-		c.recordBacklog(path)
-		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, now)
-		c.answerDeadline = max(c.waitTime+c.getAnswerTimeout(configuration.Parameters, lead, now), c.backlogDeadline)
+		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, lead, now)
 	}
 	for group, w := range sent.workers {
 		if early := r.earlyConnections[group]; early != nil && (w == nil || w.connection != early) {

@@ -22,30 +22,6 @@ type stallDetector struct {
 	reportedCount uint64
 	// isOverloaded is true if the member has since skipped a round because of a backlog.
 	isOverloaded bool
-	// backlogEnds[g] is backlogMemoryRounds after the latest report of group g that showed a backlog,
-	// or 0 after a block that preceded its report deadline.
-	backlogEnds [ledger.GroupCount]time.Duration
-	// isOverloadShared is true if two of them had not passed at the latest report. All workers are
-	// then probably slow, and a change of worker only adds load. One group cannot cause this.
-	isOverloadShared bool
-}
-
-const (
-	// backlogMemoryRounds outlasts the skipped rounds, in which an overloaded worker shows no backlog.
-	backlogMemoryRounds = 16
-	// While isOverloadShared, reports may be overloadDelayRounds later.
-	overloadDelayRounds = 12
-)
-
-func (d *stallDetector) recordBacklog(group uint8, hasBacklog, isTimely bool, now, roundDuration time.Duration) {
-	if hasBacklog {
-		d.backlogEnds[group] = now + backlogMemoryRounds*roundDuration
-	} else if isTimely && d.submissionCount == 0 {
-		d.backlogEnds[group] = 0
-	}
-	ends := d.backlogEnds
-	slices.Sort(ends[:])
-	d.isOverloadShared = now < ends[ledger.GroupCount-2]
 }
 
 func (d *stallDetector) recordHeight(group uint8, height uint64) {
@@ -78,7 +54,7 @@ func (n *Node) restoreSkippedRound(state *chainState) {
 	}
 }
 
-// recordUnreadParts gives a worker that runs, but is behind, more time for its answer.
+// recordUnreadParts notes whether the worker runs, but is behind.
 func (c *connection) recordUnreadParts(report protocol.Report) {
 	l, configuration := c.links, c.links.pool.identity.configuration
 	roundDuration, overdueRound := configuration.Parameters.RoundDuration, protocol.GetOverdueRound(configuration, time.Unix(0, report.SendTime))
@@ -86,16 +62,9 @@ func (c *connection) recordUnreadParts(report protocol.Report) {
 		isJustRead := sent.Round == report.SubmissionRound && time.Duration(report.SendTime-report.ArrivalTime) < roundDuration/4
 		return sent.workers[c.group] == c.worker && sent.Round <= overdueRound && (sent.Round > report.SubmissionRound || isJustRead)
 	})
-	isTimely := report.Round == c.sentRound && report.Round > overdueRound
-	l.stall.recordBacklog(c.group, hasBacklog, isTimely, l.host.Now(), roundDuration)
-	if !hasBacklog && l.stall.submissionCount > minStallCount {
-		// The worker keeps up although no block comes, so its silence would show a failure.
-		c.graceEnd = 0
-	}
 	c.backlogDeadline = 0
 	if hasBacklog {
 		c.backlogDeadline = min(l.host.Now()+roundDuration*3/2, c.waitTime+protocol.MaxBacklogRounds*roundDuration)
-		c.answerDeadline = max(c.answerDeadline, c.backlogDeadline)
 	}
 }
 
@@ -114,7 +83,7 @@ func (l *links) shouldSkipRound(round uint64, parameters ledger.Parameters) bool
 	if l.stall.submissionCount == 0 {
 		return false
 	}
-	l.reviewWorkers()
+	l.reviewWorkers(false)
 	backlogCount := 0
 	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
 		if w != nil && l.hasBacklog(w.connection, parameters) {

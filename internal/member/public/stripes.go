@@ -1,6 +1,7 @@
 package public
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -56,7 +57,7 @@ func (r stripeRequest) findSource(group uint8) *connection {
 // hasLostStripes reports whether stripes of the latest request may never arrive. Otherwise a
 // resend would only duplicate those in transit.
 func (s *stripeSelector) hasLostStripes(now time.Duration) bool {
-	return s.hasMissed || s.requested.count == 0 || slices.ContainsFunc(s.requested.sources[:], func(c *connection) bool { return c != nil && !c.isResponsive(now) })
+	return s.hasMissed || s.requested.count == 0 || slices.ContainsFunc(s.requested.sources[:], func(c *connection) bool { return c != nil && (!c.isOpen() || c.worker.getState(now) != stateReady) })
 }
 
 // selectStripes returns a request that determines a block if any group has an active worker.
@@ -79,7 +80,7 @@ func (s *stripeSelector) selectStripes(pool *workerPool, active [ledger.GroupCou
 	return stripeRequest{}
 }
 
-// spreadStripes returns a request to all responsive connections, standbys included. On a long path
+// spreadStripes returns a request to all ready workers, standbys included. On a long path
 // with loss, one TCP connection carries less than the chain grows, and a block must not wait for
 // the slowest, or for any one group. A source of r keeps its index, so that stripes in transit stay useful.
 func (r stripeRequest) spreadStripes(pool *workerPool, shift int, now time.Duration) stripeRequest {
@@ -87,8 +88,9 @@ func (r stripeRequest) spreadStripes(pool *workerPool, shift int, now time.Durat
 	spareCount := 1
 	for group, workers := range pool.workers {
 		groupCount := 0
-		for _, w := range slices.SortedStableFunc(slices.Values(workers), func(a, b *workerRecord) int { return compareAvoidance(a, b, now) }) {
-			if w.isReady() && w.connection.isResponsive(now) && groupCount < protocol.ConnectionsPerGroup && (shift == 0 || group != (int(pool.identity.index)+shift)%ledger.GroupCount) {
+		for _, w := range slices.SortedStableFunc(slices.Values(workers), func(a, b *workerRecord) int { return cmp.Compare(a.getSuspicionEnd(now), b.getSuspicionEnd(now)) }) {
+			isUsable := w.getState(now) == stateReady || groupCount == 0 && w.isConnected() && w.connection.isResponsive()
+			if isUsable && groupCount < protocol.ConnectionsPerGroup && (shift == 0 || group != (int(pool.identity.index)+shift)%ledger.GroupCount) {
 				connections = append(connections, w.connection)
 				groupCount++
 			}

@@ -58,12 +58,13 @@ func (n *Node) scheduleSend(windowTime time.Time, window time.Duration) error {
 
 func (n *Node) sendParts(state *chainState) {
 	s := n.sender
+	wasStalled := n.options.Host.Now()-s.sendWindowEnd > state.tip.Configuration.Parameters.ReleaseInterval/2
 	s.sendTime = 0
 	if s.shares.lateParts[0] == nil {
-		n.links.sendEarlyParts(s.shares)
+		n.links.sendEarlyParts(s.shares, wasStalled)
 		return
 	}
-	n.links.sendLateParts(s.shares, s.getLead())
+	n.links.sendLateParts(s.shares, s.getLead(), wasStalled)
 	s.shares.erase()
 	s.shares, s.hasSubmitted = nil, true
 	n.announceRoundAfter(state, s.checkedRound)

@@ -17,36 +17,36 @@ func newReadyWorker() *workerRecord {
 	return w
 }
 
-func TestActiveWorkerChangesAfterSilenceOrMiss(t *testing.T) {
+func TestActiveWorkerChangesAfterATimeoutOrAPenalty(t *testing.T) {
 	preferred, standby := newReadyWorker(), newReadyWorker()
 	workers := []*workerRecord{preferred, standby, {}}
 	if selectActive(workers, 0) != preferred {
 		t.Error("the preferred worker is not active")
 	}
-	preferred.connection.unansweredCount = 1
+	preferred.connection.unansweredCount, preferred.connection.isOverdue = 1, true
 	if selectActive(workers, 0) != standby {
 		t.Error("a silent worker stays active")
 	}
-	preferred.connection.unansweredCount = 0
-	preferred.recordMiss(0, time.Second)
-	if selectActive(workers, time.Second) != standby {
-		t.Error("a blamed worker stays active")
-	}
-	if selectActive(workers, minAvoidRounds*time.Second) != preferred {
-		t.Error("the member does not return to its preferred worker")
+	preferred.connection.isOverdue = false
+	for _, roundCount := range []time.Duration{minSuspicionRounds, 2 * minSuspicionRounds} {
+		preferred.addPenalty(0, time.Second)
+		if selectActive(workers, roundCount*time.Second-1) != standby {
+			t.Errorf("a blamed worker is active within %d rounds", roundCount)
+		}
+		if selectActive(workers, roundCount*time.Second) != preferred {
+			t.Errorf("the member has not returned to its preferred worker after %d rounds", roundCount)
+		}
 	}
 }
 
-func TestRepeatedMissesReplaceTheConnection(t *testing.T) {
+func TestSuspectIsReplacedAsAConnection(t *testing.T) {
 	workers := []*workerRecord{newReadyWorker(), newReadyWorker(), {}}
-	for range disconnectMissLevel {
-		if !slices.Equal(selectConnected(workers, 0), workers[:2]) {
-			t.Fatalf("a worker at miss level %d lost its connection", workers[0].missLevel)
-		}
-		workers[0].recordMiss(0, time.Second)
-	}
+	workers[0].addPenalty(0, time.Second)
 	if !slices.Equal(selectConnected(workers, 0), workers[1:]) {
-		t.Error("a repeatedly blamed worker keeps its connection")
+		t.Error("a suspect keeps its connection")
+	}
+	if !slices.Equal(selectConnected(workers, minSuspicionRounds*time.Second), workers[:2]) {
+		t.Error("a worker has no connection after its suspicion")
 	}
 }
 
@@ -68,25 +68,13 @@ func TestCutOffMemberTriesEveryWorker(t *testing.T) {
 func TestOnlyAHealthyConnectionDefersTheStandby(t *testing.T) {
 	waiting, silent, blamed := newReadyWorker(), newReadyWorker(), newReadyWorker()
 	waiting.connection.unansweredCount, silent.connection.unansweredCount = 1, 2
-	blamed.recordMiss(0, time.Second)
+	blamed.addPenalty(0, time.Second)
 	unhealthy := []*workerRecord{{}, {connection: &connection{}}, silent, blamed}
-	if hasHealthyConnection(unhealthy, 0) {
+	if hasReadyWorker(unhealthy, 0) {
 		t.Error("a missing, unwelcomed, silent or blamed connection defers the standby")
 	}
-	if !hasHealthyConnection(append(unhealthy, waiting), 0) {
+	if !hasReadyWorker(append(unhealthy, waiting), 0) {
 		t.Error("a connection with one outstanding submission does not defer the standby")
-	}
-}
-
-func TestAcceptanceExcusesOneUnansweredSubmission(t *testing.T) {
-	preferred, standby := newReadyWorker(), newReadyWorker()
-	preferred.connection.sentRound = 7
-	preferred.recordAcceptance(7)
-	for unansweredCount, expected := range map[int]*workerRecord{1: preferred, 2: standby} {
-		preferred.connection.unansweredCount = unansweredCount
-		if selectActive([]*workerRecord{preferred, standby}, 0) != expected {
-			t.Errorf("the wrong worker is active after %d unanswered submissions", unansweredCount)
-		}
 	}
 }
 
@@ -102,20 +90,10 @@ func TestHalfOpenStandbyEndsTheOtherIdleConnections(t *testing.T) {
 			w.connection.Connection, w.connection.links, w.connection.worker = new(nodetest.Connection), l, w
 		}
 		failed.connection.answerTime, active.connection.answerTime = answerTime, now
-		failed.connection.sendSubmission(node.Frame{}, 1, now)
+		failed.connection.sendSubmission(node.Frame{}, 1, 0, now)
 		failed.connection.HandleClose(nil)
-		if l.pool.closeSuspectStandbys(now); !active.isReady() || standby.isReady() == expected {
-			t.Errorf("after a failure %v past the last answer, isReady is %t for the active worker and %t for the standby", now-answerTime, active.isReady(), standby.isReady())
-		}
-	}
-}
-
-func TestWorkerStaysActiveUntilItsOldestReportIsOverdue(t *testing.T) {
-	preferred, standby := newReadyWorker(), newReadyWorker()
-	preferred.connection.unansweredCount, preferred.connection.answerDeadline = 2, time.Second
-	for now, expected := range map[time.Duration]*workerRecord{time.Second - 1: preferred, time.Second: standby} {
-		if selectActive([]*workerRecord{preferred, standby}, now) != expected {
-			t.Errorf("the wrong worker is active at %v, with a report due at 1s", now)
+		if l.pool.closeSuspectStandbys(now); !active.isConnected() || standby.isConnected() == expected {
+			t.Errorf("after a failure %v past the last answer, isReady is %t for the active worker and %t for the standby", now-answerTime, active.isConnected(), standby.isConnected())
 		}
 	}
 }

@@ -1,0 +1,314 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/ledger"
+)
+
+const (
+	// A run is measured for slowRunDuration. Its fault begins after slowFaultOffset and lasts for half of it.
+	slowRunDuration, slowFaultOffset = time.Minute, 15 * time.Second
+	// settleDuration lets the far members reach their lead before a measurement.
+	settleDuration = 16 * time.Second
+	// maxExtraLatency is the most by which one slow server per group may raise the p99 of a run.
+	maxExtraLatency = time.Second
+)
+
+// slowFault makes one server slow until endTime. An alarm of kind alarm must name that server.
+type slowFault struct {
+	alarm  telemetry.AlarmKind
+	inject func(m *machine, endTime time.Duration)
+}
+
+var slowFaults = map[string]slowFault{
+	"link":   {telemetry.AlarmLinkOverload, func(m *machine, endTime time.Duration) { m.divideRates(m.listLinks(), 3, endTime) }},
+	"egress": {telemetry.AlarmLinkOverload, func(m *machine, endTime time.Duration) { m.divideRates([]*resource{&m.egress}, 3, endTime) }},
+	"processors": {telemetry.AlarmProcessorOverload, func(m *machine, endTime time.Duration) {
+		m.divideRates(m.listProcessors(), 3, endTime)
+	}},
+	"disk": {telemetry.AlarmDiskOverload, func(m *machine, _ time.Duration) {
+		m.diskFault = func(call memfs.Call) memfs.Fault {
+			if isSyncCall(call) {
+				m.process.blockOnDisk(m.process.getTime() + 400*time.Millisecond)
+			}
+			return memfs.FaultNone
+		}
+	}},
+	"outbound partition": {telemetry.AlarmUnreachableServer, func(m *machine, endTime time.Duration) {
+		m.sim.network.faults = append(m.sim.network.faults, pathFault{sources: newMachineSet(m), destinations: newMachineSet(m.sim.listByRole(serverRoles...)...), endTime: endTime})
+	}},
+	"inbound partition": {telemetry.AlarmUnreachableServer, func(m *machine, endTime time.Duration) {
+		m.sim.network.faults = append(m.sim.network.faults, pathFault{sources: newMachineSet(m.sim.listByRole(serverRoles...)...), destinations: newMachineSet(m), endTime: endTime})
+	}},
+	"repeated cuts":          {telemetry.AlarmLinkOverload, repeatFault(injectIsolation, 3*time.Second, 7*time.Second)},
+	"repeated long freezes":  {telemetry.AlarmProcessorOverload, repeatFault(injectPause, 900*time.Millisecond, 3300*time.Millisecond)},
+	"repeated short freezes": {telemetry.AlarmProcessorOverload, repeatFault(injectPause, 400*time.Millisecond, 1300*time.Millisecond)},
+}
+
+func (m *machine) divideRates(resources []*resource, divisor float64, endTime time.Duration) {
+	for _, r := range resources {
+		usualRate := r.rate
+		r.rate /= divisor
+		m.sim.scheduleAt(endTime, func() { r.rate = usualRate })
+	}
+}
+
+// repeatFault returns the fault that applies inject for duration in every period.
+func repeatFault(inject func(*machine, time.Duration) bool, duration, period time.Duration) func(*machine, time.Duration) {
+	return func(m *machine, endTime time.Duration) {
+		for startTime := m.sim.now; startTime+duration <= endTime; startTime += period {
+			m.sim.scheduleAt(startTime, func() { inject(m, startTime+duration) })
+		}
+	}
+}
+
+// injectNoise stops m for a fifth of the time, in bursts of exponentially distributed length.
+func injectNoise(m *machine, meanBurst time.Duration) {
+	s := m.sim
+	burst := time.Duration(s.random.ExpFloat64() * float64(meanBurst))
+	s.scheduleAfter(time.Duration(s.random.ExpFloat64()*float64(4*meanBurst)), func() {
+		injectPause(m, s.now+burst)
+		s.scheduleAfter(burst, func() { injectNoise(m, meanBurst) })
+	})
+}
+
+// memberTrace has the times at which a member sent each late part and stored each block.
+type memberTrace struct {
+	rounds     []uint64
+	sendTimes  []time.Duration
+	storeTimes map[uint64]time.Duration
+	height     uint64
+}
+
+// serviceMeter samples all nodes, and derives what a run has cost the members.
+type serviceMeter struct {
+	sim         *simulation
+	startTime   time.Duration
+	startRound  uint64
+	traces      map[*machine]*memberTrace
+	aggregators [ledger.GroupCount]*machine
+	// aggregatorChanges counts how often a replica has taken over the role in each group.
+	aggregatorChanges [ledger.GroupCount]int
+}
+
+// serviceCost describes one measurement.
+type serviceCost struct {
+	p50, p99, maxLatency time.Duration
+	voidCount            int
+	aggregatorChanges    [ledger.GroupCount]int
+	// workerChanges is the mean per member, over all groups.
+	workerChanges float64
+}
+
+func (c serviceCost) String() string {
+	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, maximum %.2f s, %d rounds without a block, aggregator changes %v, %.2f worker changes per member",
+		c.p50.Seconds(), c.p99.Seconds(), c.maxLatency.Seconds(), c.voidCount, c.aggregatorChanges, c.workerChanges)
+}
+
+// startServiceMeter builds the reference network with replicaCount replicas a group, and lets it settle.
+func (s *simulation) startServiceMeter(replicaCount int, prepare func()) *serviceMeter {
+	s.buildLoadCluster(loadScenario{replicaCount: replicaCount, memberCount: scaledMemberCount, isWorldwide: true})
+	s.runUntil(startupDuration)
+	prepare()
+	s.runUntil(s.now + settleDuration)
+	s.recovery = newRecoveryMeter(s)
+	meter := &serviceMeter{sim: s, startTime: s.now, startRound: s.chain.getTip().Round, traces: map[*machine]*memberTrace{}}
+	for _, m := range s.listByRole(RoleMember) {
+		meter.traces[m] = &memberTrace{storeTimes: map[uint64]time.Duration{}, height: m.process.checkedHeight}
+	}
+	meter.sampleNodes()
+	meter.aggregatorChanges = [ledger.GroupCount]int{}
+	return meter
+}
+
+func (meter *serviceMeter) sampleNodes() {
+	s := meter.sim
+	for m, trace := range meter.traces {
+		if round := m.process.latePartRound; len(trace.rounds) == 0 || round != trace.rounds[len(trace.rounds)-1] {
+			trace.rounds, trace.sendTimes = append(trace.rounds, round), append(trace.sendTimes, s.now)
+		}
+		for ; trace.height < m.process.checkedHeight; trace.height++ {
+			trace.storeTimes[trace.height+1] = s.now
+		}
+	}
+	isAggregator := func(m *machine) bool { return m.process != nil && m.process.server.GetStatus().IsAggregator }
+	for group := range uint8(ledger.GroupCount) {
+		// A replica that is cut off still claims the role, so the claim of another one decides.
+		claimants := slices.DeleteFunc(s.listByGroup(group, RoleReplica), func(m *machine) bool { return !isAggregator(m) })
+		if len(claimants) == 1 && claimants[0] != meter.aggregators[group] {
+			s.logf("%s has become the aggregator", claimants[0].name)
+			meter.aggregators[group] = claimants[0]
+			meter.aggregatorChanges[group]++
+		}
+	}
+	s.scheduleAfter(10*time.Millisecond, meter.sampleNodes)
+}
+
+// computeLatency returns the wait of an entry that m gets at submitTime. As in the writer, an
+// attempt is repeated only after the member has stored a block of its round or a later one.
+func (meter *serviceMeter) computeLatency(m *machine, submitTime time.Duration) time.Duration {
+	s, trace := meter.sim, meter.traces[m]
+	for readyTime := submitTime; ; {
+		index, _ := slices.BinarySearch(trace.sendTimes, readyTime+1)
+		if index == len(trace.rounds) {
+			return s.now - submitTime
+		}
+		round := trace.rounds[index]
+		height := slices.IndexFunc(s.chain.tips, func(tip ledger.Tip) bool { return tip.Round >= round })
+		storeTime, isStored := trace.storeTimes[uint64(height)]
+		if !isStored {
+			return s.now - submitTime
+		}
+		isAuthor := func(sent *sentSubmission) bool { return sent.getAuthor() == m.name }
+		if s.chain.tips[height].Round == round && slices.ContainsFunc(s.rounds.getRound(round).participants, isAuthor) {
+			return storeTime - submitTime
+		}
+		readyTime = max(storeTime, trace.sendTimes[index])
+	}
+}
+
+// finishMeasurement returns the cost since the meter's start, for an entry of each member every 50 ms.
+func (meter *serviceMeter) finishMeasurement() serviceCost {
+	s := meter.sim
+	endTime, end := s.now, s.chain.getTip()
+	blockCount := len(slices.DeleteFunc(slices.Clone(s.chain.tips), func(tip ledger.Tip) bool { return tip.Round <= meter.startRound }))
+	cost := serviceCost{
+		voidCount: int(end.Round-meter.startRound) - blockCount, aggregatorChanges: meter.aggregatorChanges,
+		workerChanges: float64(s.recovery.workerChangeCount) / float64(len(meter.traces)),
+	}
+	s.runUntil(s.now + 8*time.Second)
+	var latencies []time.Duration
+	for m := range meter.traces {
+		for submitTime := meter.startTime; submitTime < endTime; submitTime += 50 * time.Millisecond {
+			latency := meter.computeLatency(m, submitTime)
+			if latencies = append(latencies, latency); latency > 3*time.Second && (submitTime-meter.startTime)%time.Second == 0 {
+				s.logf("an entry of %s at %v waits for %v", m.name, submitTime, latency.Round(time.Millisecond))
+			}
+		}
+	}
+	slices.Sort(latencies)
+	cost.p50, cost.p99, cost.maxLatency = latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1]
+	return cost
+}
+
+// measureSlowServers applies fault to the replicas that selectReplicas returns at its start.
+func (s *simulation) measureSlowServers(fault slowFault, selectReplicas func(*serviceMeter) []*machine) serviceCost {
+	meter := s.startServiceMeter(5, func() {})
+	s.runUntil(s.now + slowFaultOffset + s.drawDuration(0, time.Second))
+	s.faults.endTime = s.now + slowRunDuration/2
+	replicas := selectReplicas(meter)
+	for _, m := range replicas {
+		s.logf("FAULT at %s", m.name)
+		fault.inject(m, s.faults.endTime)
+	}
+	s.runUntil(s.faults.endTime - time.Second)
+	for _, m := range replicas {
+		s.checkServerAlarms(m, fault.alarm, replicas)
+	}
+	s.runUntil(meter.startTime + slowRunDuration)
+	return meter.finishMeasurement()
+}
+
+// checkServerAlarms requires a healthy peer of slow to name it in an alarm of kind, and to
+// blame no other resource of it.
+func (s *simulation) checkServerAlarms(slow *machine, kind telemetry.AlarmKind, faulty []*machine) {
+	peers := slices.DeleteFunc(s.listByGroup(slow.group, RoleReplica), func(m *machine) bool { return slices.Contains(faulty, m) })
+	var kinds []telemetry.AlarmKind
+	for _, alarm := range peers[0].process.server.Recorder().ListAlarms() {
+		if strings.Contains(alarm.Message, slow.name) && (alarm.Kind == kind || strings.HasSuffix(string(alarm.Kind), "_overload")) {
+			kinds = append(kinds, alarm.Kind)
+		}
+	}
+	if !slices.Equal(kinds, []telemetry.AlarmKind{kind}) {
+		s.countEvent(fmt.Sprintf("alarms about %s are %v, expected %s", slow.name, kinds, kind))
+	}
+}
+
+var replicaSelections = map[string]func(*serviceMeter) []*machine{
+	"aggregators": func(meter *serviceMeter) []*machine { return slices.Clone(meter.aggregators[:]) },
+	"one aggregator": func(meter *serviceMeter) []*machine {
+		return []*machine{drawItem(meter.sim, meter.aggregators[:])}
+	},
+	"other replicas": func(meter *serviceMeter) (replicas []*machine) {
+		for group, aggregator := range meter.aggregators {
+			others := slices.DeleteFunc(meter.sim.listByGroup(uint8(group), RoleReplica), func(m *machine) bool { return m == aggregator })
+			replicas = append(replicas, drawItem(meter.sim, others))
+		}
+		return replicas
+	},
+}
+
+// runMeasurement runs measure for the seeds that the flags select, and passes each cost to checkCost.
+func runMeasurement(t *testing.T, measure func(*simulation) serviceCost, checkCost func(serviceCost) bool) {
+	runSeeds(t, newOptions(*firstSeed), max(*seedCount, 1), func(options Options) Result {
+		return runSchedule(options, func(s *simulation) {
+			cost := measure(s)
+			t.Logf("seed %d: %v", options.Seed, cost)
+			for event := range s.result.Coverage {
+				if strings.HasPrefix(event, "alarms about") {
+					s.reportViolation(PropertyRecovery, "%s", event)
+				}
+			}
+			if !checkCost(cost) {
+				s.reportViolation(PropertyRecovery, "the cost exceeds its limits: %v", cost)
+			}
+		})
+	})
+}
+
+// TestSlowServers runs in the memoizing binary.
+func TestSlowServers(t *testing.T) {
+	if !*hasLoad {
+		t.Skip("-sim.load is not set")
+	}
+	getHealthyCost := sync.OnceValue(func() (cost serviceCost) {
+		runSchedule(Options{}, func(s *simulation) {
+			cost = s.measureSlowServers(slowFault{}, func(*serviceMeter) []*machine { return nil })
+		})
+		t.Logf("healthy: %v", cost)
+		return cost
+	})
+	for faultName, fault := range slowFaults {
+		for selectionName, selectReplicas := range replicaSelections {
+			t.Run(faultName+"/"+selectionName, func(t *testing.T) {
+				t.Parallel()
+				runMeasurement(t, func(s *simulation) serviceCost { return s.measureSlowServers(fault, selectReplicas) }, func(cost serviceCost) bool {
+					return cost.p99 <= getHealthyCost().p99+maxExtraLatency && slices.Max(cost.aggregatorChanges[:]) <= 1
+				})
+			})
+		}
+	}
+}
+
+// TestNoisyHosts runs in the memoizing binary.
+func TestNoisyHosts(t *testing.T) {
+	if !*hasLoad {
+		t.Skip("-sim.load is not set")
+	}
+	const minuteCount = 3
+	for _, meanBurst := range []time.Duration{0, 20 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
+		t.Run(fmt.Sprint("bursts of ", meanBurst), func(t *testing.T) {
+			t.Parallel()
+			runMeasurement(t, func(s *simulation) serviceCost {
+				meter := s.startServiceMeter(5, func() {
+					for _, m := range s.listMachines(func(*machine) bool { return meanBurst > 0 }) {
+						injectNoise(m, meanBurst)
+					}
+				})
+				s.runUntil(s.now + minuteCount*time.Minute)
+				return meter.finishMeasurement()
+			}, func(cost serviceCost) bool {
+				changes := cost.aggregatorChanges
+				return changes[0]+changes[1]+changes[2] <= minuteCount && cost.workerChanges <= minuteCount/10.0
+			})
+		})
+	}
+}
