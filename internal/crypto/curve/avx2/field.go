@@ -7,6 +7,7 @@ package avx2
 import (
 	"math"
 	"simd/archsimd"
+	"sync"
 	"unsafe"
 
 	"filippo.io/edwards25519/field"
@@ -26,6 +27,28 @@ func viewLanes(v *vector) *lanes { return (*lanes)(unsafe.Pointer(v)) }
 
 // element is one radix.Element per lane. Every operation runs in constant time, and is exact.
 type element [radix.LimbCount]vector
+
+// newAligned returns a zero T on the heap. T holds no pointers and its size is a multiple of a
+// vector's, so the allocator aligns it.
+//
+//go:noinline
+func newAligned[T any]() *T { return new(T) }
+
+// statePool holds results of newAligned. A new one would be garbage, and outside the cache.
+type statePool[T any] struct{ pool sync.Pool }
+
+func (p *statePool[T]) acquireState() *T {
+	if state, isFound := p.pool.Get().(*T); isFound {
+		return state
+	}
+	return newAligned[T]()
+}
+
+// releaseState erases state, which may hold secrets.
+func (p *statePool[T]) releaseState(state *T) {
+	clear(unsafe.Slice(state, 1))
+	p.pool.Put(state)
+}
 
 // constants is on the heap, where it is aligned to a cache line.
 var constants = newConstants()

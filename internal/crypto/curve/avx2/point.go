@@ -20,12 +20,6 @@ type point struct{ x, y, z, t element }
 // addend is a point as y+x, y-x, 2dt and 2z, of magnitude at most 2.
 type addend struct{ sum, difference, product, twiceZ element }
 
-// newAligned returns a zero T on the heap. T holds no pointers and its size is a multiple of a
-// vector's, so the allocator aligns it.
-//
-//go:noinline
-func newAligned[T any]() *T { return new(T) }
-
 func (p *point) listCoordinates() [4]*element { return [...]*element{&p.x, &p.y, &p.z, &p.t} }
 
 func (p *point) setLane(lane int, value *edwards25519.Point) {

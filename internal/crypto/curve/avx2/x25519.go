@@ -17,10 +17,13 @@ type ladder struct {
 	swapMasks          lanes
 }
 
+var ladders statePool[ladder]
+
 // RunLadders multiplies the Montgomery points with the coordinates x by a clamped scalar, in
 // constant time. It leaves the products as x[i]/z[i].
 func RunLadders(scalar *[32]byte, x, z []field.Element) {
-	l := newAligned[ladder]()
+	l := ladders.acquireState()
+	defer ladders.releaseState(l)
 	for start := 0; start < len(x); start += LaneCount {
 		count := min(LaneCount, len(x)-start)
 		for lane := range count {
@@ -32,7 +35,6 @@ func RunLadders(scalar *[32]byte, x, z []field.Element) {
 			l.z2.getLane(lane, &z[start+lane])
 		}
 	}
-	*l = ladder{}
 }
 
 func (l *ladder) multiplyLanes(scalar *[32]byte) {

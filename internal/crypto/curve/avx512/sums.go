@@ -11,6 +11,12 @@ import (
 	"meridian.example/meridian/internal/crypto/curve/radix"
 )
 
+var (
+	tableStates   statePool[tableState]
+	productStates statePool[productState]
+	digitSums     statePool[[radix.DigitCount]point]
+)
+
 // tableState first sums the digits i, i+LaneCount, ... of one list of terms in lane i of current. It
 // then moves that lane to passes[i], which has a lane for each list.
 type tableState struct {
@@ -21,14 +27,14 @@ type tableState struct {
 
 // SumTerms returns the sum of each list of terms, in constant time.
 func SumTerms(lists [][]radix.Term) (sums []*edwards25519.Point) {
-	s := newAligned[tableState]()
+	s := tableStates.acquireState()
+	defer tableStates.releaseState(s)
 	for chunk := range slices.Chunk(lists, LaneCount) {
 		s.sumLists(chunk)
 		for lane := range chunk {
 			sums = append(sums, s.current.getLane(lane))
 		}
 	}
-	*s = tableState{}
 	return sums
 }
 
@@ -95,7 +101,8 @@ func (s *productState) addDigits(total *point, digits []radix.Digits, position i
 
 // MultiplyPoints returns digits[i] * points[i] for each i, in constant time.
 func MultiplyPoints(digits []radix.Digits, points []*edwards25519.Point) (products []*edwards25519.Point) {
-	s := newAligned[productState]()
+	s := productStates.acquireState()
+	defer productStates.releaseState(s)
 	for start := 0; start < len(points); start += LaneCount {
 		end := min(start+LaneCount, len(points))
 		s.loadPoints(points[start:end])
@@ -111,14 +118,15 @@ func MultiplyPoints(digits []radix.Digits, points []*edwards25519.Point) (produc
 			products = append(products, s.current.getLane(lane))
 		}
 	}
-	*s = productState{}
 	return products
 }
 
 // SumPublicProducts returns the sum of digits[i] * points[i]. It skips a position at which all
 // digits of LaneCount neighbors are 0, so short scalars should be adjacent.
 func SumPublicProducts(digits []radix.Digits, points []*edwards25519.Point) *edwards25519.Point {
-	s, sums := newAligned[productState](), newAligned[[radix.DigitCount]point]()
+	s, sums := productStates.acquireState(), digitSums.acquireState()
+	defer productStates.releaseState(s)
+	defer digitSums.releaseState(sums)
 	for position := range sums {
 		sums[position].setIdentity()
 	}
