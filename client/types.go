@@ -76,7 +76,7 @@ type Submission struct {
 	// status 409, where it could otherwise save a duplicate.
 	FirstSubmissionTime time.Time `json:"first_submission_time,omitzero"`
 	// OrderingKey selects a queue. Submissions with equal keys are saved in order; different
-	// keys proceed in parallel. Batches and public entries without one share the empty key. Sealed
+	// keys proceed in parallel. Public entries without one share the empty key. Sealed
 	// records without one reach each recipient in order, unless the node sets order_records_without_key to false.
 	OrderingKey string `json:"ordering_key,omitempty"`
 }
@@ -86,14 +86,14 @@ type EntryStatus struct {
 	// ID identifies the submission in every request to the author's node.
 	ID    ledger.Hash `json:"id"`
 	State State       `json:"state"`
-	// RecordID is set if the recipients know the record by another ID, because it was
-	// sealed again after a key rotation.
+	// RecordID is set if the recipients know the record by another ID, because an earlier
+	// release queued it, or another node with another key file saved it.
 	RecordID ledger.Hash `json:"record_id,omitzero"`
 	// Reason is a code for why the submission waits or has failed, and Detail a sentence.
 	Reason string `json:"reason,omitempty"`
 	Detail string `json:"detail,omitempty"`
-	// EntryIDs lists the entries that hold the submission. In a list of statuses or
-	// records, it is empty for a record that is packed with others.
+	// EntryIDs lists the entries that hold the submission. For a record, it is empty until
+	// that is saved, and in a list of statuses or records.
 	EntryIDs   []ledger.Hash `json:"entry_ids,omitempty"`
 	Attempts   int           `json:"attempts"`
 	Collisions int           `json:"collisions"`

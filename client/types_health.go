@@ -14,7 +14,7 @@ type Status struct {
 	Hash   ledger.Hash `json:"hash"`
 	// IsCaughtUp is false if the ledger may have blocks above Height.
 	IsCaughtUp bool `json:"is_caught_up"`
-	// QueuedCount is the number of entries in the outbox that are not yet saved. It is -1
+	// QueuedCount is the number of submissions and tombstones that are not yet saved. It is -1
 	// for the metrics token, and in a stale read while the outbox is not open.
 	QueuedCount int `json:"queued_count"`
 	// FirstHeight is the lowest height that the node retains.

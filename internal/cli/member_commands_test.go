@@ -118,8 +118,8 @@ func TestInvalidInputPostsNothing(parent *testing.T) {
 	} {
 		t.expectExitCode(exitCodeInvalidInput, line, expected)
 	}
-	if entries := t.node.ListQueuedEntries(); len(entries) > 0 {
-		t.Errorf("outbox has %d entries, expected none", len(entries))
+	if count := t.node.Writer().GetQueuedCount(); count > 0 {
+		t.Errorf("outbox has %d submissions, expected none", count)
 	}
 }
 

@@ -72,7 +72,7 @@ func (s *memberSession) fetchStatuses(ids []ledger.Hash, shouldWait bool) (statu
 
 // fillEntryIDs fetches, for --json, the entry IDs of a packed record, which a list of statuses omits.
 func (s *memberSession) fillEntryIDs(status *client.EntryStatus) error {
-	if !s.isJSON || len(status.EntryIDs) > 0 || !status.State.IsPending() && status.State != client.StateSaved {
+	if !s.isJSON || len(status.EntryIDs) > 0 || status.State != client.StateSaved {
 		return nil
 	}
 	staleClient := *s.client

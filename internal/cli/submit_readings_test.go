@@ -40,12 +40,12 @@ func TestOtherReadingOfAPostedFileIsRefused(parent *testing.T) {
 				t, line := newMemberTest(parent), "submit input.txt "+audience+" "
 				t.writeFile("input.txt", c.text)
 				output := t.runCommand("%s", line+c.first)
-				queuedCount := len(t.node.ListQueuedEntries())
+				queuedCount := t.node.Writer().GetQueuedCount()
 				t.expectExitCode(exitCodeInvalidInput, line+c.second, "with only "+c.expected+".")
 				testutil.RequireEqual(parent, "output of the resumed run", t.runCommand("%s", line+c.expected), output)
-				testutil.RequireEqual(parent, "queued entries", len(t.node.ListQueuedEntries()), queuedCount)
+				testutil.RequireEqual(parent, "queued entries", t.node.Writer().GetQueuedCount(), queuedCount)
 				t.runCommand("%s --batch-id again", line+c.second)
-				testutil.RequireEqual(parent, "a new batch is queued", len(t.node.ListQueuedEntries()) > queuedCount, true)
+				testutil.RequireEqual(parent, "a new batch is queued", t.node.Writer().GetQueuedCount() > queuedCount, true)
 			})
 		}
 	}
@@ -61,10 +61,10 @@ func TestKnownIssueOtherReadingPostsAFileAgain(parent *testing.T) {
 			t, errPostedAgain := newMemberTest(parent), errors.New("an unchanged file was queued again")
 			t.writeFile("input.csv", c.text)
 			t.runCommand("submit --public --split csv input.csv %s", c.first)
-			queuedCount := len(t.node.ListQueuedEntries())
+			queuedCount := t.node.Writer().GetQueuedCount()
 			t.runCommand("submit --public --split csv input.csv %s", c.second)
 			var result error
-			if len(t.node.ListQueuedEntries()) == queuedCount+2 {
+			if t.node.Writer().GetQueuedCount() == queuedCount+2 {
 				result = errPostedAgain
 			}
 			testutil.ExpectFailure(parent, errPostedAgain, result)

@@ -80,11 +80,14 @@ func TestRepetitionOfARecordWithAPendingCancellationIsNoSuccess(parent *testing.
 func TestJSONOutputHasEntryIDsOfPackedRecords(parent *testing.T) {
 	t := newMemberTest(parent)
 	t.standardInput = "1\n2\n"
-	results := decodeOutputLines[submitOutput](t, t.runCommand("submit --to member-1 --jsonl --json"))
+	const command = "submit --to member-1 --jsonl --json --batch-id first"
+	t.runCommand(command)
+	t.cluster.SaveQueuedEntries()
+	t.standardInput = "1\n2\n"
+	results := decodeOutputLines[submitOutput](t, t.runCommand(command))
 	if len(results) != 2 || len(results[0].EntryIDs) == 0 || len(results[1].EntryIDs) == 0 {
 		t.Fatalf("results are %+v, expected 2 with entry IDs", results)
 	}
-	t.cluster.SaveQueuedEntries()
 	t.expectText(t.runCommand("status --json --wait %s", results[0].ID), results[0].EntryIDs[0].String())
 }
 
@@ -101,7 +104,7 @@ func TestDryRunShowsWhatSubmitPosts(parent *testing.T) {
 		t.expectExitCode(exitCodeInvalidInput, ambiguousLine+" "+flags, expected)
 	}
 	previews := decodeOutputLines[previewOutput](t, t.runCommand(line+" --dry-run --json"))
-	testutil.RequireEqual(t, "entry count after a dry run", len(t.node.ListQueuedEntries()), 0)
+	testutil.RequireEqual(t, "entry count after a dry run", t.node.Writer().GetQueuedCount(), 0)
 	t.runCommand(line)
 	t.cluster.SaveQueuedEntries()
 	records := decodeOutputLines[client.Record](t, t.runCommand("inbox --json"))

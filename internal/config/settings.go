@@ -88,8 +88,8 @@ type MemberSettings struct {
 	RetainBlocks *uint64 `toml:"retain_blocks,omitempty"`
 	// MaxQueuedEntries bounds the outbox; 0 selects the default.
 	MaxQueuedEntries int `toml:"max_queued_entries,omitempty"`
-	// OrderRecordsWithoutKey gives single sealed records without an ordering key one order if true,
-	// and none if false. By default they are ordered per recipient.
+	// OrderRecordsWithoutKey gives sealed records without an ordering key one order if true, and
+	// single ones none if false. By default they are ordered per recipient.
 	OrderRecordsWithoutKey *bool `toml:"order_records_without_key,omitempty"`
 	// BootstrapAddresses is as in ServerSettings.
 	BootstrapAddresses []string `toml:"bootstrap_addresses,omitempty"`

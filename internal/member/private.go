@@ -45,7 +45,7 @@ func (m *Member) openWriter() (*writer.Writer, error) {
 	}
 	options := writer.Options{
 		FS: outboxDirectory, Store: m.Store(), Mailbox: &m.mailbox, Genesis: o.Genesis, Keyring: o.Keyring,
-		GetCurrentTip: m.GetCurrentTip, Now: o.Host.WallTime, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
+		GetCurrentTip: m.GetCurrentTip, SignalWork: m.signalWork, Now: o.Host.WallTime, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
 		ReplacesWriter: m.Writer() != nil || m.split.isReplacement, IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
 	}
 	if o.DirectoryPath != "" {

@@ -149,7 +149,7 @@ func TestCorruptedSumAndExcludedSuspectRevealNoAttempt(t *testing.T) {
 	for height := range blocks.Tip().Height {
 		view = append(view, must.Get(must.Get(blocks.ReadBlock(height+1)).MarshalBinary())...)
 	}
-	key, err := c.Members[c.target].Writer().GetOneTimeKey(suspectEntry.ID)
+	key, err := c.Members[c.target].Writer().GetStoredKey(suspectEntry.ID)
 	c.Require(err)
 	publicKey, secrets := ledger.GetPublicKey(key), secretIndex{}
 	secrets.addSecret("unsaved entry", suspectEntry.Payload, publicKey[:], suspectEntry.ID[:])

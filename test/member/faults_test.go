@@ -71,7 +71,11 @@ func TestNodesThatMissedARevocation(parent *testing.T) {
 		var requests sync.WaitGroup
 		for _, path := range []string{"inbox", "records/" + saved.ID.String(), fmt.Sprint("blocks/", saved.Height), "entries/" + saved.ID.String() + "/receipt"} {
 			requests.Go(func() {
-				if code, text := t.fetchText("/v1/" + path); code != http.StatusServiceUnavailable && (code != http.StatusOK || !strings.Contains(text, saved.ID.String())) {
+				id := saved.ID
+				if strings.HasPrefix(path, "blocks/") {
+					id = saved.EntryIDs[0]
+				}
+				if code, text := t.fetchText("/v1/" + path); code != http.StatusServiceUnavailable && (code != http.StatusOK || !strings.Contains(text, id.String())) {
 					t.Errorf("%s of %s: response is %d %.200s, expected the record or 503", path, t.node.Name, code, text)
 				}
 			})
@@ -83,8 +87,8 @@ func TestNodesThatMissedARevocation(parent *testing.T) {
 		})
 		export, err := t.newCommand("export entries --all").Output()
 		requests.Wait()
-		if err != nil || !strings.Contains(string(export), saved.ID.String()) {
-			t.Errorf("the export of %s ends with %v, and must have entry %s", t.node.Name, err, saved.ID)
+		if err != nil || !strings.Contains(string(export), saved.EntryIDs[0].String()) {
+			t.Errorf("the export of %s ends with %v, and must have entry %s", t.node.Name, err, saved.EntryIDs[0])
 		}
 	}
 	stopped.runCommand("outbox")

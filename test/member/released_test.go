@@ -12,7 +12,8 @@ import (
 
 func TestReleasedClientsStillWork(parent *testing.T) {
 	testutil.SkipIfShort(parent)
-	// The first release cannot hash a later block header, so it reads no receipt or checkpoint.
+	// The first release cannot hash a later block header, so it reads no receipt or checkpoint. No release
+	// reads the receipt of a pack of version 3.
 	for commit, readsProofs := range map[string]bool{"edd0bbd": false, "1436264": true, "359ac9d": true, "b02b658": true} {
 		t := newMemberTest(parent, 2)
 		archive, program := filepath.Join(t.directory, "source.tar"), filepath.Join(t.directory, "program")
@@ -25,7 +26,8 @@ func TestReleasedClientsStillWork(parent *testing.T) {
 		testutil.RunGo(t.T, "build", "-C", t.directory, "-buildvcs=false", "-o", program, ".")
 		output, err = exec.CommandContext(t.ctx, program, t.node.APIURL, t.node.APIToken, t.node.Name, cluster.GetGenesisPath()).CombinedOutput()
 		for line := range strings.Lines(string(output)) {
-			if isUnknownFormat := strings.Contains(line, "decode") && strings.Contains(line, "version"); readsProofs || !isUnknownFormat {
+			isUnknownFormat := strings.Contains(line, "decode") && strings.Contains(line, "version")
+			if isRecordReceipt := strings.HasPrefix(line, "GetReceipt") && strings.Contains(line, "record has"); !isUnknownFormat || readsProofs && !isRecordReceipt {
 				t.Errorf("client of %s: %s", commit, line)
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -63,7 +62,7 @@ func TestBatchLargerThanTheOutbox(t *testing.T) {
 	const totalCount = apitest.MaxQueuedEntries + 100
 	var retryCount, completedCount int
 	sender.OnRetry = func(err error) {
-		if queuedCount := len(node.ListQueuedEntries()); queuedCount != client.MaxBatchItemCount {
+		if queuedCount := node.Writer().GetQueuedCount(); queuedCount != client.MaxBatchItemCount {
 			t.Errorf("sender waits after %v with %d queued entries, expected one chunk", err, queuedCount)
 		}
 		retryCount++
@@ -126,22 +125,24 @@ func TestFullOutboxDoesNotShortenPacks(t *testing.T) {
 	var progress []int
 	sender.OnProgress = func(count int) { progress = append(progress, count) }
 	must.Get(sender.QueueSubmissions(t.Context(), buildLines(Options{Recipients: []string{"member-1"}}, strings.Repeat("{}\n", 2000))))
-	if entryCount := len(node.ListQueuedEntries()); !slices.Equal(progress, []int{1000, 2000}) || entryCount > 50 {
-		t.Errorf("progress is %v with %d queued entries, expected two packed chunks of 1,000", progress, entryCount)
+	cluster.SaveQueuedEntries()
+	entryCount := 0
+	for _, block := range cluster.Chain.Blocks {
+		entryCount += len(block.Entries)
+	}
+	if !slices.Equal(progress, []int{1000, 2000}) || entryCount > 50 || node.Writer().GetQueuedCount() > 0 {
+		t.Errorf("progress is %v with %d entries, expected two packed chunks of 1,000", progress, entryCount)
 	}
 }
 
 func TestChunkThatExceedsAnEmptyOutboxIsSplit(t *testing.T) {
-	_, _, sender := startSender(t)
+	cluster, _, sender := startSender(t)
+	cluster.MaxQueuedEntries = 15
+	sender.Client = cluster.StartNode(1).Client
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	sender.OnRetry = func(error) { cancel() }
-	// The outbox has space for the entries of 15 such records.
-	submissions := make([]client.Submission, 16)
-	for index := range submissions {
-		submissions[index] = client.Submission{Payload: make([]byte, client.MaxRecordSize), Recipients: []string{"member-1"}}
-		must.Get(rand.NewChaCha8([32]byte{byte(index)}).Read(submissions[index].Payload))
-	}
+	submissions := slices.Repeat([]client.Submission{{Payload: []byte("gate in"), Recipients: []string{"member-1"}}}, 16)
 	if statuses, err := sender.QueueSubmissions(ctx, submissions); len(statuses) != 8 {
 		t.Errorf("%d submissions are queued with error %v, expected 8", len(statuses), err)
 	}

@@ -91,11 +91,15 @@ func TestReadsWaitForABlockThatOthersHave(t *testing.T) {
 	author, recipient := startNode(t, cluster, 0), startNode(t, cluster, 1)
 	id := submitRecord(t, author, "gate in", "member-1")
 	recipient.EditHealth(func(h *public.Health) { h.TipHeight = 1 })
+	entry := author.TakeSealedEntries()[0]
 	var reads sync.WaitGroup
 	for _, path := range strings.Fields("inbox inbox?before=end records records/{id} records/{id}/receipts entries/{id}/receipt blocks blocks/1") {
 		reads.Go(func() {
-			response := serveRequest(t, recipient, newValidRequest("GET /v1/"+path, id))
-			if response.Code != http.StatusOK || !strings.Contains(response.Body.String(), id.String()) {
+			response, expectedID := serveRequest(t, recipient, newValidRequest("GET /v1/"+path, id)), id
+			if strings.HasPrefix(path, "blocks") || strings.HasSuffix(path, "receipts") {
+				expectedID = entry.ID()
+			}
+			if response.Code != http.StatusOK || !strings.Contains(response.Body.String(), expectedID.String()) {
 				t.Errorf("%s: response is %d %s, expected record %s", path, response.Code, response.Body, id)
 			}
 		})

@@ -580,7 +580,7 @@ components:
       name: Ordering-Key
       in: header
       description: >-
-        Submissions with equal keys are saved in order. Batches and public entries without one share the empty key.
+        Submissions with equal keys are saved in order. Public entries without one share the empty key.
         Sealed records without one reach each recipient in order, unless the node sets `order_records_without_key = false`.
       schema: {$ref: "#/components/schemas/Key"}
   responses:
@@ -641,7 +641,7 @@ components:
         state: {$ref: "#/components/schemas/State"}
         record_id: &recordID
           type: string
-          description: The ID in the recipients' inboxes, if the record was sealed again after a key rotation.
+          description: The ID in the recipients' inboxes, if it differs, as for a record that an earlier release queued.
         reason: &reason {type: string, description: A code for why the submission waits or has failed.}
         detail: &detail {type: string, description: The reason as a sentence.}
         entry_ids: {$ref: "#/components/schemas/Hashes"}

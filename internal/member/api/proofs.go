@@ -158,10 +158,7 @@ func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (_ 
 	if err != nil {
 		return nil, false, err
 	}
-	oneTimeKey, err := h.node.Writer().GetOneTimeKey(receipt.ID())
-	if errors.Is(err, writer.ErrNotFound) {
-		oneTimeKey, err = h.node.Writer().RecoverOneTimeKey(id, receipt.ID())
-	}
+	oneTimeKey, err := h.node.Writer().GetOneTimeKey(receipt.Entry)
 	if errors.Is(err, writer.ErrNotFound) {
 		return nil, false, newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s; after the loss of an outbox, repeating the request may recover it", id)
 	} else if err != nil {

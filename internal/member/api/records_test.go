@@ -112,7 +112,7 @@ func TestEveryInterfaceAgreesOnARecord(t *testing.T) {
 	author, recipient, rival := startNode(t, cluster, 0), startNode(t, cluster, 1), startNode(t, cluster, 2)
 	long := generateBytes(3000)
 	bodies := map[ledger.Hash][]byte{submitRecord(t, author, string(long), "member-1"): long}
-	cluster.PublishBlock(cluster.Chain.AppendBlock(author.ListQueuedEntries()[0]))
+	cluster.PublishBlock(cluster.Chain.AppendBlock(author.TakeSealedEntries()[0]))
 	parameters := cluster.Chain.Tip.Configuration.Parameters.WithRoundDuration(3 * time.Second)
 	cluster.PublishBlock(cluster.Chain.AppendChange(&ledger.Change{Parameters: &parameters}))
 	var batch []client.Submission

@@ -8,13 +8,16 @@ import (
 	"errors"
 	"log/slog"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -44,6 +47,11 @@ type Node struct {
 	Server  *httptest.Server
 	Client  *client.Client
 
+	chain   *ledgertest.Chain
+	mailbox mailbox.Mailbox
+	keyring *config.Keyring
+	// rounds holds those of the latest blocks that were published while the node ran.
+	rounds         []uint64
 	store          *store.Store
 	writer         *writer.Writer
 	received, sent *inbox.Scanner
@@ -80,9 +88,10 @@ func (c *Cluster) RestoreNode(index int, backup Disks, modifiers ...func(*api.Op
 	for _, modify := range modifiers {
 		modify(&options)
 	}
+	n.chain, n.keyring = c.Chain, options.Keyring
 	n.store = must.Get(store.Open(memfs.New(2), store.Options{Genesis: genesis, Checkpoint: c.Checkpoint, IndexEntries: true, RetainBlocks: c.RetainBlocks}))
 	startTime := c.Chain.Tip.Configuration.RoundStart(c.Chain.Tip.Round)
-	n.startPrivateHalf(genesis, options.Keyring, &inbox.OutboxState{
+	n.startPrivateHalf(genesis, options.Keyring, c.MaxQueuedEntries, &inbox.OutboxState{
 		Directory: n.OutboxDisk, IsNew: backup.OutboxDisk == nil, GetStartTime: func() time.Time { return startTime },
 		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return n.writer.HadRecordAtStart(id) },
 		IsIncomplete:     func() bool { return n.writer.IsIncomplete() },
@@ -107,14 +116,14 @@ func getTokens() map[string]api.Permission {
 	return map[string]api.Permission{Token: api.PermissionAll}
 }
 
-func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring, state *inbox.OutboxState) {
+func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring, maxQueuedEntries int, state *inbox.OutboxState) {
 	options := inbox.Options{FS: n.InboxDisk, Ledger: n.store, Genesis: genesis, Keyring: keyring, Logger: slog.New(slog.DiscardHandler)}
 	n.received = must.Get(inbox.OpenReceived(options))
 	options.FS, options.Outbox = n.SentDisk, state
 	options.FindOwnEntries = func(block *ledger.Block) ([]archive.OwnEntry, error) { return n.writer.FindOwnEntries(block) }
 	n.sent = must.Get(inbox.OpenSent(options))
 	n.writer = must.Get(writer.Open(writer.Options{
-		FS: n.OutboxDisk, Store: n.store, Mailbox: new(mailbox.Mailbox), Genesis: genesis, Keyring: keyring, MaxQueuedEntries: MaxQueuedEntries,
+		FS: n.OutboxDisk, Store: n.store, Mailbox: &n.mailbox, Genesis: genesis, Keyring: keyring, MaxQueuedEntries: maxQueuedEntries,
 		GetCurrentTip: n.GetCurrentTip, GetArchive: func() *archive.Archive { return n.sent.Archive }, Now: time.Now,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -140,26 +149,86 @@ func (n *Node) CloseStores() {
 	})
 }
 
-// ListQueuedEntries returns the unsaved entries on the outbox's disk, in submission order.
-func (n *Node) ListQueuedEntries() (entries []ledger.Entry) {
+// listQueuedRequests returns the pending requests on the outbox's disk, in submission order.
+func (n *Node) listQueuedRequests() (requests []*outbox.Request) {
 	snapshot := must.Get(outbox.Open(outbox.Options{FS: n.OutboxDisk.Clone(), LedgerID: n.store.Tip().LedgerID}))
-	for _, request := range snapshot.TakePending() {
-		for index, id := range request.EntryIDs {
-			// The outbox logs saved entries late.
-			if _, isSaved, _ := n.store.FindEntry(id); isSaved || id == (ledger.Hash{}) {
-				continue
-			}
-			draft := must.Get(snapshot.ReadEntry(request.Number, index))
-			entries = append(entries, ledger.Entry{PublicKey: ledger.GetPublicKey(ed25519.NewKeyFromSeed(draft.KeySeed[:])), Payload: draft.Payload})
+	for _, pending := range snapshot.TakePending() {
+		// The outbox logs saved entries late.
+		if _, isSaved, _ := n.store.FindEntry(pending.EntryID); !isSaved {
+			requests = append(requests, must.Get(snapshot.ReadRequest(pending.Number)))
 		}
 	}
 	must.Succeed(snapshot.Close())
+	return requests
+}
+
+// ListQueuedEntries returns the unsaved public entries and tombstones on the outbox's disk, in submission order.
+func (n *Node) ListQueuedEntries() (entries []ledger.Entry) {
+	for _, request := range n.listQueuedRequests() {
+		for _, stored := range request.Entries {
+			entries = append(entries, ledger.Entry{PublicKey: ledger.GetPublicKey(ed25519.NewKeyFromSeed(stored.KeySeed[:])), Payload: stored.Payload})
+		}
+	}
 	return entries
+}
+
+// TakeSealedEntries returns the entries of records that the node sends in the round of the next block.
+func (n *Node) TakeSealedEntries() (entries []ledger.Entry) {
+	if n.chain.Tip.Height == 0 {
+		return n.sealQueuedRecords()
+	}
+	view := n.buildView(n.chain.Tip)
+	view.NextRound, view.Admission = view.Tip.Round+1, ledger.Admission{Allowance: ledger.MaxWriteCount, Probability: ledger.ProbabilityOne}
+	must.Succeed(n.writer.Advance(view))
+	var taken mailbox.Ciphertexts
+	var ciphertexts [][]byte
+	for index := range n.mailbox.Take(view.NextRound, view.Tip.Configuration.Hash(), ledger.MaxWriteCount, &taken) {
+		ciphertexts = append(ciphertexts, taken[index][:])
+	}
+	return slices.DeleteFunc(n.chain.DecryptAttempts(view.NextRound, ciphertexts), func(entry ledger.Entry) bool {
+		_, isSealed := seal.RecoverKeySeed(view.Tip.LedgerID, [][32]byte{n.keyring.EntrySecret}, entry)
+		return !isSealed
+	})
+}
+
+// sealQueuedRecords lets the first block have records, although no writer sends before it. The writer
+// takes them for those of an earlier process.
+func (n *Node) sealQueuedRecords() (entries []ledger.Entry) {
+	configuration := n.chain.Tip.Configuration
+	author := seal.Author{LedgerID: n.chain.Tip.LedgerID, Key: n.keyring.SigningKeys[0], Secret: n.keyring.EntrySecret}
+	author.Index, _ = configuration.FindMember(ledger.GetPublicKey(author.Key))
+	requests := slices.DeleteFunc(n.listQueuedRequests(), func(r *outbox.Request) bool { return r.Kind != outbox.KindSealed })
+	for len(requests) > 0 {
+		first := requests[0]
+		var records []seal.Record
+		for _, r := range requests {
+			if len(records) > 0 && (!first.IsBatch || !r.IsBatch || !slices.Equal(r.Recipients, first.Recipients)) {
+				break
+			}
+			records = append(records, r.GetRecord())
+			records[len(records)-1].Group = 1
+		}
+		var recipients []seal.Recipient
+		for _, name := range first.Recipients {
+			index, _ := configuration.FindMemberByName(name)
+			recipients = append(recipients, seal.Recipient{Index: index, SealKey: configuration.Members[index].SealKey})
+		}
+		contents := must.Get(seal.FitRecords(records, seal.MaxPackEntryCount, nil))
+		for _, sealed := range must.Get(author.SealPack(contents, recipients, first.Sequence, [32]byte{})) {
+			entries = append(entries, sealed.Entry)
+		}
+		requests = requests[contents.RecordCount:]
+	}
+	return entries
+}
+
+func (n *Node) buildView(tip ledger.Tip) mailbox.View {
+	return mailbox.View{Tip: tip, BarrierRound: 1, AcceptedRounds: n.rounds, AttendedRounds: n.rounds}
 }
 
 func (n *Node) applyBlock(block *ledger.Block, tip ledger.Tip) {
 	must.Succeed(n.store.Append(block, tip))
-	must.Succeed(n.writer.Advance(mailbox.View{Tip: tip, BarrierRound: 1}))
+	must.Succeed(n.writer.Advance(n.buildView(tip)))
 	n.EditHealth(func(health *public.Health) { health.TipHeight = tip.Height })
 }
 

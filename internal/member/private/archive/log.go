@@ -66,7 +66,8 @@ type storedPart struct {
 type storedPartialCopies struct {
 	_               struct{} `cbor:",toarray"`
 	IsSelfAddressed bool
-	RequestIDs      []ledger.Hash
+	// RecordKeys holds the request ID and the ID of each record.
+	RecordKeys []ledger.Hash
 }
 
 type storedLocation struct {
@@ -160,7 +161,7 @@ func (i *item) listKeys() (keys []ledger.Hash) {
 	case i.Run != nil:
 		return []ledger.Hash{computeRunKey(i.Run.Author)}
 	case i.PartialCopies != nil:
-		for _, id := range i.PartialCopies.RequestIDs {
+		for _, id := range i.PartialCopies.RecordKeys {
 			keys = append(keys, computePartialCopyKey(id, i.PartialCopies.IsSelfAddressed))
 		}
 	}

@@ -80,7 +80,7 @@ func (t *Transaction) deliverPack(pack completePack, to *delivery) error {
 			stored.Details.IsSelfAddressed = partial.IsSelfAddressed || isCopiedToSelf
 		}
 		if first.Note.IsPartial(index) {
-			partial.RequestIDs = append(partial.RequestIDs, record.RequestID)
+			partial.RecordKeys = append(partial.RecordKeys, record.RequestID, record.ID)
 			continue
 		}
 		if err := t.appendRecord(&stored); err != nil {
@@ -88,7 +88,7 @@ func (t *Transaction) deliverPack(pack completePack, to *delivery) error {
 		}
 		to.followsGap = to.followsGap && t.lastRecordID != record.ID
 	}
-	if len(partial.RequestIDs) > 0 {
+	if len(partial.RecordKeys) > 0 {
 		_, err = t.appendItem(item{PartialCopies: &partial})
 	}
 	return err
@@ -108,12 +108,12 @@ func openParts(ledgerID ledger.Hash, stored []*storedEntry) (*seal.OpenedPack, e
 	return seal.OpenPack(ledgerID, stored[0].Part.Author, entries, keys, gate.Wait)
 }
 
-// HasPartialCopy reports whether an archive of sent records has a copy of the request that was sealed
-// with seal.Record.IsPartial. Some of its recipients then have it.
-func (a *Archive) HasPartialCopy(requestID ledger.Hash) (bool, error) {
+// HasPartialCopy reports whether an archive of sent records has a copy that was sealed with
+// seal.Record.IsPartial, and has key as its ID or request ID. Some of its recipients then have it.
+func (a *Archive) HasPartialCopy(key ledger.Hash) (bool, error) {
 	source := a.current.Load()
 	for _, isSelfAddressed := range []bool{false, true} {
-		value, _, err := source.findItem(computePartialCopyKey(requestID, isSelfAddressed))
+		value, _, err := source.findItem(computePartialCopyKey(key, isSelfAddressed))
 		if err := source.checkResult(err); err != nil || value.PartialCopies != nil {
 			return err == nil, err
 		}

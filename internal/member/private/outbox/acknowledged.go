@@ -19,6 +19,9 @@ import (
 
 const acknowledgedFileName = datadir.AcknowledgedName
 
+// firstCountedVersion is the first format version whose log has this file.
+const firstCountedVersion = 4
+
 type acknowledgedState struct {
 	_            struct{} `cbor:",toarray"`
 	FileIdentity string
@@ -131,7 +134,7 @@ func (o *Outbox) loadFiles() error {
 		return fmt.Errorf("file %q has %d of %d acknowledged transactions: %w; to continue with the remaining ones, delete file %q",
 			logFileName, o.counters.ChangeCount, a.state.ChangeCount, ErrDamaged, acknowledgedFileName)
 	}
-	if !a.exists && o.reader.format == frameFormat {
+	if !a.exists && o.reader.format.Version >= firstCountedVersion {
 		a.isIncomplete.Store(true)
 	}
 	return nil

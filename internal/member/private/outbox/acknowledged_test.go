@@ -20,7 +20,7 @@ func TestLossOfTheLastTransactionsIsReported(t *testing.T) {
 		appendRange(t, o, number, number+1)
 	}
 	lastOffset := o.logSize
-	testutil.RequireSuccess(t, o.Cancel(1, 0))
+	testutil.RequireSuccess(t, o.Cancel(1))
 	original.LosePower()
 	intact := readFile(t, original, logFileName)
 	logs := [][]byte{slices.Clone(intact)}
@@ -51,7 +51,7 @@ func TestLossOfTheLastTransactionsIsReported(t *testing.T) {
 func TestNoDiskFailureMakesAnOutboxIncomplete(t *testing.T) {
 	failEveryCall(memfs.New(1), func(disk *memfs.FS) {
 		if o, err := Open(Options{FS: disk, LedgerID: testLedgerID}); err == nil {
-			_, _ = o.Append(newRequests(0, 1)), o.Append(newRequests(1, 2))
+			_, _ = o.Append(0, newRequests(0, 1)...), o.Append(0, newRequests(1, 2)...)
 		}
 	}, func(disk *memfs.FS) {
 		testutil.RequireEqual(t, "IsIncomplete", openOutbox(t, disk).IsIncomplete(), false)
@@ -70,11 +70,11 @@ func TestCopiedOutboxIsIncompleteUntilCleared(t *testing.T) {
 		testutil.RequireEqual(t, "IsIntactCopy of "+name, o.IsIntactCopy(), isIncomplete)
 		testutil.RequireSuccess(t, errors.Join(use(o), o.Close(), directory.Close()))
 	}
-	useOutbox("original", false, func(o *Outbox) error { return o.Append(newRequests(0, 1)) })
+	useOutbox("original", false, func(o *Outbox) error { return o.Append(0, newRequests(0, 1)...) })
 	testutil.RequireSuccess(t, os.Rename(filepath.Join(root, "original"), filepath.Join(root, "moved")))
 	useOutbox("moved", false, (*Outbox).Sync)
 	testutil.RequireSuccess(t, os.CopyFS(filepath.Join(root, "copy"), os.DirFS(filepath.Join(root, "moved"))))
-	useOutbox("copy", true, func(o *Outbox) error { return o.Append(newRequests(1, 2)) })
+	useOutbox("copy", true, func(o *Outbox) error { return o.Append(0, newRequests(1, 2)...) })
 	useOutbox("copy", true, (*Outbox).ClearIncomplete)
 	useOutbox("copy", false, (*Outbox).Sync)
 }

@@ -28,17 +28,17 @@ func (o *Outbox) loadAlternateIDs() (map[ledger.Hash]ledger.Hash, error) {
 	ids := map[ledger.Hash]ledger.Hash{}
 	// A submission can change from pending to revisable, so this order cannot miss it.
 	for _, outcome := range append([]Outcome{OutcomePending}, revisableOutcomes...) {
-		for item, err := range o.ListItems(Filter{Outcome: outcome}, 0, false) {
+		for request, err := range o.ListRequests(Filter{Outcome: outcome}, 0, false) {
 			if errors.Is(err, ErrDamaged) { // One damaged frame must not fail the lookup of every unknown key.
 				break
 			} else if err != nil {
 				return nil, err
 			}
-			if item.Request.Kind != KindPublic {
+			if request.Kind != KindPublic {
 				continue
 			}
-			for _, id := range o.options.ListAlternateIDs(&item.StoredSubmission) {
-				ids[id] = item.ID
+			for _, id := range o.options.ListAlternateIDs(&request.Submission) {
+				ids[id] = request.ID
 			}
 		}
 	}

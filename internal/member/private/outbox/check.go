@@ -26,10 +26,7 @@ func CheckHistory(directory vfs.FS, ledgerID ledger.Hash) (err error) {
 		return fmt.Errorf("%w: %w", err, ErrDamaged)
 	}
 	defer file.Close()
-	for span := (extent{}); span.end < o.history.size.Load() && err == nil; {
-		_, span, err = newReader(file, name).readRequest(span.end)
-	}
-	return err
+	return newReader(file, name).visitRequests(o.history.size.Load(), func(*Request, int64) error { return nil })
 }
 
 // IsDeviceReadable reports whether the device serves a read of the log in directory.

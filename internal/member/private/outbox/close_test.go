@@ -42,7 +42,7 @@ func TestRewriteSyncsInBoundedSteps(t *testing.T) {
 	for _, request := range requests {
 		request.Entries[0].Payload = make([]byte, payloadSize)
 	}
-	testutil.RequireSuccess(t, box.Append(requests))
+	testutil.RequireSuccess(t, box.Append(0, requests...))
 	syncCount := 0
 	disk.SetInjector(func(call memfs.Call) memfs.Fault {
 		if call.Operation == memfs.OperationSync {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/ledger"
@@ -12,44 +13,33 @@ import (
 
 // change is one atomic call of Append, Replace or Cancel.
 type change struct {
-	removals     []uint64
-	cancellation *storedCancellation
-	added        []*Request
-	extents      []extent // of added, once written
-	err          error
-	isDone       bool // guarded by Outbox.mutex
+	// added holds the new requests, and replaced those that have a number.
+	added, replaced []*Request
+	term            uint32
+	cancellation    *storedCancellation
+	extents         []extent // of replaced and added, once written
+	err             error
+	isDone          bool // guarded by Outbox.mutex
 }
 
-// Append makes all requests durable, or none, and assigns their numbers. Without requests
-// it makes durable what earlier reads have returned. Calls that arrive during one fsync
+// Append makes all requests durable, or none, and assigns their numbers. term becomes their Pending.Term.
+// Without requests it makes durable what earlier reads have returned. Calls that arrive during one fsync
 // share the next. After a disk error the requests are not queued, although they reappear
 // after a restart if the disk also refused their removal.
-func (o *Outbox) Append(requests []*Request) error {
-	return o.commitChange(&change{added: requests})
+func (o *Outbox) Append(term uint32, requests ...*Request) error {
+	return o.commitChange(&change{added: requests, term: term})
 }
 
-// Replace durably replaces a request by others, which must hold the same submissions.
-func (o *Outbox) Replace(number uint64, replacements []*Request) error {
-	return o.commitChange(&change{removals: []uint64{number}, added: replacements})
+// Replace durably replaces the pending requests that have the numbers of replacements, and adds tombstones.
+// It skips a request that has been finished since it was read.
+func (o *Outbox) Replace(replacements, tombstones []*Request) error {
+	return o.commitChange(&change{replaced: replacements, added: tombstones})
 }
 
-// Merge durably replaces requests by one that holds all their submissions.
-func (o *Outbox) Merge(numbers []uint64, merged *Request) error {
-	return o.commitChange(&change{removals: numbers, added: []*Request{merged}})
-}
-
-// Remove durably removes requests without submissions.
-func (o *Outbox) Remove(numbers []uint64) error {
-	return o.commitChange(&change{removals: numbers})
-}
-
-// TombstonesPerCancellation is the number of requests of KindTombstone that record one cancellation.
-const TombstonesPerCancellation = 2
-
-// Cancel durably cancels a submission of a pending request, and adds tombstones.
-// After a disk error the cancellation can take effect at a restart, until RepairLog has succeeded.
-func (o *Outbox) Cancel(number uint64, index uint16, tombstones ...*Request) error {
-	return o.commitChange(&change{cancellation: &storedCancellation{Number: number, Index: index}, added: tombstones})
+// Cancel durably sets IsCancelRequested, and adds the request's tombstone if one is given. After a disk error
+// the cancellation can take effect at a restart, until RepairLog has succeeded.
+func (o *Outbox) Cancel(number uint64, tombstone ...*Request) error {
+	return o.commitChange(&change{cancellation: &storedCancellation{Number: number, HasTombstone: len(tombstone) > 0}, added: tombstone})
 }
 
 func (o *Outbox) commitChange(own *change) error {
@@ -120,37 +110,30 @@ func (o *Outbox) commitGroup(group []*change) {
 
 // stageChange adds c to t, unless it has a known submission or exceeds the limit.
 func (o *Outbox) stageChange(t *transaction, c *change) error {
-	if len(c.removals) > 0 || c.cancellation != nil || len(c.added) > 0 && c.added[0].Kind == KindTombstone {
+	if len(c.added) == 0 || !c.added[0].Kind.IsSubmission() {
 		t.changes = append(t.changes, c)
 		return nil
 	}
-	keys, queuedCount := map[ledger.Hash]bool{}, t.queuedCount
+	keys, queuedCount := map[ledger.Hash]bool{}, t.queuedCount+len(c.added)
 	for _, added := range c.added {
-		queuedCount += max(len(added.Entries), len(added.Submissions))
-		for _, submission := range added.Submissions {
-			// Without an idempotency key the ID is random. With one, it differs between keys.
-			key := submission.IdempotencyKey
-			if key == (ledger.Hash{}) {
-				continue
-			}
-			_, err := o.FindItem(key)
-			if err == nil || keys[key] || t.keys[key] {
-				return ErrDuplicate
-			}
-			if !errors.Is(err, ErrNotFound) {
-				return err
-			}
-			keys[key] = true
+		if !added.HasIdempotencyKey() { // Its ID is random.
+			continue
 		}
+		_, err := o.FindRequest(added.IdempotencyKey)
+		if err == nil || keys[added.IdempotencyKey] || t.keys[added.IdempotencyKey] {
+			return ErrDuplicate
+		}
+		if !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		keys[added.IdempotencyKey] = true
 	}
-	if excessCount := queuedCount - o.options.MaxQueuedEntries; len(c.added) > 0 && excessCount > 0 && (c.added[0].IsBatch || excessCount > t.reserveCount) {
-		return fmt.Errorf("%w: %d entries are queued, and the new ones would exceed max_queued_entries = %d; %s",
-			ErrFull, t.queuedCount, o.options.MaxQueuedEntries, OrderingRemedy)
+	if excessCount := queuedCount - o.options.MaxQueuedEntries; excessCount > 0 && (c.added[0].IsBatch || excessCount > t.reserveCount) {
+		return fmt.Errorf("%w: %d submissions are queued, and the new ones would exceed max_queued_entries = %d", ErrFull, t.queuedCount, o.options.MaxQueuedEntries)
 	}
 	// Every queued submission may become a tombstone, so refusing new ones bounds those too.
-	if cancellationCount := t.tombstoneCount / TombstonesPerCancellation; len(c.added) > 0 && cancellationCount >= o.options.MaxQueuedEntries {
-		return fmt.Errorf("%w: %d cancellations wait to be saved at one a round, and max_queued_entries = %d",
-			ErrFull, cancellationCount, o.options.MaxQueuedEntries)
+	if t.tombstoneCount >= o.options.MaxQueuedEntries {
+		return fmt.Errorf("%w: %d cancellations wait to be saved, and max_queued_entries = %d", ErrFull, t.tombstoneCount, o.options.MaxQueuedEntries)
 	}
 	maps.Copy(t.keys, keys)
 	t.changes, t.queuedCount = append(t.changes, c), queuedCount
@@ -182,14 +165,11 @@ func (o *Outbox) commitChanges(changes []*change, includesIdleCursor bool) error
 	defer o.mutex.Unlock()
 	o.lastSequence = o.counters.Sequence
 	for _, c := range changes {
-		for _, number := range c.removals {
-			o.garbageSize += o.live.removeRequest(number)
-		}
 		if c.cancellation != nil {
-			o.live.cancelSubmission(c.cancellation)
+			o.live.applyCancellation(c.cancellation)
 		}
-		for index, added := range c.added {
-			o.live.addRequest(added, c.extents[index])
+		for index, stored := range slices.Concat(c.replaced, c.added) {
+			o.garbageSize += o.live.storeRequest(stored, c.extents[index], c.term)
 		}
 	}
 	return nil
@@ -198,43 +178,40 @@ func (o *Outbox) commitChanges(changes []*change, includesIdleCursor bool) error
 // writeTransaction appends the changes and the changed progress, without an fsync.
 func (o *Outbox) writeTransaction(changes []*change, includesIdleCursor bool) error {
 	writer := frameWriter{file: o.log, end: o.logSize}
-	for _, c := range changes {
-		for _, number := range c.removals {
-			writer.writeFrame(content{Removal: number})
-		}
-		if c.cancellation != nil {
-			writer.writeFrame(content{Cancellation: c.cancellation})
-		}
-		o.counters.assignNumbers(c.added...)
-		for _, added := range c.added {
-			c.extents = append(c.extents, writer.writeRequest(added))
-		}
-	}
-
-	if writer.end > o.logSize {
-		o.counters.ChangeCount++
-	}
-
 	o.mutex.Lock()
-	if writer.end == o.logSize && !o.hasUnloggedProgress(includesIdleCursor) {
+	for _, c := range changes {
+		c.replaced = slices.DeleteFunc(slices.Clone(c.replaced), func(replacement *Request) bool {
+			r := o.live.findRequest(replacement.Number)
+			return r == nil || r.progress.Outcome != OutcomePending
+		})
+	}
+	hasInput := slices.ContainsFunc(changes, func(c *change) bool { return len(c.added)+len(c.replaced) > 0 || c.cancellation != nil })
+	if !hasInput && !o.hasUnloggedProgress(includesIdleCursor) {
 		o.mutex.Unlock()
 		return nil
 	}
 	cursor := o.cursor
 	updates := make([]storedUpdate, len(o.live.dirty))
 	for index, r := range o.live.dirty {
-		updates[index], r.isDirty = storedUpdate{Number: r.number, Progress: r.progress.clone()}, false
+		updates[index], r.isDirty = storedUpdate{Number: r.number, Progress: r.progress}, false
 	}
 	o.live.dirty, o.isCursorDirty = nil, false
 	o.mutex.Unlock()
 
-	garbageStart := writer.end
-	for index := range updates {
+	if hasInput {
+		o.counters.ChangeCount++
+	}
+	for index := range updates { // They precede the replacements, which supersede them.
 		writer.writeFrame(content{Update: &updates[index]})
 	}
+	o.garbageSize += writer.end - o.logSize
+	for _, c := range changes {
+		c.writeFrames(&writer, &o.counters)
+	}
+	commitOffset := writer.end
 	commit := writer.writeCommit(o.newCommit(o.syncedSize, cursor))
 	o.logSize = writer.end
-	o.garbageSize += writer.end - garbageStart
+	o.garbageSize += writer.end - commitOffset
 	if err := writer.flush(); err != nil {
 		return err
 	}
@@ -243,6 +220,18 @@ func (o *Outbox) writeTransaction(changes []*change, includesIdleCursor bool) er
 	}
 	o.lastCommit = commit
 	return nil
+}
+
+func (c *change) writeFrames(writer *frameWriter, numbers *counters) {
+	if c.cancellation != nil {
+		writer.writeFrame(content{Cancellation: c.cancellation})
+	}
+	for _, added := range c.added {
+		numbers.assignNumbers(added)
+	}
+	for _, stored := range slices.Concat(c.replaced, c.added) {
+		c.extents = append(c.extents, writer.writeRequest(stored))
+	}
 }
 
 // verifyLastCommit fails if another program has truncated or overwritten the open log, because a
@@ -258,7 +247,7 @@ func (o *Outbox) verifyLastCommit() error {
 // hasUnloggedProgress ignores, unless includesIdleCursor is set, the cursor of an outbox
 // without pending entries: an older one only lengthens the next gap.
 func (o *Outbox) hasUnloggedProgress(includesIdleCursor bool) bool {
-	return len(o.live.dirty) > 0 || o.isCursorDirty && (includesIdleCursor || o.live.pendingCount > 0)
+	return len(o.live.dirty) > 0 || o.isCursorDirty && (includesIdleCursor || o.live.queuedCount > 0)
 }
 
 // discardTail handles a failed write or fsync. The kernel may have dropped dirty
@@ -279,7 +268,7 @@ func (o *Outbox) discardTail(size int64) {
 func (o *Outbox) FlushProgress() {
 	o.mutex.Lock()
 	canWrite := !o.isWriting && !o.isClosed && o.hasUnloggedProgress(false)
-	isIdle := o.live.pendingCount == 0
+	isIdle := o.live.queuedCount == 0
 	o.isWriting = o.isWriting || canWrite
 	o.mutex.Unlock()
 	if !canWrite {

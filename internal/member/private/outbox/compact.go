@@ -113,12 +113,14 @@ func (o *Outbox) planSnapshot() *snapshot {
 	defer o.mutex.Unlock()
 	o.live.deleteRemovedRequests()
 	s := &snapshot{cursor: o.cursor, requests: slices.Clone(o.live.requests), isMoved: map[*liveRequest]bool{}, historySize: o.history.size.Load()}
-	hasPendingSubmission := false
+	// An earlier release stored a cancellation that it could not confirm only as a tombstone.
+	hasUncheckedRequest := slices.ContainsFunc(s.requests, func(r *liveRequest) bool {
+		return r.kind.IsSubmission() && r.progress.Outcome == OutcomePending && r.progress.CheckedSecretID == 0
+	})
 	for _, r := range s.requests {
-		switch isTombstone := len(r.submissions) == 0; {
-		case r.countPendingEntries() > 0:
-			hasPendingSubmission = hasPendingSubmission || !isTombstone
-		case isTombstone && hasPendingSubmission: // It may be the only record of an unconfirmed cancellation.
+		switch {
+		case r.progress.Outcome == OutcomePending:
+		case r.kind == KindTombstone && hasUncheckedRequest:
 			s.deferredCount++
 		default:
 			s.finished = append(s.finished, r)
@@ -131,7 +133,7 @@ func (o *Outbox) planSnapshot() *snapshot {
 // trails the chain, so a certified request that it lacks stays in the log for one rewrite.
 func (o *Outbox) writeFinishedRequests(writer *frameWriter, s *snapshot) error {
 	for _, r := range s.finished {
-		if len(r.submissions) == 0 {
+		if !r.kind.IsSubmission() {
 			s.isMoved[r] = true // a tombstone is of no further use
 			continue
 		}
@@ -139,38 +141,33 @@ func (o *Outbox) writeFinishedRequests(writer *frameWriter, s *snapshot) error {
 		if err != nil {
 			return err
 		}
-		first, isArchived := Item{request.Submissions[0], request}, false
-		if o.options.IsArchived != nil && first.GetOutcome() == OutcomeCertified {
-			isArchived = o.options.IsArchived(first.RecordID)
+		isArchived := false
+		if o.options.IsArchived != nil && request.Progress.Outcome == OutcomeCertified {
+			isArchived = o.options.IsArchived(request.RecordID)
 			if !isArchived && !r.isDeferred {
 				r.isDeferred = true
-				s.deferredCount += len(r.submissions)
+				s.deferredCount++
 				continue
 			}
 		}
-		if isArchived || request.Kind != KindMigrated { // whose payloads are its only body
-			request.removePayloads(isArchived)
-		}
+		request.removePayloads(isArchived)
 		writer.writeRequest(request)
 		s.isMoved[r] = true
 	}
 	return nil
 }
 
-func (r *Request) removePayloads(removesBodies bool) {
-	for index := range r.Entries {
-		r.Entries[index].Payload = nil
+func (r *Request) removePayloads(isArchived bool) {
+	if isArchived {
+		r.Body = nil
 	}
-	for index := range r.Submissions {
-		submission := &r.Submissions[index]
-		if removesBodies {
-			submission.Body = nil
+	if isArchived || r.Kind != KindMigrated { // whose payloads are its only body
+		for index := range r.Entries {
+			r.Entries[index].Payload = nil
 		}
-		if r.Kind != KindPublic {
-			submission.Seeds = submission.Seeds[:min(len(submission.Seeds), 1)]
-		} else if !computeOutcome(submission.Index, r.Cancelled, r.Failure, &r.Progress).IsRevisable() {
-			submission.Origin = nil
-		}
+	}
+	if !r.Progress.Outcome.IsRevisable() {
+		r.SeedInput = nil
 	}
 }
 
@@ -218,13 +215,12 @@ func (o *Outbox) adoptSnapshot(file vfs.File, s *snapshot, isNameUncertain bool)
 	defer o.mutex.Unlock()
 	o.history.size.Store(s.historySize)
 	o.hasFailedWrite = o.hasFailedWrite && isNameUncertain
-	o.log, o.reader, o.cached, o.needsRewrite = file, newFrameReader(file, logFileName), nil, isNameUncertain
+	o.log, o.reader, o.needsRewrite = file, newFrameReader(file, logFileName), isNameUncertain
 	for _, r := range s.requests {
 		if s.isMoved[r] {
-			o.live.removeRequest(r.number)
+			o.live.updateRequest(r.number, func(r *liveRequest) { r.isRemoved = true })
 		} else {
-			r.setExtent(s.extents[0])
-			s.extents = s.extents[1:]
+			r.extent, s.extents = s.extents[0], s.extents[1:]
 		}
 	}
 	o.live.deleteRemovedRequests()

@@ -17,6 +17,31 @@ type Cursor struct {
 	// While the ledger's tip is at PausedHeight, the outbox knows every attempt that any process
 	// of this member has made outside Coverage's closed gaps. It is 0 if there is no such height.
 	PausedHeight uint64 `cbor:"-"`
+	// The progress of the requests includes every pack and tombstone of this member that has an entry up
+	// to RecoveryHeight, which is at most Height. Runs includes the packs that are complete at RunHeight.
+	RecoveryHeight, RunHeight uint64 `cbor:"-"`
+	Runs                      []Run  `cbor:"-"`
+}
+
+// Run is a series of packs to one recipient, of which at least one is not saved.
+type Run struct {
+	_         struct{} `cbor:",toarray"`
+	Recipient string
+	// All positions below FirstUnsaved are saved.
+	ID, FirstUnsaved uint32
+	// Saved holds the later positions that are saved, in ascending order.
+	Saved []SavedPosition
+}
+
+// SavedPosition is a pack that its recipient holds until the earlier positions are saved.
+type SavedPosition struct {
+	_        struct{} `cbor:",toarray"`
+	Position uint32
+	// Sequence is that of the pack's first record, or 0 if it has none.
+	Sequence   uint64
+	EntryCount uint8
+	// IsForeign means that the pack came from another outbox, or from a later state of this one.
+	IsForeign bool
 }
 
 // Coverage tells which blocks may hold entries of this member that the outbox lacks.

@@ -19,7 +19,7 @@ func runWorkload(disk *memfs.FS, acknowledged *[]int) {
 	o, err := Open(Options{FS: disk, LedgerID: testLedgerID})
 	for start := 0; start < 2*workloadChangeCount && err == nil; start += 2 {
 		o.needsRewrite = o.needsRewrite || start == 4
-		if err := o.Append(newRequests(start, start+2)); err == nil {
+		if err := o.Append(0, newRequests(start, start+2)...); err == nil {
 			*acknowledged = append(*acknowledged, start, start+1)
 		}
 		completeRange(o, max(0, start-2), start)
@@ -38,8 +38,8 @@ func expectRecovery(t *testing.T, disk *memfs.FS, acknowledged []int) {
 	o := openOutbox(t, disk)
 	expectRequests(t, o, acknowledged...)
 	for start := 0; start < 2*workloadChangeCount; start += 2 {
-		_, firstErr := o.FindItem(getEntryID(start))
-		if _, secondErr := o.FindItem(getEntryID(start + 1)); !errors.Is(firstErr, secondErr) {
+		_, firstErr := o.FindRequest(getEntryID(start))
+		if _, secondErr := o.FindRequest(getEntryID(start + 1)); !errors.Is(firstErr, secondErr) {
 			t.Fatalf("the change from request %d is partial: %v, %v", start, firstErr, secondErr)
 		}
 	}
@@ -95,7 +95,7 @@ func TestFullDiskRefusesAndRecovers(t *testing.T) {
 		appendRange(t, o, 0, 2)
 		disk.SetCapacity(disk.GetUsage().ByteCount + spareSize)
 		for range 2 {
-			if err := o.Append(newRequests(2, 5)); !errors.Is(err, syscall.ENOSPC) {
+			if err := o.Append(0, newRequests(2, 5)...); !errors.Is(err, syscall.ENOSPC) {
 				t.Fatalf("Append with %d spare bytes: %v", spareSize, err)
 			}
 		}
@@ -165,7 +165,7 @@ func TestFullDiskAtPageBoundary(t *testing.T) {
 		disk := original.Clone()
 		o := openOutbox(t, disk)
 		disk.SetCapacity(capacity)
-		if err := o.Append(newRequests(count, count+2)); !errors.Is(err, syscall.ENOSPC) {
+		if err := o.Append(0, newRequests(count, count+2)...); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("Append with capacity %d: %v", capacity, err)
 		}
 		expectPendingCount(t, disk.Clone(), count)

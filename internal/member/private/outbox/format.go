@@ -2,38 +2,34 @@ package outbox
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-	"slices"
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/member/private/branch"
 	"meridian.example/meridian/internal/storage/framing"
-	"meridian.example/meridian/ledger"
 )
 
-// FormatVersion is the version of the log. The history still has version 2. Version 3 added
-// content.Attributes, and version 4 content.Lineage.
-const FormatVersion = 4
+// FormatVersion is the version of every frame that this release writes. legacy.go and version1.go read
+// the earlier ones: logs had the versions 1 to 4, and single frames 5 and 6.
+const FormatVersion = 7
 
-// content is the payload of a frame. Exactly one field is set, except that a commit has
-// Attributes and Lineage too. The log is a header and a series of transactions, each ended by a commit.
-// The history holds only requests. In both, the submissions of a request follow it.
+// content is the payload of a frame. Exactly one field is set, except that a commit has Attributes,
+// Lineage and Recovery too. The log is a header and a series of transactions, each ended by a commit.
+// The history holds only requests.
 type content struct {
-	Header       *storedHeader       `cbor:"1,keyasint,omitempty"`
-	Request      *Request            `cbor:"2,keyasint,omitempty"`
-	Update       *storedUpdate       `cbor:"3,keyasint,omitempty"`
-	Commit       *storedCommit       `cbor:"4,keyasint,omitempty"`
-	Submission   *StoredSubmission   `cbor:"5,keyasint,omitempty"`
-	Cancellation *storedCancellation `cbor:"6,keyasint,omitempty"`
-	// Removal is the number of a request that the following requests replace.
-	Removal    uint64            `cbor:"7,keyasint,omitempty"`
+	Header *storedHeader `cbor:"1,keyasint,omitempty"`
+	// Request and Cancellation hold the clients' input. A later Request
+	// with the same number replaces the earlier one.
+	Request      *Request            `cbor:"12,keyasint,omitempty"`
+	Cancellation *storedCancellation `cbor:"13,keyasint,omitempty"`
+	Update       *storedUpdate       `cbor:"14,keyasint,omitempty"`
+	// The Run frames of a transaction are the Cursor.Runs of its commit.
+	Run        *Run              `cbor:"15,keyasint,omitempty"`
+	Commit     *storedCommit     `cbor:"4,keyasint,omitempty"`
 	Attributes *storedAttributes `cbor:"8,keyasint,omitempty"`
 	Lineage    *storedLineage    `cbor:"9,keyasint,omitempty"`
-	// SubmittedAt accompanies Submission, in a frame of timedSubmissionFormat.
-	SubmittedAt int64 `cbor:"10,keyasint,omitempty"`
-	// Inclusion accompanies Submission, in a frame of provedSubmissionFormat.
-	Inclusion *Inclusion `cbor:"11,keyasint,omitempty"`
+	Recovery   *storedRecovery   `cbor:"16,keyasint,omitempty"`
+	legacyContent
 }
 
 // storedLineage relates a commit to the chain (rollback.go) and to the acknowledged changes.
@@ -50,11 +46,33 @@ type storedAttributes struct {
 	PausedHeight uint64
 }
 
+// storedRecovery holds the fields of Cursor with these names.
+type storedRecovery struct {
+	_                         struct{} `cbor:",toarray"`
+	RecoveryHeight, RunHeight uint64
+}
+
 func (o *Outbox) newCommit(syncedSize int64, cursor Cursor) content {
 	return content{
 		Commit:     &storedCommit{SyncedSize: syncedSize, Counters: o.counters, Cursor: cursor},
 		Attributes: &storedAttributes{IsUpgraded: o.isUpgraded, PausedHeight: cursor.PausedHeight},
 		Lineage:    &storedLineage{Position: o.GetPosition(), ChangeCount: o.counters.ChangeCount},
+		Recovery:   &storedRecovery{RecoveryHeight: cursor.RecoveryHeight, RunHeight: cursor.RunHeight},
+	}
+}
+
+// applyCommit is the reverse of newCommit, for every format version.
+func (o *Outbox) applyCommit(c *content, runs []Run) {
+	o.counters, o.lastSequence, o.cursor = c.Commit.Counters, c.Commit.Counters.Sequence, c.Commit.Cursor
+	o.cursor.Runs, o.cursor.RecoveryHeight = runs, o.cursor.Height
+	if c.Attributes != nil {
+		o.isUpgraded, o.cursor.PausedHeight = c.Attributes.IsUpgraded, c.Attributes.PausedHeight
+	}
+	if c.Lineage != nil {
+		o.loadedPosition, o.counters.ChangeCount = c.Lineage.Position, c.Lineage.ChangeCount
+	}
+	if c.Recovery != nil {
+		o.cursor.RecoveryHeight, o.cursor.RunHeight = c.Recovery.RecoveryHeight, c.Recovery.RunHeight
 	}
 }
 
@@ -67,19 +85,18 @@ type storedHeader struct {
 	SnapshotSize [8]byte
 }
 
+// storedCancellation sets IsCancelRequested and HasTombstone of a request.
+type storedCancellation struct {
+	_            struct{} `cbor:",toarray"`
+	Number       uint64
+	HasTombstone bool
+}
+
 // storedUpdate replaces the progress of a request.
 type storedUpdate struct {
 	_        struct{} `cbor:",toarray"`
 	Number   uint64
 	Progress Progress
-	// entryID names the request in format version 1.
-	entryID ledger.Hash
-}
-
-type storedCancellation struct {
-	_      struct{} `cbor:",toarray"`
-	Number uint64
-	Index  uint16
 }
 
 type storedCommit struct {
@@ -91,35 +108,24 @@ type storedCommit struct {
 	Cursor     Cursor
 }
 
-// counters holds the latest Request.Number and StoredSubmission.Sequence.
+// counters holds the latest Request.Number and Submission.Sequence.
 type counters struct {
 	_                struct{} `cbor:",toarray"`
 	Number, Sequence uint64
-	// ChangeCount counts the transactions that added, removed or cancelled something.
+	// ChangeCount counts the transactions that added, replaced or cancelled something.
 	ChangeCount uint64 `cbor:"-"`
 }
 
-// assignNumbers fills the fields of new requests that the outbox owns.
-func (c *counters) assignNumbers(requests ...*Request) {
-	var unnumbered []*StoredSubmission
-	for _, added := range requests {
-		c.Number++
-		added.Number, added.Order, added.SubmissionCount = c.Number, cmp.Or(added.Order, c.Number), len(added.Submissions)
-		if added.Progress.Locations == nil {
-			added.Progress.Locations = make([]Location, len(added.Entries))
-		}
-		for index := range added.Submissions {
-			submission := &added.Submissions[index]
-			submission.Index = uint16(index)
-			if submission.Sequence == 0 {
-				unnumbered = append(unnumbered, submission)
-			}
-		}
-	}
-	slices.SortStableFunc(unnumbered, func(a, b *StoredSubmission) int { return cmp.Compare(a.Position, b.Position) })
-	for _, submission := range unnumbered {
+// assignNumbers fills the fields of a new request that the outbox owns.
+func (c *counters) assignNumbers(added *Request) {
+	c.Number++
+	added.Number = c.Number
+	if added.Kind.IsSubmission() {
 		c.Sequence++
-		submission.Sequence = c.Sequence
+		added.Sequence = c.Sequence
+	}
+	if added.Progress.Outcome == OutcomeAny {
+		added.Progress.Outcome = OutcomePending
 	}
 }
 
@@ -139,9 +145,6 @@ func decodeContent(data []byte) (*content, error) {
 	if err := decodeCanonical(data, decoded); err != nil {
 		return nil, err
 	}
-	if decoded.Submission != nil {
-		decoded.Submission.SubmittedAt, decoded.Submission.Inclusion = decoded.SubmittedAt, decoded.Inclusion
-	}
 	return decoded, decoded.validate()
 }
 
@@ -152,14 +155,15 @@ func (c *content) validate() error {
 	case content{Header: c.Header}:
 		isValid = c.Header.HistorySize >= 0
 	case content{Request: c.Request}:
-		r := c.Request
-		isValid = len(r.Entries) <= MaxEntryCount && len(r.Progress.Locations) == len(r.Entries) &&
-			len(r.Cancelled) <= r.SubmissionCount && r.SubmissionCount <= MaxSubmissionCount && slices.IsSorted(r.Cancelled)
-	case content{Submission: c.Submission, SubmittedAt: c.SubmittedAt, Inclusion: c.Inclusion}:
-		isValid = c.Submission != nil
-	case content{Update: c.Update}, content{Commit: c.Commit, Attributes: c.Attributes, Lineage: c.Lineage},
-		content{Cancellation: c.Cancellation}, content{Removal: c.Removal}:
+		isValid = c.Request.Kind <= KindMarker && len(c.Request.Recipients) <= maxRecipientCount && c.Request.Progress.isValid()
+	case content{Update: c.Update}:
+		isValid = c.Update.Progress.isValid()
+	case content{Commit: c.Commit, Attributes: c.Attributes, Lineage: c.Lineage, Recovery: c.Recovery}:
+		isValid = c.Commit != nil
+	case content{Cancellation: c.Cancellation}, content{Run: c.Run}:
 		isValid = true
+	case content{legacyContent: c.legacyContent}:
+		isValid = c.isValid()
 	}
 	if !isValid {
 		return fmt.Errorf("%w: malformed outbox frame", framing.ErrCorrupt)
@@ -167,25 +171,9 @@ func (c *content) validate() error {
 	return nil
 }
 
-// listKeys returns the hashes by which r.Submissions[index] is found: its IDs, its
-// idempotency key and, for the first, the IDs of the entries whose seeds are known. Their
-// labels differ, so they share one key space.
-func (r *Request) listKeys(index int) []ledger.Hash {
-	submission := &r.Submissions[index]
-	keys := append(r.listAliases(submission), submission.ID)
-	if submission.RecordID != submission.ID {
-		keys = append(keys, submission.RecordID)
-	}
-	if submission.IdempotencyKey != (ledger.Hash{}) {
-		keys = append(keys, submission.IdempotencyKey)
-	}
-	if index > 0 {
-		return keys
-	}
-	for _, entry := range r.Entries {
-		if entry.KeySeed != [32]byte{} && entry.ID != submission.RecordID {
-			keys = append(keys, entry.ID)
-		}
-	}
-	return keys
+// maxRecipientCount is the number of bits of Progress.SavedMask.
+const maxRecipientCount = 8
+
+func (p *Progress) isValid() bool {
+	return p.Outcome >= OutcomePending && p.Outcome <= OutcomeUnverifiable
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/framing"
@@ -19,7 +20,7 @@ import (
 )
 
 var sampleCursor = Cursor{
-	Height:   2,
+	Height: 2, RecoveryHeight: 2,
 	Hold:     newHoldState(),
 	Coverage: Coverage{Gaps: []Gap{{FirstHeight: 1, LastHeight: 2, LastTime: 3, KeyFileID: 4}}, ReleasedHeight: 5, IndexedHeight: 6, IndexedTime: 7, PrunedHorizon: 8, KeyHorizon: 9},
 }
@@ -56,7 +57,7 @@ func createSampleDisk(t testing.TB) *memfs.FS {
 func expectSample(t *testing.T, o *Outbox) {
 	t.Helper()
 	expectRequests(t, o, 0, 1, 2)
-	if pending := o.TakePending(); len(pending) != 1 || pending[0].EntryIDs[0] != getEntryID(2) || !reflect.DeepEqual(o.GetCursor(), sampleCursor) {
+	if pending := o.TakePending(); len(pending) != 1 || pending[0].EntryID != getEntryID(2) || !reflect.DeepEqual(o.GetCursor(), sampleCursor) {
 		t.Fatalf("pending requests are %v at cursor %+v", pending, o.GetCursor())
 	}
 }
@@ -76,11 +77,31 @@ func TestFormatVersion2IsUpgraded(t *testing.T) {
 	testutil.RequireEqual(t, "IsUpgraded of a new outbox", openOutbox(t, createSampleDisk(t)).IsUpgraded(), false)
 }
 
-func TestFormatVersions3And4(t *testing.T) {
-	written := createSampleDisk(t)
-	for name, version := range map[string]string{logFileName: "v4", acknowledgedFileName: "v4", historyFileName: "v2"} {
-		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), readFile(t, written, name))
+func TestFormatVersion7(t *testing.T) {
+	disk := createSampleDisk(t)
+	o, cursor := openOutbox(t, disk), sampleCursor
+	cursor.RecoveryHeight, cursor.RunHeight = 1, 3
+	cursor.Runs = []Run{{Recipient: "customs", ID: 4, FirstUnsaved: 5, Saved: []SavedPosition{{Position: 6, Sequence: 7, EntryCount: 8, IsForeign: true}}}}
+	o.SetCursor(cursor)
+	record := &Request{RecordID: ledger.Hash{1}, Aliases: []ledger.Hash{{2}}, Progress: Progress{Attempts: 3, Collisions: 4, CheckedSecretID: 5, SavedMask: 1, IsPartlySaved: true}, Submission: Submission{
+		Kind: KindSealed, ID: ledger.Hash{6}, OrderingKey: ledger.Hash{7}, Fingerprint: ledger.Hash{8}, IsBatch: true, Recipients: []string{"carrier", "customs"}, Round: 9,
+		SubmittedAt: 10, UncheckedTime: 11, Seeds: [][32]byte{{12}}, Tag: seal.RequestTag{13}, Salt: seal.IDSalt{14}, Fields: seal.Fields{Subject: "TSTU4100237"}, Body: []byte("gate in"),
+	}}
+	testutil.RequireSuccess(t, errors.Join(o.Append(0, record), o.Cancel(record.Number), o.Close()))
+	record.IsCancelRequested = true
+	restored := memfs.New(1)
+	for _, name := range []string{logFileName, acknowledgedFileName, historyFileName} {
+		testutil.CheckGoldenFile(t, filepath.Join("testdata", "v7", name), readFile(t, disk, name))
+		testutil.RequireSuccess(t, vfs.WriteFile(restored, name, must.Get(os.ReadFile(filepath.Join("testdata", "v7", name)))))
 	}
+	o = openOutbox(t, restored)
+	expectRequests(t, o, 0, 1, 2)
+	if read := must.Get(o.FindRequest(record.Aliases[0])); !reflect.DeepEqual(read, record) || !reflect.DeepEqual(o.GetCursor(), cursor) {
+		t.Errorf("the request is %+v at cursor %+v, expected %+v at %+v", read, o.GetCursor(), record, cursor)
+	}
+}
+
+func TestFormatVersions3And4AreUpgraded(t *testing.T) {
 	for _, logVersion := range []string{"v3", "v4"} {
 		restored := memfs.New(1)
 		for name, version := range map[string]string{logFileName: logVersion, historyFileName: "v2"} {
@@ -140,7 +161,7 @@ func FuzzLog(f *testing.F) {
 func FuzzContent(f *testing.F) {
 	sample := createSampleDisk(f)
 	f.Add(codec.Marshal(content{Cancellation: &storedCancellation{Number: 3}}))
-	f.Add(codec.Marshal(content{Update: &storedUpdate{Number: 3, Progress: Progress{Locations: make([]Location, 1)}}}))
+	f.Add(codec.Marshal(content{Update: &storedUpdate{Number: 3, Progress: Progress{Outcome: OutcomePending}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := decodeContent(data)
 		if err != nil || len(data) > frameFormat.MaxPayloadSize {

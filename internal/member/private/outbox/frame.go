@@ -14,13 +14,8 @@ import (
 // number is its offset.
 var frameFormat = framing.Format{Kind: 'O', Version: FormatVersion, MaxPayloadSize: 128 << 10}
 
-var version2Format = framing.Format{Kind: frameFormat.Kind, Version: 2, MaxPayloadSize: frameFormat.MaxPayloadSize}
-
-// timedSubmissionFormat is that of the frames with content.SubmittedAt, in the log and in the history.
-var timedSubmissionFormat = framing.Format{Kind: frameFormat.Kind, Version: 5, MaxPayloadSize: frameFormat.MaxPayloadSize}
-
-// provedSubmissionFormat is that of the frames with content.Inclusion.
-var provedSubmissionFormat = framing.Format{Kind: frameFormat.Kind, Version: 6, MaxPayloadSize: frameFormat.MaxPayloadSize}
+// earlierVersions are those that can occur after the first frame of a log, and anywhere in the history.
+var earlierVersions = []uint8{2, 5, 6}
 
 const writeBufferSize = 64 << 10
 
@@ -41,14 +36,7 @@ type frameReader struct {
 }
 
 func newFrameReader(file io.ReaderAt, fileName string) frameReader {
-	return frameReader{file: file, fileName: fileName, format: getFormat(fileName == historyFileName), decode: decodeContent}
-}
-
-func getFormat(isHistory bool) framing.Format {
-	if isHistory {
-		return version2Format
-	}
-	return frameFormat
+	return frameReader{file: file, fileName: fileName, format: frameFormat, decode: decodeContent}
 }
 
 // readFrame returns framing.ErrCorrupt if no intact copy starts at offset, or if the
@@ -76,8 +64,9 @@ func (r frameReader) readFrame(offset int64) (frame, error) {
 
 func (r frameReader) readCopy(copyIndex int, offset int64) (framing.Frame, error) {
 	found, err := r.format.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
-	for _, format := range [...]framing.Format{timedSubmissionFormat, provedSubmissionFormat} {
-		if errors.Is(err, framing.ErrVersion) && offset > 0 {
+	for _, version := range earlierVersions {
+		if format := r.format; errors.Is(err, framing.ErrVersion) && (offset > 0 || r.fileName == historyFileName) {
+			format.Version = version
 			found, err = format.ReadAt(copyReader{r.file, copyIndex}, offset, nil)
 		}
 	}
@@ -87,9 +76,7 @@ func (r frameReader) readCopy(copyIndex int, offset int64) (framing.Frame, error
 	return found, err
 }
 
-func isHeader(c *content) bool     { return c.Header != nil }
-func isRequest(c *content) bool    { return c.Request != nil }
-func isSubmission(c *content) bool { return c.Submission != nil }
+func isHeader(c *content) bool { return c.Header != nil }
 
 // readDurableFrame reads a frame that is known to be acknowledged and to satisfy isExpected.
 func (r frameReader) readDurableFrame(offset int64, isExpected func(*content) bool) (frame, error) {
@@ -103,34 +90,45 @@ func (r frameReader) readDurableFrame(offset int64, isExpected func(*content) bo
 	return read, nil
 }
 
-// extent locates the frames of a request in a file.
-type extent struct {
-	offset, end       int64
-	submissionOffsets []int64
+// extent locates the frame of a request in a file.
+type extent struct{ offset, end int64 }
+
+// locatedRequest is a request and the offset at which history.findRequest finds it.
+type locatedRequest struct {
+	*Request
+	offset int64
 }
 
-// readRequest reads an acknowledged request with its submissions.
-func (r frameReader) readRequest(offset int64) (*Request, extent, error) {
-	read, err := r.readDurableFrame(offset, isRequest)
+// readRequests reads the acknowledged request at offset, or all those of a legacyGroup.
+func (r frameReader) readRequests(offset int64) (_ []locatedRequest, end int64, _ error) {
+	read, err := r.readDurableFrame(offset, func(c *content) bool { return c.Request != nil || isLegacyGroup(c) })
 	if err != nil {
-		return nil, extent{}, err
+		return nil, 0, err
+	} else if read.Group != nil {
+		return r.convertGroup(read.Group, read.end)
 	}
-	request, span := read.Request, extent{offset: offset, end: read.end}
-	for len(request.Submissions) < request.SubmissionCount {
-		read, err := r.readDurableFrame(span.end, isSubmission)
-		if err != nil {
-			return nil, extent{}, err
+	return []locatedRequest{{read.Request, offset}}, read.end, nil
+}
+
+// visitRequests passes each request of a history of size bytes to visit, with the offset of the
+// readRequests that returned it.
+func (r frameReader) visitRequests(size int64, visit func(request *Request, offset int64) error) error {
+	for offset := int64(0); offset < size; {
+		requests, end, err := r.readRequests(offset)
+		for index := 0; index < len(requests) && err == nil; index++ {
+			err = visit(requests[index].Request, offset)
 		}
-		request.Submissions = append(request.Submissions, *read.Submission)
-		span.submissionOffsets, span.end = append(span.submissionOffsets, read.offset), read.end
+		if err != nil {
+			return err
+		}
+		offset = end
 	}
-	return request, span, nil
+	return nil
 }
 
 // frameWriter appends frames through a bounded buffer. flush reports the first error.
 type frameWriter struct {
-	file      io.WriterAt
-	isHistory bool
+	file io.WriterAt
 	// end is the offset of the next frame.
 	end    int64
 	buffer []byte
@@ -138,13 +136,8 @@ type frameWriter struct {
 }
 
 func (w *frameWriter) writeFrame(added content) {
-	size, format := len(w.buffer), getFormat(w.isHistory)
-	if added.Inclusion != nil {
-		format = provedSubmissionFormat
-	} else if added.SubmittedAt != 0 {
-		format = timedSubmissionFormat
-	}
-	w.buffer = format.Append(w.buffer, uint64(w.end), codec.Marshal(&added))
+	size := len(w.buffer)
+	w.buffer = frameFormat.Append(w.buffer, uint64(w.end), codec.Marshal(&added))
 	w.end += int64(len(w.buffer) - size)
 	if len(w.buffer) >= writeBufferSize {
 		w.err = w.flush()
@@ -158,20 +151,18 @@ type writtenFrame struct {
 }
 
 func (w *frameWriter) writeCommit(commit content) writtenFrame {
+	for _, run := range commit.Commit.Cursor.Runs {
+		w.writeFrame(content{Run: &run})
+	}
 	written := writtenFrame{offset: w.end, payload: codec.Marshal(&commit)}
 	w.writeFrame(commit)
 	return written
 }
 
 func (w *frameWriter) writeRequest(request *Request) extent {
-	span := extent{offset: w.end, submissionOffsets: make([]int64, len(request.Submissions))}
+	offset := w.end
 	w.writeFrame(content{Request: request})
-	for index, submission := range request.Submissions {
-		span.submissionOffsets[index], submission.Distance = w.end, w.end-span.offset
-		w.writeFrame(content{Submission: &submission, SubmittedAt: submission.SubmittedAt, Inclusion: submission.Inclusion})
-	}
-	span.end = w.end
-	return span
+	return extent{offset, w.end}
 }
 
 func (w *frameWriter) flush() error {

@@ -27,8 +27,8 @@ type history struct {
 
 	mutex sync.Mutex
 	index *hashindex.Index // nil until first used
-	// cached is the request that was last read, at cachedOffset.
-	cached       *Request
+	// cached is the group that was last read, at cachedOffset.
+	cached       *legacyGroup
 	cachedOffset int64
 }
 
@@ -65,7 +65,7 @@ func (h *history) appendRequests(write func(*frameWriter) error) (int64, error) 
 		return 0, err
 	}
 	defer file.Close()
-	writer := frameWriter{file: file, isHistory: true, end: h.size.Load()}
+	writer := frameWriter{file: file, end: h.size.Load()}
 	// Overwriting what a failed fsync left would not make it durable.
 	if err := file.Truncate(getFileSize(writer.end)); err != nil {
 		return 0, err
@@ -111,31 +111,32 @@ func (h *history) searchIndex(key ledger.Hash) (value uint64, isComplete bool, e
 	return value, true, err
 }
 
-// findItem returns the submission that has key, or ErrNotFound.
-func (h *history) findItem(key ledger.Hash) (Item, error) {
-	offset, err := h.findValue(key)
-	if err != nil || offset == 0 {
-		return Item{}, cmp.Or(err, ErrNotFound)
+// findRequest returns the submission that has key, or ErrNotFound.
+func (h *history) findRequest(key ledger.Hash) (*Request, error) {
+	value, err := h.findValue(key)
+	if err != nil || value == 0 {
+		return nil, cmp.Or(err, ErrNotFound)
 	}
 	file, err := h.directory.Open(historyFileName)
 	if err != nil {
-		return Item{}, err
+		return nil, err
 	}
 	defer file.Close()
 	reader := newFrameReader(file, historyFileName)
-	read, err := reader.readDurableFrame(int64(offset), isSubmission)
+	read, err := reader.readDurableFrame(int64(value%offsetBias), func(c *content) bool { return c.Request != nil || c.Member != nil })
 	if err != nil {
-		return Item{}, err
+		return nil, err
+	} else if read.Request != nil {
+		return read.Request, nil
 	}
-
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if requestOffset := read.offset - read.Submission.Distance; h.cached == nil || h.cachedOffset != requestOffset {
-		requestFrame, err := reader.readDurableFrame(requestOffset, isRequest)
+	if groupOffset := read.offset - read.Member.Distance; h.cached == nil || h.cachedOffset != groupOffset {
+		groupFrame, err := reader.readDurableFrame(groupOffset, isLegacyGroup)
 		if err != nil {
-			return Item{}, err
+			return nil, err
 		}
-		h.cached, h.cachedOffset = requestFrame.Request, requestOffset
+		h.cached, h.cachedOffset = groupFrame.Group, groupOffset
 	}
-	return Item{StoredSubmission: *read.Submission, Request: h.cached}, nil
+	return h.cached.convertMember(&read.legacyContent), nil
 }

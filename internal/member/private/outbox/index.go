@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -20,6 +21,8 @@ const (
 	topLevel  = 3
 	// indexStepSize is the number of bytes of history that one extendIndex reads.
 	indexStepSize = 256 << 10
+	// offsetBias stands for the offset 0, since no stored value is 0.
+	offsetBias = 1 << 62
 )
 
 // group is the set of submissions with the given tag whose sequences, shifted right by
@@ -105,12 +108,13 @@ func (h *history) extendIndex(size int64) error {
 	reader, offset := newFrameReader(file, historyFileName), int64(h.index.GetCursor())
 	update := indexUpdate{summaries: map[group]groupSummary{}}
 	for end := min(size, offset+indexStepSize); offset < end; {
-		request, span, err := reader.readRequest(offset)
-		if err != nil {
+		var requests []locatedRequest
+		if requests, offset, err = reader.readRequests(offset); err != nil {
 			return err
 		}
-		update.addRequest(request, span)
-		offset = span.end
+		for _, request := range requests {
+			update.addRequest(request)
+		}
 	}
 	if err := update.addTotals(h.index); err != nil {
 		return err
@@ -122,24 +126,21 @@ func (u *indexUpdate) addEntry(key ledger.Hash, value uint64) {
 	u.entries = append(u.entries, hashindex.Entry{Key: key, Value: value})
 }
 
-func (u *indexUpdate) addRequest(request *Request, span extent) {
-	for _, location := range request.Progress.Locations {
-		u.addEntry(computeHeightKey(location.Height), 1)
+func (u *indexUpdate) addRequest(r locatedRequest) {
+	u.addEntry(computeHeightKey(r.Progress.Location.Height), 1)
+	for _, entry := range r.Entries {
+		u.addEntry(computeHeightKey(entry.Location.Height), 1)
 	}
-	recipients := append([]string{""}, request.Recipients...)
-	for index, submission := range request.Submissions {
-		for _, key := range append(request.listKeys(index), computeSequenceKey(submission.Sequence)) {
-			u.addEntry(key, uint64(span.submissionOffsets[index]))
-		}
-		item := Item{submission, request}
-		outcome, times := item.GetOutcome(), newTimeRange(item.GetTime())
-		for _, recipient := range recipients {
-			u.addToGroups(tag{recipient: recipient}, submission.Sequence, times)
-			u.addToGroups(tag{outcome: outcome, recipient: recipient}, submission.Sequence, times)
-		}
-		if item.hasBody() {
-			u.addToGroups(tag{hasBody: true}, submission.Sequence, times)
-		}
+	for _, key := range append(r.listKeys(), computeSequenceKey(r.Sequence)) {
+		u.addEntry(key, cmp.Or(uint64(r.offset), offsetBias))
+	}
+	times := newTimeRange(r.GetTime())
+	for _, recipient := range append([]string{""}, r.Recipients...) {
+		u.addToGroups(tag{recipient: recipient}, r.Sequence, times)
+		u.addToGroups(tag{outcome: r.Progress.Outcome, recipient: recipient}, r.Sequence, times)
+	}
+	if r.HasBody() {
+		u.addToGroups(tag{hasBody: true}, r.Sequence, times)
 	}
 }
 

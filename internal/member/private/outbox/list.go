@@ -15,7 +15,7 @@ import (
 type Filter struct {
 	Outcome   Outcome
 	Recipient string
-	// Since and Until bound Item.GetTime, inclusively.
+	// Since and Until bound Request.GetTime, inclusively.
 	Since, Until *int64
 	// EndSequence excludes the submissions from this sequence on.
 	EndSequence uint64
@@ -23,7 +23,7 @@ type Filter struct {
 	HasBody bool
 	// Refine, if not nil, replaces the comparison with Outcome, which then only selects the
 	// groups of the history. It must not call the outbox.
-	Refine func(Outcome, *Progress) bool
+	Refine func(*Progress) bool
 }
 
 func (f *Filter) getTag() tag {
@@ -46,123 +46,98 @@ func (f *Filter) containsSequence(sequence uint64) bool {
 	return f.EndSequence == 0 || sequence < f.EndSequence
 }
 
-func (f *Filter) matchesFields(outcome Outcome, progress *Progress, recipients []string, time int64) bool {
-	isSelected := f.Outcome == OutcomeAny || f.Outcome == outcome
+func (f *Filter) matchesFields(progress *Progress, recipients []string, submittedAt int64) bool {
+	isSelected := f.Outcome == OutcomeAny || f.Outcome == progress.Outcome
 	if f.Refine != nil {
-		isSelected = f.Refine(outcome, progress)
+		isSelected = f.Refine(progress)
 	}
-	return isSelected && (f.Recipient == "" || slices.Contains(recipients, f.Recipient)) && f.ContainsTime(time)
+	return isSelected && (f.Recipient == "" || slices.Contains(recipients, f.Recipient)) && f.ContainsTime(progress.getTime(submittedAt))
 }
 
-// Matches reports whether f, without HasBody, selects item.
-func (f *Filter) Matches(item *Item) bool {
-	return f.matchesFields(item.GetOutcome(), &item.Request.Progress, item.Request.Recipients, item.GetTime())
+// Matches reports whether f, without HasBody, selects r.
+func (f *Filter) Matches(r *Request) bool {
+	return f.matchesFields(&r.Progress, r.Recipients, r.SubmittedAt)
 }
-
-func (r reference) getSequence() uint64 { return r.request.submissions[r.index].sequence }
 
 // listLive returns the selected submissions of the log in ascending order.
-func (o *Outbox) listLive(f *Filter) (selected []reference) {
+func (o *Outbox) listLive(f *Filter) (selected []*liveRequest) {
 	o.mutex.Lock()
 	for _, r := range o.live.requests {
-		isSelected, submissionTimes := false, o.live.submissionTimes[r.number]
-		for index := 0; index < len(r.submissions) && !r.isRemoved; index++ {
-			if index == 0 || len(r.termination.cancelled) > 0 || submissionTimes != nil { // Nothing else distinguishes the submissions of a request.
-				outcome, time := computeOutcome(uint16(index), r.termination.cancelled, r.termination.failure, &r.progress), r.submittedAt
-				if outcome == OutcomeCertified {
-					time = r.progress.Time
-				} else if submissionTimes != nil {
-					time = cmp.Or(submissionTimes[index], time)
-				}
-				isSelected = f.matchesFields(outcome, &r.progress, r.recipients, time)
-			}
-			if isSelected && f.containsSequence(r.submissions[index].sequence) {
-				selected = append(selected, reference{r, index})
-			}
+		if !r.isRemoved && r.kind.IsSubmission() && f.containsSequence(r.sequence) && f.matchesFields(&r.progress, r.recipients, r.submittedAt) {
+			selected = append(selected, r)
 		}
 	}
 	o.mutex.Unlock()
-	slices.SortFunc(selected, func(a, b reference) int { return cmp.Compare(a.getSequence(), b.getSequence()) })
+	slices.SortFunc(selected, func(a, b *liveRequest) int { return cmp.Compare(a.sequence, b.sequence) })
 	return selected
 }
 
-// rereadItem reads a submission that listLive returned, wherever it has moved since.
-func (o *Outbox) rereadItem(listed reference) (Item, error) {
-	item, err := o.readLiveItem(func() (reference, bool) {
-		if !listed.request.isRemoved {
-			return listed, true
-		}
-		for _, r := range slices.Backward(o.live.requests) {
-			index, isFound := slices.BinarySearchFunc(r.submissions, listed.getSequence(), func(s liveSubmission, sequence uint64) int { return cmp.Compare(s.sequence, sequence) })
-			if isFound && !r.isRemoved {
-				return reference{r, index}, true
-			}
-		}
-		return reference{}, false
-	})
+// rereadRequest reads a submission that listLive returned, wherever it has moved since.
+func (o *Outbox) rereadRequest(listed *liveRequest) (*Request, error) {
+	request, err := o.ReadRequest(listed.number)
 	if errors.Is(err, ErrNotFound) {
-		return o.history.findItem(computeSequenceKey(listed.getSequence()))
+		return o.history.findRequest(computeSequenceKey(listed.sequence))
 	}
-	return item, err
+	return request, err
 }
 
-// errStopped ends a walk whose consumer needs no more items.
+// errStopped ends a walk whose consumer needs no more requests.
 var errStopped = errors.New("iteration stopped")
 
-// ListItems yields the selected submissions in the order of their sequences, starting
+// ListRequests yields the selected submissions in the order of their sequences, starting
 // after the sequence cursor, or at either end if cursor is 0. An error is the last value.
-func (o *Outbox) ListItems(f Filter, cursor uint64, isDescending bool) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
+func (o *Outbox) ListRequests(f Filter, cursor uint64, isDescending bool) iter.Seq2[*Request, error] {
+	return func(yield func(*Request, error) bool) {
 		walk := historyWalk{history: o.history, filter: &f, cursor: cursor, isDescending: isDescending}
 		// The log is listed first, so a compaction can repeat a submission but not hide it.
 		live := o.listLive(&f)
 		if isDescending {
 			slices.Reverse(live)
 		}
-		yieldItem := func(item Item) error {
-			if !walk.isAfter(item.Sequence, cursor) {
+		yieldRequest := func(request *Request) error {
+			if !walk.isAfter(request.Sequence, cursor) {
 				return nil
 			}
-			cursor = item.Sequence
-			if f.Matches(&item) && !yield(item, nil) {
+			cursor = request.Sequence
+			if f.Matches(request) && !yield(request, nil) {
 				return errStopped
 			}
 			return nil
 		}
-		// yieldLiveItems stops before the sequence end, unless that is 0.
-		yieldLiveItems := func(end uint64) (err error) {
-			for ; err == nil && len(live) > 0 && (end == 0 || walk.isAfter(end, live[0].getSequence())); live = live[1:] {
-				if walk.isAfter(live[0].getSequence(), cursor) {
-					item, readErr := o.rereadItem(live[0])
+		// yieldLiveRequests stops before the sequence end, unless that is 0.
+		yieldLiveRequests := func(end uint64) (err error) {
+			for ; err == nil && len(live) > 0 && (end == 0 || walk.isAfter(end, live[0].sequence)); live = live[1:] {
+				if walk.isAfter(live[0].sequence, cursor) {
+					request, readErr := o.rereadRequest(live[0])
 					if readErr != nil {
 						return readErr
 					}
-					err = yieldItem(item)
+					err = yieldRequest(request)
 				}
 			}
 			return err
 		}
-		walk.visitItem = func(item Item) error {
-			if err := yieldLiveItems(item.Sequence); err != nil {
+		walk.visitRequest = func(request *Request) error {
+			if err := yieldLiveRequests(request.Sequence); err != nil {
 				return err
 			}
-			return yieldItem(item)
+			return yieldRequest(request)
 		}
 		err := walk.visitAll(o.GetLastSequence())
 		if err == nil {
-			err = yieldLiveItems(0)
+			err = yieldLiveRequests(0)
 		}
 		if err != nil && !errors.Is(err, errStopped) {
-			yield(Item{}, err)
+			yield(nil, err)
 		}
 	}
 }
 
-// CountItems returns the number of submissions that f selects. HasBody must be false.
-func (o *Outbox) CountItems(f Filter) (int, error) {
+// CountRequests returns the number of submissions that f selects. HasBody must be false.
+func (o *Outbox) CountRequests(f Filter) (int, error) {
 	return o.countConsistently(func() (int, error) {
 		count := len(o.listLive(&f))
-		walk := historyWalk{history: o.history, filter: &f, groupTotal: &count, visitItem: func(Item) error {
+		walk := historyWalk{history: o.history, filter: &f, groupTotal: &count, visitRequest: func(*Request) error {
 			count++
 			return nil
 		}}
@@ -173,22 +148,22 @@ func (o *Outbox) CountItems(f Filter) (int, error) {
 
 // CountRetainedBodies returns the number of submissions whose body the history keeps.
 func (o *Outbox) CountRetainedBodies() (int, error) {
-	return o.countHistoryItems(Filter{HasBody: true})
+	return o.countHistoryRequests(Filter{HasBody: true})
 }
 
-// countHistoryItems counts with the index alone, so f must select whole groups.
-func (o *Outbox) countHistoryItems(f Filter) (count int, _ error) {
+// countHistoryRequests counts with the index alone, so f must select whole groups.
+func (o *Outbox) countHistoryRequests(f Filter) (count int, _ error) {
 	walk := historyWalk{history: o.history, filter: &f, groupTotal: &count}
 	err := walk.visitAll(o.GetLastSequence())
 	return count, err
 }
 
 // FindSequence returns the first submission from a positive sequence on, or ErrNotFound.
-func (o *Outbox) FindSequence(sequence uint64) (Item, error) {
-	for item, err := range o.ListItems(Filter{}, sequence-1, false) {
-		return item, err
+func (o *Outbox) FindSequence(sequence uint64) (*Request, error) {
+	for request, err := range o.ListRequests(Filter{}, sequence-1, false) {
+		return request, err
 	}
-	return Item{}, ErrNotFound
+	return nil, ErrNotFound
 }
 
 // Span is a range of sequences, and the inclusive range of the times at which the history's
@@ -239,9 +214,9 @@ type historyWalk struct {
 	filter       *Filter
 	cursor       uint64
 	isDescending bool
-	visitItem    func(Item) error
+	visitRequest func(*Request) error
 	// groupTotal, if not nil, gains the size of each group that is selected as a whole,
-	// whose items are then not visited.
+	// whose requests are then not visited.
 	groupTotal *int
 }
 
@@ -301,14 +276,14 @@ func (w *historyWalk) visitGroup(g group) error {
 }
 
 func (w *historyWalk) visitSequence(sequence uint64) error {
-	item, err := w.history.findItem(computeSequenceKey(sequence))
+	request, err := w.history.findRequest(computeSequenceKey(sequence))
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	}
-	if err != nil || !w.filter.Matches(&item) || w.filter.HasBody && !item.hasBody() {
+	if err != nil || !w.filter.Matches(request) || w.filter.HasBody && !request.HasBody() {
 		return err
 	}
-	return w.visitItem(item)
+	return w.visitRequest(request)
 }
 
 // countConsistently repeats count until no compaction has moved a request meanwhile.

@@ -26,21 +26,21 @@ func appendMixedRequests(t testing.TB, o *Outbox, generator *rand.Rand, start, e
 		switch generator.IntN(500) {
 		case 0:
 		case 1:
-			added.Cancelled = []uint16{0}
+			added.Progress.Outcome = OutcomeCancelled
 		case 2:
-			added.Entries, added.Failure = nil, &Failure{Outcome: OutcomeFailed}
+			added.Progress.Outcome, added.Failure = OutcomeFailed, &Failure{}
 		default:
 			added.Progress.Time = added.SubmittedAt + generator.Int64N(50_000)
-			added.Progress.Locations = []Location{{Height: uint64(added.Progress.Time/1000 + 1)}}
+			added.Progress.Outcome, added.Progress.Location = OutcomeCertified, Location{Height: uint64(added.Progress.Time/1000 + 1)}
 		}
 	}
-	testutil.RequireSuccess(t, o.Append(requests))
+	testutil.RequireSuccess(t, o.Append(0, requests...))
 	o.TakePending()
 	return requests
 }
 
 func listSequences(t testing.TB, o *Outbox, f Filter, cursor uint64, isDescending bool, limit int) (sequences []uint64) {
-	for item, err := range o.ListItems(f, cursor, isDescending) {
+	for item, err := range o.ListRequests(f, cursor, isDescending) {
 		testutil.RequireSuccess(t, err)
 		sequences = append(sequences, item.Sequence)
 		if len(sequences) == limit {
@@ -63,14 +63,13 @@ func TestListAndCountEqualALinearScan(t *testing.T) {
 		until := since + generator.Int64N(1<<(12+generator.IntN(13)))
 		var expected []uint64
 		for index, stored := range all {
-			item := Item{stored.Submissions[0], stored}
-			if (outcome == OutcomeAny || item.GetOutcome() == outcome) && (recipient == "" || slices.Contains(stored.Recipients, recipient)) &&
-				since <= item.GetTime() && item.GetTime() <= until {
+			if (outcome == OutcomeAny || stored.Progress.Outcome == outcome) && (recipient == "" || slices.Contains(stored.Recipients, recipient)) &&
+				since <= stored.GetTime() && stored.GetTime() <= until {
 				expected = append(expected, uint64(index+1))
 			}
 		}
 		f := Filter{Outcome: outcome, Recipient: recipient, Since: &since, Until: &until}
-		testutil.RequireEqual(t, "count", must.Get(o.CountItems(f)), len(expected))
+		testutil.RequireEqual(t, "count", must.Get(o.CountRequests(f)), len(expected))
 
 		cursor, isDescending := generator.Uint64N(submissionCount)*generator.Uint64N(2), generator.IntN(2) == 0
 		expected = slices.DeleteFunc(expected, func(sequence uint64) bool {
@@ -89,12 +88,12 @@ func TestListIsCompleteDuringCompactionAndReplacement(t *testing.T) {
 	o := openOutbox(t, memfs.New(1))
 	appendRange(t, o, 0, 4)
 	var sequences []uint64
-	for item, err := range o.ListItems(Filter{}, 0, false) {
+	for item, err := range o.ListRequests(Filter{}, 0, false) {
 		testutil.RequireSuccess(t, err)
 		sequences = append(sequences, item.Sequence)
 		if item.Sequence == 1 {
 			completeRange(o, 0, 2)
-			testutil.RequireSuccess(t, o.Replace(3, []*Request{must.Get(o.ReadRequest(3))}))
+			testutil.RequireSuccess(t, o.Replace([]*Request{must.Get(o.ReadRequest(3))}, nil))
 			testutil.RequireSuccess(t, o.compactLog())
 		}
 	}
@@ -121,7 +120,7 @@ func BenchmarkList(b *testing.B) {
 		})
 		b.Run("count/"+name, func(b *testing.B) {
 			for b.Loop() {
-				must.Get(o.CountItems(f))
+				must.Get(o.CountRequests(f))
 			}
 		})
 	}

@@ -2,162 +2,118 @@ package outbox
 
 import (
 	"fmt"
-	"io"
+	"iter"
+	"maps"
+	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"meridian.example/meridian/internal/storage/framing"
-	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
 )
 
-const (
-	version1HistoryFileName    = "history"
-	version1IndexDirectoryName = "index"
-)
-
-var version1Format = framing.Format{Kind: frameFormat.Kind, Version: 1, MaxPayloadSize: frameFormat.MaxPayloadSize}
-
-// version1Content is the payload of a frame of format version 1, in which a request is
-// one frame and has one submission.
-type version1Content struct {
-	Header  *storedHeader `cbor:"1,keyasint,omitempty"`
-	Request *struct {
-		_                                        struct{} `cbor:",toarray"`
-		IdempotencyKey, OrderingKey, Fingerprint ledger.Hash
-		Entries                                  []Entry
-		Progress                                 version1Progress
-	} `cbor:"2,keyasint,omitempty"`
-	Update *struct {
-		_        struct{} `cbor:",toarray"`
-		EntryID  ledger.Hash
-		Progress version1Progress
-	} `cbor:"3,keyasint,omitempty"`
-	Commit *struct {
-		_          struct{} `cbor:",toarray"`
-		SyncedSize int64
-		Cursor     struct {
-			_                      struct{} `cbor:",toarray"`
-			Height                 uint64
-			Pacing, Drain, Backlog cbor.RawMessage
-		}
-	} `cbor:"4,keyasint,omitempty"`
+// legacyLog is the state of a log of the format versions 1 to 4.
+type legacyLog struct {
+	groups map[uint64]*loggedGroup
+	// numbers maps the first entry IDs of format version 1, which had no numbers.
+	numbers map[ledger.Hash]uint64
 }
 
-type version1Progress struct {
-	_                    struct{} `cbor:",toarray"`
-	Attempts, Collisions uint32
-	Locations            []Location
+// loggedGroup is the latest state of the group at offset.
+type loggedGroup struct {
+	offset      int64
+	memberCount int
+	progress    legacyProgress
+	cancelled   []uint16
 }
 
-// newVersion1Reader returns a reader that converts frames to the current format. The
-// frame of a request then includes its submission.
-func (o *Outbox) newVersion1Reader(file io.ReaderAt, fileName string) frameReader {
-	return frameReader{file: file, fileName: fileName, format: version1Format, decode: o.decodeVersion1Content}
-}
-
-func (o *Outbox) decodeVersion1Content(data []byte) (*content, error) {
-	var old version1Content
-	if err := decodeCanonical(data, &old); err != nil {
-		return nil, err
-	}
-	converted := &content{Header: old.Header}
-	if r := old.Request; r != nil && len(r.Entries) > 0 {
-		first, kind := r.Entries[0], KindMigrated
-		submission := StoredSubmission{ID: first.ID, RecordID: first.ID, IdempotencyKey: r.IdempotencyKey, OrderingKey: r.OrderingKey, Fingerprint: r.Fingerprint}
-		if ComputePublicFingerprint(first.Payload) == r.Fingerprint {
-			kind, submission.Body = KindPublic, first.Payload
+// applyLegacyTransaction applies frames, of which the last is a commit.
+func (o *Outbox) applyLegacyTransaction(frames []frame) error {
+	l := o.legacy
+	for _, applied := range frames {
+		switch g := applied.Group; {
+		case g != nil:
+			if g.version1Member != nil {
+				g.Number = uint64(len(l.groups)) + 1
+				l.numbers[g.version1Member.ID] = g.Number
+			}
+			if l.groups[g.Number] != nil {
+				return fmt.Errorf("file %q repeats request %d at offset %d: %w", logFileName, g.Number, applied.offset, ErrDamaged)
+			}
+			l.groups[g.Number] = &loggedGroup{applied.offset, g.MemberCount, g.Progress, g.Cancelled}
+		case applied.GroupUpdate != nil:
+			update := applied.GroupUpdate
+			if logged := l.groups[max(update.Number, l.numbers[update.entryID])]; logged != nil && len(logged.progress.Locations) == len(update.Progress.Locations) {
+				logged.progress = update.Progress
+			}
+		case applied.MemberCancellation != nil:
+			if logged := l.groups[applied.MemberCancellation.Number]; logged != nil {
+				logged.cancelled = append(logged.cancelled, applied.MemberCancellation.Index)
+			}
+		case applied.Commit != nil:
+			o.applyCommit(applied.content, nil)
+		default:
+			delete(l.groups, applied.Removal)
 		}
-		converted.Request = &Request{Kind: kind, Entries: r.Entries, SubmissionCount: 1, Submissions: []StoredSubmission{submission}, Progress: o.convertProgress(r.Progress)}
-	}
-	if old.Update != nil {
-		converted.Update = &storedUpdate{entryID: old.Update.EntryID, Progress: o.convertProgress(old.Update.Progress)}
-	}
-	if old.Commit != nil {
-		converted.Commit = &storedCommit{SyncedSize: old.Commit.SyncedSize, Cursor: Cursor{Height: old.Commit.Cursor.Height}}
-		// The pacing state starts with the height and the round of the latest block.
-		var position [2]uint64
-		if err := cbor.Unmarshal(old.Commit.Cursor.Pacing, &position); err != nil {
-			return nil, fmt.Errorf("%w: %w", framing.ErrCorrupt, err)
-		}
-		converted.Commit.Cursor.Hold.Height, converted.Commit.Cursor.Hold.Round = position[0], position[1]
-	}
-	return converted, converted.validate()
-}
-
-func (o *Outbox) convertProgress(old version1Progress) Progress {
-	converted := Progress{Attempts: old.Attempts, Collisions: old.Collisions, Locations: old.Locations}
-	if last := converted.GetLastLocation(); last.Height > 0 && o.options.GetRoundTime != nil {
-		converted.Time = o.options.GetRoundTime(last.Round)
-	}
-	return converted
-}
-
-// numberVersion1Frame fills the numbers that a replayed frame of version 1 lacks.
-func (o *Outbox) numberVersion1Frame(c *content) {
-	switch {
-	case c.Request != nil:
-		o.counters.assignNumbers(c.Request)
-	case c.Update != nil:
-		if found, isFound := o.live.findSubmission(c.Update.entryID); isFound {
-			c.Update.Number = found.request.number
-		}
-	case c.Commit != nil:
-		c.Commit.Counters = o.counters
-	}
-}
-
-// migrateVersion1 follows the replay of a log of version 1. It converts the history into
-// a file of another name, and then rewrites the log. Until that rename, the old files are
-// complete and unchanged.
-func (o *Outbox) migrateVersion1() error {
-	if oldSize := o.history.size.Swap(0); oldSize > 0 {
-		var converted counters
-		size, err := o.history.appendRequests(func(writer *frameWriter) error { return o.convertHistory(writer, oldSize, &converted) })
-		if err != nil {
-			return fmt.Errorf("migrate the history from format version 1: %w", err)
-		}
-		o.history.size.Store(size)
-		o.counters.Sequence += converted.Sequence
-		o.lastSequence = o.counters.Sequence
-		for _, r := range o.live.requests {
-			r.submissions[0].sequence += converted.Sequence
-		}
-	}
-	if err := o.compactLog(); err != nil {
-		return fmt.Errorf("migrate the log from format version 1: %w", err)
 	}
 	return nil
 }
 
-func (o *Outbox) convertHistory(writer *frameWriter, size int64, converted *counters) error {
-	file, err := o.options.FS.Open(version1HistoryFileName)
-	if err != nil {
-		return err
+// countPending returns 0 if l is nil.
+func (l *legacyLog) countPending() (count int) {
+	if l == nil {
+		return 0
 	}
-	defer file.Close()
-	reader := o.newVersion1Reader(file, version1HistoryFileName)
-	for offset := int64(0); offset < size; {
-		request, span, err := reader.readRequest(offset)
-		if err != nil {
+	for _, logged := range l.groups {
+		for index := range uint16(logged.memberCount) {
+			if !slices.Contains(logged.cancelled, index) && slices.Contains(logged.progress.Locations, Location{}) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// listLegacyRequests yields the converted requests of the log, without numbers. An error is the last value.
+func (o *Outbox) listLegacyRequests() iter.Seq2[*Request, error] {
+	return func(yield func(*Request, error) bool) {
+		for _, number := range slices.Sorted(maps.Keys(o.legacy.groups)) {
+			var requests []locatedRequest
+			logged := o.legacy.groups[number]
+			read, err := o.reader.readDurableFrame(logged.offset, isLegacyGroup)
+			if err == nil {
+				read.Group.Progress, read.Group.Cancelled = logged.progress, logged.cancelled
+				requests, _, err = o.reader.convertGroup(read.Group, read.end)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, request := range requests {
+				if !yield(request.Request, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// migrateLog atomically replaces a log of an earlier format version. The outbox must then be opened again.
+func (o *Outbox) migrateLog() (err error) {
+	s := &snapshot{cursor: o.cursor, historySize: o.history.size.Load()}
+	if o.reader.format == version1Format {
+		if o.counters.Sequence, err = o.convertVersion1History(s); err != nil {
 			return err
 		}
-		converted.assignNumbers(request)
-		writer.writeRequest(request)
-		offset = span.end
 	}
-	return nil
-}
-
-// removeVersion1Files follows every durable rewrite of the log, so a failure only delays it.
-func removeVersion1Files(directory vfs.FS) {
-	if directory.Remove(version1HistoryFileName) != nil {
-		return
-	}
-	if index, err := directory.Sub(version1IndexDirectoryName); err == nil {
-		names, _ := index.List()
-		for _, name := range names {
-			_ = index.Remove(name)
+	return o.replaceLog(s, func(yield func(*Request, error) bool) {
+		for request, err := range o.listLegacyRequests() {
+			if err == nil && request.Sequence == 0 {
+				o.counters.assignNumbers(request)
+			} else if err == nil {
+				o.counters.Number++
+				request.Number = o.counters.Number
+			}
+			if !yield(request, err) {
+				return
+			}
 		}
-	}
+	})
 }

@@ -27,13 +27,13 @@ func expectMigratedSample(t *testing.T, disk *memfs.FS) {
 	t.Helper()
 	o := expectPendingCount(t, disk, 1)
 	for number, expectedHeight := range []uint64{1, 2, 0} {
-		item, err := o.FindItem(ledger.ComputeHash("idempotency-key", fmt.Append(nil, "request ", number)))
+		item, err := o.FindRequest(ledger.ComputeHash("idempotency-key", fmt.Append(nil, "request ", number)))
 		testutil.RequireSuccess(t, err)
-		testutil.RequireEqual(t, "height", item.Request.Progress.Locations[0].Height, expectedHeight)
+		testutil.RequireEqual(t, "height", item.Progress.Location.Height, expectedHeight)
 		testutil.RequireEqual(t, "sequence", item.Sequence, uint64(number+1))
-		testutil.RequireEqual(t, "key seed", item.Request.Entries[0].KeySeed, item.Fingerprint)
+		testutil.RequireEqual(t, "key seed", item.Entries[0].KeySeed, item.Fingerprint)
 	}
-	testutil.RequireEqual(t, "payload", string(must.Get(o.ReadEntry(o.TakePending()[0].Number, 0)).Payload), "request 2")
+	testutil.RequireEqual(t, "payload", string(must.Get(o.ReadRequest(o.TakePending()[0].Number)).Entries[0].Payload), "request 2")
 	if cursor := o.GetCursor(); cursor.Height != 2 || cursor.Hold.Height != 90 || cursor.Hold.Round != 160 {
 		t.Fatalf("the cursor is %+v, expected height 2, and the hold rule at height 90 and round 160", cursor)
 	}

@@ -3,7 +3,7 @@
 //
 // New requests and their progress are appended to a log (commit.go), which Open replays
 // (replay.go). Compaction (compact.go) moves the finished requests to an indexed history
-// (history.go), and rewrites the log with the others. Bodies and payloads stay on disk;
+// (history.go), and rewrites the log with the others. Bodies stay on disk;
 // memory (live.go) holds a few hundred bytes per submission in the log, and nothing of
 // the history.
 package outbox
@@ -19,7 +19,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// DefaultMaxQueuedEntries is the default limit of entries that are not in the chain.
+// DefaultMaxQueuedEntries is the default limit of pending submissions.
 const DefaultMaxQueuedEntries = 10000
 
 const logFileName = "log"
@@ -29,17 +29,14 @@ type Options struct {
 	// FS is the outbox's directory. The caller closes it.
 	FS       vfs.FS
 	LedgerID ledger.Hash
-	// MaxQueuedEntries is 0 for DefaultMaxQueuedEntries. A pack counts as its number of
-	// submissions if that is higher.
+	// MaxQueuedEntries limits the pending submissions. It is 0 for DefaultMaxQueuedEntries.
 	MaxQueuedEntries int
-	// SkipsRecipientOrder omits the recipients' keys from ListSharedKeys.
-	SkipsRecipientOrder bool
 	// IsArchived, if not nil, reports whether the archive has the record, so that the
 	// history need not keep its body. No lock is held during a call.
 	IsArchived func(recordID ledger.Hash) bool
 	// ListAlternateIDs, if not nil, returns the entry IDs of a public submission under the other entry
 	// secrets. It must not call the outbox.
-	ListAlternateIDs func(*StoredSubmission) []ledger.Hash
+	ListAlternateIDs func(*Submission) []ledger.Hash
 	// GetRoundTime returns the ledger time of a round in Unix milliseconds. Only RollBack and
 	// the migration from format version 1 call it.
 	GetRoundTime func(round uint64) int64
@@ -57,6 +54,8 @@ type Outbox struct {
 	history    *history
 	alternates alternateIndex
 	isUpgraded bool
+	// legacy replaces live while the log has an earlier format version.
+	legacy *legacyLog
 	// loadedPosition is that of the last commit before Open.
 	loadedPosition branch.Position
 
@@ -68,9 +67,7 @@ type Outbox struct {
 	reader   frameReader
 	live     liveSet
 	// lastSequence is counters.Sequence at the latest commit.
-	lastSequence uint64
-	// cached is the request that was last read from the log.
-	cached        *Request
+	lastSequence  uint64
 	cursor        Cursor
 	isCursorDirty bool
 	// needsRewrite means that the log may differ from what is on the device, or is
@@ -99,7 +96,7 @@ type Outbox struct {
 }
 
 func newOutbox(options Options) *Outbox {
-	o := &Outbox{options: options, history: &history{directory: options.FS}, live: liveSet{skipsRecipientOrder: options.SkipsRecipientOrder, byKey: map[shortKey]reference{}}}
+	o := &Outbox{options: options, history: &history{directory: options.FS}, live: liveSet{byKey: map[shortKey]*liveRequest{}}}
 	o.writeDone.L = &o.mutex
 	return o
 }
@@ -113,8 +110,11 @@ func Open(options Options) (*Outbox, error) {
 	options.MaxQueuedEntries = cmp.Or(options.MaxQueuedEntries, DefaultMaxQueuedEntries)
 	o := newOutbox(options)
 	err := o.loadFiles()
-	if err == nil && o.reader.format == version1Format {
-		err = o.migrateVersion1()
+	if err == nil && o.legacy != nil {
+		if err = cmp.Or(o.migrateLog(), o.closeLog()); err == nil {
+			return Open(options)
+		}
+		return nil, fmt.Errorf("convert the outbox from format version %d: %w", o.reader.format.Version, err)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open outbox: %w", err), o.closeLog())
@@ -132,11 +132,11 @@ func Open(options Options) (*Outbox, error) {
 func (o *Outbox) IsUpgraded() bool { return o.isUpgraded }
 
 // CheckLog verifies the log in directory without modifying any file, and returns the
-// number of pending entries.
+// number of pending requests.
 func CheckLog(directory vfs.FS, ledgerID ledger.Hash) (int, error) {
 	o := newOutbox(Options{FS: directory, LedgerID: ledgerID})
 	err := o.loadFiles()
-	return o.GetPendingCount(), errors.Join(err, o.closeLog())
+	return o.GetPendingCount() + o.legacy.countPending(), errors.Join(err, o.closeLog())
 }
 
 // Close makes all progress and the cursor durable, and closes the log.

@@ -32,8 +32,8 @@ func getEntryID(number int) ledger.Hash { return computeNumberKey("test-entry", 
 func newRequest(number int) *Request {
 	id, body := getEntryID(number), fmt.Append(nil, "request ", number)
 	return &Request{
-		Entries:     []Entry{{ID: id, KeySeed: id, Payload: body}},
-		Submissions: []StoredSubmission{{ID: id, RecordID: id, IdempotencyKey: ledger.ComputeHash("test-key", body), Body: body}},
+		Entries: []Entry{{ID: id, KeySeed: id, Payload: body}}, RecordID: id,
+		Submission: Submission{ID: id, IdempotencyKey: ledger.ComputeHash("test-key", body), Body: body},
 	}
 }
 
@@ -44,25 +44,18 @@ func newRequests(start, end int) (requests []*Request) {
 	return requests
 }
 
-// newPack returns one request with one entry, and the submissions of newRequests.
-func newPack(start, end int) *Request {
-	pack := &Request{Kind: KindPack, Entries: []Entry{{ID: getEntryID(-end), KeySeed: [32]byte{1}}}}
-	for _, single := range newRequests(start, end) {
-		pack.Submissions = append(pack.Submissions, single.Submissions...)
-	}
-	return pack
-}
-
 func appendRange(t testing.TB, o *Outbox, start, end int) {
 	t.Helper()
-	testutil.RequireSuccess(t, o.Append(newRequests(start, end)))
+	testutil.RequireSuccess(t, o.Append(0, newRequests(start, end)...))
 }
 
 func completeRange(o *Outbox, start, end int) {
 	for number := start; number < end; number++ {
-		if found, isFound := o.live.findSubmission(getEntryID(number)); isFound {
-			o.UpdateProgress(found.request.number, func(p *Progress) {
-				p.Attempts, p.Locations[0] = p.Attempts+1, Location{Height: uint64(number + 1), Round: 9, Index: 2}
+		id := getEntryID(number)
+		if found := o.live.byKey[shortKey(id[:])]; found != nil {
+			o.UpdateProgress(found.number, func(p *Progress) {
+				p.Attempts++
+				p.MarkCertified(id, Location{Height: uint64(number + 1), Round: 9, Index: 2}, 0)
 			})
 		}
 	}
@@ -75,9 +68,9 @@ func completeRange(o *Outbox, start, end int) {
 func expectRequests(t *testing.T, o *Outbox, numbers ...int) {
 	t.Helper()
 	for _, number := range numbers {
-		found, err := o.FindItem(getEntryID(number))
+		found, err := o.FindRequest(getEntryID(number))
 		testutil.RequireSuccess(t, err)
-		expected, entry, height := newRequest(number).Entries[0], found.Request.Entries[0], found.Request.Progress.Locations[0].Height
+		expected, entry, height := newRequest(number).Entries[0], found.Entries[0], found.Progress.Location.Height
 		isComplete := height == uint64(number+1) && entry.KeySeed == expected.KeySeed
 		isPending := height == 0 && reflect.DeepEqual(entry, expected) && o.GetCursor().Height <= uint64(number)
 		if !isComplete && !isPending || !bytes.Equal(found.Body, expected.Payload) {
@@ -93,19 +86,18 @@ func TestRefusedChangeLeavesNothing(t *testing.T) {
 		requests []*Request
 		expected error
 	}{
-		"stored key":          {newRequests(0, 1), ErrDuplicate},
-		"key in the change":   {newRequests(1, 2), ErrDuplicate},
-		"over the limit":      {newRequests(2, 5), ErrFull},
-		"pack over the limit": {[]*Request{newPack(2, 5)}, ErrFull},
+		"stored key":        {newRequests(0, 1), ErrDuplicate},
+		"key in the change": {newRequests(1, 2), ErrDuplicate},
+		"over the limit":    {newRequests(2, 5), ErrFull},
 	} {
-		if err := o.Append(append(newRequests(1, 2), test.requests...)); !errors.Is(err, test.expected) || o.GetPendingCount() != 1 {
+		if err := o.Append(0, append(newRequests(1, 2), test.requests...)...); !errors.Is(err, test.expected) || o.GetPendingCount() != 1 {
 			t.Errorf("%s: error %v with %d entries pending, expected %v with 1", name, err, o.GetPendingCount(), test.expected)
 		}
 	}
 	appendRange(t, o, 1, 4)
-	testutil.RequireSuccess(t, o.Append(nil)) // a repetition needs no space
+	testutil.RequireSuccess(t, o.Append(0)) // a repetition needs no space
 	testutil.RequireSuccess(t, o.Close())
-	if err := o.Append(newRequests(9, 10)); !errors.Is(err, ErrClosed) {
+	if err := o.Append(0, newRequests(9, 10)...); !errors.Is(err, ErrClosed) {
 		t.Errorf("Append after Close: %v", err)
 	}
 }
@@ -129,8 +121,8 @@ func TestHistoryLeavesMemoryAndKeepsIdempotency(t *testing.T) {
 
 	o = openOutbox(t, disk)
 	for number, repeated := range newRequests(0, requestCount) {
-		found := must.Get(o.FindItem(repeated.Submissions[0].IdempotencyKey)).Request.Progress
-		if found.Locations[0].Height != uint64(number+1) || found.Attempts != 1 {
+		found := must.Get(o.FindRequest(repeated.IdempotencyKey)).Progress
+		if found.Location.Height != uint64(number+1) || found.Attempts != 1 {
 			t.Fatalf("the idempotency key of request %d returns %+v", number, found)
 		}
 	}
@@ -152,7 +144,7 @@ func TestHistoryDropsOnlyArchivedBodies(t *testing.T) {
 	testutil.RequireSuccess(t, o.compactLog())
 	testutil.RequireEqual(t, "requests in the log", len(o.live.requests), 0)
 	for number, expected := range []string{"", "", "request 2"} {
-		testutil.RequireEqual(t, "body", string(must.Get(o.FindItem(getEntryID(number))).Body), expected)
+		testutil.RequireEqual(t, "body", string(must.Get(o.FindRequest(getEntryID(number))).Body), expected)
 	}
 }
 
@@ -172,7 +164,7 @@ func TestConcurrentAppendsShareOneFsync(t *testing.T) {
 		var callers sync.WaitGroup
 		for index := 2; index < 42; index++ {
 			callers.Go(func() {
-				if err := o.Append(newRequests(index/2, index/2+1)); err != nil && !errors.Is(err, ErrDuplicate) {
+				if err := o.Append(0, newRequests(index/2, index/2+1)...); err != nil && !errors.Is(err, ErrDuplicate) {
 					t.Error(err)
 				}
 			})

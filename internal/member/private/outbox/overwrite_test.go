@@ -27,7 +27,7 @@ func TestLogOverwrittenInPlaceAcknowledgesNothing(t *testing.T) {
 			testutil.RequireSuccess(t, os.Truncate(logPath, size))
 		}
 		for range 3 {
-			testutil.RequireEqual(t, "match of ErrDamaged", errors.Is(o.Append(newRequests(100, 101)), ErrDamaged), true)
+			testutil.RequireEqual(t, "match of ErrDamaged", errors.Is(o.Append(0, newRequests(100, 101)...), ErrDamaged), true)
 		}
 		testutil.RequireEqual(t, "match of ErrDamaged at Close", errors.Is(o.Close(), ErrDamaged), true)
 	}

@@ -71,21 +71,32 @@ func TestFailedCallOfAnIdleOutboxLosesNoRequest(t *testing.T) {
 
 func TestCancellationAndReplacementAreAtomicAndDurable(t *testing.T) {
 	initial := memfs.New(1)
-	testutil.RequireSuccess(t, openOutbox(t, initial).Append([]*Request{newPack(0, 3)}))
-	var isCancelled, isReplaced bool
+	appendRange(t, openOutbox(t, initial), 0, 2)
+	var isRequested, isReplaced bool
 	failEveryCall(initial, func(disk *memfs.FS) {
 		box, err := Open(Options{FS: disk, LedgerID: testLedgerID})
-		isCancelled = err == nil && box.Cancel(1, 2, &Request{Kind: KindTombstone, Entries: []Entry{{}}}) == nil
-		cancelled := &Request{Submissions: newRequest(2).Submissions, Cancelled: []uint16{0}}
-		isReplaced = isCancelled && box.Replace(1, []*Request{cancelled, newPack(0, 2)}) == nil
+		isRequested = err == nil && box.Cancel(2) == nil
+		cancelled, tombstone := newRequest(1), &Request{Submission: Submission{Kind: KindTombstone}, Entries: []Entry{{}}}
+		cancelled.Number, cancelled.Sequence, cancelled.IsCancelRequested, cancelled.Progress.Outcome = 2, 2, true, OutcomeCancelled
+		isReplaced = isRequested && box.Replace([]*Request{cancelled}, []*Request{tombstone}) == nil
 	}, func(disk *memfs.FS) {
-		box := expectPendingCount(t, disk, 1)
-		kept, last := must.Get(box.FindItem(getEntryID(1))), must.Get(box.FindItem(getEntryID(2)))
-		hasNewEntries := kept.Request.Entries[0].ID == getEntryID(-2)
-		if kept.GetOutcome() != OutcomePending || isReplaced && !hasNewEntries || (isCancelled || hasNewEntries) && last.GetOutcome() != OutcomeCancelled {
-			t.Fatalf("cancelled %t, replaced %t: the outcomes are %d and %d, with new entries %t", isCancelled, isReplaced, kept.GetOutcome(), last.GetOutcome(), hasNewEntries)
+		box := expectPendingCount(t, disk, 2)
+		kept, last := must.Get(box.FindRequest(getEntryID(0))), must.Get(box.FindRequest(getEntryID(1)))
+		hasTombstone, isCancelled := len(box.ListLoadedTombstoneIDs()) > 0, last.Progress.Outcome == OutcomeCancelled
+		if kept.Progress.Outcome != OutcomePending || kept.IsCancelRequested || isRequested && !last.IsCancelRequested || isReplaced && !isCancelled || hasTombstone != isCancelled {
+			t.Fatalf("requested %t, replaced %t: the requests are %+v and %+v, and hasTombstone is %t", isRequested, isReplaced, kept, last, hasTombstone)
 		}
 	})
+}
+
+func TestReplacementSkipsARequestThatWasCertified(t *testing.T) {
+	box := openOutbox(t, memfs.New(1))
+	appendRange(t, box, 0, 1)
+	stale := must.Get(box.ReadRequest(1))
+	completeRange(box, 0, 1)
+	stale.Progress.Outcome = OutcomeCancelled
+	testutil.RequireSuccess(t, box.Replace([]*Request{stale}, nil))
+	testutil.RequireEqual(t, "outcome", must.Get(box.ReadRequest(1)).Progress.Outcome, OutcomeCertified)
 }
 
 func TestPendingEntryLogsItsCursorInBoundedSpace(t *testing.T) {

@@ -31,6 +31,10 @@ func (o *Outbox) replayLog() error {
 	}
 
 	contentSize := getContentSize(fileSize)
+	applyTransaction := o.applyTransaction
+	if o.reader.format != frameFormat {
+		o.legacy, applyTransaction = &legacyLog{groups: map[uint64]*loggedGroup{}, numbers: map[ledger.Hash]uint64{}}, o.applyLegacyTransaction
+	}
 	var transaction []frame
 	for offset := o.logSize; offset < contentSize; {
 		read, err := o.reader.readFrame(offset)
@@ -40,18 +44,13 @@ func (o *Outbox) replayLog() error {
 		if err != nil {
 			return err
 		}
-		switch {
-		case read.Request != nil:
-			read.Request.removePayloads(true)
-		case read.Submission != nil:
-			read.Submission.Body = nil
-		default:
+		if read.Request == nil {
 			o.garbageSize += read.end - offset
 		}
 		offset, transaction = read.end, append(transaction, read)
 		o.needsRewrite = o.needsRewrite || read.isDegraded
 		if read.Commit != nil {
-			if err := o.applyTransaction(transaction); err != nil {
+			if err := applyTransaction(transaction); err != nil {
 				return err
 			}
 			o.logSize, transaction = offset, transaction[:0]
@@ -59,7 +58,7 @@ func (o *Outbox) replayLog() error {
 	}
 	// An interrupted or discarded write can leave frames in the first copy alone.
 	_, err = o.reader.format.ReadHeaderAt(copyReader{file, 0}, o.logSize)
-	o.isReadOnly = getFileSize(o.logSize) != fileSize || err == nil || o.reader.format != frameFormat
+	o.isReadOnly = getFileSize(o.logSize) != fileSize || err == nil
 	o.needsRewrite = o.needsRewrite || o.isReadOnly
 	return o.checkTail(contentSize)
 }
@@ -76,13 +75,13 @@ func (o *Outbox) checkAbsent(historyName string) error {
 func (o *Outbox) readHeader() error {
 	o.reader = newFrameReader(o.log, logFileName)
 	read, err := o.reader.readDurableFrame(0, isHeader)
-	if errors.Is(err, framing.ErrVersion) {
-		version3Reader, version2Reader := o.reader, o.reader
-		version3Reader.format.Version, version2Reader.format = 3, version2Format
-		for _, older := range []frameReader{version3Reader, version2Reader, o.newVersion1Reader(o.log, logFileName)} {
-			if olderHeader, olderErr := older.readDurableFrame(0, isHeader); !errors.Is(olderErr, framing.ErrVersion) {
-				o.reader, o.isUpgraded, read, err = older, older.format.Version < 3, olderHeader, olderErr
-			}
+	for version := uint8(firstCountedVersion); version > 0 && errors.Is(err, framing.ErrVersion); version-- {
+		older := newFrameReader(o.log, logFileName)
+		if older.format.Version = version; older.format == version1Format {
+			older = o.newVersion1Reader(o.log, logFileName)
+		}
+		if olderHeader, olderErr := older.readDurableFrame(0, isHeader); !errors.Is(olderErr, framing.ErrVersion) {
+			o.reader, o.isUpgraded, read, err = older, version < 3, olderHeader, olderErr
 		}
 	}
 	if err != nil {
@@ -99,50 +98,25 @@ func (o *Outbox) readHeader() error {
 
 // applyTransaction applies frames, of which the last is a commit.
 func (o *Outbox) applyTransaction(frames []frame) error {
-	for index, applied := range frames {
-		if o.reader.format == version1Format {
-			o.numberVersion1Frame(applied.content)
-		}
+	var runs []Run
+	for _, applied := range frames {
 		switch {
 		case applied.Request != nil:
-			if err := o.applyRequest(frames[index:]); err != nil {
-				return err
+			number, earlier := applied.Request.Number, o.live.requests
+			if len(earlier) > 0 && number < earlier[len(earlier)-1].number && o.live.findRequest(number) == nil {
+				return fmt.Errorf("file %q has request %d out of order at offset %d: %w", logFileName, number, applied.offset, ErrDamaged)
 			}
+			o.garbageSize += o.live.storeRequest(applied.Request, extent{applied.offset, applied.end}, 0)
 		case applied.Update != nil:
-			o.live.updateRequest(applied.Update.Number, func(r *liveRequest) {
-				if len(r.progress.Locations) == len(applied.Update.Progress.Locations) {
-					r.progress = applied.Update.Progress
-				}
-			})
+			o.live.updateRequest(applied.Update.Number, func(r *liveRequest) { r.progress = applied.Update.Progress })
 		case applied.Cancellation != nil:
-			o.live.cancelSubmission(applied.Cancellation)
-		case applied.Removal != 0:
-			o.garbageSize += o.live.removeRequest(applied.Removal)
+			o.live.applyCancellation(applied.Cancellation)
+		case applied.Run != nil:
+			runs = append(runs, *applied.Run)
 		case applied.Commit != nil:
-			o.counters, o.lastSequence, o.cursor = applied.Commit.Counters, applied.Commit.Counters.Sequence, applied.Commit.Cursor
-			if attributes := applied.Attributes; attributes != nil {
-				o.isUpgraded, o.cursor.PausedHeight = attributes.IsUpgraded, attributes.PausedHeight
-			}
-			if lineage := applied.Lineage; lineage != nil {
-				o.loadedPosition, o.counters.ChangeCount = lineage.Position, lineage.ChangeCount
-			}
+			o.applyCommit(applied.content, runs)
 		}
 	}
-	return nil
-}
-
-// applyRequest adds the request in frames[0], whose submissions follow it.
-func (o *Outbox) applyRequest(frames []frame) error {
-	request, span := frames[0].Request, extent{offset: frames[0].offset, end: frames[0].end}
-	for index := 1; frames[index].Submission != nil; index++ {
-		request.Submissions = append(request.Submissions, *frames[index].Submission)
-		span.submissionOffsets, span.end = append(span.submissionOffsets, frames[index].offset), frames[index].end
-	}
-	earlier := o.live.requests
-	if len(request.Submissions) != request.SubmissionCount || len(earlier) > 0 && earlier[len(earlier)-1].number >= request.Number {
-		return fmt.Errorf("file %q has an incomplete or repeated request at offset %d: %w", logFileName, span.offset, ErrDamaged)
-	}
-	o.live.addRequest(request, span)
 	return nil
 }
 

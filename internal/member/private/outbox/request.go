@@ -3,21 +3,15 @@ package outbox
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/ledger"
 )
 
-// The limits of one request.
-const (
-	MaxEntryCount      = 96
-	MaxSubmissionCount = 1024
-)
-
 var (
-	// ErrDuplicate reports a submission whose ID or idempotency key the outbox already has.
-	ErrDuplicate = errors.New("the outbox has a submission with the same ID or idempotency key")
+	// ErrDuplicate reports a submission whose idempotency key the outbox already has.
+	ErrDuplicate = errors.New("the outbox has a submission with the same idempotency key")
 	// ErrFull reports that MaxQueuedEntries is reached (HTTP 429). Retry later.
 	ErrFull = errors.New("outbox is full")
 	// ErrNotFound reports an ID that was not submitted to this outbox (HTTP 404).
@@ -28,23 +22,24 @@ var (
 	ErrDamaged = errors.New("outbox is damaged beyond repair; restore its directory from a backup of any age, or move it away")
 )
 
-// Kind tells what the entries of a request contain.
+// Kind tells what a request puts on the ledger.
 type Kind uint8
 
 // The kinds of requests.
 const (
-	KindPublic Kind = iota // one submission's body as one entry
-	KindRecord             // one sealed submission
-	KindPack               // submissions that are sealed together
-	// KindMigrated is one submission from format version 1, which stored neither
-	// recipients nor plaintext. While it is pending, it is a sealed record.
+	KindPublic Kind = iota // the body as one entry
+	KindSealed             // a record, which is sealed just before its round
+	// KindMigrated is a record from format version 1, which stored its entries, but neither
+	// recipients nor plaintext. The writer converts it to KindSealed before any attempt.
 	KindMigrated
-	// KindTombstone is one entry without a submission. It records a cancellation on the ledger.
-	// With two entries, it records the rotation of an entry secret.
-	KindTombstone
+	KindTombstone // one entry that records a cancellation
+	KindMarker    // one of the two entries that record the rotation of an entry secret
 )
 
-// Outcome is the stored state of a submission.
+// IsSubmission reports whether a client made the request.
+func (k Kind) IsSubmission() bool { return k < KindTombstone }
+
+// Outcome is the stored state of a request. Its values are part of the history's index.
 type Outcome uint8
 
 // The outcomes. OutcomeAny occurs only in a Filter.
@@ -63,99 +58,98 @@ var revisableOutcomes = []Outcome{OutcomeCancelled, OutcomeUnverifiable}
 // IsRevisable reports whether o is final, although another node may save the submission.
 func (o Outcome) IsRevisable() bool { return slices.Contains(revisableOutcomes, o) }
 
-// Request is a list of entries that may be sent in parallel, and the submissions that
-// are saved once all of them are.
+// Request is a submission, a tombstone or an entry of a marker. Submission and IsCancelRequested are
+// the clients' input. The other fields follow from that input and the chain.
 type Request struct {
-	_ struct{} `cbor:",toarray"`
-	// Number identifies the request. Order is the Number of the request that it replaces,
-	// transitively, or else its own. The outbox assigns both.
-	Number, Order uint64
-	Kind          Kind
-	IsBatch       bool
-	// Recipients holds sorted member names.
-	Recipients []string
-	// KeysHash covers the public keys with which the entries were sealed.
-	KeysHash ledger.Hash
-	// Round is the first round after the submission, and SubmittedAt its Unix time in milliseconds.
-	Round       uint64
-	SubmittedAt int64
-	// Entries is empty if Failure is set or every submission is cancelled.
-	Entries         []Entry
-	SubmissionCount int
-	// Cancelled holds indexes of submissions in ascending order. Entries that contain a
-	// cancelled submission are never sent.
-	Cancelled []uint16
-	Failure   *Failure
-	Progress  Progress
-
-	// Submissions are stored as the following frames.
-	Submissions []StoredSubmission `cbor:"-"`
-	// Checks is passed to TakePending, and not stored.
-	Checks Checks `cbor:"-"`
+	// Number identifies the request in the log. The outbox assigns it.
+	Number     uint64 `cbor:"1,keyasint"`
+	Submission `cbor:"2,keyasint"`
+	// IsCancelRequested is stored at once. It becomes OutcomeCancelled unless it comes too late.
+	IsCancelRequested bool     `cbor:"3,keyasint,omitzero"`
+	Progress          Progress `cbor:"4,keyasint"`
+	// HasTombstone means that the tombstone was queued with that request, and not with the outcome.
+	HasTombstone bool `cbor:"10,keyasint,omitzero"`
+	// IsRepetition means that the archive had the record before this outbox had it as saved.
+	IsRepetition bool `cbor:"11,keyasint,omitzero"`
+	// RecordID is the ID in the ledger, and Aliases are further IDs that a client may have been given.
+	RecordID ledger.Hash   `cbor:"5,keyasint,omitzero"`
+	Aliases  []ledger.Hash `cbor:"6,keyasint,omitempty"`
+	// Entries has one element unless the request is sealed. Of a sealed one, it has only those that a
+	// format version before 7 stored, and only in the first request of a pack.
+	Entries []Entry  `cbor:"7,keyasint,omitempty"`
+	Failure *Failure `cbor:"8,keyasint,omitempty"`
+	// Inclusion is nil, except for a repeated public entry that the archive lacks.
+	Inclusion *Inclusion `cbor:"9,keyasint,omitempty"`
 }
 
-// Checks holds what the process that added a request knew about it.
-type Checks struct {
-	// NextSequence is 1 more than the latest configuration for which KeysHash is right, or 0.
-	NextSequence uint64
-	// Term numbers the uninterrupted period as the key's only writer in which IsNew and IsUnique hold.
-	Term uint32
-	// NeedsGaps means that a later lookup of the submissions must be able to search the gaps.
-	NeedsGaps bool
-	// IsNew means that no earlier process can have sent one of the submissions.
-	IsNew bool
-	// IsUnique means that no submission is saved through other entries, or cancelled by a tombstone.
-	IsUnique bool
-	// IsMerged means that the hold rule already counts the entries, as those of the replaced requests.
-	IsMerged bool
+// Submission is what the node stores when it accepts a request.
+type Submission struct {
+	Kind Kind `cbor:"1,keyasint,omitzero"`
+	// Sequence numbers the clients' requests from 1. The outbox assigns it.
+	Sequence uint64 `cbor:"2,keyasint,omitzero"`
+	// ID was returned to the client.
+	ID ledger.Hash `cbor:"3,keyasint,omitzero"`
+	// IdempotencyKey and OrderingKey are hashes, or zero if there is none.
+	IdempotencyKey ledger.Hash `cbor:"4,keyasint,omitzero"`
+	OrderingKey    ledger.Hash `cbor:"5,keyasint,omitzero"`
+	// Fingerprint is a hash of the body and the recipients.
+	Fingerprint ledger.Hash `cbor:"6,keyasint,omitzero"`
+	IsBatch     bool        `cbor:"7,keyasint,omitzero"`
+	// Recipients holds sorted member names.
+	Recipients []string `cbor:"8,keyasint,omitempty"`
+	// Round is the first round after the submission, and SubmittedAt its Unix time in milliseconds.
+	Round       uint64 `cbor:"9,keyasint,omitzero"`
+	SubmittedAt int64  `cbor:"10,keyasint,omitzero"`
+	// UncheckedTime is the Unix millisecond from which another process may have saved or cancelled the
+	// request, as far as the node knew when it accepted it; or UnstatedTime; or 0 for the time after SubmittedAt.
+	UncheckedTime int64 `cbor:"11,keyasint,omitzero"`
+	// Seeds holds the seeds of a public submission under each of the member's entry secrets, or the
+	// one from which a record's tag derives.
+	Seeds [][32]byte `cbor:"12,keyasint,omitempty"`
+	// SeedInput yields the seed under a later secret. Only a pending or revisable public submission
+	// with an idempotency key has it.
+	SeedInput []byte `cbor:"13,keyasint,omitempty"`
+	// Tag, unless zero, replaces that of the seed. Salt and Fields are those of seal.Record.
+	Tag    seal.RequestTag `cbor:"14,keyasint,omitzero"`
+	Salt   seal.IDSalt     `cbor:"15,keyasint,omitzero"`
+	Fields seal.Fields     `cbor:"16,keyasint,omitzero"`
+	// PredatesFields means that an earlier release may have accepted the record, so a repetition may add Fields.
+	PredatesFields bool `cbor:"18,keyasint,omitzero"`
+	// Body is absent from the history if the archive has it.
+	Body []byte `cbor:"17,keyasint,omitempty"`
+}
+
+// UnstatedTime is the Submission.UncheckedTime of a possible repetition of unknown age.
+const UnstatedTime = -1
+
+// GetUncheckedTime returns UncheckedTime with its default applied.
+func (s *Submission) GetUncheckedTime() int64 { return cmp.Or(s.UncheckedTime, s.SubmittedAt+1) }
+
+// HasIdempotencyKey reports whether the client can repeat the submission.
+func (s *Submission) HasIdempotencyKey() bool { return s.IdempotencyKey != ledger.Hash{} }
+
+// GetRecord returns the plaintext of a submission of KindSealed that has its seed.
+func (s *Submission) GetRecord() seal.Record {
+	return seal.Record{Tag: cmp.Or(s.Tag, seal.ComputeRequestTag(s.Seeds[0])), Salt: s.Salt, Fields: s.Fields, Body: s.Body}
+}
+
+// HashOrderingKey returns the Submission.OrderingKey of a client's key.
+func HashOrderingKey(key string) ledger.Hash { return ledger.ComputeHash("ordering-key", []byte(key)) }
+
+// ComputePublicFingerprint returns the Submission.Fingerprint of a public body.
+func ComputePublicFingerprint(body []byte) ledger.Hash {
+	return ledger.ComputeHash("entry-request", body)
 }
 
 // Entry is one ledger entry before encryption.
 type Entry struct {
-	_  struct{} `cbor:",toarray"`
-	ID ledger.Hash
-	// KeySeed is the seed of the one-time Ed25519 key. It is zero for an entry that was
-	// found in the ledger after the loss of its request.
-	KeySeed [32]byte
+	ID ledger.Hash `cbor:"1,keyasint"`
+	// KeySeed is the seed of the one-time Ed25519 key, or zero if that is lost.
+	KeySeed [32]byte `cbor:"2,keyasint,omitzero"`
 	// Payload is absent from the history, unless it is all that remains of a body.
-	Payload []byte
-}
-
-// StoredSubmission is one document that a client has submitted.
-type StoredSubmission struct {
-	_ struct{} `cbor:",toarray"`
-	// Sequence numbers the submissions from 1. The outbox assigns it if it is 0.
-	Sequence uint64
-	// ID was returned to the client. RecordID is the ID in the ledger.
-	ID, RecordID ledger.Hash
-	// IdempotencyKey and OrderingKey are hashes. IdempotencyKey is zero if there is none.
-	IdempotencyKey, OrderingKey ledger.Hash
-	// Fingerprint is a hash of the body and the recipients.
-	Fingerprint ledger.Hash
-	// Seeds holds the seeds of a public submission under each of the member's entry secrets. A
-	// sealed one has its seed and, from format version 3 until it is finished, that of its ID key.
-	Seeds [][32]byte
-	// Origin identifies the submission where Seeds and the IDs do not. It holds
-	//   - for a pending or revisable public submission with an idempotency key, the input of its seeds;
-	//   - for a migrated record that is sealed again, the request tag that replaces that of its seed;
-	//   - for a record that was found in the archive, its aliases.
-	Origin []byte
-	// UncheckedTime is the Unix millisecond from which another process may have saved or cancelled
-	// the submission, as far as the node knew when it accepted it; or UnstatedTime; or 0 for the time after SubmittedAt.
-	UncheckedTime int64
-	// Body is absent from the history if the archive has it.
-	Body []byte
-	// Index is the position in the request, and Distance the number of bytes from the
-	// start of its frame. The outbox sets both.
-	Index    uint16
-	Distance int64
-
-	// SubmittedAt, unless 0, replaces that of a merged request. It is stored as content.SubmittedAt.
-	SubmittedAt int64 `cbor:"-"`
-	// Inclusion is nil, except for a repeated public entry that the archive lacks. It is stored as content.Inclusion.
-	Inclusion *Inclusion `cbor:"-"`
-	// Position orders the new submissions of one Append. It is not stored.
-	Position int `cbor:"-"`
+	Payload []byte `cbor:"3,keyasint,omitempty"`
+	// Location is set only for KindMigrated.
+	Location Location `cbor:"4,keyasint,omitzero"`
 }
 
 // Inclusion proves that an entry is in the block of its Location.
@@ -167,64 +161,46 @@ type Inclusion struct {
 	Proof []ledger.Hash
 }
 
-// UnstatedTime is the StoredSubmission.UncheckedTime of a possible repetition of unknown age.
-const UnstatedTime = -1
-
-// GetUncheckedTime returns the UncheckedTime of one of r's submissions, with its default applied.
-func (r *Request) GetUncheckedTime(submission *StoredSubmission) int64 {
-	return cmp.Or(submission.UncheckedTime, r.SubmittedAt+1)
-}
-
-func (r *Request) getEarliestUncheckedTime() int64 {
-	earliest := int64(math.MaxInt64)
-	for index := range r.Submissions {
-		earliest = min(earliest, r.GetUncheckedTime(&r.Submissions[index]))
-	}
-	return earliest
-}
-
-// SetAliases makes FindItem find a saved record by further IDs.
-func (s *StoredSubmission) SetAliases(ids []ledger.Hash) {
-	s.Origin = nil
-	for _, id := range ids {
-		s.Origin = append(s.Origin, id[:]...)
-	}
-}
-
-// listAliases returns the IDs that SetAliases gave one of r's submissions.
-func (r *Request) listAliases(submission *StoredSubmission) (ids []ledger.Hash) {
-	for id := range slices.Chunk(submission.Origin, len(ledger.Hash{})) {
-		if r.Kind != KindPublic && len(id) == len(ledger.Hash{}) { // a request tag is shorter
-			ids = append(ids, ledger.Hash(id))
-		}
-	}
-	return ids
-}
-
-// ComputePublicFingerprint returns the StoredSubmission.Fingerprint of a public body.
-func ComputePublicFingerprint(body []byte) ledger.Hash {
-	return ledger.ComputeHash("entry-request", body)
-}
-
-// Failure tells why the submissions of a request are not sent.
+// Failure explains OutcomeFailed and OutcomeUnverifiable.
 type Failure struct {
 	_              struct{} `cbor:",toarray"`
-	Outcome        Outcome
 	Reason, Detail string
 }
 
-// Progress is the part of a request that can be recovered from the chain.
+// Progress is the part of a request that is logged without an fsync, in one transaction with the cursor.
 type Progress struct {
-	_                    struct{} `cbor:",toarray"`
-	Attempts, Collisions uint32
-	// Locations[i] is zero until entry i is seen in the chain.
-	Locations []Location
-	// Time is the ledger time of the latest location, in Unix milliseconds.
-	Time int64
-	// MayBeSaved means that a block which the member cannot read may hold the submissions.
-	// NeedsNewEntries adds that they must not be sent. Only earlier releases set MayBeSaved alone, on
-	// sealed records that they went on to send, since recipients drop a repetition.
-	MayBeSaved, NeedsNewEntries bool
+	// EntryID, Location and Time describe the entry that completed a certified request. Time is
+	// ledger time in Unix milliseconds.
+	EntryID    ledger.Hash `cbor:"1,keyasint,omitzero"`
+	Location   Location    `cbor:"2,keyasint,omitzero"`
+	Time       int64       `cbor:"3,keyasint,omitzero"`
+	Attempts   uint32      `cbor:"4,keyasint,omitzero"`
+	Collisions uint32      `cbor:"5,keyasint,omitzero"`
+	// CheckedSecretID, unless 0, identifies the newest entry secret with which the writer has found that no
+	// block up to Cursor.RecoveryHeight saves or cancels the request.
+	CheckedSecretID uint32  `cbor:"6,keyasint,omitzero"`
+	Outcome         Outcome `cbor:"7,keyasint"`
+	// SavedMask has bit i set once a complete pack has brought the record to Recipients[i].
+	SavedMask uint8 `cbor:"8,keyasint,omitzero"`
+	// IsPartlySaved means that a block has an entry of a pack with the record.
+	IsPartlySaved bool `cbor:"9,keyasint,omitzero"`
+	// MayBeSaved means that a block which the member cannot read may hold the request. MustNotBeSent is set with
+	// it, except by the releases that went on to send such a record, since recipients drop a repetition.
+	MayBeSaved    bool `cbor:"10,keyasint,omitzero"`
+	MustNotBeSent bool `cbor:"11,keyasint,omitzero"`
+}
+
+// MarkCertified completes the request with the entry entryID.
+func (p *Progress) MarkCertified(entryID ledger.Hash, location Location, unixMilliseconds int64) {
+	*p = Progress{Outcome: OutcomeCertified, EntryID: entryID, Location: location, Time: unixMilliseconds, Attempts: p.Attempts, Collisions: p.Collisions}
+}
+
+// getTime returns the ledger time of a certified request, or else submittedAt.
+func (p *Progress) getTime(submittedAt int64) int64 {
+	if p.Outcome == OutcomeCertified {
+		return p.Time
+	}
+	return submittedAt
 }
 
 // Location is the position of an entry in the chain.
@@ -234,103 +210,78 @@ type Location struct {
 	Index         int
 }
 
-// GetLastLocation returns the location of the latest certified entry.
-func (p *Progress) GetLastLocation() Location {
-	if len(p.Locations) == 0 {
-		return Location{}
+// Compare orders locations as the chain does.
+func (l Location) Compare(other Location) int {
+	return cmp.Or(cmp.Compare(l.Height, other.Height), cmp.Compare(l.Index, other.Index))
+}
+
+// GetTime returns, in Unix milliseconds, the ledger time of a certified request, or else the time at
+// which it was submitted.
+func (r *Request) GetTime() int64 { return r.Progress.getTime(r.SubmittedAt) }
+
+// HasID reports whether id is the request's ID, its record ID or one of its aliases.
+func (r *Request) HasID(id ledger.Hash) bool {
+	return id == r.ID || id == r.RecordID || slices.Contains(r.Aliases, id)
+}
+
+// SetRecordID keeps the IDs that a client may have been given.
+func (r *Request) SetRecordID(id ledger.Hash) {
+	if r.RecordID != r.ID && r.RecordID != id {
+		r.Aliases = append(slices.Clip(r.Aliases), r.RecordID)
 	}
-	return slices.MaxFunc(p.Locations, func(a, b Location) int {
-		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Index, b.Index))
-	})
+	r.ID, r.RecordID = cmp.Or(r.ID, id), id
 }
 
-func (p *Progress) clone() Progress {
-	cloned := *p
-	cloned.Locations = slices.Clone(p.Locations)
-	return cloned
+// HasBody reports whether the outbox has the body, possibly as the payloads of a migrated record.
+func (r *Request) HasBody() bool {
+	return r.Body != nil || len(r.Entries) > 0 && r.Entries[0].Payload != nil
 }
 
-func (p *Progress) countPending() int {
-	count := 0
-	for _, location := range p.Locations {
-		if location.Height == 0 {
-			count++
-		}
+// ListEntryIDs returns the IDs of Entries or, without those, that of the entry that completed the request.
+func (r *Request) ListEntryIDs() (ids []ledger.Hash) {
+	for _, entry := range r.Entries {
+		ids = append(ids, entry.ID)
 	}
-	return count
-}
-
-// ListEntryIDs returns the IDs of r.Entries.
-func (r *Request) ListEntryIDs() []ledger.Hash {
-	ids := make([]ledger.Hash, len(r.Entries))
-	for index, entry := range r.Entries {
-		ids[index] = entry.ID
+	if ids == nil && r.Progress.Outcome == OutcomeCertified {
+		return []ledger.Hash{r.Progress.EntryID}
 	}
 	return ids
 }
 
-// Item is a snapshot of a submission and its request, whose Submissions is not filled.
-// The caller must not modify the request's slices.
-type Item struct {
-	StoredSubmission
-	Request *Request
-}
-
-// HasID reports whether id is the submission's ID, its record ID or one of its aliases.
-func (i *Item) HasID(id ledger.Hash) bool {
-	return id == i.ID || id == i.RecordID || slices.Contains(i.Request.listAliases(&i.StoredSubmission), id)
-}
-
-// GetOutcome returns the state of the submission.
-func (i *Item) GetOutcome() Outcome {
-	return computeOutcome(i.Index, i.Request.Cancelled, i.Request.Failure, &i.Request.Progress)
-}
-
-// hasBody reports whether the outbox has the body, possibly as the payloads of a migrated record.
-func (i *Item) hasBody() bool {
-	return i.Body != nil || len(i.Request.Entries) > 0 && i.Request.Entries[0].Payload != nil
-}
-
-// GetTime returns, in Unix milliseconds, the ledger time of a certified submission, or
-// else the time at which it was submitted.
-func (i *Item) GetTime() int64 {
-	if i.GetOutcome() == OutcomeCertified {
-		return i.Request.Progress.Time
+// listKeys returns the hashes by which a submission is found: its IDs, its idempotency key, and the IDs
+// of the entries whose seeds it has. Their labels differ, so they share one key space.
+func (r *Request) listKeys() []ledger.Hash {
+	if !r.Kind.IsSubmission() {
+		return nil
 	}
-	return i.GetSubmissionTime()
-}
-
-// GetSubmissionTime returns the Unix millisecond at which the node accepted the submission.
-func (i *Item) GetSubmissionTime() int64 { return cmp.Or(i.SubmittedAt, i.Request.SubmittedAt) }
-
-func computeOutcome(index uint16, cancelled []uint16, failure *Failure, progress *Progress) Outcome {
-	switch _, isCancelled := slices.BinarySearch(cancelled, index); {
-	case isCancelled:
-		return OutcomeCancelled
-	case failure != nil:
-		return failure.Outcome
-	case progress.countPending() == 0:
-		return OutcomeCertified
+	keys := append(slices.Clip(r.Aliases), r.ID)
+	if r.RecordID != r.ID {
+		keys = append(keys, r.RecordID)
 	}
-	return OutcomePending
+	if r.HasIdempotencyKey() {
+		keys = append(keys, r.IdempotencyKey)
+	}
+	for _, entry := range r.Entries {
+		if entry.KeySeed != [32]byte{} && entry.ID != r.RecordID {
+			keys = append(keys, entry.ID)
+		}
+	}
+	return keys
 }
 
-// Pending describes a durable request that is not finished.
+// Pending is a durable request that is not finished, without its body and its entries.
 type Pending struct {
-	Number, Order, Round uint64
-	Kind                 Kind
-	IsBatch              bool
-	Checks               Checks
-	Recipients           []string
-	// FirstSequence is the Sequence of the first submission, or 0 without one. It orders the
-	// parts of a replaced request, which have one Order.
-	FirstSequence uint64
-	// IsUnordered means that the request shares no key with another.
-	IsUnordered bool
-	// OrderingKeys is the result of ListSharedKeys, or the truncated IDs if IsUnordered.
-	OrderingKeys []uint64
-	// UncheckedTime is the earliest Request.GetUncheckedTime of the submissions.
+	Number, Sequence, Round uint64
+	Kind                    Kind
+	IsBatch                 bool
+	IsCancelRequested       bool
+	Recipients              []string
+	OrderingKey             ledger.Hash
+	// EntryID is zero for a record.
+	EntryID       ledger.Hash
+	BodySize      int
 	UncheckedTime int64
-	// EntryIDs has zeros for the entries that have a location.
-	EntryIDs []ledger.Hash
+	Progress      Progress
+	// Term is the argument of Append, and 0 for a loaded request.
+	Term uint32
 }

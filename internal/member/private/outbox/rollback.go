@@ -20,10 +20,8 @@ func (o *Outbox) GetPosition() branch.Position {
 
 // HasLocation reports whether an outbox that has just been opened stores any entry as certified.
 func (o *Outbox) HasLocation() (isFound bool, _ error) {
-	for _, live := range o.live.requests {
-		if slices.ContainsFunc(live.progress.Locations, func(location Location) bool { return location.Height > 0 }) {
-			return true, nil
-		}
+	if slices.ContainsFunc(o.live.requests, func(r *liveRequest) bool { return r.progress.Location.Height > 0 || r.progress.IsPartlySaved }) {
+		return true, nil
 	}
 	_, _, err := o.relocateHistory(&Rollback{FindLocation: func(_ ledger.Hash, stored Location) (Location, error) {
 		isFound = true
@@ -68,7 +66,10 @@ func (o *Outbox) RollBack(r Rollback) (err error) {
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(requests, func(a, b *Request) int { return cmp.Compare(a.Number, b.Number) })
+	for _, request := range requests {
+		o.counters.Number++
+		request.Number = o.counters.Number
+	}
 	o.loadedPosition = r.Position
 	return o.replaceLog(&snapshot{cursor: cursor, historySize: historySize}, sequence.FromSlice(requests, false, nil))
 }
@@ -84,60 +85,57 @@ func (o *Outbox) relocateHistory(r *Rollback) (requests []*Request, keptSize int
 		return nil, 0, err
 	}
 	defer file.Close()
-	for offset := int64(0); offset < size; {
-		request, span, err := newFrameReader(file, historyFileName).readRequest(offset)
-		if err != nil {
-			return nil, 0, err
+	changedIndex, groupOffset := -1, int64(0)
+	err = newFrameReader(file, historyFileName).visitRequests(size, func(request *Request, offset int64) error {
+		if changedIndex < 0 && offset > groupOffset {
+			requests, groupOffset = requests[:0], offset
 		}
 		isChanged, err := o.relocateRequest(request, r)
-		if err != nil {
-			return nil, 0, err
+		if isChanged && changedIndex < 0 {
+			changedIndex = len(requests)
 		}
-		if offset = span.end; isChanged || len(requests) > 0 {
-			requests = append(requests, request)
-		} else {
-			keptSize = offset
-		}
+		requests = append(requests, request)
+		return err
+	})
+	if changedIndex < 0 {
+		return nil, size, err
 	}
-	return requests, keptSize, nil
+	return requests, groupOffset, err
 }
 
-// relocateRequest keeps a pending request pending, so that its discarded entries are sent again.
+// relocateRequest keeps a pending request pending, so that it is sent again to all its recipients.
 func (o *Outbox) relocateRequest(request *Request, r *Rollback) (isChanged bool, _ error) {
 	progress := &request.Progress
-	wasCertified := progress.countPending() == 0
-	for index, stored := range progress.Locations {
-		if stored.Height == 0 {
-			continue
+	if progress.Outcome == OutcomePending {
+		progress.SavedMask, progress.CheckedSecretID = 0, 0
+		for index := range request.Entries {
+			request.Entries[index].Location = Location{}
 		}
-		location, err := r.FindLocation(request.Entries[index].ID, stored)
-		if err != nil {
-			return false, err
-		}
-		progress.Locations[index], isChanged = location, isChanged || location != stored
 	}
-	if !isChanged {
+	if progress.Outcome != OutcomeCertified {
 		return false, nil
 	}
-	progress.Time = 0
-	for index := range request.Submissions {
-		request.Submissions[index].Inclusion = nil
+	location, err := r.FindLocation(progress.EntryID, progress.Location)
+	if err != nil || location == progress.Location {
+		return false, err
 	}
-	if wasCertified && progress.countPending() > 0 && request.Kind != KindTombstone {
+	request.Inclusion = nil
+	switch {
+	case location.Height > 0 && request.Kind != KindSealed && len(request.Entries) == 1: // The other entries of a record may be missing.
+		progress.MarkCertified(progress.EntryID, location, o.options.GetRoundTime(location.Round))
+	case request.Kind.IsSubmission():
 		request.discardEntries(&r.Failure)
-	} else if last := progress.GetLastLocation(); last.Height > 0 {
-		progress.Time = o.options.GetRoundTime(last.Round)
+	default:
+		*progress = Progress{Outcome: OutcomePending}
 	}
 	return true, nil
 }
 
-// discardEntries fails r. Its keyed submissions give up their keys and IDs, which their repetitions need.
+// discardEntries fails r. A keyed submission gives up its key and IDs, which its repetition needs.
 func (r *Request) discardEntries(failure *Failure) {
-	r.Entries, r.Progress.Locations, r.Failure = nil, nil, failure
-	for index := range r.Submissions {
-		if s := &r.Submissions[index]; s.IdempotencyKey != (ledger.Hash{}) {
-			id := computeNumberKey("outbox/discarded", s.Sequence)
-			*s = StoredSubmission{Sequence: s.Sequence, ID: id, RecordID: id, Fingerprint: s.Fingerprint, Body: s.Body, Index: s.Index, SubmittedAt: s.SubmittedAt}
-		}
+	r.Entries, r.Failure, r.Progress = nil, failure, Progress{Outcome: OutcomeFailed, Attempts: r.Progress.Attempts, Collisions: r.Progress.Collisions}
+	if r.HasIdempotencyKey() {
+		id := computeNumberKey("outbox/discarded", r.Sequence)
+		r.ID, r.RecordID, r.Aliases, r.IdempotencyKey, r.Seeds, r.SeedInput = id, id, nil, ledger.Hash{}, nil, nil
 	}
 }

@@ -66,7 +66,7 @@ func (c *Checker) checkOutbox(directory vfs.FS, blocks *store.Store) (err error)
 	if c.authorName == "" {
 		err = outbox.VisitVersion1Records(directory, c.Genesis.LedgerID(), func(request *outbox.Request) bool {
 			c.authorName = findAuthorName(readEntries(request, blocks), members, blocks.Tip())
-			isBehind = isBehind || request.Progress.GetLastLocation().Height > blocks.Tip().Height
+			isBehind = isBehind || slices.ContainsFunc(request.Entries, func(entry outbox.Entry) bool { return entry.Location.Height > blocks.Tip().Height })
 			return c.authorName == ""
 		})
 	}
@@ -84,9 +84,9 @@ func (c *Checker) checkOutbox(directory vfs.FS, blocks *store.Store) (err error)
 
 // readEntries returns nil if a payload is neither in request nor in a readable block.
 func readEntries(request *outbox.Request, blocks *store.Store) (entries []seal.Entry) {
-	for index, stored := range gate.All(request.Entries) {
+	for _, stored := range gate.All(request.Entries) {
 		entry := seal.Entry{KeySeed: stored.KeySeed}
-		location := request.Progress.Locations[index]
+		location := stored.Location
 		if len(stored.Payload) > 0 {
 			entry.PublicKey, entry.Payload = ledger.GetPublicKey(ed25519.NewKeyFromSeed(stored.KeySeed[:])), stored.Payload
 		} else if block, err := blocks.ReadBlock(location.Height); err == nil && location.Index < len(block.Entries) {

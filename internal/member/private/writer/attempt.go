@@ -24,6 +24,10 @@ type roundPlan struct {
 	decoyCount int
 	// startHeight is that of the view's tip at startTime.
 	startHeight uint64
+	// newestRecord is the latest single record that was queued during the round. isFull means that
+	// repacking has left one waiting.
+	newestRecord *request
+	isFull       bool
 	// offer is nil or was published; prepared lists its attempts, decoys last.
 	offer    *mailbox.Offer
 	prepared []preparedAttempt
@@ -57,9 +61,27 @@ func (s *sender) fillMailbox() error {
 	if s.plan.offer != nil && s.plan.offer.GetConfigurationHash() != s.view.Tip.Configuration.Hash() {
 		s.withdrawOffer()
 	}
-	prepared, err := s.prepareAttempts(s.selectEntries())
-	s.publishAttempts(prepared) // empty after an error
+	if s.shouldRepack() {
+		return s.repackOffer()
+	}
+	prepared, _, err := s.planOffer()
+	s.publishAttempts(prepared)
 	return err
+}
+
+// planOffer returns the attempts of the next offer, which are none after an error, and the new packs.
+func (s *sender) planOffer() (_ []preparedAttempt, formed []*pack, _ error) {
+	if len(s.queue.requests)+len(s.queue.runs)+s.plan.decoyCount == 0 {
+		return nil, nil, nil
+	}
+	writeCount, p := s.countUsableWrites(), s.newPlanner()
+	selected, err := p.selectEntries(writeCount)
+	if err != nil {
+		return nil, p.formed, err
+	}
+	// Decoys use only spare writes. They continue under a lowered allowance, which a few jamming members can cause.
+	prepared, err := s.prepareAttempts(append(selected, make([]entry, min(s.plan.decoyCount, writeCount-len(selected)))...))
+	return prepared, p.formed, err
 }
 
 // countUsableWrites applies the admission parameters to the round's draws.
@@ -75,43 +97,6 @@ func (s *sender) countUsableWrites() int {
 		}
 	}
 	return count
-}
-
-// selectEntries returns the entries and decoys that the round can carry, by priority and
-// then by age. It leaves the queue unchanged.
-func (s *sender) selectEntries() []entry {
-	if len(s.queue.requests) == 0 && s.plan.decoyCount == 0 {
-		return nil
-	}
-	writeCount := s.countUsableWrites()
-	singleEntries, batchEntries := s.listSendable(prioritySingle, writeCount), s.listSendable(priorityBatch, writeCount)
-	// A tombstone precedes the batches, since a cancellation survives a lost disk only once it is saved.
-	batchEntries = append(s.listSendable(priorityTombstone, outbox.TombstonesPerCancellation), batchEntries...)
-	singleCount, batchCount := s.rule.DivideWrites(writeCount, len(singleEntries), len(batchEntries))
-	// Decoys use only spare writes. They continue under a lowered allowance, which a
-	// few jamming members can cause.
-	selected := slices.Concat(singleEntries[:singleCount], batchEntries[:batchCount], make([]entry, s.plan.decoyCount))
-	return selected[:min(writeCount, len(selected))]
-}
-
-// listSendable returns at most maxCount unsent entries of the eligible requests of one priority.
-func (s *sender) listSendable(level priority, maxCount int) (entries []entry) {
-	for _, r := range s.queue.eligible[level] {
-		if len(entries) == maxCount {
-			break
-		}
-		if !s.isScanned(r) || !s.isVerified(r) || s.mayBeWithdrawn(r) {
-			continue
-		}
-		limit := min(maxCount, len(entries)+s.queue.countReleased(r))
-		// A receipt shows the first entry and the last block. If they coincide, it links no other entry.
-		for index := len(r.states) - 1; index >= 0 && len(entries) < limit; index-- {
-			if r.states[index] == entryUnsent {
-				entries = append(entries, entry{r, index})
-			}
-		}
-	}
-	return entries
 }
 
 // prepareAttempts encrypts the selected entries that are not in the current offer.
@@ -133,10 +118,10 @@ func (s *sender) prepareAttempts(selected []entry) ([]preparedAttempt, error) {
 	return prepared, nil
 }
 
-// readEntry reads an entry from the outbox, or creates a decoy.
+// readEntry returns an entry of a pack, or creates a decoy.
 func (s *sender) readEntry(source entry) (outbox.Entry, error) {
-	if source.request != nil {
-		return s.outbox.ReadEntry(source.request.number, source.index)
+	if source.pack != nil {
+		return source.pack.entries[source.index], nil
 	}
 	random := make([]byte, randomEntrySize)
 	_, err := io.ReadFull(s.keys, random)
@@ -155,8 +140,15 @@ func (s *sender) encryptEntry(source entry) ([]byte, error) {
 // publishAttempts atomically replaces the offer. If Take has removed the previous offer,
 // it records those attempts instead.
 func (s *sender) publishAttempts(prepared []preparedAttempt) {
+	if !s.replaceOffer(prepared) {
+		s.collectTakenOffer()
+	}
+}
+
+// replaceOffer returns false if Take has removed the previous offer.
+func (s *sender) replaceOffer(prepared []preparedAttempt) bool {
 	if slices.EqualFunc(prepared, s.plan.prepared, func(a, b preparedAttempt) bool { return a.entry == b.entry }) {
-		return
+		return true
 	}
 	var next *mailbox.Offer
 	if len(prepared) > 0 {
@@ -167,10 +159,10 @@ func (s *sender) publishAttempts(prepared []preparedAttempt) {
 		next = mailbox.NewOffer(s.plan.round, s.view.Tip.Configuration.Hash(), ciphertexts)
 	}
 	if !s.mailbox.ReplaceOffer(s.plan.offer, next) {
-		s.collectTakenOffer()
-		return
+		return false
 	}
 	s.plan.offer, s.plan.prepared, s.plan.height = next, prepared, s.view.Tip.Height
+	return true
 }
 
 func (s *sender) withdrawOffer() { s.publishAttempts(nil) }
@@ -181,11 +173,26 @@ func (s *sender) collectTakenOffer() {
 		return
 	}
 	for _, taken := range s.plan.prepared[:s.plan.offer.GetTakenCount()] {
-		if r := taken.entry.request; r != nil {
-			s.queue.setState(taken.entry, entryInFlight)
+		if p := taken.entry.pack; p != nil {
+			s.queue.setEntryState(taken.entry, entryInFlight)
 			s.inFlight = append(s.inFlight, attempt{entry: taken.entry, round: s.plan.round, height: s.plan.height})
-			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.Attempts++ })
+			s.queue.updateProgress(p, func(p *outbox.Progress) { p.Attempts++ })
+			for _, r := range p.requests {
+				r.hasAttempts = true
+			}
 		}
 	}
 	s.plan.offer, s.plan.prepared = nil, nil
+}
+
+// dissolveStalePacks dissolves the packs that must not be sent and can no longer be completed, and reports
+// whether there were any. It follows fillMailbox, which offers none of them.
+func (s *sender) dissolveStalePacks() (isFound bool) {
+	for _, p := range slices.Backward(slices.Clone(s.queue.packs)) {
+		if p.inFlightCount == 0 && p.isStale() {
+			s.queue.dissolvePack(p)
+			isFound = true
+		}
+	}
+	return isFound
 }

@@ -58,7 +58,7 @@ func (g *branchGuard) openOutbox(options outbox.Options) (*outbox.Outbox, error)
 	err = box.RollBack(outbox.Rollback{
 		FindLocation: r.findLocation, BuildCursor: r.buildCursor, Position: toPosition(g.store.Tip()),
 		Failure: outbox.Failure{
-			Outcome: outbox.OutcomeFailed, Reason: string(ReasonBranchDiscarded),
+			Reason: string(ReasonBranchDiscarded),
 			Detail: "it was saved only on a branch of the ledger that the operators have discarded; submit it again",
 		},
 	})
@@ -144,12 +144,8 @@ func (g *branchGuard) mayBeDiscarded(stored *outbox.Request) bool {
 	if g.isVerified.Load() {
 		return false
 	}
-	for index, location := range stored.Progress.Locations {
-		if isDiscarded, err := branch.IsEntryDiscarded(g.store, location.Height, stored.Entries[index].ID); isDiscarded || err != nil {
-			return true
-		}
-	}
-	return false
+	isDiscarded, err := branch.IsEntryDiscarded(g.store, stored.Progress.Location.Height, stored.Progress.EntryID)
+	return isDiscarded || err != nil
 }
 
 // rollback compares an outbox with the store.
@@ -194,5 +190,5 @@ func (r *rollback) buildCursor() (outbox.Cursor, error) {
 		}
 	}
 	coverage.ReleasedHeight = min(coverage.ReleasedHeight, height)
-	return outbox.Cursor{Height: height, Hold: r.cursor.Hold, Coverage: coverage}, nil
+	return outbox.Cursor{Height: height, RecoveryHeight: height, Hold: r.cursor.Hold, Coverage: coverage}, nil
 }

@@ -4,96 +4,120 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
 
-// Cancel durably ends a submission of which no entry is saved, or returns
-// ErrNotCancellable. The rest of its pack is sealed again. Repeating the call, or
-// cancelling a submission that has failed, succeeds and changes nothing.
+var (
+	errJustCertified = fmt.Errorf("%w: it has just been certified", ErrNotCancellable)
+	errPartlySaved   = fmt.Errorf("%w: some of the entries that hold it are certified, and the others will follow", ErrNotCancellable)
+)
+
+// Cancel durably ends a submission of which no entry is saved, or returns ErrNotCancellable. Repeating
+// the call, or cancelling a submission that has failed, succeeds and changes nothing.
 //
 // If the node cannot know yet whether an attempt of any process has saved the submission, Cancel durably
 // stops its attempts, and the error matches ErrUnconfirmed. If it can never know, Cancel stops them too.
-func (re *reviser) Cancel(id ledger.Hash) (Status, error) {
-	re.mutex.Lock()
-	defer re.mutex.Unlock()
-	item, err := re.tracker.findItem(id)
+func (d *decider) Cancel(id ledger.Hash) (Status, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	stored, err := d.tracker.findRequest(id)
 	if errors.Is(err, ErrNotFound) {
-		saved, err := re.tracker.findArchivedItem(id)
+		saved, err := d.tracker.findArchivedItem(id)
 		return Status{}, cmp.Or(err, newSavedError(saved.Location.Height))
 	}
 	if err != nil {
 		return Status{}, err
 	}
-	if mayBeSavedElsewhere(&item) {
-		resolved, _ := re.tracker.resolveUnverifiable(&item) // a damaged source has its own alarm
-		item = *resolved
+	if mayBeSavedElsewhere(stored) {
+		stored, _ = d.tracker.resolveUnverifiable(stored) // a damaged source has its own alarm
 	}
-	switch item.GetOutcome() {
+	switch stored.Progress.Outcome {
 	case outbox.OutcomeCancelled, outbox.OutcomeFailed:
-		err = re.outbox.Append(nil) // what an earlier process wrote may not be durable
+		err = d.outbox.Append(0) // what an earlier process wrote may not be durable
 	case outbox.OutcomeCertified:
-		err = newSavedError(item.Request.Progress.GetLastLocation().Height)
+		err = newSavedError(stored.Progress.Location.Height)
 	case outbox.OutcomeUnverifiable:
-		err = fmt.Errorf("%w: %s", ErrNotCancellable, item.Request.Failure.Detail)
+		err = fmt.Errorf("%w: %s", ErrNotCancellable, stored.Failure.Detail)
 	default:
-		err = re.cancelPending(&item)
+		err = d.cancelPending(stored)
 	}
 	if err != nil {
 		return Status{}, err
 	}
-	return re.tracker.GetStatus(item.ID)
+	return d.tracker.GetStatus(stored.ID)
 }
 
 func newSavedError(height uint64) error {
 	return fmt.Errorf("%w: it is in block %d", ErrNotCancellable, height)
 }
 
-func (re *reviser) cancelPending(item *outbox.Item) error {
-	defer re.sender.refreshState()
-	tombstones := re.keys.newTombstoneRequests(item)
-	isCancelling := slices.ContainsFunc(tombstones, func(r *outbox.Request) bool { return re.sender.hasQueuedTombstone(r.Entries[0].ID) })
-	r, err := re.sender.suspendRequest(item.Request.Number, isCancelling)
+func (d *decider) cancelPending(stored *outbox.Request) (err error) {
+	r, term, err := d.sender.stopRequest(stored.Number)
+	if r == nil {
+		return err
+	}
+	isStored := stored.IsCancelRequested
+	defer func() { d.sender.setCancelRequested(r, isStored) }()
 	if err != nil {
 		return err
 	}
-	isSettled := re.tracker.areAttemptsSettled(item.Request) // read first, since a new block changes the progress and the past
-	// An attempt that was in flight during the first call may have certified an entry since.
-	if _, err := re.sender.suspendRequest(r.number, isCancelling); err != nil {
+	result, _ := d.decideRequest(r) // After an error, Advance repeats the lookup.
+	known := d.sender.copyRequest(r)
+	switch {
+	case result.past.verdict == verdictSaved:
+		return newSavedError(result.past.saved.Progress.Location.Height)
+	case known.stage == stageFinished:
+		return errJustCertified
+	case result.next == stageFinished && result.stored.Progress.Outcome == outbox.OutcomeCancelled:
+		return d.applyDecisions(term, []decision{result})
+	case known.isPartlySaved || result.past.hasPartialCopy:
+		return errPartlySaved
+	}
+	switch {
+	case isStored: // What an earlier process wrote may not be durable.
+		err = d.outbox.Append(0)
+	// An attempt can still save a part of the record, or the ledger has the tombstone or may have it.
+	case stored.Kind == outbox.KindSealed && known.hasAttempts, result.past.hasTombstone, result.past.verdict == verdictUnknown:
+		err = d.outbox.Cancel(r.number)
+	default: // Another node learns of the cancellation as early as possible.
+		defer d.sender.refreshState()
+		err = d.outbox.Cancel(r.number, d.keys.newTombstoneRequest(stored))
+	}
+	if err != nil {
 		return err
 	}
-	if *item, err = re.outbox.FindItem(item.ID); err != nil { // suspendRequest has updated the progress
-		return err
+	if isStored = true; result.past.verdict == verdictUnknown {
+		return fmt.Errorf("%w, and is not sent again: %w", ErrNotCancellable, result.past.err)
 	}
-	result, _ := re.tracker.decideItemPast(item) // after an error, the verification repeats the lookup
-	if result.verdict == verdictUntouched {      // An absence of less than an attempt window ends no term.
-		result.saved, _ = re.tracker.newPastQuery(item.Request, re.roster.getTrace().index).findSaved(&item.StoredSubmission)
+	return fmt.Errorf("%w; %s", ErrUnconfirmed, waitingDetails[ReasonCancelling])
+}
+
+// stopRequest ends the attempts of a request that is to be cancelled, and returns it with the current term.
+func (s *sender) stopRequest(number uint64) (_ *request, term uint32, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.updateState(); err != nil {
+		return nil, 0, err
 	}
-	if result.saved != nil {
-		return newSavedError(result.saved.Progress.GetLastLocation().Height)
+	r := s.queue.requests[number]
+	if r == nil {
+		return nil, 0, errJustCertified
+	} else if r.isPartlySaved && r.stage == stageReady {
+		return nil, 0, errPartlySaved
 	}
-	if item.Request.Progress.MayBeSaved && result.verdict != verdictUnknown {
-		result = newUnscannedPast()
+	if r.isCancelRequested = true; r.stage == stageReady || r.stage == stageStopping {
+		s.queue.setStage(r, stageStopping)
+	} else {
+		s.queue.setStage(r, stageUnchecked)
 	}
-	if result.verdict == verdictUnknown {
-		// The ledger may have the tombstone too, and a second copy would identify its author.
-		re.sender.requireLookup(r)
-		re.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
-		return cmp.Or(re.outbox.Sync(), fmt.Errorf("%w, and is not sent again: %w", ErrNotCancellable, result.err))
-	}
-	if result.hasTombstone || isCancelling {
-		tombstones = nil
-	}
-	if isSettled && (result.verdict == verdictUntouched && !result.hasTombstone || result.verdict == verdictCancelled) {
-		defer re.sender.removeIfFinished(r)
-		return re.outbox.Cancel(r.number, item.Index, tombstones...)
-	}
-	// The request is not sent before its verification, which finds the tombstone.
-	re.sender.requireLookup(r)
-	if tombstones != nil {
-		err = re.outbox.Append(tombstones)
-	}
-	return cmp.Or(err, fmt.Errorf("%w; %s", ErrUnconfirmed, waitingDetails[ReasonCancelling]))
+	// Once the offer without r has replaced the previous one, r gets no further attempt.
+	return r, s.term, s.updateState()
+}
+
+func (s *sender) setCancelRequested(r *request, isRequested bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r.isCancelRequested = isRequested
 }

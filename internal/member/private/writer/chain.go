@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,12 +23,11 @@ type attempt struct {
 	height uint64
 }
 
-// followChain scans the blocks above scannedHeight, and queues the new requests.
-// Its work is proportional to the new blocks and requests.
+// followChain queues the new requests, and scans the new blocks. Its work is proportional to both.
 func (s *sender) followChain() error {
 	s.takePendingRequests()
 	s.skipPrunedBlocks()
-	if err := s.queueRequests(); err != nil {
+	if err := s.locateRequests(); err != nil {
 		return err
 	}
 	if err := s.scanBlocks(); err != nil {
@@ -37,18 +37,34 @@ func (s *sender) followChain() error {
 		s.endAttempts(func(*attempt) bool { return true })
 	}
 	s.countCollisions()
-	return nil
+	return s.recoverBlocks()
 }
 
+// takePendingRequests gives each new request its first stage.
 func (s *sender) takePendingRequests() {
-	for _, pending := range s.outbox.TakePending() {
-		r := s.queue.newRequest(pending)
-		r.checks.NeedsGaps = slices.ContainsFunc(s.coverage.getStored().Gaps, func(gap outbox.Gap) bool { return pending.UncheckedTime <= getLastTime(gap) })
-		s.unqueued = append(s.unqueued, r)
-		if pending.Kind == outbox.KindTombstone {
-			s.tombstoneIDs[shortID(pending.EntryIDs[0][:])] = true
-		} else if pending.Checks.Term != s.term || s.isInterrupted() {
-			r.clearChecks()
+	pending := s.outbox.TakePending()
+	if len(pending) == 0 {
+		return
+	}
+	q, secretID := s.queue, s.keys.getSecretID()
+	for index, r := range q.addRequests(pending) {
+		isChecked, term := pending[index].Progress.CheckedSecretID == secretID && !pending[index].Progress.MayBeSaved, pending[index].Term
+		if r.entryID != (ledger.Hash{}) {
+			s.unlocated = append(s.unlocated, r)
+		}
+		if !r.kind.IsSubmission() {
+			s.tombstoneIDs[shortID(r.entryID[:])] = true
+		}
+		switch {
+		case !r.kind.IsSubmission() && s.recovery.isDone, isChecked && term == toPendingTerm(s.term) && !s.isInterrupted():
+			q.resumeRequest(r)
+		case isChecked && term == 0 && s.selectRecoveryStage(r) == stageRecovering:
+			q.setStage(r, stageRecovering)
+		default:
+			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.CheckedSecretID = 0 })
+		}
+		if r.kind == outbox.KindSealed && r.priority == prioritySingle {
+			s.plan.newestRecord = r
 		}
 	}
 }
@@ -58,50 +74,39 @@ func (s *sender) skipPrunedBlocks() {
 	if s.coverage.skipPrunedBlocks() <= s.outbox.GetCursor().Height {
 		return
 	}
-	s.unverified = s.queue.listRequests()
-	for _, r := range slices.Concat(s.unverified, s.unqueued) {
-		if !r.checks.IsNew {
-			r.checks.IsUnique = false
-			s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.NeedsNewEntries = true, true })
-		}
+	for _, r := range s.queue.listRequests(stageRecovering, stageUnchecked, stageMissingKey) {
+		s.queue.setStage(r, stageUnchecked)
+		s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MayBeSaved, p.MustNotBeSent = true, true })
 	}
 }
 
-// queueRequests looks up the entries of the new requests in the store, and queues them in order.
-func (s *sender) queueRequests() error {
-	if len(s.unqueued) == 0 {
+// locateRequests looks up the entries of the new requests that are no records. The lookups cover the
+// store, and the scan repeats the blocks above it.
+func (s *sender) locateRequests() error {
+	if len(s.unlocated) == 0 {
 		return nil
 	}
-	// The lookups cover the store, and the scan repeats the blocks above it.
 	storeHeight := s.store.Tip().Height
-	if len(s.queue.requests) == 0 {
+	if len(s.queue.packEntries) == 0 && len(s.queue.fixedEntries) == len(s.unlocated) {
 		s.scannedHeight = storeHeight
 	}
 	s.scannedHeight, s.recentHeight = min(s.scannedHeight, storeHeight), min(s.recentHeight, storeHeight)
-	for ; len(s.unqueued) > 0; s.unqueued = s.unqueued[1:] {
-		r := s.unqueued[0]
-		locations := make([]store.Location, len(r.entryIDs))
-		for index, id := range r.entryIDs {
-			location, isFound, err := s.coverage.findEntry(id)
-			if err != nil {
-				return err
-			}
-			if isFound {
-				locations[index] = location
-			}
-		}
-		s.queue.addRequest(r)
-		if !s.isVerified(r) {
-			s.unverified = append(s.unverified, r)
-		}
-		for index, location := range locations {
-			if location.Height > 0 {
-				s.markCertified(entry{r, index}, location)
-			}
+	for ; len(s.unlocated) > 0; s.unlocated = s.unlocated[1:] {
+		r := s.unlocated[0]
+		location, isFound, err := s.coverage.findEntry(r.entryID)
+		if err != nil {
+			return err
+		} else if isFound {
+			s.finishRequest(r, r.entryID, toStoredLocation(location))
 		}
 	}
-	s.unqueued = nil
+	s.unlocated = nil
 	return nil
+}
+
+// hasSoughtEntries reports whether a block can hold an entry that the sender knows.
+func (s *sender) hasSoughtEntries() bool {
+	return len(s.queue.packEntries)+len(s.queue.fixedEntries) > 0
 }
 
 // scanBlocks reads the consecutive blocks above scannedHeight and then, if the view has a
@@ -112,7 +117,7 @@ func (s *sender) scanBlocks() error {
 	if s.view.HasGap(max(storeHeight, s.scannedHeight)) {
 		lastHeight = storeHeight
 	}
-	for s.scannedHeight < lastHeight && len(s.queue.requests) > 0 {
+	for s.scannedHeight < lastHeight && s.hasSoughtEntries() {
 		s.skipPrunedBlocks()
 		height := max(s.scannedHeight+1, min(s.store.FirstHeight(), s.coverage.getStored().ReleasedHeight+1))
 		if height > lastHeight {
@@ -127,7 +132,7 @@ func (s *sender) scanBlocks() error {
 	}
 	s.scannedHeight = max(s.scannedHeight, lastHeight)
 	for _, summary := range s.view.Summaries {
-		if summary.Header.Height > max(s.scannedHeight, s.recentHeight) && len(s.queue.requests) > 0 {
+		if summary.Header.Height > max(s.scannedHeight, s.recentHeight) && s.hasSoughtEntries() {
 			s.scanSummary(summary)
 		}
 	}
@@ -151,8 +156,11 @@ func (s *sender) getSummary(height uint64) (*ledger.Summary, error) {
 func (s *sender) scanSummary(summary *ledger.Summary) {
 	header := &summary.Header
 	for index, id := range summary.EntryIDs {
-		if r := s.queue.entries[shortID(id[:])]; r != nil {
-			s.markCertified(entry{r, slices.Index(r.entryIDs, id)}, store.Location{Height: header.Height, Round: header.Round, Index: index})
+		location := outbox.Location{Height: header.Height, Round: header.Round, Index: index}
+		if e, isPacked := s.queue.packEntries[shortID(id[:])]; isPacked {
+			s.markCertified(e, location)
+		} else if r := s.queue.fixedEntries[shortID(id[:])]; r != nil {
+			s.finishRequest(r, id, location)
 		}
 	}
 	s.endAttempts(func(sent *attempt) bool {
@@ -160,7 +168,7 @@ func (s *sender) scanSummary(summary *ledger.Summary) {
 			sent.height = max(sent.height, header.Height)
 		}
 		isEnded := sent.height >= header.Height && sent.round <= header.Round
-		if isEnded && sent.round == header.Round && sent.request.states[sent.index] != entryCertified {
+		if isEnded && sent.round == header.Round && sent.pack.states[sent.index] != entryCertified {
 			s.failed = append(s.failed, *sent)
 		}
 		return isEnded
@@ -172,7 +180,7 @@ func (s *sender) endAttempts(isEnded func(*attempt) bool) {
 	remaining := s.inFlight[:0]
 	for _, sent := range s.inFlight {
 		if isEnded(&sent) {
-			s.queue.setState(sent.entry, entryUnsent)
+			s.queue.setEntryState(sent.entry, entryUnsent)
 		} else {
 			remaining = append(remaining, sent)
 		}
@@ -180,21 +188,43 @@ func (s *sender) endAttempts(isEnded func(*attempt) bool) {
 	s.inFlight = remaining
 }
 
-func (s *sender) markCertified(certified entry, location store.Location) {
+// markCertified records an entry of a pack. Summaries beyond a gap of the view can precede earlier blocks.
+func (s *sender) markCertified(certified entry, location outbox.Location) {
+	p := certified.pack
+	s.queue.setEntryState(certified, entryCertified)
+	if p.firstHeight = min(cmp.Or(p.firstHeight, location.Height), location.Height); location.Compare(p.lastLocation) > 0 {
+		p.lastEntryID, p.lastLocation = p.entries[certified.index].ID, location
+	}
+	if len(p.requests) == 0 || p.requests[0].kind.IsSubmission() {
+		s.counters.countSavedEntry(location.Round)
+	}
+	for index, r := range p.requests {
+		if p.remainingCount == 0 && p.isLastCopy[index] {
+			s.finishRequest(r, p.lastEntryID, p.lastLocation)
+		} else {
+			s.queue.markPartlySaved(r)
+		}
+	}
+	if p.remainingCount == 0 {
+		s.recentPacks.addPack(p.lastEntryID, len(p.entries), func(index int) ledger.Hash { return p.entries[index].ID })
+		s.queue.removePack(p)
+	}
+}
+
+// finishRequest records the entry that has completed r.
+func (s *sender) finishRequest(r *request, entryID ledger.Hash, location outbox.Location) {
+	if r.stage == stageFinished {
+		return
+	}
 	blockTime := s.view.Tip.GetTime()
 	if configuration := s.view.Tip.Configuration; location.Height < s.view.Tip.Height && location.Round >= configuration.StartRound {
 		blockTime = configuration.RoundStart(location.Round)
 	} else if location.Height != s.view.Tip.Height {
 		blockTime = s.roster.getTimeline().GetTime(location.Round)
 	}
-	s.outbox.UpdateProgress(certified.request.number, func(p *outbox.Progress) {
-		p.Locations[certified.index], p.Time = toStoredLocation(location), max(p.Time, blockTime.UnixMilli())
-	})
-	s.queue.setState(certified, entryCertified)
-	if certified.request.kind != outbox.KindTombstone {
-		s.unstoredHeights = append(s.unstoredHeights, location.Height)
-		s.counters.countSavedEntry(location.Round)
-	}
+	s.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.MarkCertified(entryID, location, blockTime.UnixMilli()) })
+	s.queue.setStage(r, stageFinished)
+	s.unstoredHeights = append(s.unstoredHeights, location.Height)
 }
 
 func toStoredLocation(location store.Location) outbox.Location {
@@ -206,7 +236,7 @@ func toStoredLocation(location store.Location) outbox.Location {
 func (s *sender) countCollisions() {
 	s.failed = slices.DeleteFunc(s.failed, func(failed attempt) bool {
 		if slices.Contains(s.view.AcceptedRounds, failed.round) {
-			s.outbox.UpdateProgress(failed.request.number, func(p *outbox.Progress) { p.Collisions++ })
+			s.queue.updateProgress(failed.pack, func(p *outbox.Progress) { p.Collisions++ })
 			return true
 		}
 		return failed.round+acceptanceTimeoutRounds < s.view.Tip.Round

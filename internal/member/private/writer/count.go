@@ -62,14 +62,14 @@ func (l *lister) countOlderMatches(ctx context.Context, older *selection) (count
 // countIndexedItems counts a descending selection with the outbox's index.
 func (l *lister) countIndexedItems(ctx context.Context, s *selection) (int, error) {
 	s.stored.EndSequence = s.cursor.sequence
-	count, err := l.outbox.CountItems(s.stored)
+	count, err := l.outbox.CountRequests(s.stored)
 	if err != nil {
 		return 0, err
 	}
 	if s.Recipient != "" {
-		migratedCount, err := sequence.Count(sequence.FilterMap(l.listMigratedItems(s.stored, 0, false), func(stored outbox.Item) (outbox.Item, bool, error) {
-			isMatch, err := s.hasRecipient(&stored)
-			return stored, isMatch && len(stored.Request.Recipients) == 0, cmp.Or(err, ctx.Err())
+		migratedCount, err := sequence.Count(sequence.FilterMap(l.listMigratedItems(s.stored, 0, false), func(stored *outbox.Request) (*outbox.Request, bool, error) {
+			isMatch, err := s.hasRecipient(stored)
+			return stored, isMatch && len(stored.Recipients) == 0, cmp.Or(err, ctx.Err())
 		}))
 		if err != nil {
 			return 0, err
@@ -83,9 +83,9 @@ func (l *lister) countIndexedItems(ctx context.Context, s *selection) (int, erro
 		}
 		filter := s.stored
 		filter.Since, filter.Until = bound, bound
-		excessCount, err := sequence.Count(sequence.FilterMap(l.listCandidates(s, filter), func(stored outbox.Item) (outbox.Item, bool, error) {
-			isCounted, err := s.hasRecipient(&stored)
-			return stored, isCounted && !s.containsTime(l.tracker.buildStatus(&stored).Time), err
+		excessCount, err := sequence.Count(sequence.FilterMap(l.listCandidates(s, filter), func(stored *outbox.Request) (*outbox.Request, bool, error) {
+			isCounted, err := s.hasRecipient(stored)
+			return stored, isCounted && !s.containsTime(l.tracker.buildStatus(stored).Time), err
 		}))
 		if err != nil {
 			return 0, err

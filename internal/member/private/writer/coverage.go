@@ -95,15 +95,19 @@ func (c *coverageMap) passBarrier(v *mailbox.View) {
 	c.barrierHeight.Store(v.Tip.Height)
 }
 
-// reopenGap undoes passBarrier, because another process may have written above exclusiveHeight.
-func (c *coverageMap) reopenGap(exclusiveHeight uint64) {
+// reopenGap undoes passBarrier, because another process may have written above exclusiveHeight. It returns
+// the height that precedes the new gap, or math.MaxUint64 if the gap is still open.
+func (c *coverageMap) reopenGap(exclusiveHeight uint64) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if height := c.barrierHeight.Swap(0); height > 0 {
-		height = max(height, exclusiveHeight, c.stored.ReleasedHeight)
-		c.openGap(height + 1)
-		c.accountedHeight.Store(min(height, c.accountedHeight.Load()))
+	height := c.barrierHeight.Swap(0)
+	if height == 0 {
+		return math.MaxUint64
 	}
+	height = max(height, exclusiveHeight, c.stored.ReleasedHeight)
+	c.openGap(height + 1)
+	c.accountedHeight.Store(min(height, c.accountedHeight.Load()))
+	return height
 }
 
 // skipPrunedBlocks handles a store that starts above blocks which this outbox has not
@@ -170,7 +174,7 @@ type scanState struct{ isStoreComplete, isArchiveComplete bool }
 // isCompleteFor has no timeout for a missing or failing archive, since sending a sealed
 // request without the lookup could save it twice.
 func (s scanState) isCompleteFor(kind outbox.Kind) bool {
-	return s.isStoreComplete && (s.isArchiveComplete || kind == outbox.KindPublic || kind == outbox.KindTombstone)
+	return s.isStoreComplete && (s.isArchiveComplete || kind != outbox.KindSealed && kind != outbox.KindMigrated)
 }
 
 func (c *coverageMap) getScanState() scanState { return c.getScanStateAt(c.barrierHeight.Load()) }

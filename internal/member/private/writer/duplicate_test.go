@@ -161,7 +161,7 @@ func TestRotatedEntrySecretKeepsIdempotencyAndHidesLaterEntries(t *testing.T) {
 	h.loseDerivedData(nil)
 	h.restartMember(memfs.New(2))
 	h.expectRepetition(ids, mixedBatch...)
-	must.Get(h.writer.GetOneTimeKey(ids[0]))
+	h.expectOneTimeKey(ids[0])
 	laterIDs := h.saveAll(newPublic("later", ""), newRecord("later record", "member-1"))
 
 	h.keyring.EntrySecret, h.keyring.RetiredEntrySecrets = h.chain.Members[0].EntrySecret, nil
@@ -219,8 +219,7 @@ func TestOnlyNewSubmissionsAreSentBeforeTheGapIsScanned(t *testing.T) {
 
 	h.isStorePaused = false
 	h.advanceWriter()
-	tombstones := h.writer.sender.keys.newTombstoneRequests(new(must.Get(h.writer.outbox.FindItem(restoredID))))
-	h.certifyRound(h.expectRound("with a key", "with a time", string(tombstones[0].Entries[0].Payload), string(tombstones[1].Entries[0].Payload))...)
+	h.certifyRound(h.expectRound("with a key", "with a time", string(h.deriveTombstone(restoredID).Payload))...)
 	h.expectRepetition(ids, mixedBatch...)
 	h.expectState(restoredID, StateSaved, "")
 }
@@ -266,7 +265,7 @@ func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
 			testutil.RequireEqual(t, "entries during the fault", h.runRounds(100), 0)
 			h.expectState(id, StateQueued, ReasonScanning)
 			h.expectUnconfirmedCancellation(h.submitAll(mixedBatch[4])[0])
-			testutil.RequireEqual(t, "tombstones", h.runRounds(1), 2)
+			testutil.RequireEqual(t, "tombstones", h.runRounds(1), 1)
 
 			unrepeated := newRecord("unrepeated", "member-1")
 			unrepeated.OrderingKey, unrepeated.IdempotencyKey = "other", ""

@@ -10,19 +10,17 @@ import (
 	"maps"
 	"sync"
 
-	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
 
 // findArchivedRecord returns the first copy of a submission, whatever its outcome in the outbox.
-func (t *tracker) findArchivedRecord(stored *outbox.Item) (_ archive.SavedRecord, isFound bool, _ error) {
+func (t *tracker) findArchivedRecord(stored *outbox.Request) (_ archive.SavedRecord, isFound bool, _ error) {
 	record, err := t.sent.findRecord(stored.RecordID)
-	isSealed := stored.Request.Kind == outbox.KindRecord || stored.Request.Kind == outbox.KindPack
-	isUndecided := stored.GetOutcome() == outbox.OutcomePending || mayBeSavedElsewhere(stored)
-	if errors.Is(err, archive.ErrNotFound) && isSealed && len(stored.Seeds) > 0 && isUndecided {
-		record, err = t.sent.findRecord(seal.ComputeRequestID(t.roster.getTrace().index, getSealDraft(&stored.StoredSubmission).Tag, stored.Body))
+	isUndecided := stored.Progress.Outcome == outbox.OutcomePending || mayBeSavedElsewhere(stored)
+	if errors.Is(err, archive.ErrNotFound) && stored.Kind == outbox.KindSealed && len(stored.Seeds) > 0 && isUndecided {
+		record, err = t.sent.findRecord(stored.GetRecord().ComputeRequestID(t.roster.getTrace().index))
 	}
 	if errors.Is(err, archive.ErrNotFound) {
 		return record, false, nil
@@ -51,19 +49,19 @@ func (l *lister) listDivergentSubmissions(ctx context.Context) (map[ledger.Hash]
 		cache.generation, cache.submissions, cache.examinedSequence = generation, map[ledger.Hash]submissionReference{}, 0
 	}
 	height, isFinal := sent.GetProgress().Height, true
-	for stored, err := range l.outbox.ListItems(outbox.Filter{}, cache.examinedSequence, false) {
+	for stored, err := range l.outbox.ListRequests(outbox.Filter{}, cache.examinedSequence, false) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		record, isArchived, err := l.tracker.findArchivedRecord(&stored)
+		record, isArchived, err := l.tracker.findArchivedRecord(stored)
 		if err != nil {
 			return nil, err
 		}
 		if isArchived && (record.ID != stored.RecordID || record.Time.UnixMilli() != stored.GetTime()) {
 			cache.submissions[record.ID] = submissionReference{stored.Sequence, stored.ID}
 		}
-		mayBeFound := !isArchived && mayBeSavedElsewhere(&stored) && height < l.outbox.GetCursor().Height
-		if isFinal = isFinal && !mayBeFound && computeState(stored.GetOutcome(), &stored.Request.Progress, height).IsFinal(); isFinal {
+		mayBeFound := !isArchived && mayBeSavedElsewhere(stored) && height < l.outbox.GetCursor().Height
+		if isFinal = isFinal && !mayBeFound && computeState(&stored.Progress, height).IsFinal(); isFinal {
 			cache.examinedSequence = stored.Sequence
 		}
 	}
@@ -71,18 +69,18 @@ func (l *lister) listDivergentSubmissions(ctx context.Context) (map[ledger.Hash]
 }
 
 // submissionFinder returns the submission of an archived record, unless the outbox has lost it.
-type submissionFinder func(recordID ledger.Hash) (_ outbox.Item, isFound bool, _ error)
+type submissionFinder func(recordID ledger.Hash) (_ *outbox.Request, isFound bool, _ error)
 
 func (l *lister) newSubmissionFinder(ctx context.Context) submissionFinder {
 	listDivergent := sync.OnceValues(func() (map[ledger.Hash]submissionReference, error) { return l.listDivergentSubmissions(ctx) })
-	return func(recordID ledger.Hash) (outbox.Item, bool, error) {
-		stored, err := l.outbox.FindItem(recordID)
+	return func(recordID ledger.Hash) (*outbox.Request, bool, error) {
+		stored, err := l.outbox.FindRequest(recordID)
 		if errors.Is(err, ErrNotFound) {
 			divergent, listErr := listDivergent()
 			if listErr != nil {
 				return stored, false, listErr
 			}
-			stored, err = l.outbox.FindItem(cmp.Or(divergent[recordID].id, recordID)) // The reviser can have stored recordID meanwhile.
+			stored, err = l.outbox.FindRequest(cmp.Or(divergent[recordID].id, recordID)) // The decider can have stored recordID meanwhile.
 		}
 		if errors.Is(err, ErrNotFound) {
 			return stored, false, nil

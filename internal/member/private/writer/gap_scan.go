@@ -3,6 +3,7 @@ package writer
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/gate"
@@ -17,6 +18,7 @@ const maxGapScanBlockCount = 64
 type gapScanner struct {
 	outbox   *outbox.Outbox
 	coverage *coverageMap
+	reader   ownPackReader
 	// hasUnknownRecord means that only the archive can tell which requests are saved.
 	hasUnknownRecord bool
 }
@@ -53,20 +55,17 @@ func (g *gapScanner) scanBlock(height uint64) error {
 	if err != nil {
 		return fmt.Errorf("scan block %d for sent records: %w", height, err)
 	}
-	keys := g.coverage.keys
-	opener := seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}
-	for _, fragment := range opener.OpenOwnEntries(keys.secrets, block.Entries) {
-		if fragment == nil {
-			continue
+	// The entries of earlier releases have another format.
+	g.hasUnknownRecord = slices.ContainsFunc(seal.Opener{LedgerID: g.coverage.keys.ledgerID, Yield: gate.Wait}.OpenOwnEntries(g.coverage.keys.secrets, block.Entries), func(f *seal.Fragment) bool { return f != nil })
+	return g.reader.readBlock(block, func(saved *ownPack) error {
+		for _, record := range saved.records {
+			_, err := g.outbox.FindRequest(record.ID)
+			if errors.Is(err, ErrNotFound) {
+				g.hasUnknownRecord = true
+			} else if err != nil {
+				return err
+			}
 		}
-		item, err := g.outbox.FindItem(fragment.ID)
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			return err
-		}
-		// A request without the seed came from the archive, and may lack other records of its pack.
-		if err != nil || findKeySeed(item.Request, fragment.ID) == [32]byte{} {
-			g.hasUnknownRecord = true
-		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
-	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -50,6 +49,8 @@ type harness struct {
 	isStorePaused      bool
 	gapHeight          uint64
 	isBehind, isPaused bool
+	// hasWork is set by Options.SignalWork.
+	hasWork bool
 	// isArchiveUnopenable hides sent from the writer.
 	isArchiveUnopenable bool
 	// orderSetting is Options.OrderRecordsWithoutKey. It starts as true, so that tests can expect an order.
@@ -110,7 +111,7 @@ func (h *harness) updateTime() {
 func (h *harness) openWriter() (err error) {
 	h.updateTime()
 	options := Options{
-		FS: h.disk, Store: h.store, Mailbox: new(mailbox.Mailbox), Genesis: h.chain.Genesis, Keyring: h.keyring, Random: h.random, Now: h.getTime,
+		FS: h.disk, Store: h.store, Mailbox: new(mailbox.Mailbox), Genesis: h.chain.Genesis, Keyring: h.keyring, Random: h.random, Now: h.getTime, SignalWork: func() { h.hasWork = true },
 		IsPaused: func() bool { return h.isPaused }, OrderRecordsWithoutKey: h.orderSetting, MaxQueuedEntries: h.maxQueuedEntries, ReadFileIdentity: h.readFileIdentity,
 		GetCurrentTip: func() (ledger.Tip, error) {
 			if h.isBehind {
@@ -175,7 +176,10 @@ func (h *harness) advanceWriter() {
 	if h.sent != nil {
 		scanAllBlocks(h.sent)
 	}
-	h.requireSuccess(h.writer.Advance(h.view))
+	for h.hasWork = true; h.hasWork; {
+		h.hasWork = false
+		h.requireSuccess(h.writer.Advance(h.view))
+	}
 	if h.retainBlocks > 0 {
 		h.pruneLimit = must.Get(h.writer.ReleaseBlocks(h.store.Tip().Height))
 		h.requireSuccess(h.store.Sync())
@@ -227,16 +231,8 @@ func (h *harness) sendRound() (entries []ledger.Entry) {
 	for index := range h.writer.mailbox.Take(h.view.NextRound, tip.Configuration.Hash(), int(h.view.Admission.Allowance), &taken) {
 		ciphertexts = append(ciphertexts, taken[index][:])
 	}
-	if len(ciphertexts) > 0 {
-		attempts := must.Get(envelope.NewBatch(envelope.Context{LedgerID: tip.LedgerID, Round: h.view.NextRound, Key: tip.Configuration.JointKey()}, ciphertexts))
-		for group, key := range h.chain.GroupKeys {
-			must.Get(attempts.CreateShares(group, key))
-		}
-		for _, plaintext := range attempts.Decrypt() {
-			entries = append(entries, ledger.Entry{PublicKey: plaintext.PublicKey, Payload: plaintext.Payload})
-		}
-		testutil.RequireEqual(h.t, "valid attempts", len(entries), len(ciphertexts))
-	}
+	entries = h.chain.DecryptAttempts(h.view.NextRound, ciphertexts)
+	testutil.RequireEqual(h.t, "valid attempts", len(entries), len(ciphertexts))
 	h.view.NextRound++
 	h.advanceWriter()
 	return entries
@@ -364,4 +360,21 @@ func (h *harness) readInbox(keyring *config.Keyring) (records []archive.SavedRec
 		records = append(records, record)
 	}
 	return records
+}
+
+// findSavedEntry returns the entry that completed a saved submission.
+func (h *harness) findSavedEntry(id ledger.Hash) ledger.Entry {
+	location := h.expectState(id, StateSaved, "").Location
+	return h.chain.Blocks[location.Height-1].Entries[location.Index]
+}
+
+func (h *harness) expectOneTimeKey(id ledger.Hash) {
+	h.t.Helper()
+	entry := h.findSavedEntry(id)
+	testutil.RequireEqual(h.t, "one-time key", ledger.GetPublicKey(must.Get(h.writer.GetOneTimeKey(entry))), entry.PublicKey)
+}
+
+func (h *harness) deriveTombstone(id ledger.Hash) ledger.Entry {
+	tombstone := h.writer.sender.keys.newTombstoneRequest(must.Get(h.writer.outbox.FindRequest(id))).Entries[0]
+	return ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload}
 }

@@ -40,22 +40,22 @@ func (c *coverageMap) listHorizons() []horizonPair {
 	}
 }
 
-// checkHorizons returns verdictUntouched if no horizon hides what became of a submission of request.
+// checkHorizons returns verdictUntouched if no horizon hides what became of submission.
 //
 // Every restart leaves a gap that finally passes a horizon. Unless the outbox is known to be lost, such
 // gaps count as downtime once they are older than defaultRequestAge, except for a submission that
 // the node could not find if it was saved, and that is known to be as old or is an opaque public entry.
-func (c *coverageMap) checkHorizons(request *outbox.Request, submission *outbox.StoredSubmission, upgradeTime int64, now time.Time) past {
-	firstTime, isUnopened := request.GetUncheckedTime(submission), c.sent.getOpened != nil && c.sent.getArchive() == nil
-	recentTime := min(now.Add(-defaultRequestAge).UnixMilli(), request.SubmittedAt)
+func (c *coverageMap) checkHorizons(submission *outbox.Submission, upgradeTime int64, now time.Time) past {
+	firstTime, isUnopened := submission.GetUncheckedTime(), c.sent.getOpened != nil && c.sent.getArchive() == nil
+	recentTime := min(now.Add(-defaultRequestAge).UnixMilli(), submission.SubmittedAt)
 	isHidden := func(horizon int64) bool { return horizon > 0 && firstTime <= horizon }
 	result := past{verdict: verdictUntouched}
-	isOpaque := request.Kind == outbox.KindPublic && !archive.IsVisiblyPublic(submission.Body)
+	isOpaque := submission.Kind == outbox.KindPublic && !archive.IsVisiblyPublic(submission.Body)
 	for _, pair := range c.listHorizons() {
 		horizon, savedHorizon := max(pair.entryTime, pair.recordTime), pair.recordTime
 		if isOpaque {
 			horizon, savedHorizon = pair.entryTime, pair.entryTime
-		} else if request.Kind == outbox.KindPublic {
+		} else if submission.Kind == outbox.KindPublic {
 			horizon, savedHorizon = pair.entryTime, pair.visibleTime
 		}
 		cause := pair.cause

@@ -15,10 +15,10 @@ import (
 
 // attachInclusion completes a result of findSaved before it is stored.
 func (t *tracker) attachInclusion(saved *outbox.Request) error {
-	if saved.Kind != outbox.KindPublic || t.sent.hasRecord(saved.Entries[0].ID) {
+	if saved.Kind != outbox.KindPublic || t.sent.hasRecord(saved.RecordID) {
 		return nil
 	}
-	location := saved.Progress.GetLastLocation()
+	location := saved.Progress.Location
 	if location.Height > t.store.Tip().Height { // The ledger copy is being fetched again.
 		return nil
 	}
@@ -33,27 +33,27 @@ func (t *tracker) attachInclusion(saved *outbox.Request) error {
 		return err
 	}
 	header, err := (&ledger.Checkpoint{Header: block.Header, Certificate: block.Certificate}).MarshalBinary()
-	saved.Submissions[0].Inclusion = &outbox.Inclusion{Header: header, Proof: entries[0].Proof}
+	saved.Inclusion = &outbox.Inclusion{Header: header, Proof: entries[0].Proof}
 	return err
 }
 
 // BuildStoredReceipt returns the receipt of an entry whose proof the outbox has, or ErrNotFound.
 func (t *tracker) BuildStoredReceipt(entryID ledger.Hash) (*ledger.Receipt, error) {
-	item, err := t.outbox.FindItem(entryID)
-	if err != nil || item.Inclusion == nil || item.Body == nil || item.RecordID != entryID {
+	stored, err := t.outbox.FindRequest(entryID)
+	if err != nil || stored.Inclusion == nil || stored.Body == nil || stored.RecordID != entryID {
 		return nil, cmp.Or(err, ErrNotFound)
 	}
-	location, tip := item.Request.Progress.GetLastLocation(), t.store.Tip()
+	location, tip := stored.Progress.Location, t.store.Tip()
 	if location.Height > tip.Height { // The ledger copy may lack changes that precede the block.
 		return nil, ErrNotFound
 	}
 	var certified ledger.Checkpoint
-	if err := certified.UnmarshalBinary(item.Inclusion.Header); err != nil {
+	if err := certified.UnmarshalBinary(stored.Inclusion.Header); err != nil {
 		return nil, fmt.Errorf("decode the stored header of block %d: %w", location.Height, err)
 	}
-	entry := ledger.Entry{PublicKey: derivePublicKey(findKeySeed(item.Request, entryID)), Payload: item.Body}
+	entry := ledger.Entry{PublicKey: derivePublicKey(findKeySeed(stored, entryID)), Payload: stored.Body}
 	return ledger.NewRecordReceipt(tip.LedgerID, t.store.GetTransitions(tip.Height), ledger.Inclusion{
 		Headers: []ledger.CertifiedHeader{{Header: certified.Header, Certificate: certified.Certificate}},
-		Entries: []ledger.IncludedEntry{{Entry: entry, Height: location.Height, Index: location.Index, Proof: item.Inclusion.Proof}},
+		Entries: []ledger.IncludedEntry{{Entry: entry, Height: location.Height, Index: location.Index, Proof: stored.Inclusion.Proof}},
 	}, nil), nil
 }

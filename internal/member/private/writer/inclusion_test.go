@@ -30,10 +30,10 @@ func TestRepeatedPublicEntryKeepsItsReceipt(t *testing.T) {
 		receipt := must.Get(h.writer.BuildStoredReceipt(id))
 		h.requireSuccess(receipt.Verify(h.chain.Genesis))
 		testutil.RequireEqual(t, "ID of the receipt", receipt.ID(), id)
-		testutil.RequireEqual(t, "one-time key", ledger.GetPublicKey(must.Get(h.writer.GetOneTimeKey(id))), receipt.PublicKey)
+		testutil.RequireEqual(t, "one-time key", ledger.GetPublicKey(must.Get(h.writer.GetOneTimeKey(receipt.Entry))), receipt.PublicKey)
 		for range 2 {
 			h.restartMember(h.backUpOutbox())
-			h.requireSuccess(h.writer.outbox.Append(nil))
+			h.requireSuccess(h.writer.outbox.Append(0))
 		}
 		h.saveAll(SubmissionInput{IsPublic: true, Body: []byte(name)})
 	}

@@ -50,6 +50,12 @@ func (k *keySource) getKeyFileID() uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
+// getSecretID returns the outbox.Progress.CheckedSecretID of the current secret.
+func (k *keySource) getSecretID() uint32 {
+	hash := ledger.ComputeHash("entry-secret-id", k.secrets[len(k.secrets)-1][:])
+	return binary.BigEndian.Uint32(hash[:]) | 1
+}
+
 // deriveSeeds returns a submission's seed under each secret, or one random seed if
 // idempotencyKey is empty.
 //
@@ -81,16 +87,16 @@ func computeSeeds(secrets [][32]byte, input []byte) [][32]byte {
 
 // listPublicSeeds returns the stored seeds of a public submission, and those that a repetition has
 // under the secrets that were added since.
-func (k *keySource) listPublicSeeds(submission *outbox.StoredSubmission) [][32]byte {
-	if len(submission.Origin) == 0 {
+func (k *keySource) listPublicSeeds(submission *outbox.Submission) [][32]byte {
+	if len(submission.SeedInput) == 0 {
 		return submission.Seeds
 	}
-	added := slices.DeleteFunc(computeSeeds(k.secrets, submission.Origin), func(seed [32]byte) bool { return slices.Contains(submission.Seeds, seed) })
+	added := slices.DeleteFunc(computeSeeds(k.secrets, submission.SeedInput), func(seed [32]byte) bool { return slices.Contains(submission.Seeds, seed) })
 	return slices.Concat(submission.Seeds, added)
 }
 
 // listAlternateIDs is outbox.Options.ListAlternateIDs.
-func (k *keySource) listAlternateIDs(submission *outbox.StoredSubmission) (ids []ledger.Hash) {
+func (k *keySource) listAlternateIDs(submission *outbox.Submission) (ids []ledger.Hash) {
 	for _, seed := range k.listPublicSeeds(submission) {
 		if id := newEntry(seed, submission.Body).ID; id != submission.ID {
 			ids = append(ids, id)
@@ -100,9 +106,9 @@ func (k *keySource) listAlternateIDs(submission *outbox.StoredSubmission) (ids [
 }
 
 // lacksPublicSeeds reports whether listPublicSeeds is incomplete, because an earlier release stored
-// the submission without its Origin, and the key was rotated since. Format version 1 had one secret and no Seeds.
-func (k *keySource) lacksPublicSeeds(submission *outbox.StoredSubmission) bool {
-	return hasIdempotencyKey(submission) && len(submission.Origin) == 0 && max(len(submission.Seeds), 1) < len(k.secrets)
+// the submission without its SeedInput, and the key was rotated since. Format version 1 had one secret and no Seeds.
+func (k *keySource) lacksPublicSeeds(submission *outbox.Submission) bool {
+	return submission.HasIdempotencyKey() && len(submission.SeedInput) == 0 && max(len(submission.Seeds), 1) < len(k.secrets)
 }
 
 // randomEntrySize is the size of the seed and the payload of a decoy or a tombstone.

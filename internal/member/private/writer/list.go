@@ -73,7 +73,7 @@ type listedItem struct {
 	round uint64
 }
 
-type storedSequence = iter.Seq2[outbox.Item, error]
+type storedSequence = iter.Seq2[*outbox.Request, error]
 
 // selection is a valid Filter. It is not safe for concurrent use.
 type selection struct {
@@ -187,13 +187,13 @@ func (l *lister) ListItems(ctx context.Context, f Filter) (Page, error) {
 }
 
 // getStateTest returns the outbox.Filter.Refine for the states that depend on more than the outcome.
-func (l *lister) getStateTest(s *selection) func(outbox.Outcome, *outbox.Progress) bool {
+func (l *lister) getStateTest(s *selection) func(*outbox.Progress) bool {
 	if s.State == "" {
 		return nil
 	}
 	storeHeight := l.store.Tip().Height
-	return func(outcome outbox.Outcome, progress *outbox.Progress) bool {
-		return computeState(outcome, progress, storeHeight) == s.State || s.hasUnresolved && outcome == outbox.OutcomePending
+	return func(progress *outbox.Progress) bool {
+		return computeState(progress, storeHeight) == s.State || s.hasUnresolved && progress.Outcome == outbox.OutcomePending
 	}
 }
 
@@ -217,14 +217,14 @@ func (l *lister) selectItems(ctx context.Context, s *selection) iter.Seq2[Item, 
 func (l *lister) listUnindexedItems(ctx context.Context, s *selection) storedSequence {
 	filter := s.stored
 	filter.HasBody = true
-	return sequence.FilterMap(s.mergeItems(l.listCandidates(s, filter), l.listItemsWithoutBody(ctx, s)), func(stored outbox.Item) (outbox.Item, bool, error) {
+	return sequence.FilterMap(s.mergeItems(l.listCandidates(s, filter), l.listItemsWithoutBody(ctx, s)), func(stored *outbox.Request) (*outbox.Request, bool, error) {
 		return stored, stored.Body == nil || s.matchesQuery(stored.Body, stored.RecordID), ctx.Err()
 	})
 }
 
 // listCandidates yields the submissions that filter selects, and those whose recipients are not stored.
 func (l *lister) listCandidates(s *selection, filter outbox.Filter) storedSequence {
-	selected := l.outbox.ListItems(filter, s.cursor.sequence, s.IsDescending)
+	selected := l.outbox.ListRequests(filter, s.cursor.sequence, s.IsDescending)
 	if filter.Recipient == "" {
 		return selected
 	}
@@ -256,29 +256,29 @@ func (s *selection) isAfterCursor(number uint64) bool {
 }
 
 func (s *selection) mergeItems(first, second storedSequence) storedSequence {
-	return sequence.Merge(first, second, s.IsDescending, func(a, b outbox.Item) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return sequence.Merge(first, second, s.IsDescending, func(a, b *outbox.Request) int { return cmp.Compare(a.Sequence, b.Sequence) })
 }
 
 // matchItems yields the candidates that s selects.
 func (l *lister) matchItems(ctx context.Context, s *selection, candidates storedSequence) iter.Seq2[listedItem, error] {
-	return sequence.FilterMap(candidates, func(stored outbox.Item) (listedItem, bool, error) {
-		item, isMatch, err := l.matchItem(s, &stored)
-		return listedItem{item, newOutboxPosition(&stored), l.findSubmissionRound(&stored)}, isMatch && s.isBeforeEnd(stored.Sequence), cmp.Or(err, ctx.Err())
+	return sequence.FilterMap(candidates, func(stored *outbox.Request) (listedItem, bool, error) {
+		item, isMatch, err := l.matchItem(s, stored)
+		return listedItem{item, newOutboxPosition(stored), l.findSubmissionRound(stored)}, isMatch && s.isBeforeEnd(stored.Sequence), cmp.Or(err, ctx.Err())
 	})
 }
 
 // findSubmissionRound returns the first round that can have carried stored. Request.Round depends on
 // the node's clock, so the ledger corrects it, unless stored only repeats a saved record.
-func (l *lister) findSubmissionRound(stored *outbox.Item) uint64 {
-	round, savedRound := stored.Request.Round, stored.Request.Progress.GetLastLocation().Round
-	if round == 0 || stored.GetOutcome() == outbox.OutcomeCertified && savedRound < round && stored.Request.Entries[0].KeySeed != [32]byte{} && l.sent.hasRecord(stored.RecordID) {
+func (l *lister) findSubmissionRound(stored *outbox.Request) uint64 {
+	round, savedRound := stored.Round, stored.Progress.Location.Round
+	if round == 0 || stored.Progress.Outcome == outbox.OutcomeCertified && savedRound < round && !stored.IsRepetition && l.sent.hasRecord(stored.RecordID) {
 		return savedRound
 	}
 	return round
 }
 
 // matchItem applies the state, the times, the recipient and the query of s.
-func (l *lister) matchItem(s *selection, stored *outbox.Item) (_ Item, isMatch bool, _ error) {
+func (l *lister) matchItem(s *selection, stored *outbox.Request) (_ Item, isMatch bool, _ error) {
 	status := l.tracker.buildStatus(stored)
 	if hasRecipient, err := s.hasRecipient(stored); !hasRecipient || s.State != "" && s.State != status.State || !s.containsTime(status.Time) {
 		return Item{}, false, err

@@ -13,10 +13,6 @@ import (
 	"meridian.example/meridian/internal/member/private/outbox"
 )
 
-// maxMergeShift bounds, in milliseconds, how far a merge raises a submission's SubmittedAt. A pack
-// has the time of its first request, which a concurrent call can have dated slightly later.
-const maxMergeShift = 1000
-
 var errReplacedOutbox = fmt.Errorf("%w: the outbox was lost or restored, and the cursor may skip submissions; list them again without a cursor, or with since", ErrInvalidRequest)
 
 // outboxPosition is a sequence, and identifies the submission that had it: a restored outbox assigns
@@ -27,8 +23,8 @@ type outboxPosition struct {
 	idPrefix    uint64
 }
 
-func newOutboxPosition(stored *outbox.Item) outboxPosition {
-	return outboxPosition{stored.Sequence, stored.Request.SubmittedAt, binary.BigEndian.Uint64(stored.ID[:])}
+func newOutboxPosition(stored *outbox.Request) outboxPosition {
+	return outboxPosition{stored.Sequence, stored.SubmittedAt, binary.BigEndian.Uint64(stored.ID[:])}
 }
 
 // listCursor is a position in the outbox, and one among the records that only the archive has.
@@ -93,8 +89,8 @@ func (l *lister) checkPosition(ctx context.Context, position outboxPosition) err
 	} else if err != nil {
 		return err
 	}
-	actual := newOutboxPosition(&stored)
-	isReplaced := actual.idPrefix != position.idPrefix || actual.submittedAt-maxMergeShift > position.submittedAt
+	actual := newOutboxPosition(stored)
+	isReplaced := actual.idPrefix != position.idPrefix || actual.submittedAt != position.submittedAt
 	if position.idPrefix == 0 {
 		var lostCount int
 		lostCount, err = l.compareWithArchive(ctx, Filter{})
@@ -117,5 +113,5 @@ func (l *lister) FindCursorRound(cursor string, isDescending bool) (uint64, erro
 	if err != nil {
 		return 0, err
 	}
-	return l.findSubmissionRound(&stored), nil
+	return l.findSubmissionRound(stored), nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
@@ -84,17 +85,17 @@ func TestRecipientFilterFindsWhatOnlyTheArchiveHasScanned(t *testing.T) {
 // saveTwice lets another node with the same key save a record before this one does.
 func (h *harness) saveTwice(record SubmissionInput) (first archive.SavedRecord, secondID ledger.Hash) {
 	secondID = h.submitAll(record)[0]
-	stored := must.Get(h.writer.outbox.ReadRequest(must.Get(h.writer.outbox.FindItem(secondID)).Request.Number))
-	other := sealer{keyring: h.keyring, keys: newKeySource(h.chain.Tip.LedgerID, h.keyring, h.random)}
-	copied := must.Get(other.sealSubmissions(stored, must.Get(other.findParties(h.chain.Tip, stored.Recipients)), nonceAlways))[0]
+	copied := must.Get(h.writer.outbox.FindRequest(secondID)).GetRecord()
+	copied.Salt = seal.IDSalt{1} // as with another entry secret
+	other := must.Get(h.writer.sender.roster.findParties(h.chain.Tip.Configuration, record.Recipients))
 	var entries []ledger.Entry
-	for _, entry := range copied.Entries {
-		entries = append(entries, ledger.Entry{PublicKey: derivePublicKey(entry.KeySeed), Payload: entry.Payload})
+	for _, entry := range must.Get(other.author.SealPack(must.Get(seal.FitRecords([]seal.Record{copied}, 1, nil)), other.recipients, 1, [32]byte{})) {
+		entries = append(entries, entry.Entry)
 	}
 	h.sendRound()
 	h.certifyRound(entries...)
 	h.drainQueue()
-	return must.Get(h.sent.GetRecord(copied.Submissions[0].RecordID)), secondID
+	return must.Get(h.sent.GetRecord(copied.ComputeRequestID(0))), secondID
 }
 
 func TestRecordSavedTwiceHasTheLocationOfItsFirstCopy(t *testing.T) {
@@ -136,7 +137,7 @@ func TestSearchIsInSubmissionOrder(t *testing.T) {
 		h.drainQueue()
 		h.restartMember(h.disk) // the next submission compacts the log
 		ids = append(ids, h.submitAll(newRecord("queued event", "member-1"))...)
-		testutil.RequireEqual(t, "size of an archived body in the outbox", len(must.Get(h.writer.outbox.FindItem(ids[0])).Body), 0)
+		testutil.RequireEqual(t, "size of an archived body in the outbox", len(must.Get(h.writer.outbox.FindRequest(ids[0])).Body), 0)
 		h.expectList(Filter{Query: "event", Limit: batchLength / 2}, ids...)
 	}
 }

@@ -44,7 +44,7 @@ func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
 	}
 	h.advanceWriter()
 	h.sendRound()
-	testutil.RequireEqual(t, "size of an archived body in the outbox", len(must.Get(h.writer.outbox.FindItem(ids[0])).Body), 0)
+	testutil.RequireEqual(t, "size of an archived body in the outbox", len(must.Get(h.writer.outbox.FindRequest(ids[0])).Body), 0)
 	var all []Item
 	for index, id := range ids {
 		all = append(all, must.Get(h.writer.GetItem(id)))

@@ -52,12 +52,12 @@ func TestMigratedOutboxSendsWhatWasQueued(t *testing.T) {
 	h := newArchiveHarness(t)
 	ids := h.upgradeMember(nil)
 	h.expectMigratedList(ids)
-	testutil.RequireEqual(t, "remaining entries", h.runRounds(10), 4)
+	testutil.RequireEqual(t, "remaining entries", h.runRounds(10), 5) // The partly saved record is sealed again.
 	h.restartMember(h.disk)
 	h.expectRepetition(ids, migratedSubmissions...)
 	h.expectMigratedList(ids)
 	received := h.expectInbox(h.chain.Members[1], migratedSubmissions[1], migratedSubmissions[2], migratedSubmissions[4])
-	testutil.RequireEqual(t, "ID of a queued record", received[2].ID, ids[4])
+	testutil.RequireEqual(t, "ID of a queued record", received[2].ID, h.expectState(ids[4], StateSaved, "").RecordID)
 	testutil.RequireEqual(t, "time of a saved record", h.expectState(ids[1], StateSaved, "").Time, received[0].Time)
 }
 

@@ -16,7 +16,11 @@ import (
 func (h *harness) expectInboxesInOrder(records []SubmissionInput, recipientCount int) {
 	h.t.Helper()
 	for index := range recipientCount {
-		h.expectInbox(h.chain.Members[index], slices.DeleteFunc(slices.Clone(records), func(record SubmissionInput) bool {
+		keyring := newKeyring(h.chain.Members[index])
+		if index == 0 {
+			keyring = h.keyring
+		}
+		h.expectInboxOf(keyring, slices.DeleteFunc(slices.Clone(records), func(record SubmissionInput) bool {
 			return !slices.Contains(record.Recipients, fmt.Sprint("member-", index))
 		})...)
 	}
@@ -73,18 +77,20 @@ func TestRecordsWithoutKeyReachEachRecipientInOrder(t *testing.T) {
 func TestDefaultOrderSendsToDifferentRecipientsInParallel(t *testing.T) {
 	h := newHarnessWithOrderSetting(t, nil)
 	ids := h.submitSingly(newPublic("1", ""), newRecord("2", "member-1"), newRecord("3", "member-2"), newRecord("4", "member-1", "member-2"))
-	detail := h.expectState(ids[3], StateQueued, ReasonOrderingKey).Detail
-	testutil.RequireEqual(t, "the reason names the remedy", strings.Contains(detail, "Ordering-Key"), true)
-	testutil.RequireEqual(t, "entries of the first round", h.runRounds(1), 3)
-	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 1)
+	h.expectState(ids[3], StateQueued, ReasonNextRound)
+	testutil.RequireEqual(t, "entries of the first round", h.runRounds(1), 4)
+	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 0)
 }
 
-func TestDefaultOrderKeepsTheEmptyKeyOfBatchesAndPublicEntries(t *testing.T) {
+func TestOnlyPublicEntriesShareTheEmptyKeyByDefault(t *testing.T) {
 	h := newHarnessWithOrderSetting(t, nil)
-	h.submitSingly(newPublic("1", ""), newPublic("2", ""))
+	ids := h.submitSingly(newPublic("1", ""), newPublic("2", ""))
+	detail := h.expectState(ids[1], StateQueued, ReasonOrderingKey).Detail
+	testutil.RequireEqual(t, "the reason names the remedy", strings.Contains(detail, "Ordering-Key"), true)
 	h.submitAll(newRecord("3", "member-1"), newRecord("4", "member-2"))
 	h.submitAll(SubmissionInput{Recipients: []string{"member-0"}, Body: []byte("end of the file"), IsBatchItem: true})
-	testutil.RequireEqual(t, "rounds", h.drainQueue(), 5)
+	testutil.RequireEqual(t, "entries of the first round", h.runRounds(1), 4)
+	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 1)
 }
 
 func TestOrderedStreamWithoutKeyBuildsNoBacklog(t *testing.T) {
@@ -109,18 +115,17 @@ func TestOrderedStreamWithoutKeyBuildsNoBacklog(t *testing.T) {
 	}
 }
 
-func TestMergeOvertakesNoRecordOfEitherRecipient(t *testing.T) {
+func TestPackOvertakesNoRecordOfEitherRecipient(t *testing.T) {
 	for _, recipient := range []string{"member-1", "member-2"} {
 		h, both := newHarnessWithOrderSetting(t, nil), []string{"member-1", "member-2"}
 		records := []SubmissionInput{newRecord("0", both...), newRecord("1", both...), newRecord("2", recipient), newRecord("3", both...)}
 		h.submitSingly(records...)
-		testutil.RequireEqual(t, "rounds", h.drainQueue(), 4)
+		testutil.RequireEqual(t, "rounds", h.drainQueue(), 1)
 		h.expectInboxesInOrder(records, 3)
 	}
 }
 
-// Records 0, 20 and 40 compress each other. Without record 20, the others need two packs, and
-// the second cancellation replaces the first of those.
+// Records 0, 20 and 40 compress each other. Without record 20, the others need more entries.
 func TestCancellationsKeepTheOrderOfASplitPack(t *testing.T) {
 	h, attachment := newArchiveHarness(t), newIncompressibleRecord(255, 6000).Body
 	var records []SubmissionInput
@@ -131,13 +136,12 @@ func TestCancellationsKeepTheOrderOfASplitPack(t *testing.T) {
 		}
 	}
 	ids := h.submitAll(records...)
-	packCount := len(h.writer.queue.requests)
 	for _, index := range []int{20, 5} {
 		must.Get(h.writer.Cancel(ids[index]))
 		h.advanceWriter()
 		records = slices.Delete(records, index, index+1)
 	}
-	testutil.RequireEqual(t, "queued requests, with one more pack and four tombstones", len(h.writer.queue.requests), packCount+5)
+	testutil.RequireEqual(t, "queued records and tombstones", h.writer.GetQueuedCount(), 70)
 	h.drainQueue()
 	h.expectInbox(h.chain.Members[1], records...)
 }

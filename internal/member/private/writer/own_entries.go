@@ -13,19 +13,19 @@ import (
 // FindOwnEntries returns this member's entries in block that the scan of sent records
 // cannot recognize by itself: the public ones, and those of migrated records.
 func (l *lister) FindOwnEntries(block *ledger.Block) ([]archive.OwnEntry, error) {
-	items, err := l.outbox.FindUnaddressedItems(block)
+	items, err := l.outbox.FindUnaddressedRequests(block)
 	var entries []archive.OwnEntry
 	for _, index := range slices.Sorted(maps.Keys(items)) {
 		item, entry := items[index], &block.Entries[index]
 		isPublic := item.Fingerprint == outbox.ComputePublicFingerprint(entry.Payload)
-		entries = append(entries, archive.OwnEntry{Index: index, IsPublic: isPublic, KeySeed: findKeySeed(item.Request, entry.ID())})
+		entries = append(entries, archive.OwnEntry{Index: index, IsPublic: isPublic, KeySeed: findKeySeed(item, entry.ID())})
 	}
 	return entries, err
 }
 
 // HadRecordAtStart reports whether the submission of the saved record id precedes this process.
 func (l *lister) HadRecordAtStart(id ledger.Hash) (bool, error) {
-	item, err := l.outbox.FindItem(id)
+	item, err := l.outbox.FindRequest(id)
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
@@ -45,11 +45,11 @@ func (w *Writer) DescribeLoss() (firstHeight uint64, mayBeMoved bool) {
 }
 
 // CreateLog makes the outbox durable although it has no submission.
-func (w *Writer) CreateLog() error { return w.outbox.Append(nil) }
+func (w *Writer) CreateLog() error { return w.outbox.Append(0) }
 
 // HasRecord reports whether the outbox has the submission of the saved record id.
 func (w *Writer) HasRecord(id ledger.Hash) (bool, error) {
-	_, err := w.outbox.FindItem(id)
+	_, err := w.outbox.FindRequest(id)
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}

@@ -1,255 +1,193 @@
 package writer
 
 import (
-	"cmp"
-	"fmt"
+	"maps"
 	"slices"
-	"unique"
 
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
 
-// An ordering key has one request in flight, and a member has few writes. Single records that
-// wait for either are therefore sealed as packs of one, whose IDs do not depend on their entries,
-// and merged once they are next to be sent.
+type entryState uint8
 
 const (
-	// maxMergedRequestCount bounds the requests that one merge reads.
-	maxMergedRequestCount = 64
-	// maxMergedEntryCount is the size above which a record gains too little from a pack.
-	maxMergedEntryCount = ledger.MaxWriteCount / 2
-	// mergeDeadlinePercent is the part of a round after which no pack is merged again. A
-	// merge withdraws it for one fsync, and must end before the take.
-	mergeDeadlinePercent = 85
+	entryUnsent entryState = iota // possibly offered in the mailbox
+	entryInFlight
+	entryCertified
 )
 
-// packGroup is equal for the requests that may be merged, if their order allows it.
-type packGroup struct {
-	recipients  string
-	isUnordered bool
+// pack is a list of entries that may be sent in parallel: sealed records, or the entry of one other request.
+// It exists only in memory. If anything about it must change, it is dissolved and its requests are packed again.
+type pack struct {
+	// requests is in the order of submission, and empty for a pack that only fills a hole.
+	requests []*request
+	// isLastCopy tells for each request whether the pack completes it. The planner forms the last copy
+	// only once all others are saved.
+	isLastCopy []bool
+	// recipients is sorted, and orders has an element for each.
+	recipients []string
+	orders     []seal.Order
+	// keysHash covers the public keys with which the entries were sealed.
+	keysHash ledger.Hash
+	entries  []outbox.Entry
+	states   []entryState
+	priority priority
+	// arrival describes the pack's entries to the hold rule, which counts them once isTaken.
+	arrival hold.Arrival
+
+	remainingCount, inFlightCount int
+	// firstHeight is the lowest height of its certified entries, and lastEntryID the latest of them.
+	firstHeight  uint64
+	lastEntryID  ledger.Hash
+	lastLocation outbox.Location
+	// isTaken means that the pack has had an attempt. isObsolete means that its keys or its term have ended.
+	isTaken, isObsolete bool
+	// keepsHole means that the pack is sealed without its order, and only reserves that position.
+	// Without requests, it ends the run by opening another.
+	keepsHole bool
 }
 
-// sealSingleRecord seals the only submission of a call, in the form that its queue needs.
-func (b *intakeBatch) sealSingleRecord(template *outbox.Request, p parties, policy noncePolicy) ([]*outbox.Request, error) {
-	sealed, err := b.sealer.sealSubmissions(template, p, policy)
-	if err != nil {
-		return nil, err
-	}
-	submission, entryCount := &template.Submissions[0], len(sealed[0].Entries)
-	// Only the archive finds a merged record after the restore of an older outbox.
-	if entryCount > maxMergedEntryCount || b.coverage.sent.getOpened == nil {
-		return sealed, nil
-	}
-	sharedKeys := b.outbox.ListSharedKeys(template.Submissions, template.Recipients)
-	isPacked := b.hasConcurrentCall(sharedKeys) || b.sender.hasBacklog(sharedKeys, entryCount)
-	if hasIdempotencyKey(submission) { // The repetition of a cancelled record keeps its ID.
-		hasOtherForm, _ := b.tracker.hasTombstoneKey(computeTombstoneKey(submission, !isPacked))
-		isPacked = isPacked != hasOtherForm
-	}
-	if !isPacked {
-		return sealed, nil
-	}
-	template.Kind = outbox.KindPack
-	return b.sealer.sealSubmissions(template, p, policy)
+// entry names one entry of a pack. The zero value is a decoy.
+type entry struct {
+	pack  *pack
+	index int
 }
 
-// countCall adds delta to the number of running calls of Submit with each of sharedKeys.
-func (in *intake) countCall(sharedKeys []uint64, delta int) {
-	in.callMutex.Lock()
-	defer in.callMutex.Unlock()
-	for _, key := range sharedKeys {
-		in.callCounts[key] += delta
-		if in.callCounts[key] == 0 {
-			delete(in.callCounts, key)
+// getMask returns the recipients of r that get it with p.
+func (p *pack) getMask(r *request) recipientMask {
+	if len(p.recipients) == 0 {
+		return r.getFullMask()
+	}
+	return r.computeMask(func(name string) bool { return slices.Contains(p.recipients, name) })
+}
+
+// isSendable reports whether p may have a further attempt.
+func (p *pack) isSendable() bool {
+	return !p.isObsolete && !slices.ContainsFunc(p.requests, func(r *request) bool { return r.stage != stageReady })
+}
+
+// isStale reports whether p can never be sendable again. A cancellation may yet turn out to be too late.
+func (p *pack) isStale() bool {
+	return p.isObsolete || slices.ContainsFunc(p.requests, func(r *request) bool { return r.stage != stageReady && r.stage != stageStopping })
+}
+
+func (p *pack) getFirstSequence() uint64 {
+	if len(p.requests) == 0 {
+		return 0
+	}
+	return p.requests[0].sequence
+}
+
+func (q *queue) updatePositions(p *pack, state positionState) {
+	value := position{}
+	if state == positionPacked || state == positionSaved && !p.keepsHole {
+		value = position{sequence: p.getFirstSequence(), entryCount: uint8(len(p.entries)), state: state}
+	}
+	for index, name := range p.recipients {
+		q.runs.updatePosition(name, p.orders[index], value)
+		if r := q.runs[name]; state == positionSaved && p.keepsHole && len(p.requests) == 0 && r != nil && r.id == p.orders[index].Run {
+			delete(q.runs, name)
 		}
 	}
 }
 
-func (in *intake) hasConcurrentCall(sharedKeys []uint64) bool {
-	in.callMutex.Lock()
-	defer in.callMutex.Unlock()
-	return slices.ContainsFunc(sharedKeys, func(key uint64) bool { return in.callCounts[key] > 1 })
+// addPack takes the requests of p out of the lanes of its recipients.
+func (q *queue) addPack(p *pack) {
+	q.packs = append(q.packs, p)
+	for index, added := range p.entries {
+		q.packEntries[shortID(added.ID[:])] = entry{p, index}
+	}
+	for _, r := range p.requests {
+		r.packs = append(r.packs, p)
+		q.updateMasks(r, 0)
+	}
+	q.updatePositions(p, positionPacked)
 }
 
-// hasBacklog reports whether a new record of entryCount entries would be saved sooner in a pack.
-// Without sharedKeys, that is so once the unsent entries exceed the writes of a round. Records
-// of several entries start at half of that, to leave writes for their pack.
-func (s *sender) hasBacklog(sharedKeys []uint64, entryCount int) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(sharedKeys) > 0 {
-		return slices.ContainsFunc(sharedKeys, func(key uint64) bool { return len(s.queue.lists[key]) > 0 })
+// removePack reverses addPack, except that the recipients of a complete pack keep their copies.
+func (q *queue) removePack(p *pack) {
+	isOther := func(other *pack) bool { return other == p }
+	q.packs = slices.DeleteFunc(q.packs, isOther)
+	for _, removed := range p.entries {
+		delete(q.packEntries, shortID(removed.ID[:]))
 	}
-	limit := ledger.MaxWriteCount / min(entryCount, 2)
-	for _, r := range s.queue.eligible[prioritySingle] {
-		entryCount += int(r.remainingCount - r.inFlightCount)
-		if entryCount > limit {
-			return true
+	state := positionHole
+	if p.remainingCount == 0 {
+		state = positionSaved
+	}
+	for _, r := range p.requests {
+		r.packs = slices.DeleteFunc(r.packs, isOther)
+		if r.stage != stageFinished && state == positionSaved {
+			q.updateMasks(r, p.getMask(r))
+		} else if r.stage != stageFinished {
+			q.updateMasks(r, 0)
 		}
 	}
-	return false
+	q.updatePositions(p, state)
 }
 
-// isMergeable reports whether all entries of r could be offered now, and may be replaced.
-func (s *sender) isMergeable(r *request) bool {
-	return r.packGroup != unique.Handle[packGroup]{} && s.isScanned(r) && s.isVerified(r) && r.inFlightCount == 0 && int(r.remainingCount) == len(r.states)
+// dissolvePack removes a pack that is incomplete, not offered and not in flight.
+func (q *queue) dissolvePack(p *pack) {
+	if p.isTaken {
+		q.rule.WithdrawEntries(p.arrival.Queue, p.arrival.Round, p.remainingCount)
+	}
+	for _, r := range p.requests {
+		if r.stage != stageFinished && !r.hasTokens {
+			q.rule.AddEntries(r.getArrival(r.getTokenCount()))
+			r.hasTokens = true
+		}
+	}
+	q.removePack(p)
 }
 
-// listMergeable returns head and the later requests that may join it, or nil. The hold rule has
-// released all of them, and no other request lies between them under any key.
-func (s *sender) listMergeable(head *request) (listed []*request) {
-	if !s.isMergeable(head) || head.isFull {
-		return nil
-	}
-	isUnordered, candidates, entryCount := head.packGroup.Value().isUnordered, s.queue.lists[head.orderingKeys[0]], 0
-	if isUnordered {
-		candidates = s.queue.eligible[prioritySingle]
-		candidates = candidates[slices.Index(candidates, head):]
-	}
-	for index, r := range candidates[:min(len(candidates), maxMergedRequestCount)] {
-		if isUnordered {
-			entryCount = 0 // r has its own queue in the hold rule
-		}
-		entryCount += len(r.states)
-		isAdjacent := isUnordered || slices.Equal(r.orderingKeys, head.orderingKeys) && s.queue.hasIndexInAllLists(r, index)
-		if isAdjacent && r.packGroup == head.packGroup && s.isMergeable(r) && entryCount <= s.queue.countReleased(r) {
-			listed = append(listed, r)
-		} else if !isUnordered || r == head {
-			break
+// exchangeTokens makes the hold rule count the entries of p instead of the requests that p completes.
+func (q *queue) exchangeTokens(p *pack) {
+	surplusCounts := map[hold.QueueID]int{p.arrival.Queue: -len(p.entries)}
+	for index, r := range p.requests {
+		if r.stage != stageFinished && r.hasTokens && p.isLastCopy[index] {
+			surplusCounts[r.holdQueue] += r.getTokenCount()
+			r.hasTokens = false
 		}
 	}
-	return listed
+	for _, id := range slices.Sorted(maps.Keys(surplusCounts)) {
+		if count := surplusCounts[id]; count > 0 {
+			q.rule.RemoveEntries(id, count)
+		} else if count < 0 {
+			p.arrival.Count = -count
+			q.rule.AddEntries(p.arrival)
+		}
+	}
 }
 
-// mergeJob is a list of suspended requests, and what their pack is sealed for.
-type mergeJob struct {
-	requests      []*request
-	tip           ledger.Tip
-	maxEntryCount int
-	term          uint32
+// setEntryState moves an entry that is not certified to state.
+func (q *queue) setEntryState(e entry, state entryState) {
+	p := e.pack
+	if !p.isTaken { // Another process can have certified the entry of a request that is no record.
+		p.isTaken = true
+		q.exchangeTokens(p)
+	}
+	switch p.states[e.index] {
+	case entryCertified:
+		return
+	case entryInFlight:
+		p.inFlightCount--
+	}
+	p.states[e.index] = state
+	switch state {
+	case entryInFlight:
+		p.inFlightCount++
+	case entryCertified:
+		p.remainingCount--
+		delete(q.packEntries, shortID(p.entries[e.index].ID[:]))
+		q.rule.RemoveEntries(p.arrival.Queue, 1)
+	}
 }
 
-// suspendMergeable stops the attempts of requests that should be one pack in the next round.
-// Its result is nil if there are none.
-func (s *sender) suspendMergeable() (*mergeJob, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.collectTakenOffer()
-	if s.isClosed || len(s.queue.requests) < 2 || !s.view.AllowsAttempts() {
-		return nil, nil
+// updateProgress changes the progress of all requests of p.
+func (q *queue) updateProgress(p *pack, update func(*outbox.Progress)) {
+	for _, r := range p.requests {
+		q.outbox.UpdateProgress(r.number, update)
 	}
-	configuration, writeCount := s.view.Tip.Configuration, int(s.view.Admission.Allowance)
-	writeCount, _ = s.rule.DivideWrites(writeCount, writeCount, len(s.queue.eligible[priorityBatch])+len(s.queue.eligible[priorityTombstone]))
-	isOverdue := s.getTime().Sub(s.plan.startTime) > configuration.Parameters.RoundDuration*mergeDeadlinePercent/100
-	sendable := s.listSendable(prioritySingle, writeCount+1)
-	for _, next := range sendable[:min(writeCount, len(sendable))] {
-		head := next.request
-		requests := s.listMergeable(head)
-		if len(requests) < 2 || head.packGroup.Value().isUnordered && len(sendable) <= writeCount || isOverdue && head.checks.IsMerged {
-			continue
-		}
-		for _, r := range requests {
-			s.invalidateRequest(r)
-		}
-		err := s.fillMailbox()
-		if slices.ContainsFunc(requests, func(r *request) bool { return r.inFlightCount > 0 }) || err != nil {
-			return nil, err // the take came first, and the next verification resumes the requests
-		}
-		return &mergeJob{requests, s.view.Tip, max(writeCount, len(head.states)), s.term}, nil
-	}
-	return nil, nil
-}
-
-// finishMerge removes the first mergedCount requests of job, and resumes the others.
-func (s *sender) finishMerge(job *mergeJob, mergedCount int, merged *outbox.Request) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, r := range job.requests[mergedCount:] {
-		r.checks.NextSequence = job.tip.Configuration.Sequence + 1
-	}
-	number := job.requests[0].number
-	if merged != nil {
-		number = merged.Number
-		s.queue.removeMergedRequests(job.requests[:mergedCount], len(merged.Entries))
-	}
-	err := s.updateState()
-	if head := s.queue.requests[number]; head != nil {
-		head.isFull = mergedCount < len(job.requests)
-	}
-	return err
-}
-
-// mergeRequests packs the single records that the next round can carry. After an error, the next
-// verification resumes the requests.
-func (re *reviser) mergeRequests() error {
-	if !re.mutex.TryLock() {
-		return nil // the next call does the work
-	}
-	defer re.mutex.Unlock()
-	for range ledger.MaxWriteCount {
-		job, err := re.sender.suspendMergeable()
-		if job == nil {
-			return err
-		}
-		merged, numbers, err := re.buildMergedRequest(job)
-		if merged != nil {
-			err = re.outbox.Merge(numbers, merged)
-		}
-		if err == nil {
-			err = re.sender.finishMerge(job, len(numbers), merged)
-		}
-		if err != nil {
-			return fmt.Errorf("pack queued records: %w", err)
-		}
-	}
-	return nil
-}
-
-// buildMergedRequest seals the longest prefix of job.requests that fits, and returns their
-// numbers. The result is nil unless at least two fit.
-func (re *reviser) buildMergedRequest(job *mergeJob) (merged *outbox.Request, numbers []uint64, err error) {
-	sources := make([]*outbox.Request, len(job.requests))
-	for index, r := range job.requests {
-		sources[index], err = re.outbox.ReadRequest(r.number)
-		if err != nil {
-			return nil, nil, err
-		}
-		numbers = append(numbers, r.number)
-	}
-	p, err := re.sealer.findParties(job.tip, sources[0].Recipients)
-	if err := cmp.Or(err, p.refusal); err != nil {
-		return nil, nil, err
-	}
-	p.Nonce = computeNonce(p.height)
-	for len(sources) > 1 {
-		template, entryCount := combineRequests(sources)
-		template.Checks = outbox.Checks{Term: job.term, IsNew: true, IsUnique: true, IsMerged: true, NextSequence: job.tip.Configuration.Sequence + 1}
-		merged, err := re.sealer.sealPrefix(template, template.Submissions, p, min(entryCount, job.maxEntryCount))
-		if err != nil || len(merged.Submissions) == len(template.Submissions) {
-			return merged, numbers[:len(sources)], err
-		}
-		for count := len(template.Submissions); count > len(merged.Submissions); sources = sources[:len(sources)-1] {
-			count -= len(sources[len(sources)-1].Submissions)
-		}
-	}
-	return nil, nil, nil
-}
-
-// combineRequests returns a request with the position and the round of the first source, which is
-// the oldest, and the total of their entries.
-func combineRequests(sources []*outbox.Request) (combined *outbox.Request, entryCount int) {
-	combined = deriveRequest(sources[0], nil, nil)
-	for _, source := range sources {
-		progress := &combined.Progress
-		progress.Attempts, progress.Collisions = max(progress.Attempts, source.Progress.Attempts), max(progress.Collisions, source.Progress.Collisions)
-		progress.MayBeSaved = progress.MayBeSaved || source.Progress.MayBeSaved
-		for _, submission := range source.Submissions {
-			submission.SubmittedAt = cmp.Or(submission.SubmittedAt, source.SubmittedAt)
-			combined.Submissions = append(combined.Submissions, submission)
-		}
-		entryCount += len(source.Entries)
-	}
-	slices.SortFunc(combined.Submissions, func(a, b outbox.StoredSubmission) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return combined, entryCount
 }

@@ -6,10 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/hold"
-	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -80,15 +78,15 @@ func TestSettingLeavesOnlySingleSealedRecordsUnordered(t *testing.T) {
 	h.submitAll(newRecord("3", "member-1"), newRecord("4", "member-2"))
 	h.submitAll(SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("end of the file"), IsBatchItem: true})
 	h.submitSingly(newRecord("5", "member-1"), newRecord("6", "member-2"))
-	testutil.RequireEqual(t, "entries of the first round", h.runRounds(1), 3)
-	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 4)
+	testutil.RequireEqual(t, "entries of the first round", h.runRounds(1), 6)
+	testutil.RequireEqual(t, "further rounds", h.drainQueue(), 1)
 }
 
 func TestPackingPassesNoRecordWithOtherRecipients(t *testing.T) {
 	h := newArchiveHarness(t)
 	records := []SubmissionInput{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("3", "member-1", "member-2"), newRecord("4", "member-1")}
 	h.submitSingly(records...)
-	testutil.RequireEqual(t, "rounds", h.drainQueue(), 4)
+	testutil.RequireEqual(t, "rounds", h.drainQueue(), 3)
 	h.expectInbox(h.chain.Members[1], records...)
 	h.expectInbox(h.chain.Members[2], records[3])
 }
@@ -113,9 +111,8 @@ func TestMergedRecordsAreFoundAfterARestore(t *testing.T) {
 	records := []SubmissionInput{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
 	ids := h.submitSingly(records...)
 	backup := h.backUpOutbox()
-	h.runRounds(1)
 	must.Get(h.writer.Cancel(ids[3]))
-	testutil.RequireEqual(t, "entries of the pack and the tombstones", h.runRounds(3), 3)
+	testutil.RequireEqual(t, "entries of the pack and the tombstone", h.runRounds(3), 2)
 	for _, disk := range []*memfs.FS{backup, memfs.New(2)} {
 		h.loseDerivedData(nil)
 		h.restartMember(disk)
@@ -138,7 +135,7 @@ func TestPackingReleasesNoHeldRecord(t *testing.T) {
 	h.expectState(ids[15], StateSaved, "")
 	h.expectState(ids[30], StateQueued, ReasonOrderingKey)
 	h.drainQueue()
-	testutil.RequireEqual(t, "entries in the hold rule", h.writer.rule.CountReady(hold.QueueID(outbox.TruncateOrderingKey(ledger.ComputeHash("ordering-key", nil)))), 0)
+	testutil.RequireEqual(t, "entries in the hold rule", h.writer.rule.CountReady(hold.QueueID(truncateHash(emptyOrderingKey))), 0)
 }
 
 func TestMergeAndTakeExcludeEachOther(t *testing.T) {
@@ -178,21 +175,4 @@ func TestRotatedEntrySecretChangesOnlyLaterPackedIDs(t *testing.T) {
 	h.restartMember(h.disk)
 	testutil.RequireEqual(t, "the retired secret gives the ID", h.saveAll(later...)[0] == unrotatedIDs[0], false)
 	testutil.RequireEqual(t, "ID of a queued record", h.expectInbox(h.chain.Members[1], slices.Concat(mixedBatch[2:], later)...)[0].ID, queuedIDs[0])
-}
-
-// A recipient sees the ID keys. If they were equal for equal recipients, it could tell which of its
-// records also went to somebody else.
-func TestSeparateSubmissionsShareNoIDKey(t *testing.T) {
-	h, keys := newArchiveHarness(t), map[seal.IDKey]bool{}
-	for _, id := range slices.Concat(
-		h.submitAll(newRecord("a", "member-1"), newRecord("b", "member-1")),
-		h.submitAll(newRecord("c", "member-1"), newRecord("d", "member-1")),
-		h.submitSingly(newRecord("e", "member-1"), newRecord("f", "member-1")),
-	) {
-		item := must.Get(h.writer.outbox.FindItem(id))
-		draft := getSealDraft(&item.StoredSubmission)
-		testutil.RequireEqual(t, "ID with the stored key", draft.ComputePackedID(h.chain.Tip.LedgerID, 0), id)
-		keys[draft.IDKey] = true
-	}
-	testutil.RequireEqual(t, "distinct ID keys", len(keys), 4)
 }

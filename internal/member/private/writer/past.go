@@ -3,7 +3,6 @@ package writer
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
@@ -25,10 +24,11 @@ const (
 
 // past is the result of decidePast.
 type past struct {
-	verdict verdict
-	// hasTombstone with verdictUntouched means that the cancellation came too late (withdraw.go).
+	verdict      verdict
 	hasTombstone bool
-	// saved is a certified request with only this submission, for verdictSaved.
+	// hasPartialCopy means that a pack has brought the record to some of its recipients.
+	hasPartialCopy bool
+	// saved is a certified copy of the request, for verdictSaved.
 	saved *outbox.Request
 	// reason and err, which matches ErrUnverifiable, explain verdictUnknown.
 	reason Reason
@@ -37,7 +37,7 @@ type past struct {
 	isReversible bool
 }
 
-// pastQuery decides the past of the submissions of one request. Its flags are read before any
+// pastQuery decides the past of one request. Its flags are read before any
 // lookup, so that the lookups cover at least what they claim.
 type pastQuery struct {
 	*tracker
@@ -47,21 +47,18 @@ type pastQuery struct {
 	isScanned bool
 	// isSettled is the result of areAttemptsSettled.
 	isSettled bool
-	// listKeyPeriods caches roster.listKeyPeriods for the request's recipients.
-	listKeyPeriods func() []keyPeriod
 }
 
 func (t *tracker) newPastQuery(request *outbox.Request, author uint32) *pastQuery {
 	return &pastQuery{
-		tracker: t, request: request, author: author, isSettled: t.areAttemptsSettled(request), isScanned: t.hasScannedGaps(request),
-		listKeyPeriods: sync.OnceValue(func() []keyPeriod { return t.roster.listKeyPeriods(author, request.Recipients) }),
+		tracker: t, request: request, author: author, isSettled: t.areAttemptsSettled(request.Number, request.Kind), isScanned: t.hasScannedGaps(request),
 	}
 }
 
-// areAttemptsSettled reports whether the node knows the outcome of every attempt for request that
+// areAttemptsSettled reports whether the node knows the outcome of every attempt for a request that
 // any process has made outside the gaps.
-func (t *tracker) areAttemptsSettled(request *outbox.Request) bool {
-	return t.isTermCurrent() && !t.sender.hasAttemptInFlight(request.Number) && t.sender.hasScannedOverlap(request.Kind)
+func (t *tracker) areAttemptsSettled(number uint64, kind outbox.Kind) bool {
+	return t.isTermCurrent() && !t.sender.hasAttemptInFlight(number) && t.sender.hasScannedOverlap(kind)
 }
 
 // hasScannedGaps reports whether the store and the archive have passed every block, certified or
@@ -73,7 +70,7 @@ func (t *tracker) hasScannedGaps(request *outbox.Request) bool {
 			height = tip.Height
 		}
 	}
-	return cursor.Height >= height && t.coverage.getScanStateAt(height).isCompleteFor(request.Kind) && t.roster.getTrace().isFound
+	return cursor.Height >= height && t.sender.hasRecovered(height) && t.coverage.getScanStateAt(height).isCompleteFor(request.Kind) && t.roster.getTrace().isFound
 }
 
 // isOnlyProcessAt reports whether workers would have reported another process since the block at
@@ -82,46 +79,38 @@ func (t *tracker) isOnlyProcessAt(height uint64) bool {
 	return !t.sender.getView().IsDuplicateUnknown && t.coverage.duplicateHeight.Load() <= height
 }
 
-// decidePast looks submission up under every entry secret. That it finds nothing counts only if the
+// decidePast looks the request up under every entry secret. That it finds nothing counts only if the
 // node has read all blocks that can hold it. After an error the verdict is verdictPending.
-func (q *pastQuery) decidePast(submission *outbox.StoredSubmission) (past, error) {
-	if !mayBeRepeated(submission) {
-		return past{verdict: verdictUntouched}, nil
-	}
-	isPartlySaved := q.sender.isPartlySaved(q.request.Number) // read before a withdrawal can replace the request
-	saved, savedErr := q.findSaved(submission)
+func (q *pastQuery) decidePast() (past, error) {
+	saved, savedErr := q.findSaved()
 	if saved != nil {
 		return past{verdict: verdictSaved, saved: saved}, nil
 	}
-	hasTombstone, err := q.hasTombstone(submission)
+	hasTombstone, err := q.hasTombstone()
+	hasPartialCopy, copyErr := q.hasPartialCopy()
 	_, markerErr := q.coverage.readMarkers()
 	upgradeTime, upgradeErr := q.coverage.findUpgradeTime()
-	if err := errors.Join(savedErr, err, markerErr, upgradeErr); err != nil {
+	if err := errors.Join(savedErr, err, copyErr, markerErr, upgradeErr); err != nil {
 		return past{hasTombstone: hasTombstone}, err
 	}
 	// The horizons follow the lookups, during which blocks can be pruned or their index found damaged.
-	result := q.coverage.checkHorizons(q.request, submission, upgradeTime, q.sender.getTime())
-	progress := &q.request.Progress
+	submission, progress := &q.request.Submission, &q.request.Progress
+	result := q.coverage.checkHorizons(submission, upgradeTime, q.sender.getTime())
 	result.isReversible = result.isReversible && !progress.MayBeSaved
-	if progress.MayBeSaved && result.verdict != verdictUnknown && (progress.NeedsNewEntries || hasTombstone || q.isLossSuspected()) {
+	if progress.MayBeSaved && result.verdict != verdictUnknown && (progress.MustNotBeSent || hasTombstone || q.isLossSuspected()) {
 		result = newUnscannedPast()
-	} else if q.request.Kind == outbox.KindPublic && q.keys.lacksPublicSeeds(submission) && (q.isLossSuspected() || q.hasMissedLaterKey(submission)) {
+	} else if submission.Kind == outbox.KindPublic && q.keys.lacksPublicSeeds(submission) && (q.isLossSuspected() || q.hasMissedLaterKey(submission)) {
 		result = past{verdict: verdictUnknown, reason: ReasonKeyFileReplaced, err: fmt.Errorf("%w: an earlier release queued it before a key rotation", ErrUnverifiable)}
 	}
-	result.hasTombstone = hasTombstone
-	tombstoneVerdict := verdictCancelled
-	if hasTombstone && isPartlySaved {
-		if tombstoneVerdict, err = q.decideLateCancellation(submission); err != nil {
-			return past{hasTombstone: true}, err
-		}
-	}
-	isBinding := hasTombstone && tombstoneVerdict != verdictUntouched
+	// A record that some recipients have is completed, even if a second node has cancelled it.
+	result.hasPartialCopy = hasPartialCopy
+	result.hasTombstone = hasTombstone && !result.hasPartialCopy
 	switch {
 	case result.verdict != verdictUntouched:
-	case !q.isScanned || isBinding && !q.isSettled:
+	case !q.isScanned || result.hasTombstone && !q.isSettled:
 		result.verdict = verdictPending
-	case isBinding:
-		result.verdict = tombstoneVerdict
+	case result.hasTombstone:
+		result.verdict = verdictCancelled
 	}
 	return result, nil
 }
@@ -138,7 +127,7 @@ func (t *tracker) isLossSuspected() bool {
 
 // hasMissedLaterKey reports whether the ledger had a key that is newer than the seeds of submission
 // before this term began, so that another process may have written with it.
-func (t *tracker) hasMissedLaterKey(submission *outbox.StoredSubmission) bool {
+func (t *tracker) hasMissedLaterKey(submission *outbox.Submission) bool {
 	barrierHeight, keyCount := t.coverage.barrierHeight.Load(), 0
 	t.roster.visitMemberKeys(func(member *ledger.Member, header *ledger.Header, _ bool) {
 		if (barrierHeight == 0 || header.Height <= barrierHeight) && t.roster.hasKeyOf(member) {
@@ -148,49 +137,30 @@ func (t *tracker) hasMissedLaterKey(submission *outbox.StoredSubmission) bool {
 	return keyCount > max(len(submission.Seeds), 1)
 }
 
-// mayBeRepeated is false for a submission that has random seeds and was never stored.
-func mayBeRepeated(submission *outbox.StoredSubmission) bool {
-	return hasIdempotencyKey(submission) || submission.Sequence > 0
-}
-
-// decideItemPast is decidePast for a pending item, unless this term has already decided it.
-func (t *tracker) decideItemPast(item *outbox.Item) (past, error) {
-	if !t.sender.isRequestUnresolved(item.Request.Number) {
-		return past{verdict: verdictUntouched}, nil
-	}
-	result, err := t.newPastQuery(item.Request, t.roster.getTrace().index).decidePast(&item.StoredSubmission)
-	// The block that settled the attempts may have certified an entry, which voids the tombstone.
-	if result.verdict == verdictCancelled && !t.sender.isRequestUnresolved(item.Request.Number) {
-		result.verdict = verdictPending
-	}
-	return result, err
-}
-
-// resolveItem applies to a pending or unverifiable item what the ledger and the archive already show, so that
-// no answer waits for the reviser. isCancelling means that the item has a tombstone, but may
-// still turn out to be saved.
-func (t *tracker) resolveItem(item *outbox.Item) (resolved *outbox.Item, isCancelling bool, _ error) {
-	if mayBeSavedElsewhere(item) {
-		resolved, err := t.resolveUnverifiable(item)
+// resolveRequest applies to a pending or revisable request what the ledger and the archive already show, so
+// that no answer waits for the decider. isCancelling means that it may still turn out to be saved.
+func (t *tracker) resolveRequest(stored *outbox.Request) (resolved *outbox.Request, isCancelling bool, _ error) {
+	if mayBeSavedElsewhere(stored) {
+		resolved, err := t.resolveUnverifiable(stored)
 		return resolved, false, err
 	}
-	if item.GetOutcome() != outbox.OutcomePending {
-		return item, false, nil
+	isCancelling = stored.IsCancelRequested && !stored.Progress.IsPartlySaved
+	if stored.Progress.Outcome != outbox.OutcomePending || !t.sender.isRequestUnresolved(stored.Number) {
+		return stored, isCancelling, nil
 	}
-	switch result, err := t.decideItemPast(item); result.verdict {
+	switch result, err := t.newPastQuery(stored, t.roster.getTrace().index).decidePast(); result.verdict {
 	case verdictSaved:
-		return &outbox.Item{StoredSubmission: result.saved.Submissions[0], Request: result.saved}, false, nil
+		return result.saved, false, nil
 	case verdictCancelled:
-		// An attempt that was in flight when item was read may have been certified since.
-		if latest, err := t.outbox.FindItem(item.ID); err != nil {
-			return item, true, err
-		} else if latest.GetOutcome() != outbox.OutcomePending {
-			return &latest, false, nil
+		// An attempt that was in flight when stored was read may have been certified since.
+		latest, err := t.outbox.FindRequest(stored.ID)
+		if err != nil {
+			return stored, true, err
+		} else if latest.Progress.Outcome == outbox.OutcomePending && latest.Progress.SavedMask == 0 {
+			latest.Progress.Outcome = outbox.OutcomeCancelled
 		}
-		cancelled := *item.Request
-		cancelled.Cancelled = []uint16{item.Index}
-		return &outbox.Item{StoredSubmission: item.StoredSubmission, Request: &cancelled}, false, nil
+		return latest, false, nil
 	default:
-		return item, result.hasTombstone, err
+		return stored, isCancelling || result.hasTombstone, err
 	}
 }

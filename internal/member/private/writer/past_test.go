@@ -136,7 +136,7 @@ func TestEveryCancellationGetsItsTombstone(t *testing.T) {
 		}
 	}
 	_, fullErr := h.writer.Submit([]SubmissionInput{newPublic("beyond the limit", "")})
-	testutil.RequireEqual(t, "tombstones", h.runRounds(10), 2*len(mixedBatch))
+	testutil.RequireEqual(t, "tombstones", h.runRounds(10), len(mixedBatch))
 	testutil.RequireEqual(t, "match of ErrFull", errors.Is(fullErr, ErrFull), true)
 	h.restartMember(memfs.New(2))
 	for _, batch := range batches {
@@ -172,8 +172,8 @@ func TestRestoredEntryIsFoundUnderALaterSecret(t *testing.T) {
 	id := h.submitAll(mixedBatch[0])[0]
 	backup := h.backUpOutbox()
 	stored := must.Get(h.writer.outbox.ReadRequest(1))
-	stored.Submissions[0].Origin = nil
-	h.requireSuccess(h.writer.outbox.Replace(1, []*outbox.Request{stored}))
+	stored.SeedInput, stored.Progress.CheckedSecretID = nil, 0
+	h.requireSuccess(h.writer.outbox.Replace([]*outbox.Request{stored}, nil))
 	releasedBackup := h.backUpOutbox()
 	h.changeOwnKey(false)
 	h.restartMember(memfs.New(2))
@@ -239,9 +239,11 @@ func TestRestartKeepsAPrunedIndexWhoseStartHasExpired(t *testing.T) {
 }
 
 // prepareVersion2Record returns what the release with outbox format version 2 sealed for input.
-func (h *harness) prepareVersion2Record(input SubmissionInput) (parties, seal.Draft) {
-	return must.Get(h.writer.intake.sealer.findParties(h.chain.Tip, input.Recipients)),
-		seal.Draft{Seed: must.Get(h.writer.newDraft(input)).Seeds[0], Body: input.Body}
+func (h *harness) prepareVersion2Record(input SubmissionInput) (seal.Parties, seal.Draft) {
+	periods := h.writer.sender.roster.listKeyPeriods(0, input.Recipients)
+	p := periods[len(periods)-1].Parties
+	p.AuthorSecret = h.keyring.EntrySecret
+	return p, seal.Draft{Seed: must.Get(h.writer.newSubmission(&input, h.getTime())).Seeds[0], Body: input.Body}
 }
 
 func (h *harness) saveVersion2Tombstone(id ledger.Hash) {
@@ -266,37 +268,20 @@ func TestRecordTombstonesOfFormatVersion2Cancel(t *testing.T) {
 	testutil.RequireEqual(t, "entries", h.runRounds(3), 0)
 }
 
-// loseOutboxOfResealedRecord returns the acknowledged ID of mixedBatch[2], and that in the ledger.
-func (h *harness) loseOutboxOfResealedRecord() (id, recordID ledger.Hash) {
-	id = h.submitAll(mixedBatch[2])[0]
+func TestRecordKeepsItsIDThroughRotationsAndTheLossOfTheOutbox(t *testing.T) {
+	h := newArchiveHarness(t)
+	id := h.submitAll(mixedBatch[2])[0]
 	for generation := range 2 {
 		rotated, _ := h.chain.NewMember("member-1", generation+1)
 		h.sendRound()
 		h.certifyChange(&ledger.Change{Rotate: []ledger.Member{rotated}})
 	}
 	h.drainQueue()
-	recordID = h.expectState(id, StateSaved, "").RecordID
 	h.restartMember(memfs.New(2))
-	return id, recordID
-}
-
-func TestRepetitionRestoresTheAcknowledgedIDOfAResealedRecord(t *testing.T) {
-	h := newArchiveHarness(t)
-	id, recordID := h.loseOutboxOfResealedRecord()
-	h.expectRepetition([]ledger.Hash{recordID}, mixedBatch[2])
-	h.restartMember(h.disk)
-	h.saveAll(mixedBatch[0]) // moves the record to the history
 	item := h.expectState(id, StateSaved, "")
-	testutil.RequireEqual(t, "ID in the ledger", item.RecordID, recordID)
+	testutil.RequireEqual(t, "ID in the ledger", item.RecordID, id)
 	testutil.RequireEqual(t, "body", string(item.Body), string(mixedBatch[2].Body))
-	testutil.RequireEqual(t, "ID for a search", h.writer.ResolveRecordID(id.String()), recordID)
-}
-
-func TestKnownIssueAcknowledgedIDOfAResealedRecordIsUnknownBeforeItsRepetition(t *testing.T) {
-	h := newArchiveHarness(t)
-	id, _ := h.loseOutboxOfResealedRecord()
-	_, err := h.writer.GetStatus(id)
-	testutil.ExpectFailure(t, ErrNotFound, err)
+	h.expectRepetition([]ledger.Hash{id}, mixedBatch[2])
 }
 
 var errRepetitionSent = errors.New("the repetition of a saved or cancelled request is sent")

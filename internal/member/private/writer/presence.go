@@ -1,8 +1,6 @@
 package writer
 
 import (
-	"slices"
-
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/protocol"
 )
@@ -124,19 +122,15 @@ func (s *sender) endTerm() {
 	if s.view.IsDuplicate {
 		s.exclusiveHeight = 0 // the workers may have alternated between the processes before they reported it
 	}
-	s.coverage.reopenGap(s.exclusiveHeight)
-	s.unverified = s.queue.listRequests()
-	for _, r := range slices.Concat(s.unverified, s.unqueued) {
-		r.clearChecks()
+	height := s.coverage.reopenGap(s.exclusiveHeight)
+	if !s.recovery.isDone {
+		height = min(height, s.recovery.height, s.recovery.reader.getFirstHeight()-1)
 	}
+	s.startRecovery(height, 0)
 }
 
 // isInterrupted reports whether a term has ended, and the barrier of the next is not passed.
 func (s *sender) isInterrupted() bool { return s.term > 0 && s.coverage.barrierHeight.Load() == 0 }
-
-func (r *request) clearChecks() {
-	r.checks.IsNew, r.checks.IsUnique, r.checks.NeedsGaps = false, false, true
-}
 
 func (s *sender) getTerm() uint32 {
 	s.mutex.Lock()

@@ -3,11 +3,13 @@ package writer
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
 )
@@ -41,12 +43,12 @@ type eventSequence struct {
 // TestRandomEventsKeepEveryAnswerTrue checks that no request is saved twice, that "cancelled" and
 // "saved" are true, and that the order holds, whichever events coincide.
 func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
-	for seed := range *historyCount * 3 / 2 {
+	for seed := range getHistoryCount() * 3 / 2 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &eventSequence{h: newArchiveHarness(t), generator: rand.New(rand.NewPCG(seed, 1)), statesTimes: seed%2 == 0}
 			s.h.orderSetting, s.h.retainBlocks, s.recipientKeys = nil, seed/2%2*4, newKeyring(s.h.chain.Members[1])
-			s.hasPendingRotations = seed >= *historyCount
+			s.hasPendingRotations = seed >= getHistoryCount()
 			s.h.loseDerivedData(nil)
 			s.h.restartMember(s.h.disk)
 			for range 40 {
@@ -63,6 +65,8 @@ func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
 			s.h.view.NextRound += 2 * 60 // beyond clientClockTolerance
 			s.h.runRounds(1)
 			s.addRequests(1)
+			// A node that has lost its entry secret cannot see the runs that it left open. Its next record ends them.
+			s.h.submitAll(SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("after the last event")})
 			s.h.drainQueue()
 			s.readStates()
 			if last := s.requests[len(s.requests)-1]; !last.states[StateSaved] && (s.statesTimes || last.IdempotencyKey == "") {
@@ -203,7 +207,7 @@ func (s *eventSequence) restartProcess(disk *memfs.FS, entries ...ledger.Entry) 
 
 // saveTombstones precedes the loss of an outbox, which only a saved tombstone survives.
 func (s *eventSequence) saveTombstones() {
-	for roundCount := 0; len(s.h.writer.queue.lists[tombstoneOrderingKey]) > 0; roundCount++ {
+	for roundCount := 0; s.h.hasQueuedTombstone(); roundCount++ {
 		if roundCount == 1000 {
 			s.h.t.Fatal("a tombstone is still queued")
 		}
@@ -291,4 +295,8 @@ func (s *eventSequence) checkLedger() {
 			lastPositions[r.IsPublic] = position
 		}
 	}
+}
+
+func (h *harness) hasQueuedTombstone() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(h.writer.queue.requests)), func(r *request) bool { return r.kind == outbox.KindTombstone })
 }

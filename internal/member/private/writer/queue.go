@@ -1,95 +1,40 @@
 package writer
 
 import (
-	"cmp"
-	"fmt"
+	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
-	"unique"
 
 	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
 
-// priority orders requests that have different ordering keys; the lowest goes first.
-type priority uint8
-
+// The ordering keys and hold queues that no client's key has. hold.DecoyQueue is 0.
 const (
-	prioritySingle priority = iota
-	priorityBatch
-	priorityTombstone
-	priorityCount
+	markerOrderingKey = iota + 1
+	tombstoneHoldQueue
+	fillerHoldQueue
 )
 
-const (
-	// tombstoneOrderingKey is the first of the keys that make the tombstones of one cancellation, which
-	// have consecutive numbers, leave at a time.
-	tombstoneOrderingKey = 1
-	// markerOrderingKey lets a rotation marker precede them.
-	markerOrderingKey = tombstoneOrderingKey + outbox.TombstonesPerCancellation
-)
+var emptyOrderingKey = outbox.HashOrderingKey("")
 
-type entryState uint8
+func truncateHash(hash ledger.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
-const (
-	entryUnsent entryState = iota // possibly offered in the mailbox
-	entryInFlight
-	entryCertified
-)
+// shortID is the prefix of an entry ID.
+type shortID [16]byte
 
-// request is the memory of an outbox.Request that has uncertified entries.
-type request struct {
-	number, order uint64
-	firstSequence uint64
-	// round is that of its hold.Arrival.
-	round        uint64
-	checks       outbox.Checks
-	orderingKeys []uint64
-	entryIDs     []ledger.Hash
-	states       []entryState
-	// packGroup is zero unless the request may be merged with others.
-	packGroup unique.Handle[packGroup]
-	// blockedCount counts the ordering keys that have an earlier request.
-	blockedCount                  int16
-	remainingCount, inFlightCount uint8
-	kind                          outbox.Kind
-	priority                      priority
-	isRemoved                     bool
-	// isFull means that the next request of its packGroup did not fit.
-	isFull bool
-	// isSecretMissing means that its verification ended with errSecretMissing.
-	isSecretMissing bool
-}
-
-func (r *request) countCertified() int { return len(r.states) - int(r.remainingCount) }
-
-// entry names one entry of a request. The zero value is a decoy.
-type entry struct {
-	request *request
-	index   int
-}
-
-// compareOrder is the order of submission. number only separates a request from its replacement:
-// it changes whenever a part of a pack is sealed again.
-func compareOrder(a, b *request) int {
-	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.firstSequence, b.firstSequence), cmp.Compare(a.number, b.number))
-}
-
-func comparePriority(a, b *request) int {
-	return cmp.Or(cmp.Compare(a.priority, b.priority), compareOrder(a, b))
-}
-
-// requestList is sorted by compareOrder. Changes at either end take amortized constant time.
+// requestList is a sorted list. Changes at either end take amortized constant time.
 type requestList []*request
 
-func (l requestList) insertRequest(r *request) requestList {
-	index, _ := slices.BinarySearchFunc(l, r, compareOrder)
+func (l requestList) insertRequest(r *request, compare func(a, b *request) int) requestList {
+	index, _ := slices.BinarySearchFunc(l, r, compare)
 	return slices.Insert(l, index, r)
 }
 
-func (l requestList) deleteRequest(r *request) requestList {
-	switch index, isFound := slices.BinarySearchFunc(l, r, compareOrder); {
+func (l requestList) deleteRequest(r *request, compare func(a, b *request) int) requestList {
+	switch index, isFound := slices.BinarySearchFunc(l, r, compare); {
 	case !isFound:
 		return l
 	case len(l) == 1:
@@ -103,167 +48,277 @@ func (l requestList) deleteRequest(r *request) requestList {
 	}
 }
 
-// shortID is the prefix of an entry ID.
-type shortID [16]byte
+// laneID names an ordering key or a recipient.
+type laneID struct {
+	orderingKey uint64
+	recipient   string
+}
 
-// queue holds the uncertified requests, and keeps the hold rule's counts equal to theirs.
-// A request is eligible if it is the first of each of its ordering keys.
+// queue holds the pending requests, their packs (pack.go) and their runs (runs.go), and keeps the counts
+// of the hold rule and the progress in the outbox equal to them.
+//
+// A lane lists requests that must stay in order. That of an ordering key keeps a request until it is
+// finished, which gives ledger order. That of a recipient keeps it only until it has a position in a run.
 type queue struct {
-	rule     *hold.Rule
-	requests map[uint64]*request // by number
-	entries  map[shortID]*request
-	lists    map[uint64]requestList // by ordering key
+	outbox *outbox.Outbox
+	rule   *hold.Rule
+	// orderSetting is Options.OrderRecordsWithoutKey, with its default for an upgraded outbox.
+	orderSetting *bool
+
+	requests    map[uint64]*request // by number
+	stageCounts [stageCount]int
+	// undecided lists the requests that the decider may have to examine.
+	undecided []*request
+	lanes     map[laneID]requestList
+	// eligible holds the requests with an unpacked recipient that are the first of a lane, or in none.
 	eligible [priorityCount]requestList
-	// isMarkerMissing means that only rotation markers are released.
-	isMarkerMissing bool
+	// fixedEntries has the requests that are no records by their entry IDs.
+	fixedEntries map[shortID]*request
+
+	packs       []*pack // in the order of their creation
+	packEntries map[shortID]entry
+	runs        runTable
+
+	// revokedNames and isAuthorRevoked are those of the sender's view.
+	revokedNames    map[string]bool
+	isAuthorRevoked bool
 }
 
-func newQueue(rule *hold.Rule) *queue {
-	return &queue{rule: rule, requests: map[uint64]*request{}, entries: map[shortID]*request{}, lists: map[uint64]requestList{}}
-}
-
-// newRequest registers the entries of pending with the hold rule, which must know them
-// before it sees another block. addRequest follows once they are looked up in the store.
-func (q *queue) newRequest(pending outbox.Pending) *request {
-	r := &request{
-		number: pending.Number, order: pending.Order, firstSequence: pending.FirstSequence, round: pending.Round, checks: pending.Checks, kind: pending.Kind,
-		orderingKeys: pending.OrderingKeys, entryIDs: pending.EntryIDs, states: make([]entryState, len(pending.EntryIDs)),
+func newQueue(box *outbox.Outbox, rule *hold.Rule, orderSetting *bool) *queue {
+	return &queue{
+		outbox: box, rule: rule, orderSetting: orderSetting, requests: map[uint64]*request{}, lanes: map[laneID]requestList{},
+		fixedEntries: map[shortID]*request{}, packEntries: map[shortID]entry{}, runs: loadRuns(box.GetCursor().Runs),
 	}
-	if pending.Kind == outbox.KindTombstone {
-		r.priority, r.orderingKeys = priorityTombstone, []uint64{tombstoneOrderingKey + r.number%outbox.TombstonesPerCancellation}
-		if len(r.entryIDs) > 1 {
-			r.orderingKeys[0] = markerOrderingKey
+}
+
+// addRequests queues requests in stageUnchecked. The hold rule must know them before it sees another block.
+func (q *queue) addRequests(pending []outbox.Pending) (added []*request) {
+	var arrival hold.Arrival
+	for index := range pending {
+		r := q.newRequest(&pending[index])
+		q.requests[r.number], added = r, append(added, r)
+		q.stageCounts[r.stage]++
+		q.undecided = append(q.undecided, r)
+		if r.entryID != (ledger.Hash{}) {
+			q.fixedEntries[shortID(r.entryID[:])] = r
 		}
-	} else if pending.IsBatch {
+		q.relinkRequest(r, func() {})
+		next := r.getArrival(0)
+		if next.Count = arrival.Count; next != arrival || arrival.Count+r.getTokenCount() > math.MaxInt16 {
+			q.rule.AddEntries(arrival)
+			next.Count = 0
+		}
+		arrival = r.getArrival(next.Count + r.getTokenCount())
+	}
+	q.rule.AddEntries(arrival)
+	return added
+}
+
+func (r *request) getArrival(count int) hold.Arrival {
+	return hold.Arrival{Queue: r.holdQueue, Round: r.round, Count: count, IsBatch: r.priority != prioritySingle}
+}
+
+func (q *queue) newRequest(pending *outbox.Pending) *request {
+	progress := &pending.Progress
+	r := &request{
+		number: pending.Number, sequence: pending.Sequence, round: pending.Round, uncheckedTime: pending.UncheckedTime, recipients: pending.Recipients,
+		entryID: pending.EntryID, bodySize: int32(pending.BodySize), kind: pending.Kind, stage: stageUnchecked, hasTokens: true,
+		savedMask: progress.SavedMask, packedMask: progress.SavedMask,
+		isCancelRequested: pending.IsCancelRequested, isPartlySaved: progress.IsPartlySaved, hasAttempts: progress.Attempts > 0,
+	}
+	if pending.IsBatch {
 		r.priority = priorityBatch
 	}
-	if pending.Kind == outbox.KindPack && !pending.IsBatch {
-		r.packGroup = unique.Make(packGroup{fmt.Sprintf("%q", pending.Recipients), pending.IsUnordered})
+	switch hasKey := pending.OrderingKey != (ledger.Hash{}) && pending.OrderingKey != emptyOrderingKey; {
+	case r.kind == outbox.KindTombstone:
+		r.priority, r.holdQueue = priorityTombstone, tombstoneHoldQueue
+	case r.kind == outbox.KindMarker: // Its entries are saved in order, since the last alone shows a lost secret.
+		r.priority, r.orderingKey = priorityTombstone, markerOrderingKey
+	case hasKey:
+		r.orderingKey = truncateHash(pending.OrderingKey)
+	case r.kind != outbox.KindSealed || q.orderSetting != nil && *q.orderSetting:
+		r.orderingKey = truncateHash(emptyOrderingKey)
+	case q.orderSetting == nil || pending.IsBatch:
+		r.isInRuns, r.holdQueue = true, q.selectHoldQueue(r.recipients)
+	default:
+		r.holdQueue = hold.QueueID(r.number | 1<<63)
 	}
-	for index, id := range r.entryIDs {
-		if id == (ledger.Hash{}) {
-			r.states[index] = entryCertified
-		} else {
-			r.remainingCount++
-		}
-	}
-	if !pending.Checks.IsMerged {
-		q.rule.AddEntries(hold.Arrival{Queue: r.getHoldQueue(), Round: pending.Round, Count: int(r.remainingCount), IsBatch: r.priority != prioritySingle})
+	if r.orderingKey != 0 {
+		r.holdQueue = hold.QueueID(r.orderingKey)
 	}
 	return r
 }
 
-func (r *request) getHoldQueue() hold.QueueID { return hold.QueueID(r.orderingKeys[0]) }
+// selectHoldQueue returns the queue of the longest lane, whose oldest requests the new one then releases.
+func (q *queue) selectHoldQueue(recipients []string) hold.QueueID {
+	if lane := q.getLane(q.findLongestLane(recipients)); len(lane) > 0 {
+		return lane[len(lane)-1].holdQueue
+	}
+	return hold.QueueID(truncateHash(ledger.ComputeHash("recipient-queue", []byte(recipients[0]))))
+}
 
-func (q *queue) addRequest(r *request) {
-	q.requests[r.number] = r
-	for index, id := range r.entryIDs {
-		if r.states[index] != entryCertified {
-			q.entries[shortID(id[:])] = r
+func (q *queue) getLane(recipient string) requestList { return q.lanes[laneID{recipient: recipient}] }
+
+// findLongestLane returns the first of recipients whose lane no other exceeds.
+func (q *queue) findLongestLane(recipients []string) (longest string) {
+	for index, name := range recipients {
+		if index == 0 || len(q.getLane(name)) > len(q.getLane(longest)) {
+			longest = name
 		}
 	}
-	r.blockedCount = int16(len(r.orderingKeys))
-	for _, key := range r.orderingKeys {
-		list := q.lists[key].insertRequest(r)
-		q.lists[key] = list
-		if list[0] != r {
-			continue
+	return longest
+}
+
+// listLanes returns the lanes that r belongs in.
+func (r *request) listLanes() (lanes []laneID) {
+	switch {
+	case r.stage == stageFinished:
+	case r.orderingKey != 0:
+		lanes = append(lanes, laneID{orderingKey: r.orderingKey})
+	case r.isInRuns:
+		for _, name := range r.selectRecipients(r.getUnpackedMask()) {
+			lanes = append(lanes, laneID{recipient: name})
 		}
-		q.addBlockedCount(r, -1)
-		if len(list) > 1 { // r replaces an earlier request
-			q.addBlockedCount(list[1], 1)
+	}
+	return lanes
+}
+
+// relinkRequest applies a change of r's masks, or its end, to the lanes and to eligible.
+func (q *queue) relinkRequest(r *request, change func()) {
+	q.setEligible(r, false) // The change can alter its urgency.
+	previousLanes := r.listLanes()
+	change()
+	lanes := r.listLanes()
+	for _, id := range previousLanes {
+		if !slices.Contains(lanes, id) {
+			q.storeLane(id, q.lanes[id].deleteRequest(r, compareSequences))
 		}
+	}
+	for _, id := range lanes {
+		if _, isListed := slices.BinarySearchFunc(q.lanes[id], r, compareSequences); !isListed {
+			q.storeLane(id, q.lanes[id].insertRequest(r, compareSequences))
+		}
+	}
+	q.updateEligibility(r)
+}
+
+// storeLane follows the insertion or the deletion of one request.
+func (q *queue) storeLane(id laneID, lane requestList) {
+	q.lanes[id] = lane
+	if len(lane) == 0 {
+		delete(q.lanes, id)
+	}
+	for _, r := range lane[:min(len(lane), 2)] {
+		q.updateEligibility(r)
 	}
 }
 
-func (q *queue) addBlockedCount(r *request, count int16) {
-	r.blockedCount += count
-	if list := &q.eligible[r.priority]; r.blockedCount == 0 {
-		*list = list.insertRequest(r)
+func (q *queue) isFirstInLane(r *request, id laneID) bool {
+	lane := q.lanes[id]
+	return len(lane) > 0 && lane[0] == r
+}
+
+func (q *queue) updateEligibility(r *request) {
+	lanes := r.listLanes()
+	isFirst := len(lanes) == 0 || slices.ContainsFunc(lanes, func(id laneID) bool { return q.isFirstInLane(r, id) })
+	q.setEligible(r, r.stage != stageFinished && r.getUnpackedMask() != 0 && isFirst)
+}
+
+func (q *queue) setEligible(r *request, isEligible bool) {
+	switch list := &q.eligible[r.priority]; {
+	case isEligible == r.isEligible:
+	case isEligible:
+		*list = list.insertRequest(r, compareUrgency)
+	default:
+		*list = list.deleteRequest(r, compareUrgency)
+	}
+	r.isEligible = isEligible
+}
+
+// updateMasks adds savedMask to the saved recipients of r, and follows every change of its packs.
+func (q *queue) updateMasks(r *request, savedMask recipientMask) {
+	if r.savedMask|savedMask == r.getFullMask() { // Two processes have split r. It still needs a last copy.
+		savedMask = 0
+	}
+	q.relinkRequest(r, func() {
+		r.savedMask |= savedMask
+		r.packedMask = r.savedMask
+		for _, p := range r.packs {
+			r.packedMask |= p.getMask(r)
+		}
+	})
+	if savedMask != 0 {
+		q.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.SavedMask = r.savedMask })
+	}
+}
+
+// setStage moves a request that is not finished to next.
+func (q *queue) setStage(r *request, next stage) {
+	if r.stage == stageFinished || r.stage == next {
+		return
+	}
+	q.stageCounts[r.stage]--
+	q.stageCounts[next]++
+	switch next {
+	case stageUnchecked:
+		q.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.CheckedSecretID = 0 })
+		fallthrough
+	case stageStopping:
+		q.undecided = append(q.undecided, r)
+	case stageFinished:
+		q.relinkRequest(r, func() { r.stage = stageFinished })
+		delete(q.requests, r.number)
+		delete(q.fixedEntries, shortID(r.entryID[:]))
+		if r.hasTokens {
+			q.rule.WithdrawEntries(r.holdQueue, r.round, r.getTokenCount())
+		}
+	default:
+	}
+	r.stage = next
+}
+
+// resumeRequest follows the finding that no other process has saved or cancelled r.
+func (q *queue) resumeRequest(r *request) {
+	if r.isCancelling() || q.isAuthorRevoked || q.getRevokedMask(r) != 0 {
+		q.setStage(r, stageStopping)
 	} else {
-		*list = list.deleteRequest(r)
+		q.setStage(r, stageReady)
 	}
 }
 
-// setState moves an entry that is not certified to state.
-func (q *queue) setState(e entry, state entryState) {
-	r := e.request
-	switch r.states[e.index] {
-	case entryCertified:
-		return
-	case entryInFlight:
-		r.inFlightCount--
+// getRevokedMask returns the revoked recipients that lack r.
+func (q *queue) getRevokedMask(r *request) recipientMask {
+	return r.computeMask(func(name string) bool { return q.revokedNames[name] }) &^ r.savedMask
+}
+
+// markPartlySaved records that a recipient can have a part of r, which voids its cancellation.
+func (q *queue) markPartlySaved(r *request) {
+	if !r.isPartlySaved {
+		r.isPartlySaved = true
+		q.outbox.UpdateProgress(r.number, func(p *outbox.Progress) { p.IsPartlySaved = true })
 	}
-	r.states[e.index] = state
-	switch state {
-	case entryInFlight:
-		r.inFlightCount++
-	case entryCertified:
-		r.remainingCount--
-		delete(q.entries, shortID(r.entryIDs[e.index][:]))
-		q.rule.RemoveEntries(r.getHoldQueue(), 1)
-		if r.remainingCount == 0 {
-			q.removeRequest(r)
+}
+
+// listRequests returns the requests in one of stages, in the order of submission.
+func (q *queue) listRequests(stages ...stage) []*request {
+	if !slices.ContainsFunc(stages, func(s stage) bool { return q.stageCounts[s] > 0 }) {
+		return nil
+	}
+	listed := slices.DeleteFunc(slices.Collect(maps.Values(q.requests)), func(r *request) bool { return !slices.Contains(stages, r.stage) })
+	slices.SortFunc(listed, compareSequences)
+	return listed
+}
+
+// applyRoster stops the requests that a revocation in configuration concerns.
+func (q *queue) applyRoster(configuration *ledger.Configuration, isAuthorRevoked bool) {
+	q.revokedNames, q.isAuthorRevoked = map[string]bool{}, isAuthorRevoked
+	for index := range configuration.Members {
+		if member := &configuration.Members[index]; member.Revoked {
+			_, isMember := configuration.FindMemberByName(member.Name)
+			q.revokedNames[member.Name] = !isMember
 		}
 	}
-}
-
-// removeRequest drops a request that was added, and releases its ordering keys.
-func (q *queue) removeRequest(r *request) {
-	if r.isRemoved {
-		return
+	for _, r := range q.listRequests(stageReady) {
+		q.resumeRequest(r)
 	}
-	r.isRemoved = true
-	delete(q.requests, r.number)
-	for _, id := range r.entryIDs {
-		delete(q.entries, shortID(id[:]))
-	}
-	q.rule.WithdrawEntries(r.getHoldQueue(), r.round, int(r.remainingCount))
-	q.addBlockedCount(r, 1)
-	for _, key := range r.orderingKeys {
-		wasFirst := q.lists[key][0] == r
-		list := q.lists[key].deleteRequest(r)
-		q.lists[key] = list
-		if len(list) == 0 {
-			delete(q.lists, key)
-		} else if wasFirst {
-			q.addBlockedCount(list[0], -1)
-		}
-	}
-}
-
-// removeMergedRequests drops requests that a pack of entryCount entries replaces. The pack takes
-// over their debts, of which the hold rule loses those of the entries that packing has saved.
-func (q *queue) removeMergedRequests(requests []*request, entryCount int) {
-	holdQueue, surplusCount := requests[0].getHoldQueue(), -entryCount
-	for _, r := range requests {
-		holdQueue, surplusCount = min(holdQueue, r.getHoldQueue()), surplusCount+int(r.remainingCount)
-	}
-	for _, r := range requests {
-		q.rule.MoveEntries(r.getHoldQueue(), holdQueue)
-		r.remainingCount = 0
-		q.removeRequest(r)
-	}
-	q.rule.RemoveEntries(holdQueue, surplusCount)
-}
-
-// hasIndexInAllLists reports whether exactly index requests precede r under each of its keys.
-func (q *queue) hasIndexInAllLists(r *request, index int) bool {
-	return !slices.ContainsFunc(r.orderingKeys, func(key uint64) bool { return index >= len(q.lists[key]) || q.lists[key][index] != r })
-}
-
-// countReleased returns how many more entries of an eligible request the hold rule allows.
-func (q *queue) countReleased(r *request) int {
-	// A marker's entries are saved in order, since its retirement entry alone shows a lost secret.
-	// It is never held: it depends on no submission, and all of them wait for it.
-	if r.orderingKeys[0] == markerOrderingKey {
-		return 1 - int(r.inFlightCount)
-	} else if q.isMarkerMissing {
-		return 0
-	}
-	return q.rule.CountReady(r.getHoldQueue()) - int(r.inFlightCount)
-}
-
-func (q *queue) listRequests() []*request {
-	return slices.SortedFunc(maps.Values(q.requests), comparePriority)
 }

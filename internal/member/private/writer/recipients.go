@@ -17,7 +17,7 @@ import (
 )
 
 // recipientTest reports whether a submission is known to be sealed to one member.
-type recipientTest func(*outbox.Item) (bool, error)
+type recipientTest func(*outbox.Request) (bool, error)
 
 // newRecipientTest returns a test that accepts every submission if name is empty.
 func (l *lister) newRecipientTest(name string) recipientTest {
@@ -29,11 +29,11 @@ func (l *lister) newRecipientTest(name string) recipientTest {
 		})
 		return keys
 	})
-	return func(stored *outbox.Item) (_ bool, err error) {
-		if name == "" || stored.Request.Kind != outbox.KindMigrated || len(stored.Request.Entries) == 0 {
-			return name == "" || slices.Contains(stored.Request.Recipients, name), nil
+	return func(stored *outbox.Request) (_ bool, err error) {
+		if name == "" || stored.Kind != outbox.KindMigrated || len(stored.Entries) == 0 {
+			return name == "" || slices.Contains(stored.Recipients, name), nil
 		}
-		first := stored.Request.Entries[0]
+		first := stored.Entries[0]
 		entry := seal.Entry{KeySeed: first.KeySeed}
 		if first.Payload != nil {
 			entry.Entry = ledger.Entry{PublicKey: derivePublicKey(first.KeySeed), Payload: first.Payload}
@@ -64,7 +64,7 @@ func (l *lister) findLastMigratedSequence() (uint64, error) {
 		switch stored, err := l.outbox.FindSequence(middle); {
 		case err != nil && !errors.Is(err, ErrNotFound):
 			return 0, err
-		case err == nil && stored.Request.SubmittedAt == 0:
+		case err == nil && stored.SubmittedAt == 0:
 			low = middle
 		default:
 			high = middle - 1
@@ -76,13 +76,13 @@ func (l *lister) findLastMigratedSequence() (uint64, error) {
 
 // listMigratedItems yields the submissions from format version 1 that filter selects without its recipient.
 func (l *lister) listMigratedItems(filter outbox.Filter, cursor uint64, isDescending bool) storedSequence {
-	return func(yield func(outbox.Item, error) bool) {
+	return func(yield func(*outbox.Request, error) bool) {
 		last, err := l.findLastMigratedSequence()
 		if err != nil {
-			yield(outbox.Item{}, err)
+			yield(nil, err)
 		} else if last > 0 {
 			filter.Recipient, filter.EndSequence = "", min(last+1, cmp.Or(filter.EndSequence, last+1))
-			l.outbox.ListItems(filter, cursor, isDescending)(yield)
+			l.outbox.ListRequests(filter, cursor, isDescending)(yield)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
 // The attacker has the author's key file from before a rotation, and guesses the whole request.
@@ -21,8 +22,8 @@ func TestDisclosureAndRetiredKeyConfirmNoRecipient(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			attacker := newHarness(t)
-			guess := must.Get(attacker.writer.outbox.FindItem(attacker.submitAll(submissions...)[0]))
-			draft := getSealDraft(&guess.StoredSubmission)
+			guess := must.Get(attacker.writer.outbox.FindRequest(attacker.submitAll(submissions...)[0]))
+			record := guess.GetRecord()
 			for _, isRotated := range []bool{false, true} {
 				author := newArchiveHarness(t)
 				if isRotated {
@@ -36,10 +37,16 @@ func TestDisclosureAndRetiredKeyConfirmNoRecipient(t *testing.T) {
 				author.requireSuccess(json.Unmarshal(file.Bytes(), &parsed))
 				message := parsed.Messages[0]
 				visible := message.Records[0].RequestTag
-				for index, entry := range message.Entries {
-					visible = slices.Concat(visible, seal.OpenEntryLayer(ledgerID, entry.Entry, seal.Key(message.Keys[index])).Plaintext[:])
+				if keys := message.Keys; len(keys[0]) > len(seal.Key{}) { // It shows the data of all entries.
+					var entries []ledger.Entry
+					var dataKeys []seal.Key
+					for index, entry := range message.Entries {
+						entries, dataKeys = append(entries, entry.Entry), append(dataKeys, seal.Key(keys[index][len(seal.Key{}):]))
+					}
+					opened := must.Get(seal.OpenDisclosedPack(ledgerID, 0, entries, dataKeys)).Records[0]
+					visible = slices.Concat(visible, opened.Tag[:], opened.IDSalt[:])
 				}
-				isConfirmed := bytes.Contains(visible, draft.Tag[:]) || draft.ComputePackedID(ledgerID, 0) == id
+				isConfirmed := bytes.Contains(visible, record.Tag[:]) || record.ComputeID(ledgerID, 0) == id
 				testutil.RequireEqual(t, "the first key file confirms the guess", isConfirmed, !isRotated)
 			}
 		})

@@ -13,10 +13,11 @@ import (
 
 // roster reads the history of the members' keys from the stored configurations.
 type roster struct {
-	genesis *ledger.Genesis
-	store   *store.Store
-	keyring *config.Keyring
-	trace   atomic.Pointer[rosterTrace]
+	genesis  *ledger.Genesis
+	ledgerID ledger.Hash
+	store    *store.Store
+	keyring  *config.Keyring
+	trace    atomic.Pointer[rosterTrace]
 }
 
 // rosterTrace is what the stored configurations tell about this member.

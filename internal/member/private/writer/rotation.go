@@ -6,7 +6,6 @@ package writer
 // one under each secret. Neither depends on a submission.
 
 import (
-	"math"
 	"slices"
 
 	"meridian.example/meridian/internal/member/mailbox"
@@ -304,10 +303,10 @@ func (w *Writer) queueMarker(view *mailbox.View, secretIndex int) error {
 	}
 	marker := c.selectMarker(state, secretIndex)
 	defer w.refreshState()
-	return w.outbox.Append([]*outbox.Request{{
-		Kind: outbox.KindTombstone, Entries: []outbox.Entry{c.keys.deriveRetirement(marker), c.keys.deriveSuccession(marker)}, Round: view.NextRound,
-		Checks: outbox.Checks{IsUnique: true, NextSequence: math.MaxUint64},
-	}})
+	submission := outbox.Submission{Kind: outbox.KindMarker, Round: view.NextRound}
+	return w.outbox.Append(0,
+		&outbox.Request{Submission: submission, Entries: []outbox.Entry{c.keys.deriveSuccession(marker)}},
+		&outbox.Request{Submission: submission, Entries: []outbox.Entry{c.keys.deriveRetirement(marker)}})
 }
 
 // selectMarker returns a variant that state lacks, unless it has all. If unreadable blocks may hold
@@ -330,11 +329,11 @@ func (c *coverageMap) selectMarker(state *markerState, secretIndex int) rotation
 func (s *sender) setMarkerMissing(isMissing bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue.isMarkerMissing = isMissing
+	s.isMarkerMissing = isMissing
 }
 
 func (s *sender) hasQueuedMarker() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.queue.lists[markerOrderingKey]) > 0
+	return len(s.queue.lanes[laneID{orderingKey: markerOrderingKey}]) > 0
 }

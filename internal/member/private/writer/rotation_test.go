@@ -94,7 +94,7 @@ func TestRotationMarkersPrecedeAllEntriesAndAreSavedOnce(t *testing.T) {
 		h.certifyRound(h.expectRound(string(keys.deriveSuccession(marker).Payload))...)
 		h.certifyRound(h.expectRound(string(keys.deriveRetirement(marker).Payload))...)
 	}
-	testutil.RequireEqual(t, "entries after the markers", h.runRounds(10), 4)
+	testutil.RequireEqual(t, "entries after the markers", h.runRounds(10), 3)
 	h.pruneBlocks()
 	h.restartWithLossDetection(h.disk)
 	testutil.RequireEqual(t, "entries after a restart", h.runRounds(5), 0)

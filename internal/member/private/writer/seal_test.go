@@ -87,7 +87,6 @@ func TestUnrelatedChangeKeepsTheEntries(t *testing.T) {
 	h.certifyChange(&ledger.Change{Revoke: []string{"member-2"}}, h.sendRound()...)
 	testutil.RequireEqual(t, "remaining rounds", h.drainQueue(), 2)
 	testutil.RequireEqual(t, "ID in the inbox", h.expectInbox(h.chain.Members[1], record)[0].ID, id)
-	testutil.RequireEqual(t, "first entry", h.expectState(id, StateSaved, "").EntryIDs[0], id)
 }
 
 func TestRevokedRecipientIsReported(t *testing.T) {

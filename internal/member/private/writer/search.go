@@ -33,7 +33,7 @@ func (s *selection) getArchiveQuery() archive.Query {
 // searchArchive yields, by sequence, the submissions whose archived records match. The archive is
 // in ledger order, so frequent matches are sorted one outbox.Span at a time.
 func (l *lister) searchArchive(ctx context.Context, s *selection) storedSequence {
-	return func(yield func(outbox.Item, error) bool) {
+	return func(yield func(*outbox.Request, error) bool) {
 		sent, _ := l.getSearchedArchive(s.State)
 		if sent == nil {
 			return
@@ -101,8 +101,8 @@ type submissionReference struct {
 func (l *lister) readSubmissions(s *selection, references []submissionReference, err error) storedSequence {
 	references = slices.DeleteFunc(references, func(reference submissionReference) bool { return !s.isAfterCursor(reference.sequence) })
 	slices.SortFunc(references, func(a, b submissionReference) int { return cmp.Compare(a.sequence, b.sequence) })
-	return sequence.FilterMap(sequence.FromSlice(slices.Compact(references), s.IsDescending, err), func(reference submissionReference) (outbox.Item, bool, error) {
-		stored, err := l.outbox.FindItem(reference.id)
+	return sequence.FilterMap(sequence.FromSlice(slices.Compact(references), s.IsDescending, err), func(reference submissionReference) (*outbox.Request, bool, error) {
+		stored, err := l.outbox.FindRequest(reference.id)
 		return stored, true, err
 	})
 }
@@ -126,7 +126,7 @@ func (l *lister) mergeArchiveOnlyRecords(ctx context.Context, s *selection, subm
 			return true
 		}
 		for record, err := range l.listPossiblyLostRecords(ctx, s) {
-			var submission outbox.Item
+			var submission *outbox.Request
 			var isStored bool
 			if err == nil {
 				submission, isStored, err = s.findSubmission(record.ID)
@@ -172,8 +172,8 @@ func (l *lister) countMatches(ctx context.Context, s *selection) (int, error) {
 	if sent == nil || s.Recipient != "" {
 		return sequence.Count(l.selectItems(ctx, s))
 	}
-	unarchived := sequence.FilterMap(l.listUnindexedItems(ctx, s), func(stored outbox.Item) (outbox.Item, bool, error) {
-		record, isArchived, err := l.tracker.findArchivedRecord(&stored)
+	unarchived := sequence.FilterMap(l.listUnindexedItems(ctx, s), func(stored *outbox.Request) (*outbox.Request, bool, error) {
+		record, isArchived, err := l.tracker.findArchivedRecord(stored)
 		return stored, !isArchived || record.Cursor.Height > archivedHeight, err
 	})
 	storedCount, err := sequence.Count(l.matchItems(ctx, s, unarchived))

@@ -20,7 +20,7 @@ func TestKnownIssueSearchByRecipientLooksUpEveryMatchOfItsText(t *testing.T) {
 	h.saveRecords(bodies...)
 	s := must.Get(h.writer.newSelection(t.Context(), Filter{Query: "event", Recipient: "member-3"}))
 	findSubmission, lookupCount := s.findSubmission, 0
-	s.findSubmission = func(id ledger.Hash) (outbox.Item, bool, error) {
+	s.findSubmission = func(id ledger.Hash) (*outbox.Request, bool, error) {
 		lookupCount++
 		return findSubmission(id)
 	}

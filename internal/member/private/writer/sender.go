@@ -24,6 +24,8 @@ type sender struct {
 	coverage *coverageMap
 	getTime  func() time.Time
 	counters counters
+	// loadedSequence is the last submission of earlier processes.
+	loadedSequence uint64
 
 	// mutex guards the remaining fields. It is never held during an fsync.
 	mutex     sync.Mutex
@@ -33,16 +35,17 @@ type sender struct {
 	rule      *hold.Rule
 	decoys    *hold.DecoySource // nil only in tests
 
-	// unqueued holds durable requests that are not yet looked up in the store.
-	unqueued []*request
-	// No entry of queue is in a block at or below scannedHeight.
+	// No entry of queue is in a block at or below scannedHeight, except those of unlocated.
 	queue         *queue
+	unlocated     []*request
 	scannedHeight uint64
+	recovery      recovery
+	// isMarkerMissing means that only rotation markers are sent.
+	isMarkerMissing bool
 	// recentHeight is the latest height that was scanned, possibly beyond a gap of the view.
 	recentHeight uint64
-	// unverified lists the requests that verifyRequests has yet to examine.
-	unverified []*request
-	// unstoredHeights has one height per certified entry that the store lacks.
+	recentPacks  recentPacks
+	// unstoredHeights has one height per certified request that the store lacks.
 	unstoredHeights []uint64
 	// tombstoneIDs holds the tombstones that this process has queued, which the store may lack.
 	tombstoneIDs map[shortID]bool
@@ -56,19 +59,23 @@ type sender struct {
 }
 
 // loadRequests completes a sender whose dependencies are set.
-func (s *sender) loadRequests(seed [32]byte) {
+func (s *sender) loadRequests(seed [32]byte, orderSetting *bool) {
 	cursor := s.outbox.GetCursor()
 	s.view, s.generator = mailbox.View{Tip: s.store.Tip()}, rand.New(rand.NewChaCha8(seed))
 	s.decoys, s.rule = hold.NewDecoySource(s.generator), hold.NewRule(s.generator, cursor.Hold)
-	s.queue, s.tombstoneIDs, s.pausedHeight = newQueue(s.rule), map[shortID]bool{}, cursor.PausedHeight
+	s.queue, s.tombstoneIDs, s.pausedHeight = newQueue(s.outbox, s.rule, orderSetting), map[shortID]bool{}, cursor.PausedHeight
 	for _, id := range s.outbox.ListLoadedTombstoneIDs() {
 		s.tombstoneIDs[shortID(id[:])] = true
 	}
+	s.loadedSequence, s.scannedHeight = s.outbox.GetLastSequence(), s.store.Tip().Height
+	s.queue.applyRoster(s.view.Tip.Configuration, false)
+	s.startRecovery(cursor.RecoveryHeight, cursor.RunHeight)
 	s.takePendingRequests()
 	s.skipPrunedBlocks()
 	s.publishQueuedCount()
-	if len(s.unqueued) == 0 { // a submission may precede the first Advance
-		s.outbox.SetCursor(outbox.Cursor{Height: s.store.Tip().Height, Hold: cursor.Hold, Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight})
+	if len(s.queue.requests) == 0 { // a submission may precede the first Advance
+		cursor.Height, cursor.Coverage = s.store.Tip().Height, s.coverage.getStored()
+		s.outbox.SetCursor(cursor)
 	}
 }
 
@@ -76,16 +83,17 @@ func (s *sender) loadRequests(seed [32]byte) {
 func (s *sender) applyView(view mailbox.View) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if view.Tip.Configuration.Sequence != s.view.Tip.Configuration.Sequence || view.Membership != s.view.Membership {
-		s.unverified = s.queue.listRequests()
-	}
+	hasNewRoster := view.Tip.Configuration.Hash() != s.view.Tip.Configuration.Hash() || view.Membership != s.view.Membership
 	if view.Epoch != s.view.Epoch {
 		s.attendedRound = min(s.attendedRound, view.Tip.Round)
 	}
 	if view.IsDuplicate || view.HasDuplicateReport {
 		s.coverage.duplicateHeight.Store(view.Tip.Height + 1)
 	}
-	s.view = view
+	if s.view = view; hasNewRoster {
+		s.queue.applyRoster(view.Tip.Configuration, view.Membership == mailbox.MembershipRevoked)
+		s.markRotatedPacks()
+	}
 	s.trackPresence()
 	return s.updateState()
 }
@@ -115,8 +123,11 @@ func (s *sender) updateState() error {
 	} else if v.AllowsAttempts() {
 		s.pausedHeight = 0
 	}
-	s.storeCursor()
-	return s.fillMailbox()
+	if err = s.fillMailbox(); s.dissolveStalePacks() && err == nil {
+		err = s.fillMailbox()
+	}
+	s.storeCursor() // It follows the offer, whose packs have opened runs.
+	return err
 }
 
 // storeCursor keeps the height below the blocks that may yet become a gap.
@@ -125,7 +136,9 @@ func (s *sender) storeCursor() {
 	if barrierHeight := s.coverage.barrierHeight.Load(); barrierHeight > 0 {
 		height = min(height, max(barrierHeight, s.exclusiveHeight))
 	}
-	s.outbox.SetCursor(outbox.Cursor{Height: height, Hold: s.rule.GetState(), Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight})
+	cursor := outbox.Cursor{Height: height, Hold: s.rule.GetState(), Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight, Runs: s.queue.runs.listStored()}
+	cursor.RecoveryHeight, cursor.RunHeight = s.getRecoveryHeights(max(height, s.outbox.GetCursor().Height))
+	s.outbox.SetCursor(cursor)
 }
 
 // recordPause notes that this process makes no further attempt before the next block. A later
@@ -153,7 +166,7 @@ func (s *sender) refreshState() { _ = s.lockAndUpdateState() }
 func (s *sender) locateLoadedRequests() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.unqueued) > 0 {
+	if len(s.unlocated) > 0 || s.queue.stageCounts[stageRecovering] > 0 && s.hasUnrecoveredBlocks() {
 		_ = s.updateState()
 	}
 }
@@ -170,17 +183,19 @@ func (s *sender) getWaitingReason(number uint64) Reason {
 		return ReasonPaused
 	case s.coverage.barrierHeight.Load() == 0:
 		return ReasonStarting
-	case r != nil && r.isSecretMissing:
-		return ReasonMissingKey
-	case r == nil || !s.isScanned(r) || !s.isVerified(r) || s.queue.isMarkerMissing:
+	case r == nil:
 		return ReasonScanning
-	case r.blockedCount > 0:
-		return ReasonOrderingKey
-	case r.inFlightCount > 0:
+	case r.stage == stageMissingKey:
+		return ReasonMissingKey
+	case r.hasAttemptInFlight():
 		return ReasonInFlight
-	case slices.ContainsFunc(s.plan.prepared, func(p preparedAttempt) bool { return p.entry.request == r }):
+	case r.stage != stageReady || s.isMarkerMissing:
+		return ReasonScanning
+	case slices.ContainsFunc(s.plan.prepared, func(p preparedAttempt) bool { return slices.Contains(r.packs, p.entry.pack) }):
 		return ReasonNextRound
-	case s.queue.countReleased(r) <= 0:
+	case len(r.packs) == 0 && slices.ContainsFunc(r.listLanes(), func(id laneID) bool { return !s.queue.isFirstInLane(r, id) }):
+		return ReasonOrderingKey
+	case s.newPlanner().isHeld(r):
 		return ReasonHeld
 	}
 	return ReasonBacklog
@@ -203,14 +218,56 @@ func (s *sender) hasQueuedTombstone(id ledger.Hash) bool {
 	return s.tombstoneIDs[shortID(id[:])]
 }
 
-// needsGaps reports whether a pending request has outbox.Checks.NeedsGaps.
+// needsGaps reports whether a lookup of a pending request may have to search the gaps.
 func (s *sender) needsGaps() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.takePendingRequests()
+	gaps := s.coverage.getStored().Gaps
 	for _, r := range s.queue.requests {
-		if r.checks.NeedsGaps {
+		if len(gaps) > 0 && r.uncheckedTime <= getLastTime(gaps[len(gaps)-1]) {
 			return true
 		}
 	}
-	return len(s.unqueued) > 0
+	return false
+}
+
+// hasAttemptInFlight reports whether a block that the sender has yet to see can hold an entry of a request.
+func (s *sender) hasAttemptInFlight(number uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r := s.queue.requests[number]
+	return r != nil && r.hasAttemptInFlight()
+}
+
+// isStageResolved reports whether the outbox knows all that the stored blocks show about the requests in a stage.
+func (s *sender) isStageResolved(current stage) bool {
+	return current == stageReady || current == stageStopping || current == stageRecovering && len(s.unlocated) == 0 && !s.hasUnrecoveredBlocks()
+}
+
+// isRequestUnresolved reports whether another process may have saved or cancelled the pending request
+// without the outbox knowing it.
+func (s *sender) isRequestUnresolved(number uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r := s.queue.requests[number]
+	return r == nil || !s.isStageResolved(r.stage)
+}
+
+// hasUnresolvedRequests reports whether the tracker may contradict an outcome in the outbox.
+func (s *sender) hasUnresolvedRequests() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for current := range stageFinished {
+		if s.queue.stageCounts[current] > 0 && !s.isStageResolved(current) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *sender) hasPendingRecovery() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasUnrecoveredBlocks()
 }

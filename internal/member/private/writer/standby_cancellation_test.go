@@ -49,7 +49,7 @@ func TestCancelledEntryThatARotatedStandbySavedIsArchived(t *testing.T) {
 	for range 2 {
 		saved := h.expectState(id, StateSaved, "")
 		must.Get(h.writer.coverage.sent.findRecord(saved.RecordID))
-		key := must.Get(h.writer.GetOneTimeKey(saved.RecordID))
+		key := must.Get(h.writer.GetOneTimeKey(h.findSavedEntry(id)))
 		testutil.RequireEqual(t, "entry ID of the one-time key", ledger.Entry{PublicKey: ledger.GetPublicKey(key), Payload: mixedBatch[0].Body}.ID(), saved.RecordID)
 		h.expectList(Filter{State: StateSaved, Query: string(mixedBatch[0].Body)}, id)
 		h.expectList(Filter{Query: saved.RecordID.String()}, id)
@@ -58,9 +58,9 @@ func TestCancelledEntryThatARotatedStandbySavedIsArchived(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCancelledRecordThatAStandbySavedHasNoOneTimeKey(t *testing.T) {
+func TestCancelledRecordThatAStandbySavedHasItsOneTimeKey(t *testing.T) {
 	for _, isRotated := range []bool{false, true} {
 		h := newArchiveHarness(t)
-		testutil.ExpectFailure(t, ErrNotFound, h.recoverLastKey(h.saveCancelledAtStandby(mixedBatch[1], isRotated)))
+		h.expectOneTimeKey(h.saveCancelledAtStandby(mixedBatch[1], isRotated))
 	}
 }

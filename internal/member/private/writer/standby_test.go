@@ -86,11 +86,11 @@ func TestStandbyWithThePreviousKeyFileSendsNothingThatTheActiveNodeDecided(t *te
 	}
 	standby.expectNotCancellable(ids[3], "entry secret")
 	standby.runRounds(1)
-	standby.expectState(ids[3], StateUnverifiable, ReasonKeyFileReplaced)
+	standby.expectState(ids[3], StateQueued, ReasonCancelling)
 	standby.keyring = active.keyring
 	standby.openWithLossDetection(standby.disk)
 	standby.drainQueue()
-	for index, expected := range []State{StateSaved, StateCancelled, StateSaved} {
+	for index, expected := range []State{StateSaved, StateCancelled, StateSaved, StateCancelled} {
 		standby.expectState(ids[index], expected, "")
 	}
 	standby.expectInbox(standby.chain.Members[1], records[0], records[2])

@@ -3,6 +3,7 @@ package writer
 import (
 	"time"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/store"
@@ -59,9 +60,9 @@ var waitingDetails = map[Reason]string{
 	ReasonNotActive:   "the operators have yet to admit or activate the member with this node's key",
 	ReasonStarting:    "the node has just started or has missed rounds, and waits for the rounds that another process with its key can have used",
 	ReasonPaused:      "the node has no recent block: rounds are paused, or it is cut off",
-	ReasonScanning:    "the node is checking that the submission is not saved already and that its keys are current; for a record, that needs a readable archive of sent records",
+	ReasonScanning:    "the node is checking that the submission is not saved already; for a record, that needs a readable archive of sent records",
 	ReasonMissingKey:  "another node may have saved or cancelled it after a `key rotate` that this node's key file lacks; restart with the member's newest key file, and run `meridian outbox dismiss-loss` if the node started from a checkpoint",
-	ReasonOrderingKey: "an earlier submission with the same ordering key is not saved yet; " + outbox.OrderingRemedy,
+	ReasonOrderingKey: "an earlier submission with the same ordering key is not saved yet or, without a key, one to the same recipient is not sent yet; an urgent record needs its own Ordering-Key",
 	ReasonInFlight:    "it was sent, and waits for the block of its round",
 	ReasonNextRound:   "it is sent in the next round",
 	ReasonHeld:        "after failed or missed rounds, queued submissions are released gradually",
@@ -73,9 +74,9 @@ var waitingDetails = map[Reason]string{
 // Status describes one submission.
 type Status struct {
 	// ID is the one that Submit returned. RecordID is that in the ledger, the archive and the
-	// inboxes. They differ if an unpacked record was sealed again.
+	// inboxes. They differ if another process has saved the request under another ID, or an earlier release accepted it.
 	ID, RecordID ledger.Hash
-	// EntryIDs lists the entries of the record or of its pack.
+	// EntryIDs lists the entry of a public submission, or those of the pack that has completed a record.
 	EntryIDs []ledger.Hash
 	State    State
 	// Reason is empty for a saved or cancelled submission. Detail explains it.
@@ -88,6 +89,7 @@ type Status struct {
 	// Format version 1 stored neither Recipients nor SubmittedAt.
 	IsPublic    bool
 	Recipients  []string
+	Fields      seal.Fields
 	SubmittedAt time.Time
 	// Time is the ledger time of a certified submission, and otherwise SubmittedAt.
 	Time time.Time
@@ -102,17 +104,17 @@ func toTime(unixMilliseconds int64) time.Time {
 
 // computeState compares the recorded locations with the store, which is behind
 // them between a summary and its block, and after it has lost blocks.
-func computeState(outcome outbox.Outcome, progress *outbox.Progress, storeHeight uint64) State {
-	switch height := progress.GetLastLocation().Height; {
+func computeState(progress *outbox.Progress, storeHeight uint64) State {
+	switch outcome := progress.Outcome; {
 	case outcome == outbox.OutcomeCancelled:
 		return StateCancelled
 	case outcome == outbox.OutcomeFailed:
 		return StateFailed
 	case outcome == outbox.OutcomeUnverifiable:
 		return StateUnverifiable
-	case outcome == outbox.OutcomeCertified && height <= storeHeight:
+	case outcome == outbox.OutcomeCertified && progress.Location.Height <= storeHeight:
 		return StateSaved
-	case height == 0 && progress.Attempts == 0:
+	case outcome == outbox.OutcomePending && progress.Attempts == 0 && !progress.IsPartlySaved:
 		return StateQueued
 	}
 	return StateSubmitted
@@ -130,6 +132,6 @@ type Item struct {
 // markArchived sets the fields that the archive knows about a saved record.
 func (s *Status) markArchived(record *archive.SavedRecord) {
 	s.State, s.Reason, s.Detail, s.IsPublic, s.Time = StateSaved, "", "", record.IsPublic, record.Time
-	s.RecordID, s.EntryIDs = record.ID, record.EntryIDs
+	s.RecordID, s.EntryIDs, s.Fields = record.ID, record.EntryIDs, record.Fields
 	s.Location = store.Location{Height: record.Cursor.Height, Round: record.Round, Index: int(record.Cursor.Index)}
 }

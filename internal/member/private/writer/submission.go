@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
@@ -54,40 +55,50 @@ type SubmissionInput struct {
 	// Recipients holds member names, in any order.
 	Recipients []string
 	Body       []byte
-	// A known IdempotencyKey is a repetition if the body and the recipients are equal, and a
+	// Fields must be zero for a public submission.
+	Fields seal.Fields
+	// A known IdempotencyKey is a repetition if the body, the fields and the recipients are equal, and a
 	// conflict otherwise. Submissions with one OrderingKey are saved in order. Options.OrderRecordsWithoutKey
 	// describes the empty one.
 	IdempotencyKey, OrderingKey string
-	// IsBatchItem keeps the order of a batch that has only this submission, such as the end of a file.
+	// IsBatchItem marks a batch that has only this submission, such as the end of a file.
 	IsBatchItem bool
 	// FirstSubmittedAt, if not zero, is no later than the first use of IdempotencyKey.
 	FirstSubmittedAt time.Time
 }
 
-// draft is a valid SubmissionInput in the form that the outbox stores.
-type draft struct {
-	outbox.StoredSubmission
-	recipients       []string // sorted; nil if public
-	firstSubmittedAt time.Time
+// newSubmission validates input. The caller sets IsBatch and Round.
+func (in *intake) newSubmission(input *SubmissionInput, now time.Time) (outbox.Submission, error) {
+	recipients, err := input.validate()
+	if err != nil {
+		return outbox.Submission{}, err
+	}
+	created := outbox.Submission{Recipients: recipients, Body: input.Body, Fields: input.Fields, Fingerprint: computeFingerprint(input.Body, recipients), SubmittedAt: now.UnixMilli()}
+	if input.OrderingKey != "" {
+		created.OrderingKey = outbox.HashOrderingKey(input.OrderingKey)
+	}
+	if input.IdempotencyKey != "" {
+		created.IdempotencyKey, created.UncheckedTime = ledger.ComputeHash("idempotency-key", []byte(input.IdempotencyKey)), input.getFirstTime(now)
+	}
+	if created.Seeds, err = in.keys.deriveSeeds(created.Fingerprint, input.IdempotencyKey); err != nil {
+		return created, err
+	}
+	if !input.IsPublic {
+		created.Kind, created.Seeds = outbox.KindSealed, created.Seeds[:1]
+		created.Salt = in.keys.deriveSalt(created.GetRecord().Tag)
+	} else if input.IdempotencyKey != "" {
+		created.SeedInput = in.keys.computeSeedInput(created.Fingerprint, input.IdempotencyKey, nil)
+	}
+	return created, nil
 }
 
-func (in *intake) newDraft(submission SubmissionInput) (draft, error) {
-	recipients, err := submission.validate()
-	if err != nil {
-		return draft{}, err
+// getFirstTime returns the outbox.Submission.UncheckedTime of a keyed submission before any lookup. A stated
+// time never spares a lookup. It only bounds the blocks that the node must be able to read.
+func (s *SubmissionInput) getFirstTime(now time.Time) int64 {
+	if s.FirstSubmittedAt.IsZero() || !s.FirstSubmittedAt.Before(now.Add(clientClockTolerance)) {
+		return outbox.UnstatedTime
 	}
-	created := draft{recipients: recipients, firstSubmittedAt: submission.FirstSubmittedAt, StoredSubmission: outbox.StoredSubmission{
-		Body: submission.Body, Fingerprint: computeFingerprint(submission.Body, recipients),
-		OrderingKey: outbox.HashOrderingKey(submission.OrderingKey),
-	}}
-	if submission.IdempotencyKey != "" {
-		created.IdempotencyKey = ledger.ComputeHash("idempotency-key", []byte(submission.IdempotencyKey))
-		if submission.IsPublic {
-			created.Origin = in.keys.computeSeedInput(created.Fingerprint, submission.IdempotencyKey, nil)
-		}
-	}
-	created.Seeds, err = in.keys.deriveSeeds(created.Fingerprint, submission.IdempotencyKey)
-	return created, err
+	return max(s.FirstSubmittedAt.Add(-clientClockTolerance).UnixMilli(), 1)
 }
 
 // validate returns the distinct recipients in ascending order.
@@ -111,6 +122,11 @@ func (s *SubmissionInput) validate() (recipients []string, err error) {
 		return nil, fmt.Errorf("%w: payload is empty, expected 1 to %d bytes", ErrInvalidRequest, maxSize)
 	case len(s.Body) > maxSize:
 		return nil, fmt.Errorf("%w: payload has %d bytes, limit is %d", ErrTooLarge, len(s.Body), maxSize)
+	case s.IsPublic && s.Fields != seal.Fields{}:
+		return nil, fmt.Errorf("%w: a public entry has no subject, and neither acknowledges nor corrects a record", ErrInvalidRequest)
+	}
+	if err := s.Fields.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	return recipients, nil
 }
@@ -126,8 +142,4 @@ func computeFingerprint(body []byte, recipients []string) ledger.Hash {
 		inputs = append(inputs, []byte(name))
 	}
 	return ledger.ComputeHash("record-request", inputs...)
-}
-
-func hasIdempotencyKey(submission *outbox.StoredSubmission) bool {
-	return submission.IdempotencyKey != ledger.Hash{}
 }

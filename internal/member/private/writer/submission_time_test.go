@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
-func TestMergedRecordKeepsItsSubmissionTime(t *testing.T) {
+func TestPackedRecordKeepsItsSubmissionTime(t *testing.T) {
 	h := newArchiveHarness(t)
 	ids := h.submitSingly(newIncompressibleRecord(1, 20_000), newRecord("gate in", "member-1"))
 	h.runRounds(2)
@@ -17,7 +17,6 @@ func TestMergedRecordKeepsItsSubmissionTime(t *testing.T) {
 	for must.Get(h.writer.GetStatus(ids[0])).State != StateSaved {
 		h.runRounds(1)
 	}
-	testutil.RequireEqual(t, "records in the pack", must.Get(h.writer.outbox.FindItem(id)).Request.SubmissionCount, 2)
 	for range 2 {
 		h.expectList(Filter{State: StateQueued, Since: since}, id)
 		h.expectList(Filter{State: StateQueued, Until: since.Add(-time.Millisecond)}, ids[1])

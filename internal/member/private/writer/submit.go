@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"sync"
 	"time"
 
-	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -18,247 +15,190 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// intake validates and seals new submissions, and stores them in the outbox.
+// intake validates new submissions, and stores them in the outbox as they are.
 type intake struct {
-	outbox        *outbox.Outbox
-	keys          *keySource
-	roster        *roster
-	coverage      *coverageMap
-	sealer        *sealer
-	tracker       *tracker
-	sender        *sender
-	reviser       *reviser
+	outbox   *outbox.Outbox
+	keys     *keySource
+	roster   *roster
+	coverage *coverageMap
+	tracker  *tracker
+	sender   *sender
+
 	getCurrentTip func() (ledger.Tip, error)
 	getTime       func() time.Time
 	startTime     time.Time
 	isPaused      func() bool
-
-	ordersRecordsWithoutKey bool
-
-	callMutex sync.Mutex
-	// callCounts counts the running calls of Submit with one submission, by each of its shared keys.
-	callCounts map[uint64]int
 }
 
 // Submit makes all submissions durable, or none, and returns their statuses. A repeated
 // submission returns the status of the original. Several submissions are a batch: they
-// are packed where their order allows, and sent after single submissions. Concurrent calls
+// are compressed together, and sent after single submissions. Concurrent calls
 // share one fsync. The refusal of one submission is an *ItemError.
-func (in *intake) Submit(submissions []SubmissionInput) ([]Status, error) {
-	drafts := make([]draft, len(submissions))
-	for index, submission := range gate.All(submissions) {
-		created, err := in.newDraft(submission)
-		if err != nil {
+func (in *intake) Submit(inputs []SubmissionInput) ([]Status, error) {
+	submissions, now := make([]outbox.Submission, len(inputs)), in.getTime()
+	for index, input := range gate.All(inputs) {
+		var err error
+		if submissions[index], err = in.newSubmission(&input, now); err != nil {
 			return nil, &ItemError{index, err}
 		}
-		created.Position = index
-		if len(submissions) == 1 && !submission.IsBatchItem && !submission.IsPublic && submission.OrderingKey == "" && !in.ordersRecordsWithoutKey {
-			created.OrderingKey = outbox.NoOrderingKey
-		}
-		drafts[index] = created
-	}
-	if len(drafts) == 1 {
-		sharedKeys := in.outbox.ListSharedKeys([]outbox.StoredSubmission{drafts[0].StoredSubmission}, drafts[0].recipients)
-		in.countCall(sharedKeys, 1)
-		defer in.countCall(sharedKeys, -1)
+		submissions[index].IsBatch = input.IsBatchItem || len(inputs) > 1
 	}
 	in.coverage.horizonMutex.RLock()
 	defer in.coverage.horizonMutex.RUnlock()
-	items, err := in.storeDrafts(drafts)
+	requests, err := in.storeSubmissions(submissions, now)
 	for errors.Is(err, outbox.ErrDuplicate) { // a concurrent call has stored one of the keys
-		items, err = in.storeDrafts(drafts)
+		requests, err = in.storeSubmissions(submissions, now)
 	}
 	if err != nil {
 		return nil, err
 	}
 	in.sender.refreshState()
-	statuses := make([]Status, len(items))
-	for index := range items {
-		statuses[index] = in.tracker.buildStatus(&items[index])
+	statuses := make([]Status, len(requests))
+	for index, stored := range gate.All(requests) {
+		statuses[index] = in.tracker.buildStatus(stored)
 	}
-	_ = in.reviser.mergeRequests() // the next Advance repeats it and reports its error
 	return statuses, nil
 }
 
-// storeDrafts adds the drafts that the outbox lacks, and returns the item of every draft.
-func (in *intake) storeDrafts(drafts []draft) ([]outbox.Item, error) {
-	items := make([]outbox.Item, len(drafts))
-	firstIndexes := map[ledger.Hash]int{} // of the idempotency keys that the outbox lacks
-	var unknown []*draft
-	for index := range drafts {
-		next := &drafts[index]
-		original, err := in.findOriginal(next, drafts, firstIndexes)
-		switch {
-		case errors.Is(err, ErrNotFound):
-			unknown, firstIndexes[next.IdempotencyKey] = append(unknown, next), index
-		case err != nil:
-			return nil, err
-		case original.Fingerprint != next.Fingerprint:
-			return nil, &ItemError{index, fmt.Errorf("%w: the idempotency key was used with another body", ErrConflict)}
-		}
-		items[index] = original
-	}
-
-	batch := in.beginBatch(drafts)
-	var requests []*outbox.Request
-	for _, group := range gate.All(groupDrafts(unknown)) {
-		built, err := batch.buildRequests(group)
-		if err != nil {
-			return nil, err
-		}
-		requests = append(requests, built...)
-	}
-	if err := in.outbox.Append(requests); err != nil {
+// storeSubmissions adds the submissions that the outbox lacks, and returns the request of each.
+func (in *intake) storeSubmissions(submissions []outbox.Submission, now time.Time) ([]*outbox.Request, error) {
+	call := &intakeCall{intake: in, term: in.sender.getTerm(), view: in.sender.getView()}
+	// The view stands still while the member is cut off.
+	round := max(call.view.NextRound, call.view.Tip.Round+1, call.view.Tip.Configuration.RoundAt(now))
+	requests, firstIndexes, err := in.findOriginals(submissions)
+	if err != nil {
 		return nil, err
 	}
-	for _, stored := range requests {
-		for _, submission := range stored.Submissions {
-			items[submission.Position] = outbox.Item{StoredSubmission: submission, Request: stored}
+	var added []*outbox.Request
+	for index, submission := range gate.All(submissions) {
+		if requests[index] != nil {
+			continue
+		} else if first, isKeyed := firstIndexes[submission.IdempotencyKey]; isKeyed && first < index {
+			requests[index] = requests[first]
+			continue
 		}
-	}
-	for index := range items {
-		if items[index].Request == nil {
-			items[index] = items[firstIndexes[drafts[index].IdempotencyKey]]
+		submission.Round = round
+		if requests[index], err = call.newRequest(submission); err != nil {
+			return nil, &ItemError{index, err}
 		}
+		added = append(added, requests[index])
 	}
-	return items, nil
+	return requests, in.outbox.Append(toPendingTerm(call.term), added...)
 }
 
-// findOriginal returns the submission that has the idempotency key of next, or ErrNotFound.
-// The result has no Request if it is one of drafts.
-func (in *intake) findOriginal(next *draft, drafts []draft, firstIndexes map[ledger.Hash]int) (outbox.Item, error) {
-	if !hasIdempotencyKey(&next.StoredSubmission) {
-		return outbox.Item{}, ErrNotFound
-	}
-	if index, isRepeated := firstIndexes[next.IdempotencyKey]; isRepeated {
-		return outbox.Item{StoredSubmission: drafts[index].StoredSubmission}, nil
-	}
-	return in.outbox.FindItem(next.IdempotencyKey)
-}
-
-// groupDrafts returns the lists of drafts that may be sealed together. A draft joins the
-// latest group with its recipients, unless a later group has its ordering key.
-func groupDrafts(drafts []*draft) (groups [][]*draft) {
-	byRecipients, byOrderingKey := map[string]int{}, map[ledger.Hash]int{}
-	for _, next := range drafts {
-		recipients := fmt.Sprintf("%q", next.recipients)
-		index, isFound := byRecipients[recipients]
-		if !isFound || next.recipients == nil || index < byOrderingKey[next.OrderingKey] {
-			index, groups = len(groups), append(groups, nil)
+// findOriginals returns the stored request of each submission, or nil, and the first index of each idempotency
+// key. A conflict precedes every other refusal, so a client can test for a key without queueing anything.
+func (in *intake) findOriginals(submissions []outbox.Submission) (requests []*outbox.Request, firstIndexes map[ledger.Hash]int, _ error) {
+	requests, firstIndexes = make([]*outbox.Request, len(submissions)), map[ledger.Hash]int{}
+	for index, submission := range gate.All(submissions) {
+		if !submission.HasIdempotencyKey() {
+			continue
 		}
-		groups[index] = append(groups[index], next)
-		byRecipients[recipients], byOrderingKey[next.OrderingKey] = index, index
+		stored, err := in.outbox.FindRequest(submission.IdempotencyKey)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, nil, err
+		}
+		first, isRepeated := firstIndexes[submission.IdempotencyKey]
+		if !isRepeated {
+			first, firstIndexes[submission.IdempotencyKey] = index, index
+		}
+		if !isRepetitionOf(&submission, &submissions[first]) || stored != nil && !isRepetitionOf(&submission, &stored.Submission) {
+			return nil, nil, &ItemError{index, fmt.Errorf("%w: the idempotency key was used with another body, other recipients or other fields", ErrConflict)}
+		}
+		requests[index] = stored
 	}
-	return groups
+	return requests, firstIndexes, nil
 }
 
-// intakeBatch is the state of the writer at the start of one attempt to store drafts.
-type intakeBatch struct {
+func isRepetitionOf(submission, original *outbox.Submission) bool {
+	return submission.Fingerprint == original.Fingerprint && (submission.Fields == original.Fields || original.PredatesFields)
+}
+
+// toPendingTerm returns the outbox.Pending.Term of the requests that are checked in term.
+func toPendingTerm(term uint32) uint32 { return term + 1 }
+
+// intakeCall is the state of the writer at the start of one attempt to store submissions.
+type intakeCall struct {
 	*intake
-	drafts     []draft
-	now        time.Time
-	round      uint64
-	membership mailbox.Membership
-	term       uint32
-	// tipTime is the Unix millisecond of the view's tip. Every later gap ends after it.
-	tipTime int64
+	term uint32
+	view mailbox.View
 }
 
-func (in *intake) beginBatch(drafts []draft) *intakeBatch {
-	now, term, view := in.getTime(), in.sender.getTerm(), in.sender.getView()
-	// The view stands still while the member is cut off.
-	round := max(view.NextRound, view.Tip.Round+1, view.Tip.Configuration.RoundAt(now))
-	return &intakeBatch{intake: in, drafts: drafts, now: now, round: round, membership: view.Membership, term: term, tipTime: view.Tip.GetTime().UnixMilli()}
-}
-
-// buildRequests returns the requests for one result of groupDrafts.
-func (b *intakeBatch) buildRequests(group []*draft) ([]*outbox.Request, error) {
-	first := group[0]
-	template := &outbox.Request{
-		Kind: outbox.KindPublic, IsBatch: len(b.drafts) > 1, Recipients: first.recipients, Round: b.round, SubmittedAt: b.now.UnixMilli(),
-		Checks: outbox.Checks{Term: b.term, IsNew: true, NextSequence: math.MaxUint64},
-	}
-	idSeed := seal.DeriveIDSeed(b.sealer.keyring.EntrySecret, first.Seeds[0])
-	for _, member := range group {
-		submission := member.StoredSubmission
-		if member.recipients != nil {
-			submission.Seeds = [][32]byte{member.Seeds[0], idSeed}
-		}
-		template.Submissions = append(template.Submissions, submission)
-		template.Checks.IsNew = template.Checks.IsNew && !mayBeRepeated(&submission)
-	}
-	if template.Recipients != nil {
-		template.Kind = outbox.KindRecord
-		if len(template.Submissions) > 1 {
-			template.Kind = outbox.KindPack
-		}
-	}
-	if refusal := checkMembership(b.membership); refusal != nil {
-		return b.requireSaved(template, refusal)
-	}
-	parties, err := b.selectParties(template)
-	if err != nil {
-		return nil, &ItemError{first.Position, err}
-	}
-	requests, isPending, err := b.extractDecided(template, parties.Author)
-	if err != nil || len(template.Submissions) == 0 {
-		return requests, err
-	}
-	if parties.revokedName != "" && isPending {
-		parties.refusal = fmt.Errorf("%w: recipient %q is revoked, and the node has yet to learn whether the record was saved before that", mailbox.ErrBehind, parties.revokedName)
-	}
-	if parties.refusal != nil {
-		return nil, &ItemError{template.Submissions[0].Position, parties.refusal}
-	}
-	if template.Kind == outbox.KindPublic {
-		entry := newEntry(first.Seeds[len(first.Seeds)-1], first.Body)
-		return append(requests, deriveRequest(template, []outbox.Entry{entry}, template.Submissions, entry.ID)), nil
-	}
-	sealSubmissions := b.sealer.sealSubmissions
-	if !template.IsBatch {
-		sealSubmissions = b.sealSingleRecord
-	}
-	sealed, err := sealSubmissions(template, parties, b.getNoncePolicy())
-	return append(requests, sealed...), err
-}
-
-// requireSaved returns certified requests for the submissions of template, or refusal for the first
-// one that the node does not find.
-func (b *intakeBatch) requireSaved(template *outbox.Request, refusal error) (requests []*outbox.Request, _ error) {
-	query := b.tracker.newPastQuery(template, b.roster.getTrace().index)
-	for _, submission := range gate.All(template.Submissions) {
-		submission.UncheckedTime = b.getFirstTime(&b.drafts[submission.Position])
-		result, _ := query.decidePast(&submission) // After an error, the verdict is verdictPending.
-		if result.verdict == verdictPending || result.verdict == verdictUnknown {
-			refusal = fmt.Errorf("%w; it cannot tell whether an earlier submission of this request was saved", refusal)
-		}
-		if result.verdict != verdictSaved {
-			return nil, &ItemError{submission.Position, refusal}
-		}
-		if err := query.attachInclusion(result.saved); err != nil {
+// newRequest returns a pending request, or a certified one for the repetition of a saved submission.
+// It refuses one whose past is unknown.
+func (c *intakeCall) newRequest(submission outbox.Submission) (*outbox.Request, error) {
+	created := &outbox.Request{Submission: submission, Progress: outbox.Progress{Outcome: outbox.OutcomePending}}
+	revocation, found := checkMembership(c.view.Membership), parties{}
+	if found.author.Index = c.roster.getTrace().index; revocation == nil && created.Kind == outbox.KindSealed {
+		var err error
+		if found, err = c.selectParties(created.Recipients); err != nil {
 			return nil, err
 		}
-		requests = appendSaved(requests, result.saved)
 	}
-	return requests, nil
+	isWriter := c.coverage.barrierHeight.Load() > 0
+	result, err := past{verdict: verdictUntouched}, error(nil)
+	if created.HasIdempotencyKey() { // Any other has random seeds.
+		result, err = c.tracker.newPastQuery(created, found.author.Index).decidePast()
+	}
+	if result.verdict == verdictSaved {
+		return result.saved, c.tracker.attachInclusion(result.saved)
+	}
+	// The decider repeats the lookup after a repair.
+	if revocation == nil && err != nil && !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, archive.ErrDamaged) {
+		return nil, err
+	}
+	if err := explainRefusal(created, &result, revocation, &found); err != nil {
+		return nil, err
+	}
+	if result.verdict == verdictUntouched && (isWriter || !created.HasIdempotencyKey()) {
+		created.Progress.CheckedSecretID, created.Progress.IsPartlySaved = c.keys.getSecretID(), result.hasPartialCopy
+		if created.HasIdempotencyKey() { // Every later gap ends after the view's tip.
+			created.UncheckedTime = c.view.Tip.GetTime().UnixMilli() + 1
+		}
+	}
+	if created.Kind == outbox.KindPublic {
+		created.Entries = []outbox.Entry{newEntry(created.Seeds[len(created.Seeds)-1], created.Body)}
+		created.ID = created.Entries[0].ID
+	} else {
+		if result.hasPartialCopy {
+			if err := c.tracker.adoptPartialCopy(created, found.author.Index); err != nil {
+				return nil, err
+			}
+		}
+		created.ID = created.GetRecord().ComputeID(c.keys.ledgerID, found.author.Index)
+	}
+	created.RecordID = created.ID
+	return created, nil
 }
 
-// selectParties returns the keys of a sealed request, which are those of the ledger's latest configuration. In a pause, the
-// latest known one suffices: an attempt needs a recent block, and the reviser seals the record
-// again if that shows other keys.
-func (b *intakeBatch) selectParties(template *outbox.Request) (parties, error) {
-	if template.Recipients == nil {
-		return parties{}, nil
+// explainRefusal returns nil if a request that is not known to be saved may be queued.
+func explainRefusal(created *outbox.Request, result *past, revocation error, found *parties) error {
+	switch {
+	case revocation != nil && (result.verdict == verdictPending || result.verdict == verdictUnknown):
+		return fmt.Errorf("%w; it cannot tell whether an earlier submission of this request was saved", revocation)
+	case revocation != nil:
+		return revocation
+	case result.verdict == verdictUnknown && created.UncheckedTime == outbox.UnstatedTime:
+		return fmt.Errorf("%w; if the request is newer by over %v, state the time of its first submission", result.err, clientClockTolerance)
+	case result.verdict == verdictUnknown:
+		return fmt.Errorf("%w; the stated time of its first submission is not over %v after that time", result.err, clientClockTolerance)
+	case found.revokedName != "" && result.verdict == verdictPending:
+		return fmt.Errorf("%w: recipient %q is revoked, and the node has yet to learn whether the record was saved before that", mailbox.ErrBehind, found.revokedName)
 	}
-	tip, tipErr := b.getCurrentTip()
+	return found.refusal
+}
+
+// selectParties checks the recipients in the ledger's latest configuration. In a pause, the latest
+// known one suffices.
+func (c *intakeCall) selectParties(recipients []string) (parties, error) {
+	tip, tipErr := c.getCurrentTip()
 	if tipErr != nil {
 		tipErr = fmt.Errorf("%w; it does not know the recipients' current keys", tipErr)
-		if !b.isPaused() {
+		if !c.isPaused() {
 			return parties{}, tipErr
 		}
 	}
-	template.Checks.NextSequence = tip.Configuration.Sequence + 1
-	found, err := b.sealer.findParties(tip, template.Recipients)
+	found, err := c.roster.findParties(tip.Configuration, recipients)
 	if found.refusal != nil {
 		found.refusal = cmp.Or(tipErr, found.refusal)
 	}
@@ -275,71 +215,6 @@ func checkMembership(membership mailbox.Membership) error {
 	return nil
 }
 
-// extractDecided removes the saved submissions from template, and returns certified requests for
-// them. It refuses one whose past is unknown, and sets Checks.IsUnique unless the verification must
-// decide again. isPending means that one of the others may be saved too.
-func (b *intakeBatch) extractDecided(template *outbox.Request, author uint32) (saved []*outbox.Request, isPending bool, _ error) {
-	isWriter := b.coverage.barrierHeight.Load() > 0
-	query := b.tracker.newPastQuery(template, author)
-	template.Checks.IsUnique = template.Checks.IsNew || isWriter
-	var remaining []outbox.StoredSubmission
-	for _, submission := range gate.All(template.Submissions) {
-		submission.UncheckedTime = b.getFirstTime(&b.drafts[submission.Position])
-		result, err := query.decidePast(&submission)
-		if err != nil && !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, archive.ErrDamaged) { // the verification follows their repair
-			return nil, false, err
-		}
-		switch result.verdict {
-		case verdictSaved:
-			if err := query.attachInclusion(result.saved); err != nil {
-				return nil, false, err
-			}
-			saved = appendSaved(saved, result.saved)
-			continue
-		case verdictUnknown:
-			advice := fmt.Sprintf("if the request is newer by over %v, state the time of its first submission", clientClockTolerance)
-			if submission.UncheckedTime != outbox.UnstatedTime {
-				advice = fmt.Sprintf("the stated time of its first submission is not over %v after that time", clientClockTolerance)
-			}
-			return nil, false, &ItemError{submission.Position, fmt.Errorf("%w; %s", result.err, advice)}
-		case verdictUntouched:
-			if isWriter {
-				submission.UncheckedTime = b.tipTime + 1
-			}
-		case verdictPending, verdictCancelled:
-			template.Checks.IsUnique, isPending = false, isPending || result.verdict == verdictPending
-		}
-		remaining = append(remaining, submission)
-	}
-	template.Submissions = remaining
-	return saved, isPending, nil
-}
-
-// getFirstTime returns the outbox.StoredSubmission.UncheckedTime of d before any lookup. A stated
-// time never spares a lookup. It only bounds the blocks that the node must be able to read.
-func (b *intakeBatch) getFirstTime(d *draft) int64 {
-	switch {
-	case !hasIdempotencyKey(&d.StoredSubmission):
-		return 0
-	case d.firstSubmittedAt.IsZero() || !d.firstSubmittedAt.Before(b.now.Add(clientClockTolerance)):
-		return outbox.UnstatedTime
-	}
-	return max(d.firstSubmittedAt.Add(-clientClockTolerance).UnixMilli(), 1)
-}
-
-// getNoncePolicy keeps a repetition from being linked to its original where checkHorizons relies on
-// a stated or presumed age.
-func (b *intakeBatch) getNoncePolicy() noncePolicy {
-	coverage := b.coverage.getEffective()
-	switch {
-	case b.coverage.getArchiveHorizon(&coverage) > 0:
-		return nonceAlways
-	case coverage.PrunedHorizon > 0:
-		return nonceIfDivisible
-	}
-	return nonceNever
-}
-
 // ComputePublicID returns the ID that a new public submission gets. idempotencyKey must not be empty.
 func (in *intake) ComputePublicID(body []byte, idempotencyKey string) ledger.Hash {
 	seeds := must.Get(in.keys.deriveSeeds(outbox.ComputePublicFingerprint(body), idempotencyKey))
@@ -351,5 +226,5 @@ const startUpDuration = 10 * time.Second
 
 // IsStarting reports whether the node has just started, and may not yet find a saved repetition.
 func (in *intake) IsStarting() bool {
-	return in.getTime().Sub(in.startTime) < startUpDuration && !in.coverage.getScanState().isCompleteFor(outbox.KindRecord)
+	return in.getTime().Sub(in.startTime) < startUpDuration && !in.coverage.getScanState().isCompleteFor(outbox.KindSealed)
 }

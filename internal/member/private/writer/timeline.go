@@ -25,7 +25,7 @@ func (l *lister) ResolveRecordID(text string) ledger.Hash {
 	if id == (ledger.Hash{}) {
 		return id
 	}
-	if stored, err := l.outbox.FindItem(id); err == nil && stored.HasID(id) {
+	if stored, err := l.outbox.FindRequest(id); err == nil && stored.HasID(id) {
 		return stored.RecordID
 	}
 	return id
@@ -40,15 +40,15 @@ func (l *lister) SearchUnarchived(ctx context.Context, query archive.Query, reci
 		if !row.mayMatch(&s.stored) || !query.ContainsCursor(row.cursor) || !row.hasBody && s.Query != "" && s.id == (ledger.Hash{}) {
 			return archive.SavedRecord{}, false, ctx.Err()
 		}
-		stored, err := l.outbox.FindItem(row.id)
+		stored, err := l.outbox.FindRequest(row.id)
 		if err != nil {
 			return archive.SavedRecord{}, false, err
 		}
-		item, isMatch, err := l.matchItem(s, &stored)
+		item, isMatch, err := l.matchItem(s, stored)
 		return archive.SavedRecord{
-			ID: stored.RecordID, Body: append([]byte{}, item.Body...), Cursor: row.cursor, Round: stored.Request.Progress.GetLastLocation().Round,
-			Time: toTime(row.unixMilliseconds), IsSent: true, IsPublic: item.IsPublic, EntryIDs: stored.Request.ListEntryIDs(),
-			Locations: make([]store.Location, len(stored.Request.Entries)),
+			ID: stored.RecordID, Body: append([]byte{}, item.Body...), Cursor: row.cursor, Round: stored.Progress.Location.Round,
+			Time: toTime(row.unixMilliseconds), IsSent: true, IsPublic: item.IsPublic, EntryIDs: stored.ListEntryIDs(),
+			Locations: make([]store.Location, len(stored.ListEntryIDs())),
 		}, isMatch, err
 	})
 }
@@ -66,7 +66,7 @@ func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, rec
 		sequence.FilterMap(candidates, func(record archive.SavedRecord) (archive.SavedRecord, bool, error) {
 			stored, isMatch, err := findSubmission(record.ID) // CountUndecided reports a record without one.
 			if isMatch {
-				isMatch, err = s.hasRecipient(&stored)
+				isMatch, err = s.hasRecipient(stored)
 			}
 			return record, isMatch, err
 		})(yield)
@@ -76,7 +76,7 @@ func (l *lister) SearchByRecipient(ctx context.Context, query archive.Query, rec
 // narrowQuery returns query for each block that has a record to a rare recipient, in ledger order,
 // and otherwise query itself. It relies on no outcome or time in the outbox, which can be behind the archive.
 func (l *lister) narrowQuery(s *selection, query archive.Query) (queries []archive.Query, _ error) {
-	if count, err := l.outbox.CountItems(s.stored); err != nil || count > maxRareRecordCount {
+	if count, err := l.outbox.CountRequests(s.stored); err != nil || count > maxRareRecordCount {
 		return []archive.Query{query}, err
 	}
 	var times []time.Time
@@ -85,7 +85,7 @@ func (l *lister) narrowQuery(s *selection, query archive.Query) (queries []archi
 		if examinedCount++; err != nil || examinedCount > maxRareRecordCount {
 			return []archive.Query{query}, err
 		}
-		record, isArchived, err := l.tracker.findArchivedRecord(&stored)
+		record, isArchived, err := l.tracker.findArchivedRecord(stored)
 		if err != nil {
 			return nil, err
 		}

@@ -5,7 +5,6 @@ import (
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
-	"math"
 	"slices"
 	"strconv"
 
@@ -17,10 +16,10 @@ import (
 // A tombstone is an entry that records a cancellation on the ledger, where it survives the loss
 // of the outbox. No process sends a submission whose tombstone it finds.
 
-// computeTombstoneKey uses the request and not its ID, which changes with the keys and the nonce.
-// isPacked lets a repetition take the form, and thus the ID, of the original.
-func computeTombstoneKey(submission *outbox.StoredSubmission, isPacked bool) ledger.Hash {
-	if !hasIdempotencyKey(submission) {
+// computeTombstoneKey uses the request and not its ID, which a rotation changes. isPacked is false for a
+// public entry, and for a record that an earlier release sealed by itself.
+func computeTombstoneKey(submission *outbox.Submission, isPacked bool) ledger.Hash {
+	if !submission.HasIdempotencyKey() {
 		return submission.ID
 	}
 	return ledger.ComputeHash("tombstone-key", submission.IdempotencyKey[:], submission.Fingerprint[:], strconv.AppendBool(nil, isPacked))
@@ -63,54 +62,31 @@ func (k *keySource) isOwnTombstone(entry ledger.Entry) bool {
 	})
 }
 
-// newTombstoneRequests returns the tombstones that a cancellation posts: that of format 2, which a standby
-// of the third release finds too, and that of format 4, which the permanent index recognizes.
-func (k *keySource) newTombstoneRequests(item *outbox.Item) (requests []*outbox.Request) {
-	tombstones := k.deriveTombstones(computeTombstoneKey(&item.StoredSubmission, item.Request.Kind == outbox.KindPack))
-	for _, tombstone := range [outbox.TombstonesPerCancellation]outbox.Entry{tombstones[len(tombstones)-3], tombstones[len(tombstones)-1]} {
-		requests = append(requests, &outbox.Request{
-			Kind: outbox.KindTombstone, Entries: []outbox.Entry{tombstone}, Round: item.Request.Round,
-			Checks: outbox.Checks{IsUnique: true, NextSequence: math.MaxUint64},
-		})
-	}
-	return requests
+// newTombstoneRequest returns the tombstone of a cancelled request, in format 4.
+func (k *keySource) newTombstoneRequest(cancelled *outbox.Request) *outbox.Request {
+	tombstones := k.deriveTombstones(computeTombstoneKey(&cancelled.Submission, cancelled.Kind == outbox.KindSealed))
+	return &outbox.Request{Submission: outbox.Submission{Kind: outbox.KindTombstone, Round: cancelled.Round}, Entries: tombstones[len(tombstones)-1:]}
 }
 
-func (q *pastQuery) hasTombstone(submission *outbox.StoredSubmission) (bool, error) {
-	keys, err := q.listTombstoneKeys(submission)
+func (q *pastQuery) hasTombstone() (bool, error) {
+	keys, err := q.listVersion2TombstoneKeys()
 	if err != nil {
 		return false, err
 	}
-	return q.hasTombstoneKey(keys...)
-}
-
-// listTombstoneKeys includes the IDs, which were the keys of all tombstones in outbox format version 2.
-func (q *pastQuery) listTombstoneKeys(submission *outbox.StoredSubmission) ([]ledger.Hash, error) {
-	keys, err := q.listVersion2IDs(submission)
-	if err != nil {
-		return nil, err
-	}
-	if q.request.Kind == outbox.KindPublic {
-		for _, seed := range q.keys.listPublicSeeds(submission) {
-			keys = append(keys, newEntry(seed, submission.Body).ID)
+	if submission := &q.request.Submission; submission.HasIdempotencyKey() {
+		keys = append(keys, computeTombstoneKey(submission, false))
+		if submission.Kind != outbox.KindPublic {
+			keys = append(keys, computeTombstoneKey(submission, true))
 		}
-	}
-	if submission.ID != (ledger.Hash{}) && !slices.Contains(keys, submission.ID) {
+	} else {
 		keys = append(keys, submission.ID)
 	}
-	if hasIdempotencyKey(submission) {
-		keys = append(keys, computeTombstoneKey(submission, false), computeTombstoneKey(submission, true))
-	}
-	return keys, nil
-}
-
-func (t *tracker) hasTombstoneKey(keys ...ledger.Hash) (bool, error) {
 	for _, key := range keys {
-		for _, tombstone := range t.keys.deriveTombstones(key) {
-			if t.sender.hasQueuedTombstone(tombstone.ID) {
+		for _, tombstone := range q.keys.deriveTombstones(key) {
+			if q.sender.hasQueuedTombstone(tombstone.ID) {
 				return true, nil
 			}
-			if _, isFound, err := t.coverage.findSavedTombstone(tombstone.ID); isFound || err != nil {
+			if _, isFound, err := q.coverage.findSavedTombstone(tombstone.ID); isFound || err != nil {
 				return isFound, err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/storage/store"
@@ -31,7 +32,7 @@ type tracker struct {
 // unless it is packed, as an entry ID; or ErrNotFound. It also finds a record that was saved
 // before the outbox was lost, and never waits for an fsync.
 func (t *tracker) GetStatus(id ledger.Hash) (Status, error) {
-	item, err := t.findItem(id)
+	stored, err := t.findRequest(id)
 	if errors.Is(err, ErrNotFound) {
 		archived, err := t.findArchivedItem(id)
 		return archived.Status, err
@@ -39,16 +40,19 @@ func (t *tracker) GetStatus(id ledger.Hash) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	return t.buildStatus(&item), nil
+	return t.buildStatus(stored), nil
 }
 
-func (t *tracker) findItem(id ledger.Hash) (outbox.Item, error) {
+func (t *tracker) findRequest(id ledger.Hash) (*outbox.Request, error) {
 	t.sender.locateLoadedRequests()
-	item, err := t.outbox.FindItem(id)
-	if err == nil && !item.HasID(id) && (item.Request.Kind == outbox.KindPack || id == item.IdempotencyKey) {
-		return outbox.Item{}, ErrNotFound
+	stored, err := t.outbox.FindRequest(id)
+	if err != nil || stored.HasID(id) {
+		return stored, err
 	}
-	return item, err
+	if isPacked := stored.Kind == outbox.KindSealed && len(stored.Entries) > 0 && stored.Entries[0].ID != stored.RecordID; isPacked || id == stored.IdempotencyKey {
+		return nil, ErrNotFound
+	}
+	return stored, nil
 }
 
 func (t *tracker) findArchivedItem(id ledger.Hash) (Item, error) {
@@ -64,14 +68,13 @@ func (t *tracker) findArchivedItem(id ledger.Hash) (Item, error) {
 	return item, nil
 }
 
-func (t *tracker) buildStatus(item *outbox.Item) Status {
-	item, isCancelling, _ := t.resolveItem(item) // a damaged source has its own alarm, and the item waits for its repair
-	stored := item.Request
+func (t *tracker) buildStatus(stored *outbox.Request) Status {
+	stored, isCancelling, _ := t.resolveRequest(stored) // a damaged source has its own alarm, and the request waits for its repair
 	status := Status{
-		ID: item.ID, RecordID: item.RecordID, EntryIDs: stored.ListEntryIDs(),
-		State:    computeState(item.GetOutcome(), &stored.Progress, t.store.Tip().Height),
+		ID: stored.ID, RecordID: stored.RecordID, EntryIDs: stored.ListEntryIDs(),
+		State:    computeState(&stored.Progress, t.store.Tip().Height),
 		Attempts: int(stored.Progress.Attempts), Collisions: int(stored.Progress.Collisions),
-		IsPublic: stored.Kind == outbox.KindPublic, Recipients: stored.Recipients, SubmittedAt: toTime(item.GetSubmissionTime()), Time: toTime(item.GetTime()),
+		IsPublic: stored.Kind == outbox.KindPublic, Recipients: stored.Recipients, Fields: stored.Fields, SubmittedAt: toTime(stored.SubmittedAt), Time: toTime(stored.GetTime()),
 	}
 	if status.State == StateSaved && t.branch.mayBeDiscarded(stored) {
 		status.State = StateSubmitted
@@ -82,16 +85,18 @@ func (t *tracker) buildStatus(item *outbox.Item) Status {
 	case StateFailed, StateUnverifiable:
 		status.Reason, status.Detail = Reason(stored.Failure.Reason), stored.Failure.Detail
 	case StateSaved:
-		last := stored.Progress.GetLastLocation()
+		last := stored.Progress.Location
 		status.Location = store.Location{Height: last.Height, Round: last.Round, Index: last.Index}
-		if record, isArchived, _ := t.findArchivedRecord(item); isArchived { // a damaged archive has its own alarm
+		if record, isArchived, _ := t.findArchivedRecord(stored); isArchived { // a damaged archive has its own alarm
 			status.markArchived(&record)
+		} else {
+			status.EntryIDs = t.sender.listEntryIDs(stored)
 		}
 	default:
 		status.Reason = ReasonStoring
 		if isCancelling {
 			status.Reason = ReasonCancelling
-		} else if item.GetOutcome() == outbox.OutcomePending {
+		} else if stored.Progress.Outcome == outbox.OutcomePending {
 			status.Reason = t.sender.getWaitingReason(stored.Number)
 		}
 		status.Detail = waitingDetails[status.Reason]
@@ -101,22 +106,23 @@ func (t *tracker) buildStatus(item *outbox.Item) Status {
 
 // GetItem is GetStatus with the body.
 func (t *tracker) GetItem(id ledger.Hash) (Item, error) {
-	stored, err := t.findItem(id)
+	stored, err := t.findRequest(id)
 	if errors.Is(err, ErrNotFound) {
 		return t.findArchivedItem(id)
 	}
 	if err != nil {
 		return Item{}, err
 	}
-	return t.buildItem(&stored, t.buildStatus(&stored))
+	return t.buildItem(stored, t.buildStatus(stored))
 }
 
-func (t *tracker) buildItem(stored *outbox.Item, status Status) (item Item, err error) {
+func (t *tracker) buildItem(stored *outbox.Request, status Status) (item Item, err error) {
 	item = Item{Status: status, Body: stored.Body}
-	switch entries := stored.Request.Entries; {
-	case item.Body != nil || len(entries) == 0:
-	case entries[0].Payload != nil:
-		item.Body, err = t.migrated.readBody(stored.Request)
+	switch entries := stored.Entries; {
+	case item.Body != nil:
+	case len(entries) > 0 && entries[0].Payload != nil:
+		item.Body, err = t.migrated.readBody(stored)
+	case stored.Progress.Outcome != outbox.OutcomeCertified:
 	default:
 		record, err := t.sent.findRecord(stored.RecordID)
 		if err != nil && !errors.Is(err, archive.ErrNotFound) {
@@ -127,16 +133,24 @@ func (t *tracker) buildItem(stored *outbox.Item, status Status) (item Item, err 
 	return item, err
 }
 
-// GetOneTimeKey returns the private key of an entry, or ErrNotFound.
-func (t *tracker) GetOneTimeKey(entryID ledger.Hash) (ed25519.PrivateKey, error) {
-	item, err := t.outbox.FindItem(entryID)
+// GetOneTimeKey returns the private key of an entry of this member, or ErrNotFound.
+func (t *tracker) GetOneTimeKey(saved ledger.Entry) (ed25519.PrivateKey, error) {
+	if seed, isOwn := seal.RecoverKeySeed(t.keys.ledgerID, t.keys.secrets, saved); isOwn {
+		return ed25519.NewKeyFromSeed(seed[:]), nil
+	}
+	return t.GetStoredKey(saved.ID())
+}
+
+// GetStoredKey returns the private key of an entry whose seed the outbox has, or ErrNotFound.
+func (t *tracker) GetStoredKey(entryID ledger.Hash) (ed25519.PrivateKey, error) {
+	stored, err := t.outbox.FindRequest(entryID)
 	if err != nil {
 		return nil, err
 	}
-	seed := findKeySeed(item.Request, entryID)
-	if seed == [32]byte{} && item.Request.Kind == outbox.KindPublic { // entryID may be an alternate ID
-		for _, candidate := range t.keys.listPublicSeeds(&item.StoredSubmission) {
-			if newEntry(candidate, item.Body).ID == entryID {
+	seed := findKeySeed(stored, entryID)
+	if seed == [32]byte{} && stored.Kind == outbox.KindPublic { // entryID may be an alternate ID
+		for _, candidate := range t.keys.listPublicSeeds(&stored.Submission) {
+			if newEntry(candidate, stored.Body).ID == entryID {
 				seed = candidate
 			}
 		}

@@ -20,13 +20,11 @@ const maxGapSubmissionCount = 50_000
 // unarchivedRow is a saved submission that the archive lacks, although it has passed its block:
 // the request was repeated after the loss of the outbox, or the block was pruned before the scan.
 type unarchivedRow struct {
-	id               ledger.Hash
-	sequence         uint64
-	cursor           archive.Cursor
-	unixMilliseconds int64
-	recipients       []string
-	// requestIndex is the position in the request, which for a repetition is not that in the pack.
-	requestIndex      uint16
+	id                ledger.Hash
+	sequence          uint64
+	cursor            archive.Cursor
+	unixMilliseconds  int64
+	recipients        []string
 	hasBody, isPublic bool
 }
 
@@ -88,11 +86,11 @@ type unarchivedScan struct {
 func (s unarchivedScan) examineLog(ctx context.Context) error {
 	locations := map[outbox.Location]bool{}
 	// The history has no pending submission, so only Refine selects.
-	_, err := s.addRows(ctx, outbox.Filter{Outcome: outbox.OutcomePending, Refine: func(outcome outbox.Outcome, progress *outbox.Progress) bool {
-		if outcome != outbox.OutcomeCertified {
+	_, err := s.addRows(ctx, outbox.Filter{Outcome: outbox.OutcomePending, Refine: func(progress *outbox.Progress) bool {
+		if progress.Outcome != outbox.OutcomeCertified {
 			return false
 		}
-		location := progress.GetLastLocation()
+		location := progress.Location
 		locations[location] = location.Height <= s.height
 		return locations[location] && !s.set.liveLocations[location]
 	}})
@@ -118,7 +116,7 @@ func (s unarchivedScan) examineRetainedBodies(ctx context.Context) error {
 func (s unarchivedScan) examineGap(ctx context.Context, gap archive.Gap, timeline ledger.Timeline) error {
 	since, until := gap.GetTimes(timeline)
 	filter := newStoredFilter(Filter{State: StateSaved, Since: since, Until: until})
-	count, err := s.outbox.CountItems(filter)
+	count, err := s.outbox.CountRequests(filter)
 	if err != nil || count == s.set.gapCounts[gap] {
 		return err
 	}
@@ -137,11 +135,11 @@ func (s unarchivedScan) examineGap(ctx context.Context, gap archive.Gap, timelin
 func (s unarchivedScan) addRows(ctx context.Context, filter outbox.Filter) (isComplete bool, _ error) {
 	var rows []unarchivedRow
 	isComplete = true
-	for stored, err := range s.outbox.ListItems(filter, 0, false) {
+	for stored, err := range s.outbox.ListRequests(filter, 0, false) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return false, err
 		}
-		location := stored.Request.Progress.GetLastLocation()
+		location := stored.Progress.Location
 		if location.Height > s.height {
 			isComplete = false
 			continue
@@ -149,8 +147,8 @@ func (s unarchivedScan) addRows(ctx context.Context, filter outbox.Filter) (isCo
 		switch _, err := s.sent.GetRecord(stored.RecordID); {
 		case errors.Is(err, archive.ErrNotFound):
 			rows = append(rows, unarchivedRow{
-				id: stored.ID, sequence: stored.Sequence, unixMilliseconds: stored.GetTime(), recipients: stored.Request.Recipients, hasBody: hasStoredBody(&stored),
-				cursor: archive.Cursor{Height: location.Height, Index: uint32(location.Index)}, requestIndex: stored.Index, isPublic: stored.Request.Kind == outbox.KindPublic,
+				id: stored.ID, sequence: stored.Sequence, unixMilliseconds: stored.GetTime(), recipients: stored.Recipients, hasBody: stored.HasBody(),
+				cursor: archive.Cursor{Height: location.Height, Index: uint32(location.Index)}, isPublic: stored.Kind == outbox.KindPublic,
 			})
 		case err != nil && s.sent.GetDamage() == nil: // A search that needs a damaged record reports it.
 			return false, err
@@ -165,7 +163,7 @@ func (s unarchivedScan) addRows(ctx context.Context, filter outbox.Filter) (isCo
 // sortRows removes the duplicates of rows, and gives the others distinct cursors in ledger order.
 func sortRows(rows []unarchivedRow) []unarchivedRow {
 	for index := range rows {
-		rows[index].cursor.PackIndex = uint32(rows[index].requestIndex)
+		rows[index].cursor.PackIndex = 0
 	}
 	slices.SortFunc(rows, func(a, b unarchivedRow) int {
 		return cmp.Or(a.cursor.Compare(b.cursor), cmp.Compare(a.sequence, b.sequence))
@@ -177,10 +175,6 @@ func sortRows(rows []unarchivedRow) []unarchivedRow {
 		}
 	}
 	return rows
-}
-
-func hasStoredBody(stored *outbox.Item) bool {
-	return stored.Body != nil || len(stored.Request.Entries) > 0 && stored.Request.Entries[0].Payload != nil
 }
 
 // mayMatch applies the times and the recipient of filter. Format version 1 stored no recipients.

@@ -80,8 +80,8 @@ func (l *lister) countArchiveOnlyRecords(ctx context.Context, sent *archive.Arch
 		return 0, err
 	}
 	saved := newStoredFilter(Filter{State: StateSaved, Since: since, Until: until})
-	saved.Refine = func(outcome outbox.Outcome, progress *outbox.Progress) bool {
-		return computeState(outcome, progress, height) == StateSaved
+	saved.Refine = func(progress *outbox.Progress) bool {
+		return computeState(progress, height) == StateSaved
 	}
 	sharedCount, err := l.countArchivedSubmissions(ctx, saved)
 	if err == nil && sharedCount < archivedCount {
@@ -93,7 +93,7 @@ func (l *lister) countArchiveOnlyRecords(ctx context.Context, sent *archive.Arch
 
 // countArchivedSubmissions counts the saved submissions of filter that the archive also has.
 func (l *lister) countArchivedSubmissions(ctx context.Context, filter outbox.Filter) (int, error) {
-	count, err := l.outbox.CountItems(filter)
+	count, err := l.outbox.CountRequests(filter)
 	if err != nil {
 		return 0, err
 	}

@@ -11,22 +11,18 @@ import (
 	"meridian.example/meridian/internal/member/private/outbox"
 )
 
-// mayBeSavedElsewhere reports whether the ledger can contradict the final outcome of item.
-func mayBeSavedElsewhere(item *outbox.Item) bool {
-	return item.GetOutcome().IsRevisable()
+// mayBeSavedElsewhere reports whether the ledger can contradict the final outcome of stored.
+func mayBeSavedElsewhere(stored *outbox.Request) bool {
+	return stored.Progress.Outcome.IsRevisable()
 }
 
-// resolveUnverifiable returns item as certified if the node now finds it, and otherwise item itself.
-func (t *tracker) resolveUnverifiable(item *outbox.Item) (*outbox.Item, error) {
-	if len(item.Seeds) == 0 { // It was on a discarded branch, or is migrated.
-		return item, nil
+// resolveUnverifiable returns stored as certified if the node now finds it, and otherwise stored itself.
+func (t *tracker) resolveUnverifiable(stored *outbox.Request) (*outbox.Request, error) {
+	if len(stored.Seeds) == 0 { // It was on a discarded branch, or is migrated.
+		return stored, nil
 	}
-	saved, err := t.newPastQuery(item.Request, t.roster.getTrace().index).findSaved(&item.StoredSubmission)
-	if saved == nil {
-		return item, err
-	}
-	saved.Failure, saved.Cancelled = nil, nil
-	return &outbox.Item{StoredSubmission: saved.Submissions[0], Request: saved}, nil
+	saved, err := t.newPastQuery(stored, t.roster.getTrace().index).findSaved()
+	return cmp.Or(saved, stored), err
 }
 
 // listResolvedSubmissions returns the submissions that resolveUnverifiable finds.
@@ -43,11 +39,11 @@ func (l *lister) listResolvedSubmissions(ctx context.Context) ([]submissionRefer
 }
 
 func (l *lister) appendResolvedSubmissions(ctx context.Context, references []submissionReference, outcome outbox.Outcome) ([]submissionReference, error) {
-	for stored, err := range l.outbox.ListItems(outbox.Filter{Outcome: outcome}, 0, false) {
+	for stored, err := range l.outbox.ListRequests(outbox.Filter{Outcome: outcome}, 0, false) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if resolved, _ := l.tracker.resolveUnverifiable(&stored); resolved != &stored { // a damaged source has its own alarm
+		if resolved, _ := l.tracker.resolveUnverifiable(stored); resolved != stored { // a damaged source has its own alarm
 			references = append(references, submissionReference{stored.Sequence, stored.ID})
 		}
 	}

@@ -18,8 +18,8 @@ import (
 func (h *harness) queueAsEarlierRelease(submission SubmissionInput) ledger.Hash {
 	id := h.submitAll(submission)[0]
 	stored := must.Get(h.writer.outbox.ReadRequest(1))
-	stored.Submissions[0].Origin, stored.Submissions[0].UncheckedTime, stored.Progress.MayBeSaved = nil, 0, !submission.IsPublic
-	h.requireSuccess(h.writer.outbox.Replace(1, []*outbox.Request{stored}))
+	stored.SeedInput, stored.UncheckedTime, stored.Progress.MayBeSaved, stored.Progress.CheckedSecretID = nil, 0, !submission.IsPublic, 0
+	h.requireSuccess(h.writer.outbox.Replace([]*outbox.Request{stored}, nil))
 	return id
 }
 

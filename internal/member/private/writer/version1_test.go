@@ -78,7 +78,7 @@ func upgradeRestoredVersion1Outbox(t *testing.T) (*harness, SubmissionInput) {
 	disk := memfs.New(2)
 	converted := must.Get(outbox.Open(outbox.Options{FS: disk, LedgerID: h.chain.Genesis.LedgerID()}))
 	converted.SetCursor(outbox.Cursor{Height: h.chain.Tip.Height})
-	h.requireSuccess(converted.Append(nil))
+	h.requireSuccess(converted.Append(0))
 	h.requireSuccess(converted.Close())
 	h.sentDisk = memfs.New(3)
 	h.restartMember(disk)
@@ -119,7 +119,7 @@ func TestRepetitionFromAPrunedBlockOfVersion1IsRefusedAfterALaterRelease(t *test
 			coverage.Version1Time = upgradeTime
 		}
 		converted.SetCursor(outbox.Cursor{Height: height, Coverage: coverage})
-		h.requireSuccess(converted.Append(nil))
+		h.requireSuccess(converted.Append(0))
 		h.requireSuccess(converted.Close())
 		h.sentDisk = memfs.New(3)
 		h.restartMember(backup)

@@ -1,9 +1,10 @@
 // Package writer is the sending side of a member's private half. Each of its parts has one job:
 //
-//   - intake (submit.go) accepts submissions, which sealer (seal.go) turns into entries.
-//   - sender (sender.go) makes attempts, and retries them until the chain has the entries. It
-//     notices when another process may have been the writer (presence.go).
-//   - reviser (verify.go, cancel.go, pack.go) replaces, cancels and merges queued requests.
+//   - intake (submit.go) stores submissions as plaintext.
+//   - sender (sender.go) keeps each pending request in one stage (request.go, queue.go). Its planner (select.go,
+//     form.go) seals packs (pack.go) for the next round, and gives them positions in their recipients' runs
+//     (runs.go). It follows the chain (chain.go), and reads what earlier processes have saved (recovery.go).
+//   - decider (decide.go, cancel.go) cancels, fails or resumes the requests that must not be sent yet.
 //   - tracker (tracker.go) answers what became of a submission, also in other processes (past.go).
 //   - lister (list.go) lists and searches submissions.
 //   - coverageMap (coverage.go, horizon.go, retention.go) knows the blocks that the outbox has missed.
@@ -54,32 +55,35 @@ type Options struct {
 	GetArchive func() *archive.Archive
 	// ReplacesWriter means that another Writer has used Mailbox, after the views' barrier.
 	ReplacesWriter bool
+	// SignalWork, if not nil, asks for another call of Advance. It must not block.
+	SignalWork func()
 	// Now returns the wall time.
 	Now func() time.Time
 	// Random is the source of randomness; nil selects crypto/rand.
 	Random io.Reader
 	// MaxQueuedEntries limits the outbox; 0 selects outbox.DefaultMaxQueuedEntries.
 	MaxQueuedEntries int
-	// OrderRecordsWithoutKey concerns single sealed records without an ordering key. With true they
-	// share the empty key of batches and public entries, and with false they are unordered. nil
-	// orders all records without a key per recipient, and is true for an outbox that IsUpgraded.
+	// OrderRecordsWithoutKey concerns sealed records without an ordering key. With true they share the empty
+	// key of public entries, and with false those outside batches are unordered. nil orders them per
+	// recipient, and is true for an outbox that IsUpgraded.
 	OrderRecordsWithoutKey *bool
 }
 
 // Writer assembles the parts, and exposes their exported methods. It is safe for concurrent
 // use, except that calls of Advance and ReleaseBlocks must not overlap. It starts no goroutine.
-// The order of locks is coverageMap.horizonMutex, reviser.mutex, sender.mutex, coverageMap.mutex.
+// The order of locks is coverageMap.horizonMutex, decider.mutex, sender.mutex, coverageMap.mutex.
 type Writer struct {
 	*intake
 	*sender
-	*reviser
+	*decider
 	*tracker
 	*lister
-	outbox   *outbox.Outbox
-	store    *store.Store
-	coverage *coverageMap
-	gaps     gapScanner
-	getTime  func() time.Time
+	outbox     *outbox.Outbox
+	store      *store.Store
+	coverage   *coverageMap
+	gaps       gapScanner
+	getTime    func() time.Time
+	signalWork func()
 	// loadedHeight is the height of the outbox's cursor at Open, or 0 if it has never passed a barrier.
 	loadedHeight uint64
 	// wasBehindStore means that at Open the store lacked blocks which this outbox had not released.
@@ -99,7 +103,7 @@ func Open(o Options) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	members, sent := &roster{genesis: o.Genesis, store: o.Store, keyring: o.Keyring}, &sentArchive{getOpened: o.GetArchive}
+	members, sent := &roster{genesis: o.Genesis, ledgerID: keys.ledgerID, store: o.Store, keyring: o.Keyring}, &sentArchive{getOpened: o.GetArchive}
 	guard := &branchGuard{store: o.Store, needsBarrier: o.ReplacesWriter}
 	box, err := guard.openOutbox(newOutboxOptions(&o, members.getTimeline(), sent, keys))
 	if err != nil {
@@ -111,29 +115,29 @@ func Open(o Options) (*Writer, error) {
 	coverage.markers, coverage.isOutboxIncomplete = keys.deriveMarkerIDs(), box.IsIncomplete
 	coverage.markVersion1Cursor(box.GetCursor().Height)
 	coverage.pruned = newPrunedIndex(indexDirectory, coverage.stored.Gaps[0].FirstHeight-1)
-	sealing, migrated := &sealer{keyring: o.Keyring, keys: keys, hasArchive: o.GetArchive != nil}, &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members}
-
-	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage}, getTime: o.Now}
+	migrated := &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members, keys: keys}
+	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage, reader: newOwnPackReader(keys, members)}, getTime: o.Now, signalWork: o.SignalWork}
 	w.loadedHeight, w.wasBehindStore = getLoadedHeight(box.GetCursor()), o.Store.FirstHeight() > coverage.stored.ReleasedHeight+1
 	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
 	w.tracker = &tracker{branch: guard, outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = newLister(w.tracker)
 	coverage.findUpgradeTime = w.findUpgradeTime
-	w.reviser = &reviser{outbox: box, keys: keys, roster: members, coverage: coverage, migrated: migrated, sealer: sealing, tracker: w.tracker, sender: w.sender}
+	w.decider = &decider{outbox: box, keys: keys, roster: members, coverage: coverage, migrated: migrated, tracker: w.tracker, sender: w.sender}
 	w.intake = &intake{
-		outbox: box, keys: keys, roster: members, coverage: coverage, sealer: sealing, tracker: w.tracker, sender: w.sender,
+		outbox: box, keys: keys, roster: members, coverage: coverage, tracker: w.tracker, sender: w.sender,
 		getCurrentTip: o.GetCurrentTip, getTime: o.Now, startTime: o.Now(), isPaused: o.IsPaused,
-		reviser: w.reviser, callCounts: map[uint64]int{}, ordersRecordsWithoutKey: *cmp.Or(o.OrderRecordsWithoutKey, new(box.IsUpgraded())),
 	}
-	w.loadRequests(seed)
+	if o.OrderRecordsWithoutKey == nil && box.IsUpgraded() {
+		o.OrderRecordsWithoutKey = new(true)
+	}
+	w.loadRequests(seed, o.OrderRecordsWithoutKey)
 	return w, nil
 }
 
 func newOutboxOptions(o *Options, timeline ledger.Timeline, sent *sentArchive, keys *keySource) outbox.Options {
 	options := outbox.Options{
 		FS: o.FS, ReadFileIdentity: o.ReadFileIdentity, LedgerID: o.Genesis.LedgerID(), MaxQueuedEntries: o.MaxQueuedEntries,
-		SkipsRecipientOrder: o.OrderRecordsWithoutKey != nil && !*o.OrderRecordsWithoutKey,
-		GetRoundTime:        func(round uint64) int64 { return timeline.GetTime(round).UnixMilli() },
+		GetRoundTime: func(round uint64) int64 { return timeline.GetTime(round).UnixMilli() },
 	}
 	if o.GetArchive != nil {
 		options.IsArchived = sent.hasRecord
@@ -146,7 +150,7 @@ func newOutboxOptions(o *Options, timeline ledger.Timeline, sent *sentArchive, k
 
 // Advance applies a new view and refills the mailbox. Call it after every change
 // of the view or the store, and after every Take. It waits for an fsync only when
-// it replaces requests or compacts the outbox, and once at the start of a pause.
+// it decides requests or compacts the outbox, and once at the start of a pause.
 // The call may be repeated after an error. The caller must keep sending: whether
 // Advance fails depends on the outbox.
 func (w *Writer) Advance(view mailbox.View) error {
@@ -154,7 +158,7 @@ func (w *Writer) Advance(view mailbox.View) error {
 		return nil // the public half has not published a view yet
 	}
 	pausedHeight := w.outbox.GetCursor().PausedHeight
-	err := w.branch.restrictView(&view)
+	hasMore, err := false, w.branch.restrictView(&view)
 	missingMarkers, markerErr := w.listMissingMarkers(&view)
 	w.setMarkerMissing(len(missingMarkers) > 0)
 	if err == nil {
@@ -164,10 +168,12 @@ func (w *Writer) Advance(view mailbox.View) error {
 		err = w.queueMarker(&view, missingMarkers[0])
 	}
 	if err == nil {
-		err = errors.Join(w.gaps.scanGaps(), w.verifyRequests())
+		gapErr := w.gaps.scanGaps()
+		hasMore, err = w.decideRequests()
+		err = errors.Join(gapErr, err)
 	}
-	if err == nil {
-		err = w.mergeRequests()
+	if err == nil && w.signalWork != nil && (hasMore || w.hasPendingRecovery()) {
+		w.signalWork()
 	}
 	w.outbox.FlushProgress()
 	w.syncPause(pausedHeight)
@@ -188,7 +194,7 @@ func (w *Writer) syncPause(previousHeight uint64) {
 // ReleaseBlocks prepares for the pruning of the blocks up to height. It returns a height,
 // possibly a lower one, up to which the outbox never needs a block again.
 func (w *Writer) ReleaseBlocks(height uint64) (uint64, error) {
-	height = min(w.branch.limitRelease(height), w.outbox.GetCursor().Height, w.store.Tip().Height)
+	height = min(w.branch.limitRelease(height), w.outbox.GetCursor().RecoveryHeight, w.store.Tip().Height)
 	if _, err := w.coverage.preserveMarkers(); err != nil {
 		return 0, err
 	}

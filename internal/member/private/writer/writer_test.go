@@ -32,7 +32,7 @@ func TestEntryIsSavedOnlyWhenStored(t *testing.T) {
 	if countAfter := h.writer.GetQueuedCount(); countBefore != 1 || countAfter != 0 {
 		t.Errorf("queued counts are %d and %d, expected 1 and 0", countBefore, countAfter)
 	}
-	if key, err := h.writer.GetOneTimeKey(id); err != nil || ledger.GetPublicKey(key) != sent[0].PublicKey {
+	if key, err := h.writer.GetOneTimeKey(sent[0]); err != nil || ledger.GetPublicKey(key) != sent[0].PublicKey {
 		t.Errorf("GetOneTimeKey does not return the entry's key: %v", err)
 	}
 	if _, err := h.writer.GetStatus(ledger.Hash{}); !errors.Is(err, ErrNotFound) {

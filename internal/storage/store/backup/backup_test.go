@@ -57,10 +57,10 @@ func openMemberStorage(t *testing.T, path string, genesis *ledger.Genesis, retai
 func (m memberStorage) runRound(chain *ledgertest.Chain) (ledger.Hash, error) {
 	entry := ledgertest.NewEntry(fmt.Sprint(chain.Tip.Height))
 	id := entry.ID()
-	request := &outbox.Request{Entries: []outbox.Entry{{ID: id, Payload: entry.Payload}}, Submissions: []outbox.StoredSubmission{{ID: id, RecordID: id}}}
-	must.Succeed(m.outbox.Append([]*outbox.Request{request}))
+	request := &outbox.Request{Entries: []outbox.Entry{{ID: id, Payload: entry.Payload}}, Submission: outbox.Submission{ID: id}, RecordID: id}
+	must.Succeed(m.outbox.Append(0, request))
 	block := chain.AppendBlock(entry)
-	m.outbox.UpdateProgress(request.Number, func(p *outbox.Progress) { p.Locations[0].Height = chain.Tip.Height })
+	m.outbox.UpdateProgress(request.Number, func(p *outbox.Progress) { p.MarkCertified(id, outbox.Location{Height: chain.Tip.Height}, 0) })
 	if err := m.blocks.Append(block, chain.Tip); err != nil {
 		return id, err
 	}
@@ -89,7 +89,7 @@ func TestCopyWhileMemberWritesAndPrunes(t *testing.T) {
 		}
 		restored := openMemberStorage(t, copyPath, chain.Genesis, 100)
 		for index, id := range requestIDs[:acknowledgedCount] {
-			_, outboxErr := restored.outbox.FindItem(id)
+			_, outboxErr := restored.outbox.FindRequest(id)
 			_, isFound, err := restored.blocks.FindEntry(chain.Blocks[index].Entries[0].ID())
 			if err := errors.Join(outboxErr, err); err != nil || isFound != (uint64(index+1) >= restored.blocks.FirstHeight()) {
 				t.Fatalf("round %d of %d: isFound is %t, error %v", index+1, acknowledgedCount, isFound, err)

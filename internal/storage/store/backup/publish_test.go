@@ -75,7 +75,7 @@ func TestOlderBackupDoesNotPassForANewOne(t *testing.T) {
 			must.Succeed(running.blocks.Append(block, chain.Tip))
 		},
 		func() {
-			must.Succeed(running.outbox.Append([]*outbox.Request{{Entries: []outbox.Entry{{ID: id}}, Submissions: []outbox.StoredSubmission{{ID: id, RecordID: id}}}}))
+			must.Succeed(running.outbox.Append(0, &outbox.Request{Entries: []outbox.Entry{{ID: id}}, Submission: outbox.Submission{ID: id}, RecordID: id}))
 		},
 	} {
 		backupPath := t.TempDir()

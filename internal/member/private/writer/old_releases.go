@@ -7,10 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
+	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/ledger"
 )
 
 // The archive cannot recognize a record that the release with version 1 headers sealed, since
@@ -51,9 +55,9 @@ func (l *lister) findUpgradeTime() (upgradeTime int64, _ error) {
 	}
 	lastSequence, err := l.findLastMigratedSequence()
 	if err == nil && lastSequence > 0 {
-		var first outbox.Item
+		var first *outbox.Request
 		if first, err = l.outbox.FindSequence(lastSequence + 1); err == nil {
-			upgradeTime = first.GetSubmissionTime()
+			upgradeTime = first.SubmittedAt
 			l.upgradeTime.Store(upgradeTime)
 		}
 	}
@@ -107,37 +111,107 @@ func (c *coverageMap) hasVersion1Gap() bool {
 	return !isLater
 }
 
-// findVersion1Record returns a certified request for submission if the ledger copy has all entries
+// findVersion1Record returns a certified copy of the request if the ledger copy has all entries
 // that it gets with any keys of that release, and otherwise nil.
-func (q *pastQuery) findVersion1Record(submission *outbox.StoredSubmission) (saved *outbox.Request, err error) {
+func (q *pastQuery) findVersion1Record() (saved *outbox.Request, err error) {
 	if !q.coverage.hasVersion1Gap() {
 		return nil, nil
 	}
-	for _, p := range q.listKeyPeriods() {
-		if !p.isVersion1 {
+	for _, p := range q.roster.listKeyPeriods(q.author, q.request.Recipients) {
+		if !p.isVersion1 || saved != nil || err != nil {
 			break
 		}
-		entries, err := p.EncryptRecord(getSealDraft(submission))
-		if err != nil {
-			return nil, err
+		var entries []outbox.Entry
+		if entries, err = q.sealAsEarlierRelease(p.Parties); err == nil {
+			saved, err = q.findSavedEntries(entries)
 		}
-		found := deriveRequest(q.request, nil, []outbox.StoredSubmission{*submission}, entries[0].ID())
-		for _, entry := range entries {
-			location, isFound, err := q.coverage.findEntry(entry.ID())
+	}
+	return saved, err
+}
+
+// sealAsEarlierRelease returns the entries, without payloads, that the first two releases gave the request by itself.
+func (q *pastQuery) sealAsEarlierRelease(p seal.Parties) (entries []outbox.Entry, _ error) {
+	sealed, err := p.EncryptRecord(seal.Draft{Seed: q.request.Seeds[0], Tag: q.request.Tag, Body: q.request.Body})
+	for _, next := range sealed {
+		entries = append(entries, outbox.Entry{ID: next.ID(), KeySeed: next.KeySeed})
+	}
+	return entries, err
+}
+
+// keyPeriod is a range of blocks in which the keys of an author and its recipients did not change.
+type keyPeriod struct {
+	seal.Parties
+	// firstHeight is the block that began the period, and lastHeight the one that ended it.
+	firstHeight, lastHeight uint64
+	// isVersion1 means that the period began before the first header of version 2.
+	isVersion1 bool
+}
+
+// listKeyPeriods returns, in order, the periods whose signing key the key file has.
+func (r *roster) listKeyPeriods(author uint32, recipients []string) (periods []keyPeriod) {
+	tip := r.store.Tip()
+	if int(author) >= len(tip.Configuration.Members) {
+		return nil
+	}
+	names := append([]string{tip.Configuration.Members[author].Name}, recipients...)
+	members := make([]ledger.Member, len(names))
+	r.visitMemberKeys(func(member *ledger.Member, header *ledger.Header, _ bool) {
+		if !slices.Contains(names, member.Name) {
+			return
+		}
+		for index, name := range names {
+			if name == member.Name {
+				members[index] = *member
+			}
+		}
+		if slices.Contains(members, ledger.Member{}) {
+			return
+		}
+		if len(periods) > 0 {
+			periods[len(periods)-1].lastHeight = header.Height
+		}
+		p := seal.Parties{LedgerID: tip.LedgerID, Author: author, Yield: gate.Wait, AuthorKey: r.keyring.FindSigningKey(members[0].PublicKey)}
+		for _, recipient := range members[1:] {
+			p.Recipients = append(p.Recipients, recipient.SealKey)
+		}
+		periods = append(periods, keyPeriod{p, header.Height, math.MaxUint64, header.Height == 0 || header.IsVersion1})
+	})
+	return slices.DeleteFunc(periods, func(period keyPeriod) bool { return period.AuthorKey == nil || period.firstHeight == period.lastHeight })
+}
+
+// listVersion2TombstoneKeys returns the IDs that a keyed request had in an outbox of format version 2, whose
+// tombstones derive from them. A lost one can have written only in the gaps of an upgraded outbox, or
+// before this one was created.
+func (q *pastQuery) listVersion2TombstoneKeys() (ids []ledger.Hash, _ error) {
+	r := q.request
+	if !r.HasIdempotencyKey() {
+		return nil, nil
+	}
+	if r.Kind == outbox.KindPublic {
+		for _, seed := range q.keys.listPublicSeeds(&r.Submission) {
+			ids = append(ids, newEntry(seed, r.Body).ID)
+		}
+	}
+	if r.ID != (ledger.Hash{}) && !slices.Contains(ids, r.ID) {
+		ids = append(ids, r.ID)
+	}
+	gaps := slices.DeleteFunc(slices.Clone(q.coverage.getStored().Gaps), func(gap outbox.Gap) bool { return gap.FirstHeight > 1 && !q.outbox.IsUpgraded() })
+	if len(gaps) == 0 || r.Kind != outbox.KindSealed {
+		return ids, nil
+	}
+	for _, period := range q.roster.listKeyPeriods(q.author, r.Recipients) {
+		if !slices.ContainsFunc(gaps, func(gap outbox.Gap) bool {
+			return gap.FirstHeight <= period.lastHeight && period.firstHeight < getLastHeight(gap)
+		}) {
+			continue
+		}
+		for _, period.AuthorSecret = range q.keys.secrets {
+			entries, err := q.sealAsEarlierRelease(period.Parties)
 			if err != nil {
 				return nil, err
 			}
-			if !isFound {
-				break
-			}
-			found.Entries = append(found.Entries, outbox.Entry{ID: entry.ID(), KeySeed: entry.KeySeed})
-			found.Progress.Locations = append(found.Progress.Locations, toStoredLocation(location))
-			found.Progress.Time = max(found.Progress.Time, q.roster.getTimeline().GetTime(location.Round).UnixMilli())
-		}
-		if len(found.Entries) == len(entries) {
-			saved = found
-			break
+			ids = append(ids, entries[0].ID)
 		}
 	}
-	return saved, nil
+	return append(ids, seal.Record{Tag: r.GetRecord().Tag, Body: r.Body}.ComputeID(q.keys.ledgerID, q.author)), nil
 }
