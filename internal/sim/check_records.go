@@ -46,7 +46,8 @@ func (l *inboxListing) isOmitted(firstHeight, lastHeight uint64) bool {
 func (r *record) checkAcknowledgment(status apiclient.EntryStatus) {
 	s := r.author.sim
 	s.countEventIf(r.deliveredID != ledger.Hash{}, "records/delivered record repeated")
-	if r.id != (ledger.Hash{}) && r.id != status.ID && !r.hasLostOutbox {
+	// The ID depends on the entry secret at the first submission, which a new outbox does not know.
+	if r.id != (ledger.Hash{}) && r.id != status.ID && (!r.hasLostOutbox || len(r.author.activeNode.keyring.RetiredEntrySecrets) == 0) {
 		s.reportViolation(PropertyRecordID, "the repetition of %s has ID %s, expected %s", r.name, status.ID, r.id)
 	}
 	r.id, r.status = status.ID, apiclient.EntryStatus{}
@@ -77,7 +78,8 @@ func (r *record) checkStatus(status apiclient.EntryStatus) {
 	case apiclient.StateFailed:
 		isPermitted = r.hasRevokedParty() && r.getSavedStatus() == nil
 	case apiclient.StateUnverifiable:
-		isPermitted = r.author.mayLackBlocks()
+		// A revocation can end a record of which only some recipients have a copy.
+		isPermitted = r.author.mayLackBlocks() || r.author.isRevoked || !slices.ContainsFunc(r.recipients, func(a *application) bool { return !a.isRevoked })
 	}
 	if status.ID != r.id || !isPermitted {
 		s.reportViolation(PropertyRecordStatus, "%s with ID %s has the status %+v after the state %q and the saved height %d", r.name, r.id, status, previous, r.saved.Height)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,9 +45,9 @@ func RunRecords(options Options) Result {
 		s.runUntil(s.faults.endTime)
 		s.logf("END of the faults")
 		s.retireSecondNodes()
-		s.checkRecords(slices.MaxFunc(s.applications, func(a, b *application) int { return a.cancelCount - b.cancelCount }).cancelCount)
+		s.checkRecords()
 		s.restoreMembers()
-		s.checkRecords(0)
+		s.checkRecords()
 	})
 }
 
@@ -176,8 +177,7 @@ func (s *simulation) listActiveApplications() []*application {
 }
 
 // checkRecords waits until every record has a final state, and then checks all inboxes.
-// It also waits for the tombstones of cancelCount cancellations of each author, which the API does not show.
-func (s *simulation) checkRecords(cancelCount int) {
+func (s *simulation) checkRecords() {
 	// The timeout applies to each record, since an ordering key permits only one in flight.
 	for pendingCount := len(s.records) + 1; pendingCount > 0 && s.result.Violation == nil; {
 		s.waitUntil(PropertyProgress, 500*time.Millisecond, func() error {
@@ -189,7 +189,10 @@ func (s *simulation) checkRecords(cancelCount int) {
 			return nil
 		})
 	}
-	height := s.chain.getTip().Height + uint64(settleBlockCount*(1+cancelCount))
+	for _, a := range s.listActiveApplications() {
+		s.waitUntil(PropertyProgress, 500*time.Millisecond, a.checkQueueIsEmpty)
+	}
+	height := s.chain.getTip().Height + settleBlockCount
 	s.waitUntil(PropertyProgress, 500*time.Millisecond, func() error { return s.findUnfinishedWork(height) })
 	for _, a := range s.listActiveApplications() {
 		var complete inboxListing
@@ -210,6 +213,21 @@ func (s *simulation) listPendingRecords() (pending []*record) {
 		}
 	}
 	return pending
+}
+
+// checkQueueIsEmpty fails while the node has anything to send, such as a tombstone.
+func (a *application) checkQueueIsEmpty() (err error) {
+	p := a.activeNode.process
+	if p == nil {
+		return errors.New("the process is not running")
+	}
+	p.inspect(func() {
+		var status apiclient.Status
+		if status, err = p.api.GetStatus(context.Background()); err == nil && status.QueuedCount != 0 {
+			err = fmt.Errorf("%s has a queued count of %d and no pending record", a.name, status.QueuedCount)
+		}
+	})
+	return err
 }
 
 // readAll reads every status, and the inbox up to height from its start into complete.

@@ -23,7 +23,6 @@ type application struct {
 	calls   []*call
 	// cancellations are the records whose cancellation has yet to get an answer.
 	cancellations []*record
-	cancelCount   int
 	// hasLostOutbox is true once a node has lost its disk, or activeNode has changed.
 	hasLostOutbox bool
 	// hasPrunedLoss is true once that has happened to a node that prunes blocks.

@@ -10,9 +10,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// maxCancelCount bounds the cancellations of one author, and so the wait for its tombstones.
-const maxCancelCount = 5
-
 // record is the history of one sealed record.
 type record struct {
 	// name is the idempotency key, if the record has one, and the start of its payload.
@@ -110,8 +107,7 @@ func (a *application) createCall() {
 	}
 	w.remainingCount -= count
 	a.calls = append(a.calls, created)
-	if a.cancelCount < maxCancelCount && s.drawBool(w.cancelProbability) {
-		a.cancelCount++
+	if s.drawBool(w.cancelProbability) {
 		// The record may by then be queued, in flight, partly saved or saved.
 		cancelled := drawItem(s, created.records)
 		s.scheduleAfter(s.drawDuration(0, 4*time.Second), func() { a.cancellations = append(a.cancellations, cancelled) })
