@@ -233,6 +233,7 @@ func (a *application) checkDelivery(r *record, complete *inboxListing) {
 	if index >= 0 && isSaved && (complete.items[index].height < firstHeight || complete.items[index].height > r.saved.Height) {
 		s.reportViolation(PropertyRecordStatus, "%s has %s at height %d, and its author at height %d", a.name, r.name, complete.items[index].height, r.saved.Height)
 	}
+	s.countEventIf(index >= 0 && complete.items[index].height < r.saved.Height, "records/earlier copy")
 	if index >= 0 && a.follower.findItem(r) < 0 && !a.follower.isOmitted(complete.items[index].height, complete.items[index].height) {
 		s.reportViolation(PropertyCursor, "the follower of %s has skipped %s at cursor %s", a.name, r.name, complete.items[index].cursor)
 	}

@@ -18,10 +18,12 @@ type backup struct {
 	disk              *memfs.FS
 	acknowledgedCount int
 	acknowledgedCalls [][]ledger.Hash
+	// checkpoint is the machine's setting.
+	checkpoint *ledger.Checkpoint
 }
 
 func (m *machine) takeBackup() *backup {
-	return &backup{disk: m.disk.Clone(), acknowledgedCount: m.client.acknowledgedCount, acknowledgedCalls: slices.Clip(m.acknowledgedCalls)}
+	return &backup{disk: m.disk.Clone(), acknowledgedCount: m.client.acknowledgedCount, acknowledgedCalls: slices.Clip(m.acknowledgedCalls), checkpoint: m.checkpoint}
 }
 
 func (s *simulation) scheduleBackups() {
@@ -138,13 +140,18 @@ func (m *machine) replaceDisk(restored *backup, endTime time.Duration) bool {
 func (m *machine) restoreBackup(restored *backup, startTime time.Duration) {
 	m.killProcess(startTime)
 	m.disk, m.client.acknowledgedCount, m.acknowledgedCalls = restored.disk.Clone(), restored.acknowledgedCount, restored.acknowledgedCalls
+	m.checkpoint = restored.checkpoint
 	m.disk.SetCapacity(memfs.Unlimited)
 	m.disk.LosePower()
 	m.hasLostVotes = m.hasLostDisk()
 }
 
 func injectEmptyDisk(m *machine, endTime time.Duration) bool {
-	return m.replaceDisk(&backup{disk: memfs.New(m.sim.random.Uint64())}, endTime)
+	empty := &backup{disk: memfs.New(m.sim.random.Uint64())}
+	if m.retainBlocks > 0 && m.sim.drawBool(0.4) {
+		empty.checkpoint = m.sim.fetchCheckpoint()
+	}
+	return m.replaceDisk(empty, endTime)
 }
 
 func injectOldDisk(m *machine, endTime time.Duration) bool { return m.replaceDisk(m.backup, endTime) }

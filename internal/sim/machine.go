@@ -49,6 +49,8 @@ type machine struct {
 	trustedGenesis *ledger.Genesis
 	// retainBlocks is member.Options.RetainBlocks. findDamage requires 0.
 	retainBlocks uint64
+	// checkpoint is member.Options.Checkpoint.
+	checkpoint *ledger.Checkpoint
 
 	// process is nil while the node is down. No process starts before startTime.
 	process      *process

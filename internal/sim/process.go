@@ -129,7 +129,8 @@ func (p *process) openNode() (err error) {
 	}
 	if m.role == RoleMember {
 		return p.openMember(member.Options{
-			Genesis: genesis, Keyring: &p.keyring, Directory: m.disk, RetainBlocks: m.retainBlocks, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger,
+			Genesis: genesis, Keyring: &p.keyring, Directory: m.disk, RetainBlocks: m.retainBlocks, Checkpoint: m.checkpoint,
+			BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger,
 		})
 	}
 	options := server.Options{Genesis: genesis, Keyring: &p.keyring, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger}

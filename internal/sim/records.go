@@ -72,7 +72,7 @@ func (s *simulation) buildRecordCluster() {
 
 func (s *simulation) scheduleRecordFaults() {
 	s.faults.endTime = s.drawDuration(15*time.Second, 30*time.Second)
-	if s.options.Seed%4 == 3 { // A member releases blocks for pruning only once in 32.
+	if s.options.Seed%2 == 1 { // A restart takes 4 rounds, and a member releases blocks for pruning only once in 32.
 		s.faults.endTime *= 2
 	}
 	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !slices.Contains(recordFaultNames, kind.name) })
@@ -92,7 +92,40 @@ func (s *simulation) scheduleRecordFaults() {
 			s.injectFault(s.applications[s.random.IntN(1+s.random.IntN(len(s.applications)))].activeNode)
 		})
 	}
+	if s.options.Seed%2 == 1 {
+		s.scheduleAfter(s.drawDuration(5*time.Second, 8*time.Second), s.applications[0].interruptSending)
+	}
 	s.scheduleMemberBackups()
+}
+
+// interruptSending restarts the active node, on any disk, shortly after one of its next attempts. Its
+// runs and packs are then partly saved. It repeats that until the faults end.
+func (a *application) interruptSending() {
+	s, m := a.sim, a.activeNode
+	if s.now >= s.faults.endTime {
+		return
+	}
+	if p := m.process; p == nil || p.attemptRound <= s.chain.getTip().Round || s.drawBool(0.8) {
+		s.scheduleAfter(s.drawDuration(0, 100*time.Millisecond), a.interruptSending)
+		return
+	}
+	name := drawItem(s, []string{"kill", "power loss", "power loss", "old disk", "empty disk", "isolation"})
+	s.scheduleAfter(s.drawDuration(0, time.Second), func() {
+		kind := faultKinds[slices.IndexFunc(faultKinds, func(kind faultKind) bool { return kind.name == name })]
+		if s.now < s.faults.endTime && kind.inject(m, min(s.now+s.drawDuration(0, drawItem(s, []time.Duration{time.Second, 5 * time.Second})), s.faults.endTime)) {
+			s.logf("FAULT %s after an attempt: %s", name, m.name)
+			s.countEvent("records/" + name + " after an attempt")
+		}
+		a.interruptSending()
+	})
+}
+
+// fetchCheckpoint returns the certified tip of a random replica, or nil.
+func (s *simulation) fetchCheckpoint() (checkpoint *ledger.Checkpoint) {
+	if p := drawItem(s, s.listByRole(RoleReplica)).process; p != nil && p.blocks != nil {
+		p.inspect(func() { checkpoint, _ = p.blocks.GetCheckpoint() })
+	}
+	return checkpoint
 }
 
 func (s *simulation) scheduleMemberBackups() {

@@ -19,6 +19,7 @@ var recordEvents = []string{
 	"records/batch", "records/cancelled", "records/cancellation not confirmed", "records/delivered record repeated", "records/failed",
 	"records/failover to a second node", "records/pruned ledger", "change/rotate all keys of a member", "change/revoke an author or recipient",
 	"fault/empty disk/member", "fault/old disk/member", "chain/skipped round", "round/collision", "round/retry",
+	"records/earlier copy", "records/omission/held_records", "records/released without a predecessor", "records/empty disk after an attempt", "records/power loss after an attempt",
 }
 
 const apiDirectory = "internal/member/api/"

@@ -73,7 +73,7 @@ func (s *simulation) drawWorkload() workload {
 		unrepeatableProbability: drawItem(s, []float64{0, 0, 0.3}),
 		cancelProbability:       drawItem(s, []float64{0, 0.1, 0.4}),
 		hasPortPattern:          s.drawBool(0.6),
-		remainingCount:          drawItem(s, []int{20, 40, 80}),
+		remainingCount:          drawItem(s, []int{20, 60, 150}),
 	}
 }
 
