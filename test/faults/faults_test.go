@@ -31,12 +31,13 @@ var (
 	maxDuration     = flag.Duration("max-duration", 2*time.Second, "longest duration of a fault")
 	replicaCount    = flag.Int("replicas", 3, "replicas per group")
 	tableRosterSize = flag.Int("table-roster", 0, "larger roster size whose default table is used")
-	portRate        = flag.Float64("port-rate", 0, "sealed events per second of the port, which also submits lists")
 	outputDirectory = flag.String("output", "", "existing directory that keeps data, logs and histories")
 )
 
 const (
 	entryRate = 40
+	// portRate is the number of sealed events per second of the port.
+	portRate = 6
 	// combinedBlockTimeout limits the wait for a block before an overlapping fault.
 	combinedBlockTimeout = 2 * time.Second
 )
@@ -48,7 +49,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		seed := *firstSeed + offset
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			runCluster(t, executable, seed)
+			runCluster(t, executable, seed, workload.Options{Rate: entryRate})
+		})
+		t.Run(fmt.Sprint("port-", seed), func(t *testing.T) {
+			t.Parallel()
+			if report := runCluster(t, executable, seed, workload.Options{Rate: entryRate, PortRate: portRate}); min(report.SplitCount, report.HeldCount) == 0 {
+				t.Error("the history lacks split or held records")
+			}
 		})
 	}
 }
@@ -62,10 +69,13 @@ func createClusterDirectory(t *testing.T, name string) string {
 	return directory
 }
 
-func runCluster(t *testing.T, executable string, seed uint64) {
-	shape := devnet.DefaultShape()
+func runCluster(t *testing.T, executable string, seed uint64, load workload.Options) *history.Report {
+	shape, rosterSize := devnet.DefaultShape(), *tableRosterSize
+	if load.PortRate > 0 { // The port's events and lists need a larger table.
+		rosterSize = max(rosterSize, workload.MinTableRosterSize)
+	}
 	shape.ReplicaCount, shape.WorkerCount, shape.SwarmMemberCount = *replicaCount, 1, 4
-	shape.Parameters = shape.Parameters.WithRosterSize(max(shape.GetRosterSize(), *tableRosterSize))
+	shape.Parameters = shape.Parameters.WithRosterSize(max(shape.GetRosterSize(), rosterSize))
 	h := startHarness(t, executable, createClusterDirectory(t, fmt.Sprint("seed-", seed)), shape, seed)
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -78,7 +88,7 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 	tasks.Go(func() { h.superviseNodes(ctx) })
 	tasks.Go(func() { h.injectFaults(seed); close(loadEnd) })
 	h.reportError(workload.Run(ctx, workload.Options{
-		Layout: h.cluster.Layout, Members: h.cluster.Members, History: h.history, Rate: entryRate, PortRate: *portRate, Seed: seed, ProgressTimeout: progressTimeout,
+		Layout: h.cluster.Layout, Members: h.cluster.Members, History: h.history, Rate: load.Rate, PortRate: load.PortRate, Seed: seed, ProgressTimeout: progressTimeout,
 		Replicas: replicas, UnrepeatedBatchInterval: 50,
 	}, loadEnd))
 	h.verifyRecovery()
@@ -100,6 +110,7 @@ func runCluster(t *testing.T, executable string, seed uint64) {
 			t.Errorf("rule %s has no case", rule)
 		}
 	}
+	return report
 }
 
 // checkHistory closes the history, and ends the test if it violates a rule.

@@ -205,9 +205,11 @@ func (r release) checkUpgrade(t *testing.T) {
 	slices.Sort(payloads)
 	testutil.RequireEqual(t, "public entries", strings.Join(payloads, ","), "before the upgrade,"+uncertifiedPayload+",queued by an earlier program,queued entry")
 	d.expectInbox("customs", "carrier: "+longBody, "carrier: queued record")
+	queued, err = d.nodes["carrier"].client.GetEntry(t.Context(), queued.ID, 0)
+	d.requireSuccess(err)
 	page, err := d.nodes["customs"].client.ReadInbox(t.Context(), client.InboxQuery{After: oldPage.Cursor})
-	if err != nil || len(page.Records) != 1 || page.Records[0].ID != queued.ID {
-		t.Errorf("the page after the old cursor is %+v (%v), expected only record %s", page, err, queued.ID)
+	if err != nil || len(page.Records) != 1 || page.Records[0].ID != getRecordID(queued) {
+		t.Errorf("the page after the old cursor is %+v (%v), expected only record %s", page, err, getRecordID(queued))
 	}
 	d.runCommand("verify --genesis genesis.json old-receipt.json")
 	d.verifyReceipt("forwarder", entry.ID, "before the upgrade")

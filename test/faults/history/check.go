@@ -91,10 +91,9 @@ type Report struct {
 	// HeldRestartCount counts the cases of RuleUnheld in which a restart or another
 	// short outage interrupted the release.
 	HeldRestartCount int `json:"held_restart_count"`
-	// PackedCount and ResealedCount count saved records, and FailedCount those that a revocation ended.
-	PackedCount   int `json:"packed_record_count"`
-	ResealedCount int `json:"resealed_record_count"`
-	FailedCount   int `json:"failed_record_count"`
+	// PackedCount counts the saved records that share a pack, and FailedCount the records that a revocation ended.
+	PackedCount int `json:"packed_record_count"`
+	FailedCount int `json:"failed_record_count"`
 	// MergedCount counts the packed records that were submitted alone and share their pack, and
 	// KeylessCount the saved records with Request.IsKeyless.
 	MergedCount  int `json:"merged_record_count"`

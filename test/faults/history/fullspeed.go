@@ -22,8 +22,8 @@ const (
 	// consecutive cases lack an entry. If collisions affect 3% of a member's rounds, that
 	// has a probability below maxTailProbability.
 	maxShortfallCount, shortfallWindowLength = 8, 12
-	// A cancellation has tombstonesPerCancellation tombstones, and a round has at most as many.
-	tombstonesPerCancellation = 2
+	// Each cancellation has one tombstone, and a round at most maxTombstoneCount.
+	maxTombstoneCount = 2
 )
 
 // checkFullSpeedRelease requires that a member uses its whole allowance for entries that
@@ -81,13 +81,13 @@ func (t *timeline) listTombstoneCounts() []int {
 	addedCounts := make([]int, len(t.steps)+1)
 	for _, r := range t.ownRequests {
 		if round := t.getCancellationRound(r); round > 0 {
-			addedCounts[t.findStepAfter(round)] += tombstonesPerCancellation
+			addedCounts[t.findStepAfter(round)]++
 		}
 	}
 	counts, unsentCount := make([]int, len(t.steps)), 0
 	for index, s := range t.steps {
 		if unsentCount += addedCounts[index]; unsentCount > 0 && t.isSteady(index) {
-			counts[index] = max(0, min(unsentCount, tombstonesPerCancellation, t.getAllowance(s.height)-s.entryCount))
+			counts[index] = max(0, min(unsentCount, maxTombstoneCount, t.getAllowance(s.height)-s.entryCount))
 			unsentCount -= counts[index]
 		}
 	}
@@ -137,14 +137,12 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 	slices.SortStableFunc(saved, func(a, b *request) int { return comparePositions(a.last, b.last) })
 	for _, r := range slices.CompactFunc(saved, func(a, b *request) bool { return a.last == b.last }) {
 		queues := r.listQueues()
-		// In an upgraded data directory, all records without an ordering key can share the empty one.
-		if r.Request.IsKeyless && t.upgradeTime != 0 {
-			queues = append(queues, queueID{})
-		}
 		predecessorRound, startTime := 0, r.StartTime
 		for _, queue := range queues {
 			tail, isFound := tails[queue]
-			predecessorRound = max(predecessorRound, tail.round)
+			if queue.recipient == "" { // The recipients restore the order of the other queues.
+				predecessorRound = max(predecessorRound, tail.round)
+			}
 			// A queue sends its oldest entries first, so r can inherit a predecessor's debt.
 			if isFound && t.getRound(r.StartTime) <= tail.round+sendDelay {
 				startTime = min(startTime, tail.startTime)

@@ -56,7 +56,7 @@ func (c *checker) checkInboxes() {
 	for _, node := range slices.Sorted(maps.Keys(inboxes)) {
 		c.checkInboxOrder(node, inboxes[node].records, addressed[node])
 	}
-	c.countMergedRecords()
+	c.countPackedRecords()
 }
 
 // checkReceived returns the request of record, or nil if the inbox of event must not have it.
@@ -147,12 +147,16 @@ func (c *checker) isPackMisordered(first, second *request) bool {
 	return !isExempt && second.EndTime < first.EndTime
 }
 
-func (c *checker) countMergedRecords() {
-	isCounted := map[position]bool{}
+func (c *checker) countPackedRecords() {
+	recordCounts := map[position]int{}
 	for _, r := range c.requests {
-		if r.isSealed() && r.isSaved && isCounted[r.last] && r.batch == 0 {
-			c.MergedCount++
+		recordCounts[r.last]++
+	}
+	for _, r := range c.requests {
+		if r.isSaved && recordCounts[r.last] > 1 {
+			if c.PackedCount++; r.batch == 0 {
+				c.MergedCount++
+			}
 		}
-		isCounted[r.last] = true
 	}
 }

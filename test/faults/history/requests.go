@@ -124,11 +124,11 @@ func (c *checker) loadRequests() {
 	}
 }
 
-// checkIDs requires that a request keeps its ID and its entries, also after a lost disk. Only
-// a key rotation or another packing changes the entries, and then only a lost outbox the ID.
+// checkIDs requires that a request keeps its ID, and a public one its entry, also after a lost disk. Only a key
+// rotation or an upgrade changes the ID in the ledger, and then only a lost outbox that of the submission.
 func (c *checker) checkIDs(r *request) {
-	mayChange := c.hasRotatedParty(r) || r.isSealed() && (slices.ContainsFunc(r.identities, identity.isPacked) || r.StartTime < c.upgradeTime)
-	if !mayChange && len(r.identities) > 1 {
+	mayChange := c.hasRotatedParty(r) || r.isSealed() && r.StartTime < c.upgradeTime
+	if !mayChange && len(r.identities) > 1 && (!r.isSealed() || slices.ContainsFunc(r.identities, func(other identity) bool { return other.id != r.identities[0].id })) {
 		c.reportViolation(RuleIdempotency, "%s has the IDs and entries %v", r.Key, r.identities)
 	}
 	for index := 1; index < len(r.observations); index++ {
@@ -191,11 +191,6 @@ func (c *checker) locateRequest(r *request) {
 	}
 	if r.isSaved && r.Request.IsKeyless {
 		c.locateCopies(r)
-	}
-	if r.isSaved && r.isPacked() {
-		c.PackedCount++
-	} else if r.isSaved && r.id != r.identities[0].id && c.hasRotatedParty(r) {
-		c.ResealedCount++
 	}
 	if !r.isSealed() && r.last != bodyPosition {
 		c.reportViolation(RuleAltered, "%s has its ID at %+v and its payload at %+v", r.Key, r.last, bodyPosition)
