@@ -26,6 +26,7 @@ var omittedJSON = regexp.MustCompile(`"\w+":(null|false),?|"[^"]{40,}"|"`)
 func (s *simulation) observeFrame(c *socket, kind node.Kind, body []byte) {
 	sender := c.owner.machine
 	s.recordTrace(sender, []byte{byte(c.remote.index), byte(kind)}, body)
+	s.recordMemberFrame(c, kind, len(body))
 	if kind != protocol.KindServerMessage && s.options.LogsFrames {
 		s.logf("%s > %s: kind %d, %d bytes", sender.name, c.remote.name, kind, len(body))
 	}

@@ -148,14 +148,20 @@ func (p *process) openNode() (err error) {
 
 // openMember opens the archives and the API only for a machine with an application.
 func (p *process) openMember(options member.Options) error {
+	if s := p.sim; s.independence != nil {
+		options.Random = memberRandom{s, options.Random, rand.NewChaCha8(ledger.ComputeHash("private", binary.BigEndian.AppendUint64(nil, s.random.Uint64())))}
+	}
 	opened, err := member.OpenPublicHalf(options)
 	if err != nil {
 		return err
 	}
-	if p.machine.application != nil {
-		opened.OpenArchives()
-	}
-	if err := opened.OpenPrivateHalf(); err != nil {
+	p.sim.runPrivately(func() {
+		if p.machine.application != nil {
+			opened.OpenArchives()
+		}
+		err = opened.OpenPrivateHalf()
+	})
+	if err != nil {
 		return errors.Join(err, opened.Close())
 	}
 	p.member, p.blocks = opened, opened.Store()
@@ -169,9 +175,12 @@ func (p *process) openMember(options member.Options) error {
 // scheduleStep runs action after delay, or once the process has resumed, unless it
 // has died by then.
 func (p *process) scheduleStep(delay time.Duration, action func() error) {
+	isPrivate := p.sim.isPrivate()
 	p.sim.scheduleAt(p.getTime()+delay+p.sim.drawDuration(1, maxWakeDelay), func() {
 		switch {
 		case p.isDead:
+		case p.sim.now < p.resumeTime && isPrivate:
+			p.sim.runPrivately(func() { p.scheduleStep(0, action) })
 		case p.sim.now < p.resumeTime:
 			p.scheduleStep(0, action)
 		default:
@@ -200,18 +209,20 @@ func (p *process) runStep(action func() error) {
 		m.killProcess(min(s.now+s.drawDuration(100*time.Millisecond, time.Second), s.faults.endTime))
 	case p.member != nil && !p.isWorkScheduled && len(p.member.Work()) > 0:
 		p.isWorkScheduled = true
-		p.scheduleStep(max(p.member.GetPauseDuration(), p.privateResumeTime-s.now), p.runPrivateHalf)
+		s.runPrivately(func() { p.scheduleStep(max(p.member.GetPauseDuration(), p.privateResumeTime-s.now), p.runPrivateHalf) })
 	}
 }
 
-func (p *process) runPrivateHalf() error {
+func (p *process) runPrivateHalf() (err error) {
 	<-p.member.Work()
 	p.isWorkScheduled = false
-	defer p.scanArchives()
-	if err := p.member.Process(); !p.hasDiskError {
-		return err
-	}
-	return nil
+	p.sim.runPrivately(func() {
+		if processErr := p.member.Process(); !p.hasDiskError {
+			err = processErr
+		}
+		p.scanArchives()
+	})
+	return err
 }
 
 func (p *process) tick() (err error) {
@@ -263,7 +274,8 @@ func (p *process) handleDiskCall(call memfs.Call) memfs.Fault {
 		return memfs.FaultLost
 	}
 	p.sim.recordTrace(p.machine, []byte(call.Operation), []byte(call.Path))
-	if isSyncCall(call) {
+	// With one thread, the outbox's fsync would delay the ledger copy, which has its own in production.
+	if isSyncCall(call) && (p.sim.independence == nil || p.machine.role != RoleMember) {
 		p.blockOnDisk(p.getTime() + p.sim.drawDuration(0, maxSyncDuration))
 	}
 	if p.machine.diskFault == nil || p.sim.now >= p.sim.faults.endTime {

@@ -58,15 +58,20 @@ func (s *simulation) buildRecordCluster() {
 		parameters.WriteCount, parameters.RoundCapacity, parameters.CellCount = 8, 20, drawItem(s, []int{16, 32})
 	}
 	s.buildCluster(ledgertest.Options{Seed: s.options.Seed, MemberCount: 4 + s.random.IntN(2), Parameters: parameters})
+	s.addApplications()
+	for _, m := range s.listByRole(RoleMember) {
+		if s.options.Seed%4 == 3 && s.drawBool(0.7) {
+			m.retainBlocks = 8
+		}
+	}
+}
+
+func (s *simulation) addApplications() {
 	s.records = map[string]*record{}
-	prunesBlocks := s.options.Seed%4 == 3
 	for index, m := range s.listByRole(RoleMember) {
 		m.keyring.SealKeys = append(m.keyring.SealKeys, s.fixture.Members[index].SealKey)
 		m.application = &application{sim: s, name: m.name, nodes: []*machine{m}, activeNode: m}
 		s.applications = append(s.applications, m.application)
-		if prunesBlocks && s.drawBool(0.7) {
-			m.retainBlocks = 8
-		}
 	}
 }
 
@@ -75,27 +80,32 @@ func (s *simulation) scheduleRecordFaults() {
 	if s.options.Seed%2 == 1 { // A restart takes 4 rounds, and a member releases blocks for pruning only once in 32.
 		s.faults.endTime *= 2
 	}
-	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !slices.Contains(recordFaultNames, kind.name) })
+	kinds := selectFaultKinds(recordFaultNames)
 	s.faults.enabled = []faultKind{kinds[s.options.Seed%uint64(len(kinds))]}
 	for range s.random.IntN(5) {
 		s.faults.enabled = append(s.faults.enabled, drawItem(s, kinds))
 	}
 	if s.drawBool(0.3) {
-		s.faults.enabled = append(s.faults.enabled, faultKind{"old disk", storageRoles, injectOldDisk}, faultKind{"empty disk", storageRoles, injectEmptyDisk})
+		s.faults.enabled = append(s.faults.enabled, selectFaultKinds([]string{"old disk", "empty disk"})...)
 	}
 	if s.options.Seed%5 == 2 {
 		s.scheduleAt(s.drawDuration(0, s.faults.endTime/2), drawItem(s, s.applications[:2]).addSecondNode)
 	}
+	s.scheduleMemberFaults()
+	if s.options.Seed%2 == 1 {
+		s.scheduleAfter(s.drawDuration(5*time.Second, 8*time.Second), s.applications[0].interruptSending)
+	}
+	s.scheduleMemberBackups()
+}
+
+// scheduleMemberFaults prefers the busiest members as targets.
+func (s *simulation) scheduleMemberFaults() {
 	maxGap := drawItem(s, []time.Duration{3 * time.Second, 6 * time.Second, 12 * time.Second})
 	for startTime := s.drawDuration(3*time.Second, 8*time.Second); startTime < s.faults.endTime; startTime += s.drawDuration(0, maxGap) {
 		s.scheduleAt(startTime, func() {
 			s.injectFault(s.applications[s.random.IntN(1+s.random.IntN(len(s.applications)))].activeNode)
 		})
 	}
-	if s.options.Seed%2 == 1 {
-		s.scheduleAfter(s.drawDuration(5*time.Second, 8*time.Second), s.applications[0].interruptSending)
-	}
-	s.scheduleMemberBackups()
 }
 
 // interruptSending restarts the active node, on any disk, shortly after one of its next attempts. Its
@@ -111,7 +121,7 @@ func (a *application) interruptSending() {
 	}
 	name := drawItem(s, []string{"kill", "power loss", "power loss", "old disk", "empty disk", "isolation"})
 	s.scheduleAfter(s.drawDuration(0, time.Second), func() {
-		kind := faultKinds[slices.IndexFunc(faultKinds, func(kind faultKind) bool { return kind.name == name })]
+		kind := selectFaultKinds([]string{name})[0]
 		if s.now < s.faults.endTime && kind.inject(m, min(s.now+s.drawDuration(0, drawItem(s, []time.Duration{time.Second, 5 * time.Second})), s.faults.endTime)) {
 			s.logf("FAULT %s after an attempt: %s", name, m.name)
 			s.countEvent("records/" + name + " after an attempt")

@@ -48,7 +48,7 @@ func (s *simulation) scheduleApplications() {
 			})
 		}
 	}
-	s.scheduleAfter(s.drawDuration(clientInterval/4, clientInterval), s.scheduleApplications)
+	s.schedulePrivately(s.drawDuration(clientInterval/4, clientInterval), s.scheduleApplications)
 }
 
 func (p *process) scanArchives() {

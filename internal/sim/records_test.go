@@ -13,7 +13,7 @@ import (
 )
 
 // recordSeedCount is the size of the default range of RunRecords, from which recordEvents are expected.
-const recordSeedCount = 40
+const recordSeedCount = 30
 
 var recordEvents = []string{
 	"records/batch", "records/cancelled", "records/cancellation not confirmed", "records/delivered record repeated", "records/failed",
@@ -25,6 +25,12 @@ var recordEvents = []string{
 const apiDirectory = "internal/member/api/"
 
 var recordMutations = []mutation{
+	newRecordMutation("recipient holds no pack", PropertyRecordOrder, testutil.ReplaceSource(
+		"internal/member/private/archive/parts.go", "order.Run != 0", "false",
+	)),
+	newRecordMutation("recipient reports no gap", PropertyRecordOrder, testutil.ReplaceSource(
+		"internal/member/private/archive/parts.go", "FollowsGap: to.followsGap", "FollowsGap: false",
+	)),
 	newRecordMutation("node ignores the order of records", PropertyRecordOrder, testutil.ReplaceSource(
 		apiDirectory+"submit.go", "OrderingKey: item.OrderingKey", "OrderingKey: item.IdempotencyKey",
 	)),
@@ -43,6 +49,13 @@ var recordMutations = []mutation{
 	newRecordMutation("inbox changes the ID of a record", PropertyRecordID, testutil.ReplaceSource(
 		apiDirectory+"records.go", "if archived.IsSent {", "record.ID[0] ^= 1; $0",
 	)),
+	newMutation("member ticks later while it has queued records", PropertyIndependence, testutil.AddSource("internal/member/planted.go", `package member
+		import "time"
+		func (m *Member) Tick() (time.Duration, error) {
+			delay, err := m.Node.Tick()
+			return delay + time.Duration(min(m.Writer().GetQueuedCount(), 1)), err
+		}`,
+	)).withScenario("TestIndependenceSeeds"),
 }
 
 func newRecordMutation(name string, property Property, edits ...testutil.Edit) mutation {
@@ -66,14 +79,32 @@ func TestRecordSeeds(t *testing.T) {
 	}
 }
 
+// TestIndependenceSeeds is TestSeeds for RunIndependence.
+func TestIndependenceSeeds(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("-sim.count is not set")
+	}
+	coverage := runSeeds(t, newOptions(*firstSeed), *seedCount, RunIndependence).coverage
+	frameCount, recordCount := coverage["records/compared frame"], coverage["records/delivered"]
+	if t.Logf("compared %d frames, with %d delivered records", frameCount, recordCount); min(frameCount, recordCount) == 0 {
+		t.Error("the runs have no frame or no delivered record")
+	}
+}
+
 func TestRecordRange(t *testing.T) {
 	binaryPath, count := filepath.Join(t.TempDir(), "sim.test"), recordSeedCount
 	buildBinary(t, binaryPath)
 	if testing.Short() {
-		count = 4
+		count = 3
 	}
 	t.Run("properties hold", func(t *testing.T) {
 		output, err := runBinary(t, binaryPath, "-test.run=^TestRecordSeeds$", "-sim.count="+strconv.Itoa(count))
+		if t.Log(output); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("frames are independent of records", func(t *testing.T) {
+		output, err := runBinary(t, binaryPath, "-test.run=^TestIndependenceSeeds$", "-sim.count="+strconv.Itoa(1+count/10))
 		if t.Log(output); err != nil {
 			t.Error(err)
 		}

@@ -89,7 +89,7 @@ func (s *simulation) scheduleCalls() {
 	for range min(1+s.random.IntN(8), s.workload.remainingCount) {
 		author.createCall()
 	}
-	s.scheduleAfter(s.drawDuration(0, 3*time.Second), s.scheduleCalls)
+	s.schedulePrivately(s.drawDuration(0, 3*time.Second), s.scheduleCalls)
 }
 
 func (a *application) createCall() {

@@ -81,6 +81,7 @@ const (
 	PropertyRecordID     Property = "record ID"
 	PropertyRecordStatus Property = "record status"
 	PropertyCancellation Property = "cancellation"
+	PropertyIndependence Property = "independence"
 	PropertyCursor       Property = "cursor"
 )
 
@@ -114,10 +115,12 @@ type simulation struct {
 	recovery *recoveryMeter
 	// memberHeight is the highest height that a member has stored.
 	memberHeight uint64
-	// Only RunRecords uses the remaining fields. records is keyed by name.
+	// Only runs with sealed records use the remaining fields. records is keyed by name.
 	applications []*application
 	records      map[string]*record
 	workload     workload
+	// independence is nil except in RunIndependence.
+	independence *independence
 }
 
 // Run simulates one seed on the calling goroutine. Concurrent runs are independent.
