@@ -41,6 +41,8 @@ type loadMonitor struct {
 	busyDuration, stalledDuration time.Duration
 	// wasLinkSlow is true if the server has since had slow transfers, or lost the quorum of its group.
 	wasLinkSlow bool
+	// wasAvailable is true once the process has served a round without an ejection. Until then its start explains one.
+	wasAvailable bool
 	// measurementTime is the monotonic time of the latest call of Options.MeasureResources.
 	measurementTime time.Duration
 	// symptoms has bit i set if the server seemed overloaded i used rounds ago.
@@ -98,7 +100,7 @@ func (s *Server) measureLoad(now time.Duration) {
 	}
 	sample := roundSample{
 		duration: now - m.roundTime, stalledDuration: m.stalledDuration,
-		isLedgerSlow: len(s.supervision.diagnoses) > 1 || s.getStrideShift(round) > 0, isEjected: s.detector.IsEjected(s.identity.Self),
+		isLedgerSlow: len(s.supervision.diagnoses) > 1 || s.getStrideShift(round) > 0, isEjected: m.wasAvailable && s.detector.IsEjected(s.identity.Self),
 		isCongested: s.detector.IsCongested(), isDelayed: m.wasLinkSlow || s.detector.GetTypicalDelay() >= minSlowDuration,
 	}
 	if s.options.GetBusyDuration != nil {
@@ -109,6 +111,7 @@ func (s *Server) measureLoad(now time.Duration) {
 		sample.syncDuration = s.replica.TakeMaxSyncDuration()
 	}
 	m.roundTime, m.stalledDuration, m.wasLinkSlow = now, 0, false
+	m.wasAvailable = m.wasAvailable || s.isReady && s.tip.Height > 0 && !s.detector.IsEjected(s.identity.Self)
 	m.addSample(sample)
 }
 

@@ -152,9 +152,13 @@ func (c *cluster) addMembers(hostPath emulator.Path, members devnet.MemberRange)
 
 func (c *cluster) setLinkRates(egress, ingress emulator.LinkRates) {
 	for _, s := range c.servers {
-		s.Egress.SetRates(egress)
-		s.Ingress.SetRates(ingress)
+		s.setLinkRates(egress, ingress)
 	}
+}
+
+func (s server) setLinkRates(egress, ingress emulator.LinkRates) {
+	s.Egress.SetRates(egress)
+	s.Ingress.SetRates(ingress)
 }
 
 // measureLinks returns what both links of every server carry from now until endTime.

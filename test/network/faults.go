@@ -36,9 +36,12 @@ type fault struct {
 // injector is called before the load starts, and returns once it has ended its fault.
 type injector func(ctx context.Context, c *cluster, startTime, endTime time.Time) error
 
+// hostSelector returns the hosts of a fault at its start.
+type hostSelector func(context.Context, *cluster) ([]*emulator.Host, error)
+
 // cutOffHosts returns the injector that drops all packets of the hosts that selectHosts
 // returns at the start of the fault.
-func cutOffHosts(selectHosts func(context.Context, *cluster) ([]*emulator.Host, error)) injector {
+func cutOffHosts(selectHosts hostSelector) injector {
 	return func(ctx context.Context, c *cluster, startTime, endTime time.Time) error {
 		if err := devnet.SleepUntil(ctx, startTime); err != nil {
 			return err

@@ -99,10 +99,13 @@ func runScenario(ctx context.Context, o options, s scenario) (err error) {
 	if err := c.start(ctx); err != nil {
 		return err
 	}
-	links, err := c.runLoad(ctx)
-	if err != nil {
+	initialCounts, initialErr := c.countElections()
+	links, loadErr := c.runLoad(ctx)
+	counts, err := c.countElections()
+	if err := errors.Join(initialErr, loadErr, err); err != nil {
 		return err
 	}
+	fmt.Printf("  The groups changed their aggregators %d, %d and %d times\n", counts[0]-initialCounts[0], counts[1]-initialCounts[1], counts[2]-initialCounts[2])
 	return c.printReport(ctx, links)
 }
 

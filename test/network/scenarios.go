@@ -114,8 +114,10 @@ func newLongFault(inject injector) []fault {
 
 var replicaLoss = fault{20 * time.Second, time.Minute, cutOffHosts(selectOtherReplicas)}
 
-var scenarios = []scenario{
-	{"reference", referenceTopology, time.Minute, nil, map[metric]float64{metricP99: 2.5, metricNearP99: 2, metricFarP99: 3}},
+const referenceP99 = 2.5
+
+var scenarios = append([]scenario{
+	{"reference", referenceTopology, time.Minute, nil, map[metric]float64{metricP99: referenceP99, metricNearP99: 2, metricFarP99: 3}},
 	{"aggregators-cut", referenceTopology, 2 * time.Minute, newLongFault(cutOffHosts(selectAggregators)), map[metric]float64{metricP99: 3, metricMaximum: 8}},
 	{"far-members-cut", referenceTopology, 200 * time.Second, newLongFault(cutOffHosts(selectFarHost)), map[metric]float64{metricNearP99: 2.5, metricDrain: 120}},
 	{"lan", lanTopology, time.Minute, nil, map[metric]float64{metricP99: 1.5}},
@@ -129,4 +131,4 @@ var scenarios = []scenario{
 	{"slow-links-300", mediumTopology, 2 * time.Minute, newLongFault(limitLinks(0.6)), overloadLimits},
 	{"slow-processors-12", smallTopology, 2 * time.Minute, newLongFault(limitProcessors(0.6)), overloadLimits},
 	{"slow-processors-300", mediumTopology, 2 * time.Minute, newLongFault(limitProcessors(0.6)), overloadLimits},
-}
+}, listSlowServerScenarios()...)
