@@ -126,6 +126,8 @@ type Endpoint struct {
 	// IsPeriodic marks a connection that carries a few frames per round and sends
 	// them only during Tick. The host may delay its frames to hide the node's load.
 	IsPeriodic bool
+	// IsUrgent marks any other connection whose packets should pass those that wait in the machine's own queue.
+	IsUrgent bool
 }
 
 // Clock reads a node's two local clocks.

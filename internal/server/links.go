@@ -159,7 +159,7 @@ func (s *Server) maintainLinks(now time.Duration) {
 			}
 			l.close()
 			l.outbound, l.dialTime, l.liveTime = &outbound{}, now, now
-			l.outbound.connection = s.options.Host.Dial(node.Endpoint{Address: l.peer.Address, LocalKey: s.identity.Key, RemoteKey: l.peer.PublicKey}, l.outbound)
+			l.outbound.connection = s.options.Host.Dial(node.Endpoint{Address: l.peer.Address, LocalKey: s.identity.Key, RemoteKey: l.peer.PublicKey, IsUrgent: true}, l.outbound)
 		}
 		heartbeat := s.detector.BuildHeartbeat(l.peer.PublicKey)
 		heartbeat.Load = s.diagnostics.load

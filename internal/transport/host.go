@@ -114,6 +114,8 @@ func (h *Host) connect(c *connection, endpoint node.Endpoint) error {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: setUserTimeout}
 	if endpoint.IsPeriodic {
 		dialer.Control = setPeriodicOptions
+	} else if endpoint.IsUrgent {
+		dialer.Control = setUrgentOptions
 	}
 	tcp, err := dialer.DialContext(c.ctx, "tcp", endpoint.Address)
 	if err != nil {
