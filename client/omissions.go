@@ -31,6 +31,8 @@ const (
 	// OmissionHeldRecords means that saved records wait for an earlier one of their author. A list
 	// that continues from the answer's cursor gets them once they are released.
 	OmissionHeldRecords OmissionKind = "held_records"
+	// OmissionExcludedCorrections means that a disclosure's filter excludes corrections of its records.
+	OmissionExcludedCorrections OmissionKind = "excluded_corrections"
 	// OmissionBehind means that the node may lack the latest blocks. A stale read has it, and
 	// so does the outbox of a node that is cut off.
 	OmissionBehind OmissionKind = "behind"

@@ -18,6 +18,9 @@ const InboxEnd = "end"
 type RecordFilter struct {
 	// Text is the record's ID, or occurs in its body, in any of the spellings that docs/archives.md lists.
 	Text string
+	// Subject is that of the record, in any case. It is not for [Client.ReadOutbox]. In the other lists, Text
+	// also matches subjects, and both also select the records that acknowledge or correct a selected one.
+	Subject string
 	// Counterparty is the author of a received record, or a recipient of a sent one.
 	Counterparty string
 	// Since <= Record.Time <= Until.
@@ -49,6 +52,7 @@ type InboxQuery = RecordQuery
 
 func (f RecordFilter) setParameters(r *request, counterpartyName string) {
 	setParameter(r, "query", f.Text)
+	setParameter(r, "subject", f.Subject)
 	setParameter(r, counterpartyName, f.Counterparty)
 	setParameter(r, "since", formatTime(f.Since))
 	setParameter(r, "until", formatTime(f.Until))
@@ -66,7 +70,7 @@ func (c *Client) readRecords(ctx context.Context, path, counterpartyName string,
 	return fetchJSON[RecordPage](ctx, c, r)
 }
 
-// ReadInbox returns records that are sealed to the node's member, in ledger order.
+// ReadInbox returns records that are sealed to the node's member, in the order of their delivery.
 func (c *Client) ReadInbox(ctx context.Context, query InboxQuery) (InboxPage, error) {
 	return c.readRecords(ctx, "/v1/inbox", "author", query)
 }

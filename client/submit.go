@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,16 +27,13 @@ func (s Submission) Validate() error {
 	case !s.FirstSubmissionTime.IsZero() && s.IdempotencyKey == "":
 		return errors.New("a first submission time needs an idempotency key")
 	}
-	return s.ValidateKeys()
+	return cmp.Or(s.ValidateKeys(), s.validateFields())
 }
 
-// ValidateKeys checks the idempotency key and the ordering key. A valid key has the
+// ValidateKeys checks the idempotency key, the ordering key and the subject. Valid text has the
 // same value in an HTTP header and in a JSON string.
 func (s Submission) ValidateKeys() error {
-	if err := validateKey("idempotency key", s.IdempotencyKey); err != nil {
-		return err
-	}
-	return validateKey("ordering key", s.OrderingKey)
+	return cmp.Or(validateKey("idempotency key", s.IdempotencyKey), validateKey("ordering key", s.OrderingKey), validateKey("subject", s.Subject))
 }
 
 func validateKey(name, key string) error {
@@ -69,6 +67,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (EntryStatus
 	if submission.OrderingKey != "" {
 		r.header.Set("Ordering-Key", submission.OrderingKey)
 	}
+	submission.setHeaders(r.header)
 	return fetchJSON[EntryStatus](ctx, c, r)
 }
 

@@ -67,6 +67,7 @@ type Submission struct {
 	Recipients []string `json:"to,omitempty"`
 	// IsPublic saves the payload unencrypted. Every member can read it for ever.
 	IsPublic bool `json:"public,omitempty"`
+	Fields
 	// IdempotencyKey, if set, makes the submission safe to repeat: the same key and
 	// content are saved once, and other content fails with status 409. A node that has lost
 	// its outbox can answer a repetition with another ID.
@@ -149,6 +150,11 @@ type Record struct {
 	// before that block. Such a record is delivered only if the first release saved it or
 	// rotated that key: it was queued during the change, or somebody else holds the old key.
 	IsAuthorKeyRetired bool `json:"is_author_key_retired"`
+	// AcknowledgedBy and CorrectedBy name the saved records with a link to this one.
+	AcknowledgedBy []Link `json:"acknowledged_by,omitempty"`
+	CorrectedBy    []Link `json:"corrected_by,omitempty"`
+	// InvalidCorrection replaces Corrects if that names a record of another author.
+	InvalidCorrection ledger.Hash `json:"invalid_correction,omitzero"`
 	// FollowsGap reports that the author's previous record to this member had not arrived when the
 	// node stopped waiting for it. It may never arrive, or arrive later.
 	FollowsGap bool `json:"follows_gap,omitempty"`
@@ -167,15 +173,6 @@ type Record struct {
 	RecordID ledger.Hash `json:"record_id,omitzero"`
 	Reason   string      `json:"reason,omitempty"`
 	Detail   string      `json:"detail,omitempty"`
-}
-
-// Fields are sealed and signed with a record's body.
-type Fields struct {
-	// Subject names what the record is about, such as a container.
-	Subject string `json:"subject,omitzero"`
-	// Acknowledges and Corrects are the IDs of other records, or zero.
-	Acknowledges ledger.Hash `json:"acknowledges,omitzero"`
-	Corrects     ledger.Hash `json:"corrects,omitzero"`
 }
 
 // ByteRange is the part Body[Start:End] of a record.

@@ -26,9 +26,12 @@ const FormatVersion = 1
 type Fields struct {
 	// Subject names what the record is about, such as a container.
 	Subject string `json:"subject,omitzero"`
-	// Acknowledges and Corrects are the IDs of other records, or zero.
+	// Acknowledges and Corrects are the IDs of other records, or zero. Ignore a correction unless both
+	// records have one author.
 	Acknowledges ledger.Hash `json:"acknowledges,omitzero"`
 	Corrects     ledger.Hash `json:"corrects,omitzero"`
+	// HandsTo, unless empty, names the member to which the author hands the subject over.
+	HandsTo string `json:"hands_to,omitzero"`
 }
 
 // Record is what a disclosure proves about one record.

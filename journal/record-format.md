@@ -28,6 +28,7 @@ a rebuild therefore need no logic of their own. A held record gets the cursor of
   the rows. A disclosure is in ledger order, so it buffers the IDs of that period. A hostile author can raise the delay to 100,000 blocks, which costs a scan of that period's rows.
 - A hold is an omission while it lasts. A permanent omission after a forced release was rejected: one author could make every later search of its recipient exit with an error, although the missing
   record is in no block. The next record has `follows_gap` instead.
+- In a simulated port, 3% of the hub's reads met a hold. A read therefore waits up to 3 s for one of under 8 blocks, and ignores those that began after it.
 - A page may end below the scanned height, so the lists of holds are linked, and the omission is that of the page's height.
 - My first version found the latest list through the hash index. Every start then read that index, and repaired its damage before a test could observe it. The commit file now has the offset.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/ledger"
 )
 
 func newDiscloseCommand() *cobra.Command {
@@ -31,6 +32,7 @@ It reveals no long-term key and no other record.`,
 	var filter client.RecordFilter
 	outputPath := addOutputFileFlag(command)
 	addDirectionFlag(command, &filter)
+	addSubjectFlag(command, &filter)
 	trustedHeight := addTrustedHeightFlag(command)
 	addFilterFlags(command, setMemberAction(command, func(s *memberSession, arguments []string) error {
 		s.client.TrustedHeight = *trustedHeight
@@ -58,7 +60,17 @@ It reveals no long-term key and no other record.`,
 			}
 			return err
 		})
+		if err == nil && len(ids) > 0 {
+			s.warnOfCorrection(ids[0])
+		}
 		return cmp.Or(err, checkOmissions(incomplete.Omissions))
 	}), &filter)
 	return command
+}
+
+// warnOfCorrection prints a notice if the record id is known to be corrected.
+func (s *memberSession) warnOfCorrection(id ledger.Hash) {
+	if record, err := s.client.GetRecord(s.ctx, id); err == nil && len(record.CorrectedBy) > 0 {
+		s.printNotice("Its author has corrected this record in %s. To disclose that too, pass --query with the ID.", record.CorrectedBy[0].ID)
+	}
 }

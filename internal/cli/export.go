@@ -31,9 +31,9 @@ const (
 )
 
 var exportKinds = map[string]exportKind{
-	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags, "", client.MaxRecordSize},
+	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags + " subject", "", client.MaxRecordSize},
 	"outbox":  {(*client.Client).ReadOutbox, recordColumns + " to state", recordExportFlags + " state", "record_id", client.MaxRecordSize},
-	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction", "record_id", client.MaxRecordSize},
+	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction subject", "record_id", client.MaxRecordSize},
 	"entries": {nil, "id height round index text base64 time", "from-height to-height all", "", ledger.MaxPayloadSize},
 }
 
@@ -73,6 +73,7 @@ record_id, is the ID by which the recipients know a record.`,
 	flags.BoolVar(&f.includesAll, "all", false, "for entries: also those that look random, which are decoys or sealed")
 	addStateFlag(command, &f.listing.query.Filter)
 	addDirectionFlag(command, &f.listing.query.Filter)
+	addSubjectFlag(command, &f.listing.query.Filter)
 	outputPath := addOutputFileFlag(command)
 	addFilterFlags(command, setMemberAction(command, func(s *memberSession, arguments []string) error {
 		return f.writeExport(s, append(arguments, "inbox")[0], *outputPath)

@@ -23,6 +23,7 @@ later, pass the cursor of the last record as --after.`,
 	shouldFollow := flags.BoolP("follow", "f", false, "keep waiting for new records")
 	outputDirectory := flags.String("output-directory", "", "save each body as `DIRECTORY`/ID instead of printing it")
 	cobra.CheckErr(command.MarkFlagDirname("output-directory"))
+	addSubjectFlag(command, &listing.query.Filter)
 	listing.addFlags(command, setMemberAction(command, func(s *memberSession, _ []string) error {
 		printRecord := func(record client.Record) error { return s.printRecord(record, *outputDirectory) }
 		if *shouldFollow {

@@ -62,6 +62,12 @@ func addFilterFlags(command *cobra.Command, location *nodeLocation, filter *clie
 	addStaleFlag(command)
 }
 
+// addSubjectFlag is for the lists of saved records.
+func addSubjectFlag(command *cobra.Command, filter *client.RecordFilter) {
+	command.Flags().StringVar(&filter.Subject, "subject", "", "only records about `SUBJECT`, and those that acknowledge or correct them")
+	refuseEmptyFlags(command, "subject")
+}
+
 func addDirectionFlag(command *cobra.Command, filter *client.RecordFilter) {
 	addChoiceFlag(command, (*string)(&filter.Direction), "direction", "only records of this `DIRECTION`", "sent", "received")
 }

@@ -160,7 +160,10 @@ func formatRecord(record client.Record, body string) string {
 	if record.IsAuthorKeyRetired {
 		heading += "\n" + retiredKeyWarning
 	}
-	return joinHeadingAndBody(heading, body)
+	if record.FollowsGap {
+		heading += "\nWarning: the author's previous record had not arrived."
+	}
+	return joinHeadingAndBody(heading+formatLinks(record), body)
 }
 
 // formatResealedID returns the suffix of a state for client.EntryStatus.RecordID, or "" if that is zero.

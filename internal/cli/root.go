@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 		newOutboxCommand(),
 		newSearchCommand(),
 		newShowCommand(),
+		newCustodyCommand(),
 		newCancelCommand(),
 		newDiscloseCommand(),
 		newTailCommand(),

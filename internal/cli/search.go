@@ -15,7 +15,8 @@ func newSearchCommand() *cobra.Command {
 		Long: `List the saved records that this member sent or received and that contain TEXT or
 have it as their ID, ordered by ledger time. Case, accents and the separators within an
 identifier or a name do not matter: TSTU4100237 finds TSTU 410023-7. The search runs on
-the node alone, and no server learns of it. 'meridian show ID' prints a whole record.`,
+the node alone, and no server learns of it. 'meridian show ID' prints a whole record.
+The records that acknowledge or correct a match are listed too.`,
 		Example: `  meridian search TSTU0000001
   meridian search --counterparty carrier --since 2026-03-01 --until 2026-03-31 --count`,
 		Args:              cobra.MaximumNArgs(1),
@@ -23,6 +24,7 @@ the node alone, and no server learns of it. 'meridian show ID' prints a whole re
 	}
 	listing := &recordListing{readPage: (*client.Client).ReadTimeline}
 	addDirectionFlag(command, &listing.query.Filter)
+	addSubjectFlag(command, &listing.query.Filter)
 	listing.addFlags(command, setMemberAction(command, func(s *memberSession, arguments []string) error {
 		if len(arguments) > 0 && command.Flags().Changed("query") {
 			return newInputError("both TEXT and --query are set, expected at most one")

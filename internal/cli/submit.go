@@ -51,8 +51,13 @@ that it has accepted. To post equal input anew, pass a new --batch-id.
 A node that has lost its outbox finds earlier records in its blocks, and refuses input
 that may be older than those. --first-submitted states the age of the input.
 
+An event of DCSA or EPCIS gets its container or object as the subject, and a retraction
+or an error declaration corrects the record of its event.
+
 Records with one ordering key are saved in order. By default all share a key.`,
 		Example: `  meridian submit --to carrier,insurer --wait event.json
+  meridian submit --to trucker --subject TSTU0000001 --hands-to trucker gate-out.json
+  echo 'Seal intact' | meridian submit --to terminal --acknowledges ID
   meridian submit --dry-run --split csv discharge.csv
   meridian submit --to carrier --split csv --ordering-field container discharge.csv
   echo 'Berth 4 is closed' | meridian submit --public`,
@@ -68,6 +73,7 @@ Records with one ordering key are saved in order. By default all share a key.`,
 	flags.StringVar(&f.OrderingKey, "ordering-key", "", "ordering `KEY` of all records")
 	flags.StringVar(&f.OrderingField, "ordering-field", "", "`PATH` of the JSON field or CSV column with each record's ordering key, such as epcList.0")
 	flags.BoolVar(&f.IsUnordered, "unordered", false, "save the records in any order")
+	f.addFieldFlags(command)
 	flags.BoolVar(&f.shouldWait, "wait", false, "wait until every record is saved")
 	isDryRun := flags.Bool("dry-run", false, "print the records and post nothing; needs no node")
 	isJSON := flags.Bool("json", false, "print one JSON object per record")
@@ -82,6 +88,20 @@ Records with one ordering key are saved in order. By default all share a key.`,
 	}
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("to", location.completeRecipients))
 	return command
+}
+
+func (f *submitFlags) addFieldFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.Fields.Subject, "subject", "", "what the records are about, such as a container's `NUMBER`")
+	flags.StringVar(&f.SubjectField, "subject-field", "", "`PATH` of the JSON field or CSV column with each record's subject")
+	flags.StringVar(&f.Fields.HandsTo, "hands-to", "", "hand the subject over to the recipient `NAME`")
+	flags.Func("acknowledges", "acknowledge the record `ID`", func(text string) error { return f.Fields.Acknowledges.UnmarshalText([]byte(text)) })
+	flags.Func("corrects", "replace or retract this member's record `ID`", func(text string) error { return f.Fields.Corrects.UnmarshalText([]byte(text)) })
+	refuseEmptyFlags(command, "subject", "subject-field", "hands-to")
+	command.MarkFlagsMutuallyExclusive("subject", "subject-field")
+	for _, name := range []string{"subject", "subject-field", "hands-to", "acknowledges", "corrects"} {
+		command.MarkFlagsMutuallyExclusive("public", name)
+	}
 }
 
 func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
@@ -104,7 +124,9 @@ func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 	var statuses []client.EntryStatus
 	s.runWithProgress("Queueing", totalCount, func(sender batch.Sender) {
 		if err = sender.CheckReadings(s.ctx, builder); err == nil {
-			statuses, err = sender.QueueSubmissions(s.ctx, builder.Submissions)
+			statuses, err = sender.QueueRecords(s.ctx, builder, func(index int, eventID string) {
+				s.printNotice("%s retracts the event %.100q, which this node has not sent. It is posted without a link.", builder.Sources[index], eventID)
+			})
 		}
 	})
 	if errors.Is(err, batch.ErrOtherReading) {

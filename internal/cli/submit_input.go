@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/cli/batch"
 	"meridian.example/meridian/internal/cli/display"
 )
@@ -166,7 +167,8 @@ func statRegularFile(input io.Reader) fs.FileInfo {
 type previewOutput struct {
 	Source      string `json:"source"`
 	OrderingKey string `json:"ordering_key"`
-	Body        []byte `json:"body"`
+	client.Fields
+	Body []byte `json:"body"`
 	// Text is the result of display.DecodeText.
 	Text string `json:"text,omitempty"`
 }
@@ -182,7 +184,7 @@ func (f *submitFlags) previewFiles(s *memberSession, paths []string) error {
 		for index, submission := range builder.Submissions {
 			source, body := builder.Sources[index], submission.Payload
 			if s.isJSON {
-				err = writeJSONLine(output, previewOutput{source, submission.OrderingKey, body, display.DecodeText(body)})
+				err = writeJSONLine(output, previewOutput{source, submission.OrderingKey, submission.Fields, body, display.DecodeText(body)})
 			} else {
 				_, err = fmt.Fprintln(output, display.EscapeLine(source+"  "+describePayload(body)))
 			}

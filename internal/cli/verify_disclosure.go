@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/internal/cli/display"
 	"meridian.example/meridian/ledger"
@@ -24,6 +26,10 @@ type disclosedOutput struct {
 	Configuration ledger.Certification `json:"configuration"`
 	// IsCommitmentOnly repeats the field of Record, which its JSON form omits.
 	IsCommitmentOnly bool `json:"is_commitment_only"`
+	// The remaining fields are as in client.Record, for the records of the file.
+	AcknowledgedBy    []client.Link `json:"acknowledged_by,omitempty"`
+	CorrectedBy       []client.Link `json:"corrected_by,omitempty"`
+	InvalidCorrection ledger.Hash   `json:"invalid_correction,omitzero"`
 }
 
 // verifyDisclosure prints no record until the whole input is verified. Since that can exceed
@@ -37,11 +43,13 @@ func (v proofVerifier) verifyDisclosure(input io.Reader) error {
 	buffer, recordCount := bufio.NewWriter(file), 0
 	encoder := gob.NewEncoder(buffer)
 	var periods []certifiedPeriod
+	links := disclosedLinks{}
 	_, err = disclosure.Verify(v.genesis, input, func(record disclosure.Record) error {
 		if recordCount == 0 || periods[len(periods)-1].certification != record.Certification {
 			periods = append(periods, certifiedPeriod{record.Height, record.Certification})
 		}
 		recordCount++
+		links.addRecord(&record)
 		return encoder.Encode(&record)
 	})
 	if flushErr := buffer.Flush(); flushErr != nil {
@@ -49,7 +57,52 @@ func (v proofVerifier) verifyDisclosure(input io.Reader) error {
 	} else if err != nil {
 		return fmt.Errorf("invalid disclosure: %w", err)
 	}
-	return v.printDisclosure(gob.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)), recordCount, formatPeriods(periods))
+	newDecoder := func() *gob.Decoder { return gob.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)) }
+	for records, index := newDecoder(), 0; index < recordCount && len(links) > 0; index++ {
+		var record disclosure.Record
+		if err := records.Decode(&record); err != nil {
+			return err
+		} else if target := links[record.ID]; target != nil {
+			target.author = record.Author
+		}
+	}
+	return v.printDisclosure(newDecoder(), recordCount, links, formatPeriods(periods))
+}
+
+// linkTarget is a record that the records of a file acknowledge or claim to correct.
+type linkTarget struct {
+	// author is empty unless the file has the record.
+	author                        string
+	acknowledgements, corrections []client.Link
+}
+
+// disclosedLinks holds the targets by ID.
+type disclosedLinks map[ledger.Hash]*linkTarget
+
+func (l disclosedLinks) addRecord(r *disclosure.Record) {
+	getTarget := func(id ledger.Hash) *linkTarget {
+		l[id] = cmp.Or(l[id], new(linkTarget))
+		return l[id]
+	}
+	if r.Acknowledges != (ledger.Hash{}) {
+		target := getTarget(r.Acknowledges)
+		target.acknowledgements = append(target.acknowledgements, client.Link{ID: r.ID, Author: r.Author})
+	}
+	if r.Corrects != (ledger.Hash{}) {
+		target := getTarget(r.Corrects)
+		target.corrections = append(target.corrections, client.Link{ID: r.ID, Author: r.Author})
+	}
+}
+
+// setLinks completes output. Only a record's author can correct it.
+func (l disclosedLinks) setLinks(output *disclosedOutput) {
+	if target := l[output.ID]; target != nil {
+		output.AcknowledgedBy = target.acknowledgements
+		output.CorrectedBy = slices.DeleteFunc(target.corrections, func(link client.Link) bool { return link.Author != output.Author })
+	}
+	if target := l[output.Corrects]; target != nil && target.author != "" && target.author != output.Author {
+		output.Corrects, output.InvalidCorrection = ledger.Hash{}, output.Corrects
+	}
 }
 
 // certifiedPeriod stands for the consecutive records that one configuration certified.
@@ -69,7 +122,7 @@ func formatPeriods(periods []certifiedPeriod) string {
 	return text.String()
 }
 
-func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, certificationLines string) (err error) {
+func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, links disclosedLinks, certificationLines string) (err error) {
 	ledgerID := v.genesis.LedgerID()
 	if !v.isJSON {
 		err = printReport(v.command, fmt.Sprintf("The disclosure is valid.\nIt proves that each signer had committed to the body by that time, but not that anybody received it.\nLedger ID:\t%s\nRecords:\t%d\n%s\n", ledgerID, recordCount, certificationLines))
@@ -77,19 +130,21 @@ func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, ce
 	output := bufio.NewWriter(v.command.OutOrStdout())
 	for index := 0; index < recordCount && err == nil; index++ {
 		var r disclosure.Record
-		switch err = records.Decode(&r); {
-		case err != nil:
-		case v.isJSON:
-			err = writeJSONLine(output, disclosedOutput{true, r, display.DecodeText(r.Body), ledgerID, r.Certification, r.IsCommitmentOnly})
-		default:
-			_, err = output.WriteString(formatDisclosedRecord(r))
+		if err = records.Decode(&r); err != nil {
+			break
+		}
+		result := disclosedOutput{IsValid: true, Record: r, Text: display.DecodeText(r.Body), LedgerID: ledgerID, Configuration: r.Certification, IsCommitmentOnly: r.IsCommitmentOnly}
+		if links.setLinks(&result); v.isJSON {
+			err = writeJSONLine(output, result)
+		} else {
+			_, err = output.WriteString(formatDisclosedRecord(result))
 		}
 	}
 	return cmp.Or(err, output.Flush())
 }
 
 // formatDisclosedRecord states no more than the disclosure proves about r.
-func formatDisclosedRecord(r disclosure.Record) string {
+func formatDisclosedRecord(r disclosedOutput) string {
 	signer, state, warning := "From "+r.Author, fmt.Sprintf("saved at height %d", r.Height), ""
 	if r.IsAuthorKeyRetired {
 		signer, warning = "Signed with a retired key of "+r.Author, "\n"+retiredKeyWarning
@@ -97,5 +152,6 @@ func formatDisclosedRecord(r disclosure.Record) string {
 	if r.IsCommitmentOnly {
 		state = fmt.Sprintf("committed to at height %d", r.Height)
 	}
+	warning += formatLinks(client.Record{Fields: client.Fields(r.Fields), AcknowledgedBy: r.AcknowledgedBy, CorrectedBy: r.CorrectedBy, InvalidCorrection: r.InvalidCorrection})
 	return joinHeadingAndBody(fmt.Sprintf("Record %s\n%s, %s, %s%s", r.ID, signer, formatLedgerTime(r.Time), state, warning), describePayload(r.Body))
 }

@@ -40,6 +40,10 @@ type Options struct {
 	// OrderingField is the name or the path, such as "epcList.0", of the JSON value that is a
 	// submission's ordering key.
 	OrderingField string
+	// Fields are those of every submission. SubjectField is like OrderingField, for the subject. An event
+	// of DCSA or EPCIS supplies the subject and the correction that they leave empty.
+	Fields       client.Fields
+	SubjectField string
 	// IsUnordered gives each submission its own ordering key.
 	IsUnordered bool
 	// Envelope applies to the fields of a JSON document outside its event list. With
@@ -97,15 +101,18 @@ type Builder struct {
 	// Copies describes the inputs that have the records, and so the idempotency keys, of an earlier one.
 	Copies []string
 
-	options         Options
-	orderingField   orderingField
-	totalSize       int
-	ambiguousInputs []ambiguousInput
+	options                     Options
+	orderingField, subjectField jsonField
+	totalSize                   int
+	ambiguousInputs             []ambiguousInput
 	// repeatedHeaderLines is as in splitInput, for the latest input.
 	repeatedHeaderLines []int
 	// occurrenceCounts distinguishes submissions with equal batch and payload.
 	occurrenceCounts map[ledger.Hash]uint64
 	inputsByContent  map[ledger.Hash]addedInput
+	// eventIndexes holds 1 plus the index of the submission of each event ID. It is nil for another reading.
+	eventIndexes map[string]int
+	retractions  []retraction
 }
 
 // addedInput locates an input in Builder.Submissions.
@@ -118,8 +125,8 @@ type addedInput struct {
 func NewBuilder(options Options) (*Builder, error) {
 	options.Recipients = slices.Compact(slices.Sorted(slices.Values(options.Recipients)))
 	builder := &Builder{
-		options: options, orderingField: parseOrderingField(options.OrderingField),
-		occurrenceCounts: map[ledger.Hash]uint64{}, inputsByContent: map[ledger.Hash]addedInput{},
+		options: options, orderingField: parseJSONField("ordering field", options.OrderingField), subjectField: parseJSONField("subject field", options.SubjectField),
+		occurrenceCounts: map[ledger.Hash]uint64{}, inputsByContent: map[ledger.Hash]addedInput{}, eventIndexes: map[string]int{},
 	}
 	return builder, options.CSV.validate()
 }
@@ -154,14 +161,14 @@ func (b *Builder) addDocument(input Input) error {
 	} else if len(payload) > client.MaxRecordSize {
 		return fmt.Errorf("%w: --split csv, json or jsonl posts each row, event or line as a record", b.checkSize(len(payload)))
 	}
-	var text []byte
-	if b.options.OrderingField != "" {
+	text := decodeJSON(payload)
+	if field := cmp.Or(b.options.OrderingField, b.options.SubjectField); text == nil && field != "" {
 		text, err = readText(bytes.NewReader(payload))
 		if err == nil {
 			_, err = validateJSON(text)
 		}
 		if err != nil {
-			return fmt.Errorf("read ordering field %q of a file without --split: %w", b.options.OrderingField, err)
+			return fmt.Errorf("read the field %q of a file without --split: %w", field, err)
 		}
 	}
 	return b.addPayload(input.Name, payload, text)
@@ -226,7 +233,7 @@ func (b *Builder) checkSize(size int) error {
 	return nil
 }
 
-// addPayload reads the ordering field from text, which is JSON in UTF-8.
+// addPayload reads the keys and fields from text, which is JSON in UTF-8.
 func (b *Builder) addPayload(source string, payload, text []byte) (err error) {
 	if err := b.checkSize(len(payload)); err != nil {
 		return err
@@ -235,6 +242,7 @@ func (b *Builder) addPayload(source string, payload, text []byte) (err error) {
 	if b.options.OrderingField != "" {
 		submission.OrderingKey, err = b.orderingField.readKey(text)
 	}
+	err = cmp.Or(err, b.setFields(&submission, text))
 	b.Submissions, b.Sources = append(b.Submissions, submission), append(b.Sources, source)
 	b.totalSize += len(payload)
 	return cmp.Or(err, submission.ValidateKeys())

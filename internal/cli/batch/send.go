@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// maxItemOverhead bounds the JSON of a submission's field names and time, and
+	// maxItemOverhead bounds the JSON of a submission's field names, IDs and time, and
 	// maxEscapeLength that of one byte of a key or name.
-	maxItemOverhead, maxEscapeLength = 192, 6
+	maxItemOverhead, maxEscapeLength = 400, 6
 
 	// maxUnavailableDuration is how long status 503 is retried while its message shows no progress.
 	maxUnavailableDuration = 30 * time.Second
@@ -97,7 +97,7 @@ func selectChunk(submissions []client.Submission, maxLength int) []client.Submis
 	size := 0
 	for index, submission := range submissions {
 		size += base64.StdEncoding.EncodedLen(len(submission.Payload)) + maxItemOverhead +
-			maxEscapeLength*len(submission.IdempotencyKey+submission.OrderingKey+strings.Join(submission.Recipients, ","))
+			maxEscapeLength*len(submission.IdempotencyKey+submission.OrderingKey+submission.Subject+submission.HandsTo+strings.Join(submission.Recipients, ","))
 		if index == maxLength || size > client.MaxBatchBodySize {
 			return submissions[:max(index, 1)]
 		}

@@ -28,15 +28,21 @@ type Fields struct {
 	// Acknowledges and Corrects are the IDs of other records, or zero.
 	Acknowledges ledger.Hash `cbor:"2,keyasint,omitzero"`
 	Corrects     ledger.Hash `cbor:"3,keyasint,omitzero"`
+	// HandsTo, unless empty, names the member to which the author hands the subject over.
+	HandsTo string `cbor:"4,keyasint,omitzero"`
 }
 
 // Validate returns an error if recipients would refuse a record with f.
 func (f Fields) Validate() error {
-	switch subject := f.Subject; {
-	case len(subject) > MaxSubjectSize:
-		return fmt.Errorf("subject has %d bytes, expected at most %d", len(subject), MaxSubjectSize)
-	case !utf8.ValidString(subject) || strings.ContainsFunc(subject, unicode.IsControl) || strings.TrimSpace(subject) != subject:
-		return fmt.Errorf("subject %q must be UTF-8 without control characters and without white space at either end", subject)
+	return cmp.Or(validateText("subject", f.Subject, MaxSubjectSize), validateText("receiver of the hand-over", f.HandsTo, ledger.MaxNameSize))
+}
+
+func validateText(name, text string, maxSize int) error {
+	switch {
+	case len(text) > maxSize:
+		return fmt.Errorf("%s has %d bytes, expected at most %d", name, len(text), maxSize)
+	case !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) || strings.TrimSpace(text) != text:
+		return fmt.Errorf("%s %q must be UTF-8 without control characters and without white space at either end", name, text)
 	}
 	return nil
 }
@@ -93,20 +99,17 @@ func (r Record) ComputeID(ledgerID ledger.Hash, author uint32) ledger.Hash {
 	return ledger.ComputePackedID(r.computeLeaf(ledgerID, author))
 }
 
-// ComputeRequestID is equal for all repetitions of the request, even if their salts differ.
-func (r Record) ComputeRequestID(author uint32) ledger.Hash { return r.computeDigest(author, r.Tag) }
-
-func (r Record) computeLeaf(ledgerID ledger.Hash, author uint32) ledger.Hash {
-	digest := r.computeDigest(author, RequestTag(r.GetSalt()))
-	return ledger.ComputeHash("seal/pack-leaf", ledgerID[:], digest[:])
+// ComputeRequestID is equal for all repetitions of the request, even if their salts or fields differ.
+func (r Record) ComputeRequestID(author uint32) ledger.Hash {
+	return ComputeRequestID(author, r.Tag, r.Body)
 }
 
-func (r Record) computeDigest(author uint32, tag RequestTag) ledger.Hash {
-	digest := ComputeRequestID(author, tag, r.Body)
+func (r Record) computeLeaf(ledgerID ledger.Hash, author uint32) ledger.Hash {
+	digest := ComputeRequestID(author, RequestTag(r.GetSalt()), r.Body)
 	if fields := r.Fields.encode(); fields != nil {
-		return ledger.ComputeHash("seal/3/fields", digest[:], fields)
+		digest = ledger.ComputeHash("seal/3/fields", digest[:], fields)
 	}
-	return digest
+	return ledger.ComputeHash("seal/pack-leaf", ledgerID[:], digest[:])
 }
 
 // Validate returns an error if recipients would refuse the record.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/ledger"
 )
@@ -36,7 +37,7 @@ func convertItem(item writer.Item, author string) client.Record {
 	status := convertStatus(item.Status)
 	return client.Record{
 		ID: item.ID, RecordID: status.RecordID, Direction: client.DirectionSent, State: status.State, Reason: status.Reason, Detail: status.Detail,
-		Cursor: item.Cursor, Author: author, Recipients: append([]string{}, item.Recipients...), IsPublic: item.IsPublic,
+		Cursor: item.Cursor, Author: author, Recipients: append([]string{}, item.Recipients...), IsPublic: item.IsPublic, Fields: client.Fields(item.Fields),
 		Body: append([]byte{}, item.Body...), EntryIDs: append([]ledger.Hash{}, item.EntryIDs...),
 		Height: status.Height, Round: status.Round, Time: item.Time.UTC(), SubmissionTime: item.SubmittedAt.UTC(),
 	}
@@ -46,9 +47,10 @@ func isPacked(recordID ledger.Hash, entryIDs []ledger.Hash) bool {
 	return len(entryIDs) > 0 && entryIDs[0] != recordID
 }
 
-// omitPackEntries is for lists, in which the IDs of a pack would be most of each record's size.
+// omitPackEntries is for lists, in which the IDs of a large pack would be most of each record's size. It
+// keeps as many as the record can need by itself.
 func omitPackEntries(record client.Record) client.Record {
-	if isPacked(cmp.Or(record.RecordID, record.ID), record.EntryIDs) {
+	if isPacked(cmp.Or(record.RecordID, record.ID), record.EntryIDs) && len(record.EntryIDs) > 2+len(record.Body)/seal.EntryDataSize {
 		record.EntryIDs = []ledger.Hash{}
 	}
 	return record

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/sequence"
+	"meridian.example/meridian/ledger"
 )
 
 // parseDisclosureSearch waits until the archives are current, and returns a search that ends at their height.
@@ -23,7 +24,7 @@ func (h recordHandler) parseDisclosureSearch(r *request) (search recordSearch, f
 		return search, from, nil, err
 	}
 	if filter == (client.RecordFilter{}) {
-		return search, from, nil, newError(http.StatusBadRequest, "no filter is set, which would disclose every record: pass query, counterparty, direction, since or until")
+		return search, from, nil, newError(http.StatusBadRequest, "no filter is set, which would disclose every record: pass query, subject, counterparty, direction, since or until")
 	}
 	// An unset shell variable must not widen a disclosure.
 	for _, name := range []string{"query", "counterparty", "direction", "since", "until"} {
@@ -32,7 +33,7 @@ func (h recordHandler) parseDisclosureSearch(r *request) (search recordSearch, f
 		}
 	}
 	search = h.newRecordSearch(filter)
-	from = h.newRecordSource(search.components)
+	from = search.waitForShortHolds(r, h.newRecordSource(search.components))
 	if _, err := h.readFresh(r, from, func() (answer, error) { return answer{}, nil }); err != nil {
 		return search, from, nil, err
 	}
@@ -79,15 +80,19 @@ func (h recordHandler) discloseMatches(r *request) error {
 // checkDisclosure returns the omissions of the search's disclosure, and fails if that would be empty.
 func (search recordSearch) checkDisclosure(r *request, scans *scanCheck) ([]client.Omission, error) {
 	var unprovable client.Omission
-	provableCount, err := sequence.Count(search.listProvableRecords(r, scans, func(record archive.SavedRecord, cause error) {
+	records := search.listProvableRecords(r, scans, func(record archive.SavedRecord, cause error) {
 		unprovable.Count++
 		unprovable.Detail = cmp.Or(unprovable.Detail, record.ID.String()+": "+cause.Error())
+	})
+	corrections := correctionCheck{reader: search.view.mergeArchives(componentsAll), disclosed: map[ledger.Hash]bool{}}
+	provableCount, err := sequence.Count(sequence.FilterMap(records, func(record archive.SavedRecord) (struct{}, bool, error) {
+		return struct{}{}, true, corrections.addRecord(&record)
 	}))
 	if err != nil {
 		return nil, err
 	}
 	omissions, err := search.listOmissions(r.Context(), 0, false)
-	omissions = appendCount(omissions, client.OmissionUnprovableRecords, unprovable.Count,
+	omissions = appendCount(append(omissions, corrections.listOmissions()...), client.OmissionUnprovableRecords, unprovable.Count,
 		"The node cannot prove some matches (%d), of which the first is "+unprovable.Detail+".")
 	switch incomplete := (&client.IncompleteError{Omissions: omissions}); {
 	case err != nil || provableCount > 0:

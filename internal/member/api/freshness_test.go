@@ -26,7 +26,7 @@ func newValidRequest(operation string, id ledger.Hash) *http.Request {
 		"POST /v1/batch/status":             `{"ids":["{id}"]}`,
 		"POST /v1/entries/{id}/authorship":  "{}",
 	}[operation]
-	line := replace(operation) + map[string]string{"POST /v1/records": "?to=member-1", "GET /v1/disclosure": "?query=gate", "GET /v1/disclosure/count": "?query=gate"}[operation]
+	line := replace(operation) + map[string]string{"POST /v1/records": "?to=member-1", "GET /v1/custody": "?subject=a", "GET /v1/disclosure": "?query=gate", "GET /v1/disclosure/count": "?query=gate"}[operation]
 	if isJSON {
 		return newRequest(line, replace(body), "Content-Type: application/json")
 	}

@@ -18,9 +18,13 @@ import (
 
 // publishPack publishes a block with a record of member 0 to member 1, and returns the record's ID.
 func publishPack(cluster *apitest.Cluster, order seal.Order) ledger.Hash {
+	return publishRecord(cluster, order, seal.Fields{})
+}
+
+func publishRecord(cluster *apitest.Cluster, order seal.Order, fields seal.Fields) ledger.Hash {
 	chain := cluster.Chain
 	author := seal.Author{LedgerID: chain.Tip.LedgerID, Key: chain.Members[0].SigningKey}
-	record := seal.Record{Body: fmt.Append(nil, "gate in ", chain.Tip.Height)}
+	record := seal.Record{Fields: fields, Body: fmt.Append(nil, "gate in ", chain.Tip.Height)}
 	recipients := []seal.Recipient{{Index: 1, SealKey: chain.Tip.Configuration.Members[1].SealKey, Order: order}}
 	cluster.PublishBlock(chain.AppendBlock(must.Get(author.SealPack(must.Get(seal.FitRecords([]seal.Record{record}, 1, nil)), recipients, 0, [32]byte{}))[0].Entry))
 	return record.ComputeID(author.LedgerID, 0)
@@ -53,6 +57,9 @@ func TestHeldRecordsAreAnOmissionAndFollowersGetThem(t *testing.T) {
 	cluster := newCluster(t)
 	node := startNode(t, cluster, 1)
 	heldID := publishPack(cluster, seal.Order{Run: 1, Position: 1})
+	for range 8 { // A request waits for a more recent hold.
+		cluster.PublishBlock(cluster.Chain.AppendBlock())
+	}
 	for path, isReported := range map[string]bool{
 		"inbox": true, "records?counterparty=member-0": true, "inbox?after=1-0&query=x": true,
 		"inbox?author=member-2": false, "inbox?since=2999-01-01T00:00:00Z": false, "records?direction=sent": false, "inbox?wait=1ms": false,
@@ -61,8 +68,27 @@ func TestHeldRecordsAreAnOmissionAndFollowersGetThem(t *testing.T) {
 		testutil.RequireEqual(t, path+" reports held records", strings.Contains(body, `"kind":"held_records"`), isReported)
 	}
 	firstID := publishPack(cluster, seal.Order{Run: 1})
-	page := must.Get(node.Client.ReadTimeline(t.Context(), client.RecordQuery{After: "2-0", ShouldCount: true}))
+	page := must.Get(node.Client.ReadTimeline(t.Context(), client.RecordQuery{After: "10-0", ShouldCount: true}))
 	if len(page.Records) != 1 || page.Records[0].ID != heldID || page.Records[0].Height != 1 || len(page.Omissions) > 0 || *page.OlderCount != 1 {
 		t.Errorf("page after record %s is %+v, expected record %s of height 1", firstID, page, heldID)
 	}
+}
+
+func TestListWaitsForARecentHoldAndIgnoresALaterOne(t *testing.T) {
+	cluster := newCluster(t)
+	node := startNode(t, cluster, 1)
+	publishPack(cluster, seal.Order{Run: 1, Position: 1})
+	var read sync.WaitGroup
+	read.Go(func() {
+		if page := must.Get(node.Client.ReadInbox(t.Context(), client.InboxQuery{})); len(page.Records) != 2 || len(page.Omissions) > 0 {
+			t.Errorf("page has %d records and the omissions %v, expected 2 and none", len(page.Records), page.Omissions)
+		}
+	})
+	for node.GetBarrierCount() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(200 * time.Millisecond)
+	publishPack(cluster, seal.Order{Run: 1, Position: 3})
+	publishPack(cluster, seal.Order{Run: 1})
+	read.Wait()
 }

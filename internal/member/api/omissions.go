@@ -3,12 +3,10 @@ package api
 // Every list, count and disclosure gets its omissions from listOmissions.
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"meridian.example/meridian/client"
@@ -16,10 +14,6 @@ import (
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/ledger"
 )
-
-// followerHoldBlockCount is the age from which a request with wait is told of held records. A follower
-// skips none, and most are held only until the retry after a collision.
-const followerHoldBlockCount = 60
 
 const partialGapCause = "some of their entries can be in earlier blocks that the node did not scan"
 
@@ -102,7 +96,7 @@ func newClosedArchiveOmission(err error) client.Omission {
 func (search recordSearch) listOmissions(ctx context.Context, minHeight uint64, includesPublic bool) (omissions []client.Omission, _ error) {
 	if search.components&componentReceived != 0 {
 		received := search.view.node.Received()
-		held, err := search.describeHolds(received)
+		held, err := search.describeHolds()
 		if err != nil {
 			return nil, err
 		}
@@ -185,35 +179,4 @@ func (search recordSearch) describeGaps(scanner *inbox.Scanner, gaps archive.Gap
 		})
 	}
 	return omissions
-}
-
-// describeHolds returns an omission if records that may match are held after the last block of the search.
-func (search recordSearch) describeHolds(received *inbox.Scanner) ([]client.Omission, error) {
-	const maxNameCount = 3
-	query, height := search.query, received.GetProgress().Height
-	if query.End.Height > 0 {
-		height = min(height, query.End.Height-1)
-	}
-	holds, err := received.ListHolds(height)
-	members, author := search.view.store.Tip().Configuration.Members, cmp.Or(query.Author, search.counterparty)
-	var blocks archive.Gap
-	var names []string
-	for _, hold := range holds {
-		if int(hold.Author) >= len(members) || author != "" && author != members[hold.Author].Name || hold.FirstHeight+search.minHoldBlockCount > height ||
-			time.Unix(0, hold.LastUnixNanoseconds).Before(query.Since) || !query.Until.IsZero() && time.Unix(0, hold.FirstUnixNanoseconds).After(query.Until) {
-			continue
-		}
-		blocks.Extend(archive.Gap{FirstHeight: hold.FirstHeight, LastHeight: hold.LastHeight})
-		names = append(names, members[hold.Author].Name)
-	}
-	if len(names) == 0 {
-		return nil, err
-	} else if len(names) > maxNameCount {
-		names = append(names[:maxNameCount], "others")
-	}
-	return []client.Omission{{
-		Kind: client.OmissionHeldRecords, FirstHeight: blocks.FirstHeight, LastHeight: blocks.LastHeight,
-		Detail: fmt.Sprintf("Records from %s in blocks %d to %d are not listed yet: they wait for an earlier record of their author, which usually arrives within seconds.",
-			strings.Join(names, ", "), blocks.FirstHeight, blocks.LastHeight),
-	}}, nil
 }

@@ -42,6 +42,7 @@ paths:
         - $ref: "#/components/parameters/Count"
         - $ref: "#/components/parameters/Direction"
         - $ref: "#/components/parameters/Counterparty"
+        - $ref: "#/components/parameters/Subject"
         - $ref: "#/components/parameters/Query"
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
@@ -75,6 +76,10 @@ paths:
           required: true
           explode: false
           schema: {$ref: "#/components/schemas/Recipients"}
+        - {name: Record-Subject, in: header, schema: &subject {type: string, maxLength: 256, description: "What the record is about, such as a container."}}
+        - {name: Record-Hands-To, in: header, schema: &handsTo {type: string, description: The recipient to which the author hands the subject over.}}
+        - {name: Record-Acknowledges, in: header, schema: &acknowledges {type: string, description: The ID of a record that the author has sent or received.}}
+        - {name: Record-Corrects, in: header, schema: &corrects {type: string, description: The ID of a record of the same author that this one replaces or retracts.}}
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/OrderingKey"
         - $ref: "#/components/parameters/FirstSubmissionTime"
@@ -211,6 +216,41 @@ paths:
         "409": {$ref: "#/components/responses/NotSaved"}
         "410": {$ref: "#/components/responses/Pruned"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/custody:
+    get:
+      operationId: getCustody
+      summary: Get the holder of a subject and its hand-overs, according to the records that this member has sent or received.
+      parameters:
+        - {name: subject, in: query, required: true, schema: *subject}
+        - {name: at, in: query, description: "The latest `time` of the records to use.", schema: {$ref: "#/components/schemas/Time"}}
+        - $ref: "#/components/parameters/Stale"
+      responses:
+        "200":
+          description: The custody.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [subject, holder, is_disputed, handovers]
+                properties:
+                  subject: *subject
+                  holder: {type: string, description: "The receiver of the last acknowledged hand-over, or else the author of the first. It may be empty."}
+                  is_disputed: {type: boolean, description: A later hand-over is conflicting.}
+                  omissions: {type: array, items: {$ref: "#/components/schemas/Omission"}}
+                  handovers:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, from, to, time, state]
+                      properties:
+                        id: {$ref: "#/components/schemas/Hash"}
+                        from: {type: string}
+                        to: {type: string}
+                        time: {$ref: "#/components/schemas/Time"}
+                        state: {type: string, enum: [corrected, conflicting, acknowledged, unacknowledged]}
+                        acknowledged_by: {$ref: "#/components/schemas/Hash"}
+                        corrected_by: {$ref: "#/components/schemas/Hash"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/records/{id}:
     get:
       operationId: getRecord
@@ -251,6 +291,7 @@ paths:
         - &through {name: through, in: query, description: The cursor in GET /v1/records of the last record to disclose., schema: {type: string}}
         - $ref: "#/components/parameters/Direction"
         - $ref: "#/components/parameters/Counterparty"
+        - $ref: "#/components/parameters/Subject"
         - $ref: "#/components/parameters/Query"
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
@@ -265,6 +306,7 @@ paths:
         - *through
         - $ref: "#/components/parameters/Direction"
         - $ref: "#/components/parameters/Counterparty"
+        - $ref: "#/components/parameters/Subject"
         - $ref: "#/components/parameters/Query"
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
@@ -285,6 +327,7 @@ paths:
         - $ref: "#/components/parameters/Count"
         - $ref: "#/components/parameters/Wait"
         - {name: author, in: query, description: A member's name., schema: {type: string}}
+        - $ref: "#/components/parameters/Subject"
         - $ref: "#/components/parameters/Query"
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
@@ -553,6 +596,11 @@ components:
     Since: {name: since, in: query, description: "The earliest `time`, inclusive.", schema: {$ref: "#/components/schemas/Time"}}
     Until: {name: until, in: query, description: "The latest `time`, inclusive.", schema: {$ref: "#/components/schemas/Time"}}
     Direction: {name: direction, in: query, schema: &direction {type: string, enum: [sent, received]}}
+    Subject:
+      name: subject
+      in: query
+      description: The subject, in any case. Like `query`, it also selects the records that acknowledge or correct a selected one.
+      schema: {type: string, minLength: 1, maxLength: 256}
     Counterparty: {name: counterparty, in: query, description: "The author of a received record, or a recipient of a sent one.", schema: {type: string}}
     Stale:
       name: stale
@@ -632,6 +680,10 @@ components:
         idempotency_key: {$ref: "#/components/schemas/Key"}
         first_submission_time: {$ref: "#/components/schemas/Time"}
         ordering_key: {$ref: "#/components/schemas/Key"}
+        subject: *subject
+        hands_to: *handsTo
+        acknowledges: *acknowledges
+        corrects: *corrects
     EntryStatus:
       type: object
       description: Height, round, index and time are those of the entry that completed the submission, once it is saved.
@@ -670,9 +722,16 @@ components:
         is_author_key_retired:
           type: boolean
           description: The signing key was rotated out or revoked before the block that completed the record.
-        subject: {type: string, maxLength: 256, description: "What the record is about, such as a container."}
-        acknowledges: {$ref: "#/components/schemas/Hash"}
-        corrects: {$ref: "#/components/schemas/Hash"}
+        subject: *subject
+        hands_to: *handsTo
+        acknowledges: *acknowledges
+        corrects: *corrects
+        invalid_correction: {type: string, description: "Replaces `corrects` if that names a record of another author."}
+        acknowledged_by: &links
+          type: array
+          description: The latest 100 saved records of each direction with such a link to this one.
+          items: {type: object, required: [id, author], properties: {id: {$ref: "#/components/schemas/Hash"}, author: {type: string}}}
+        corrected_by: *links
         follows_gap: {type: boolean, description: The author's previous record to this member had not arrived when the node stopped waiting for it.}
         cursor: {type: string, description: Resumes the list that returned this record.}
         matches:
@@ -709,7 +768,8 @@ components:
         kind:
           type: string
           description: >-
-            unscanned_blocks, missing_key, lost_outbox, unknown_recipients, missing_bodies, unprovable_records, held_records or behind.
+            unscanned_blocks, missing_key, lost_outbox, unknown_recipients, missing_bodies, unprovable_records, held_records,
+            excluded_corrections or behind.
             Later versions may add kinds.
         detail: {type: string, description: A sentence for the user.}
         count: {type: integer, description: An upper bound of their number.}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/private/archive"
@@ -41,9 +42,6 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 		return page, newError(http.StatusBadRequest, "%v", err)
 	}
 	search.query.Cursor, search.query.IsDescending = cursor, query.Before != ""
-	if r.query.Has("wait") {
-		search.minHoldBlockCount = followerHoldBlockCount
-	}
 	if query.Before != "" && query.Before != client.InboxEnd && cursor.Height == 0 {
 		search.query.Cursor.Index = 1 // To a descending search, the zero cursor means the end.
 	}
@@ -52,6 +50,11 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 		minHeight = cursor.Height // A follower is not told of a gap for ever.
 	}
 	from := h.newRecordSource(search.components)
+	if r.query.Has("wait") {
+		search.holds.minBlockCount = followerHoldBlockCount
+	} else {
+		from = search.waitForShortHolds(r, from)
+	}
 	checkScanned := from.checkCurrent
 	from.checkCurrent = func() error {
 		if err := checkScanned(); err != nil {
@@ -76,13 +79,17 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 		if err != nil {
 			return answer{}, 0, err
 		}
+		isFinal := isFull && query.Before == "" && !query.ShouldCount
+		if isFinal { // Held records get later cursors.
+			omissions = slices.DeleteFunc(omissions, func(omission client.Omission) bool { return omission.Kind == client.OmissionHeldRecords })
+		}
 		if err := completePage(r.Context(), &page, query, search, omissions); err != nil {
 			return answer{}, 0, err
 		}
 		if err := search.checkCursorBranch(r.Context(), &page); err != nil {
 			return answer{}, 0, err
 		}
-		result, err := newPageAnswer(page, len(page.Records), isFull && query.Before == "" && !query.ShouldCount)
+		result, err := newPageAnswer(page, len(page.Records), isFinal)
 		if isFull {
 			result.archivedHeight = must.Get(archive.ParseCursor(page.Cursor)).Height
 		}
@@ -149,7 +156,8 @@ func (h recordHandler) describeRecord(archived archive.SavedRecord) (client.Reco
 	record.Body, record.EntryIDs, record.Cursor = archived.Body, archived.EntryIDs, archived.Cursor.String()
 	record.Height, record.Round, record.Time = archived.GetCompletion().Height, archived.Round, archived.Time
 	record.Fields, record.FollowsGap = client.Fields(archived.Fields), archived.FollowsGap
-	return record, nil
+	err := h.addLinks(&record)
+	return record, err
 }
 
 func (h recordHandler) getRecord(r *request) error {
@@ -161,7 +169,11 @@ func (h recordHandler) getRecord(r *request) error {
 		}
 		if !errors.Is(err, writer.ErrNotFound) {
 			result := newProgressAnswer(item.Status)
-			result.value = convertItem(item, h.node.GetHealth().Name)
+			record := convertItem(item, h.node.GetHealth().Name)
+			if err == nil {
+				err = h.addLinks(&record)
+			}
+			result.value = record
 			return result, err
 		}
 		archived, err := h.findArchivedRecord(id)

@@ -57,12 +57,18 @@ func (r *request) parseTime(name, text string) time.Time {
 	return value
 }
 
-// parseUntil refuses the zero time, which would mean no bound.
-func (r *request) parseUntil() time.Time {
-	text := r.query.Get("until")
-	value := r.parseTime("until", text)
-	r.checkValue(text == "" || r.parseErr != nil || !value.IsZero(), "until", text, "a time after 0001-01-01T00:00:00Z")
+// parseBound parses an upper bound. It refuses the zero time, which would mean no bound.
+func (r *request) parseBound(name string) time.Time {
+	text := r.query.Get(name)
+	value := r.parseTime(name, text)
+	r.checkValue(text == "" || r.parseErr != nil || !value.IsZero(), name, text, "a time after 0001-01-01T00:00:00Z")
 	return value
+}
+
+func (r *request) parseSubject() string {
+	subject := strings.TrimSpace(r.query.Get("subject"))
+	r.checkValue(len(subject) <= client.MaxKeySize && (subject != "" || !r.query.Has("subject")), "subject", subject, fmt.Sprintf("1 to %d bytes", client.MaxKeySize))
+	return subject
 }
 
 func (r *request) parseBool(name string) bool {
@@ -96,8 +102,8 @@ func parseChoice[T ~string](r *request, name string, choices ...T) T {
 
 func (r *request) parseFilter(counterpartyName string) client.RecordFilter {
 	filter := client.RecordFilter{
-		Text: r.query.Get("query"), Counterparty: r.query.Get(counterpartyName),
-		Since: r.parseTime("since", r.query.Get("since")), Until: r.parseUntil(),
+		Text: r.query.Get("query"), Subject: r.parseSubject(), Counterparty: r.query.Get(counterpartyName),
+		Since: r.parseTime("since", r.query.Get("since")), Until: r.parseBound("until"),
 		Direction: parseChoice(r, "direction", client.DirectionSent, client.DirectionReceived),
 		State: parseChoice(r, "state", client.StateQueued, client.StateSubmitted, client.StateSaved,
 			client.StateCancelled, client.StateFailed, client.StateUnverifiable),

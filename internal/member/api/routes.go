@@ -46,9 +46,10 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/entries/{id}", submissions.getEntry, read | write, classRead, outbox, "wait stale"},
 		{post, "/v1/batch/status", submissions.getBatchStatus, read | write, classBatchStatus, outbox, "wait stale"},
 
-		{get, "/v1/inbox", records.readInbox, read, classRead, componentReceived, paging + "wait author" + filter},
+		{get, "/v1/inbox", records.readInbox, read, classRead, componentReceived, paging + "wait author subject" + filter},
 		{get, "/v1/outbox", records.readOutbox, read, classRead, outbox, paging + "state to" + filter},
-		{get, "/v1/records", records.readTimeline, read, classRead, all, paging + "direction counterparty" + filter},
+		{get, "/v1/records", records.readTimeline, read, classRead, all, paging + "direction counterparty subject" + filter},
+		{get, "/v1/custody", records.getCustody, read, classRead, all, "subject at stale"},
 		{get, "/v1/records/{id}", records.getRecord, read, classRead, all, "stale"},
 		{http.MethodDelete, "/v1/omissions/lost_outbox", records.dismissOutboxLoss, permissionOwner, classRead, componentSent, ""},
 
@@ -60,8 +61,8 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/subscriptions/{name}/events", subscriptions.streamRecords, read, classStream, componentReceived, "stale"},
 		{post, "/v1/subscriptions/{name}/ack", subscriptions.acknowledgeRecords, read, classRead, componentReceived, ""},
 		{get, "/v1/records/{id}/disclosure", proofs.discloseRecord, read, classProof, all, "trusted_height stale"},
-		{get, "/v1/disclosure/count", records.countDisclosableMatches, read, classBulkProof, all, "through direction counterparty" + filter},
-		{get, "/v1/disclosure", records.discloseMatches, read, classBulkProof, all, "through direction counterparty" + filter + " trusted_height"},
+		{get, "/v1/disclosure/count", records.countDisclosableMatches, read, classBulkProof, all, "through direction counterparty subject" + filter},
+		{get, "/v1/disclosure", records.discloseMatches, read, classBulkProof, all, "through direction counterparty subject" + filter + " trusted_height"},
 		{get, "/v1/entries/{id}/receipt", proofs.getReceipt, read, classProof, all, "trusted_height stale allow_linked_entries"},
 		{get, "/v1/records/{id}/receipts", proofs.listRecordReceipts, read, classProof, all, "trusted_height stale"},
 		{post, "/v1/entries/{id}/authorship", proofs.proveAuthorship, permissionOwner, classProof, all, "trusted_height"},

@@ -21,13 +21,15 @@ type recordSearch struct {
 	query      archive.Query
 	// counterparty is set if sent records are selected by recipient, which only the outbox knows.
 	counterparty string
-	// minHoldBlockCount is the age from which held records are an omission.
-	minHoldBlockCount uint64
+	holds        *holdScope
 }
 
 func (v nodeView) newRecordSearch(filter client.RecordFilter) recordSearch {
-	query := archive.Query{Text: filter.Text, ID: archive.ParseID(filter.Text), Since: filter.Since, Until: filter.Until}
-	search := recordSearch{view: v, components: componentsAll, query: query, counterparty: filter.Counterparty}
+	query := archive.Query{Text: filter.Text, ID: archive.ParseID(filter.Text), Subject: filter.Subject, Since: filter.Since, Until: filter.Until}
+	if filter.Text != "" || filter.Subject != "" {
+		query.Linked = v.mergeArchives(componentsAll)
+	}
+	search := recordSearch{view: v, components: componentsAll, query: query, counterparty: filter.Counterparty, holds: new(holdScope)}
 	// A record to oneself is in both archives.
 	if filter.Direction == client.DirectionReceived || filter.Direction == "" && filter.Counterparty != "" && filter.Counterparty == v.node.GetHealth().Name {
 		return search.selectReceived()
@@ -62,6 +64,9 @@ func (search recordSearch) countRecords(ctx context.Context) (int, error) {
 		}
 		unarchivedCount, err := sequence.Count(search.listUnarchivedRecords(ctx))
 		return archivedCount + unarchivedCount, err
+	}
+	if query := search.query; query.Subject != "" || query.Text != "" && query.Linked.HasFields() { // The outbox follows no links.
+		return sequence.Count(search.listRecords(ctx))
 	}
 	sentCount, err := search.view.node.Writer().CountItems(ctx, search.getOutboxFilter())
 	if err != nil || search.components&componentReceived == 0 {
@@ -105,7 +110,7 @@ func (search recordSearch) listArchivedRecords(ctx context.Context) recordSequen
 
 // listUnarchivedRecords yields the sent records that only the outbox has.
 func (search recordSearch) listUnarchivedRecords(ctx context.Context) recordSequence {
-	if search.components&componentSent == 0 {
+	if search.components&componentSent == 0 || search.query.Subject != "" { // The archive's gap is an omission.
 		return sequence.FromSlice[archive.SavedRecord](nil, false, nil)
 	}
 	records := search.view.node.Writer().SearchUnarchived(ctx, search.query, search.counterparty)

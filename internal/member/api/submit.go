@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/ledger"
@@ -42,12 +43,13 @@ func getMaxPayloadSize(submission client.Submission) int {
 
 // submitBody completes submission with the request's headers and body, and queues it.
 func (h submissionHandler) submitBody(r *request, submission client.Submission) (err error) {
-	for _, name := range []string{"Idempotency-Key", "Ordering-Key", "First-Submission-Time"} {
+	for _, name := range []string{"Idempotency-Key", "Ordering-Key", "First-Submission-Time", client.SubjectHeader, client.HandsToHeader, client.AcknowledgesHeader, client.CorrectsHeader} {
 		if count := len(r.Header.Values(name)); count > 1 {
 			return newError(http.StatusBadRequest, "header %s occurs %d times, expected at most once", name, count)
 		}
 	}
 	submission.IdempotencyKey, submission.OrderingKey = r.Header.Get("Idempotency-Key"), r.Header.Get("Ordering-Key")
+	submission.Fields = r.parseFields()
 	submission.FirstSubmissionTime = r.parseTime("header First-Submission-Time", r.Header.Get("First-Submission-Time"))
 	if err := cmp.Or(r.parseErr, submission.Validate()); err != nil {
 		return newError(http.StatusBadRequest, "%v", err)
@@ -68,9 +70,12 @@ func (h submissionHandler) submitBody(r *request, submission client.Submission) 
 // rounds are paused. Submit makes its own checks, so a wait may fail. It succeeds at most once,
 // because each success queues the items without an idempotency key.
 func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...client.Submission) ([]writer.Status, error) {
+	if err := h.resolveLinks(r, items); err != nil {
+		return nil, err
+	}
 	submissions := convertSlice(items, func(item client.Submission) writer.SubmissionInput {
 		return writer.SubmissionInput{
-			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload, IsBatchItem: isBatch,
+			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload, Fields: seal.Fields(item.Fields), IsBatchItem: isBatch,
 			IdempotencyKey: item.IdempotencyKey, OrderingKey: item.OrderingKey, FirstSubmittedAt: item.FirstSubmissionTime,
 		}
 	})

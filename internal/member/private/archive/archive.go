@@ -246,7 +246,7 @@ func (a *Archive) prepareFiles() (isReady bool, err error) {
 func (a *Archive) commitTransaction(transaction *Transaction) error {
 	next := a.state
 	next.Coverage, next.UnknownEntryBlock, next.LogSize = transaction.Coverage, transaction.UnknownEntryBlock, transaction.logSize
-	next.HoldsOffset = transaction.holdsOffset
+	next.HoldsOffset, next.Features = transaction.holdsOffset, transaction.features
 	if next.LogSize > a.state.LogSize {
 		if err := a.log.Sync(); err != nil {
 			return errors.Join(err, a.log.DiscardCache())

@@ -21,8 +21,8 @@ const (
 	// A read grows from minReadRowCount to maxReadRowCount rows while the access is sequential.
 	minReadRowCount = 64
 	maxReadRowCount = 2048
-	// selfAddressedFlag shares a field with the cursor's index.
-	selfAddressedFlag = 1 << 31
+	// The flags share a field with the cursor's index.
+	selfAddressedFlag, subjectFlag, linkFlag = 1 << 31, 1 << 30, 1 << 29
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -33,7 +33,8 @@ type catalogRow struct {
 	recordOffset    int64
 	unixNanoseconds int64
 	authorHash      uint64
-	isSelfAddressed bool
+
+	isSelfAddressed, hasSubject, hasLink bool
 }
 
 func hashAuthor(name string) uint64 {
@@ -52,6 +53,12 @@ func appendRow(buffer []byte, index int, stored *storedRecord, recordOffset int6
 	start, entryIndex := len(buffer), stored.Cursor.Index
 	if stored.Details.IsSelfAddressed {
 		entryIndex |= selfAddressedFlag
+	}
+	if stored.Details.Fields.Subject != "" {
+		entryIndex |= subjectFlag
+	}
+	if stored.hasLink() {
+		entryIndex |= linkFlag
 	}
 	for _, field := range [...]uint64{
 		stored.Cursor.Height, uint64(entryIndex)<<32 | uint64(stored.Cursor.PackIndex),
@@ -96,8 +103,10 @@ func (c *catalogReader) readRow(index int) (catalogRow, error) {
 	if order.Uint32(data[rowChecksumOffset:]) != computeRowChecksum(index, data) {
 		return catalogRow{}, fmt.Errorf("%w: checksum mismatch in row %d of the catalog", errIndexDamaged, index)
 	}
+	entryIndex := order.Uint32(data[8:])
 	return catalogRow{
-		cursor: Cursor{order.Uint64(data), order.Uint32(data[8:]) &^ selfAddressedFlag, order.Uint32(data[12:])}, isSelfAddressed: order.Uint32(data[8:])&selfAddressedFlag != 0,
+		cursor:          Cursor{order.Uint64(data), entryIndex % linkFlag, order.Uint32(data[12:])},
+		isSelfAddressed: entryIndex&selfAddressedFlag != 0, hasSubject: entryIndex&subjectFlag != 0, hasLink: entryIndex&linkFlag != 0,
 		recordOffset: int64(order.Uint64(data[16:])), unixNanoseconds: int64(order.Uint64(data[24:])), authorHash: order.Uint64(data[32:]),
 	}, nil
 }

@@ -295,7 +295,7 @@ func (x *index) buildSegment(log itemLog) (isBuilt bool, err error) {
 			return false, err
 		}
 		// A damaged record does not stop the scan. Each search that it might match reports it.
-		if err != nil && !builder.AddUnknownDocument() || err == nil && !builder.AddDocument(stored.Body) {
+		if err != nil && !builder.AddUnknownDocument() || err == nil && !builder.AddDocument(stored.Body, []byte(stored.Details.Fields.Subject)) {
 			break
 		}
 	}

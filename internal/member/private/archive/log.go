@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"meridian.example/meridian/internal/codec"
@@ -119,8 +120,10 @@ type recordDetails struct {
 	Completion Cursor `cbor:"2,keyasint,omitzero"`
 	FollowsGap bool   `cbor:"3,keyasint,omitzero"`
 	// IsSelfAddressed is set for a sent record that the member also receives.
-	IsSelfAddressed bool  `cbor:"4,keyasint,omitzero"`
-	OutlineOffset   int64 `cbor:"5,keyasint,omitzero"`
+	IsSelfAddressed bool `cbor:"4,keyasint,omitzero"`
+	// PreviousLinks holds the offset of the previous record with each of the link keys, or 0.
+	PreviousLinks [2]int64 `cbor:"6,keyasint,omitzero"`
+	OutlineOffset int64    `cbor:"5,keyasint,omitzero"`
 }
 
 // storedAlias is the ID of a repetition, which was not archived again.
@@ -155,7 +158,8 @@ func (i *item) listKeys() (keys []ledger.Hash) {
 	case i.Waiter != nil:
 		return []ledger.Hash{computeWaiterKey(i.Waiter.Link)}
 	case i.Record != nil:
-		return []ledger.Hash{i.Record.ID, i.Record.RequestID}
+		links := i.Record.listLinkKeys()
+		return slices.DeleteFunc(append([]ledger.Hash{i.Record.ID, i.Record.RequestID}, links[:]...), func(key ledger.Hash) bool { return key == ledger.Hash{} })
 	case i.Alias != nil:
 		return []ledger.Hash{i.Alias.ID}
 	case i.Run != nil:

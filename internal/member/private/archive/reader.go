@@ -50,6 +50,11 @@ type Query struct {
 	Text   string
 	ID     ledger.Hash
 	Author string
+	// Subject is that of the record, as IsSameSubject defines it. It needs Linked.
+	Subject string
+	// Linked, unless it has no archives, makes Text also match subjects. Text and Subject then also select the
+	// records that acknowledge or correct a selected record of Linked, whatever its author and time.
+	Linked Reader
 	// Since and Until are inclusive.
 	Since, Until time.Time
 	// Cursor is the position after which the results start, in their order.
@@ -95,6 +100,9 @@ type Matcher = textindex.Matcher
 
 // NewMatcher returns the matcher that Query.Text denotes.
 func NewMatcher(text string) *Matcher { return textindex.NewMatcher(text) }
+
+// IsSameSubject reports whether two subjects differ at most in case, or spell one container number.
+func IsSameSubject(a, b string) bool { return textindex.IsSameSubject(a, b) }
 
 // Reader reads one archive, or several as one. It is safe for concurrent use.
 type Reader struct {
@@ -196,7 +204,7 @@ func (r Reader) ReadPage(ctx context.Context, query Query, maxCount, maxSize int
 func (r Reader) CountRecords(ctx context.Context, query Query) (count int, err error) {
 	query.Cursor = Cursor{}
 	merged := r.startSearch(query)
-	if only := merged.searches[0]; len(merged.searches) == 1 && query.Text == "" && query.Author == "" && only.hasExactTimeRange() {
+	if only := merged.searches[0]; len(merged.searches) == 1 && query.Text == "" && query.Subject == "" && query.Author == "" && only.hasExactTimeRange() {
 		err := only.source.checkResult(only.narrowRange(merged.height))
 		return only.end - only.start, err
 	}

@@ -33,6 +33,8 @@ func RecoverCommitFile(options Options, kind GapKind, unscannableHeight uint64) 
 		}
 		if value.Holds != nil {
 			recovered.HoldsOffset = recovered.LogSize
+		} else if value.Record != nil {
+			recovered.Features.addRecord(value.Record)
 		}
 		recovered.LogSize = next
 	}

@@ -17,14 +17,18 @@ type search struct {
 	source     *snapshot
 	query      Query
 	authorHash uint64
-	matcher    *Matcher
-	log        itemLog
-	bodies     bodyReader
-	catalog    catalogReader
-	converter  recordConverter
+	// matcher is that of Query.Text, and indexMatcher selects the candidates.
+	matcher, indexMatcher *Matcher
+	log                   itemLog
+	bodies                bodyReader
+	catalog               catalogReader
+	converter             recordConverter
 	// skipsSelfAddressed leaves a record that the member sent to itself to the other archive, where its
 	// cursor may differ.
 	skipsSelfAddressed bool
+	// links is nil if no link can select a row, or ignoresLinks.
+	links        *linkFollower
+	ignoresLinks bool
 
 	// The rows from start to end, exclusive, are not yet examined.
 	start, end int
@@ -43,10 +47,14 @@ type search struct {
 }
 
 func newSearch(source *snapshot, query Query) *search {
-	return &search{
+	s := &search{
 		source: source, query: query, authorHash: hashAuthor(query.Author), matcher: NewMatcher(query.Text), end: source.extent.RecordCount, idIndex: -1,
 		log: source.log.addReadBuffer(), catalog: catalogReader{file: source.archive.index.catalog, rowCount: source.extent.RecordCount}, converter: recordConverter{source: source},
 	}
+	if s.indexMatcher = s.matcher; query.Subject != "" {
+		s.indexMatcher = NewMatcher(query.Subject)
+	}
+	return s
 }
 
 // narrowRange excludes the rows above height, and those outside the query's times and cursor. The time of
@@ -95,29 +103,64 @@ func (s *search) findNextMatch(ctx context.Context) (err error) {
 		if index%minReadRowCount == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		s.hasMatch, err = s.testRow(index)
+		s.hasMatch, err = s.testRow(ctx, index)
+	}
+	return err
+}
+
+// prepareLinks follows narrowRange.
+func (s *search) prepareLinks() (err error) {
+	if q := s.query; q.Text+q.Subject != "" && len(q.Linked.archives) > 0 && s.source.state.Features.HasLinks && !s.ignoresLinks {
+		s.links, err = newLinkFollower(q, s.end-s.start, s.source.state.Coverage.Height)
 	}
 	return err
 }
 
 // testRow applies the filters in the order of their cost.
-func (s *search) testRow(index int) (isMatch bool, err error) {
-	needsText := s.query.Text != "" && index != s.idIndex
-	if needsText {
-		if err := s.loadCandidates(index); err != nil || s.candidates != nil && !s.candidates.Contains(index-s.segmentStart) {
+func (s *search) testRow(ctx context.Context, index int) (isMatch bool, err error) {
+	q := &s.query
+	needsContent, isCandidate := q.Text != "" && index != s.idIndex || q.Subject != "", true
+	if needsContent {
+		err := s.loadCandidates(index)
+		if isCandidate = s.candidates == nil || s.candidates.Contains(index-s.segmentStart); err != nil || !isCandidate && s.links == nil {
 			return false, err
 		}
 	}
 	s.row, err = s.catalog.readRow(index)
-	if err != nil || s.query.Author != "" && s.row.authorHash != s.authorHash || s.skipsSelfAddressed && s.row.isSelfAddressed ||
-		s.row.getTime().Before(s.query.Since) || !s.query.Until.IsZero() && s.row.getTime().After(s.query.Until) {
+	if err != nil || q.Author != "" && s.row.authorHash != s.authorHash || s.skipsSelfAddressed && s.row.isSelfAddressed ||
+		s.row.getTime().Before(q.Since) || !q.Until.IsZero() && s.row.getTime().After(q.Until) {
 		return false, err
 	}
-	if !needsText {
+	if !needsContent {
 		return true, nil
 	}
-	body, err := s.bodies.readBody(s.log, s.row.recordOffset)
-	return err == nil && s.matcher.Matches(body), s.addCursor(err)
+	isMatch, err = s.testContent(ctx, isCandidate && (q.Subject == "" || s.row.hasSubject))
+	return isMatch, s.addCursor(err)
+}
+
+// testContent reads no more of the current row's record than it needs. Unless isCandidate, only a link can select it.
+func (s *search) testContent(ctx context.Context, isCandidate bool) (_ bool, err error) {
+	mayBeLinked := false
+	if s.links != nil {
+		mayBeLinked, err = s.links.maySelectRow(ctx, s.row)
+	}
+	switch {
+	case err != nil:
+		return false, err
+	case mayBeLinked || isCandidate && s.row.hasSubject && len(s.query.Linked.archives) > 0:
+		stored, err := s.log.readRecord(s.row.recordOffset)
+		if err != nil {
+			return false, err
+		}
+		if isMatch := isCandidate && s.query.matchesRecord(s.matcher, stored); isMatch || !mayBeLinked {
+			return isMatch, nil
+		}
+		return s.links.isLinked(stored)
+	case isCandidate:
+		body, err := s.bodies.readBody(s.log, s.row.recordOffset)
+		return err == nil && s.matcher.Matches(body), err
+	}
+	return false, nil
 }
 
 func (s *search) loadCandidates(index int) (err error) {
@@ -146,7 +189,7 @@ func (s *search) prefetchCandidates(segment int) error {
 	var tasks errgroup.Group
 	for index := range results {
 		tasks.Go(func() (err error) {
-			results[index], err = textindex.Segment{File: s.source.archive.index.text, Index: first + index}.FindCandidates(s.matcher)
+			results[index], err = textindex.Segment{File: s.source.archive.index.text, Index: first + index}.FindCandidates(s.indexMatcher)
 			return err
 		})
 	}
@@ -186,7 +229,11 @@ type mergedSearch struct {
 func (m *mergedSearch) findMatches(ctx context.Context) iter.Seq2[*search, error] {
 	return func(yield func(*search, error) bool) {
 		for _, s := range m.searches {
-			if err := s.source.checkResult(s.narrowRange(m.height)); err != nil {
+			err := s.source.checkResult(s.narrowRange(m.height))
+			if err == nil {
+				err = s.prepareLinks()
+			}
+			if err != nil {
 				yield(nil, err)
 				return
 			}

@@ -42,8 +42,9 @@ type Transaction struct {
 	// that the outbox lacks. It is empty if that block is dismissed.
 	UnknownEntryBlock Gap
 
-	base    *snapshot
-	logSize int64
+	base     *snapshot
+	logSize  int64
+	features features
 	// newOffsets indexes the items of this transaction.
 	newOffsets map[ledger.Hash]int64
 	// The latest header item is that of headerHeight.
@@ -65,7 +66,7 @@ func newTransaction(a *Archive) *Transaction {
 	base := a.current.Load()
 	return &Transaction{
 		Coverage: a.state.Coverage, UnknownEntryBlock: a.state.UnknownEntryBlock, base: base, logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{},
-		holds: base.holds, holdsOffset: a.state.HoldsOffset, storedMaxDelay: base.holds.MaxDelay, changedRuns: map[uint32]*storedRun{},
+		features: a.state.Features, holds: base.holds, holdsOffset: a.state.HoldsOffset, storedMaxDelay: base.holds.MaxDelay, changedRuns: map[uint32]*storedRun{},
 	}
 }
 
@@ -291,7 +292,9 @@ func (t *Transaction) appendRecord(stored *storedRecord) error {
 	switch {
 	case err != nil:
 	case original.Record == nil:
-		_, err = t.appendItem(item{Record: stored, Details: stored.Details})
+		if err = t.chainLinks(stored); err == nil {
+			_, err = t.appendItem(item{Record: stored, Details: stored.Details})
+		}
 	case original.Record.ID != stored.ID:
 		_, err = t.appendItem(item{Alias: &storedAlias{ID: stored.ID, RecordOffset: offset}})
 	}

@@ -109,14 +109,16 @@ func (s Segment) NewBuilder() *Builder { return &Builder{segment: s, data: make(
 
 func (b *Builder) getColumn(column int) *bitmap { return (*bitmap)(b.data[column*columnSize:]) }
 
-// AddDocument returns false if the segment is full; add no further documents then. Any
-// document of at most 64 KiB fits an empty segment.
-func (b *Builder) AddDocument(document []byte) bool {
+// AddDocument adds a document that matches if one of its texts does. It returns false if the segment is
+// full; add no further documents then. Any document of at most 64 KiB fits an empty segment.
+func (b *Builder) AddDocument(texts ...[]byte) bool {
 	b.buffer = b.buffer[:0]
-	b.normalizer.visitVariants(document, func() bool {
-		b.buffer = appendIndexKey(b.buffer, b.normalizer.output)
-		return true
-	})
+	for _, text := range texts {
+		b.normalizer.visitVariants(text, func() bool {
+			b.buffer = appendIndexKey(b.buffer, b.normalizer.output)
+			return true
+		})
+	}
 	var steps gate.StepCounter
 	row, weight := b.rowCount, 0
 	for offset := 0; offset+trigramSize <= len(b.buffer) && row < MaxDocumentCount; offset++ {

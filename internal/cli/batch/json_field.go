@@ -8,17 +8,18 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// orderingField selects the JSON value that is a record's ordering key.
-type orderingField struct {
-	text string
+// jsonField selects the JSON value that is a record's ordering key or subject.
+type jsonField struct {
+	// role names the field in errors.
+	role, text string
 	// paths are the readings of text in the syntax of gjson, in order of precedence.
 	paths []string
 }
 
-// parseOrderingField reads text as names or indices that are separated by dots, and then as
+// parseJSONField reads text as names or indices that are separated by dots, and then as
 // one name, such as "Container No.". In the first reading, a backslash makes the next
 // character part of the name; no other is special.
-func parseOrderingField(text string) orderingField {
+func parseJSONField(role, text string) jsonField {
 	names, isEscaped := []string{""}, false
 	for _, character := range text {
 		switch {
@@ -30,12 +31,12 @@ func parseOrderingField(text string) orderingField {
 		isEscaped = !isEscaped && character == '\\'
 	}
 	if isEscaped || slices.Contains(names, "") {
-		return orderingField{text, []string{gjson.Escape(text)}}
+		return jsonField{role, text, []string{gjson.Escape(text)}}
 	}
-	return orderingField{text, []string{strings.Join(names, "."), gjson.Escape(text)}}
+	return jsonField{role, text, []string{strings.Join(names, "."), gjson.Escape(text)}}
 }
 
-func (f orderingField) readKey(record []byte) (string, error) {
+func (f jsonField) readKey(record []byte) (string, error) {
 	for _, path := range f.paths {
 		switch value := gjson.GetBytes(record, path); {
 		case value.Type == gjson.String:
@@ -43,8 +44,8 @@ func (f orderingField) readKey(record []byte) (string, error) {
 		case value.Type == gjson.Number:
 			return value.Raw, nil
 		case value.Exists():
-			return "", fmt.Errorf("ordering field %q is %.40s, expected a string or a number", f.text, value.Raw)
+			return "", fmt.Errorf("%s %q is %.40s, expected a string or a number", f.role, f.text, value.Raw)
 		}
 	}
-	return "", fmt.Errorf("ordering field %q is missing in %.100s", f.text, record)
+	return "", fmt.Errorf("%s %q is missing in %.100s", f.role, f.text, record)
 }
