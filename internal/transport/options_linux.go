@@ -77,6 +77,11 @@ func CheckShaping() error {
 	return nil
 }
 
+// setWakeUpSize postpones a readiness notification until size bytes are unread, or the stream has ended.
+func setWakeUpSize(descriptor uintptr, size int) error {
+	return setIntegerOption(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)
+}
+
 func (s *socket) setLowWaterMark(size int) error {
 	return setOption(s.raw, "SO_RCVLOWAT", unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)
 }

@@ -24,3 +24,5 @@ func (s *socket) getSendState() node.SendState { return node.SendState{IsConnect
 
 // CheckShaping has no setting to check, because input is not shaped outside Linux.
 func CheckShaping() error { return nil }
+
+func setWakeUpSize(uintptr, int) error { return nil }

@@ -18,6 +18,8 @@ const (
 	// maxHandshakeSize bounds what an unauthenticated peer can make crypto/tls
 	// buffer and parse. A regular handshake has about 2 KiB in each direction.
 	maxHandshakeSize = 8 << 10
+	// maxWakeUpSize bounds the input that a reader waits for at once. It fits the default receive buffer.
+	maxWakeUpSize = 32 << 10
 	// A transfer of n bytes times out after baseTransferTimeout plus n/minTransferRate.
 	baseTransferTimeout = 15 * time.Second
 	minTransferRate     = 64 << 10 // bytes per second
@@ -51,6 +53,10 @@ type socket struct {
 	isInsideFrame   bool
 	bodySize        int
 	hasReadDeadline bool
+	// missingInputSize is at most the number of bytes of the current frame that Read has not returned.
+	missingInputSize int
+	// wakeUpSize is the SO_RCVLOWAT of a socket that is not polled, or 0 for the default.
+	wakeUpSize int
 
 	// The reader goroutine writes too: alerts and replies to key updates.
 	writeMutex sync.Mutex
@@ -89,6 +95,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	count := s.records.scanRecord(s.unread[:min(len(s.unread), len(buffer))])
 	copy(buffer, s.unread[:count])
+	s.missingInputSize -= count
 	if s.unread = s.unread[count:]; len(s.unread) == 0 {
 		releaseScratch(s.input)
 		s.input, s.unread = nil, nil
@@ -121,6 +128,7 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 	if s.slot.isHeld() && isInputEmpty(int(descriptor)) {
 		// This is usual after a frame. Queueing for the slot again would cost two goroutine switches.
 		s.slot.release()
+		s.updateWakeUpSize(descriptor)
 		return false
 	}
 	s.slot.acquire()
@@ -141,6 +149,7 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 	s.slot.release()
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
+		s.updateWakeUpSize(descriptor)
 		return false
 	case err != nil:
 		s.readError = os.NewSyscallError("read", err)
@@ -150,16 +159,26 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 	return true
 }
 
+// updateWakeUpSize precedes a wait for input. The packets of a slow or distant peer arrive one by one, and each
+// would wake the reader, which can use only whole records and frames.
+func (s *socket) updateWakeUpSize(descriptor uintptr) {
+	size := min(max(s.records.remainingSize, s.missingInputSize), maxWakeUpSize)
+	if s.isAuthenticated && s.polling == nil && size != s.wakeUpSize && setWakeUpSize(descriptor, max(size, 1)) == nil {
+		s.wakeUpSize = size
+	}
+}
+
 // expectBody marks a frame with a body of size bytes as incomplete until endFrame.
 func (s *socket) expectBody(size int) {
-	s.isInsideFrame, s.bodySize = true, size
+	// TLS has read the record with the end of the header, and no later one.
+	s.isInsideFrame, s.bodySize, s.missingInputSize = true, size, size-maxRecordPayload
 	if s.hasReadDeadline && size > 0 {
 		s.setReadDeadline(s.computeDeadline(size))
 	}
 }
 
 func (s *socket) endFrame() {
-	s.isInsideFrame, s.bodySize = false, 0
+	s.isInsideFrame, s.bodySize, s.missingInputSize = false, 0, 0
 	if s.hasReadDeadline {
 		s.setReadDeadline(time.Time{})
 	}

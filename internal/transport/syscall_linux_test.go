@@ -1,13 +1,16 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,4 +152,49 @@ func TestKnownIssueReadAfterABurstSendsAWindowUpdate(t *testing.T) {
 		result = errVisibleRead
 	}
 	testutil.ExpectFailure(t, errVisibleRead, result)
+}
+
+// segmentWriter writes a segment only after the reader has had time to react to the previous one.
+type segmentWriter struct{ net.Conn }
+
+func (w segmentWriter) Write(data []byte) (int, error) {
+	for segment := range slices.Chunk(data, 1448) {
+		time.Sleep(100 * time.Microsecond)
+		if _, err := w.Conn.Write(segment); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func TestSlowFrameWakesItsReaderRarely(t *testing.T) {
+	frames, readCount := make(chan []byte, 1), new(atomic.Int64)
+	server := startServer(t, newAcceptor(func(c node.Connection) (node.Handler, error) {
+		s := c.(*connection).socket
+		s.readCallback = func(descriptor uintptr) bool {
+			hasInput := s.readAvailable(descriptor)
+			if hasInput {
+				readCount.Add(1)
+			}
+			return hasInput
+		}
+		return newHandler(func(_ node.Kind, body []byte) error {
+			frames <- body
+			return nil
+		}), nil
+	}))
+	config := newTLSConfig(func(publicKey) bool { return true })
+	config.Certificates = []tls.Certificate{*must.Get(new(certificateCache).getCertificate(clientKey))}
+	stream := tls.Client(segmentWriter{dialTCP(t, server.Address())}, config)
+	// A frame that is shorter than the previous wake-up size must still arrive.
+	for _, size := range []int{100_000, 0, firstBodySize, firstBodySize + 1, 1, maxRecordPayload + 1, 40_000, 2000} {
+		previousCount := readCount.Load()
+		must.Get(writeFrame(stream, node.Frame{Body: make([]byte, size)}))
+		if body := receiveValue(t, frames); len(body) != size {
+			t.Fatalf("frame has %d bytes, expected %d", len(body), size)
+		}
+		if count, limit := readCount.Load()-previousCount, int64(5+size/maxRecordPayload); count > limit {
+			t.Errorf("a frame of %d bytes took %d reads, expected at most %d", size, count, limit)
+		}
+	}
 }
