@@ -48,7 +48,7 @@ func (m *Member) RunWriterLoop(ctx context.Context) {
 func (m *Member) RunIndexLoop(ctx context.Context) {
 	for isRunning := m.Store().NeedsIndexUpdates(); isRunning && ctx.Err() == nil; {
 		changed := m.Changed()
-		hasMore, _ := m.Store().UpdateIndex()
+		hasMore, _ := m.Store().UpdateIndex(m.mailbox.GetView().Summaries...)
 		isRunning = hasMore || waitForSignal(ctx, changed)
 	}
 }

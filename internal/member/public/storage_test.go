@@ -202,3 +202,21 @@ func TestConfigurationChangeSurvivesPowerLoss(t *testing.T) {
 		testutil.RequireEqual(t, "height after the power loss", n.Store().Tip().Height, 1)
 	}
 }
+
+// The prune limit stays at 0, as it does while an archive cannot read the damaged block.
+func TestShortLedgerCopyIsScannedAtTheFullRateAfterAStart(t *testing.T) {
+	const blockCount = scanBlockCount - 10
+	chain, disk := ledgertest.New(ledgertest.Options{}).NewChain(), memfs.New(1)
+	options := newOptions(chain, disk)
+	options.RetainBlocks, options.GetPruneLimit = 8, func() uint64 { return 0 }
+	n := must.Get(Open(options))
+	for range blockCount {
+		testutil.RequireSuccess(t, errors.Join(n.chain.addBlock(chain.AppendBlock()), n.chain.flush()))
+	}
+	testutil.RequireSuccess(t, n.Close())
+	n = must.Get(Open(options))
+	testutil.RequireEqual(t, "the blocks are scrubbed before the first scan", n.Store().HasScrubbedInitialBlocks(), false)
+	n.chain.isScanDue.Store(true)
+	testutil.RequireSuccess(t, n.chain.scanBlocks())
+	testutil.RequireEqual(t, "the blocks are scrubbed after it", n.Store().HasScrubbedInitialBlocks(), true)
+}

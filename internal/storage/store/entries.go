@@ -70,7 +70,7 @@ func (s *Store) searchIndex(id ledger.Hash, tipHeight uint64) (uint64, bool, err
 		return 0, false, err
 	}
 	previousCursor := s.index.GetCursor()
-	switch err := s.replayBlocks(tipHeight); {
+	switch err := s.replayBlocks(tipHeight, nil); {
 	case err != nil:
 		return 0, false, err
 	case s.index.GetCursor() >= tipHeight:
@@ -118,8 +118,8 @@ func (s *Store) openIndex() error {
 }
 
 // UpdateIndex indexes a few of the appended blocks, so that FindEntry need not, and reports
-// whether more remain.
-func (s *Store) UpdateIndex() (hasMore bool, err error) {
+// whether more remain. If verifiedSummaries has that of the tip, it need not read and hash that block.
+func (s *Store) UpdateIndex(verifiedSummaries ...*ledger.Summary) (hasMore bool, err error) {
 	if !s.NeedsIndexUpdates() {
 		return false, nil
 	}
@@ -129,7 +129,7 @@ func (s *Store) UpdateIndex() (hasMore bool, err error) {
 		return false, err
 	}
 	previousCursor, tipHeight := s.index.GetCursor(), s.Tip().Height
-	err = s.replayBlocks(tipHeight)
+	err = s.replayBlocks(tipHeight, verifiedSummaries)
 	return err == nil && s.index.GetCursor() > previousCursor && s.index.GetCursor() < tipHeight, err
 }
 
@@ -139,12 +139,12 @@ func (s *Store) NeedsIndexUpdates() bool {
 }
 
 // replayBlocks indexes at most replayBlockCount blocks up to lastHeight.
-func (s *Store) replayBlocks(lastHeight uint64) error {
+func (s *Store) replayBlocks(lastHeight uint64, verifiedSummaries []*ledger.Summary) error {
 	for count := 0; count < replayBlockCount && s.index.GetCursor() < lastHeight; count++ {
 		if err := s.getWriteError(); err != nil {
 			return err
 		}
-		block, err := s.ReadSummary(s.index.GetCursor() + 1)
+		block, err := s.findSummary(s.index.GetCursor()+1, verifiedSummaries)
 		if errors.Is(err, ErrPruned) {
 			s.pruneIndex()
 			continue
@@ -157,6 +157,17 @@ func (s *Store) replayBlocks(lastHeight uint64) error {
 		}
 	}
 	return nil
+}
+
+// findSummary takes only the tip's summary from verifiedSummaries, since only its hash is known without a read.
+func (s *Store) findSummary(height uint64, verifiedSummaries []*ledger.Summary) (*ledger.Summary, error) {
+	tip := s.Tip()
+	for _, summary := range verifiedSummaries {
+		if summary.Header.Height == height && height == tip.Height && summary.Header.Hash() == tip.Hash {
+			return summary, nil
+		}
+	}
+	return s.ReadSummary(height)
 }
 
 func (s *Store) indexBlock(block *ledger.Summary) error {

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
 func TestPrivateReadDoesNotReportDamage(t *testing.T) {
@@ -74,5 +76,37 @@ func requireWritesReturn(t *testing.T, s *Store) {
 		testutil.RequireSuccess(t, err)
 	case <-time.After(30 * time.Second):
 		t.Fatal("Scrub, Append, Sync or Repair waits for a reader")
+	}
+}
+
+func TestIndexTakesTheVerifiedSummaryOfTheTip(t *testing.T) {
+	disk, blocks := memfs.New(1), getChain().Blocks[:5]
+	s := openStore(t, disk, Options{IndexEntries: true})
+	var summaries []*ledger.Summary
+	for _, block := range blocks {
+		testutil.RequireSuccess(t, s.Append(block, must.Get(s.Tip().Extend(block))))
+		summaries = append(summaries, block.Summarize())
+	}
+	otherBranch, readCount := *summaries[4], 0
+	otherBranch.Header.Round, otherBranch.EntryIDs = otherBranch.Header.Round+1, nil
+	must.Get(s.UpdateIndex(&otherBranch))
+	next := getChain().Blocks[len(blocks)]
+	testutil.RequireSuccess(t, s.Append(next, must.Get(s.Tip().Extend(next))))
+	summaries = append(summaries, next.Summarize())
+	disk.SetInjector(func(call memfs.Call) memfs.Fault {
+		if call.Operation == memfs.OperationRead {
+			readCount++
+		}
+		return memfs.FaultNone
+	})
+	hasMore, err := s.UpdateIndex(summaries...)
+	testutil.RequireEqual(t, "result and number of reads", fmt.Sprint(hasMore, err, readCount), "false <nil> 0")
+	testutil.RequireEqual(t, "the fixture's block 5 has entries", len(summaries[4].EntryIDs) > 0, true)
+	for _, summary := range summaries {
+		for index, id := range summary.EntryIDs {
+			location, _, err := s.FindEntry(id)
+			testutil.RequireSuccess(t, err)
+			testutil.RequireEqual(t, "location", location, Location{summary.Header.Height, summary.Header.Round, index})
+		}
 	}
 }
