@@ -38,6 +38,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Packs, receipts and disclosures](packs.md)
 - [Proofs that show one entry of a pack](pack-proofs.md)
 - [One curve library](curve-library.md)
+- [Curve arithmetic in floating-point lanes](vector-curve-arithmetic.md)
 - [Retired keys](retired-keys.md)
 - [When a member's old signing key still counts](retired-member-keys.md)
 
@@ -85,6 +86,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Constant work: a failure must not add load](constant-work.md)
 - [Datagrams or TCP for distant members](datagrams.md)
 - [When early parts leave](early-part-phase.md)
+- [A server's work per byte](public-frames.md)
 - [A member's wake-ups](member-wakeups.md)
 - [Servers on 1 Gbit/s links, and overload](server-links.md)
 - [Members on long lossy links and on slow links](lossy-links.md)

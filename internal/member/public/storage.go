@@ -162,10 +162,11 @@ func (c *chain) scanBlocks() error {
 		return nil
 	}
 	blockCount := uint64(scanBlockCount)
-	// A short ledger copy is pruned before a repair would be of use, unless the damaged block is still
-	// unread. That follows a power loss, so the first cycle has the full rate.
+	// A short ledger copy is pruned before a repair would be of use, unless the damaged block is still unread.
+	// The copy then grows. That mostly follows a power loss, so the first cycle has the full rate.
 	if retainedCount := c.retainedCount.Load(); retainedCount > 0 && c.store.HasScrubbedInitialBlocks() {
-		blockCount = min(blockCount, 1+retainedCount/scanRoundInterval)
+		storedCount := c.getStoreHeight() + 1 - c.store.FirstHeight()
+		blockCount = min(blockCount, 1+max(retainedCount, storedCount)/scanRoundInterval)
 	}
 	_, err := c.repairer.ScanBlocks(int(blockCount))
 	return err
