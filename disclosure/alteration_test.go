@@ -98,7 +98,8 @@ func TestEveryAlterationOfDisclosureIsRefused(t *testing.T) {
 func TestEveryAlterationOfRecordReceiptIsRefused(t *testing.T) {
 	t.Parallel()
 	l := inboxtest.NewLedger()
-	single, pack := l.SealMessage(0, 1, l.GenerateBytes(1600)), l.SealMessage(0, 1, l.GenerateBytes(700), []byte("x"))
+	l.Version1Height = 2
+	single, pack := l.SealOldRecord(0, 1, l.GenerateBytes(1600)), l.SealMessage(0, 1, l.GenerateBytes(700), []byte("x"))
 	l.AppendBlock(single.Entries[2], pack.Entries[1], single.Entries[0])
 	l.AppendBlock(pack.Entries[0], single.Entries[1])
 	for _, id := range []ledger.Hash{single.IDs[0], pack.IDs[1]} {

@@ -2,8 +2,6 @@ package disclosure_test
 
 import (
 	"bytes"
-	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"reflect"
@@ -11,7 +9,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/disclosure"
-	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
@@ -21,12 +18,11 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// scenario is a ledger on which member 0 has sent member 1 a record of two entries and a pack
-// of three records, across a change of the round duration and a rotation of both members' keys.
-// All its blocks are pruned. They have version 1, in which the author's retired key still counts.
+// scenario is a ledger of the first release on which member 0 has sent member 1 two records of two entries,
+// across a change of the round duration and a rotation of both members' keys. All its blocks are pruned. In
+// them, the author's retired key still counts.
 type scenario struct {
 	*inboxtest.Ledger
-	packDrafts     []seal.Draft
 	sent, received archive.Reader
 	expected       []disclosure.Record
 }
@@ -34,24 +30,21 @@ type scenario struct {
 func newScenario(t testing.TB) *scenario {
 	s := &scenario{Ledger: inboxtest.NewLedger()}
 	s.Version1Height = 4
-	s.packDrafts = s.NewDrafts([]byte("seal intact"), []byte("seal broken"), s.GenerateBytes(700))
-	single, pack := s.SealMessage(0, 1, s.GenerateBytes(800)), inboxtest.SealDrafts(s.GetParties(0, 1), s.packDrafts...)
+	single, late := s.SealOldRecord(0, 1, s.GenerateBytes(800)), s.SealOldRecord(0, 1, append([]byte("seal intact"), s.GenerateBytes(800)...))
 	parameters := s.Genesis.Configuration.Parameters
 	duration := parameters.RoundDuration
 	parameters.RoundDuration *= 2
-	s.AppendChange(&ledger.Change{Parameters: &parameters}, single.Entries[1], ledgertest.NewEntry("decoy"), pack.Entries[0])
+	s.AppendChange(&ledger.Change{Parameters: &parameters}, single.Entries[1], ledgertest.NewEntry("decoy"), late.Entries[1])
 	s.RotateKeys(0, 1, single.Entries[0])
 	s.RotateKeys(1, 1)
-	s.AppendBlock(ledgertest.NewEntry("decoy"), pack.Entries[1])
+	s.AppendBlock(ledgertest.NewEntry("decoy"), late.Entries[0])
 	s.sent, s.received = s.ScanSent(t, 0, memfs.New(1)).Reader, s.ScanReceived(t, 1, memfs.New(1)).Reader
 	s.PrunedHeight = 4
 
 	start := s.Genesis.Configuration.StartTime.UTC()
-	s.expected = []disclosure.Record{{ID: single.IDs[0], Author: "member-0", Height: 2, Round: 2, Time: start.Add(duration), Body: single.Bodies[0]}}
-	for index, id := range pack.IDs {
-		s.expected = append(s.expected, disclosure.Record{
-			ID: id, Author: "member-0", IsAuthorKeyRetired: true, Height: 4, Round: 4, Time: start.Add(5 * duration), Body: pack.Bodies[index], IsCommitmentOnly: true,
-		})
+	s.expected = []disclosure.Record{
+		{ID: single.IDs[0], Author: "member-0", Height: 2, Round: 2, Time: start.Add(duration), Body: single.Bodies[0]},
+		{ID: late.IDs[0], Author: "member-0", IsAuthorKeyRetired: true, Height: 4, Round: 4, Time: start.Add(5 * duration), Body: late.Bodies[0]},
 	}
 	for index := range s.expected {
 		height := s.expected[index].Height // Each earlier block has a change.
@@ -94,7 +87,7 @@ func TestAuthorAndRecipientProveEachRecordAfterPruning(t *testing.T) {
 	s := newScenario(t)
 	for _, reader := range []archive.Reader{s.sent, s.received} {
 		requireProved(t, s.Genesis, discloseSearch(t, reader, ""), s.expected...)
-		requireProved(t, s.Genesis, discloseSearch(t, reader, "SEAL "), s.expected[1:3]...)
+		requireProved(t, s.Genesis, discloseSearch(t, reader, "SEAL "), s.expected[1])
 		for _, expected := range s.expected {
 			requireProved(t, s.Genesis, discloseRecord(reader, expected.ID), expected)
 			encoded := must.Get(json.Marshal(must.Get(reader.GetReceipt(expected.ID))))
@@ -114,38 +107,11 @@ func TestReformattedFileVerifies(t *testing.T) {
 	requireProved(t, s.Genesis, bytes.ReplaceAll(sorted, []byte("\n"), []byte("\r\n")), s.expected...)
 }
 
-func TestProofsRevealNoOtherRecordAndNoLongTermKey(t *testing.T) {
-	s := newScenario(t)
-	message := parseMessages(discloseRecord(s.received, s.expected[1].ID))[0]
-	first := message.Entries[0].Entry
-	packKey := seal.Opener{LedgerID: s.Tip().LedgerID}.OpenEntries(s.Keyrings[1].SealKeys, []ledger.Entry{first})[0].Keys.Pack
-	secrets := [][]byte{packKey[:], s.Members[0].EntrySecret[:], s.Members[0].SigningKey.Seed(), s.Members[1].SealKey.Bytes()}
-	for index, other := range s.expected[2:] {
-		tag, leaf := seal.ComputeRequestTag(s.packDrafts[1+index].Seed), must.Get(s.sent.GetReceipt(other.ID)).Record.Pack.Leaf
-		secrets = append(secrets, other.ID[:], other.Body, tag[:], leaf[:])
-	}
-	requireAbsent := func(name string, visible []byte, secrets ...[]byte) {
-		for index, secret := range secrets {
-			for _, encoded := range [][]byte{secret, hex.AppendEncode(nil, secret), base64.StdEncoding.AppendEncode(nil, secret)} {
-				if bytes.Contains(visible, encoded) {
-					t.Errorf("%s reveals secret %d", name, index)
-				}
-			}
-		}
-	}
-	visible := discloseRecord(s.received, s.expected[1].ID)
-	for index, key := range message.Keys {
-		visible = append(visible, seal.OpenWithKeys(s.Tip().LedgerID, message.Entries[index].Entry, seal.Keys{Entry: seal.Key(key)}).Plaintext[:]...)
-	}
-	requireAbsent("disclosure", visible, secrets...)
-	requireAbsent("receipt", must.Get(json.Marshal(must.Get(s.received.GetReceipt(s.expected[1].ID)))),
-		append(slices.Concat(secrets, message.Keys), s.expected[1].Body, message.Records[0].RequestTag)...)
-}
-
 func TestProofsLinkNoFurtherEntry(t *testing.T) {
 	l := inboxtest.NewLedger()
-	single, pack := l.SealMessage(0, 1, l.GenerateBytes(2000)), l.SealMessage(0, 1, []byte("gate in"), l.GenerateBytes(2000))
-	retried := l.SealMessage(0, 1, l.GenerateBytes(2000))
+	l.Version1Height = 3
+	single, pack := l.SealOldRecord(0, 1, l.GenerateBytes(2000)), l.SealMessage(0, 1, []byte("gate in"), l.GenerateBytes(2000))
+	retried := l.SealOldRecord(0, 1, l.GenerateBytes(2000))
 	for _, index := range []int{2, 0, 1} {
 		l.AppendBlock(single.Entries[(index+2)%3], retried.Entries[index], pack.Entries[index])
 	}

@@ -3,7 +3,6 @@ package disclosure_test
 import (
 	"crypto/ed25519"
 	"encoding/json"
-	"slices"
 	"testing"
 
 	"meridian.example/meridian/disclosure"
@@ -39,41 +38,19 @@ func (s *scenario) backdateMessage(m *disclosure.Message) {
 	m.Records[0].Height, m.Records[0].Round, m.Records[0].Time, m.Records[0].IsAuthorKeyRetired = 1, 1, s.Genesis.Configuration.StartTime, false
 }
 
-// replacePackedBody recomputes every value that the author does not need the ledger for.
-func (s *scenario) replacePackedBody(t *testing.T, m *disclosure.Message) *disclosure.Message {
-	fork, drafts := inboxtest.NewLedger(), slices.Clone(s.packDrafts)
-	drafts[0].Body = []byte("seal missing")
-	pack := inboxtest.SealDrafts(fork.GetParties(0, 1), drafts...)
-	fork.AppendBlock(pack.Entries...)
-	forged := &parseMessages(discloseRecord(fork.ScanSent(t, 0, memfs.New(1)).Reader, pack.IDs[0]))[0]
-	m.Records[0].ID, m.Records[0].Body, m.Records[0].Pack = pack.IDs[0], drafts[0].Body, forged.Records[0].Pack
-	return forged
-}
-
 func TestConsistentForgeriesAreRefused(t *testing.T) {
-	const single, packed = 0, 1
+	const single, late = 0, 1
 	s := newScenario(t)
 	for name, test := range map[string]struct {
 		recordIndex   int
 		forge         func(*disclosure.Message)
 		expectedError string
 	}{
-		"record dated by one entry":    {single, s.backdateMessage, "last entry of the record is missing"},
-		"other body with its own tree": {packed, func(m *disclosure.Message) { s.replacePackedBody(t, m) }, "do not commit"},
-		"other body sealed but not saved": {packed, func(m *disclosure.Message) {
-			forged := s.replacePackedBody(t, m)
-			m.Keys, m.Entries[0].Entry = forged.Keys, forged.Entries[0].Entry
-		}, "proof does not show entry"},
-		"other body under the saved root": {packed, func(m *disclosure.Message) {
-			saved := m.Records[0].Pack
-			saved.Leaf = s.replacePackedBody(t, m).Records[0].Pack.Leaf
-			m.Records[0].Pack = saved
-		}, "proof does not show leaf"},
-		"neighbor's body":   {packed, func(m *disclosure.Message) { m.Records[0].Body = s.expected[2].Body }, "differs from what its leaf"},
-		"other member":      {single, func(m *disclosure.Message) { m.Records[0].Author = "member-2" }, `the signature gives "member-0"`},
-		"earlier time":      {packed, func(m *disclosure.Message) { m.Records[0].Time = s.expected[0].Time }, "but its block has"},
-		"second record":     {single, func(m *disclosure.Message) { m.Records = append(m.Records, m.Records[0]) }, "single record"},
-		"rotation withheld": {packed, func(m *disclosure.Message) { m.Transitions, m.Records[0].IsAuthorKeyRetired = m.Transitions[:1], false }, "do not lead to"},
+		"record dated by one entry": {single, s.backdateMessage, "last entry of the record is missing"},
+		"other member":              {single, func(m *disclosure.Message) { m.Records[0].Author = "member-2" }, `the signature gives "member-0"`},
+		"earlier time":              {late, func(m *disclosure.Message) { m.Records[0].Time = s.expected[0].Time }, "but its block has"},
+		"second record":             {single, func(m *disclosure.Message) { m.Records = append(m.Records, m.Records[0]) }, "single record"},
+		"rotation withheld":         {late, func(m *disclosure.Message) { m.Transitions, m.Records[0].IsAuthorKeyRetired = m.Transitions[:1], false }, "do not lead to"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			messages := parseMessages(discloseRecord(s.sent, s.expected[test.recordIndex].ID))
@@ -91,7 +68,7 @@ func includeBlock(block *ledger.Block, indexes ...int) ledger.Inclusion {
 
 // saveAndVerify saves a record of parties to member 1, and verifies a disclosure that names member 0.
 func (s *scenario) saveAndVerify(parties seal.Parties, isKeyRetired bool) error {
-	sealed := inboxtest.SealDrafts(parties, s.NewDrafts([]byte("release the container to the bearer"))...)
+	sealed := inboxtest.SealDraft(parties, s.NewDraft([]byte("release the container to the bearer")))
 	key := seal.Opener{LedgerID: s.Tip().LedgerID}.OpenEntries(s.Keyrings[1].SealKeys, sealed.Entries)[0].Keys.Entry
 	block := s.AppendBlock(sealed.Entries...)
 	tip := s.Tip()
@@ -143,9 +120,9 @@ func TestRetiredKeyAuthorsNothingInArchivesOrDisclosures(t *testing.T) {
 
 func TestOnlyAuthorCanAddAuthorshipToRecordReceipt(t *testing.T) {
 	l := inboxtest.NewLedger()
-	single := must.Get(l.GetParties(0, 1).EncryptRecord(l.NewDrafts(l.GenerateBytes(800))[0]))
-	pack := must.Get(l.GetParties(0, 1).EncryptPack(l.NewDrafts([]byte("x"))))
-	block := l.AppendBlock(single[0].Entry, single[1].Entry, pack.Entries[0].Entry, ledgertest.NewEntry("rival"))
+	l.Version1Height = 1
+	single, pack := must.Get(l.GetParties(0, 1).EncryptRecord(l.NewDraft(l.GenerateBytes(800)))), l.SealMessage(0, 1, []byte("x"))
+	block := l.AppendBlock(single[0].Entry, single[1].Entry, pack.Entries[0], ledgertest.NewEntry("rival"))
 	sent := l.ScanSent(t, 0, memfs.New(1))
 
 	receipt := must.Get(sent.GetReceipt(single[0].ID()))
@@ -157,20 +134,19 @@ func TestOnlyAuthorCanAddAuthorshipToRecordReceipt(t *testing.T) {
 	testutil.RequireErrorContains(t, receipt.Verify(l.Genesis), "entry_signature is invalid")
 
 	receipt = must.Get(sent.GetReceipt(pack.IDs[0]))
-	receipt.AddAuthorship(ed25519.NewKeyFromSeed(pack.Entries[0].KeySeed[:]), l.Members[0].SigningKey, "member-0", "")
+	seed, _ := seal.RecoverKeySeed(l.Tip().LedgerID, [][32]byte{l.Keyrings[0].EntrySecret}, pack.Entries[0])
+	receipt.AddAuthorship(ed25519.NewKeyFromSeed(seed[:]), l.Members[0].SigningKey, "member-0", "")
 	testutil.RequireErrorContains(t, receipt.Verify(l.Genesis), "only a disclosure")
 }
 
 func TestSecondRecordWithOneIDIsDropped(t *testing.T) {
 	l := inboxtest.NewLedger()
-	saveDraft := func(draft seal.Draft) ledger.Hash {
-		pack := must.Get(l.GetParties(0, 1).EncryptPack([]seal.Draft{draft}))
-		l.AppendBlock(pack.Entries[0].Entry)
+	saveRecord := func(tag seal.RequestTag) ledger.Hash {
+		pack := l.SealPack(0, []int{1}, seal.Order{}, seal.Record{Tag: tag, Salt: seal.IDSalt{1}, Body: []byte("gate in")})
+		l.AppendBlock(pack.Entries...)
 		return pack.IDs[0]
 	}
-	id := saveDraft(seal.Draft{IDKey: seal.IDKey{1}, Body: []byte("gate in")})
-	salt := parseMessages(discloseRecord(l.ScanSent(t, 0, memfs.New(1)).Reader, id))[0].Records[0].RequestTag
-	testutil.RequireEqual(t, "second ID", saveDraft(seal.Draft{Tag: seal.RequestTag(salt), Body: []byte("gate in")}), id)
+	testutil.RequireEqual(t, "second ID", saveRecord(seal.RequestTag{2}), saveRecord(seal.RequestTag{3}))
 	records, err := verifyFile(l.Genesis, discloseSearch(t, l.ScanReceived(t, 1, memfs.New(1)).Reader, ""))
 	testutil.RequireSuccess(t, err)
 	testutil.RequireEqual(t, "record count", len(records), 1)

@@ -39,10 +39,8 @@ func TestKnownIssueHolderOfAPackedReceiptCanCommitToItAgain(t *testing.T) {
 	l.AppendBlock(pack.Entries...)
 	proof := must.Get(l.ScanSent(t, 0, memfs.New(1)).GetReceipt(pack.IDs[0])).Record.Pack
 	entry := ledger.Entry{PublicKey: ledgertest.NewEntry("forger").PublicKey, Payload: make([]byte, ledger.MaxPayloadSize)}
-	binding := ledger.ComputeSealBinding(l.Tip().LedgerID, entry.PublicKey, entry.Payload[:ledger.SealSlotsSize])
-	commitment := ledger.ComputePackCommitment(binding[:], proof.RecordCount, proof.Root, proof.Salt)
-	const commitmentOffset = ledger.SealSlotsSize + 11
-	copy(entry.Payload[commitmentOffset:], commitment[:])
+	commitment := ledger.ComputeEntryCommitment(proof.Root, proof.Salt)
+	copy(entry.Payload, commitment[:])
 	receipt := ledger.NewRecordReceipt(l.Tip().LedgerID, nil, includeBlock(l.AppendBlock(entry), 0), proof)
 	testutil.RequireEqual(t, "ID of the receipt", receipt.EntryID, pack.IDs[0])
 	testutil.RequireEqual(t, "IsCommitmentOnly", receipt.IsCommitmentOnly(), true)

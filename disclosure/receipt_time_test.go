@@ -13,7 +13,7 @@ import (
 // The record is complete in block 1. The receipt adds an entry of block 3, and needs only public data.
 func TestUnrelatedEntryDoesNotPostdateAReceipt(t *testing.T) {
 	l := inboxtest.NewLedger()
-	record := l.SealMessage(0, 1, []byte("gate in"))
+	record := l.SealOldRecord(0, 1, []byte("gate in"))
 	l.RotateKeys(2, 1, ledgertest.NewEntry("decoy"), record.Entries[0])
 	inclusion, expectedTime := includeBlock(l.Blocks[0], 1), l.Tip().GetTime()
 	l.RotateKeys(2, 2)

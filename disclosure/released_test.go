@@ -39,20 +39,23 @@ func TestReleasedDisclosureOfKeyRetiredAfterUpgradeIsRefused(t *testing.T) {
 }
 
 // Release b02b658 wrote these files. They prove a single record and a pack of three.
+func readFourthReleaseFile(name string) []byte {
+	return must.Get(os.ReadFile("testdata/b02b658/" + name + ".json"))
+}
+
 func TestProofsOfFourthReleaseVerifyAndCannotBeAltered(t *testing.T) {
 	t.Parallel()
-	readFile := func(name string) []byte { return must.Get(os.ReadFile("testdata/b02b658/" + name + ".json")) }
-	genesis := must.Get(ledger.ParseGenesis(readFile("genesis")))
-	records := must.Get(verifyFile(genesis, readFile("all")))
+	genesis := must.Get(ledger.ParseGenesis(readFourthReleaseFile("genesis")))
+	records := must.Get(verifyFile(genesis, readFourthReleaseFile("all")))
 	if len(records) != 4 || records[0].IsCommitmentOnly || !records[1].IsCommitmentOnly || !bytes.HasPrefix(records[3].Body, []byte("packed ")) {
 		t.Fatalf("the file proves %.40v, expected a single record and three packed ones", records)
 	}
-	requireAlterationsRefused(t, readFile("all"), func(altered []byte) error {
+	requireAlterationsRefused(t, readFourthReleaseFile("all"), func(altered []byte) error {
 		_, err := verifyFile(genesis, altered)
 		return err
 	})
 	for _, name := range []string{"receipt-packed", "receipt-single"} {
-		requireAlterationsRefused(t, readFile(name), func(altered []byte) error { return verifyReceipt(genesis, altered) })
+		requireAlterationsRefused(t, readFourthReleaseFile(name), func(altered []byte) error { return verifyReceipt(genesis, altered) })
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/disclosure"
@@ -78,14 +79,54 @@ func TestProofsOfVersion3RevealNoOtherRecordOrEntry(t *testing.T) {
 	part := reader.OpenReceived(1, seal.ComputeExchanges(s.Keyrings[1].SealKeys, entries, nil), entries)[0]
 	dataKey := part.Key.DeriveDisclosureKeys().Data
 	secrets := [][]byte{part.Key[:], dataKey[:], part.Header.PackID[:], entries[1].PublicKey[:], s.Blocks[0].Header.EntriesRoot[:], s.records[1].Tag[:]}
+	secrets = append(secrets, s.Members[0].EntrySecret[:], s.Members[0].SigningKey.Seed(), s.Members[1].SealKey.Bytes())
 	for index, other := range s.records[2:] {
 		secrets = append(secrets, s.pack.IDs[1+index][:], other.Body, other.Salt[:], must.Get(s.sent.GetReceipt(s.pack.IDs[1+index])).Record.Pack.Leaf[:])
 	}
-	for name, proof := range map[string][]byte{"disclosure": discloseRecord(s.received, id), "receipt": must.Get(json.Marshal(must.Get(s.received.GetReceipt(id))))} {
+	file := discloseRecord(s.received, id)
+	for name, proof := range map[string][]byte{"disclosure": file, "receipt": must.Get(json.Marshal(must.Get(s.received.GetReceipt(id))))} {
+		secrets := slices.Clip(secrets)
+		if name == "receipt" {
+			secrets = append(secrets, parseMessages(file)[0].Keys[0], s.records[1].Body, s.records[1].Salt[:], []byte(s.records[1].Fields.Subject))
+		}
 		for index, secret := range secrets {
-			if bytes.Contains(proof, hex.AppendEncode(nil, secret)) || bytes.Contains(proof, base64.RawStdEncoding.AppendEncode(nil, secret)) {
+			if bytes.Contains(proof, secret) || bytes.Contains(proof, hex.AppendEncode(nil, secret)) || bytes.Contains(proof, base64.RawStdEncoding.AppendEncode(nil, secret)) {
 				t.Errorf("the %s reveals secret %d", name, index)
 			}
+		}
+	}
+}
+
+// discloseOtherBody returns the disclosure of record with another body, from a private chain of its author.
+func discloseOtherBody(t *testing.T, record seal.Record) disclosure.Message {
+	fork := inboxtest.NewLedger()
+	record.Body = []byte("seal missing")
+	pack := fork.SealPack(0, []int{1}, seal.Order{}, record, fork.NewRecords([]byte("other"))[0])
+	fork.AppendBlock(pack.Entries...)
+	return parseMessages(discloseRecord(fork.ScanSent(t, 0, memfs.New(1)).Reader, pack.IDs[0]))[0]
+}
+
+// The author recomputes every value that it does not need the ledger for, in packs of versions 2 and 3.
+func TestOtherBodyOfAPackedRecordIsRefused(t *testing.T) {
+	s := newPackScenario(t)
+	for _, file := range [][]byte{readFourthReleaseFile("all"), discloseSearch(t, s.sent, "seal")} {
+		for expectedError, forge := range map[string]func(claim *disclosure.Claim, neighbor, forged disclosure.Claim){
+			"not commit": func(claim *disclosure.Claim, _, forged disclosure.Claim) {
+				claim.ID, claim.Body, claim.Pack = forged.ID, forged.Body, forged.Pack
+			},
+			"proof does not show leaf": func(claim *disclosure.Claim, _, forged disclosure.Claim) {
+				claim.ID, claim.Body, claim.Pack.Leaf = forged.ID, forged.Body, forged.Pack.Leaf
+			},
+			"differs from what its leaf": func(claim *disclosure.Claim, neighbor, _ disclosure.Claim) { claim.Body = neighbor.Body },
+		} {
+			messages := parseMessages(file)
+			pack := &messages[len(messages)-1]
+			claim := &pack.Records[0]
+			forged := discloseOtherBody(t, seal.Record{Tag: seal.RequestTag(claim.RequestTag), Fields: seal.Fields(claim.Fields)}).Records[0]
+			forged.Pack.Version = claim.Pack.Version
+			forge(claim, pack.Records[1], forged)
+			_, err := verifyFile(s.Genesis, formatFile(&s.scenario, messages))
+			testutil.RequireErrorContains(t, err, expectedError)
 		}
 	}
 }
@@ -105,6 +146,12 @@ func TestConsistentForgeriesOfVersion3AreRefused(t *testing.T) {
 			packed.Entries, packed.Keys = single.Entries[:1], [][]byte{single.Keys[0][:len(seal.Key{})]}
 			return packed
 		}, "does not commit"},
+		"other body sealed but not saved": {func(s *packScenario, packed, _ disclosure.Message) disclosure.Message {
+			forged := discloseOtherBody(t, s.records[1])
+			packed.Records[0].ID, packed.Records[0].Body, packed.Records[0].Pack = forged.Records[0].ID, forged.Records[0].Body, forged.Records[0].Pack
+			packed.Keys, packed.Entries[0].Entry = forged.Keys, forged.Entries[0].Entry
+			return packed
+		}, "proof does not show entry"},
 		"fields withheld": {func(_ *packScenario, packed, _ disclosure.Message) disclosure.Message {
 			packed.Records[0].Fields = disclosure.Fields{}
 			return packed

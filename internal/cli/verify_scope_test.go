@@ -30,7 +30,7 @@ func TestVerifyStatesOnlyWhatAProofShows(parent *testing.T) {
 	t, l := newOperatorTest(parent), inboxtest.NewLedger()
 	l.Version1Height = 4
 	single, pack := l.SaveMessage(0, 1, []byte("gate in")), l.SaveMessage(0, 1, []byte("loaded"), []byte("discharged"))
-	retired := l.SealMessage(0, 1, []byte("gate out"))
+	retired := l.SealOldRecord(0, 1, []byte("gate out"))
 	l.RotateKeys(0, 1)
 	l.AppendBlock(retired.Entries...)
 	received := l.ScanReceived(parent, 1, memfs.New(1))

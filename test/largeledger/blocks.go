@@ -28,7 +28,8 @@ type generator struct {
 	options
 	signers    []ledger.ServerID
 	signerKeys []ed25519.PrivateKey
-	parties    seal.Parties
+	author     seal.Author
+	recipient  seal.Recipient
 }
 
 func newGenerator(layout *devnet.Layout, o options) (*generator, error) {
@@ -37,10 +38,10 @@ func newGenerator(layout *devnet.Layout, o options) (*generator, error) {
 		return nil, err
 	}
 	configuration := layout.Genesis.Configuration
-	g := &generator{options: o, parties: seal.Parties{
-		LedgerID: layout.Genesis.LedgerID(), Author: 1, AuthorKey: author.SigningKeys[0], AuthorSecret: author.EntrySecret,
-		Recipients: []ledger.PublicKey{configuration.Members[0].SealKey},
-	}}
+	g := &generator{
+		options: o, recipient: seal.Recipient{SealKey: configuration.Members[0].SealKey},
+		author: seal.Author{LedgerID: layout.Genesis.LedgerID(), Index: 1, Key: author.SigningKeys[0], Secret: author.EntrySecret},
+	}
 	for _, id := range slices.SortedFunc(slices.Values(configuration.ListReplicas()), ledger.ServerID.Compare) {
 		if int(id.Index) >= configuration.Groups[id.Group].MajoritySize() {
 			continue
@@ -114,11 +115,9 @@ func (g *generator) buildEntries(blockIndex int) (entries []ledger.Entry, err er
 			entries = append(entries, ledgertest.NewEntry(fmt.Sprintf("%-*s", ledger.MaxPayloadSize, body)))
 			continue
 		}
-		sealed, err := g.parties.EncryptRecord(newDraft([]byte(body)))
-		if err != nil {
+		if entries, err = g.appendRecords(entries, []seal.Record{newRecord([]byte(body))}); err != nil {
 			return nil, err
 		}
-		entries = append(entries, sealed[0].Entry)
 	}
 	return g.appendEvents(entries, blockIndex)
 }

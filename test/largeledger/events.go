@@ -19,31 +19,38 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-func newDraft(body []byte) seal.Draft {
-	draft := seal.Draft{Body: body}
-	rand.Read(draft.Seed[:])
-	return draft
+func newRecord(body []byte) seal.Record {
+	record := seal.Record{Body: body, Group: 1}
+	rand.Read(record.Tag[:])
+	return record
 }
 
 // appendEvents appends the entries of an equal share of all events.
-func (g *generator) appendEvents(entries []ledger.Entry, blockIndex int) (_ []ledger.Entry, err error) {
-	var drafts []seal.Draft
+func (g *generator) appendEvents(entries []ledger.Entry, blockIndex int) ([]ledger.Entry, error) {
+	var records []seal.Record
 	for index := blockIndex * g.eventCount / g.blockCount; index < (blockIndex+1)*g.eventCount/g.blockCount; index++ {
-		drafts = append(drafts, newDraft(sealtest.GenerateEvent(index)))
+		records = append(records, newRecord(sealtest.GenerateEvent(index)))
 	}
-	for len(drafts) > 0 && err == nil {
-		var pack seal.Pack
-		if g.packSize == 1 {
-			pack.Entries, err = g.parties.EncryptRecord(drafts[0])
-		} else {
-			pack, err = g.parties.EncryptPack(drafts[:min(len(drafts), g.packSize)])
+	return g.appendRecords(entries, records)
+}
+
+// appendRecords appends packs of up to g.packSize records, without positions.
+func (g *generator) appendRecords(entries []ledger.Entry, records []seal.Record) ([]ledger.Entry, error) {
+	for len(records) > 0 {
+		contents, err := seal.FitRecords(records[:min(len(records), g.packSize)], seal.MaxPackEntryCount, nil)
+		if err != nil {
+			return nil, err
 		}
-		for _, entry := range pack.Entries {
+		sealed, err := g.author.SealPack(contents, []seal.Recipient{g.recipient}, 0, [32]byte{})
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range sealed {
 			entries = append(entries, entry.Entry)
 		}
-		drafts = drafts[max(1, len(pack.IDs)):]
+		records = records[contents.RecordCount:]
 	}
-	return entries, err
+	return entries, nil
 }
 
 // fillArchives scans the events into the archives of their recipient and their author, so that

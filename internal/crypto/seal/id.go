@@ -27,13 +27,6 @@ func ComputeRequestID(author uint32, tag RequestTag, body []byte) ledger.Hash {
 // compute later IDs. The zero value, which packs of version 1 use, leaves the tags as they are.
 type IDKey [16]byte
 
-// DeriveIDSeed returns the value whose start is the ID key of the records that are submitted
-// together with the request of firstSeed. Recipients see the key, so no other submission shares it:
-// a key for each list of recipients would show them which records have the same other recipients.
-func DeriveIDSeed(authorSecret, firstSeed [32]byte) [32]byte {
-	return computeMAC(authorSecret[:], "seal/id-key", firstSeed[:])
-}
-
 // IDSalt hides a packed record's author and body in its ID. A disclosure reveals it.
 type IDSalt [16]byte
 
@@ -44,11 +37,6 @@ func (k IDKey) ComputeSalt(tag RequestTag) IDSalt {
 	}
 	mac := computeMAC(k[:], "seal/id-salt", tag[:])
 	return IDSalt(mac[:])
-}
-
-// ComputePackedID returns the ID that a record has in any pack.
-func ComputePackedID(ledgerID ledger.Hash, author uint32, salt IDSalt, body []byte) ledger.Hash {
-	return ledger.ComputePackedID(computeLeaf(ledgerID, author, salt, body))
 }
 
 // computeLeaf returns a packed record's Merkle leaf.
@@ -69,12 +57,3 @@ type Draft struct {
 }
 
 func (d Draft) getTag() RequestTag { return cmp.Or(d.Tag, ComputeRequestTag(d.Seed)) }
-
-// ComputePackedID returns the ID that d has in any pack of author.
-func (d Draft) ComputePackedID(ledgerID ledger.Hash, author uint32) ledger.Hash {
-	return ledger.ComputePackedID(d.computeLeaf(ledgerID, author))
-}
-
-func (d Draft) computeLeaf(ledgerID ledger.Hash, author uint32) ledger.Hash {
-	return computeLeaf(ledgerID, author, d.IDKey.ComputeSalt(d.getTag()), d.Body)
-}

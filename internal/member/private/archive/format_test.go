@@ -22,10 +22,10 @@ import (
 // The log has an item of every kind. No record is compressed, so it does not depend on the Go release.
 func TestFileFormats(t *testing.T) {
 	l, disk := inboxtest.NewLedger(), memfs.New(1)
-	parties, drafts := l.GetParties(0, ownIndex), l.NewDrafts(l.GenerateBytes(800))
+	parties, draft := l.GetParties(0, ownIndex), l.NewDraft(l.GenerateBytes(800))
 	for range 2 {
 		parties.Nonce[0]++
-		l.AppendBlock(inboxtest.SealDrafts(parties, drafts...).Entries...)
+		l.AppendBlock(inboxtest.SealDraft(parties, draft).Entries...)
 	}
 	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, disk).Close())
 	for name, version := range map[string]string{archive.CommitFileName: "v6", "log": "v2"} {

@@ -89,7 +89,7 @@ func TestDamagedInboxIsKeptIfLedgerIsPruned(t *testing.T) {
 		t.Fatalf("error is %v, expected damage at cursor 1-0", err)
 	}
 	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
-	if page, err := b.ReadPage(t.Context(), archive.Query{Cursor: archive.Cursor{Height: 1}}, 10, 1000); err != nil || len(page.Records) != 1 || page.Records[0].ID != intact.Entries[0].ID() {
+	if page, err := b.ReadPage(t.Context(), archive.Query{Cursor: archive.Cursor{Height: 1}}, 10, 1000); err != nil || len(page.Records) != 1 || page.Records[0].ID != intact.IDs[0] {
 		t.Fatalf("page after the damaged record is %v, %v", page, err)
 	}
 	testutil.RequireSuccess(t, errors.Join(b.Close(), vfs.WriteFile(disk, archive.CommitFileName, nil)))

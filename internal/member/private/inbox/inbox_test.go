@@ -70,7 +70,7 @@ func TestShuffledEntriesArriveOnceInCompletionOrder(t *testing.T) {
 func TestRecordsOfVersion1BlocksSurviveRotationAndRevocation(t *testing.T) {
 	l := newTestLedger(t)
 	l.Version1Height = 8
-	before, queued, queuedByRevoked := l.saveRecords(0, 10), l.sealRecords(0, 1000), l.sealRecords(2, 10)
+	before, queued, queuedByRevoked := l.saveRecords(0, 10), l.SealOldRecord(0, ownIndex, l.GenerateBytes(1000)), l.SealOldRecord(2, ownIndex, l.GenerateBytes(10))
 	l.AppendBlock(queued.Entries[1])
 	l.RotateKeys(0, 1)
 	l.RotateKeys(ownIndex, 1)
@@ -115,22 +115,30 @@ func TestScanWaitsForMissingSealKey(t *testing.T) {
 
 func TestResealedRequestArrivesOnce(t *testing.T) {
 	l, disk := newTestLedger(t), memfs.New(1)
-	drafts := l.NewDrafts([]byte("gate in"), []byte("gate in"), []byte("gate out"))
-	saveDrafts := func(drafts ...seal.Draft) inboxtest.Message {
-		message := inboxtest.SealDrafts(l.GetParties(0, ownIndex), drafts...)
+	l.Version1Height = 1
+	draft, records := l.NewDraft([]byte("gate in")), l.NewRecords([]byte("gate in"), []byte("gate in"), []byte("gate out"))
+	records[0].Tag = seal.ComputeRequestTag(draft.Seed)
+	saveMessage := func(message inboxtest.Message) inboxtest.Message {
 		l.AppendBlock(message.Entries...)
 		testutil.RequireSuccess(t, l.openInbox(disk).Close())
 		l.PrunedHeight = l.Tip().Height
 		return message
 	}
-	original := saveDrafts(drafts[0])
+	saveRecords := func(records ...seal.Record) inboxtest.Message {
+		for index, record := range records { // Each rotation changes the IDs.
+			records[index].Salt = seal.DeriveSalt(l.Keyrings[0].EntrySecret, record.Tag)
+		}
+		return saveMessage(l.SealPack(0, []int{ownIndex}, seal.Order{}, records...))
+	}
+	original := saveMessage(inboxtest.SealDraft(l.GetParties(0, ownIndex), draft))
 	l.RotateKeys(ownIndex, 1)
-	resealed := saveDrafts(drafts[0])
+	resealed := saveRecords(records[0])
 	l.RotateKeys(0, 1)
-	pack := saveDrafts(drafts[0], drafts[1], drafts[2], drafts[2])
+	pack := saveRecords(records[0], records[1], records[2], records[2])
 	l.RotateKeys(0, 2)
-	saveDrafts(drafts[2], drafts[1])
-	saveDrafts(drafts[1])
+	records[1].Fields.Subject = "added"
+	saveRecords(records[2], records[1])
+	saveRecords(records[1])
 
 	pack.IDs, pack.Bodies = pack.IDs[1:3], pack.Bodies[1:3]
 	b := l.openInbox(disk)
@@ -142,14 +150,15 @@ func TestResealedRequestArrivesOnce(t *testing.T) {
 
 func TestFalseAuthorIsIgnored(t *testing.T) {
 	l := newTestLedger(t)
-	drafts := l.NewDrafts([]byte("gate in"), []byte("gate out"))
-	for _, claimedAuthor := range []uint32{0, 4, 1<<32 - 1} {
-		forged := l.GetParties(2, ownIndex)
-		forged.Author = claimedAuthor
-		l.AppendBlock(inboxtest.SealDrafts(forged, drafts[0]).Entries[0], inboxtest.SealDrafts(forged, drafts...).Entries[0])
+	l.Version1Height = 3
+	records := l.NewRecords([]byte("gate in"), []byte("gate out"))
+	for _, claimedAuthor := range []uint32{0, 4, 1<<24 - 1} {
+		forged, parties := l.GetAuthor(2), l.GetParties(2, ownIndex)
+		forged.Index, parties.Author = claimedAuthor, claimedAuthor
+		l.AppendBlock(inboxtest.SealDraft(parties, l.NewDraft([]byte("gate in"))).Entries[0], l.SealPackAs(forged, []int{ownIndex}, seal.Order{}, records...).Entries[0])
 	}
 	// A co-recipient knows the request tags, but they neither suppress nor identify another author's records.
-	copied, sent := inboxtest.SealDrafts(l.GetParties(2, ownIndex), drafts...), inboxtest.SealDrafts(l.GetParties(0, ownIndex), drafts...)
+	copied, sent := l.SealPack(2, []int{ownIndex}, seal.Order{}, records...), l.SealPack(0, []int{ownIndex}, seal.Order{}, records...)
 	l.AppendBlock(copied.Entries[0], sent.Entries[0])
 	requireRecords(t, l.openInbox(memfs.New(1)), copied, sent)
 	if copied.IDs[0] == sent.IDs[0] {
@@ -159,24 +168,27 @@ func TestFalseAuthorIsIgnored(t *testing.T) {
 
 func TestSentRecordsReturnAfterLostDisk(t *testing.T) {
 	l := newTestLedger(t)
-	stolen := l.GetParties(2, 3)
-	stolen.AuthorSecret = l.Keyrings[ownIndex].EntrySecret
-	single := l.SaveMessage(ownIndex, 2, l.GenerateBytes(2000))
+	l.Version1Height = 4
+	stolen, stolenParties := l.GetAuthor(2), l.GetParties(2, 3)
+	stolen.Secret, stolenParties.AuthorSecret = l.Keyrings[ownIndex].EntrySecret, l.Keyrings[ownIndex].EntrySecret
+	single := l.SealOldRecord(ownIndex, 2, l.GenerateBytes(2000))
+	l.AppendBlock(single.Entries...)
 	l.saveRecords(0, 10)
 	l.RotateKeys(ownIndex, 1)
-	l.AppendBlock(inboxtest.SealDrafts(stolen, l.NewDrafts([]byte("forged"))...).Entries...)
+	l.AppendBlock(inboxtest.SealDraft(stolenParties, l.NewDraft([]byte("forged"))).Entries[0], l.SealPackAs(stolen, []int{3}, seal.Order{}, l.NewRecords([]byte("forged"))...).Entries[0])
 	pack := l.SaveMessage(ownIndex, 3, l.GenerateBytes(2000), []byte("gate out"))
 	requireRecords(t, l.ScanSent(t, ownIndex, memfs.New(1)), single, pack)
 }
 
 func TestOutboxSuppliesPublicEntriesAndRecordsWithoutAuthorSecret(t *testing.T) {
 	l, known := newTestLedger(t), map[ledger.Hash]archive.OwnEntry{}
+	l.Version1Height = 2
 	public := ledgertest.NewEntry("notice")
 	known[public.ID()] = archive.OwnEntry{IsPublic: true}
 	expected := inboxtest.Message{Author: "member-1", IDs: []ledger.Hash{public.ID()}, Bodies: [][]byte{public.Payload}}
 	entries := []ledger.Entry{ledgertest.NewEntry("foreign"), public, public}
 	for _, recipient := range []int{3, 0, 3} {
-		parties, draft := l.GetParties(ownIndex, recipient), l.NewDrafts(l.GenerateBytes(1000))[0]
+		parties, draft := l.GetParties(ownIndex, recipient), l.NewDraft(l.GenerateBytes(1000))
 		parties.AuthorSecret = [32]byte{}
 		sealed := must.Get(parties.EncryptRecord(draft))
 		expected.IDs, expected.Bodies = append(expected.IDs, sealed[0].ID()), append(expected.Bodies, draft.Body)
@@ -224,13 +236,13 @@ func TestIncompleteRecordsUseNoMemoryAndEvictNothing(t *testing.T) {
 	defer b.Close()
 	// The key index allocates its buffer of fixed size during the first 1,024 insertions.
 	for index := range 14 {
-		l.AppendBlock(slices.Delete(l.sealRecords(3, 64<<10).Entries, 79-index, 80-index)...)
+		l.AppendBlock(slices.Delete(l.sealRecords(3, 61_000).Entries, 79-index, 80-index)...)
 	}
 	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 	honest := l.sealRecords(0, 1000)
 	l.AppendBlock(honest.Entries[0])
 	for index := range 30 {
-		l.AppendBlock(slices.Delete(l.sealRecords(2, 64<<10).Entries, index, index+1)...)
+		l.AppendBlock(slices.Delete(l.sealRecords(2, 61_000).Entries, index, index+1)...)
 	}
 	l.AppendBlock(honest.Entries[1])
 	initialSize := testutil.MeasureHeapSize()

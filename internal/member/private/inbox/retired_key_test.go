@@ -30,17 +30,18 @@ func (l secondReleaseLedger) GetTransitions(height uint64) (transitions []*ledge
 func TestRebuildKeepsOnlyTheArchivedRecordsOfARetiredKey(t *testing.T) {
 	for member, open := range map[int]func(inbox.Options) (*inbox.Scanner, error){0: inbox.OpenSent, ownIndex: inbox.OpenReceived} {
 		l, disk := newTestLedger(t), memfs.New(1)
-		before, single, pack, forged := l.saveRecords(0, 10), l.sealRecords(0, 1000), l.sealRecords(0, 10, 10), l.sealRecords(0, 10)
+		sealOld := func(size int) inboxtest.Message { return l.SealOldRecord(0, ownIndex, l.GenerateBytes(size)) }
+		before, long, short, forged := l.saveRecords(0, 10), sealOld(1000), sealOld(10), sealOld(10)
 		l.RotateKeys(0, 1)
-		l.AppendBlock(single.Entries...)
-		l.AppendBlock(pack.Entries...)
+		l.AppendBlock(long.Entries...)
+		l.AppendBlock(short.Entries...)
 		options := l.GetOptions(member, disk)
 		options.Ledger = secondReleaseLedger{l.Ledger}
 		testutil.RequireSuccess(t, inboxtest.OpenAndScan(t, open, options).Close())
 		l.AppendBlock(forged.Entries...)
 		after := l.saveRecords(0, 10)
 		scanner := inboxtest.OpenAndScan(t, open, l.GetOptions(member, disk))
-		expected := requireRecords(t, scanner, before, single, pack, after)
+		expected := requireRecords(t, scanner, before, long, short, after)
 		testutil.RequireEqual(t, "is_author_key_retired", expected[1].IsAuthorKeyRetired && expected[2].IsAuthorKeyRetired, true)
 		testutil.RequireSuccess(t, scanner.Close())
 
@@ -54,13 +55,13 @@ func TestRebuildKeepsOnlyTheArchivedRecordsOfARetiredKey(t *testing.T) {
 			testutil.RequireSuccess(t, scanner.Reset())
 			damaged.LosePower()
 			scanner = inboxtest.OpenAndScan(t, open, l.GetOptions(member, damaged))
-			if !reflect.DeepEqual(requireRecords(t, scanner, before, single, pack, after), expected) {
+			if !reflect.DeepEqual(requireRecords(t, scanner, before, long, short, after), expected) {
 				t.Fatalf("the records differ after damage before offset %d", offset)
 			}
 			// The second rebuild follows the loss of the commit file.
 			testutil.RequireSuccess(t, scanner.Close())
 			testutil.RequireSuccess(t, damaged.Remove(archive.CommitFileName))
-			requireRecords(t, inboxtest.OpenAndScan(t, open, l.GetOptions(member, damaged)), before, single, pack, after)
+			requireRecords(t, inboxtest.OpenAndScan(t, open, l.GetOptions(member, damaged)), before, long, short, after)
 		}
 	}
 }

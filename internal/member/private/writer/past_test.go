@@ -258,7 +258,7 @@ func TestRecordTombstonesOfFormatVersion2Cancel(t *testing.T) {
 	p, single := h.prepareVersion2Record(records[0])
 	_, packed := h.prepareVersion2Record(records[1])
 	h.saveVersion2Tombstone(must.Get(p.EncryptRecord(single))[0].ID())
-	h.saveVersion2Tombstone(packed.ComputePackedID(p.LedgerID, p.Author))
+	h.saveVersion2Tombstone(seal.Record{Tag: seal.ComputeRequestTag(packed.Seed), Body: packed.Body}.ComputeID(p.LedgerID, p.Author))
 	h.changeOwnKey(false)
 	h.restartMember(memfs.New(2))
 	h.runRounds(4) // the overlap that follows the missed block of the change

@@ -82,16 +82,6 @@ func (l *Ledger) FindEntry(id ledger.Hash) (store.Location, bool, error) {
 	return store.Location{}, false, nil
 }
 
-// GetParties returns members with the keys that are now in force.
-func (l *Ledger) GetParties(author uint32, recipients ...int) seal.Parties {
-	members := l.Tip().Configuration.Members
-	parties := seal.Parties{LedgerID: l.Tip().LedgerID, Author: author, AuthorKey: l.GetSigningKey(members[author].PublicKey), AuthorSecret: l.Keyrings[author].EntrySecret}
-	for _, recipient := range recipients {
-		parties.Recipients = append(parties.Recipients, members[recipient].SealKey)
-	}
-	return parties
-}
-
 // GenerateBytes returns size random bytes.
 func (l *Ledger) GenerateBytes(size int) []byte {
 	data := make([]byte, size)
@@ -99,36 +89,9 @@ func (l *Ledger) GenerateBytes(size int) []byte {
 	return data
 }
 
-// NewDrafts gives each body a random seed.
-func (l *Ledger) NewDrafts(bodies ...[]byte) (drafts []seal.Draft) {
-	for _, body := range bodies {
-		drafts = append(drafts, seal.Draft{Seed: [32]byte(l.GenerateBytes(32)), Body: body})
-	}
-	return drafts
-}
-
-// SealDrafts seals one draft as a single record, and several as one pack.
-func SealDrafts(parties seal.Parties, drafts ...seal.Draft) Message {
-	var pack seal.Pack
-	if len(drafts) == 1 {
-		pack.Entries = must.Get(parties.EncryptRecord(drafts[0]))
-		pack.IDs = []ledger.Hash{pack.Entries[0].ID()}
-	} else {
-		pack = must.Get(parties.EncryptPack(drafts))
-	}
-	message := Message{Author: fmt.Sprintf("member-%d", parties.Author)}
-	for index, draft := range drafts {
-		message.IDs, message.Bodies = append(message.IDs, pack.IDs[index]), append(message.Bodies, draft.Body)
-	}
-	for _, entry := range pack.Entries {
-		message.Entries = append(message.Entries, entry.Entry)
-	}
-	return message
-}
-
-// SealMessage is SealDrafts for new drafts and one recipient.
+// SealMessage seals bodies in one pack without a position.
 func (l *Ledger) SealMessage(author uint32, recipient int, bodies ...[]byte) Message {
-	return SealDrafts(l.GetParties(author, recipient), l.NewDrafts(bodies...)...)
+	return l.SealPack(author, []int{recipient}, seal.Order{}, l.NewRecords(bodies...)...)
 }
 
 // SaveMessage appends a block with the result of SealMessage.

@@ -1,36 +1,14 @@
 package seal
 
+// The writer of packs of version 2, from which the tests of their reader get valid and malformed input.
+
 import (
-	"bytes"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"meridian.example/meridian/ledger"
 )
-
-// The layout of an entry of a pack. In the entry layer, it is a complete message of one entry
-// with encodingPack. Its data field and request tag hold a commitment and the pack layer:
-//
-//	data || request tag = masked commitment || ChaCha20(part)
-//	part                = header || ID of the next entry || contents   (every entry but the last)
-//	part                = header || contents || zeros                  (the last entry)
-//
-// Each entry is signed and commits to all records, so a receipt or a disclosure needs only one,
-// and shows neither the other entries nor their number. The commitment is masked with the entry
-// layer's keystream, so that it appears in the payload as it is, and a receipt needs no key.
-const (
-	packVersion = 2
-
-	commitmentSize   = len(ledger.Hash{})
-	partSize         = lastDataSize - commitmentSize + requestTagSize
-	partDataSize     = partSize - dataOffset
-	lastPartDataSize = partSize - headerSize
-)
-
-// MaxPackEntryCount limits the entries of a pack. It is a whole number of rounds' writes, and
-// enough for the largest record.
-const MaxPackEntryCount = 12 * ledger.MaxWriteCount
 
 // getPackCapacity returns the size of the contents that entryCount entries hold.
 func getPackCapacity(entryCount int) int { return (entryCount-1)*partDataSize + lastPartDataSize }
@@ -120,51 +98,87 @@ func (p Parties) encryptPart(entry *preparedEntry, part []byte, root ledger.Hash
 	return p.encryptStream([]preparedEntry{*entry}, p.buildStream(RequestTag(part[tagOffset:]), encodingPack, data))[0]
 }
 
-// computeCommitmentSalt keeps somebody who knows the root from recognizing an entry's commitment.
-func computeCommitmentSalt(packKey Key) ledger.Hash { return computeMAC(packKey[:], "seal/pack-salt") }
-
-// computeMaskedCommitment returns the data that keys encrypt to the commitment to root, in the
-// first of the entries with bindings.
-func computeMaskedCommitment(keys Keys, bindings []byte, leafCount int, root ledger.Hash) []byte {
-	commitment := ledger.ComputePackCommitment(bindings, leafCount, root, computeCommitmentSalt(keys.Pack))
-	offset := getDataOffset(len(bindings) == len(ledger.Hash{}))
-	text := slices.Concat(make([]byte, offset), commitment[:])
-	entryLayer.applyKeystream(keys.Entry, ledger.Hash(bindings), text)
-	return text[offset:]
+// packContents holds the ID keys and the compressed groups of the first recordCount drafts.
+type packContents struct {
+	recordCount, expandedSize int
+	compressed                []byte
 }
 
-func (m *Message) decodePack() ([]OpenedRecord, PackProver, error) {
-	var contents []byte
-	for _, fragment := range m.fragments {
-		contents = append(contents, fragment.getData()...)
+func (c packContents) getSize() int {
+	return integerSize + c.recordCount*requestTagSize + len(c.compressed)
+}
+
+func (c packContents) encode(drafts []Draft) []byte {
+	encoded := binary.BigEndian.AppendUint16(nil, uint16(c.recordCount))
+	for _, draft := range drafts[:c.recordCount] {
+		tag := draft.getTag()
+		encoded = append(encoded, tag[:]...)
 	}
-	records, padding, err := parseRecords(contents, len(IDKey{}), getExpansionLimit(len(m.fragments)), m.opener.Yield)
-	if err != nil {
-		return nil, nil, err
-	}
-	if !isZero(padding) {
-		return nil, nil, errors.New("pack padding is not zero")
-	}
-	tree := buildPaddedTree(m.fragments[0].Keys.Pack, m.identifyRecords(records))
-	for index, fragment := range m.fragments {
-		if !bytes.HasPrefix(m.streams[index].data, computeMaskedCommitment(fragment.Keys, fragment.Binding[:], ledger.MaxPackRecordCount, tree.getRoot())) {
-			return nil, nil, fmt.Errorf("commitment of entry %d does not match the pack's records", index)
+	return append(encoded, c.compressed...)
+}
+
+// fitContents compresses groups of up to groupSize drafts with one ID key until maxEntryCount
+// entries are full.
+func fitContents(drafts []Draft, groupSize, maxEntryCount int, yield Yield) (contents packContents) {
+	for contents.recordCount < len(drafts) {
+		group := selectGroup(drafts[contents.recordCount:], groupSize)
+		completeCount := contents.recordCount + len(group)
+		contents = contents.appendGroup(group, getPackCapacity(maxEntryCount), yield)
+		if contents.recordCount < completeCount {
+			break
 		}
 	}
-	return records, func(recordIndex, entryIndex int) (*ledger.PackProof, error) {
-		return tree.proveLeaf(recordIndex, computeCommitmentSalt(m.fragments[entryIndex].Keys.Pack))
-	}, nil
+	return contents
 }
 
-// identifyRecords sets the IDs of the records of a pack, and returns their leaves.
-func (m *Message) identifyRecords(records []OpenedRecord) []ledger.Hash {
-	leaves := make([]ledger.Hash, len(records))
-	for index := range records {
-		m.opener.Yield.call()
-		record := &records[index]
-		record.RequestID = ComputeRequestID(m.Author, record.Tag, record.Body)
-		leaves[index] = computeLeaf(m.opener.LedgerID, m.Author, record.IDSalt, record.Body)
-		record.ID = ledger.ComputePackedID(leaves[index])
+// selectGroup returns the longest prefix of at most maxCount drafts that have one ID key.
+func selectGroup(drafts []Draft, maxCount int) []Draft {
+	count := 1
+	for count < min(len(drafts), maxCount) && drafts[count].IDKey == drafts[0].IDKey {
+		count++
 	}
-	return leaves
+	return drafts[:count]
+}
+
+// appendGroup returns c with about as many of drafts as maxSize and the expansion limit permit.
+func (c packContents) appendGroup(drafts []Draft, maxSize int, yield Yield) packContents {
+	var records [][]byte
+	expandedSizes := []int{c.expandedSize} // with each prefix of records
+	for index, draft := range drafts {
+		records = append(records, append(binary.BigEndian.AppendUint16(nil, uint16(len(draft.Body)-1)), draft.Body...))
+		expandedSizes = append(expandedSizes, expandedSizes[index]+len(records[index]))
+	}
+	for len(records) > 0 {
+		compressed, count := compressParts(records, maxSize, yield)
+		next := packContents{c.recordCount + count, expandedSizes[count], slices.Concat(c.compressed, drafts[0].IDKey[:], compressed)}
+		limit := getExpansionLimit(countParts(next.getSize()))
+		if next.getSize() <= maxSize && next.expandedSize <= limit {
+			return next
+		}
+		// The margin of 1% bounds the number of attempts when the records are uneven.
+		estimate := min(count*maxSize/next.getSize(), count*limit/next.expandedSize) * 99 / 100
+		records = records[:min(count-1, max(estimate, 1))]
+	}
+	return c
+}
+
+// DeriveIDSeed returns the value whose start is the ID key of the records that are submitted
+// together with the request of firstSeed. Recipients see the key, so no other submission shares it:
+// a key for each list of recipients would show them which records have the same other recipients.
+func DeriveIDSeed(authorSecret, firstSeed [32]byte) [32]byte {
+	return computeMAC(authorSecret[:], "seal/id-key", firstSeed[:])
+}
+
+// ComputePackedID returns the ID that d has in any pack of author.
+func (d Draft) ComputePackedID(ledgerID ledger.Hash, author uint32) ledger.Hash {
+	return ledger.ComputePackedID(d.computeLeaf(ledgerID, author))
+}
+
+func (d Draft) computeLeaf(ledgerID ledger.Hash, author uint32) ledger.Hash {
+	return computeLeaf(ledgerID, author, d.IDKey.ComputeSalt(d.getTag()), d.Body)
+}
+
+// ComputePackedID returns the ID that a record has in any pack.
+func ComputePackedID(ledgerID ledger.Hash, author uint32, salt IDSalt, body []byte) ledger.Hash {
+	return ledger.ComputePackedID(computeLeaf(ledgerID, author, salt, body))
 }

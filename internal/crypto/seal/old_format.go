@@ -1,11 +1,3 @@
-// Package seal converts records into ledger entries that only their recipients can
-// read, and back. docs/records.md specifies the format.
-//
-// [Parties.EncryptRecord] and [Parties.EncryptPack] compress, sign, split and encrypt a
-// message: one record, or a pack of them. A recipient calls [Opener.OpenEntries] on every
-// block, joins the resulting fragments by their links, and passes a complete chain to
-// [Opener.AssembleMessage]. The package performs no I/O and draws no randomness: every key
-// derives from the caller's seeds.
 package seal
 
 import (
@@ -15,12 +7,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// Limits of a record. Package client publishes the same values.
-const (
-	MaxRecordSize     = 65536
-	MaxRecipientCount = 8
-)
-
+// The files old_*.go read the formats of the first four releases: single records, and packs of versions 1 and 2.
+// Only single records can still be written, which recognizes a request that such a release has saved.
+//
 // The layout of an entry:
 //
 //	payload   = slots || ChaCha20(plaintext) || MAC
