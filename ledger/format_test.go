@@ -71,8 +71,8 @@ func TestBinaryFormats(t *testing.T) {
 				}
 			}
 			testutil.RequireErrorContains(t, decoded.UnmarshalBinary(append(encoded, 0)), "trailing")
-			encoded[0] = 3
-			testutil.RequireErrorContains(t, decoded.UnmarshalBinary(encoded), "format version is 3")
+			encoded[0] = 4
+			testutil.RequireErrorContains(t, decoded.UnmarshalBinary(encoded), "format version is 4")
 			if clear(encoded); !reflect.DeepEqual(decoded, value) {
 				t.Errorf("decoded value is %+v, expected %+v", decoded, value)
 			}

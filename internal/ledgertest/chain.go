@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -69,6 +70,7 @@ func BuildBlock(tip ledger.Tip, round uint64, entries []ledger.Entry, change *le
 		NextConfigurationHash: next.Hash(),
 		ChangeHash:            change.Hash(),
 	}
+	block.Header.NamedRounds = 1<<admission.GetWindow(next.Parameters.RoundDuration) - 1
 	block.Header.SetRate(uint32(current.Parameters.WriteCount) * ledger.RateOne)
 	return block
 }
@@ -101,7 +103,7 @@ func (c *Chain) AppendChange(change *ledger.Change, entries ...ledger.Entry) *le
 // caller may have edited.
 func (c *Chain) CommitBlock(block *ledger.Block) *ledger.Block {
 	if block.Header.Height <= c.Version1Height {
-		block.Header.IsVersion1, block.Header.Rate = true, 0
+		block.Header.IsVersion1, block.Header.Rate, block.Header.NamedRounds = true, 0, 0
 	}
 	block.Certificate = c.CertifyDigest(c.Tip.Configuration, block.Header.Hash())
 	c.Tip = must.Get(c.Tip.Extend(block))

@@ -3,8 +3,8 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -29,8 +29,8 @@ type AuditList struct {
 	Worker uint8
 	// WitnessedHeight is the highest verified tip of a listed member.
 	WitnessedHeight uint64
-	// DelayedMembers do not keep up with the rounds, or would not without a stride.
-	DelayedMembers []uint32
+	// Request is the pace that this worker needs.
+	Request admission.Request
 	// PendingMembers are connected and await their activation. They are only displayed.
 	PendingMembers []uint32
 	// Items are encoded AuditItem values in strictly increasing member order.
@@ -65,8 +65,8 @@ func (l *AuditList) GetItem(index int) AuditItem {
 func (l *AuditList) ComputeHash(ledgerID ledger.Hash, configuration *ledger.Configuration, aggregator ledger.ServerID) ledger.Hash {
 	configurationHash := configuration.Hash()
 	position := binary.BigEndian.AppendUint64([]byte{aggregator.Group, aggregator.Index, l.Worker}, l.Round)
-	position = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(position, l.WitnessedHeight), uint32(len(l.DelayedMembers)))
-	for _, member := range slices.Concat(l.DelayedMembers, l.PendingMembers) {
+	position = append(binary.BigEndian.AppendUint64(position, l.WitnessedHeight), uint8(l.Request.Gap), l.Request.LeadRounds)
+	for _, member := range l.PendingMembers {
 		position = binary.BigEndian.AppendUint32(position, member)
 	}
 	return ledger.ComputeHash("audit-list", ledgerID[:], configurationHash[:], position, l.Items)

@@ -1,5 +1,7 @@
 package protocol
 
+import "meridian.example/meridian/ledger"
+
 // Resource is a part of a server that can be overloaded.
 type Resource uint8
 
@@ -34,8 +36,8 @@ type ServerLoad struct {
 	// MemberCount members submit to the server, and OverdueCount of them do not keep up.
 	MemberCount  uint32 `json:"member_count"`
 	OverdueCount uint32 `json:"overdue_member_count"`
-	// StrideShift was in force during the measurement.
-	StrideShift uint8 `json:"stride_shift"`
+	// Gap was in force during the measurement.
+	Gap ledger.Gap `json:"gap_half_rounds"`
 	// SyncMilliseconds is the duration of the latest slow write to the disk, or 0.
 	SyncMilliseconds uint32 `json:"slow_sync_milliseconds"`
 	// Bottleneck is ResourceNone unless the server is overloaded.

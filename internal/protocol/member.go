@@ -54,7 +54,7 @@ type SubmissionHeader struct {
 	// Stripe is the part of each block that this worker should send.
 	Stripe delivery.Stripe
 	// ResendHeight is 0, or the first block that the member lacks after it has lost a
-	// source of stripes or skipped a round.
+	// source of stripes.
 	ResendHeight uint64
 	// Height is the member's verified tip. The member takes no part in a round of
 	// servers that lack it.
@@ -74,7 +74,7 @@ type Report struct {
 	ArrivalTime     int64
 	SubmissionRound uint64
 	// Round is the round that Outcome describes. It is 0 if the frame only
-	// delivers a block that was certified after its round's report deadline.
+	// delivers a block, or shows that the worker runs.
 	Round   uint64
 	Outcome Outcome
 	// PausedGroups has bit g set if the worker knows that group g has no quorum. It also names the worker's
@@ -88,6 +88,8 @@ type Report struct {
 	IsDuplicate bool
 	// LatePartsDuration is the time for which the late parts of one round occupy the worker's link.
 	LatePartsDuration time.Duration
+	// FallbackShift is the worker's request for admission.Schedule.WithFallback.
+	FallbackShift uint8
 	// Ejected has the servers of all groups that members should leave, as far as the worker knows.
 	Ejected ServerSet
 }
@@ -96,7 +98,7 @@ type Report struct {
 const (
 	WelcomeSize          = 17
 	SubmissionHeaderSize = 42
-	ReportSize           = 148
+	ReportSize           = 149
 )
 
 // FixedHeader is a header that is encoded as its big-endian fields in order.

@@ -95,8 +95,8 @@ type Candidate struct {
 	// Table is copied into the header. It is ledger.TableAbsent in a candidate that only
 	// carries a configuration change.
 	Table ledger.TableState
-	// Load contributes to the header's stride.
-	Load admission.Load
+	// Requests are the groups' requests, whose median decides the rounds that the header names.
+	Requests [ledger.GroupCount]admission.Request
 }
 
 // ComputeCandidateHash returns the digest that aggregators sign for an encoded

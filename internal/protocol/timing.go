@@ -1,8 +1,11 @@
 package protocol
 
 import (
+	"cmp"
+	"math/bits"
 	"time"
 
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -28,8 +31,8 @@ func GetDelayUntilPhase(configuration *ledger.Configuration, now time.Time, phas
 	return duration - elapsed
 }
 
-// GetLatestClose returns the time after a round's start at which a worker closes
-// even though shares are still arriving.
+// GetLatestClose returns the time after a round's start at which a worker closes even though
+// shares are still arriving, unless those of most of its members were slow too.
 func GetLatestClose(parameters ledger.Parameters) time.Duration {
 	return min(parameters.SubmissionDeadline+parameters.RoundDuration/5, parameters.RoundDuration*4/5)
 }
@@ -45,30 +48,17 @@ func GetOverdueRound(configuration *ledger.Configuration, now time.Time) uint64 
 	return configuration.RoundAt(now.Add(-GetReportDeadline(configuration.Parameters)))
 }
 
-// GetExpiredRound returns the highest round whose shares, sums and unproposed
-// candidates servers have erased at now: four rounds, and at least four seconds,
-// after its start.
+// GetExpiredRound returns the highest round that started four rounds, and at least four seconds,
+// before now. Servers erase no round earlier; admission.Schedule.GetExpiredRound counts used rounds.
 func GetExpiredRound(configuration *ledger.Configuration, now time.Time) uint64 {
-	return configuration.RoundAt(now.Add(-4 * max(configuration.Parameters.RoundDuration, time.Second)))
+	return new(admission.Schedule).GetExpiredRound(configuration, now)
 }
 
-// GetAttemptWindowEnd returns the last round for which a member may send attempts if its
-// latest block has blockRound.
-func GetAttemptWindowEnd(roundDuration time.Duration, blockRound uint64) uint64 {
-	return blockRound + GetAttemptWindow(roundDuration)
+// GetAttemptWindowEnd returns the last round for which a member may send attempts if its latest
+// header has blockRound and namedRounds. Without named rounds, the window has GetAttemptWindow rounds.
+func GetAttemptWindowEnd(roundDuration time.Duration, blockRound uint64, namedRounds uint32) uint64 {
+	return blockRound + cmp.Or(uint64(bits.Len32(namedRounds)), GetAttemptWindow(roundDuration))
 }
 
-// GetLongAttemptWindowEnd replaces GetAttemptWindowEnd for a verified block with a stride: it has three
-// used rounds too. In a fourth, members would not know the allowance, and the entries that they leave
-// over could overflow a later table. It must never decrease from one release to the next.
-func GetLongAttemptWindowEnd(roundDuration time.Duration, blockRound uint64) uint64 {
-	return blockRound + max(6, GetAttemptWindow(roundDuration))
-}
-
-// GetAttemptWindow returns the least number of rounds after its latest block for which a
-// member may send attempts: three rounds, or two seconds if that is more. The start-up
-// barrier relies on the value that earlier processes used, so it must never decrease
-// from one release to the next.
-func GetAttemptWindow(roundDuration time.Duration) uint64 {
-	return uint64(max(3, 2*time.Second/roundDuration))
-}
+// GetAttemptWindow returns the least number of rounds that a header names.
+func GetAttemptWindow(roundDuration time.Duration) uint64 { return admission.GetWindow(roundDuration) }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/witness"
@@ -55,8 +54,8 @@ func (s *Server) applyConfiguration() {
 	if s.options.Storage != nil {
 		s.aggregator = aggregator.New(aggregator.Options{
 			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
-			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected, WasCongested: func(time.Duration) bool { return s.detector.IsCongested() },
-			IsRoundUnused: func(round uint64) bool { return s.replica == nil || s.replica.MayLeaveOutRound(round) },
+			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected,
+			GetSchedule: s.worker.GetSchedule,
 		})
 	}
 }
@@ -82,6 +81,7 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 	s.recorder.RecordBlock(&block.Header)
 	s.updateReportedState(tip.Height)
 	s.worker.AddBlock(block)
+	s.checkGap(s.decidedCandidate)
 	if s.isServing {
 		if s.clock.Now().Sub(s.tip.Configuration.RoundStart(tip.Round)) < s.options.Host.Now()-s.supervision.startTime {
 			// The round began after this process, so rounds have resumed.

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
 // witnessRounds is the number of rounds, and the least number of seconds, in which every
-// running member replaces a dead connection and presents its tip. A longer stride adds its unused rounds.
+// running member replaces a dead connection and presents its tip. A gap adds its unused rounds.
 const witnessRounds = 5
 
 // SubmitChange verifies a signed configuration change and hands it to all
@@ -36,7 +35,7 @@ func (s *Server) endorseChange(round uint64) {
 	if s.replica == nil || !s.replica.HasChange() || !s.worker.IsRoundUsed(round) || !s.isAggregator() || s.isSuspended() || !s.hasWaitedForWitnesses() {
 		return
 	}
-	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent, Load: admission.LoadNormal}
+	candidate := &protocol.Candidate{Round: round, WitnessedHeight: s.tip.Height, Table: ledger.TableAbsent}
 	for group := range uint8(ledger.GroupCount) {
 		aggregator, isElected := s.detector.GetAggregator(group, round)
 		if !isElected {
@@ -54,16 +53,14 @@ func (s *Server) hasWaitedForWitnesses() bool {
 
 // hasWitnessDelayPassed reports whether witnessRounds have passed since the monotonic startTime.
 func (s *Server) hasWitnessDelayPassed(startTime time.Duration) bool {
-	shift := s.getStrideShift(s.tip.Configuration.RoundAt(s.clock.Now()))
-	delay := (witnessRounds - 1 + 1<<shift) * max(s.tip.Configuration.Parameters.RoundDuration, time.Second)
+	configuration := s.tip.Configuration
+	current := configuration.RoundAt(s.clock.Now())
+	distance := time.Duration(s.worker.GetSchedule().FindNextRound(current) - s.worker.GetSchedule().FindPreviousRound(current+1))
+	delay := (witnessRounds - 1 + distance) * max(configuration.Parameters.RoundDuration, time.Second)
 	return s.options.Host.Now()-startTime >= delay
 }
 
-// getStrideShift returns the stride that this server's members use after round.
-func (s *Server) getStrideShift(round uint64) (shift uint8) {
-	alignedRound := (round>>ledger.MaxStrideShift + 1) << ledger.MaxStrideShift
-	for !s.worker.IsRoundUsed(alignedRound + 1<<shift) {
-		shift++
-	}
-	return shift
+// getExpiredRound returns the highest round that the server has erased.
+func (s *Server) getExpiredRound() uint64 {
+	return s.worker.GetSchedule().GetExpiredRound(s.tip.Configuration, s.clock.Now())
 }

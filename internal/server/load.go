@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"math"
 	"math/bits"
 	"time"
 
@@ -64,6 +63,7 @@ func (s *Server) discountStall() {
 	if stall := s.detector.DiscountStall(); stall > 0 {
 		s.diagnostics.stalledDuration += stall
 		s.diagnostics.stallTime = s.options.Host.Now()
+		s.worker.RecordStall()
 	}
 }
 
@@ -93,14 +93,15 @@ func (s *Server) measureLoad(now time.Duration) {
 		return
 	}
 	m.round, m.load.LinkRate = round, uint64(s.worker.GetLinkRate())
+	gap := s.worker.GetSchedule().GetRecentGap()
 	m.load.MemberCount, m.load.OverdueCount = s.worker.CountMembers(round)
 	if s.options.MeasureResources != nil && now-m.measurementTime >= minMeasurementDuration {
 		m.load.ResourceUse = s.options.MeasureResources()
-		m.measurementTime, m.load.StrideShift = now, s.getStrideShift(round)
+		m.measurementTime, m.load.Gap = now, gap
 	}
 	sample := roundSample{
 		duration: now - m.roundTime, stalledDuration: m.stalledDuration,
-		isLedgerSlow: len(s.supervision.diagnoses) > 1 || s.getStrideShift(round) > 0, isEjected: m.wasAvailable && s.detector.IsEjected(s.identity.Self),
+		isLedgerSlow: len(s.supervision.diagnoses) > 1 || gap > 0, isEjected: m.wasAvailable && s.detector.IsEjected(s.identity.Self),
 		isCongested: s.detector.IsCongested(), isDelayed: m.wasLinkSlow || s.detector.GetTypicalDelay() >= minSlowDuration,
 	}
 	if s.options.GetBusyDuration != nil {
@@ -127,7 +128,7 @@ func (m *loadMonitor) addSample(sample roundSample) {
 	}
 	for resource, isSlow := range [...]bool{
 		protocol.ResourceDisk: isDiskSlow,
-		protocol.ResourceProcessors: math.Ldexp(processorUse, int(load.StrideShift)) >= capacity.MaxUse || load.StalledPercent >= maxStalledPercent ||
+		protocol.ResourceProcessors: processorUse*load.Gap.GetRounds() >= capacity.MaxUse || load.StalledPercent >= maxStalledPercent ||
 			m.computeLag >= minSlowDuration || sample.stalledDuration >= 2*minSlowDuration,
 		protocol.ResourceLink: sample.isDelayed || hasOverdueMembers,
 	} {

@@ -129,7 +129,8 @@ type Server struct {
 	obsoleteLinks []*link
 	// loopback holds the messages that the server has sent to itself.
 	loopback []*protocol.Message
-	busy     busyMeter
+	// decidedCandidate is nil, or the latest one that this replica has seen decided.
+	decidedCandidate *protocol.Candidate
 	// isServing becomes true when the server first welcomes members, and hasJoinedRounds when it first takes
 	// part in rounds. Both stay true through pauses, so that members' traffic continues. Status.IsReady requires isReady.
 	isServing, hasJoinedRounds, isReady bool
@@ -154,7 +155,7 @@ func New(options Options) (*Server, error) {
 	s.elector = liveness.NewElector(s.detector)
 	s.worker = worker.New(worker.Options{
 		Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send,
-		GetAggregator: s.detector.GetAggregator, IsSaturated: s.isSaturated, LinkOptions: options.LinkOptions,
+		GetAggregator: s.detector.GetAggregator, IsCongested: s.detector.IsCongested, LinkOptions: options.LinkOptions,
 	})
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: s.recorder.Logger, Keys: options.Keyring.SigningKeys,
@@ -214,7 +215,8 @@ func (s *Server) startReplica() {
 	s.replica = replica.New(replica.Options{
 		Storage: s.options.Storage, Repairer: s.repairer, FindGroupKey: s.options.Keyring.FindGroupKey,
 		Host: s.options.Host, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder,
-		IsReady: s.detector.IsOrdering, IsEjected: s.detector.IsEjected, GetEchoTime: s.detector.GetEchoTime, IsCongested: s.detector.IsCongested,
+		GetExpiredRound: s.getExpiredRound,
+		IsReady:         s.detector.IsOrdering, IsEjected: s.detector.IsEjected, GetEchoTime: s.detector.GetEchoTime, IsCongested: s.detector.IsCongested,
 	}, s.identity)
 }
 

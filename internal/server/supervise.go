@@ -38,6 +38,8 @@ type supervision struct {
 	pausedGroups uint8
 	// overdueRound is the latest round whose report deadline has been handled.
 	overdueRound uint64
+	// endedRound is the latest used round whose time has ended.
+	endedRound uint64
 	// hasEndedLastRound is true from the first report deadline after BeginStop.
 	hasEndedLastRound bool
 	// diagnoses are the unexpired overdue rounds without a block, in order.
@@ -250,9 +252,11 @@ func (s *Server) endRound(round uint64) error {
 	}
 	s.responder.SetSpareRate(s.worker.GetSpareRate())
 	s.endorseChange(round)
-	if s.worker.IsRoundUsed(round) {
-		s.recordVoidRounds(round)
-		s.elector.EndRound(round, s.lacksMembers())
+	// A used round has until just before the next one.
+	if usedRound := s.worker.GetSchedule().FindPreviousRound(round + 1); s.worker.IsRoundUsed(round+1) && usedRound != s.supervision.endedRound {
+		s.supervision.endedRound = usedRound
+		s.recordVoidRounds(usedRound)
+		s.elector.EndRound(usedRound, s.lacksMembers())
 	}
 	damagedCount, err := s.repairer.ScanBlocks(scanBlocksPerRound)
 	if damagedCount > 0 {

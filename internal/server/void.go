@@ -50,7 +50,7 @@ func (s *Server) recordVoidRounds(round uint64) {
 	if round > s.tip.Round && !s.isStartingUp() {
 		diagnoses = append(diagnoses, s.diagnoseRound(round))
 	}
-	expiredRound := protocol.GetExpiredRound(s.tip.Configuration, s.clock.Now())
+	expiredRound := s.getExpiredRound()
 	for ; len(diagnoses) > 0 && diagnoses[0].round <= expiredRound; diagnoses = diagnoses[1:] {
 		s.recorder.RecordVoidRound(diagnoses[0].round, diagnoses[0].reason, diagnoses[0].group, diagnoses[0].serverNames...)
 	}

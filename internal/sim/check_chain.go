@@ -17,9 +17,8 @@ type chainChecker struct {
 	sim *simulation
 	// tips[h] is the position after height h.
 	tips []ledger.Tip
-	// windowEnds[h] is the last round of the attempt window of the block at height h, and
-	// barrierRounds[h] that of all blocks up to it.
-	windowEnds, barrierRounds []uint64
+	// windowEnds[h] is the last round of the attempt window of the block at height h. It never decreases.
+	windowEnds []uint64
 	// configurations is indexed by sequence number.
 	configurations []*ledger.Configuration
 	// changeContents[i] is the content of the block that ends configuration i.
@@ -32,16 +31,10 @@ type chainChecker struct {
 
 func newChainChecker(s *simulation) chainChecker {
 	tip := s.fixture.Genesis.Tip()
-	return chainChecker{sim: s, tips: []ledger.Tip{tip}, windowEnds: []uint64{0}, barrierRounds: []uint64{0}, configurations: []*ledger.Configuration{tip.Configuration}, requests: map[ledger.Hash]*request{}, opaqueRequests: map[ledger.PublicKey]*request{}}
+	return chainChecker{sim: s, tips: []ledger.Tip{tip}, windowEnds: []uint64{0}, configurations: []*ledger.Configuration{tip.Configuration}, requests: map[ledger.Hash]*request{}, opaqueRequests: map[ledger.PublicKey]*request{}}
 }
 
 func (c *chainChecker) getTip() ledger.Tip { return c.tips[len(c.tips)-1] }
-
-// listWindowEnds returns the ends of the attempt windows that a member with storedHeight can have.
-// Its latest verified block may be any from that height on.
-func (c *chainChecker) listWindowEnds(storedHeight uint64) []uint64 {
-	return c.windowEnds[min(storedHeight, c.getTip().Height):]
-}
 
 // checkProcess runs after every step of p.
 func (c *chainChecker) checkProcess(p *process) {
@@ -87,20 +80,16 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	if tip.Round <= previous.Round {
 		return fmt.Errorf("round is %d, expected a round above %d", tip.Round, previous.Round)
 	}
-	s.logf("block %d: round %d, %d participants, %d entries, configuration %d", height, tip.Round, block.Header.ParticipantCount, len(block.Entries), tip.Configuration.Sequence)
+	s.logf("block %d: round %d, %d participants, %d entries, gap %s, named %b, configuration %d", height, tip.Round, block.Header.ParticipantCount, len(block.Entries), block.Header.Gap, block.Header.NamedRounds, tip.Configuration.Sequence)
 	s.countEvent("chain/block")
-	s.countEventIf(block.Header.StrideShift > 0, "chain/stride")
+	s.countEventIf(block.Header.Gap > 0, "chain/gap")
 	s.countEventIf(height > 1 && tip.Round > previous.Round+1, "chain/skipped round")
 	s.recovery.recordBlock(&block.Header)
-	windowEnd := protocol.GetAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, tip.Round)
-	if block.Header.StrideShift > 0 {
-		windowEnd = protocol.GetLongAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, tip.Round)
+	windowEnd := protocol.GetAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, tip.Round, block.Header.NamedRounds)
+	if windowEnd < c.windowEnds[height-1] {
+		return fmt.Errorf("its last named round is %d, expected at least %d", windowEnd, c.windowEnds[height-1])
 	}
-	barrierRound := windowEnd
-	if block.Change == nil { // no attempt crosses a change
-		barrierRound = max(windowEnd, c.barrierRounds[height-1])
-	}
-	c.tips, c.windowEnds, c.barrierRounds = append(c.tips, tip), append(c.windowEnds, windowEnd), append(c.barrierRounds, barrierRound)
+	c.tips, c.windowEnds = append(c.tips, tip), append(c.windowEnds, windowEnd)
 	if block.Change != nil {
 		c.configurations = append(c.configurations, tip.Configuration)
 		c.changeContents = append(c.changeContents, delivery.NewContent(previous.Configuration.Parameters, tip.Round, must.Get(block.MarshalBinary())))

@@ -94,7 +94,6 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 		s.countEventIf(isLower, "round/lower number after a change")
 		p.startRound, p.sentRounds, p.attemptRound = configuration.StartRound, [ledger.GroupCount]uint64{}, 0
 		clear(p.windowEnds[:])
-		clear(p.storedHeights[:])
 		clear(p.writableRounds[:])
 	case round <= p.attemptRound:
 		s.reportViolation(PropertyTraffic, "%s sent group %d round %d after an attempt for round %d", name, group, round, p.attemptRound)
@@ -107,13 +106,10 @@ func (s *simulation) checkRoundOrder(p *process, group uint8, configuration *led
 		s.countEvent("round/lower number after a step of ledger time")
 	}
 	p.sentRounds[group] = round
-	// A long window needs the header, which a process has only of the blocks that it has verified itself.
-	height := p.storedHeights[group]
-	if round <= p.windowEnds[group] || height > p.startTip.Height && round <= slices.Min(s.chain.listWindowEnds(height)) {
+	if round <= p.windowEnds[group] {
 		p.writableRounds[group] = round
 	}
-	p.storedHeights[group] = p.getTip().Height
-	p.windowEnds[group] = protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, p.getTip().Round)
+	p.windowEnds[group] = s.chain.windowEnds[min(p.getTip().Height, s.chain.getTip().Height)]
 }
 
 // checkStripeRequest checks the header that p sends to a standby, behind its late parts.

@@ -12,7 +12,7 @@ import (
 )
 
 // fingerprintSize is in bytes. Its bits far outnumber the keys that a group holds of a round's decoys.
-const fingerprintSize = 32
+const fingerprintSize = 64
 
 // combination is an XOR of tables: a linear fingerprint of it, and one bit for each of its terms.
 type combination struct{ fingerprint, terms big.Int }

@@ -25,8 +25,8 @@ type RecoveryCost struct {
 	// Delay is from the end of the fault to the first submission at full rate.
 	Delay       time.Duration
 	MaxBlockGap time.Duration
-	// StrideBlockCount is the number of headers that set a stride.
-	StrideBlockCount int
+	// GapBlockCount is the number of headers that set a gap.
+	GapBlockCount int
 	// WorkerChanges is the mean per member and group.
 	WorkerChanges float64
 	// ExtraRounds is the bytes of repeated early parts, of unused or repeated contents and of
@@ -37,18 +37,18 @@ type RecoveryCost struct {
 const unlimitedCount = 1 << 30
 
 // recoveryLimits hold for a fault of any kind and duration.
-var recoveryLimits = RecoveryCost{Delay: 30 * time.Second, MaxBlockGap: never, StrideBlockCount: unlimitedCount, WorkerChanges: 4, ExtraRounds: 4}
+var recoveryLimits = RecoveryCost{Delay: 30 * time.Second, MaxBlockGap: never, GapBlockCount: unlimitedCount, WorkerChanges: 4, ExtraRounds: 4}
 
 func (c RecoveryCost) exceeds(limits RecoveryCost) bool {
-	return c.Delay > limits.Delay || c.MaxBlockGap > limits.MaxBlockGap || c.StrideBlockCount > limits.StrideBlockCount ||
+	return c.Delay > limits.Delay || c.MaxBlockGap > limits.MaxBlockGap || c.GapBlockCount > limits.GapBlockCount ||
 		c.WorkerChanges > limits.WorkerChanges || c.ExtraRounds > limits.ExtraRounds
 }
 
 // recoveryCounts are the totals of an interval. The bytes are those between members and servers.
 type recoveryCounts struct {
-	totalBytes, contentBytes, repeatedBytes         int
-	blockCount, strideBlockCount, workerChangeCount int
-	maxBlockGap                                     time.Duration
+	totalBytes, contentBytes, repeatedBytes      int
+	blockCount, gapBlockCount, workerChangeCount int
+	maxBlockGap                                  time.Duration
 }
 
 // uplink is what a member has last sent to one group.
@@ -129,9 +129,9 @@ func (r *recoveryMeter) recordBlock(header *ledger.Header) {
 		return
 	}
 	s, previous := r.sim, r.sim.chain.getTip()
-	r.blockCount, r.strideBlockCount = r.blockCount+1, r.strideBlockCount+int(min(header.StrideShift, 1))
+	r.blockCount, r.gapBlockCount = r.blockCount+1, r.gapBlockCount+int(min(header.Gap, 1))
 	r.maxBlockGap, r.blockTime = max(r.maxBlockGap, s.now-r.blockTime), s.now
-	isFull := header.StrideShift == 0 && 8*int(header.ParticipantCount) >= 7*previous.Configuration.CountActiveMembers()
+	isFull := header.Gap == 0 && 8*int(header.ParticipantCount) >= 7*previous.Configuration.CountActiveMembers()
 	if !isFull || header.Round != previous.Round+1 {
 		r.fullRateRounds = nil
 	}
@@ -158,7 +158,7 @@ func (r *recoveryMeter) checkRecovery(limits RecoveryCost) {
 	}
 	extraBytes := r.repeatedBytes + max(0, r.contentBytes-r.blockCount*r.baseline.contentBytes/r.baseline.blockCount)
 	s.result.Recovery = RecoveryCost{
-		Delay: s.rounds.getRound(r.fullRateRounds[0]).startTime - s.faults.endTime, MaxBlockGap: r.maxBlockGap, StrideBlockCount: r.strideBlockCount,
+		Delay: s.rounds.getRound(r.fullRateRounds[0]).startTime - s.faults.endTime, MaxBlockGap: r.maxBlockGap, GapBlockCount: r.gapBlockCount,
 		WorkerChanges: float64(r.workerChangeCount) / float64(ledger.GroupCount*len(members)),
 		ExtraRounds:   float64(extraBytes) * needDuration.Seconds() / float64(r.baseline.totalBytes),
 	}
@@ -169,6 +169,6 @@ func (r *recoveryMeter) checkRecovery(limits RecoveryCost) {
 
 // String implements fmt.Stringer.
 func (c RecoveryCost) String() string {
-	return fmt.Sprintf("{delay %.1f s, block gap %.3g s, %d blocks with a stride, %.2f worker changes, %.2f extra rounds}",
-		c.Delay.Seconds(), c.MaxBlockGap.Seconds(), c.StrideBlockCount, c.WorkerChanges, c.ExtraRounds)
+	return fmt.Sprintf("{delay %.1f s, block gap %.3g s, %d blocks with a gap, %.2f worker changes, %.2f extra rounds}",
+		c.Delay.Seconds(), c.MaxBlockGap.Seconds(), c.GapBlockCount, c.WorkerChanges, c.ExtraRounds)
 }

@@ -9,7 +9,6 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
@@ -176,7 +175,6 @@ func (c *roundChecker) checkCandidate(candidate *protocol.Candidate) {
 		return
 	}
 	c.sim.countEvent("round/table " + candidate.Table.String())
-	c.sim.countEventIf(candidate.Load == admission.LoadExcessive, "round/excessive load")
 	c.getRound(candidate.Round).participants = accepted
 	c.getRound(candidate.Round).startTime = slices.MinFunc(accepted, func(a, b *sentSubmission) int { return cmp.Compare(a.sendTime, b.sendTime) }).sendTime
 }

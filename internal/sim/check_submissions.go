@@ -24,8 +24,6 @@ import (
 type sentSubmission struct {
 	round  submission.Round
 	member uint32
-	// storedHeight is that of the process at the first early part.
-	storedHeight uint64
 	// sendTime is that of the late parts.
 	sendTime time.Duration
 	// earlyParts[g] and shares[g] are nil if group g got no early part.
@@ -69,14 +67,23 @@ func (c *roundChecker) checkPart(p *process, group uint8, kind node.Kind, frame 
 	}
 }
 
+// selectSubmission follows a member that defers the early parts of one round, because a header has named an earlier one.
+func (p *process) selectSubmission(round uint64) {
+	if p.deferredSubmission != nil && p.deferredSubmission.round.Number == round && (p.submission == nil || p.submission.round.Number != round) ||
+		p.submission != nil && p.submission.round.Number > round && p.submission.sendTime == 0 {
+		p.submission, p.deferredSubmission = p.deferredSubmission, p.submission
+	}
+}
+
 func (c *roundChecker) addEarlyPart(p *process, group uint8, round submission.Round, part []byte) (err error) {
+	p.selectSubmission(round.Number)
 	sent := p.submission
 	if sent != nil && bytes.Equal(sent.earlyParts[group], part) {
 		c.sim.countEvent("round/early part sent again")
 		return nil
 	}
 	if sent == nil || sent.round != round || sent.sendTime != 0 && sent.sendTime != c.sim.now {
-		sent = &sentSubmission{round: round, storedHeight: p.getTip().Height}
+		sent = &sentSubmission{round: round}
 		sent.member, _ = round.Configuration.FindMemberByName(p.machine.getMemberName())
 	}
 	p.submission, sent.earlyParts[group] = sent, part
@@ -88,6 +95,7 @@ func (c *roundChecker) addEarlyPart(p *process, group uint8, round submission.Ro
 }
 
 func (c *roundChecker) addLatePart(p *process, group uint8, round submission.Round, part []byte) error {
+	p.selectSubmission(round.Number)
 	sent := p.submission
 	if sent == nil || sent.round != round || sent.shares[group] == nil || sent.writes[group] != nil || len(part) != submission.GetLateSize(round.Configuration.Parameters) {
 		return errors.New("the late part has the wrong size, or is not the first one of an early part")
@@ -168,9 +176,9 @@ func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configurat
 		return
 	case r.location.Height != 0:
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d after it was saved at %+v", r.name, round, r.location)
-	case round > max(protocol.GetAttemptWindowEnd(configuration.Parameters.RoundDuration, tip.Round), min(s.chain.barrierRounds[tip.Height], slices.Max(s.chain.listWindowEnds(p.submission.storedHeight)))):
+	case round > s.chain.windowEnds[tip.Height]:
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d, beyond the attempt window of the chain's round %d", r.name, round, tip.Round)
-	case p.startTip.Height > 0 && tip.Round < s.chain.barrierRounds[p.startTip.Height]:
+	case p.startTip.Height > 0 && tip.Round < s.chain.windowEnds[p.startTip.Height]:
 		s.reportViolation(PropertyRetry, "request %s was sent at the chain's round %d, within the attempt window of round %d, at which its process started", r.name, tip.Round, p.startTip.Round)
 	case r.attemptRound > tip.Round:
 		// This holds across configurations too: a ciphertext names only its round and the joint key.

@@ -56,7 +56,7 @@ type packetSender struct {
 // addFrame queues the packets of a frame of size bytes, and returns their missingCount.
 func (t *packetSender) addFrame(size int) *int {
 	missingCount, packetSize := new(0), realPacketSize
-	if t.socket.owner.sim.network.isScaled {
+	if network := &t.socket.owner.sim.network; network.isScaled && !network.hasRealPackets {
 		packetSize = scaledPacketSize
 	}
 	for offset := 0; offset < size; offset += packetSize {

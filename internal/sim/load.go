@@ -87,9 +87,7 @@ func (s *simulation) runLoadScenario(scenario loadScenario) {
 		s.scheduleAt(requestTime, drawItem(s, s.listByRole(RoleMember)).createRequest)
 	}
 	s.runUntil(startTime - needDuration)
-	for _, m := range s.machines {
-		m.egress.byteCount, m.ingress.byteCount, m.processor.byteCount = 0, 0, 0
-	}
+	s.resetByteCounts()
 	s.recovery = newRecoveryMeter(s)
 	s.runUntil(startTime)
 	s.recovery.endBaseline()
@@ -101,9 +99,20 @@ func (s *simulation) runLoadScenario(scenario loadScenario) {
 	s.waitUntil(PropertyProgress, 500*time.Millisecond, func() error { return s.findUnfinishedWork(height) })
 }
 
+// resetByteCounts starts the measurement on which limitResources relies.
+func (s *simulation) resetByteCounts() {
+	for _, m := range s.machines {
+		m.egress.byteCount, m.ingress.byteCount, m.processor.byteCount = 0, 0, 0
+	}
+}
+
 func (s *simulation) buildLoadCluster(scenario loadScenario) {
 	parameters := ledger.DefaultParameters()
 	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 2, 16, 2, 20
+	s.buildLoadClusterWith(scenario, parameters)
+}
+
+func (s *simulation) buildLoadClusterWith(scenario loadScenario, parameters ledger.Parameters) {
 	s.buildCluster(ledgertest.Options{Seed: s.options.Seed, ReplicaCount: scenario.replicaCount, MemberCount: scenario.memberCount, Parameters: parameters})
 	s.network = network{maxDelay: time.Millisecond, maxQueuedFrames: transport.MaxQueuedFrames, hasPackets: true, isScaled: scenario.memberCount == scaledMemberCount}
 	submissionSize := submission.GetEarlySize(parameters, submission.GetMaxDecoyCount(s.fixture.Genesis.Configuration)) + submission.GetLateSize(parameters)

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// withLimits returns recoveryLimits with a lower delay, and with limits on gaps and strides.
-func withLimits(delay, maxBlockGap time.Duration, strideBlockCount int) RecoveryCost {
+// withLimits returns recoveryLimits with a lower delay, and with limits on the time between blocks and on the headers with a gap.
+func withLimits(delay, maxBlockGap time.Duration, gapBlockCount int) RecoveryCost {
 	limits := recoveryLimits
-	limits.Delay, limits.MaxBlockGap, limits.StrideBlockCount = delay, maxBlockGap, strideBlockCount
+	limits.Delay, limits.MaxBlockGap, limits.GapBlockCount = delay, maxBlockGap, gapBlockCount
 	return limits
 }
 
@@ -19,11 +19,11 @@ var failoverLimits = RecoveryCost{Delay: 3 * time.Second, MaxBlockGap: 4 * time.
 
 var loadScenarios = map[string]loadScenario{
 	"failover adds no load":               {5, scaledMemberCount, true, aggregatorLoss, 8 * time.Second, failoverLimits},
-	"one slow link causes no stride":      {3, scaledMemberCount, false, oneSlowLink, 12 * time.Second, withLimits(3*time.Second, 8*time.Second, 0)},
+	"one slow link causes no gap":         {3, scaledMemberCount, false, oneSlowLink, 12 * time.Second, withLimits(3*time.Second, 8*time.Second, 0)},
 	"returning members stop no rounds":    {5, scaledMemberCount, true, memberLoss, 20 * time.Second, withLimits(recoveryLimits.Delay, 4*time.Second, 0)},
 	"far members return over lossy paths": {5, scaledMemberCount, true, memberLoss, time.Minute, withLimits(recoveryLimits.Delay, 4*time.Second, 0)},
-	"stall moves no members":              {3, scaledMemberCount, false, processorStall, 5 * time.Second, RecoveryCost{4 * time.Second, 10 * time.Second, 0, 0.5, 0.5}},
-	"slow processors use even rounds":     {3, scaledMemberCount, false, slowProcessors, 20 * time.Second, withLimits(recoveryLimits.Delay, 10*time.Second, unlimitedCount)},
+	"stall moves no members":              {3, scaledMemberCount, false, processorStall, 5 * time.Second, RecoveryCost{maxFullRateDelay, 4 * time.Second, 6, 0.5, 0.5}},
+	"slow processors use fewer rounds":    {3, scaledMemberCount, false, slowProcessors, 20 * time.Second, withLimits(recoveryLimits.Delay, 10*time.Second, unlimitedCount)},
 	"slow links of a large roster decide": {3, scaledMemberCount, false, slowLinks, 24 * time.Second, withLimits(recoveryLimits.Delay, 16*time.Second, unlimitedCount)},
 	"slow links of a small roster decide": {3, 12, false, slowLinks, 30 * time.Second, withLimits(recoveryLimits.Delay, 16*time.Second, unlimitedCount)},
 }

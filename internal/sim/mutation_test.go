@@ -151,9 +151,9 @@ var otherMutations = []mutation{
 	newMutation("worker is silent while it has a backlog", PropertyRecovery, testutil.ReplaceSource(
 		"internal/server/worker/fanout.go", "w.notifyMissingMembers(round)", "",
 	)).withScenario("TestLoadScenarios/stall_moves_no_members"),
-	newMutation("member skips no round", PropertyRecovery, testutil.ReplaceSource(
-		"internal/member/public/stall.go", "l.stall.submissionCount == 0", "true",
-	)).withScenario("TestLoadScenarios/slow_processors_use_even_rounds"),
+	newMutation("worker requests no gap", PropertyRecovery, testutil.ReplaceSource(
+		"internal/protocol/admission/controller.go", "max(c.gap, gap), 0", "0*gap, 0",
+	)).withScenario("TestLoadScenarios/slow_processors_use_fewer_rounds"),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
 		"internal/member/public/submit.go", " && round > s.getLastRound(round)", "",
 	)),

@@ -34,6 +34,8 @@ type network struct {
 	hasPackets bool
 	// isScaled applies serverLoadDivisor.
 	isScaled bool
+	// hasRealPackets keeps the packet size of a scaled network, for submissions as large as the real ones.
+	hasRealPackets bool
 }
 
 // machineSet has bit i set if it contains the machine with index i.

@@ -14,6 +14,7 @@ import (
 // overloadTargets have one finite limit each.
 var overloadTargets = map[string]loadScenario{
 	"block_gap":      {3, 12, false, slowLinks, 30 * time.Second, RecoveryCost{never, 8 * time.Second, unlimitedCount, unlimitedCount, unlimitedCount}},
+	"brief_stall":    {3, scaledMemberCount, false, processorStall, 5 * time.Second, RecoveryCost{4 * time.Second, never, 0, unlimitedCount, unlimitedCount}},
 	"worker_changes": {3, 12, false, processorStall, time.Minute, RecoveryCost{never, never, unlimitedCount, recoveryLimits.WorkerChanges, unlimitedCount}},
 }
 
@@ -48,8 +49,17 @@ func TestStarvedProcessorsCauseFewWorkerChanges(t *testing.T) {
 
 func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
 	testutil.SkipIfShort(t)
+	expectExcessCost(t, "block_gap")
+}
+
+func TestKnownIssueBriefStallLeavesOutRounds(t *testing.T) {
+	testutil.SkipIfShort(t)
+	expectExcessCost(t, "brief_stall")
+}
+
+func expectExcessCost(t *testing.T, name string) {
 	errExcessCost := errors.New("a recovery exceeds its target")
-	output, err := runOverloadTarget(t, "block_gap")
+	output, err := runOverloadTarget(t, name)
 	if violation := regexp.MustCompile(`seed \d+: .* the cost is .*`).FindString(output); violation != "" {
 		err = fmt.Errorf("%w: %s", errExcessCost, violation)
 	}

@@ -72,7 +72,7 @@ type process struct {
 	// requestedStripes has bit i set if a standby has been asked for stripe i since that part.
 	requestedStripes uint8
 	// submission is the latest one of which a member has sent a part.
-	submission *sentSubmission
+	submission, deferredSubmission *sentSubmission
 	// sentRounds[g] is the latest round that a member has submitted to group g
 	// under the configurations whose StartRound is startRound.
 	startRound uint64
@@ -81,9 +81,9 @@ type process struct {
 	sentSequence uint64
 	// attemptRound is the round of the latest attempt since startRound changed.
 	attemptRound uint64
-	// storedHeights[g] is the stored chain's height at the latest share to group g, and windowEnds[g] the
-	// end of its short attempt window. writableRounds[g] is the latest round sent there within an earlier window.
-	storedHeights, windowEnds, writableRounds [ledger.GroupCount]uint64
+	// windowEnds[g] is the end of the stored chain's attempt window at the latest share to group g.
+	// writableRounds[g] is the latest round sent there within an earlier window.
+	windowEnds, writableRounds [ledger.GroupCount]uint64
 	// startTip is the end of the chain when the process started.
 	startTip ledger.Tip
 }

@@ -50,15 +50,13 @@ func reportOutcome(outcome protocol.Outcome) deviation {
 // reportStallToTarget tries to make the target skip the odd rounds.
 func reportStallToTarget(c *coalition) {
 	height := c.ReadLatestBlock().Header.Height
-	c.rewriteReports(func(report *protocol.Report) { report.Height = height })
+	c.rewriteReports(func(report *protocol.Report) { report.Height, report.FallbackShift = height, 1 })
 }
 
-func reportAllMembersDelayed(c *coalition) {
+func requestSecondRounds(c *coalition) {
 	c.rewriteSent(func(frame *lockstep.Frame) bool {
 		if list := frame.AuditList; list != nil {
-			for member := range uint32(2 * memberCount) {
-				list.DelayedMembers = append(list.DelayedMembers, member)
-			}
+			list.Request.Gap = 2
 			c.forgeList(list, frame.To.Server, listItems(list))
 		}
 		return frame.AuditList != nil
@@ -229,7 +227,7 @@ func falsifyBlockSignatures(c *coalition) {
 func withholdFrames(isSummaryWithheld bool) deviation {
 	return func(c *coalition) {
 		if height := c.ReadLatestBlock().Header.Height; isSummaryWithheld {
-			c.rewriteReports(func(report *protocol.Report) { report.Height = height })
+			c.rewriteReports(func(report *protocol.Report) { report.Height, report.FallbackShift = height, 1 })
 		}
 		c.rewriteSent(func(frame *lockstep.Frame) bool {
 			switch {

@@ -45,7 +45,7 @@ var scenarios = []scenario{
 	{name: "acceptance reported as omission by others", role: oneWorker, deviations: []deviation{blameOtherGroups}, memberAlarm: public.AlarmExcluded},
 	{name: "no response", role: oneWorker, deviations: []deviation{ignoreTarget}, memberAlarm: public.AlarmExcluded},
 	{name: "stale allowance", role: oneWorker, deviations: []deviation{enforceStaleAllowance}, memberAlarm: public.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
-	{name: "stride for the target", role: oneWorker, deviations: []deviation{reportStallToTarget}, isHarmless: true},
+	{name: "gap for the target", role: oneWorker, deviations: []deviation{reportStallToTarget}, isHarmless: true},
 	{name: "withheld stripes", role: oneWorker, deviations: []deviation{withholdFrames(false)}, isHarmless: true},
 	{name: "withheld blocks", role: oneWorker, deviations: []deviation{withholdFrames(true)}, isHarmless: true},
 	{name: "forged blocks", role: oneWorker, deviations: []deviation{forgeBlocks}, memberAlarm: public.AlarmInvalidFrame, serverAlarm: telemetry.AlarmInvalidMessage},
@@ -260,5 +260,13 @@ func TestHonestServersRaiseNoAlarm(t *testing.T) {
 		if alarms := server.Recorder().ListAlarms(); len(alarms) > 0 {
 			t.Errorf("server %s has alarms %v, expected none", id, alarms)
 		}
+	}
+}
+
+func TestAlwaysOverdueAggregatorMutesNoMember(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	if count := computeLongestRun(startCoalition(t, oneWorker).recordOverdueExclusion(), isServed, nil); count > maxExcludedRoundCount {
+		t.Errorf("the target is not served for %d rounds, expected at most %d", count, maxExcludedRoundCount)
 	}
 }

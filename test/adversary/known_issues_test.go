@@ -48,16 +48,6 @@ func TestKnownIssueWorkerThatWithholdsItsTableHaltsTheLedger(t *testing.T) {
 	testutil.ExpectFailure(t, errHalted, result)
 }
 
-func TestKnownIssueAlwaysOverdueAggregatorMutesAMember(t *testing.T) {
-	testutil.SkipIfShort(t)
-	t.Parallel()
-	var result error
-	if count := computeLongestRun(startCoalition(t, oneWorker).recordOverdueExclusion(), isServed, nil); count > maxExcludedRoundCount {
-		result = fmt.Errorf("%w: for %d rounds, expected at most %d", errMemberMuted, count, maxExcludedRoundCount)
-	}
-	testutil.ExpectFailure(t, errMemberMuted, result)
-}
-
 // The start-up barrier needs a confirmed height from every group.
 func TestKnownIssueOneGroupMutesARestartedMember(t *testing.T) {
 	testutil.SkipIfShort(t)

@@ -285,7 +285,6 @@ func TestDeviationFromPaddedRoundRevealsNoRealCount(t *testing.T) {
 			if d.groups != nil && !slices.Contains(d.groups, c.servers[0].Group) {
 				continue
 			}
-			// Void rounds in closer succession would cause a stride.
 			for range 2 {
 				c.RunRounds(1)
 				c.requirePaddedBlock(memberCount)
@@ -328,36 +327,43 @@ func TestWithheldResultsRaiseAlarm(t *testing.T) {
 	})
 }
 
-func TestOneGroupsListsCauseNoStride(t *testing.T) {
-	for groupCount, expectedShift := range map[int]uint8{1: 0, 2: 1} {
+func TestOneGroupsListsCauseNoGap(t *testing.T) {
+	for groupCount, expectedGap := range map[int]ledger.Gap{1: 0, 2: 2} {
 		c := startCoalition(t, newGroupRole([]uint8{0, 1}[:groupCount]...))
-		reportAllMembersDelayed(c)
+		requestSecondRounds(c)
 		c.RunRounds(2)
-		testutil.RequireEqual(t, fmt.Sprintf("stride shift if %d groups name all members", groupCount), c.ReadLatestBlock().Header.StrideShift, expectedShift)
+		testutil.RequireEqual(t, fmt.Sprintf("gap if %d groups request one", groupCount), c.ReadLatestBlock().Header.Gap, expectedGap)
 	}
 }
 
-func TestForcedStrideKeepsPaddingAndRaisesAlarms(t *testing.T) {
+func TestVoidRoundsCauseNoGap(t *testing.T) {
 	runEachGroup(t, dishonest.SendHonestly, func(t *testing.T, c *paddedCoalition) {
-		const stride, blockInterval = 2, 6
-		isVoiding := true
+		const blockInterval = 6
 		c.dropSent(func(frame *lockstep.Frame) bool {
-			return isVoiding && frame.GroupSum != nil && frame.GroupSum.Round%blockInterval != 0
+			return frame.GroupSum != nil && frame.GroupSum.Round%blockInterval != 0
 		})
-		c.RunUntil(3*blockInterval, "a header has a stride", func() bool { return c.ReadLatestBlock().Header.StrideShift == 1 })
-		isVoiding = false
-		c.RunRounds(admission.Lag + 1)
-		c.RunUntil(stride, "the round is used", func() bool { return c.GetRound()%stride == 0 })
-		for _, entryCount := range []int{1, 4} {
-			height, entries := c.ReadLatestBlock().Header.Height, c.SubmitEntries(c.target, entryCount)
-			c.RunRounds(stride)
-			c.requirePaddedBlock(memberCount)
-			for _, entry := range entries {
-				testutil.RequireEqual(t, "height of an entry", c.GetStatus(entry).Location.Height, height+1)
-			}
+		for range 3 * blockInterval {
+			c.RunRounds(1)
+			testutil.RequireEqual(t, "gap", c.ReadLatestBlock().Header.Gap, 0)
 		}
-		testutil.RequireEqual(t, "a member has the alarm", c.Members[c.target].HasAlarm(public.AlarmStride), true)
-		testutil.RequireEqual(t, "an honest server has the alarm", c.takeAlarm(telemetry.AlarmLongerRounds), true)
-		c.CheckLedger()
 	})
+}
+
+func TestForcedGapKeepsPaddingAndRaisesAlarms(t *testing.T) {
+	const distance = 2
+	c := startCoalition(t, twoGroups)
+	requestSecondRounds(c)
+	c.RunRounds(distance * admission.HistoryLength)
+	c.RunUntil(distance, "the round has a block", func() bool { return c.ReadLatestBlock().Header.Round == c.GetRound() })
+	for _, entryCount := range []int{1, 4} {
+		height, entries := c.ReadLatestBlock().Header.Height, c.SubmitEntries(c.target, entryCount)
+		c.RunRounds(distance)
+		c.requirePaddedBlock(memberCount)
+		for _, entry := range entries {
+			testutil.RequireEqual(t, "height of an entry", c.GetStatus(entry).Location.Height, height+1)
+		}
+	}
+	testutil.RequireEqual(t, "a member has the alarm", c.Members[c.target].HasAlarm(public.AlarmStride), true)
+	testutil.RequireEqual(t, "an honest server has the alarm", c.takeAlarm(telemetry.AlarmLongerRounds), true)
+	c.CheckLedger()
 }

@@ -75,7 +75,7 @@ func TestFalseArrivalTimesExcludeNoMember(t *testing.T) {
 }
 
 // Workers that have lost a configuration change close each connection at its early part. A
-// distant member at a stride has the most time to dial again before the late part is due.
+// distant member at a gap has the most time to dial again before the late part is due.
 func TestRefusedEarlyPartIsRepeatedOnlyWithTheLatePart(t *testing.T) {
 	t.Parallel()
 	c := startCoalition(t, twoGroups)
@@ -94,10 +94,10 @@ func TestRefusedEarlyPartIsRepeatedOnlyWithTheLatePart(t *testing.T) {
 	c.Members[c.target].Stop()
 	c.StartMember(c.target)
 	c.RunRounds(5)
-	reportAllMembersDelayed(c)
+	requestSecondRounds(c)
 	c.RunRounds(6)
 	isRefused = true
 	c.RunRounds(6)
-	testutil.RequireEqual(t, "stride shift", c.ReadLatestBlock().Header.StrideShift, 1)
+	testutil.RequireEqual(t, "gap", c.ReadLatestBlock().Header.Gap, 2)
 	testutil.RequireEqual(t, "most early parts for one round and group", slices.Max(slices.Collect(maps.Values(earlyCounts))), 2)
 }

@@ -42,7 +42,7 @@ func TestKnownIssueOverflowsRevealAModerateRate(t *testing.T) {
 		strategy strategy
 		attacker coalition
 	}{
-		"group and four members at stride 2, third release's table": {getThirdReleasePrimitives(), strideAndCut, fourColluders},
+		"group and four members at gap 2, third release's table": {getThirdReleasePrimitives(), gapAndCut, fourColluders},
 		"group and 16 members": {getPrimitives(fullRosterSize), cut, coalition{groupCount: 1, memberCount: 16, isProbing: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,4 +50,19 @@ func TestKnownIssueOverflowsRevealAModerateRate(t *testing.T) {
 			testutil.ExpectFailure(t, errMemberRecognized, e.checkAnonymity(test.attacker, 0.5))
 		})
 	}
+}
+
+// In FIFO order new entries wait for the backlog, and a gap of 2 leaves a table room for only a fifth of a round of it.
+func TestKnownIssueEntriesWaitForTheBacklogDuringAGap(t *testing.T) {
+	const maxLatency = 6
+	errDelayed := errors.New("entries that follow an outage wait for its backlog")
+	w := workload{load: load{name: "peak", rate: peakRate}, fault: deviation{gap: 2}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
+	_, latency := w.runSeeds(getPrimitives(fullRosterSize)).reportMetric(t, "p99 latency", func(r *serviceResult) int {
+		return r.computeP99(firstModerateAuthor, attackRound+10, w.getFaultEnd())
+	})
+	var result error
+	if latency > maxLatency {
+		result = fmt.Errorf("%w: the p99 is %d s, expected at most %d s", errDelayed, latency, maxLatency)
+	}
+	testutil.ExpectFailure(t, errDelayed, result)
 }

@@ -25,7 +25,7 @@ type deviation struct {
 	corruption                      corruption
 	garbageCount                    int
 	jamKind                         jamKind
-	strideShift                     uint8
+	gap                             ledger.Gap
 	isSuspectCut, isSuspectExcluded bool
 	// isStale means that withheld blocks keep all members from sending attempts.
 	isStale bool
@@ -57,7 +57,8 @@ type modelLedger struct {
 	tip                              ledger.Header
 	round                            uint64
 	deviation                        deviation
-	limits                           admission.Limits
+	// admission is in force in round.
+	admission ledger.Admission
 	// members is nil at the index of an idle member, and active lists the others.
 	members, active []*modelMember
 	// idleRules have the state of an idle member that was never excluded, or always.
@@ -109,12 +110,12 @@ func drawPoisson(generator *rand.Rand, mean float64) (count int) {
 // startRound advances to the next round, and reports whether it is used.
 func (l *modelLedger) startRound(d deviation) bool {
 	l.round++
-	limits, isKnown := l.schedule.GetLimits(l.round)
+	rate, isKnown := l.schedule.GetRate(l.round)
 	if !isKnown {
-		limits.Rate = min(limits.Rate, ledger.RateOne)
+		rate = min(rate, ledger.RateOne)
 	}
-	l.limits, l.deviation = limits, d
-	return limits.IsUsed(l.round)
+	l.admission, l.deviation = ledger.NewAdmission(rate), d
+	return l.schedule.IsUsed(l.round)
 }
 
 // submitArrivals submits one round's entries of the Zipf authors from firstAuthor (0 or 1) on,
@@ -123,9 +124,9 @@ func (l *modelLedger) submitArrivals(rate float64, firstAuthor int) {
 	weights, first := getZipfWeights(l.rosterSize), float64(firstAuthor)
 	for range drawPoisson(l.arrivalGenerator, rate) {
 		author, _ := slices.BinarySearch(weights, first+l.arrivalGenerator.Float64()*(weights[l.rosterSize-1]-first))
-		l.getMember(author).submitSingles(selectIf(l.onSaved != nil || l.deviation.hasQueuePerRound, l.round), l.round, 1)
+		l.getMember(author).submitSingles(selectIf(l.onSaved != nil || l.deviation.hasQueuePerRound || l.schedule.IsPaced(), l.round), l.round, 1)
 	}
-	if l.limits.IsUsed(l.round) {
+	if l.schedule.IsUsed(l.round) {
 		l.decoyOffset = (l.decoyOffset + 1) % len(l.decoyAuthors)
 		for _, author := range l.decoyAuthors[l.decoyOffset] {
 			m := l.getMember(int(author))
@@ -150,14 +151,10 @@ func (l *modelLedger) refillBatches(batchCount int) {
 
 // getAdmission returns the limits of honest members, which are zero outside the attempt window.
 func (l *modelLedger) getAdmission() ledger.Admission {
-	windowEnd := protocol.GetAttemptWindowEnd(l.parameters.RoundDuration, l.tip.Round)
-	if l.tip.StrideShift > 0 {
-		windowEnd = protocol.GetLongAttemptWindowEnd(l.parameters.RoundDuration, l.tip.Round)
-	}
-	if l.deviation.isStale || l.round > windowEnd {
+	if l.deviation.isStale || l.round > protocol.GetAttemptWindowEnd(l.parameters.RoundDuration, l.tip.Round, l.tip.NamedRounds) {
 		return ledger.Admission{}
 	}
-	return l.limits.GetAdmission()
+	return l.admission
 }
 
 // sendAttempts returns the accepted attempts of the active members.
@@ -186,10 +183,11 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 		peeled = l.getTable(tableShape{l.countAttempts(realCount), d.garbageCount, sampleIndex, d.jamKind, d.corruption})
 	}
 	l.tip = ledger.Header{
-		Height: l.tip.Height + 1, Round: l.round, Table: peeled.state, StrideShift: d.strideShift, EntryCount: uint32(peeled.entryCount),
+		Height: l.tip.Height + 1, Round: l.round, Table: peeled.state, EntryCount: uint32(peeled.entryCount),
 		ParticipantCount: uint32(l.rosterSize * int(100-d.excludedPercent) / 100),
 	}
-	l.tip.SetRate(l.schedule.ComputeRate(l.parameters, l.round, peeled.state, admission.LoadNormal))
+	l.tip.SetRate(l.schedule.ComputeRate(l.parameters, l.round, peeled.state))
+	l.schedule.NameRounds(&l.tip, l.parameters.RoundDuration, admission.Request{Gap: d.gap, LeadRounds: 2})
 	l.schedule, l.previous = l.schedule.Append(&l.tip), *d
 	l.idleRules[false].ObserveBlock(&l.tip, d.getParticipation(false), &l.parameters)
 	l.idleRules[true].ObserveBlock(&l.tip, d.getParticipation(d.excludedPercent > 0), &l.parameters)

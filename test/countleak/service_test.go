@@ -59,7 +59,7 @@ func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
 		if !isUsed {
 			continue
 		}
-		allowance := l.limits.GetAdmission().Allowance
+		allowance := l.admission.Allowance
 		l.deviation.garbageCount, l.deviation.jamKind = selectIf(hasFault && allowance >= w.minJamAllowance, w.jammerCount*int(allowance)), w.jamKind
 		entryCount, decoyCount := l.sendAttempts()
 		r.attemptCount += entryCount
@@ -206,25 +206,25 @@ func checkPauseAtPeakDrains(t *testing.T, p *primitives) {
 	}
 }
 
-func TestServiceUnderStride(t *testing.T) {
-	runOnBothTables(t, checkServiceUnderStride)
+func TestServiceUnderAGap(t *testing.T) {
+	runOnBothTables(t, checkServiceUnderAGap)
 }
 
-func checkServiceUnderStride(t *testing.T, p *primitives) {
+func checkServiceUnderAGap(t *testing.T, p *primitives) {
 	for _, l := range []load{{name: "peak", rate: peakRate}, {"peak with batches", peakRate, 3}} {
 		t.Run(l.name, func(t *testing.T) {
-			w := workload{load: l, fault: deviation{strideShift: 1}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
+			w := workload{load: l, fault: deviation{gap: 2}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
 			results, end := w.runSeeds(p), w.getFaultEnd()
 			results.reportMetric(t, "overflow count", (*serviceResult).getOverflowCount)
 			results.reportMetric(t, "consecutive overflows", func(r *serviceResult) int { return r.maxConsecutiveOverflows })
 			results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(attackRound, end) })
-			results.reportMetric(t, "p99 of the backlog", func(r *serviceResult) int {
+			_, backlog := results.reportMetric(t, "p99 of the backlog", func(r *serviceResult) int {
 				return r.computeP99(firstModerateAuthor, attackRound, attackRound+6)
 			})
 			_, during := results.reportMetric(t, "p99 latency", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, attackRound+10, end) })
-			_, after := results.reportMetric(t, "p99 latency from 30 s after the stride", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, end+30, end+90) })
-			if during > 6 || after > 1 {
-				t.Error("expected at most 6 s during the stride, and 1 s after it")
+			_, after := results.reportMetric(t, "p99 latency from 30 s after the gap", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, end+30, end+90) })
+			if max(backlog, during) > 6+int(w.voidRoundCount) || after > 1 {
+				t.Error("expected at most the outage and 6 s during the gap, and 1 s after it")
 			}
 		})
 	}
@@ -241,7 +241,7 @@ func TestReportAttemptCounts(t *testing.T) {
 			results := pause.runSeeds(p)
 			results.reportMetric(t, "seconds to drain", func(r *serviceResult) int { return r.computeDrainSeconds(pause.getFaultEnd()) })
 			results.reportMetric(t, "overflows after a pause", (*serviceResult).getOverflowCount)
-			runExperiments(t, p, []strategy{pauseAndCut, strideAndCut}, []load{peakLoad}, func(t *testing.T, e experiment) {
+			runExperiments(t, p, []strategy{pauseAndCut, gapAndCut}, []load{peakLoad}, func(t *testing.T, e experiment) {
 				reportCells(t, e, *trialCount/reportDivisor/2, []coalition{oneGroup, fourColluders})
 			})
 		})

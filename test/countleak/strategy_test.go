@@ -67,9 +67,9 @@ func selectIf[T any](condition bool, value T) (result T) {
 }
 
 var (
-	cut          = newCutStrategy("cut", cutRoundCount, func(uint64) deviation { return deviation{} })
-	pauseAndCut  = newCutStrategy("pause", cutRoundCount, func(elapsed uint64) deviation { return deviation{isPaused: elapsed < pauseRoundCount} })
-	strideAndCut = newCutStrategy("stride 2", cutRoundCount, func(uint64) deviation { return deviation{strideShift: 1} })
+	cut         = newCutStrategy("cut", cutRoundCount, func(uint64) deviation { return deviation{} })
+	pauseAndCut = newCutStrategy("pause", cutRoundCount, func(elapsed uint64) deviation { return deviation{isPaused: elapsed < pauseRoundCount} })
+	gapAndCut   = newCutStrategy("gap 2", cutRoundCount, func(uint64) deviation { return deviation{gap: 2} })
 
 	// singleStrategies have targets.
 	singleStrategies = []strategy{
@@ -101,9 +101,9 @@ var (
 		newCutStrategy("pause and every fifth table cancelled", cutRoundCount, func(elapsed uint64) deviation {
 			return deviation{isPaused: elapsed < pauseRoundCount, isCancelled: elapsed%5 == 4, corruption: corruption{cellPercent: 20}}
 		}),
-		strideAndCut,
-		newCutStrategy("stride 2 and pause", cutRoundCount, func(elapsed uint64) deviation {
-			return deviation{strideShift: 1, isPaused: elapsed < pauseRoundCount}
+		gapAndCut,
+		newCutStrategy("gap 2 and pause", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{gap: 2, isPaused: elapsed < pauseRoundCount}
 		}),
 	}
 

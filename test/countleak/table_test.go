@@ -196,7 +196,7 @@ func TestReportCombinedStrategies(t *testing.T) {
 func TestReportFourColludersUnderHigherLoad(t *testing.T) {
 	skipUnlessLong(t)
 	longPause := newCutStrategy("long pause", cutRoundCount, func(elapsed uint64) deviation { return deviation{isPaused: elapsed < cutRoundCount*3/8} })
-	runExperiments(t, getPrimitives(fullRosterSize), []strategy{strideAndCut, longPause}, []load{peakLoad}, func(t *testing.T, e experiment) {
+	runExperiments(t, getPrimitives(fullRosterSize), []strategy{gapAndCut, longPause}, []load{peakLoad}, func(t *testing.T, e experiment) {
 		reportCells(t, e, *trialCount/2, []coalition{fourColluders})
 	})
 }

@@ -180,7 +180,7 @@ func (e *experiment) runSharedLedger(seed uint64, runs []variantRun) (diverged [
 func (v *variant) observeRound(l *modelLedger, context roundContext, knownCount, hiddenCount int) observation {
 	if v.isProbing {
 		// The threshold lies between the medians of hiddenCount with and without the target.
-		allowance, targetCount := int(l.limits.GetAdmission().Allowance), int(v.targetRate)<<l.limits.StrideShift
+		allowance, targetCount := int(l.admission.Allowance), int(v.targetRate)*int(min(2, l.round-l.schedule.FindPreviousRound(l.round)))
 		if v.targetRate == 0 {
 			targetCount = allowance
 		}

@@ -142,7 +142,7 @@ func (f freshReader) readFresh(r *request, from source, read func() (answer, err
 // waitForCheck returns once check succeeds. It fails with status 503 if the node is cut
 // off, or too slow to catch up.
 func (f freshReader) waitForCheck(r *request, check func() error) (err error) {
-	timeout := catchUpTimeout + 2*f.store.Tip().Configuration.Parameters.RoundDuration<<f.node.GetHealth().StrideShift
+	timeout := catchUpTimeout + time.Duration(2*f.node.GetHealth().Gap.GetMaxDistance())*f.store.Tip().Configuration.Parameters.RoundDuration
 	startTime := time.Now()
 	r.Suspend(func() {
 		for err = check(); err != nil && time.Since(startTime) < timeout && r.Context().Err() == nil && !f.isCutOff(); err = check() {

@@ -31,7 +31,7 @@ func (search recordSearch) checkAbsenceDecided() error {
 		return nil
 	}
 	health, tip := search.view.node.GetHealth(), search.view.store.Tip()
-	hasNoBlocks := health.IsPaused || health.Round > tip.Round+protocol.GetAttemptWindow(tip.Configuration.Parameters.RoundDuration)<<health.StrideShift
+	hasNoBlocks := health.IsPaused || health.Round > tip.Round+protocol.GetAttemptWindow(tip.Configuration.Parameters.RoundDuration)*health.Gap.GetMaxDistance()
 	if !health.IsDuplicate && (hasNoBlocks || health.Membership != mailbox.MembershipActive) {
 		return nil
 	}

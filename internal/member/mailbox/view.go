@@ -1,7 +1,9 @@
 package mailbox
 
 import (
+	"cmp"
 	"errors"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
@@ -34,6 +36,8 @@ type View struct {
 	// HeaderRound is the round of the latest certified header. If that is above Tip, all rounds
 	// since Tip have had a decoded table, and their blocks have not arrived yet.
 	HeaderRound uint64
+	// NamedRounds is that of the latest certified header.
+	NamedRounds uint32
 	// Summaries holds consecutive heights that end at Tip. The heights between the
 	// store's tip and GetFirstHeight are a gap: certified, and not yet readable. The store
 	// fills a gap in ascending order. A gap can appear between any two views.
@@ -45,6 +49,8 @@ type View struct {
 	Epoch uint64
 	// NextRound is the round of the next Take; 0 means that nothing is sent.
 	NextRound uint64
+	// ArrivalRound is the round after the latest one whose take has passed, used or not.
+	ArrivalRound uint64
 	// Admission applies to NextRound.
 	Admission ledger.Admission
 	// BarrierRound bounds the rounds in which a previous process of this member
@@ -86,10 +92,15 @@ func (v *View) AllowsAttempts() bool {
 
 // IsInAttemptWindow reports whether the latest header is recent enough for an attempt in round.
 // The next process derives its barrier from this limit.
-func (v *View) IsInAttemptWindow(round uint64) bool {
-	roundDuration := v.Tip.Configuration.Parameters.RoundDuration
-	if tip := v.FindSummary(v.Tip.Height); tip != nil && tip.Header.StrideShift > 0 && round <= protocol.GetLongAttemptWindowEnd(roundDuration, v.Tip.Round) {
-		return true
-	}
-	return round <= protocol.GetAttemptWindowEnd(roundDuration, max(v.Tip.Round, v.HeaderRound))
+func (v *View) IsInAttemptWindow(round uint64) bool { return round <= v.GetWindowEnd() }
+
+// GetWindowEnd returns the last round that the latest header names. No earlier header names a later one.
+func (v *View) GetWindowEnd() uint64 {
+	return protocol.GetAttemptWindowEnd(v.Tip.Configuration.Parameters.RoundDuration, max(v.Tip.Round, v.HeaderRound), v.NamedRounds)
+}
+
+// GetArrivalRound returns the first round that could carry an entry submitted at now if every round
+// were used. The view stands still while the member is cut off.
+func (v *View) GetArrivalRound(now time.Time) uint64 {
+	return max(cmp.Or(min(v.ArrivalRound, v.NextRound), v.NextRound), v.Tip.Round+1, v.Tip.Configuration.RoundAt(now))
 }

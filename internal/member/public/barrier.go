@@ -26,30 +26,28 @@ func (b *barrier) recordHeight(group uint8, height uint64) {
 	}
 }
 
-// updateRound sets or lowers round once tip has reached the confirmed height of every group.
-func (b *barrier) updateRound(tip ledger.Tip) {
+// updateRound sets or lowers round once the tip has reached the confirmed height of every group.
+func (b *barrier) updateRound(state *chainState) {
 	height := slices.Max(b.heights[:])
-	if slices.Contains(b.isConfirmed[:], false) || tip.Height < height {
+	if slices.Contains(b.isConfirmed[:], false) || state.tip.Height < height {
 		return
 	}
-	if round := computeBarrierRound(tip, height); b.round == 0 || round < b.round {
+	if round := computeBarrierRound(state, height); round != 0 && (b.round == 0 || round < b.round) {
 		b.round = round
 	}
 }
 
-// computeBarrierRound returns a positive upper bound of the attempt windows of the
-// blocks up to height, which is at most tip.Height.
-func computeBarrierRound(tip ledger.Tip, height uint64) uint64 {
+// computeBarrierRound returns an upper bound of the attempt windows of the blocks up to height, which
+// is at most that of the tip. It returns 0 if the member has no header from that height on.
+func computeBarrierRound(state *chainState, height uint64) uint64 {
 	if height == 0 {
 		// No process passes its barrier before the first block.
 		return 1
 	}
-	// Block rounds increase, so this is at least the round of the block at height.
-	blockRound := tip.Round - (tip.Height - height)
-	round := protocol.GetAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, blockRound)
-	if changeRound := tip.Configuration.StartRound - 1; changeRound > 0 {
-		// Before changeRound, a shorter round duration may have given a longer window.
-		round = max(round, min(blockRound, changeRound)+protocol.GetAttemptWindow(ledger.MinRoundDuration))
+	// The last named round never decreases along the chain.
+	round, namedRounds := state.headers.findNamedRounds(height)
+	if round == 0 {
+		return 0
 	}
-	return round
+	return protocol.GetAttemptWindowEnd(state.tip.Configuration.Parameters.RoundDuration, round, namedRounds)
 }

@@ -2,37 +2,34 @@ package public
 
 import (
 	"testing"
-	"time"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
 func TestBarrierRoundCoversEveryEarlierWindow(t *testing.T) {
-	for _, test := range []struct {
-		name                              string
-		roundDuration                     time.Duration
-		startRound, height, expectedRound uint64
-	}{
-		{"empty chain", time.Second, 1, 0, 1},
-		{"at the tip", time.Second, 1, 50, 103},
-		{"below the tip", time.Second, 1, 48, 101},
-		{"above the tip", time.Second, 1, 51, 0},
-		{"short rounds", 250 * time.Millisecond, 1, 50, 108},
-		{"recent change of the duration", time.Second, 96, 50, 115},
-		{"old change of the duration", time.Second, 60, 50, 103},
+	headers := []ledger.Header{
+		{Height: 47, Round: 90, IsVersion2: true}, {Height: 48, Round: 108, NamedRounds: 0b111},
+		{Height: 49, Round: 109, NamedRounds: 0b100011}, {Height: 50, Round: 110, NamedRounds: 0b1010001},
+	}
+	state := &chainState{tip: ledger.Tip{Height: 50, Round: 110, Configuration: &ledger.Configuration{Parameters: ledger.DefaultParameters()}}}
+	for index := range headers {
+		state.headers = state.headers.appendHeader(&headers[index])
+	}
+	for name, test := range map[string]struct{ height, expectedRound uint64 }{
+		"empty chain": {0, 1}, "at the tip": {50, 117}, "below the tip": {49, 115}, "without a gap": {48, 111}, "above the tip": {51, 0},
+		"header of an earlier release": {47, 110}, "below the retained headers": {20, 110},
 	} {
-		configuration := &ledger.Configuration{StartRound: test.startRound, Parameters: ledger.Parameters{RoundDuration: test.roundDuration}}
-		tip := ledger.Tip{Height: 50, Round: 100, Configuration: configuration}
 		var b barrier
 		b.recordHeight(0, 0)
 		b.recordHeight(1, 1000)
 		b.recordHeight(1, test.height)
-		if b.updateRound(tip); b.round != 0 {
-			t.Errorf("%s: round is %d with two groups, expected 0", test.name, b.round)
+		if b.updateRound(state); b.round != 0 {
+			t.Errorf("%s: round is %d with two groups, expected 0", name, b.round)
 		}
 		b.recordHeight(2, 0)
-		if b.updateRound(tip); b.round != test.expectedRound {
-			t.Errorf("%s: round is %d, expected %d", test.name, b.round, test.expectedRound)
+		if b.updateRound(state); b.round != test.expectedRound {
+			t.Errorf("%s: round is %d, expected %d", name, b.round, test.expectedRound)
 		}
 	}
 }
@@ -43,7 +40,7 @@ func TestRolledBackServersDoNotLowerTheBarrier(t *testing.T) {
 	s.Ledger.Tip, s.PausedGroups = s.Ledger.Tips[0], allGroups
 	s.startNode(s.options.Keys[0])
 	s.runRounds(3)
-	if round := s.getView().BarrierRound; round != computeBarrierRound(tip, tip.Height) {
+	if round := s.getView().BarrierRound; round != tip.Round+protocol.GetAttemptWindow(tip.Configuration.Parameters.RoundDuration) {
 		t.Errorf("the barrier is round %d, expected the end of the attempt window of round %d", round, tip.Round)
 	}
 }

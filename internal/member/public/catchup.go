@@ -12,8 +12,8 @@ import (
 // catchUpInterval is the grid on which consecutive catch-up requests leave.
 const catchUpInterval = 25 * time.Millisecond
 
-// stripeTimeoutRounds is the longest wait, at any stride, for the stripe of an announced block.
-const stripeTimeoutRounds = 1 << ledger.MaxStrideShift
+// stripeTimeoutRounds is the time after which a source that has announced a block without its stripe is replaced.
+const stripeTimeoutRounds = 4
 
 // maxQueuedCount is the number of blocks by which a source that delivers may keep the member behind.
 const maxQueuedCount = 4
@@ -37,10 +37,12 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, roundDuration := l.host.Now(), l.pool.getRoundDuration()
+	// Workers spread the stripes as soon as they ask for a gap, which their reports show before any header.
+	interval := time.Duration(max(state.getInterval(), 1<<l.headers.getFallbackShift()))
 	timeout, isAnnounced := roundDuration*2/3, l.announcedHeight.Load() > state.tip.Height
 	if l.isContentDue(state.tip.Height + 1) {
 		// The stripe is queued at a busy link, which a second copy would only load further.
-		timeout = min(2*timeout<<state.strideShift, stripeTimeoutRounds*roundDuration)
+		timeout *= 2 * interval
 	}
 	waitTime := l.claim.time
 	if max(l.claim.height, l.announcedHeight.Load()) <= state.tip.Height+maxQueuedCount {
@@ -49,7 +51,7 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	}
 	if l.claim.height > state.tip.Height && now-waitTime > timeout {
 		// Another group serves the member only after its own, so one overdue content is no reason to change.
-		isLasting := now-time.Duration(l.receiver.blockTime.Load()) > stripeTimeoutRounds*roundDuration
+		isLasting := now-time.Duration(l.receiver.blockTime.Load()) > max(stripeTimeoutRounds, 2*interval)*roundDuration
 		if isAnnounced && isLasting || l.isOnlySourceBelow(l.claim.height) {
 			l.stripes.recordTimeout(now, roundDuration)
 		}

@@ -69,11 +69,12 @@ type verifiedBlock struct {
 type chainState struct {
 	tip ledger.Tip
 	// summaries is mailbox.View.Summaries.
-	summaries   []*ledger.Summary
-	headers     headerHistory
-	identity    *identity
-	strideShift uint8
-	tables      tableHistory
+	summaries []*ledger.Summary
+	headers   headerHistory
+	identity  *identity
+	// gap is the highest of the latest headers, whose named rounds may not have passed.
+	gap    ledger.Gap
+	tables tableHistory
 }
 
 func newChain(blocks *store.Store, monitor *witness.Monitor, options Options, onChange func()) *chain {
@@ -104,6 +105,9 @@ func (c *chain) getState() *chainState { return c.state.Load() }
 
 func (c *chain) getStoreHeight() uint64 { return c.storeTip.Load().Height }
 
+// getInterval returns the usual distance between used rounds, rounded up.
+func (s *chainState) getInterval() uint64 { return s.gap.GetMaxDistance() }
+
 // getEpoch returns mailbox.View.Epoch.
 func (s *chainState) getEpoch() uint64 { return s.tip.Configuration.StartRound }
 
@@ -111,7 +115,7 @@ func (s *chainState) getEpoch() uint64 { return s.tip.Configuration.StartRound }
 func (s *chainState) extend(tip ledger.Tip, header *ledger.Header) *chainState {
 	extended := *s
 	extended.tip, extended.headers = tip, s.headers.appendHeader(header)
-	extended.identity, extended.strideShift = s.identity.applyConfiguration(tip.Configuration), header.StrideShift
+	extended.identity, extended.gap = s.identity.applyConfiguration(tip.Configuration), extended.headers.schedule.GetRecentGap()
 	extended.tables.addTable(header.Table)
 	return &extended
 }

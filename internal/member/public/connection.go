@@ -53,8 +53,6 @@ type connection struct {
 	// isExcused defers the timeout of a single submission: another group's worker has reported on it
 	// without blaming this one.
 	isExcused bool
-	// backlogDeadline is 0 unless the latest report shows a backlog. Then it is when the next one is overdue.
-	backlogDeadline time.Duration
 
 	// Only the calls of node.Handler use the fields below, without the mutex.
 	// isAwaitingKeys is true from a stripe that precedes its announcement until the next summary frame.
@@ -162,7 +160,7 @@ func (c *connection) handleWelcome(body []byte) error {
 	if welcome.IsConfirmed {
 		c.isConfirmed, c.confirmedHeight = true, max(c.confirmedHeight, welcome.Height)
 		l.barrier.recordHeight(c.group, c.confirmedHeight)
-		l.barrier.updateRound(l.chain.getState().tip)
+		l.barrier.updateRound(l.chain.getState())
 		// This passes no read barrier, because rolled-back servers send it before they have heard any witness.
 		c.addBound(heightBound{height: c.confirmedHeight, time: c.dialTime})
 		return nil
@@ -171,7 +169,6 @@ func (c *connection) handleWelcome(body []byte) error {
 		l.fetcher.ResetBackoff()
 	}
 	c.workerHeight = welcome.Height
-	l.stall.recordHeight(c.group, welcome.Height)
 	c.isWelcomed, c.answerTime, c.worker.failureCount = true, l.host.Now(), 0
 	l.timing.recordWelcome(l.clock, c.group, clock.NewBounds(welcome.SendTime, l.host.Now()).Narrow(welcome.SendTime, c.waitTime))
 	return nil
@@ -204,13 +201,12 @@ func (c *connection) applyReport(report protocol.Report) error {
 		return fmt.Errorf("the outcome of round %d is %d, expected at most %d", report.Round, report.Outcome, protocol.OutcomeAccepted)
 	}
 	l.latePartsDurations[c.group] = report.LatePartsDuration
-	l.stall.recordHeight(c.group, report.Height)
+	l.headers.recordFallback(c.group, report.FallbackShift)
 	l.history.recordArrival(c, report)
 	isAnswer := report.Round != 0 || report.SubmissionRound == c.sentRound
 	if c.recordReport(isAnswer, l.host.Now()); isAnswer {
 		c.answerTime = l.host.Now()
 	}
-	c.recordUnreadParts(report)
 	if l.history.isActive(c) || report.PausedGroups == 0 {
 		l.pool.recordEjections(c.worker, &report, l.host.Now())
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -35,7 +36,7 @@ func (d *duplicateDetector) hasReport() bool { return d.roundGroups|d.previousGr
 func (d *duplicateDetector) recordReport(group uint8, state *chainState) {
 	d.roundGroups |= 1 << group
 	if bits.OnesCount8(d.roundGroups|d.previousGroups) > ledger.GroupCount/2 {
-		d.remainingRounds = (protocol.GetAttemptWindow(state.tip.Configuration.Parameters.RoundDuration) + standDownRounds) << state.strideShift
+		d.remainingRounds = (protocol.GetAttemptWindow(state.tip.Configuration.Parameters.RoundDuration) + standDownRounds) * state.getInterval()
 	}
 }
 
@@ -74,9 +75,9 @@ type shareRun struct {
 //
 // Another process needs an attempt window from its start to its first attempt. After a longer
 // freeze or partition, this one therefore ranks as a new process.
-func (r *shareRun) recordSubmission(configuration *ledger.Configuration, round uint64, isProbe bool, answeredRound uint64) time.Time {
+func (r *shareRun) recordSubmission(configuration *ledger.Configuration, schedule *admission.Schedule, round uint64, isProbe bool, answeredRound uint64) time.Time {
 	lastRound, maxGapRounds := max(answeredRound, configuration.RoundAt(r.startTime)), protocol.GetAttemptWindow(configuration.Parameters.RoundDuration)+1
-	if round > lastRound+maxGapRounds {
+	if schedule.FindEarlierRound(round, int(maxGapRounds)) > lastRound {
 		r.startTime = time.Time{}
 	}
 	if !isProbe && r.startTime.IsZero() {

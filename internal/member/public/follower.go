@@ -115,7 +115,7 @@ func (f *Follower) followChain(s *snapshot, encodedSummaries [][]byte) (_ *chain
 	if err := n.Store().SetExtent(s.extent, f.transitions); err != nil {
 		return nil, err
 	}
-	state, earlier := &chainState{tip: s.view.Tip, strideShift: s.strideShift}, n.Store().Tip().Configuration
+	state, earlier := &chainState{tip: s.view.Tip, gap: s.roundGap}, n.Store().Tip().Configuration
 	state.headers.latest[0].participantCount = s.participantCount
 	if previous.Tip.Height > n.Store().Tip().Height {
 		earlier = previous.Tip.Configuration

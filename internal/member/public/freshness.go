@@ -157,7 +157,7 @@ func (r *groupReports) getPausedGroups(lifetime time.Duration, now instant) (pau
 }
 
 func (s *chainState) getBoundLifetime() time.Duration {
-	return boundLifetimeRounds*s.tip.Configuration.Parameters.RoundDuration<<s.strideShift + boundLifetimeMargin
+	return time.Duration(boundLifetimeRounds*s.getInterval())*s.tip.Configuration.Parameters.RoundDuration + boundLifetimeMargin
 }
 
 // GetCurrentTip returns the verified tip. The error matches mailbox.ErrBehind unless the

@@ -24,33 +24,20 @@ type headerDigest struct {
 	height, round      uint64
 	previousHash, hash ledger.Hash
 	participantCount   int
+	namedRounds        uint32
 }
 
 func (h headerHistory) appendHeader(header *ledger.Header) headerHistory {
 	copy(h.latest[1:], h.latest[:])
-	h.latest[0], h.schedule = headerDigest{header.Height, header.Round, header.PreviousHash, header.Hash(), int(header.ParticipantCount)}, h.schedule.Append(header)
+	h.latest[0], h.schedule = headerDigest{header.Height, header.Round, header.PreviousHash, header.Hash(), int(header.ParticipantCount), admission.GetNamedRounds(header)}, h.schedule.Append(header)
 	return h
-}
-
-func (h *headerHistory) isRoundUsed(round uint64) bool {
-	limits, _ := h.schedule.GetLimits(round)
-	return limits.IsUsed(round)
-}
-
-// findUsedRound returns the first used round after round.
-func (h *headerHistory) findUsedRound(round uint64) uint64 {
-	next := round + 1
-	for !h.isRoundUsed(next) {
-		next++
-	}
-	return next
 }
 
 // getAdmission returns the limits for round. A member whose headers are too old to
 // know the allowance declares one write, which is always within it.
 func (h *headerHistory) getAdmission(round uint64, parameters ledger.Parameters) ledger.Admission {
-	inForce, isKnown := h.schedule.GetLimits(round)
-	limits := inForce.GetAdmission()
+	rate, isKnown := h.schedule.GetRate(round)
+	limits := ledger.NewAdmission(rate)
 	if !isKnown {
 		limits.Allowance = 1
 	}
@@ -77,6 +64,12 @@ func (h *headerHistory) checkParticipation(round uint64) (hasBlock, isNormal boo
 type headerFollower struct {
 	// ahead is of use only while it is above the chain's tip.
 	ahead atomic.Pointer[headerHistory]
+	// newest ends at the verified header with the highest round, whatever is missing before it. It only selects rounds.
+	newest atomic.Pointer[headerHistory]
+	// fallbackShifts[g] is from the latest report of group g.
+	fallbackShifts [ledger.GroupCount]atomic.Uint32
+	// lastUnverified[g] is nil, or the last header from group g.
+	lastUnverified [ledger.GroupCount]atomic.Pointer[ledger.Summary]
 
 	mutex sync.Mutex
 	// unverified[g] are the latest headers from group g.
@@ -84,6 +77,7 @@ type headerFollower struct {
 }
 
 func (f *headerFollower) addHeader(group uint8, block *ledger.Summary) {
+	f.lastUnverified[group].Store(block)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	queue := f.unverified[group]
@@ -129,11 +123,10 @@ func (f *headerFollower) advance(state *chainState) (hasAdvanced bool) {
 		index := slices.IndexFunc(candidates, func(next *ledger.Summary) bool {
 			header := &next.Header
 			isSuccessor := height == state.tip.Height || header.PreviousHash == headers.latest[0].hash
-			if !isSuccessor || header.Round != headers.findUsedRound(round) || header.Table != ledger.TableDecoded || header.HasChange() {
+			if !isSuccessor || header.Round != headers.schedule.FindNextRound(round) || header.Table != ledger.TableDecoded || header.HasChange() {
 				return false
 			}
-			_, err := state.tip.SkipTo(&ledger.Checkpoint{Header: *header, Certificate: next.Certificate})
-			return err == nil
+			return isCertified(state, next)
 		})
 		if index < 0 {
 			return hasAdvanced
@@ -143,7 +136,56 @@ func (f *headerFollower) advance(state *chainState) (hasAdvanced bool) {
 	}
 }
 
+func isCertified(state *chainState, block *ledger.Summary) bool {
+	_, err := state.tip.SkipTo(&ledger.Checkpoint{Header: block.Header, Certificate: block.Certificate})
+	return err == nil
+}
+
+// getNewestHeaders returns the history that selects the rounds in which the member submits.
+func (f *headerFollower) getNewestHeaders(state *chainState) *headerHistory {
+	headers := f.getHeaders(state)
+	if newest := f.newest.Load(); newest != nil && newest.latest[0].round > headers.latest[0].round && newest.latest[0].height > state.tip.Height {
+		return newest
+	}
+	return headers
+}
+
+// advanceNewest follows advance. A member that lacks a block would otherwise miss the next named rounds too.
+func (f *headerFollower) advanceNewest(state *chainState) {
+	for group := range f.lastUnverified {
+		next, headers := f.lastUnverified[group].Swap(nil), f.getNewestHeaders(state)
+		if next != nil && next.Header.Round > headers.latest[0].round && isCertified(state, next) {
+			f.newest.Store(new(headers.appendHeader(&next.Header)))
+		}
+	}
+}
+
+// recordFallback takes protocol.Report.FallbackShift from group.
+func (f *headerFollower) recordFallback(group, shift uint8) {
+	f.fallbackShifts[group].Store(uint32(shift))
+}
+
+// getFallbackShift returns the median request, so no group can make a member leave out rounds that the others use.
+func (f *headerFollower) getFallbackShift() uint8 {
+	var shifts [ledger.GroupCount]uint32
+	for group := range shifts {
+		shifts[group] = f.fallbackShifts[group].Load()
+	}
+	slices.Sort(shifts[:])
+	return min(uint8(shifts[ledger.GroupCount/2]), admission.MaxFallbackShift)
+}
+
 // getSchedule returns the used rounds as the member knows them. It takes no lock.
 func (l *links) getSchedule() *admission.Schedule {
-	return &l.headers.getHeaders(l.chain.getState()).schedule
+	return new(l.headers.getNewestHeaders(l.chain.getState()).schedule.WithFallback(l.headers.getFallbackShift()))
+}
+
+// findNamedRounds returns the round and the named rounds of the oldest retained header at height or above.
+func (h *headerHistory) findNamedRounds(height uint64) (round uint64, namedRounds uint32) {
+	for _, header := range h.latest {
+		if header.height >= height {
+			round, namedRounds = header.round, header.namedRounds
+		}
+	}
+	return round, namedRounds
 }

@@ -74,25 +74,25 @@ func TestAdvanceVerifiesOneHeaderPerGroupAndHeight(t *testing.T) {
 	f := newHeaderFixture()
 	block := f.chain.AppendBlock()
 	invalid := block.Summarize()
-	invalid.Header.StrideShift = 1
+	invalid.Header.NamedRounds = 1 << 20
 	f.addHeader(0, invalid)
 	f.addHeader(0, block.Summarize())
 	testutil.RequireEqual(t, "advance after an invalid header of the same group", f.advance(f.state), false)
 	f.addHeader(0, invalid)
 	f.receiveHeader(block)
 	testutil.RequireEqual(t, "header round with another group's header", f.getHeaderRound(), 2)
-	testutil.RequireEqual(t, "round 9 is used", f.getHeaders(f.state).isRoundUsed(9), true)
+	testutil.RequireEqual(t, "round 9 is used", f.getHeaders(f.state).schedule.IsUsed(9), true)
 }
 
 func TestHeadersOfAnAbandonedBranchAreDiscarded(t *testing.T) {
 	f := newHeaderFixture()
 	for range 3 {
-		f.receiveHeader(f.appendEditedBlock(func(h *ledger.Header) { h.StrideShift = 1 }))
+		f.receiveHeader(f.appendEditedBlock(func(h *ledger.Header) { h.NamedRounds = 1<<30 | 1 }))
 	}
 	f.chain = f.chain.NewChain()
 	f.chain.AppendBlock()
 	f.receiveBlock(f.appendEditedBlock(func(h *ledger.Header) { h.Round = 20 }))
-	testutil.RequireEqual(t, "round 21 is used", f.getHeaders(f.state).isRoundUsed(21), true)
+	testutil.RequireEqual(t, "round 21 is used", f.getHeaders(f.state).schedule.IsUsed(21), true)
 	f.receiveHeader(f.chain.AppendBlock())
 	testutil.RequireEqual(t, "header round", f.getHeaderRound(), 21)
 }

@@ -27,8 +27,8 @@ type Health struct {
 	IsPaused bool
 	// IsDuplicate is true while the node stands down for an older process with its key, or any group reports one.
 	IsDuplicate bool
-	// StrideShift is that of the latest header.
-	StrideShift uint8
+	// Gap is the distance between the present used rounds.
+	Gap ledger.Gap
 	// ParticipantCount is the anonymity set of the latest block, out of RosterSize.
 	ParticipantCount, RosterSize int
 	Groups                       [ledger.GroupCount]GroupHealth
@@ -76,7 +76,7 @@ func (n *Node) GetHealth() Health {
 	health := Health{
 		Name: state.identity.name, Membership: state.identity.membership,
 		Round: configuration.RoundAt(n.clock.Now()), ClockOffset: n.clock.GetWallOffset(), SendLead: n.sender.getLead(),
-		TipHeight: state.tip.Height, StrideShift: state.strideShift,
+		TipHeight: state.tip.Height, Gap: state.gap,
 		ParticipantCount: state.headers.latest[0].participantCount, RosterSize: configuration.CountActiveMembers(),
 		Groups: links.groups, Alarms: slices.Clone(links.alarms), IsDuplicate: links.isDuplicate || links.hasDuplicateReport,
 		IsPaused:       slices.ContainsFunc(links.groups[:], func(g GroupHealth) bool { return g.IsPaused }),

@@ -151,13 +151,14 @@ func TestPersistentFaultsInHeadersRaiseAlarms(t *testing.T) {
 		s := newFixture(t)
 		for tableCount := range alarmTableCount + 64 {
 			block := membertest.BuildBlock(s.Ledger.Tip, s.Ledger.Tip.Round+1, nil)
+			block.Header.Height += uint64(tableCount)
 			if tableCount < alarmTableCount {
-				block.Header.Table, block.Header.StrideShift = fault.state, 1
+				block.Header.Table, block.Header.Gap = fault.state, 1
 			}
 			s.chain.state.Store(s.chain.getState().extend(s.Ledger.Tip, &block.Header))
 			s.links.maintain(s.chain.getState())
 			testutil.RequireEqual(t, fault.kind, s.hasAlarm(fault.kind), tableCount >= alarmTableCount-1 && tableCount < 64)
-			testutil.RequireEqual(t, AlarmStride, s.hasAlarm(AlarmStride), tableCount < alarmTableCount)
+			testutil.RequireEqual(t, AlarmStride, s.hasAlarm(AlarmStride), tableCount >= 3 && tableCount < alarmTableCount)
 		}
 	}
 }

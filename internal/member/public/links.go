@@ -38,7 +38,6 @@ type links struct {
 	reports   groupReports
 	duplicate duplicateDetector
 	monitor   monitor
-	stall     stallDetector
 	// latePartsDurations[g] is from the latest report of group g.
 	latePartsDurations [ledger.GroupCount]time.Duration
 }
@@ -88,7 +87,7 @@ func (l *links) maintain(state *chainState) time.Duration {
 	defer l.mutex.Unlock()
 	l.pool.configure(state.identity)
 	correction := l.timing.correctClock(l.clock, l.pool.getRoundDuration())
-	l.barrier.updateRound(l.chain.getState().tip)
+	l.barrier.updateRound(l.chain.getState())
 	l.judgeMisses(state)
 	l.pool.replaceConnections(l.host.Now(), l.dialWorker)
 	l.checkHealth(state)

@@ -137,7 +137,7 @@ func (m *monitor) checkConnections(pool *workerPool, fetchFailure string, now ti
 
 func (m *monitor) checkProgress(state *chainState, groupsWithoutQuorum uint8) {
 	m.stalledRounds, m.stalledHeight = countConsecutive(m.stalledRounds, state.tip.Height == m.stalledHeight), state.tip.Height
-	overdueCount := m.stalledRounds >> state.strideShift
+	overdueCount := m.stalledRounds / int(state.getInterval())
 	m.pausedGroups, m.pausedRounds = 0, min(m.pausedRounds, m.stalledRounds)
 	if overdueCount >= alarmRounds && groupsWithoutQuorum != 0 {
 		m.pausedGroups, m.pausedRounds = groupsWithoutQuorum, m.stalledRounds
@@ -148,7 +148,7 @@ func (m *monitor) checkProgress(state *chainState, groupsWithoutQuorum uint8) {
 	m.stallHistory = m.stallHistory<<1 | uint16(min(overdueCount, 1))
 	switch stallCount := bits.OnesCount16(m.stallHistory); {
 	case m.disconnectedRounds > alarmRounds:
-	case (m.stalledRounds-m.pausedRounds)>>state.strideShift > maxStalledRounds:
+	case (m.stalledRounds-m.pausedRounds)/int(state.getInterval()) > maxStalledRounds:
 		m.recordCondition(AlarmNoBlocks, "no block has arrived for %d rounds", m.stalledRounds)
 	case stallCount >= alarmStallCount:
 		m.recordCondition(AlarmNoBlocks, "no block has arrived in %d of the last 16 rounds", stallCount)
@@ -173,8 +173,8 @@ func (m *monitor) checkDuplicate(configuration *ledger.Configuration, detector *
 }
 
 func (m *monitor) checkBarrier(state *chainState, startup *barrier, currentRound uint64) {
-	m.unconfirmedRounds = countConsecutive(m.unconfirmedRounds, startup.round == 0 && state.tip.Round+alarmRounds<<state.strideShift >= currentRound)
-	if m.unconfirmedRounds > alarmRounds<<state.strideShift {
+	m.unconfirmedRounds = countConsecutive(m.unconfirmedRounds, startup.round == 0 && state.tip.Round+alarmRounds*state.getInterval() >= currentRound)
+	if m.unconfirmedRounds > alarmRounds*int(state.getInterval()) {
 		m.recordEvent(AlarmExcluded, "this node may not write until every group confirms a height of at most %d: the confirmed heights are %v, with 0 for none",
 			state.tip.Height, startup.heights)
 	}
@@ -186,8 +186,8 @@ func (m *monitor) checkTables(state *chainState) {
 			m.recordCondition(fault.kind, "%d of the last 64 tables %s", tableCount, fault.text)
 		}
 	}
-	if state.strideShift > 0 {
-		m.recordCondition(AlarmStride, "the ledger uses only one round in %d, because rounds were void or late: records wait longer, and padding hides less", 1<<state.strideShift)
+	if schedule := &state.headers.schedule; schedule.IsGapLasting() {
+		m.recordCondition(AlarmStride, "the ledger uses only one round in %g, because rounds were late at two or more groups: records wait longer, and padding hides less", schedule.GetGap())
 	}
 }
 

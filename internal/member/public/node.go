@@ -132,8 +132,9 @@ func (n *Node) buildView(chain *chainState, links *linkState) mailbox.View {
 	}
 	headers := n.links.headers.getHeaders(chain)
 	return mailbox.View{
-		Tip: chain.tip, HeaderRound: headers.latest[0].round, Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
-		NextRound: nextRound, Admission: headers.getAdmission(nextRound, chain.tip.Configuration.Parameters),
+		Tip: chain.tip, HeaderRound: headers.latest[0].round, NamedRounds: headers.latest[0].namedRounds,
+		Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
+		NextRound: nextRound, ArrivalRound: n.sender.arrivalRound.Load(), Admission: headers.getAdmission(nextRound, chain.tip.Configuration.Parameters),
 		BarrierRound: links.barrierRound, IsDuplicate: links.isDuplicate, HasDuplicateReport: links.hasDuplicateReport,
 		IsDuplicateUnknown: links.isDuplicateUnknown, AcceptedRounds: links.acceptedRounds, AttendedRounds: links.attendedRounds,
 	}

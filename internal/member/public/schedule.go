@@ -28,6 +28,8 @@ type sender struct {
 	run               shareRun
 	// nextRound is the round that the writer should prepare, or 0.
 	nextRound atomic.Uint64
+	// arrivalRound is mailbox.View.ArrivalRound.
+	arrivalRound atomic.Uint64
 	// lastRound is the latest round with shares, and takenRound is the highest one taken from
 	// the mailbox, both in epoch.
 	lastRound, takenRound, epoch uint64
@@ -37,10 +39,10 @@ type sender struct {
 	checkedRound uint64
 	// earlyRound is the next used round, or 0 once its early parts are prepared.
 	earlyRound uint64
-	// skippedRounds are the latest used rounds that the member has left out during a stall.
-	skippedRounds [maxSkippedCount]uint64
 	// shares is nil between a submission and the preparation of the next one.
 	shares *roundShares
+	// deferredShares is nil, or for a later round that a header has preceded by another. Workers take an early part only once.
+	deferredShares *roundShares
 	// targetLead is what lead moves toward.
 	targetLead time.Duration
 	// lead is how long before a round its late parts start to leave, and earlyTime is the ledger time, in Unix
@@ -66,8 +68,8 @@ func (n *Node) Tick() (delay time.Duration, err error) {
 	if s.epoch != state.getEpoch() {
 		n.renumberRounds(state.getEpoch())
 	}
-	if s.sendTime == 0 && n.links.headers.advance(state) {
-		n.publishView()
+	if s.sendTime == 0 {
+		n.followHeaders(state)
 	}
 	configuration := state.tip.Configuration
 	wakeTime, err := n.advanceSubmission(state)
@@ -99,7 +101,6 @@ func (n *Node) Tick() (delay time.Duration, err error) {
 func (n *Node) renumberRounds(epoch uint64) {
 	n.sender.lastRound, n.sender.takenRound, n.sender.epoch = 0, 0, epoch
 	n.sender.earlyRound = 0
-	clear(n.sender.skippedRounds[:])
 	n.options.Mailbox.ReopenRounds()
 }
 

@@ -84,7 +84,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled boo
 	request, needsResend := l.stripes.selectStripes(&l.pool, sent.workers, path, now), l.stripes.hasLostStripes(now)
 	sendPart := func(c *connection, part []byte) {
 		header.Stripe, header.ResendHeight = request.getStripe(c), 0
-		if header.Stripe.Count > 0 && (r.followsSkippedRound || needsResend && header.Stripe != l.stripes.requested.getStripe(c)) {
+		if header.Stripe.Count > 0 && needsResend && header.Stripe != l.stripes.requested.getStripe(c) {
 			header.ResendHeight = l.chain.getState().tip.Height + 1
 		}
 		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, lead, now)
@@ -110,9 +110,6 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled boo
 		sendPart(c, nil)
 	}
 	l.stripes.requested, l.stripes.hasMissed = request, false
-	if !slices.Contains(sent.workers[:], nil) {
-		l.stall.submissionCount++
-	}
 	sent.UploadBytes = r.uploadBytes
 	l.history.addSubmission(sent)
 	l.publishState()

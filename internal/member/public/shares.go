@@ -24,8 +24,6 @@ type roundShares struct {
 	// earlyConnections[g] has been sent earlyParts[g].
 	earlyConnections [ledger.GroupCount]*connection
 	uploadBytes      int
-	// followsSkippedRound is true if the member left out the previous round, whose block no worker has sent it.
-	followsSkippedRound bool
 }
 
 func (r *roundShares) erase() {
@@ -43,13 +41,14 @@ func (n *Node) prepareShares(state *chainState, round uint64, isProbe bool) erro
 	if isProbe {
 		header.ConfigurationSequence = protocol.ProbeSequence
 	}
+	n.sender.selectShares(round)
 	previous, wallLead := n.sender.shares, now.wall-now.monotonic
 	if previous != nil && previous.header.Round == round && previous.header.ConfigurationSequence == header.ConfigurationSequence &&
 		(wallLead-previous.wallLead).Abs() < configuration.Parameters.RoundDuration/4 {
 		return nil
 	}
 	previous.erase()
-	header.Incarnation = protocol.NewIncarnation(n.sender.run.recordSubmission(configuration, round, isProbe, n.links.findAnsweredRound()), n.sender.incarnation)
+	header.Incarnation = protocol.NewIncarnation(n.sender.run.recordSubmission(configuration, n.links.getSchedule(), round, isProbe, n.links.findAnsweredRound()), n.sender.incarnation)
 	next, member := &roundShares{header: header, wallLead: wallLead}, state.identity.index
 	n.sender.shares = next
 	context := shares.Round{LedgerID: state.tip.LedgerID, Configuration: configuration, Number: round}
@@ -69,6 +68,17 @@ func (n *Node) prepareShares(state *chainState, round uint64, isProbe bool) erro
 	return nil
 }
 
+// selectShares makes s.shares those of round if they were deferred, and defers those of a later round.
+func (s *sender) selectShares(round uint64) {
+	if s.deferredShares != nil && s.deferredShares.header.Round == round || s.shares != nil && s.shares.header.Round > round {
+		s.shares, s.deferredShares = s.deferredShares, s.shares
+	}
+	if s.deferredShares != nil && s.deferredShares.header.Round <= round {
+		s.deferredShares.erase()
+		s.deferredShares = nil
+	}
+}
+
 func newZeroParts(size int) [ledger.GroupCount][]byte {
 	zeros := make([]byte, size)
 	return [ledger.GroupCount][]byte{zeros, zeros, zeros}
@@ -81,7 +91,6 @@ var ciphertextPool = sync.Pool{New: func() any { return new(mailbox.Ciphertexts)
 func (n *Node) finishShares(state *chainState) (err error) {
 	r, configuration := n.sender.shares, state.tip.Configuration
 	r.header.Height = state.tip.Height
-	r.followsSkippedRound = n.sender.isSkipped(r.header.Round - 1)
 	if r.prepared == nil {
 		r.lateParts = newZeroParts(shares.GetLateSize(configuration.Parameters))
 		return nil
@@ -91,7 +100,8 @@ func (n *Node) finishShares(state *chainState) (err error) {
 	defer clear(ciphertexts[:])
 	// A round beyond the attempt window has no attempts. Take would close all earlier
 	// rounds, to which ledger time can return.
-	if (&mailbox.View{Tip: state.tip, Summaries: state.summaries, HeaderRound: n.links.headers.getHeaders(state).latest[0].round}).IsInAttemptWindow(r.header.Round) {
+	latest := n.links.headers.getHeaders(state).latest[0]
+	if (&mailbox.View{Tip: state.tip, HeaderRound: latest.round, NamedRounds: latest.namedRounds}).IsInAttemptWindow(r.header.Round) {
 		count = n.options.Mailbox.Take(r.header.Round, configuration.Hash(), r.prepared.GetAllowance(), ciphertexts)
 		n.sender.takenRound = r.header.Round
 	}

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/protocol/catchup"
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
 )
 
 // SharedState is the memory in which a Publisher shows a Node to a Follower. It holds no pointers,
@@ -28,7 +29,7 @@ type snapshot struct {
 	view             mailbox.View
 	extent           store.Extent
 	links            linkState
-	strideShift      uint8
+	roundGap         ledger.Gap
 	participantCount int
 	fork             *witness.Fork
 	gap              catchup.Gap
@@ -41,7 +42,7 @@ type snapshot struct {
 func (s *snapshot) listFields() []any {
 	l := &s.links
 	fields := []any{
-		&s.view, &s.extent, &s.strideShift, &s.participantCount, &s.fork, &s.gap, &s.divergentHeight, &s.clockOffset, &s.times,
+		&s.view, &s.extent, &s.roundGap, &s.participantCount, &s.fork, &s.gap, &s.divergentHeight, &s.clockOffset, &s.times,
 		&l.barrierRound, &l.attendedRounds, &l.acceptedRounds, &l.groups, &l.alarms, &l.isDuplicate, &l.hasDuplicateReport, &l.isDuplicateUnknown, &l.latePartsDuration,
 		&l.traffic.sentRoundCount, &l.traffic.uploadBytes, &l.traffic.downloadBytes, &l.traffic.earlier, &l.traffic.latest,
 	}
@@ -90,7 +91,7 @@ func (p *Publisher) PublishSnapshot() (size int, err error) {
 		s.times = append(s.times, shared.Load())
 	}
 	slices.Reverse(s.times)
-	s.strideShift, s.participantCount = state.strideShift, state.headers.latest[0].participantCount
+	s.roundGap, s.participantCount = state.gap, state.headers.latest[0].participantCount
 	s.view, s.fork = n.buildView(state, &s.links), c.witness.GetFork()
 	s.view.Tip.Configuration, s.view.Summaries = nil, nil
 	for ; p.transitionCount < len(transitions); p.transitionCount++ {

@@ -12,12 +12,12 @@ type sendOffsets struct{ earlyLead, lateLead time.Duration }
 // computeSendOffsets staggers the members, each at the fixed position that its public seed gives.
 // Parts that arrive faster than a worker's link carries them are lost, and TCP repeats them only
 // after 200 ms. All early parts precede all late parts, and on a fast link they also follow the
-// previous round's block. stride is the distance from the previous used round, which had previousLead.
-func computeSendOffsets(parameters ledger.Parameters, stride uint64, path pathEstimate, previousLead, latePartsDuration time.Duration, seed uint64) sendOffsets {
+// previous round's block. distance is the distance from the previous used round, which had previousLead.
+func computeSendOffsets(parameters ledger.Parameters, distance uint64, path pathEstimate, previousLead, latePartsDuration time.Duration, seed uint64) sendOffsets {
 	const positionCount, earlyToLateRatio = 1000, 4
 	duration, position := parameters.RoundDuration, time.Duration(seed>>32%positionCount)
-	interval := time.Duration(stride) * duration
-	if stride > 1 && !path.isLong {
+	interval := time.Duration(distance) * duration
+	if distance > 1 && !path.isLong {
 		// The workers may have half of the capacity that they need, whatever they have declared.
 		latePartsDuration = interval
 	}

@@ -16,7 +16,6 @@ func (n *Node) advanceSubmission(state *chainState) (wakeTime time.Duration, err
 	s, host, configuration := n.sender, n.options.Host, state.tip.Configuration
 	now, prepareLead := n.clock.Now(), getPrepareLead(configuration)
 	s.hasSubmitted = false
-	n.restoreSkippedRound(state)
 	switch round := configuration.RoundAt(now.Add(s.getLead() + prepareLead)); {
 	case s.sendTime != 0:
 	case round != s.checkedRound:
@@ -67,13 +66,13 @@ func (n *Node) sendParts(state *chainState) {
 	n.links.sendLateParts(s.shares, s.getLead(), wasStalled)
 	s.shares.erase()
 	s.shares, s.hasSubmitted = nil, true
-	n.announceRoundAfter(state, s.checkedRound)
+	n.announceRoundAfter(s.checkedRound)
 }
 
-// announceRoundAfter names the next round even if the member plans to skip it. That round can be
-// restored at its last instant, and a share that the writer could not fill is known to be empty.
-func (n *Node) announceRoundAfter(state *chainState, round uint64) {
-	n.announceRound(n.links.getSchedule().FindNextRound(round))
+// announceRoundAfter tells the writer to prepare the first used round after round.
+func (n *Node) announceRoundAfter(round uint64) {
+	n.sender.arrivalRound.Store(round + 1)
+	n.announceRound(n.findNextRound(round))
 }
 
 // announceRound tells the writer which round to prepare.
@@ -82,27 +81,35 @@ func (n *Node) announceRound(round uint64) {
 	n.publishView()
 }
 
-func (n *Node) isRoundUsed(state *chainState, round uint64) bool {
-	return n.links.headers.getHeaders(state).isRoundUsed(round) && !n.sender.isSkipped(round)
+func (n *Node) findNextRound(round uint64) uint64 { return n.links.getSchedule().FindNextRound(round) }
+
+func (n *Node) isRoundUsed(round uint64) bool { return n.links.getSchedule().IsUsed(round) }
+
+// followHeaders verifies new headers, and changes the next round if they or the reports demand it. It
+// chooses no round that is about to be taken: a share that the writer could not fill is known to be empty.
+func (n *Node) followHeaders(state *chainState) {
+	s, configuration, hasAdvanced := n.sender, state.tip.Configuration, n.links.headers.advance(state)
+	n.links.headers.advanceNewest(state)
+	imminentRound := max(s.checkedRound, configuration.RoundAt(n.clock.Now().Add(s.getLead()+configuration.Parameters.RoundDuration/8)))
+	if next := s.nextRound.Load(); next > imminentRound && next != n.findNextRound(imminentRound) {
+		n.scheduleEarlyParts(state, imminentRound)
+		n.announceRound(n.findNextRound(imminentRound))
+	} else if hasAdvanced {
+		n.publishView()
+	}
 }
 
 // scheduleEarlyParts selects the instants of the parts of the first used round after round.
 func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
-	s, configuration, next := n.sender, state.tip.Configuration, round+1
-	for !n.isRoundUsed(state, next) {
-		next++
-	}
+	s, configuration, next := n.sender, state.tip.Configuration, n.findNextRound(round)
 	if s.shares != nil && s.shares.header.Round == next {
 		return
 	}
-	if next%2 == 1 && n.links.getStall().isOverloaded {
-		// The early parts of the even round need the time of both.
-		s.skipRound(next)
-		next++
-	}
 	if s.earlyRound != next {
 		parameters := configuration.Parameters
-		offsets := computeSendOffsets(parameters, next-round, n.links.estimatePath(parameters), s.getLead(), n.links.state.Load().latePartsDuration, s.seed)
+		// A longer wait is for the queues to drain, or for a header that may change the round.
+		distance := min(next-round, max(2, state.getInterval(), 1<<n.links.headers.getFallbackShift()))
+		offsets := computeSendOffsets(parameters, distance, n.links.estimatePath(parameters), s.getLead(), n.links.state.Load().latePartsDuration, s.seed)
 		s.targetLead = offsets.lateLead
 		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())
 	}
@@ -112,17 +119,13 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 func (n *Node) prepareEarlyParts(state *chainState) error {
 	s, configuration, round := n.sender, state.tip.Configuration, n.sender.earlyRound
 	s.earlyRound = 0
-	// Away from the late parts, a limited step moves no round's preparation time across the present.
-	s.lead.Add(int64(clock.LimitCorrection(s.targetLead-s.getLead(), configuration.Parameters.RoundDuration/20)))
-	canSubmit, canSendShares := n.links.beginRound(state.identity)
-	if !canSubmit || !n.isRoundUsed(state, round) {
-		return nil
+	// A step must not move the latest round's preparation time into the future.
+	lead := s.getLead() + clock.LimitCorrection(s.targetLead-s.getLead(), configuration.Parameters.RoundDuration/20)
+	if configuration.RoundAt(n.clock.Now().Add(lead+getPrepareLead(configuration))) >= s.checkedRound {
+		s.lead.Store(int64(lead))
 	}
-	if n.links.shouldSkipRound(round, configuration.Parameters) {
-		s.skipRound(round)
-		if round%2 == 1 {
-			n.scheduleEarlyParts(state, round-1)
-		}
+	canSubmit, canSendShares := n.links.beginRound(state.identity)
+	if !canSubmit || !n.isRoundUsed(round) {
 		return nil
 	}
 	if err := n.prepareShares(state, round, !canSendShares || !s.canClaimRound(round)); err != nil {
@@ -146,15 +149,19 @@ func (l *links) beginRound(self *identity) (canSubmit, canSendShares bool) {
 func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error {
 	s, configuration := n.sender, state.tip.Configuration
 	canSubmit, canSendShares := n.links.beginRound(state.identity)
+	isPassedOver := s.arrivalRound.Load() <= round && round < s.nextRound.Load()
+	isUsed := !isPassedOver && n.isRoundUsed(round)
 	n.scheduleEarlyParts(state, round)
+	// An overloaded worker keeps the round open for the members whose early parts it has.
+	isAwaited := s.shares != nil && s.shares.header.Round == round
 	switch {
 	case !canSubmit:
 		n.announceRound(0)
 		return nil
-	case !n.isRoundUsed(state, round):
-		n.announceRoundAfter(state, round)
+	case !isUsed:
+		n.announceRoundAfter(round)
 		return nil
-	case round == 0 || now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline:
+	case round == 0 || !isAwaited && now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline:
 		return nil
 	}
 	if err := n.prepareShares(state, round, !canSendShares || !s.claimRound(round)); err != nil {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/testutil"
@@ -18,46 +19,41 @@ var parameters = ledger.Parameters{ProjectionCount: 2, CellCount: 256, WriteCoun
 type chain struct {
 	admission.Schedule
 	height uint64
-	load   admission.Load
 }
 
 func newChain(blockCount uint64) *chain {
-	c := &chain{Schedule: admission.NewSchedule(parameters), load: admission.LoadNormal}
+	c := &chain{Schedule: admission.NewSchedule(parameters)}
 	for round := range blockCount {
-		c.appendBlock(round+1, ledger.TableDecoded, 0)
+		c.appendBlock(round+1, ledger.TableDecoded, admission.Request{})
 	}
 	return c
 }
 
-func (c *chain) appendBlock(round uint64, state ledger.TableState, strideShift uint8) uint32 {
+// appendBlock certifies round with request, and returns its header.
+func (c *chain) appendBlock(round uint64, state ledger.TableState, request admission.Request) *ledger.Header {
 	c.height++
-	header := &ledger.Header{Height: c.height, Round: round, Table: state, StrideShift: strideShift, Rate: c.ComputeRate(parameters, round, state, c.load)}
+	header := &ledger.Header{Height: c.height, Round: round, Table: state, Rate: c.ComputeRate(parameters, round, state)}
+	c.NameRounds(header, time.Second, request)
 	c.Schedule = c.Append(header)
-	return header.Rate
-}
-
-func TestStoredCandidateKeepsItsRate(t *testing.T) {
-	c := newChain(8)
-	c.load = 0
-	testutil.RequireEqual(t, "rate after an overflow", c.appendBlock(9, ledger.TableOverflowed, 0), 4*one)
+	return header
 }
 
 func TestRateAfterSpoiledTables(t *testing.T) {
 	for _, test := range []struct {
-		state       ledger.TableState
-		strideShift uint8
-		expected    []uint32
-		floor       uint32
+		state    ledger.TableState
+		gap      ledger.Gap
+		expected []uint32
+		floor    uint32
 	}{
 		{ledger.TableOverflowed, 0, []uint32{one, one, one, one / 2, one / 2, one / 2, one / 4}, one / 100},
-		{ledger.TableOverflowed, 2, []uint32{one / 2, one / 2, one / 2, one / 4}, one / 100},
+		{ledger.TableOverflowed, 2, []uint32{one, one, one, one / 2, one / 2, one / 2, one / 4}, one / 100},
 		{ledger.TableDamaged, 0, []uint32{one}, one},
 	} {
 		c, round := newChain(8), uint64(8)
 		appendBlocks := func(blockCount int, state ledger.TableState) (rates []uint32) {
 			for range blockCount {
-				round += 1 << test.strideShift
-				rates = append(rates, c.appendBlock(round, state, test.strideShift))
+				round = c.FindNextRound(round)
+				rates = append(rates, c.appendBlock(round, state, admission.Request{Gap: test.gap}).Rate)
 			}
 			return rates
 		}
@@ -71,24 +67,24 @@ func TestRateAfterSpoiledTables(t *testing.T) {
 
 func TestVoidRoundsAndShortTablesKeepTheRate(t *testing.T) {
 	for voidCount := range uint64(10) {
-		testutil.RequireEqual(t, fmt.Sprintf("rate after %d void rounds", voidCount), newChain(10).appendBlock(11+voidCount, ledger.TableShort, 0), 8*one)
+		testutil.RequireEqual(t, fmt.Sprintf("rate after %d void rounds", voidCount), newChain(10).appendBlock(11+voidCount, ledger.TableShort, admission.Request{}).Rate, 8*one)
 	}
 }
 
 // A member must agree with a worker that has later blocks.
 func TestKnownLimitsAreFinal(t *testing.T) {
-	random, schedule := rand.New(rand.NewPCG(1, 2)), admission.NewSchedule(parameters)
-	known, round, comparedCount := map[uint64]admission.Limits{}, uint64(0), 0
-	for height := range uint64(2000) {
-		round += 1 + random.Uint64N(4)
-		schedule = schedule.Append(&ledger.Header{Height: height + 1, Round: round, Rate: 1 + random.Uint32N(8*one), StrideShift: uint8(random.UintN(3))})
-		for later := round + 1; later < round+20; later++ {
-			limits, isKnown := schedule.GetLimits(later)
+	random, c := rand.New(rand.NewPCG(1, 2)), newChain(0)
+	known, round, comparedCount := map[uint64]uint32{}, uint64(0), 0
+	for range 2000 {
+		round = c.drawRound(random, round)
+		c.appendBlock(round, ledger.TableState(random.UintN(4)), drawRequest(random))
+		for later := round + 1; later < round+40; later++ {
+			rate, isKnown := c.GetRate(later)
 			if expected, isRepeated := known[later]; isKnown && isRepeated {
-				testutil.RequireEqual(t, fmt.Sprintf("limits of round %d at height %d", later, height+1), limits, expected)
+				testutil.RequireEqual(t, fmt.Sprintf("rate of round %d at height %d", later, c.height), rate, expected)
 				comparedCount++
 			} else if isKnown {
-				known[later] = limits
+				known[later] = rate
 			}
 		}
 	}

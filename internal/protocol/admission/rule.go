@@ -45,21 +45,16 @@ func GetEntryLimit(p ledger.Parameters, decodedCount, undecodedCellCount int) in
 
 // ComputeRate returns the rate for the header that follows s, whose round had a table in
 // state. It uses only integers, so every architecture computes the same header.
-func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.TableState, load Load) uint32 {
-	inForce, _ := s.GetLimits(round)
-	rate := s.initial.Rate
+func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.TableState) uint32 {
+	rateInForce, _ := s.GetRate(round)
+	rate := s.initialRate
 	if s.count > 0 {
-		rate = s.decisions[0].Rate
+		rate = s.decisions[0].rate
 	}
 	switch {
-	case state == ledger.TableOverflowed && inForce.StrideShift == ledger.MaxStrideShift:
-		rate = min(rate, min(inForce.Rate, ledger.RateOne)/2) // one write each does not fit at peak
-	case state == ledger.TableOverflowed && load < LoadNormal:
-		// Replicas may have signed the header of a stored candidate under this earlier rule.
-		rate = min(rate, max(ledger.RateOne, rate/2), inForce.Rate/2)
 	case state == ledger.TableOverflowed:
 		// Below one write, which few members exceed, a decrease waits for the effect of the previous one.
-		rate = min(rate, ledger.RateOne, inForce.Rate/2)
+		rate = min(rate, ledger.RateOne, rateInForce/2)
 	case state == ledger.TableDamaged:
 		rate = min(rate, ledger.RateOne)
 	case state != ledger.TableAbsent:

@@ -41,7 +41,7 @@ func ForecastUse(load protocol.ServerLoad, base, next *ledger.Configuration, id 
 	if HasMembers(next, id) {
 		need = GetNeedAfterLoss(next, id.Group)
 	}
-	measuredNeed := GetNeed(base, math.Ldexp(float64(load.MemberCount), -int(load.StrideShift))).CoreCount
+	measuredNeed := GetNeed(base, float64(load.MemberCount)/load.Gap.GetRounds()).CoreCount
 	busyCount := float64(load.BusyMillicores) / 1000
 	if measuredNeed >= minScalableCoreCount {
 		busyCount *= need.CoreCount / measuredNeed

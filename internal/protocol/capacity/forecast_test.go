@@ -14,18 +14,18 @@ import (
 func TestForecastScalesOnlyTheWorkForMembers(t *testing.T) {
 	for name, test := range map[string]struct {
 		rosterSize, memberCount                       uint32
-		strideShift                                   uint8
+		gap                                           ledger.Gap
 		expectedLinkPercent, expectedProcessorPercent float64
 	}{
 		"three servers":         {6000, 2000, 0, 142, 60},
 		"a server already lost": {6000, 3000, 0, 142, 40},
-		"every second round":    {6000, 2000, 1, 142, 120},
+		"every second round":    {6000, 2000, 2, 142, 120},
 		"few members":           {12, 4, 0, 6, 40},
 	} {
 		c := ledgertest.New(ledgertest.Options{}).Genesis.Configuration.Clone()
 		c.Parameters, c.Members = ledger.DefaultParameters(), make([]ledger.Member, test.rosterSize)
 		load := protocol.ServerLoad{
-			ResourceUse: protocol.ResourceUse{CoreCount: 4, BusyMillicores: 1600}, LinkRate: 125e6, MemberCount: test.memberCount, StrideShift: test.strideShift,
+			ResourceUse: protocol.ResourceUse{CoreCount: 4, BusyMillicores: 1600}, LinkRate: 125e6, MemberCount: test.memberCount, Gap: test.gap,
 		}
 		use := ForecastUse(load, c, c, ledger.ServerID{})
 		testutil.RequireEqual(t, "link use with "+name, math.Round(100*use.Link), test.expectedLinkPercent)

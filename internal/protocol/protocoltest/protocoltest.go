@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/protocol/padding"
@@ -94,7 +95,7 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 	table := &protocol.WorkerTable{Round: Round, AcceptedHash: ledger.Hash{6}, Cells: []byte("cells")}
 	sum := &protocol.GroupSum{Round: Round, Transcript: ledger.Hash{7}, Salt: [32]byte{8}, Cells: table.Cells}
 	proposal, hash := SignProposal(chain.Fixture, codec.Marshal(&protocol.Candidate{
-		Round: Round, ParticipantCount: 4, Table: ledger.TableShort, Load: 1, WitnessedHeight: 2,
+		Round: Round, ParticipantCount: 4, Table: ledger.TableShort, Requests: [...]admission.Request{{Gap: 1, LeadRounds: 2}, {Gap: 3, LeadRounds: 4}, {}}, WitnessedHeight: 2,
 		Workers: [ledger.GroupCount][]uint8{{0}, {0, 1}, {0, 1, 2}}, Ciphertexts: [][]byte{[]byte("ciphertext")},
 	}))
 	proposal.Change = chain.Blocks[1].Change

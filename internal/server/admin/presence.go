@@ -32,7 +32,7 @@ func (e *endpoint) getPresence(*httpserver.Request) (int, any) {
 	}
 	presence, configuration := e.server.GetPresence()
 	now := e.options.Host.WallTime().Add(status.ClockOffset)
-	if presence.Round == 0 || presence.Round+1<<ledger.MaxStrideShift <= protocol.GetExpiredRound(configuration, now) {
+	if presence.Round == 0 || presence.Round+ledger.MaxGap.GetMaxDistance()/2 <= protocol.GetExpiredRound(configuration, now) {
 		return http.StatusServiceUnavailable, errors.New("this server has audited no recent round under the current configuration")
 	}
 	return http.StatusOK, Presence{

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
@@ -61,11 +59,22 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 			isComplete, lacksOnlyEjected = false, lacksOnlyEjected && a.IsEjected(worker)
 		}
 	}
-	parameters := a.Configuration.Parameters
+	if itemCount < a.Configuration.MinParticipants() {
+		return len(r.lists) > 0 && isComplete
+	}
+	parameters, now := a.Configuration.Parameters, a.Clock.Now()
+	if r.majorityTime.IsZero() {
+		r.majorityTime = now
+	}
 	// After a failover, each worker sends its list when it notices the change, which can be after the deadline.
-	now := a.Clock.Now()
-	waitDuration := min(now.Sub(a.Configuration.RoundStart(r.number))-parameters.SubmissionDeadline, now.Sub(r.firstListTime))
-	return len(r.lists) > 0 && isComplete || itemCount >= a.Configuration.MinParticipants() && (lacksOnlyEjected || waitDuration > parameters.RoundDuration/4)
+	deadline := a.Configuration.RoundStart(r.number).Add(parameters.SubmissionDeadline)
+	waitDuration := min(now.Sub(deadline), now.Sub(r.firstListTime))
+	timeout := parameters.RoundDuration / 4
+	if computeRequest(slices.Collect(maps.Values(r.lists))).Gap > 0 {
+		// Most workers are overloaded, so the others get a multiple of their delay.
+		timeout = max(timeout, r.majorityTime.Sub(deadline)*5/2)
+	}
+	return lacksOnlyEjected || waitDuration > timeout
 }
 
 // exchangeBundles sends the group's bundle to the elected aggregators, and ends the audit
@@ -79,10 +88,6 @@ func (a *Aggregator) exchangeBundles(r *round) {
 	if a.canKeepFirstCommittee(r) {
 		committee = r.firstCommittee
 	} else if !isMember {
-		return
-	}
-	r.isDropped = r.isDropped || r.bundles[a.Self] == nil && a.hasCongestedRound(committee)
-	if r.isDropped {
 		return
 	}
 	r.committee = committee
@@ -99,27 +104,9 @@ func (a *Aggregator) exchangeBundles(r *round) {
 	for group, index := range committee {
 		bundles[group] = r.bundles[ledger.ServerID{Group: uint8(group), Index: index}]
 	}
-	if slices.Contains(bundles[:], nil) {
-		return
-	}
-	// For the start-up barrier, an odd round whose header has no stride proves that none is in force.
-	r.isDropped = a.IsRoundUnused != nil && a.IsRoundUnused(r.number) && a.classifyLoad(bundles) != admission.LoadExcessive
-	if !r.isDropped {
+	if !slices.Contains(bundles[:], nil) {
 		a.sendVerdicts(r, bundles)
 	}
-}
-
-// hasCongestedRound reports whether committee still exchanges a round's tables over congested
-// links. With those of a second round in the same queues, both would expire.
-func (a *Aggregator) hasCongestedRound(committee protocol.Committee) bool {
-	for _, r := range a.rounds {
-		hasLostHolder := slices.ContainsFunc(r.holders, func(worker ledger.ServerID) bool { return !a.IsReady(worker) })
-		if r.audit != nil && r.failure == "" && !r.isEndorsed && r.committee == committee && !hasLostHolder {
-			// Without a delay just now, the round has more likely lost a message, and will not finish.
-			return a.WasCongested != nil && a.WasCongested(time.Second)
-		}
-	}
-	return false
 }
 
 // canKeepFirstCommittee reports whether the first committee of r can still end its audit. Its
@@ -150,6 +137,5 @@ func (a *Aggregator) sendVerdicts(r *round, bundles [ledger.GroupCount]*protocol
 	r.missingCounts = slices.Clone(r.holders)
 	a.Recorder.RecordStage(telemetry.StageAudit, a.Configuration, r.number)
 	a.checkExclusion(r)
-	r.load = a.classifyLoad(bundles)
 	a.recordPresence(r, bundles)
 }

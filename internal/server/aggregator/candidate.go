@@ -26,18 +26,29 @@ func (a *Aggregator) decodeAttempts(r *round, cells []byte) (ledger.TableState, 
 // sendEndorsement signs the candidate of r for all replicas.
 func (a *Aggregator) sendEndorsement(r *round, state ledger.TableState, ciphertexts [][]byte) {
 	candidate := &protocol.Candidate{
-		Round: r.number, ParticipantCount: uint32(r.audit.acceptedCount), Table: state, Load: r.load, Aggregators: r.committee, Ciphertexts: ciphertexts,
+		Round: r.number, ParticipantCount: uint32(r.audit.acceptedCount), Table: state, Aggregators: r.committee, Ciphertexts: ciphertexts,
 	}
 	for group, index := range r.committee {
-		for _, list := range r.bundles[ledger.ServerID{Group: uint8(group), Index: index}].Lists {
+		lists := r.bundles[ledger.ServerID{Group: uint8(group), Index: index}].Lists
+		for _, list := range lists {
 			candidate.Workers[group] = append(candidate.Workers[group], list.Worker)
 			candidate.WitnessedHeight = max(candidate.WitnessedHeight, list.WitnessedHeight)
 		}
+		candidate.Requests[group] = computeRequest(lists)
 	}
 	a.EndorseCandidate(candidate, a.Send)
 	r.isEndorsed = true
 	a.Recorder.RecordStage(telemetry.StageCombine, a.Configuration, r.number)
 	a.checkTableState(r.number, state, len(ciphertexts))
+}
+
+// computeRequest returns the request of a group with lists. One slow worker does not raise it.
+func computeRequest(lists []protocol.AuditList) admission.Request {
+	requests := make([]admission.Request, len(lists))
+	for index := range lists {
+		requests[index] = lists[index].Request
+	}
+	return admission.ComputeMedian(requests)
 }
 
 // orderCiphertexts returns the ciphertexts that have a valid proof, sorted by

@@ -33,8 +33,6 @@ func (a *Aggregator) checkStall(r *round) {
 func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, group uint8) {
 	r := a.rounds[number]
 	switch {
-	case r != nil && r.isDropped:
-		return telemetry.VoidCongested, telemetry.UnknownGroup
 	case r == nil || r.bundles[a.Self] == nil:
 		for group := range uint8(ledger.GroupCount) {
 			if _, isElected := a.GetAggregator(group, number); !isElected {
@@ -66,7 +64,7 @@ func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, 
 func (a *Aggregator) ListAwaitedServers(number uint64) []ledger.ServerID {
 	r := a.rounds[number]
 	switch {
-	case r == nil || r.isDropped || r.failure != "" || r.isEndorsed:
+	case r == nil || r.failure != "" || r.isEndorsed:
 		return nil
 	case r.bundles[a.Self] == nil:
 		return slices.DeleteFunc(a.Configuration.ListServers(a.Self.Group), func(worker ledger.ServerID) bool {

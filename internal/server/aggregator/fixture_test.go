@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/clock"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/protocol/submission/submissiontest"
@@ -60,6 +61,8 @@ type network struct {
 	errs          []error
 }
 
+func getEmptySchedule() *admission.Schedule { return new(admission.Schedule) }
+
 func newNetwork(t *testing.T, seed byte) *network {
 	fixture := ledgertest.New(ledgertest.Options{})
 	tip := fixture.Genesis.Tip()
@@ -83,7 +86,8 @@ func newNetwork(t *testing.T, seed byte) *network {
 		n.workers[id].Configure(identity, 0)
 		n.aggregators[id] = aggregator.New(aggregator.Options{
 			Identity: identity, Clock: n.clock, Random: n.random, Recorder: recorder, Send: send, GetAggregator: getAggregator,
-			IsReady: func(id ledger.ServerID) bool { return !n.isDown[id] }, IsEjected: func(ledger.ServerID) bool { return false },
+			GetSchedule: getEmptySchedule,
+			IsReady:     func(id ledger.ServerID) bool { return !n.isDown[id] }, IsEjected: func(ledger.ServerID) bool { return false },
 		})
 	}
 	return n

@@ -2,16 +2,17 @@ package aggregator
 
 import (
 	"maps"
-	"math/bits"
 	"slices"
 
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
 // maxBriefMissCount is the most consecutive rounds that a running member misses in a failover or a stall.
 const maxBriefMissCount = 4
+
+// maxTermBreakRounds is the most used rounds between two audits of one term as aggregator.
+const maxTermBreakRounds = 4 * maxBriefMissCount
 
 // Presence describes who took part in the latest round that a replica audited.
 type Presence struct {
@@ -33,35 +34,23 @@ type Presence struct {
 // GetPresence returns the latest Presence, which is immutable.
 func (a *Aggregator) GetPresence() Presence { return a.presence }
 
-// findNamingGroups has bit g set for each member that listMembers returns for a list of group g.
-func findNamingGroups(bundles [ledger.GroupCount]*protocol.AuditBundle, listMembers func(*protocol.AuditList) []uint32) map[uint32]uint8 {
-	namingGroups := map[uint32]uint8{}
+// findReachedGroups has bit g set for each pending member that a list of group g names.
+func findReachedGroups(bundles [ledger.GroupCount]*protocol.AuditBundle) map[uint32]uint8 {
+	reachedGroups := map[uint32]uint8{}
 	for group, bundle := range bundles {
-		for index := range bundle.Lists {
-			for _, member := range listMembers(&bundle.Lists[index]) {
-				namingGroups[member] |= 1 << group
+		for _, list := range bundle.Lists {
+			for _, member := range list.PendingMembers {
+				reachedGroups[member] |= 1 << group
 			}
 		}
 	}
-	return namingGroups
-}
-
-// classifyLoad counts the distinct active members that two groups find delayed, so that neither
-// one group nor a few members with many connections can cause a stride.
-func (a *Aggregator) classifyLoad(bundles [ledger.GroupCount]*protocol.AuditBundle) admission.Load {
-	members, delayedCount := a.Configuration.Members, 0
-	for member, groups := range findNamingGroups(bundles, func(list *protocol.AuditList) []uint32 { return list.DelayedMembers }) {
-		if bits.OnesCount8(groups) > 1 && int(member) < len(members) && members[member].IsActive() {
-			delayedCount++
-		}
-	}
-	return admission.ClassifyLoad(delayedCount, a.Configuration.CountActiveMembers())
+	return reachedGroups
 }
 
 func (a *Aggregator) recordPresence(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
-	reachedGroups := findNamingGroups(bundles, func(list *protocol.AuditList) []uint32 { return list.PendingMembers })
+	reachedGroups := findReachedGroups(bundles)
 	presence := Presence{Round: r.number, missCounts: map[uint32]int{}, pendingMissCounts: map[uint32]int{}, auditCount: 1}
-	if r.number <= a.presence.Round+maxBriefMissCount<<ledger.MaxStrideShift {
+	if a.GetSchedule().FindEarlierRound(r.number, maxTermBreakRounds) <= a.presence.Round {
 		presence.auditCount += a.presence.auditCount
 	}
 	for index := range uint32(len(a.Configuration.Members)) {

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -14,6 +15,7 @@ func TestPendingMemberStaysConnectedForFourMissedRounds(t *testing.T) {
 	var a Aggregator
 	a.Identity = &protocol.Identity{Configuration: ledgertest.New(ledgertest.Options{}).Genesis.Configuration}
 	a.Configuration.Members[1].Pending = true
+	a.GetSchedule = func() *admission.Schedule { return new(admission.Schedule) }
 	for _, test := range []struct {
 		round                            uint64
 		reachedGroupCount, expectedCount int

@@ -80,7 +80,7 @@ func (r *Replica) HandleEndorsement(sender ledger.ServerID, endorsement *protoco
 }
 
 func (r *Replica) dropIneligibleCandidates() {
-	oldestRound := max(r.tip.Round, protocol.GetExpiredRound(r.tip.Configuration, r.Clock.Now())) + 1
+	oldestRound := max(r.tip.Round, r.GetExpiredRound()) + 1
 	r.candidates.endorsements = slices.DeleteFunc(r.candidates.endorsements, func(e receivedEndorsement) bool { return e.Round < oldestRound })
 }
 

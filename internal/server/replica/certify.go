@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -103,13 +104,16 @@ func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.EntryKeys) {
 
 // setAdmission fills in the fields of header that limit the load of later rounds.
 func (r *Replica) setAdmission(header *ledger.Header, decided *decodedProposal) {
-	parameters := r.tip.Configuration.Parameters
-	if decided.version1 != nil {
+	parameters, schedule := r.tip.Configuration.Parameters, &r.history.schedule
+	switch {
+	case decided.version1 != nil:
 		header.IsVersion1, header.Admission = true, decided.version1.ComputeAdmission(parameters, r.history.headers)
-		return
+	case decided.version2 != nil:
+		decided.version2.CompleteHeader(header, r.Storage.genesis.Configuration.Parameters, parameters, r.history.headers)
+	default:
+		schedule.NameRounds(header, decided.nextConfiguration.Parameters.RoundDuration, admission.ComputeMedian(decided.candidate.Requests[:]))
+		header.SetRate(schedule.ComputeRate(parameters, header.Round, header.Table))
 	}
-	header.StrideShift = r.history.schedule.ComputeStrideShift(header.Round, decided.candidate.Load)
-	header.SetRate(r.history.schedule.ComputeRate(parameters, header.Round, header.Table, decided.candidate.Load))
 }
 
 // signBlock syncs the block to disk and then sends this replica's signature.

@@ -23,7 +23,7 @@ func newSampleState() durableState {
 	return durableState{Version: stateVersion, Consensus: consensus.State{Height: 1, View: 2, Decision: decision}, Block: block}
 }
 
-func TestStateVersion3(t *testing.T) {
+func TestStateVersion4(t *testing.T) {
 	disk, genesis, expected := memfs.New(1), protocoltest.NewChain().Genesis, newSampleState()
 	storage, err := OpenStorage(disk, genesis)
 	testutil.RequireSuccess(t, err)
@@ -43,9 +43,9 @@ func TestStateVersion3(t *testing.T) {
 }
 
 func TestLaterStateVersionIsRefused(t *testing.T) {
-	_, err := decodeState(codec.Marshal(map[int]any{0: 4, 9: "unknown field"}))
-	if err == nil || !strings.Contains(err.Error(), "format version 4") {
-		t.Errorf("error is %v, expected one that names format version 4", err)
+	_, err := decodeState(codec.Marshal(map[int]any{0: 5, 9: "unknown field"}))
+	if err == nil || !strings.Contains(err.Error(), "format version 5") {
+		t.Errorf("error is %v, expected one that names format version 5", err)
 	}
 }
 

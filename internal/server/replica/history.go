@@ -59,12 +59,3 @@ func (h *history) addBlock(block *ledger.Block) {
 	}
 	h.headers, h.blockIDs = append(h.headers, block.Header), append(h.blockIDs, ids)
 }
-
-// MayLeaveOutRound reports whether the certified stride leaves out round, or is not loaded yet and could.
-func (r *Replica) MayLeaveOutRound(round uint64) bool {
-	limits := admission.Limits{StrideShift: 1}
-	if r.history != nil {
-		limits, _ = r.history.schedule.GetLimits(round)
-	}
-	return !limits.IsUsed(round)
-}

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/replica/version1"
+	"meridian.example/meridian/internal/server/replica/version2"
 	"meridian.example/meridian/ledger"
 )
 
@@ -14,8 +15,9 @@ import (
 type decodedProposal struct {
 	protocol.Proposal
 	candidate protocol.Candidate
-	// version1 is nil unless the candidate was locked before an upgrade.
+	// version1 and version2 are nil unless the candidate was locked before an upgrade.
 	version1          *version1.Candidate
+	version2          *version2.Candidate
 	nextConfiguration *ledger.Configuration
 }
 
@@ -25,13 +27,8 @@ func decodeProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 	if err := codec.Unmarshal(data, &p.Proposal); err != nil {
 		return nil, err
 	}
-	if err := codec.Unmarshal(p.Candidate, &p.candidate); err != nil {
-		old := new(version1.Candidate)
-		if codec.Unmarshal(p.Candidate, old) != nil {
-			return nil, err
-		}
-		p.version1 = old
-		p.candidate = protocol.Candidate{Round: old.Round, ParticipantCount: old.ParticipantCount, Aggregators: old.Aggregators, Workers: old.Workers, Ciphertexts: old.Ciphertexts}
+	if err := p.decodeCandidate(); err != nil {
+		return nil, err
 	}
 	if p.Change == nil {
 		return p, nil
@@ -44,6 +41,26 @@ func decodeProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 	return p, nil
 }
 
+func (p *decodedProposal) decodeCandidate() error {
+	err := codec.Unmarshal(p.Candidate, &p.candidate)
+	if err == nil {
+		return nil
+	}
+	if old := new(version2.Candidate); codec.Unmarshal(p.Candidate, old) == nil {
+		p.version2, p.candidate = old, protocol.Candidate{
+			Round: old.Round, ParticipantCount: old.ParticipantCount, Aggregators: old.Aggregators, Workers: old.Workers, Ciphertexts: old.Ciphertexts,
+			WitnessedHeight: old.WitnessedHeight, Table: old.Table,
+		}
+		return nil
+	}
+	if old := new(version1.Candidate); codec.Unmarshal(p.Candidate, old) == nil {
+		p.version1 = old
+		p.candidate = protocol.Candidate{Round: old.Round, ParticipantCount: old.ParticipantCount, Aggregators: old.Aggregators, Workers: old.Workers, Ciphertexts: old.Ciphertexts}
+		return nil
+	}
+	return err
+}
+
 // verifyProposal checks that data may be newly proposed. The result depends on tip alone,
 // never on the clock.
 func verifyProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
@@ -53,8 +70,8 @@ func verifyProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 	}
 	candidate := &p.candidate
 	switch {
-	case p.version1 != nil:
-		return nil, errors.New("candidate has version 1, which is valid only with a lock")
+	case p.version1 != nil || p.version2 != nil:
+		return nil, errors.New("candidate has an earlier version, which is valid only with a lock")
 	case candidate.Round <= tip.Round:
 		return nil, fmt.Errorf("candidate has round %d, expected a round above %d", candidate.Round, tip.Round)
 	case candidate.WitnessedHeight > tip.Height:

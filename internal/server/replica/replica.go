@@ -39,6 +39,8 @@ type Options struct {
 	FindGroupKey func(publicKey envelope.PublicKey) *envelope.SecretKey
 	// IsReady reports whether a replica is expected to take part in ordering.
 	IsReady func(replica ledger.ServerID) bool
+	// GetExpiredRound returns the highest round whose candidates are no longer proposed.
+	GetExpiredRound func() uint64
 	// IsEjected, if not nil, reports whether a replica is too slow to propose.
 	IsEjected func(replica ledger.ServerID) bool
 	// GetEchoTime and IsCongested are the methods of liveness.Detector.

@@ -12,8 +12,8 @@ import (
 )
 
 // stateVersion is the format version of durableState. Earlier ones differ only in their candidate:
-// version 1 always has a version1.Candidate, and version 2 a stride in its admission.Load.
-const stateVersion = 3
+// version 1 always has a version1.Candidate, and versions 2 and 3 a version2.Candidate.
+const stateVersion = 4
 
 // durableState is what a replica syncs to disk before it signs anything.
 type durableState struct {

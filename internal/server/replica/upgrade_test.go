@@ -73,10 +73,11 @@ func (c *cluster) startReplica(storage *Storage, keys *ledgertest.Fixture, id le
 	server, _ := tip.Configuration.GetServer(id)
 	c.replicas[id] = New(Options{
 		Storage: storage, Repairer: catchup.NewRepairer(storage.Blocks), Host: c.host, Clock: ledgerClock, Random: rand.NewChaCha8([32]byte{}),
-		Recorder:     telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
-		FindGroupKey: func(envelope.PublicKey) *envelope.SecretKey { return keys.GroupKeys[id.Group] },
-		IsReady:      func(ledger.ServerID) bool { return true },
-		GetEchoTime:  func(ledger.ServerID) time.Duration { return c.host.Now() },
+		Recorder:        telemetry.NewRecorder(slog.New(slog.DiscardHandler), ledgerClock),
+		FindGroupKey:    func(envelope.PublicKey) *envelope.SecretKey { return keys.GroupKeys[id.Group] },
+		IsReady:         func(ledger.ServerID) bool { return true },
+		GetExpiredRound: func() uint64 { return 0 },
+		GetEchoTime:     func(ledger.ServerID) time.Duration { return c.host.Now() },
 	}, &protocol.Identity{LedgerID: tip.LedgerID, Configuration: tip.Configuration, Self: id, Key: keys.GetSigningKey(server.PublicKey)})
 }
 

@@ -3,7 +3,6 @@
 package telemetry
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -43,14 +42,13 @@ const (
 	VoidMissingTable       VoidReason = "missing_table"
 	VoidMissingSum         VoidReason = "missing_sum"
 	VoidNotOrdered         VoidReason = "not_ordered"
-	VoidCongested          VoidReason = "congested"
 	// VoidSeeAggregator is reported by replicas that did not aggregate the round.
 	VoidSeeAggregator VoidReason = "see_aggregator"
 )
 
 var voidReasons = []VoidReason{
 	VoidNoQuorum, VoidMissingLists, VoidMissingBundle, VoidTooFewParticipants, VoidTooFewDecoys, VoidFailedCheck,
-	VoidMissingSelection, VoidMissingTable, VoidMissingSum, VoidNotOrdered, VoidCongested, VoidSeeAggregator,
+	VoidMissingSelection, VoidMissingTable, VoidMissingSum, VoidNotOrdered, VoidSeeAggregator,
 }
 
 // AlarmKind classifies a condition that an operator must look at.
@@ -147,7 +145,7 @@ func NewRecorder(logger *slog.Logger, ledgerClock *clock.Clock) *Recorder {
 		alarms:         newCounter("meridian_alarms_total", "Alarms raised.", "kind", "group"),
 		entries:        newCounter("meridian_entries_total", "Entries in the blocks applied since the process started.").WithLabelValues(),
 		participants:   factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_participants", Help: "Participant count of the latest block."}),
-		stride:         factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_stride", Help: "Distance between used rounds set by the latest block."}),
+		stride:         factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_stride", Help: "Mean distance between used rounds set by the latest block."}),
 		allowance:      factory.NewGauge(prometheus.GaugeOpts{Name: "meridian_write_allowance", Help: "Write allowance set by the latest block."}),
 	}
 	r.groups.Store(&groupNames{own: UnknownGroup})
@@ -181,13 +179,7 @@ func (r *Recorder) RecordBlock(header *ledger.Header) {
 	r.entries.Add(float64(header.EntryCount))
 	r.participants.Set(float64(header.ParticipantCount))
 	r.allowance.Set(float64(header.Admission.Allowance))
-	r.stride.Set(float64(int(1) << header.StrideShift))
-	if header.StrideShift == 0 {
-		r.ClearAlarm(AlarmLongerRounds)
-		return
-	}
-	r.RaiseAlarm(AlarmLongerRounds, UnknownGroup, fmt.Sprintf(
-		"the ledger uses one round in %d, because rounds were void or over a third of the members fell behind: records wait longer, and padding hides less", 1<<header.StrideShift))
+	r.stride.Set(header.Gap.GetRounds())
 }
 
 // voidCause is what a void round waited for.

@@ -11,6 +11,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// An early part may be maxEarlyRounds ahead, or for the next used round.
+const maxEarlyRounds = 4
+
 // GetFrameLimit returns the largest valid size of an early or late frame.
 func (s *Session) GetFrameLimit() int {
 	s.worker.mutex.Lock()
@@ -45,9 +48,12 @@ func (s *Session) HandleFrame(kind node.Kind, frame []byte) error {
 	return err
 }
 
-// IsLatePartDue reports whether the latest frame was an early part of an open round. Only the
+// IsLatePartDue reports whether the latest frame was an early part of an open round, or the session lacks
+// the parts of one that has started. A backlog is thus read in the order of the rounds. Only the
 // caller of HandleFrame may call it.
-func (s *Session) IsLatePartDue() bool { return s.isLatePartDue }
+func (s *Session) IsLatePartDue() bool {
+	return s.isLatePartDue || s.countedRound != 0 && s.countedRound < s.worker.pace.openRound.Load()
+}
 
 // admitPart records the header of a frame. It returns no collection if the part is
 // premature, overdue, repeated, or made for another configuration.
@@ -69,17 +75,22 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	// A member sends over half a round ahead if any group reports a long delay, truly or not.
 	lastRound := protocol.GetOpenRound(configuration, now.Add(configuration.Parameters.RoundDuration/4))
 	if kind == protocol.KindLatePart {
-		s.recordDelay(header)
+		s.recordLag(header)
 		s.header, s.arrivalTime, s.isUnanswered = header, now, true
 		s.arrivalRound = min(lastRound, max(header.Round, configuration.RoundAt(now)))
 		s.arrivalOffset = now.Sub(configuration.RoundStart(s.arrivalRound))
-	} else {
-		lastRound += 1 << ledger.MaxStrideShift
+	} else if lastRound += maxEarlyRounds; header.Round > lastRound {
+		lastRound = w.schedule.FindNextRound(lastRound - maxEarlyRounds)
 	}
 	if !s.claimMember(kind, header) || !member.IsActive() || header.ConfigurationSequence != configuration.Sequence || header.Round > lastRound {
 		return nil, 0, nil
 	}
+	w.recordActivity(header.Round, now)
 	if header.Round <= w.closedRound {
+		if kind == protocol.KindLatePart && header.Round > s.countedRound {
+			s.countedRound = header.Round
+			w.countLatePart(header.Round)
+		}
 		w.recordStraggler(s.member, kind, header.Round, now)
 		return nil, 0, nil
 	}
@@ -87,8 +98,12 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	if !r.admitPart(kind, s.member, header.Height, now) {
 		return nil, 0, nil
 	}
-	limits, _ := w.schedule.GetLimits(header.Round)
-	return r.collection, int(limits.GetAdmission().Allowance), nil
+	if kind == protocol.KindLatePart {
+		s.countedRound = header.Round
+		w.countLatePart(header.Round)
+	}
+	rate, _ := w.schedule.GetRate(header.Round)
+	return r.collection, int(ledger.NewAdmission(rate).Allowance), nil
 }
 
 // admitPart reports whether member may add a part of kind to r. It may add each once.

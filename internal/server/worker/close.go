@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
@@ -9,27 +10,56 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// closeDueRound ends collection for the current round if it is due. The round's list
+const (
+	// A round stays open past its deadline for up to maxDelayFactor times as long as its quorum took.
+	maxDelayFactor = 3
+	// The loss of one in maxUnreadDivisor members since the previous round shows no backlog.
+	maxUnreadDivisor = 20
+)
+
+// closeDueRounds ends collection for the rounds that are due, in order. A round's list
 // waits for any backlog of shares without blocking, which would stop the heartbeats.
-func (w *Worker) closeDueRound(now time.Time) {
-	number := w.identity.Configuration.RoundAt(now)
+func (w *Worker) closeDueRounds(now time.Time) {
+	configuration := w.identity.Configuration
+	current := configuration.RoundAt(now)
 	w.mutex.Lock()
-	if number > w.closedRound && w.isRoundDue(number, now) {
+	w.closedRound = max(w.closedRound, w.schedule.GetExpiredRound(configuration, now))
+	// The parts of an open round may all be in the queue still.
+	for number := w.schedule.FindNextRound(w.closedRound); number <= current && len(w.submitters) >= minQueueMemberCount; number = w.schedule.FindNextRound(number) {
+		w.countExpectedMembers(number, w.getRound(number))
+	}
+	for number := w.closedRound + 1; number <= current && w.isRoundDue(number, now); number++ {
 		w.closedRound = number
-		if w.rounds[number] != nil || w.IsRoundUsed(number) {
-			w.listRound = number
-			w.getRound(number)
+		if w.rounds[number] != nil || number == current && w.IsRoundUsed(number) {
+			w.unlistedRounds = append(w.unlistedRounds, number)
+			w.recordClose(number, w.getRound(number))
 		}
 	}
-	r := w.rounds[w.listRound]
+	w.pace.openRound.Store(min(w.closedRound+1, current))
 	w.mutex.Unlock()
-	if r == nil || r.collection == nil {
-		return
+	if w.pausedGroups != 0 {
+		// The rounds of a pause are void, so the aggregator that follows it gets only the latest list.
+		w.unlistedRounds = w.unlistedRounds[max(0, len(w.unlistedRounds)-1):]
 	}
-	if r.listSignatures == nil && !r.hasBacklog() {
-		w.buildAuditList(w.listRound, r)
-	}
-	w.sendAuditList(r)
+	w.unlistedRounds = slices.DeleteFunc(w.unlistedRounds, func(number uint64) bool {
+		r := w.findRound(number)
+		if r == nil || r.collection == nil || r.listSignatures != nil && r.list == nil {
+			return true
+		}
+		if r.listSignatures == nil && !r.hasBacklog() {
+			w.buildAuditList(number, r)
+		}
+		w.sendAuditList(r)
+		return false
+	})
+}
+
+// hasPendingList reports whether a closed round waits for its backlog of shares.
+func (w *Worker) hasPendingList() bool {
+	return slices.ContainsFunc(w.unlistedRounds, func(number uint64) bool {
+		r := w.findRound(number)
+		return r != nil && r.listSignatures == nil
+	})
 }
 
 // failoverRounds is the number of rounds within which the members of a failed server arrive.
@@ -50,6 +80,10 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	parameters := w.identity.Configuration.Parameters
 	elapsed := now.Sub(w.identity.Configuration.RoundStart(number))
 	switch r := w.rounds[number]; {
+	case r != nil && r.arrivedCount < len(r.members) && now.Sub(w.pace.resumeTime).Abs() < parameters.ReleaseInterval:
+		return false
+	case number > w.pace.blockRound && w.IsRoundUsed(number) && w.isBacklogged(number, now):
+		return false
 	case elapsed >= protocol.GetLatestClose(parameters):
 		return true
 	case elapsed >= parameters.SubmissionDeadline:
@@ -69,6 +103,30 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	}
 }
 
+// isBacklogged reports whether the missing parts of round number are probably in the worker's queues.
+// Closing it would discard work that is nearly done, and members would have to repeat it.
+func (w *Worker) isBacklogged(number uint64, now time.Time) bool {
+	configuration, r := w.identity.Configuration, w.rounds[number]
+	if r == nil {
+		return false
+	}
+	for laterNumber, later := range w.rounds {
+		if laterNumber > number && later.latePartCount > r.latePartCount {
+			return false // connections keep their order, so the members have left out this round
+		}
+	}
+	startTime, expectedCount := configuration.RoundStart(number), w.countExpectedMembers(number, r)
+	if elapsed := now.Sub(startTime); elapsed < configuration.Parameters.SubmissionDeadline {
+		// canCloseEarly counts the members whose early parts have been read.
+		if expectedCount < minQueueMemberCount || (expectedCount-len(r.members))*maxUnreadDivisor <= expectedCount {
+			return false
+		}
+	} else if (max(expectedCount, len(r.members))-r.arrivedCount)*maxStragglerDivisor <= expectedCount || r.hasQuorum && elapsed >= configuration.Parameters.SubmissionDeadline+maxDelayFactor*r.collectDelay {
+		return false
+	}
+	return w.getSilence(number, r, now) < max(w.getMaxSilence(r), r.collectDelay/2)
+}
+
 // buildAuditList lists the valid submissions of r, the closed round number. A member whose
 // chain is ahead of this server must not help to extend an older one.
 func (w *Worker) buildAuditList(number uint64, r *round) {
@@ -76,9 +134,10 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 	r.items, r.listSignatures = r.collection.Close(), map[ledger.ServerID]ledger.Signature{}
 	w.mutex.Lock()
 	w.latePartsDuration = w.fanout.stripes.getDuration(len(r.members) * submission.GetLateSize(configuration.Parameters))
+	request := w.pace.controller.GetRequest(configuration.Parameters, w.options.Clock.Now().Sub(configuration.RoundStart(number)))
 	w.mutex.Unlock()
 	r.list = &protocol.AuditList{
-		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, DelayedMembers: w.listDelayedMembers(number),
+		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, Request: request,
 		PendingMembers: w.listPendingMembers(number), Items: make([]byte, 0, len(r.items)*protocol.AuditItemSize),
 	}
 	for _, item := range r.items {
@@ -90,6 +149,7 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 		}
 	}
 	w.listedCount = uint32(r.list.CountItems())
+	w.options.Recorder.Logger.Debug("round has its list", "round", number, "listed", w.listedCount, "expected", r.expectedCount, "early", len(r.members))
 	w.options.Recorder.CountShares(telemetry.ShareMalformed, max(0, r.arrivedCount-len(r.items)))
 	w.options.Recorder.RecordStage(telemetry.StageCollect, configuration, number)
 }
@@ -102,13 +162,17 @@ func (w *Worker) listPendingMembers(number uint64) []uint32 {
 	return w.listRecentMembers(number, func(s *Session) bool { return !w.identity.Configuration.Members[s.member].IsActive() })
 }
 
+// recentRounds is the number of used rounds for which a member counts as present after a submission.
+const recentRounds = 4
+
 // listRecentMembers returns the members of the sessions that have submitted shortly before
 // round number and satisfy isIncluded.
 func (w *Worker) listRecentMembers(number uint64, isIncluded func(*Session) bool) (members []uint32) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	firstRound := w.schedule.FindEarlierRound(number, recentRounds)
 	for _, session := range w.sessions {
-		if session.arrivalRound+1<<ledger.MaxStrideShift >= number && session.arrivalRound != 0 && isIncluded(session) {
+		if session.arrivalRound >= firstRound && session.arrivalRound != 0 && isIncluded(session) {
 			members = append(members, session.member)
 		}
 	}

@@ -32,9 +32,9 @@ func (w *Worker) HandleEncryptedEntries(encrypted *protocol.EncryptedEntries) {
 		return
 	}
 	f.contentRound = encrypted.Round
-	f.contents = appendBounded(f.contents, &earlyContent{
-		EncryptedEntries: encrypted, content: newSharedContent(configuration.Parameters, encrypted.Round, encrypted.Entries),
-	})
+	content := newSharedContent(configuration.Parameters, encrypted.Round, encrypted.Entries)
+	content.IsEncrypted = true
+	f.contents = appendBounded(f.contents, &earlyContent{EncryptedEntries: encrypted, content: content})
 	w.releaseFrames(w.options.Clock.Now())
 }
 
@@ -52,7 +52,7 @@ func (w *Worker) sendEarlyContents(now time.Time) {
 	for _, early := range w.fanout.contents {
 		if !early.isSent && !now.Before(w.getReleaseTime(early.Round)) {
 			early.isSent = true
-			w.visitRecipients(early.Round, func(session *Session) { session.queueStripe(early.content, classRegular) })
+			w.visitRecipients(w.findFirstRecipientRound(early.Round), func(session *Session) { session.queueStripe(early.content, classRegular) })
 		}
 	}
 }

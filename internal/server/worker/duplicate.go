@@ -7,7 +7,7 @@ import (
 	"meridian.example/meridian/internal/protocol"
 )
 
-// duplicateRounds is how long a process counts as running after its latest share.
+// duplicateRounds is the number of used rounds for which a process counts as running after its latest share.
 const duplicateRounds = 4
 
 // memberProcess is a process that has submitted shares with a member's key.
@@ -43,7 +43,10 @@ func (s *Session) claimMember(kind node.Kind, header protocol.SubmissionHeader) 
 }
 
 func (w *Worker) isRunning(process memberProcess, now time.Duration) bool {
-	return now-process.shareTime <= duplicateRounds*w.identity.Configuration.Parameters.RoundDuration
+	configuration := w.identity.Configuration
+	current := configuration.RoundAt(w.options.Clock.Now())
+	roundCount := max(duplicateRounds, current-w.schedule.FindEarlierRound(current, duplicateRounds))
+	return now-process.shareTime <= time.Duration(roundCount)*configuration.Parameters.RoundDuration
 }
 
 // isExcludedBy reports whether own, the process behind s, is a duplicate of other.

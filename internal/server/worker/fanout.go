@@ -59,6 +59,7 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	}
 	header, parameters := &block.Header, w.identity.Configuration.Parameters
 	w.mutex.Lock()
+	w.recordBlockTiming(header)
 	w.advanceChain(header)
 	w.mutex.Unlock()
 
@@ -88,7 +89,6 @@ func (w *Worker) SkipTo(header *ledger.Header) {
 // advanceChain makes header the latest certified one. The caller holds the mutex.
 func (w *Worker) advanceChain(header *ledger.Header) {
 	w.height, w.schedule = header.Height, w.schedule.Append(header)
-	w.overload.recordHeader(header)
 }
 
 // HasQueuedBlocks reports whether a block has yet to be released.
@@ -122,14 +122,11 @@ func (w *Worker) releaseFrames(now time.Time) {
 // is overdue at the report deadline of round. If that part waits at an overloaded link or
 // processor, the member would otherwise take the worker for dead and load another one too.
 func (w *Worker) notifyMissingMembers(round uint64) {
-	usedRound := round
-	for !w.IsRoundUsed(usedRound) {
-		usedRound--
-	}
+	usedRound, firstRound := w.schedule.FindPreviousRound(round+1), w.schedule.FindEarlierRound(round, protocol.MaxBacklogRounds)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, s := range w.sessions {
-		if w.submitters[s.member] == s && s.arrivalRound < usedRound && round <= s.arrivalRound+protocol.MaxBacklogRounds {
+		if w.submitters[s.member] == s && s.arrivalRound < usedRound && s.arrivalRound >= firstRound {
 			s.sendSummary(s.newReport(w.height), new(certifiedBlock), classRegular)
 		}
 	}
@@ -140,17 +137,33 @@ func (w *Worker) notifyMissingMembers(round uint64) {
 func (w *Worker) sendSummaries(block *certifiedBlock) {
 	isReport := block.round > w.fanout.reportedRound
 	w.fanout.reportedRound = max(w.fanout.reportedRound, block.round)
-	w.visitRecipients(block.round, func(session *Session) {
+	firstRound := block.round
+	if block.content != nil {
+		firstRound = w.findFirstRecipientRound(block.round)
+	}
+	w.visitRecipients(firstRound, func(session *Session) {
 		report := session.newReport(block.height)
-		if isReport {
+		switch {
+		case isReport && (session.arrivalRound >= block.round || session.isUnanswered):
 			report.Round, report.Outcome = w.selectOutcome(block.round, session.member)
 			session.isUnanswered = false
+		case w.rounds[block.round] != nil && session.arrivalRound >= block.round:
+			report.Round, report.Outcome = block.round, w.getOutcome(block.round, session.member)
 		}
 		session.sendSummary(report, block, classRegular)
 	})
 	if isReport && w.IsRoundUsed(block.round) {
 		w.fanout.overdueAudits = nil
 	}
+}
+
+// findFirstRecipientRound returns the round from which a submission entitles a member to the block of
+// round. While rounds are left out, one that has missed a round needs the header to find the next.
+func (w *Worker) findFirstRecipientRound(round uint64) uint64 {
+	if w.isPaced() {
+		return max(1, w.schedule.FindEarlierRound(round, 2))
+	}
+	return round
 }
 
 // visitRecipients calls visit, with the mutex held, for every member that submitted here
@@ -171,7 +184,7 @@ func (s *Session) newReport(height uint64) protocol.Report {
 	return protocol.Report{
 		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
 		PausedGroups: w.pausedGroups, IsNextBlockSigned: w.isNextBlockSigned, IsDuplicate: s.isDuplicate,
-		LatePartsDuration: w.latePartsDuration, Ejected: w.ejected,
+		LatePartsDuration: w.latePartsDuration, FallbackShift: w.pace.fallbackShift, Ejected: w.ejected,
 	}
 }
 

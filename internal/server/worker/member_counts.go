@@ -1,6 +1,28 @@
 package worker
 
-import "slices"
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/protocol"
+)
+
+const (
+	// maxUsualLag is the number of certified blocks that a distant member can lack at its late part.
+	maxUsualLag = 2
+	// minDelayCount is the number of consecutive submissions that make a delay lasting.
+	minDelayCount = 4
+)
+
+// recordLag counts the consecutive blocks at which the session's late part, the latest of
+// which has header, was overdue or showed that its member lags. The caller holds the mutex.
+func (s *Session) recordLag(header protocol.SubmissionHeader) {
+	switch w := s.worker; {
+	case header.Round > w.closedRound && header.Height+maxUsualLag >= w.height:
+		s.delayCount = 0
+	case s.delayHeight != w.height:
+		s.delayCount, s.delayHeight = s.delayCount+1, w.height
+	}
+}
 
 // CountMembers returns the number of active members that have submitted shortly before round
 // number, and how many of them have missed the deadline or lack recent blocks.

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"slices"
+
 	"meridian.example/meridian/internal/protocol"
 )
 
@@ -27,6 +29,9 @@ func (w *Worker) getOutcome(number uint64, member uint32) protocol.Outcome {
 	if r := w.rounds[number]; r != nil {
 		if state := r.members[member]; state.isListed {
 			return state.outcome
+		}
+		if number > w.closedRound || r.listSignatures == nil && slices.Contains(w.unlistedRounds, number) {
+			return protocol.OutcomeUnknown
 		}
 	}
 	return protocol.BlameGroup(w.identity.Self.Group)

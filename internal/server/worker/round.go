@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
@@ -21,6 +22,15 @@ type round struct {
 	arrivedCount int
 	// earlyPartTime is the latest arrival of an early part, and arrivalTime that of any part.
 	earlyPartTime, arrivalTime time.Time
+	// hasQuorum is true once latePartCount, which includes overdue parts, is most of expectedCount.
+	// Until then, collectDelay grows while the worker receives parts.
+	hasQuorum                    bool
+	latePartCount, expectedCount int
+	collectDelay                 time.Duration
+	// activityTime is the latest arrival of a part for this round or an earlier one.
+	activityTime time.Time
+	// verdictTime is when the verdict on list arrived.
+	verdictTime time.Time
 
 	// items are the valid submissions, and list is the unsigned list of those whose members
 	// are not ahead of this server. list is nil before the close and after the verdict.
@@ -81,7 +91,7 @@ func (w *Worker) reopenRounds(current uint64) {
 		session.arrivalRound = min(session.arrivalRound, current)
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
-	w.listRound, w.failoverRound = 0, 0
+	w.unlistedRounds, w.failoverRound, w.pace.checkedRound = nil, 0, 0
 	clear(w.stragglers)
 	w.fanout.contents, w.fanout.contentRound = nil, 0
 }
@@ -89,16 +99,15 @@ func (w *Worker) reopenRounds(current uint64) {
 // eraseRounds erases the shares of rounds that are finished and reported, which
 // keeps that work off the critical path, and deletes expired rounds.
 func (w *Worker) eraseRounds(now time.Time) {
-	expiredRound := protocol.GetExpiredRound(w.identity.Configuration, now)
-	overdueRound := protocol.GetOverdueRound(w.identity.Configuration, now)
+	expiredRound := w.schedule.GetExpiredRound(w.identity.Configuration, now)
+	overdueRound := min(protocol.GetOverdueRound(w.identity.Configuration, now), w.closedRound)
 	var finished []*round
 	w.mutex.Lock()
-	w.closedRound = max(w.closedRound, overdueRound)
 	for number, r := range w.rounds {
 		if number <= expiredRound {
 			delete(w.rounds, number)
 		}
-		isAwaited := r.list != nil || r.aggregator != nil || number == w.listRound && r.listSignatures == nil
+		isAwaited := r.list != nil || r.aggregator != nil || slices.Contains(w.unlistedRounds, number)
 		if r.collection != nil && (number <= expiredRound || number <= overdueRound && !isAwaited) {
 			finished = append(finished, r)
 		}

@@ -30,6 +30,8 @@ type Session struct {
 	preferenceRank int
 	// isLatePartDue belongs to the caller of HandleFrame, and needs no mutex.
 	isLatePartDue bool
+	// countedRound is the latest round whose quorum counts a late part of this session.
+	countedRound uint64
 	// resentHeight is the highest block that resendBlocks has sent.
 	resentHeight uint64
 

@@ -54,8 +54,8 @@ func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) b
 		time.Duration(missingCount*maxStragglerDivisor)*(parameters.SubmissionDeadline-earliestClose) <= time.Duration(len(r.members))*(elapsed-earliestClose)
 }
 
-// hasLeft reports whether member has submitted here, but not in the two rounds before number.
+// hasLeft reports whether member has submitted here, but not in the two used rounds before number.
 func (w *Worker) hasLeft(member uint32, number uint64) bool {
 	session := w.submitters[member]
-	return session != nil && session.arrivalRound+2 < number
+	return session != nil && session.arrivalRound < w.schedule.FindEarlierRound(number, 2)
 }

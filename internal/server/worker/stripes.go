@@ -60,8 +60,6 @@ type stripeQueue struct {
 	isBusy bool
 	// round is the latest one with a stripe.
 	round uint64
-	// longestWait is that of a regular stripe since the latest takeLongestWait.
-	longestWait time.Duration
 }
 
 func (q *stripeQueue) setLinkRate(linkRate float64) {
@@ -129,7 +127,7 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	for class := range classCount {
 		pending := q.pending[class]
 		for isOpen && len(pending) > 0 && q.nextTime <= now+burstInterval {
-			q.sendStripe(class, pending[0], now)
+			q.sendStripe(pending[0], now)
 			pending[0], pending = pendingStripe{}, pending[1:]
 		}
 		q.pending[class], hasPending = pending, hasPending || len(pending) > 0
@@ -138,24 +136,12 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	return hasPending
 }
 
-func (q *stripeQueue) sendStripe(class stripeClass, stripe pendingStripe, now time.Duration) {
+func (q *stripeQueue) sendStripe(stripe pendingStripe, now time.Duration) {
 	duration := q.getDuration(len(stripe.body))
 	q.nextTime += max(duration, max(q.spreadEnd-q.nextTime, 0)*time.Duration(len(stripe.body))/time.Duration(max(q.pendingSize, 1)))
 	q.pendingSize -= len(stripe.body)
-	if class == classRegular && stripe.spreadDuration == 0 {
-		q.longestWait = max(q.longestWait, now-stripe.queueTime)
-	}
 	q.window.addStripe(stripe.connection, duration, now)
-	stripe.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: stripe.body})
-}
-
-// takeLongestWait returns the longest time for which a regular stripe has waited for the link
-// since the previous call.
-func (q *stripeQueue) takeLongestWait() (wait time.Duration) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	wait, q.longestWait = q.longestWait, 0
-	return wait
+	stripe.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: stripe.body, IsPublic: stripe.content != nil && stripe.content.IsEncrypted})
 }
 
 // SendStripes sends the stripes that are due, and returns the delay until its next call. Unlike

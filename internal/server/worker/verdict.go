@@ -22,7 +22,7 @@ func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict
 		return err
 	}
 	isAccepted, acceptedCount := r.applyOutcomes(verdict.Outcomes)
-	r.items, r.list = nil, nil
+	r.items, r.list, r.verdictTime = nil, nil, w.options.Clock.Now()
 	if verdict.Round <= w.fanout.reportedRound {
 		w.fanout.overdueAudits = append(w.fanout.overdueAudits, overdueAudit{verdict.Round, r.members})
 	}

@@ -11,7 +11,7 @@
 //     the outcome of their submission (outcome.go).
 //
 // Entries leave at the declared rate of the link (stripes.go), or slower while acknowledgments
-// stall (window.go). The audit list names the members that do not keep up (load.go).
+// stall (window.go). The audit list asks for the gap between rounds that the worker needs (pace.go).
 package worker
 
 import (
@@ -41,8 +41,8 @@ type Options struct {
 	Send     protocol.SendFunc
 	// GetAggregator returns the aggregator of a group for a round.
 	GetAggregator func(group uint8, round uint64) (ledger.ServerID, bool)
-	// IsSaturated, if not nil, reports whether the server could not have carried twice its load since the previous call.
-	IsSaturated func() bool
+	// IsCongested, if not nil, reports whether messages between servers wait in queues.
+	IsCongested func() bool
 	LinkOptions
 }
 
@@ -89,9 +89,9 @@ type Worker struct {
 	rounds              map[uint64]*round
 	// No share for a round up to closedRound is accepted. Only reopenRounds lowers it.
 	closedRound uint64
-	// listRound is 0, or the latest round that was closed in time for an audit list.
-	listRound  uint64
-	stragglers map[uint32]straggler
+	// unlistedRounds are closed, and wait for their audit list or its verdict, oldest first.
+	unlistedRounds []uint64
+	stragglers     map[uint32]straggler
 	// latePartsDuration is the link time of the late parts of the latest closed round.
 	latePartsDuration time.Duration
 	// pausedGroups and isNextBlockSigned are the arguments of SetLedgerState.
@@ -100,7 +100,7 @@ type Worker struct {
 	ejected           protocol.ServerSet
 	// retained are the latest released blocks, oldest first.
 	retained []*certifiedBlock
-	overload overloadState
+	pace     pace
 }
 
 // New returns a worker that serves nobody until Configure is called.
@@ -180,7 +180,8 @@ func (w *Worker) Tick() {
 		w.reopenRounds(round)
 		w.mutex.Unlock()
 	}
-	w.closeDueRound(now)
+	w.closeDueRounds(now)
+	w.updateFallback()
 	w.releaseFrames(now)
 	w.eraseRounds(now)
 }
@@ -195,7 +196,10 @@ func (w *Worker) GetTickDelay(maxDelay time.Duration) time.Duration {
 	delay := min(maxDelay,
 		protocol.GetDelayUntilPhase(configuration, now, parameters.ReleaseOffset),
 		protocol.GetDelayUntilPhase(configuration, now, protocol.GetReportDeadline(parameters)))
-	if r := w.findRound(number); number > w.closedRound || number == w.listRound && r != nil && r.listSignatures == nil {
+	switch {
+	case number > w.closedRound+1 || w.hasPendingList():
+		delay = min(delay, closeCheckInterval)
+	case number > w.closedRound:
 		earliestClose := configuration.RoundStart(number).Add(min(parameters.SendWindow+parameters.ReleaseInterval, parameters.SubmissionDeadline))
 		delay = min(delay, max(earliestClose.Sub(now), closeCheckInterval))
 	}

@@ -141,8 +141,9 @@ func (t *timeline) findBarrier(attendedRound, returnRound int) barrier {
 		return barrier{}
 	}
 	window := t.getAttemptWindow(missed[0])
-	lastRound := returnRound - 1 + window
-	if missed[len(missed)-1].round < attendedRound+window || slices.ContainsFunc(t.listSteps(attendedRound, lastRound), func(s step) bool { return t.getAttemptWindow(s) != window }) {
+	last := missed[len(missed)-1]
+	lastRound := int(protocol.GetAttemptWindowEnd(t.getConfiguration(last.height).Parameters.RoundDuration, uint64(last.round), t.headers[last.height].NamedRounds))
+	if last.round < attendedRound+window || slices.ContainsFunc(t.listSteps(attendedRound, lastRound), func(s step) bool { return t.getAttemptWindow(s) != window }) {
 		return barrier{}
 	}
 	// An earlier attempt needs no block that shows the absence, so it is barred only once the member has served one.
@@ -150,9 +151,6 @@ func (t *timeline) findBarrier(attendedRound, returnRound int) barrier {
 	for _, s := range missed {
 		if s.round >= attendedRound+window && s.deliveryRound < firstRound {
 			firstRound = min(firstRound, s.deliveryRound+sendDelay+1)
-		}
-		if t.headers[s.height].StrideShift > 0 {
-			lastRound = max(lastRound, int(protocol.GetLongAttemptWindowEnd(t.getConfiguration(s.height).Parameters.RoundDuration, uint64(s.round))))
 		}
 	}
 	return barrier{firstRound, lastRound}

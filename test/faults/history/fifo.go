@@ -70,7 +70,7 @@ func (t *timeline) listBacklogSteps() (steps []backlogStep) {
 			}
 			lastOutage = next
 		}
-		next.backlogDebt, next.mayBeFIFO = backlogDebt, wasFIFO || countedDebt-longestDebt > maxRepeatedDebt
+		next.backlogDebt, next.mayBeFIFO = backlogDebt, wasFIFO || highestStride > 1 || countedDebt-longestDebt > maxRepeatedDebt
 		next.mayRequeue = next.outageDebt > 0 || t.getConfiguration(s.height).Sequence != t.getConfiguration(previous.height).Sequence
 		if backlogDebt, revocableCredit = backlogDebt-next.credit, revocableCredit+next.credit; backlogDebt <= 0 {
 			backlogDebt, revocableCredit, countedDebt, longestDebt = 0, 0, 0, 0
@@ -85,7 +85,7 @@ func (t *timeline) listBacklogSteps() (steps []backlogStep) {
 func (t *timeline) getStrideRange(index int) (lowest, highest int) {
 	lowest = maxStride
 	for _, s := range t.steps[max(0, index-maxAdmissionDelay) : index+1] {
-		stride := 1 << t.headers[s.height].StrideShift
+		stride := max(1<<t.headers[s.height].StrideShift, int(t.headers[s.height].Gap.GetMaxDistance()))
 		lowest, highest = min(lowest, stride), max(highest, stride)
 	}
 	return lowest, highest

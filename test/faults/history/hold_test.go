@@ -38,8 +38,8 @@ type holdModel struct {
 	isMissedAgain func(round int) bool
 	// After restartRound, the rule keeps only its stored state.
 	restartRound int
-	// outageStrideShift is that of the outage's last header.
-	outageStrideShift uint8
+	// outageNamedRounds is that of the outage's last header.
+	outageNamedRounds uint32
 	// isPause makes the outage's rounds void.
 	isPause bool
 	// cause is what the member's health shows during the outage. It sends nothing for barredCount rounds after it.
@@ -180,7 +180,7 @@ func (m holdModel) generateHistory(genesis *ledger.Genesis) *checker {
 		if !isOutage || !m.isPause {
 			header := ledger.Header{Height: block.Height, Round: block.Round, Rate: ledger.MaxRate}
 			if round == returnRound-1 {
-				header.StrideShift = m.outageStrideShift
+				header.NamedRounds = m.outageNamedRounds
 			}
 			blocks[block.Height], headers[block.Height] = block, header
 			rule.ObserveBlock(&header, participation, &configuration.Parameters)
@@ -243,8 +243,8 @@ func TestCheckHoldRule(t *testing.T) {
 		"no barrier after a partition":            {holdModel{missedCount: 60, cause: causePartition}, RuleUnheld},
 		"short barrier after a partition":         {holdModel{missedCount: 60, cause: causePartition, barredCount: 2}, RuleUnheld},
 		"short barrier after a freeze":            {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 2}, RuleUnheld},
-		"long barrier under a stride":             {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 6, outageStrideShift: 1}, ""},
-		"short barrier under a stride":            {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 5, outageStrideShift: 1}, RuleUnheld},
+		"long barrier under a gap":                {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 6, outageNamedRounds: 0b101010}, ""},
+		"short barrier under a gap":               {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 5, outageNamedRounds: 0b101010}, RuleUnheld},
 		"fast release":                            {holdModel{missedCount: 60, extraReleaseCount: 5}, RuleUnheld},
 		"new entries are held":                    {holdModel{missedCount: 60, holdsNewEntries: true}, RuleOverheld},
 		"new entries are held after a power loss": {holdModel{missedCount: 60, restart: KindLedgerLoss, holdsNewEntries: true}, RuleOverheld},

@@ -7,6 +7,7 @@ import (
 
 // Debts release the newest held entries first, so the oldest starve if outages add more debt than
 // good rounds repay. The rule then sends all single entries in FIFO order until no backlog is left.
+// It does the same while rounds are left out, since one round then has the arrivals of several.
 // A round stands for no more time of arrivals than otherwise, and a bad round moves no entry back.
 
 const (
@@ -29,7 +30,7 @@ type backlogPeriod struct {
 func (p *backlogPeriod) addOutage(added outage) {
 	p.debt = min(maxDebt, p.debt+added.getDebt())
 	// After a damaged table has saved some entries, FIFO order would spend a whole round on the others.
-	debt := min(maxCountedDebt, (added.RoundCount-added.partialRoundCount)*badRoundDebt<<added.StrideShift)
+	debt := min(maxCountedDebt, (added.RoundCount-added.partialRoundCount)*badRoundDebt)
 	p.repeatedDebt += min(debt, p.longestOutageDebt)
 	p.longestOutageDebt = max(debt, p.longestOutageDebt)
 	p.outages, p.unusedCredit = append(slices.Clip(p.outages), added), 0
@@ -46,9 +47,9 @@ func (p *backlogPeriod) subtractCredit(credit uint32) {
 	}
 	p.unusedCredit += credit
 	last := p.outages[len(p.outages)-1]
-	if roundDebt := uint32(badRoundDebt) << last.StrideShift; p.unusedCredit >= 2*roundDebt {
-		last.LastRound, last.RoundCount = last.LastRound-1<<last.StrideShift, last.RoundCount-1
-		p.outages, p.unusedCredit = p.outages[:len(p.outages)-1], p.unusedCredit-roundDebt
+	if p.unusedCredit >= 2*badRoundDebt {
+		last.LastRound, last.RoundCount = last.LastRound-1, last.RoundCount-1
+		p.outages, p.unusedCredit = p.outages[:len(p.outages)-1], p.unusedCredit-badRoundDebt
 		if last.RoundCount > 0 {
 			p.outages = append(slices.Clip(p.outages), last)
 		}
@@ -59,7 +60,7 @@ func (p *backlogPeriod) subtractCredit(credit uint32) {
 // a partly repaid debt, it differs by a whole round between the arrivals of two bad rounds.
 func (p *backlogPeriod) getUncreditedDebt(round uint64) (debt uint32) {
 	for _, o := range p.outages {
-		debt += o.countRoundsSince(round) * badRoundDebt << o.StrideShift
+		debt += o.countRoundsSince(round) * badRoundDebt
 	}
 	return min(debt, maxDebt)
 }
@@ -67,8 +68,8 @@ func (p *backlogPeriod) getUncreditedDebt(round uint64) (debt uint32) {
 // getSpanDebt returns the debt that round itself has added to p.outages, or 0.
 func (p *backlogPeriod) getSpanDebt(round uint64) uint8 {
 	for _, o := range p.outages {
-		if round <= o.LastRound && o.LastRound-round < uint64(o.RoundCount)<<o.StrideShift {
-			return badRoundDebt << o.StrideShift
+		if round <= o.LastRound && o.LastRound-round < uint64(o.RoundCount) {
+			return badRoundDebt
 		}
 	}
 	return 0
@@ -140,11 +141,11 @@ func (f *fifoSchedule) replaceRounds(firstRound, lastRound, value uint64) {
 	}
 }
 
-// assignSlots gives round the first unassigned slots: as many as its own arrivals have, plus credit.
+// assignSlots gives round the first slotCount unassigned slots.
 // A repeated call replaces them, which follows only an outage that holds all entries again.
-func (f *fifoSchedule) assignSlots(round uint64, strideShift uint8, credit uint32) {
+func (f *fifoSchedule) assignSlots(round uint64, slotCount int) {
 	if round != f.assignedRound {
-		f.assignedRound, f.assignedCount = round, int(min(round-f.assignedRound, 1<<strideShift))*badRoundDebt+int(credit)
+		f.assignedRound, f.assignedCount = round, slotCount
 	}
 	f.replaceRounds(round, round, slotUnassigned)
 	for index, count := 0, 0; count < f.assignedCount && f.firstSlot+int64(index) < getEndSlot(round); index++ {
@@ -187,7 +188,7 @@ func (r *Rule) countGoodRound(round uint64, credit uint32) {
 		s.countGoodRound(round, credit, nil)
 		f.completeRound(round)
 		s.Debts = f.listDebts(round, r.listSubmissionRounds(round))
-		if f.countBacklogSlots(round) == 0 && !r.hasHeldEntries(round) {
+		if !s.isPaced && f.countBacklogSlots(round) == 0 && !r.hasHeldEntries(round) {
 			s.fifo, s.period = fifoSchedule{}, backlogPeriod{}
 		}
 		return
@@ -196,12 +197,16 @@ func (r *Rule) countGoodRound(round uint64, credit uint32) {
 	if r.startedRound == 0 { // the time before a start adds only to the debts of the queued entries
 		return
 	}
-	if o.RoundCount > 0 && (!o.IsFailover || s.period.debt > 0) {
+	if o.RoundCount > 0 && (!o.IsFailover || s.period.debt > 0 || s.isPaced) {
 		s.period.addOutage(o)
 	}
 	s.period.debt = max(s.period.debt, s.getEarlierDebt(0)+credit) // an earlier process may have left debts
 	s.period.subtractCredit(credit)
-	if s.period.repeatedDebt > maxRepeatedDebt && o.RoundCount > 0 && !o.IsFailover {
+	switch {
+	case s.isPaced:
+		r.beginFIFOOrder()
+		r.assignPendingRounds()
+	case s.period.repeatedDebt > maxRepeatedDebt && o.RoundCount > 0 && !o.IsFailover:
 		r.beginFIFOOrder()
 		r.unapplied = o // the next round may already have released its own arrivals
 	}
@@ -233,6 +238,31 @@ func (r *Rule) beginFIFOOrder() {
 			// Entries of other rounds, as after a collision or a restart, would crowd the slots of a bad one.
 			c.spanDebt = s.period.getSpanDebt(c.round)
 			c.holdEntries(max(s.getEarlierDebt(c.round), getDebt(c.round)), 0)
+		}
+	}
+}
+
+// assignPendingRounds follows beginFIFOOrder. It gives the started rounds the slots of the arrivals
+// that they have released, and holds all later ones.
+func (r *Rule) assignPendingRounds() {
+	f, previous := &r.state.fifo, r.state.Round
+	for _, round := range r.pendingRounds {
+		for arrivalRound := previous + 1; arrivalRound <= round; arrivalRound++ {
+			value := round
+			if r.isSkipped(arrivalRound) {
+				value = slotUnassigned
+			}
+			f.slotRounds = append(f.slotRounds, make([]uint64, getEndSlot(arrivalRound-1)-f.firstSlot-int64(len(f.slotRounds)))...)
+			f.slotRounds = append(f.slotRounds, slices.Repeat([]uint64{value}, badRoundDebt)...)
+			f.assignedRound, f.assignedCount = round, r.countSlots(round-previous)
+		}
+		previous = max(previous, round)
+	}
+	for _, cohorts := range r.queues {
+		for index := range cohorts {
+			if c := &cohorts[index]; c.spanDebt > 0 && (c.round > previous || r.isSkipped(c.round)) {
+				c.holdEntries(0, 0)
+			}
 		}
 	}
 }

@@ -14,9 +14,9 @@ import (
 
 var errEntriesHeld = errors.New("the rule still holds entries an hour after the last arrival")
 
-// checkDrainAtStride runs the even rounds for a member that misses missedFraction of them. It posts
+// checkDrainAtGap2 runs the even rounds for a member that misses missedFraction of them. It posts
 // an entry every 10 s for half an hour, and every attempt in an accepted submission is saved.
-func checkDrainAtStride(missedFraction float64) error {
+func checkDrainAtGap2(missedFraction float64) error {
 	const arrivalInterval, lastArrivalRound, lastRound, rosterSize = 10, 1800, 5400, 6000
 	rule, outcomes := NewRule(rand.New(rand.NewPCG(1, 1)), State{}), rand.New(rand.NewPCG(1, 2))
 	parameters := ledger.DefaultParameters()
@@ -38,7 +38,7 @@ func checkDrainAtStride(missedFraction float64) error {
 				return isReady
 			})
 		}
-		header := ledger.Header{Height: round / 2, Round: round, StrideShift: 1, ParticipantCount: rosterSize, Table: ledger.TableDecoded}
+		header := ledger.Header{Height: round / 2, Round: round, Gap: 2, NamedRounds: 0b101010, ParticipantCount: rosterSize, Table: ledger.TableDecoded}
 		rule.ObserveBlock(&header, participation, &parameters)
 	}
 	if len(queues) > 0 {
@@ -48,10 +48,10 @@ func checkDrainAtStride(missedFraction float64) error {
 }
 
 // Every queued entry must be sent while most rounds accept the member's submission.
-func TestBacklogDrainsAtStride2(t *testing.T) {
-	testutil.RequireSuccess(t, checkDrainAtStride(0.05))
-	testutil.RequireSuccess(t, checkDrainAtStride(0.25))
-	testutil.RequireSuccess(t, checkDrainAtStride(0.5))
+func TestBacklogDrainsAtGap2(t *testing.T) {
+	testutil.RequireSuccess(t, checkDrainAtGap2(0.05))
+	testutil.RequireSuccess(t, checkDrainAtGap2(0.25))
+	testutil.RequireSuccess(t, checkDrainAtGap2(0.5))
 }
 
 // A far member starts rounds before it knows the outcomes of the previous ones, and those can arrive together.
@@ -59,15 +59,16 @@ func TestFIFOOrderBoundsTheLoadAndTheDelay(t *testing.T) {
 	const arrivalCount, faultRoundCount, roundCount = 5, 300, 2400
 	for seed := range uint64(12) {
 		d, outcomes, maxPendingCount := newDriver(), rand.New(rand.NewPCG(seed, 0)), 1+int(seed%3)
-		d.round, d.strideShift, d.rosterSize = 12, uint8(seed%2), 1<<30 // no extra releases
+		d.distance, d.rosterSize = 1+seed%2, 1<<30 // no extra releases
 		d.observeBlocks(20, ledger.TableDecoded, ParticipationAccepted)
-		stride := uint64(1) << d.strideShift
-		maxLoad := arrivalCount*(badRoundDebt*int(stride)+int(d.getCredit()))/badRoundDebt + 1 // counts are rounded at random
-		var pending []map[QueueID]int                                                          // the attempts of each round without an outcome
+		maxLoad := arrivalCount*d.countSlots(d.distance)/badRoundDebt + 1 // counts are rounded at random
+		var pending []map[QueueID]int                                     // the attempts of each round without an outcome
 		inFlight, goodCount, deadlines := map[QueueID]int{}, 0, map[QueueID]int{}
 		for index := range roundCount {
-			round := d.round + stride*uint64(len(pending))
-			d.AddEntries(Arrival{Queue: QueueID(round), Round: round, Count: arrivalCount * int(stride)})
+			round := d.round + d.distance*uint64(len(pending))
+			for arrivalRound := round - d.distance + 1; arrivalRound <= round; arrivalRound++ {
+				d.AddEntries(Arrival{Queue: QueueID(arrivalRound), Round: arrivalRound, Count: arrivalCount})
+			}
 			d.StartRound(round, d.rosterSize)
 			attempts, load, hasLeftovers := map[QueueID]int{}, 0, false
 			for queue := range d.queues {
@@ -76,7 +77,7 @@ func TestFIFOOrderBoundsTheLoadAndTheDelay(t *testing.T) {
 					hasLeftovers = hasLeftovers || d.queues[queue][0].spanDebt == 0
 				}
 				if _, isSet := deadlines[queue]; !isSet && d.state.fifo.isActive() {
-					deadlines[queue] = goodCount + int(d.state.fifo.countBacklogSlots(round))/badRoundDebt>>d.strideShift + 20
+					deadlines[queue] = goodCount + int(d.state.fifo.countBacklogSlots(round))/badRoundDebt/int(d.distance) + 20
 				} else if isSet && goodCount > deadlines[queue] && d.queues[queue][0].spanDebt > 0 {
 					t.Fatalf("seed %d: round %d still has entries of round %d after %d good rounds", seed, round, queue, goodCount)
 				}
@@ -93,7 +94,7 @@ func TestFIFOOrderBoundsTheLoadAndTheDelay(t *testing.T) {
 			}
 			for range 1 + outcomes.IntN(len(pending)) {
 				participation := ParticipationMissed
-				if index > faultRoundCount || outcomes.IntN(100) >= 60-25*int(d.strideShift) {
+				if index > faultRoundCount || outcomes.IntN(100) >= 60-25*int(d.distance-1) {
 					participation = ParticipationAccepted
 					goodCount++
 				}
@@ -107,7 +108,8 @@ func TestFIFOOrderBoundsTheLoadAndTheDelay(t *testing.T) {
 			}
 		}
 		testutil.RequireEqual(t, "FIFO order began", len(deadlines) > 0, true)
-		testutil.RequireEqual(t, "FIFO order at the end", d.state.fifo.isActive(), false)
+		testutil.RequireEqual(t, "FIFO order at the end", d.state.fifo.isActive(), d.distance > 1)
+		testutil.RequireEqual(t, "a backlog remains", d.state.fifo.isActive() && d.state.fifo.countBacklogSlots(d.state.Round) > 0, false)
 	}
 }
 

@@ -19,6 +19,7 @@ func (r *Rule) StartRound(round uint64, rosterSize int) {
 	}
 	if !isRepeated {
 		r.recordSkippedRounds(round)
+		r.pendingRounds = append(slices.DeleteFunc(r.pendingRounds, func(pending uint64) bool { return pending <= r.state.Round || pending >= round }), round)
 	}
 	if r.hasNewDebt {
 		r.spreadBursts()
@@ -27,7 +28,10 @@ func (r *Rule) StartRound(round uint64, rosterSize int) {
 	seed, credit, fifo := r.generator.Uint64(), r.getCredit(), &r.state.fifo
 	if fifo.isActive() {
 		if round != fifo.assignedRound || r.unapplied.RoundCount > 0 {
-			fifo.assignSlots(round, r.state.getStrideShift(), credit)
+			fifo.assignSlots(round, r.countSlots(round-min(round, fifo.assignedRound)))
+		}
+		if fifo.assignedCount > badRoundDebt+goodRoundCredit {
+			credit = reducedCredit
 		}
 		if isRepeated && r.unapplied.RoundCount == 0 {
 			credit = 0
@@ -109,7 +113,7 @@ func (r *Rule) spreadBursts() {
 		}
 	}
 	maps.DeleteFunc(entryCounts, func(key releaseKey, entryCount int) bool {
-		return key.debt == 0 || key.debt+goodRoundCredit < maxDebt && entryCount <= maxSteadyCount<<r.state.getStrideShift()
+		return key.debt == 0 || key.debt+goodRoundCredit < maxDebt && entryCount <= maxSteadyCount
 	})
 	for _, cohorts := range r.queues {
 		for index := 0; index < len(cohorts) && len(entryCounts) > 0; index++ {
@@ -126,7 +130,7 @@ func (r *Rule) holdCohort(c *cohort) {
 	o := &r.unapplied
 	age := o.countRoundsSince(c.round)
 	if age > 0 && c.spanDebt > 0 && r.state.getEarlierDebt(c.round) == 0 {
-		c.spanDebt = badRoundDebt << o.StrideShift
+		c.spanDebt = badRoundDebt
 	}
 	switch {
 	case o.IsFailover && c.spanDebt == 0:

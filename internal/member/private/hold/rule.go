@@ -5,13 +5,15 @@
 // the queued entries are held, and each gains debt for the bad rounds since its own
 // submission. Every good round lowers the debt by 0.6, and an entry is released as its debt
 // ends. Whatever the pattern of bad rounds, a round thus carries at most 0.6 rounds of earlier
-// arrivals. Repeated outages change the order to first in, first out. docs/outbox.md specifies the rule.
+// arrivals. Repeated outages and unused rounds change the order to first in, first out.
+// docs/outbox.md specifies the rule.
 //
 // The package performs no I/O and reads no clock.
 package hold
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -70,6 +72,8 @@ type Rule struct {
 	// unapplied is the outage, if any, whose entries the next StartRound holds.
 	unapplied    outage
 	startedRound uint64
+	// pendingRounds have been started, and have no outcome yet. They ascend.
+	pendingRounds []uint64
 	// skippedRounds have no outcome yet, and their entries are not ready.
 	skippedRounds         []roundRange
 	isStartedRoundSkipped bool
@@ -87,6 +91,7 @@ type Rule struct {
 // NewRule returns a rule without entries. state is zero or a result of GetState, in which
 // case the caller adds the queued entries again before any other call.
 func NewRule(generator *rand.Rand, state State) *Rule {
+	state.Outage.RoundCount, state.Outage.CountShift = state.Outage.RoundCount<<state.Outage.CountShift, 0
 	return &Rule{generator: generator, state: state, queues: map[QueueID][]cohort{}, extraCredit: generator.Float64(), firstArrivalRound: math.MaxUint64}
 }
 
@@ -101,7 +106,7 @@ func (r *Rule) AddEntries(arrival Arrival) {
 	r.firstArrivalRound = min(r.firstArrivalRound, arrival.Round)
 	added := cohort{round: arrival.Round, readyCount: int16(arrival.Count)}
 	if !arrival.IsBatch {
-		added.spanDebt = badRoundDebt << r.state.getStrideShift()
+		added.spanDebt = badRoundDebt
 	}
 	if r.state.fifo.isActive() && !arrival.IsBatch {
 		added.holdEntries(0, 0)
@@ -196,37 +201,47 @@ func (r *Rule) ObserveBlock(header *ledger.Header, participation Participation, 
 	if header.Height == 1 { // the time before the first block is no outage
 		r.state.Round = header.Round - 1
 	}
-	shift, windowEnd := max(header.StrideShift, r.state.getStrideShift()), protocol.GetAttemptWindowEnd(parameters.RoundDuration, r.state.Round)
-	if r.state.StrideShifts[0] > 0 {
-		windowEnd = protocol.GetLongAttemptWindowEnd(parameters.RoundDuration, r.state.Round)
+	lastBadRound := r.FindLastVoidRound(header.Round)
+	switch {
+	case gapCause == causeVoid && header.Round > protocol.GetAttemptWindowEnd(parameters.RoundDuration, r.state.Round, r.state.namedRounds):
+		lastBadRound = header.Round // no member could send attempts in this round
+	case gapCause != causeVoid || !r.state.fifo.isActive() && r.isSkipped(header.Round-1):
+		lastBadRound = header.Round - 1
 	}
-	if stride := uint64(1) << shift; gapCause == causeVoid && header.Round > max(r.state.Round+stride, windowEnd) {
-		r.countBadRounds(header.Round, shift, gapCause) // no member could send attempts in this round
-	} else if header.Round >= r.state.Round+2*stride {
-		r.countBadRounds(header.Round-stride, shift, gapCause)
-	}
+	r.state.isPaced = admission.IsPaced(header.Gap, header.NamedRounds)
+	r.countBadRounds(lastBadRound, gapCause)
 	r.state.Height, r.isDamaged, r.hasNewOutcome = header.Height-1, header.Table == ledger.TableDamaged, true
 
 	switch {
 	case header.Round == r.state.Round:
 	case header.Table == ledger.TableOverflowed || r.isDamaged && !admission.AllowsRetries(*parameters, header):
-		r.countBadRounds(header.Round, shift, causeSpoiled)
+		r.countBadRounds(header.Round, causeSpoiled)
 		if o := &r.state.Outage; header.EntryCount > 0 {
 			o.partialRoundCount = min(o.partialRoundCount+1, o.RoundCount)
 		}
 	case header.Table == ledger.TableAbsent:
-		r.countBadRounds(header.Round, shift, causeVoid)
+		r.countBadRounds(header.Round, causeVoid)
 	case participation == ParticipationUnknown:
 		return false
 	case participation == ParticipationDelayed || participation == ParticipationMissed && r.precedesBacklog(header.Round):
 		r.countGoodRound(header.Round, 0)
 	case participation != ParticipationAccepted:
-		r.countBadRounds(header.Round, shift, absenceCause)
+		r.countBadRounds(header.Round, absenceCause)
 	default:
 		r.countGoodRound(header.Round, r.getCredit())
 	}
 	r.state.addHeader(header)
 	return true
+}
+
+// FindLastVoidRound returns the last used round between the latest counted one and the next block's
+// round, or the former if there is none.
+func (r *Rule) FindLastVoidRound(round uint64) uint64 {
+	s := &r.state
+	if round <= s.Round+1 || round > s.Round+uint64(bits.Len32(s.namedRounds)) {
+		return max(round, s.Round+1) - 1
+	}
+	return s.Round + uint64(bits.Len32(s.namedRounds&(1<<(round-s.Round-1)-1)))
 }
 
 // precedesBacklog reports whether a process that has just started has no entry of round or before.
@@ -237,7 +252,7 @@ func (r *Rule) precedesBacklog(round uint64) bool {
 }
 
 func (r *Rule) getCredit() uint32 {
-	if r.isDamaged || r.state.getStrideShift() > 0 {
+	if r.isDamaged {
 		return reducedCredit
 	}
 	if r.isTableUndersized() {
@@ -246,8 +261,8 @@ func (r *Rule) getCredit() uint32 {
 	return goodRoundCredit
 }
 
-func (r *Rule) countBadRounds(lastRound uint64, strideShift uint8, reason cause) {
-	if r.state.countBadRounds(lastRound, strideShift, reason, !r.isTableUndersized()) {
+func (r *Rule) countBadRounds(lastRound uint64, reason cause) {
+	if r.state.countBadRounds(lastRound, reason, !r.isTableUndersized()) {
 		r.unapplied, r.hasNewDebt = r.state.Outage, true
 		r.state.fifo.replaceRounds(0, lastRound, slotUnassigned)
 	}

@@ -1,12 +1,12 @@
 package hold
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -17,24 +17,30 @@ var parameters = ledger.DefaultParameters()
 type driver struct {
 	*Rule
 	height, round uint64
-	strideShift   uint8
-	rosterSize    int
+	// distance separates the used rounds.
+	distance   uint64
+	rosterSize int
 	// header has the remaining fields of the next blocks.
 	header ledger.Header
 }
 
 func newDriver() *driver {
-	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, rosterSize: fullRosterSize}
+	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, distance: 1, rosterSize: fullRosterSize}
 	d.observeBlocks(10, ledger.TableDecoded, ParticipationAccepted)
 	return d
+}
+
+func nameRounds(header *ledger.Header, distance uint64) {
+	header.Gap, header.NamedRounds = ledger.Gap(2*distance-2), (1|1<<distance|1<<(2*distance))<<(distance-1)
 }
 
 func (d *driver) observeBlocks(count int, table ledger.TableState, participation Participation) {
 	for range count {
 		d.height++
-		d.header.Height, d.header.Round, d.header.Table, d.header.StrideShift = d.height, d.round, table, d.strideShift
+		d.header.Height, d.header.Round, d.header.Table = d.height, d.round, table
+		nameRounds(&d.header, d.distance)
 		d.ObserveBlock(&d.header, participation, &parameters)
-		d.round += 1 << d.strideShift
+		d.round += d.distance
 	}
 }
 
@@ -61,7 +67,6 @@ func requireWithin(t *testing.T, name string, actual, low, high int) {
 func TestEachKindOfBadRoundHoldsEntries(t *testing.T) {
 	for name, runOutage := range map[string]func(*driver){
 		"void":       func(d *driver) { d.round += 60 },
-		"stride":     func(d *driver) { d.round, d.strideShift = d.round+17, 2 },
 		"skipped":    func(d *driver) { d.round, d.height = d.round+60, d.height+60 },
 		"missed":     func(d *driver) { d.observeBlocks(60, ledger.TableDecoded, ParticipationMissed) },
 		"stale":      func(d *driver) { d.observeBlocks(60, ledger.TableDecoded, ParticipationStale) },
@@ -170,7 +175,7 @@ func TestBatchesYieldToTheRostersBacklog(t *testing.T) {
 		"own outage":     {func(d *driver) { d.observeBlocks(10, ledger.TableDecoded, ParticipationMissed) }, 6},
 		"pause":          {func(d *driver) { d.round += 10 }, 1},
 		"small roster":   {func(d *driver) { d.round, d.rosterSize = d.round+10, 300 }, 6},
-		"stride":         {func(d *driver) { d.strideShift = 1 }, 2},
+		"gap":            {func(d *driver) { d.distance = 2 }, 2},
 		"absent members": {func(d *driver) { d.header.ParticipantCount = 5000 }, 1},
 	} {
 		d := newDriver()
@@ -184,21 +189,42 @@ func TestBatchesYieldToTheRostersBacklog(t *testing.T) {
 		test.applyFault(d)
 		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
 		checkWrites(test.expectedBatchCount)
-		d.header.ParticipantCount, d.strideShift = fullRosterSize, 0
+		d.header.ParticipantCount, d.distance = fullRosterSize, 1
 		d.observeBlocks(20, ledger.TableDecoded, ParticipationAccepted)
 		checkWrites(6)
 	}
 }
 
-func TestEndOfStrideIsNoOutage(t *testing.T) {
+func TestUnusedRoundsAreNoOutage(t *testing.T) {
 	d := newDriver()
-	d.round, d.strideShift = 12, 2
-	d.observeBlocks(5, ledger.TableDecoded, ParticipationAccepted)
-	d.strideShift = 0
-	for range admission.Lag {
-		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
-		d.round += 3
+	for _, d.distance = range []uint64{2, 4, 1, 8, 3, 1} {
+		d.observeBlocks(5, ledger.TableDecoded, ParticipationAccepted)
 		testutil.RequireEqual(t, "ledger debt", d.state.LedgerDebt, 0)
+	}
+}
+
+// Whatever the gap, a round carries the oldest arrivals of at most 2.2 rounds, and no fewer than fit.
+func TestRoundCarriesWhatItsTableHolds(t *testing.T) {
+	const arrivalCount, roundCount = 10, 40
+	for distance := uint64(1); distance <= 8; distance++ {
+		d, sentCount := newDriver(), 0
+		d.rosterSize, d.distance = 1<<30, distance // no extra releases
+		d.StartRound(d.round, d.rosterSize)
+		d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		for range roundCount {
+			for round := d.round - distance + 1; round <= d.round; round++ {
+				d.AddEntries(Arrival{Queue: 1, Round: round, Count: arrivalCount})
+			}
+			d.StartRound(d.round, d.rosterSize)
+			count := d.CountReady(1)
+			requireWithin(t, fmt.Sprint("attempts at distance ", distance), count, min(int(distance)*arrivalCount, 21), 23)
+			d.RemoveEntries(1, count)
+			sentCount += count
+			d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)
+		}
+		d.distance = 1
+		backlogCount := roundCount*int(distance)*arrivalCount - sentCount
+		requireWithin(t, "rounds for the backlog after the gap", d.countRoundsUntilReady(1, backlogCount), 0, backlogCount/arrivalCount)
 	}
 }
 
@@ -226,7 +252,7 @@ func TestSmallRosterReleasesFewEntriesEarly(t *testing.T) {
 }
 
 func TestTimeBeforeTheFirstBlockIsNoOutage(t *testing.T) {
-	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, rosterSize: fullRosterSize}
+	d := &driver{Rule: NewRule(rand.New(rand.NewPCG(1, 0)), State{}), round: 1, distance: 1, rosterSize: fullRosterSize}
 	d.submitEntries(1, 5)
 	d.round = 86400
 	d.observeBlocks(1, ledger.TableDecoded, ParticipationAccepted)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -13,7 +12,7 @@ const (
 	badRoundDebt = 5
 	maxDebt      = 2160 * badRoundDebt
 	// A good round lowers debts by one of these credits, and carries that much of the backlog.
-	// Less fits beside the arrivals of a longer stride, or beside the retries of a damaged table.
+	// Less fits beside the arrivals of two rounds, or beside the retries of a damaged table.
 	goodRoundCredit = 3
 	reducedCredit   = 1
 )
@@ -50,15 +49,18 @@ type State struct {
 	AbsenceDebt, PeakParticipantCount uint32
 	// RefillRounds is the number of good rounds until the token bucket of failovers is full.
 	RefillRounds uint32
-	// StrideShifts are those of the latest headers, newest first. Any of them may be in force.
-	StrideShifts [admission.Lag]uint8
+	// Reserved keeps the stored layout.
+	Reserved [3]uint8
 	// Debts excludes Outage. It is ascending in LastRound and descending in Debt.
 	Debts  []debtStep
 	Outage outage
 
 	// The remaining fields are not stored.
 	period backlogPeriod
-	fifo   fifoSchedule
+	// namedRounds has bit i set if the header at Height names Round+1+i. isPaced tells whether the latest one leaves out rounds.
+	namedRounds uint32
+	isPaced     bool
+	fifo        fifoSchedule
 	// hasSmallTable is true if round_capacity is below minDrainCapacity.
 	hasSmallTable bool
 }
@@ -74,27 +76,28 @@ type debtStep struct {
 type outage struct {
 	_         struct{} `cbor:",toarray"`
 	LastRound uint64
-	// RoundCount counts used rounds, and is 0 if there is no outage.
-	RoundCount  uint32
-	StrideShift uint8
+	// RoundCount includes unused rounds, and is 0 if there is no outage.
+	RoundCount uint32
+	// CountShift is the base-2 logarithm of the unit of RoundCount in the state of an earlier release. NewRule applies it.
+	CountShift uint8
 	// Cause is that of LastRound.
 	Cause cause
-	// IsFailover means that the outage is short, rare, and has no spoiled table or stride.
+	// IsFailover means that the outage is short, rare, and has no spoiled table or gap.
 	IsFailover bool
 	// partialRoundCount counts the rounds whose damaged tables held entries. It is not stored.
 	partialRoundCount uint32
 }
 
-// countRoundsSince returns the number of the outage's used rounds from round on.
+// countRoundsSince returns the number of the outage's rounds from round on.
 func (o *outage) countRoundsSince(round uint64) uint32 {
 	if round > o.LastRound {
 		return 0
 	}
-	return uint32(min(uint64(o.RoundCount), (o.LastRound-round)>>o.StrideShift+1))
+	return uint32(min(uint64(o.RoundCount), o.LastRound-round+1))
 }
 
 // getDebt returns the debt that the outage adds to an entry that was queued throughout.
-func (o *outage) getDebt() uint32 { return min(maxDebt, o.RoundCount*badRoundDebt<<o.StrideShift) }
+func (o *outage) getDebt() uint32 { return min(maxDebt, o.RoundCount*badRoundDebt) }
 
 // getEarlierDebt returns the debt, without the current outage, of an entry submitted for round.
 func (s *State) getEarlierDebt(round uint64) uint32 { return findDebt(s.Debts, round) }
@@ -113,7 +116,7 @@ func (s *State) getDebt(round uint64) uint32 {
 	if debt == 0 && s.Outage.IsFailover {
 		return 0
 	}
-	return min(maxDebt, debt+age*badRoundDebt<<s.Outage.StrideShift)
+	return min(maxDebt, debt+age*badRoundDebt)
 }
 
 // getLastIndebtedRound returns the latest submission round that has a debt, if any has.
@@ -127,13 +130,9 @@ func (s *State) getLastIndebtedRound() (round uint64, hasDebt bool) {
 	return 0, false
 }
 
-// getStrideShift returns the shift of the longest stride that may be in force.
-func (s *State) getStrideShift() uint8 { return slices.Max(s.StrideShifts[:]) }
-
 // addHeader updates the fields that do not depend on this member's participation.
 func (s *State) addHeader(header *ledger.Header) {
-	copy(s.StrideShifts[1:], s.StrideShifts[:])
-	s.Height, s.StrideShifts[0] = header.Height, header.StrideShift
+	s.Height, s.namedRounds = header.Height, header.NamedRounds
 	s.PeakParticipantCount = max(s.PeakParticipantCount, header.ParticipantCount+1) - 1
 	if 10*header.ParticipantCount < 9*s.PeakParticipantCount {
 		s.AbsenceDebt = min(maxDebt, s.AbsenceDebt+badRoundDebt)
@@ -142,20 +141,20 @@ func (s *State) addHeader(header *ledger.Header) {
 	}
 }
 
-// countBadRounds counts the used rounds up to lastRound as bad, and reports whether there are any.
-func (s *State) countBadRounds(lastRound uint64, strideShift uint8, reason cause, allowsFailover bool) bool {
+// countBadRounds counts the rounds up to lastRound as bad, and reports whether there are any.
+func (s *State) countBadRounds(lastRound uint64, reason cause, allowsFailover bool) bool {
 	if lastRound <= s.Round {
 		return false
 	}
-	count := uint32(min((lastRound-s.Round-1)>>strideShift+1, maxDebt))
+	count := uint32(min(lastRound-s.Round, maxDebt))
 	o := &s.Outage
 	isIsolated := o.IsFailover || o.RoundCount == 0 && s.LedgerDebt == 0
-	o.LastRound, o.RoundCount, o.StrideShift, o.Cause = lastRound, min(o.RoundCount+count, maxDebt), strideShift, reason
+	o.LastRound, o.RoundCount, o.Cause = lastRound, min(o.RoundCount+count, maxDebt), reason
 	hasTokens := s.RefillRounds+o.RoundCount*failoverRefillRounds <= failoverBurstRounds*failoverRefillRounds
-	o.IsFailover = allowsFailover && isIsolated && hasTokens && o.RoundCount <= maxFailoverRounds && reason != causeSpoiled && strideShift == 0
-	s.Round = lastRound
+	o.IsFailover = allowsFailover && isIsolated && hasTokens && o.RoundCount <= maxFailoverRounds && reason != causeSpoiled && !s.isPaced
+	s.Round, s.namedRounds = lastRound, s.namedRounds>>(lastRound-s.Round)
 	if reason != causeMissed {
-		s.LedgerDebt = min(maxDebt, s.LedgerDebt+count*badRoundDebt<<strideShift)
+		s.LedgerDebt = min(maxDebt, s.LedgerDebt+count*badRoundDebt)
 	}
 	return true
 }

@@ -14,3 +14,15 @@ const (
 func (r *Rule) isTableUndersized() bool {
 	return r.state.hasSmallTable && 2*r.rosterSize > fullRosterSize
 }
+
+// maxTableRounds is the number of round durations whose arrivals fit into a table, beside reducedCredit.
+const maxTableRounds = 2
+
+// countSlots returns the slots of FIFO order that a round may carry if it is distance after the
+// member's previous one. What exceeds the table's margin waits, however long the gap is.
+func (r *Rule) countSlots(distance uint64) int {
+	if distance < maxTableRounds || !r.state.isPaced || r.isTableUndersized() {
+		return badRoundDebt*int(min(distance, 1)) + int(r.getCredit())
+	}
+	return maxTableRounds*badRoundDebt + reducedCredit
+}

@@ -20,14 +20,14 @@ func (r *Rule) DivideWrites(writeCount, readySingleCount, readyBatchCount int) (
 const fullRosterSize = 6000
 
 // getBatchLimit returns the most writes for batches in a round. While many members drain a backlog,
-// or under a stride, single submissions need the capacity. A smaller roster has fewer of them.
+// or while rounds are left out, single submissions need the capacity. A smaller roster has fewer of them.
 func (r *Rule) getBatchLimit() int {
 	limit := max(1, fullRosterSize/max(1, r.rosterSize))
-	switch shift := r.state.getStrideShift(); {
+	switch {
 	case r.state.LedgerDebt > 0 || r.state.AbsenceDebt > 0:
 		return limit
-	case shift > 0:
-		return limit << shift
+	case r.state.isPaced:
+		return limit * maxTableRounds
 	}
 	return ledger.MaxWriteCount
 }

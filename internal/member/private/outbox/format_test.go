@@ -30,8 +30,10 @@ func newHoldState() hold.State {
 	rule := hold.NewRule(rand.New(rand.NewPCG(1, 0)), hold.State{})
 	rule.AddEntries(hold.Arrival{Round: 1, Count: 1})
 	rule.ObserveBlock(&ledger.Header{Height: 2, Round: 20}, hold.ParticipationAccepted, new(ledger.DefaultParameters()))
-	rule.ObserveBlock(&ledger.Header{Height: 3, Round: 30, StrideShift: 1}, hold.ParticipationMissed, new(ledger.DefaultParameters()))
-	return rule.GetState()
+	rule.ObserveBlock(&ledger.Header{Height: 3, Round: 30}, hold.ParticipationMissed, new(ledger.DefaultParameters()))
+	state := rule.GetState()
+	state.Reserved[0], state.Outage.RoundCount, state.Outage.CountShift = 1, 5, 1 // as a release stored it under a stride
+	return state
 }
 
 func readFile(t testing.TB, disk *memfs.FS, name string) []byte {

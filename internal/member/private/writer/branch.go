@@ -10,7 +10,6 @@ import (
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/branch"
 	"meridian.example/meridian/internal/member/private/outbox"
-	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/storage/hashindex"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -104,7 +103,7 @@ func (g *branchGuard) restrictView(view *mailbox.View) error {
 	}
 	if g.needsBarrier {
 		g.needsBarrier = false
-		g.minBarrierRound = protocol.GetAttemptWindowEnd(view.Tip.Configuration.Parameters.RoundDuration, max(view.Tip.Round, view.HeaderRound))
+		g.minBarrierRound = view.GetWindowEnd()
 	}
 	if !g.isVerified.Load() && view.Tip.Height <= g.loaded.Height {
 		view.BarrierRound = 0

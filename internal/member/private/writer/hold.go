@@ -64,11 +64,12 @@ func (s *sender) findHeader(height uint64) *ledger.Header {
 // queueDecoysOfVoidRounds makes decoys queue during a pause, as entries do. Otherwise two
 // groups would see from the size of the whole backlog whether one member's part is missing.
 func (s *sender) queueDecoysOfVoidRounds(header *ledger.Header) {
-	state, stride := s.rule.GetState(), uint64(1)<<header.StrideShift
+	state := s.rule.GetState()
 	if state.Height == 0 || header.Height != state.Height+1 {
 		return
 	}
-	for round := max(state.Round, header.Round-min(header.Round, maxDecoyBacklogRounds)) + stride; round+stride <= header.Round; round += stride {
+	lastRound := s.rule.FindLastVoidRound(header.Round)
+	for round := max(state.Round, lastRound-min(lastRound, maxDecoyBacklogRounds)) + 1; round <= lastRound; round++ {
 		s.queueDecoys(round)
 	}
 }

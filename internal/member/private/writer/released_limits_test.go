@@ -67,8 +67,7 @@ func TestKnownIssueRestoreDelaysEntriesWithoutDebt(t *testing.T) {
 }
 
 // The block that makes three missed rounds an absence arrives only after the next round is sent.
-func TestKnownIssueAttemptPrecedesTheBarrierOfAShortAbsence(t *testing.T) {
-	errUnbarred := errors.New("the first round after an absence has an entry")
+func TestNoAttemptFollowsTheEndOfTheLease(t *testing.T) {
 	h := newHarness(t)
 	h.runRounds(3)
 	h.skipRounds(2, false)
@@ -81,9 +80,5 @@ func TestKnownIssueAttemptPrecedesTheBarrierOfAShortAbsence(t *testing.T) {
 	testutil.RequireEqual(t, "term", h.writer.getTerm(), 1)
 	testutil.RequireEqual(t, "saved copies", len(entries)+h.runRounds(20), 1)
 	h.expectState(id, StateSaved, "")
-	var err error
-	if len(entries) > 0 {
-		err = errUnbarred
-	}
-	testutil.ExpectFailure(t, errUnbarred, err)
+	testutil.RequireEqual(t, "entries in the first round after the absence", len(entries), 0)
 }

@@ -84,9 +84,6 @@ func (s *sender) applyView(view mailbox.View) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasNewRoster := view.Tip.Configuration.Hash() != s.view.Tip.Configuration.Hash() || view.Membership != s.view.Membership
-	if view.Epoch != s.view.Epoch {
-		s.attendedRound = min(s.attendedRound, view.Tip.Round)
-	}
 	if view.IsDuplicate || view.HasDuplicateReport {
 		s.coverage.duplicateHeight.Store(view.Tip.Height + 1)
 	}

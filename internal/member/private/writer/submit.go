@@ -63,8 +63,7 @@ func (in *intake) Submit(inputs []SubmissionInput) ([]Status, error) {
 // storeSubmissions adds the submissions that the outbox lacks, and returns the request of each.
 func (in *intake) storeSubmissions(submissions []outbox.Submission, now time.Time) ([]*outbox.Request, error) {
 	call := &intakeCall{intake: in, term: in.sender.getTerm(), view: in.sender.getView()}
-	// The view stands still while the member is cut off.
-	round := max(call.view.NextRound, call.view.Tip.Round+1, call.view.Tip.Configuration.RoundAt(now))
+	round := call.view.GetArrivalRound(now)
 	requests, firstIndexes, err := in.findOriginals(submissions)
 	if err != nil {
 		return nil, err

@@ -129,7 +129,7 @@ func TestOfferIsEncryptedAgainForAnotherRoundOrConfiguration(t *testing.T) {
 	h.advanceWriter()
 	parameters := ledgertest.GetVectorParameters()
 	parameters.CellCount = 200
-	h.chain.AppendChange(&ledger.Change{Parameters: &parameters})
+	h.view.AcceptedRounds = append(h.view.AcceptedRounds, h.chain.AppendChange(&ledger.Change{Parameters: &parameters}).Header.Round)
 	h.advanceWriter()
 	h.expectRound("a")
 	h.expectStatus(id, StateSubmitted, 1, 0)
