@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 )
 
 // newDiskHarness queues entryCount full-size entries on the real file system.
@@ -72,5 +75,59 @@ func BenchmarkOpenFullOutbox(b *testing.B) {
 	for b.Loop() {
 		h.requireSuccess(h.writer.Close())
 		h.requireSuccess(h.openWriter())
+	}
+}
+
+func BenchmarkSubmitList(b *testing.B) {
+	events := newPortList(1000, 100)
+	for b.Loop() {
+		b.StopTimer()
+		h := newPortHarness(b, 100)
+		h.restartMember(memfs.New(2)) // The new outbox has a gap, as after most first starts.
+		b.StartTimer()
+		h.submitAll(events...)
+	}
+}
+
+// BenchmarkSubmitSmallRecords fills one round, which is packed again for most of them.
+func BenchmarkSubmitSmallRecords(b *testing.B) {
+	h, index := newPortHarness(b, 0), 0
+	for b.Loop() {
+		for range 100 {
+			index++
+			h.submitAll(newRecord(fmt.Sprintf(`{"container": "TSTU%07d", "event": "gate in"}`, index), "member-1"))
+		}
+		b.StopTimer()
+		h.drainQueue()
+		b.StartTimer()
+	}
+}
+
+// BenchmarkRoundOfAList includes the scan of the archive.
+func BenchmarkRoundOfAList(b *testing.B) {
+	h := newPortHarness(b, 300)
+	for batch := range slices.Chunk(newPortList(outbox.DefaultMaxQueuedEntries, 300), 1000) {
+		h.submitAll(batch...)
+	}
+	for b.Loop() {
+		h.runRounds(1)
+	}
+}
+
+func BenchmarkRestart(b *testing.B) {
+	const recordCount = 100_000
+	h := newPortHarness(b, 0)
+	h.maxQueuedEntries = recordCount
+	h.restartMember(h.disk)
+	for first := 0; first < recordCount; first += 1000 {
+		batch := make([]SubmissionInput, 1000)
+		for index := range batch {
+			batch[index] = SubmissionInput{Recipients: []string{"member-1"}, Body: fmt.Appendf(nil, "%200d", first+index)}
+		}
+		h.submitAll(batch...)
+	}
+	for b.Loop() {
+		h.restartMember(h.disk)
+		must.Get(h.writer.CountItems(b.Context(), Filter{State: StateQueued}))
 	}
 }
