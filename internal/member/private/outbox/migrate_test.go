@@ -73,3 +73,37 @@ func TestCheckLogDoesNotMigrate(t *testing.T) {
 		t.Error("CheckLog modified the directory")
 	}
 }
+
+// The fourth release wrote these files for member 0. Its history has a single record and a pack. Its log has a
+// record of which one entry is saved, a pack with a cancelled record, a waiting record, a public entry and two tombstones.
+func TestPacksOfTheFourthReleaseBecomeRequests(t *testing.T) {
+	initial := memfs.New(1)
+	for _, name := range []string{logFileName, historyFileName} {
+		testutil.RequireSuccess(t, vfs.ReplaceFile(initial, name, []byte(testutil.ReadFile(t, filepath.Join("testdata", "v4-packs", name)))))
+	}
+	reader := newFrameReader(must.Get(initial.Open(logFileName)), logFileName)
+	reader.format.Version = 4
+	options := Options{LedgerID: must.Get(reader.readDurableFrame(0, isHeader)).Header.LedgerID}
+	testutil.RequireEqual(t, "pending submissions before the conversion", must.Get(CheckLog(initial, options.LedgerID)), 5)
+	failEveryCall(initial, func(disk *memfs.FS) {
+		options.FS = disk
+		_, _ = Open(options)
+	}, func(disk *memfs.FS) {
+		options.FS = disk
+		o := must.Get(Open(options))
+		var summaries []string
+		for r, err := range o.ListRequests(Filter{}, 0, false) {
+			testutil.RequireSuccess(t, err)
+			keepsID := r.Kind == KindSealed && r.Body != nil && r.GetRecord().ComputeID(options.LedgerID, 0) == r.ID
+			summaries = append(summaries, fmt.Sprint(len(r.Body), r.Progress.Outcome, r.Progress.IsPartlySaved, keepsID, len(r.Entries)))
+			testutil.RequireEqual(t, "sequence by the idempotency key", must.Get(o.FindRequest(r.IdempotencyKey)).Sequence, r.Sequence)
+		}
+		expected := []string{
+			"0 2 false false 1", "0 2 false false 1", "0 2 false false 0", "7000 1 true false 0",
+			"8 1 false true 0", "9 3 false true 0", "8 1 false true 0", "7 1 false true 0", "6 1 false false 1",
+		}
+		if !slices.Equal(summaries, expected) || len(o.ListLoadedTombstoneIDs()) != 2 || o.GetPendingCount() != 7 {
+			t.Fatalf("the requests are %q with %d pending, expected %q with 7", summaries, o.GetPendingCount(), expected)
+		}
+	})
+}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxBatchEntryCount limits a pack of a batch. A larger one would compress 1% better, but delay its first
+	// maxStreamEntryCount limits a pack of a batch in a run. A larger one would compress a little better, but delay its first
 	// record, and a restart seals an incomplete pack again.
-	maxBatchEntryCount = 32
+	maxStreamEntryCount = 32
 	// maxHoleCount limits the holes that one plan fills.
 	maxHoleCount = ledger.MaxWriteCount
 	// maxExaminedCount limits the eligible requests that are examined for one pack.
@@ -36,14 +36,16 @@ type draft struct {
 // formNextPack packs the most urgent request of a priority that can be sent, or returns nil. A pack of
 // single records has at most writeCount entries, unless its first record needs more.
 func (p *planner) formNextPack(level priority, writeCount int) (*pack, error) {
-	if level == priorityBatch {
-		writeCount = maxBatchEntryCount
-	}
 	for index, first := range p.queue.eligible[level] {
 		if !p.isReleased(first, nil) || !p.knowsRecipients(first) {
 			continue
 		}
 		d := draft{candidates: []*request{first}, maxEntryCount: writeCount}
+		if level == priorityBatch && first.isInRuns {
+			d.maxEntryCount = maxStreamEntryCount
+		} else if level == priorityBatch { // An ordering key waits for a block after each pack.
+			d.maxEntryCount = seal.MaxPackEntryCount
+		}
 		if first.isInRuns {
 			d.recipients, d.candidates = p.collectFromLanes(first)
 		} else if first.kind == outbox.KindSealed {

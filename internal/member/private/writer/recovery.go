@@ -14,14 +14,22 @@ import (
 // and the runs. A request that was checked before needs no other lookup, unless those blocks hold an entry
 // that the outbox does not know.
 
-// maxRecoveredBlockCount bounds the blocks that one call of recoverBlocks reads.
-const maxRecoveredBlockCount = 64
+const (
+	// maxRecoveredBlockCount bounds the blocks that one call of recoverBlocks reads.
+	maxRecoveredBlockCount = 64
+	// maxIdleRecoveryBlockCount bounds the recovery of an outbox without checked requests and open runs, whose
+	// cursor can be of any age. It only looks for runs that a lost outbox has left open. The next record to a
+	// recipient ends an older one.
+	maxIdleRecoveryBlockCount = 2048
+)
 
 // recovery is the state of that scan.
 type recovery struct {
 	// height is the last block that was read. The runs already include the blocks up to runHeight.
 	height, runHeight uint64
 	reader            ownPackReader
+	// isIdle means that the recovery began without a request in stageRecovering, and without a run.
+	isIdle bool
 	// isDone means that no later block has an entry of an earlier term.
 	isDone bool
 }
@@ -72,7 +80,11 @@ func (s *sender) recoverBlocks() error {
 	if state.isDone {
 		return nil
 	}
-	if firstHeight := s.store.FirstHeight(); state.height+1 < firstHeight {
+	firstHeight, tipHeight := s.store.FirstHeight(), max(s.view.Tip.Height, s.store.Tip().Height)
+	if state.isIdle {
+		firstHeight = max(firstHeight, min(tipHeight-min(tipHeight, maxIdleRecoveryBlockCount), s.getRecoveryEnd()+1))
+	}
+	if state.height+1 < firstHeight {
 		state.height = firstHeight - 1
 		s.distrustChecks()
 		for name, r := range s.queue.runs {

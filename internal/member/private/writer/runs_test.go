@@ -293,3 +293,16 @@ func TestRandomFaultsKeepEveryInboxInOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestIdleOutboxRecoversOnlyRecentBlocks(t *testing.T) {
+	h := newPortHarness(t, 0)
+	for range maxIdleRecoveryBlockCount + 100 {
+		h.appendBlock(h.view.NextRound)
+		h.view.NextRound++
+	}
+	h.advanceWriter()
+	h.disk, h.view.BarrierRound = memfs.New(2), h.view.NextRound
+	h.requireSuccess(h.openWriter())
+	h.requireSuccess(h.writer.Advance(h.view))
+	testutil.RequireEqual(t, "recovered height", h.writer.recovery.height, h.chain.Tip.Height-maxIdleRecoveryBlockCount-1+maxRecoveredBlockCount)
+}
