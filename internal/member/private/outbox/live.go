@@ -64,7 +64,7 @@ func (s *liveSet) storeRequest(stored *Request, span extent, term uint32) (repla
 func newPending(stored *Request, term uint32) Pending {
 	pending := Pending{
 		Number: stored.Number, Sequence: stored.Sequence, Round: stored.Round, IsBatch: stored.IsBatch, OrderingKey: stored.OrderingKey,
-		BodySize: len(stored.Body), UncheckedTime: stored.GetUncheckedTime(), Term: term,
+		BodySize: len(stored.Body), CompressedSize: cmp.Or(stored.CompressedSize, len(stored.Body)), UncheckedTime: stored.GetUncheckedTime(), Term: term,
 	}
 	if stored.Kind != KindSealed && stored.Kind != KindMigrated && len(stored.Entries) > 0 {
 		pending.EntryID = stored.Entries[0].ID

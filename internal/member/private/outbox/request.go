@@ -115,6 +115,8 @@ type Submission struct {
 	Fields seal.Fields     `cbor:"16,keyasint,omitzero"`
 	// PredatesFields means that an earlier release may have accepted the record, so a repetition may add Fields.
 	PredatesFields bool `cbor:"18,keyasint,omitzero"`
+	// CompressedSize, unless 0, estimates the size of Body among the others of its batch. It only guides the packing.
+	CompressedSize int `cbor:"19,keyasint,omitzero"`
 	// Body is absent from the history if the archive has it.
 	Body []byte `cbor:"17,keyasint,omitempty"`
 }
@@ -278,10 +280,10 @@ type Pending struct {
 	Recipients              []string
 	OrderingKey             ledger.Hash
 	// EntryID is zero for a record.
-	EntryID       ledger.Hash
-	BodySize      int
-	UncheckedTime int64
-	Progress      Progress
+	EntryID                  ledger.Hash
+	BodySize, CompressedSize int
+	UncheckedTime            int64
+	Progress                 Progress
 	// Term is the argument of Append, and 0 for a loaded request.
 	Term uint32
 }

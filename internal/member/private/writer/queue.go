@@ -122,7 +122,7 @@ func (q *queue) newRequest(pending *outbox.Pending) *request {
 	progress := &pending.Progress
 	r := &request{
 		number: pending.Number, sequence: pending.Sequence, round: pending.Round, uncheckedTime: pending.UncheckedTime, recipients: pending.Recipients,
-		entryID: pending.EntryID, bodySize: int32(pending.BodySize), kind: pending.Kind, stage: stageUnchecked, hasTokens: true,
+		entryID: pending.EntryID, bodySize: int32(pending.BodySize), compressedSize: int32(pending.CompressedSize), kind: pending.Kind, stage: stageUnchecked, hasTokens: true,
 		savedMask: progress.SavedMask, packedMask: progress.SavedMask,
 		isCancelRequested: pending.IsCancelRequested, isPartlySaved: progress.IsPartlySaved, hasAttempts: progress.Attempts > 0,
 	}

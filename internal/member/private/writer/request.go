@@ -55,8 +55,9 @@ type request struct {
 	// entryID is zero for a record.
 	entryID ledger.Hash
 	// packs holds the unfinished packs with a copy of the request.
-	packs    []*pack
-	bodySize int32
+	packs []*pack
+	// These are those of outbox.Pending.
+	bodySize, compressedSize int32
 
 	kind     outbox.Kind
 	priority priority

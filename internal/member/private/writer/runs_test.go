@@ -306,3 +306,13 @@ func TestIdleOutboxRecoversOnlyRecentBlocks(t *testing.T) {
 	h.requireSuccess(h.writer.Advance(h.view))
 	testutil.RequireEqual(t, "recovered height", h.writer.recovery.height, h.chain.Tip.Height-maxIdleRecoveryBlockCount-1+maxRecoveredBlockCount)
 }
+
+func TestIncompressibleListIsNotSplit(t *testing.T) {
+	h, events := newPortHarness(t, 10), newPortList(40, 10)
+	for index := range events {
+		events[index].Body = newIncompressibleRecord(byte(index), 2000).Body
+	}
+	h.submitAll(events...)
+	testutil.RequireEqual(t, "entries", h.runRounds(20), 3*len(events))
+	testutil.RequireEqual(t, "queued records", h.writer.GetQueuedCount(), 0)
+}

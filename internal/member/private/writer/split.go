@@ -1,9 +1,14 @@
 package writer
 
 import (
+	"bytes"
+	"compress/flate"
 	"slices"
 
 	"meridian.example/meridian/internal/crypto/seal"
+	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
@@ -14,22 +19,41 @@ import (
 const (
 	// maxSplitWindow limits the records that shouldSplit examines.
 	maxSplitWindow = 4096
-	// The sizes to which DCSA events compress, in percent: alone, and among others of a batch.
-	isolatedSizePercent = 40
-	groupedSizePercent  = 8
+	// maxSampleSize limits the bytes of a batch that estimateCompression compresses.
+	maxSampleSize = 64 << 10
+	// contextSize is how much more a record takes if no similar one precedes it in its pack.
+	contextSize = 250
 	// recordOverhead is the size of a record's tag and lengths in a pack.
 	recordOverhead = 20
 )
+
+// estimateCompression sets the CompressedSize of the records of a batch, by the ratio of a sample. Without
+// it, a split would double the entries of records that do not compress.
+func estimateCompression(submissions []outbox.Submission) {
+	var compressed bytes.Buffer
+	compressor, sampleSize := must.Get(flate.NewWriter(&compressed, flate.DefaultCompression)), 0
+	for index := range gate.All(submissions) {
+		if next := &submissions[index]; next.Kind == outbox.KindSealed && sampleSize < maxSampleSize {
+			sampleSize += must.Get(compressor.Write(next.Body))
+		}
+	}
+	must.Succeed(compressor.Close())
+	for index := range submissions {
+		if next := &submissions[index]; next.Kind == outbox.KindSealed {
+			next.CompressedSize = min(len(next.Body), 1+len(next.Body)*compressed.Len()/sampleSize)
+		}
+	}
+}
 
 // streamSize estimates the bytes of a list of records in one pack.
 type streamSize int
 
 func (s streamSize) addRecord(r *request) streamSize {
-	percent := isolatedSizePercent
-	if s > 0 && r.priority == priorityBatch {
-		percent = groupedSizePercent
+	size := r.compressedSize
+	if s == 0 {
+		size = min(size+contextSize, r.bodySize)
 	}
-	return s + streamSize(recordOverhead+int(r.bodySize)*percent/100)
+	return s + streamSize(recordOverhead+size)
 }
 
 func (s streamSize) countEntries() int { return (int(s) + seal.EntryDataSize - 1) / seal.EntryDataSize }

@@ -43,6 +43,9 @@ func (in *intake) Submit(inputs []SubmissionInput) ([]Status, error) {
 		}
 		submissions[index].IsBatch = input.IsBatchItem || len(inputs) > 1
 	}
+	if len(submissions) > 1 {
+		estimateCompression(submissions)
+	}
 	in.coverage.horizonMutex.RLock()
 	defer in.coverage.horizonMutex.RUnlock()
 	requests, err := in.storeSubmissions(submissions, now)
