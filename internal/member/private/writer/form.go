@@ -121,7 +121,7 @@ func (p *planner) collectFromLanes(first *request) (recipients []string, candida
 		return nil, nil
 	}
 	lane := q.getLane(q.findLongestLane(recipients))
-	isSplit := shouldSplit(lane)
+	isSplit := q.shouldSplit(lane)
 	lane = lane[:min(len(lane), ledger.MaxPackRecordCount)]
 	if isSplit {
 		recipients = slices.DeleteFunc(recipients, func(name string) bool {

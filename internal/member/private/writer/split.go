@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxSplitWindow limits the records that shouldSplit examines.
-	maxSplitWindow = 4096
+	maxSplitWindow = 512
 	// maxSampleSize limits the bytes of a batch that estimateCompression compresses.
 	maxSampleSize = 64 << 10
 	// contextSize is how much more a record takes if no similar one precedes it in its pack.
@@ -60,7 +60,7 @@ func (s streamSize) countEntries() int { return (int(s) + seal.EntryDataSize - 1
 
 // shouldSplit reports whether the records of a lane need more than a round if each is in one pack, and
 // fewer entries if the recipients that get the same records share a stream.
-func shouldSplit(lane requestList) bool {
+func (q *queue) shouldSplit(lane requestList) bool {
 	if len(lane) <= ledger.MaxWriteCount {
 		return false
 	}
@@ -68,6 +68,8 @@ func shouldSplit(lane requestList) bool {
 		// digest identifies the list of records.
 		digest uint64
 		size   streamSize
+		// The recipient's lane has laneLength records, of which the window has recordCount.
+		recordCount, laneLength int
 	}
 	streams := map[string]stream{}
 	var unsplitCount int
@@ -81,15 +83,20 @@ func shouldSplit(lane requestList) bool {
 		packSize = packSize.addRecord(r)
 		for _, name := range recipients {
 			const multiplier = 0x9e3779b97f4a7c15
-			streams[name] = stream{(streams[name].digest + r.number) * multiplier, streams[name].size.addRecord(r)}
+			s := streams[name]
+			streams[name] = stream{(s.digest + r.number) * multiplier, s.size.addRecord(r), s.recordCount + 1, len(q.getLane(name))}
 		}
 	}
 	unsplitCount += packSize.countEntries()
-	splitCount, isCounted := 0, map[stream]bool{}
+	// The stream of a recipient also takes its records outside the window, which share the cost.
+	const scale = 1024
+	scaledSplitCount, isCounted := 0, map[stream]bool{}
 	for _, s := range streams {
 		if !isCounted[s] {
-			splitCount, isCounted[s] = splitCount+s.size.countEntries(), true
+			recordSize := max(int(s.size)-contextSize, int(s.size)/4) / s.recordCount
+			size := s.size + streamSize(recordSize*(s.laneLength-s.recordCount))
+			scaledSplitCount, isCounted[s] = scaledSplitCount+scale*size.countEntries()*s.recordCount/max(s.laneLength, 1), true
 		}
 	}
-	return unsplitCount > ledger.MaxWriteCount && splitCount < unsplitCount
+	return unsplitCount > ledger.MaxWriteCount && scaledSplitCount < scale*unsplitCount
 }
