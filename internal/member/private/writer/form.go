@@ -173,6 +173,11 @@ func (p *planner) draftHolePack(name string) (_ draft, isPossible bool) {
 	if !hasHole || successor.isForeign && current.hasUnsavedPack() {
 		return draft{}, false
 	}
+	if successor.unknownID != nil { // A client that has repeated its requests since shows which precede that record.
+		if repeated, err := p.outbox.FindRequest(*successor.unknownID); err == nil {
+			successor.sequence = repeated.Sequence
+		}
+	}
 	count, _ := slices.BinarySearchFunc(lane, successor.sequence, func(r *request, sequence uint64) int { return cmp.Compare(r.sequence, sequence) })
 	d := draft{candidates: slices.Clone(lane[:min(count, ledger.MaxPackRecordCount)]), recipients: []string{name}, holeOrder: order, maxEntryCount: seal.MaxPackEntryCount}
 	d.keepsHole = successor.isForeign

@@ -272,8 +272,9 @@ func (s *eventSequence) switchProcess() {
 // checkLedger compares what the processes have reported with what the ledger and the recipient have.
 func (s *eventSequence) checkLedger() {
 	var bodies []string
+	followsGap := map[string]bool{}
 	for _, record := range s.h.readInbox(s.recipientKeys) {
-		bodies = append(bodies, string(record.Body))
+		bodies, followsGap[string(record.Body)] = append(bodies, string(record.Body)), record.FollowsGap
 	}
 	for _, block := range s.h.chain.Blocks {
 		for _, saved := range block.Entries {
@@ -291,6 +292,7 @@ func (s *eventSequence) checkLedger() {
 		case !isDelivered || r.isAbandoned:
 		case position < lastPositions[r.IsPublic]:
 			s.h.t.Errorf("request %d precedes an earlier one", index)
+		case isPassedWithNotice(s.requests[index+1:], bodies[:position], followsGap): // It was lost with its outbox, and repeated.
 		default:
 			lastPositions[r.IsPublic] = position
 		}
@@ -299,4 +301,12 @@ func (s *eventSequence) checkLedger() {
 
 func (h *harness) hasQueuedTombstone() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(h.writer.queue.requests)), func(r *request) bool { return r.kind == outbox.KindTombstone })
+}
+
+// isPassedWithNotice reports whether the first of earlierBodies that belongs to one of laterRequests follows a gap.
+func isPassedWithNotice(laterRequests []*modelRequest, earlierBodies []string, followsGap map[string]bool) bool {
+	index := slices.IndexFunc(earlierBodies, func(body string) bool {
+		return slices.ContainsFunc(laterRequests, func(r *modelRequest) bool { return string(r.Body) == body })
+	})
+	return index >= 0 && followsGap[earlierBodies[index]]
 }

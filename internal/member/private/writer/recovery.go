@@ -132,6 +132,9 @@ func (s *sender) recoverPack(saved *ownPack) error {
 		stored, err := s.outbox.FindRequest(record.ID)
 		if errors.Is(err, ErrNotFound) {
 			s.distrustChecks() // The outbox may have the request under another ID.
+			if index == 0 {
+				value.unknownID = new(record.ID)
+			}
 			continue
 		} else if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/ledger"
 )
 
 // A record without an ordering key is sent without waiting for earlier ones. Each pack has a position in
@@ -32,6 +33,8 @@ type position struct {
 	state      positionState
 	// isForeign is outbox.SavedPosition.IsForeign. A hole before it may be that of a lost record.
 	isForeign bool
+	// unknownID, unless nil, is that of the first record, which the outbox lacked during the recovery.
+	unknownID *ledger.Hash
 }
 
 // run is the part of a run from its first unsaved position on.
@@ -50,7 +53,7 @@ func loadRuns(stored []outbox.Run) runTable {
 	for _, loaded := range stored {
 		r := &run{id: loaded.ID, firstUnsaved: loaded.FirstUnsaved, isRecovering: true}
 		for _, saved := range loaded.Saved {
-			r.setPosition(saved.Position, position{saved.Sequence, saved.EntryCount, positionSaved, saved.IsForeign})
+			r.setPosition(saved.Position, position{sequence: saved.Sequence, entryCount: saved.EntryCount, state: positionSaved, isForeign: saved.IsForeign})
 		}
 		table[loaded.Recipient] = r
 	}

@@ -316,3 +316,14 @@ func TestIncompressibleListIsNotSplit(t *testing.T) {
 	testutil.RequireEqual(t, "entries", h.runRounds(20), 3*len(events))
 	testutil.RequireEqual(t, "queued records", h.writer.GetQueuedCount(), 0)
 }
+
+func TestRepetitionBeforeTheBarrierKeepsTheOrderOfALostOutbox(t *testing.T) {
+	h := newPortHarness(t, 0)
+	records, _, _ := h.leaveHole()
+	h.disk, h.view.BarrierRound = memfs.New(2), h.view.NextRound
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	h.submitSingly(records...)
+	h.runRounds(20)
+	h.expectInboxesInOrder(records, 3)
+}
