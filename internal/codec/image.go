@@ -20,7 +20,7 @@ var (
 	errShortImage = errors.New("the image is truncated")
 )
 
-// imagePart is a range of a value's memory. It holds no pointer if indirectType is nil, and
+// imagePart is a range of a value's memory. It holds neither a pointer nor padding if indirectType is nil, and
 // otherwise one value of that type.
 type imagePart struct {
 	offset, size uintptr
@@ -47,22 +47,20 @@ func appendImageParts(parts []imagePart, valueType reflect.Type, offset uintptr)
 		}
 	case kind > reflect.Complex128:
 		parts = append(parts, imagePart{offset, valueType.Size(), valueType})
-	case last >= 0 && parts[last].indirectType == nil:
-		parts[last].size = offset + valueType.Size() - parts[last].offset
+	case last >= 0 && parts[last].indirectType == nil && parts[last].offset+parts[last].size == offset:
+		parts[last].size += valueType.Size()
 	default:
 		parts = append(parts, imagePart{offset: offset, size: valueType.Size()})
 	}
 	return parts
 }
 
-// AppendFields appends the images of the values that fields point to. The values must have no
-// cycle. A map, interface, channel or function in them must be nil, and a time loses its location.
-func AppendFields(buffer []byte, fields []any) (_ []byte, err error) {
-	for _, field := range fields {
-		pointer := reflect.ValueOf(field)
-		if buffer, err = appendImages(buffer, pointer.Type().Elem(), pointer.UnsafePointer(), 1); err != nil {
-			return nil, fmt.Errorf("encode %T: %w", field, err)
-		}
+// AppendImage appends the image of value, which must have no cycle. A map, interface, channel or
+// function in it must be nil, and a time loses its location.
+func AppendImage[T any](buffer []byte, value *T) ([]byte, error) {
+	buffer, err := appendImages(buffer, reflect.TypeFor[T](), unsafe.Pointer(value), 1)
+	if err != nil {
+		return nil, fmt.Errorf("encode %T: %w", value, err)
 	}
 	return buffer, nil
 }
@@ -101,16 +99,13 @@ func appendIndirect(buffer []byte, value reflect.Value) ([]byte, error) {
 	return nil, fmt.Errorf("a %s that is not nil has no image", value.Type())
 }
 
-// UnmarshalFields decodes a result of AppendFields into the zero values that fields point to. They
-// must have the types of the encoded ones: data is trusted, and only its length is checked.
-func UnmarshalFields(data []byte, fields []any) (err error) {
-	for _, field := range fields {
-		pointer := reflect.ValueOf(field)
-		if data, err = readImages(data, pointer.Type().Elem(), pointer.UnsafePointer(), 1); err != nil {
-			return fmt.Errorf("decode %T: %w", field, err)
-		}
+// DecodeImage decodes a result of AppendImage for the same T. data is trusted, and only its length is checked.
+func DecodeImage[T any](data []byte) (*T, error) {
+	value := new(T)
+	if _, err := readImages(data, reflect.TypeFor[T](), unsafe.Pointer(value), 1); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", value, err)
 	}
-	return nil
+	return value, nil
 }
 
 func readImages(data []byte, valueType reflect.Type, start unsafe.Pointer, count int) (remainder []byte, err error) {

@@ -23,22 +23,20 @@ type imageExample struct {
 
 func TestImageRoundTrips(t *testing.T) {
 	child := &imageExample{Number: 1 << 60, text: "not UTF-8: \xff", names: [2]string{"", "b"}, time: time.Unix(1e9, 123456789).UTC()}
-	expected, count := imageExample{flag: true, small: [3]uint8{1, 2, 3}, empty: []int{}, children: []*imageExample{child, nil, {}}}, 7
-	encoded, err := AppendFields([]byte{9}, []any{&expected, &count})
+	expected := &imageExample{flag: true, small: [3]uint8{1, 2, 3}, empty: []int{}, children: []*imageExample{child, nil, {}}}
+	encoded, err := AppendImage([]byte{9}, expected)
 	testutil.RequireSuccess(t, err)
-	var actual imageExample
-	var actualCount int
-	testutil.RequireSuccess(t, UnmarshalFields(encoded[1:], []any{&actual, &actualCount}))
 	for size := 1; size < len(encoded); size++ {
-		testutil.RequireErrorContains(t, UnmarshalFields(encoded[1:size], []any{new(imageExample), new(int)}), "truncated")
+		_, err := DecodeImage[imageExample](encoded[1:size])
+		testutil.RequireErrorContains(t, err, "truncated")
 	}
-	clear(encoded)
-	if !reflect.DeepEqual(actual, expected) || actualCount != count {
-		t.Errorf("decoded values are %+v and %d, expected %+v and %d", actual, actualCount, expected, count)
+	actual, err := DecodeImage[imageExample](encoded[1:])
+	if clear(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("decoded value is %+v with error %v, expected %+v", actual, err, expected)
 	}
 }
 
 func TestImageRefusesAnInterface(t *testing.T) {
-	_, err := AppendFields(nil, []any{&imageExample{failure: errors.ErrUnsupported}})
+	_, err := AppendImage(nil, &imageExample{failure: errors.ErrUnsupported})
 	testutil.RequireErrorContains(t, err, "error that is not nil has no image")
 }

@@ -36,7 +36,7 @@ type inheritedDescriptors struct {
 // privateInput is the input of a private process. It holds what the public process has read at its
 // start, since those files may have changed by a restart. The pipe stays open while that process lives.
 type privateInput struct {
-	// Settings is a result of codec.AppendFields, because JSON would change a path that is not UTF-8.
+	// Settings is a result of codec.AppendImage, because JSON would change a path that is not UTF-8.
 	Settings          []byte
 	Genesis           *ledger.Genesis
 	TrustedCheckpoint *ledger.Checkpoint
@@ -86,8 +86,8 @@ func exitWithParent(pipe io.Reader) {
 }
 
 func (i *privateInput) buildSetup(secrets *sharedSecrets) (*memberSetup, error) {
-	settings := new(config.MemberSettings)
-	if err := codec.UnmarshalFields(i.Settings, []any{settings}); err != nil {
+	settings, err := codec.DecodeImage[config.MemberSettings](i.Settings)
+	if err != nil {
 		return nil, err
 	}
 	s := newMemberSetup(settings)

@@ -250,7 +250,7 @@ func (s *supervisor) runProcess(ctx context.Context) error {
 
 func (s *supervisor) writeInput(destination io.Writer) error {
 	keyFile, keyErr := s.setup.options.Keyring.EncodeKeyFile()
-	settings, settingsErr := codec.AppendFields(nil, []any{s.setup.settings})
+	settings, settingsErr := codec.AppendImage(nil, s.setup.settings)
 	if err := errors.Join(keyErr, settingsErr); err != nil {
 		return err
 	}

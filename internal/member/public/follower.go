@@ -77,8 +77,9 @@ func (f *Follower) GetHealth() Health {
 
 func (f *Follower) applySnapshot() error {
 	value, version := f.state.snapshots.ReadValue()
-	n, items, s := f.Node, ipc.SplitItems(value), new(snapshot)
-	if err := codec.UnmarshalFields(items[0], s.listFields()); err != nil {
+	n, items := f.Node, ipc.SplitItems(value)
+	s, err := codec.DecodeImage[snapshot](items[0])
+	if err != nil {
 		return err
 	}
 	// What makes a query fail is stored before what makes it succeed.

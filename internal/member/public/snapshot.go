@@ -39,24 +39,6 @@ type snapshot struct {
 	times []int64
 }
 
-func (s *snapshot) listFields() []any {
-	l := &s.links
-	fields := []any{
-		&s.view, &s.extent, &s.roundGap, &s.participantCount, &s.fork, &s.gap, &s.divergentHeight, &s.clockOffset, &s.times,
-		&l.barrierRound, &l.attendedRounds, &l.acceptedRounds, &l.groups, &l.alarms, &l.isDuplicate, &l.hasDuplicateReport, &l.isDuplicateUnknown, &l.latePartsDuration,
-		&l.traffic.sentRoundCount, &l.traffic.uploadBytes, &l.traffic.downloadBytes, &l.traffic.earlier, &l.traffic.latest,
-	}
-	for group := range l.reports {
-		r := &l.reports[group]
-		fields = append(fields, &r.pausedGroups, &r.time.monotonic, &r.time.wall)
-		for index := range r.bounds {
-			b := &r.bounds[index]
-			fields = append(fields, &b.height, &b.knownHeight, &b.time.monotonic, &b.time.wall, &b.sendTime, &b.statusTime, &b.arrivalTime)
-		}
-	}
-	return fields
-}
-
 // listSharedTimes returns the times in the order in which they are stored. They are loaded in the
 // reverse order, so that no reader has the dueTime after an interruption without its resumeTime.
 func (n *Node) listSharedTimes() []*atomic.Int64 {
@@ -100,7 +82,7 @@ func (p *Publisher) PublishSnapshot() (size int, err error) {
 		}
 	}
 	return p.State.snapshots.WriteValue(func(buffer []byte) ([]byte, error) {
-		buffer, err := ipc.AppendItem(buffer, func(buffer []byte) ([]byte, error) { return codec.AppendFields(buffer, s.listFields()) })
+		buffer, err := ipc.AppendItem(buffer, func(buffer []byte) ([]byte, error) { return codec.AppendImage(buffer, &s) })
 		for index := 0; index < len(state.summaries) && err == nil; index++ {
 			buffer, err = ipc.AppendItem(buffer, state.summaries[index].AppendBinary)
 		}
