@@ -84,6 +84,8 @@ type Chain struct {
 	Tips   []ledger.Tip
 	// Version1Height is the last height whose header has format version 1.
 	Version1Height uint64
+	// Version2Height is the last height whose header has at most format version 2.
+	Version2Height uint64
 }
 
 // NewChain returns an empty chain.
@@ -104,6 +106,8 @@ func (c *Chain) AppendChange(change *ledger.Change, entries ...ledger.Entry) *le
 func (c *Chain) CommitBlock(block *ledger.Block) *ledger.Block {
 	if block.Header.Height <= c.Version1Height {
 		block.Header.IsVersion1, block.Header.Rate, block.Header.NamedRounds = true, 0, 0
+	} else if block.Header.Height <= c.Version2Height {
+		block.Header.IsVersion2, block.Header.Gap, block.Header.NamedRounds = true, 0, 0
 	}
 	block.Certificate = c.CertifyDigest(c.Tip.Configuration, block.Header.Hash())
 	c.Tip = must.Get(c.Tip.Extend(block))

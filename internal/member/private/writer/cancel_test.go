@@ -171,8 +171,7 @@ func TestTombstoneIsUnlinkableToThatOfAnEarlierRelease(t *testing.T) {
 	h := newHarness(t)
 	stored := must.Get(h.writer.outbox.FindRequest(h.submitEntry("a", "")))
 	must.Get(h.writer.Cancel(stored.ID))
-	derived := h.writer.coverage.keys.deriveTombstones(computeTombstoneKey(&stored.Submission, false))[0]
-	earlier, tagged := ledger.Entry{PublicKey: derivePublicKey(derived.KeySeed), Payload: derived.Payload}, h.sendRound()[0]
+	earlier, tagged := h.deriveUntaggedTombstone(computeTombstoneKey(&stored.Submission, false)), h.sendRound()[0]
 	testutil.RequireEqual(t, "isOwnTombstone", h.writer.coverage.keys.isOwnTombstone(tagged), true)
 	if tagged.PublicKey == earlier.PublicKey || bytes.Contains(earlier.Payload, tagged.Payload[500:516]) {
 		t.Error("both tombstones share their public key or a part of their payload")
@@ -180,12 +179,15 @@ func TestTombstoneIsUnlinkableToThatOfAnEarlierRelease(t *testing.T) {
 }
 
 func TestEveryFormatOfATombstoneCancelsARepetition(t *testing.T) {
-	for formatIndex := range 3 {
-		h := newArchiveHarness(t)
-		item := must.Get(h.writer.outbox.FindRequest(h.submitEntry("a", "")))
-		tombstone := h.writer.coverage.keys.deriveTombstones(computeTombstoneKey(&item.Submission, false))[formatIndex]
+	for _, isTagged := range []bool{false, true} {
+		h := newEarlierReleaseHarness(t, 2)
+		stored := must.Get(h.writer.outbox.FindRequest(h.submitEntry("a", "")))
+		tombstone := h.deriveUntaggedTombstone(computeTombstoneKey(&stored.Submission, false))
+		if isTagged {
+			tombstone = h.deriveTombstone(stored.ID)
+		}
 		h.sendRound()
-		h.certifyRound(ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload})
+		h.certifyRound(tombstone)
 		h.restartMember(memfs.New(2))
 		h.expectFinalRepetition(newPublic("a", ""), StateCancelled)
 	}
@@ -197,7 +199,7 @@ func TestTombstoneOfTheThirdReleaseIsDerived(t *testing.T) {
 	keys, key := h.writer.coverage.keys, computeTombstoneKey(&item.Submission, false)
 	info := ledger.ComputeHash("tombstone", keys.ledgerID[:], key[:]) // the derivation of commit 359ac9d
 	material := must.Get(hkdf.Expand(sha256.New, keys.secrets[0][:], string(info[:]), randomEntrySize))
-	testutil.RequireEqual(t, "entry ID", keys.deriveTombstones(key)[0].ID, newEntry([32]byte(material), material[32:]).ID)
+	testutil.RequireEqual(t, "entry ID", h.deriveUntaggedTombstone(key).ID(), newEntry([32]byte(material), material[32:]).ID)
 }
 
 func TestUnconfirmedCancellationOutlastsTheBlockOfItsTombstone(t *testing.T) {

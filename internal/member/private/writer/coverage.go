@@ -41,8 +41,8 @@ type coverageMap struct {
 	barrierHeight atomic.Uint64
 	// Up to accountedHeight, the outbox is known to have every sealed record of the stored gaps.
 	accountedHeight atomic.Uint64
-	// hasOnlyLaterGaps caches that hasVersion1Gap is false.
-	hasOnlyLaterGaps atomic.Bool
+	// These cache that hasVersion1Gap and hasEarlierReleaseGap are false.
+	hasOnlyLaterGaps, hasOnlyCurrentGaps atomic.Bool
 	// duplicateHeight follows the tip of the latest view with IsDuplicate or HasDuplicateReport.
 	duplicateHeight atomic.Uint64
 	// isOutboxIncomplete is outbox.Outbox.IsIncomplete.

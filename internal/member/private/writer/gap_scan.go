@@ -55,8 +55,10 @@ func (g *gapScanner) scanBlock(height uint64) error {
 	if err != nil {
 		return fmt.Errorf("scan block %d for sent records: %w", height, err)
 	}
-	// The entries of earlier releases have another format.
-	g.hasUnknownRecord = slices.ContainsFunc(seal.Opener{LedgerID: g.coverage.keys.ledgerID, Yield: gate.Wait}.OpenOwnEntries(g.coverage.keys.secrets, block.Entries), func(f *seal.Fragment) bool { return f != nil })
+	if keys := g.coverage.keys; block.Header.IsVersion1 || block.Header.IsVersion2 { // Its entries have another format.
+		fragments := seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}.OpenOwnEntries(keys.secrets, block.Entries)
+		g.hasUnknownRecord = slices.ContainsFunc(fragments, func(fragment *seal.Fragment) bool { return fragment != nil })
+	}
 	return g.reader.readBlock(block, func(saved *ownPack) error {
 		for _, record := range saved.records {
 			_, err := g.outbox.FindRequest(record.ID)

@@ -378,3 +378,22 @@ func (h *harness) deriveTombstone(id ledger.Hash) ledger.Entry {
 	tombstone := h.writer.sender.keys.newTombstoneRequest(must.Get(h.writer.outbox.FindRequest(id))).Entries[0]
 	return ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload}
 }
+
+// newEarlierReleaseHarness returns a harness whose first blockCount blocks have headers of version 2.
+func newEarlierReleaseHarness(t testing.TB, blockCount uint64) *harness {
+	h := newArchiveHarness(t)
+	h.chain, h.disk = h.chain.NewChain(), memfs.New(1)
+	h.chain.Version2Height = blockCount
+	h.chain.AppendBlock()
+	h.loseDerivedData(nil)
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	return h
+}
+
+// deriveUntaggedTombstone returns a tombstone of the second or the third release.
+func (h *harness) deriveUntaggedTombstone(key ledger.Hash) ledger.Entry {
+	keys := h.writer.sender.keys
+	tombstone := keys.deriveEntry(keys.secrets[0], key, false)
+	return ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload}
+}

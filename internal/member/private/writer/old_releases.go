@@ -111,10 +111,40 @@ func (c *coverageMap) hasVersion1Gap() bool {
 	return !isLater
 }
 
+// hasEarlierReleaseGap reports whether a lookup can reach a block of the gaps that an earlier release wrote.
+// All nodes upgraded together, so no later block has an entry of such a release.
+func (c *coverageMap) hasEarlierReleaseGap() bool {
+	coverage, firstHeight := c.getStored(), c.store.FirstHeight()
+	if len(coverage.Gaps) == 0 || c.hasOnlyCurrentGaps.Load() {
+		return false
+	} else if coverage.Gaps[0].FirstHeight < firstHeight && coverage.Gaps[0].FirstHeight <= coverage.IndexedHeight {
+		return true // The index of pruned gaps has no headers.
+	}
+	block, err := c.store.ReadBlock(max(coverage.Gaps[0].FirstHeight, firstHeight))
+	isCurrent := err == nil && !block.Header.IsVersion1 && !block.Header.IsVersion2
+	c.hasOnlyCurrentGaps.Store(isCurrent)
+	return !isCurrent
+}
+
+// listUntaggedTombstoneIDs returns the tombstones that the second and the third release can have posted for the
+// request. The third derived them from keys.
+func (q *pastQuery) listUntaggedTombstoneIDs(keys []ledger.Hash) (ids []ledger.Hash, _ error) {
+	if !q.request.PredatesFields && !q.coverage.hasEarlierReleaseGap() {
+		return nil, nil
+	}
+	version2Keys, err := q.listVersion2TombstoneKeys()
+	for _, secret := range q.keys.secrets {
+		for _, key := range slices.Concat(keys, version2Keys) {
+			ids = append(ids, q.keys.deriveEntry(secret, key, false).ID)
+		}
+	}
+	return ids, err
+}
+
 // findVersion1Record returns a certified copy of the request if the ledger copy has all entries
 // that it gets with any keys of that release, and otherwise nil.
 func (q *pastQuery) findVersion1Record() (saved *outbox.Request, err error) {
-	if !q.coverage.hasVersion1Gap() {
+	if !q.coverage.hasEarlierReleaseGap() || !q.coverage.hasVersion1Gap() {
 		return nil, nil
 	}
 	for _, p := range q.roster.listKeyPeriods(q.author, q.request.Recipients) {

@@ -28,7 +28,7 @@ func TestKnownIssueRecordOfAnEarlierReleaseLosesItsOneTimeKeyWithTheOutbox(t *te
 	h, record, id := restoreBeforeVersion1Record(t, 0)
 	h.expectRepetition([]ledger.Hash{id}, record)
 	h.expectOneTimeKey(id) // The first release's records are found by sealing them again.
-	h = newArchiveHarness(t)
+	h = newEarlierReleaseHarness(t, 2)
 	p, draft := h.prepareVersion2Record(mixedBatch[2])
 	sealed := must.Get(p.EncryptRecord(draft))[0]
 	h.sendRound()

@@ -247,13 +247,12 @@ func (h *harness) prepareVersion2Record(input SubmissionInput) (seal.Parties, se
 }
 
 func (h *harness) saveVersion2Tombstone(id ledger.Hash) {
-	tombstone := h.writer.sender.keys.deriveTombstones(id)[0]
 	h.expectRound()
-	h.certifyRound(ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload})
+	h.certifyRound(h.deriveUntaggedTombstone(id))
 }
 
 func TestRecordTombstonesOfFormatVersion2Cancel(t *testing.T) {
-	h := newArchiveHarness(t)
+	h := newEarlierReleaseHarness(t, 3)
 	records := mixedBatch[2:4]
 	p, single := h.prepareVersion2Record(records[0])
 	_, packed := h.prepareVersion2Record(records[1])
@@ -297,7 +296,7 @@ func (h *harness) checkRepetitionIsNotSent(submission SubmissionInput) error {
 }
 
 func TestKnownIssueVersion2TombstoneOfARandomIDIsNotFound(t *testing.T) {
-	h := newArchiveHarness(t)
+	h := newEarlierReleaseHarness(t, 2)
 	p, draft := h.prepareVersion2Record(mixedBatch[2])
 	p.Nonce = [32]byte{1}
 	h.saveVersion2Tombstone(must.Get(p.EncryptRecord(draft))[0].ID())

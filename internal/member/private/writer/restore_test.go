@@ -84,10 +84,9 @@ func TestRepetitionOfACancelledRequestIsCancelled(t *testing.T) {
 }
 
 func TestTombstoneOfFormatVersion2Cancels(t *testing.T) {
-	h := newArchiveHarness(t)
-	tombstone := h.writer.sender.keys.deriveTombstones(h.writer.ComputePublicID([]byte("a"), "a"))[0]
-	h.expectRound()
-	h.certifyRound(ledger.Entry{PublicKey: derivePublicKey(tombstone.KeySeed), Payload: tombstone.Payload})
+	h := newEarlierReleaseHarness(t, 2)
+	h.saveVersion2Tombstone(h.writer.ComputePublicID([]byte("a"), "a"))
+	h.restartMember(memfs.New(2))
 	h.expectState(h.submitEntry("a", ""), StateCancelled, "")
 	testutil.RequireEqual(t, "entries", h.runRounds(2), 0)
 }

@@ -26,8 +26,7 @@ func (k *keySource) deriveMarkerEntry(label string, secretIndex, variant int) ou
 	if variant > 0 {
 		key = ledger.ComputeHash(label, []byte{byte(variant)})
 	}
-	_, tagged := k.deriveTombstonePair(k.secrets[secretIndex], key)
-	return tagged
+	return k.deriveEntry(k.secrets[secretIndex], key, true)
 }
 
 func (k *keySource) deriveRetirement(marker rotationMarker) outbox.Entry {

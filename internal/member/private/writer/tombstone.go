@@ -25,29 +25,22 @@ func computeTombstoneKey(submission *outbox.Submission, isPacked bool) ledger.Ha
 	return ledger.ComputeHash("tombstone-key", submission.IdempotencyKey[:], submission.Fingerprint[:], strconv.AppendBool(nil, isPacked))
 }
 
-// deriveTombstones returns, under each secret, the tombstones with key in the formats 2, 3 and 4. Without
-// the secret none can be told from a decoy. Format 4 shares no bytes with format 2, so that nobody can link
-// the tombstones of one submission.
-func (k *keySource) deriveTombstones(key ledger.Hash) (tombstones []outbox.Entry) {
-	for _, secret := range k.secrets {
-		untagged, tagged := k.deriveTombstonePair(secret, key)
-		_, independent := k.deriveTombstonePair(secret, ledger.ComputeHash("tagged-tombstone-key", key[:]))
-		tombstones = append(tombstones, untagged, tagged, independent)
-	}
-	return tombstones
-}
-
-// deriveTombstonePair returns two entries that differ only in the prefix of their payloads.
-func (k *keySource) deriveTombstonePair(secret [32]byte, key ledger.Hash) (untagged, tagged outbox.Entry) {
+// deriveEntry returns an entry that cannot be told from a decoy without secret.
+func (k *keySource) deriveEntry(secret [32]byte, key ledger.Hash, isTagged bool) outbox.Entry {
 	info := ledger.ComputeHash("tombstone", k.ledgerID[:], key[:])
 	material := must.Get(hkdf.Expand(sha256.New, secret[:], string(info[:]), randomEntrySize))
 	seed, payload := [32]byte(material), material[ed25519.SeedSize:]
 	publicKey := derivePublicKey(seed)
-	buildEntry := func(payload []byte) outbox.Entry {
-		return outbox.Entry{ID: ledger.Entry{PublicKey: publicKey, Payload: payload}.ID(), KeySeed: seed, Payload: payload}
+	if isTagged {
+		copy(payload, computeTombstoneTag(secret, publicKey))
 	}
-	tag := computeTombstoneTag(secret, publicKey)
-	return buildEntry(payload), buildEntry(slices.Concat(tag, payload[len(tag):]))
+	return outbox.Entry{ID: ledger.Entry{PublicKey: publicKey, Payload: payload}.ID(), KeySeed: seed, Payload: payload}
+}
+
+// deriveTombstone shares no bytes with the untagged tombstone that earlier releases derived from key, so that
+// nobody can link the two.
+func (k *keySource) deriveTombstone(secret [32]byte, key ledger.Hash) outbox.Entry {
+	return k.deriveEntry(secret, ledger.ComputeHash("tagged-tombstone-key", key[:]), true)
 }
 
 // computeTombstoneTag returns the prefix of the payload by which an author recognizes its tombstone.
@@ -62,33 +55,32 @@ func (k *keySource) isOwnTombstone(entry ledger.Entry) bool {
 	})
 }
 
-// newTombstoneRequest returns the tombstone of a cancelled request, in format 4.
 func (k *keySource) newTombstoneRequest(cancelled *outbox.Request) *outbox.Request {
-	tombstones := k.deriveTombstones(computeTombstoneKey(&cancelled.Submission, cancelled.Kind == outbox.KindSealed))
-	return &outbox.Request{Submission: outbox.Submission{Kind: outbox.KindTombstone, Round: cancelled.Round}, Entries: tombstones[len(tombstones)-1:]}
+	tombstone := k.deriveTombstone(k.secrets[len(k.secrets)-1], computeTombstoneKey(&cancelled.Submission, cancelled.Kind == outbox.KindSealed))
+	return &outbox.Request{Submission: outbox.Submission{Kind: outbox.KindTombstone, Round: cancelled.Round}, Entries: []outbox.Entry{tombstone}}
 }
 
 func (q *pastQuery) hasTombstone() (bool, error) {
-	keys, err := q.listVersion2TombstoneKeys()
+	submission := &q.request.Submission
+	keys := []ledger.Hash{computeTombstoneKey(submission, false)}
+	if submission.HasIdempotencyKey() && submission.Kind != outbox.KindPublic {
+		keys = append(keys, computeTombstoneKey(submission, true))
+	}
+	ids, err := q.listUntaggedTombstoneIDs(keys)
 	if err != nil {
 		return false, err
 	}
-	if submission := &q.request.Submission; submission.HasIdempotencyKey() {
-		keys = append(keys, computeTombstoneKey(submission, false))
-		if submission.Kind != outbox.KindPublic {
-			keys = append(keys, computeTombstoneKey(submission, true))
+	for _, secret := range q.keys.secrets {
+		for _, key := range keys {
+			ids = append(ids, q.keys.deriveTombstone(secret, key).ID)
 		}
-	} else {
-		keys = append(keys, submission.ID)
 	}
-	for _, key := range keys {
-		for _, tombstone := range q.keys.deriveTombstones(key) {
-			if q.sender.hasQueuedTombstone(tombstone.ID) {
-				return true, nil
-			}
-			if _, isFound, err := q.coverage.findSavedTombstone(tombstone.ID); isFound || err != nil {
-				return isFound, err
-			}
+	for _, id := range ids {
+		if q.sender.hasQueuedTombstone(id) {
+			return true, nil
+		}
+		if _, isFound, err := q.coverage.findSavedTombstone(id); isFound || err != nil {
+			return isFound, err
 		}
 	}
 	return false, nil

@@ -24,7 +24,7 @@ func restoreBeforeVersion1Record(t *testing.T, retainBlocks uint64) (*harness, S
 	h.saveAll(mixedBatch[0])
 	h.submitAll(mixedBatch[1]) // stores the cursor
 	backup := h.backUpOutbox()
-	h.chain.Version1Height = h.chain.Tip.Height
+	h.chain.Version1Height, h.chain.Version2Height = h.chain.Tip.Height, h.chain.Tip.Height+1
 	h.view.NextRound += 300
 	h.updateTime()
 	record := stateTime(mixedBatch[2], h.getTime())
