@@ -89,3 +89,23 @@ We limited the run to one procedure per four cores, and undid that. An independe
 
 `TestAPIRefusesRequestsWhileThePrivateProcessCannotOpenItsDirectory` failed once in seven runs of the package. It posted as soon as the restarted private process answered `/v1/health`, and got the documented 503 "the node is starting":
 a node with a storage alarm does not wait for its outbox. The test now waits until the node is writable and takes part in a block.
+
+## Suites side by side
+
+CI took 29 to 55 minutes on 32 cores, because its steps ran one after another and the real-time suites left most cores idle. `.ci/schedule` now gives each job its own cores
+and network namespace. No test, seed or planted bug changed. The first run passed in 19 min 15 s while other work kept the load average at 40 to 100.
+
+| Job | Cores | Wall time, s | Processor time, s |
+| --- | --- | --- | --- |
+| Race detector | 5 | 1,131 | not recorded |
+| Planted bugs | 5 | 923 | over 2,986 |
+| Adversary, collusion, count leak | 2 | 631 | 577 |
+| Spin | 2 | 517 | 290 |
+| Simulator | 5 | 465 | 1,199 |
+| Console | 2 | 445 | 217 |
+| Operator procedures | 5 | 333 | 1,339 |
+
+Four planted bugs took 62% of their job, since few seeds reach them. Under the race detector, the writer's sweeps alone took ten minutes of processor time.
+
+A long test now calls `testutil.SkipIfShort`, which replaces the Makefile's lists of names. The short tier leaves out the tests whose real-time clusters saturate two cores: the fault test, the wire
+test and most operator procedures. From an empty build cache, `make test` passed on two cores of the busy machine in 9 min 52 s, with 18 min of processor time.

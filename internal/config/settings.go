@@ -24,6 +24,10 @@ const (
 	defaultFanoutMbitPerSecond = 1000
 )
 
+// MinReplicaWindow is the least number of recent blocks that a replica keeps. It covers those on which
+// the next block depends, and those that another replica with an empty disk asks for.
+const MinReplicaWindow = 384
+
 // ServerSettings is the TOML file of a replica or stand-alone worker.
 type ServerSettings struct {
 	Genesis string `toml:"genesis"`
@@ -41,6 +45,13 @@ type ServerSettings struct {
 	// genesis no longer exist.
 	BootstrapAddresses []string `toml:"bootstrap_addresses,omitempty"`
 	LogLevel           string   `toml:"log_level,omitempty"`
+	// Archive is the directory or URL of a replica's cold archive. The default is a subdirectory of DataDirectory.
+	Archive                string `toml:"archive,omitempty"`
+	ArchiveCredentialsFile string `toml:"archive_credentials_file,omitempty"`
+	// RetainGigabytes bounds a replica's window of recent blocks; 0 selects the default.
+	RetainGigabytes uint32 `toml:"retain_gb,omitempty"`
+	// RetainBlocks, unless 0, is instead the number of blocks in that window.
+	RetainBlocks uint64 `toml:"retain_blocks,omitempty"`
 	// FanoutMbitPerSecond declares the rate of the link to the members. If it is 0, the server
 	// assumes the slowest usual rate that carries its load.
 	FanoutMbitPerSecond uint32 `toml:"fanout_mbit_per_second,omitempty"`
@@ -105,7 +116,14 @@ func LoadServerSettings(path string) (*ServerSettings, error) {
 		for index := range s.KeyFiles {
 			v.requirePath(fmt.Sprintf("key_files[%d]", index), &s.KeyFiles[index])
 		}
-		v.resolvePaths(&s.DataDirectory, &s.TrustedCheckpoint)
+		v.resolvePaths(&s.DataDirectory, &s.TrustedCheckpoint, &s.ArchiveCredentialsFile)
+		if !strings.Contains(s.Archive, "://") {
+			v.resolvePaths(&s.Archive)
+			v.checkSetting(s.ArchiveCredentialsFile == "", "archive_credentials_file is set, but archive is no URL")
+		}
+		v.checkSetting(s.RetainBlocks == 0 || s.RetainGigabytes == 0, "retain_blocks and retain_gb must not be set together")
+		v.checkSetting(s.RetainBlocks == 0 || s.RetainBlocks >= MinReplicaWindow, "retain_blocks is %d, expected at least %d", s.RetainBlocks, MinReplicaWindow)
+		v.checkSetting(s.DataDirectory != "" || s.Archive == "" && s.RetainBlocks == 0 && s.RetainGigabytes == 0, "archive, retain_gb and retain_blocks need data_dir")
 		v.checkAddresses("listen_address", s.ListenAddress)
 		if s.AdminAddress != "" {
 			v.checkAddresses("admin_address", s.AdminAddress)

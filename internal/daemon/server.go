@@ -18,7 +18,9 @@ import (
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/server/replica"
 	"meridian.example/meridian/internal/server/telemetry"
+	"meridian.example/meridian/internal/storage/cold"
 	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/transport"
 	"meridian.example/meridian/internal/version"
 	"meridian.example/meridian/ledger"
@@ -32,12 +34,12 @@ const (
 )
 
 // useStorage opens a replica's data directory for the duration of action.
-func useStorage(dataDirectory string, genesis *ledger.Genesis, keyring *config.Keyring, action func(*replica.Storage) error) error {
+func useStorage(dataDirectory string, genesis *ledger.Genesis, keyring *config.Keyring, window store.Options, action func(*replica.Storage) error) error {
 	directory, err := datadir.Open(dataDirectory, newOwner(datadir.RoleReplica, genesis, keyring))
 	if err != nil {
 		return err
 	}
-	storage, err := replica.OpenStorage(directory, genesis)
+	storage, err := replica.OpenStorageWithWindow(directory, genesis, window)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open data directory %s: %w", dataDirectory, err), directory.Close())
 	}
@@ -51,7 +53,7 @@ func InitializeReplica(settings *config.ServerSettings, genesis *ledger.Genesis)
 	if err != nil {
 		return err
 	}
-	return useStorage(settings.DataDirectory, genesis, keyring, (*replica.Storage).Initialize)
+	return useStorage(settings.DataDirectory, genesis, keyring, store.Options{}, (*replica.Storage).Initialize)
 }
 
 // RunServer runs a replica or a stand-alone worker until ctx ends or it fails.
@@ -80,15 +82,22 @@ func RunObservedServer(ctx context.Context, settings *config.ServerSettings, obs
 		return err
 	}
 	if settings.DataDirectory == "" {
-		return serve(ctx, settings, options, observer)
+		return serve(ctx, settings, options, nil, observer)
 	}
-	return useStorage(settings.DataDirectory, options.Genesis, options.Keyring, func(storage *replica.Storage) error {
-		options.Storage = storage
-		return serve(ctx, settings, options, observer)
+	keeper, window, err := prepareArchive(settings)
+	if err != nil {
+		return err
+	}
+	return useStorage(settings.DataDirectory, options.Genesis, options.Keyring, window, func(storage *replica.Storage) error {
+		if err := createDefaultArchive(settings); err != nil {
+			return err
+		}
+		keeper.Window, options.Storage, options.Archive = storage.Blocks, storage, cold.NewReader(ctx, keeper)
+		return serve(ctx, settings, options, keeper, observer)
 	})
 }
 
-func serve(ctx context.Context, settings *config.ServerSettings, options server.Options, observer telemetry.StageObserver) error {
+func serve(ctx context.Context, settings *config.ServerSettings, options server.Options, keeper *cold.Keeper, observer telemetry.StageObserver) error {
 	// GOMAXPROCS follows the affinity mask and the processor quota until ReserveProcessors raises it.
 	resourceMeter := meter.New(runtime.GOMAXPROCS(0))
 	transport.ReserveProcessors()
@@ -136,6 +145,9 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 	tasks.Go(func() error { return logVersionMismatches(ctx, listener.GetStatistics, options.Logger) })
 	tasks.Go(func() error { return logReplacedKeys(ctx, options.Keyring, settings.KeyFiles, options.Logger) })
 	tasks.Go(func() error { return runTicks(ctx, nil, node.Tick) })
+	if keeper != nil {
+		startArchiveLoops(ctx, tasks, keeper, node, options)
+	}
 	tasks.Go(func() error {
 		return runTicks(ctx, nil, func() (time.Duration, error) { return resourceMeter.DetectStall(), nil })
 	})

@@ -129,15 +129,18 @@ func (s *Server) addBlock(block *ledger.Block) error {
 	return err
 }
 
+// maySkipHistory reports whether the replica has no block, and an archive that can fetch the earlier ones later.
+func (s *Server) maySkipHistory() bool { return s.options.Archive != nil && s.tip.Height == 0 }
+
 // applyResponse applies the result of catch-up.
 func (s *Server) applyResponse(response *protocol.BlockResponse) error {
-	if response.Checkpoint != nil && s.options.Storage == nil {
+	if response.Checkpoint != nil {
 		tip, err := response.Checkpoint.Verify(s.options.Genesis)
 		if err != nil {
 			return err
 		}
 		return s.runLocked(func() error {
-			if tip.Height > s.tip.Height {
+			if tip.Height > s.tip.Height && (s.replica == nil || s.maySkipHistory() && s.replica.SkipTo(response.Checkpoint)) {
 				s.monitor.SkipTo(tip, response.Checkpoint)
 				s.worker.SkipTo(&response.Checkpoint.Header)
 				s.setTip(tip)

@@ -40,6 +40,8 @@ type Options struct {
 	Keyring *config.Keyring
 	// Storage is nil for a stand-alone worker. The caller closes it after Close.
 	Storage *replica.Storage
+	// Archive, unless nil, has the blocks below those of Storage.
+	Archive catchup.BlockReader
 	// BootstrapAddresses are replicas to catch up from if none of the known
 	// configuration answers.
 	BootstrapAddresses []string
@@ -211,6 +213,7 @@ func (s *Server) loadChain() error {
 
 func (s *Server) startReplica() {
 	s.responder = catchup.NewResponder(s.options.Host, s.options.Storage.Blocks)
+	s.responder.Archive = s.options.Archive
 	s.repairer = catchup.NewRepairer(s.options.Storage.Blocks)
 	s.replica = replica.New(replica.Options{
 		Storage: s.options.Storage, Repairer: s.repairer, FindGroupKey: s.options.Keyring.FindGroupKey,

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/liveness"
+	"meridian.example/meridian/internal/server/replica"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -94,6 +95,9 @@ func (s *Server) buildBlockRequest(now time.Duration) *protocol.BlockRequest {
 	}
 	isRetry := mayBeOutdated && repairRequest == nil && s.fetcher.NeedsRetry(s.tip.Configuration)
 	if isProbe || isRetry || max(s.supervision.peerHeight, s.fetcher.GetSourceHeight()) > s.tip.Height {
+		if s.maySkipHistory() {
+			return &protocol.BlockRequest{FromHeight: 1, AllowsCheckpoint: true, MaxCount: replica.CheckpointDepth}
+		}
 		return &protocol.BlockRequest{FromHeight: s.tip.Height + 1, AllowsCheckpoint: s.replica == nil}
 	}
 	return repairRequest

@@ -62,7 +62,13 @@ func newShape(replicaCount, workerCount int) devnet.Shape {
 }
 
 func startProcesses(t *testing.T, shape devnet.Shape) *processCluster {
-	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	c := openProcesses(t, shape, hangTimeout)
+	c.startAndWait()
+	return c
+}
+
+func openProcesses(t *testing.T, shape devnet.Shape, timeout time.Duration) *processCluster {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	c := &processCluster{t: t, ctx: ctx}
 	var err error
@@ -72,9 +78,12 @@ func startProcesses(t *testing.T, shape devnet.Shape) *processCluster {
 		t.Cleanup(func() { testutil.CheckNoCrash(t, member.LogFile) })
 	}
 	t.Cleanup(func() { c.requireSuccess(c.Close()) })
-	c.requireSuccess(c.Start())
-	c.requireSuccess(c.WaitUntilReady(ctx))
 	return c
+}
+
+func (c *processCluster) startAndWait() {
+	c.requireSuccess(c.Start())
+	c.requireSuccess(c.WaitUntilReady(c.ctx))
 }
 
 func (c *processCluster) requireSuccess(err error) {

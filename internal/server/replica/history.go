@@ -23,8 +23,11 @@ type history struct {
 	entryIDs map[ledger.Hash]struct{}
 }
 
-// loadHistory reads the recent blocks. If some are damaged it returns their
-// heights and no history.
+// CheckpointDepth is how far below the tip a replica with an empty disk starts. It covers DuplicateWindow.
+const CheckpointDepth = DuplicateWindow + 64
+
+// loadHistory reads the recent blocks. If some are damaged it returns their heights and no
+// history. It also returns none until DuplicateWindow blocks have followed a checkpoint.
 func loadHistory(storage *Storage) (h *history, damagedHeights []uint64, err error) {
 	blocks, tip := storage.Blocks, storage.Blocks.Tip()
 	// The next header must not depend on the height at which the process started.
@@ -33,6 +36,8 @@ func loadHistory(storage *Storage) (h *history, damagedHeights []uint64, err err
 		switch block, err := blocks.ReadBlock(height); {
 		case errors.Is(err, store.ErrCorrupt):
 			damagedHeights = append(damagedHeights, height)
+		case errors.Is(err, store.ErrPruned):
+			return nil, nil, nil
 		case err != nil:
 			return nil, nil, err
 		default:

@@ -201,6 +201,18 @@ func (r *Replica) keepEarlyMessage(sender ledger.ServerID, message *protocol.Hei
 	}
 }
 
+// SkipTo makes a replica of height 0 start after a verified checkpoint, and reports whether it did.
+// Replies about the genesis configuration bound no later vote, so recovery begins again.
+func (r *Replica) SkipTo(checkpoint *ledger.Checkpoint) bool {
+	if r.err != nil || r.tip.Height > 0 || !r.checkStorage(r.Storage.Blocks.SkipTo(checkpoint)) {
+		return false
+	}
+	r.tip, r.current, r.history = r.Storage.Blocks.Tip(), nil, nil
+	r.candidates, r.change, r.earlyMessages = candidatePool{}, nil, nil
+	r.recovery, r.err = newRecovery(r.Random)
+	return true
+}
+
 // CommitBlock stores the verified next block, whose position is tip, and reports whether it did.
 func (r *Replica) CommitBlock(block *ledger.Block, tip ledger.Tip) bool {
 	if r.err != nil || !r.checkStorage(r.Storage.appendBlock(block, tip)) {

@@ -45,11 +45,17 @@ type Storage struct {
 
 // OpenStorage opens or creates the files of a replica in directory.
 func OpenStorage(directory vfs.FS, genesis *ledger.Genesis) (*Storage, error) {
+	return OpenStorageWithWindow(directory, genesis, store.Options{})
+}
+
+// OpenStorageWithWindow is OpenStorage with the retention of options.
+func OpenStorageWithWindow(directory vfs.FS, genesis *ledger.Genesis, options store.Options) (*Storage, error) {
+	options.Genesis, options.DiscardsCache = genesis, true
 	ledgerDirectory, err := directory.Sub("ledger")
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := store.Open(ledgerDirectory, store.Options{Genesis: genesis, DiscardsCache: true})
+	blocks, err := store.Open(ledgerDirectory, options)
 	if err != nil {
 		return nil, err
 	}

@@ -61,6 +61,7 @@ const (
 	AlarmInvalidMessage     AlarmKind = "invalid_message"
 	AlarmClockSkew          AlarmKind = "clock_skew"
 	AlarmDamagedStore       AlarmKind = "damaged_store"
+	AlarmColdArchive        AlarmKind = "cold_archive"
 	AlarmMissingKey         AlarmKind = "missing_key"
 	AlarmFork               AlarmKind = "fork"
 	AlarmMissingBlocks      AlarmKind = "missing_blocks"
@@ -78,7 +79,7 @@ const (
 )
 
 var alarmKinds = []AlarmKind{
-	AlarmExclusion, AlarmOmittedWorker, AlarmInvalidMessage, AlarmClockSkew, AlarmDamagedStore, AlarmMissingKey,
+	AlarmExclusion, AlarmOmittedWorker, AlarmInvalidMessage, AlarmClockSkew, AlarmDamagedStore, AlarmColdArchive, AlarmMissingKey,
 	AlarmFork, AlarmMissingBlocks, AlarmTooFewParticipants, AlarmFailedPadding, AlarmOverflowedTables, AlarmDamagedTables, AlarmShortTables, AlarmLongerRounds,
 	AlarmFailover, AlarmUnreachableServer, AlarmLinkOverload, AlarmProcessorOverload, AlarmDiskOverload,
 }
