@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -15,7 +16,10 @@ const (
 	// Without a queue, a loss is taken as random up to toleratedLossCount datagrams and
 	// one more in toleratedLossInterval.
 	toleratedLossCount, toleratedLossInterval = 2, 40
-	decreaseFactor, increaseFactor            = 0.7, 1.125
+	// decreaseFactor and growthFactor are beta and C of CUBIC (RFC 9438).
+	decreaseFactor, growthFactor = 0.7, 0.4
+	// maxGrowthStep bounds the time for which one report shows a free path.
+	maxGrowthStep = time.Second
 	// minRoundTripLifetime lets the least round trip follow a change of the route.
 	minRoundTripLifetime = time.Minute
 	// maxRequestCount unanswered requests are remembered.
@@ -40,6 +44,11 @@ type rateController struct {
 	reported report
 	// decreaseTime keeps one congestion event from lowering the rate twice.
 	decreaseTime time.Time
+	// That decrease went from peakRate to reducedRate. The rate has since grown for
+	// growthDuration, up to the report at reportTime.
+	peakRate, reducedRate float64
+	growthDuration        time.Duration
+	reportTime            time.Time
 }
 
 // getTimeout returns the time after which a request counts as unanswered.
@@ -62,7 +71,16 @@ func (c *rateController) recordRequest(sequenceNumber uint32, now time.Time) {
 }
 
 func (c *rateController) decreaseRate(factor float64, now time.Time) {
-	c.rate, c.decreaseTime = max(minRate, factor*c.rate), now
+	c.peakRate, c.reducedRate = c.rate, max(minRate, factor*c.rate)
+	c.rate, c.decreaseTime, c.growthDuration = c.reducedRate, now, 0
+}
+
+// increaseRate follows CUBIC's curve: fast towards peakRate, slow around it, and fast beyond.
+func (c *rateController) increaseRate(step time.Duration) {
+	c.growthDuration += min(step, maxGrowthStep)
+	factor := growthFactor * Size / c.smoothedRoundTrip.Seconds()
+	seconds := c.growthDuration.Seconds() - math.Cbrt((c.peakRate-c.reducedRate)/factor)
+	c.rate = min(max(c.rate, c.peakRate+factor*seconds*seconds*seconds), c.maxRate)
 }
 
 // applyReport ignores a report that answers no outstanding request.
@@ -87,9 +105,12 @@ func (c *rateController) applyReport(r report, now time.Time) {
 	hasQueue := roundTrip > c.minRoundTrip+queueDelayThreshold
 	switch isCongested := lostCount > 0 && hasQueue || lostCount > toleratedLossCount+sentCount/toleratedLossInterval; {
 	case sendTime.Before(c.decreaseTime):
-	case isCongested:
+	case isCongested && hasQueue:
 		c.decreaseRate(decreaseFactor*max(0.5, 1-float64(lostCount)/float64(sentCount)), now)
-	case !hasQueue || c.rate < c.maxRate/4:
-		c.rate = min(c.maxRate, increaseFactor*c.rate+Size)
+	case isCongested:
+		c.decreaseRate(decreaseFactor, now)
+	case !hasQueue || c.rate < c.maxRate/4: // At a low rate, it competes with flows that keep the queue full.
+		c.increaseRate(now.Sub(c.reportTime))
 	}
+	c.reportTime = now
 }

@@ -189,7 +189,7 @@ func TestRateFollowsABottleneckAndRecovers(t *testing.T) {
 		}
 		return 1e9
 	}
-	s.run(50, generateData)
+	s.run(55, generateData)
 	var sentBytes float64
 	for _, count := range s.sentBytes[10:30] {
 		sentBytes += float64(count)
@@ -197,7 +197,7 @@ func TestRateFollowsABottleneckAndRecovers(t *testing.T) {
 	if load := sentBytes / 20 / linkRate; load < 0.6 || load > 1.15 {
 		t.Errorf("client offers %.2f of the bottleneck's rate, expected 0.6 to 1.15; bytes by second are %v", load, s.sentBytes)
 	}
-	s.requireDelays(40, 50, 300*time.Millisecond)
+	s.requireDelays(45, 55, 300*time.Millisecond)
 }
 
 func TestSilentPeerGetsTheMinimumRate(t *testing.T) {

@@ -19,9 +19,8 @@ import (
 const (
 	// In scenarioLossBursts, a path drops everything for 0.5% of the time.
 	lossBurstDuration, meanLossBurstInterval = 20 * time.Millisecond, 4 * time.Second
-	// In scenarioCongestion, the server's link sends capacityFraction of the blocks' bytes for the first
+	// In scenarioCongestion, the server's link is limited for the first
 	// congestedRoundCount measured rounds. The figures leave out the first settlingRoundCount.
-	capacityFraction                        = 0.6
 	congestedRoundCount, settlingRoundCount = 30, 5
 	competitorPort                          = serverPort + 1
 )
@@ -90,7 +89,7 @@ func (e *experiment) injectCongestion(ctx context.Context) (*congestionFigures, 
 	if err := waitForRound(0); err != nil {
 		return nil, err
 	}
-	link, rate := &e.serverHost.Egress, capacityFraction*float64(e.memberCount*blockSize)/roundDuration.Seconds()
+	link, rate := &e.serverHost.Egress, e.capacityFraction*float64(e.memberCount*blockSize)/roundDuration.Seconds()
 	setLinkRate(link, rate)
 	defer setLinkRate(link, 0)
 	competitor, err := e.startCompetitor(ctx)

@@ -39,9 +39,9 @@ const (
 var scenarios = []string{scenarioFar, scenarioLossBursts, scenarioLossless, scenarioCongestion, scenarioLoopback}
 
 type options struct {
-	scenario                string
-	memberCount, roundCount int
-	accessMbitPerSecond     float64
+	scenario                                                    string
+	memberCount, roundCount                                     int
+	accessMbitPerSecond, sessionMbitPerSecond, capacityFraction float64
 }
 
 func main() {
@@ -50,6 +50,8 @@ func main() {
 	flag.IntVar(&o.memberCount, "members", 50, "far members")
 	flag.IntVar(&o.roundCount, "rounds", 120, "measured rounds of one second")
 	flag.Float64Var(&o.accessMbitPerSecond, "access-mbit-per-second", 100, "rate of each member's link, with a queue of 50 ms")
+	flag.Float64Var(&o.capacityFraction, "capacity", 0.6, "with congestion, the rate of the server's link as a multiple of the blocks' bytes")
+	flag.Float64Var(&o.sessionMbitPerSecond, "session-mbit-per-second", 20, "rate of the datagrams between a member and one group")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var err error
@@ -74,7 +76,7 @@ func (o options) validate() error {
 	}
 	return errors.Join(
 		devnet.CheckRange("members", o.memberCount, 1, maxMemberCount), devnet.CheckRange("rounds", o.roundCount, minRoundCount, 3600),
-		devnet.CheckRange("access-mbit-per-second", o.accessMbitPerSecond, 1, 1e5),
+		devnet.CheckRange("access-mbit-per-second", o.accessMbitPerSecond, 1, 1e5), devnet.CheckRange("capacity", o.capacityFraction, 0.01, 100),
 	)
 }
 
@@ -88,6 +90,7 @@ func runExperiments(ctx context.Context, o options, names []string) error {
 		if err != nil {
 			return err
 		}
+		t.SessionRate = o.sessionMbitPerSecond * 1e6 / 8
 		result, err := (&experiment{options: o, transport: t, serverCore: serverCore}).run(ctx)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)

@@ -24,13 +24,9 @@ import (
 	"meridian.example/meridian/test/network/transports/striped"
 )
 
-const (
-	serverPort = 7000
-	// sessionRate is the bytes per second of a datagram session. A member has one with each group.
-	sessionRate = 2.5e6
-)
+const serverPort = 7000
 
-// transport is one way to carry the traffic. Its zero value is datagrams without offload.
+// transport is one way to carry the traffic.
 type transport struct {
 	// CongestionControl is empty for datagrams.
 	CongestionControl string
@@ -38,6 +34,8 @@ type transport struct {
 	// and DownloadCount of those of all groups a block.
 	ConnectionCount, UploadCount, DownloadCount int
 	HasOffload                                  bool
+	// SessionRate is the bytes per second of a datagram session. A member has one with each group.
+	SessionRate float64
 }
 
 func parseTransport(name string) (t transport, err error) {
@@ -148,7 +146,7 @@ func (s *side) startLink(connections []*tls.Conn, handleMessage func([]byte)) (s
 		if !s.isMember {
 			address = netip.AddrPortFrom(address.Addr(), 0)
 		}
-		options := datagram.Options{IsClient: s.isMember, Rate: sessionRate, MaxMessageSize: datagram.MaxMessageSize}
+		options := datagram.Options{IsClient: s.isMember, Rate: s.SessionRate, MaxMessageSize: datagram.MaxMessageSize}
 		peer, err := s.endpoint.AddPeer(secret, datagram.PeerOptions{Options: options, Address: address, HandleMessage: handleMessage})
 		if err != nil {
 			return nil, err

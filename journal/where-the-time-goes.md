@@ -1,0 +1,81 @@
+# Where the time goes
+
+## Problem
+
+`meridian bench` reported a p99 near 2 s while a port saved one record a second. Its entries were public, skipped HTTP, and came from members
+that share a process and open no records. Its percentiles covered only saved entries, so the worse a backlog, the fewer of its records counted.
+And to learn which phase was slow, somebody had to trace a run and analyze the logs by hand.
+
+These figures of commit b02b658 showed it. Each is one run.
+
+| Run | Result |
+| --- | --- |
+| A port posts DCSA events to customs, the carrier and varying shippers, 4 or 10 a second for 60 s, on loopback | 89 saved after 90 s at either rate. With a key per container, 4 a second had a p99 of 1.3 s |
+| 10,000 such events to 1,000 sets of recipients | 117 in 120 s, which extrapolates to almost three hours |
+| The reference network, 6,000 member processes, noisy hosts | Public entries: p99 3.1 s near and 4.4 s far, against limits of 1.6 and 1.8 s. The ten busiest authors' sealed records: 63.7 s, and only 494 of 729 saved |
+| Phases of that run at 90%, in ms | Collect 293, audit 380, pad 434, combine 508, order 602, certify 686, deliver 1,291 near and 1,193 far. The last far member took 3,508 |
+| Its servers | 25 to 58% computing and 10 to 16% stolen. The server with the most stolen time certified last in 39 of 60 rounds. Far members changed workers 49,565 times |
+| One machine with 32 Xeon threads | Saturated: a p99 of 137 s at 6 entries a second. With 32 EPYC threads, 2.0 to 4.4 s on 25 to 27 cores |
+| 2,500 members on 14% fewer cores than they need | Goodput fell from 40 to 9.5 a second |
+| A member's processor time per round, on Xeon | 2.9 ms in the benchmark, and 34.9 ms as `meridian member`, of which trial decryption took 22.9 |
+
+## What the benchmark now does
+
+| Decision | Rejected, and why |
+| --- | --- |
+| The ten busiest authors, customs, the carrier and two shippers are real members | All 300 shippers as processes would take 9 cores. Their inboxes are like those of the two |
+| Shippers are uniform | With Zipf, most records would share few sets of recipients, which is the easy case for packing |
+| A queued entry counts with its wait so far | Leaving it out flatters exactly the runs that fail |
+| A stalled run ends at a block that all processes derive | Each process's own timer raced with the next block: 73 of 400 members were reported as lagging |
+| A real member's client follows the blocks only after the load | The member would encode every block as JSON, and that would count as its processor time |
+| A server reports each stage to an observer, which only the benchmark sets | The histograms of the metrics cannot pair servers within a round |
+| A thread samples after each stage and ten times a round, and subtracts its own time | Reading `/proc` in the observer would add about a millisecond to every stage. The thread takes 0.11 cores for nine servers |
+| "Sending" is time in the kernel, with the interface's bytes beside it | A socket's busy time needs one call per connection |
+
+Members are timed only in the benchmark's own processes, and by public state. No production path records anything new.
+
+The limit counts only what no design with this round duration and these message sizes avoids. It leaves out the DPF and the curve arithmetic,
+because most of that can be done ahead of the round. It is a bound on latency, and says nothing about how many cores the load needs.
+
+## Baseline
+
+Commit d01065b, which has the protocol and the writer of b02b658. `meridian bench --duration 30s --drain-timeout 12s` on an otherwise idle virtual
+machine with 32 EPYC threads and AVX2. The two loads alternated. The first two runs had a noisy host.
+
+| Load | p50, s | p99, s | Queued at the end | Void rounds | Changes of worker | Server and member cores |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| Default | 2.54 | 72.3 | 84 of 1,158 | 4 | 1,263 | 7.5, 16.3 |
+| Default | | | Stopped after 170 s | | | |
+| Default | 2.05 | 64.4 | 66 of 1,191 | 0 | 7,400 | 9.7, 18.4 |
+| `--api-members 0` | 8.12 | 70.4 | 537 of 1,206 | 11 | 10,632 | 9.9, 20.0 |
+| `--api-members 0` | 1.17 | 2.48 | 0 | 0 | 423 | 9.1, 16.1 |
+| `--api-members 0` | 1.09 | 3.90 | 0 | 1 | 501 | 8.7, 15.5 |
+
+**The limit is 0.54 s for the p50 and 1.04 s for the p99.** The latter is 990 ms until the next round, 20 ms of send window, 1 ms for three syncs,
+11 ms to send 1.09 GB over loopback with 32 cores at 3.1 GB/s, and 21 ms to hash it at 1.6 GB/s.
+
+The best run, with a p99 of 2.48 s. Times are milliseconds from the start of the round, and threads are running plus runnable.
+
+| Phase | Half | 90% | Last | Worst | Computing, sending, stolen, disk, waiting, % | Server threads | Member threads | Why the last was last, of 30 rounds |
+| --- | ---: | ---: | ---: | ---: | --- | --- | --- | --- |
+| Collect | 199 | 208 | 208 | 491 | 68, 14, 0, 0, 18 | 8.5 + 110 | 15.7 + 68 | Run queue 30 |
+| Audit | 211 | 213 | 213 | 501 | 39, 14, 0, 0, 48 | 10.1 + 24 | 7.8 + 49 | Late start 19, run queue 10 |
+| Select | 217 | 217 | 217 | 510 | 43, 14, 0, 0, 43 | 12.6 + 30 | 8.4 + 55 | Late start 17, run queue 7 |
+| Combine | 235 | 238 | 238 | 534 | 47, 17, 0, 0, 36 | 15.2 + 39 | 8.8 + 60 | Run queue 15, waiting 10 |
+| Order | 317 | 334 | 334 | 745 | 64, 23, 0, 0, 13 | 15.8 + 99 | 11.6 + 85 | Run queue 20, late start 10 |
+| Decrypt | 342 | 389 | 389 | 897 | 72, 16, 0, 0, 12 | 13.1 + 86 | 16.2 + 106 | Run queue 19, late start 11 |
+| Certify | 345 | 390 | 390 | 823 | 71, 22, 0, 0, 8 | 8.9 + 39 | 18.8 + 97 | Late start 27, run queue 3 |
+| Release | 374 | 413 | 413 | 1,010 | 75, 20, 0, 0, 5 | 7.4 + 58 | 20.1 + 108 | Run queue 19, late start 11 |
+| Deliver | 524 | 709 | 888 | 3,020 | 75, 15, 0, 0, 10 | 5.6 + 70 | 22.5 + 79 | Run queue 30 |
+
+| Entries, ms | Until their round | Until the certificate | Until the author has it |
+| --- | ---: | ---: | ---: |
+| That run: typical | 615 | 392 | 164 |
+| That run: slowest 1% | 1,293 | 698 | 571 |
+| The third default run: typical | 691 | 905 | 250 |
+| The third default run: slowest 1% of those saved during the load, all of them sealed | 22,366 | 366 | 138 |
+
+1. The busiest authors' records wait in their own outbox. Nothing in the round matters to the headline until that ends.
+2. The machine computes, and hardly waits. The members take 2.6 ms each per round, and 22 cores while blocks arrive.
+3. The critical path shares the cores with work that could wait. Ordering is a few messages, and takes 96 ms while the content goes out at 65 Gbit/s.
+4. At 25 of 32 cores there is no slack, and one run in three collapses.
