@@ -184,7 +184,7 @@ func (p *Peer) sendBurst() {
 func (p *Peer) Send(message *Message, deadline time.Time) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.session.QueueMessage(message, deadline)
+	p.session.QueueMessage(message, time.Now(), deadline)
 	p.sendBurst()
 	return p.err
 }

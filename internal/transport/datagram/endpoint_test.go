@@ -58,7 +58,7 @@ func TestOnlyTheNewestDatagramFromThePeersHostSetsThePort(t *testing.T) {
 	client, _ := newSessionPair(t)
 	e := startEndpoint(t, true)
 	server, messages := addPeer(t, e, Secret{0: 1, 8: 2, SecretSize - 1: 3}, false, netip.AddrPortFrom(loopback, 0))
-	client.QueueMessage(encodeData(t, []byte("text")), testOrigin)
+	client.QueueMessage(encodeData(t, []byte("text")), testOrigin, testOrigin)
 	burst, _, err := client.AppendBurst(nil, testOrigin)
 	testutil.RequireSuccess(t, err)
 	// None of these datagrams is a request, so the server sends nothing.

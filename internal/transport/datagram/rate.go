@@ -13,11 +13,14 @@ const (
 	initialRoundTrip = 500 * time.Millisecond
 	// queueDelayThreshold above the least round trip shows a queue at the bottleneck.
 	queueDelayThreshold = 20 * time.Millisecond
-	// Without a queue, a loss is taken as random up to toleratedLossCount datagrams and
-	// one more in toleratedLossInterval.
-	toleratedLossCount, toleratedLossInterval = 2, 40
+	// A loss above heavyLossFraction, both in a report and over about lossWindowLength datagrams, is not random.
+	heavyLossFraction, lossWindowLength = 0.02, 256
+	// The demand is the mean rate of the messages over about demandWindow, times demandMargin.
+	demandWindow, demandMargin = 4 * time.Second, 1.25
 	// decreaseFactor and growthFactor are beta and C of CUBIC (RFC 9438).
 	decreaseFactor, growthFactor = 0.7, 0.4
+	// catchUpFactor is the growth per round trip of a rate that is too low for a free path.
+	catchUpFactor = 1.5
 	// maxGrowthStep bounds the time for which one report shows a free path.
 	maxGrowthStep = time.Second
 	// minRoundTripLifetime lets the least round trip follow a change of the route.
@@ -32,8 +35,8 @@ type request struct {
 	sendTime       time.Time
 }
 
-// rateController sends at a fixed rate until the path is congested. Like TCP, it treats any loss
-// behind a queue as congestion. Unlike TCP, it ignores light loss without one.
+// rateController sends at a fixed rate until the path is congested. Light loss is taken as random,
+// unless the path has a queue: the rate then falls, but not below the demand. Heavy loss lowers it further.
 type rateController struct {
 	// minRate <= rate <= maxRate, in bytes per second.
 	rate, maxRate                   float64
@@ -41,7 +44,11 @@ type rateController struct {
 	minRoundTripTime                time.Time
 	requests                        []request // oldest first
 	// reported holds the counters of the latest report.
-	reported report
+	reported     report
+	lossFraction float64
+	// demand is in bytes per second, as of demandTime.
+	demand     float64
+	demandTime time.Time
 	// decreaseTime keeps one congestion event from lowering the rate twice.
 	decreaseTime time.Time
 	// That decrease went from peakRate to reducedRate. The rate has since grown for
@@ -57,6 +64,11 @@ func (c *rateController) getTimeout() time.Duration {
 		return initialRoundTrip
 	}
 	return c.smoothedRoundTrip + c.smoothedRoundTrip/4 + queueDelayThreshold
+}
+
+func (c *rateController) recordMessage(size int, now time.Time) {
+	c.demand = c.demand*math.Exp(-now.Sub(c.demandTime).Seconds()/demandWindow.Seconds()) + demandMargin*float64(size)/demandWindow.Seconds()
+	c.demandTime = now
 }
 
 // recordRequest halves the rate if no request has been answered for two timeouts.
@@ -99,18 +111,25 @@ func (c *rateController) applyReport(r report, now time.Time) {
 	if roundTrip <= c.minRoundTrip || now.Sub(c.minRoundTripTime) > minRoundTripLifetime {
 		c.minRoundTrip, c.minRoundTripTime = roundTrip, now
 	}
-	sentCount := int64(r.sequenceNumber - c.reported.sequenceNumber)
-	lostCount := min(sentCount, sentCount-int64(r.receivedCount)+int64(c.reported.receivedCount))
+	sentCount := float64(r.sequenceNumber - c.reported.sequenceNumber)
+	loss := min(max(1-(float64(r.receivedCount)-float64(c.reported.receivedCount))/sentCount, 0), 1)
+	c.lossFraction = loss + (c.lossFraction-loss)*math.Exp(-sentCount/lossWindowLength)
 	c.reported = r
-	hasQueue := roundTrip > c.minRoundTrip+queueDelayThreshold
-	switch isCongested := lostCount > 0 && hasQueue || lostCount > toleratedLossCount+sentCount/toleratedLossInterval; {
+	hasQueue, isLossHeavy := roundTrip > c.minRoundTrip+queueDelayThreshold, min(loss, c.lossFraction) > heavyLossFraction
+	switch {
 	case sendTime.Before(c.decreaseTime):
-	case isCongested && hasQueue:
-		c.decreaseRate(decreaseFactor*max(0.5, 1-float64(lostCount)/float64(sentCount)), now)
-	case isCongested:
+	case isLossHeavy && hasQueue:
+		c.decreaseRate(decreaseFactor*max(0.5, 1-loss), now)
+	case isLossHeavy:
 		c.decreaseRate(decreaseFactor, now)
-	case !hasQueue || c.rate < c.maxRate/4: // At a low rate, it competes with flows that keep the queue full.
+	case !hasQueue && c.rate < 2*c.demand:
+		// Messages are piling up although the path is free, so the rate grows as in slow start.
+		c.rate = min(c.maxRate, c.rate*math.Pow(catchUpFactor, min(1, float64(now.Sub(c.reportTime))/float64(c.smoothedRoundTrip))))
+		c.peakRate, c.reducedRate, c.growthDuration = max(c.peakRate, c.rate), c.rate, 0
+	case !hasQueue || c.rate < c.demand:
 		c.increaseRate(now.Sub(c.reportTime))
+	case loss > 0:
+		c.decreaseRate(max(decreaseFactor, c.demand/c.rate), now)
 	}
 	c.reportTime = now
 }

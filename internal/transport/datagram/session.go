@@ -103,7 +103,8 @@ func (s *Session) GetRate() float64 { return s.controller.rate }
 
 // QueueMessage sends message until the peer has it or deadline passes. It drops the message that
 // was queued eight calls earlier.
-func (s *Session) QueueMessage(message *Message, deadline time.Time) {
+func (s *Session) QueueMessage(message *Message, now, deadline time.Time) {
+	s.controller.recordMessage(message.getCount()*Size, now)
 	s.lastMessageID++
 	s.outgoing = slices.DeleteFunc(s.outgoing, func(m *outgoingMessage) bool { return m.id+windowLength <= s.lastMessageID })
 	m := &outgoingMessage{Message: message, id: s.lastMessageID, deadline: deadline, unsent: make([]int, message.getCount())}

@@ -57,7 +57,9 @@ type simulation struct {
 	// getLoss returns the probability that a datagram is lost, and getLinkRate the bytes per
 	// second of a bottleneck towards the server with a queue of 50 ms.
 	getLoss, getLinkRate func(offset time.Duration) float64
-	jitter               time.Duration
+	// getQueueDelay returns the delay that other flows add.
+	getQueueDelay func(offset time.Duration) time.Duration
+	jitter        time.Duration
 
 	now, nextTime, idleTime time.Time
 	flights                 []flight
@@ -72,6 +74,7 @@ func newSimulation(t *testing.T, seed uint64, size int, loss float64) *simulatio
 	s := &simulation{T: t, random: rand.New(rand.NewPCG(seed, 0)), size: size, now: testOrigin, delays: make(map[int]time.Duration)}
 	s.client, s.server = newSessionPair(t)
 	s.getLoss, s.getLinkRate = func(time.Duration) float64 { return loss }, func(time.Duration) float64 { return 1e9 }
+	s.getQueueDelay = func(time.Duration) time.Duration { return 0 }
 	return s
 }
 
@@ -87,7 +90,7 @@ func (s *simulation) transmit(datagram []byte, destination *Session) {
 		sentTime = s.idleTime
 	}
 	if s.random.Float64() >= s.getLoss(offset) {
-		s.flights = append(s.flights, flight{sentTime.Add(oneWayDelay + time.Duration(s.random.Float64()*float64(s.jitter))), datagram, destination})
+		s.flights = append(s.flights, flight{sentTime.Add(oneWayDelay + s.getQueueDelay(offset) + time.Duration(s.random.Float64()*float64(s.jitter))), datagram, destination})
 	}
 }
 
@@ -116,7 +119,7 @@ func (s *simulation) run(messageCount int, generate func(number, size int) []byt
 	for step := range 1000 * len(s.sentBytes) {
 		s.now = testOrigin.Add(time.Duration(step) * time.Millisecond)
 		if step%1000 == 0 && step/1000 < messageCount {
-			s.client.QueueMessage(encodeData(s, generate(step/1000, s.size)), s.now.Add(3*time.Second))
+			s.client.QueueMessage(encodeData(s, generate(step/1000, s.size)), s.now, s.now.Add(3*time.Second))
 			s.nextTime = s.now
 		}
 		var due []flight
@@ -200,6 +203,15 @@ func TestRateFollowsABottleneckAndRecovers(t *testing.T) {
 	s.requireDelays(45, 55, 300*time.Millisecond)
 }
 
+func TestRandomLossBehindAQueueLeavesTheDemand(t *testing.T) {
+	s := newSimulation(t, 1, 212_000, 0.005)
+	s.getQueueDelay = func(offset time.Duration) time.Duration { return min(offset/100, 25*time.Millisecond) }
+	s.run(50, generateData)
+	if s.requireDelays(0, 50, 1500*time.Millisecond); s.client.GetRate() > 2*212_000 {
+		t.Errorf("rate is %g, expected it to fall to the demand", s.client.GetRate())
+	}
+}
+
 func TestSilentPeerGetsTheMinimumRate(t *testing.T) {
 	s := newSimulation(t, 1, 212_000, 0)
 	s.getLoss = func(offset time.Duration) float64 { return float64(1 - min(1, offset/(20*time.Second))) }
@@ -239,7 +251,7 @@ func TestAnyLossUpToTheParityIsDecoded(t *testing.T) {
 
 func TestAlteredAndReflectedDatagramsAreRefused(t *testing.T) {
 	client, server := newSessionPair(t)
-	client.QueueMessage(encodeData(t, []byte("text")), testOrigin)
+	client.QueueMessage(encodeData(t, []byte("text")), testOrigin, testOrigin)
 	burst, _, err := client.AppendBurst(nil, testOrigin)
 	testutil.RequireSuccess(t, err)
 	for offset := range Size {
@@ -267,7 +279,7 @@ func TestLimits(t *testing.T) {
 	}
 	client, server := newSessionPair(t)
 	server.maxMessageSize, client.lastSequenceNumber = 10, maxSequenceNumber-1
-	client.QueueMessage(encodeData(t, make([]byte, 11)), testOrigin)
+	client.QueueMessage(encodeData(t, make([]byte, 11)), testOrigin, testOrigin)
 	burst, _, err := client.AppendBurst(nil, testOrigin)
 	if !errors.Is(err, ErrExhausted) || len(burst) != Size {
 		t.Errorf("burst has %d bytes and error %v, expected one datagram and ErrExhausted", len(burst), err)
@@ -283,7 +295,7 @@ func FuzzAuthenticBodies(f *testing.F) {
 	f.Add(shard{false, 0, 0, 1, nil}.appendBody(nil), shard{true, 9, 255, MaxMessageSize, nil}.appendBody(nil), report{1, 6, 0, shardSet{3: 1}}.appendBody(nil))
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		client, server := newSessionPair(t)
-		server.QueueMessage(encodeData(t, make([]byte, 3*shardSize)), testOrigin.Add(time.Hour))
+		server.QueueMessage(encodeData(t, make([]byte, 3*shardSize)), testOrigin, testOrigin.Add(time.Hour))
 		for step, body := range [][]byte{first, second, third, nil} {
 			now := testOrigin.Add(time.Duration(step) * time.Second)
 			if burst, _, err := server.AppendBurst(nil, now); err != nil || len(burst) > 6*Size || server.GetRate() < minRate || server.GetRate() > testRate {
