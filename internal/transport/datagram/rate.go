@@ -122,7 +122,7 @@ func (c *rateController) applyReport(r report, now time.Time) {
 		c.decreaseRate(decreaseFactor*max(0.5, 1-loss), now)
 	case isLossHeavy:
 		c.decreaseRate(decreaseFactor, now)
-	case !hasQueue && c.rate < 2*c.demand:
+	case !hasQueue && c.rate < 2*c.demand && c.lossFraction < heavyLossFraction:
 		// Messages are piling up although the path is free, so the rate grows as in slow start.
 		c.rate = min(c.maxRate, c.rate*math.Pow(catchUpFactor, min(1, float64(now.Sub(c.reportTime))/float64(c.smoothedRoundTrip))))
 		c.peakRate, c.reducedRate, c.growthDuration = max(c.peakRate, c.rate), c.rate, 0
