@@ -21,6 +21,8 @@ const (
 	decreaseFactor, growthFactor = 0.7, 0.4
 	// catchUpFactor is the growth per round trip of a rate that is too low for a free path.
 	catchUpFactor = 1.5
+	// catchUpDelay follows heavy loss. Without it, all sessions of an overloaded link would catch up whenever its queue is empty.
+	catchUpDelay = 3 * time.Second
 	// maxGrowthStep bounds the time for which one report shows a free path.
 	maxGrowthStep = time.Second
 	// minRoundTripLifetime lets the least round trip follow a change of the route.
@@ -122,7 +124,7 @@ func (c *rateController) applyReport(r report, now time.Time) {
 		c.decreaseRate(decreaseFactor*max(0.5, 1-loss), now)
 	case isLossHeavy:
 		c.decreaseRate(decreaseFactor, now)
-	case !hasQueue && c.rate < 2*c.demand && c.lossFraction < heavyLossFraction:
+	case !hasQueue && c.rate < 2*c.demand && (c.lossFraction < heavyLossFraction || now.Sub(c.decreaseTime) > catchUpDelay):
 		// Messages are piling up although the path is free, so the rate grows as in slow start.
 		c.rate = min(c.maxRate, c.rate*math.Pow(catchUpFactor, min(1, float64(now.Sub(c.reportTime))/float64(c.smoothedRoundTrip))))
 		c.peakRate, c.reducedRate, c.growthDuration = max(c.peakRate, c.rate), c.rate, 0
