@@ -20,7 +20,8 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 
 ## Round protocol 4
 
-- [Decoys that nobody knows: overview, evidence and the switch](protocol-4.md)
+- [Decoys that nobody knows: overview and evidence](protocol-4.md)
+- [The switch: messages, keys, upgrade, results and what remains](protocol-4-switch.md)
 - [Attempts for which every string is valid](uniform-attempts.md)
 - [Joint decoys and the aggregators' session](joint-decoys.md)
 - [One FIFO rule, and the size of a table](fifo-release.md)

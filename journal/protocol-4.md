@@ -25,7 +25,7 @@ total, commit-then-reveal, consensus and `ledger.Entry` stay. The package commen
 | The aggregators' session, up to the opened table | `protocol/combine` | The same |
 | One FIFO rule, and the table's size | `member/private/release`, `protocol/sizing` | [FIFO release](fifo-release.md) |
 
-No node uses them yet, except `peeling` and `bitmatrix`, which today's table and DPF share.
+No node uses them yet, except `peeling` and `bitmatrix`, which today's table and DPF share. [The switch](protocol-4-switch.md) has the plan and its state.
 
 Rejected in the two design reviews:
 
