@@ -17,10 +17,11 @@ const (
 
 // SubscriptionFilter selects received records, like the parameters of the same names in GET /v1/inbox.
 type SubscriptionFilter struct {
-	Text   string    `json:"query,omitempty"`
-	Author string    `json:"author,omitempty"`
-	Since  time.Time `json:"since,omitzero"`
-	Until  time.Time `json:"until,omitzero"`
+	Text    string    `json:"query,omitempty"`
+	Subject string    `json:"subject,omitempty"`
+	Author  string    `json:"author,omitempty"`
+	Since   time.Time `json:"since,omitzero"`
+	Until   time.Time `json:"until,omitzero"`
 }
 
 // Webhook is a URL to which the node posts a subscription's pages. Status 2xx acknowledges a page.

@@ -66,6 +66,7 @@ func TestConsole(t *testing.T) {
 		{"sealed HTML by keyboard", testSealedRecord},
 		{"publishing", testPublishing},
 		{"file posts", testFilePosts},
+		{"custody", testCustody},
 		{"changed file", testChangedFile},
 		{"slow post", testSlowPost},
 		{"lost response", testLostResponse},

@@ -56,13 +56,21 @@ class Status:
 
 @dataclass(frozen=True)
 class Record:
-    """A received record. cursor is the argument of Client.acknowledge."""
+    """A received record. cursor is the argument of Client.acknowledge.
+
+    follows_gap means that the author's previous record had not arrived. The fields after it are those of Client.post.
+    """
 
     id: str
     author: str
     body: bytes
     time: str
     cursor: str
+    follows_gap: bool
+    subject: str | None
+    hands_to: str | None
+    acknowledges: str | None
+    corrects: str | None
 
 
 class _RedirectRefusal(urllib.request.HTTPRedirectHandler):
@@ -74,6 +82,13 @@ class _RedirectRefusal(urllib.request.HTTPRedirectHandler):
 
 def _parse_status(value: Mapping[str, Any]) -> Status:
     return Status(value["id"], value["state"], value["height"], value.get("detail", ""))
+
+
+def _parse_record(value: Mapping[str, Any]) -> Record:
+    return Record(
+        value["id"], value["author"], base64.b64decode(value["body"]), value["time"], value["cursor"], value.get("follows_gap", False),
+        value.get("subject"), value.get("hands_to"), value.get("acknowledges"), value.get("corrects"),
+    )
 
 
 def _get_subscription_path(name: str) -> str:
@@ -100,14 +115,21 @@ class Client:
         # A proxy from the environment would see the records.
         self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), _RedirectRefusal)
 
-    def post(self, body: bytes, to: Sequence[str], idempotency_key: str | None = None, ordering_key: str = "") -> Status:
+    def post(
+        self, body: bytes, to: Sequence[str], idempotency_key: str | None = None, ordering_key: str = "", *,
+        subject: str | None = None, hands_to: str | None = None, acknowledges: str | None = None, corrects: str | None = None,
+    ) -> Status:
         """Seals body to the named members, and returns once it is durable in the outbox.
 
         Pass an idempotency_key of your own to make the call safe to repeat after your program restarts.
+        subject names what the record is about, and hands_to the recipient that takes it over. acknowledges and
+        corrects are the IDs of other records.
         """
         if isinstance(to, str):
             raise TypeError(f"to is the string {to!r}, expected a list of member names")
         item = {"payload": base64.b64encode(body).decode(), "to": list(to), "idempotency_key": idempotency_key or uuid.uuid4().hex, "ordering_key": ordering_key}
+        fields = {"subject": subject, "hands_to": hands_to, "acknowledges": acknowledges, "corrects": corrects}
+        item.update({name: value for name, value in fields.items() if value is not None})
         if not idempotency_key and self._node_time:
             item["first_submission_time"] = self._node_time.astimezone(timezone.utc).isoformat()
         return _parse_status(self._send_request("POST", "/v1/batch", {"items": [item]})["statuses"][0])
@@ -120,7 +142,7 @@ class Client:
                 return status
 
     def subscribe(self, name: str, **inbox_filter: str) -> None:
-        """Creates a durable subscription unless it exists. inbox_filter has query, author, since and until."""
+        """Creates a durable subscription unless it exists. inbox_filter has query, subject, author, since and until."""
         self._send_request("PUT", _get_subscription_path(name), inbox_filter)
 
     def follow(self, name: str, on_omissions: Callable[[Sequence[str]], None] = _raise_incomplete) -> Iterator[Record]:
@@ -134,7 +156,7 @@ class Client:
             if details := [omission["detail"] for omission in page.get("omissions", []) if omission["kind"] != "held_records"]:
                 on_omissions(details)
             for record in page["records"]:
-                yield Record(record["id"], record["author"], base64.b64decode(record["body"]), record["time"], record["cursor"])
+                yield _parse_record(record)
             if page["records"]:
                 self.acknowledge(name, page["cursor"])
 

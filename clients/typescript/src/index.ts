@@ -31,23 +31,37 @@ export interface Status {
   detail?: string;
 }
 
-export interface ReceivedRecord {
+export interface Fields {
+  /** What the record is about, such as a container. */
+  subject?: string;
+  /** The recipient that takes the subject over. */
+  handsTo?: string;
+  /** The ID of another record. */
+  acknowledges?: string;
+  /** The ID of a record of the same author. */
+  corrects?: string;
+}
+
+export interface ReceivedRecord extends Fields {
   id: string;
   author: string;
   body: Uint8Array;
   time: string;
   /** The argument of Client.acknowledge. */
   cursor: string;
+  /** The author's previous record had not arrived. */
+  followsGap: boolean;
 }
 
 export interface InboxFilter {
   query?: string;
+  subject?: string;
   author?: string;
   since?: string;
   until?: string;
 }
 
-export interface PostOptions {
+export interface PostOptions extends Fields {
   to: string[];
   /** Pass one of your own to make the call safe to repeat after your program restarts. */
   idempotencyKey?: string;
@@ -64,7 +78,7 @@ export interface ClientOptions {
 }
 
 interface Page {
-  records: (Omit<ReceivedRecord, "body"> & { body: string })[];
+  records: (Omit<ReceivedRecord, "body" | "handsTo" | "followsGap"> & { body: string; hands_to?: string; follows_gap?: boolean })[];
   cursor: string;
   omissions?: { kind: string; detail: string }[];
 }
@@ -95,9 +109,9 @@ export class Client {
   }
 
   /** Seals body to the named members, and resolves once it is durable in the outbox. */
-  async post(body: string | Uint8Array, { to, idempotencyKey, orderingKey }: PostOptions): Promise<Status> {
+  async post(body: string | Uint8Array, { to, idempotencyKey, orderingKey, subject, handsTo, acknowledges, corrects }: PostOptions): Promise<Status> {
     const item = {
-      payload: Buffer.from(body).toString("base64"), to, ordering_key: orderingKey,
+      payload: Buffer.from(body).toString("base64"), to, ordering_key: orderingKey, subject, hands_to: handsTo, acknowledges, corrects,
       idempotency_key: idempotencyKey || randomUUID(), first_submission_time: idempotencyKey ? undefined : this.#nodeTime,
     };
     return (await this.#sendRequest<{ statuses: Status[] }>("POST", "/v1/batch", { items: [item] })).statuses[0];
@@ -126,7 +140,9 @@ export class Client {
       const { records, cursor, omissions = [] } = await this.#sendRequest<Page>("GET", `${getSubscriptionPath(name)}/records?wait=${POLL_WAIT}`);
       const details = omissions.filter(({ kind }) => kind !== "held_records").map(({ detail }) => detail);
       if (details.length > 0) onOmissions(details);
-      for (const record of records) yield { ...record, body: Buffer.from(record.body, "base64") };
+      for (const { body, hands_to: handsTo, follows_gap: followsGap = false, ...record } of records) {
+        yield { ...record, body: Buffer.from(body, "base64"), handsTo, followsGap };
+      }
       if (records.length > 0) await this.acknowledge(name, cursor);
     }
   }

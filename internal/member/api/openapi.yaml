@@ -360,6 +360,7 @@ paths:
               properties:
                 query: {type: string, maxLength: 256}
                 author: {type: string}
+                subject: {type: string}
                 since: {$ref: "#/components/schemas/Time"}
                 until: {$ref: "#/components/schemas/Time"}
                 webhook:
@@ -754,6 +755,7 @@ components:
       properties:
         name: {type: string}
         query: {type: string}
+        subject: {type: string}
         author: {type: string}
         since: {$ref: "#/components/schemas/Time"}
         until: {$ref: "#/components/schemas/Time"}

@@ -27,6 +27,9 @@ type subscriptionHandler struct {
 func setFilterParameters(r *request, filter client.SubscriptionFilter) {
 	r.query.Set("query", filter.Text)
 	r.query.Set("author", filter.Author)
+	if filter.Subject != "" {
+		r.query.Set("subject", filter.Subject)
+	}
 	for name, value := range map[string]time.Time{"since": filter.Since, "until": filter.Until} {
 		if !value.IsZero() {
 			r.query.Set(name, value.Format(time.RFC3339Nano))

@@ -74,6 +74,26 @@ export interface LedgerRecord extends EntryStatus {
   submission_time?: string;
   is_author_key_retired: boolean;
   cursor: string;
+  subject?: string;
+  hands_to?: string;
+  acknowledges?: string;
+  corrects?: string;
+  invalid_correction?: string;
+  acknowledged_by?: Link[];
+  corrected_by?: Link[];
+  follows_gap?: boolean;
+}
+
+export interface Link {
+  id: string;
+  author: string;
+}
+
+export interface Custody {
+  subject: string;
+  holder: string;
+  is_disputed: boolean;
+  handovers: { id: string; from: string; to: string; time: string; state: "corrected" | "conflicting" | "acknowledged" | "unacknowledged" }[];
 }
 
 export interface RecordPage {

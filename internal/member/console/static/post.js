@@ -6,9 +6,10 @@ import { clearError, runAction } from "./errors.js";
 import { formatCount, formatTime } from "./format.js";
 import { suggestMemberNames } from "./members.js";
 import { addRecentPost } from "./overview.js";
+import { LINK_EVENT } from "./record-row.js";
 import { initializeUnconfirmed, sendIdempotently } from "./unconfirmed.js";
 
-/** @import {EntryStatus} from "../types" */
+/** @import {EntryStatus, LedgerRecord} from "../types" */
 
 const MAX_ENTRY_SIZE = 1024;
 const MAX_RECORD_SIZE = 65_536;
@@ -20,16 +21,25 @@ const recipientsInput = getTypedElement("recipients", HTMLInputElement);
 const bodyInput = getTypedElement("body", HTMLTextAreaElement);
 const fileInput = getTypedElement("file", HTMLInputElement);
 const orderingKeyInput = getTypedElement("ordering-key", HTMLInputElement);
+const subjectInput = getTypedElement("subject", HTMLInputElement);
+const handsToInput = getTypedElement("hands-to", HTMLInputElement);
 const postButton = getElement("post-button");
 const errorOutput = getElement("post-error");
 
 /** @type {Blob | undefined} */
 let unreadableFile;
+/** The link of the next post. @type {{acknowledges?: string, corrects?: string}} */
+let link = {};
 
 export function initializePostForm() {
   suggestMemberNames("recipients");
   form.addEventListener("input", handleEdit);
   handleClicks("remove-file", removeFile);
+  handleClicks("remove-link", () => {
+    link = {};
+    handleEdit();
+  });
+  addEventListener(LINK_EVENT, (event) => startLinkedPost(/** @type {CustomEvent} */ (event).detail));
   // Choosing the path that is already selected would not replace its File object.
   fileInput.addEventListener("click", () => {
     if (unreadableFile && fileInput.files?.[0] === unreadableFile) removeFile();
@@ -44,8 +54,20 @@ export function initializePostForm() {
 /** Removes the draft, which the user of another token must not see. */
 export function resetPostForm() {
   form.reset();
+  link = {};
   getElement("republish-hint").hidden = true;
   handleEdit();
+}
+
+/** Prepares the acknowledgement of a received record, or the correction of a sent one. @param {LedgerRecord} record */
+function startLinkedPost({ id, direction, author, to = [], subject = "" }) {
+  link = direction === "received" ? { acknowledges: id } : { corrects: id };
+  recipientsInput.value = direction === "received" ? author : to.join(", ");
+  [subjectInput.value, handsToInput.value, sealedInput.checked] = [subject, "", true];
+  if (subject) getTypedElement("post-options", HTMLDetailsElement).open = true;
+  handleEdit();
+  addEventListener("hashchange", () => bodyInput.focus(), { once: true });
+  location.hash = "overview";
 }
 
 function handlePostClick() {
@@ -74,6 +96,9 @@ function renderForm() {
   const file = fileInput.files?.[0];
   const isPublic = publicInput.checked;
   getElement("recipient-field").hidden = recipientsInput.disabled = isPublic;
+  getElement("subject-fields").hidden = isPublic;
+  getElement("link-notice").hidden = isPublic || !(link.acknowledges ?? link.corrects);
+  setContent("link-text", `This post ${link.corrects ? "corrects your" : "acknowledges"} record ${(link.acknowledges ?? link.corrects ?? "").slice(0, 8)}.`);
   getElement("public-warning").hidden = !isPublic;
   if (isPublic) getElement("republish-hint").hidden = true;
   getElement("remove-file").hidden = !file;
@@ -111,12 +136,16 @@ async function postRecord() {
   const recipients = recipientsInput.value;
   const audience = publicInput.checked ? { public: true } : { to: [...new Set(recipients.split(/[,\s]+/).filter(Boolean))].sort() };
   const orderingKey = orderingKeyInput.value.trim();
+  const postedLink = link;
+  // An empty field is absent, so that a post without fields has the content by which an earlier release knew it.
+  /** @type {{subject?: string, hands_to?: string}} */
+  const fields = audience.public ? {} : { subject: subjectInput.value.trim() || undefined, hands_to: handsToInput.value.trim() || undefined, ...link };
   setContent("post-result");
   if (audience.to?.length === 0) throw new Error("Name at least one recipient.");
-  const content = { ...audience, payload: await readPayload(file ?? new Blob([text])) };
+  const content = { ...audience, ...fields, payload: await readPayload(file ?? new Blob([text])) };
   // No post inherits the readers of another. A public post resets them before its request, whose
   // response may be slow or lost. A sealed post keeps them for a retry until it is acknowledged.
-  if (audience.public) recipientsInput.value = "";
+  if (audience.public) recipientsInput.value = subjectInput.value = handsToInput.value = "";
   sealedInput.checked = true;
   getElement("republish-hint").hidden = true;
   renderForm();
@@ -132,6 +161,9 @@ async function postRecord() {
   const isReplaced = fileInput.files?.[0] !== file || (!file && bodyInput.value !== text);
   if (!audience.public && recipientsInput.value === recipients) recipientsInput.value = "";
   if (orderingKeyInput.value.trim() === orderingKey) orderingKeyInput.value = "";
+  if (subjectInput.value.trim() === fields.subject) subjectInput.value = "";
+  if (handsToInput.value.trim() === fields.hands_to) handsToInput.value = "";
+  if (link === postedLink) link = {};
   if (file && fileInput.files?.[0] === file) fileInput.value = "";
   if (!file && bodyInput.value === text) bodyInput.value = "";
   renderForm();
@@ -140,5 +172,5 @@ async function postRecord() {
   setContent("post-result", firstSubmissionTime
     ? `The node has one copy of ${earlierPost || "this post"}, which you first submitted at ${formatTime(firstSubmissionTime)}.`
     : `The node has accepted ${earlierPost || "your post"}.`, isReplaced ? " What the form holds now has not been posted." : "");
-  addRecentPost({ ...response, ...audience, direction: "sent", body: content.payload, author: "", is_author_key_retired: false, cursor: "" });
+  addRecentPost({ ...response, ...audience, ...fields, direction: "sent", body: content.payload, author: "", is_author_key_retired: false, cursor: "" });
 }

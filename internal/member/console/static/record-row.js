@@ -6,9 +6,13 @@ import { createBadge, createElement, createNotice, setContent } from "./dom.js";
 import { createActionButton, createErrorOutput, createReceiptButton, downloadFile, downloadResponse } from "./download.js";
 import { clearError } from "./errors.js";
 import { formatOmissions, formatSentence, formatTime } from "./format.js";
+import { createLinkViews } from "./links.js";
 import { convertToBytes } from "./text.js";
 
 /** @import {EntryStatus, LedgerRecord, Omission} from "../types" */
+
+/** The event of the window that asks for a post with a link to the record in its detail. */
+export const LINK_EVENT = "meridian-link";
 
 const STATE_BADGES = /** @type {const} */ ({
   queued: ["warning", "Queued"],
@@ -62,7 +66,7 @@ function describeParties(record) {
 /** A row keeps its elements and their positions when its status changes. */
 export class RecordRow {
   #statusLine = createElement("p", "status");
-  #proofButtons;
+  #savedRecordButtons;
   #cancelButton;
   #errorOutput = createErrorOutput();
   #isCancellationRequested = false;
@@ -70,17 +74,21 @@ export class RecordRow {
   /** An unverifiable post is not pending, but the node can still find its outcome. */
   isFinal = false;
 
-  /** @param {LedgerRecord} record */
-  constructor(record) {
+  /** @param {LedgerRecord} record @param {boolean} offersLink adds the button that acknowledges or corrects it */
+  constructor(record, offersLink = false) {
     const { id, body } = record;
     const errorOutput = this.#errorOutput;
     const downloadButton = createActionButton("Download", "Saves the exact content as a file.", errorOutput,
       async () => downloadFile(`record-${id}`, convertToBytes(atob(body ?? ""))));
     downloadButton.hidden = !body;
-    this.#proofButtons = hasPermission("read") ? [createReceiptButton(id, errorOutput)] : [];
+    this.#savedRecordButtons = hasPermission("read") ? [createReceiptButton(id, errorOutput)] : [];
     if (hasPermission("read") && !record.public) {
-      this.#proofButtons.push(createActionButton("Disclosure", "Proves author, time and content. Whoever gets the file can read the record.", errorOutput,
+      this.#savedRecordButtons.push(createActionButton("Disclosure", "Proves author, time and content. Whoever gets the file can read the record.", errorOutput,
         () => downloadResponse(`disclosure-${id}`, `records/${id}/disclosure`)));
+    }
+    if (offersLink && hasPermission("post") && !record.public) {
+      const [label, title] = record.direction === "received" ? ["Acknowledge", "Starts a post that acknowledges this record."] : ["Correct", "Starts a post that replaces or retracts this record."];
+      this.#savedRecordButtons.push(createActionButton(label, title, errorOutput, async () => dispatchEvent(new CustomEvent(LINK_EVENT, { detail: record }))));
     }
     this.#cancelButton = createActionButton("Cancel", "Withdraws this post, unless it may already be saved.", errorOutput, () => this.#cancelPost());
     this.#cancelButton.hidden = !hasPermission("post") || !isPending(record);
@@ -92,8 +100,9 @@ export class RecordRow {
         createElement("code", "hint id", id)),
       this.#statusLine,
       record.is_author_key_retired ? createNotice("bad", "Confirm this record with its author.", "Its signing key was retired before it was saved.") : "",
+      ...createLinkViews(record),
       ...(body ? createBodyView(body, record.matches) : []),
-      createElement("div", "toolbar actions", downloadButton, ...this.#proofButtons, this.#cancelButton),
+      createElement("div", "toolbar actions", downloadButton, ...this.#savedRecordButtons, this.#cancelButton),
       errorOutput);
     this.element.dataset.id = id;
     this.renderStatus(record);
@@ -121,7 +130,7 @@ export class RecordRow {
     const remark = this.#isCancellationRequested && status.state === "saved" ? ". Too late to cancel." : "";
     this.#statusLine.replaceChildren(createBadge(severity, label), createElement("span", "", ...describeStatus(status), remark));
     this.#statusLine.title = status.detail ?? "";
-    for (const button of this.#proofButtons) button.ariaDisabled = String(status.state !== "saved");
+    for (const button of this.#savedRecordButtons) button.ariaDisabled = String(status.state !== "saved");
     this.#cancelButton.style.visibility = this.isPending ? "" : "hidden";
     if (!this.isPending) clearError(this.#errorOutput);
   }

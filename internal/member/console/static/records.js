@@ -6,6 +6,7 @@ import { getElement, handleClicks, handleSubmissions, setContent, setEnabled } f
 import { downloadResponse } from "./download.js";
 import { clearError, isBehindError, isNodeBehind, runAction } from "./errors.js";
 import { formatCount, formatNumber } from "./format.js";
+import { fetchCustody, renderCustody } from "./links.js";
 import { suggestMemberNames } from "./members.js";
 import { countArrivals, countShownMatches, loadPage } from "./record-page.js";
 import { RecordRow, refreshStatuses, renderOmissions } from "./record-row.js";
@@ -130,6 +131,7 @@ export function openRecords() {
   fillSearchForm();
   filter = readFilter();
   renderDisclosureToolbar();
+  renderCustody();
   setContent("records-title", LISTS[view].title);
   setContent("counterparty-label", LISTS[view].counterpartyLabel);
   setContent("record-count", "Loading…");
@@ -183,9 +185,10 @@ async function showPage(fetchPage, signal) {
   // The records of an anchor can leave the list, such as that of queued posts.
   const loaded = restored?.records.length ? restored : await loadPage(fetchPage, { after, before, limit: PAGE_LENGTH });
   disclosableCount = await countDisclosableMatches(loaded, signal);
+  renderCustody(await fetchCustody(view === "timeline" && loaded.matchCount > 0 ? filter.query : "", convertDates(filter).until, signal), filter.until);
   page = loaded;
   if (page.records.length > 0) updateViewState({ anchor: page.anchor });
-  rows = (view === "timeline" ? page.records : page.records.toReversed()).map((record) => new RecordRow(record));
+  rows = (view === "timeline" ? page.records : page.records.toReversed()).map((record) => new RecordRow(record, view !== "outbox"));
   getElement("records").replaceChildren(...rows.map((row) => row.element));
   renderPosition(page);
   renderArrivals(page.arrivalCount);
