@@ -3,6 +3,7 @@ package disclosure_test
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"math"
 	"testing"
 
 	"meridian.example/meridian/disclosure"
@@ -103,7 +104,7 @@ func TestRetiredKeyAuthorsNothingInArchivesOrDisclosures(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &scenario{Ledger: inboxtest.NewLedger()}
-			s.Version1Height = test.version1Height
+			s.Version1Height, s.Version2Height = test.version1Height, math.MaxUint64
 			parties := s.GetParties(0, 1)
 			test.retireKey(s)
 			if err := s.saveAndVerify(parties, true); test.expectedCount == 0 {

@@ -65,4 +65,6 @@ The mask covers the recipient's index. Otherwise a member that registers another
 | Recipient, without the X25519 of 14 us | 13.9, 14.8, 14.8 | 0.34, 0.34, 0.35 |
 | Author | 3.8, 3.5, 3.5 | 1.1, 1.1, 1.1 |
 
+The old formats are tried only in blocks whose header has version 1 or 2. A candidate that an earlier release has locked keeps such a header.
+
 [The size of a list](record-compression.md) has its own page.

@@ -18,6 +18,7 @@ func TestReceiptThatLinksEntriesNeedsConsent(parent *testing.T) {
 	}
 	must.Succeed(json.Unmarshal(must.Get(os.ReadFile("testdata/pack-version1.json")), &pack))
 	t := newMemberTest(parent)
+	t.cluster.Chain.Version2Height = uint64(len(pack.Entries))
 	for _, entry := range pack.Entries {
 		t.cluster.PublishBlock(t.cluster.Chain.AppendBlock(entry))
 	}

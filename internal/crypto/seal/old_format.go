@@ -47,6 +47,9 @@ const (
 // MaxEntryCount is the number of entries of the largest incompressible record.
 const MaxEntryCount = 1 + (MaxRecordSize-lastDataSize+dataSize-1)/dataSize
 
+// MayHaveOldEntries reports whether the block of header is one of the first four releases.
+func MayHaveOldEntries(header *ledger.Header) bool { return header.GetVersion() < 3 }
+
 // countEntries returns the number of entries for an encoded body of length bytes.
 func countEntries(length int) int {
 	return 1 + (length-lastDataSize+dataSize-1)/dataSize

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/archive/textindex"
 	"meridian.example/meridian/internal/member/private/inbox"
@@ -19,17 +20,32 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// The log has an item of every kind. No record is compressed, so it does not depend on the Go release.
-func TestFileFormats(t *testing.T) {
+// No record is compressed with DEFLATE, so the log does not depend on the Go release.
+func TestOldRecordsGiveTheLogOfEarlierReleases(t *testing.T) {
 	l, disk := inboxtest.NewLedger(), memfs.New(1)
+	l.Version2Height = 2
 	parties, draft := l.GetParties(0, ownIndex), l.NewDraft(l.GenerateBytes(800))
 	for range 2 {
 		parties.Nonce[0]++
 		l.AppendBlock(inboxtest.SealDraft(parties, draft).Entries...)
 	}
 	testutil.RequireSuccess(t, l.ScanReceived(t, ownIndex, disk).Close())
-	for name, version := range map[string]string{archive.CommitFileName: "v6", "log": "v2"} {
-		testutil.CheckGoldenFile(t, filepath.Join("testdata", version, name), must.Get(vfs.ReadFile(disk, name)))
+	testutil.CheckGoldenFile(t, "testdata/v2/log", must.Get(vfs.ReadFile(disk, "log")))
+}
+
+// The two logs have every kind of item that a pack of version 3 gives.
+func TestFileFormats(t *testing.T) {
+	l := inboxtest.NewLedger()
+	records := l.NewRecords([]byte("gate out"), []byte("wrong truck"), []byte("gate in"))
+	records[1].Fields, records[2].IsPartial = seal.Fields{Subject: "TSTU4100237", Corrects: records[0].ComputeID(l.Tip().LedgerID, ownIndex)}, true
+	l.AppendBlock(l.SealPack(ownIndex, []int{ownIndex}, seal.Order{Run: 1, Position: 1}, records[1:]...).Entries...)
+	l.AppendBlock(l.SealPack(ownIndex, []int{ownIndex}, seal.Order{Run: 1}, records[0]).Entries...)
+	for direction, scan := range map[string]func(testing.TB, int, vfs.FS) *inbox.Scanner{"inbox": l.ScanReceived, "sent": l.ScanSent} {
+		disk := memfs.New(1)
+		testutil.RequireSuccess(t, scan(t, ownIndex, disk).Close())
+		for _, name := range []string{archive.CommitFileName, "log"} {
+			testutil.CheckGoldenFile(t, "testdata/v6/"+direction+"-"+name, must.Get(vfs.ReadFile(disk, name)))
+		}
 	}
 }
 

@@ -62,23 +62,16 @@ func (s *Scanner) openBlocks(firstHeight, lastHeight uint64) ([]*openedBlock, er
 	if len(blocks) == 0 {
 		return nil, err // Otherwise the next scan starts with the unreadable block and reports it.
 	}
-	ledgerID, keyring := s.options.Ledger.Tip().LedgerID, s.options.Keyring
-	secrets := append([][32]byte{keyring.EntrySecret}, keyring.RetiredEntrySecrets...)
-	opener := seal.Opener{LedgerID: ledgerID, Yield: gate.Wait}
-	reader := seal.Reader{LedgerID: ledgerID, Members: s.roster.GetConfiguration().Members, Yield: gate.Wait}
+	ledgerID := s.options.Ledger.Tip().LedgerID
 	var tasks errgroup.Group
-	tasks.SetLimit(maxParallelBlockCount)
-	for _, block := range blocks {
+	tasks.SetLimit(maxParallelBlockCount - 1)
+	for _, block := range blocks[1:] {
 		tasks.Go(func() error {
-			if s.isSent {
-				block.parts, block.fragments = reader.OpenSent(secrets, block.Entries), opener.OpenOwnEntries(secrets, block.Entries)
-			} else {
-				exchanges := seal.ComputeExchanges(s.roster.ownKeys, block.Entries, gate.Wait)
-				block.parts, block.fragments = reader.OpenReceived(uint32(s.roster.ownIndex), exchanges, block.Entries), opener.OpenExchangedEntries(exchanges, block.Entries)
-			}
+			s.openEntries(ledgerID, block)
 			return nil
 		})
 	}
+	s.openEntries(ledgerID, blocks[0]) // A current node has only this block, and starts no goroutine.
 	if err := tasks.Wait(); err != nil || !s.isSent || s.options.FindOwnEntries == nil {
 		return blocks, err
 	}
@@ -90,12 +83,31 @@ func (s *Scanner) openBlocks(firstHeight, lastHeight uint64) ([]*openedBlock, er
 	return blocks, nil
 }
 
+// openEntries tries the formats of earlier releases, which cost more, only in their blocks. Replicas give
+// a candidate that such a release has locked a header of its version, and an upgraded outbox seals anew.
+func (s *Scanner) openEntries(ledgerID ledger.Hash, block *openedBlock) {
+	reader, opener := seal.Reader{LedgerID: ledgerID, Members: s.roster.GetConfiguration().Members, Yield: gate.Wait}, seal.Opener{LedgerID: ledgerID, Yield: gate.Wait}
+	isOld := seal.MayHaveOldEntries(&block.Header)
+	block.fragments = make([]*seal.Fragment, len(block.Entries))
+	if s.isSent {
+		secrets := append([][32]byte{s.options.Keyring.EntrySecret}, s.options.Keyring.RetiredEntrySecrets...)
+		if block.parts = reader.OpenSent(secrets, block.Entries); isOld {
+			block.fragments = opener.OpenOwnEntries(secrets, block.Entries)
+		}
+		return
+	}
+	exchanges := seal.ComputeExchanges(s.roster.ownKeys, block.Entries, gate.Wait)
+	if block.parts = reader.OpenReceived(uint32(s.roster.ownIndex), exchanges, block.Entries); isOld {
+		block.fragments = opener.OpenExchangedEntries(exchanges, block.Entries)
+	}
+}
+
 func (s *Scanner) addOutboxEntries(ledgerID ledger.Hash, block *openedBlock) error {
 	entries, err := s.options.FindOwnEntries(block.Block)
 	for _, own := range entries {
 		if own.IsPublic {
 			block.publicIndexes = append(block.publicIndexes, own.Index)
-		} else if block.fragments[own.Index] == nil && block.parts[own.Index] == nil && own.KeySeed != [32]byte{} {
+		} else if block.fragments[own.Index] == nil && block.parts[own.Index] == nil && seal.MayHaveOldEntries(&block.Header) {
 			block.fragments[own.Index] = s.openWithKeySeed(ledgerID, seal.Entry{Entry: block.Entries[own.Index], KeySeed: own.KeySeed})
 		}
 	}

@@ -50,3 +50,12 @@ func TestArchivesOfFourthReleaseContinueAndEqualARebuild(t *testing.T) {
 		}
 	}
 }
+
+func TestOldFormatCountsOnlyInBlocksOfEarlierReleases(t *testing.T) {
+	l := newTestLedger(t)
+	l.Version2Height = 1
+	early, late := l.SealOldRecord(0, ownIndex, []byte("early")), l.SealOldRecord(0, ownIndex, []byte("late"))
+	l.savePacks(early, late)
+	requireRecords(t, l.openInbox(memfs.New(1)), early)
+	requireRecords(t, l.ScanSent(t, 0, memfs.New(1)), early)
+}

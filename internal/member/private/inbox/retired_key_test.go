@@ -30,6 +30,7 @@ func (l secondReleaseLedger) GetTransitions(height uint64) (transitions []*ledge
 func TestRebuildKeepsOnlyTheArchivedRecordsOfARetiredKey(t *testing.T) {
 	for member, open := range map[int]func(inbox.Options) (*inbox.Scanner, error){0: inbox.OpenSent, ownIndex: inbox.OpenReceived} {
 		l, disk := newTestLedger(t), memfs.New(1)
+		l.Version2Height = 5
 		sealOld := func(size int) inboxtest.Message { return l.SealOldRecord(0, ownIndex, l.GenerateBytes(size)) }
 		before, long, short, forged := l.saveRecords(0, 10), sealOld(1000), sealOld(10), sealOld(10)
 		l.RotateKeys(0, 1)

@@ -25,6 +25,7 @@ func (h *harness) upgradeMember(change *ledger.Change) []ledger.Hash {
 		Entries []ledger.Entry
 	}
 	h.requireSuccess(json.Unmarshal([]byte(testutil.ReadFile(h.t, "testdata/v1/chain.json")), &fixture))
+	h.chain.Version2Height = h.chain.Tip.Height + uint64(len(fixture.Entries))
 	for _, entry := range fixture.Entries {
 		h.sendRound()
 		h.certifyRound(entry)

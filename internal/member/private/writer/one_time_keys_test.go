@@ -31,6 +31,7 @@ func TestKnownIssueRecordOfAnEarlierReleaseLosesItsOneTimeKeyWithTheOutbox(t *te
 	h = newEarlierReleaseHarness(t, 2)
 	p, draft := h.prepareVersion2Record(mixedBatch[2])
 	sealed := must.Get(p.EncryptRecord(draft))[0]
+	h.chain.Version2Height = h.chain.Tip.Height + 1
 	h.sendRound()
 	h.certifyRound(sealed.Entry)
 	h.restartMember(memfs.New(2))
