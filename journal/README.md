@@ -62,6 +62,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [The boundary between a member's halves](member-boundary.md)
 - [A member's traffic and its disk](member-disk.md)
 - [The outbox and the writer](outbox.md)
+- [Sending without waiting: plaintext queue, packs in memory, and runs](runs.md)
 - [Unordered and packed single records](single-records.md)
 - [Repeats and cancellations when the outbox may be old](restored-outbox.md)
 - [The archive and its search](archive.md)

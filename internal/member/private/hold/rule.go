@@ -161,14 +161,6 @@ func (r *Rule) subtractEntries(queue QueueID, count int, getCounter func(*cohort
 	return count
 }
 
-// MoveEntries appends the entries of source, with their debts, to destination.
-func (r *Rule) MoveEntries(source, destination QueueID) {
-	if cohorts := r.queues[source]; source != destination && len(cohorts) > 0 {
-		r.queues[destination] = append(r.queues[destination], cohorts...)
-		delete(r.queues, source)
-	}
-}
-
 // CountReady returns the number of entries of queue that may be sent or in flight.
 func (r *Rule) CountReady(queue QueueID) int {
 	count := 0

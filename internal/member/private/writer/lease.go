@@ -13,7 +13,7 @@ import (
 // for the rounds that this block names, and makes attempts only under a lease. Every other process
 // sees that block without its own share, and so knows until when somebody else can write.
 //
-// A term is a period of uninterrupted leases, and outbox.Checks hold only in the term in which they were made.
+// A term is a period of uninterrupted leases, and a request stays ready only in the term of its check.
 
 // maxAttendedCount bounds the attended rounds that wait for their blocks.
 const maxAttendedCount = 256

@@ -17,7 +17,7 @@ import (
 const (
 	// maxRecoveredBlockCount bounds the blocks that one call of recoverBlocks reads.
 	maxRecoveredBlockCount = 64
-	// maxIdleRecoveryBlockCount bounds the recovery of an outbox without checked requests and open runs, whose
+	// maxIdleRecoveryBlockCount bounds the recovery of an outbox without pending requests and open runs, whose
 	// cursor can be of any age. It only looks for runs that a lost outbox has left open. The next record to a
 	// recipient ends an older one.
 	maxIdleRecoveryBlockCount = 2048
@@ -28,7 +28,7 @@ type recovery struct {
 	// height is the last block that was read. The runs already include the blocks up to runHeight.
 	height, runHeight uint64
 	reader            ownPackReader
-	// isIdle means that the recovery began without a request in stageRecovering, and without a run.
+	// isIdle means that the recovery began without a request and without a run.
 	isIdle bool
 	// isDone means that no later block has an entry of an earlier term.
 	isDone bool

@@ -71,7 +71,7 @@ func (s *sender) loadRequests(seed [32]byte, orderSetting *bool) {
 	s.queue.applyRoster(s.view.Tip.Configuration, false)
 	s.startRecovery(cursor.RecoveryHeight, cursor.RunHeight)
 	s.takePendingRequests()
-	s.recovery.isIdle = s.queue.stageCounts[stageRecovering]+len(s.queue.runs) == 0
+	s.recovery.isIdle = len(s.queue.requests)+len(s.queue.runs) == 0
 	s.skipPrunedBlocks()
 	s.publishQueuedCount()
 	if len(s.queue.requests) == 0 { // a submission may precede the first Advance

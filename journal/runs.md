@@ -1,0 +1,91 @@
+# Sending without waiting: plaintext queue, packs in memory, and runs
+
+## The problem
+
+A port sends each event to customs, the carrier and a shipper. The writer kept each recipient's order by letting a record wait until every earlier one with a
+shared recipient was saved. All events share customs, so the port saved one record a round, and 0.8 a second on a network with distant members, although it may write eight.
+At 4 events a second, 89 of 242 were saved after 90 s. A list of 10,000 events to 1,000 recipient sets saved 117 in 120 s. In the full-size benchmark, all of the slowest 1% were such
+records, still queued, and the p99 was 64 to 72 s.
+
+The writer also sealed records at submission, and repaired the ciphertext later: it merged, resealed and withdrew requests under six flags. After a restart it sealed every queued record
+again to look it up, at about 1 ms each, so counting 100,000 of them timed out after 40 s.
+
+[The record format](record-format.md) has the recipient's side: a run ID and a position in each slot, by which it restores the order.
+
+## Decisions
+
+### Store no pack
+
+The first plan stored each pack and its positions before sending it. That puts an fsync between a block and the next round, and it does not help after a restored backup, which has the records
+but not their positions. That case needs the positions from the ledger anyway. So the ledger is the only source: the author can open its own entries, and read the position of every recipient.
+
+- The outbox syncs only submissions and cancellations. A replica of the outbox needs nothing else.
+- Progress and open runs are logged without a sync, in one transaction with the height that they reflect. After a start or an absence, the **recovery** reads the later blocks.
+- A request that was checked before needs no lookup then. Only an own entry that the outbox does not know, or a skipped block, makes the writer look up each request.
+- Planning is free to change its mind. A record gets a pack of its own while a write is spare, and the round is packed again once one must wait. The mailbox is never empty meanwhile;
+  if the round is taken first, the plan is undone.
+
+The cost: a restart seals a partly saved pack again, which wastes up to 31 entries of a list, or 95 of one large record. An incomplete pack also does not tell which records it held.
+After a kill, the writer therefore refuses to cancel any record that had an attempt, if the missed blocks hold such a pack.
+
+### One repair for everything
+
+Cancellation, rotation, revocation, absence, restart and restore all **dissolve** packs. The records return to their recipients' queues. A position with a later one behind it becomes a hole, and is filled with
+the queued records that precede that later pack, or with an empty pack. Trailing positions are simply used again.
+
+Filling every hole was wrong after a lost disk. The hole's record may be lost, and an empty pack would make the recipient release the later ones as if nothing were missing. A repetition
+of the lost record would then arrive late without notice. A review of the code found that. Such a hole now stays, and a new run makes the recipient report the gap.
+
+### The last copy of a split record waits
+
+A split record is in several packs. If the archive listed it at its first pack, a node that had lost its outbox would answer `saved` although the shipper never gets it. So every copy but the last has a
+bit that only the author can read, the archive lists only the last, and the writer sends that only once the others are saved. It costs one block of delay at the end of a stream, and keeps
+every lookup unchanged. One bit per pack was not enough, because a stream mixes records that have further recipients with records that have none.
+
+The simulator found one more case, in 3 of 160 seeds: a first copy, then a rotation and a lost outbox. The repetition derived its ID from the new secret, so customs and the shipper had different IDs.
+The writer now adopts the salt of the first copy.
+
+### When to split
+
+Records under explicit ordering keys are never split. They need no run, so those with equal recipients can share a pack wherever they are in the queue, which is better still.
+For the others, the writer estimates the entries of both plans over the next 512 records. The table has the entries for 10,000 DCSA events of about 900 bytes, in a test with a simulated chain
+and batches of 1,000. A member sends 8 entries a round.
+
+| Recipients | Unsplit | First estimate | Final |
+| --- | --- | --- | --- |
+| Customs, one carrier, 30 shippers | about 9,700 | 2,094 | 2,094 |
+| 300 shippers | about 10,000 | 2,377 | 2,338 |
+| 1,000 shippers | about 10,000 | 3,233 | 2,950 |
+| 1,000 shippers, Zipf | | 2,796 | 2,796 |
+| 2,500 shippers | about 10,000 | 4,523 | 3,773 |
+| Five carriers, 1,000 shippers | about 10,000 | 5,677 | 3,997 |
+| One key for each of 2,000 containers, 1,000 shippers | 1,966 | | |
+
+The unsplit figures without keys are counted from the changes of recipients, not run. With blocks one round late, the list to 1,000 shippers took 370 rounds instead of 369.
+
+- The first estimate saw only its window. There each shipper has one record, so it stopped splitting halfway through a carrier's stream. The final one divides a stream's cost among all records in that recipient's queue.
+- It also assumed that every record compresses as a DCSA event does. A split of random bodies doubles their entries. Each batch now stores the DEFLATE ratio of its first 64 KB, as a hint that no ID depends on.
+- The largest stream must go first, so that a shipper's records are all ready for one pack. Blocking the shippers could deadlock with an unsplit record, so they are only ranked 16,384 submissions later.
+- Compressing each batch by itself would leave a shipper with one event per pack. Batches therefore share compression, as the items of one always did. Single records still do not.
+
+### Smaller decisions
+
+- **The hold rule counts entries, and only sealing tells them.** A request counts as one entry per KiB until its pack's first attempt, and the pack's entries replace that. Records that wait for each other share a queue
+  of the rule. With one queue per first recipient, a port's backlog would have waited for its oldest debt and then left at once. `select.go` has every question to the rule, so another rule replaces one file and the counting.
+- **One tombstone instead of two, and no withdrawal.** Posting it only after the confirmation failed an existing test: a standby with an unconfirmed cancellation was replaced, and the other node sent the record.
+  It is now posted at once, unless an attempt can still save a part of the record.
+- **An idle outbox logs no cursor.** Its recovery could have read a month of blocks before the first keyed request. It reads at most 2,048.
+- **Tombstones of earlier releases** are sought only if the missed blocks have their headers. That cut the intake of 1,000 keyed events from 1.18 s to 0.17 s, in single runs on a busy machine.
+- **Documents** that use only spare writes fit as a further priority below batches. Under their own ordering key they need no run.
+
+## Results
+
+RESULTS
+
+## What stands in the way
+
+- **The package did not shrink.** It had 7,400 lines and has 8,100; the aim was 5,000. Merging, resealing, withdrawal and the search for nonces took about 1,400 lines with them, and the planner, the runs and the recovery need more.
+  The estimate had counted on deleting the indexes of pruned blocks, the horizons, the markers and the reconciliation of lists, about 2,600 lines. They serve public entries, which carry no tag that their
+  author could recognize, and the data of the first two releases. They can go once an attempt has room for such a tag, or once a replicated outbox makes a lost one a rare, explicit event.
+- **Eight writes a round** bound single records to different shippers, since one entry can have only one set of recipients. At Poisson arrivals of 6 a second, the queue alone delays some records by two rounds.
+- **A saved record can stay held** after its author loses the disk and cannot read its earlier entries, until that author's next record to the recipient, or for 100,000 blocks.
