@@ -45,6 +45,9 @@ every lookup unchanged. One bit per pack was not enough, because a stream mixes 
 The simulator found one more case, in 3 of 160 seeds: a first copy, then a rotation and a lost outbox. The repetition derived its ID from the new secret, so customs and the shipper had different IDs.
 The writer now adopts the salt of the first copy.
 
+If the last recipient of a split record is revoked, the record still needs its last copy. The first version sent that to a recipient who already had it. That showed it who the other recipient was,
+and a recipient that had restarted from a checkpoint got the record twice. The copy now goes to the revoked member, under a key that nobody has.
+
 ### When to split
 
 Records under explicit ordering keys are never split. They need no run, so those with equal recipients can share a pack wherever they are in the queue, which is better still.

@@ -3,7 +3,6 @@ package writer
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -182,7 +181,8 @@ func (d *decision) fail(reason Reason, detail string) {
 	d.finish(outcome, reason, detail)
 }
 
-// prepareRecord converts a record of an earlier release, and handles its revoked recipients.
+// prepareRecord converts a record of an earlier release, and fails one with a revoked recipient, unless
+// another recipient has it.
 func (d *decider) prepareRecord(result *decision, configuration *ledger.Configuration) error {
 	stored := result.stored
 	if stored.Kind == outbox.KindMigrated {
@@ -207,25 +207,13 @@ func (d *decider) prepareRecord(result *decision, configuration *ledger.Configur
 		stored.SetRecordID(id)
 		result.isChanged = true
 	}
-	record := request{recipients: stored.Recipients}
-	revokedMask := record.computeMask(func(name string) bool { return isRevoked(configuration, name) })
-	switch progress := &stored.Progress; {
-	case revokedMask&^progress.SavedMask == 0:
-	case !result.past.hasPartialCopy || revokedMask == record.getFullMask():
-		result.fail(ReasonRecipientRevoked, fmt.Sprintf("recipient %q was revoked before the record was sent", record.selectRecipients(revokedMask &^ progress.SavedMask)[0]))
-	default:
-		// Some recipients have the record, so the others get it too. If none is left, one gets the last copy again.
-		if progress.SavedMask |= revokedMask; progress.SavedMask == record.getFullMask() {
-			progress.SavedMask &^= 1 << bits.TrailingZeros8(^revokedMask)
+	for _, name := range stored.Recipients {
+		if !result.past.hasPartialCopy && findRevokedMember(configuration, name) >= 0 {
+			result.fail(ReasonRecipientRevoked, fmt.Sprintf("recipient %q was revoked before the record was sent", name))
+			break
 		}
-		result.isChanged = true
 	}
 	return nil
-}
-
-func isRevoked(configuration *ledger.Configuration, name string) bool {
-	_, isMember := configuration.FindMemberByName(name)
-	return !isMember && slices.ContainsFunc(configuration.Members, func(member ledger.Member) bool { return member.Name == name })
 }
 
 // deriveSalt returns the seal.Record.Salt of a new record.
@@ -288,8 +276,7 @@ func (s *sender) applyDecisions(term uint32, decisions []decision) {
 		}
 		if next.next == stageReady && r.stage != stageFinished {
 			r.kind, r.recipients = next.stored.Kind, next.stored.Recipients
-			q.relinkRequest(r, func() { r.savedMask = progress.SavedMask })
-			q.updateMasks(r, 0)
+			r.hasForeignCopy = next.past.hasPartialCopy
 			if progress.IsPartlySaved {
 				q.markPartlySaved(r)
 			}

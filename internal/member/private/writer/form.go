@@ -63,7 +63,7 @@ func (p *planner) formNextPack(level priority, writeCount int) (*pack, error) {
 func (p *planner) knowsRecipients(r *request) bool {
 	return !slices.ContainsFunc(r.selectRecipients(r.getUnpackedMask()), func(name string) bool {
 		_, isMember := p.view.Tip.Configuration.FindMemberByName(name)
-		return !isMember
+		return !isMember && !p.queue.revokedNames[name]
 	})
 }
 

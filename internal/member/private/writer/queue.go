@@ -279,16 +279,12 @@ func (q *queue) setStage(r *request, next stage) {
 
 // resumeRequest follows the finding that no other process has saved or cancelled r.
 func (q *queue) resumeRequest(r *request) {
-	if r.isCancelling() || q.isAuthorRevoked || q.getRevokedMask(r) != 0 {
+	mustFail := r.savedMask == 0 && !r.hasForeignCopy && slices.ContainsFunc(r.recipients, func(name string) bool { return q.revokedNames[name] })
+	if r.isCancelling() || q.isAuthorRevoked || mustFail {
 		q.setStage(r, stageStopping)
 	} else {
 		q.setStage(r, stageReady)
 	}
-}
-
-// getRevokedMask returns the revoked recipients that lack r.
-func (q *queue) getRevokedMask(r *request) recipientMask {
-	return r.computeMask(func(name string) bool { return q.revokedNames[name] }) &^ r.savedMask
 }
 
 // markPartlySaved records that a recipient can have a part of r, which voids its cancellation.

@@ -70,6 +70,8 @@ type request struct {
 	isEligible bool
 	// hasTokens means that the hold rule counts getTokenCount entries for it, and not those of its last pack.
 	hasTokens bool
+	// hasForeignCopy means that the archive has a copy for some recipients, which savedMask may lack.
+	hasForeignCopy bool
 	// These copy the fields of the outbox.
 	isCancelRequested, isPartlySaved, hasAttempts bool
 }

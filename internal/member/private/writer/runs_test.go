@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/crypto/seal/sealtest"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
@@ -222,6 +223,13 @@ func TestRevocationDoesNotFailARecordThatOthersHave(t *testing.T) {
 	h.drainQueue()
 	h.expectState(ids[0], StateSaved, "")
 	h.expectInboxesInOrder(events, 3)
+	if records := h.readInbox(newKeyring(h.chain.Members[3])); len(records) > 0 {
+		t.Errorf("the revoked member reads %d records", len(records))
+	}
+	saved := must.Get(h.sent.GetRecord(ids[0]))
+	first := h.chain.Blocks[saved.Locations[0].Height-1].Entries[saved.Locations[0].Index]
+	part := seal.Reader{LedgerID: h.chain.Tip.LedgerID, Members: h.chain.Tip.Configuration.Members}.OpenSent([][32]byte{h.keyring.EntrySecret}, []ledger.Entry{first})[0]
+	testutil.RequireEqual(t, "recipients of the last copy", fmt.Sprint(part.Note.Recipients), "[3]")
 }
 
 func TestRestartLooksUpNoCheckedRequest(t *testing.T) {
@@ -326,4 +334,20 @@ func TestRepetitionBeforeTheBarrierKeepsTheOrderOfALostOutbox(t *testing.T) {
 	h.submitSingly(records...)
 	h.runRounds(20)
 	h.expectInboxesInOrder(records, 3)
+}
+
+// A saved record must reach its recipient. Its predecessor is lost with the outbox and the key file.
+func TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile(t *testing.T) {
+	h, errHeld := newPortHarness(t, 0), errors.New("a saved record is not in the inbox")
+	h.leaveHole()
+	h.view.Admission.Allowance = 0
+	h.changeOwnKey(true)
+	h.view.Admission.Allowance = ledger.MaxWriteCount
+	h.restartMember(memfs.New(2))
+	h.runRounds(30)
+	var result error
+	if len(h.readInbox(newKeyring(h.chain.Members[1]))) == 1 {
+		result = errHeld
+	}
+	testutil.ExpectFailure(t, errHeld, result)
 }

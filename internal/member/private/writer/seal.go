@@ -36,16 +36,27 @@ func (r *roster) findParties(configuration *ledger.Configuration, recipients []s
 	}
 	for _, name := range recipients {
 		index, isMember := configuration.FindMemberByName(name)
-		switch {
-		case isMember:
+		if isMember {
 			found.recipients = append(found.recipients, seal.Recipient{Index: index, SealKey: configuration.Members[index].SealKey})
-		case isRevoked(configuration, name):
+		} else if index := findRevokedMember(configuration, name); index >= 0 {
+			// A record that others have still needs its last copy, which nobody can open. A second one for a live
+			// recipient would show it that the revoked member was another recipient.
+			unusableKey := ledger.ComputeHash("revoked-seal-key", r.keyring.EntrySecret[:], []byte(name))
+			found.recipients = append(found.recipients, seal.Recipient{Index: uint32(index), SealKey: ledger.PublicKey(unusableKey)})
 			found.refusal, found.revokedName = fmt.Errorf("%w: recipient %q is revoked", ErrInvalidRequest, name), name
-		default:
+		} else {
 			found.refusal = fmt.Errorf("%w %.100q is not a member; GET /v1/members lists all names", ErrUnknownRecipient, name)
 		}
 	}
 	return found, nil
+}
+
+// findRevokedMember returns the index of a revoked member whose name no other member has, or -1.
+func findRevokedMember(configuration *ledger.Configuration, name string) int {
+	if _, isMember := configuration.FindMemberByName(name); isMember {
+		return -1
+	}
+	return slices.IndexFunc(configuration.Members, func(member ledger.Member) bool { return member.Name == name })
 }
 
 // computeKeysHash returns the value of pack.keysHash.
@@ -93,7 +104,7 @@ func (p *planner) sealDraft(d draft) (formed *pack, err error) {
 
 func (p *planner) sealRecords(formed *pack, d draft) error {
 	found, err := p.roster.findParties(p.view.Tip.Configuration, d.recipients)
-	if err != nil || found.refusal != nil {
+	if err != nil || len(found.recipients) < len(d.recipients) {
 		return errors.Join(err, found.refusal)
 	}
 	contents, err := p.fitRecords(formed, d.maxEntryCount)
