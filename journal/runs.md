@@ -83,7 +83,17 @@ The unsplit figures without keys are counted from the changes of recipients, not
 
 ## Results
 
-RESULTS
+`meridian bench --members 400 --rate 0` on five cores of an AMD EPYC, with the writer before and after this change in turn, three seeds each. Every run checks each inbox, and none lost, repeated or misordered a record.
+
+| Workload | Before | After | Target |
+| --- | --- | --- | --- |
+| 6 events a second for 45 s; p99 until customs has the record | 51 of about 280 saved after 50 s | 1.88, 1.96, 1.61 s | 3 s |
+| 100 small records a second for 3 s, to one recipient; p99 | 5.3, 5.8, 6.0 s | 1.59, 1.78, 1.72 s | |
+| The same, each under its own ordering key | 34.9, 36.8, 35.1 s | 1.87, 2.15, 2.16 s | no slower |
+| A list of 10,000 events to 300 shippers | not run | 299 s and 311 s; 446 s before the [new compressor](record-compression.md) | 420 s |
+| Counting 100,000 queued records after a restart | timeout after 40 s | under 0.5 s, one run | 1 s |
+
+One ordering key for all live events beside a list was a wrong reading of the target. Such a key saves one event a round if the shippers differ, so at one event a second its queue never settles: the p99 was 11.7 s.
 
 ## What stands in the way
 

@@ -22,7 +22,7 @@ func (s *sender) isRepackable(p *pack) bool {
 // shouldRepack reports whether the newest record would wait, and could join a pack that has had no attempt.
 func (s *sender) shouldRepack() bool {
 	r := s.plan.newestRecord
-	if r == nil || r.stage != stageReady || len(r.packs) > 0 || s.plan.isFull {
+	if r == nil || len(r.packs) > 0 || s.plan.isFull || s.newPlanner().isHeld(r) {
 		return false
 	}
 	singleCount, _ := s.rule.DivideWrites(s.countUsableWrites(), ledger.MaxWriteCount, len(s.queue.eligible[priorityBatch]))
