@@ -1,6 +1,6 @@
 # The outbox and the writer
 
-This page explains format 2. The current [format 3](../docs/outbox.md#files-format-version-4) keeps its layout, and also records whether an outbox was upgraded.
+This page explains format 2. The current [format 3](../docs/outbox.md) keeps its layout, and also records whether an outbox was upgraded.
 [Single records](single-records.md) and [restored outboxes](restored-outbox.md) have later rules for order, repeats and cancellations.
 
 ## Problem
