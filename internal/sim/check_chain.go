@@ -103,7 +103,7 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 func (c *chainChecker) checkEntries(block *ledger.Block) {
 	for index, entry := range block.Entries {
 		location := store.Location{Height: block.Header.Height, Round: block.Header.Round, Index: index}
-		switch r := c.requests[entry.ID()]; {
+		switch r := c.findRequest(entry); {
 		case r == nil && isDecoy(entry):
 			if r = c.getOpaqueRequest(entry); r.location.Height != 0 {
 				c.sim.reportViolation(PropertyEntries, "the one-time key of the entry at %+v recurs at %+v", r.location, location)
@@ -118,8 +118,19 @@ func (c *chainChecker) checkEntries(block *ledger.Block) {
 		default:
 			r.location = location
 			c.sim.countEvent("chain/entry")
+			if public := c.sim.findRecord(entry.Payload); public != nil {
+				public.checkPublicRecord(entry.ID())
+			}
 		}
 	}
+}
+
+// findRequest returns the request that a client has submitted for entry, or nil.
+func (c *chainChecker) findRequest(entry ledger.Entry) *request {
+	if r := c.sim.findRecord(entry.Payload); r != nil {
+		return r.request
+	}
+	return c.requests[entry.ID()]
 }
 
 // getOpaqueRequest returns the same request for all entries with one public key, since that key links them.

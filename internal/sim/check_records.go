@@ -42,6 +42,21 @@ func (l *inboxListing) isOmitted(firstHeight, lastHeight uint64) bool {
 	return slices.ContainsFunc(l.omissions, func(o apiclient.Omission) bool { return o.FirstHeight <= lastHeight && firstHeight <= o.LastHeight })
 }
 
+// findRecord returns the record with payload, or nil.
+func (s *simulation) findRecord(payload []byte) *record {
+	name, _, _ := bytes.Cut(payload, []byte(" "))
+	if r := s.records[string(name)]; r != nil && bytes.Equal(payload, r.submission.Payload) {
+		return r
+	}
+	return nil
+}
+
+// checkPublicRecord runs when the chain has the entry of r. The ledger is its inbox.
+func (r *record) checkPublicRecord(id ledger.Hash) {
+	r.deliveredID = id
+	r.checkCancellation()
+}
+
 // checkAcknowledgment checks the answer to the submission of r, which may be a repetition.
 func (r *record) checkAcknowledgment(status apiclient.EntryStatus) {
 	s := r.author.sim
@@ -72,6 +87,9 @@ func (r *record) checkStatus(status apiclient.EntryStatus) {
 	case apiclient.StateSaved:
 		r.saved = *cmp.Or(r.getSavedStatus(), &status)
 		isPermitted = status.Height == r.saved.Height && status.Height <= s.chain.getTip().Height
+		if r.submission.IsPublic {
+			isPermitted = status.Height == r.request.location.Height && status.Index == r.request.location.Index && cmp.Or(status.RecordID, status.ID) == r.deliveredID
+		}
 	case apiclient.StateCancelled:
 		r.isCancelled = r.isCancelled || !r.hasSecondCopy
 		isPermitted = r.hasCancelRequest && (r.getSavedStatus() == nil || r.hasSecondCopy)
@@ -79,7 +97,7 @@ func (r *record) checkStatus(status apiclient.EntryStatus) {
 		isPermitted = r.hasRevokedParty() && r.getSavedStatus() == nil
 	case apiclient.StateUnverifiable:
 		// A revocation can end a record of which only some recipients have a copy.
-		isPermitted = r.author.mayLackBlocks() || r.author.isRevoked || !slices.ContainsFunc(r.recipients, func(a *application) bool { return !a.isRevoked })
+		isPermitted = r.author.mayLackBlocks() || r.author.isRevoked || !r.submission.IsPublic && !slices.ContainsFunc(r.recipients, func(a *application) bool { return !a.isRevoked })
 	}
 	if status.ID != r.id || !isPermitted {
 		s.reportViolation(PropertyRecordStatus, "%s with ID %s has the status %+v after the state %q and the saved height %d", r.name, r.id, status, previous, r.saved.Height)
@@ -135,13 +153,13 @@ func (a *application) readInbox(p *process, listing *inboxListing, pageLength in
 func (a *application) checkReceived(listing *inboxListing, received apiclient.Record) {
 	s := a.sim
 	name, _, _ := bytes.Cut(received.Body, []byte(" "))
-	r := s.records[string(name)]
+	r := s.findRecord(received.Body)
 	if listing == &a.follower {
 		s.logf("inbox of %s: %.40s at height %d, cursor %s", a.name, name, received.Height, received.Cursor)
 		s.countEvent("records/delivered")
 	}
 	switch {
-	case r == nil || !bytes.Equal(received.Body, r.submission.Payload) || received.Author != r.author.name:
+	case r == nil || received.Author != r.author.name:
 		s.reportViolation(PropertyInbox, "%s has a record of %s with %d bytes, which starts with %.40q and which no client submitted", a.name, received.Author, len(received.Body), name)
 		return
 	case !slices.Contains(r.recipients, a):
@@ -164,7 +182,12 @@ func (a *application) checkReceived(listing *inboxListing, received apiclient.Re
 func (r *record) mustPrecede(later *record) bool {
 	// The loss of an outbox can void a cancellation after later records have passed it.
 	isExempt := r.isAbandoned || later.isAbandoned || r.hasLostOutbox && r.hasCancelRequest
-	return r.author == later.author && r.index < later.index && r.submission.OrderingKey == later.submission.OrderingKey && !isExempt
+	return r.author == later.author && r.index < later.index && r.submission.OrderingKey == later.submission.OrderingKey && r.hasLedgerOrder() == later.hasLedgerOrder() && !isExempt
+}
+
+// hasLedgerOrder is false for the records that only their recipients order.
+func (r *record) hasLedgerOrder() bool {
+	return r.submission.IsPublic || r.submission.OrderingKey != ""
 }
 
 func (a *application) checkInboxOrder(listing *inboxListing) {
@@ -181,11 +204,11 @@ func (a *application) checkInboxOrder(listing *inboxListing) {
 	}
 }
 
-// checkLedgerOrder checks the saved positions of the records with explicit ordering keys.
+// checkLedgerOrder checks the saved positions of public entries and of the records with ordering keys.
 func (a *application) checkLedgerOrder() {
 	for _, later := range a.records {
 		for _, r := range a.records[:later.index] {
-			if r.submission.OrderingKey != "" && r.mustPrecede(later) && later.saved.Height > 0 && r.saved.Height > later.saved.Height {
+			if r.hasLedgerOrder() && r.mustPrecede(later) && later.saved.Height > 0 && r.saved.Height > later.saved.Height {
 				a.sim.reportViolation(PropertyRecordOrder, "%s is saved at height %d, after %s at height %d with the same ordering key", r.name, r.saved.Height, later.name, later.saved.Height)
 			}
 		}

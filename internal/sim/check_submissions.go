@@ -165,7 +165,7 @@ func isDecoy(entry ledger.Entry) bool {
 func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configuration, round uint64, ciphertext []byte) {
 	s, tip := c.sim, c.sim.chain.getTip()
 	entry := s.decryptAttempts(configuration, round, ciphertext)[0]
-	r := s.chain.requests[entry.ID()]
+	r := s.chain.findRequest(entry)
 	if r == nil && isDecoy(entry) {
 		s.countEvent("round/decoy of a member")
 		r = s.chain.getOpaqueRequest(entry)

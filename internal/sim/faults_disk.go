@@ -180,7 +180,8 @@ func injectTornTail(m *machine, endTime time.Duration) bool {
 }
 
 func injectFlippedBit(m *machine, endTime time.Duration) bool {
-	if !m.permitDataLoss() {
+	// Only a node with all blocks can rebuild an archive.
+	if m.retainBlocks > 0 && m.application != nil || !m.permitDataLoss() {
 		return false
 	}
 	if m.sim.drawBool(0.5) {

@@ -22,6 +22,7 @@ var recordFaultNames = []string{
 	"kill", "pause", "power loss", "outage of a group", "outage of all", "interrupted ordering", "failover in a step",
 	"isolation", "partition", "one-way partition", "slow group", "connection stall", "connection reset",
 	"power loss at a disk call", "failed disk call", "failed fsync", "hanging fsync", "full disk", "empty disk", "old disk",
+	"torn tail", "flipped bit", "clock jump",
 }
 
 var recordChangeKinds = []changeKind{
@@ -284,6 +285,8 @@ func (a *application) readAll(complete *inboxListing, height uint64) (err error)
 		isAnswered := a.pollStatuses(p, func(*record) bool { return true }) && a.readInbox(p, &a.follower, apiclient.MaxPageLength) && a.readInbox(p, complete, apiclient.MaxPageLength)
 		if !isAnswered || complete.scannedHeight < height {
 			err = fmt.Errorf("%s does not answer, or has scanned only height %d of %d", a.name, complete.scannedHeight, height)
+		} else {
+			err = a.checkProofs(p, complete)
 		}
 	})
 	return err

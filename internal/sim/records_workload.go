@@ -10,13 +10,15 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// record is the history of one sealed record.
+// record is the history of one sealed record or public entry.
 type record struct {
 	// name is the idempotency key, if the record has one, and the start of its payload.
 	name       string
 	submission apiclient.Submission
 	author     *application
 	recipients []*application
+	// request is nil unless the record is public.
+	request *request
 	// index is the position among the author's records.
 	index int
 	// creationHeight is that of the chain when the client created the record.
@@ -56,8 +58,8 @@ func (c *call) isRepeatable() bool { return c.records[0].submission.IdempotencyK
 type workload struct {
 	// hubs receive most records, as customs and a carrier do.
 	hubs []*application
-	// The probabilities are per call, except those of an ordering key and of a large payload.
-	batchProbability, orderingKeyProbability, largeProbability, unrepeatableProbability, cancelProbability float64
+	// The probabilities are per call, except those of an ordering key, a large payload and a public entry.
+	batchProbability, orderingKeyProbability, largeProbability, publicProbability, unrepeatableProbability, cancelProbability float64
 	// hasPortPattern sends each record to the hubs and one other member. Otherwise the recipients are any subset.
 	hasPortPattern bool
 	// remainingCount is the number of records that may still be created.
@@ -70,6 +72,7 @@ func (s *simulation) drawWorkload() workload {
 		batchProbability:        drawItem(s, []float64{0, 0.1, 0.4}),
 		orderingKeyProbability:  drawItem(s, []float64{0, 0, 0.3, 1}),
 		largeProbability:        drawItem(s, []float64{0, 0.1, 0.3}),
+		publicProbability:       drawItem(s, []float64{0, 0, 0.2}),
 		unrepeatableProbability: drawItem(s, []float64{0, 0, 0.3}),
 		cancelProbability:       drawItem(s, []float64{0, 0.1, 0.4}),
 		hasPortPattern:          s.drawBool(0.6),
@@ -130,7 +133,11 @@ func (a *application) createRecord(recipients []*application, isRepeatable bool)
 	s := a.sim
 	r := &record{name: fmt.Sprintf("%s/%d", a.name, len(a.records)), author: a, recipients: recipients, index: len(a.records), creationHeight: s.chain.getTip().Height}
 	r.submission.Payload = s.drawPayload(r.name)
-	for _, recipient := range recipients {
+	if s.drawBool(s.workload.publicProbability) {
+		r.request = &request{name: r.name, payload: r.name + " " + strings.Repeat(".", s.random.IntN(ledger.MaxPayloadSize-len(r.name)))}
+		r.recipients, r.submission = nil, apiclient.Submission{Payload: []byte(r.request.payload), IsPublic: true}
+	}
+	for _, recipient := range r.recipients {
 		r.submission.Recipients = append(r.submission.Recipients, recipient.name)
 	}
 	if isRepeatable {

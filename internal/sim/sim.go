@@ -82,6 +82,7 @@ const (
 	PropertyRecordStatus Property = "record status"
 	PropertyCancellation Property = "cancellation"
 	PropertyIndependence Property = "independence"
+	PropertyProof        Property = "proof"
 	PropertyCursor       Property = "cursor"
 )
 
