@@ -112,6 +112,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Checking each promise against a recorded run](promise-check.md)
 - [The fault harness and its checker](fault-harness.md)
 - [Deterministic simulation](simulation.md)
+- [Checking sealed records independently](record-checks.md)
 - [Reproducing overload on one machine](overload-simulation.md)
 - [The Spin model: fitting an exhaustive search into five minutes](model.md)
 - [What a member's packets show](wire-leak.md)

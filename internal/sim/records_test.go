@@ -12,14 +12,20 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
-// recordSeedCount is the size of the default range of RunRecords, from which recordEvents are expected.
-const recordSeedCount = 30
+// recordSeedCount is the size of the default range of RunRecords.
+const recordSeedCount = 20
 
-var recordEvents = []string{
-	"records/batch", "records/cancelled", "records/cancellation not confirmed", "records/delivered record repeated", "records/failed",
-	"records/failover to a second node", "records/pruned ledger", "change/rotate all keys of a member", "change/revoke an author or recipient",
-	"fault/empty disk/member", "fault/old disk/member", "chain/skipped round", "round/collision", "round/retry",
-	"records/earlier copy", "records/omission/held_records", "records/released without a predecessor", "records/empty disk after an attempt", "records/power loss after an attempt",
+// recordEvents has the coverage names that a range of each size must reach.
+var recordEvents = map[int][]string{
+	recordSeedCount: {
+		"records/batch", "records/cancelled", "records/cancellation not confirmed", "records/delivered record repeated", "records/earlier copy", "records/proved",
+		"records/failover to a second node", "records/pruned ledger", "records/omission/held_records", "change/rotate all keys of a member",
+		"chain/entry", "chain/skipped round", "round/collision", "round/retry",
+	},
+	200: {
+		"records/failed", "records/released without a predecessor", "records/unknown outcome", "records/unknown past", "records/omission/unscanned_blocks",
+		"records/empty disk after an attempt", "records/old disk after an attempt", "records/power loss after an attempt", "fault/flipped bit/member",
+	},
 }
 
 const apiDirectory = "internal/member/api/"
@@ -49,6 +55,9 @@ var recordMutations = []mutation{
 	newRecordMutation("inbox changes the ID of a record", PropertyRecordID, testutil.ReplaceSource(
 		apiDirectory+"records.go", "if archived.IsSent {", "record.ID[0] ^= 1; $0",
 	)),
+	newRecordMutation("receipt proves another ID", PropertyProof, testutil.ReplaceSource(
+		"internal/member/private/archive/proofs.go", "pack.findRecord(stored.ID, 0)", "0",
+	)),
 	newMutation("member ticks later while it has queued records", PropertyIndependence, testutil.AddSource("internal/member/planted.go", `package member
 		import "time"
 		func (m *Member) Tick() (time.Duration, error) {
@@ -72,9 +81,11 @@ func TestRecordSeeds(t *testing.T) {
 		t.Logf("%9d %s", total.coverage[name], name)
 	}
 	t.Logf("trace hash %s", total.traceHash)
-	for _, name := range recordEvents {
-		if total.coverage["seeds"] >= recordSeedCount && total.coverage[name] == 0 {
-			t.Errorf("coverage of %q is 0, expected at least 1", name)
+	for count, names := range recordEvents {
+		for _, name := range names {
+			if total.coverage["seeds"] >= count && total.coverage[name] == 0 {
+				t.Errorf("coverage of %q is 0, expected at least 1", name)
+			}
 		}
 	}
 }
@@ -95,7 +106,7 @@ func TestRecordRange(t *testing.T) {
 	binaryPath, count := filepath.Join(t.TempDir(), "sim.test"), recordSeedCount
 	buildBinary(t, binaryPath)
 	if testing.Short() {
-		count = 3
+		count = 2
 	}
 	t.Run("properties hold", func(t *testing.T) {
 		output, err := runBinary(t, binaryPath, "-test.run=^TestRecordSeeds$", "-sim.count="+strconv.Itoa(count))

@@ -1,0 +1,58 @@
+# Checking sealed records independently
+
+## The problem
+
+The author's side of a member, the record format and the recipient's order were all rewritten at once. The simulator had only public
+entries, and the checker of `test/faults` took ledger order for inbox order. Neither could have noticed a lost, repeated or misordered record
+under runs. The checks therefore had to exist before the rewrite, pass on the old code, and survive the new one.
+
+## Decisions
+
+**The simulated application speaks HTTP.** The options were the writer's Go methods, or `client.Client` over a transport that calls the API's
+handler. The first changes with the rewrite, and skips cursors, omissions and status codes, which are the promises. The handlers wait in real time,
+though. The request's context therefore ends at the first call of `Done`, as if the client had disconnected, and reads are stale reads.
+Runs stay deterministic. What is lost is the waiting itself, which `test/faults` covers. The rewrite needed no change of the application.
+
+**Record runs have their own seeds.** Adding records to the existing runs would have changed every seed that once found a bug.
+
+**Every run ends with a second loss.** After convergence, all members get an empty disk or a backup, and repeat every request. That turns "a rebuilt
+inbox has the same cursors", "a repetition arrives once" and "a cancellation survives" into one comparison, in every seed and not only where a fault happens to fall.
+
+**Faults aim at attempts.** With random instants, 120 seeds released 6 records without their predecessor, and found nothing in the new writer. Restarting
+the author just after an attempt, on any disk, raised that to 39 in 160 seeds, and found the bug of the two IDs in three of them.
+
+**Exemptions need a cause in the history.** An omission, a gap, an unknown past or a failure is a violation unless the run had the loss or revocation for
+which the manual allows it. A late repetition needs `follows_gap` on a record that has passed it. My first rule accepted any omission, which
+would have been vacuous: 3% of all inbox pages report held records.
+
+**Independence is a comparison of two runs,** with and without records. Everything that records can influence draws from a second random source, and every frame
+of every member must then agree in instant, destination, kind and size. A tick that is 1 ns late with a nonempty queue fails it. Two things had to be
+removed from the model: the members' fsync latency, since the simulator has one thread where a node has three, and the servers' pacing, since collisions change the size of blocks.
+
+**The history checker requires order of each inbox.** It no longer computes the expected inbox from the ledger. All readers of a member must get one sequence,
+which is in ledger order except where a record's predecessor was saved later or never. It learns each recipient's copy from that recipient. Two rules became
+stricter: a record's ID may not change with its packing, and records without a key must use the whole allowance. The final reads now wait until all members have
+drained their queues. Before, a record that was saved after its recipient's client had finished was never looked for.
+
+## Finds
+
+| Code | Find | How |
+| --- | --- | --- |
+| b02b658 | After a power loss, a member with a short retention could stop sending and receiving for good. A torn block stopped pruning, and the scan for damage was slower than the chain | 2 of 30 seeds with pruning |
+| b02b658 | No client could learn when a cancellation had become durable. Its tombstones waited for over 30 s, and `queued_count` omitted them | 3 of 120 seeds lost a cancellation that the test had taken for durable |
+| b02b658 | The status of a pending record sealed it again, which took half of the simulator's time | Profile |
+| The simulator | A sum with both shares of two nodes with one key would have passed | A false alarm of the same check |
+| New writer | After a lost outbox, an empty pack filled the hole before a held record. The recipient released it without a gap, and the repeated predecessor came later | Reading; the simulator requires the gap |
+| New writer | A record with a saved copy could become `failed`, which promises that it is never saved | Reading |
+| New writer | After a rotation and a lost outbox, the remaining copies of a split record had another ID than the first | 6 of 460 seeds |
+| New format | A recipient learns of the author's backlog to others from its own records' delay, and of a co-recipient from a filler after its rotation or revocation | Reading; [limits](../docs/records.md#limits) |
+
+Wrong guesses: I expected misorders where a restart refills several holes, and lost records where a rebuilt inbox meets a held pack. No seed showed either.
+The one difference between two twin runs was the servers' pacing, and no leak.
+
+## Cost and limits
+
+A seed takes about 6 s of a core, against 1 s for a seed with public entries, because it has 70 to 150 blocks and larger tables. The default range is therefore 20 seeds.
+It is a regression test: the bug of the two IDs needed about 80.
+
+Not covered: hostile authors, which the inbox's own tests have; forks; the limits of 1,024 held entries and 100,000 blocks; more than five recipients; and a lost key file.
