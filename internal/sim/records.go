@@ -54,7 +54,7 @@ func RunRecords(options Options) Result {
 
 func (s *simulation) buildRecordCluster() {
 	parameters := s.drawTable(ledger.DefaultParameters())
-	if s.drawBool(0.6) {
+	if s.drawBool(0.6) || s.hasBulkSeed() {
 		// One author can then have the full allowance of production in flight.
 		parameters.WriteCount, parameters.RoundCapacity, parameters.CellCount = 8, 20, drawItem(s, []int{16, 32})
 	}
@@ -66,6 +66,9 @@ func (s *simulation) buildRecordCluster() {
 		}
 	}
 }
+
+// hasBulkSeed selects the runs with long lists and large records. None is in the default range.
+func (s *simulation) hasBulkSeed() bool { return s.options.Seed%32 == 21 }
 
 func (s *simulation) addApplications() {
 	s.records = map[string]*record{}

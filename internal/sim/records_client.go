@@ -162,14 +162,20 @@ func (a *application) pollStatuses(p *process, predicate func(*record) bool) boo
 	for _, r := range records {
 		ids = append(ids, r.id)
 	}
-	if len(ids) == 0 || p.isDead {
-		return !p.isDead
+	if p.isDead {
+		return false
 	}
-	statuses, err := p.api.GetEntries(context.Background(), ids, 0)
-	for index, status := range statuses {
-		records[index].checkStatus(status)
+	for page := range slices.Chunk(ids, apiclient.MaxBatchItemCount) {
+		statuses, err := p.api.GetEntries(context.Background(), page, 0)
+		if !p.checkReadError(err) {
+			return false
+		}
+		for index, status := range statuses {
+			records[index].checkStatus(status)
+		}
+		records = records[len(page):]
 	}
-	return p.checkReadError(err)
+	return true
 }
 
 // checkReadError reports whether err is nil. Only a disk fault excuses a status other than 503.

@@ -62,12 +62,14 @@ type workload struct {
 	batchProbability, orderingKeyProbability, largeProbability, publicProbability, unrepeatableProbability, cancelProbability float64
 	// hasPortPattern sends each record to the hubs and one other member. Otherwise the recipients are any subset.
 	hasPortPattern bool
+	// hasBulk makes some batches long lists, and some records nearly as large as they can be.
+	hasBulk bool
 	// remainingCount is the number of records that may still be created.
 	remainingCount int
 }
 
 func (s *simulation) drawWorkload() workload {
-	return workload{
+	w := workload{
 		hubs:                    s.applications[1 : 2+s.random.IntN(2)],
 		batchProbability:        drawItem(s, []float64{0, 0.1, 0.4}),
 		orderingKeyProbability:  drawItem(s, []float64{0, 0, 0.3, 1}),
@@ -76,8 +78,13 @@ func (s *simulation) drawWorkload() workload {
 		unrepeatableProbability: drawItem(s, []float64{0, 0, 0.3}),
 		cancelProbability:       drawItem(s, []float64{0, 0.1, 0.4}),
 		hasPortPattern:          s.drawBool(0.6),
+		hasBulk:                 s.hasBulkSeed(),
 		remainingCount:          drawItem(s, []int{20, 60, 150}),
 	}
+	if w.hasBulk { // A list with ordering keys or public entries would take thousands of rounds.
+		w.orderingKeyProbability, w.publicProbability, w.remainingCount = 0, 0, 60
+	}
+	return w
 }
 
 // scheduleCalls creates calls in bursts until the faults end. The first member is the busiest author.
@@ -101,6 +108,10 @@ func (a *application) createCall() {
 	if created.isBatch {
 		count += s.random.IntN(16)
 	}
+	w.remainingCount -= count
+	if w.hasBulk && s.drawBool(0.04) {
+		created.isBatch, count = true, 200+s.random.IntN(500)
+	}
 	recipients := a.drawRecipients()
 	for range count {
 		if s.drawBool(0.6) {
@@ -108,7 +119,6 @@ func (a *application) createCall() {
 		}
 		created.records = append(created.records, a.createRecord(recipients, isRepeatable))
 	}
-	w.remainingCount -= count
 	a.calls = append(a.calls, created)
 	if s.drawBool(w.cancelProbability) {
 		// The record may by then be queued, in flight, partly saved or saved.
@@ -154,7 +164,12 @@ func (a *application) createRecord(recipients []*application, isRepeatable bool)
 func (s *simulation) drawPayload(name string) []byte {
 	payload := []byte(name + " " + strings.Repeat("container ", s.random.IntN(90)))
 	randomSize := s.random.IntN(drawItem(s, []int{20, 300, 800}))
-	if s.drawBool(s.workload.largeProbability) {
+	switch w := &s.workload; {
+	case w.hasBulk && s.drawBool(0.003):
+		randomSize = apiclient.MaxRecordSize - len(payload) - s.random.IntN(2)*s.random.IntN(40_000)
+	case w.hasBulk:
+		randomSize = s.random.IntN(20)
+	case s.drawBool(w.largeProbability):
 		randomSize = 600 + s.random.IntN(2400)
 	}
 	for range randomSize {
