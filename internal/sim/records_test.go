@@ -53,10 +53,11 @@ var recordMutations = []mutation{
 		apiDirectory+"records.go", "if len(page.Records) == limit ||", "if len(page.Records) == limit && limit < 100 { page.Cursor = archive.Cursor{Height: archived.Cursor.Height + 1}.String() }; $0",
 	)),
 	newRecordMutation("inbox changes the ID of a record", PropertyRecordID, testutil.ReplaceSource(
-		apiDirectory+"records.go", "if archived.IsSent {", "record.ID[0] ^= 1; $0",
+		apiDirectory+"records.go", "if archived.IsSent {", "if !archived.IsSent { record.ID[0] ^= h.node.GetHealth().Name[len(`member-`)] }; $0",
 	)),
-	newRecordMutation("receipt proves another ID", PropertyProof, testutil.ReplaceSource(
-		"internal/member/private/archive/proofs.go", "pack.findRecord(stored.ID, 0)", "0",
+	newRecordMutation("receipt names another ID", PropertyProof, testutil.ReplaceSource(
+		"client/read.go", "func (c *Client) GetReceipt(ctx context.Context, id ledger.Hash) (*ledger.Receipt, error) {",
+		"func (c *Client) GetReceipt(ctx context.Context, id ledger.Hash) (receipt *ledger.Receipt, _ error) { defer func() { if receipt != nil { receipt.EntryID[0]++ } }()",
 	)),
 	newMutation("member ticks later while it has queued records", PropertyIndependence, testutil.AddSource("internal/member/planted.go", `package member
 		import "time"

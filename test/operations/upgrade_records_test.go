@@ -3,8 +3,12 @@ package operations
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
+	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/ledger"
@@ -178,11 +182,23 @@ func (o *storedOutbox) checkUpgraded(ordersRecords bool) {
 	for _, name := range storedRecipients {
 		o.checkInbox(name, ordersRecords)
 	}
+	// A rebuild reads the formats of both releases from the ledger.
+	o.oldPages[storedRecipients[1]] = o.waitForInbox(storedRecipients[1])
+	o.stopNodes(storedRecipients[1])
+	o.requireSuccess(os.RemoveAll(o.getPath(storedRecipients[1] + "/data/inbox")))
+	o.startNodes(storedRecipients[1])
+	o.checkInbox(storedRecipients[1], ordersRecords)
 	for index := range 2 {
 		o.runCommand("verify --genesis genesis.json old-disclosure-%d.json", index)
 		o.runCommand("verify --genesis genesis.json old-receipt-%d.json", index)
 	}
 	for _, r := range append(o.records[:2:2], o.partlySaved...) {
+		proof, err := o.nodes[observerName].client.ProveAuthorship(o.Context(), r.status.ID, r.IdempotencyKey)
+		o.requireSuccess(err)
+		encoded, err := json.Marshal(proof)
+		o.requireSuccess(err)
+		o.writeFile("authorship.json", string(encoded))
+		o.runCommand("verify --genesis genesis.json authorship.json")
 		o.expectDisclosure(observerName, r.status.ID, observerName, string(r.Payload))
 		o.expectDisclosure(storedRecipients[0], getRecordID(r.status), observerName, string(r.Payload))
 	}
@@ -208,4 +224,37 @@ func (o *storedOutbox) checkInbox(name string, ordersRecords bool) {
 		}
 		previousIndexes[r.OrderingKey] = index
 	}
+}
+
+// submitUntilLogged has customs seal independent records to the observer, several a round, until the log of name has text.
+func (d *deployment) submitUntilLogged(text, name string) (bodies []string) {
+	for !strings.Contains(d.readFile(name+"/log"), text) && len(bodies) < timeoutRounds {
+		body := fmt.Sprint("last record ", len(bodies))
+		_, err := d.nodes["customs"].client.Submit(d.Context(), client.Submission{Payload: []byte(body), Recipients: []string{observerName}, OrderingKey: body})
+		d.requireSuccess(err)
+		bodies = append(bodies, body)
+		time.Sleep(roundDuration / 2)
+	}
+	return bodies
+}
+
+// expectDecidedRecords requires each of bodies once in the observer's inbox. The block at decidedHeight has a header
+// of the current program, and may have records that the earlier release has sealed.
+func (d *deployment) expectDecidedRecords(bodies []string, decidedHeight uint64) {
+	d.waitUntil(func() error {
+		page, err := d.nodes[observerName].client.ReadInbox(d.Context(), client.InboxQuery{})
+		var received []string
+		decidedCount := 0
+		for _, record := range page.Records {
+			if received = append(received, string(record.Body)); record.Height == decidedHeight {
+				decidedCount++
+			}
+		}
+		if err == nil && !slices.Equal(slices.Sorted(slices.Values(received)), slices.Sorted(slices.Values(bodies))) {
+			return fmt.Errorf("the inbox of %s has %q, expected %q in any order", observerName, received, bodies)
+		} else if err == nil {
+			d.Logf("the decided block has %d of the last %d records", decidedCount, len(bodies))
+		}
+		return err
+	})
 }

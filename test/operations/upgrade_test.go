@@ -147,6 +147,7 @@ func (r release) checkUpgrade(t *testing.T) {
 		stored = d.fillOutbox()
 	}
 	uncertified := d.submitEntry("carrier", uncertifiedPayload)
+	lastBodies := d.submitUntilLogged(uncertifiedPayload, "west-1")
 	d.waitForLogText(uncertifiedPayload, listReplicaNames("west")...)
 	d.waitForRounds(1)
 	if r.hasPacks {
@@ -198,6 +199,7 @@ func (r release) checkUpgrade(t *testing.T) {
 		_, err := d.nodes[name].client.GetBlock(t.Context(), 1)
 		d.requireSuccess(err)
 	}
+	d.expectDecidedRecords(lastBodies, next.Height)
 	if r.hasPacks {
 		stored.checkUpgraded(r.ordersRecords)
 	}
