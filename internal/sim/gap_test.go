@@ -36,6 +36,9 @@ func TestPropertiesHoldAtAnyGap(t *testing.T) {
 		t.Errorf("error is %v, expected none and at least 100 blocks with a gap", err)
 	}
 	t.Log(output)
+	if output, err := runBinary(t, binaryPath, "-test.run=^TestRecordSeeds$", fmt.Sprint("-sim.count=", *gapSeedCount/15), fmt.Sprint("-sim.first=", *firstSeed)); err != nil {
+		t.Errorf("sealed records: %v:\n%s", err, output)
+	}
 }
 
 // Each of these bugs is harmless in a ledger that uses every round.
