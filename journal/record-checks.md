@@ -45,7 +45,14 @@ drained their queues. Before, a record that was saved after its recipient's clie
 | New writer | After a lost outbox, an empty pack filled the hole before a held record. The recipient released it without a gap, and the repeated predecessor came later | Reading; the simulator requires the gap |
 | New writer | A record with a saved copy could become `failed`, which promises that it is never saved | Reading |
 | New writer | After a rotation and a lost outbox, the remaining copies of a split record had another ID than the first | 6 of 460 seeds |
+| New writer | If the last unserved recipient of a split record was revoked, a served one got the record again. That told it who the other recipient was, and reached a follower twice after a start from a checkpoint | 1 of 100 seeds |
 | New format | A recipient learns of the author's backlog to others from its own records' delay, and of a co-recipient from a filler after its rotation or revocation | Reading; [limits](../docs/records.md#limits) |
+
+With real processes, the port ran beside 40 entries a second, with 12 members and the table of a roster of 50. Seed 101 had 94 faults of up to 8 s, 23 declared
+losses of an outbox and 5,887 requests. Of its 2,468 records, 932 were split, and 824 deliveries were held. No rule was violated, nor in three shorter runs.
+
+The upgrade test leaves partly saved, queued, merged, packed and cancelled records in the outboxes of the last three releases, and records of all four in the block that is
+decided before the upgrade and certified after it. Each arrived once and in order. A single record that is still queued arrives under a new ID, which its status names.
 
 Wrong guesses: I expected misorders where a restart refills several holes, and lost records where a rebuilt inbox meets a held pack. No seed showed either.
 The one difference between two twin runs was the servers' pacing, and no leak.

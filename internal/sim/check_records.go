@@ -97,7 +97,7 @@ func (r *record) checkStatus(status apiclient.EntryStatus) {
 		isPermitted = r.hasRevokedParty() && r.getSavedStatus() == nil
 	case apiclient.StateUnverifiable:
 		// A revocation can end a record of which only some recipients have a copy.
-		isPermitted = r.author.mayLackBlocks() || r.author.isRevoked || !r.submission.IsPublic && !slices.ContainsFunc(r.recipients, func(a *application) bool { return !a.isRevoked })
+		isPermitted = r.author.mayLackBlocks() || r.author.isRevoked
 	}
 	if status.ID != r.id || !isPermitted {
 		s.reportViolation(PropertyRecordStatus, "%s with ID %s has the status %+v after the state %q and the saved height %d", r.name, r.id, status, previous, r.saved.Height)
