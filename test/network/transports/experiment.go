@@ -15,19 +15,21 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/internal/transport/datagram"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/network/emulator"
 )
 
 const (
 	mtu = 1500
-	// The handshakes, some of which lose packets, get minConnectDuration and dialDuration per connection.
-	minConnectDuration, dialDuration = 8 * time.Second, 300 * time.Millisecond
+	// connectDuration is the time for all handshakes, some of which lose packets.
+	connectDuration = 10 * time.Second
 )
 
 // experiment runs the members and the router in this process, and the server in another.
@@ -58,7 +60,7 @@ func (e *experiment) createHosts(ctx context.Context) (err error) {
 		return err
 	}
 	path := emulator.Path{MTU: mtu, RoundTrip: 250 * time.Millisecond, LossProbability: 0.005}
-	if e.scenario == scenarioLossBursts || e.scenario == scenarioLossless {
+	if e.scenario == scenarioLossBursts {
 		path.LossProbability = 0
 	}
 	for range e.memberCount {
@@ -113,11 +115,11 @@ func (e *experiment) connectMember(ctx context.Context, member int, config *tls.
 	if err := h.RunInside(func() (err error) { own, err = newSide(ctx, e.transport, true); return err }); err != nil {
 		return nil, nil, err
 	}
-	connections = make([]*tls.Conn, ledger.GroupCount*e.transport.ConnectionCount)
+	connections = make([]*tls.Conn, ledger.GroupCount)
 	var tasks errgroup.Group
 	for index := range connections {
 		tasks.Go(func() error {
-			socket, err := dialInside(ctx, h, address, e.transport)
+			socket, err := dialInside(ctx, h, address, nil)
 			if err != nil {
 				return err
 			}
@@ -129,9 +131,9 @@ func (e *experiment) connectMember(ctx context.Context, member int, config *tls.
 }
 
 // dialInside returns a connection that stays open until ctx ends. The dials of one host run in turn.
-func dialInside(ctx context.Context, h *emulator.Host, address string, t transport) (connection net.Conn, err error) {
+func dialInside(ctx context.Context, h *emulator.Host, address string, control func(_, _ string, raw syscall.RawConn) error) (connection net.Conn, err error) {
 	err = h.RunInside(func() (err error) {
-		connection, err = (&net.Dialer{Control: t.setCongestionControl}).DialContext(ctx, "tcp4", address)
+		connection, err = (&net.Dialer{Control: control}).DialContext(ctx, "tcp4", address)
 		return err
 	})
 	if err == nil {
@@ -147,12 +149,12 @@ func (e *experiment) runMembers(ctx context.Context) ([][]time.Duration, error) 
 	if err != nil {
 		return nil, err
 	}
-	downloads, sides, links := newArrivalLog(s, blockSize, s.getBlockTime), make([]*side, s.MemberCount), make([]sendFunction, s.MemberCount)
+	downloads, links := newArrivalLog(s, blockSize, s.getBlockTime), make([]sendFunction, s.MemberCount)
 	var tasks errgroup.Group
 	for member := range links {
 		tasks.Go(func() error {
 			own, connections, err := e.connectMember(ctx, member, config)
-			if sides[member] = own; err == nil {
+			if err == nil {
 				links[member], err = own.startLink(connections, func(message []byte) { downloads.recordMessage(member, message) })
 			}
 			return err
@@ -162,8 +164,8 @@ func (e *experiment) runMembers(ctx context.Context) ([][]time.Duration, error) 
 		return nil, err
 	}
 	err = s.runRounds(ctx, s.getUploadTime, func(member, round int) error {
-		late, lateErr := sides[member].encodePart(2*round+1, round, latePartSize)
-		early, earlyErr := sides[member].encodePart(2*round+2, round+1, earlyPartSize)
+		late, lateErr := datagram.EncodeMessage(generateMessage(round, latePartSize))
+		early, earlyErr := datagram.EncodeMessage(generateMessage(round+1, earlyPartSize))
 		if err := errors.Join(lateErr, earlyErr); err != nil {
 			return err
 		}
@@ -182,7 +184,6 @@ func (e *experiment) run(ctx context.Context) (o outcome, err error) {
 	if err := e.createHosts(ctx); err != nil {
 		return o, err
 	}
-	connectDuration := minConnectDuration + time.Duration(ledger.GroupCount*e.transport.ConnectionCount)*dialDuration
 	e.schedule = schedule{time.Now().Add(connectDuration), e.memberCount, warmUpRoundCount + e.roundCount}
 	tasks, ctx := errgroup.WithContext(ctx)
 	readUploads, err := e.startServer(ctx)

@@ -10,7 +10,10 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/test/network/emulator"
@@ -53,6 +56,13 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func selectCubic(_, _ string, raw syscall.RawConn) (err error) {
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	})
+	return errors.Join(controlErr, err)
+}
+
 // startCompetitor sends from the server's host to the near host as fast as CUBIC can, until ctx ends.
 func (e *experiment) startCompetitor(ctx context.Context) (*byteCounter, error) {
 	var listener net.Listener
@@ -61,7 +71,7 @@ func (e *experiment) startCompetitor(ctx context.Context) (*byteCounter, error) 
 		return nil, err
 	}
 	defer listener.Close()
-	sender, err := dialInside(ctx, e.serverHost, address, transport{CongestionControl: "cubic"})
+	sender, err := dialInside(ctx, e.serverHost, address, selectCubic)
 	if err != nil {
 		return nil, err
 	}

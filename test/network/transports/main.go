@@ -1,13 +1,10 @@
 //go:build linux
 
-// Command transports measures how transports carry the world load to far members, behind
+// Command transports measures how package datagram carries the world load to far members, behind
 // emulated links: 250 ms, 0.5% loss and an MTU of 1,500. journal/far-transport.md has the results.
 //
 //	go build -o bin/transports ./test/network/transports
-//	unshare --map-root-user --net bin/transports -scenario far datagrams cubic-8-6-18
-//
-// cubic-8-6-18 is TCP with that congestion control and 8 connections to each group. Any 6 of
-// them restore an upload, and any 18 of all 24 a block.
+//	unshare --map-root-user --net bin/transports -scenario congestion -rounds 45
 package main
 
 import (
@@ -27,19 +24,20 @@ import (
 
 const (
 	scenarioFar = "far"
-	// scenarioLossBursts has the same mean loss in bursts, and scenarioLossless none.
-	scenarioLossBursts, scenarioLossless = "loss-bursts", "lossless"
-	scenarioCongestion                   = "congestion"
+	// scenarioLossBursts has the same mean loss in bursts.
+	scenarioLossBursts = "loss-bursts"
+	scenarioCongestion = "congestion"
 	// scenarioLoopback bypasses the emulator. Like a network card with offloads, loopback segments nothing.
 	scenarioLoopback = "loopback"
 	// maxMemberCount fits the emulator's addresses.
 	maxMemberCount = 250
 )
 
-var scenarios = []string{scenarioFar, scenarioLossBursts, scenarioLossless, scenarioCongestion, scenarioLoopback}
+var scenarios = []string{scenarioFar, scenarioLossBursts, scenarioCongestion, scenarioLoopback}
 
 type options struct {
 	scenario                                                    string
+	hasOffload                                                  bool
 	memberCount, roundCount                                     int
 	accessMbitPerSecond, sessionMbitPerSecond, capacityFraction float64
 }
@@ -52,13 +50,14 @@ func main() {
 	flag.Float64Var(&o.accessMbitPerSecond, "access-mbit-per-second", 100, "rate of each member's link, with a queue of 50 ms")
 	flag.Float64Var(&o.capacityFraction, "capacity", 0.6, "with congestion, the rate of the server's link as a multiple of the blocks' bytes")
 	flag.Float64Var(&o.sessionMbitPerSecond, "session-mbit-per-second", 20, "rate of the datagrams between a member and one group")
+	flag.BoolVar(&o.hasOffload, "offload", true, "use segmentation offload")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var err error
 	if flag.Arg(0) == serverArgument {
 		err = runServer(ctx)
 	} else {
-		err = runExperiments(ctx, o, flag.Args())
+		err = runExperiment(ctx, o)
 	}
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "Error:", err)
@@ -69,7 +68,7 @@ func main() {
 func (o options) validate() error {
 	minRoundCount := 1
 	if o.scenario == scenarioCongestion {
-		minRoundCount = congestedRoundCount + 1
+		minRoundCount = congestedRoundCount + 10
 	}
 	if !slices.Contains(scenarios, o.scenario) {
 		return fmt.Errorf("scenario is %q, expected one of %s", o.scenario, scenarios)
@@ -80,24 +79,16 @@ func (o options) validate() error {
 	)
 }
 
-func runExperiments(ctx context.Context, o options, names []string) error {
+func runExperiment(ctx context.Context, o options) error {
 	serverCore, err := reserveCore()
 	if err := errors.Join(o.validate(), err); err != nil {
 		return err
 	}
-	for _, name := range names {
-		t, err := parseTransport(name)
-		if err != nil {
-			return err
-		}
-		t.SessionRate = o.sessionMbitPerSecond * 1e6 / 8
-		result, err := (&experiment{options: o, transport: t, serverCore: serverCore}).run(ctx)
-		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-		fmt.Printf("%s %s: %s\n", o.scenario, name, formatOutcome(o, result))
+	result, err := (&experiment{options: o, transport: transport{o.hasOffload, o.sessionMbitPerSecond * 1e6 / 8}, serverCore: serverCore}).run(ctx)
+	if err == nil {
+		fmt.Println(formatOutcome(o, result))
 	}
-	return nil
+	return err
 }
 
 func formatOutcome(o options, result outcome) string {

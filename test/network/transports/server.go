@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/internal/transport/datagram"
 	"meridian.example/meridian/ledger"
 )
 
@@ -29,7 +30,7 @@ type serverInput struct {
 }
 
 // greeting is the first data of a connection.
-type greeting struct{ Member, Connection uint16 }
+type greeting struct{ Member, Group uint16 }
 
 func runServer(ctx context.Context) error {
 	var input serverInput
@@ -38,7 +39,7 @@ func runServer(ctx context.Context) error {
 	}
 	s, output := input.Schedule, json.NewEncoder(os.Stdout)
 	own, sideErr := newSide(ctx, input.Transport, false)
-	listener, err := (&net.ListenConfig{Control: input.Transport.setCongestionControl}).Listen(ctx, "tcp4", fmt.Sprint(":", serverPort))
+	listener, err := net.Listen("tcp4", fmt.Sprint(":", serverPort))
 	if err := errors.Join(sideErr, err, output.Encode(true)); err != nil {
 		return err
 	}
@@ -53,10 +54,10 @@ func runServer(ctx context.Context) error {
 			return err
 		}
 	}
-	var block encodedMessage
+	var block *datagram.Message // the third that each group sends
 	err = s.runRounds(ctx, s.getBlockTime, func(member, round int) (err error) {
 		if member == 0 {
-			block, err = own.encodeBlock(round)
+			block, err = datagram.EncodeMessage(generateMessage(round, blockSize/ledger.GroupCount))
 		}
 		if err != nil {
 			return err
@@ -67,7 +68,7 @@ func runServer(ctx context.Context) error {
 		return err
 	}
 	delays, err := uploads.getDelays()
-	return errors.Join(err, output.Encode(delays), closeConnections(connections))
+	return errors.Join(err, output.Encode(delays))
 }
 
 // acceptConnections returns the connections by member.
@@ -76,12 +77,12 @@ func acceptConnections(listener net.Listener, input serverInput) ([][]*tls.Conn,
 	if err := errors.Join(err, listener.(*net.TCPListener).SetDeadline(input.Schedule.StartTime)); err != nil {
 		return nil, err
 	}
-	connections, count := make([][]*tls.Conn, input.Schedule.MemberCount), ledger.GroupCount*input.Transport.ConnectionCount
+	connections := make([][]*tls.Conn, input.Schedule.MemberCount)
 	for member := range connections {
-		connections[member] = make([]*tls.Conn, count)
+		connections[member] = make([]*tls.Conn, ledger.GroupCount)
 	}
 	var tasks errgroup.Group
-	for range len(connections) * count {
+	for range len(connections) * ledger.GroupCount {
 		socket, err := listener.Accept()
 		if err != nil {
 			return nil, err
@@ -89,19 +90,9 @@ func acceptConnections(listener net.Listener, input serverInput) ([][]*tls.Conn,
 		tasks.Go(func() error {
 			connection, g := tls.Server(socket, config), greeting{}
 			err := binary.Read(connection, binary.BigEndian, &g)
-			connections[g.Member][g.Connection] = connection
+			connections[g.Member][g.Group] = connection
 			return err
 		})
 	}
 	return connections, tasks.Wait()
-}
-
-// closeConnections closes the sockets without a TLS alert, which could wait behind a backlog.
-func closeConnections(connections [][]*tls.Conn) (err error) {
-	for _, memberConnections := range connections {
-		for _, connection := range memberConnections {
-			err = errors.Join(err, connection.NetConn().Close())
-		}
-	}
-	return err
 }
