@@ -86,8 +86,10 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 
 ## Speed
 
+- [Where the time goes](where-the-time-goes.md)
 - [Constant work: a failure must not add load](constant-work.md)
 - [Datagrams or TCP for distant members](datagrams.md)
+- [A transport for far members at the world load](far-transport.md)
 - [When early parts leave](early-part-phase.md)
 - [A server's work per byte](public-frames.md)
 - [A member's wake-ups](member-wakeups.md)

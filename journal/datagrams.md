@@ -1,5 +1,7 @@
 # Datagrams or TCP for distant members
 
+This page covers 6,000 members at 40 entries a second. At five times that load, [the choice is datagrams](far-transport.md).
+
 ## Problem
 
 At an MTU of 1,500 bytes, members at 250 ms with 0.5% loss had a p99 of 4.21 s against a target of 3.0 s. Their blocks arrived in time.

@@ -79,3 +79,18 @@ The best run, with a p99 of 2.48 s. Times are milliseconds from the start of the
 2. The machine computes, and hardly waits. The members take 2.6 ms each per round, and 22 cores while blocks arrive.
 3. The critical path shares the cores with work that could wait. Ordering is a few messages, and takes 96 ms while the content goes out at 65 Gbit/s.
 4. At 25 of 32 cores there is no slack, and one run in three collapses.
+
+## After records flow at the full allowance
+
+Commit 9e89556 also has the new election, and the first savings of processor time, but still the stride. The default load for 25 s, on the same kind of machine.
+
+| Run | p50, s | p99, s | Sealed p99, s | Inbox p99, s | Collect, certify and deliver at 90%, ms | Server and member cores |
+| --- | ---: | ---: | ---: | ---: | --- | --- |
+| 1 | 1.11 | 3.11 | 2.59 | 3.43 | 136, 313, 504 | 7.6, 13.9 |
+| 2; 79 entries stayed queued | 2.69 | 61.4 | 8.72 | 12.1 | 745, 1,728, 2,225 | 10.6, 18.3 |
+| 3 | 1.25 | 2.95 | 2.52 | 3.83 | 216, 465, 565 | 9.1, 16.4 |
+
+Sealed records are no longer the tail. The slowest 1% of runs 1 and 3 were mostly public entries that waited 5 to 7 s for their only attempt.
+
+**Wrong guess: too many threads.** With 200 to 300 threads runnable on 32 cores, `GOMAXPROCS=6` for every process looked promising. Alternating with the runs above, it gave a p99 of
+2.68 s, no end within 110 s, and 52.8 s. Collect took 397 and 468 ms, and no processor time was saved. Six threads cannot serve a process of 1,000 members in a burst.

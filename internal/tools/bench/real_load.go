@@ -16,7 +16,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// listPollInterval is the resolution of the save times in a list, except for the last of each batch.
+// listPollInterval is the resolution of the save times in a list, except for the last of each
+// batch, and the time between two offers of a batch to a full outbox.
 const listPollInterval = 5 * time.Second
 
 // retryWhileUnavailable repeats request for as long as it fails with status 503.
@@ -97,21 +98,29 @@ func (r *realMemberRun) postList(ctx context.Context, records []*entryOutcome, t
 		for index, record := range batch {
 			requests[index] = r.newSubmission(record.Index)
 		}
-		switch statuses, err := retryWhileUnavailable(ctx, func() ([]client.EntryStatus, error) { return r.client.SubmitBatch(ctx, requests) }); {
-		case client.GetStatusCode(err) == http.StatusTooManyRequests:
-			for _, record := range batch {
-				record.IsRejected = true
-			}
-		case err != nil:
+		statuses, err := r.submitBatch(ctx, requests)
+		if err != nil {
 			return fmt.Errorf("post the batch that starts with record %d: %w", batch[0].Index, err)
-		default:
-			for index, record := range batch {
-				record.ID = statuses[index].ID
-			}
-			tasks.Go(func() error { return r.waitUntilBatchSaved(ctx, batch) })
 		}
+		for index, record := range batch {
+			record.ID = statuses[index].ID
+		}
+		tasks.Go(func() error { return r.waitUntilBatchSaved(ctx, batch) })
 	}
 	return nil
+}
+
+// submitBatch waits for room in a full outbox, because a list is done only when all of it is saved.
+func (r *realMemberRun) submitBatch(ctx context.Context, requests []client.Submission) ([]client.EntryStatus, error) {
+	for {
+		statuses, err := retryWhileUnavailable(ctx, func() ([]client.EntryStatus, error) { return r.client.SubmitBatch(ctx, requests) })
+		if client.GetStatusCode(err) != http.StatusTooManyRequests {
+			return statuses, err
+		}
+		if err := devnet.SleepUntil(ctx, time.Now().Add(listPollInterval)); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (r *realMemberRun) waitUntilSaved(ctx context.Context, record *entryOutcome) error {
