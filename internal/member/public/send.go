@@ -41,6 +41,7 @@ func (l *links) sendEarlyParts(r *roundShares, wasStalled bool) {
 	l.reviewWorkers(wasStalled)
 	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
 		if w != nil {
+			w.exchangeConnections()
 			r.sendEarlyPart(w.connection)
 		}
 	}
@@ -92,6 +93,9 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled boo
 			sent.AbandonedPartCount++
 		}
 		if w != nil {
+			if path.hasLoss {
+				w.recordBacklog()
+			}
 			r.sendEarlyPart(w.connection)
 			sendPart(w.connection, r.lateParts[group])
 		}
@@ -99,7 +103,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled boo
 	// A standby gets its request as a probe without a part.
 	header.ConfigurationSequence = protocol.ProbeSequence
 	for _, c := range request.sources {
-		if c != nil && c.worker != sent.workers[c.group] {
+		if c != nil && c.sentRound != header.Round {
 			sendPart(c, nil)
 			sent.StripeRequestCount++
 		}

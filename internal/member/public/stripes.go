@@ -91,7 +91,12 @@ func (r stripeRequest) spreadStripes(pool *workerPool, shift int, now time.Durat
 		for _, w := range slices.SortedStableFunc(slices.Values(workers), func(a, b *workerRecord) int { return cmp.Compare(a.getSuspicionEnd(now), b.getSuspicionEnd(now)) }) {
 			isUsable := w.getState(now) == stateReady || groupCount == 0 && w.isConnected() && w.connection.isResponsive()
 			if isUsable && groupCount < protocol.ConnectionsPerGroup && (shift == 0 || group != (int(pool.identity.index)+shift)%ledger.GroupCount) {
-				connections = append(connections, w.connection)
+				source := w.connection
+				if w.spare != nil && slices.Contains(r.sources[:], w.spare) {
+					// Both connections would get the stripes of the rounds around an exchange.
+					source = w.spare
+				}
+				connections = append(connections, source)
 				groupCount++
 			}
 		}
