@@ -108,7 +108,12 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 	case e.blocklessRounds > maxBlocklessRounds:
 		e.demoteReplica(aggregator.Index)
 	case e.candidateRound >= round || e.candidateRound == 0 || !e.areOtherAggregatorsAvailable() || !e.wasFitForRound(d.identity.Self, round):
-	case e.overdueRound != 0 && e.blocklessRounds > 1 || e.usualDuration != 0 && e.getRoundAge(round) > 2*e.usualDuration+4*d.GetTypicalDelay():
+	case e.overdueRound != 0 && e.blocklessRounds > 1:
+		// The fault is the previous round.
+		if !e.recordFault() {
+			e.overdueRound = round
+		}
+	case e.usualDuration != 0 && e.getRoundAge(round) > 2*e.usualDuration+4*d.GetTypicalDelay():
 		e.recordFault()
 	default:
 		// A ledger that is always slow, or a noisy one, is no reason to change the aggregator.
