@@ -20,9 +20,9 @@ import (
 )
 
 // maxConnectionsPerKey bounds the incoming connections of one member or server.
-// A further one replaces the oldest. A member needs up to three, and a second node with
+// A further one replaces the oldest. A member needs up to four, and a second node with
 // its key must not displace them.
-const maxConnectionsPerKey = 6
+const maxConnectionsPerKey = 8
 
 // maxPartSize bounds a part of a share under every configuration that can run.
 const maxPartSize = 6 << 20
