@@ -40,7 +40,8 @@ func (c *connection) isResponsive() bool { return c.isOpen() && !c.isOverdue }
 // startTimeout follows the oldest unanswered late part, which left lead before the start of round.
 func (c *connection) startTimeout(round uint64, lead time.Duration) {
 	parameters := c.links.pool.identity.configuration.Parameters
-	c.dueTime = c.waitTime + lead + min(lead, maxReturnDelay) + c.links.getSchedule().GetReportDeadline(parameters, round) + parameters.RoundDuration/16
+	returnDelay := min(max(lead, 2*c.getSendState().MinRoundTrip), maxReturnDelay)
+	c.dueTime = c.waitTime + lead + returnDelay + c.links.getSchedule().GetReportDeadline(parameters, round) + parameters.RoundDuration/16
 	c.extraTimeout = min(c.worker.answerDelay.getTimeout(), maxTimeoutRounds*parameters.RoundDuration)
 	c.answerDeadline = c.dueTime + c.extraTimeout
 }

@@ -139,7 +139,8 @@ func (e *Elector) updateNomination() {
 	}
 	firstRound := e.getHandoverRound()
 	previous, _ := d.GetAggregator(group, firstRound-1)
-	if !e.hasDecided {
+	if !e.hasDecided || e.isStalled {
+		// No rounds succeed that an immediate change could void.
 		previous = nominee
 	}
 	e.nomination = protocol.Nomination{Index: nominee.Index, FirstRound: firstRound, PreviousIndex: previous.Index}
