@@ -74,7 +74,7 @@ They recover more slowly than CUBIC: 5.8% of the blocks were still lost from 5 t
 | Handshake | Keys from the exporter of `crypto/tls`, on the connection that a member has anyway | DTLS needs a second handshake and library, and was the costly variant before. quic-go 0.66 has no setting for its Reno sender, which also limits its datagrams. Neither was built this time |
 | Datagram | 1,446 bytes, each sealed with AES-GCM | Sealing the message once would let one forged datagram spoil it |
 | Code | Leopard Reed-Solomon with 3 parity shards, and one more per 40. Encoded once for all members. 212 KB take 0.1 ms to encode or to repair | A matrix code inverts up to 224 x 224 for each pattern of loss |
-| Repair | The last shard, and one every 100 ms, asks for a report with the set of received shards | Parity alone cannot cover an outage |
+| Repair | The last shard, and one every 100 ms, asks for a report with the set of received shards. Repairs end at twice the message, so that false reports cannot draw the full rate | Parity alone cannot cover an outage |
 | System calls | Up to 44 datagrams per write, with `UDP_SEGMENT`; `UDP_GRO` and `recvmmsg` to read | |
 
 ### The rate
@@ -101,7 +101,7 @@ A rate that fits the member's link is better than any rule: 6 Mbit/s per session
 
 ## What the wiring needs
 
-1. **Negotiation.** A member with a long path asks for datagrams on its TLS connection, and returns to TCP when no report arrives, as behind a firewall. The choice must depend only on public state.
+1. **Negotiation.** A member with a long path asks for datagrams on its TLS connection, and returns to TCP when no report arrives, as behind a firewall or on a path with an MTU below 1,494. The choice must depend only on public state.
    Control frames, summaries and catch-up stay on TCP, unless their retransmissions prove to be the tail. Operators open the same port for UDP.
 2. **The shaper.** `Endpoint` sends from Go timers and answers from its reader, so a member's load could shift its packets. A member must instead drive `Session`, which has no clock or socket,
    from `transport.ShapedHost`. A seeded test shows that a session's datagrams do not depend on content. **The wire test has not run on it**, and must capture UDP.

@@ -30,6 +30,8 @@ const (
 	requestInterval = 100 * time.Millisecond
 	// spareRepairCount more shards than the receiver needs are sent again.
 	spareRepairCount = 2
+	// maxRepairFactor times a message's shards are repaired at most, so false reports cannot draw the full rate.
+	maxRepairFactor = 2
 )
 
 var (
@@ -60,6 +62,7 @@ type outgoingMessage struct {
 	isStarted     bool
 	requestNumber uint32
 	probeTime     time.Time
+	repairCount   int
 }
 
 // incomingMessage has no buffer once it is complete.
@@ -276,6 +279,10 @@ func (s *Session) applyReport(r report, now time.Time) bool {
 		return false
 	}
 	if len(m.unsent) > 0 || r.sequenceNumber != m.requestNumber {
+		return false
+	}
+	if m.repairCount += missingCount + spareRepairCount; m.repairCount > maxRepairFactor*m.getCount() {
+		s.outgoing = slices.Delete(s.outgoing, position, position+1)
 		return false
 	}
 	for index := 0; index < m.getCount() && len(m.unsent) < missingCount+spareRepairCount; index++ {

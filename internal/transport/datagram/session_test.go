@@ -289,6 +289,22 @@ func TestLimits(t *testing.T) {
 	}
 }
 
+func TestFalseReportsDrawBoundedRepairs(t *testing.T) {
+	_, server := newSessionPair(t)
+	message, sentCount := encodeData(t, make([]byte, 212_000)), 0
+	server.QueueMessage(message, testOrigin, testOrigin.Add(3*time.Second))
+	for now := testOrigin; len(server.outgoing) > 0; now = now.Add(time.Millisecond) {
+		burst, _, err := server.AppendBurst(nil, now)
+		testutil.RequireSuccess(t, err)
+		sentCount += len(burst) / Size
+		// The peer claims that it has lost no datagram, and yet has no shard.
+		server.applyReport(report{messageID: 1, sequenceNumber: server.lastSequenceNumber, receivedCount: server.lastSequenceNumber}, now)
+	}
+	if limit := (1 + maxRepairFactor) * message.getCount(); sentCount <= message.getCount() || sentCount > limit {
+		t.Errorf("server has sent %d datagrams, expected repairs and at most %d", sentCount, limit)
+	}
+}
+
 // FuzzAuthenticBodies covers a dishonest peer, which can seal anything.
 func FuzzAuthenticBodies(f *testing.F) {
 	f.Add(shard{true, 1, 3, 1, nil}.appendBody(nil), shard{true, 1, 0, 2, nil}.appendBody(nil), report{1, 4, 1 << 31, shardSet{2}}.appendBody(nil))
