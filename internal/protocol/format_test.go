@@ -83,7 +83,7 @@ func FuzzDelivery(f *testing.F) {
 			return
 		}
 		assembler.AddAnnouncement(0, announcement)
-		assembler.AssembleBlock(1, func(block *ledger.Block) error {
+		assembler.AssembleBlock(1, func(block *ledger.Block, _ []byte) error {
 			_, err := chain.Genesis.Tip().Extend(block)
 			if err == nil && !reflect.DeepEqual(block.Entries, chain.Blocks[0].Entries) {
 				t.Errorf("a block with the uncertified entries %v verifies", block.Entries)

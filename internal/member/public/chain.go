@@ -61,6 +61,8 @@ type verifiedBlock struct {
 	tip     ledger.Tip
 	summary *ledger.Summary
 	block   *ledger.Block
+	// buffer is nil, or the node buffer with the payloads of block. It is released once the store has them.
+	buffer []byte
 	// start, unless nil, is the checkpoint of block, after which the empty store begins.
 	start *ledger.Checkpoint
 }
@@ -121,7 +123,10 @@ func (s *chainState) extend(tip ledger.Tip, header *ledger.Header) *chainState {
 }
 
 // addBlock verifies block if it follows the tip or is the first of the gap. It ignores other heights.
-func (c *chain) addBlock(block *ledger.Block) error {
+func (c *chain) addBlock(block *ledger.Block) error { return c.addPooledBlock(block, nil) }
+
+// addPooledBlock is addBlock, and takes ownership of the node buffer with the block's payloads.
+func (c *chain) addPooledBlock(block *ledger.Block, buffer []byte) error {
 	c.witness.CheckHeader(witness.NewCertifiedHeader(block))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -141,7 +146,7 @@ func (c *chain) addBlock(block *ledger.Block) error {
 		}
 		return err
 	}
-	if next := (verifiedBlock{tip: tip, summary: summary, block: block}); isNew {
+	if next := (verifiedBlock{tip: tip, summary: summary, block: block, buffer: buffer}); isNew {
 		c.advanceTip(next)
 	} else if err := c.fillGap(next); err != nil {
 		return err

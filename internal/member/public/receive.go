@@ -65,7 +65,7 @@ func (l *links) assembleBlocks(addFrame func(*delivery.Assembler) error) error {
 	}
 	for isAccepted := true; isAccepted; {
 		var errs [ledger.GroupCount]error
-		isAccepted, errs = l.receiver.assembler.AssembleBlock(l.chain.getState().tip.Height+1, l.chain.addBlock)
+		isAccepted, errs = l.receiver.assembler.AssembleBlock(l.chain.getState().tip.Height+1, l.chain.addPooledBlock)
 		if isAccepted {
 			l.receiver.blockTime.Store(int64(l.host.Now()))
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
 )
 
@@ -59,6 +60,7 @@ func (c *chain) advanceQueue() (next verifiedBlock, isFound bool) {
 	q := &c.queue
 	if len(q.blocks) > 0 && q.blocks[0].tip.Height <= c.getStoreHeight() {
 		q.size -= q.blocks[0].estimateSize()
+		node.ReleaseBuffer(q.blocks[0].buffer)
 		q.blocks[0], q.blocks = verifiedBlock{}, q.blocks[1:]
 		c.queueHeldBlocks()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
 )
 
@@ -59,30 +60,40 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 	return a, a.Block.UnmarshalBinary(body[:header.BlockSize])
 }
 
-// openContent returns the block of a. The caller must verify it.
-func (a *Announcement) openContent(content []byte) (block *ledger.Block, err error) {
+// openContent returns the block of a, which the caller must verify. buffer is nil, or the node
+// buffer that holds the block's payloads.
+func (a *Announcement) openContent(content []byte) (block *ledger.Block, buffer []byte, err error) {
 	block = &ledger.Block{}
 	if a.IsEncrypted {
-		block.Entries, err = DecryptEntries(content, a.Keys)
+		block.Entries, err = decryptEntries(content, a.Keys, func(size int) []byte {
+			buffer = node.AcquireBuffer(size)
+			return buffer
+		})
 	} else {
 		err = block.UnmarshalBinary(content)
 	}
 	block.Header, block.Certificate = a.Block.Header, a.Block.Certificate
-	return block, err
+	return block, buffer, err
 }
 
 // DecryptEntries applies the Keys of an Announcement to encrypted entries. The caller must
 // check the result against a certified header.
 func DecryptEntries(encrypted, keys []byte) ([]ledger.Entry, error) {
+	return decryptEntries(encrypted, keys, func(size int) []byte { return make([]byte, size) })
+}
+
+// decryptEntries returns payloads within the result of one call of allocate.
+func decryptEntries(encrypted, keys []byte, allocate func(size int) []byte) ([]ledger.Entry, error) {
 	count := len(keys) / envelope.CipherKeySize
 	if len(keys) != count*envelope.CipherKeySize || len(encrypted) != count*envelope.EncryptedEntrySize {
 		return nil, fmt.Errorf("content has %d bytes of entries and %d bytes of keys, expected %d and %d for each entry",
 			len(encrypted), len(keys), envelope.EncryptedEntrySize, envelope.CipherKeySize)
 	}
-	entries, buffers := make([]ledger.Entry, 0, count), make([]envelope.EntryBuffer, count)
+	const bufferSize = len(envelope.EntryBuffer{})
+	entries, buffers := make([]ledger.Entry, 0, count), allocate(count*bufferSize)
 	for index := range count {
 		if key := [envelope.CipherKeySize]byte(keys[index*envelope.CipherKeySize:]); key != [envelope.CipherKeySize]byte{} {
-			publicKey, payload := envelope.DecryptEntry(&buffers[index], key, (*[envelope.EncryptedEntrySize]byte)(encrypted[index*envelope.EncryptedEntrySize:]))
+			publicKey, payload := envelope.DecryptEntry((*envelope.EntryBuffer)(buffers[index*bufferSize:]), key, (*[envelope.EncryptedEntrySize]byte)(encrypted[index*envelope.EncryptedEntrySize:]))
 			if payload == nil {
 				return nil, fmt.Errorf("key %d does not decrypt its entry", index)
 			}

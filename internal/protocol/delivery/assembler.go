@@ -68,7 +68,8 @@ func (a *Assembler) AddAnnouncement(group uint8, announcement *Announcement) {
 // AssembleBlock passes the block of height to accept, which must verify it, if its frames
 // are complete. It reports whether accept has succeeded. An announcement that fails is dropped.
 // errs[g] is then its error, which wraps ErrInconsistentStripes unless group g is at fault.
-func (a *Assembler) AssembleBlock(height uint64, accept func(*ledger.Block) error) (isAccepted bool, errs [ledger.GroupCount]error) {
+// If accept succeeds, it owns buffer: nil, or the node buffer that holds the block's payloads.
+func (a *Assembler) AssembleBlock(height uint64, accept func(block *ledger.Block, buffer []byte) error) (isAccepted bool, errs [ledger.GroupCount]error) {
 	a.dropBelow(height)
 	for group := range uint8(ledger.GroupCount) {
 		// After a failover, a group has announced one block with two contents.
@@ -84,12 +85,12 @@ func (a *Assembler) AssembleBlock(height uint64, accept func(*ledger.Block) erro
 			continue
 		}
 		announcement := a.announcements[group][index]
-		block, err := announcement.openContent(padded[:header.ContentSize])
+		block, buffer, err := announcement.openContent(padded[:header.ContentSize])
 		if header.Stripe != wholeContent {
 			node.ReleaseBuffer(padded)
 		}
 		if err == nil {
-			err = accept(block)
+			err = accept(block, buffer)
 		}
 		if err == nil {
 			a.dropBelow(height + 1)

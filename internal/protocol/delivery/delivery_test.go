@@ -25,12 +25,12 @@ func addFrames(t *testing.T, assembler *delivery.Assembler, group uint8, block *
 	assembler.AddAnnouncement(group, must.Get(delivery.DecodeAnnouncement(announcement)))
 }
 
-func newChain(blockCount int) (*ledgertest.Chain, func(*ledger.Block) error) {
+func newChain(blockCount int) (*ledgertest.Chain, func(*ledger.Block, []byte) error) {
 	chain := ledgertest.New(ledgertest.Options{}).NewChain()
 	for index := range blockCount {
 		chain.AppendBlock(ledgertest.NewEntries(fmt.Sprint("block ", index), 7, 1001)...)
 	}
-	return chain, func(block *ledger.Block) error {
+	return chain, func(block *ledger.Block, _ []byte) error {
 		_, err := chain.Genesis.Tip().Extend(block)
 		return err
 	}
