@@ -128,8 +128,7 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 	if s.slot.isHeld() && isInputEmpty(int(descriptor)) {
 		// This is usual after a frame. Queueing for the slot again would cost two goroutine switches.
 		s.slot.release()
-		s.updateWakeUpSize(descriptor)
-		return false
+		return s.prepareWait(descriptor)
 	}
 	s.slot.acquire()
 	input := acquireScratch(readBufferSize)
@@ -149,8 +148,7 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 	s.slot.release()
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
-		s.updateWakeUpSize(descriptor)
-		return false
+		return s.prepareWait(descriptor)
 	case err != nil:
 		s.readError = os.NewSyscallError("read", err)
 	default:
@@ -159,13 +157,16 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 	return true
 }
 
-// updateWakeUpSize precedes a wait for input. The packets of a slow or distant peer arrive one by one, and each
-// would wake the reader, which can use only whole records and frames.
-func (s *socket) updateWakeUpSize(descriptor uintptr) {
-	size := min(max(s.records.remainingSize, s.missingInputSize), maxWakeUpSize)
-	if s.isAuthenticated && s.polling == nil && size != s.wakeUpSize && setWakeUpSize(descriptor, max(size, 1)) == nil {
-		s.wakeUpSize = size
+// prepareWait ends a readAvailable that has found no input. The packets of a slow or distant peer arrive
+// one by one, and each would wake the reader, which can use only whole records and frames.
+func (s *socket) prepareWait(descriptor uintptr) (isDone bool) {
+	previousSize, size := s.wakeUpSize, min(max(s.records.remainingSize, s.missingInputSize), maxWakeUpSize)
+	if !s.isAuthenticated || s.polling != nil || size == previousSize || setWakeUpSize(descriptor, max(size, 1)) != nil {
+		return false
 	}
+	s.wakeUpSize = size
+	// Before Linux 4.18, input that has just arrived below the previous size causes no notification.
+	return size < previousSize && s.readAvailable(descriptor)
 }
 
 // expectBody marks a frame with a body of size bytes as incomplete until endFrame.
