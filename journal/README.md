@@ -92,6 +92,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [A transport for far members at the world load](far-transport.md)
 - [When early parts leave](early-part-phase.md)
 - [A server's work per byte](public-frames.md)
+- [A member's processor time](member-processor-time.md)
 - [A member's wake-ups](member-wakeups.md)
 - [Servers on 1 Gbit/s links, and overload](server-links.md)
 - [Members on long lossy links and on slow links](lossy-links.md)

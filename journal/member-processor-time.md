@@ -25,7 +25,7 @@ Milliseconds a round in those profiles, one run each.
 | Reading and hashing a block for the entry index | 0.4 | 0 | 0 | The summary from the snapshot |
 | Count proof; certificate | 0.19; 0.14 | 0.10; 0.06 | 0.05; 0.03 | Vector lanes, by their benchmarks |
 | Entry IDs and Merkle tree | 0.18 | 0.11 | 0.05 | 16 hashes at once, by its benchmark |
-| Decrypting the content | 0.17 | 0.09 | 0.02 | AES-CTR without allocation, in the benchmark's members |
+| Decrypting the content | 0.17 | 0.09 | 0.02 | AES-CTR without allocation, in the benchmark's members. Its buffer is now reused too, which halves the garbage and was not timed |
 
 **The monitor thread.** After an ordinary system call, Go's monitor thread wakes every 70 µs for 50 times, if the process stays busy. A thread can change only its own timer slack, but it inherits
 one. So the public process sets a slack on the thread that starts the private one. We did not do that for the public process: with a slack, the kernel ends a sleep at another timer's interrupt, so send instants would follow the load.
@@ -40,8 +40,6 @@ them made the compiler spill registers. Without AVX-512, the SHA instructions ar
 SSE and AVX instructions, and 1 KB then took 114 to 135 µs instead of 0.95, until that instruction. To see it, hash, spin for 100 ms, and hash again. **The EPYC does not show it:** 0.74 to 0.91 µs in all three states.
 `ledger.ComputeHash` and each vector kernel now clear the upper bits, which lasts for the thread until its next preemption. No Xeon was available to confirm the gain. Turning asynchronous
 preemption off would also cure it, but a long loop could then delay a collection, and with it a send.
-
-RESULT
 
 ## What stands in the way
 
