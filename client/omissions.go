@@ -33,6 +33,8 @@ const (
 	OmissionHeldRecords OmissionKind = "held_records"
 	// OmissionExcludedCorrections means that a disclosure's filter excludes corrections of its records.
 	OmissionExcludedCorrections OmissionKind = "excluded_corrections"
+	// OmissionBlockedSender means that the member has chosen not to keep the records of a sender.
+	OmissionBlockedSender OmissionKind = "blocked_sender"
 	// OmissionBehind means that the node may lack the latest blocks. A stale read has it, and
 	// so does the outbox of a node that is cut off.
 	OmissionBehind OmissionKind = "behind"

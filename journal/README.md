@@ -67,6 +67,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Repeats and cancellations when the outbox may be old](restored-outbox.md)
 - [The archive and its search](archive.md)
 - [Subjects, links and custody](linked-records.md)
+- [Blocking a sender](blocked-senders.md)
 - [Answers that say what they lack](incomplete-answers.md)
 - [Files that can be read in two ways](input-files.md)
 - [Resuming a batch](batch-resume.md)

@@ -40,7 +40,7 @@ its author was not the receiver of the previous one, which this member may just 
 		if err != nil {
 			return err
 		}
-		return checkOmissions(custody.Omissions)
+		return s.checkOmissions(custody.Omissions)
 	})
 	return command
 }

@@ -63,7 +63,7 @@ It reveals no long-term key and no other record.`,
 		if err == nil && len(ids) > 0 {
 			s.warnOfCorrection(ids[0])
 		}
-		return cmp.Or(err, checkOmissions(incomplete.Omissions))
+		return cmp.Or(err, s.checkOmissions(incomplete.Omissions))
 	}), &filter)
 	return command
 }

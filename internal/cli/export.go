@@ -104,7 +104,7 @@ func (f *exportFlags) writeExport(s *memberSession, kindName, outputPath string)
 		_, err := f.listing.visitRecords(s, func(record client.Record) error { return f.writeRecordRow(output, newRecordOutput(record)) })
 		return err
 	})
-	return cmp.Or(err, f.listing.checkComplete())
+	return cmp.Or(err, f.listing.checkComplete(s))
 }
 
 func (f *exportFlags) writeRecordRow(output io.Writer, r recordOutput) error {

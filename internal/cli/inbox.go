@@ -37,13 +37,14 @@ later, pass the cursor of the last record as --after.`,
 			if err := followSequence(s, s.client.FollowInbox(s.ctx, listing.query), listing.limit, printRecord); err != nil {
 				return err
 			}
-			return checkOmissions(omissions)
+			return s.checkOmissions(omissions)
 		}
 		return listing.printRecords(s, printRecord)
 	}))
 	for _, name := range []string{"follow", "after"} {
 		command.MarkFlagsMutuallyExclusive(name, "newest-first", "count")
 	}
+	command.AddCommand(newBlockCommand(), newUnblockCommand())
 	return command
 }
 

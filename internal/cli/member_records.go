@@ -99,22 +99,31 @@ func (l *recordListing) visitRecords(s *memberSession, visit func(client.Record)
 func isAcceptedByStale(omission client.Omission) bool { return omission.Kind == client.OmissionBehind }
 
 // checkComplete fails if the node may lack some of the selected records.
-func (l *recordListing) checkComplete() error {
+func (l *recordListing) checkComplete(s *memberSession) error {
 	if l.allowsStale {
-		return checkOmissions(l.omissions)
+		return s.checkOmissions(l.omissions)
 	}
-	return checkNoOmission(l.omissions)
+	return s.checkNoOmission(l.omissions)
 }
 
-func checkOmissions(omissions []client.Omission) error {
-	return checkNoOmission(slices.DeleteFunc(slices.Clone(omissions), isAcceptedByStale))
+func (s *memberSession) checkOmissions(omissions []client.Omission) error {
+	return s.checkNoOmission(slices.DeleteFunc(slices.Clone(omissions), isAcceptedByStale))
 }
 
-func checkNoOmission(omissions []client.Omission) error {
-	if len(omissions) == 0 {
+// checkNoOmission only prints those of blocked senders, which the member has chosen.
+func (s *memberSession) checkNoOmission(omissions []client.Omission) error {
+	var incomplete client.IncompleteError
+	for _, omission := range omissions {
+		if omission.Kind == client.OmissionBlockedSender {
+			s.printNotice("%s", display.EscapeLine(omission.Detail))
+		} else {
+			incomplete.Omissions = append(incomplete.Omissions, omission)
+		}
+	}
+	if len(incomplete.Omissions) == 0 {
 		return nil
 	}
-	return &exitError{exitCodeAlarm, &client.IncompleteError{Omissions: omissions}}
+	return &exitError{exitCodeAlarm, &incomplete}
 }
 
 // printRecords prints the selected records with printRecord, or their count.
@@ -124,14 +133,14 @@ func (l *recordListing) printRecords(s *memberSession, printRecord func(client.R
 		if err != nil || page.Count == nil {
 			return cmp.Or(err, errors.New("the node's response has no count"))
 		}
-		return cmp.Or(s.printResult(map[string]int{"count": *page.Count}, fmt.Sprintln(*page.Count)), l.checkComplete())
+		return cmp.Or(s.printResult(map[string]int{"count": *page.Count}, fmt.Sprintln(*page.Count)), l.checkComplete(s))
 	}
 	count, err := l.visitRecords(s, printRecord)
 	if err != nil {
 		return err
 	}
 	s.printNotice("Records listed: %d.", count)
-	return l.checkComplete()
+	return l.checkComplete(s)
 }
 
 // printExcerpt prints the start of a body, and all of it with --json.

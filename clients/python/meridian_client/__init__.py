@@ -153,7 +153,7 @@ class Client:
         """
         while True:
             page = self._send_request("GET", f"{_get_subscription_path(name)}/records?wait={_POLL_WAIT_SECONDS}s")
-            if details := [omission["detail"] for omission in page.get("omissions", []) if omission["kind"] != "held_records"]:
+            if details := [omission["detail"] for omission in page.get("omissions", []) if omission["kind"] not in ("held_records", "blocked_sender")]:
                 on_omissions(details)
             for record in page["records"]:
                 yield _parse_record(record)

@@ -138,7 +138,7 @@ export class Client {
   async *follow(name: string, onOmissions: (details: string[]) => void = throwIncomplete): AsyncGenerator<ReceivedRecord, never> {
     for (;;) {
       const { records, cursor, omissions = [] } = await this.#sendRequest<Page>("GET", `${getSubscriptionPath(name)}/records?wait=${POLL_WAIT}`);
-      const details = omissions.filter(({ kind }) => kind !== "held_records").map(({ detail }) => detail);
+      const details = omissions.filter(({ kind }) => kind !== "held_records" && kind !== "blocked_sender").map(({ detail }) => detail);
       if (details.length > 0) onOmissions(details);
       for (const { body, hands_to: handsTo, follows_gap: followsGap = false, ...record } of records) {
         yield { ...record, body: Buffer.from(body, "base64"), handsTo, followsGap };

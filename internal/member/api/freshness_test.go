@@ -35,7 +35,7 @@ func newValidRequest(operation string, id ledger.Hash) *http.Request {
 
 func TestNodeThatIsBehindGivesNoWrongAnswer(t *testing.T) {
 	const monitoring = "GET /(healthz|metrics|v1/health)"
-	const independent = monitoring + "|GET /v1/openapi.yaml|POST /v1/entries|(GET|PUT) /v1/subscriptions(/{name})?|DELETE /v1/subscriptions/{name}"
+	const independent = monitoring + "|GET /v1/(openapi.yaml|blocked-senders)|POST /v1/entries|(GET|PUT) /v1/subscriptions(/{name})?|DELETE /v1/subscriptions/{name}"
 	node := startNode(t, newCluster(t), 0)
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()

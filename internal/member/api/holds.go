@@ -56,9 +56,9 @@ func (search recordSearch) waitForShortHolds(r *request, from source) source {
 func (search recordSearch) listHolds(height uint64) ([]archive.Hold, error) {
 	holds, err := search.view.node.Received().ListHolds(height)
 	query, scope, members := search.query, search.holds, search.view.store.Tip().Configuration.Members
-	author := cmp.Or(query.Author, search.counterparty)
+	blocked := search.view.node.Received().GetBlockedSenders()
 	return slices.DeleteFunc(slices.Clone(holds), func(hold archive.Hold) bool {
-		return int(hold.Author) >= len(members) || author != "" && author != members[hold.Author].Name ||
+		return int(hold.Author) >= len(members) || !search.maySelectAuthor(members[hold.Author].Name) || blocked[hold.Author].IsBlocked() ||
 			hold.FirstHeight+scope.minBlockCount > height || scope.lastHeight > 0 && hold.FirstHeight > scope.lastHeight ||
 			time.Unix(0, hold.LastUnixNanoseconds).Before(query.Since) || !query.Until.IsZero() && time.Unix(0, hold.FirstUnixNanoseconds).After(query.Until)
 	}), err

@@ -100,7 +100,7 @@ func (search recordSearch) listOmissions(ctx context.Context, minHeight uint64, 
 		if err != nil {
 			return nil, err
 		}
-		omissions = append(search.describeGaps(received, received.GetGaps(), "received", minHeight), held...)
+		omissions = slices.Concat(search.describeGaps(received, received.GetGaps(), "received", minHeight), held, search.describeBlockedSenders(minHeight))
 	}
 	if search.components&componentSent == 0 {
 		return omissions, nil

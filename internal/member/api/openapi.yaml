@@ -216,6 +216,36 @@ paths:
         "409": {$ref: "#/components/responses/NotSaved"}
         "410": {$ref: "#/components/responses/Pruned"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/blocked-senders:
+    get:
+      operationId: listBlockedSenders
+      summary: List the members whose records the node discards.
+      responses: &blockedSenderResponses
+        "200":
+          description: The senders that are blocked now.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [senders]
+                properties:
+                  senders:
+                    type: array
+                    items: {type: object, required: [name, first_height], properties: {name: {type: string}, first_height: {$ref: "#/components/schemas/Unsigned"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/blocked-senders/{name}:
+    put:
+      operationId: blockSender
+      summary: Discard the later records of a member. It needs the full token. Repeat it while the status is 503.
+      parameters:
+        - &senderName {name: name, in: path, required: true, schema: {type: string}}
+        - {name: purge, in: query, description: Also delete its earlier records., schema: {type: boolean, default: false}}
+      responses: *blockedSenderResponses
+    delete:
+      operationId: unblockSender
+      summary: Keep the later records of a member again. It needs the full token.
+      parameters: [*senderName]
+      responses: *blockedSenderResponses
   /v1/custody:
     get:
       operationId: getCustody
@@ -771,7 +801,7 @@ components:
           type: string
           description: >-
             unscanned_blocks, missing_key, lost_outbox, unknown_recipients, missing_bodies, unprovable_records, held_records,
-            excluded_corrections or behind.
+            excluded_corrections, blocked_sender or behind.
             Later versions may add kinds.
         detail: {type: string, description: A sentence for the user.}
         count: {type: integer, description: An upper bound of their number.}

@@ -51,6 +51,9 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/records", records.readTimeline, read, classRead, all, paging + "direction counterparty subject" + filter},
 		{get, "/v1/custody", records.getCustody, read, classRead, all, "subject at stale"},
 		{get, "/v1/records/{id}", records.getRecord, read, classRead, all, "stale"},
+		{get, "/v1/blocked-senders", records.listBlockedSenders, read, classRead, componentReceived, ""},
+		{http.MethodPut, "/v1/blocked-senders/{name}", records.blockSender, permissionOwner, classRead, componentReceived, "purge"},
+		{http.MethodDelete, "/v1/blocked-senders/{name}", records.unblockSender, permissionOwner, classRead, componentReceived, ""},
 		{http.MethodDelete, "/v1/omissions/lost_outbox", records.dismissOutboxLoss, permissionOwner, classRead, componentSent, ""},
 
 		{get, "/v1/subscriptions", subscriptions.listSubscriptions, read, classRead, 0, ""},

@@ -134,7 +134,12 @@ func (a *Archive) openFiles() error {
 	if err := cmp.Or(a.index.openFiles(a.options.FS), a.openLog()); err != nil {
 		return err
 	}
-	if hasState {
+	if hasState && a.commit.saved.IsPurgeCommitted {
+		a.state = a.commit.saved
+		if err := a.installPurgedLog(); err != nil {
+			return err
+		}
+	} else if hasState {
 		isOutdated, err := a.isCommitOutdated()
 		if err != nil {
 			return err
@@ -191,6 +196,7 @@ func (a *Archive) Reset() error {
 	a.state.Coverage, a.state.LogSize, a.state.HoldsOffset = Coverage{
 		Gaps: Gaps{GapOutbox: gaps[GapOutbox], GapOutboxVersion1: gaps[GapOutboxVersion1]}, OutboxLossHeight: a.state.Coverage.OutboxLossHeight,
 	}, 0, 0
+	a.state.IsPurgeCommitted = false
 	a.invalidateSnapshots()
 	if err := a.saveState(a.state); err != nil {
 		return err
@@ -230,6 +236,14 @@ func (a *Archive) Update(fill func(*Transaction) error) (isCommitted bool, err e
 }
 
 func (a *Archive) prepareFiles() (isReady bool, err error) {
+	if err := a.repairCommit(); err != nil {
+		return false, err
+	}
+	return a.updateIndex()
+}
+
+// repairCommit makes the commit file and the log agree with the state after an error.
+func (a *Archive) repairCommit() (err error) {
 	switch {
 	case a.isResetPending:
 		err = a.Reset()
@@ -238,9 +252,9 @@ func (a *Archive) prepareFiles() (isReady bool, err error) {
 		err = a.saveState(a.state)
 	}
 	if err != nil {
-		return false, err
+		return err
 	}
-	return a.updateIndex()
+	return a.installPurgedLog()
 }
 
 func (a *Archive) commitTransaction(transaction *Transaction) error {
@@ -330,6 +344,9 @@ func (a *Archive) GetDamage() error {
 
 // GetGeneration returns a number that changes whenever the archive or its index is emptied.
 func (a *Archive) GetGeneration() int { return a.current.Load().generation }
+
+// IsReadable is false while the archive or its index is being rebuilt.
+func (a *Archive) IsReadable() bool { return a.current.Load().isReadable }
 
 // IsIndexing reports whether the next Update may extend the text index. Only the writing goroutine calls it.
 func (a *Archive) IsIndexing() bool { return a.index.mayLackSegments }

@@ -18,7 +18,13 @@ func CheckLog(directory vfs.FS) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	file, err := directory.Open(logFileName)
+	var file vfs.File
+	if committed.IsPurgeCommitted {
+		file, err = directory.Open(purgedLogFileName)
+	}
+	if err != nil || !committed.IsPurgeCommitted {
+		file, err = directory.Open(logFileName)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %s", ErrDamaged, err.Error())
 	}

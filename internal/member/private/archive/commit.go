@@ -10,7 +10,7 @@ import (
 )
 
 // commitVersion is the version of the commit file. Version 2 recorded only unscanned blocks,
-// version 3 neither a hash nor incomplete blocks, version 4 no UnknownEntryBlock, and version 5 neither HoldsOffset nor Features.
+// version 3 neither a hash nor incomplete blocks, version 4 no UnknownEntryBlock, and version 5 none of the fields after that.
 const commitVersion = 6
 
 // state is the content of the commit file. Whatever follows LogSize in the log is left from
@@ -27,6 +27,8 @@ type state struct {
 	// HoldsOffset is that of the latest storedHolds, or 0.
 	HoldsOffset int64
 	Features    features
+	// IsPurgeCommitted means that the log is the file purgedLogFileName, if that exists.
+	IsPurgeCommitted bool
 }
 
 func newState(options Options) state {

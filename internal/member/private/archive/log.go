@@ -30,7 +30,7 @@ type item struct {
 	Message *storedMessage `cbor:"4,keyasint,omitempty"`
 	Record  *storedRecord  `cbor:"5,keyasint,omitempty"`
 	Alias   *storedAlias   `cbor:"6,keyasint,omitempty"`
-	// Part extends Entry.
+	// Part extends Entry, and names the author of Outline.
 	Part          *storedPart          `cbor:"7,keyasint,omitempty"`
 	Run           *storedRun           `cbor:"8,keyasint,omitempty"`
 	Holds         *storedHolds         `cbor:"9,keyasint,omitempty"`

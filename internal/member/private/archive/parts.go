@@ -56,7 +56,7 @@ func (t *Transaction) deliverPack(pack completePack, to *delivery) error {
 	if opened == nil || len(opened.Records) == 0 {
 		return nil
 	}
-	outlineOffset, err := t.appendItem(item{Outline: &opened.Outline})
+	outlineOffset, err := t.appendItem(item{Outline: &opened.Outline, Part: &storedPart{Author: entries[0].Part.Author}})
 	if err != nil {
 		return err
 	}

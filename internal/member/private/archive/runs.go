@@ -136,24 +136,31 @@ func (t *Transaction) releasePacks(run *storedRun, maxEntryCount int, to *delive
 }
 
 // StoreRuns follows the entries of block, whose time is blockTime. It ends the holds that have expired,
-// and those of the authors that block revokes. Their records' cursors follow the block's last entry.
+// and those of the authors that block revokes. Their records' cursors follow the block's last entry, and
+// depend on no other author, which may be blocked.
 func (t *Transaction) StoreRuns(block *ledger.Block, blockTime time.Time) error {
-	height, end := block.Header.Height, Cursor{Height: block.Header.Height, Index: uint32(len(block.Entries))}
+	var ended []*storedRun
 	holds := t.listHolds()
 	for index, hold := range holds {
-		isExpired := hold.FirstHeight+MaxHoldBlockCount <= height || len(holds)-index > maxHoldCount
+		isExpired := hold.FirstHeight+MaxHoldBlockCount <= block.Header.Height || len(holds)-index > maxHoldCount
 		if !isExpired && (block.Change == nil || len(block.Change.Revoke) == 0) {
 			break
 		}
 		run, err := t.loadRun(hold.Author)
-		if err == nil && (isExpired || slices.Contains(block.Change.Revoke, run.AuthorName)) {
-			to := &delivery{author: run.AuthorName, cursor: end, time: blockTime}
-			if err = t.appendHeader(block); err == nil {
-				err = t.releasePacks(run, 0, to)
-			}
-			end = to.cursor
-		}
 		if err != nil {
+			return err
+		}
+		if isExpired || slices.Contains(block.Change.Revoke, run.AuthorName) {
+			ended = append(ended, run)
+		}
+	}
+	slices.SortFunc(ended, func(a, b *storedRun) int { return cmp.Compare(a.Author, b.Author) })
+	for _, run := range ended {
+		if err := t.appendHeader(block); err != nil {
+			return err
+		}
+		to := &delivery{author: run.AuthorName, cursor: Cursor{Height: block.Header.Height, Index: uint32(len(block.Entries)) + run.Author}, time: blockTime}
+		if err := t.releasePacks(run, 0, to); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,7 @@
 // Package inbox scans a member's own copy of the ledger for the records that it has received
 // and those that it has sent, and stores them in one archive each. It never uses the network.
 //
-// An archive is a deterministic function of the ledger and the member's keys. The exceptions are
+// An archive is a deterministic function of the ledger, the member's keys and its blocked senders. The exceptions are
 // public entries and records without an author secret, which only the outbox can recognize.
 package inbox
 
@@ -98,7 +98,8 @@ type Scanner struct {
 	// isOutboxVerified means that inferOutboxGap has found every archived record in the outbox.
 	isOutboxVerified bool
 	// lossCopy is nil until restoreReportedLoss has read it.
-	lossCopy *reportedLoss
+	lossCopy  *reportedLoss
+	blocklist blocklist
 	// recentRecipients holds the seal keys that opened entries of the outbox, latest first.
 	recentRecipients []ledger.PublicKey
 }
@@ -112,6 +113,9 @@ func OpenSent(options Options) (*Scanner, error) { return openScanner(options, t
 func openScanner(options Options, isSent bool) (s *Scanner, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s = &Scanner{options: options, isSent: isSent}
+	if err := s.blocklist.load(options.FS); err != nil {
+		return nil, err
+	}
 	s.importer, err = findVersion1Inbox(options)
 	if err != nil {
 		return nil, err

@@ -40,6 +40,11 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if isVerified {
+		if err := s.applyBlockActions(); err != nil {
+			return false, err
+		}
+	}
 	previousDowntime := s.downtime
 	isCommitted, err := s.Update(func(transaction *archive.Transaction) error {
 		if !isVerified {
@@ -133,8 +138,7 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 		}
 		switch part := block.parts[entry.Index]; {
 		case part != nil:
-			// A member that has stolen a retired entry secret cannot add its own records to the sent ones.
-			if arrival.Author = s.roster.GetConfiguration().Members[part.Author].Name; !s.isSent || arrival.Author == s.ownName {
+			if arrival.Author = s.roster.GetConfiguration().Members[part.Author].Name; s.acceptsAuthor(part.Author, arrival.Author, entry.Height) {
 				err = transaction.AddPart(block.Block, entry, part, arrival)
 			}
 		case block.fragments[entry.Index] != nil:
@@ -169,7 +173,6 @@ func (s *Scanner) archiveFragment(transaction *archive.Transaction, block *opene
 		return err
 	}
 	for _, chain := range chains {
-		// A member that has stolen a retired entry secret cannot add its own records to the sent ones.
 		author, isKeyRetired, refusal := chain.VerifyAuthor(s.roster.History, s.options.Ledger.GetTransitions(entry.Height), &block.Header)
 		isAccepted := refusal == nil
 		if errors.Is(refusal, seal.ErrRetiredKey) {
@@ -177,12 +180,21 @@ func (s *Scanner) archiveFragment(transaction *archive.Transaction, block *opene
 				return fmt.Errorf("read the replaced log: %w", err)
 			}
 		}
-		if isAccepted && (!s.isSent || author == s.ownName) {
+		if isAccepted && s.acceptsAuthor(chain.Author, author, entry.Height) {
 			arrival.Author, arrival.IsAuthorKeyRetired = author, isKeyRetired
 			return transaction.AddRecords(chain, arrival)
 		}
 	}
 	return nil
+}
+
+// acceptsAuthor reports whether the archive keeps what the member index, with that name, has saved at height.
+// A member that has stolen a retired entry secret cannot add its own records to the sent ones.
+func (s *Scanner) acceptsAuthor(index uint32, name string, height uint64) bool {
+	if s.isSent {
+		return name == s.ownName
+	}
+	return !s.isBlocked(index, height)
 }
 
 // findOwnName uses the latest configuration, since a replaced key file matches no earlier one.
