@@ -106,7 +106,7 @@ func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...c
 	return statuses, err
 }
 
-// checkRosterRecent tolerates a delay of a few rounds, since a record is sealed again if its keys change.
+// checkRosterRecent tolerates a delay of a few rounds, since a record is sealed only for its round.
 func (h submissionHandler) checkRosterRecent() error {
 	_, err := h.node.GetCurrentTip()
 	return err

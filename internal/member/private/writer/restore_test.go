@@ -181,7 +181,7 @@ func TestRecordIsAcceptedInAPauseWithAnUnconfirmedRoster(t *testing.T) {
 	change := h.chain.SignChange(h.chain.Tip.Configuration, &ledger.Change{Rotate: []ledger.Member{rotated}, Revoke: []string{"member-2"}})
 	h.chain.CommitBlock(ledgertest.BuildBlock(h.chain.Tip, 2, nil, change))
 	h.isBehind, h.isPaused = true, true
-	h.expectRefusal(mailbox.ErrBehind, "current keys", newRecord("a", "newcomer"))
+	h.expectRefusal(mailbox.ErrBehind, "still members", newRecord("a", "newcomer"))
 	ids := h.submitAll(mixedBatch[1:3]...)
 	h.isBehind, h.isPaused = false, false
 	h.drainQueue()

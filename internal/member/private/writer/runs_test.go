@@ -3,13 +3,17 @@ package writer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/crypto/seal/sealtest"
 	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -350,4 +354,74 @@ func TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile(t *testing.T) {
 		result = errHeld
 	}
 	testutil.ExpectFailure(t, errHeld, result)
+}
+
+// hookReader calls hook before each read.
+type hookReader struct {
+	io.Reader
+	hook func()
+}
+
+func (r hookReader) Read(buffer []byte) (int, error) {
+	r.hook()
+	return r.Reader.Read(buffer)
+}
+
+func TestTakeDuringARepackKeepsTheOfferedPacks(t *testing.T) {
+	h := newPortHarness(t, 0)
+	var records []SubmissionInput
+	for index := range 2 * ledger.MaxWriteCount {
+		records = append(records, SubmissionInput{Recipients: []string{"member-1", "member-2"}, Body: fmt.Append(nil, index), IdempotencyKey: fmt.Sprint(index)})
+	}
+	h.submitSingly(records[:ledger.MaxWriteCount]...)
+	var taken mailbox.Ciphertexts
+	var ciphertexts [][]byte
+	h.writer.sender.keys.random = hookReader{h.random, sync.OnceFunc(func() { // The first read is the nonce of the new pack.
+		for index := range h.writer.mailbox.Take(h.view.NextRound, h.chain.Tip.Configuration.Hash(), ledger.MaxWriteCount, &taken) {
+			ciphertexts = append(ciphertexts, taken[index][:])
+		}
+	})}
+	h.submitSingly(records[ledger.MaxWriteCount:]...)
+	entries := h.chain.DecryptAttempts(h.view.NextRound, ciphertexts)
+	testutil.RequireEqual(t, "taken entries", len(entries), ledger.MaxWriteCount)
+	h.view.NextRound++
+	h.advanceWriter()
+	h.certifyRound(entries[1:]...)
+	testutil.RequireEqual(t, "queued records", h.writer.GetQueuedCount(), 1+ledger.MaxWriteCount)
+	testutil.RequireEqual(t, "entries of the retry and of the later records", h.runRounds(3), 2)
+	h.expectInboxesInOrder(records, 3)
+}
+
+func TestRunWaitsAtTheRecipientsLimit(t *testing.T) {
+	testutil.SkipIfShort(t)
+	h := newPortHarness(t, 0)
+	records := []SubmissionInput{newRecord("always collides", "member-1")}
+	h.submitAll(records[0])
+	lostID := h.sendRound()[0].ID()
+	h.certifyRound()
+	for seed := range byte(12) {
+		records = append(records, newIncompressibleRecord(seed, client.MaxRecordSize))
+		h.submitAll(records[len(records)-1])
+	}
+	savedCount := 0
+	for range 160 {
+		entries := slices.DeleteFunc(h.sendRound(), func(entry ledger.Entry) bool { return entry.ID() == lostID })
+		h.certifyRound(entries...)
+		savedCount += len(entries)
+	}
+	if savedCount < maxRunEntryCount || savedCount >= maxRunEntryCount+seal.MaxPackEntryCount {
+		t.Errorf("%d entries are saved behind a missing one, expected %d and at most one more pack", savedCount, maxRunEntryCount)
+	}
+	h.drainQueue()
+	h.expectInbox(h.chain.Members[1], records...)
+}
+
+func TestRepetitionMustHaveTheFieldsOfItsOriginal(t *testing.T) {
+	h, record := newPortHarness(t, 0), newRecord("gate in", "member-1")
+	record.Fields.Subject = "TSTU4100237"
+	id := h.saveAll(record)[0]
+	testutil.RequireEqual(t, "subject", h.expectInbox(h.chain.Members[1], record)[0].Fields.Subject, record.Fields.Subject)
+	h.expectRepetition([]ledger.Hash{id}, record)
+	record.Fields.Subject = "TSTU0000001"
+	h.expectRefusal(ErrConflict, "other fields", record)
 }

@@ -43,11 +43,11 @@ func TestInvalidSubmissionRefusesItsBatch(t *testing.T) {
 	h.expectRefusal(ErrConflict, "another body", valid, newRecord("valid", "member-3"))
 }
 
-func TestNothingIsSealedToAStaleRoster(t *testing.T) {
+func TestRecordIsRefusedWithAStaleRoster(t *testing.T) {
 	h := newHarness(t)
 	id := h.submitAll(newRecord("earlier", "member-1"))[0]
 	h.isBehind = true
-	h.expectRefusal(mailbox.ErrBehind, "current keys", newRecord("new", "member-1"))
+	h.expectRefusal(mailbox.ErrBehind, "still members", newRecord("new", "member-1"))
 	testutil.RequireEqual(t, "ID of a repetition", h.submitAll(newRecord("earlier", "member-1"))[0], id)
 	h.submitEntry("public", "")
 }

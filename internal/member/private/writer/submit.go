@@ -195,7 +195,7 @@ func explainRefusal(created *outbox.Request, result *past, revocation error, fou
 func (c *intakeCall) selectParties(recipients []string) (parties, error) {
 	tip, tipErr := c.getCurrentTip()
 	if tipErr != nil {
-		tipErr = fmt.Errorf("%w; it does not know the recipients' current keys", tipErr)
+		tipErr = fmt.Errorf("%w; it does not know whether the recipients are still members", tipErr)
 		if !c.isPaused() {
 			return parties{}, tipErr
 		}

@@ -18,8 +18,8 @@ import (
 // located at once. More frequent ones fill a page soon without that.
 const maxRareRecordCount = 2000
 
-// ResolveRecordID returns the archive.Query.ID for the text of a search. A submission that was
-// sealed again has another ID in the archive.
+// ResolveRecordID returns the archive.Query.ID for the text of a search. A submission that an earlier
+// release queued can have another ID in the archive.
 func (l *lister) ResolveRecordID(text string) ledger.Hash {
 	id := archive.ParseID(text)
 	if id == (ledger.Hash{}) {
