@@ -97,6 +97,9 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	}
 	s.votes.checkBlock(block)
 	c.checkEntries(block)
+	for _, a := range s.applications {
+		a.checkCopies(block, previous.Configuration)
+	}
 	return nil
 }
 

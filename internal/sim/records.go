@@ -9,6 +9,7 @@ import (
 
 	apiclient "meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/ledger"
@@ -74,7 +75,7 @@ func (s *simulation) addApplications() {
 	s.records = map[string]*record{}
 	for index, m := range s.listByRole(RoleMember) {
 		m.keyring.SealKeys = append(m.keyring.SealKeys, s.fixture.Members[index].SealKey)
-		m.application = &application{sim: s, name: m.name, nodes: []*machine{m}, activeNode: m}
+		m.application = &application{sim: s, name: m.name, nodes: []*machine{m}, activeNode: m, packs: map[seal.PackID]receivedPack{}}
 		s.applications = append(s.applications, m.application)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiclient "meridian.example/meridian/client"
+	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/ledger"
 )
 
@@ -30,6 +31,7 @@ type application struct {
 	isRevoked     bool
 
 	follower inboxListing
+	packs    map[seal.PackID]receivedPack
 }
 
 // scheduleApplications runs one step of each application whose node can answer.

@@ -17,6 +17,8 @@ type record struct {
 	submission apiclient.Submission
 	author     *application
 	recipients []*application
+	// servedRecipients has a recipient once for each complete pack in which it can open the record.
+	servedRecipients []*application
 	// request is nil unless the record is public.
 	request *request
 	// index is the position among the author's records.

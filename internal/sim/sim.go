@@ -83,6 +83,7 @@ const (
 	PropertyCancellation Property = "cancellation"
 	PropertyIndependence Property = "independence"
 	PropertyProof        Property = "proof"
+	PropertyCopies       Property = "copies"
 	PropertyCursor       Property = "cursor"
 )
 
