@@ -37,6 +37,9 @@ var recordMutations = []mutation{
 	newRecordMutation("recipient reports no gap", PropertyRecordOrder, testutil.ReplaceSource(
 		"internal/member/private/archive/parts.go", "FollowsGap: to.followsGap", "FollowsGap: false",
 	)),
+	newRecordMutation("restarted author forgets its saved copies", PropertyCopies, testutil.ReplaceSource(
+		"internal/member/private/writer/recovery.go", "s.queue.updateMasks(r, r.computeMask(", "s.queue.updateMasks(r, 0&r.computeMask(",
+	)),
 	newRecordMutation("node ignores the order of records", PropertyRecordOrder, testutil.ReplaceSource(
 		apiDirectory+"submit.go", "OrderingKey: item.OrderingKey", "OrderingKey: item.IdempotencyKey",
 	)),
