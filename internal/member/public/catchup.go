@@ -37,12 +37,11 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, roundDuration := l.host.Now(), l.pool.getRoundDuration()
-	// Workers spread the stripes as soon as they ask for a gap, which their reports show before any header.
-	interval := time.Duration(max(state.getInterval(), 1<<l.headers.getFallbackShift()))
+	interval := time.Duration(state.getInterval())
 	timeout, isAnnounced := roundDuration*2/3, l.announcedHeight.Load() > state.tip.Height
 	if l.isContentDue(state.tip.Height + 1) {
 		// The stripe is queued at a busy link, which a second copy would only load further.
-		timeout *= 2 * interval
+		timeout = 2*interval*timeout + l.getOverloadTimeout()
 	}
 	waitTime := l.claim.time
 	if max(l.claim.height, l.announcedHeight.Load()) <= state.tip.Height+maxQueuedCount {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
@@ -188,4 +189,18 @@ func (h *headerHistory) findNamedRounds(height uint64) (round uint64, namedRound
 		}
 	}
 	return round, namedRounds
+}
+
+// overloadTimeoutRounds extends the member's timeouts while isOverloadShared.
+const overloadTimeoutRounds = 4
+
+// isOverloadShared reports whether the workers of two groups are overloaded. A change of worker
+// or a request for blocks would then only add load.
+func (l *links) isOverloadShared() bool { return l.headers.getFallbackShift() > 0 }
+
+func (l *links) getOverloadTimeout() time.Duration {
+	if !l.isOverloadShared() {
+		return 0
+	}
+	return overloadTimeoutRounds * l.pool.getRoundDuration()
 }

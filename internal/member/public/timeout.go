@@ -100,8 +100,9 @@ func (p *workerPool) checkTimeouts(wasStalled bool, now time.Duration) {
 		if c.isOverdue || c.unansweredCount == 0 {
 			continue
 		}
-		isLate := now >= c.answerDeadline && (!c.isExcused && !wasStalled || c.unansweredCount > 1)
-		c.isOverdue = isLate || c.isUnreachable(now, roundDuration) || bits.OnesCount8(silentGroups) > 1 && c.isProbablyUnreachable(now, roundDuration)
+		isLate := now >= c.answerDeadline+c.links.getOverloadTimeout() && (!c.isExcused && !wasStalled || c.unansweredCount > 1)
+		isSilent := c.isUnreachable(now, roundDuration) || bits.OnesCount8(silentGroups) > 1 && c.isProbablyUnreachable(now, roundDuration)
+		c.isOverdue = isLate || isSilent && !c.links.isOverloadShared()
 		if c.isOverdue && c.links.history.isActive(c) {
 			p.recordTimeout(w, now)
 		}

@@ -113,17 +113,18 @@ func (c *Controller) isUsual(pipeline time.Duration) bool {
 	return float64(pipeline) <= maxHealthyRatio*float64(c.usualPipeline) && (c.jumpPipeline == 0 || maxHealthyRatio*float64(pipeline) < float64(c.jumpPipeline))
 }
 
-// RecordCongestion states that a round, which is distance after the previous used one, has no block at the
-// close of the next, while the messages between servers wait in queues.
+// RecordCongestion states that a round, which is distance after the previous used one, has shown
+// a queue of unknown growth: between the servers, or at most members.
 func (c *Controller) RecordCongestion(p ledger.Parameters, distance uint64) {
 	c.raiseGap(p, distance, p.RoundDuration/2)
 }
 
 // raiseGap follows a late round that is distance after the previous used one, and has lengthened a queue by growth.
 func (c *Controller) raiseGap(p ledger.Parameters, distance uint64, growth time.Duration) {
-	neededRounds := min(float64(distance), c.gap.GetRounds()) + float64(growth)/float64(p.RoundDuration)
-	// One sample can be far off, so it at most doubles the gap.
-	rounds := min(headroom*neededRounds, 2*c.gap.GetRounds(), ledger.MaxGap.GetRounds())
+	triedRounds := min(float64(distance), c.gap.GetRounds())
+	neededRounds := triedRounds + float64(growth)/float64(p.RoundDuration)
+	// Rounds that share a processor end together, so one sample can be far too high. It at most doubles what has been tried.
+	rounds := min(headroom*neededRounds, 2*triedRounds, ledger.MaxGap.GetRounds())
 	gap := ledger.Gap(math.Ceil(2 * (rounds - 1)))
 	if gap > c.gap && c.isProbing {
 		c.failedProbeCount, c.isProbing = c.failedProbeCount+1, false

@@ -42,11 +42,12 @@ func (a *Aggregator) sendEndorsement(r *round, state ledger.TableState, cipherte
 	a.checkTableState(r.number, state, len(ciphertexts))
 }
 
-// computeRequest returns the request of a group with lists. One slow worker does not raise it.
+// computeRequest returns the request of a group with lists, in which each worker counts once for each of
+// its members. Neither one slow worker nor an idle one moves it.
 func computeRequest(lists []protocol.AuditList) admission.Request {
-	requests := make([]admission.Request, len(lists))
+	var requests []admission.Request
 	for index := range lists {
-		requests[index] = lists[index].Request
+		requests = append(requests, slices.Repeat([]admission.Request{lists[index].Request}, max(1, lists[index].CountItems()))...)
 	}
 	return admission.ComputeMedian(requests)
 }

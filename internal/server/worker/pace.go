@@ -64,12 +64,16 @@ func (w *Worker) getSilence(number uint64, r *round, now time.Time) time.Duratio
 	return min(now.Sub(r.activityTime), now.Sub(w.identity.Configuration.RoundStart(number)))
 }
 
-// countLatePart records the first late part of a member for round number, overdue or not. The round's quorum is
+// countLatePart records the first late part of a member for a round, overdue or not. The round's quorum is
 // five eighths of the expected members, so a third of them can neither delay it nor feign an overload.
-func (w *Worker) countLatePart(number uint64) {
+func (w *Worker) countLatePart(header protocol.SubmissionHeader) {
+	number := header.Round
 	r := w.rounds[number]
 	if r == nil || r.hasQuorum {
 		return
+	}
+	if header.Height+maxUsualLag < w.height {
+		r.laggingCount++
 	}
 	if r.latePartCount++; 8*r.latePartCount >= 5*max(len(r.members), w.countExpectedMembers(number, r)) {
 		w.recordQuorum(number, r)
@@ -85,7 +89,11 @@ func (w *Worker) recordClose(number uint64, r *round) {
 
 func (w *Worker) recordQuorum(number uint64, r *round) {
 	r.hasQuorum = true
-	w.pace.controller.RecordCollection(w.identity.Configuration.Parameters, number-w.schedule.FindPreviousRound(number), r.collectDelay)
+	parameters, distance := w.identity.Configuration.Parameters, number-w.schedule.FindPreviousRound(number)
+	w.pace.controller.RecordCollection(parameters, distance, r.collectDelay)
+	if r.laggingCount >= minQueueMemberCount && 5*r.laggingCount > 3*r.latePartCount {
+		w.pace.controller.RecordCongestion(parameters, distance) // the members cannot keep up with the blocks
+	}
 	w.options.Recorder.Logger.Debug("round has its quorum", "round", number, "collect_ms", r.collectDelay.Milliseconds(), "gap", w.pace.controller.GetGap())
 }
 
@@ -94,6 +102,9 @@ func (w *Worker) countExpectedMembers(number uint64, r *round) int {
 	if r.expectedCount == 0 {
 		// Under a backlog, the parts of the previous round are still arriving.
 		firstRound := w.schedule.FindPreviousRound(min(number, w.closedRound+1))
+		if w.isPaced() {
+			firstRound = w.schedule.FindEarlierRound(firstRound, recentRounds-1) // overloaded members miss rounds
+		}
 		for _, session := range w.submitters {
 			if session.header.Round >= firstRound && session.header.ConfigurationSequence != protocol.ProbeSequence {
 				r.expectedCount++

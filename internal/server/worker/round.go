@@ -27,6 +27,8 @@ type round struct {
 	hasQuorum                    bool
 	latePartCount, expectedCount int
 	collectDelay                 time.Duration
+	// laggingCount of those parts were from members that lacked more than maxUsualLag blocks.
+	laggingCount int
 	// activityTime is the latest arrival of a part for this round or an earlier one.
 	activityTime time.Time
 	// verdictTime is when the verdict on list arrived.
