@@ -17,6 +17,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Admission control](admission.md)
 - [Service under jamming](jamming.md)
 - [The pacing state across restarts](pacing-state.md)
+- [Named rounds: slowing down instead of failing](named-rounds.md)
 
 ## Round protocol 4
 

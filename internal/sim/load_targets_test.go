@@ -3,10 +3,12 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -66,6 +68,30 @@ func TestServiceTargets(t *testing.T) {
 					}
 				})
 			})
+		})
+	}
+}
+
+func runServiceTargets(t *testing.T, pattern string) (output string, err error) {
+	binaryPath := filepath.Join(t.TempDir(), "sim.test")
+	buildBinary(t, binaryPath)
+	output, err = runBinary(t, binaryPath, "-test.run=^TestServiceTargets$/"+pattern, "-sim.load", "-sim.count=2")
+	t.Log(output)
+	return output, err
+}
+
+func TestSlowProcessorsMeetTheServiceTargets(t *testing.T) {
+	testutil.SkipIfShort(t)
+	_, err := runServiceTargets(t, "processors")
+	testutil.RequireSuccess(t, err)
+}
+
+func TestKnownIssueSlowLinksMissTheServiceTargets(t *testing.T) {
+	testutil.SkipIfShort(t)
+	for _, pattern := range []string{"links_at_60", "links_at_30"} {
+		t.Run(pattern, func(t *testing.T) {
+			output, err := runServiceTargets(t, pattern)
+			expectExcessCost(t, output, err)
 		})
 	}
 }

@@ -49,17 +49,19 @@ func TestStarvedProcessorsCauseFewWorkerChanges(t *testing.T) {
 
 func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
 	testutil.SkipIfShort(t)
-	expectExcessCost(t, "block_gap")
+	output, err := runOverloadTarget(t, "block_gap")
+	expectExcessCost(t, output, err)
 }
 
 func TestKnownIssueBriefStallLeavesOutRounds(t *testing.T) {
 	testutil.SkipIfShort(t)
-	expectExcessCost(t, "brief_stall")
+	output, err := runOverloadTarget(t, "brief_stall")
+	expectExcessCost(t, output, err)
 }
 
-func expectExcessCost(t *testing.T, name string) {
+// expectExcessCost takes the results of runBinary.
+func expectExcessCost(t *testing.T, output string, err error) {
 	errExcessCost := errors.New("a recovery exceeds its target")
-	output, err := runOverloadTarget(t, name)
 	if violation := regexp.MustCompile(`seed \d+: .* the cost is .*`).FindString(output); violation != "" {
 		err = fmt.Errorf("%w: %s", errExcessCost, violation)
 	}
