@@ -22,8 +22,7 @@ Named rounds alone left a p99 of 23 s with processors at 60%, and 18 s at 85%. T
 | Cause | Change | p99 at 60%, in the simulator |
 | --- | --- | --- |
 | A busy worker closed rounds before it had read the parts, so members missed rounds and waited for the attempt window | No early close without the expected members, and the backlog is read in the order of rounds | 23 to 4.8 s |
-| Far members learned of a new round too late, and fell back | The fallback rounds begin later, and the lead counts from the audit's verdict | With far members, 20 to 17 s |
-| One late round raised the gap to its maximum | Activity is counted per round, and a sample at most doubles the gap | With far members, 17 to 8.6 s |
+| Far members learned of a new round too late, and one late round raised the gap too far | The fallback rounds begin later, the lead counts from the audit's verdict, activity is counted per round, and a sample at most doubles the gap | With far members, 20 to 8.6 s |
 
 The changes of one row were measured together.
 
@@ -33,7 +32,7 @@ The changes of one row were measured together.
 - A worker kept a round open while it received anything at all. With a stale count of expected members, the ledger halted for 14 s.
 - The old congestion signal raised the gap after every partition.
 - Rounds at distance 2 counted as evidence that a gap of 1.5 suffices.
-- Stepping down from the maximum gap takes over 10 s. The controller now returns to every round when tables and votes are as fast as before the overload.
+- Stepping down from a high gap was too slow. The controller now returns to every round when tables and votes are as fast as before the overload.
 
 ## Results
 
