@@ -64,4 +64,3 @@ These are single runs with 2,500 members and 40 entries a second for 55 s, on 16
   requests for blocks then doubled the load. The simulator needs a row with starved members first.
 - On slow links, the parts that TCP has already accepted delay the blocks that would raise the gap. This cause is inferred and not isolated.
 - `model/barrier.pml` is exhaustive only for seven rounds with one restart, and for five with a rival process. Six rounds with a rival exceed 12 GB.
-- `replica/version2`, which finishes a candidate that was locked before the upgrade, has no unit test.

@@ -1,0 +1,46 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
+)
+
+func TestOneSampleAtMostDoublesTheGap(t *testing.T) {
+	var c admission.Controller
+	c.RecordCollection(ledger.DefaultParameters(), 1, time.Minute)
+	testutil.RequireEqual(t, "gap in rounds", c.GetGap().GetRounds(), 2.0)
+}
+
+func TestShrinkingQueueKeepsTheGap(t *testing.T) {
+	var c admission.Controller
+	for delay := 20 * time.Second; delay > time.Second; delay -= time.Second {
+		c.RecordCollection(ledger.DefaultParameters(), 1, delay)
+		testutil.RequireEqual(t, "gap in rounds at a delay of "+delay.String(), c.GetGap().GetRounds(), 2.0)
+	}
+}
+
+func TestTimelyRoundsEndTheMaximumGap(t *testing.T) {
+	var c admission.Controller
+	p := ledger.DefaultParameters()
+	for range 10 {
+		c.RecordCongestion(p, ledger.MaxNamedDistance)
+		c.RecordCongestion(p, ledger.MaxNamedDistance)
+	}
+	testutil.RequireEqual(t, "gap after lasting congestion", c.GetGap(), ledger.MaxGap)
+	for range 12 {
+		c.RecordCollection(p, uint64(c.GetGap().GetRounds()), 0)
+	}
+	testutil.RequireEqual(t, "gap after 12 timely rounds", c.GetGap(), 0)
+}
+
+func TestConstantLatencyCausesNoGap(t *testing.T) {
+	var c admission.Controller
+	for round := range uint64(20) {
+		c.RecordBlock(ledger.DefaultParameters(), admission.BlockTiming{Round: round + 1, PreviousRound: round, Delay: 2 * time.Second, Pipeline: time.Second})
+	}
+	testutil.RequireEqual(t, "gap", c.GetGap(), 0)
+}
