@@ -37,17 +37,22 @@ The changes of one row were measured together.
 ## Results
 
 `TestServiceTargets` has 48 members, 3 x 3 servers, a table of 32 and 5 requests a second. The servers have too little of one resource for 30 s.
-Each cell has one seed with near members and one with a far third.
+The processors' rows have the ranges of four seeds, and the links' rows one seed. The controller was tuned on the first seed of each row.
 
 | Fault | p99, s | Goodput | Full rate after, s | Targets |
 | --- | --- | --- | --- | --- |
-| Processors at 85% | 5.6, 5.8 | 1.03, 0.99 | 3.8, 7.1 | 6 s, 0.95, 10 s: met |
-| Processors at 60% | 5.8, 8.6 | 1.03, 1.03 | 4.6, 4.1 | 10 s, 0.9, 10 s: met |
-| Processors at 30% | 13.6, 20.8 | 0.73, 0.75 | 7.6, 7.0 | 0.3, 10 s: met |
-| Links at 60% | 15.6, 27.0 | 0.83, 0.59 | 4.6, 5.0 | 10 s, 0.9: **missed** |
-| Links at 30% | 46, 82 | 0.04 | 15.8, 21 | 0.3, 10 s: **missed** |
+| Processors at 85% | 4.2 to 5.6 | 1.01 to 1.08 | 3.8 to 7.4 | 6 s, 0.95, 10 s: met |
+| The same with a far third | 5.0 to 10.4 | 1.03 to 1.09 | 0 to 5.0 | p99 **missed** in two seeds |
+| Processors at 60% | 5.8 to 7.2 | 1.03 to 1.09 | 4.6 to 6.3 | 10 s, 0.9, 10 s: met |
+| The same with a far third | 7.6 to 12.4 | 0.97 to 1.05 | 4.1 to 5.8 | p99 **missed** in two seeds |
+| Processors at 30% | 12.4 to 16.8 | 0.75 to 0.91 | 6.3 to 8.1 | 0.3, 10 s: met |
+| The same with a far third | 28 to 34 | 0.59 to 0.76 | 5.8 to 9.8 | met |
+| Links at 60% | 13.2 | 0.89 | 6.6 | 10 s, 0.9: **missed** |
+| The same with a far third | 16.6 | 0.82 | 6.0 | **missed** |
+| Links at 30% | 46 | 0.04 | 15.8 | 0.3, 10 s: **missed** |
 
-The controller was tuned on these seeds.
+With links at 30% and a far third, the run ends with a false `duplicate_key` alarm. The member had two connections to one worker, which is the probable cause.
+Comparing the incarnations' nonces would prevent that, but would also hide a copy of a running virtual machine.
 
 **Real processes miss the targets.** `test/overload/run` confines members and servers together, which the simulator does not.
 These are single runs with 2,500 members and 40 entries a second for 55 s, on 16 threads of an AMD EPYC.
@@ -60,6 +65,8 @@ These are single runs with 2,500 members and 40 entries a second for 55 s, on 16
 
 ## What remains
 
+- Far members miss three or four rounds at the onset, and then wait for their attempt window.
+- With 12 members and processors at 25%, the load scenario has no block until the fault ends. The cause is not traced.
 - In traces of real processes, starved members learn the headers late, use different fallback rounds and change their workers. The changes and the
   requests for blocks then doubled the load. The simulator needs a row with starved members first.
 - On slow links, the parts that TCP has already accepted delay the blocks that would raise the gap. This cause is inferred and not isolated.

@@ -50,47 +50,58 @@ var serviceTargets = map[string]overloadTarget{
 	"links at 30%":      {(*machine).listLinks, 0.3, overloadCost{never, 0.3, 10 * time.Second, maxFullRateDelay}},
 }
 
-// TestServiceTargets runs in the memoizing binary. Odd seeds have far members.
+// TestServiceTargets runs in the memoizing binary.
 func TestServiceTargets(t *testing.T) {
 	if !*hasLoad {
 		t.Skip("-sim.load is not set")
 	}
 	for name, target := range serviceTargets {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runSeeds(t, newOptions(*firstSeed), cmp.Or(*seedCount, 2), func(options Options) Result {
-				return runSchedule(options, func(s *simulation) {
-					cost := s.measureOverload(target)
-					t.Logf("seed %d: %v", options.Seed, cost)
-					limits := target.limits
-					if cost.latency > limits.latency || cost.goodput < limits.goodput || cost.maxBlockGap > limits.maxBlockGap || cost.fullRateDelay > limits.fullRateDelay {
-						s.reportViolation(PropertyRecovery, "the cost is %v, and the limits are %v", cost, limits)
-					}
+		// In runs with an odd seed, a third of the members is far.
+		for parity, distance := range []string{"near", "far"} {
+			t.Run(distance+" "+name, func(t *testing.T) {
+				t.Parallel()
+				runSeeds(t, newOptions(*firstSeed), cmp.Or(*seedCount, 1), func(options Options) Result {
+					options.Seed = 2*options.Seed + uint64(parity)
+					return runSchedule(options, func(s *simulation) { s.checkServiceTarget(t, target) })
 				})
 			})
-		})
+		}
 	}
 }
 
-func runServiceTargets(t *testing.T, pattern string) (output string, err error) {
+func (s *simulation) checkServiceTarget(t *testing.T, target overloadTarget) {
+	cost, limits := s.measureOverload(target), target.limits
+	t.Logf("%s, run %d: %v", t.Name(), s.options.Seed, cost)
+	if cost.latency > limits.latency || cost.goodput < limits.goodput || cost.maxBlockGap > limits.maxBlockGap || cost.fullRateDelay > limits.fullRateDelay {
+		s.reportViolation(PropertyRecovery, "the cost is %v, and the limits are %v", cost, limits)
+	}
+}
+
+func runServiceTargets(t *testing.T, pattern string, seedCount int) (output string, err error) {
 	binaryPath := filepath.Join(t.TempDir(), "sim.test")
 	buildBinary(t, binaryPath)
-	output, err = runBinary(t, binaryPath, "-test.run=^TestServiceTargets$/"+pattern, "-sim.load", "-sim.count=2")
+	output, err = runBinary(t, binaryPath, "-test.run=^TestServiceTargets$/"+pattern, "-sim.load", fmt.Sprint("-sim.count=", seedCount))
 	t.Log(output)
 	return output, err
 }
 
 func TestSlowProcessorsMeetTheServiceTargets(t *testing.T) {
 	testutil.SkipIfShort(t)
-	_, err := runServiceTargets(t, "processors")
+	_, err := runServiceTargets(t, "(near_processors|far_processors_at_30)", 1)
 	testutil.RequireSuccess(t, err)
+}
+
+func TestKnownIssueFarMembersMissTheServiceTargets(t *testing.T) {
+	testutil.SkipIfShort(t)
+	output, err := runServiceTargets(t, "far_processors_at_(60|85)", 3)
+	expectExcessCost(t, output, err)
 }
 
 func TestKnownIssueSlowLinksMissTheServiceTargets(t *testing.T) {
 	testutil.SkipIfShort(t)
-	for _, pattern := range []string{"links_at_60", "links_at_30"} {
+	for _, pattern := range []string{"near_links_at_60", "near_links_at_30"} {
 		t.Run(pattern, func(t *testing.T) {
-			output, err := runServiceTargets(t, pattern)
+			output, err := runServiceTargets(t, pattern, 1)
 			expectExcessCost(t, output, err)
 		})
 	}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -44,6 +45,24 @@ func TestPartThatWaitedForAPausedWorkerShowsNoRunningProcess(t *testing.T) {
 	older.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round - 1, Incarnation: protocol.NewIncarnation(startTime, 1)})
 	isClaimed := newer.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: protocol.NewIncarnation(startTime, 2)})
 	testutil.RequireEqual(t, "the newer process speaks for the member", isClaimed, true)
+}
+
+// A process whose shares stay unanswered takes a later incarnation, while a slow link still delivers its earlier parts.
+func TestKnownIssueProcessWithTwoConnectionsIsItsOwnDuplicate(t *testing.T) {
+	const nonce = 1
+	f := newFanoutFixture()
+	startTime := f.options.Clock.Now()
+	delayed, _ := f.openSession(0)
+	spare, _ := f.openSession(0)
+	spare.openTime -= 2 * time.Second
+	round := delayed.worker.closedRound
+	delayed.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 1, Incarnation: protocol.NewIncarnation(startTime, nonce)})
+	errFalseDuplicate := errors.New("the worker reports a process as its own duplicate")
+	var err error
+	if !spare.claimMember(protocol.KindLatePart, protocol.SubmissionHeader{Round: round + 2, Incarnation: protocol.NewIncarnation(startTime.Add(time.Second), nonce)}) {
+		err = errFalseDuplicate
+	}
+	testutil.ExpectFailure(t, errFalseDuplicate, err)
 }
 
 // manualClock is a clock whose monotonic time the test sets.
