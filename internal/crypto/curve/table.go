@@ -29,7 +29,7 @@ func newTableEntry(point *affinePoint) (entry tableEntry) {
 type Table struct {
 	// Only the field that the active kernel reads is set.
 	rows       []tableRow
-	vectorRows []radix.Row
+	vectorRows []radix.Row //nolint:unused,nolintlint // Only a build with the vector kernels uses it.
 }
 
 // tableRow number i holds 1 to radix.MaxDigit times 16^(passCount*i) times a point.
