@@ -82,7 +82,8 @@ With AVX2 it is 48 µs against a limit of 41. The early words moved into the pas
 2. **Jamming.** At K = 160, 128 cells carry 15 entries a second under 130 jammers, where the tests require 17 and 20. `TestServiceUnderJamming` and
    `TestFirstReleaseGoodputWith130Jammers` fail. Choose between a lower K, a fourth projection and 256 cells.
 3. One of ten seeds of `TestGroupsElectAggregatorsThatReachEachOther` fails, and none before the switch. Under its partition a block takes 2 s, and that seed's arrives just after
-   the last round that it names, so members wait 8 s. The suites `faults`, `member`, `console` and `planted`, and the network scenarios, have not run on the branch.
+   the last round that it names, so members wait 8 s. `TestSeeds` passed 60 seeds, but after a later rebase seed 1 resumed 5.1 s after its faults, which is too late and
+   not diagnosed. The suites `wire`, `faults`, `member`, `console` and `planted`, most of `operations`, the long simulator tests and the network scenarios have not run to their end on the branch.
 4. **A failed aggregator voids the round in progress,** also before its audit. That is the price of one table per key.
 5. Replace `private/hold` by [`private/release`](fifo-release.md). That needs the span in `ledger.Parameters`, `sizing.Derive` behind `genesis create` and `propose`, and new
    rules in the simulator, `test/faults/history` and `test/countleak`. Until then the writer and the hold rule assume `DefaultWriteCount`.
