@@ -34,6 +34,8 @@ type workerPool struct {
 	// hasLostIdleConnection is true from the failure of a standby at its first use until maintenance.
 	hasLostIdleConnection bool
 	votes                 ejectionVotes
+	// incarnation is that of the latest submission.
+	incarnation protocol.Incarnation
 }
 
 func (p *workerPool) getRoundDuration() time.Duration {

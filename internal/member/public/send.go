@@ -38,6 +38,7 @@ func (l *links) reviewWorkers(wasStalled bool) {
 func (l *links) sendEarlyParts(r *roundShares, wasStalled bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.pool.setIncarnation(r.header.Incarnation)
 	l.reviewWorkers(wasStalled)
 	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
 		if w != nil {
@@ -72,6 +73,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled boo
 	defer l.mutex.Unlock()
 	now, header, configuration := l.host.Now(), r.header, l.pool.identity.configuration
 	path := l.history.estimatePath(configuration.Parameters)
+	l.pool.setIncarnation(r.header.Incarnation)
 	l.reviewWorkers(wasStalled)
 	sent := submittedRound{
 		RoundTraffic: RoundTraffic{Round: header.Round}, sendTime: readInstant(l.host), windowTime: configuration.RoundStart(header.Round).Add(-lead),

@@ -1,6 +1,11 @@
 package public
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/protocol"
+)
 
 // maxDelayedBytes is the size of a last segment whose acknowledgment the peer may delay.
 const maxDelayedBytes = 1500
@@ -26,6 +31,17 @@ func (w *workerRecord) closeSpare() {
 		w.spare.Close()
 	}
 	w.spare, w.hasBacklog = nil, false
+}
+
+// setIncarnation precedes the parts of a submission. A worker would take the previous incarnation on one
+// connection for a rival of the new one on the other, so both are replaced.
+func (p *workerPool) setIncarnation(incarnation protocol.Incarnation) {
+	if incarnation != p.incarnation {
+		for _, workers := range p.workers {
+			closeOthers(workers, slices.DeleteFunc(slices.Clone(workers), func(w *workerRecord) bool { return w.spare != nil }))
+		}
+	}
+	p.incarnation = incarnation
 }
 
 // replaceSpare keeps a spare connection only to the active one of workers, and from its first backlog.

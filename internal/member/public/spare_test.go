@@ -35,3 +35,15 @@ func TestBacklogMovesTheNextSubmissionToASpareConnection(t *testing.T) {
 	testutil.RequireEqual(t, "a suspect has a spare", active.spare != nil, false)
 	testutil.RequireEqual(t, "dials", dialCount, 1)
 }
+
+func TestNewIncarnationEndsBothConnectionsToOneWorker(t *testing.T) {
+	paired, single := newReadyWorker(), newReadyWorker()
+	paired.connection.Connection, paired.spare = new(nodetest.Connection), &connection{Connection: new(nodetest.Connection)}
+	pool := workerPool{incarnation: 1}
+	pool.workers[0] = []*workerRecord{paired, single}
+	pool.setIncarnation(1)
+	testutil.RequireEqual(t, "has both connections", paired.connection != nil && paired.spare != nil, true)
+	pool.setIncarnation(2)
+	testutil.RequireEqual(t, "has a connection", paired.connection != nil || paired.spare != nil, false)
+	testutil.RequireEqual(t, "the other worker is connected", single.isConnected(), true)
+}
