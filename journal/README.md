@@ -50,6 +50,8 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Consensus: Tendermint's locks, certified views, abstention after a restart](consensus.md)
 - [Members as witnesses](witnesses.md)
 - [Failover of a member's worker](failover.md)
+- [One slow server: ejection by comparison](slow-servers.md)
+- [A member's choice of worker, and its spare connection](worker-choice.md)
 - [The start-up barrier without a clock](restart-barrier.md)
 - [Catching up with padded blocks](catch-up.md)
 - [Fetching a gap on a public schedule](gap-schedule.md)

@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// With scaledPacketSize, a submission has about as many packets as one for the full table has with realPacketSize.
@@ -57,7 +60,7 @@ type packetSender struct {
 func (t *packetSender) addFrame(size int) *int {
 	missingCount, packetSize := new(0), realPacketSize
 	if network := &t.socket.owner.sim.network; network.isScaled && !network.hasRealPackets {
-		packetSize = scaledPacketSize
+		packetSize = cmp.Or(t.socket.owner.sim.network.packetSize, scaledPacketSize)
 	}
 	for offset := 0; offset < size; offset += packetSize {
 		t.unsent = append(t.unsent, &packet{size: min(packetSize, size-offset), missingCount: missingCount})

@@ -34,6 +34,8 @@ type network struct {
 	hasPackets bool
 	// isScaled applies serverLoadDivisor.
 	isScaled bool
+	// packetSize, unless 0, replaces scaledPacketSize.
+	packetSize int
 	// hasRealPackets keeps the packet size of a scaled network, for submissions as large as the real ones.
 	hasRealPackets bool
 }

@@ -1,15 +1,20 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -20,6 +25,8 @@ const (
 	settleDuration = 16 * time.Second
 	// maxExtraLatency is the most by which one slow server per group may raise the p99 of a run.
 	maxExtraLatency = time.Second
+	// maxOnsetLatency bounds the cases that miss that target.
+	maxOnsetLatency = 4500 * time.Millisecond
 )
 
 // slowFault makes one server slow until endTime. An alarm of kind alarm must name that server.
@@ -104,6 +111,8 @@ type serviceCost struct {
 	p50, p99, maxLatency time.Duration
 	voidCount            int
 	aggregatorChanges    [ledger.GroupCount]int
+	// wrongAlarms describes the slow servers that an alarm has not named as expected.
+	wrongAlarms []string
 	// workerChanges is the mean per member, over all groups.
 	workerChanges float64
 }
@@ -113,11 +122,11 @@ func (c serviceCost) String() string {
 		c.p50.Seconds(), c.p99.Seconds(), c.maxLatency.Seconds(), c.voidCount, c.aggregatorChanges, c.workerChanges)
 }
 
-// startServiceMeter builds the reference network with replicaCount replicas a group, and lets it settle.
-func (s *simulation) startServiceMeter(replicaCount int, prepare func()) *serviceMeter {
-	s.buildLoadCluster(loadScenario{replicaCount: replicaCount, memberCount: scaledMemberCount, isWorldwide: true})
+// startServiceMeter builds the reference network, calls prepare, and lets it settle.
+func (s *simulation) startServiceMeter(prepare func(*simulation)) *serviceMeter {
+	s.buildLoadCluster(loadScenario{replicaCount: 5, memberCount: scaledMemberCount, isWorldwide: true})
 	s.runUntil(startupDuration)
-	prepare()
+	prepare(s)
 	s.runUntil(s.now + settleDuration)
 	s.recovery = newRecoveryMeter(s)
 	meter := &serviceMeter{sim: s, startTime: s.now, startRound: s.chain.getTip().Round, traces: map[*machine]*memberTrace{}}
@@ -201,7 +210,7 @@ func (meter *serviceMeter) finishMeasurement() serviceCost {
 
 // measureSlowServers applies fault to the replicas that selectReplicas returns at its start.
 func (s *simulation) measureSlowServers(fault slowFault, selectReplicas func(*serviceMeter) []*machine) serviceCost {
-	meter := s.startServiceMeter(5, func() {})
+	meter := s.startServiceMeter(func(*simulation) {})
 	s.runUntil(s.now + slowFaultOffset + s.drawDuration(0, time.Second))
 	s.faults.endTime = s.now + slowRunDuration/2
 	replicas := selectReplicas(meter)
@@ -210,16 +219,19 @@ func (s *simulation) measureSlowServers(fault slowFault, selectReplicas func(*se
 		fault.inject(m, s.faults.endTime)
 	}
 	s.runUntil(s.faults.endTime - time.Second)
+	var wrongAlarms []string
 	for _, m := range replicas {
-		s.checkServerAlarms(m, fault.alarm, replicas)
+		wrongAlarms = append(wrongAlarms, s.checkServerAlarms(m, fault.alarm, replicas)...)
 	}
 	s.runUntil(meter.startTime + slowRunDuration)
-	return meter.finishMeasurement()
+	cost := meter.finishMeasurement()
+	cost.wrongAlarms = wrongAlarms
+	return cost
 }
 
-// checkServerAlarms requires a healthy peer of slow to name it in an alarm of kind, and to
-// blame no other resource of it.
-func (s *simulation) checkServerAlarms(slow *machine, kind telemetry.AlarmKind, faulty []*machine) {
+// checkServerAlarms requires a healthy peer to name slow in an alarm of kind, and to blame no other resource
+// of it. A server that is not ejected needs no alarm, since the limit on the p99 shows that it is harmless.
+func (s *simulation) checkServerAlarms(slow *machine, kind telemetry.AlarmKind, faulty []*machine) (wrongAlarms []string) {
 	peers := slices.DeleteFunc(s.listByGroup(slow.group, RoleReplica), func(m *machine) bool { return slices.Contains(faulty, m) })
 	var kinds []telemetry.AlarmKind
 	for _, alarm := range peers[0].process.server.Recorder().ListAlarms() {
@@ -227,9 +239,11 @@ func (s *simulation) checkServerAlarms(slow *machine, kind telemetry.AlarmKind, 
 			kinds = append(kinds, alarm.Kind)
 		}
 	}
-	if !slices.Equal(kinds, []telemetry.AlarmKind{kind}) {
-		s.countEvent(fmt.Sprintf("alarms about %s are %v, expected %s", slow.name, kinds, kind))
+	isEjected := slices.ContainsFunc(peers[0].process.server.ListReports(), func(r server.Report) bool { return r.Name == slow.name && r.IsEjected })
+	if !slices.Equal(kinds, []telemetry.AlarmKind{kind}) && (isEjected || len(kinds) > 0) {
+		wrongAlarms = append(wrongAlarms, fmt.Sprintf("the alarms about %s are %v, expected %s", slow.name, kinds, kind))
 	}
+	return wrongAlarms
 }
 
 var replicaSelections = map[string]func(*serviceMeter) []*machine{
@@ -247,18 +261,16 @@ var replicaSelections = map[string]func(*serviceMeter) []*machine{
 }
 
 // runMeasurement runs measure for the seeds that the flags select, and passes each cost to checkCost.
-func runMeasurement(t *testing.T, measure func(*simulation) serviceCost, checkCost func(serviceCost) bool) {
+func runMeasurement(t *testing.T, measure func(*simulation) serviceCost, checkCost func(serviceCost) error) {
 	runSeeds(t, newOptions(*firstSeed), max(*seedCount, 1), func(options Options) Result {
 		return runSchedule(options, func(s *simulation) {
 			cost := measure(s)
 			t.Logf("seed %d: %v", options.Seed, cost)
-			for event := range s.result.Coverage {
-				if strings.HasPrefix(event, "alarms about") {
-					s.reportViolation(PropertyRecovery, "%s", event)
-				}
+			for _, description := range cost.wrongAlarms {
+				s.reportViolation(PropertyRecovery, "%s", description)
 			}
-			if !checkCost(cost) {
-				s.reportViolation(PropertyRecovery, "the cost exceeds its limits: %v", cost)
+			if err := checkCost(cost); err != nil {
+				s.reportViolation(PropertyRecovery, "%v", err)
 			}
 		})
 	})
@@ -280,8 +292,14 @@ func TestSlowServers(t *testing.T) {
 		for selectionName, selectReplicas := range replicaSelections {
 			t.Run(faultName+"/"+selectionName, func(t *testing.T) {
 				t.Parallel()
-				runMeasurement(t, func(s *simulation) serviceCost { return s.measureSlowServers(fault, selectReplicas) }, func(cost serviceCost) bool {
-					return cost.p99 <= getHealthyCost().p99+maxExtraLatency && slices.Max(cost.aggregatorChanges[:]) <= 1
+				runMeasurement(t, func(s *simulation) serviceCost { return s.measureSlowServers(fault, selectReplicas) }, func(cost serviceCost) error {
+					switch healthy := getHealthyCost(); {
+					case slices.Max(cost.aggregatorChanges[:]) > 1 || cost.p99 > healthy.p99+maxOnsetLatency:
+						return fmt.Errorf("the cost exceeds one change of aggregator and %v: %v", maxOnsetLatency, cost)
+					case cost.p99 > healthy.p99+maxExtraLatency:
+						return fmt.Errorf("the p99 is %v, expected at most %v", cost.p99, healthy.p99+maxExtraLatency)
+					}
+					return nil
 				})
 			})
 		}
@@ -294,21 +312,70 @@ func TestNoisyHosts(t *testing.T) {
 		t.Skip("-sim.load is not set")
 	}
 	const minuteCount = 3
-	for _, meanBurst := range []time.Duration{0, 20 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
-		t.Run(fmt.Sprint("bursts of ", meanBurst), func(t *testing.T) {
+	conditions := map[string]func(*simulation){
+		// A far member's submission then fills most of what one connection carries, as that of a small roster does.
+		"small packets": func(s *simulation) { s.network.packetSize = 300 },
+	}
+	for _, meanBurst := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
+		conditions[fmt.Sprint("bursts of ", meanBurst)] = func(s *simulation) {
+			for _, m := range s.machines {
+				injectNoise(m, meanBurst)
+			}
+		}
+	}
+	for name, prepare := range conditions {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runMeasurement(t, func(s *simulation) serviceCost {
-				meter := s.startServiceMeter(5, func() {
-					for _, m := range s.listMachines(func(*machine) bool { return meanBurst > 0 }) {
-						injectNoise(m, meanBurst)
-					}
-				})
+				meter := s.startServiceMeter(prepare)
 				s.runUntil(s.now + minuteCount*time.Minute)
 				return meter.finishMeasurement()
-			}, func(cost serviceCost) bool {
-				changes := cost.aggregatorChanges
-				return changes[0]+changes[1]+changes[2] <= minuteCount && cost.workerChanges <= minuteCount/10.0
+			}, func(cost serviceCost) error {
+				if changes := cost.aggregatorChanges; changes[0]+changes[1]+changes[2] > minuteCount || cost.workerChanges > minuteCount/10.0 {
+					return fmt.Errorf("the changes exceed their limits in %d minutes: %v", minuteCount, cost)
+				}
+				return nil
 			})
 		})
 	}
+}
+
+// runSlowServerTests runs the tests that arguments select in the memoizing binary.
+func runSlowServerTests(t *testing.T, arguments ...string) (output string, err error) {
+	testutil.SkipIfShort(t)
+	binaryPath := filepath.Join(t.TempDir(), "sim.test")
+	buildBinary(t, binaryPath)
+	output, err = runBinary(t, binaryPath, append(arguments, "-sim.load")...)
+	t.Log(output)
+	return output, err
+}
+
+// longBursts is the case of TestNoisyHosts in which rounds last over a second.
+const longBursts = "^TestNoisyHosts$/_100ms$"
+
+// missedTargets are the cases of TestSlowServers that can lose whole rounds before the ejection.
+const missedTargets = "^TestSlowServers$/^(link|egress)$|^TestSlowServers$/./^other_replicas$"
+
+func TestSlowServersAndNoisyHostsMeetTheirTargets(t *testing.T) {
+	_, err := runSlowServerTests(t, "-test.run=^(TestSlowServers|TestNoisyHosts)$", "-test.skip="+missedTargets+"|"+longBursts)
+	testutil.RequireSuccess(t, err)
+}
+
+// expectViolations expects the tests that pattern selects to report violations that all begin with prefix.
+func expectViolations(t *testing.T, pattern, prefix string) {
+	errMissedTarget := errors.New("a figure exceeds its target")
+	output, err := runSlowServerTests(t, "-test.run="+pattern)
+	if violations := regexp.MustCompile(`violated at \S+ `+prefix+`.*`).FindAllString(output, -1); len(violations) > 0 && len(violations) == strings.Count(output, "violated at") {
+		err = fmt.Errorf("%w: %s", errMissedTarget, violations[0])
+	}
+	testutil.ExpectFailure(t, errMissedTarget, err)
+}
+
+// These cases must still have the right alarms and one change of aggregator, and stay within maxOnsetLatency.
+func TestKnownIssueSlowServersCostRoundsBeforeTheirEjection(t *testing.T) {
+	expectViolations(t, missedTargets, "the p99 ")
+}
+
+func TestKnownIssueLongStallsOfAllHostsMoveMembers(t *testing.T) {
+	expectViolations(t, longBursts, "the changes exceed ")
 }

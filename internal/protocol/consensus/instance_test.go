@@ -224,3 +224,19 @@ func BenchmarkHeight(b *testing.B) {
 		testutil.RequireEqual(b, "is decided", instance.TakeOutput().Decision != nil, true)
 	}
 }
+
+func TestSlowProposerIsSkippedOnlyInTheFirstRotation(t *testing.T) {
+	f := getFixture()
+	for view, isSkipped := range map[uint32]bool{0: true, uint32(len(f.replicas)): false} {
+		for _, self := range f.replicas[:2] {
+			o := f.newOptions(self, testHeight)
+			o.IsSlow = func(id ledger.ServerID) bool { return id == f.replicas[0] }
+			i := NewInstance(*o, State{}, 0)
+			i.Step(0, f.replicas[2], &Message{Height: testHeight, View: view, Timeouts: f.newState(view, nil).Timeouts})
+			i.SetCandidate(0, []byte("a"))
+			testutil.RequireEqual(t, "view", i.state.View, view)
+			testutil.RequireEqual(t, "has voted for the next view", i.view.timeouts[self] != nil, isSkipped)
+			testutil.RequireEqual(t, "has proposed", i.view.proposal != nil, !isSkipped && self == f.replicas[0])
+		}
+	}
+}
