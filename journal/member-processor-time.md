@@ -41,6 +41,24 @@ SSE and AVX instructions, and 1 KB then took 114 to 135 µs instead of 0.95, unt
 `ledger.ComputeHash` and each vector kernel now clear the upper bits, which lasts for the thread until its next preemption. No Xeon was available to confirm the gain. Turning asynchronous
 preemption off would also cure it, but a long loop could then delay a collection, and with it a send.
 
+## Result
+
+Each figure is the mean of four members over 12 s, on the busy EPYC. The first two rows alternated. Memory is the anonymous memory of both processes, and the executable's 17 MB once.
+
+| Version and load | % of a core | MB | Target |
+| --- | --- | --- | --- |
+| b02b658, 160 attempts in rounds of 1 s | 2.39, 2.35, 2.31 | 40 to 42 | |
+| Now, the same | **1.34, 1.39, 1.53** | 38 to 40 | 1.5% and 60 MB |
+| Now, 320 attempts in rounds of 555 ms | 3.2, 3.4 | 47 to 51 | 5% and 100 MB |
+| Now, 160 attempts in rounds of 278 ms | 4.9, 4.9 | 39 to 44 | The same |
+
+The last two rows are the world load's 576 attempts a second, in a build with higher limits. **The roster has 204 members,** so memory omits the configuration of 6,000 or 10,000, and time includes
+the surplus decoys. Neither AVX2 nor a Xeon was measured. While blocks were overdue on an overloaded host, continuous polling raised the second row to 1.8%.
+
+The benchmark's members gained less. With 6,000 on 32 threads with AVX2, before rounds were named and before the buffers were reused, they took 15.0, 15.7 and 16.3 cores instead of 18.7 and 19.0; a third run of b02b658 did not finish.
+The servers took 9.4 to 9.8 cores instead of 9.5 to 10.2, and the p99 was 3.4, 3.7 and 23 s instead of 22 and 39 s. That host was noisy. **The targets of 14 cores in all and 1.45 s are missed there.** No function has
+more than a tenth of a benchmark member's time. On servers, the DPF is the largest item.
+
 ## What stands in the way
 
 Arithmetic is now the smaller part. The public process wakes about 165 times a round, and a wake-up of an idle virtual processor costs 15 to 100 µs.
