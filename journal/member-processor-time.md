@@ -48,7 +48,7 @@ Each figure is the mean of four members over 12 s, on the busy EPYC. The first t
 | Version and load | % of a core | MB | Target |
 | --- | --- | --- | --- |
 | b02b658, 160 attempts in rounds of 1 s | 2.39, 2.35, 2.31 | 40 to 42 | |
-| Now, the same | **1.34, 1.39, 1.53** | 38 to 40 | 1.5% and 60 MB |
+| Now, the same | **1.34, 1.39, 1.53** | 38 to 41 | 1.5%: met in two runs of three; 60 MB |
 | Now, 320 attempts in rounds of 555 ms | 3.2, 3.4 | 47 to 51 | 5% and 100 MB |
 | Now, 160 attempts in rounds of 278 ms | 4.9, 4.9 | 39 to 44 | The same |
 
