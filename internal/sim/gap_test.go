@@ -52,11 +52,12 @@ func TestBugsInNamedRoundsAreDetected(t *testing.T) {
 		"header drops named rounds":      {PropertyAgreement, testutil.ReplaceSource("internal/protocol/admission/naming.go", "fillRounds(named, lead), 0", "0, 0")},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			binaryPath := filepath.Join(t.TempDir(), "sim.test")
 			buildBinary(t, binaryPath, append(slices.Clone(randomGapEdits), test.edit)...)
-			output, _ := runBinary(t, binaryPath, "-test.run=^TestSeeds$|InAGap$", "-test.failfast", "-sim.count=200", "-sim.until="+string(test.property))
+			output, _ := runBinary(t, binaryPath, "-test.run=InAGap$")
 			if !regexp.MustCompile(fmt.Sprintf(`property %q violated`, test.property)).MatchString(output) {
-				t.Fatalf("no seed violated the property %q:\n%s", test.property, output)
+				t.Fatalf("no scenario violated the property %q:\n%s", test.property, output)
 			}
 		})
 	}
@@ -98,13 +99,18 @@ func TestRestartedMemberWaitsForTheNamedRoundsInAGap(t *testing.T) {
 	})
 }
 
+// The properties forbid a header that names fewer rounds than the one before it.
+func TestNamedRoundsOutlastTheRequestInAGap(t *testing.T) {
+	runGapScenario(t, func(s *simulation) { s.runUntil(s.now + 2*time.Minute) })
+}
+
 func TestMemberAttemptsWhileBlocksAreLateInAGap(t *testing.T) {
 	runGapScenario(t, func(s *simulation) {
 		members, tip := s.listByRole(RoleMember), s.chain.getTip()
 		windowDuration := time.Duration(s.chain.windowEnds[tip.Height]-tip.Round) * time.Second
 		s.runUntil(s.now + 200*time.Millisecond)
 		s.delayOrdering(s.now + windowDuration)
-		for endTime := s.now + windowDuration; s.now < endTime; s.runUntil(s.now + time.Second) {
+		for endTime := s.now + windowDuration; s.now < endTime && s.result.Violation == nil; s.runUntil(s.now + time.Second) {
 			for _, m := range members {
 				m.createRequest()
 			}

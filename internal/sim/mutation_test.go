@@ -153,7 +153,7 @@ var otherMutations = []mutation{
 	)).withScenario("TestLoadScenarios/stall_moves_no_members"),
 	newMutation("worker requests no gap", PropertyRecovery, testutil.ReplaceSource(
 		"internal/protocol/admission/controller.go", "max(c.gap, gap), 0", "0*gap, 0",
-	)).withScenario("TestLoadScenarios/slow_processors_use_fewer_rounds"),
+	)).withScenario("TestServiceTargets/near_processors_at_60%"),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
 		"internal/member/public/submit.go", " && round > s.getLastRound(round)", "",
 	)),

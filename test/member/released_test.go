@@ -4,17 +4,21 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/testutil"
 )
 
+// No release can hash a header of version 3, so each of the program's proofCallCount calls for a receipt or a checkpoint fails.
+const proofCallCount = 8
+
+var proofRefusal = regexp.MustCompile(`^(GetReceipt|ProveAuthorship|GetRecordReceipts|GetCheckpoint) .*decode (receipt|checkpoint): .*(unknown field "(gap_half_rounds|named_rounds|version)"|version)`)
+
 func TestReleasedClientsStillWork(parent *testing.T) {
 	testutil.SkipIfShort(parent)
-	// The first release cannot hash a later block header, so it reads no receipt or checkpoint. No release
-	// reads the receipt of a pack of version 3.
-	for commit, readsProofs := range map[string]bool{"edd0bbd": false, "1436264": true, "359ac9d": true, "b02b658": true} {
+	for _, commit := range []string{"edd0bbd", "1436264", "359ac9d", "b02b658"} {
 		t := newMemberTest(parent, 2)
 		archive, program := filepath.Join(t.directory, "source.tar"), filepath.Join(t.directory, "program")
 		output, err := exec.CommandContext(t.ctx, "git", "-C", "../..", "archive", "--output", archive, commit).CombinedOutput()
@@ -25,12 +29,14 @@ func TestReleasedClientsStillWork(parent *testing.T) {
 		t.writeFile("main.go", testutil.ReadFile(t, "testdata/released/main.go"))
 		testutil.RunGo(t.T, "build", "-C", t.directory, "-buildvcs=false", "-o", program, ".")
 		output, err = exec.CommandContext(t.ctx, program, t.node.APIURL, t.node.APIToken, t.node.Name, cluster.GetGenesisPath()).CombinedOutput()
+		refusalCount := 0
 		for line := range strings.Lines(string(output)) {
-			isUnknownFormat := strings.Contains(line, "decode") && strings.Contains(line, "version")
-			if isRecordReceipt := strings.HasPrefix(line, "GetReceipt") && strings.Contains(line, "record has"); !isUnknownFormat || readsProofs && !isRecordReceipt {
+			if !proofRefusal.MatchString(line) {
 				t.Errorf("client of %s: %s", commit, line)
 			}
+			refusalCount++
 		}
+		testutil.RequireEqual(t.T, "refused proofs of the client of "+commit, refusalCount, proofCallCount)
 		t.requireSuccess(err)
 	}
 }

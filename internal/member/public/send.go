@@ -40,8 +40,9 @@ func (l *links) sendEarlyParts(r *roundShares, wasStalled bool) {
 	defer l.mutex.Unlock()
 	l.pool.setIncarnation(r.header.Incarnation)
 	l.reviewWorkers(wasStalled)
-	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
-		if w != nil {
+	for group, w := range l.pool.selectActiveWorkers(l.host.Now()) {
+		// Deferred shares may have left already. Only sendLateParts, which counts that, abandons an early part.
+		if w != nil && r.earlyConnections[group] == nil {
 			w.exchangeConnections()
 			r.sendEarlyPart(w.connection)
 		}
