@@ -51,7 +51,7 @@ The processors' rows have the ranges of four seeds, and the links' rows one seed
 | The same with a far third | 16.6 | 0.82 | 6.0 | **missed** |
 | Links at 30% | 46 | 0.04 | 15.8 | 0.3, 10 s: **missed** |
 
-With links at 30% and a far third, the run ends with a false `duplicate_key` alarm. The member had two connections to one worker, which is the probable cause.
+With links at 30% and a far third, the run ended with a false `duplicate_key` alarm. The cause was a member's [spare connection](worker-choice.md), and is fixed.
 Comparing the incarnations' nonces would prevent that, but would also hide a copy of a running virtual machine.
 
 **Real processes miss the targets.** `test/overload/run` confines members and servers together, which the simulator does not.
