@@ -118,7 +118,11 @@ func (c *checker) checkChain() {
 			c.MaxRoundGap = max(c.MaxRoundGap, block.Round-previous.Round)
 		}
 		c.countCase(RuleParticipants)
-		if size := c.getConfiguration(height).CountActiveMembers(); 2*block.ParticipantCount <= size || block.ParticipantCount > size {
+		if block.Table == ledger.TableAbsent.String() { // checkPadding requires that it has no entry.
+			if block.ParticipantCount != 0 || c.getConfiguration(height+1) == c.getConfiguration(height) {
+				c.reportViolation(RuleParticipants, "block %d has no table and %d participants, expected none and a change", height, block.ParticipantCount)
+			}
+		} else if size := c.getConfiguration(height).CountActiveMembers(); 2*block.ParticipantCount <= size || block.ParticipantCount > size {
 			c.reportViolation(RuleParticipants, "block %d has %d participants of %d members", height, block.ParticipantCount, size)
 		}
 		for index, entry := range block.Entries {

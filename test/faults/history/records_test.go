@@ -32,6 +32,13 @@ func (s *scenario) saveTable(state ledger.TableState, missingCount int) {
 	s.deliverBlock(s.chain.CommitBlock(block))
 }
 
+func (s *scenario) saveWithoutTable(change *ledger.Change) {
+	tip := s.chain.Tip()
+	block := ledgertest.BuildBlock(tip, tip.Round+1, nil, s.chain.SignChange(tip.Configuration, change))
+	block.Header.Table, block.Header.ParticipantCount = ledger.TableAbsent, 0
+	s.deliverBlock(s.chain.CommitBlock(block))
+}
+
 func saveShortTables(blockCount, missingCount int) func(*scenario) {
 	return func(s *scenario) {
 		for range blockCount {
@@ -101,8 +108,13 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 		expected Rule
 		mutate   func(*scenario)
 	}{
-		"collision":            {"", func(s *scenario) { s.saveTable(ledger.TableDecoded, 2) }},
-		"overflow":             {"", func(s *scenario) { s.saveTable(ledger.TableOverflowed, 32) }},
+		"collision":              {"", func(s *scenario) { s.saveTable(ledger.TableDecoded, 2) }},
+		"overflow":               {"", func(s *scenario) { s.saveTable(ledger.TableOverflowed, 32) }},
+		"change without a table": {"", func(s *scenario) { s.saveWithoutTable(&ledger.Change{Revoke: toRevoked.Recipients}) }},
+		"no change and no table": {RuleParticipants, func(s *scenario) {
+			s.saveWithoutTable(&ledger.Change{Revoke: toRevoked.Recipients})
+			s.events = s.events[:len(s.events)-1]
+		}},
 		"one missing decoy":    {RulePadding, func(s *scenario) { s.saveTable(ledger.TableDecoded, 1) }},
 		"no padding":           {RulePadding, saveShortTables(10, 30)},
 		"short table":          {RulePadding, func(s *scenario) { s.saveTable(ledger.TableShort, 6) }},
