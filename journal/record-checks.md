@@ -46,6 +46,8 @@ drained their queues. Before, a record that was saved after its recipient's clie
 | New writer | A record with a saved copy could become `failed`, which promises that it is never saved | Reading |
 | New writer | After a rotation and a lost outbox, the remaining copies of a split record had another ID than the first | 6 of 460 seeds |
 | New writer | If the last unserved recipient of a split record was revoked, a served one got the record again. That told it who the other recipient was, and reached a follower twice after a start from a checkpoint | 1 of 100 seeds |
+| Named rounds | On three starved cores, a member uploaded up to six early parts for one round, and reported none as abandoned | `traffic` in both clusters; the sizes have one decomposition |
+| The history checker | It refused a change without a table, and took a header's rate to be in force after 3 rounds. At 275 ms a header names 7, and the rate follows those | False alarms of `participants` and `overheld`. Both rules keep their margins |
 | New format | A recipient learns of the author's backlog to others from its own records' delay, and of a co-recipient from a filler after its rotation or revocation | Reading; [limits](../docs/records.md#limits) |
 
 With real processes, the port ran beside 40 entries a second, with 12 members and the table of a roster of 50. Seed 101 had 94 faults of up to 8 s, 23 declared

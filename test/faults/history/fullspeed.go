@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -10,9 +11,9 @@ import (
 )
 
 const (
-	// The admission of a block is in force after minAdmissionDelay to maxAdmissionDelay rounds.
-	minAdmissionDelay, maxAdmissionDelay = 2, 4
-	maxStride                            = 1 << ledger.MaxStrideShift
+	// The admission of a block is in force after admissionDelay rounds, or after the named ones. The bounds allow for an error of one.
+	minAdmissionDelay, admissionDelay, maxAdmissionDelay = 2, 3, 4
+	maxStride                                            = 1 << ledger.MaxStrideShift
 	// sendDelay is the number of rounds from the acknowledgment of a request, or from the
 	// block of its predecessor, after which the member must be able to send it.
 	sendDelay = 2
@@ -200,8 +201,17 @@ func (t *timeline) isSteady(index int) bool {
 // getAllowance returns the number of entries that a member could certainly add to the block
 // at height. It is 0 if no receipt or checkpoint shows the admission.
 func (c *checker) getAllowance(height uint64) int {
+	// A header changes the rate of no round that its predecessor has named.
+	isNamedBefore := func(deciding uint64) bool {
+		previous := c.headers[deciding-1]
+		return previous.Round+uint64(bits.Len32(previous.NamedRounds)) >= c.blocks[height].Round
+	}
+	extraDelay := uint64(0)
+	for isNamedBefore(height - admissionDelay - extraDelay) {
+		extraDelay++
+	}
 	allowance := ledger.MaxWriteCount
-	for delay := uint64(minAdmissionDelay); delay <= maxAdmissionDelay; delay++ {
+	for delay := minAdmissionDelay + extraDelay; delay <= maxAdmissionDelay+extraDelay; delay++ {
 		allowance = min(allowance, int(c.headers[height-delay].GetRate()/ledger.RateOne))
 	}
 	return allowance
