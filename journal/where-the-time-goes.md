@@ -94,3 +94,22 @@ Sealed records are no longer the tail. The slowest 1% of runs 1 and 3 were mostl
 
 **Wrong guess: too many threads.** With 200 to 300 threads runnable on 32 cores, `GOMAXPROCS=6` for every process looked promising. Alternating with the runs above, it gave a p99 of
 2.68 s, no end within 110 s, and 52.8 s. Collect took 397 and 468 ms, and no processor time was saved. Six threads cannot serve a process of 1,000 members in a burst.
+
+## With named rounds, on a noisy host
+
+Commit 41fdd45, for 30 s. Runs with 1,000 and with 200 members per process alternated. The first two, during which the cores waited for the host about a quarter of the time, did not end in 150 s.
+
+| Members per process | Stolen, % | Skipped rounds | p50, s | p99, s | A typical entry: until its round, the certificate, the author, ms | Collect, certify and deliver at 90%, ms | Server and member cores |
+| ---: | --- | --- | ---: | ---: | --- | --- | --- |
+| 1,000 | 9 to 16 | 17 of 38 | 6.88 | 11.5 | 6,676, 331, 222 | 80, 416, 616 | 5.7, 10.3 |
+| 1,000 | 8 to 13 | 12 of 37 | 4.52 | 7.87 | 3,350, 1,016, 315 | 255, 641, 977 | 7.4, 13.7 |
+| 200 | 11 to 17 | 13 of 34 | 3.80 | 6.82 | 3,045, 528, 274 | 230, 586, 998 | 6.5, 12.7 |
+| 200 | 16 to 24 | 19 of 39 | 5.87 | 9.74 | 5,177, 598, 218 | 102, 548, 814 | 5.9, 12.4 |
+
+None of the four had a void round or left an entry queued, although they had less processor time than the runs that collapsed. The size of a process makes no visible difference.
+
+## What stands in the way
+
+- **The wait under a gap.** With every second round used, an entry should wait 1 s for its round. It waits 3 to 7 s, and needs one attempt. The members hold it back; we have not traced which rule does.
+- **Processor time.** A used round still costs about 30 core-seconds on AVX2, a third of them in the servers. The run queue is the usual reason for which the last participant is last.
+- The figures above come from one machine. The tables work on separate machines and behind the emulated links, but were not run there at full size.
