@@ -30,6 +30,7 @@ The changes of one row were measured together.
 
 - Early parts that stayed with their first round lost rounds that a header named later. A member now keeps the shares of such a round.
 - A worker kept a round open while it received anything at all. With a stale count of expected members, the ledger halted for 14 s.
+- Deferred shares sent their early parts again if the worker had changed. The fault harness found those uncounted bytes.
 - The old congestion signal raised the gap after every partition.
 - Rounds at distance 2 counted as evidence that a gap of 1.5 suffices.
 - Stepping down from a high gap was too slow. The controller now returns to every round when tables and votes are as fast as before the overload.
@@ -52,7 +53,7 @@ The processors' rows have the ranges of four seeds, and the links' rows one seed
 | Links at 30% | 46 | 0.04 | 15.8 | 0.3, 10 s: **missed** |
 
 With links at 30% and a far third, the run ended with a false `duplicate_key` alarm. The cause was a member's [spare connection](worker-choice.md), and is fixed.
-Comparing the incarnations' nonces would prevent that, but would also hide a copy of a running virtual machine.
+Comparing the incarnations' nonces would also have prevented it, but would hide a copy of a running virtual machine.
 
 **Real processes miss the targets.** `test/overload/run` confines members and servers together, which the simulator does not.
 These are single runs with 2,500 members and 40 entries a second for 55 s, on 16 threads of an AMD EPYC.
@@ -63,8 +64,11 @@ These are single runs with 2,500 members and 40 entries a second for 55 s, on 16
 | 60% | 11.9 | 35 | 9.9 | 1 | 4,539 |
 | 30% | 23.3 | 61 | 22.2 | 17 | 7,026 |
 
+These runs took 84, 97 and 133 s in all. With release b02b658, the runs at 85% and 60% had not ended after 150 s, so it has no p99.
+
 ## What remains
 
+- A header's rate waits for its predecessor's named rounds. With rounds under 667 ms, it thus reacts to an overflow later than before: after 7 rounds instead of 3 at 275 ms.
 - Far members miss three or four rounds at the onset, and then wait for their attempt window.
 - With 12 members and processors at 25%, the load scenario has no block until the fault ends. The cause is not traced.
 - In traces of real processes, starved members learn the headers late, use different fallback rounds and change their workers. The changes and the

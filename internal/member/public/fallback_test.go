@@ -61,6 +61,7 @@ func TestWriterLearnsEachRoundInTime(t *testing.T) {
 	s := newFixture(t)
 	s.runRounds(10)
 	configuration, announceTimes := s.Ledger.Tip.Configuration, map[uint64]time.Time{}
+	lastUnobservedRound := s.getView().NextRound
 	for _, groupCount := range []int{0, 3, 0} {
 		s.requestFallback(groupCount)
 		s.PausedGroups = uint8(min(groupCount, 1))
@@ -71,7 +72,7 @@ func TestWriterLearnsEachRoundInTime(t *testing.T) {
 			if round := s.getView().NextRound; round != previous.NextRound {
 				announceTimes[round] = tickTime
 			}
-			if announceTime, isKnown := announceTimes[s.sender.takenRound]; isKnown && configuration.RoundStart(s.sender.takenRound).Sub(announceTime) < configuration.Parameters.RoundDuration/8 {
+			if announceTime, isKnown := announceTimes[s.sender.takenRound]; s.sender.takenRound > lastUnobservedRound && (!isKnown || configuration.RoundStart(s.sender.takenRound).Sub(announceTime) < configuration.Parameters.RoundDuration/8) {
 				t.Fatalf("round %d was announced at %v, expected an eighth of a round before its start", s.sender.takenRound, announceTime)
 			}
 		}
