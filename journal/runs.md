@@ -91,6 +91,7 @@ The unsplit figures without keys are counted from the changes of recipients, not
 | 100 small records a second for 3 s, to one recipient; p99 | 5.3, 5.8, 6.0 s | 1.59, 1.78, 1.72 s | |
 | The same, each under its own ordering key | 34.9, 36.8, 35.1 s | 1.87, 2.15, 2.16 s | no slower |
 | A list of 10,000 events to 300 shippers | not run | 299 s and 311 s; 446 s before the [new compressor](record-compression.md) | 420 s |
+| One event a second, each under its own ordering key, beside that list; p99 until delivery | not run | 2.76 s, with the list saved in 305 s; one run of 239 events, 200 members | 3 s |
 | Counting 100,000 queued records after a restart | timeout after 40 s | under 0.5 s, one run | 1 s |
 
 One ordering key for all live events beside a list was a wrong reading of the target. Such a key saves one event a round if the shippers differ, so at one event a second its queue never settles: the p99 was 11.7 s.

@@ -14,6 +14,7 @@ import (
 )
 
 func TestLossOfTheLastTransactionsIsReported(t *testing.T) {
+	t.Parallel()
 	original := memfs.New(1)
 	o := openOutbox(t, original)
 	for number := range 30 {
@@ -49,6 +50,7 @@ func TestLossOfTheLastTransactionsIsReported(t *testing.T) {
 }
 
 func TestNoDiskFailureMakesAnOutboxIncomplete(t *testing.T) {
+	t.Parallel()
 	failEveryCall(memfs.New(1), func(disk *memfs.FS) {
 		if o, err := Open(Options{FS: disk, LedgerID: testLedgerID}); err == nil {
 			_, _ = o.Append(0, newRequests(0, 1)...), o.Append(0, newRequests(1, 2)...)
@@ -59,6 +61,7 @@ func TestNoDiskFailureMakesAnOutboxIncomplete(t *testing.T) {
 }
 
 func TestCopiedOutboxIsIncompleteUntilCleared(t *testing.T) {
+	t.Parallel()
 	root := t.TempDir()
 	useOutbox := func(name string, isIncomplete bool, use func(*Outbox) error) {
 		t.Helper()
@@ -80,6 +83,7 @@ func TestCopiedOutboxIsIncompleteUntilCleared(t *testing.T) {
 }
 
 func TestTruncatedCopyIsDamaged(t *testing.T) {
+	t.Parallel()
 	disk, identity := memfs.New(1), "original"
 	options := Options{FS: disk, LedgerID: testLedgerID, ReadFileIdentity: func(string) (string, error) { return identity, nil }}
 	o := must.Get(Open(options))

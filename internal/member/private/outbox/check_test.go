@@ -10,6 +10,7 @@ import (
 )
 
 func TestCheckFindsADamagedHistory(t *testing.T) {
+	t.Parallel()
 	ledgerID := openOutbox(t, memfs.New(1)).options.LedgerID
 	for name, disk := range map[string]*memfs.FS{historyFileName: createSampleDisk(t), version1HistoryFileName: loadVersion1Disk(t)} {
 		testutil.RequireSuccess(t, CheckHistory(disk, ledgerID))
@@ -21,6 +22,7 @@ func TestCheckFindsADamagedHistory(t *testing.T) {
 }
 
 func TestUnreadableCountIsReplacedAndReported(t *testing.T) {
+	t.Parallel()
 	bad := memfs.BadRange{NameSuffix: acknowledgedFileName, End: 4096}
 	o := must.Get(Open(Options{FS: bad.Wrap(createSampleDisk(t)), LedgerID: openOutbox(t, memfs.New(1)).options.LedgerID}))
 	testutil.RequireEqual(t, "IsIncomplete", o.IsIncomplete(), true)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestCloseStoresProgressWithoutRewritingTheLog(t *testing.T) {
+	t.Parallel()
 	const requestCount = 2 * minFinishedCount
 	for _, isReopened := range []bool{false, true} {
 		disk := memfs.New(1)
@@ -36,6 +37,7 @@ func TestCloseStoresProgressWithoutRewritingTheLog(t *testing.T) {
 
 // A process cannot exit during a sync.
 func TestRewriteSyncsInBoundedSteps(t *testing.T) {
+	t.Parallel()
 	const payloadSize = 64 << 10
 	disk := memfs.New(1)
 	box, requests := openOutbox(t, disk), newRequests(0, 3*maxUnsyncedSnapshotSize/payloadSize)

@@ -48,6 +48,7 @@ func expectRecovery(t *testing.T, disk *memfs.FS, acknowledged []int) {
 }
 
 func TestPowerLossBeforeEveryCall(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		var acknowledged []int
 		disk := memfs.New(seed)
@@ -63,6 +64,7 @@ func TestPowerLossBeforeEveryCall(t *testing.T) {
 }
 
 func TestFailureOfEveryCall(t *testing.T) {
+	t.Parallel()
 	reference := memfs.New(0)
 	runWorkload(reference, new([]int))
 	for _, fault := range []memfs.Fault{memfs.FaultLost, memfs.FaultApplied, memfs.FaultWriteback, memfs.FaultNoDescriptors} {
@@ -84,6 +86,7 @@ func TestFailureOfEveryCall(t *testing.T) {
 }
 
 func TestFullDiskRefusesAndRecovers(t *testing.T) {
+	t.Parallel()
 	reference := memfs.New(1)
 	unlimited := openOutbox(t, reference)
 	appendRange(t, unlimited, 0, 2)
@@ -111,6 +114,7 @@ func TestFullDiskRefusesAndRecovers(t *testing.T) {
 }
 
 func TestFlippedBitInEveryByte(t *testing.T) {
+	t.Parallel()
 	original := createSampleDisk(t)
 	for _, name := range []string{logFileName, historyFileName} {
 		for offset := range int64(len(readFile(t, original, name))) {
@@ -122,6 +126,7 @@ func TestFlippedBitInEveryByte(t *testing.T) {
 }
 
 func TestLossOfEverySector(t *testing.T) {
+	t.Parallel()
 	const sectorSize, requestCount = 4096, 60
 	original := memfs.New(1)
 	o := openOutbox(t, original)
@@ -158,6 +163,7 @@ func newPageCrossingLog(t *testing.T) (disk *memfs.FS, requestCount int) {
 
 // Only at the start of a page does a write to the first copy need space.
 func TestFullDiskAtPageBoundary(t *testing.T) {
+	t.Parallel()
 	original, count := newPageCrossingLog(t)
 	reference := original.Clone()
 	appendRange(t, openOutbox(t, reference), count, count+2)
@@ -186,6 +192,7 @@ func expectPendingCount(t *testing.T, disk *memfs.FS, expected int) *Outbox {
 }
 
 func TestTornTailAtEveryLength(t *testing.T) {
+	t.Parallel()
 	disk := memfs.New(1)
 	appendRange(t, openOutbox(t, disk), 0, 1)
 	checkTornTails(t, disk, 1)
@@ -213,6 +220,7 @@ func checkTornTails(t *testing.T, disk *memfs.FS, count int) {
 }
 
 func TestLossOfBothCopiesIsReported(t *testing.T) {
+	t.Parallel()
 	for _, isCompacted := range []bool{false, true} {
 		disk := memfs.New(1)
 		o := openOutbox(t, disk)

@@ -65,6 +65,7 @@ func expectSample(t *testing.T, o *Outbox) {
 }
 
 func TestFormatVersion2IsUpgraded(t *testing.T) {
+	t.Parallel()
 	disk := memfs.New(1)
 	for _, name := range []string{logFileName, historyFileName} {
 		testutil.RequireSuccess(t, vfs.WriteFile(disk, name, must.Get(os.ReadFile(filepath.Join("testdata", "v2", name)))))
@@ -80,6 +81,7 @@ func TestFormatVersion2IsUpgraded(t *testing.T) {
 }
 
 func TestFormatVersion7(t *testing.T) {
+	t.Parallel()
 	disk := createSampleDisk(t)
 	o, cursor := openOutbox(t, disk), sampleCursor
 	cursor.RecoveryHeight, cursor.RunHeight = 1, 3
@@ -104,6 +106,7 @@ func TestFormatVersion7(t *testing.T) {
 }
 
 func TestFormatVersions3And4AreUpgraded(t *testing.T) {
+	t.Parallel()
 	for _, logVersion := range []string{"v3", "v4"} {
 		restored := memfs.New(1)
 		for name, version := range map[string]string{logFileName: logVersion, historyFileName: "v2"} {
@@ -119,6 +122,7 @@ func TestFormatVersions3And4AreUpgraded(t *testing.T) {
 }
 
 func TestOpenRefusesForeignOrIncompleteDirectory(t *testing.T) {
+	t.Parallel()
 	disk := createSampleDisk(t)
 	if _, err := Open(Options{FS: disk}); err == nil {
 		t.Error("Open accepts the outbox of another ledger")

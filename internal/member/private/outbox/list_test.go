@@ -51,6 +51,7 @@ func listSequences(t testing.TB, o *Outbox, f Filter, cursor uint64, isDescendin
 }
 
 func TestListAndCountEqualALinearScan(t *testing.T) {
+	t.Parallel()
 	const submissionCount, stepSize, pageLength = 4500, 100, 70
 	generator, o := rand.New(rand.NewPCG(1, 0)), openOutbox(t, memfs.New(1))
 	var all []*Request
@@ -85,6 +86,7 @@ func TestListAndCountEqualALinearScan(t *testing.T) {
 }
 
 func TestListIsCompleteDuringCompactionAndReplacement(t *testing.T) {
+	t.Parallel()
 	o := openOutbox(t, memfs.New(1))
 	appendRange(t, o, 0, 4)
 	var sequences []uint64

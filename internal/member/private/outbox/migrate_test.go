@@ -47,6 +47,7 @@ func expectMigratedSample(t *testing.T, disk *memfs.FS) {
 }
 
 func TestMigrationSurvivesEveryFault(t *testing.T) {
+	t.Parallel()
 	migrateOutbox := func(disk *memfs.FS) { _, _ = Open(Options{FS: disk, LedgerID: testLedgerID}) }
 	failEveryCall(loadVersion1Disk(t), migrateOutbox, func(disk *memfs.FS) { expectMigratedSample(t, disk) })
 
@@ -61,11 +62,13 @@ func TestMigrationSurvivesEveryFault(t *testing.T) {
 }
 
 func TestLastSequenceIncludesTheMigratedHistory(t *testing.T) {
+	t.Parallel()
 	o := must.Get(Open(Options{FS: loadVersion1Disk(t), LedgerID: testLedgerID}))
 	testutil.RequireEqual(t, "last sequence", o.GetLastSequence(), 3)
 }
 
 func TestCheckLogDoesNotMigrate(t *testing.T) {
+	t.Parallel()
 	disk := loadVersion1Disk(t)
 	before := readFile(t, disk, logFileName)
 	testutil.RequireEqual(t, "pending entries", must.Get(CheckLog(disk, testLedgerID)), 1)
@@ -77,6 +80,7 @@ func TestCheckLogDoesNotMigrate(t *testing.T) {
 // The fourth release wrote these files for member 0. Its history has a single record and a pack. Its log has a
 // record of which one entry is saved, a pack with a cancelled record, a waiting record, a public entry and two tombstones.
 func TestPacksOfTheFourthReleaseBecomeRequests(t *testing.T) {
+	t.Parallel()
 	initial := memfs.New(1)
 	for _, name := range []string{logFileName, historyFileName} {
 		testutil.RequireSuccess(t, vfs.ReplaceFile(initial, name, []byte(testutil.ReadFile(t, filepath.Join("testdata", "v4-packs", name)))))

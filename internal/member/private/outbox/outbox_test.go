@@ -80,6 +80,7 @@ func expectRequests(t *testing.T, o *Outbox, numbers ...int) {
 }
 
 func TestRefusedChangeLeavesNothing(t *testing.T) {
+	t.Parallel()
 	o := must.Get(Open(Options{FS: memfs.New(1), MaxQueuedEntries: 4}))
 	appendRange(t, o, 0, 1)
 	for name, test := range map[string]struct {
@@ -103,6 +104,7 @@ func TestRefusedChangeLeavesNothing(t *testing.T) {
 }
 
 func TestHistoryLeavesMemoryAndKeepsIdempotency(t *testing.T) {
+	t.Parallel()
 	const requestCount, stepSize = 3000, 100
 	disk := memfs.New(1)
 	o := openOutbox(t, disk)
@@ -135,6 +137,7 @@ func TestHistoryLeavesMemoryAndKeepsIdempotency(t *testing.T) {
 }
 
 func TestHistoryDropsOnlyArchivedBodies(t *testing.T) {
+	t.Parallel()
 	archived := map[ledger.Hash]bool{getEntryID(0): true}
 	o := must.Get(Open(Options{FS: memfs.New(1), IsArchived: func(id ledger.Hash) bool { return archived[id] }}))
 	appendRange(t, o, 0, 3)
@@ -149,6 +152,7 @@ func TestHistoryDropsOnlyArchivedBodies(t *testing.T) {
 }
 
 func TestConcurrentAppendsShareOneFsync(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := memfs.New(1)
 		o := openOutbox(t, disk)

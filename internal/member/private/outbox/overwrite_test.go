@@ -13,6 +13,7 @@ import (
 
 // An older copy is written over the open log, as cp does.
 func TestLogOverwrittenInPlaceAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
 	for _, keepsSize := range []bool{false, true} {
 		directoryPath := t.TempDir()
 		directory, logPath := must.Get(vfs.OpenDirectory(directoryPath)), filepath.Join(directoryPath, logFileName)

@@ -32,6 +32,7 @@ func failEveryCall(initial *memfs.FS, operate func(*memfs.FS), check func(*memfs
 }
 
 func TestCursorIsSyncedAgainAfterAFullDisk(t *testing.T) {
+	t.Parallel()
 	for _, restartsWhileFull := range []bool{false, true} {
 		disk := memfs.New(1)
 		box := openOutbox(t, disk)
@@ -54,6 +55,7 @@ func TestCursorIsSyncedAgainAfterAFullDisk(t *testing.T) {
 }
 
 func TestFailedCallOfAnIdleOutboxLosesNoRequest(t *testing.T) {
+	t.Parallel()
 	initial := memfs.New(1)
 	box := openOutbox(t, initial)
 	appendRange(t, box, 0, 1)
@@ -70,6 +72,7 @@ func TestFailedCallOfAnIdleOutboxLosesNoRequest(t *testing.T) {
 }
 
 func TestCancellationAndReplacementAreAtomicAndDurable(t *testing.T) {
+	t.Parallel()
 	initial := memfs.New(1)
 	appendRange(t, openOutbox(t, initial), 0, 2)
 	var isRequested, isReplaced bool
@@ -90,6 +93,7 @@ func TestCancellationAndReplacementAreAtomicAndDurable(t *testing.T) {
 }
 
 func TestReplacementSkipsARequestThatWasCertified(t *testing.T) {
+	t.Parallel()
 	box := openOutbox(t, memfs.New(1))
 	appendRange(t, box, 0, 1)
 	stale := must.Get(box.ReadRequest(1))
@@ -100,6 +104,7 @@ func TestReplacementSkipsARequestThatWasCertified(t *testing.T) {
 }
 
 func TestPendingEntryLogsItsCursorInBoundedSpace(t *testing.T) {
+	t.Parallel()
 	const roundCount = 50_000
 	for _, killInterval := range []uint64{5000, roundCount} {
 		disk := memfs.New(1)
@@ -123,6 +128,7 @@ func TestPendingEntryLogsItsCursorInBoundedSpace(t *testing.T) {
 }
 
 func TestFailedRewriteOfPendingEntriesIsNotRepeatedForEveryBlock(t *testing.T) {
+	t.Parallel()
 	const roundCount = 30_000
 	disk, rewriteCount := memfs.New(1), 0
 	box := openOutbox(t, disk)

@@ -34,6 +34,7 @@ func (h *harness) saveOnDiscardedBranch(submissions ...SubmissionInput) (ids []l
 }
 
 func TestOutboxLeavesADiscardedBranch(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	common, first, last := newRecord("common", "member-1"), newRecord("first", "member-1"), newRecord("last", "member-1")
 	commonID := h.submitAll(common)[0]
@@ -71,6 +72,7 @@ func TestOutboxLeavesADiscardedBranch(t *testing.T) {
 }
 
 func TestRollbackOfTheOutboxSurvivesTheFailureOfEveryCall(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	commonID := h.submitEntry("common", "")
 	h.drainQueue()
@@ -98,6 +100,7 @@ func TestRollbackOfTheOutboxSurvivesTheFailureOfEveryCall(t *testing.T) {
 }
 
 func TestOutboxStaysClosedIfTheForkPointIsPruned(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.saveOnDiscardedBranch(newPublic("discarded", ""))
 	h.replaceStore(h.chain.GetCheckpoint(h.store.Tip().Height))
@@ -105,6 +108,7 @@ func TestOutboxStaysClosedIfTheForkPointIsPruned(t *testing.T) {
 }
 
 func TestOutboxStaysClosedIfACheckpointFollowsTheResolutionOfAFork(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.saveOnDiscardedBranch(SubmissionInput{IsPublic: true, Body: []byte("no key")})[0]
 	group := h.chain.Tip.Configuration.Groups[0].Clone()
@@ -127,6 +131,7 @@ func TestOutboxStaysClosedIfACheckpointFollowsTheResolutionOfAFork(t *testing.T)
 
 // No rotation shows that a fork was resolved, so the node sees what it sees after a long downtime.
 func TestOutboxBelowACheckpointStaysClosedUntilItsBranchIsConfirmed(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.saveOnDiscardedBranch(newPublic("discarded", ""))
 	height := h.chain.Tip.Height
@@ -147,6 +152,7 @@ func (h *harness) openStoreAt(checkpoint *ledger.Checkpoint) {
 }
 
 func TestOutboxThatNeverConnectedOpensBelowACheckpoint(t *testing.T) {
+	t.Parallel()
 	for _, skipsAfterOpen := range []bool{false, true} {
 		h := newHarness(t)
 		h.disk = memfs.New(1)
@@ -178,6 +184,7 @@ func TestOutboxThatNeverConnectedOpensBelowACheckpoint(t *testing.T) {
 }
 
 func TestOutboxWithALocationNeedsItsBranchEvenBeforeItsFirstBarrier(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.disk = memfs.New(1)
 	h.requireSuccess(h.openWriter())
@@ -196,6 +203,7 @@ func TestOutboxWithALocationNeedsItsBranchEvenBeforeItsFirstBarrier(t *testing.T
 }
 
 func TestWriterIsClosedIfTheStoreSkipsItsPositionAfterOpen(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.saveOnDiscardedBranch(newPublic("discarded", ""))
 	h.openStoreAt(nil)

@@ -36,6 +36,7 @@ func (h *harness) expectNotCancellable(id ledger.Hash, text string) {
 }
 
 func TestCancelNeedsProofThatNothingIsSaved(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.submitEntry("collides", "")
 	h.expectRound("collides")
@@ -60,6 +61,7 @@ func TestCancelNeedsProofThatNothingIsSaved(t *testing.T) {
 }
 
 func TestCancellationDuringAnAttemptPreventsLaterAttempts(t *testing.T) {
+	t.Parallel()
 	for certifiedCount := range 3 {
 		for _, isRestarted := range []bool{false, true} {
 			h := newArchiveHarness(t)
@@ -98,6 +100,7 @@ func (h *harness) cancelDuringPartialAttempt() (record SubmissionInput, id ledge
 }
 
 func TestPartlySavedRecordIsCompletedDespiteAStoredCancellation(t *testing.T) {
+	t.Parallel()
 	for name, interruptMember := range map[string]func(h *harness, backup *memfs.FS){
 		"no interruption": func(*harness, *memfs.FS) {},
 		"absence":         func(h *harness, _ *memfs.FS) { h.skipRounds(8, false) },
@@ -128,6 +131,7 @@ func TestPartlySavedRecordIsCompletedDespiteAStoredCancellation(t *testing.T) {
 }
 
 func TestTombstonesWaitForTheOutcomeOfAPartialAttempt(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	_, id, entries := h.cancelDuringPartialAttempt()
 	testutil.RequireEqual(t, "entries before the block of the attempt", len(h.sendRound()), 0)
@@ -139,6 +143,7 @@ func TestTombstonesWaitForTheOutcomeOfAPartialAttempt(t *testing.T) {
 
 // Another process may have confirmed the cancellation whose tombstone is saved.
 func TestSavedTombstoneCancelsAPartlySavedRecord(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	_, id, entries := h.cancelDuringPartialAttempt()
 	h.certifyRound(append(entries, h.deriveTombstone(id))...)
@@ -148,6 +153,7 @@ func TestSavedTombstoneCancelsAPartlySavedRecord(t *testing.T) {
 }
 
 func TestBlockDuringAStatusReadConfirmsNoVoidCancellation(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.submitAll(newIncompressibleRecord(0, 10000))[0]
 	entries := h.sendRound()
@@ -168,6 +174,7 @@ func TestBlockDuringAStatusReadConfirmsNoVoidCancellation(t *testing.T) {
 }
 
 func TestTombstoneIsUnlinkableToThatOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	stored := must.Get(h.writer.outbox.FindRequest(h.submitEntry("a", "")))
 	must.Get(h.writer.Cancel(stored.ID))
@@ -179,6 +186,7 @@ func TestTombstoneIsUnlinkableToThatOfAnEarlierRelease(t *testing.T) {
 }
 
 func TestEveryFormatOfATombstoneCancelsARepetition(t *testing.T) {
+	t.Parallel()
 	for _, isTagged := range []bool{false, true} {
 		h := newEarlierReleaseHarness(t, 2)
 		stored := must.Get(h.writer.outbox.FindRequest(h.submitEntry("a", "")))
@@ -194,6 +202,7 @@ func TestEveryFormatOfATombstoneCancelsARepetition(t *testing.T) {
 }
 
 func TestTombstoneOfTheThirdReleaseIsDerived(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	item := must.Get(h.writer.outbox.FindRequest(h.submitEntry("a", "")))
 	keys, key := h.writer.coverage.keys, computeTombstoneKey(&item.Submission, false)
@@ -203,6 +212,7 @@ func TestTombstoneOfTheThirdReleaseIsDerived(t *testing.T) {
 }
 
 func TestUnconfirmedCancellationOutlastsTheBlockOfItsTombstone(t *testing.T) {
+	t.Parallel()
 	h := newPruningHarness(t)
 	id := h.submitAll(mixedBatch[2])[0]
 	h.skipRounds(1, false)
@@ -221,6 +231,7 @@ func TestUnconfirmedCancellationOutlastsTheBlockOfItsTombstone(t *testing.T) {
 }
 
 func TestCancellationSurvivesPowerLossAndARestoredBackup(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.submitAll(mixedBatch...)
 	backup := h.backUpOutbox()
@@ -242,6 +253,7 @@ func TestCancellationSurvivesPowerLossAndARestoredBackup(t *testing.T) {
 }
 
 func TestFailedCancellationNeverHidesASavedEntry(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id, disk := h.submitEntry("a", ""), h.disk.(*memfs.FS)
 	disk.SetInjector(func(call memfs.Call) memfs.Fault {
@@ -266,6 +278,7 @@ func TestFailedCancellationNeverHidesASavedEntry(t *testing.T) {
 }
 
 func TestCancelAndTakeExcludeEachOther(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.view.Admission.Allowance = 1
 	for index := range 100 {
@@ -293,6 +306,7 @@ func TestCancelAndTakeExcludeEachOther(t *testing.T) {
 // TestRandomHistoriesDeliverEachRecordOnce mixes packs, cancellations, collisions, void
 // rounds, rotations of the recipient, power losses and restored backups.
 func TestRandomHistoriesDeliverEachRecordOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range getHistoryCount() {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

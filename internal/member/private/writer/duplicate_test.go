@@ -49,6 +49,7 @@ func stateTime(submission SubmissionInput, firstSubmittedAt time.Time) Submissio
 }
 
 func TestRepetitionAfterALostDiskAndARecipientRotation(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.saveAll(mixedBatch...)
 	first, _ := h.chain.NewMember("member-1", 1)
@@ -61,6 +62,7 @@ func TestRepetitionAfterALostDiskAndARecipientRotation(t *testing.T) {
 }
 
 func TestRepetitionAfterARestoreWithShortRetention(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(newPublic("before the backup", ""))
 	backup := h.backUpOutbox()
@@ -84,6 +86,7 @@ func TestRepetitionAfterARestoreWithShortRetention(t *testing.T) {
 }
 
 func TestRepetitionBeyondTheWindow(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	firstTime := h.getTime()
 	h.saveAll(mixedBatch...)
@@ -103,6 +106,7 @@ func TestRepetitionBeyondTheWindow(t *testing.T) {
 }
 
 func TestIntactOutboxKnowsSubmissionsBeyondTheWindow(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	firstTime := h.getTime()
 	ids := h.saveAll(mixedBatch[0])
@@ -119,6 +123,7 @@ func TestIntactOutboxKnowsSubmissionsBeyondTheWindow(t *testing.T) {
 }
 
 func TestReplacedKeyFileRefusesWhatItCannotRecognize(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	knownIDs := h.saveAll(newRecord("before the backup", "member-1"))
 	backup := h.backUpOutbox()
@@ -149,6 +154,7 @@ func TestReplacedKeyFileRefusesWhatItCannotRecognize(t *testing.T) {
 }
 
 func TestRotatedEntrySecretKeepsIdempotencyAndHidesLaterEntries(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.saveAll(mixedBatch...)
 	h.sent = nil // the member is stopped during the change
@@ -173,6 +179,7 @@ func TestRotatedEntrySecretKeepsIdempotencyAndHidesLaterEntries(t *testing.T) {
 }
 
 func TestOldOutboxOnAPrunedLedgerRepeatsNoEntry(t *testing.T) {
+	t.Parallel()
 	for _, isArchiveLost := range []bool{false, true} {
 		h := newArchiveHarness(t)
 		ids := h.submitAll(mixedBatch...)
@@ -201,6 +208,7 @@ func TestOldOutboxOnAPrunedLedgerRepeatsNoEntry(t *testing.T) {
 }
 
 func TestOnlyNewSubmissionsAreSentBeforeTheGapIsScanned(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	restoredID := h.submitEntry("restored", "1")
 	backup := h.backUpOutbox()
@@ -225,6 +233,7 @@ func TestOnlyNewSubmissionsAreSentBeforeTheGapIsScanned(t *testing.T) {
 }
 
 func TestAttemptInAGapWaitsForTheScan(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.submitAll(newPublic("a", "a"), newPublic("b", "b"))
 	sent := h.sendRound()
@@ -237,6 +246,7 @@ func TestAttemptInAGapWaitsForTheScan(t *testing.T) {
 }
 
 func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*harness) (repair func()){
 		"unopened": func(h *harness) func() {
 			getArchive := h.writer.coverage.sent.getOpened
@@ -288,6 +298,7 @@ func TestRepetitionWaitsForAnUnavailableArchive(t *testing.T) {
 }
 
 func TestSubmissionBeforeTheFirstViewSurvivesARestartAtACheckpoint(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.replaceStore(h.chain.GetCheckpoint(1))
 	h.requireSuccess(h.openWriter())

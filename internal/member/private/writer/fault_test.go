@@ -17,6 +17,7 @@ import (
 // TestRandomFaultsKeepOrderAndUniqueness certifies rounds late, voids them, drops
 // entries and restarts the member. The fake servers do not remove duplicates.
 func TestRandomFaultsKeepOrderAndUniqueness(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		generator, disk := rand.New(rand.NewPCG(seed, 0)), memfs.New(seed)
 		h := newHarnessOn(t, disk, nil)
@@ -59,6 +60,7 @@ func TestRandomFaultsKeepOrderAndUniqueness(t *testing.T) {
 }
 
 func TestDamagedBlockSuspendsAttemptsUntilRepair(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.submitEntry("first payload", "a")
 	h.submitEntry("second payload", "b")
@@ -78,6 +80,7 @@ func TestDamagedBlockSuspendsAttemptsUntilRepair(t *testing.T) {
 }
 
 func TestConcurrentTakeSendsEachEntryOnce(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	const submitterCount, entryCount = 4, 200
 	var submitters sync.WaitGroup
@@ -104,6 +107,7 @@ func TestConcurrentTakeSendsEachEntryOnce(t *testing.T) {
 }
 
 func TestBlockedFsyncDoesNotBlockRounds(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.submitEntry("a", "")
 	isBlocked, release := make(chan struct{}), make(chan struct{})
@@ -128,6 +132,7 @@ func TestBlockedFsyncDoesNotBlockRounds(t *testing.T) {
 }
 
 func TestTakeYieldsZerosUnlessOfferMatches(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.submitEntry("a", "a")
 	id := h.submitEntry("b", "b")
@@ -163,6 +168,7 @@ func TestTakeYieldsZerosUnlessOfferMatches(t *testing.T) {
 }
 
 func TestSavedIsNotRetractedBeforeFirstAdvance(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.submitEntry("a", "")
 	diskWithoutProgress := h.disk.(*memfs.FS).Clone()

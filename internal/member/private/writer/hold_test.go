@@ -50,6 +50,7 @@ func (h *harness) runOutage(count int, cause string) {
 }
 
 func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
+	t.Parallel()
 	for _, cause := range outageCauses {
 		h := newHarness(t)
 		h.submitUnorderedEntries("backlog", 400)
@@ -69,6 +70,7 @@ func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
 }
 
 func TestCancelledEntryPassesOnNoDebt(t *testing.T) {
+	t.Parallel()
 	for _, cause := range outageCauses {
 		h := newHarness(t)
 		h.submitUnorderedEntries("backlog", 40) // The extra release of a small roster goes to these.
@@ -85,6 +87,7 @@ func TestCancelledEntryPassesOnNoDebt(t *testing.T) {
 }
 
 func TestSubmissionWhileDisconnectedIsDatedByTheClock(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []string{"exclusion", "absence"} {
 		h := newHarness(t)
 		h.view.NextRound += 598
@@ -101,6 +104,7 @@ func TestSubmissionWhileDisconnectedIsDatedByTheClock(t *testing.T) {
 // A member whose blocks are withheld takes part without attempts. If the backlogs of all such
 // members were sent at once, the overflow would show whether their total exceeds a table.
 func TestBacklogOfWithheldBlocksIsHeld(t *testing.T) {
+	t.Parallel()
 	for _, blockCount := range []int{maxHeaderCount - 1, 3 * maxHeaderCount} {
 		h := newHarness(t)
 		firstRound := h.view.NextRound
@@ -122,6 +126,7 @@ func TestBacklogOfWithheldBlocksIsHeld(t *testing.T) {
 }
 
 func TestFailoverDelaysNoEntry(t *testing.T) {
+	t.Parallel()
 	for _, isVoid := range []bool{false, true} {
 		h := newHarness(t)
 		h.submitUnorderedEntries("entry", 16)
@@ -131,6 +136,7 @@ func TestFailoverDelaysNoEntry(t *testing.T) {
 }
 
 func TestIdleWriterSendsDecoysWithoutUsingTheDisk(t *testing.T) {
+	t.Parallel()
 	const roundCount = 200
 	h := newHarness(t)
 	h.writer.decoys, h.view.Admission.Allowance = hold.NewDecoySource(h.writer.generator), 1
@@ -148,6 +154,7 @@ func TestIdleWriterSendsDecoysWithoutUsingTheDisk(t *testing.T) {
 }
 
 func TestDecoysQueueDuringPauses(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.writer.decoys = hold.NewDecoySource(h.writer.generator)
 	h.skipRounds(2000, true)
@@ -161,6 +168,7 @@ func TestDecoysQueueDuringPauses(t *testing.T) {
 }
 
 func TestStatusNamesTheReasonForWaiting(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.view.Admission.Allowance = 1
 	h.advanceWriter()
@@ -184,6 +192,7 @@ func TestStatusNamesTheReasonForWaiting(t *testing.T) {
 }
 
 func TestBlocksThatTrailTheirHeadersReleaseNoBurst(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.submitUnorderedEntries("backlog", 10)
 	h.skipRounds(60, true)

@@ -22,6 +22,7 @@ func (h *harness) loseOutboxOfPublicEntry() ledger.Hash {
 }
 
 func TestRepeatedPublicEntryKeepsItsReceipt(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.loseOutboxOfPublicEntry()
 	h.expectRepetition([]ledger.Hash{id}, mixedBatch[0])
@@ -40,6 +41,7 @@ func TestRepeatedPublicEntryKeepsItsReceipt(t *testing.T) {
 }
 
 func TestKnownIssuePublicEntryThatIsRepeatedAfterPruningHasNoReceipt(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.loseOutboxOfPublicEntry()
 	h.pruneBlocks()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestEachTransientReadErrorHasItsOwnTimeout(t *testing.T) {
+	t.Parallel()
 	disk, now, isFailing := memfs.New(1), time.Unix(0, 0), false
 	testutil.RequireSuccess(t, errors.Join(vfs.WriteFile(disk, "log", []byte("log")), vfs.WriteFile(disk, "run", []byte("run"))))
 	disk.SetInjector(func(call memfs.Call) memfs.Fault {

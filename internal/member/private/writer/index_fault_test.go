@@ -13,6 +13,7 @@ import (
 )
 
 func TestTransientIndexErrorChangesNoOutcome(t *testing.T) {
+	t.Parallel()
 	for operation, fault := range map[memfs.Operation]memfs.Fault{memfs.OperationRead: memfs.FaultLost, memfs.OperationList: memfs.FaultNoDescriptors} {
 		t.Run(string(operation), func(t *testing.T) {
 			h, disk := newArchiveHarness(t), memfs.New(2)
@@ -49,6 +50,7 @@ func TestTransientIndexErrorChangesNoOutcome(t *testing.T) {
 }
 
 func TestBadSectorOfAnIndexCountsAsDamage(t *testing.T) {
+	t.Parallel()
 	for _, directoryName := range []string{prunedDirectoryName, datadir.PermanentIndexName} {
 		t.Run(directoryName, func(t *testing.T) {
 			h, disk := newArchiveHarness(t), memfs.New(2)
@@ -84,6 +86,7 @@ func TestBadSectorOfAnIndexCountsAsDamage(t *testing.T) {
 }
 
 func TestLaterBlocksDoNotHideARunThatAMergeDiscarded(t *testing.T) {
+	t.Parallel()
 	const runCount = 4
 	disk := memfs.New(1)
 	index := newPrunedIndex(disk, 0)

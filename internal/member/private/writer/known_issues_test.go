@@ -12,6 +12,7 @@ import (
 
 // A record that is queued in a pause must be cancellable. The member is killed in the pause's first round.
 func TestKnownIssueKillAtTheStartOfAPausePreventsCancellation(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(newRecord("saved", "member-1"))
 	h.restartInPause(h.disk)
@@ -20,6 +21,7 @@ func TestKnownIssueKillAtTheStartOfAPausePreventsCancellation(t *testing.T) {
 }
 
 func TestKnownIssueRepetitionBetweenPagesListsARecordTwice(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.saveAll(mixedBatch[2])[0]
 	h.restartMember(memfs.New(2))
@@ -35,6 +37,7 @@ func TestKnownIssueRepetitionBetweenPagesListsARecordTwice(t *testing.T) {
 }
 
 func TestKnownIssueSecondNodeCanHidePublicEntries(t *testing.T) {
+	t.Parallel()
 	expected := errors.New("no gap covers the public entry of the other node")
 	for _, isReported := range []bool{false, true} {
 		h, entry := newStandbyHarness(t), newOpaquePublic()
@@ -58,6 +61,7 @@ func TestKnownIssueSecondNodeCanHidePublicEntries(t *testing.T) {
 
 // No worker reports the standby, which is the writer after the pause.
 func TestKnownIssueUnreportedStandbySendsARequestCancelledInAPause(t *testing.T) {
+	t.Parallel()
 	h, record := newArchiveHarness(t), newRecord("cancelled", "member-1")
 	id := h.submitAll(record)[0]
 	standby := h.startSecondProcess(memfs.New(2))

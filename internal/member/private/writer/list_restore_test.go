@@ -54,6 +54,7 @@ func (h *harness) saveRecords(bodies ...string) (ids []ledger.Hash) {
 }
 
 func TestRecipientFilterFindsWhatRestoredOutboxHasAsQueued(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	var ids []ledger.Hash
 	for index := range 12 {
@@ -73,6 +74,7 @@ func TestRecipientFilterFindsWhatRestoredOutboxHasAsQueued(t *testing.T) {
 }
 
 func TestRecipientFilterFindsWhatOnlyTheArchiveHasScanned(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.submitAll(newRecord("a", "member-1"))
 	entries := h.sendRound()
@@ -99,6 +101,7 @@ func (h *harness) saveTwice(record SubmissionInput) (first archive.SavedRecord, 
 }
 
 func TestRecordSavedTwiceHasTheLocationOfItsFirstCopy(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	first, secondID := h.saveTwice(newRecord("event", "member-1"))
 	status := must.Get(h.writer.GetStatus(secondID))
@@ -112,6 +115,7 @@ func TestRecordSavedTwiceHasTheLocationOfItsFirstCopy(t *testing.T) {
 }
 
 func TestTimeBoundsAreExact(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.saveRecords("a", "b")
 	savedTime := must.Get(h.writer.GetStatus(ids[0])).Time
@@ -124,6 +128,7 @@ func TestTimeBoundsAreExact(t *testing.T) {
 }
 
 func TestSearchIsInSubmissionOrder(t *testing.T) {
+	t.Parallel()
 	for _, batchLength := range []int{4, 4200} { // the second exceeds maxRareRecordCount and one outbox.Span
 		h := newArchiveHarness(t)
 		batch := []SubmissionInput{newPublic("delayed event", "delayed")}
@@ -143,6 +148,7 @@ func TestSearchIsInSubmissionOrder(t *testing.T) {
 }
 
 func TestSearchWithFailingArchiveLookupsIsRightOrFails(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids, f := h.saveRecords("event 0", "event 1"), Filter{Query: "event"}
 	for firstFailure, callCount := 0, 1; firstFailure < callCount; firstFailure++ {
@@ -166,6 +172,7 @@ func TestSearchWithFailingArchiveLookupsIsRightOrFails(t *testing.T) {
 }
 
 func TestCursorOfReplacedOutboxIsRefused(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.saveRecords("early")
 	backup := h.backUpOutbox()
@@ -192,6 +199,7 @@ func (h *harness) expectAfter(cursor string, expected ...ledger.Hash) {
 }
 
 func TestDescendingListKeepsLostRecordThatIsRepeatedBetweenPages(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	backup := h.backUpOutbox()
 	ids := h.saveRecords("a", "b")
@@ -206,6 +214,7 @@ func TestDescendingListKeepsLostRecordThatIsRepeatedBetweenPages(t *testing.T) {
 }
 
 func TestFrequentTextFindsFirstCopyBeforeItsSpan(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	var batch []SubmissionInput
 	for index := range 4095 { // fills the first outbox.Span

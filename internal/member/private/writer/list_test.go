@@ -23,6 +23,7 @@ func (h *harness) listAllPages(f Filter) (items []Item) {
 }
 
 func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	var ids []ledger.Hash
 	var bodies []string
@@ -78,6 +79,7 @@ func TestFiltersSelectFromTheHistoryTheLogAndTheArchive(t *testing.T) {
 }
 
 func TestSearchListsOnceWhatIsSavedBetweenPages(t *testing.T) {
+	t.Parallel()
 	for _, isDescending := range []bool{false, true} {
 		h := newArchiveHarness(t)
 		blocked := h.submitAll(newPublic("first of its key", "slow"), newPublic("match 0", "slow"))[1]
@@ -102,6 +104,7 @@ func TestSearchListsOnceWhatIsSavedBetweenPages(t *testing.T) {
 }
 
 func TestInvalidFilterIsRefused(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	for _, f := range []Filter{{State: "lost"}, {Cursor: "x"}, {Cursor: "1.x"}, {Cursor: "-1"}} {
 		if _, err := h.writer.ListItems(t.Context(), f); !errors.Is(err, ErrInvalidRequest) {
@@ -111,6 +114,7 @@ func TestInvalidFilterIsRefused(t *testing.T) {
 }
 
 func TestSavedRecordsAreListedAfterTheLossOfTheOutbox(t *testing.T) {
+	t.Parallel()
 	for _, backupStep := range []int{0, 2} {
 		h := newArchiveHarness(t)
 		backup := h.backUpOutbox()
@@ -153,6 +157,7 @@ func FuzzParseListCursor(f *testing.F) {
 }
 
 func TestSearchListsOnceWhatOnlyTheArchiveKnowsToBeSaved(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.submitAll(newRecord("a", "member-1"))[0]
 	entries := h.sendRound()

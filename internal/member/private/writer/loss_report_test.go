@@ -31,6 +31,7 @@ func (h *harness) expectLossReport(expected bool) {
 }
 
 func TestRemovedOutboxIsReportedUntilItIsDismissed(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(mixedBatch[2])
 	h.openWithLossDetection(memfs.New(2))
@@ -44,6 +45,7 @@ func TestRemovedOutboxIsReportedUntilItIsDismissed(t *testing.T) {
 }
 
 func TestRestartBeforeTheCatchUpHidesNoLostDisk(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(mixedBatch[0])
 	h.runRounds(5)
@@ -56,6 +58,7 @@ func TestRestartBeforeTheCatchUpHidesNoLostDisk(t *testing.T) {
 }
 
 func TestSubmissionsOfAnotherNodeAreReported(t *testing.T) {
+	t.Parallel()
 	for _, isStandby := range []bool{true, false} {
 		absent := newArchiveHarness(t)
 		absent.saveAll(mixedBatch[1])

@@ -50,6 +50,7 @@ func (h *harness) expectMigratedList(ids []ledger.Hash) {
 }
 
 func TestMigratedOutboxSendsWhatWasQueued(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.upgradeMember(nil)
 	h.expectMigratedList(ids)
@@ -63,6 +64,7 @@ func TestMigratedOutboxSendsWhatWasQueued(t *testing.T) {
 }
 
 func TestMigratedRecordFollowsKeyChanges(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	member, keys := h.chain.NewMember("member-2", 1)
 	ids := h.upgradeMember(&ledger.Change{Rotate: []ledger.Member{member}, Revoke: []string{"member-3"}})
@@ -74,6 +76,7 @@ func TestMigratedRecordFollowsKeyChanges(t *testing.T) {
 }
 
 func TestCancelledMigratedRecordStaysReadable(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.upgradeMember(nil)
 	_, err := h.writer.Cancel(ids[5])
@@ -107,6 +110,7 @@ func newHarnessWithLostVersion1Outbox(t *testing.T, retainBlocks uint64) (*harne
 }
 
 func TestRecordOfVersion1IsSavedOnceAfterALostDisk(t *testing.T) {
+	t.Parallel()
 	for _, retainBlocks := range []uint64{0, 2} {
 		h, ids := newHarnessWithLostVersion1Outbox(t, retainBlocks)
 		h.expectRepetition(ids[:2], migratedSubmissions[:2]...)
@@ -116,6 +120,7 @@ func TestRecordOfVersion1IsSavedOnceAfterALostDisk(t *testing.T) {
 }
 
 func TestRecordOfVersion1IsRefusedOnceItsBlocksHaveExpired(t *testing.T) {
+	t.Parallel()
 	h, _ := newHarnessWithLostVersion1Outbox(t, 2)
 	h.skipRounds(2*24*3600, true)
 	h.pruneBlocks()
@@ -123,6 +128,7 @@ func TestRecordOfVersion1IsRefusedOnceItsBlocksHaveExpired(t *testing.T) {
 	h.expectRefusal(ErrUnverifiable, "pruned", stateTime(migratedSubmissions[1], h.chain.Genesis.Configuration.RoundStart(1)))
 }
 
+// The test is serial because it replaces canReproduceVersion1.
 func TestOtherCompressorMakesThePastOfVersion1Unknown(t *testing.T) {
 	h, _ := newHarnessWithLostVersion1Outbox(t, 0)
 	h.submitAll(mixedBatch[2])

@@ -40,6 +40,7 @@ func (h *harness) expireMissedBlocks() {
 }
 
 func TestMovedOutboxRefusesNoOrdinaryRequest(t *testing.T) {
+	t.Parallel()
 	h := newPruningHarness(t)
 	h.saveAll(newRecord("before the move", "member-1"))
 	h.pruneBlocks()
@@ -49,6 +50,7 @@ func TestMovedOutboxRefusesNoOrdinaryRequest(t *testing.T) {
 }
 
 func TestCopiedOutboxThatIsOlderThanTheArchiveSendsNoCancelledRecord(t *testing.T) {
+	t.Parallel()
 	h := newPruningHarness(t)
 	h.saveAll(mixedBatch[0])
 	backup := h.backUpOutbox()
@@ -76,10 +78,12 @@ func restoreCopiedDirectory(t *testing.T, submission SubmissionInput, voidRoundC
 }
 
 func TestCopyWithEvidenceOfALossPresumesNoAgeOfARequest(t *testing.T) {
+	t.Parallel()
 	restoreCopiedDirectory(t, mixedBatch[2], 0).expectRefusal(ErrUnverifiable, "dismiss-loss", mixedBatch[0])
 }
 
 func TestRestoredCopyOfAnyAgeSavesNoEntryTwice(t *testing.T) {
+	t.Parallel()
 	for _, voidRoundCount := range []uint64{0, 2 * roundsPerDay} {
 		restoreCopiedDirectory(t, mixedBatch[0], voidRoundCount).expectFinalRepetition(mixedBatch[0], StateSaved)
 		restoreCopiedDirectory(t, newOpaquePublic(), voidRoundCount).expectRefusal(ErrUnverifiable, "dismiss-loss", newOpaquePublic())
@@ -87,6 +91,7 @@ func TestRestoredCopyOfAnyAgeSavesNoEntryTwice(t *testing.T) {
 }
 
 func TestMoveOfOverADayRefusesNoOrdinaryRequest(t *testing.T) {
+	t.Parallel()
 	h := newPruningHarness(t)
 	h.saveAll(mixedBatch[0])
 	h.restartOnCopy(h.backUpOutbox(), 2*roundsPerDay)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestRecordsKeepTheirOneTimeKeysWithoutTheOutbox(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := slices.Concat(
 		h.submitSingly(newRecord("single", "member-1", "member-2"), newIncompressibleRecord(99, 3000), SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("without a key")}),
@@ -25,6 +26,7 @@ func TestRecordsKeepTheirOneTimeKeysWithoutTheOutbox(t *testing.T) {
 }
 
 func TestKnownIssueRecordOfAnEarlierReleaseLosesItsOneTimeKeyWithTheOutbox(t *testing.T) {
+	t.Parallel()
 	h, record, id := restoreBeforeVersion1Record(t, 0)
 	h.expectRepetition([]ledger.Hash{id}, record)
 	h.expectOneTimeKey(id) // The first release's records are found by sealing them again.

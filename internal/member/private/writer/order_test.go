@@ -34,6 +34,7 @@ func (h *harness) runLossyRound(random *rand.Rand) {
 }
 
 func TestRecordsWithoutKeyReachEachRecipientInOrder(t *testing.T) {
+	t.Parallel()
 	const recipientCount = 3
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -75,6 +76,7 @@ func TestRecordsWithoutKeyReachEachRecipientInOrder(t *testing.T) {
 }
 
 func TestDefaultOrderSendsToDifferentRecipientsInParallel(t *testing.T) {
+	t.Parallel()
 	h := newHarnessWithOrderSetting(t, nil)
 	ids := h.submitSingly(newPublic("1", ""), newRecord("2", "member-1"), newRecord("3", "member-2"), newRecord("4", "member-1", "member-2"))
 	h.expectState(ids[3], StateQueued, ReasonNextRound)
@@ -83,6 +85,7 @@ func TestDefaultOrderSendsToDifferentRecipientsInParallel(t *testing.T) {
 }
 
 func TestOnlyPublicEntriesShareTheEmptyKeyByDefault(t *testing.T) {
+	t.Parallel()
 	h := newHarnessWithOrderSetting(t, nil)
 	ids := h.submitSingly(newPublic("1", ""), newPublic("2", ""))
 	detail := h.expectState(ids[1], StateQueued, ReasonOrderingKey).Detail
@@ -94,6 +97,7 @@ func TestOnlyPublicEntriesShareTheEmptyKeyByDefault(t *testing.T) {
 }
 
 func TestOrderedStreamWithoutKeyBuildsNoBacklog(t *testing.T) {
+	t.Parallel()
 	for recipientCount, size := range map[int]int{1: 1024, 3: 600} {
 		h := newHarnessWithOrderSetting(t, nil)
 		var records []SubmissionInput
@@ -116,6 +120,7 @@ func TestOrderedStreamWithoutKeyBuildsNoBacklog(t *testing.T) {
 }
 
 func TestPackOvertakesNoRecordOfEitherRecipient(t *testing.T) {
+	t.Parallel()
 	for _, recipient := range []string{"member-1", "member-2"} {
 		h, both := newHarnessWithOrderSetting(t, nil), []string{"member-1", "member-2"}
 		records := []SubmissionInput{newRecord("0", both...), newRecord("1", both...), newRecord("2", recipient), newRecord("3", both...)}
@@ -127,6 +132,7 @@ func TestPackOvertakesNoRecordOfEitherRecipient(t *testing.T) {
 
 // Records 0, 20 and 40 compress each other. Without record 20, the others need more entries.
 func TestCancellationsKeepTheOrderOfASplitPack(t *testing.T) {
+	t.Parallel()
 	h, attachment := newArchiveHarness(t), newIncompressibleRecord(255, 6000).Body
 	var records []SubmissionInput
 	for index := range 70 {

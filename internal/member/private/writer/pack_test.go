@@ -39,6 +39,7 @@ func newHarnessWithOrderSetting(t *testing.T, orderSetting *bool) *harness {
 }
 
 func TestStreamOfSingleRecordsBuildsNoBacklog(t *testing.T) {
+	t.Parallel()
 	for name, newSubmission := range map[string]func(index int) SubmissionInput{
 		"one key": func(index int) SubmissionInput { return newStreamRecord(index, 1024, "key") },
 		"no key":  func(index int) SubmissionInput { return newStreamRecord(index, 1024, "") },
@@ -73,6 +74,7 @@ func TestStreamOfSingleRecordsBuildsNoBacklog(t *testing.T) {
 }
 
 func TestSettingLeavesOnlySingleSealedRecordsUnordered(t *testing.T) {
+	t.Parallel()
 	h := newUnorderedHarness(t)
 	h.submitSingly(newPublic("1", ""), newPublic("2", ""))
 	h.submitAll(newRecord("3", "member-1"), newRecord("4", "member-2"))
@@ -83,6 +85,7 @@ func TestSettingLeavesOnlySingleSealedRecordsUnordered(t *testing.T) {
 }
 
 func TestPackingPassesNoRecordWithOtherRecipients(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	records := []SubmissionInput{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("3", "member-1", "member-2"), newRecord("4", "member-1")}
 	h.submitSingly(records...)
@@ -92,6 +95,7 @@ func TestPackingPassesNoRecordWithOtherRecipients(t *testing.T) {
 }
 
 func TestMergedRecordsShareNoCompression(t *testing.T) {
+	t.Parallel()
 	var entryCounts []int
 	for _, seedStep := range []int{0, 1} {
 		h := newArchiveHarness(t)
@@ -107,6 +111,7 @@ func TestMergedRecordsShareNoCompression(t *testing.T) {
 }
 
 func TestMergedRecordsAreFoundAfterARestore(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	records := []SubmissionInput{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
 	ids := h.submitSingly(records...)
@@ -123,6 +128,7 @@ func TestMergedRecordsAreFoundAfterARestore(t *testing.T) {
 }
 
 func TestPackingReleasesNoHeldRecord(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	var ids []ledger.Hash
 	h.view.NextRound += 5
@@ -139,6 +145,7 @@ func TestPackingReleasesNoHeldRecord(t *testing.T) {
 }
 
 func TestMergeAndTakeExcludeEachOther(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	var records []SubmissionInput
 	for index := range 150 {
@@ -165,6 +172,7 @@ func TestMergeAndTakeExcludeEachOther(t *testing.T) {
 }
 
 func TestRotatedEntrySecretChangesOnlyLaterPackedIDs(t *testing.T) {
+	t.Parallel()
 	h, later := newArchiveHarness(t), []SubmissionInput{newRecord("d", "member-1"), newRecord("e", "member-1")}
 	queuedIDs, unrotatedIDs := h.submitAll(mixedBatch[2:]...), newArchiveHarness(t).submitAll(later...)
 	member, keys := h.chain.NewMember("member-0", 1)

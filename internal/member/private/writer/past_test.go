@@ -40,6 +40,7 @@ func newPruningHarness(t *testing.T) *harness {
 }
 
 func TestReplacedKeyFileLeavesStoredRequestsUnverifiable(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.submitAll(mixedBatch[2:4]...)
 	backup := h.backUpOutbox()
@@ -57,6 +58,7 @@ func TestReplacedKeyFileLeavesStoredRequestsUnverifiable(t *testing.T) {
 }
 
 func TestUnconfirmedCancellationSurvivesAKeyChange(t *testing.T) {
+	t.Parallel()
 	for isReplaced, expected := range map[bool]State{false: StateCancelled, true: StateUnverifiable} {
 		h := newArchiveHarness(t)
 		id := h.submitAll(mixedBatch[2])[0]
@@ -71,6 +73,7 @@ func TestUnconfirmedCancellationSurvivesAKeyChange(t *testing.T) {
 }
 
 func TestRestoredOutboxSendsNothingWhoseTombstoneMayBePruned(t *testing.T) {
+	t.Parallel()
 	for _, delayRounds := range []int{0, 2 * roundsPerDay} {
 		h := newPruningHarness(t)
 		queuedID, repeated := h.submitAll(mixedBatch[2])[0], stateTime(mixedBatch[3], h.getTime())
@@ -89,6 +92,7 @@ func TestRestoredOutboxSendsNothingWhoseTombstoneMayBePruned(t *testing.T) {
 }
 
 func TestMissingPrunedIndexMakesThePastUnknown(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	must.Get(h.writer.Cancel(h.submitAll(mixedBatch[2])[0]))
 	h.runRounds(2)
@@ -106,6 +110,7 @@ func TestMissingPrunedIndexMakesThePastUnknown(t *testing.T) {
 }
 
 func TestCancellationWithUnknownPastStopsAllAttempts(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.runRounds(2)
 	h.restartBehind(memfs.New(2))
@@ -126,6 +131,7 @@ func TestCancellationWithUnknownPastStopsAllAttempts(t *testing.T) {
 }
 
 func TestEveryCancellationGetsItsTombstone(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.maxQueuedEntries = 3
 	h.restartMember(h.disk)
@@ -148,6 +154,7 @@ func TestEveryCancellationGetsItsTombstone(t *testing.T) {
 }
 
 func TestRepetitionBeforeTheCatchUpIsFoundUnderARetiredSecret(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	entry := stateTime(mixedBatch[0], h.getTime())
 	savedID := h.saveAll(entry)[0]
@@ -168,6 +175,7 @@ func TestRepetitionBeforeTheCatchUpIsFoundUnderARetiredSecret(t *testing.T) {
 }
 
 func TestRestoredEntryIsFoundUnderALaterSecret(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.submitAll(mixedBatch[0])[0]
 	backup := h.backUpOutbox()
@@ -186,6 +194,7 @@ func TestRestoredEntryIsFoundUnderALaterSecret(t *testing.T) {
 }
 
 func TestLostOutboxPresumesNoAgeOfARequest(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	must.Get(h.writer.Cancel(h.submitAll(mixedBatch[:2]...)[1]))
 	h.runRounds(20)
@@ -208,6 +217,7 @@ func TestLostOutboxPresumesNoAgeOfARequest(t *testing.T) {
 }
 
 func TestDowntimeWithAnIntactOutboxRefusesNoOrdinaryRequest(t *testing.T) {
+	t.Parallel()
 	h := newPruningHarness(t)
 	firstTime := h.getTime()
 	for index := range 3 {
@@ -227,6 +237,7 @@ func TestDowntimeWithAnIntactOutboxRefusesNoOrdinaryRequest(t *testing.T) {
 }
 
 func TestRestartKeepsAPrunedIndexWhoseStartHasExpired(t *testing.T) {
+	t.Parallel()
 	h := newPruningHarness(t)
 	h.pruneBlocks()
 	h.requireSuccess(h.sent.Close())
@@ -252,6 +263,7 @@ func (h *harness) saveVersion2Tombstone(id ledger.Hash) {
 }
 
 func TestRecordTombstonesOfFormatVersion2Cancel(t *testing.T) {
+	t.Parallel()
 	h := newEarlierReleaseHarness(t, 3)
 	records := mixedBatch[2:4]
 	p, single := h.prepareVersion2Record(records[0])
@@ -268,6 +280,7 @@ func TestRecordTombstonesOfFormatVersion2Cancel(t *testing.T) {
 }
 
 func TestRecordKeepsItsIDThroughRotationsAndTheLossOfTheOutbox(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.submitAll(mixedBatch[2])[0]
 	for generation := range 2 {
@@ -296,6 +309,7 @@ func (h *harness) checkRepetitionIsNotSent(submission SubmissionInput) error {
 }
 
 func TestKnownIssueVersion2TombstoneOfARandomIDIsNotFound(t *testing.T) {
+	t.Parallel()
 	h := newEarlierReleaseHarness(t, 2)
 	p, draft := h.prepareVersion2Record(mixedBatch[2])
 	p.Nonce = [32]byte{1}

@@ -46,6 +46,7 @@ func (h *harness) rollBackUnnoticed(voidRoundCount uint64, change func()) {
 }
 
 func TestRepetitionOfAnyAgeIsFoundAfterAnUnnoticedRestore(t *testing.T) {
+	t.Parallel()
 	for _, voidRoundCount := range []uint64{0, 2 * roundsPerDay} {
 		h := newArchiveHarness(t)
 		saved, cancelled := []SubmissionInput{mixedBatch[0], newPublic(strings.Repeat("gate", 256), "")}, mixedBatch[1:3]
@@ -63,6 +64,7 @@ func TestRepetitionOfAnyAgeIsFoundAfterAnUnnoticedRestore(t *testing.T) {
 }
 
 func TestShortAbsenceRefusesNoOlderPublicEntry(t *testing.T) {
+	t.Parallel()
 	h := newPruningHarness(t)
 	h.runRounds(70)
 	entry := stateTime(newPublic("berth 4 is closed", ""), h.getTime().Add(-time.Second))
@@ -73,6 +75,7 @@ func TestShortAbsenceRefusesNoOlderPublicEntry(t *testing.T) {
 }
 
 func TestLaterGapsDoNotHideTheLossOfThePermanentIndex(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	entry := stateTime(mixedBatch[0], h.getTime())
 	h.rollBackUnnoticed(0, func() { h.saveAll(entry) })
@@ -86,6 +89,7 @@ func TestLaterGapsDoNotHideTheLossOfThePermanentIndex(t *testing.T) {
 }
 
 func TestOpaqueEntryIsNotSavedTwiceAfterAnUnnoticedRestore(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	firstTime := h.getTime()
 	h.rollBackUnnoticed(0, func() { h.saveAll(newOpaquePublic()) })
@@ -103,6 +107,7 @@ func TestOpaqueEntryIsNotSavedTwiceAfterAnUnnoticedRestore(t *testing.T) {
 }
 
 func TestKnownIssueEntryOfASkippedBlockIsSavedTwiceAfterADismissal(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(mixedBatch[0])
 	h.runRounds(4)

@@ -31,6 +31,7 @@ func (h *harness) takeOverFrom(other *harness) {
 }
 
 func TestStandbyTrustsNoStatedTime(t *testing.T) {
+	t.Parallel()
 	active := newArchiveHarness(t)
 	standby := active.startSecondProcess(memfs.New(2))
 	active.runRounds(3)
@@ -51,6 +52,7 @@ func TestStandbyTrustsNoStatedTime(t *testing.T) {
 }
 
 func TestResumedProcessSendsNothingThatItsReplacementCancelled(t *testing.T) {
+	t.Parallel()
 	for variant := range 4 {
 		getsHeadersFirst, isConfirmed := variant&1 != 0, variant&2 != 0
 		frozen := newArchiveHarness(t)
@@ -76,6 +78,7 @@ func TestResumedProcessSendsNothingThatItsReplacementCancelled(t *testing.T) {
 }
 
 func TestResumedProcessConfirmsNoCancellationBeforeItHasTheMissedBlocks(t *testing.T) {
+	t.Parallel()
 	for _, isBehind := range []bool{false, true} {
 		frozen := newArchiveHarness(t)
 		id := frozen.submitAll(SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("without a key")})[0]
@@ -90,6 +93,7 @@ func TestResumedProcessConfirmsNoCancellationBeforeItHasTheMissedBlocks(t *testi
 }
 
 func TestOnlyAnAbsenceEndsTheTerm(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	for index, disturb := range []func(){
 		func() { h.skipRounds(2, false) },
@@ -110,6 +114,7 @@ func TestOnlyAnAbsenceEndsTheTerm(t *testing.T) {
 }
 
 func TestClientClockThatIsAheadSparesNoLookup(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	statedTime := h.getTime().Add(40 * time.Second)
 	records := []SubmissionInput{stateTime(newRecord("saved", "member-1"), statedTime), stateTime(newRecord("cancelled", "member-1"), statedTime)}
@@ -138,6 +143,7 @@ func alternateProcesses(t *testing.T) (first, second *harness) {
 }
 
 func TestCancellationFindsWhatWasSavedInAShortAbsence(t *testing.T) {
+	t.Parallel()
 	first, second := alternateProcesses(t)
 	id := second.submitAll(mixedBatch[3])[0]
 	first.submitAll(mixedBatch[3:]...) // in other entries
@@ -147,6 +153,7 @@ func TestCancellationFindsWhatWasSavedInAShortAbsence(t *testing.T) {
 }
 
 func TestCancellationWaitsForTheAttemptsOfAnOverlappingTerm(t *testing.T) {
+	t.Parallel()
 	for isCertified, expected := range map[bool]State{true: StateSaved, false: StateCancelled} {
 		first, second := alternateProcesses(t)
 		first.submitAll(mixedBatch[2])

@@ -43,6 +43,7 @@ type eventSequence struct {
 // TestRandomEventsKeepEveryAnswerTrue checks that no request is saved twice, that "cancelled" and
 // "saved" are true, and that the order holds, whichever events coincide.
 func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
+	t.Parallel()
 	for seed := range getHistoryCount() * 3 / 2 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,7 @@ func (h *harness) expectListed(f Filter, expected ...ledger.Hash) {
 }
 
 func TestRecipientsOfMigratedRecordsAreFound(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.upgradeMember(nil)
 	expected := map[string][]ledger.Hash{"member-0": nil, "member-1": {ids[1], ids[2], ids[4]}, "member-2": {ids[4]}}
@@ -39,6 +40,7 @@ func TestRecipientsOfMigratedRecordsAreFound(t *testing.T) {
 }
 
 func TestOutboxAndArchiveEachLackRecordsOfTheOther(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.submitAll(newRecord("body only in the lost archive", "member-1"))
 	h.drainQueue()

@@ -31,6 +31,7 @@ func (h *harness) checkFullSpeed(entryCount int) error {
 }
 
 func TestKnownIssueBarrierDelaysEntriesWithoutDebt(t *testing.T) {
+	t.Parallel()
 	checkDelay := func(runOutage func(*harness)) error {
 		h := newHarness(t)
 		h.sendRound()
@@ -45,6 +46,7 @@ func TestKnownIssueBarrierDelaysEntriesWithoutDebt(t *testing.T) {
 
 // The age of a backup that is restored in a pause counts as one of the three outages that begin FIFO order.
 func TestKnownIssueRestoreDelaysEntriesWithoutDebt(t *testing.T) {
+	t.Parallel()
 	checkDelay := func(isRestored bool) error {
 		h := newHarness(t)
 		h.submitEntry("old", "")
@@ -68,6 +70,7 @@ func TestKnownIssueRestoreDelaysEntriesWithoutDebt(t *testing.T) {
 
 // The block that makes three missed rounds an absence arrives only after the next round is sent.
 func TestNoAttemptFollowsTheEndOfTheLease(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.runRounds(3)
 	h.skipRounds(2, false)

@@ -43,6 +43,7 @@ func (h *harness) expectUnconfirmedCancellation(id ledger.Hash) {
 }
 
 func TestWrongStatedTimeRepeatsNoEntry(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(mixedBatch...)
 	h.restartBehind(memfs.New(2))
@@ -60,6 +61,7 @@ func TestWrongStatedTimeRepeatsNoEntry(t *testing.T) {
 }
 
 func TestRepetitionOfACancelledRequestIsCancelled(t *testing.T) {
+	t.Parallel()
 	for _, isBehind := range []bool{false, true} {
 		h := newArchiveHarness(t)
 		cancelledIndexes, ids := []int{0, 1, 3}, h.submitAll(mixedBatch...)
@@ -84,6 +86,7 @@ func TestRepetitionOfACancelledRequestIsCancelled(t *testing.T) {
 }
 
 func TestTombstoneOfFormatVersion2Cancels(t *testing.T) {
+	t.Parallel()
 	h := newEarlierReleaseHarness(t, 2)
 	h.saveVersion2Tombstone(h.writer.ComputePublicID([]byte("a"), "a"))
 	h.restartMember(memfs.New(2))
@@ -92,6 +95,7 @@ func TestTombstoneOfFormatVersion2Cancels(t *testing.T) {
 }
 
 func TestAnswersBetweenTheArchiveScanAndTheVerification(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.saveAll(mixedBatch...)
 	h.certifyChange(&ledger.Change{Revoke: []string{"member-2"}}, h.sendRound()...)
@@ -109,6 +113,7 @@ func TestAnswersBetweenTheArchiveScanAndTheVerification(t *testing.T) {
 }
 
 func TestCancellationInAPauseAfterARestart(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(newRecord("saved", "member-1"))
 	for range 5 {
@@ -130,6 +135,7 @@ func TestCancellationInAPauseAfterARestart(t *testing.T) {
 }
 
 func TestCancellationInAPauseAfterARestartExcludesAStandby(t *testing.T) {
+	t.Parallel()
 	for _, hasStandby := range []bool{false, true} {
 		h := newArchiveHarness(t)
 		h.requireSuccess(h.writer.Close())
@@ -149,6 +155,7 @@ func TestCancellationInAPauseAfterARestartExcludesAStandby(t *testing.T) {
 }
 
 func TestCancellationInAPauseAfterACleanStopWithAnUnusedOutbox(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.requireSuccess(h.writer.Close())
 	h.restartInPause(h.disk)
@@ -157,6 +164,7 @@ func TestCancellationInAPauseAfterACleanStopWithAnUnusedOutbox(t *testing.T) {
 
 // The backup precedes an attempt whose round is certified only after the pause.
 func TestUnconfirmedCancellationStopsAttemptsAndHidesNoSavedRecord(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	sentID, unsentID := h.submitAll(mixedBatch[1])[0], h.submitAll(mixedBatch[2])[0]
 	backup := h.backUpOutbox()
@@ -175,6 +183,7 @@ func TestUnconfirmedCancellationStopsAttemptsAndHidesNoSavedRecord(t *testing.T)
 }
 
 func TestRecordIsAcceptedInAPauseWithAnUnconfirmedRoster(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.expectRound()
 	rotated, keys := h.chain.NewMember("member-1", 1)
@@ -190,6 +199,7 @@ func TestRecordIsAcceptedInAPauseWithAnUnconfirmedRoster(t *testing.T) {
 }
 
 func TestTombstoneIsNotDelayedByABatch(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.submitAll(newIncompressibleRecord(1, 30000), newIncompressibleRecord(2, 10000))
 	must.Get(h.writer.Cancel(h.submitAll(mixedBatch[1])[0]))
@@ -199,6 +209,7 @@ func TestTombstoneIsNotDelayedByABatch(t *testing.T) {
 }
 
 func TestKeyedRecordsWaitForAnUnopenableArchiveOnlyIfTheOutboxLacksARecord(t *testing.T) {
+	t.Parallel()
 	h, saved := newArchiveHarness(t), []SubmissionInput{newRecord("a", "member-1"), newRecord("b", "member-1")}
 	h.restartMember(h.disk)
 	h.submitAll(saved...)
@@ -219,6 +230,7 @@ func TestKeyedRecordsWaitForAnUnopenableArchiveOnlyIfTheOutboxLacksARecord(t *te
 }
 
 func TestCopyThatTakesOverSendsNothingThatTheFirstNodeCancelledOrPacked(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	records := []SubmissionInput{newRecord("0", "member-1"), newRecord("1", "member-1"), newRecord("2", "member-1"), newRecord("cancelled", "member-1")}
 	ids := h.submitSingly(records...)

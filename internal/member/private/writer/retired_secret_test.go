@@ -15,6 +15,7 @@ import (
 
 // The attacker has the author's key file from before a rotation, and guesses the whole request.
 func TestDisclosureAndRetiredKeyConfirmNoRecipient(t *testing.T) {
+	t.Parallel()
 	for name, submissions := range map[string][]SubmissionInput{
 		"single record":                    {newRecord("gate in", "member-2")},
 		"largest record":                   {newIncompressibleRecord(1, seal.MaxRecordSize)},

@@ -8,6 +8,7 @@ import (
 )
 
 func TestRestartBeforeTheDuplicateReportHidesNoPublicEntry(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		h, height := returnAfterFailover(t, isRestarted)
 		h.openWithLossDetection(h.disk)
@@ -27,6 +28,7 @@ func TestRestartBeforeTheDuplicateReportHidesNoPublicEntry(t *testing.T) {
 }
 
 func TestDuplicateReportAfterTheBarrierCoversTheAbsence(t *testing.T) {
+	t.Parallel()
 	for roundCount, isReported := range map[int]bool{5: true, 20: true, 2 * maxReportDelayBlocks: false} {
 		h, height := returnAfterFailover(t, false)
 		h.runRounds(roundCount)

@@ -42,6 +42,7 @@ func (h *harness) restartWithLossDetection(disk vfs.FS) {
 }
 
 func TestRestoredKeyFileNoticesAPendingRotation(t *testing.T) {
+	t.Parallel()
 	for variant := range 8 {
 		isBackupLater, isRotatedAgain, retainBlocks := variant&1 != 0, variant&2 != 0, uint64(variant&4)
 		t.Run(fmt.Sprint("isBackupLater=", isBackupLater, ",isRotatedAgain=", isRotatedAgain, ",retainBlocks=", retainBlocks), func(t *testing.T) {
@@ -82,6 +83,7 @@ func TestRestoredKeyFileNoticesAPendingRotation(t *testing.T) {
 }
 
 func TestRotationMarkersPrecedeAllEntriesAndAreSavedOnce(t *testing.T) {
+	t.Parallel()
 	h := newPruningHarness(t)
 	ids := h.submitSingly(mixedBatch[0], mixedBatch[2], mixedBatch[3])
 	must.Get(h.writer.Cancel(ids[2]))
@@ -105,6 +107,7 @@ func TestRotationMarkersPrecedeAllEntriesAndAreSavedOnce(t *testing.T) {
 }
 
 func TestMarkerFromARetiredKeyFileIsIgnored(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	forged := h.writer.coverage.keys.deriveRetirement(rotationMarker{})
 	h.changeOwnKey(false)
@@ -132,6 +135,7 @@ func (h *harness) loseDiskDuringRotation() (saved SubmissionInput, newest *confi
 }
 
 func TestCheckpointHidesNoPendingRotationWhileTheLossIsReported(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	saved, _ := h.loseDiskDuringRotation()
 	for range 2 {
@@ -145,6 +149,7 @@ func TestCheckpointHidesNoPendingRotationWhileTheLossIsReported(t *testing.T) {
 }
 
 func TestRequestsBeforeTheLossReportWaitForItsDismissal(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	saved, newest := h.loseDiskDuringRotation()
 	record := stateTime(mixedBatch[2], h.getTime())
@@ -168,6 +173,7 @@ func TestRequestsBeforeTheLossReportWaitForItsDismissal(t *testing.T) {
 }
 
 func TestKnownIssueCheckpointHidesAPendingRotation(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	saved, _ := h.loseDiskDuringRotation()
 	h.runRounds(5)
@@ -196,6 +202,7 @@ func (h *harness) startStandbyFromCheckpoint(keyring *config.Keyring) (active *h
 }
 
 func TestKnownIssueStandbyFromACheckpointHoldsLaterRequests(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	active := h.startStandbyFromCheckpoint(h.keyring)
 	id := h.submitAll(stateTime(newRecord("before the takeover", "member-1"), h.getTime()))[0]
@@ -231,14 +238,17 @@ func repeatAfterHiddenRotation(t *testing.T, submissions ...SubmissionInput) err
 }
 
 func TestStandbyWithAHiddenRotationSendsNoRepetitionBeforeAPublicEntry(t *testing.T) {
+	t.Parallel()
 	testutil.RequireSuccess(t, repeatAfterHiddenRotation(t, mixedBatch[1], mixedBatch[0]))
 }
 
 func TestKnownIssueCheckpointHidesARotationFromAStandby(t *testing.T) {
+	t.Parallel()
 	testutil.ExpectFailure(t, errRepetitionSent, repeatAfterHiddenRotation(t, mixedBatch[1]))
 }
 
 func TestFirstStartFromACheckpointAcceptsANewRequest(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.runRounds(4)
 	checkpoint := h.chain.GetCheckpoint(h.chain.Tip.Height)
@@ -249,6 +259,7 @@ func TestFirstStartFromACheckpointAcceptsANewRequest(t *testing.T) {
 }
 
 func TestMarkerFromBeforeALongStopDelaysNoSubmission(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.chain = ledgertest.New(ledgertest.Options{MemberCount: 200}).NewChain() // A small roster holds no short queue.
 	h.chain.AppendBlock()
@@ -265,6 +276,7 @@ func TestMarkerFromBeforeALongStopDelaysNoSubmission(t *testing.T) {
 }
 
 func TestRetirementEntryWaitsForTheSuccessionEntry(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.rotateKeyFile()
 	h.restartMember(h.disk)
@@ -291,6 +303,7 @@ func (h *harness) checkSecondRotationHidesNoLoss(previous *config.Keyring, saved
 }
 
 func TestMarkerAfterACheckpointHidesNoLostSecret(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	previous, _ := h.rotateKeyFile()
 	h.restartMember(h.disk)
@@ -299,6 +312,7 @@ func TestMarkerAfterACheckpointHidesNoLostSecret(t *testing.T) {
 }
 
 func TestMarkerAfterACheckpointRepeatsNoEntry(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.rotateKeyFile()
 	h.restartMember(h.disk)
@@ -310,6 +324,7 @@ func TestMarkerAfterACheckpointRepeatsNoEntry(t *testing.T) {
 }
 
 func TestEachSuccessorOfASecretHasAMarker(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	previous, _ := h.rotateKeyFile()
 	firstSuccessor := h.keyring
@@ -328,6 +343,7 @@ func TestEachSuccessorOfASecretHasAMarker(t *testing.T) {
 }
 
 func TestKnownIssueMarkersAfterTwoCheckpointsCanCollide(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	previous, _ := h.rotateKeyFile()
 	h.runRounds(10)
@@ -343,6 +359,7 @@ func TestKnownIssueMarkersAfterTwoCheckpointsCanCollide(t *testing.T) {
 }
 
 func TestStandbyWithThePreviousKeyFileReportsItsAbsences(t *testing.T) {
+	t.Parallel()
 	standby := newArchiveHarness(t)
 	standby.saveAll(mixedBatch[1])
 	standby.openWithLossDetection(standby.disk)

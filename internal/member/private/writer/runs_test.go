@@ -44,6 +44,7 @@ func newPortList(count, shipperCount int) (events []SubmissionInput) {
 }
 
 func TestPortUsesItsAllowanceWhileBlocksLag(t *testing.T) {
+	t.Parallel()
 	const shipperCount = 5
 	h := newPortHarness(t, shipperCount)
 	var events []SubmissionInput
@@ -69,6 +70,7 @@ func TestPortUsesItsAllowanceWhileBlocksLag(t *testing.T) {
 }
 
 func TestListIsSplitIntoOneStreamForEachShipper(t *testing.T) {
+	t.Parallel()
 	const eventCount, shipperCount = 400, 40
 	h, events := newPortHarness(t, shipperCount), newPortList(eventCount, shipperCount)
 	var ids []ledger.Hash
@@ -95,6 +97,7 @@ func TestListIsSplitIntoOneStreamForEachShipper(t *testing.T) {
 }
 
 func TestRecordWithItsOwnKeyPassesAList(t *testing.T) {
+	t.Parallel()
 	h := newPortHarness(t, 20)
 	h.submitAll(newPortList(1000, 20)...)
 	for index := range 5 {
@@ -107,6 +110,7 @@ func TestRecordWithItsOwnKeyPassesAList(t *testing.T) {
 }
 
 func TestRecordsUnderDifferentKeysSharePacks(t *testing.T) {
+	t.Parallel()
 	var roundCounts []int
 	for _, hasKeys := range []bool{false, true} {
 		h := newPortHarness(t, 0)
@@ -138,6 +142,7 @@ func (h *harness) leaveHole() (records []SubmissionInput, ids []ledger.Hash, bac
 }
 
 func TestHoleIsFilledInOrder(t *testing.T) {
+	t.Parallel()
 	for name, interruptMember := range map[string]func(h *harness, backup *memfs.FS){
 		"collision": func(*harness, *memfs.FS) {},
 		"absence":   func(h *harness, _ *memfs.FS) { h.skipRounds(8, false) },
@@ -171,6 +176,7 @@ func TestHoleIsFilledInOrder(t *testing.T) {
 }
 
 func TestHoleOfALostRecordIsReportedAsAGap(t *testing.T) {
+	t.Parallel()
 	h := newPortHarness(t, 0)
 	records, _, _ := h.leaveHole()
 	h.restartMember(memfs.New(2))
@@ -179,6 +185,7 @@ func TestHoleOfALostRecordIsReportedAsAGap(t *testing.T) {
 }
 
 func TestRestoredRecordPrecedesALaterOneThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
 	h, records := newPortHarness(t, 0), []SubmissionInput{newRecord("first", "member-1"), newRecord("second", "member-1"), newRecord("third", "member-1")}
 	h.submitAll(records[0])
 	backup := h.backUpOutbox()
@@ -205,6 +212,7 @@ func (h *harness) saveSharedStream() (events []SubmissionInput, ids []ledger.Has
 }
 
 func TestSplitRecordIsNotSavedBeforeItsLastCopy(t *testing.T) {
+	t.Parallel()
 	h := newPortHarness(t, 10)
 	events, ids := h.saveSharedStream()
 	h.changeOwnKey(false)
@@ -220,6 +228,7 @@ func TestSplitRecordIsNotSavedBeforeItsLastCopy(t *testing.T) {
 }
 
 func TestRevocationDoesNotFailARecordThatOthersHave(t *testing.T) {
+	t.Parallel()
 	h := newPortHarness(t, 10)
 	events, ids := h.saveSharedStream()
 	h.sendRound()
@@ -237,6 +246,7 @@ func TestRevocationDoesNotFailARecordThatOthersHave(t *testing.T) {
 }
 
 func TestRestartLooksUpNoCheckedRequest(t *testing.T) {
+	t.Parallel()
 	h := newPortHarness(t, 0)
 	h.view.Admission.Allowance = 0
 	for index := range 20 {
@@ -253,11 +263,14 @@ func TestRestartLooksUpNoCheckedRequest(t *testing.T) {
 	testutil.RequireEqual(t, "ready requests", h.writer.queue.stageCounts[stageReady], 40)
 }
 
+var faultHistoryDivisor uint64 = 2
+
 // TestRandomFaultsKeepEveryInboxInOrder mixes lists and single records with lagging and lost entries,
 // cancellations, absences, power losses and restored backups.
 func TestRandomFaultsKeepEveryInboxInOrder(t *testing.T) {
+	t.Parallel()
 	const shipperCount = 4
-	for seed := range getHistoryCount() / 2 {
+	for seed := range max(1, getHistoryCount()/faultHistoryDivisor) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h, random := newPortHarness(t, shipperCount), rand.New(rand.NewPCG(seed, 2))
@@ -307,6 +320,7 @@ func TestRandomFaultsKeepEveryInboxInOrder(t *testing.T) {
 }
 
 func TestIdleOutboxRecoversOnlyRecentBlocks(t *testing.T) {
+	t.Parallel()
 	h := newPortHarness(t, 0)
 	for range maxIdleRecoveryBlockCount + 100 {
 		h.appendBlock(h.view.NextRound)
@@ -320,6 +334,7 @@ func TestIdleOutboxRecoversOnlyRecentBlocks(t *testing.T) {
 }
 
 func TestIncompressibleListIsNotSplit(t *testing.T) {
+	t.Parallel()
 	h, events := newPortHarness(t, 10), newPortList(40, 10)
 	for index := range events {
 		events[index].Body = newIncompressibleRecord(byte(index), 2000).Body
@@ -330,6 +345,7 @@ func TestIncompressibleListIsNotSplit(t *testing.T) {
 }
 
 func TestRepetitionBeforeTheBarrierKeepsTheOrderOfALostOutbox(t *testing.T) {
+	t.Parallel()
 	h := newPortHarness(t, 0)
 	records, _, _ := h.leaveHole()
 	h.disk, h.view.BarrierRound = memfs.New(2), h.view.NextRound
@@ -342,6 +358,7 @@ func TestRepetitionBeforeTheBarrierKeepsTheOrderOfALostOutbox(t *testing.T) {
 
 // A saved record must reach its recipient. Its predecessor is lost with the outbox and the key file.
 func TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile(t *testing.T) {
+	t.Parallel()
 	h, errHeld := newPortHarness(t, 0), errors.New("a saved record is not in the inbox")
 	h.leaveHole()
 	h.view.Admission.Allowance = 0
@@ -368,6 +385,7 @@ func (r hookReader) Read(buffer []byte) (int, error) {
 }
 
 func TestTakeDuringARepackKeepsTheOfferedPacks(t *testing.T) {
+	t.Parallel()
 	h := newPortHarness(t, 0)
 	var records []SubmissionInput
 	for index := range 2 * ledger.MaxWriteCount {
@@ -393,6 +411,7 @@ func TestTakeDuringARepackKeepsTheOfferedPacks(t *testing.T) {
 }
 
 func TestRunWaitsAtTheRecipientsLimit(t *testing.T) {
+	t.Parallel()
 	testutil.SkipIfShort(t)
 	h := newPortHarness(t, 0)
 	records := []SubmissionInput{newRecord("always collides", "member-1")}
@@ -417,6 +436,7 @@ func TestRunWaitsAtTheRecipientsLimit(t *testing.T) {
 }
 
 func TestRepetitionMustHaveTheFieldsOfItsOriginal(t *testing.T) {
+	t.Parallel()
 	h, record := newPortHarness(t, 0), newRecord("gate in", "member-1")
 	record.Fields.Subject = "TSTU4100237"
 	id := h.saveAll(record)[0]

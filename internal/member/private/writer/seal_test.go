@@ -27,6 +27,7 @@ func (h *harness) expectRefusal(expected error, text string, submissions ...Subm
 }
 
 func TestInvalidSubmissionRefusesItsBatch(t *testing.T) {
+	t.Parallel()
 	h, valid := newHarness(t), newRecord("valid", "member-1")
 	h.sendRound()
 	h.certifyChange(&ledger.Change{Revoke: []string{"member-2"}})
@@ -44,6 +45,7 @@ func TestInvalidSubmissionRefusesItsBatch(t *testing.T) {
 }
 
 func TestRecordIsRefusedWithAStaleRoster(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.submitAll(newRecord("earlier", "member-1"))[0]
 	h.isBehind = true
@@ -53,6 +55,7 @@ func TestRecordIsRefusedWithAStaleRoster(t *testing.T) {
 }
 
 func TestQueuedRecordFollowsARotation(t *testing.T) {
+	t.Parallel()
 	large := newIncompressibleRecord(0, 15000)
 	for name, submissions := range map[string][]SubmissionInput{"record": {large}, "pack": {large, newRecord("second", "member-1")}} {
 		for _, earlierRoundCount := range []int{0, 1} {
@@ -82,6 +85,7 @@ func TestQueuedRecordFollowsARotation(t *testing.T) {
 }
 
 func TestUnrelatedChangeKeepsTheEntries(t *testing.T) {
+	t.Parallel()
 	h, record := newHarness(t), newIncompressibleRecord(0, 15000)
 	id := h.submitAll(record)[0]
 	h.certifyChange(&ledger.Change{Revoke: []string{"member-2"}}, h.sendRound()...)
@@ -90,6 +94,7 @@ func TestUnrelatedChangeKeepsTheEntries(t *testing.T) {
 }
 
 func TestRevokedRecipientIsReported(t *testing.T) {
+	t.Parallel()
 	h, record := newHarness(t), newIncompressibleRecord(0, 15000)
 	id := h.submitAll(record)[0]
 	h.submitEntry("next", "")
@@ -104,6 +109,7 @@ func TestRevokedRecipientIsReported(t *testing.T) {
 }
 
 func TestRevokedMemberIsRefused(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	savedID, queuedID := h.submitEntry("saved", ""), h.submitAll(newRecord("queued", "member-1"))[0]
 	sent := h.sendRound()
@@ -116,6 +122,7 @@ func TestRevokedMemberIsRefused(t *testing.T) {
 }
 
 func TestPackedBatchIsSavedQuicklyAndYieldsToASingleRecord(t *testing.T) {
+	t.Parallel()
 	for _, keyCount := range []int{1, 200} {
 		h := newArchiveHarness(t)
 		var events []SubmissionInput
@@ -139,6 +146,7 @@ func TestPackedBatchIsSavedQuicklyAndYieldsToASingleRecord(t *testing.T) {
 }
 
 func TestPackingKeepsTheOrderOfEachKey(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	var submissions []SubmissionInput
 	for index := range 60 {
@@ -168,6 +176,7 @@ func TestPackingKeepsTheOrderOfEachKey(t *testing.T) {
 }
 
 func TestSingleSubmissionsLeaveOneWriteToBatches(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.submitAll(newPublic("x", "x"), newPublic("y", "y"))
 	for _, payload := range strings.Split("abcdefghi", "") {
@@ -177,6 +186,7 @@ func TestSingleSubmissionsLeaveOneWriteToBatches(t *testing.T) {
 }
 
 func TestConcurrentOverlappingBatchesQueueEachRecordOnce(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	var records []SubmissionInput
 	for index := range 12 {
@@ -196,6 +206,7 @@ func TestConcurrentOverlappingBatchesQueueEachRecordOnce(t *testing.T) {
 }
 
 func TestRecordIsSealedWithAVerifiedRosterThatIsNotStoredYet(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.isStorePaused = true
 	h.certifyChange(&ledger.Change{Revoke: []string{"member-1"}}, h.sendRound()...)
@@ -203,6 +214,7 @@ func TestRecordIsSealedWithAVerifiedRosterThatIsNotStoredYet(t *testing.T) {
 }
 
 func TestRevokedMemberGetsTheAnswerOfASavedRequest(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.saveAll(mixedBatch...)
 	h.view.Membership = mailbox.MembershipRevoked

@@ -12,6 +12,7 @@ import (
 )
 
 func TestKnownIssueSearchByRecipientLooksUpEveryMatchOfItsText(t *testing.T) {
+	t.Parallel()
 	errLookups := errors.New("a count of no records looked up the submission of every record with the text")
 	h, bodies := newArchiveHarness(t), make([]string, 20)
 	for index := range bodies {

@@ -28,6 +28,7 @@ func (h *harness) saveCancelledAtStandby(submission SubmissionInput, isRotated b
 }
 
 func TestCancelledEntryThatAStandbySavedIsArchived(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.saveCancelledAtStandby(mixedBatch[0], false)
 	_, err := h.writer.coverage.sent.findRecord(id)
@@ -37,6 +38,7 @@ func TestCancelledEntryThatAStandbySavedIsArchived(t *testing.T) {
 }
 
 func TestCancelledEntryThatARotatedStandbySavedIsReportedSaved(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.saveCancelledAtStandby(mixedBatch[0], true)
 	h.expectState(id, StateSaved, "")
@@ -44,6 +46,7 @@ func TestCancelledEntryThatARotatedStandbySavedIsReportedSaved(t *testing.T) {
 }
 
 func TestCancelledEntryThatARotatedStandbySavedIsArchived(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.saveCancelledAtStandby(mixedBatch[0], true)
 	for range 2 {
@@ -59,6 +62,7 @@ func TestCancelledEntryThatARotatedStandbySavedIsArchived(t *testing.T) {
 }
 
 func TestCancelledRecordThatAStandbySavedHasItsOneTimeKey(t *testing.T) {
+	t.Parallel()
 	for _, isRotated := range []bool{false, true} {
 		h := newArchiveHarness(t)
 		h.expectOneTimeKey(h.saveCancelledAtStandby(mixedBatch[1], isRotated))

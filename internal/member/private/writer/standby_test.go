@@ -40,10 +40,12 @@ func submitAfterLateRotation(standby *harness) error {
 }
 
 func TestRotatedKeyFileEndsTheRefusalsOfAStandby(t *testing.T) {
+	t.Parallel()
 	testutil.RequireSuccess(t, submitAfterLateRotation(newArchiveHarness(t)))
 }
 
 func TestKnownIssuePrunedStandbyRefusesRequestsAfterALateRotation(t *testing.T) {
+	t.Parallel()
 	standby := newPruningHarness(t)
 	standby.runRounds(5)
 	standby.pruneBlocks()
@@ -60,6 +62,7 @@ func newStandbyHarness(t *testing.T) *harness {
 }
 
 func TestTakeoverWithThePreviousKeyFileKeepsQueuedRecords(t *testing.T) {
+	t.Parallel()
 	standby := newStandbyHarness(t)
 	id := standby.submitAll(mixedBatch[2])[0]
 	standby.restartAfterLateRotation()
@@ -69,6 +72,7 @@ func TestTakeoverWithThePreviousKeyFileKeepsQueuedRecords(t *testing.T) {
 }
 
 func TestStandbyWithThePreviousKeyFileSendsNothingThatTheActiveNodeDecided(t *testing.T) {
+	t.Parallel()
 	standby := newStandbyHarness(t)
 	records := []SubmissionInput{newRecord("saved", "member-1"), newRecord("cancelled", "member-1"), newRecord("new", "member-1"), newRecord("stopped", "member-2")}
 	ids := standby.submitSingly(records...)
@@ -97,6 +101,7 @@ func TestStandbyWithThePreviousKeyFileSendsNothingThatTheActiveNodeDecided(t *te
 }
 
 func TestCancelledRequestThatAStandbySavedIsReportedSaved(t *testing.T) {
+	t.Parallel()
 	for _, submission := range mixedBatch[:2] {
 		h := newArchiveHarness(t)
 		id := h.submitAll(submission)[0]
@@ -133,6 +138,7 @@ func returnAfterFailover(t *testing.T, isRestarted bool) (h *harness, height uin
 }
 
 func TestReturnedNodeReportsPublicEntriesOfItsStandby(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		h, height := returnAfterFailover(t, isRestarted)
 		h.expectLossReport(false)
@@ -150,6 +156,7 @@ func TestReturnedNodeReportsPublicEntriesOfItsStandby(t *testing.T) {
 }
 
 func TestOwnPublicEntryIsNotAttributedToAnotherNode(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(mixedBatch[1])
 	h.openWithLossDetection(h.disk)
@@ -161,6 +168,7 @@ func TestOwnPublicEntryIsNotAttributedToAnotherNode(t *testing.T) {
 }
 
 func TestDuplicateReportOfOneGroupSufficesForTheOmission(t *testing.T) {
+	t.Parallel()
 	h, height := returnAfterFailover(t, true)
 	h.expectLossReport(false)
 	h.view.HasDuplicateReport = true

@@ -9,6 +9,7 @@ import (
 )
 
 func TestPackedRecordKeepsItsSubmissionTime(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.submitSingly(newIncompressibleRecord(1, 20_000), newRecord("gate in", "member-1"))
 	h.runRounds(2)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRepeatedRecordsOfOnePackHaveDistinctCursors(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	records := []SubmissionInput{newRecord("first", "member-1"), newRecord("second", "member-1"), newRecord("third", "member-1")}
 	ids := h.saveAll(records...)
@@ -34,6 +35,7 @@ func TestRepeatedRecordsOfOnePackHaveDistinctCursors(t *testing.T) {
 }
 
 func TestPublicEntryWithoutABodyHasNoUnknownRecipients(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	for _, submission := range mixedBatch {
 		h.saveAll(submission)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestUnverifiableSubmissionsAreSavedOnceTheirBlocksReturn(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	ids := h.submitSingly(mixedBatch[0], mixedBatch[2], newRecord("resealed", "member-2"), newRecord("cancelled", "member-3"))
 	backup := h.backUpOutbox()

@@ -24,6 +24,7 @@ func (h *harness) queueAsEarlierRelease(submission SubmissionInput) ledger.Hash 
 }
 
 func TestQueueOfAnEarlierReleaseIsSentUnlessTheOutboxIsRestored(t *testing.T) {
+	t.Parallel()
 	for reason, submission := range map[Reason]SubmissionInput{ReasonKeyFileReplaced: mixedBatch[0], ReasonLedgerPruned: mixedBatch[2]} {
 		for _, isRestored := range []bool{false, true} {
 			h := newArchiveHarness(t)
@@ -46,6 +47,7 @@ func TestQueueOfAnEarlierReleaseIsSentUnlessTheOutboxIsRestored(t *testing.T) {
 }
 
 func TestRecordThatAnEarlierReleaseMayHaveSavedIsNeverReportedCancelled(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	id := h.queueAsEarlierRelease(mixedBatch[2])
 	h.restartMember(h.disk)
@@ -56,6 +58,7 @@ func TestRecordThatAnEarlierReleaseMayHaveSavedIsNeverReportedCancelled(t *testi
 }
 
 func TestUpgradeKeepsTheQueueOfANodeStartedFromACheckpoint(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.runRounds(2)
 	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
@@ -69,6 +72,7 @@ func TestUpgradeKeepsTheQueueOfANodeStartedFromACheckpoint(t *testing.T) {
 }
 
 func TestKnownIssueFalseLossReportOfTheThirdReleaseRemains(t *testing.T) {
+	t.Parallel()
 	h := newArchiveHarness(t)
 	h.saveAll(mixedBatch[2])
 	h.sentDisk = memfs.New(2) // The first release had no archive of sent records.

@@ -40,6 +40,7 @@ func restoreBeforeVersion1Record(t *testing.T, retainBlocks uint64) (*harness, S
 }
 
 func TestVersion1RecordInALaterBlockIsSavedOnce(t *testing.T) {
+	t.Parallel()
 	for _, retainBlocks := range []uint64{0, 2} {
 		h, record, id := restoreBeforeVersion1Record(t, retainBlocks)
 		if retainBlocks > 0 {
@@ -51,6 +52,7 @@ func TestVersion1RecordInALaterBlockIsSavedOnce(t *testing.T) {
 }
 
 func TestVersion1RecordInAnExpiredLaterBlockIsRefused(t *testing.T) {
+	t.Parallel()
 	h, record, _ := restoreBeforeVersion1Record(t, 2)
 	h.pruneBlocks()
 	h.view.NextRound += 2 * roundsPerDay
@@ -87,6 +89,7 @@ func upgradeRestoredVersion1Outbox(t *testing.T) (*harness, SubmissionInput) {
 }
 
 func TestRepetitionFromAPrunedBlockOfVersion1IsRefused(t *testing.T) {
+	t.Parallel()
 	h, entry := upgradeRestoredVersion1Outbox(t)
 	h.expectRefusal(ErrUnverifiable, "pruned", entry)
 	h.expectRefusal(ErrUnverifiable, "pruned", mixedBatch[0])
@@ -99,6 +102,7 @@ func TestRepetitionFromAPrunedBlockOfVersion1IsRefused(t *testing.T) {
 }
 
 func TestRepetitionFromAPrunedBlockOfVersion1IsRefusedAfterALaterRelease(t *testing.T) {
+	t.Parallel()
 	for _, storesVersion1Time := range []bool{false, true} {
 		h := newArchiveHarness(t)
 		h.upgradeMember(nil)

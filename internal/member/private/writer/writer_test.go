@@ -15,6 +15,7 @@ import (
 )
 
 func TestEntryIsSavedOnlyWhenStored(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.submitEntry("a", "")
 	h.expectStatus(id, StateQueued, 0, 0)
@@ -41,6 +42,7 @@ func TestEntryIsSavedOnlyWhenStored(t *testing.T) {
 }
 
 func TestRetryNeedsProofAndCollisionNeedsAcceptance(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.submitEntry("a", "")
 	h.expectRound("a")
@@ -60,6 +62,7 @@ func TestRetryNeedsProofAndCollisionNeedsAcceptance(t *testing.T) {
 }
 
 func TestEarlierBlockDoesNotEndAttempt(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.expectRound()
 	h.submitEntry("a", "")
@@ -70,6 +73,7 @@ func TestEarlierBlockDoesNotEndAttempt(t *testing.T) {
 }
 
 func TestSummaryReleasesOrderingKey(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.isStorePaused = true
 	h.submitAll(newIncompressibleRecord(0, 1000))
@@ -87,6 +91,7 @@ func TestSummaryReleasesOrderingKey(t *testing.T) {
 }
 
 func TestOfferFollowsAdmissionAndBarrier(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	for _, payload := range strings.Split("abcdef", "") {
 		h.submitEntry(payload, payload)
@@ -106,6 +111,7 @@ func TestOfferFollowsAdmissionAndBarrier(t *testing.T) {
 }
 
 func TestWriteProbabilityIsDrawnOncePerRound(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.view.Admission = ledger.Admission{Allowance: 1, Probability: ledger.ProbabilityOne / 4}
 	h.submitEntry("a", "")
@@ -123,6 +129,7 @@ func TestWriteProbabilityIsDrawnOncePerRound(t *testing.T) {
 }
 
 func TestOfferIsEncryptedAgainForAnotherRoundOrConfiguration(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	id := h.submitEntry("a", "")
 	h.view.NextRound = 5
@@ -136,6 +143,7 @@ func TestOfferIsEncryptedAgainForAnotherRoundOrConfiguration(t *testing.T) {
 }
 
 func TestSavedEntryIsNeverResentAfterDiskLoss(t *testing.T) {
+	t.Parallel()
 	for _, outboxState := range []string{"current", "old", "empty"} {
 		for _, isStoreLost := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s outbox, store lost %t", outboxState, isStoreLost), func(t *testing.T) {
@@ -173,6 +181,7 @@ func TestSavedEntryIsNeverResentAfterDiskLoss(t *testing.T) {
 }
 
 func TestStoreThatStartsAtTheCursorSuffices(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.submitEntry("a", "")
 	h.expectRound("a")
@@ -183,6 +192,7 @@ func TestStoreThatStartsAtTheCursorSuffices(t *testing.T) {
 }
 
 func TestNoAttemptBeyondAttemptWindow(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	for _, payload := range []string{"a", "b", "c"} {
 		h.submitEntry(payload, payload)
@@ -203,6 +213,7 @@ func TestNoAttemptBeyondAttemptWindow(t *testing.T) {
 }
 
 func TestSeedDerivation(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.keyring.EntrySecret = [32]byte{1}
 	h.restartMember(h.disk)
