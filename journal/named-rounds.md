@@ -69,6 +69,7 @@ These runs took 84, 97 and 133 s in all. With release b02b658, the runs at 85% a
 ## What remains
 
 - A header's rate waits for its predecessor's named rounds. With rounds under 667 ms, it thus reacts to an overflow later than before: after 7 rounds instead of 3 at 275 ms.
+- A fault of one second can raise the gap. If the named rounds have passed by then, `fallbackDelay` postpones the next block: one seed resumed after 5.02 s, with a limit of 5.
 - Far members miss three or four rounds at the onset, and then wait for their attempt window.
 - With 12 members and processors at 25%, the load scenario has no block until the fault ends. The cause is not traced.
 - In traces of real processes, starved members learn the headers late, use different fallback rounds and change their workers. The changes and the
