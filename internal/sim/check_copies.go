@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 
 	"meridian.example/meridian/internal/crypto/seal"
@@ -11,6 +12,7 @@ import (
 type receivedPack struct {
 	entries []ledger.Entry
 	keys    []seal.Key
+	order   *seal.Order
 }
 
 // checkCopies opens block with the keys of a, as a curious recipient would. Its inbox hides a second copy
@@ -28,8 +30,11 @@ func (a *application) checkCopies(block *ledger.Block, configuration *ledger.Con
 		}
 		header, pack := part.Header, a.packs[part.Header.PackID]
 		if pack.entries == nil {
-			pack = receivedPack{make([]ledger.Entry, header.Count), make([]seal.Key, header.Count)}
+			pack = receivedPack{make([]ledger.Entry, header.Count), make([]seal.Key, header.Count), new(seal.Order)}
 			a.packs[header.PackID] = pack
+		}
+		if header.Index == 0 {
+			*pack.order = part.Order
 		}
 		if pack.entries[header.Index], pack.keys[header.Index] = block.Entries[index], part.Key; slices.Contains(pack.keys, seal.Key{}) {
 			continue
@@ -39,6 +44,13 @@ func (a *application) checkCopies(block *ledger.Block, configuration *ledger.Con
 			s.reportViolation(PropertyCopies, "%s cannot open a pack at height %d: %v", a.name, block.Header.Height, err)
 			return
 		}
+		var names []string
+		for _, copied := range opened.Records {
+			name, _, _ := bytes.Cut(copied.Body, []byte(" "))
+			names = append(names, string(name))
+		}
+		s.logf("pack for %s at %d-%d: author %d, order %+v, records %v", a.name, block.Header.Height, index, part.Author, *pack.order, names)
+		a.checkRun(part.Author, pack.order.Run, block.Header.Height)
 		s.countEventIf(len(opened.Records) == 0, "records/empty pack")
 		for _, copied := range opened.Records {
 			r := s.findRecord(copied.Body)
@@ -49,5 +61,18 @@ func (a *application) checkCopies(block *ledger.Block, configuration *ledger.Con
 			s.countEventIf(slices.Contains(r.servedRecipients, a), "records/second copy after a lost outbox")
 			r.servedRecipients = append(r.servedRecipients, a)
 		}
+	}
+}
+
+// checkRun requires that no pack of author returns to a run that a later one has ended. The recipient would hold it for good.
+func (a *application) checkRun(author, run uint32, height uint64) {
+	switch runs := a.runs[author]; slices.Index(runs, run) {
+	case -1:
+		if run != 0 {
+			a.runs[author] = append(runs, run)
+		}
+	case len(runs) - 1:
+	default:
+		a.sim.reportViolation(PropertyCopies, "%s gets a pack of run %d at height %d, after one of run %d", a.name, run, height, runs[len(runs)-1])
 	}
 }

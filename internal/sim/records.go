@@ -75,7 +75,7 @@ func (s *simulation) addApplications() {
 	s.records = map[string]*record{}
 	for index, m := range s.listByRole(RoleMember) {
 		m.keyring.SealKeys = append(m.keyring.SealKeys, s.fixture.Members[index].SealKey)
-		m.application = &application{sim: s, name: m.name, nodes: []*machine{m}, activeNode: m, packs: map[seal.PackID]receivedPack{}}
+		m.application = &application{sim: s, name: m.name, nodes: []*machine{m}, activeNode: m, packs: map[seal.PackID]receivedPack{}, runs: map[uint32][]uint32{}}
 		s.applications = append(s.applications, m.application)
 	}
 }

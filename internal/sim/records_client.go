@@ -32,6 +32,8 @@ type application struct {
 
 	follower inboxListing
 	packs    map[seal.PackID]receivedPack
+	// runs has the IDs of the runs of each author, in ledger order.
+	runs map[uint32][]uint32
 }
 
 // scheduleApplications runs one step of each application whose node can answer.
