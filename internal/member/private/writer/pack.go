@@ -83,7 +83,7 @@ func (p *pack) getFirstSequence() uint64 {
 func (q *queue) updatePositions(p *pack, state positionState) {
 	value := position{}
 	if state == positionPacked || state == positionSaved && !p.keepsHole {
-		value = position{sequence: p.getFirstSequence(), entryCount: uint8(len(p.entries)), state: state}
+		value = position{sequence: p.getFirstSequence(), entryCount: uint8(len(p.entries)), state: state, isReserved: p.keepsHole}
 	}
 	for index, name := range p.recipients {
 		q.runs.updatePosition(name, p.orders[index], value)

@@ -31,6 +31,8 @@ type position struct {
 	sequence   uint64
 	entryCount uint8
 	state      positionState
+	// isReserved marks the position of a pack with keepsHole. The run is about to end, so it gets no other pack.
+	isReserved bool
 	// isForeign is outbox.SavedPosition.IsForeign. A hole before it may be that of a lost record.
 	isForeign bool
 	// unknownID, unless nil, is that of the first record, which the outbox lacked during the recovery.
@@ -152,7 +154,7 @@ func (r *run) canExtend() bool {
 	}
 	entryCount := 0
 	for _, p := range r.positions {
-		if entryCount += int(p.entryCount); p.state == positionHole {
+		if entryCount += int(p.entryCount); p.state == positionHole || p.isReserved {
 			return false
 		}
 	}
@@ -171,7 +173,7 @@ func (r *run) isLast(order seal.Order) bool {
 // findHole returns the first hole, and the first later pack with records.
 func (r *run) findHole() (order seal.Order, successor position, isFound bool) {
 	offset := slices.IndexFunc(r.positions, func(p position) bool { return p.state == positionHole })
-	if offset < 0 || r.isRecovering {
+	if offset < 0 || r.isRecovering || slices.ContainsFunc(r.positions, func(p position) bool { return p.isReserved }) {
 		return order, successor, false
 	}
 	successor.sequence = seal.MaxSequence

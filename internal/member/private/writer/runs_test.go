@@ -356,6 +356,23 @@ func TestRepetitionBeforeTheBarrierKeepsTheOrderOfALostOutbox(t *testing.T) {
 	h.expectInboxesInOrder(records, 3)
 }
 
+func TestRunWithTheHoleOfALostOutboxIsNotExtended(t *testing.T) {
+	t.Parallel()
+	h := newPortHarness(t, 0)
+	h.leaveHole()
+	h.disk, h.view.BarrierRound = memfs.New(2), h.view.NextRound
+	h.requireSuccess(h.openWriter())
+	h.advanceWriter()
+	h.submitAll(newRecord("later", "member-1"))
+	for range 10 { // Every entry is lost, so the empty pack that ends the run stays unsaved.
+		h.sendRound()
+		h.certifyRound()
+	}
+	testutil.RequireEqual(t, "packs, one for each recipient", len(h.writer.queue.packs), 2)
+	h.runRounds(20)
+	testutil.RequireEqual(t, "delivered records", len(h.readInbox(newKeyring(h.chain.Members[1]))), 3)
+}
+
 // A saved record must reach its recipient. Its predecessor is lost with the outbox and the key file.
 func TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile(t *testing.T) {
 	t.Parallel()
