@@ -80,4 +80,5 @@ The figures are the simulated p99 with all three aggregators slow. Each build al
 - **A slow link measures well without members,** so a lasting one returns after 60, 120, 240 s and so on, and each return costs an onset. A probe of its capacity would avoid that.
 - A quarter of one worker's members can get it ejected by sending late, with an alarm. The budget of one server bounds that.
 - Stalls of 100 ms on all hosts make rounds last over a second. Members still leave workers two or three times in ten minutes.
+- Behind emulated links with real TCP, a slow link still gave a p99 of 27 s, and [the run without a fault](worker-choice.md#real-tcp-does-not-confirm-it-yet) misses its limit too.
 - Nothing was run with 6,000 members on separate machines.

@@ -27,6 +27,21 @@ The spare beats the standby because no worker waits for a member that has left. 
 
 Two traps: both connections got the stripes around an exchange, until the source of stripes stayed fixed. And a worker took a member's previous incarnation on one connection for a rival process of the other, so a new incarnation replaces both.
 
+## Real TCP does not confirm it yet
+
+`test/network` has 300 members whose submissions are 1.5 times those of 6,000, on 7 or 8 cores of a busy machine. Each row is one run, and the runs did not alternate.
+
+| Scenario and build | p99, s | Far p99 | Changes of worker | Dropped, MB/s |
+| --- | --- | --- | --- | --- |
+| `reference`, before ejection and named rounds | 6.5 | 18 | 8,634 | 0.9 |
+| `reference`, with both, and no rule for a backlog | 60 | 80 | 1,480 | 2.1 |
+| `reference`, with the spare connection, while other tests ran | 101 | 128 | 1,241 | 4.7 |
+| `no-slow-server` (1.5 Gbit/s), the same | 6.4 | 24 | 580 | 7.4 |
+| `aggregators-slow-link`, the same | 27 | 31 | 1,118 | 4.2 |
+
+So the reference scenario has regressed, and the cause is not isolated: the rule for a backlog, leaving only after three misses, named rounds, or the machine's load. No server was ejected in the third run.
+Blocks took 1.8 to 3 s there, against 1.4 s in the first. In the last run the slow aggregators were ejected about 4 s after the fault began, and every group had already changed its aggregator once or twice without a fault.
+
 ## Other causes of changes
 
 | Cause | Fix |
