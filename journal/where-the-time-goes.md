@@ -108,8 +108,37 @@ Commit 41fdd45, for 30 s. Runs with 1,000 and with 200 members per process alter
 
 None of the four had a void round or left an entry queued, although they had less processor time than the runs that collapsed. The size of a process makes no visible difference.
 
+## With named rounds, on a quiet host
+
+Commit c4dc2e4, for 30 s. Every entry was saved, without a void round. The limit is still 0.54 and 1.04 s.
+
+| Run | Skipped rounds | p50, s | p99, s | Sealed p99, s | Inbox p99, s | Typical entry; slowest 1%: until their round, ms | Changes of worker | Server and member cores |
+| --- | --- | ---: | ---: | ---: | ---: | --- | ---: | --- |
+| 1 | 7 of 32 | 2.66 | 8.53 | 7.65 | 7.74 | 2,366; 8,020 | 105 | 7.4, 13.4 |
+| 2 | 20 of 45 | 11.3 | 16.1 | 16.3 | 16.3 | 11,620; 16,124 | 1,592 | 4.5, 8.8 |
+| 3 | 3 of 32 | 1.03 | 5.04 | 2.56 | 3.55 | 611; 5,278 | 219 | 8.0, 13.0 |
+
+Run 3:
+
+| Phase | Half | 90% | Last | Worst | Computing, sending, stolen, disk, waiting, % | Server threads | Member threads | Why the last was last, of 27 rounds |
+| --- | ---: | ---: | ---: | ---: | --- | --- | --- | --- |
+| Collect | 169 | 174 | 174 | 188 | 63, 14, 0, 0, 23 | 10.7 + 130 | 11.4 + 77 | Run queue 27 |
+| Audit | 178 | 181 | 181 | 192 | 28, 10, 0, 0, 62 | 9.0 + 10 | 5.0 + 52 | Run queue 13, late start 11 |
+| Select | 185 | 186 | 186 | 197 | 32, 11, 0, 0, 57 | 10.2 + 13 | 5.4 + 54 | Late start 16, run queue 7 |
+| Combine | 207 | 209 | 209 | 221 | 35, 20, 0, 0, 45 | 13.2 + 22 | 7.1 + 73 | Waiting 15, more work 5 |
+| Order | 274 | 281 | 281 | 297 | 45, 38, 0, 0, 17 | 14.5 + 58 | 10.9 + 111 | Run queue 18, late start 9 |
+| Decrypt | 295 | 301 | 301 | 414 | 67, 16, 0, 0, 17 | 11.6 + 28 | 19.1 + 182 | Late start 12, run queue 12 |
+| Certify | 296 | 305 | 305 | 416 | 74, 23, 0, 0, 3 | 5.8 + 54 | 20.1 + 210 | Late start 25, run queue 2 |
+| Release | 332 | 394 | 394 | 466 | 77, 20, 0, 0, 2 | 4.5 + 43 | 23.4 + 228 | Run queue 22, late start 5 |
+| Deliver | 390 | 465 | 498 | 6,713 | 67, 16, 0, 0, 17 | 2.4 + 37 | 21.3 + 174 | Run queue 27 |
+
+A used round is faster than at the baseline: 90% of the members have the block after 465 ms instead of 579 to 709. No run collapsed. **But the p99 is worse than the 2.9 and 3.1 s of the good runs before named rounds.**
+
 ## What stands in the way
 
-- **The wait under a gap.** With every second round used, an entry should wait 1 s for its round. It waits 3 to 7 s, and needs one attempt. The members hold it back; we have not traced which rule does.
-- **Processor time.** A used round still costs about 30 core-seconds on AVX2, a third of them in the servers. The run queue is the usual reason for which the last participant is last.
-- The figures above come from one machine. The tables work on separate machines and behind the emulated links, but were not run there at full size.
+- **The gap outlasts its cause.** Run 2 used 12 of the load's 30 rounds on 13 of 32 cores, although the worst of those rounds reached its last member after 618 ms.
+  The gap probably dates from the start of 6,000 members at once, which ends a second before the load. We have not checked that, and a warm-up would only hide it.
+- **The wait under a gap.** With every second round used, an entry should wait 1 s for its round. It waits 3 to 12 s, and needs one attempt. The members hold it back; we have not traced which rule does.
+- **Single members get a block 7 to 9 s late,** in runs 1 and 3. The slowest 1% there were public entries that waited 5 to 8 s for their only attempt.
+- **Processor time.** A used round costs 23 to 33 core-seconds on AVX2, over a third of them in the servers. The run queue is the usual reason for which the last participant is last.
+- These figures come from one machine. The tables also work from separate commands and behind the emulated links, but have not been made on separate machines.
