@@ -19,6 +19,8 @@ The servers have the better view: ten heartbeats a second from every peer, and p
 - **The aggregator is an incumbent.** A vote names the first round of a change, at least 200 ms ahead, so that all servers switch at one round. Keys that are bound to an aggregator will need a longer lead.
 - **A stall of the observer** extends its peers' timeouts. Before, a replica that had not run for 500 ms found everybody dead.
 - **Faults stay** for an aggregator that measures well but damages tables, omits workers or voids rounds. An overdue round now counts only if it took twice the usual time.
+- **Congestion excuses a round** if the median peer shows it. Before, one server of each other group sufficed, and the own group never counted. Now one other group and a majority of the own one suffice too,
+  but such a majority decides the election anyway. That holds for groups of equal size. A group of five and the aggregator of a group of three can feign it, which excuses void rounds until twelve in a row lack a block.
 
 ## Results
 

@@ -40,7 +40,7 @@ Two traps: both connections got the stripes around an exchange, until the source
 | `aggregators-slow-link`, the same | 27 | 31 | 1,118 | 4.2 |
 
 So the reference scenario has regressed, and the cause is not isolated: the rule for a backlog, leaving only after three misses, named rounds, or the machine's load. No server was ejected in the third run.
-Blocks took 1.8 to 3 s there, against 1.4 s in the first. In the last run the slow aggregators were ejected about 4 s after the fault began, and every group had already changed its aggregator once or twice without a fault.
+Blocks took 1.8 to 3 s there, against 1.4 s in the first. In the last run the slow aggregators were ejected about 3 s after the fault began, and every group had already changed its aggregator once or twice without a fault.
 
 ## Other causes of changes
 

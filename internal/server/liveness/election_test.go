@@ -258,19 +258,30 @@ func TestTwoFaultsDemoteAnAggregator(t *testing.T) {
 	}
 }
 
-func TestOneCongestedGroupPostponesNoDemotion(t *testing.T) {
-	for congestedGroups, expectedCount := range map[uint8]int{0b000: 4, 0b010: 4, 0b110: 13} {
+func TestOnlyCongestionOfMostPeersPostponesADemotion(t *testing.T) {
+	for name, test := range map[string]struct {
+		// congestedCounts has the number of congested replicas of each group, from index 0.
+		congestedCounts [ledger.GroupCount]uint8
+		expectedCount   int
+	}{
+		"none":                                  {[...]uint8{0, 0, 0}, 4},
+		"another group":                         {[...]uint8{0, 5, 0}, 4},
+		"another group and an own minority":     {[...]uint8{2, 5, 0}, 4},
+		"one replica of both other groups":      {[...]uint8{0, 1, 1}, 4},
+		"another group and the whole own group": {[...]uint8{5, 5, 0}, 13},
+		"both other groups":                     {[...]uint8{0, 5, 5}, 13},
+	} {
 		n := newTestNetwork()
-		r, roundCount := n.getReplica(0, 1), 0
+		r, roundCount := n.getReplica(0, 4), 0
 		r.forgetRounds()
 		for _, other := range n.replicas {
-			if congestedGroups>>other.id.Group&1 != 0 {
+			if other != r && other.id.Index < test.congestedCounts[other.id.Group] {
 				r.detector.findPeer(other.id).delay.peak.addSample(congestedDelay, n.host.Now())
 			}
 		}
 		for ; r.demoted == 0 && roundCount < 100; roundCount++ {
 			r.EndRound(n.getRound()+uint64(roundCount), false)
 		}
-		testutil.RequireEqual(t, "rounds without a block until the demotion", roundCount, expectedCount)
+		testutil.RequireEqual(t, "rounds without a block until the demotion, with congestion of "+name, roundCount, test.expectedCount)
 	}
 }
