@@ -46,6 +46,7 @@ drained their queues. Before, a record that was saved after its recipient's clie
 | New writer | A record with a saved copy could become `failed`, which promises that it is never saved | Reading |
 | New writer | After a rotation and a lost outbox, the remaining copies of a split record had another ID than the first | 6 of 460 seeds |
 | New writer | If the last unserved recipient of a split record was revoked, a served one got the record again. That told it who the other recipient was, and reached a follower twice after a start from a checkpoint | 1 of 100 seeds |
+| New writer | After a lost outbox, a pack that only reserved a foreign hole let the author extend that run, and then abandon it with packs in flight. Their recipient held four saved records for good | 1 of 200 seeds, after some 1,400 without it. A check of the runs themselves fails 5 of 100 |
 | Named rounds | On three starved cores, a member uploaded up to six early parts for one round, and reported none as abandoned | `traffic` in both clusters; the sizes have one decomposition |
 | The history checker | It refused a change without a table, and took a header's rate to be in force after 3 rounds. At 275 ms a header names 7, and the rate follows those | False alarms of `participants` and `overheld`. Both rules keep their margins |
 | New format | A recipient learns of the author's backlog to others from its own records' delay, and of a co-recipient from a filler after its rotation or revocation | Reading; [limits](../docs/records.md#limits) |
@@ -56,12 +57,13 @@ losses of an outbox and 5,887 requests. Of its 2,468 records, 932 were split, an
 The upgrade test leaves partly saved, queued, merged, packed and cancelled records in the outboxes of the last three releases, and records of all four in the block that is
 decided before the upgrade and certified after it. Each arrived once and in order. A single record that is still queued arrives under a new ID, which its status names.
 
-Wrong guesses: I expected misorders where a restart refills several holes, and lost records where a rebuilt inbox meets a held pack. No seed showed either.
+Wrong guesses: I reviewed the runs before the repair of foreign holes, and took a thousand passing seeds for enough afterwards. Checking the cause, a return to an
+earlier run, was five times as sensitive as waiting for a stuck inbox. I expected misorders where a restart refills several holes, and lost records where a rebuilt inbox meets a held pack. No seed showed either.
 The one difference between two twin runs was the servers' pacing, and no leak.
 
 ## Cost and limits
 
 A seed takes about 6 s of a core, against 1 s for a seed with public entries, because it has 70 to 150 blocks and larger tables. The default range is therefore 20 seeds.
-It is a regression test: the bug of the two IDs needed about 80.
+It is a regression test: the bug of the two IDs needed about 80 seeds, and the abandoned run more.
 
 Not covered: hostile authors, which the inbox's own tests have; forks; the limits of 1,024 held entries and 100,000 blocks; more than five recipients; and a lost key file.
