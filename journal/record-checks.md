@@ -48,7 +48,7 @@ drained their queues. Before, a record that was saved after its recipient's clie
 | New writer | If the last unserved recipient of a split record was revoked, a served one got the record again. That told it who the other recipient was, and reached a follower twice after a start from a checkpoint | 1 of 100 seeds |
 | New writer | After a lost outbox, a pack that only reserved a foreign hole let the author extend that run, and then abandon it with packs in flight. Their recipient held four saved records for good | 1 of 200 seeds, after some 1,400 without it. A check of the runs themselves fails 5 of 100 |
 | Named rounds | On three starved cores, a member uploaded up to six early parts for one round, and reported none as abandoned | `traffic` in both clusters; the sizes have one decomposition |
-| The simulator | It took the logged error of a member that had yet to repair a torn block after its checkpoint for an exit. The repair took 18 s | A false alarm in 1 of 200 seeds |
+| The simulator | It took the logged error of a member that had yet to repair the torn first block of its pruned copy for an exit. The repair took 18 s | A false alarm in 1 of 200 seeds |
 | The history checker | It refused a change without a table, and took a header's rate to be in force after 3 rounds. At 275 ms a header names 7, and the rate follows those | False alarms of `participants` and `overheld`. Both rules keep their margins |
 | New format | A recipient learns of the author's backlog to others from its own records' delay, and of a co-recipient from a filler after its rotation or revocation | Reading; [limits](../docs/records.md#limits) |
 

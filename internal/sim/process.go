@@ -217,8 +217,8 @@ func (p *process) runPrivateHalf() (err error) {
 	<-p.member.Work()
 	p.isWorkScheduled = false
 	p.sim.runPrivately(func() {
-		// The blocks below a checkpoint cannot be linked to a torn one before its repair, which convergence requires.
-		if processErr := p.member.Process(); !p.hasDiskError && (p.machine.checkpoint == nil || !errors.Is(processErr, store.ErrCorrupt)) {
+		// The blocks below a pruned copy cannot be linked to a torn one before its repair, which convergence requires.
+		if processErr := p.member.Process(); !p.hasDiskError && (p.machine.application == nil || !p.machine.application.mayLackBlocks() || !errors.Is(processErr, store.ErrCorrupt)) {
 			err = processErr
 		}
 		p.scanArchives()
