@@ -138,5 +138,6 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Assumptions about TCP and files, read against Linux](kernel-assumptions.md)
 - [Structure review](structure-review.md)
 - [Review of changed fault tests and of security fixes](test-review.md)
+- [Review of the tests changed for named rounds and runs](test-review-named-rounds-and-runs.md)
 - [Every warning, caveat and option](caveats.md)
 - [Trial by a new user](trial.md)
