@@ -17,7 +17,8 @@ next one hide that for sequential readers. Loads are limited to 64 MiB/s, so ran
 ## Trust
 
 Every read checks the certificate under the configuration of that height, the body and the links within the object. Our first version kept any existing object that
-verified. While writing the test with two branches we saw that a discarded branch verifies too, so an object must also end in the window's own block before that is pruned.
+verified. While writing the test with two branches we saw that a discarded branch verifies too, so blocks must also link to the window's own. The second version then overwrote such an object. An independent
+review showed that a replica on the discarded branch would thus destroy a shared bucket's only copy, so it now raises the alarm and leaves the choice to the operator.
 
 The verified height is kept only in memory. A restart reads the oldest segment's objects again, which is cheaper than a marker that could outlive an emptied bucket.
 Reading all of ten years periodically would cost more than storing it, so a start lists the keys, a scrub reads one random object a minute, and any damage starts a new listing.
@@ -31,7 +32,8 @@ Answering "no blocks" during a load would make members cycle through the replica
 ## An empty disk
 
 The next block depends on the entry IDs of the last 256. Starting at the tip would mean waiting for 256 rounds, and for ever if the ledger needs this replica's vote. So peers send the
-checkpoint 320 blocks below their tip. The older blocks go straight to the archive, over a separate connection. A dishonest peer can send a later checkpoint, which delays that replica by up to 256 blocks.
+checkpoint 320 blocks below their tip. The older blocks go straight to the archive, over a separate connection. A dishonest peer can send a later checkpoint, which delays that replica by up to 256 blocks,
+or for good if the ledger needs its vote. Fetching the blocks before the checkpoint would remove that; it is not built.
 
 The default archive is inside `data_dir`, and backups copy it. A sibling directory would have made a restore of all replicas from their backups lose the history silently.
 

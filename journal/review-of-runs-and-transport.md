@@ -15,6 +15,8 @@ All were open at c4dc2e4.
 | **A replica of another branch overwrites a shared archive** | [`ensureObject`](../internal/storage/cold/keeper.go) replaces an object that contradicts the replica's window, even if its certificates are valid. After a fork, a replica on the losing branch can thus replace blocks that its group has pruned. Once they are below the window, a read accepts the wrong blocks, and only a check of the whole chain notices. The other groups' archives keep their copies | Give "certified, but with another hash" its own error, and then raise the alarm instead of writing |
 | **A checkpoint at the tip keeps a new replica from voting** | [`applyResponse`](../internal/server/chain.go) accepts a checkpoint of any depth, and the replica needs 256 blocks after it. If a faulty peer sends its tip, and the group needs this replica for a quorum, those blocks never come. An honest peer sends a depth of 320, and a dishonest server can already stop the ledger | Fetch the 256 blocks below the tip when the store lacks them |
 
+The first two have since been fixed.
+
 Two smaller points:
 
 - A pack without records, which only fills a hole in a run, [passes the hold rule at once](../internal/member/private/writer/select.go), since it needs no token.

@@ -20,7 +20,8 @@ func AppendEncryptedEntry(output, ciphertext []byte) []byte {
 type EntryBuffer [bodySize]byte
 
 // DecryptEntry decrypts a result of AppendEncryptedEntry with its Plaintext.CipherKey. payload
-// is part of body. The result is not authenticated: a wrong key gives a wrong or nil payload.
+// is part of body. The result is not authenticated: a wrong key gives a wrong or nil payload. Altered
+// padding gives nil, or whoever alters bytes on the path could learn the payload's length from its acceptance.
 func DecryptEntry(body *EntryBuffer, key [CipherKeySize]byte, encrypted *[EncryptedEntrySize]byte) (publicKey [ed25519.PublicKeySize]byte, payload []byte) {
 	copy(body[:], encrypted[:signatureOffset])
 	copy(body[lengthOffset:], encrypted[signatureOffset:])

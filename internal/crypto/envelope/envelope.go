@@ -103,8 +103,7 @@ func encodeBody(c Context, oneTimeKey ed25519.PrivateKey, payload []byte) []byte
 // decodeBody is the rule by which every replica drops invalid plaintexts.
 func decodeBody(c Context, body []byte) (plaintext Plaintext, isValid bool) {
 	publicKey, payload := splitBody(body)
-	if payload == nil || slices.ContainsFunc(body[payloadOffset+len(payload):], func(value byte) bool { return value != 0 }) ||
-		!ed25519.Verify(publicKey[:], c.computeAttemptDigest(payload), body[signatureOffset:lengthOffset]) {
+	if payload == nil || !ed25519.Verify(publicKey[:], c.computeAttemptDigest(payload), body[signatureOffset:lengthOffset]) {
 		return Plaintext{}, false
 	}
 	return Plaintext{PublicKey: publicKey, Payload: payload}, true
@@ -112,7 +111,8 @@ func decodeBody(c Context, body []byte) (plaintext Plaintext, isValid bool) {
 
 // splitBody returns a nil payload if the length in body is out of range.
 func splitBody(body []byte) (publicKey [ed25519.PublicKeySize]byte, payload []byte) {
-	if length := int(binary.BigEndian.Uint16(body[lengthOffset:])); length > 0 && length <= MaxPayloadSize {
+	if length := int(binary.BigEndian.Uint16(body[lengthOffset:])); length > 0 && length <= MaxPayloadSize &&
+		!slices.ContainsFunc(body[payloadOffset+length:], func(value byte) bool { return value != 0 }) {
 		payload = slices.Clip(body[payloadOffset : payloadOffset+length])
 	}
 	return [ed25519.PublicKeySize]byte(body), payload

@@ -92,7 +92,7 @@ func TestNothingIsPrunedWithoutAVerifiedCopy(t *testing.T) {
 		"truncated object":        newFaultyBucket(func(data []byte) []byte { return data[:len(data)-1] }),
 		"flipped bit":             newFaultyBucket(func(data []byte) []byte { data[len(data)/2] ^= 1; return data }),
 		"replaced by a fork":      newFaultyBucket(func([]byte) []byte { return must.Get(os.ReadFile(filepath.Join(string(otherBranch), otherKey))) }),
-		"existing object of fork": faultyBucket{otherBranch, func([]byte) []byte { return nil }},
+		"existing object of fork": otherBranch,
 	} {
 		k := newKeeper(t, chain, nil, bucket)
 		if _, err := k.ArchiveNext(t.Context()); err == nil || k.Window.FirstHeight() != 1 {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"meridian.example/meridian/internal/storage/store"
 )
 
 // maxDamagedCount bounds the objects that await repair. A listing continues when there is room.
@@ -50,8 +52,10 @@ func (k *Keeper) ArchiveNext(ctx context.Context) (hasArchived bool, _ error) {
 
 // ensureObject keeps an intact object, which another replica may have written.
 func (k *Keeper) ensureObject(ctx context.Context, index uint64) error {
-	stored, err := k.readObject(ctx, index)
-	if err == nil && k.matchesWindow(stored) || err != nil && !errors.Is(err, ErrDamaged) {
+	if _, err := k.readObject(ctx, index); errors.Is(err, store.ErrOtherBranch) {
+		// This replica may be the one on the discarded branch, and the object the group's only copy.
+		return fmt.Errorf("%w; delete the object only if its branch is the discarded one", err)
+	} else if !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	content := new(object)
@@ -71,13 +75,6 @@ func (k *Keeper) ensureObject(ctx context.Context, index uint64) error {
 		}
 	}
 	return k.writeObject(ctx, index, content)
-}
-
-// matchesWindow is false for an object of a discarded branch, whose certificates can be valid too.
-func (k *Keeper) matchesWindow(stored *object) bool {
-	last := &stored.blocks[ObjectSpan-1].Header
-	own, err := k.Window.ReadBlock(last.Height)
-	return err != nil || own.Header == *last
 }
 
 // ReportDamage schedules the repair of objects.

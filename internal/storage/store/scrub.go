@@ -158,6 +158,9 @@ func (s *Store) VerifyEarlierBlock(block *ledger.Block) error {
 	if header.ConfigurationHash == tip.Configuration.Hash() {
 		s.verifier.position = tip
 	}
+	if err := s.verifier.verifyBlock(block, s.GetTransitions(header.Height)); err != nil {
+		return err
+	}
 	expectedHash := header.PreviousHash
 	if header.Height == 1 {
 		expectedHash = tip.LedgerID
@@ -165,12 +168,12 @@ func (s *Store) VerifyEarlierBlock(block *ledger.Block) error {
 		expectedHash = previous.Header.Hash()
 	}
 	if header.PreviousHash != expectedHash {
-		return fmt.Errorf("block %d has previous_hash %s, expected %s", header.Height, header.PreviousHash, expectedHash)
+		return fmt.Errorf("%w: block %d has previous_hash %s, expected %s", ErrOtherBranch, header.Height, header.PreviousHash, expectedHash)
 	}
 	if next, err := s.loadBlock(header.Height + 1); err == nil && next.Header.PreviousHash != header.Hash() {
-		return fmt.Errorf("block %d has hash %s, expected %s", header.Height, header.Hash(), next.Header.PreviousHash)
+		return fmt.Errorf("%w: block %d has hash %s, expected %s", ErrOtherBranch, header.Height, header.Hash(), next.Header.PreviousHash)
 	}
-	return s.verifier.verifyBlock(block, s.GetTransitions(header.Height))
+	return nil
 }
 
 func (s *Store) overwriteFrame(height uint64, frame []byte) error {

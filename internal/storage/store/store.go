@@ -27,6 +27,8 @@ var (
 	// ErrCorrupt reports a damaged block. The next Scrub returns its height, and a
 	// retry succeeds after Repair.
 	ErrCorrupt = errors.New("stored block is damaged")
+	// ErrOtherBranch reports a certified block that does not link to the stored ones.
+	ErrOtherBranch = errors.New("block is of another branch")
 	// ErrWrongLedger reports a directory that holds the files of another ledger.
 	ErrWrongLedger = errors.New("directory belongs to another ledger")
 	// ErrFailed reports a failed write or fsync. The store or state file refuses all
