@@ -55,6 +55,12 @@ $(PROCESS_SUITES:%=suite-%): suite-%:
 $(COMPUTE_SUITES:%=suite-%) suite-other: suite-%:
 	@GOGC=400 $(RUN_TESTS) $(packages.$*)
 
+# CI runs the simulator as two jobs: the tests with limited links and processors, and all others.
+LOAD_TESTS := 'Targets|Starved|Stall|SlowServers'
+suite-simulator-load: TEST_FLAGS += -run $(LOAD_TESTS)
+suite-simulator-rest: TEST_FLAGS += -skip $(LOAD_TESTS)
+suite-simulator-load suite-simulator-rest: suite-simulator ;
+
 # The kernels in a build without the simd experiment.
 suite-portable:
 	@GOGC=400 $(TEST_ENVIRONMENT) GOEXPERIMENT=nosimd go $(TEST_ARGUMENTS) ./internal/crypto/...
