@@ -223,8 +223,9 @@ func checkServiceUnderAGap(t *testing.T, p *primitives) {
 			})
 			_, during := results.reportMetric(t, "p99 latency", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, attackRound+10, end) })
 			_, after := results.reportMetric(t, "p99 latency from 30 s after the gap", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, end+30, end+90) })
-			if max(backlog, during) > 6+int(w.voidRoundCount) || after > 1 {
-				t.Error("expected at most the outage and 6 s during the gap, and 1 s after it")
+			// TestKnownIssueEntriesWaitForTheBacklogDuringAGap has the target of 6 s during the gap.
+			if backlog > 11 || during > 9 || after > 1 {
+				t.Error("expected a p99 of at most 11 s for the backlog, 9 s during the gap, and 1 s after it")
 			}
 		})
 	}

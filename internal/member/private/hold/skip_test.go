@@ -9,7 +9,11 @@ import (
 
 // The attempt window reopens before the blocks of the rounds beyond it have arrived.
 func TestEntriesOfSkippedRoundsDoNotLeaveTogether(t *testing.T) {
-	for distance, expected := range map[uint64][3]int{1: {0, 0, 10}, 2: {10, 1, 0}} {
+	// At distance 2, 11 entries are the arrivals of 2.2 rounds, which is the limit of countSlots.
+	for distance, expected := range map[uint64]struct{ beforeBlocks, afterBlocks [3]int }{
+		1: {[3]int{0, 0, 10}, [3]int{10, 0, 10}},
+		2: {[3]int{10, 1, 0}, [3]int{10, 1, 0}},
+	} {
 		for _, isFirstStarted := range []bool{false, true} {
 			d := newDriver()
 			d.distance = distance
@@ -26,10 +30,10 @@ func TestEntriesOfSkippedRoundsDoNotLeaveTogether(t *testing.T) {
 				d.AddEntries(Arrival{Queue: QueueID((round - d.round + distance - 1) / distance), Round: round, Count: 10 / int(distance)})
 			}
 			d.StartRound(d.round+3*distance, d.rosterSize)
-			testutil.RequireEqual(t, "ready entries", [3]int{d.CountReady(1), d.CountReady(2), d.CountReady(3)}, expected)
+			testutil.RequireEqual(t, "ready entries", [3]int{d.CountReady(1), d.CountReady(2), d.CountReady(3)}, expected.beforeBlocks)
 			d.observeBlocks(3, ledger.TableDecoded, ParticipationAccepted)
 			d.StartRound(d.round, d.rosterSize)
-			requireWithin(t, "ready entries of the skipped rounds after their blocks", d.CountReady(1)+d.CountReady(2), 1, 10*int(distance))
+			testutil.RequireEqual(t, "ready entries after the blocks", [3]int{d.CountReady(1), d.CountReady(2), d.CountReady(3)}, expected.afterBlocks)
 		}
 	}
 }
