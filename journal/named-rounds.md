@@ -64,6 +64,29 @@ The fix is a larger table, with s computed from K by the formula. `countSlots` h
 - Rounds at distance 2 counted as evidence that a gap of 1.5 suffices.
 - Stepping down from a high gap was too slow. The controller now returns to every round when tables and votes are as fast as before the overload.
 
+## Brief faults
+
+The controller first made two fault tests slower than the stride had.
+
+- **One second with a slow group** raised the requested gap, and interrupted ordering. The late header's named rounds had passed, so members waited for the delayed
+  fallback rounds: seed 701379 resumed after 5.02 s. Workers with timely parts now request every round after such a header, unless it has a gap: 1.18 s.
+- **Five seconds with processors at 25%** cost 5.2 to 5.8 s of recovery in four seeds, because only a timely block could end the gap. After a pipeline of 1.6 times the usual,
+  a late block with the usual pipeline now ends it too. Of 24 seeds, 23 recover in 1.4 to 3.9 s, and one in 5.1 s.
+
+With both changes, the first seed of eight rows of `TestServiceTargets` has the same figures. With links at 30%, the p99 rose from 46 to 48 s, and with a far third from 49 to 52 s.
+
+The stall still has two to four headers with a gap, where the stride had none. Its first seconds look like those of a lasting overload, so we tried to ignore the first late samples:
+
+| Ignored samples | Stalls that recover in 4 s without a gap | p99 with processors at 60% and 30%, s | p99 and goodput with links at 60% |
+| --- | --- | --- | --- |
+| None (kept) | 0 of 24 | 5.8, 14.4 | 13.2 s, 0.89 |
+| 2 | 2 of 12 | Not measured | Not measured |
+| 3 | 9 of 12 | 8.0, 17.6 | 30.6 s, 0.33; a load scenario fails |
+| 3, but no sample of congestion | 4 of 4 | Not measured | 30.2 s, 0.31 |
+| 6 | 2 of 2 | 7.2, 34.2 | Not measured |
+
+Slow links need the first sample. Ignoring three only while the processor is the bottleneck is untried.
+
 ## Results
 
 `TestServiceTargets` has 48 members, 3 x 3 servers, a table of 32 and 5 requests a second. The servers have too little of one resource for 30 s.
@@ -98,7 +121,6 @@ These runs took 84, 97 and 133 s in all. With release b02b658, the runs at 85% a
 ## What remains
 
 - A header's rate waits for its predecessor's named rounds. With rounds under 667 ms, it thus reacts to an overflow later than before: after 7 rounds instead of 3 at 275 ms.
-- A fault of one second can raise the gap. If the named rounds have passed by then, `fallbackDelay` postpones the next block: one seed resumed after 5.02 s, with a limit of 5.
 - Far members miss three or four rounds at the onset, and then wait for their attempt window.
 - With 12 members and processors at 25%, the load scenario has no block until the fault ends. The cause is not traced.
 - In traces of real processes, starved members learn the headers late, use different fallback rounds and change their workers. The changes and the

@@ -18,6 +18,8 @@ const (
 	headroom = 1.1
 	// maxHealthyRatio is the factor by which the pipeline of a ledger with its usual capacity can be slower than usual.
 	maxHealthyRatio = 1.25
+	// minStalledRatio is the factor from which a slower pipeline is too distinct from the usual one to be noise.
+	minStalledRatio = 1.6
 	// minLeadDuration is the least time that members get from a header to a round that it adds.
 	minLeadDuration = 500 * time.Millisecond
 )
@@ -36,6 +38,8 @@ type Controller struct {
 	isProbing        bool
 	// jumpPipeline is 0, or the BlockTiming.Pipeline at which the present overload has last seemed to be over.
 	jumpPipeline time.Duration
+	// hasStalled means that a pipeline of the present overload has exceeded minStalledRatio times usualPipeline.
+	hasStalled bool
 	// collectDelay is the latest argument of RecordCollection.
 	collectDelay time.Duration
 	// block is the latest argument of RecordBlock.
@@ -93,7 +97,11 @@ func (c *Controller) RecordBlock(p ledger.Parameters, block BlockTiming) {
 	// From this delay on, the headers are about to miss the rounds that they should name.
 	maxDelay := time.Duration(GetWindow(p.RoundDuration)) * p.RoundDuration * 2 / 3
 	isQueued := previous.Round == block.PreviousRound && previous.Delay > max(maxDelay, time.Duration(distance)*p.RoundDuration)
+	c.hasStalled = c.hasStalled || c.usualPipeline > 0 && float64(block.Pipeline) > minStalledRatio*float64(c.usualPipeline)
 	switch {
+	case c.hasStalled && block.Delay > maxDelay && block.Pipeline > 0 && c.isUsual(block.Pipeline):
+		// The capacity has returned, and only the backlog of the stall delays this block.
+		c.gap, c.timelyCount = 0, 0
 	case isQueued && block.Delay >= previous.Delay:
 		c.raiseGap(p, distance, block.Delay-previous.Delay)
 	case isQueued:
@@ -138,6 +146,6 @@ func (c *Controller) countTimelyRound() {
 	case c.gap > 0 && c.timelyCount >= min(minProbeCount<<min(c.failedProbeCount, maxProbeCount), maxProbeCount):
 		c.gap, c.timelyCount, c.isProbing = c.gap*2/3, 0, true
 	case c.gap == 0 && c.timelyCount >= stableCount:
-		c.failedProbeCount, c.isProbing, c.jumpPipeline = 0, false, 0
+		c.failedProbeCount, c.isProbing, c.jumpPipeline, c.hasStalled = 0, false, 0, false
 	}
 }

@@ -44,3 +44,17 @@ func TestConstantLatencyCausesNoGap(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "gap", c.GetGap(), 0)
 }
+
+func TestUsualPipelineEndsTheGapOnlyAfterAStall(t *testing.T) {
+	const usualPipeline = 100 * time.Millisecond
+	for slowPipeline, expectedRounds := range map[time.Duration]float64{3 * usualPipeline: 1, usualPipeline * 3 / 2: 2} {
+		var c admission.Controller
+		p := ledger.DefaultParameters()
+		c.RecordBlock(p, admission.BlockTiming{Round: 1, Delay: 2 * usualPipeline, Pipeline: usualPipeline})
+		c.RecordCollection(p, 1, 3*time.Second)
+		c.RecordBlock(p, admission.BlockTiming{Round: 2, PreviousRound: 1, Delay: 4 * time.Second, Pipeline: slowPipeline})
+		testutil.RequireEqual(t, "gap in rounds at a pipeline of "+slowPipeline.String(), c.GetGap().GetRounds(), 2.0)
+		c.RecordBlock(p, admission.BlockTiming{Round: 3, PreviousRound: 2, Delay: 3 * time.Second, Pipeline: usualPipeline})
+		testutil.RequireEqual(t, "gap in rounds after a pipeline of "+slowPipeline.String(), c.GetGap().GetRounds(), expectedRounds)
+	}
+}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ type pace struct {
 	openRound atomic.Uint64
 	// fallbackShift is the value for protocol.Report.
 	fallbackShift uint8
+	// isHeaderExpired means that the last named round of the latest block had started when that block arrived.
+	isHeaderExpired bool
 }
 
 // GetSchedule returns the used rounds as this server knows them. The result is valid until the next call of a method of w.
@@ -124,6 +127,7 @@ func (w *Worker) recordBlockTiming(header *ledger.Header) {
 		timing.Pipeline = now.Sub(r.verdictTime)
 	}
 	w.pace.blockRound = header.Round
+	w.pace.isHeaderExpired = configuration.RoundAt(now) >= header.Round+uint64(bits.Len32(admission.GetNamedRounds(header)))
 	w.pace.controller.RecordBlock(configuration.Parameters, timing)
 	w.options.Recorder.Logger.Debug("round has its block", "round", header.Round, "delay_ms", timing.Delay.Milliseconds(), "pipeline_ms", timing.Pipeline.Milliseconds(), "gap", w.pace.controller.GetGap())
 }
@@ -141,6 +145,9 @@ func (w *Worker) updateFallback() {
 		}
 	}
 	distance := w.pace.controller.GetGap().GetMaxDistance()
+	if w.pace.isHeaderExpired && !w.schedule.IsPaced() && w.pace.controller.IsTimely(parameters) {
+		distance = 1 // the ordering was interrupted, and neither the header nor the members' parts show an overload
+	}
 	if r := w.rounds[w.closedRound+1]; r != nil && !r.hasQuorum && r.collectDelay > 2*admission.GetMaxCollectDelay(parameters) {
 		distance = max(distance, 2+uint64(r.collectDelay/parameters.RoundDuration))
 	}
