@@ -5,7 +5,7 @@ A language model that wrote none of these changes checked them. This is not a hu
 A fault test's limits, timing, workload or seed may not be loosened to land a change, and a test of a deleted mechanism needs a successor that is as strict.
 Since b02b658, [named rounds](named-rounds.md), the [election](slow-servers.md), the [choice of workers](worker-choice.md) and [runs](runs.md) have replaced much that had tests.
 
-**Method.** The review read the changed lines of existing tests up to 8d9bf43, and compared the lists of test functions, expected failures and CI jobs.
+**Method.** The review read the changed lines of existing tests up to 8535eff, and compared the lists of test functions, expected failures and CI jobs.
 For the cryptographic packages it compared only the names of the tests. It ran no suite. "Measured" means that one test ran with its old condition restored.
 
 ## Looser
@@ -13,13 +13,13 @@ For the cryptographic packages it compared only the names of the tests. It ran n
 | Test | Before | Now | Did the promise change by design? |
 | --- | --- | --- | --- |
 | Simulator, `stall moves no members` | Full rate after 4 s, and no header with a stride | 10 s, and 6 headers with a gap. The old limits are the expected failure `TestKnownIssueBriefStallLeavesOutRounds`. The time between blocks is stricter: 4 s instead of 10 s | No. The design's 10 s is for faults of 30 s or more, and this one lasts 5 s |
-| `TestServiceUnderAGap` | p99 of 6 s for new entries | 12 s. The old limit is the expected failure `TestKnownIssueEntriesWaitForTheBacklogDuringAGap`, at 9 s. The backlog now has a limit too | No. It is the cost of sending in FIFO order during a gap |
+| `TestServiceUnderAGap` | p99 of 6 s for new entries | 9 s. The old limit is the expected failure `TestKnownIssueEntriesWaitForTheBacklogDuringAGap`. The backlog now has a limit too, of 11 s | No. It is the cost of sending in FIFO order during a gap |
 | `TestRandomEventsKeepEveryAnswerTrue`, workload | Every saved record is in the inbox | Every seed first sends one more record, which ends any hold. Measured: seeds 37 and 39 of 90 fail without it, both with a replaced key and a lost disk | No. It is the new known issue `TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile` |
 | The same, order | No record passes an earlier one | One may if it has `follows_gap`, and the test does not require a lost outbox. Measured: all 90 seeds pass without the exemption | Only after a lost outbox, which the simulator and the history checker do require |
 | One-time keys after a lost outbox | Repeated, merged and resealed records regain them | New records keep theirs without a repetition, which is stricter. Those of the second to fourth releases lose them: an expected failure | Partly: no key may depend on a compressor, but old records were to keep their proofs |
 | `TestWriterLearnsEachRoundInTime` | Half a round of notice | An eighth. Measured: one round has 317 ms | No |
 | `TestOnlyCongestionOfMostPeersPostponesADemotion` | Demotion after 4 rounds if the own group and one other are congested | 13 rounds | The rule did, and is stricter elsewhere. It needs 8 of 14 peers in any groups, where one server of each other group sufficed |
-| `TestEntriesOfSkippedRoundsDoNotLeaveTogether`, every second round | 10 entries in the first round, and at most 10 old ones in the next | 11 and 20 | Yes: the oldest go first, up to 2.2 rounds of arrivals |
+| `TestEntriesOfSkippedRoundsDoNotLeaveTogether`, every second round | 10 entries in the first round, and at most 10 old ones in the next | Exactly 11 in each | Yes: the oldest go first, up to 2.2 rounds of arrivals |
 
 The scenario `reference` behind emulated links keeps its limits, but is a new [known issue](../docs/known-issues.md): its p99 rose from 6.5 s to 101 s on a busy machine. CI does not run it.
 
@@ -28,6 +28,7 @@ The scenario `reference` behind emulated links keeps its limits, but is a new [k
 - `TestWriterLearnsEachRoundInTime` let an unannounced round pass, which its predecessor forbade. It fails again.
 - The test that a third of the members cannot slow a worker had no successor. `TestSlowThirdOfTheMembersRaisesNoGap` is one.
 - The case of two congested groups had been dropped. It is back, with its new result.
+- Two limits had more slack than the product needs: 12 s during a gap became 9 s, and 20 old entries became 11.
 
 ## Weaker promises by design
 
