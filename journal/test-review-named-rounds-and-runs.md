@@ -5,14 +5,14 @@ A language model that wrote none of these changes checked them. This is not a hu
 A fault test's limits, timing, workload or seed may not be loosened to land a change, and a test of a deleted mechanism needs a successor that is as strict.
 Since b02b658, [named rounds](named-rounds.md), the [election](slow-servers.md), the [choice of workers](worker-choice.md) and [runs](runs.md) have replaced much that had tests.
 
-**Method.** The review read the changed lines of existing tests up to 8535eff, and compared the lists of test functions, expected failures and CI jobs.
+**Method.** The review read the changed lines of existing tests up to 5fb267c, and compared the lists of test functions, expected failures and CI jobs.
 For the cryptographic packages it compared only the names of the tests. It ran no suite. "Measured" means that one test ran with its old condition restored.
 
 ## Looser
 
 | Test | Before | Now | Did the promise change by design? |
 | --- | --- | --- | --- |
-| Simulator, `stall moves no members` | Full rate after 4 s, and no header with a stride | 10 s, and 6 headers with a gap. The old limits are the expected failure `TestKnownIssueBriefStallLeavesOutRounds`. The time between blocks is stricter: 4 s instead of 10 s | No. The design's 10 s is for faults of 30 s or more, and this one lasts 5 s |
+| Simulator, `stall moves no members` | Full rate after 4 s, and no header with a stride | 4 s at the default seed (up to 5.1 s according to the known issue), and 3 headers with a gap. The old limits are the expected failure `TestKnownIssueBriefStallLeavesOutRounds`. The time between blocks is stricter: 4 s instead of 10 s | No. The design's 10 s is for faults of 30 s or more, and this one lasts 5 s |
 | `TestServiceUnderAGap` | p99 of 6 s for new entries | 9 s. The old limit is the expected failure `TestKnownIssueEntriesWaitForTheBacklogDuringAGap`. The backlog now has a limit too, of 11 s | No. It is the cost of sending in FIFO order during a gap |
 | `TestRandomEventsKeepEveryAnswerTrue`, workload | Every saved record is in the inbox | Every seed first sends one more record, which ends any hold. Measured: seeds 37 and 39 of 90 fail without it, both with a replaced key and a lost disk | No. It is the new known issue `TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile` |
 | The same, order | No record passes an earlier one | One may if it has `follows_gap`, and the test does not require a lost outbox. Measured: all 90 seeds pass without the exemption | Only after a lost outbox, which the simulator and the history checker do require |
@@ -29,6 +29,7 @@ The scenario `reference` behind emulated links keeps its limits, but is a new [k
 - The test that a third of the members cannot slow a worker had no successor. `TestSlowThirdOfTheMembersRaisesNoGap` is one.
 - The case of two congested groups had been dropped. It is back, with its new result.
 - Two limits had more slack than the product needs: 12 s during a gap became 9 s, and 20 old entries became 11.
+- The stall scenario had 10 s and 6 headers with a gap, until a fix of the controller permitted 4 s and 3.
 
 ## Weaker promises by design
 
