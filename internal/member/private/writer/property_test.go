@@ -38,6 +38,7 @@ type eventSequence struct {
 	// Days pass only if the client states its times, since the node cannot notice these restores.
 	statesTimes         bool
 	hasPendingRotations bool
+	hasLostEntrySecret  bool
 }
 
 // TestRandomEventsKeepEveryAnswerTrue checks that no request is saved twice, that "cancelled" and
@@ -66,8 +67,9 @@ func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
 			s.h.view.NextRound += 2 * 60 // beyond clientClockTolerance
 			s.h.runRounds(1)
 			s.addRequests(1)
-			// A node that has lost its entry secret cannot see the runs that it left open. Its next record ends them.
-			s.h.submitAll(SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("after the last event")})
+			if s.hasLostEntrySecret { // TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile
+				s.h.submitAll(SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("after the last event")})
+			}
 			s.h.drainQueue()
 			s.readStates()
 			if last := s.requests[len(s.requests)-1]; !last.states[StateSaved] && (s.statesTimes || last.IdempotencyKey == "") {
@@ -92,7 +94,11 @@ func (s *eventSequence) applyEvent() {
 		{"cancel", 10, s.cancelRequest},
 		{"reseal", 2, s.rotateRecipientKey},
 		{"rotate", 2, func() { h.changeOwnKey(false); s.keyBackup = nil; s.restartProcess(h.backUpOutbox()) }},
-		{"replace key", 1, func() { h.changeOwnKey(true); s.keyBackup = nil; s.restartProcess(h.backUpOutbox()) }},
+		{"replace key", 1, func() {
+			h.changeOwnKey(true)
+			s.keyBackup, s.hasLostEntrySecret = nil, true
+			s.restartProcess(h.backUpOutbox())
+		}},
 		{"back up", 5, func() { s.backups = append(s.backups, h.backUpOutbox()) }},
 		{"restore", 4, func() { s.replaceDisk(s.selectBackup()) }},
 		{"lose disk", 2, func() { s.replaceDisk(memfs.New(2)) }},
@@ -273,9 +279,8 @@ func (s *eventSequence) switchProcess() {
 // checkLedger compares what the processes have reported with what the ledger and the recipient have.
 func (s *eventSequence) checkLedger() {
 	var bodies []string
-	followsGap := map[string]bool{}
 	for _, record := range s.h.readInbox(s.recipientKeys) {
-		bodies, followsGap[string(record.Body)] = append(bodies, string(record.Body)), record.FollowsGap
+		bodies = append(bodies, string(record.Body))
 	}
 	for _, block := range s.h.chain.Blocks {
 		for _, saved := range block.Entries {
@@ -293,7 +298,6 @@ func (s *eventSequence) checkLedger() {
 		case !isDelivered || r.isAbandoned:
 		case position < lastPositions[r.IsPublic]:
 			s.h.t.Errorf("request %d precedes an earlier one", index)
-		case isPassedWithNotice(s.requests[index+1:], bodies[:position], followsGap): // It was lost with its outbox, and repeated.
 		default:
 			lastPositions[r.IsPublic] = position
 		}
@@ -302,12 +306,4 @@ func (s *eventSequence) checkLedger() {
 
 func (h *harness) hasQueuedTombstone() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(h.writer.queue.requests)), func(r *request) bool { return r.kind == outbox.KindTombstone })
-}
-
-// isPassedWithNotice reports whether the first of earlierBodies that belongs to one of laterRequests follows a gap.
-func isPassedWithNotice(laterRequests []*modelRequest, earlierBodies []string, followsGap map[string]bool) bool {
-	index := slices.IndexFunc(earlierBodies, func(body string) bool {
-		return slices.ContainsFunc(laterRequests, func(r *modelRequest) bool { return string(r.Body) == body })
-	})
-	return index >= 0 && followsGap[earlierBodies[index]]
 }
