@@ -1,7 +1,7 @@
 # Round protocol 4: the switch
 
-The packages of [protocol 4](protocol-4.md) are on the main line, and no node uses them. The branch `protocol4` has two more commits, which switch servers and members in
-one step: the new share format, and the wiring. It runs, but it needs two independent reviews and the work under [What remains](#what-remains).
+The packages of [protocol 4](protocol-4.md) are on the main line, and no node uses them. A side branch, which the history keeps without its changes, switches servers and members in
+one step: commit 9f490bb has the new share format, and 7a53af0 the wiring. `git cherry-pick` applies them. The switch runs, but it needs two independent reviews and the work under [What remains](#what-remains).
 
 ## Messages
 
