@@ -66,14 +66,16 @@ The fix is a larger table, with s computed from K by the formula. `countSlots` h
 
 ## Brief faults
 
-The controller first made two fault tests slower than the stride had.
+The controller first made three fault tests slower than the stride had.
 
 - **One second with a slow group** raised the requested gap, and interrupted ordering. The late header's named rounds had passed, so members waited for the delayed
   fallback rounds: seed 701379 resumed after 5.02 s. Workers with timely parts now request every round after such a header, unless it has a gap: 1.18 s.
+- **A request for fallback rounds outlived its workers.** Reports only answer submissions, so after a restart of all servers, members still waited: seed 85 resumed after 5.92 s.
+  A lost connection now ends its group's request. A member with intact connections still learns of a withdrawn request only at its next submission.
 - **Five seconds with processors at 25%** cost 5.2 to 5.8 s of recovery in four seeds, because only a timely block could end the gap. After a pipeline of 1.6 times the usual,
   a late block with the usual pipeline now ends it too. Of 24 seeds, 23 recover in 1.4 to 3.9 s, and one in 5.1 s.
 
-With both changes, the first seed of eight rows of `TestServiceTargets` has the same figures. With links at 30%, the p99 rose from 46 to 48 s, and with a far third from 49 to 52 s.
+With the first and the last change, the first seed of eight rows of `TestServiceTargets` has the same figures. With links at 30%, the p99 rose from 46 to 48 s, and with a far third from 49 to 52 s.
 
 The stall still has two to four headers with a gap, where the stride had none. Its first seconds look like those of a lasting overload, so we tried to ignore the first late samples:
 

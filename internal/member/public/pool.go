@@ -159,6 +159,10 @@ func (p *workerPool) recordClose(c *connection, now time.Duration, cause error) 
 	} else if c.worker.connection == c {
 		p.hasLostIdleConnection = p.hasLostIdleConnection || c.unansweredCount > 0 && p.isIdleAt(c, c.waitTime)
 		p.recordFailure(c.worker, now, cause)
+		if c.isWelcomed {
+			// The worker may have restarted, and no report can withdraw its request before the next submission.
+			c.links.headers.recordFallback(c.group, 0)
+		}
 	}
 }
 
