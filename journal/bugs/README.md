@@ -261,6 +261,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [The import of a member's `ledger/` was reported as damaged](import-of-a-members-ledger.md)
 - [The node issued a receipt that can identify an author](linked-receipt.md)
 - [The roster test failed on a saturated machine](roster-test-under-load.md)
+- [The rule `collision` took the copies of a split record for retries](collisions-of-split-records.md)
 - [The rule `overheld` ignored cancellations](overheld-and-cancellations.md)
 - [The timeline lacked the recipients of a record to oneself and others](timeline-record-to-oneself.md)
 - [The upgrade ended queued requests of an intact outbox](upgrade-dropped-queue.md)

@@ -183,17 +183,3 @@ func (t *timeline) isUninterrupted(firstRound, lastRound int) bool {
 	first, end := t.findStepAfter(firstRound-1), t.findStepAfter(lastRound)
 	return first < end && end-first == lastRound-firstRound+1 && !slices.ContainsFunc(t.steps[first:end], func(s step) bool { return !s.isGood() })
 }
-
-// checkCollisions requires that each retry is reported as a collision, unless a void
-// or missed round can have caused it.
-func (t *timeline) checkCollisions() {
-	for _, r := range t.ownRequests {
-		status := r.findSavedStatus()
-		if status == nil || len(r.entryIDs) != 1 || status.Attempts < 2 || !t.isUninterrupted(t.getRound(r.StartTime), int(status.Round)) {
-			continue
-		}
-		if t.countCase(RuleCollision); status.Collisions != status.Attempts-1 {
-			t.reportViolation(RuleCollision, "%s has %d attempts in accepted rounds and %d collisions", r.Key, status.Attempts, status.Collisions)
-		}
-	}
-}

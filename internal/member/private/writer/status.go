@@ -82,7 +82,7 @@ type Status struct {
 	// Reason is empty for a saved or cancelled submission. Detail explains it.
 	Reason Reason
 	Detail string
-	// Attempts and Collisions are sums over the entries. A power loss can lower them.
+	// Attempts and Collisions are sums over the entries of all its packs. A power loss can lower them.
 	Attempts, Collisions int
 	// Location is that of the entry that completed the submission. It is zero unless State is StateSaved.
 	Location store.Location
