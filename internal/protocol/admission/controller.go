@@ -110,6 +110,9 @@ func (c *Controller) RecordBlock(p ledger.Parameters, block BlockTiming) {
 	case c.gap == 0 && (c.timelyCount >= stableCount || c.usualPipeline == 0):
 		c.usualPipeline = cmp.Or(c.usualPipeline, block.Pipeline)
 		c.usualPipeline += (block.Pipeline - c.usualPipeline) / 8
+	case c.gap > 0 && c.usualPipeline == 0 && c.jumpPipeline == 0 && block.Delay <= p.RoundDuration*2/3:
+		// The worker started during the overload, so isUsual cannot hold. An early block replaces it, once.
+		fallthrough
 	case c.gap > 0 && c.isUsual(block.Pipeline):
 		// Tables and votes move as fast as before the overload, so the capacity has probably returned.
 		c.gap, c.timelyCount, c.jumpPipeline = 0, 0, block.Pipeline

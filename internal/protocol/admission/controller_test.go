@@ -58,3 +58,38 @@ func TestUsualPipelineEndsTheGapOnlyAfterAStall(t *testing.T) {
 		testutil.RequireEqual(t, "gap in rounds after a pipeline of "+slowPipeline.String(), c.GetGap().GetRounds(), expectedRounds)
 	}
 }
+
+func TestEarlyBlockEndsTheGapOfTheStartOnce(t *testing.T) {
+	var c admission.Controller
+	p, round := ledger.DefaultParameters(), uint64(0)
+	recordRound := func(blockDelay, pipeline time.Duration) {
+		distance := uint64(c.GetGap().GetRounds())
+		round += distance
+		c.RecordCollection(p, distance, 0)
+		c.RecordBlock(p, admission.BlockTiming{Round: round, PreviousRound: round - distance, Delay: blockDelay, Pipeline: pipeline})
+	}
+	raiseGap := func() {
+		for range 20 {
+			c.RecordCongestion(p, ledger.MaxNamedDistance)
+		}
+	}
+	const pipeline = 150 * time.Millisecond
+
+	raiseGap() // before the first block, as when all members connect at once
+	recordRound(p.RoundDuration*3/4, pipeline)
+	testutil.RequireEqual(t, "gap after a block at 3/4 of its round", c.GetGap(), ledger.MaxGap)
+	recordRound(p.RoundDuration/3, pipeline)
+	testutil.RequireEqual(t, "gap after the first early block", c.GetGap(), 0)
+
+	raiseGap()
+	recordRound(p.RoundDuration/3, pipeline)
+	testutil.RequireEqual(t, "gap after a second early block of the same overload", c.GetGap(), ledger.MaxGap)
+
+	for range 100 {
+		recordRound(p.RoundDuration/3, pipeline)
+	}
+	testutil.RequireEqual(t, "gap after 100 timely rounds", c.GetGap(), 0)
+	raiseGap()
+	recordRound(p.RoundDuration/2, 2*pipeline)
+	testutil.RequireEqual(t, "gap after an early block at twice the usual pipeline", c.GetGap(), ledger.MaxGap)
+}
