@@ -21,7 +21,8 @@ For the cryptographic packages it compared only the names of the tests. It ran n
 | `TestOnlyCongestionOfMostPeersPostponesADemotion` | Demotion after 4 rounds if the own group and one other are congested | 13 rounds | The rule did, and is stricter elsewhere. It needs 8 of 14 peers in any groups, where one server of each other group sufficed |
 | `TestEntriesOfSkippedRoundsDoNotLeaveTogether`, every second round | 10 entries in the first round, and at most 10 old ones in the next | Exactly 11 in each | Yes: the oldest go first, up to 2.2 rounds of arrivals |
 
-After this review, the exemption for `follows_gap` was deleted, and the extra record was limited to the histories with a replaced key. All 90 seeds pass.
+After this review, the extra record was limited to the histories with a replaced key, and the exemption for `follows_gap` to requests that were unsaved when an outbox was lost.
+Deleting that exemption passed all 90 seeds, but failed one history of the short tier, in which the repetition of such a request arrived late.
 
 The scenario `reference` behind emulated links keeps its limits, but is a new [known issue](../docs/known-issues.md): its p99 rose from 6.5 s to 101 s on a busy machine. CI does not run it.
 

@@ -24,6 +24,8 @@ type modelRequest struct {
 	// isAbandoned means that the client went on without it, because it was lost, refused or unverifiable.
 	// A restored outbox may then save it after later requests.
 	isAbandoned bool
+	// wasUnsavedAtOutboxLoss means that its repetition can arrive late, after a record that reports the gap.
+	wasUnsavedAtOutboxLoss bool
 }
 
 // eventSequence drives the active process of a member, which h is, and at most one frozen process.
@@ -230,6 +232,9 @@ func (s *eventSequence) selectBackup() *memfs.FS {
 }
 
 func (s *eventSequence) replaceDisk(disk *memfs.FS) {
+	for _, r := range s.requests {
+		r.wasUnsavedAtOutboxLoss = r.wasUnsavedAtOutboxLoss || !r.states[StateSaved]
+	}
 	s.saveTombstones()
 	entries := s.h.sendRound()
 	switch s.generator.IntN(6) {
@@ -279,8 +284,9 @@ func (s *eventSequence) switchProcess() {
 // checkLedger compares what the processes have reported with what the ledger and the recipient have.
 func (s *eventSequence) checkLedger() {
 	var bodies []string
+	followsGap := map[string]bool{}
 	for _, record := range s.h.readInbox(s.recipientKeys) {
-		bodies = append(bodies, string(record.Body))
+		bodies, followsGap[string(record.Body)] = append(bodies, string(record.Body)), record.FollowsGap
 	}
 	for _, block := range s.h.chain.Blocks {
 		for _, saved := range block.Entries {
@@ -298,6 +304,7 @@ func (s *eventSequence) checkLedger() {
 		case !isDelivered || r.isAbandoned:
 		case position < lastPositions[r.IsPublic]:
 			s.h.t.Errorf("request %d precedes an earlier one", index)
+		case r.wasUnsavedAtOutboxLoss && isPassedWithNotice(s.requests[index+1:], bodies[:position], followsGap):
 		default:
 			lastPositions[r.IsPublic] = position
 		}
@@ -306,4 +313,12 @@ func (s *eventSequence) checkLedger() {
 
 func (h *harness) hasQueuedTombstone() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(h.writer.queue.requests)), func(r *request) bool { return r.kind == outbox.KindTombstone })
+}
+
+// isPassedWithNotice reports whether the first of earlierBodies that belongs to one of laterRequests follows a gap.
+func isPassedWithNotice(laterRequests []*modelRequest, earlierBodies []string, followsGap map[string]bool) bool {
+	index := slices.IndexFunc(earlierBodies, func(body string) bool {
+		return slices.ContainsFunc(laterRequests, func(r *modelRequest) bool { return string(r.Body) == body })
+	})
+	return index >= 0 && followsGap[earlierBodies[index]]
 }
