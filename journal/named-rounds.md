@@ -66,12 +66,15 @@ The fix is a larger table, with s computed from K by the formula. `countSlots` h
 
 ## Brief faults
 
-The controller first made three fault tests slower than the stride had.
+The controller first made several fault tests slower than the stride had.
 
 - **One second with a slow group** raised the requested gap, and interrupted ordering. The late header's named rounds had passed, so members waited for the delayed
   fallback rounds: seed 701379 resumed after 5.02 s. Workers with timely parts now request every round after such a header, unless it has a gap: 1.18 s.
 - **A request for fallback rounds outlived its workers.** Reports only answer submissions, so after a restart of all servers, members still waited: seed 85 resumed after 5.92 s.
   A lost connection now ends its group's request. A member with intact connections still learns of a withdrawn request only at its next submission.
+- **The congestion signal was a peak with a half-life of 4 s**, so it kept raising the gap after the fault. Three of 500 seeds resumed after 5.9 to 10.8 s. It now also needs
+  late heartbeats at present, and without it, workers with timely parts request every round until a header has a gap: 2.4 to 3.0 s. The slowest of the default range fell from 4.2 to 3.4 s.
+  With links at 60%, the p99 went from 13.2 to 13.8 s, and with a far third from 16.6 to 16.2 s, at a goodput of 0.95 instead of 0.82.
 - **Five seconds with processors at 25%** cost 5.2 to 5.8 s of recovery in four seeds, because only a timely block could end the gap. After a pipeline of 1.6 times the usual,
   a late block with the usual pipeline now ends it too. Of 24 seeds, 23 recover in 1.4 to 3.9 s, and one in 5.1 s.
 

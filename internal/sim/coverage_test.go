@@ -12,7 +12,7 @@ const rareSeedCount = 3000
 // enough that a range of the respective size does not miss it by chance.
 var (
 	commonEvents = []string{
-		"catch-up/member", "catch-up/replica", "catch-up/worker", "fan-out/entry keys", "chain/entry", "chain/skipped round", "chain/gap",
+		"catch-up/member", "catch-up/replica", "catch-up/worker", "fan-out/entry keys", "chain/entry", "chain/skipped round",
 		"catch-up/checkpoint", "client/request failed", "client/saved request repeated",
 		"consensus/decision after a view change", "consensus/decision sent", "consensus/lock sent", "consensus/lost disk reported",
 		"disk/error/read", "disk/error/write", "disk/error/sync", "disk/hang/sync", "disk/power loss/write", "disk/power loss/sync/",
@@ -26,7 +26,7 @@ var (
 	rareEvents = []string{
 		"exit after a disk error/member", "disk/flipped bit in an outbox", "disk/power loss/create", "disk/power loss/sync directory",
 		"log/alarm/damaged_store", "log/round is void/failed_check", "progress/wait for a repair",
-		"round/change without a table", "round/table overflowed",
+		"chain/gap", "round/change without a table", "round/table overflowed",
 		"round/lower number after a change", "round/lower number after a step of ledger time",
 		"witness/forged evidence", "witness/upload by a worker",
 	}

@@ -73,7 +73,7 @@ func TestSeedsThatFailedEarlier(t *testing.T) {
 	testutil.SkipIfShort(t)
 	binaryPath := filepath.Join(t.TempDir(), "sim.test")
 	buildBinary(t, binaryPath)
-	for seed, isLoadSeed := range map[int]bool{20851: false, 21094: false, 701379: false, 13: true, 34: true, 56: true} {
+	for seed, isLoadSeed := range map[int]bool{20851: false, 21094: false, 701292: false, 701379: false, 701406: false, 701499: false, 13: true, 34: true, 56: true} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if output, err := runBinary(t, binaryPath, fmt.Sprint("-sim.first=", seed), "-sim.count=1", fmt.Sprint("-sim.load=", isLoadSeed)); err != nil {

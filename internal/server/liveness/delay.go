@@ -100,6 +100,12 @@ func (d *Detector) GetTypicalDelay() time.Duration {
 // IsCongested reports whether the heartbeats of most peers have recently been much delayed.
 func (d *Detector) IsCongested() bool { return d.GetTypicalDelay() >= congestedDelay }
 
+// IsStillCongested is IsCongested unless the latest heartbeats of most peers are timely again.
+func (d *Detector) IsStillCongested() bool {
+	now := d.source.Now()
+	return d.IsCongested() && d.computeTypicalValue(func(p *peer) time.Duration { return p.getCurrentDelay(now) }) >= congestedDelay/3
+}
+
 // getFailureTimeout keeps a slow network from costing the quorum.
 func (d *Detector) getFailureTimeout(p *peer) time.Duration {
 	return min(max(FailureTimeout, 4*p.delay.peak.getValue(d.source.Now()), 4*d.GetTypicalDelay()), maxFailureTimeout)

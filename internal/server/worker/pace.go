@@ -138,15 +138,16 @@ func (w *Worker) updateFallback() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	parameters := w.identity.Configuration.Parameters
+	isCongested := w.options.IsCongested != nil && w.options.IsCongested()
 	if round := w.schedule.FindPreviousRound(w.closedRound); round > w.pace.checkedRound {
 		w.pace.checkedRound = round
-		if round > w.pace.blockRound && w.pausedGroups == 0 && w.options.IsCongested != nil && w.options.IsCongested() {
+		if round > w.pace.blockRound && w.pausedGroups == 0 && isCongested {
 			w.pace.controller.RecordCongestion(parameters, round-w.schedule.FindPreviousRound(round))
 		}
 	}
 	distance := w.pace.controller.GetGap().GetMaxDistance()
-	if w.pace.isHeaderExpired && !w.schedule.IsPaced() && w.pace.controller.IsTimely(parameters) {
-		distance = 1 // the ordering was interrupted, and neither the header nor the members' parts show an overload
+	if (w.pace.isHeaderExpired || !isCongested) && !w.schedule.IsPaced() && w.pace.controller.IsTimely(parameters) {
+		distance = 1 // the fault was brief: neither the header nor the members' parts show an overload
 	}
 	if r := w.rounds[w.closedRound+1]; r != nil && !r.hasQuorum && r.collectDelay > 2*admission.GetMaxCollectDelay(parameters) {
 		distance = max(distance, 2+uint64(r.collectDelay/parameters.RoundDuration))
