@@ -210,6 +210,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [Lists that preceded the duplicate report lacked a standby's public entries](lists-before-the-duplicate-report.md)
 - [Long rounds ended a follower](follower-long-rounds.md)
 - [Members left workers that were only slow](worker-changes-under-overload.md)
+- [Members sent one entry a round if rounds were short](rate-history.md)
 - [Members stayed on isolated servers](isolated-servers.md)
 - [Merged and resealed records lost their proofs of authorship with the outbox](sealing-nonce.md)
 - [No alert fired for a member's full disk](stored-height-alert.md)

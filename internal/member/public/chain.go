@@ -91,8 +91,8 @@ func newChain(blocks *store.Store, monitor *witness.Monitor, options Options, on
 		tip: tip, headers: headerHistory{schedule: admission.NewSchedule(tip.Configuration.Parameters)},
 		identity: loadIdentity(options.Keys, options.Genesis, c.transitions, tip.Configuration),
 	}
-	// Without the latest headers, the member would not know which rounds are used.
-	for height := tip.Height - min(tip.Height, admission.HistoryLength) + 1; height <= tip.Height; height++ {
+	// Without the latest headers, the member would not know which rounds are used, or their rates.
+	for height := tip.Height - min(tip.Height, admission.RateHistoryLength) + 1; height <= tip.Height; height++ {
 		if block, err := blocks.ReadBlock(height); err == nil {
 			state = state.extend(tip, &block.Header)
 		}

@@ -1,7 +1,9 @@
 package admission_test
 
 import (
+	"cmp"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -90,6 +92,32 @@ func TestKnownLimitsAreFinal(t *testing.T) {
 	}
 	if comparedCount < 2000 {
 		t.Errorf("%d limits were compared, expected at least 2,000", comparedCount)
+	}
+}
+
+// A member that does not know the rate declares one write, so current headers must suffice for every round duration.
+func TestRatesOfNamedRoundsAreKnown(t *testing.T) {
+	for _, roundDuration := range []time.Duration{ledger.MinRoundDuration, 125 * time.Millisecond, 200 * time.Millisecond, 275 * time.Millisecond, time.Second} {
+		random, schedule := rand.New(rand.NewPCG(1, 2)), admission.NewSchedule(parameters)
+		// Each header's rate is its height. expectedRates has the rounds after the previous header's last named one.
+		expectedRates, round, lastNamedRound := map[uint64]uint32{}, uint64(0), uint64(admission.Lag)
+		for height := uint64(1); height <= 400; height++ {
+			round = schedule.FindNextRound(round)
+			header, request := &ledger.Header{Height: height, Round: round, Rate: uint32(height)}, admission.Request{}
+			if height > 200 && height%50 == 0 {
+				request = drawRequest(random)
+			}
+			schedule.NameRounds(header, roundDuration, request)
+			schedule = schedule.Append(header)
+			for ; lastNamedRound < round+uint64(bits.Len32(header.NamedRounds)); lastNamedRound++ {
+				expectedRates[lastNamedRound+1] = header.Rate
+			}
+			for later := round; later <= lastNamedRound; later++ {
+				if rate, isKnown := schedule.GetRate(later); !isKnown || rate != cmp.Or(expectedRates[later], 8*one) {
+					t.Fatalf("round duration %v, height %d: GetRate(%d) = %d, %t, expected %d, true", roundDuration, height, later, rate, isKnown, cmp.Or(expectedRates[later], 8*one))
+				}
+			}
+		}
 	}
 }
 

@@ -49,7 +49,7 @@ func (s *Schedule) ComputeRate(p ledger.Parameters, round uint64, state ledger.T
 	rateInForce, _ := s.GetRate(round)
 	rate := s.initialRate
 	if s.count > 0 {
-		rate = s.decisions[0].rate
+		rate = s.rates[0].rate
 	}
 	switch {
 	case state == ledger.TableOverflowed:

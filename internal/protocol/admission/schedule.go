@@ -18,8 +18,11 @@ const (
 	// Lag is the least number of rounds from a block until its rate is in force.
 	// Members build the early part of a share during the round before its own.
 	Lag = 3
-	// HistoryLength is the number of headers that a Schedule retains.
+	// HistoryLength is the number of headers whose named rounds and gap a Schedule retains.
 	HistoryLength = 8
+	// RateHistoryLength is the number of headers whose rate a Schedule retains. A rate is in force at
+	// most ledger.MaxNamedDistance rounds after its block, so these decide every round from the latest block's on.
+	RateHistoryLength = ledger.MaxNamedDistance + 1
 	// releasedNamedRounds covers the longest attempt window that a header of version 1 or 2 can have opened.
 	releasedNamedRounds = 1<<20 - 1
 )
@@ -37,13 +40,17 @@ func GetNamedRounds(h *ledger.Header) uint32 {
 	return h.NamedRounds
 }
 
-// decision is the part of a header that admission depends on.
+// decision is the part of a header that selects the used rounds.
 type decision struct {
-	height, round     uint64
-	rate, namedRounds uint32
-	gap               ledger.Gap
-	// firstRound is the round from which rate is in force.
+	height, round uint64
+	namedRounds   uint32
+	gap           ledger.Gap
+}
+
+// scheduledRate is the rate of a header, which is in force from firstRound.
+type scheduledRate struct {
 	firstRound uint64
+	rate       uint32
 }
 
 // getLastRound returns the last round that d names, or its own.
@@ -60,6 +67,9 @@ type Schedule struct {
 	decisions     [HistoryLength]decision
 	count         int
 	fallbackShift uint8
+	// rates[:rateCount] have consecutive heights, and begin at that of decisions[0].
+	rates     [RateHistoryLength]scheduledRate
+	rateCount int
 }
 
 // NewSchedule returns a schedule without headers, in which every round is used.
@@ -68,14 +78,15 @@ func NewSchedule(p ledger.Parameters) Schedule { return Schedule{initialRate: ge
 // Append returns s extended by the certified header h. If h does not directly
 // follow the last appended header, the result retains only h.
 func (s Schedule) Append(h *ledger.Header) Schedule {
-	next := Schedule{initialRate: s.initialRate, count: 1, fallbackShift: s.fallbackShift}
-	added := decision{height: h.Height, round: h.Round, rate: h.GetRate(), namedRounds: GetNamedRounds(h), gap: h.Gap}
-	added.firstRound = added.getLastKnownRound()
+	next := Schedule{initialRate: s.initialRate, count: 1, rateCount: 1, fallbackShift: s.fallbackShift}
+	added := decision{height: h.Height, round: h.Round, namedRounds: GetNamedRounds(h), gap: h.Gap}
+	firstRound := added.getLastKnownRound()
 	if previous := &s.decisions[0]; h.Height == previous.height+1 {
 		next.count += copy(next.decisions[1:], s.decisions[:s.count])
-		added.firstRound = max(previous.getLastKnownRound()+1, h.Round+Lag)
+		next.rateCount += copy(next.rates[1:], s.rates[:s.rateCount])
+		firstRound = max(previous.getLastKnownRound()+1, h.Round+Lag)
 	}
-	next.decisions[0] = added
+	next.decisions[0], next.rates[0] = added, scheduledRate{firstRound, h.GetRate()}
 	return next
 }
 
@@ -84,13 +95,13 @@ func (s Schedule) Append(h *ledger.Header) Schedule {
 // rate. A member then declares one write, which every allowance permits.
 func (s *Schedule) GetRate(round uint64) (rate uint32, isKnown bool) {
 	isCurrent := round <= s.decisions[0].getLastKnownRound()
-	for _, d := range s.decisions[:s.count] {
-		if d.firstRound <= round {
-			return d.rate, isCurrent
+	for _, scheduled := range s.rates[:s.rateCount] {
+		if scheduled.firstRound <= round {
+			return scheduled.rate, isCurrent
 		}
 	}
-	if s.count > 0 && s.decisions[s.count-1].height > 1 {
-		return s.decisions[s.count-1].rate, false
+	if s.decisions[0].height > uint64(s.rateCount) {
+		return s.rates[s.rateCount-1].rate, false
 	}
 	return s.initialRate, isCurrent
 }
