@@ -15,3 +15,8 @@ the gaps and the participation of recent headers still have 8.
 
 **Open.** A worker that has just restarted or skipped to a checkpoint lacks the earlier headers, and enforces the oldest rate that it has. If that rate
 is a decrease, it can refuse valid shares until the decrease is in force. This follows from the code, and has not been observed.
+
+The fault test has a separate weakness. The checker recognizes a barrier after a partition only once the member's connections have timed out, after about 9 s.
+With rounds of 150 ms, as on five processors, the partitions last 6.75 s, so four runs of four had no barred block. Each had a void round, and therefore repeated
+with 300 ms. Without one, the test would fail with "a rule has no case". `markCertainBarriers` should also accept a partition that the connections survive,
+which needs the partition's end in the history.
