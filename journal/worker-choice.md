@@ -39,8 +39,42 @@ Two traps: both connections got the stripes around an exchange, until the source
 | `no-slow-server` (1.5 Gbit/s), the same | 6.4 | 24 | 580 | 7.4 |
 | `aggregators-slow-link`, the same | 27 | 31 | 1,118 | 4.2 |
 
-So the reference scenario has regressed, and the cause is not isolated: the rule for a backlog, leaving only after three misses, named rounds, or the machine's load. No server was ejected in the third run.
-Blocks took 1.8 to 3 s there, against 1.4 s in the first. In the last run the slow aggregators were ejected about 3 s after the fault began, and every group had already changed its aggregator once or twice without a fault.
+In the last run the slow aggregators were ejected about 3 s after the fault began, and every group had already changed its aggregator once or twice without a fault.
+
+### Repeated runs: both builds collapse, and a regression is not excluded
+
+We took the first three rows for a regression. Then we ran f9c1c77, which precedes ejection and named rounds, against 62cd9d8 on reserved cores of the same busy machine.
+The scenario keeps six cores busy, and its 22 processes and the router share them. Each run draws its own workload and losses.
+
+| Nine cores | Build | p99, s | Far p99 | Maximum | Changes of worker | Dropped, MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60 s, alternating | f9c1c77 | 6.4, 5.8 | 8.7, 6.1 | 17, 29 | 8,333, 7,755 | 0.7, 1.2 |
+| | 62cd9d8 | 9.5, 5.4 | **38**, 6.9 | **44**, 10 | 722, 528 | 2.2, 1.3 |
+| 60 s, afterwards | 9d22ea3 | **69** | **78** | **81** | 739 | 2.3 |
+| 40 s, side by side | f9c1c77 | 8.3 | 10.4 | 11 | 4,925 | 0.9 |
+| | 62cd9d8 | 6.1 | 6.2 | 10 | 425 | 1.5 |
+| 40 s, a minute later | f9c1c77 | **33** | **47** | **48** | 6,778 | 3.7 |
+
+On **six cores** each, side by side, no build had saved all entries 120 s after the load. The old one was the worst:
+
+| Build | Unsaved entries | Median participants | Median delay of a block at one near process, s |
+| --- | --- | --- | --- |
+| f9c1c77 | 203 of 820 | 225 | 2.4 |
+| df1b26f | 165 of 762 | 207 | 2.0 |
+| 62cd9d8 | 4 of 776 | 243 | 1.9 |
+
+Both builds also failed to finish when two runs shared nine cores by mistake. So the old build collapses too, and one build's p99 varies from 6 to 33 s. A regression remains possible.
+The run of 9d22ea3 showed no overload: blocks took 1.5 s, without a gap. But its median was 280 participants against the old build's 286, and 16 of its 22 entries above 20 s
+were one far member's, all submitted in the last 10 s. Why that member waited for over a minute is not traced. Also, in two samples of one pair, far members' connections had retransmitted 2.0% of their bytes against 1.25%, and the links dropped more. No build meets the limit of 2.5 s.
+
+Two mechanisms probably explain the tail:
+
+- **A far connection has no spare capacity.** A submission has 70 KB per group and round. The median congestion window was 11 to 15 segments, at a round trip of 290 ms. On six cores the round trip
+  was about 370 ms in a dozen connections, which lowers the throughput by a fifth. After several gaps in a row, 299 or 300 members often took part.
+- **The hold rule probably amplifies the misses.** A missed round adds 1 to an entry's debt and a good one subtracts 0.6, so the debt grows for a member that misses over 3 rounds in 8.
+  If all absent members are far, their mean reaches that at 262 participants. No far entry in the slow runs had over four attempts, in either build. This is inferred from the rule, and not traced.
+
+Selecting the shorter backlog when both connections have one showed no gain, and was dropped. Its one run had a median of 278 participants and did not finish, beside the run of 33 s with 280.
 
 ## Other causes of changes
 
