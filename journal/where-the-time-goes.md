@@ -134,10 +134,36 @@ Run 3:
 
 A used round is faster than at the baseline: 90% of the members have the block after 465 ms instead of 579 to 709. No run collapsed. **But the p99 is worse than the 2.9 and 3.1 s of the good runs before named rounds.**
 
+## The gap of the start
+
+We logged each server's delays and requested gap per round, and took the medians. In all three runs of commit 9503d6a, the start of 6,000 members congested
+the servers, which raised the gap to between 2.5 and 5 rounds **by the first block**. The controller returns to every round at once if its pipeline is as short as usual,
+but it learns the usual one only without a gap. That left the steps: a third of the excess after two timely rounds, not counting rounds that older headers had spread further.
+They took 44, 20 and 46 s from the first block, although the servers soon had each block after 0.2 to 0.4 s. The guess that a condition on spare processors was too strict was wrong: there is none.
+
+A worker without a usual pipeline now ends its gap at the first block that arrives within two thirds of its round. It does so once, so a lasting overload cannot oscillate on it.
+
+**Rejected: the same rule for every overload.** In the simulator, it raised the p99 with processors at 85% from 5.6 to 6.6 s, past the target of 6 s.
+With the narrow rule, the four rows of `TestSlowProcessorsMeetTheServiceTargets` are unchanged. Both rules act alike on a gap of the start.
+
+The first two rows alternated, with 20 s of load. The others had 30 s. Host wait is the time for which the 32 threads waited for the host, in all.
+
+| Controller | Host wait, s | Skipped rounds | p50, s | p99, s |
+| --- | --- | --- | --- | --- |
+| Before, commit 9503d6a | 4, 16, 2 | 18, 5, 29 | 14.5, 1.35, 12.4 | 17.6, 7.54, 18.2 |
+| The rule for every overload. The first run had no gap at its start, and so shows nothing | 3, 3, 8 | 0, 0, 0 | 1.09, 0.99, 1.07 | 1.98, 1.80, 2.80 |
+| The narrow rule, the controller of commit de6498e | 19 | 1 | 0.97 | 3.34 |
+| The same on a noisy host | 134, 148, 308 | 10, 9, 12 | 2.36, 10.8, 4.46 | 7.95, 19.8, 10.2 |
+| The same on a noisier host | 407, 519 | | No report within 95 s | |
+
+In all four finished runs of the narrow rule, the servers' median request fell to every round at the first block within that limit. The three noisy ones then had
+blocks 1.2 to 3.5 s late during the load, which raised a new gap. One had a void round. Every entry was saved. **The narrow rule has only one run on a nearly quiet host.**
+
 ## What stands in the way
 
-- **The gap outlasts its cause.** Run 2 used 12 of the load's 30 rounds on 13 of 32 cores, although the worst of those rounds reached its last member after 618 ms.
-  The gap probably dates from the start of 6,000 members at once, which ends a second before the load. We have not checked that, and a warm-up would only hide it.
+- **A second gap soon after the first still falls in steps,** since the pipeline must then be a fifth shorter than at the last return. That took 16 s in one noisy run.
+  The pipeline is also longer under a gap, about 150 instead of 120 ms, which is at the limit of what counts as usual.
+- **Rounds that were left out stay left out.** After the gap ends, the rounds already named keep their distances for up to 8 s.
 - **The wait under a gap.** With every second round used, an entry should wait 1 s for its round. It waits 3 to 12 s, and needs one attempt. The members hold it back; we have not traced which rule does.
 - **Single members get a block 7 to 9 s late,** in runs 1 and 3. The slowest 1% there were public entries that waited 5 to 8 s for their only attempt.
 - **Processor time.** A used round costs 23 to 33 core-seconds on AVX2, over a third of them in the servers. The run queue is the usual reason for which the last participant is last.
