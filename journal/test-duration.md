@@ -109,3 +109,5 @@ Four planted bugs took 62% of their job, since few seeds reach them. Under the r
 
 A long test now calls `testutil.SkipIfShort`, which replaces the Makefile's lists of names. The short tier leaves out the tests whose real-time clusters saturate two cores: the fault test, the wire
 test and most operator procedures. From an empty build cache, `make test` passed on two cores of the busy machine in 9 min 52 s, with 18 min of processor time.
+
+On an otherwise idle machine, with the simulator as two jobs, every job but the planted bugs ended within 621 s.

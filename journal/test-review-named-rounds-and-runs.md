@@ -62,3 +62,15 @@ The [changelog](../CHANGELOG.md) announces these.
 
 [The jobs](../.ci/jobs) run every package without `-short`, the race detector, the portable kernels, all planted bugs and the model's small cases. No seed range shrank.
 The planted bug `member skips no round` went with its mechanism, and `worker requests no gap` replaces it. `make test` alone runs less than before: no planted bug of the simulator, and fewer seeds and operator procedures.
+
+## Later changes
+
+A second independent reading covered the changes that followed this review.
+
+| Change | Verdict |
+| --- | --- |
+| The long overdue omissions have a target on the aggregator's worker, and one that stays away | Marginally looser. The second lacks two deviations that no longer act, and would if a target could reach the aggregator again |
+| The collision rule counts all copies of a record | Slightly looser: it skips a keyless record with several recipients if one inbox lists no entries |
+| A change without a table may have no participants; the rate applies after the named rounds | Formally looser, and sound; as strict |
+| The writer's random test | Still looser than at b02b658: the extra record hides the known hold after a replaced key |
+| CI gives the fault tests four cores | The assertions are the same, but the hold test's rounds last 200 instead of 150 ms, and its partitions are only just long enough |

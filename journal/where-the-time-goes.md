@@ -159,6 +159,9 @@ The first two rows alternated, with 20 s of load. The others had 30 s. Host wait
 In all four finished runs of the narrow rule, the servers' median request fell to every round at the first block within that limit. The three noisy ones then had
 blocks 1.2 to 3.5 s late during the load, which raised a new gap. One had a void round. Every entry was saved. **The narrow rule has only one run on a nearly quiet host.**
 
+**Against the fourth release.** Three runs each alternated, with `--duration 15s --drain-timeout 8s --api-members 0`. No run of b02b658 ended within 70 s, with host waits of 332, 31 and 22 s.
+Commit 2c9555b saved every entry in 44 to 52 s in all, with a p99 of 7.82, 1.54 and 4.77 s at host waits of 115, 1 and 3 s. One skipped round thus triples the p99.
+
 ## What stands in the way
 
 - **A second gap soon after the first still falls in steps,** since the pipeline must then be a fifth shorter than at the last return. That took 16 s in one noisy run.

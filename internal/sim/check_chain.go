@@ -14,7 +14,9 @@ import (
 // chainChecker holds the first certified block that any node stored at each
 // height, and compares every other copy with it.
 type chainChecker struct {
-	sim *simulation
+	// damagedRounds are those of the blocks with a damaged table.
+	damagedRounds []uint64
+	sim           *simulation
 	// tips[h] is the position after height h.
 	tips []ledger.Tip
 	// windowEnds[h] is the last round of the attempt window of the block at height h. It never decreases.
@@ -82,6 +84,9 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	}
 	s.logf("block %d: round %d, %d participants, %d entries, gap %s, named %b, configuration %d", height, tip.Round, block.Header.ParticipantCount, len(block.Entries), block.Header.Gap, block.Header.NamedRounds, tip.Configuration.Sequence)
 	s.countEvent("chain/block")
+	if block.Header.Table == ledger.TableDamaged {
+		c.damagedRounds = append(c.damagedRounds, tip.Round)
+	}
 	s.countEventIf(block.Header.Gap > 0, "chain/gap")
 	s.countEventIf(height > 1 && tip.Round > previous.Round+1, "chain/skipped round")
 	s.recovery.recordBlock(&block.Header)
