@@ -46,7 +46,7 @@ var recordMutations = []mutation{
 	newRecordMutation("node ignores idempotency keys", PropertyInbox, testutil.ReplaceSource(
 		apiDirectory+"submit.go", "IdempotencyKey: item.IdempotencyKey, ", "",
 	)),
-	newRecordMutation("node adds a recipient", PropertyInbox, testutil.ReplaceSource(
+	newRecordMutation("node adds a recipient", PropertyCopies, testutil.ReplaceSource(
 		apiDirectory+"submit.go", `strings.Split(names, ",")`, `strings.Split(strings.Replace(names, "member-3", "member-0", 1-strings.Count(names, "member-0")), ",")`,
 	)),
 	newRecordMutation("node confirms a cancellation that came too late", PropertyCancellation, testutil.ReplaceSource(
