@@ -102,7 +102,7 @@ func (t *timeline) listBatchLimits() []int {
 		if index > 0 && s.round > t.steps[index-1].round+1 {
 			debt += float64(s.round - t.steps[index-1].round + maxAdmissionDelay)
 		}
-		limits[index] = ledger.MaxWriteCount
+		limits[index] = ledger.DefaultWriteCount
 		if debt > 0 {
 			limits[index] = max(1, batchWriteCount/t.getConfiguration(s.height).CountActiveMembers())
 		}
@@ -200,7 +200,7 @@ func (t *timeline) isSteady(index int) bool {
 // getAllowance returns the number of entries that a member could certainly add to the block
 // at height. It is 0 if no receipt or checkpoint shows the admission.
 func (c *checker) getAllowance(height uint64) int {
-	allowance := ledger.MaxWriteCount
+	allowance := ledger.DefaultWriteCount
 	for delay := uint64(minAdmissionDelay); delay <= maxAdmissionDelay; delay++ {
 		allowance = min(allowance, int(c.headers[height-delay].GetRate()/ledger.RateOne))
 	}
