@@ -175,6 +175,13 @@ func (s *Server) updateStatus(isInRounds bool) {
 		// A server that is cut off cannot hear its ejection.
 		ejected.Add(s.identity.Self)
 	}
+	// Members also leave the aggregator of a large group, while that has no other server to do without.
+	for group := range uint8(ledger.GroupCount) {
+		aggregator, isElected := s.detector.GetCurrentAggregator(group)
+		if isElected && len(s.tip.Configuration.ListServers(group)) >= 5 && ejected[group] == [32]byte{} {
+			ejected.Add(aggregator)
+		}
+	}
 	s.worker.SetEjectedServers(ejected)
 	s.worker.SetLiveCount(s.detector.CountAvailableServers())
 }
