@@ -69,7 +69,7 @@ func (s *Server) discountStall() {
 
 // computeLinkLag expresses the excess of slow transfers as a part of roundDuration.
 func computeLinkLag(backlog worker.Backlog, roundDuration time.Duration) time.Duration {
-	excessCount := backlog.SlowCount - max(1, backlog.TotalCount/toleratedSlowDivisor)
+	excessCount := backlog.SlowCount - max(2, backlog.TotalCount/toleratedSlowDivisor)
 	return roundDuration * time.Duration(max(0, excessCount)) / time.Duration(max(1, backlog.TotalCount))
 }
 

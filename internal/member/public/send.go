@@ -32,9 +32,7 @@ func (r *roundShares) sendEarlyPart(c *connection) {
 // reviewWorkers precedes the choice of the workers for a part.
 func (l *links) reviewWorkers(wasStalled bool) {
 	l.judgeMisses(l.chain.getState())
-	for _, workers := range l.pool.workers {
-		l.pool.checkTimeouts(workers, wasStalled, l.host.Now())
-	}
+	l.pool.checkTimeouts(wasStalled, l.host.Now())
 }
 
 func (l *links) sendEarlyParts(r *roundShares, wasStalled bool) {

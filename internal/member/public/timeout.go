@@ -1,6 +1,8 @@
 package public
 
 import (
+	"math/bits"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
@@ -59,37 +61,60 @@ func (c *connection) recordReport(isAnswer bool, now time.Duration) {
 	c.answerDeadline = max(c.answerDeadline, min(now+interval*3/2, c.waitTime+protocol.MaxBacklogRounds*interval))
 }
 
-// isUnreachable reports whether the worker's kernel has acknowledged nothing for most of a round, and for longer
-// than the retransmission of a lost segment takes. On a long path the next early part leaves a round ahead,
-// so two round trips suffice there if a report is missing too.
-func (c *connection) isUnreachable(now, roundDuration time.Duration) bool {
+// getSilence returns the time for which the worker's kernel has acknowledged nothing of an unanswered submission.
+func (c *connection) getSilence(now time.Duration) (silence, roundTrip time.Duration) {
 	state := c.getSendState()
-	timeout := max(roundDuration*3/4, 3*state.MinRoundTrip, minSilentDuration)
-	if c.isLong() && c.unansweredCount > 1 {
-		timeout = max(roundDuration/2, 2*state.MinRoundTrip)
+	if state.PendingBytes == 0 || c.unansweredCount == 0 {
+		return 0, state.MinRoundTrip
 	}
-	return state.PendingBytes > 0 && min(state.SilentDuration, now-c.pendingTime) > timeout+c.extraTimeout
+	return min(state.SilentDuration, now-c.pendingTime) - c.extraTimeout, state.MinRoundTrip
+}
+
+// isUnreachable reports whether the silence has lasted for most of a round, and for longer than the retransmission of a lost segment.
+func (c *connection) isUnreachable(now, roundDuration time.Duration) bool {
+	silence, roundTrip := c.getSilence(now)
+	return silence > max(roundDuration*3/4, 3*roundTrip, minSilentDuration)
+}
+
+// isProbablyUnreachable is the earlier sign on a long path, where the next early part leaves a round
+// ahead. A loss can cause it too, but rarely at two groups at once.
+func (c *connection) isProbablyUnreachable(now, roundDuration time.Duration) bool {
+	silence, roundTrip := c.getSilence(now)
+	return c.isLong() && c.unansweredCount > 1 && silence > max(roundDuration/2, 2*roundTrip)
 }
 
 func (c *connection) isLong() bool { return c.getSendState().MinRoundTrip >= 2*minLongPathDelay }
 
-// checkTimeouts makes the workers of one group suspect whose reports are overdue. After a stall
-// of the member, a report may be waiting to be read.
-func (p *workerPool) checkTimeouts(workers []*workerRecord, wasStalled bool, now time.Duration) {
-	for _, w := range workers {
+// checkTimeouts makes the workers suspect whose reports are overdue. After a stall of the
+// member, a report may be waiting to be read.
+func (p *workerPool) checkTimeouts(wasStalled bool, now time.Duration) {
+	roundDuration := p.getRoundDuration()
+	connected := slices.DeleteFunc(slices.Concat(p.workers[:]...), func(w *workerRecord) bool { return !w.isConnected() })
+	var silentGroups uint8
+	for _, w := range connected {
+		if w.connection.isProbablyUnreachable(now, roundDuration) {
+			silentGroups |= 1 << w.id.Group
+		}
+	}
+	for _, w := range connected {
 		c := w.connection
-		if !w.isConnected() || c.isOverdue || c.unansweredCount == 0 {
+		if c.isOverdue || c.unansweredCount == 0 {
 			continue
 		}
 		isLate := now >= c.answerDeadline && (!c.isExcused && !wasStalled || c.unansweredCount > 1)
-		if c.isOverdue = isLate || c.isUnreachable(now, p.getRoundDuration()); !c.isOverdue || !c.links.history.isActive(c) {
-			continue
+		c.isOverdue = isLate || c.isUnreachable(now, roundDuration) || bits.OnesCount8(silentGroups) > 1 && c.isProbablyUnreachable(now, roundDuration)
+		if c.isOverdue && c.links.history.isActive(c) {
+			p.recordTimeout(w, now)
 		}
-		p.suspectWorker(w, now, func() { w.penaltyEnd = max(w.penaltyEnd, now+w.getSuspicionDuration(p.getRoundDuration())) })
-		// When all servers are slow, the member thus changes once, and not in every round.
-		for _, other := range workers {
-			delay := &other.answerDelay
-			delay.mean, delay.deviation = max(delay.mean, now-c.dueTime), max(delay.deviation, p.getRoundDuration()/2)
-		}
+	}
+}
+
+// recordTimeout also gives the group's other workers more time. When all servers are slow, the
+// member thus changes once, and not in every round.
+func (p *workerPool) recordTimeout(w *workerRecord, now time.Duration) {
+	p.suspectWorker(w, now, func() { w.penaltyEnd = max(w.penaltyEnd, now+w.getSuspicionDuration(p.getRoundDuration())) })
+	for _, other := range p.workers[w.id.Group] {
+		delay := &other.answerDelay
+		delay.mean, delay.deviation = max(delay.mean, now-w.connection.dueTime), max(delay.deviation, p.getRoundDuration()/2)
 	}
 }

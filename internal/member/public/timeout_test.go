@@ -34,7 +34,7 @@ func TestOnlyLastingSilenceOfTheKernelIsUnreachability(t *testing.T) {
 	} {
 		for _, roundDuration := range []time.Duration{time.Second / 4, time.Second} {
 			c, state := newReadyWorker().connection, silent
-			c.pendingTime = now - time.Second
+			c.unansweredCount, c.pendingTime = 1, now-time.Second
 			test.edit(c, &state)
 			c.Connection = mockSendQueue{state: state}
 			testutil.RequireEqual(t, name+": isUnreachable with rounds of "+roundDuration.String(), c.isUnreachable(now, roundDuration), test.expected)
