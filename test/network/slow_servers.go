@@ -138,10 +138,13 @@ func (c *cluster) countElections() (counts []int, err error) {
 }
 
 // listSlowServerScenarios returns runs of a minute. Their p99 may exceed the limit of the reference scenario by 1 s.
-func listSlowServerScenarios() (slow []scenario) {
-	limits := map[metric]float64{metricP99: referenceP99 + 1}
+func listSlowServerScenarios() []scenario {
+	// Scaled frames fill the reference links to 80%. Faster ones have the use of the full deployment, and so its spare server.
+	network, limits := referenceTopology, map[metric]float64{metricP99: referenceP99 + 1}
+	network.linkMbitPerSecond = 1500
+	slow := []scenario{{"no-slow-server", network, time.Minute, nil, map[metric]float64{metricP99: referenceP99}}}
 	add := func(name string, selectHosts hostSelector, disturb serverFault) {
-		slow = append(slow, scenario{name, referenceTopology, time.Minute, []fault{{15 * time.Second, 45 * time.Second, disturbServers(selectHosts, disturb)}}, limits})
+		slow = append(slow, scenario{name, network, time.Minute, []fault{{15 * time.Second, 45 * time.Second, disturbServers(selectHosts, disturb)}}, limits})
 	}
 	for _, role := range []struct {
 		name        string
@@ -154,5 +157,5 @@ func listSlowServerScenarios() (slow []scenario) {
 	}
 	add("aggregators-flap", selectAggregators, repeatFault(cutOffServer, 3*time.Second, 7*time.Second))
 	add("aggregators-freeze", selectAggregators, repeatFault(freezeServer, 800*time.Millisecond, 3300*time.Millisecond))
-	return append(slow, scenario{"noisy-hosts", referenceTopology, 2 * time.Minute, []fault{{0, 115 * time.Second, stealProcessorTime(50 * time.Millisecond)}}, limits})
+	return append(slow, scenario{"noisy-hosts", network, 2 * time.Minute, []fault{{0, 115 * time.Second, stealProcessorTime(50 * time.Millisecond)}}, limits})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/capacity"
 	"meridian.example/meridian/ledger"
 )
 
@@ -15,15 +16,17 @@ const (
 	// A server may exceed 1.5 times the typical mean of the samples by sampleTolerance.
 	sampleTolerance = 25 * time.Millisecond
 	// The cumulative sum (CUSUM) of the samples beyond that ejects it at minExcess plus twice the typical peak delay.
-	// That is multiplied by spareFactor if the group can spare no further server, since the others then carry more.
+	// That is multiplied by spareFactor if the group can spare no further server, since an ejection could then overload the others.
 	minExcess, spareFactor = 600 * time.Millisecond, 8
+	// maxUse is the share of its link and processors that the median server may need after an ejection.
+	maxUse = 0.9
 	// overloadSample is the typical mean from which all servers are slow, and none that runs can be spared.
 	overloadSample = 90 * time.Millisecond
 	// meanDivisor is the number of heartbeats over which samples are smoothed.
 	meanDivisor = 32
-	// An ejected server must measure well for its probation. That is long unless a restart explains
-	// the ejection, because a server without members measures well whatever its capacity.
-	restartProbation, minProbation = 8 * time.Second, time.Minute
+	// An ejected server must measure well for its probation. That is usually long,
+	// because a server without members measures well whatever its capacity.
+	shortProbation, minProbation = 8 * time.Second, time.Minute
 	// maxProbationLevel is the number of times that a probation can double.
 	maxProbationLevel = 4
 	// probationMemory is the multiple of its probation within which another ejection of a server doubles it.
@@ -75,14 +78,15 @@ type healthRecord struct {
 	// badTime is that of the latest bad measurement. Its probation has doubled level times.
 	badTime time.Duration
 	level   int
-	// incarnation is that of the server's process before that ejection, and hasRestarted is true if it has changed since.
-	incarnation  uint64
-	hasRestarted bool
+	// incarnation is that of the server's process before that ejection. isShort is true
+	// if it has changed since, or if the other servers are saturated.
+	incarnation uint64
+	isShort     bool
 }
 
 func (r *healthRecord) getProbation() time.Duration {
-	if r.hasRestarted {
-		return restartProbation << r.level
+	if r.isShort {
+		return shortProbation << r.level
 	}
 	return minProbation << r.level
 }
@@ -99,9 +103,9 @@ func (r *healthRecord) startProbation(now time.Duration) {
 	switch end := r.getProbationEnd(); {
 	case now < end:
 	case end != 0 && now < end+probationMemory*r.getProbation():
-		r.level, r.hasRestarted = min(r.level+1, maxProbationLevel), false
+		r.level, r.isShort = min(r.level+1, maxProbationLevel), false
 	default:
-		r.level, r.hasRestarted = 0, false
+		r.level, r.isShort = 0, false
 	}
 	r.badTime = now
 }
@@ -132,7 +136,8 @@ func (m *healthMonitor) measureServers() {
 	hasQuorum := d.ownStatus.IsReady && d.GetGroupsWithoutQuorum() == 0
 	typical, isOverloaded := m.updateTypicalSample()
 	allowance, excessLimit := sampleTolerance+typical*3/2, minExcess+2*d.GetTypicalDelay()
-	hasSpare := len(m.selectEjected()) < m.countSpareServers()
+	serverCount := float64(len(m.listServers()))
+	hasSpare, isSaturated := len(m.selectEjected()) < m.countSpareServers() && m.hasHeadroom(serverCount/(serverCount-1)), !m.hasHeadroom(1)
 	for _, id := range m.listServers() {
 		r, status := m.getRecord(id), d.GetStatus(id)
 		delay, incarnation := time.Duration(0), d.incarnation
@@ -165,7 +170,7 @@ func (m *healthMonitor) measureServers() {
 			}
 		}
 		if now < r.getProbationEnd() {
-			r.hasRestarted = incarnation != r.incarnation
+			r.isShort = incarnation != r.incarnation || isSaturated
 		} else if r.isUp {
 			r.incarnation = incarnation
 		}
@@ -193,6 +198,19 @@ func (m *healthMonitor) updateTypicalSample() (typical time.Duration, isOverload
 	}
 	isOverloaded = d.computeTypicalValue(func(p *peer) time.Duration { return p.delay.meanSample }) >= overloadSample
 	return max(d.computeTypicalValue(getTypical), computeLowerMedian(groupSamples)), isOverloaded
+}
+
+// hasHeadroom reports whether most servers of the group could carry loadFactor times their load.
+func (m *healthMonitor) hasHeadroom(loadFactor float64) bool {
+	servers, fullCount := m.listServers(), 0
+	for _, id := range servers {
+		load, _ := m.detector.GetLoad(id)
+		// An unknown use is NaN.
+		if use := capacity.GetUse(load); use.Link*loadFactor > maxUse || use.Processors*loadFactor > maxUse {
+			fullCount++
+		}
+	}
+	return 2*fullCount < len(servers)
 }
 
 func (m *healthMonitor) countSpareServers() int {

@@ -21,6 +21,7 @@ type testReplica struct {
 	// A replica that is down or frozen takes no step. A frozen one gets its heartbeats afterwards.
 	isDown, isFrozen bool
 	lag              time.Duration
+	load             protocol.ServerLoad
 	inbox            []func()
 }
 
@@ -82,6 +83,7 @@ func (n *testNetwork) stepReplica(r *testReplica) {
 	r.inbox = nil
 	for _, other := range n.replicas {
 		heartbeat := r.detector.BuildHeartbeat(other.key)
+		heartbeat.Load = r.load
 		switch deliver := func() { other.detector.HandleHeartbeat(r.key, heartbeat) }; {
 		case other == r || other.isDown:
 		case other.isFrozen || len(other.inbox) > 0:
@@ -158,7 +160,7 @@ func TestSlowAggregatorIsReplacedAheadAndDoesNotReturn(t *testing.T) {
 func TestProbationDoublesAndIsShortAfterARestart(t *testing.T) {
 	n := newTestNetwork()
 	flapping := n.getReplica(0, 3)
-	for _, expected := range []time.Duration{restartProbation, 2 * restartProbation, 4 * minProbation} {
+	for _, expected := range []time.Duration{shortProbation, 2 * shortProbation, 4 * minProbation} {
 		flapping.isDown = true
 		n.runFor(3 * time.Second)
 		flapping.isDown = false
@@ -194,6 +196,15 @@ func TestOnlyAnOutlierIsEjected(t *testing.T) {
 			for _, r := range n.replicas {
 				r.lag = time.Second
 			}
+		}, 0},
+		"a brief lag among full links": {func(n *testNetwork) {
+			for _, r := range n.replicas {
+				r.load.Throughput, r.load.LinkRate = 80, 100
+			}
+			n.runFor(time.Second)
+			n.getReplica(0, 0).lag = time.Second
+			n.runFor(2 * time.Second)
+			n.getReplica(0, 0).lag = 0
 		}, 0},
 		"a lag of more than the group can spare": {func(n *testNetwork) { n.getReplica(0, 0).lag, n.getReplica(0, 1).lag = time.Second, time.Second }, 1},
 	} {
