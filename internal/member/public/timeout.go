@@ -73,7 +73,7 @@ func (c *connection) getSilence(now time.Duration) (silence, roundTrip time.Dura
 // isUnreachable reports whether the silence has lasted for most of a round, and for longer than the retransmission of a lost segment.
 func (c *connection) isUnreachable(now, roundDuration time.Duration) bool {
 	silence, roundTrip := c.getSilence(now)
-	return silence > max(roundDuration*3/4, 3*roundTrip, minSilentDuration)
+	return silence > max(roundDuration*3/4, 5*roundTrip, minSilentDuration)
 }
 
 // isProbablyUnreachable is the earlier sign on a long path, where the next early part leaves a round
