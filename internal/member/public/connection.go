@@ -38,8 +38,8 @@ type connection struct {
 	proofCount  int
 	// waitTime is when the dial or the oldest unanswered submission left.
 	waitTime time.Duration
-	// pendingTime is waitTime, or the preceding earlyTime if that early part was still unacknowledged.
-	pendingTime, earlyTime time.Duration
+	// pendingTime is when the connection last had no unacknowledged bytes at a call of sendFrames.
+	pendingTime time.Duration
 	// answerTime is when the first welcome or the latest report arrived.
 	answerTime time.Duration
 	// sentRound is the latest submitted round, and sendTime is when it left.
@@ -73,30 +73,26 @@ func (c *connection) getSendState() node.SendState {
 	return node.SendState{}
 }
 
-// Send implements node.Connection.
-func (c *connection) Send(frames ...node.Frame) {
-	if len(frames) > 0 && frames[0].Kind == protocol.KindEarlyPart {
-		c.earlyTime = c.links.host.Now()
+// sendFrames is Send for a caller that holds the mutex.
+func (c *connection) sendFrames(frames ...node.Frame) {
+	if c.getSendState().PendingBytes == 0 {
+		c.pendingTime = c.links.host.Now()
 	}
-	c.Connection.Send(frames...)
+	c.Send(frames...)
 }
 
 func (c *connection) sendSubmission(frame node.Frame, round uint64, lead, now time.Duration) {
 	c.unansweredCount++
 	if c.unansweredCount == 1 {
-		c.pendingTime = now
-		if c.earlyTime > c.sendTime && c.getSendState().PendingBytes > maxDelayedBytes {
-			c.pendingTime = c.earlyTime
-		}
 		c.waitTime = now
 		c.startTimeout(round, lead)
 	}
 	c.sentRound, c.sendTime, c.isExcused = round, now, false
 	if c.isDivergent {
-		c.Send(c.links.chain.witness.GetTransitionProof(c.proofCount)...)
+		c.sendFrames(c.links.chain.witness.GetTransitionProof(c.proofCount)...)
 		c.proofCount++
 	}
-	c.Send(append(c.links.chain.witness.GetEvidence(c.workerHeight), frame)...)
+	c.sendFrames(append(c.links.chain.witness.GetEvidence(c.workerHeight), frame)...)
 }
 
 // GetFrameLimit implements node.Handler. The limits hold for every configuration,

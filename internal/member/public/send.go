@@ -23,9 +23,9 @@ func (r *roundShares) sendEarlyPart(c *connection) {
 		r.earlyConnections[c.group] = c
 		if c.sentRound == 0 {
 			// A worker that has lost a change may close the connection at this part, so the proof goes first.
-			c.Send(c.links.chain.witness.GetEvidence(c.workerHeight)...)
+			c.sendFrames(c.links.chain.witness.GetEvidence(c.workerHeight)...)
 		}
-		c.Send(r.newFrame(protocol.KindEarlyPart, r.header, r.earlyParts[c.group]))
+		c.sendFrames(r.newFrame(protocol.KindEarlyPart, r.header, r.earlyParts[c.group]))
 	}
 }
 

@@ -13,8 +13,6 @@ const (
 	maxReturnDelay = 400 * time.Millisecond
 	// maxTimeoutRounds bounds the time that the smoothed delay adds to a timeout.
 	maxTimeoutRounds = 12
-	// maxDelayedBytes is the size of a last segment whose acknowledgment the peer may delay.
-	maxDelayedBytes = 1500
 	// minSilentDuration exceeds two retransmission timeouts of a short path.
 	minSilentDuration = 700 * time.Millisecond
 )
