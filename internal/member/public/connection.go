@@ -63,7 +63,7 @@ type connection struct {
 	isBlockOverdue bool
 }
 
-func (c *connection) isOpen() bool { return c.worker.connection == c }
+func (c *connection) isOpen() bool { return c.worker.connection == c || c.worker.spare == c }
 
 // getSendState returns the zero value if the environment does not provide the state.
 func (c *connection) getSendState() node.SendState {

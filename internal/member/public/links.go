@@ -95,8 +95,8 @@ func (l *links) maintain(state *chainState) time.Duration {
 	return correction
 }
 
-func (l *links) dialWorker(w *workerRecord, group uint8) *connection {
-	c := &connection{links: l, worker: w, group: group, dialTime: readInstant(l.host), waitTime: l.host.Now(), confirmedHeight: l.chain.getState().tip.Height}
+func (l *links) dialWorker(w *workerRecord) *connection {
+	c := &connection{links: l, worker: w, group: w.id.Group, dialTime: readInstant(l.host), waitTime: l.host.Now(), confirmedHeight: l.chain.getState().tip.Height}
 	c.Connection = l.host.Dial(node.Endpoint{Address: w.server.Address, LocalKey: l.pool.identity.key, RemoteKey: w.server.PublicKey, IsPeriodic: true}, c)
 	return c
 }

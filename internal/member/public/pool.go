@@ -70,6 +70,7 @@ func closeOthers(workers, kept []*workerRecord) {
 		if w.connection != nil && !slices.Contains(kept, w) {
 			w.connection.Close()
 			w.connection = nil
+			w.closeSpare()
 		}
 	}
 }
@@ -125,7 +126,7 @@ func (p *workerPool) mayBeBusy(c *connection, now time.Duration) bool {
 }
 
 // replaceConnections closes the connections that are silent or not needed, and dials the missing ones.
-func (p *workerPool) replaceConnections(now time.Duration, dial func(w *workerRecord, group uint8) *connection) {
+func (p *workerPool) replaceConnections(now time.Duration, dial func(*workerRecord) *connection) {
 	p.closeSuspectStandbys(now)
 	for group, workers := range p.workers {
 		for _, w := range workers {
@@ -142,15 +143,18 @@ func (p *workerPool) replaceConnections(now time.Duration, dial func(w *workerRe
 		isStandbyDeferred := now < p.standbyDialTimes[group] && hasReadyWorker(workers, now)
 		for _, w := range selected {
 			if w.connection == nil && (!isStandbyDeferred || w.failureCount > 0) {
-				w.connection = dial(w, uint8(group))
+				w.connection = dial(w)
 			}
 		}
+		replaceSpare(workers, now, dial)
 	}
 }
 
 // recordClose notes the end of a connection, unless the pool itself has closed it.
 func (p *workerPool) recordClose(c *connection, now time.Duration, cause error) {
-	if c.worker.connection == c {
+	if c.worker.spare == c {
+		c.worker.spare = nil
+	} else if c.worker.connection == c {
 		p.hasLostIdleConnection = p.hasLostIdleConnection || c.unansweredCount > 0 && p.isIdleAt(c, c.waitTime)
 		p.recordFailure(c.worker, now, cause)
 	}
@@ -179,6 +183,7 @@ func (p *workerPool) recordFailure(w *workerRecord, now time.Duration, cause err
 	w.redialTime = now + p.getRoundDuration()*time.Duration(min(w.failureCount, maxRedialRounds))
 	w.connection, w.failure = nil, fmt.Sprintf("%s (%s): %v", w.server.Name, w.server.Address, cause)
 	w.failureCount++
+	w.closeSpare()
 }
 
 // selectActiveWorkers returns the worker of each group that gets the next submission, or nil.

@@ -41,6 +41,7 @@ func (l *links) sendEarlyParts(r *roundShares, wasStalled bool) {
 	l.reviewWorkers(wasStalled)
 	for _, w := range l.pool.selectActiveWorkers(l.host.Now()) {
 		if w != nil {
+			w.exchangeConnections()
 			r.sendEarlyPart(w.connection)
 		}
 	}
@@ -92,6 +93,9 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled boo
 			sent.AbandonedPartCount++
 		}
 		if w != nil {
+			if path.hasLoss {
+				w.recordBacklog()
+			}
 			r.sendEarlyPart(w.connection)
 			sendPart(w.connection, r.lateParts[group])
 		}

@@ -47,6 +47,9 @@ type workerRecord struct {
 	jitter int
 	// connection is nil if there is none, open or in progress.
 	connection *connection
+	// spare and hasBacklog are described in spare.go.
+	spare      *connection
+	hasBacklog bool
 	// failureCount is the number of connections that ended since the last welcome, the latest because of failure.
 	failureCount int
 	failure      string
