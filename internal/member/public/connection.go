@@ -52,7 +52,8 @@ type connection struct {
 	isOverdue bool
 	// isExcused defers the timeout of a single submission: another group's worker has reported on it
 	// without blaming this one.
-	isExcused bool
+	isExcused    bool
+	backlogCount int
 
 	// Only the calls of node.Handler use the fields below, without the mutex.
 	// isAwaitingKeys is true from a stripe that precedes its announcement until the next summary frame.

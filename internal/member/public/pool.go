@@ -146,7 +146,6 @@ func (p *workerPool) replaceConnections(now time.Duration, dial func(*workerReco
 				w.connection = dial(w)
 			}
 		}
-		replaceSpare(workers, now, dial)
 	}
 }
 

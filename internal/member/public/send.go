@@ -86,6 +86,9 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled boo
 		if header.Stripe.Count > 0 && needsResend && header.Stripe != l.stripes.requested.getStripe(c) {
 			header.ResendHeight = l.chain.getState().tip.Height + 1
 		}
+		if c.backlogCount++; !path.hasLoss || !c.hasPendingBytes() {
+			c.backlogCount = 0
+		}
 		c.sendSubmission(r.newFrame(protocol.KindLatePart, header, part), header.Round, lead, now)
 	}
 	for group, w := range sent.workers {

@@ -98,7 +98,8 @@ func selectActive(workers []*workerRecord, now time.Duration) *workerRecord {
 	for _, w := range workers {
 		if w.isConnected() && (best == nil || cmp.Or(
 			cmp.Compare(w.connection.countOverdueAnswers(), best.connection.countOverdueAnswers()),
-			cmp.Compare(w.getSuspicionEnd(now), best.getSuspicionEnd(now))) < 0) {
+			cmp.Compare(w.getSuspicionEnd(now), best.getSuspicionEnd(now)),
+			cmp.Compare(w.connection.backlogCount, best.connection.backlogCount)) < 0) {
 			best = w
 		}
 	}
