@@ -74,3 +74,5 @@ A second independent reading covered the changes that followed this review.
 | A change without a table may have no participants; the rate applies after the named rounds | Formally looser, and sound; as strict |
 | The writer's random test | Still looser than at b02b658: the extra record hides the known hold after a replaced key |
 | CI gives the fault tests four cores | The assertions are the same, but the hold test's rounds last 200 instead of 150 ms, and its partitions are only just long enough |
+| The new tests of slow servers do not count a demotion for two damaged tables | A third reading found the reason sound and the exemption too broad. It now applies once per group, and only if one aggregator had both tables. An ejection between them is still not considered |
+| A planted extra recipient is expected to fail the check of copies, which now precedes the inbox's | As strict |

@@ -97,13 +97,15 @@ type memberTrace struct {
 
 // serviceMeter samples all nodes, and derives what a run has cost the members.
 type serviceMeter struct {
-	// demotionRounds has each group's latest result of findRoundOfRequiredDemotion that explained a change.
-	demotionRounds [ledger.GroupCount]uint64
-	sim            *simulation
-	startTime      time.Duration
-	startRound     uint64
-	traces         map[*machine]*memberTrace
-	aggregators    [ledger.GroupCount]*machine
+	// changeRounds has the tip's round at each group's latest change of aggregator. One change
+	// per group and run is not counted if isDemotionRequired explains it.
+	changeRounds      [ledger.GroupCount]uint64
+	hasExemptedChange [ledger.GroupCount]bool
+	sim               *simulation
+	startTime         time.Duration
+	startRound        uint64
+	traces            map[*machine]*memberTrace
+	aggregators       [ledger.GroupCount]*machine
 	// aggregatorChanges counts how often a replica has taken over the role in each group.
 	aggregatorChanges [ledger.GroupCount]int
 }
@@ -157,24 +159,23 @@ func (meter *serviceMeter) sampleNodes() {
 		if len(claimants) == 1 && claimants[0] != meter.aggregators[group] {
 			s.logf("%s has become the aggregator", claimants[0].name)
 			meter.aggregators[group] = claimants[0]
-			if round := s.findRoundOfRequiredDemotion(); round > meter.demotionRounds[group] {
-				meter.demotionRounds[group] = round
+			if !meter.hasExemptedChange[group] && s.isDemotionRequired(meter.changeRounds[group]) {
+				meter.hasExemptedChange[group] = true
 			} else {
 				meter.aggregatorChanges[group]++
 			}
+			meter.changeRounds[group] = s.chain.getTip().Round
 		}
 	}
 	s.scheduleAfter(10*time.Millisecond, meter.sampleNodes)
 }
 
-// findRoundOfRequiredDemotion returns the round of a second damaged table within ten, if that is one of the latest
-// two, and else 0. The protocol then demotes every aggregator, and this small table is sometimes damaged by chance.
-func (s *simulation) findRoundOfRequiredDemotion() uint64 {
+// isDemotionRequired reports whether the aggregator that took over after changeRound has just had its second damaged
+// table within ten rounds. The protocol then demotes it, and this small table is sometimes damaged by chance.
+func (s *simulation) isDemotionRequired(changeRound uint64) bool {
 	rounds := s.chain.damagedRounds
-	if last := len(rounds) - 1; last > 0 && rounds[last] < rounds[last-1]+10 && s.chain.getTip().Round <= rounds[last]+1 {
-		return rounds[last]
-	}
-	return 0
+	last := len(rounds) - 1
+	return last > 0 && rounds[last-1] > changeRound+2 && rounds[last] < rounds[last-1]+10 && s.chain.getTip().Round <= rounds[last]+1
 }
 
 // computeLatency returns the wait of an entry that m gets at submitTime. As in the writer, an
