@@ -61,7 +61,9 @@ func (w workspace) requireCorrectRun(arguments string) bench.Report {
 	if err != nil || report.Saved == 0 || report.Saved != report.Submitted || report.SampledServers != 9 || report.UploadBytes == 0 {
 		w.Fatalf("report is %+v with error %v, expected a complete and correct run", report, err)
 	}
-	if b := report.Breakdown; b == nil || len(b.Phases) != len(telemetry.Stages)+1 || b.Limit.P99 == 0 || b.Slowest.Certifying <= 0 {
+	// A pause can move every entry out of the traced rounds, and there is then no slowest one to describe.
+	if b := report.Breakdown; b == nil || len(b.Phases) != len(telemetry.Stages)+1 || b.Limit.P99 == 0 ||
+		b.Slowest.Certifying <= 0 && (b.Slowest.Count > 0 || report.VoidRounds == 0) {
 		w.Errorf("breakdown is %+v, expected every phase, the limit and the slowest entries", b)
 	}
 	return report
