@@ -14,7 +14,7 @@ const (
 	MaxRoundDuration   = time.Minute
 	MaxProjectionCount = 4
 	MaxTableCellCount  = 1 << 16 // of all projections together
-	MaxWriteCount      = 8
+	MaxWriteCount      = 32
 	MaxRoundCapacity   = 4096
 )
 

@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	attemptPackage = "internal/crypto/attempt"
-	cellPackage    = "internal/crypto/cell"
-	decoyPackage   = "internal/crypto/decoy"
-	combinePackage = "internal/protocol/combine"
-	releasePackage = "internal/member/private/release"
+	attemptPackage    = "internal/crypto/attempt"
+	cellPackage       = "internal/crypto/cell"
+	decoyPackage      = "internal/crypto/decoy"
+	combinePackage    = "internal/protocol/combine"
+	submissionPackage = "internal/protocol/submission"
+	releasePackage    = "internal/member/private/release"
 
 	classifierTest  = "TestGroupCannotTellRealAttemptsFromDecoys"
 	secondTableTest = "TestSecondTableOpensNoUndecidedAttempt"
@@ -41,6 +42,8 @@ var removals = []removal{
 	// Keys and second tables.
 	newRemoval("audit lists may name other keys", combinePackage, "TestOtherKeysForSomeMembersAreCaught",
 		combinePackage+"/session.go", "digest != context.GetDigest()", "$0 && false"),
+	newRemoval("workers list submissions under other keys", submissionPackage, "TestSubmissionUnderOtherKeysIsNotListed",
+		submissionPackage+"/release.go", " && parts.keys == keys", ""),
 	newRemoval("aggregators do not compare keys", combinePackage, "TestOtherKeysForSomeMembersAreCaught",
 		combinePackage+"/select.go", "s.accepted.Hash[:], keys,", "s.accepted.Hash[:], keys[:0],"),
 	newRemoval("session ignores a retired key", combinePackage, secondTableTest,
@@ -77,6 +80,8 @@ var removals = []removal{
 	newRemoval("one root is used", combinePackage, classifierTest, attemptPackage+"/elligator.go", "choices>>4&1", "0"),
 	newRemoval("response is canonical", combinePackage, classifierTest, attemptPackage+"/encrypt.go", "|= spareBits", "|= spareBits & 0"),
 	newRemoval("length is canonical", combinePackage, classifierTest, attemptPackage+"/encrypt.go", "!= len(payload) {", "!= 0 {"),
+	newRemoval("slots have spare bits of zero", submissionPackage, "TestEveryBitOfASlotIsUniform",
+		submissionPackage+"/prepared.go", "cell.Slot(source.Uint64())", "$0 & 0x7f007f007f"),
 
 	// Cells.
 	newRemoval("tag omits the last element", cellPackage, "TestBlindOffsetsInvalidateACell", cellPackage+"/cell.go", "last.Multiply(*last)", "gf128.Element{}"),

@@ -53,6 +53,9 @@ func newClaims(claimCount int, isInvalid func(member int) bool) (claims []*Claim
 func TestEveryValueIsAcceptedAndReconstructed(t *testing.T) {
 	for allowance := 1; allowance <= MaxAllowance; allowance++ {
 		for value := range allowance + 1 {
+			if testing.Short() && allowance > 8 && allowance < MaxAllowance && value%allowance > 1 {
+				continue
+			}
 			s := newSubmission(0, value, allowance)
 			var sums [groupCount]Sum
 			for group := range uint8(groupCount) {
@@ -74,14 +77,14 @@ func TestEveryValueIsAcceptedAndReconstructed(t *testing.T) {
 
 func TestCoefficientsSumToAllowance(t *testing.T) {
 	for allowance := 1; allowance <= MaxAllowance; allowance++ {
-		if w := computeCoefficients(allowance); w[0]+w[1]+w[2]+w[3] != allowance || slices.Min(w[:]) < 0 {
+		if w := computeCoefficients(allowance); w[0]+w[1]+w[2]+w[3]+w[4]+w[5] != allowance || slices.Min(w[:]) < 0 {
 			t.Errorf("coefficients of allowance %d are %v", allowance, w)
 		}
 	}
 }
 
 func TestInvalidArgumentsAreRefused(t *testing.T) {
-	for _, arguments := range [][2]int{{-1, 8}, {9, 8}, {2, 1}, {0, 0}, {0, 9}} {
+	for _, arguments := range [][2]int{{-1, 8}, {9, 8}, {2, 1}, {0, 0}, {0, 33}} {
 		if _, _, err := Prove(testContext, arguments[0], arguments[1], rand.NewChaCha8([32]byte{})); err == nil {
 			t.Errorf("Prove accepts value and allowance %v", arguments)
 		}
@@ -90,7 +93,7 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 		t.Error("Prove accepts 31 random bytes")
 	}
 	s := newSubmission(0, 0, 1)
-	for _, statement := range []Statement{{Allowance: 0}, {Allowance: 9}, {Allowance: 1, Group: 3}} {
+	for _, statement := range []Statement{{Allowance: 0}, {Allowance: 33}, {Allowance: 1, Group: 3}} {
 		if _, err := NewClaim(statement, &s.proof, &s.shares[0]); err == nil {
 			t.Errorf("NewClaim accepts %+v", statement)
 		}
@@ -156,17 +159,17 @@ func TestDishonestProver(t *testing.T) {
 	torsion := must.Get(new(point).SetBytes(must.Get(hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"))))
 	for name, test := range map[string]struct {
 		value      *scalar
-		bits       [bitCount]int
+		bits       [4]int
 		modify     func(*prover)
 		isAccepted bool
 	}{
-		"honest control":  {value: smallScalars[8], bits: [bitCount]int{1, 1, 1, 1}, isAccepted: true},
-		"above allowance": {value: convertToScalar(9), bits: [bitCount]int{1, 1, 1, 1}},
+		"honest control":  {value: smallScalars[8], bits: [4]int{1, 1, 1, 1}, isAccepted: true},
+		"above allowance": {value: convertToScalar(9), bits: [4]int{1, 1, 1, 1}},
 		"negative":        {value: minusOne},
-		"excess cancelled in B": {value: convertToScalar(9), bits: [bitCount]int{1, 1, 1, 1}, modify: func(p *prover) {
+		"excess cancelled in B": {value: convertToScalar(9), bits: [4]int{1, 1, 1, 1}, modify: func(p *prover) {
 			addToBitCommitment(p, valueGenerator.scaleBy(minusOne))
 		}},
-		"bit of value 2": {value: convertToScalar(9), bits: [bitCount]int{1, 1, 1, 1}, modify: func(p *prover) {
+		"bit of value 2": {value: convertToScalar(9), bits: [4]int{1, 1, 1, 1}, modify: func(p *prover) {
 			p.bits[3] = smallScalars[2]
 			negated := productGenerators[3].scaleBy(new(scalar).Negate(p.nonces[3]))
 			addToBitCommitment(p, bitGenerators[3].scaleBy(smallScalars[1]), negated, negated)
@@ -180,7 +183,7 @@ func TestDishonestProver(t *testing.T) {
 	} {
 		var p prover
 		s := submission{shares: p.splitValue(test.value), allowance: 8}
-		p.commitBits(test.bits)
+		p.commitBits(test.bits[:])
 		if test.modify != nil {
 			test.modify(&p)
 		}
@@ -192,6 +195,18 @@ func TestDishonestProver(t *testing.T) {
 			if claim := must.Get(s.parseClaim(group)); !claim.share.matchesCommitment(&claim.commitments[group]) {
 				t.Errorf("%s: share of group %d does not open its commitment", name, group)
 			}
+		}
+	}
+}
+
+// The bits above those of the allowance have the coefficient zero.
+func TestSpareBitsAddNothing(t *testing.T) {
+	for value, isAccepted := range map[int]bool{8: true, 9: false} {
+		var p prover
+		s := submission{shares: p.splitValue(convertToScalar(value)), allowance: 8}
+		p.commitBits(slices.Repeat([]int{1}, bitCount))
+		if s.proof = p.createProof(testContext, s.allowance); s.isAcceptedBy(0) != isAccepted {
+			t.Errorf("acceptance of value %d is not %t", value, isAccepted)
 		}
 	}
 }

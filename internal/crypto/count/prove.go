@@ -10,18 +10,18 @@ import (
 
 const (
 	// MaxAllowance is the largest upper bound that a proof supports.
-	MaxAllowance = 8
+	MaxAllowance = 32
 	// ProofSize is the size of a Proof in bytes, for every allowance.
 	ProofSize = responsesOffset + (bitCount+1)*curve.ScalarSize
 
 	// bitCount is the number of bits of MaxAllowance.
-	bitCount = 4
+	bitCount = 6
 
 	nonceCommitmentOffset = (groupCount + 1) * curve.AffineSize
 	responsesOffset       = nonceCommitmentOffset + curve.AffineSize
 )
 
-// Proof is the public part of a shared count: C_0, C_1, C_2, B, A, f_0 to f_3,
+// Proof is the public part of a shared count: C_0, C_1, C_2, B, A, f_0 to f_5,
 // and z. The groups must agree on its bytes before they accept the count.
 type Proof [ProofSize]byte
 
@@ -52,11 +52,15 @@ func computeCoefficients(allowance int) (coefficients [bitCount]int) {
 	return coefficients
 }
 
-// decomposeValue returns bits b_i whose sum of w_i*b_i is value, in constant time.
-func decomposeValue(value, allowance int) (bits [bitCount]int) {
-	for index, coefficient := range computeCoefficients(allowance) {
-		bits[index] = subtle.ConstantTimeLessOrEq(coefficient, value)
-		value -= bits[index] * coefficient
+// decomposeValue returns bits b_i whose sum of w_i*b_i is value, in constant time. It omits
+// those whose w_i is zero: their b_i, a_i and f_i are zero, and cost the prover nothing.
+func decomposeValue(value, allowance int) []int {
+	bits := make([]int, 0, bitCount)
+	for _, coefficient := range computeCoefficients(allowance) {
+		if coefficient > 0 {
+			bit := subtle.ConstantTimeLessOrEq(coefficient, value)
+			bits, value = append(bits, bit), value-bit*coefficient
+		}
 	}
 	return bits
 }
@@ -101,10 +105,10 @@ type prover struct {
 
 	commitments   [groupCount]*point // C_g
 	openings      [groupCount]opening
-	totalBlinding scalar            // r
-	bits, nonces  [bitCount]*scalar // b_i, a_i
-	bitCommitment *point            // B
-	bitBlinding   *scalar           // r_B
+	totalBlinding scalar    // r
+	bits, nonces  []*scalar // b_i, a_i
+	bitCommitment *point    // B
+	bitBlinding   *scalar   // r_B
 }
 
 func (p *prover) erase() {
@@ -135,11 +139,11 @@ func (p *prover) splitValue(value *scalar) (shares [groupCount]Share) {
 }
 
 // commitBits computes each C_g, and B = sum(b_i*G_i + a_i*(1-2b_i)*H_i) + r_B*H.
-func (p *prover) commitBits(bits [bitCount]int) {
+func (p *prover) commitBits(bits []int) {
 	p.bitBlinding = p.deriveScalar()
 	terms := append(make([]curve.Term, 0, bitCount+1), blindingGenerator.scaleBy(p.bitBlinding))
 	for index, bit := range bits {
-		p.bits[index], p.nonces[index] = convertToScalar(bit), p.deriveScalar()
+		p.bits, p.nonces = append(p.bits, convertToScalar(bit)), append(p.nonces, p.deriveScalar())
 		factor := new(scalar).Subtract(smallScalars[1], convertToScalar(2*bit))
 		terms = append(terms, productGenerators[index].scaleBy(factor.Multiply(factor, p.nonces[index])))
 	}
@@ -158,11 +162,11 @@ func (p *prover) createProof(context []byte, allowance int) (proof Proof) {
 
 	nonceBlinding, linkedNonce := p.deriveScalar(), new(scalar)
 	terms := append(make([]curve.Term, 0, 2*bitCount+2), blindingGenerator.scaleBy(nonceBlinding))
-	for index, coefficient := range computeCoefficients(allowance) {
-		nonce := p.nonces[index]
+	coefficients := computeCoefficients(allowance)
+	for index, nonce := range p.nonces {
 		square := new(scalar).Multiply(nonce, nonce)
 		terms = append(terms, bitGenerators[index].scaleBy(nonce), productGenerators[index].scaleBy(square.Negate(square)))
-		linkedNonce.MultiplyAdd(smallScalars[coefficient], nonce, linkedNonce)
+		linkedNonce.MultiplyAdd(smallScalars[coefficients[index]], nonce, linkedNonce)
 	}
 	terms = append(terms, valueGenerator.scaleBy(linkedNonce.Multiply(linkedNonce, link)))
 	encoded = curve.AppendAffine(encoded, curve.SumTerms(terms...))
@@ -172,5 +176,6 @@ func (p *prover) createProof(context []byte, allowance int) (proof Proof) {
 		encoded = curve.AppendScalars(encoded, new(scalar).MultiplyAdd(challenge, bit, p.nonces[index]))
 	}
 	blinding := new(scalar).MultiplyAdd(link, &p.totalBlinding, p.bitBlinding)
-	return Proof(curve.AppendScalars(encoded, blinding.MultiplyAdd(challenge, blinding, nonceBlinding)))
+	curve.AppendScalars(proof[:ProofSize-curve.ScalarSize], blinding.MultiplyAdd(challenge, blinding, nonceBlinding))
+	return proof
 }

@@ -56,18 +56,19 @@ func hasFullRank(words []byte) bool {
 	return true
 }
 
-// addAuditWords XORs into each cell's hash the words that its control bits select.
+// addAuditWords XORs into each cell's hash the words that its byte of one plane selects.
 func addAuditWords(hashes, words, controls []byte) {
-	var sums [1 << MaxPointCount]block
+	const nibbleBitCount = 4
+	var sums [2][1 << nibbleBitCount]block
 	for point := range len(words) / blockSize {
-		word := loadBlock(words[point*blockSize:])
-		for subset, sum := range sums[:1<<point] {
-			sums[1<<point+subset] = sum.xor(word)
+		word, nibbleSums, bit := loadBlock(words[point*blockSize:]), &sums[point/nibbleBitCount], 1<<(point%nibbleBitCount)
+		for subset, sum := range nibbleSums[:bit] {
+			nibbleSums[bit+subset] = sum.xor(word)
 		}
 	}
 	for cellIndex, control := range controls {
-		hash := getElement(hashes, cellIndex, blockSize)
-		loadBlock(hash).xor(sums[control]).store(hash)
+		hash := (*[blockSize]byte)(hashes[cellIndex*blockSize:])
+		loadBlock(hash[:]).xor(sums[0][control%(1<<nibbleBitCount)]).xor(sums[1][control>>nibbleBitCount]).store(hash[:])
 	}
 }
 

@@ -30,15 +30,21 @@ func runTimed(b *testing.B, operation func()) {
 	b.ReportMetric(float64(durations[len(durations)/2]), "p50-ns")
 }
 
-// BenchmarkAdd times each step of a group's work on a default submission.
+// BenchmarkAdd times each step of a group's work on a submission.
 func BenchmarkAdd(b *testing.B) {
+	for _, g := range []dpf.Geometry{defaultGeometry, largeGeometry} {
+		b.Run(formatGeometry(g), func(b *testing.B) { measureSteps(b, g) })
+	}
+}
+
+func measureSteps(b *testing.B, g dpf.Geometry) {
 	const lateShareCount = 64
-	g, random := defaultGeometry, newRandom(1)
-	points, statement := dpftest.GeneratePoints(g, g.PointCount, random), newStatement(g, 0, 0)
-	submissions := make([]dpftest.Parts, coldShareBytes/(g.GetEarlySize(0)+g.GetLateSize())/lateShareCount*lateShareCount)
+	random := newRandom(1)
+	points, statement := dpftest.GeneratePoints(g, g.PointCount, random), newStatement(g, 0)
+	submissions := make([]dpftest.Parts, coldShareBytes/(g.GetEarlySize()+g.GetLateSize())/lateShareCount*lateShareCount)
 	shares := make([]*dpf.Share, len(submissions))
 	for index := range submissions {
-		submissions[index] = generateParts(b, g, points, nil, random)
+		submissions[index] = generateParts(b, g, points, random)
 		shares[index], _ = parseShare(b, statement, submissions[index])
 	}
 	runStep := func(name string, stride int, step func(index int) error) {
@@ -60,7 +66,6 @@ func BenchmarkAdd(b *testing.B) {
 		_, err := shares[index].AttachLate(submissions[index].Late[0])
 		return err
 	})
-	supplier, _ := parseShare(b, newStatement(g, 0, 1), generateParts(b, g, points, points[:1], random))
 	for _, kernel := range dpf.ListKernels() {
 		accumulator := kernel.NewAccumulator(g)
 		runStep("AddEarly/"+kernel.GetName(), 1, func(index int) error {
@@ -71,24 +76,17 @@ func BenchmarkAdd(b *testing.B) {
 			accumulator.AddLate(shares[index:][:lateShareCount])
 			return nil
 		})
-		for _, keyBits := range [][2]int{{0, 0}, {1, 1}} {
-			runStep(fmt.Sprintf("AddDecoy-%d%d/%s", keyBits[0], keyBits[1], kernel.GetName()), 1, func(int) error {
-				accumulator.AddDecoy(supplier, 0, keyBits)
-				return nil
-			})
-		}
 	}
 }
 
 func BenchmarkGenerate(b *testing.B) {
-	g, random := defaultGeometry, newRandom(1)
-	points := dpftest.GeneratePoints(g, g.PointCount, random)
-	for decoyCount := range 2 {
+	for _, g := range []dpf.Geometry{defaultGeometry, largeGeometry} {
+		random := newRandom(1)
 		for _, kernel := range dpf.ListKernels() {
-			b.Run(fmt.Sprintf("decoys=%d/%s", decoyCount, kernel.GetName()), func(b *testing.B) {
-				slots, parts := listSlots(points), dpf.NewParts(g, decoyCount)
+			b.Run(formatGeometry(g)+"/"+kernel.GetName(), func(b *testing.B) {
+				slots, parts := listSlots(dpftest.GeneratePoints(g, g.PointCount, random)), dpf.NewParts(g)
 				runTimed(b, func() {
-					testutil.RequireSuccess(b, kernel.Generate(g, testContext, slots, points[:decoyCount], random, parts))
+					testutil.RequireSuccess(b, kernel.Generate(g, testContext, slots, random, parts))
 				})
 			})
 		}
@@ -102,7 +100,7 @@ func BenchmarkKernel(b *testing.B) {
 	for _, kernel := range dpf.ListKernels() {
 		b.Run(fmt.Sprintf("%d/%s", cellCount, kernel.GetName()), func(b *testing.B) {
 			b.SetBytes(int64(2 * defaultGeometry.TableSize()))
-			runTimed(b, kernel.PrepareExpansion(cellCount, newRandom(1)))
+			runTimed(b, kernel.PrepareExpansion(cellCount))
 		})
 	}
 }

@@ -25,29 +25,9 @@ func (b block) xor(other block) block {
 	return block{b.low ^ other.low, b.high ^ other.high}
 }
 
-// and returns b if mask is all ones and the zero block if mask is zero.
-func (b block) and(mask uint64) block {
-	return block{b.low & mask, b.high & mask}
-}
-
-// compare returns all ones if b equals other and zero otherwise, in constant time.
-func (b block) compare(other block) uint64 {
-	difference := (b.low ^ other.low) | (b.high ^ other.high)
-	return (difference|-difference)>>63 - 1
-}
-
 // selectBlock returns x if mask is all ones and y if mask is zero.
 func selectBlock(mask uint64, x, y block) block {
 	return block{x.low&mask | y.low&^mask, x.high&mask | y.high&^mask}
-}
-
-// xorMasked XORs source into destination if mask is all ones, and rewrites
-// destination unchanged if it is zero. len(source) is a multiple of blockSize.
-func xorMasked(destination, source []byte, mask uint64) {
-	for offset := 0; offset <= len(source)-blockSize; offset += blockSize {
-		output, input := (*[blockSize]byte)(destination[offset:offset+blockSize]), (*[blockSize]byte)(source[offset:offset+blockSize])
-		loadBlock(output[:]).xor(loadBlock(input[:]).and(mask)).store(output[:])
-	}
 }
 
 // getElement returns element index of an array of size-byte elements.

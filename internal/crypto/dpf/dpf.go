@@ -9,9 +9,6 @@
 // three digests and tags, each group calls [Accumulator.AddLate], and the XOR of
 // their tables has changed in at most the declared number of cells per
 // projection. Otherwise each group calls [Accumulator.RemoveEarly].
-//
-// An early part can also carry decoys: one-point functions of which each group
-// gets two keys. They reach the table only through [Accumulator.AddDecoy].
 package dpf
 
 import (
@@ -21,16 +18,15 @@ import (
 
 const (
 	// CellSize is the size of a table cell in bytes.
-	CellSize = 1280
+	CellSize = 1152
 	// GroupCount is the number of shares of one submission.
 	GroupCount = 3
 	// MaxProjectionCount is the upper limit of Geometry.ProjectionCount.
 	MaxProjectionCount = 4
 	// MaxCellCount is the upper limit of Geometry.CellCount.
 	MaxCellCount = 1 << 16
-	// MaxPointCount is the upper limit of Geometry.PointCount: the control bits
-	// of a cell occupy one byte.
-	MaxPointCount = 8
+	// MaxPointCount is the upper limit of Geometry.PointCount.
+	MaxPointCount = 32
 )
 
 // Cell is the value of one table cell.
@@ -70,6 +66,10 @@ func (g Geometry) TableSize() int {
 func (g Geometry) countCells() int {
 	return g.ProjectionCount * g.CellCount
 }
+
+// countPlanes returns the number of control bytes of a cell. Plane q holds the bits of the
+// points 8q to 8q+7, one byte for each cell of a projection.
+func (g Geometry) countPlanes() int { return (g.PointCount + planePointCount - 1) / planePointCount }
 
 // Context identifies one submission. A share fails the local checks in every
 // context except the one that it was generated for.

@@ -27,32 +27,23 @@ func checkAgainstReference(t *testing.T, s dpf.Statement, parts dpftest.Parts) {
 		if !bytes.Equal(drainTable(s.Geometry, accumulator), expected.Table) {
 			t.Fatalf("%s: table differs from the reference", kernel.GetName())
 		}
-		for index, tables := range expected.DecoyTables {
-			for position, table := range tables {
-				accumulator.AddDecoy(share, index, [2]int{1 - position, position})
-				if !bytes.Equal(drainTable(s.Geometry, accumulator), table) {
-					t.Fatalf("%s: key %d of decoy %d differs from the reference", kernel.GetName(), position, index)
-				}
-			}
-		}
 	}
 }
 
 // checkRoundTrip generates one submission with every kernel, audits it and reconstructs it.
-func checkRoundTrip(t *testing.T, g dpf.Geometry, pointCount, decoyCount int, seed byte) {
+func checkRoundTrip(t *testing.T, g dpf.Geometry, pointCount int, seed byte) {
 	t.Helper()
-	all := dpftest.GeneratePoints(g, pointCount+decoyCount, newRandom(seed))
-	points, decoys := all[:pointCount], all[pointCount:]
-	expected := dpf.NewParts(g, decoyCount)
-	testutil.RequireSuccess(t, dpf.Generate(g, testContext, listSlots(points), decoys, newRandom(seed), expected))
+	points := dpftest.GeneratePoints(g, pointCount, newRandom(seed))
+	expected := dpf.NewParts(g)
+	testutil.RequireSuccess(t, dpf.Generate(g, testContext, listSlots(points), newRandom(seed), expected))
 	for _, kernel := range dpf.ListKernels() {
-		actual := allocateParts(g, decoyCount)
-		testutil.RequireSuccess(t, kernel.Generate(g, testContext, listSlots(points), decoys, newRandom(seed), actual))
+		actual := allocateParts(g)
+		testutil.RequireSuccess(t, kernel.Generate(g, testContext, listSlots(points), newRandom(seed), actual))
 		if !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("%s and %s generate different shares", kernel.GetName(), dpf.KernelName())
 		}
 	}
-	parts, statement := generateParts(t, g, points, decoys, newRandom(seed)), newStatement(g, int(seed%dpf.GroupCount), decoyCount)
+	parts, statement := generateParts(t, g, points, newRandom(seed)), newStatement(g, int(seed%dpf.GroupCount))
 	checkAgainstReference(t, statement, parts)
 	accumulator := dpf.NewAccumulator(g)
 	requireAccepted(t, accumulator, statement, parts)
@@ -67,6 +58,8 @@ func TestRoundTrip(t *testing.T) {
 		{ProjectionCount: 1, CellCount: 256, PointCount: 4},
 		{ProjectionCount: 2, CellCount: 257, PointCount: 5},
 		{ProjectionCount: dpf.MaxProjectionCount, CellCount: 9, PointCount: 8},
+		{ProjectionCount: 3, CellCount: 33, PointCount: 32},
+		{ProjectionCount: 2, CellCount: 21, PointCount: 17},
 	}
 	for cellCount := 1; cellCount <= 18; cellCount++ {
 		geometries = append(geometries, dpf.Geometry{ProjectionCount: 1 + cellCount%3, CellCount: cellCount, PointCount: min(cellCount, 8)})
@@ -75,7 +68,10 @@ func TestRoundTrip(t *testing.T) {
 		t.Run(formatGeometry(g), func(t *testing.T) {
 			t.Parallel()
 			for pointCount := 1; pointCount <= g.PointCount; pointCount++ {
-				checkRoundTrip(t, g, pointCount, (pointCount-1)%3, byte(index*dpf.MaxPointCount+pointCount))
+				if g.CellCount > 100 && pointCount > 9 && pointCount%8 > 1 {
+					continue // Small geometries cover the counts within a plane.
+				}
+				checkRoundTrip(t, g, pointCount, byte(index*dpf.MaxPointCount+pointCount))
 			}
 		})
 	}
@@ -87,37 +83,22 @@ func TestEveryCellIsWritable(t *testing.T) {
 	points := dpftest.GeneratePoints(g, g.CellCount, random)
 	for index := range points {
 		points[index].Slot = dpf.Slot{uint16(index)}
-		requireAccepted(t, accumulator, newStatement(g, 0, 0), generateParts(t, g, points[index:][:1], nil, random))
+		requireAccepted(t, accumulator, newStatement(g, 0), generateParts(t, g, points[index:][:1], random))
 	}
 	if !bytes.Equal(drainTable(g, accumulator), buildExpectedTable(g, points)) {
 		t.Error("the table is not the sum of the writes")
 	}
 }
 
-func TestDecoyIsAddedIfItsBitSharesXORToOne(t *testing.T) {
-	g, random := smallGeometry, newRandom(11)
-	decoys, accumulator := dpftest.GeneratePoints(g, 2, random), dpf.NewAccumulator(g)
-	shares := requireAccepted(t, accumulator, newStatement(g, 0, 2), generateParts(t, g, make([]dpf.Point, 1), decoys, random))
-	for encodedBits := range 1 << dpf.GroupCount {
-		bits := [...]int{encodedBits & 1, encodedBits >> 1 & 1, encodedBits >> 2}
-		for group, share := range shares {
-			accumulator.AddDecoy(share, 1, [2]int{bits[group] ^ bits[(group+1)%dpf.GroupCount], bits[group]})
-		}
-		if selected := decoys[1:][:bits[0]^bits[1]^bits[2]]; !bytes.Equal(drainTable(g, accumulator), buildExpectedTable(g, selected)) {
-			t.Errorf("bit shares %v: the table does not hold exactly %d decoys", bits, len(selected))
-		}
-	}
-}
-
 func TestOperationsOnDifferentAccumulators(t *testing.T) {
 	// The late parts need several passes, and the cells several tiles.
 	const acceptedCount = 25
-	g, random := dpf.Geometry{ProjectionCount: 3, CellCount: 13, PointCount: 8}, newRandom(2)
+	g, random := dpf.Geometry{ProjectionCount: 3, CellCount: 21, PointCount: 20}, newRandom(2)
 	var shares []*dpf.Share
 	var acceptedPoints []dpf.Point
 	for index := range acceptedCount + 2 {
 		points := dpftest.GeneratePoints(g, 1+index%g.PointCount, random)
-		shares = append(shares, requireAccepted(t, dpf.NewAccumulator(g), newStatement(g, 0, 0), generateParts(t, g, points, nil, random))...)
+		shares = append(shares, requireAccepted(t, dpf.NewAccumulator(g), newStatement(g, 0), generateParts(t, g, points, random))...)
 		if index < acceptedCount {
 			acceptedPoints = append(acceptedPoints, points...)
 		}
@@ -142,10 +123,11 @@ func TestOperationsOnDifferentAccumulators(t *testing.T) {
 
 func TestMalformedSubmissionsAreRejected(t *testing.T) {
 	for _, s := range []dpf.Statement{
-		{Geometry: defaultGeometry, Allowance: 8, DecoyCount: 1},
+		{Geometry: defaultGeometry, Allowance: 8},
 		{Geometry: dpf.Geometry{ProjectionCount: 2, CellCount: 256, PointCount: 8}, Allowance: 1},
-		{Geometry: largeGeometry, Allowance: 5, DecoyCount: 2},
-		{Geometry: dpf.Geometry{ProjectionCount: 1, CellCount: 3, PointCount: 1}, Allowance: 1, DecoyCount: 3},
+		{Geometry: largeGeometry, Allowance: 5},
+		{Geometry: dpf.Geometry{ProjectionCount: 3, CellCount: 64, PointCount: 32}, Allowance: 32},
+		{Geometry: dpf.Geometry{ProjectionCount: 1, CellCount: 3, PointCount: 1}, Allowance: 1},
 	} {
 		cases := dpftest.ListCases(s)
 		if len(cases) == 0 {
@@ -161,7 +143,7 @@ func checkRejection(t *testing.T, s dpf.Statement, malformed dpftest.Case) {
 	g := s.Geometry
 	parts, err := malformed.Build(s, newRandom(3))
 	testutil.RequireSuccess(t, err)
-	hasWrongSize := len(parts.Early[0]) != g.GetEarlySize(s.DecoyCount) || len(parts.Late[0]) != g.GetLateSize()
+	hasWrongSize := len(parts.Early[0]) != g.GetEarlySize() || len(parts.Late[0]) != g.GetLateSize()
 	testutil.RequireEqual(t, "HasWrongSize", malformed.HasWrongSize, hasWrongSize)
 	accumulator := dpf.NewAccumulator(g)
 	shares, isAccepted, localErr := auditParts(accumulator, s, parts)
@@ -200,8 +182,8 @@ func TestCheckAudit(t *testing.T) {
 func TestEveryByteIsAuthenticated(t *testing.T) {
 	g, random := smallGeometry, newRandom(5)
 	accumulator := dpf.NewAccumulator(g)
-	for decoyCount := range 2 {
-		parts := generateParts(t, g, dpftest.GeneratePoints(g, 1+decoyCount, random), dpftest.GeneratePoints(g, decoyCount, random), random)
+	for pointCount := 1; pointCount <= 2; pointCount++ {
+		parts := generateParts(t, g, dpftest.GeneratePoints(g, pointCount, random), random)
 		// Equal changes to all three late parts are a valid write of another value.
 		for _, encodings := range [][][]byte{parts.Early[:], parts.Late[:2]} {
 			for offset := range encodings[0] {
@@ -209,7 +191,7 @@ func TestEveryByteIsAuthenticated(t *testing.T) {
 				bit := byte(1) << (random.Uint64() % 8)
 				for group, part := range encodings {
 					part[offset] ^= bit
-					if _, isAccepted, _ := auditParts(accumulator, newStatement(g, 0, decoyCount), parts); isAccepted {
+					if _, isAccepted, _ := auditParts(accumulator, newStatement(g, 0), parts); isAccepted {
 						t.Fatalf("accepted with bit %#x of byte %d of %d flipped for groups 0 to %d", bit, offset, len(part), group)
 					}
 				}
@@ -228,7 +210,7 @@ func TestRankMatchesSubsetEnumeration(t *testing.T) {
 		positions := random.Perm(128)[:10]
 		var words []byte
 		span, expected := []int{0}, true
-		for range 1 + random.IntN(dpf.MaxPointCount) {
+		for range 1 + random.IntN(8) {
 			value, word := random.IntN(1<<len(positions)), [16]byte{}
 			for bit, position := range positions {
 				word[position/8] |= byte(value>>bit&1) << (position % 8)
@@ -247,8 +229,8 @@ func TestRankMatchesSubsetEnumeration(t *testing.T) {
 
 func FuzzAdd(f *testing.F) {
 	g, random := smallGeometry, newRandom(7)
-	s := newStatement(g, 0, 1)
-	valid := generateParts(f, g, dpftest.GeneratePoints(g, 2, random), dpftest.GeneratePoints(g, 1, random), random)
+	s := newStatement(g, 0)
+	valid := generateParts(f, g, dpftest.GeneratePoints(g, 2, random), random)
 	f.Add(valid.Early[0], valid.Late[0])
 	for _, malformed := range dpftest.ListCases(s) {
 		parts, err := malformed.Build(s, random)
@@ -269,10 +251,10 @@ func FuzzAdd(f *testing.F) {
 }
 
 func FuzzRoundTrip(f *testing.F) {
-	f.Add(byte(1), uint16(180), byte(7), byte(7), byte(1), byte(0))
-	f.Fuzz(func(t *testing.T, projectionCount byte, cellCount uint16, maxPointCount, pointCount, decoyCount, seed byte) {
+	f.Add(byte(1), uint16(180), byte(7), byte(7), byte(0))
+	f.Fuzz(func(t *testing.T, projectionCount byte, cellCount uint16, maxPointCount, pointCount, seed byte) {
 		g := dpf.Geometry{ProjectionCount: 1 + int(projectionCount%4), CellCount: 1 + int(cellCount%520)}
 		g.PointCount = 1 + int(maxPointCount)%min(g.CellCount, dpf.MaxPointCount)
-		checkRoundTrip(t, g, 1+int(pointCount)%g.PointCount, int(decoyCount%3), seed)
+		checkRoundTrip(t, g, 1+int(pointCount)%g.PointCount, seed)
 	})
 }

@@ -1,9 +1,6 @@
 package dpf
 
-import (
-	"io"
-	"math/rand/v2"
-)
+import "io"
 
 // Kernel lets the external tests select an implementation.
 type Kernel = kernel
@@ -27,22 +24,12 @@ func (k kernel) NewAccumulator(g Geometry) *Accumulator {
 	return accumulator
 }
 
-func (k kernel) Generate(g Geometry, c Context, slots []Slot, decoys []Point, random io.Reader, parts Parts) error {
-	return generateParts(k, g, &c, slots, decoys, random, parts)
+func (k kernel) Generate(g Geometry, c Context, slots []Slot, random io.Reader, parts Parts) error {
+	return generateParts(k, g, &c, slots, random, parts)
 }
 
-// PrepareExpansion returns a function that expands cellCount cells with random control bytes.
-func (k kernel) PrepareExpansion(cellCount int, random rand.Source) func() {
-	e := &expansion{
-		pairs:       make([]byte, cellCount*pairSize),
-		hashes:      make([]byte, cellCount*blockSize),
-		cells:       make([]byte, cellCount*CellSize),
-		controls:    make([]byte, cellCount),
-		corrections: new(correctionTable),
-	}
-	e.corrections.setWords(make([]byte, MaxPointCount*CellSize))
-	for index := range e.controls {
-		e.controls[index] = byte(random.Uint64())
-	}
+// PrepareExpansion returns a function that expands cellCount cells.
+func (k kernel) PrepareExpansion(cellCount int) func() {
+	e := &expansion{pairs: make([]byte, cellCount*pairSize), hashes: make([]byte, cellCount*blockSize), cells: make([]byte, cellCount*CellSize)}
 	return func() { k.expand(e) }
 }

@@ -16,7 +16,7 @@ import (
 
 var (
 	defaultGeometry = dpf.Geometry{ProjectionCount: 3, CellCount: 128, PointCount: 8}
-	largeGeometry   = dpf.Geometry{ProjectionCount: 3, CellCount: 384, PointCount: 8}
+	largeGeometry   = dpf.Geometry{ProjectionCount: 3, CellCount: 512, PointCount: 32}
 	plainGeometry   = dpf.Geometry{ProjectionCount: 1, CellCount: 32000, PointCount: 1}
 	smallGeometry   = dpf.Geometry{ProjectionCount: 2, CellCount: 5, PointCount: 2}
 
@@ -31,15 +31,15 @@ func newRandom(seed byte) *rand.ChaCha8 {
 	return rand.NewChaCha8([32]byte{seed})
 }
 
-func newStatement(g dpf.Geometry, group, decoyCount int) dpf.Statement {
-	return dpf.Statement{Geometry: g, Context: testContext, Group: group, Allowance: g.PointCount, DecoyCount: decoyCount}
+func newStatement(g dpf.Geometry, group int) dpf.Statement {
+	return dpf.Statement{Geometry: g, Context: testContext, Group: group, Allowance: g.PointCount}
 }
 
 // allocateParts returns nonzero buffers, to expose bytes that Generate does not overwrite.
-func allocateParts(g dpf.Geometry, decoyCount int) dpf.Parts {
+func allocateParts(g dpf.Geometry) dpf.Parts {
 	parts := dpf.Parts{Late: bytes.Repeat([]byte{0xa5}, g.GetLateSize())}
 	for group := range parts.Early {
-		parts.Early[group] = bytes.Repeat([]byte{0xa5}, g.GetEarlySize(decoyCount))
+		parts.Early[group] = bytes.Repeat([]byte{0xa5}, g.GetEarlySize())
 	}
 	return parts
 }
@@ -51,9 +51,9 @@ func listSlots(points []dpf.Point) (slots []dpf.Slot) {
 	return slots
 }
 
-func generateParts(tb testing.TB, g dpf.Geometry, points, decoys []dpf.Point, random io.Reader) dpftest.Parts {
+func generateParts(tb testing.TB, g dpf.Geometry, points []dpf.Point, random io.Reader) dpftest.Parts {
 	tb.Helper()
-	parts, err := dpftest.GenerateParts(g, testContext, points, decoys, random)
+	parts, err := dpftest.GenerateParts(g, testContext, points, random)
 	testutil.RequireSuccess(tb, err)
 	return parts
 }

@@ -10,27 +10,28 @@ import (
 // j, with seeds s and t in pairs[j], the kernel computes
 //
 //	hashes[j] = AES(s, hashes[j]) ^ AES(t, hashes[j])
-//	cells[j] ^= CTR(s, counter) ^ CTR(t, counter) ^ corrections[controls[j]]
+//	cells[j] ^= CTR(s, counter) ^ CTR(t, counter)
 //
-// Its branches and memory indices depend only on n and on controls.
+// Its branches and memory indices depend only on n.
 type expansion struct {
-	pairs       []byte // n*pairSize bytes
-	hashes      []byte // n*blockSize bytes
-	cells       []byte // n*CellSize bytes, or nil to compute only hashes
-	controls    []byte // n bytes
-	corrections *correctionTable
-	counter     [blockSize]byte // the last byte is zero
-	scratch     [blockSize]byte // for arguments that would escape to the heap
+	pairs   []byte          // n*pairSize bytes
+	hashes  []byte          // n*blockSize bytes
+	cells   []byte          // n*CellSize bytes, or nil to compute only hashes
+	counter [blockSize]byte // the last byte is zero
+	scratch [blockSize]byte // for arguments that would escape to the heap
 }
 
-// kernel is one implementation of expansion. All kernels give identical results.
+// kernel is one implementation of the inner loops. All kernels give identical results.
 type kernel struct {
 	name   string
 	expand func(*expansion)
+	// addMasked XORs row i of rows into sum if masks[i] is 0xff, and not if it is 0, in constant
+	// time. Each row has the size of sum, which is a multiple of quadrupleSize.
+	addMasked func(sum, rows, masks []byte)
 }
 
 var (
-	portableKernel = kernel{"portable", expandPortable}
+	portableKernel = kernel{"portable", expandPortable, addMaskedPortable}
 	// supportedKernels lists the kernels of this build and CPU, fastest first.
 	supportedKernels = append(removeIncorrectKernels(listVectorKernels()), portableKernel)
 )
@@ -44,19 +45,18 @@ func removeIncorrectKernels(kernels []kernel) []kernel {
 }
 
 func expandFixedInput(k kernel) []byte {
-	const cellCount = 3
+	const cellCount = 5
 	e := &expansion{
-		pairs:       make([]byte, cellCount*pairSize),
-		hashes:      make([]byte, cellCount*blockSize),
-		cells:       make([]byte, cellCount*CellSize),
-		controls:    []byte{0x01, 0x10, 0x11},
-		corrections: new(correctionTable),
+		pairs:  make([]byte, cellCount*pairSize),
+		hashes: make([]byte, cellCount*blockSize),
+		cells:  make([]byte, cellCount*CellSize),
 	}
 	stream := cipher.NewCTR(newCipher(zeroCounter[:]), zeroCounter[:])
-	for _, input := range [][]byte{e.pairs, e.hashes, e.cells, e.corrections[0][1][:], e.corrections[1][1][:], e.counter[:blockSize-1]} {
+	for _, input := range [][]byte{e.pairs, e.hashes, e.cells, e.counter[:blockSize-1]} {
 		fillRandom(stream, input)
 	}
 	k.expand(e)
+	k.addMasked(e.cells[:CellSize], e.cells[CellSize:], []byte{0xff, 0})
 	return slices.Concat(e.hashes, e.cells)
 }
 

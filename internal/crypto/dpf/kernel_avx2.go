@@ -12,7 +12,8 @@ const stripeSize256 = stripeVectorCount * 32
 type (
 	roundKeys256 [roundCount + 1][8]uint32
 	stripe256    = [stripeSize256]byte
-	states256    struct{ a, b, c, d archsimd.Uint8x32 }
+	states256    struct{ a, b, c archsimd.Uint8x32 }
+	cellKeys256  struct{ first, swapped, last [8]uint32 }
 )
 
 var counterUnit256 = [8]uint32{3: counterUnit, 7: counterUnit}
@@ -29,16 +30,14 @@ var blockIndices = func() []byte {
 
 // expandAVX2 implements expansion with 256-bit VAES instructions.
 func expandAVX2(e *expansion) {
-	var keys [chunkCellCount]roundKeys256
+	var keys [2]roundKeys256
+	var cellKeys cellKeys256
 	cellCount := len(e.pairs) / pairSize
-	for start := 0; start < cellCount; start += chunkCellCount {
-		end := min(start+chunkCellCount, cellCount)
-		for index := start; index < end; index += 2 {
-			scheduleKeys256((*[2]roundKeys256)(keys[index-start:]), e, index, min(index+1, end-1))
-		}
+	for start := 0; start < cellCount; start += len(keys) {
+		end := min(start+len(keys), cellCount)
+		scheduleKeys256(&keys, e, start, end-1)
 		for index := start; index < end && e.cells != nil; index++ {
-			low, high := e.corrections.getSums(e.controls[index])
-			expandCell256(keys[index-start][:], &e.counter, (*Cell)(e.cells[index*CellSize:]), low, high)
+			expandCell256(&keys[index-start], &cellKeys, &e.counter, (*Cell)(e.cells[index*CellSize:]))
 		}
 	}
 	archsimd.ClearAVXUpperBits()
@@ -56,7 +55,7 @@ func scheduleKeys256(keys *[2]roundKeys256, e *expansion, xIndex, yIndex int) {
 	advanceKey := func(key archsimd.Uint8x32, constant archsimd.Uint32x8) archsimd.Uint8x32 {
 		substituted := key.PermuteOrZeroGrouped(rotate).AESEncryptLastRound(constant)
 		key = key.Xor(key.AsUint64x4().ShiftAllLeft(32).AsUint8x32())
-		return key.Xor(key.PermuteOrZeroGrouped(carry)).Xor(substituted)
+		return key.Xor(substituted).Xor(key.PermuteOrZeroGrouped(carry))
 	}
 	for round := 1; round <= roundCount; round++ {
 		constant := archsimd.LoadUint32x8Slice(roundConstants[round-1][:])
@@ -77,66 +76,77 @@ func broadcastBlock256(source *[blockSize]byte) archsimd.Uint8x32 {
 	return archsimd.Uint8x32{}.SetLo(lane).SetHi(lane)
 }
 
-func expandCell256(keys [][8]uint32, counter *[blockSize]byte, cell, low, high *Cell) {
-	first := broadcastBlock256(counter).Xor(archsimd.LoadUint32x8(&keys[0]).AsUint8x32())
-	swapped := first.Xor(archsimd.LoadUint32x8(&counterUnit256).AsUint8x32())
-	lastKeys := archsimd.LoadUint32x8(&keys[:roundCount+1][roundCount])
-	lastKeys = lastKeys.Xor(lastKeys.Select128FromPair(1, 0, lastKeys))
+func expandCell256(keys *roundKeys256, cellKeys *cellKeys256, counter *[blockSize]byte, cell *Cell) {
+	first, last := broadcastBlock256(counter).AsUint32x8().Xor(archsimd.LoadUint32x8(&keys[0])), archsimd.LoadUint32x8(&keys[roundCount])
+	first.Store(&cellKeys.first)
+	first.Xor(archsimd.LoadUint32x8(&counterUnit256)).Store(&cellKeys.swapped)
+	last.Xor(last.Select128FromPair(1, 0, last)).Store(&cellKeys.last)
 	indices := (*Cell)(blockIndices)
 	for offset := 0; offset <= CellSize-stripeSize256; offset += stripeSize256 {
-		expandStripe256(keys, first, swapped, lastKeys,
-			(*stripe256)(indices[offset:]), (*stripe256)(cell[offset:]), (*stripe256)(low[offset:]), (*stripe256)(high[offset:]))
+		expandStripe256(keys[:], cellKeys, (*stripe256)(indices[offset:]), (*stripe256)(cell[offset:]))
 	}
 }
 
-// expandStripe256 is expandStripe512 with two lanes per vector. first and swapped are counter
-// blocks 0 and 1, XORed with the first round keys.
-func expandStripe256(keys [][8]uint32, first, swapped archsimd.Uint8x32, lastKeys archsimd.Uint32x8, indices, cell, low, high *stripe256) {
-	x := loadStripe256(indices)
-	y := x.xor(states256{swapped, swapped, swapped, swapped})
-	x = x.xor(states256{first, first, first, first})
+// expandStripe256 is expandStripe512 with two lanes per vector.
+func expandStripe256(keys [][8]uint32, cellKeys *cellKeys256, indices, cell *stripe256) {
+	first, swapped := archsimd.LoadUint32x8(&cellKeys.first).AsUint8x32(), archsimd.LoadUint32x8(&cellKeys.swapped).AsUint8x32()
+	w, x := loadStates256((*[stripeSize256 / 2]byte)(indices[:])), loadStates256((*[stripeSize256 / 2]byte)(indices[stripeSize256/2:]))
+	y, z := w.xor(swapped), x.xor(swapped)
+	w, x = w.xor(first), x.xor(first)
 	key := archsimd.LoadUint32x8(&keys[1])
-	x, y = x.encryptRound(key), y.encryptRound(key)
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[2])
-	x, y = x.encryptRound(key), y.encryptRound(key)
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[3])
-	x, y = x.encryptRound(key), y.encryptRound(key)
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[4])
-	x, y = x.encryptRound(key), y.encryptRound(key)
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[5])
-	x, y = x.encryptRound(key), y.encryptRound(key)
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[6])
-	x, y = x.encryptRound(key), y.encryptRound(key)
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[7])
-	x, y = x.encryptRound(key), y.encryptRound(key)
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[8])
-	x, y = x.encryptRound(key), y.encryptRound(key)
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
 	key = archsimd.LoadUint32x8(&keys[9])
-	x, y = x.encryptRound(key), y.encryptRound(key)
-	finishVector := func(x, y archsimd.Uint8x32, offset int) {
-		sum := archsimd.LoadUint8x32Slice(cell[offset:]).
-			Xor(archsimd.LoadUint8x32Slice(low[offset:])).
-			Xor(archsimd.LoadUint8x32Slice(high[offset:]))
-		last := y.AESEncryptLastRound(lastKeys).AsUint32x8()
-		x.AESEncryptLastRound(sum.AsUint32x8()).Xor(last.Select128FromPair(1, 0, last).AsUint8x32()).StoreSlice(cell[offset:])
+	w, x, y, z = w.encryptRound(key), x.encryptRound(key), y.encryptRound(key), z.encryptRound(key)
+	_ = keys[roundCount]
+	key = archsimd.LoadUint32x8(&cellKeys.last)
+	finishVector := func(inOrder, swapped archsimd.Uint8x32, offset int) {
+		last := swapped.AESEncryptLastRound(key).AsUint32x8()
+		inOrder.AESEncryptLastRound(archsimd.LoadUint8x32Slice(cell[offset:]).AsUint32x8()).Xor(last.Select128FromPair(1, 0, last).AsUint8x32()).StoreSlice(cell[offset:])
 	}
-	finishVector(x.a, y.a, 0)
-	finishVector(x.b, y.b, 32)
-	finishVector(x.c, y.c, 64)
-	finishVector(x.d, y.d, 96)
+	finishVector(w.a, y.a, 0)
+	finishVector(w.b, y.b, 32)
+	finishVector(w.c, y.c, 64)
+	finishVector(x.a, z.a, 96)
+	finishVector(x.b, z.b, 128)
+	finishVector(x.c, z.c, 160)
+}
+
+func loadStates256(source *[stripeSize256 / 2]byte) states256 {
+	return states256{archsimd.LoadUint8x32((*[32]byte)(source[:])), archsimd.LoadUint8x32((*[32]byte)(source[32:])), archsimd.LoadUint8x32((*[32]byte)(source[64:]))}
+}
+
+func (s states256) xor(other archsimd.Uint8x32) states256 {
+	return states256{s.a.Xor(other), s.b.Xor(other), s.c.Xor(other)}
 }
 
 func (s states256) encryptRound(key archsimd.Uint32x8) states256 {
-	return states256{s.a.AESEncryptOneRound(key), s.b.AESEncryptOneRound(key), s.c.AESEncryptOneRound(key), s.d.AESEncryptOneRound(key)}
+	return states256{s.a.AESEncryptOneRound(key), s.b.AESEncryptOneRound(key), s.c.AESEncryptOneRound(key)}
 }
 
-func loadStripe256(s *stripe256) states256 {
-	return states256{
-		archsimd.LoadUint8x32((*[32]byte)(s[:])), archsimd.LoadUint8x32((*[32]byte)(s[32:])),
-		archsimd.LoadUint8x32((*[32]byte)(s[64:])), archsimd.LoadUint8x32((*[32]byte)(s[96:])),
+func addMaskedAVX2(sum, rows, masks []byte) {
+	for offset := 0; offset < len(sum); offset += quadrupleSize {
+		target := (*[quadrupleSize]byte)(sum[offset:])
+		first, second := archsimd.LoadUint8x32Slice(target[:]), archsimd.LoadUint8x32Slice(target[32:])
+		for row, maskByte := range masks {
+			source, mask := (*[quadrupleSize]byte)(rows[row*len(sum)+offset:]), archsimd.BroadcastUint8x32(maskByte)
+			first, second = first.Xor(archsimd.LoadUint8x32Slice(source[:]).And(mask)), second.Xor(archsimd.LoadUint8x32Slice(source[32:]).And(mask))
+		}
+		first.StoreSlice(target[:])
+		second.StoreSlice(target[32:])
 	}
-}
-
-func (s states256) xor(other states256) states256 {
-	return states256{s.a.Xor(other.a), s.b.Xor(other.b), s.c.Xor(other.c), s.d.Xor(other.d)}
+	archsimd.ClearAVXUpperBits()
 }

@@ -1,9 +1,6 @@
 package dpf
 
-import (
-	"crypto/cipher"
-	"crypto/subtle"
-)
+import "crypto/cipher"
 
 // expandPortable implements expansion with the standard library's AES.
 func expandPortable(e *expansion) {
@@ -20,12 +17,16 @@ func expandPortable(e *expansion) {
 		cell := getElement(e.cells, index, CellSize)
 		cipher.NewCTR(first, e.counter[:]).XORKeyStream(cell, cell)
 		cipher.NewCTR(second, e.counter[:]).XORKeyStream(cell, cell)
-		low, high := e.corrections.getSums(e.controls[index])
-		xorCellsPortable((*Cell)(cell), low, high)
 	}
 }
 
-func xorCellsPortable(cell, low, high *Cell) {
-	subtle.XORBytes(cell[:], cell[:], low[:])
-	subtle.XORBytes(cell[:], cell[:], high[:])
+func addMaskedPortable(sum, rows, masks []byte) {
+	for offset := 0; offset < len(sum); offset += pairSize {
+		first, second := loadBlock(sum[offset:]), loadBlock(sum[offset+blockSize:])
+		for row, maskByte := range masks {
+			pair, mask := (*[pairSize]byte)(rows[row*len(sum)+offset:]), uint64(int8(maskByte))
+			first, second = first.xor(selectBlock(mask, loadBlock(pair[:]), block{})), second.xor(selectBlock(mask, loadBlock(pair[blockSize:]), block{}))
+		}
+		storePair(sum[offset:], first, second)
+	}
 }

@@ -15,12 +15,9 @@ import (
 const (
 	// roundCount is the number of rounds of AES-128.
 	roundCount = 10
-	// chunkCellCount is the number of cells whose key schedules are computed
-	// before their keystreams. It must be even.
-	chunkCellCount = 8
-	// stripeVectorCount is the number of vectors per seed that are encrypted together.
-	// Two seeds give the eight independent states that two AES units of latency 4 need.
-	stripeVectorCount = 4
+	// stripeVectorCount is the number of vectors per seed that are encrypted together. Twelve
+	// states and a round key nearly fill the 15 registers that Go uses for AES.
+	stripeVectorCount = 6
 	// counterUnit is a block index of 1 in the last little-endian word of a counter block.
 	counterUnit = 1 << 24
 )
@@ -50,7 +47,7 @@ func listVectorKernels() []kernel {
 	if !archsimd.X86.AVX2() || !archsimd.X86.AVXAES() || !archsimd.X86.VAES() {
 		return nil
 	}
-	kernels := []kernel{{"avx512-vaes", expandAVX512}, {"avx2-vaes", expandAVX2}}
+	kernels := []kernel{{"avx512-vaes", expandAVX512, addMaskedAVX2}, {"avx2-vaes", expandAVX2, addMaskedAVX2}}
 	if !archsimd.X86.AVX512() || !archsimd.X86.AVX512VAES() {
 		return kernels[1:]
 	}

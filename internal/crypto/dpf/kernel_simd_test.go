@@ -15,6 +15,7 @@ func TestKernelMachineCode(t *testing.T) {
 	binary := testutil.BuildVectorBinary(t)
 	for _, kernel := range []testutil.VectorKernel{
 		{Symbol: prefix + "expandAVX2", ExpectedInstruction: "vaesenc %ymm"},
+		{Symbol: prefix + "addMaskedAVX2", ExpectedInstruction: "vpand"},
 		{Symbol: prefix + "expandAVX512", ExpectedInstruction: "vaesenc %zmm", AllowsEVEX: true},
 	} {
 		kernel.CheckMachineCode(t, binary)

@@ -7,12 +7,12 @@ import (
 
 func TestOnlyIncorrectKernelsAreRemoved(t *testing.T) {
 	incorrect := []kernel{
-		{"incorrect cell", func(e *expansion) { expandPortable(e); e.cells[len(e.cells)-1] ^= 1 }},
-		{"incorrect hash", func(e *expansion) { expandPortable(e); e.hashes[len(e.hashes)-1] ^= 1 }},
-		{"ignored counter", func(e *expansion) { clear(e.counter[:]); expandPortable(e) }},
-		{"ignored hash input", func(e *expansion) { clear(e.hashes); expandPortable(e) }},
-		{"ignored cell input", func(e *expansion) { clear(e.cells); expandPortable(e) }},
-		{"ignored corrections", func(e *expansion) { e.corrections = &zeroCorrections; expandPortable(e) }},
+		{"incorrect cell", func(e *expansion) { expandPortable(e); e.cells[len(e.cells)-1] ^= 1 }, addMaskedPortable},
+		{"incorrect hash", func(e *expansion) { expandPortable(e); e.hashes[len(e.hashes)-1] ^= 1 }, addMaskedPortable},
+		{"ignored counter", func(e *expansion) { clear(e.counter[:]); expandPortable(e) }, addMaskedPortable},
+		{"ignored hash input", func(e *expansion) { clear(e.hashes); expandPortable(e) }, addMaskedPortable},
+		{"ignored cell input", func(e *expansion) { clear(e.cells); expandPortable(e) }, addMaskedPortable},
+		{"ignored masks", expandPortable, func(sum, rows, masks []byte) { masks[1] = 0xff; addMaskedPortable(sum, rows, masks) }},
 	}
 	expected := ListKernels()
 	for _, actual := range [][]kernel{supportedKernels, removeIncorrectKernels(slices.Concat(incorrect, expected))} {

@@ -9,18 +9,15 @@ import "encoding/binary"
 type role int
 
 const (
-	// roleDerived derives both seeds and the control byte of each cell.
+	// roleDerived derives both seeds and the control bytes of each cell.
 	roleDerived role = iota
-	// roleHalfDerived derives the control byte and the XOR of the two seeds. If it derived
+	// roleHalfDerived derives the control bytes and the XOR of the two seeds. If it derived
 	// a seed itself, its holder would know that the other one is shared with roleDerived,
 	// and could find the targets together with the holder of roleExplicit.
 	roleHalfDerived
 	// roleExplicit derives nothing.
 	roleExplicit
 )
-
-// encodedCellSizes is the number of bytes per cell in a key's encoding, by role.
-var encodedCellSizes = [...]int{roleDerived: 0, roleHalfDerived: blockSize, roleExplicit: pairSize + 1}
 
 // getRole rotates the roles, so that three projections give all keys the same size.
 func getRole(keyIndex, projection int) role {
@@ -29,7 +26,7 @@ func getRole(keyIndex, projection int) role {
 
 // getKeyOffset returns the offset of a projection's fields in the encoding of a key.
 func (g Geometry) getKeyOffset(keyIndex, projection int) int {
-	offset := saltSize + masterSeedSize
+	offset, encodedCellSizes := saltSize+masterSeedSize, [...]int{roleHalfDerived: blockSize, roleExplicit: pairSize + g.countPlanes()}
 	for previous := range projection {
 		offset += g.CellCount * encodedCellSizes[getRole(keyIndex, previous)]
 	}
@@ -44,7 +41,7 @@ func (g Geometry) getKeySize() (size int) {
 	return size
 }
 
-// key is one of a function's three keys, as a subslice of an early part.
+// key is one of the three keys, as a subslice of an early part.
 type key struct {
 	geometry          Geometry
 	index, pointCount int
@@ -56,6 +53,11 @@ func (k key) getFields(projection int) (seeds, controls []byte) {
 	fields := k.encoded[k.geometry.getKeyOffset(k.index, projection):k.geometry.getKeyOffset(k.index, projection+1)]
 	seedsSize := min(len(fields), k.geometry.CellCount*pairSize)
 	return fields[:seedsSize], fields[seedsSize:]
+}
+
+// getDeclaredBits returns the bits of a control byte of plane that belong to declared points.
+func (k key) getDeclaredBits(plane int) byte {
+	return byte(1<<min(max(k.pointCount-plane*planePointCount, 0), planePointCount) - 1)
 }
 
 func (k key) getPadding() []byte {
@@ -70,7 +72,7 @@ type keyDecoder struct {
 	expansion     expansion
 }
 
-// decodeProjection returns the two seeds and the control byte of each cell of a projection.
+// decodeProjection returns the two seeds of each cell of a projection, and its planes of control bytes.
 func (d *keyDecoder) decodeProjection(kernel kernel, k key, projection int) (pairs, controls []byte) {
 	cellCount := k.geometry.CellCount
 	switch getRole(k.index, projection) {
@@ -103,12 +105,12 @@ func (d *keyDecoder) decodeControls(kernel kernel, k key, projection int) (contr
 
 // deriveFields expands the master seed into a projection's control bytes and seedsSize more bytes.
 func (d *keyDecoder) deriveFields(kernel kernel, k key, projection, seedsSize int) (seeds, controls []byte) {
-	cellCount := k.geometry.CellCount
-	segmentCount := (cellCount + seedsSize + CellSize - 1) / CellSize
+	controlsSize := k.geometry.countPlanes() * k.geometry.CellCount
+	segmentCount := (controlsSize + seedsSize + CellSize - 1) / CellSize
 	d.stream = resizeBuffer(d.stream, segmentCount*CellSize)
 	clear(d.stream)
 	e := &d.expansion
-	*e = expansion{pairs: k.encoded[saltSize:][:masterSeedSize], hashes: d.unusedHash[:], controls: zeroControls[:1], corrections: &zeroCorrections}
+	*e = expansion{pairs: k.encoded[saltSize:][:masterSeedSize], hashes: d.unusedHash[:]}
 	binary.LittleEndian.PutUint32(e.counter[4:], uint32(projection))
 	for segment := range segmentCount {
 		binary.LittleEndian.PutUint32(e.counter[:], uint32(segment))
@@ -116,19 +118,14 @@ func (d *keyDecoder) deriveFields(kernel kernel, k key, projection, seedsSize in
 		kernel.expand(e)
 	}
 	*e = expansion{}
-	controls = d.stream[:cellCount]
-	declaredBits := byte(1<<k.pointCount - 1)
-	for cellIndex := range controls {
-		controls[cellIndex] &= declaredBits
+	controls = d.stream[:controlsSize]
+	for plane := k.pointCount / planePointCount; plane < k.geometry.countPlanes(); plane++ {
+		planeControls, declaredBits := getElement(controls, plane, k.geometry.CellCount), k.getDeclaredBits(plane)
+		for cellIndex := range planeControls {
+			planeControls[cellIndex] &= declaredBits
+		}
 	}
-	return d.stream[cellCount:][:seedsSize], controls
+	return d.stream[controlsSize:][:seedsSize], controls
 }
 
-// decoderPair decodes two keys at a time.
-type decoderPair [2]keyDecoder
-
-func (p *decoderPair) erase() {
-	for index := range p {
-		eraseBuffers(p[index].stream, p[index].pairs, p[index].unusedHash[:])
-	}
-}
+func (d *keyDecoder) erase() { eraseBuffers(d.stream, d.pairs, d.unusedHash[:]) }

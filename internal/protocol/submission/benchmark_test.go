@@ -10,26 +10,27 @@ import (
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/protocol/submission/submissiontest"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/ledger"
 )
 
-// BenchmarkCollection runs the round of a worker that serves a third of 6,000 members. It
-// reports the median duration of each step, divided by the number of submissions.
-func BenchmarkCollection(b *testing.B) {
-	const memberCount, attemptCount = 6000, 128
-	round := newRound(memberCount, attemptCount)
-	nonSuppliers := slices.DeleteFunc(listMembers(memberCount), func(member uint32) bool { return submission.CountDecoys(round, member) > 0 })
-	b.Run("writes", func(b *testing.B) { measureCollection(b, round, nonSuppliers[:memberCount/3], nil) })
-	b.Run("writes-and-decoys", func(b *testing.B) {
-		measureCollection(b, round, listMembers(memberCount/3), listDecoys(round)[:2*attemptCount/3])
-	})
+// runSizes calls measure for the tables of 40 and of 200 entries a second.
+func runSizes(b *testing.B, measure func(*testing.B, submission.Round)) {
+	for writeCount, cellCount := range map[int]int{8: 128, 32: 512} {
+		round := newRound(6000, 160)
+		round.Configuration.Parameters.WriteCount, round.Configuration.Parameters.CellCount = writeCount, cellCount
+		b.Run(fmt.Sprint("W=", writeCount), func(b *testing.B) { measure(b, round) })
+	}
 }
 
-func measureCollection(b *testing.B, round submission.Round, members []uint32, terms []submission.DecoyTerm) {
+// BenchmarkCollection runs the round of a worker that serves 1,200 members. It reports the
+// median duration of each step, divided by the number of submissions.
+func BenchmarkCollection(b *testing.B) { runSizes(b, measureCollection) }
+
+func measureCollection(b *testing.B, round submission.Round) {
+	members, writeCount := listMembers(1200), round.Configuration.Parameters.WriteCount
 	submissionCount, random := len(members), newRandom(1)
 	var early, late [][]byte
 	for _, member := range members {
-		parts, err := submissiontest.Author{Round: round, Member: member, Allowance: ledger.MaxWriteCount, Random: random}.BuildHonest(nil)
+		parts, err := submissiontest.Author{Round: round, Member: member, Allowance: writeCount, Keys: testKeys, Random: random}.BuildHonest(nil)
 		testutil.RequireSuccess(b, err)
 		early, late = append(early, parts.Early[0]), append(late, parts.Late[0])
 	}
@@ -50,15 +51,14 @@ func measureCollection(b *testing.B, round submission.Round, members []uint32, t
 		timeStep("total", func() {
 			c := collector.NewCollection(round)
 			timeStep("early", func() {
-				parallel.ForEach(submissionCount, func(index int) { reportError(c.AddEarly(members[index], ledger.MaxWriteCount, early[index], nil)) })
+				parallel.ForEach(submissionCount, func(index int) { reportError(c.AddEarly(members[index], writeCount, early[index], nil)) })
 			})
 			timeStep("late", func() {
 				parallel.ForEach(submissionCount, func(index int) { reportError(c.AddLate(members[index], late[index], nil)) })
 			})
-			timeStep("close", func() { c.Close() })
+			timeStep("close", func() { c.Close(testKeys) })
 			timeStep("sum", func() { _, err := c.SumCounts(slices.Repeat([]bool{true}, submissionCount)); reportError(err) })
-			timeStep("verdict", c.ApplyVerdict)
-			timeStep("table", func() { _, err := c.TakeTable(terms); reportError(err) })
+			timeStep("table", func() { _, err := c.TakeTable(); reportError(err) })
 			c.Erase()
 		})
 	}
@@ -69,31 +69,20 @@ func measureCollection(b *testing.B, round submission.Round, members []uint32, t
 }
 
 func BenchmarkMember(b *testing.B) {
-	round, random := newRound(6000, 128), newRandom(1)
-	ciphertexts := generateCiphertexts(random)
-	for decoyCount := range 2 {
-		member := slices.IndexFunc(listMembers(6000), func(member uint32) bool { return submission.CountDecoys(round, member) == decoyCount })
-		b.Run(fmt.Sprintf("decoys=%d", decoyCount), func(b *testing.B) {
-			var finishDuration time.Duration
-			b.ReportAllocs()
-			for b.Loop() {
-				prepared, err := submission.Prepare(round, uint32(member), ledger.MaxWriteCount, testEntropy, random)
-				testutil.RequireSuccess(b, err)
-				start := time.Now()
-				_, err = prepared.Finish(ciphertexts, 1)
-				finishDuration += time.Since(start)
-				testutil.RequireSuccess(b, err)
-				prepared.Erase()
-			}
-			b.ReportMetric(float64(finishDuration)/float64(b.N), "finish-ns")
-		})
-	}
-}
-
-func BenchmarkCountDecoys(b *testing.B) {
-	round := newRound(60000, 128)
-	for b.Loop() {
-		round.Number++
-		submission.CountDecoys(round, 0)
-	}
+	runSizes(b, func(b *testing.B, round submission.Round) {
+		random := newRandom(1)
+		attempts := generateAttempts(random)
+		var finishDuration time.Duration
+		b.ReportAllocs()
+		for b.Loop() {
+			prepared, err := submission.Prepare(round, 0, round.Configuration.Parameters.WriteCount, testEntropy, random)
+			testutil.RequireSuccess(b, err)
+			start := time.Now()
+			_, err = prepared.Finish(testKeys, attempts, 1)
+			finishDuration += time.Since(start)
+			testutil.RequireSuccess(b, err)
+			prepared.Erase()
+		}
+		b.ReportMetric(float64(finishDuration)/float64(b.N), "finish-ns")
+	})
 }

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"testing"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/protocol/submission/submissiontest"
 	"meridian.example/meridian/internal/testutil"
@@ -21,23 +21,26 @@ func requireError(t *testing.T, err, expected error) {
 	}
 }
 
-func TestTableHoldsAttemptCountForEveryRealCount(t *testing.T) {
-	const memberCount, attemptCount = 6, 8
-	round := newRound(memberCount, attemptCount)
-	f := newFixture(t, round)
-	for realCount := range attemptCount + 1 {
-		round.Number++
-		f.startRound(round)
-		var written [][]byte
-		for member := range uint32(memberCount) {
-			written = append(written, f.submitWrites(member, min(int(member), testAllowance, realCount-len(written)))...)
+// Group 0 has given member 1 another key, or member 1 tells only group 2 so.
+func TestSubmissionUnderOtherKeysIsNotListed(t *testing.T) {
+	for _, groups := range [][]int{{0, 1, 2}, {2}} {
+		f := newFixture(t, newRound(10, 4))
+		written := f.submitWrites(0, 2)
+		parts, _ := f.buildParts(1, 1)
+		for _, group := range groups {
+			parts.Late[group][len(parts.Late[group])-count.ShareSize-count.ProofSize-1] ^= 1
 		}
-		f.auditRound(listMembers(memberCount), realCount)
-		result := f.decodeTable(listDecoys(round)[realCount:][:2*attemptCount], attemptCount-realCount)
-		context := envelope.Context{LedgerID: round.LedgerID, Round: round.Number, Key: round.Configuration.JointKey()}
-		for _, decoy := range f.requireWrites(result, written, attemptCount-realCount) {
-			testutil.RequireSuccess(t, envelope.VerifyCiphertext(context, decoy))
-		}
+		testutil.RequireSuccess(t, errors.Join(f.deliverParts(1, parts)...))
+		f.auditRound([]uint32{0}, 2)
+		f.requireWrites(written)
+	}
+}
+
+func TestEarlierCellCountsBecomePowersOfTwo(t *testing.T) {
+	p := newRound(10, 4).Configuration.Parameters
+	for cellCount, expected := range map[int]int{8: 8, 16: 16, 64: 64, 100: 128, 136: 128, 140: 256, 682: 1024, 20000: 4096} {
+		p.CellCount = cellCount
+		testutil.RequireEqual(t, "cell count", submission.GetCellGeometry(p).CellCount, expected)
 	}
 }
 
@@ -52,7 +55,6 @@ func TestDishonestSubmissionRejectsOnlyItself(t *testing.T) {
 	}
 	builders := map[string]builder{
 		"bad proof":                 submissiontest.Author.BuildBadProof,
-		"bad decoy":                 submissiontest.Author.BuildBadDecoy,
 		"no late part":              editParts(func(p *submissiontest.Parts) { clear(p.Late[:]) }),
 		"late part in two groups":   editParts(func(p *submissiontest.Parts) { p.Late[1] = nil }),
 		"early part in two groups":  editParts(func(p *submissiontest.Parts) { p.Early[2] = nil }),
@@ -83,7 +85,7 @@ func TestDishonestSubmissionRejectsOnlyItself(t *testing.T) {
 			f.deliverParts(1, parts)
 			written = append(written, f.submitWrites(2, 1)...)
 			f.auditRound([]uint32{0, 2}, 3)
-			f.requireWrites(f.decodeTable(listDecoys(round)[:2], 1), written, 1)
+			f.requireWrites(written)
 		})
 	}
 }
@@ -107,7 +109,8 @@ func TestTwoGroupsVerifyEachProofAndAllVerifyTheirShares(t *testing.T) {
 		testutil.RequireSuccess(t, errors.Join(append(f.deliverParts(badProofMember, badProof), f.deliverParts(badSharesMember, badShares)...)...))
 		var listed []uint32
 		for group, collection := range f.collections {
-			for _, item := range collection.Close() {
+			items, _ := collection.Close(testKeys)
+			for _, item := range items {
 				listed, skippingGroups = append(listed, item.Member), append(skippingGroups, group)
 			}
 		}
@@ -122,9 +125,8 @@ func TestTwoGroupsVerifyEachProofAndAllVerifyTheirShares(t *testing.T) {
 
 func TestUnconstrainedContentIsAccepted(t *testing.T) {
 	f := newFixture(t, newRound(10, 4))
-	written := [][]byte{{1}, {2}, {3}}
+	written := []attempt.Attempt{{1}, {2}, {3}}
 	for member, build := range []func(submissiontest.Author) (submissiontest.Parts, error){
-		submissiontest.Author.BuildGarbageDecoys,
 		func(a submissiontest.Author) (submissiontest.Parts, error) { return a.BuildHonest(written[:1]) },
 		func(a submissiontest.Author) (submissiontest.Parts, error) { return a.BuildFalseCount(written[1:], 0) },
 		func(a submissiontest.Author) (submissiontest.Parts, error) { return a.BuildGarbage(2) },
@@ -136,10 +138,10 @@ func TestUnconstrainedContentIsAccepted(t *testing.T) {
 		testutil.RequireSuccess(t, err)
 		f.deliverParts(uint32(member), parts)
 	}
-	f.auditRound(listMembers(5), 1+2+4)
-	result := f.decodeTable(listDecoys(f.round)[:1], 1)
-	testutil.RequireEqual(t, "ciphertexts", len(result.Ciphertexts), len(written))
-	testutil.RequireEqual(t, "undecoded cells", result.UndecodedCellCount, f.round.GetGeometry().ProjectionCount*(1+testAllowance+1))
+	f.auditRound(listMembers(4), 1+2+4)
+	result := f.decodeTable()
+	testutil.RequireEqual(t, "attempts", len(result.Attempts), len(written))
+	testutil.RequireEqual(t, "undecoded cells", result.UndecodedCellCount, f.round.GetGeometry().ProjectionCount*(testAllowance+1))
 }
 
 // A member that fails over leaves an early part at one worker, and both parts at another.
@@ -153,7 +155,7 @@ func TestEarlyPartWithoutLatePartLeavesNoTrace(t *testing.T) {
 		testutil.RequireSuccess(t, collection.AddEarly(member, testAllowance, parts.Early[0], nil))
 	}
 	f.auditRound(nil, 0)
-	cells, err := collection.TakeTable(nil)
+	cells, err := collection.TakeTable()
 	testutil.RequireSuccess(t, err)
 	testutil.RequireEqual(t, "table is zero", isZero(cells), true)
 }
@@ -174,7 +176,7 @@ func TestFirstPartsOfMemberStay(t *testing.T) {
 		requireError(t, c.AddLate(0, first.Late[group], nil), submission.ErrDuplicate)
 	}
 	f.auditRound([]uint32{0}, 2)
-	f.requireWrites(f.decodeTable(nil, 0), written, 0)
+	f.requireWrites(written)
 }
 
 func TestEachSumLeavesOnce(t *testing.T) {
@@ -183,21 +185,18 @@ func TestEachSumLeavesOnce(t *testing.T) {
 	f.submitWrites(1, 1)
 	c := f.collections[0]
 	sumCounts := func(isAccepted ...bool) error { _, err := c.SumCounts(isAccepted); return err }
-	takeTable := func(terms ...submission.DecoyTerm) error { _, err := c.TakeTable(terms); return err }
+	countItems := func() int { items, _ := c.Close(testKeys); return len(items) }
+	takeTable := func() error { _, err := c.TakeTable(); return err }
 
 	requireError(t, sumCounts(), submission.ErrPhase)
-	testutil.RequireEqual(t, "items", len(c.Close()), 2)
-	testutil.RequireEqual(t, "items of a second Close", len(c.Close()), 0)
+	testutil.RequireEqual(t, "items", countItems(), 2)
+	testutil.RequireEqual(t, "items of a second Close", countItems(), 0)
 	parts, _ := f.buildParts(2, 0)
 	requireError(t, c.AddEarly(2, testAllowance, parts.Early[0], nil), submission.ErrClosed)
 	requireError(t, takeTable(), submission.ErrPhase)
 	testutil.RequireErrorContains(t, sumCounts(true), "has 1 elements, expected 2")
 	requireError(t, sumCounts(true, false), nil)
 	requireError(t, sumCounts(true, true), submission.ErrPhase)
-	for _, term := range []submission.DecoyTerm{{Member: 1}, {Member: 2}, {Index: 2}, {Index: -1}} {
-		testutil.RequireErrorContains(t, takeTable(term), "not in the accepted set")
-	}
-	testutil.RequireErrorContains(t, takeTable(submission.DecoyTerm{AddsOwnKey: true}, submission.DecoyTerm{}), "twice")
 	requireError(t, takeTable(), nil)
 	requireError(t, takeTable(), submission.ErrPhase)
 }
@@ -216,7 +215,7 @@ func TestFramesAreErased(t *testing.T) {
 	c.Erase()
 	c.Erase()
 	testutil.RequireEqual(t, "stored frames are zero", isZero(early) && isZero(late), true)
-	_, err := c.TakeTable(nil)
+	_, err := c.TakeTable()
 	requireError(t, err, submission.ErrPhase)
 }
 
@@ -230,7 +229,7 @@ func TestAbandonedRoundDoesNotAffectNextOne(t *testing.T) {
 		f.startRound(round)
 		written := f.submitWrites(1, 2)
 		f.auditRound([]uint32{1}, 2)
-		f.requireWrites(f.decodeTable(nil, 0), written, 0)
+		f.requireWrites(written)
 	}
 }
 
@@ -239,7 +238,7 @@ func TestConcurrentDelivery(t *testing.T) {
 	const memberCount = 150
 	f := newFixture(t, newRound(memberCount, 4))
 	var submissions []submissiontest.Parts
-	var written [][]byte
+	var written []attempt.Attempt
 	var honest []uint32
 	for member := range uint32(memberCount) {
 		if member%10 == 5 {
@@ -248,8 +247,8 @@ func TestConcurrentDelivery(t *testing.T) {
 			submissions = append(submissions, parts)
 			continue
 		}
-		parts, ciphertexts := f.buildParts(member, max(0, 2-int(member%15)))
-		submissions, written, honest = append(submissions, parts), append(written, ciphertexts...), append(honest, member)
+		parts, attempts := f.buildParts(member, max(0, 2-int(member%15)))
+		submissions, written, honest = append(submissions, parts), append(written, attempts...), append(honest, member)
 	}
 	var senders sync.WaitGroup
 	for index := range uint32(2 * memberCount) {
@@ -264,7 +263,7 @@ func TestConcurrentDelivery(t *testing.T) {
 	senders.Wait()
 	testutil.RequireEqual(t, "HasBacklog", f.collections[0].HasBacklog(), false)
 	f.auditRound(honest, len(written))
-	f.requireWrites(f.decodeTable(nil, 0), written, 0)
+	f.requireWrites(written)
 }
 
 func TestCloseDuringDeliveryListsExactlyTheAddedMembers(t *testing.T) {
@@ -285,10 +284,10 @@ func TestCloseDuringDeliveryListsExactlyTheAddedMembers(t *testing.T) {
 	for range memberCount / 2 {
 		<-delivered
 	}
-	items := c.Close()
+	items, _ := c.Close(testKeys)
 	_, err := c.SumCounts(make([]bool, len(items)))
 	testutil.RequireSuccess(t, err)
-	cells, err := c.TakeTable(nil)
+	cells, err := c.TakeTable()
 	testutil.RequireSuccess(t, err)
 	c.Erase()
 	senders.Wait()

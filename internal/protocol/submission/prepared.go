@@ -8,10 +8,10 @@ import (
 	"io"
 	"math/rand/v2"
 
+	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/envelope"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
 )
@@ -19,16 +19,13 @@ import (
 // ErrFinished reports a call of [Prepared.Finish] after an earlier one, or after Erase.
 var ErrFinished = errors.New("submission: already finished or erased")
 
-// Ciphertexts holds the attempts of one member in one round.
-type Ciphertexts = [ledger.MaxWriteCount][envelope.CiphertextSize]byte
-
 // Prepared is a member's submission for one round. It must stay in memory, and is
 // not safe for concurrent use.
 type Prepared struct {
 	round     Round
 	member    uint32
 	allowance int
-	slots     [ledger.MaxWriteCount]dpf.Slot
+	slots     [ledger.MaxWriteCount]cell.Slot
 	proofSeed [32]byte
 	canFinish bool
 	early     [dpf.GroupCount][]byte
@@ -53,23 +50,20 @@ func Prepare(round Round, member uint32, allowance int, entropy []byte, random i
 		return nil, err
 	}
 	defer eraseSource(source)
-	decoys, err := GenerateDecoys(round, member, source)
-	if err != nil {
-		return nil, err
-	}
-	defer clear(decoys)
 
 	p := &Prepared{round: round, member: member, allowance: allowance, canFinish: true}
 	_, _ = source.Read(p.proofSeed[:]) // ChaCha8.Read never fails.
+	var indices [ledger.MaxWriteCount]dpf.Slot
+	defer clear(indices[:])
 	for write := range allowance {
-		p.slots[write] = table.GenerateSlot(geometry, source)
+		p.slots[write] = cell.Slot(source.Uint64())
+		indices[write] = ConvertSlot(GetCellGeometry(parameters), p.slots[write])
 	}
 	for group := range p.early {
-		p.early[group] = node.AcquireBuffer(GetEarlySize(parameters, len(decoys)))
+		p.early[group] = node.AcquireBuffer(GetEarlySize(parameters))
 	}
 	p.late[0] = node.AcquireBuffer(GetLateSize(parameters))
-	masks, _, _ := splitLatePart(p.late[0])
-	if err := dpf.Generate(geometry, context, p.slots[:allowance], decoys, source, dpf.Parts{Early: p.early, Late: masks}); err != nil {
+	if err := dpf.Generate(geometry, context, indices[:allowance], source, dpf.Parts{Early: p.early, Late: splitLatePart(p.late[0]).write}); err != nil {
 		p.Erase()
 		return nil, err
 	}
@@ -99,13 +93,14 @@ func (p *Prepared) GetEarlyParts() [dpf.GroupCount][]byte { return p.early }
 func (p *Prepared) GetAllowance() int { return p.allowance }
 
 // Finish returns the late part of each group, which writes the first usedCount of
-// ciphertexts. The parts are read-only, and valid until Erase. Its branches and memory
-// accesses depend neither on ciphertexts nor on a usedCount from 0 to the allowance.
+// attempts. Those are encrypted under keys, and attempts has at least an element for each declared
+// write. The parts are read-only, and valid until Erase. Its branches and memory accesses
+// depend neither on attempts nor on a usedCount from 0 to the allowance.
 //
 // Two late parts for one early part would reveal the written values, so every call
 // after the first returns ErrFinished. A snapshot of the machine copies that guard
 // too: the caller must also check, on the wall clock, that the round is still open.
-func (p *Prepared) Finish(ciphertexts *Ciphertexts, usedCount int) (parts [dpf.GroupCount][]byte, err error) {
+func (p *Prepared) Finish(keys attempt.Digest, attempts []attempt.Attempt, usedCount int) (parts [dpf.GroupCount][]byte, err error) {
 	if !p.canFinish {
 		return parts, ErrFinished
 	}
@@ -113,13 +108,12 @@ func (p *Prepared) Finish(ciphertexts *Ciphertexts, usedCount int) (parts [dpf.G
 	if usedCount < 0 || usedCount > p.allowance {
 		return parts, fmt.Errorf("submission: usedCount is outside 0 to %d", p.allowance)
 	}
-	write, _, _ := splitLatePart(p.late[0])
-	tableContext := p.round.GetTableContext()
+	write, format := splitLatePart(p.late[0]).write, p.round.GetFormat()
 	for index, slot := range p.slots[:p.allowance] {
-		value := table.EncodeCell(tableContext, slot, ciphertexts[index][:])
+		value := format.Encode(&attempts[index], slot)
 		dpf.AddValue(write, index, &value, subtle.ConstantTimeLessOrEq(index+1, usedCount))
 	}
-	digest := dpf.ComputeDigest(tableContext.Geometry, p.round.GetShareContext(p.member), p.allowance, write)
+	digest := dpf.ComputeDigest(p.round.GetGeometry(), p.round.GetShareContext(p.member), p.allowance, write)
 
 	// count.Prove hashes the count and the digest, which covers the values, into its randomness.
 	source := rand.NewChaCha8(p.proofSeed)
@@ -136,8 +130,8 @@ func (p *Prepared) Finish(ciphertexts *Ciphertexts, usedCount int) (parts [dpf.G
 			p.late[group] = node.AcquireBuffer(len(p.late[0]))
 			copy(p.late[group], write)
 		}
-		_, proofField, shareField := splitLatePart(p.late[group])
-		*proofField, *shareField = proof, shares[group]
+		fields := splitLatePart(p.late[group])
+		*fields.keys, *fields.proof, *fields.share = keys, proof, shares[group]
 	}
 	return p.late, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/protocol/submission/submissiontest"
@@ -20,12 +21,11 @@ type inputs struct {
 	allowance, usedCount int
 	entropy              []byte
 	random               io.Reader
-	ciphertexts          *submission.Ciphertexts
+	attempts             []attempt.Attempt
 }
 
-// newInputs returns the inputs of a member that supplies one decoy.
 func newInputs() *inputs {
-	return &inputs{round: newRound(20, 4), allowance: 8, usedCount: 1, entropy: testEntropy, random: newRandom(1), ciphertexts: generateCiphertexts(newRandom(2))}
+	return &inputs{round: newRound(20, 4), allowance: 8, usedCount: 1, entropy: testEntropy, random: newRandom(1), attempts: generateAttempts(newRandom(2))}
 }
 
 func (i *inputs) prepareSubmission() (*submission.Prepared, error) {
@@ -38,7 +38,7 @@ func buildEditedParts(t *testing.T, edit func(*inputs)) submissiontest.Parts {
 	edit(i)
 	prepared, err := i.prepareSubmission()
 	testutil.RequireSuccess(t, err)
-	late, err := prepared.Finish(i.ciphertexts, i.usedCount)
+	late, err := prepared.Finish(testKeys, i.attempts, i.usedCount)
 	testutil.RequireSuccess(t, err)
 	return submissiontest.Parts{Early: prepared.GetEarlyParts(), Late: late}
 }
@@ -53,14 +53,20 @@ func hasEqualBlock(first, second []byte) bool {
 	return false
 }
 
+// listSecrets returns late without its keys, and without the last two responses, which are zero at an allowance of 8.
+func listSecrets(late []byte) []byte {
+	proofOffset, lastOffset := len(late)-count.ShareSize-count.ProofSize, len(late)-count.ShareSize-32
+	return slices.Concat(late[:proofOffset-len(testKeys)], late[proofOffset:lastOffset-2*32], late[lastOffset:])
+}
+
 func TestSizesAndEarlyPartsAreIndependentOfWrites(t *testing.T) {
 	parameters := newInputs().round.Configuration.Parameters
-	testutil.RequireEqual(t, "early size without decoys", submission.GetEarlySize(parameters, 0), 27298)
+	testutil.RequireEqual(t, "upload to all groups", 3*(submission.GetEarlySize(parameters)+submission.GetLateSize(parameters)), 105_414)
 	idle := buildEditedParts(t, func(i *inputs) { i.usedCount = 0 })
 	busy := buildEditedParts(t, func(i *inputs) { i.usedCount = 8 })
 	testutil.RequireEqual(t, "early parts are equal", reflect.DeepEqual(idle.Early, busy.Early), true)
 	for group := range idle.Late {
-		testutil.RequireEqual(t, "early size", len(idle.Early[group]), submission.GetEarlySize(parameters, 1))
+		testutil.RequireEqual(t, "early size", len(idle.Early[group]), submission.GetEarlySize(parameters))
 		testutil.RequireEqual(t, "late size without writes", len(idle.Late[group]), submission.GetLateSize(parameters))
 		testutil.RequireEqual(t, "late size with writes", len(busy.Late[group]), submission.GetLateSize(parameters))
 	}
@@ -68,8 +74,8 @@ func TestSizesAndEarlyPartsAreIndependentOfWrites(t *testing.T) {
 
 func TestEveryInputChangesAllRandomness(t *testing.T) {
 	original := buildEditedParts(t, func(*inputs) {})
-	if !reflect.DeepEqual(original, buildEditedParts(t, func(i *inputs) { i.ciphertexts[1][0]++ })) {
-		t.Error("the parts differ although only an unused ciphertext does")
+	if !reflect.DeepEqual(original, buildEditedParts(t, func(i *inputs) { i.attempts[1][0]++ })) {
+		t.Error("the parts differ although only an unused attempt does")
 	}
 	for name, edit := range map[string]func(*inputs){
 		"random":        func(i *inputs) { i.random = newRandom(3) },
@@ -80,16 +86,16 @@ func TestEveryInputChangesAllRandomness(t *testing.T) {
 		"member":        func(i *inputs) { i.member++ },
 		"allowance":     func(i *inputs) { i.allowance-- },
 	} {
-		if parts := buildEditedParts(t, edit); hasEqualBlock(parts.Early[0], original.Early[0]) || hasEqualBlock(parts.Late[0], original.Late[0]) {
+		if parts := buildEditedParts(t, edit); hasEqualBlock(parts.Early[0], original.Early[0]) || hasEqualBlock(listSecrets(parts.Late[0]), listSecrets(original.Late[0])) {
 			t.Errorf("16 bytes repeat with another %s", name)
 		}
 	}
-	proofOffset := len(original.Late[0]) - count.ProofSize - count.ShareSize
+	proofOffset := len(original.Late[0]) - count.ProofSize - count.ShareSize - len(testKeys)
 	for name, edit := range map[string]func(*inputs){
-		"value": func(i *inputs) { i.ciphertexts[0][0]++ },
+		"value": func(i *inputs) { i.attempts[0][0]++ },
 		"count": func(i *inputs) { i.usedCount++ },
 	} {
-		if hasEqualBlock(buildEditedParts(t, edit).Late[0][proofOffset:], original.Late[0][proofOffset:]) {
+		if hasEqualBlock(listSecrets(buildEditedParts(t, edit).Late[0])[proofOffset:], listSecrets(original.Late[0])[proofOffset:]) {
 			t.Errorf("16 bytes of the count proof or share repeat with another %s", name)
 		}
 	}
@@ -100,10 +106,10 @@ func TestFinishSucceedsOnce(t *testing.T) {
 	prepared, err := i.prepareSubmission()
 	testutil.RequireSuccess(t, err)
 	testutil.RequireEqual(t, "allowance", prepared.GetAllowance(), i.allowance)
-	late, err := prepared.Finish(i.ciphertexts, 0)
+	late, err := prepared.Finish(testKeys, i.attempts, 0)
 	testutil.RequireSuccess(t, err)
 	expected := slices.Clone(late[0])
-	_, err = prepared.Finish(i.ciphertexts, 1)
+	_, err = prepared.Finish(testKeys, i.attempts, 1)
 	requireError(t, err, submission.ErrFinished)
 	testutil.RequireEqual(t, "late part is unchanged", bytes.Equal(late[0], expected), true)
 
@@ -111,7 +117,7 @@ func TestFinishSucceedsOnce(t *testing.T) {
 	testutil.RequireSuccess(t, err)
 	erased.Erase()
 	erased.Erase()
-	_, err = erased.Finish(i.ciphertexts, 1)
+	_, err = erased.Finish(testKeys, i.attempts, 1)
 	requireError(t, err, submission.ErrFinished)
 }
 
@@ -128,7 +134,7 @@ func TestInvalidInputsAreRefused(t *testing.T) {
 		edit(i)
 		prepared, err := i.prepareSubmission()
 		if err == nil {
-			_, err = prepared.Finish(i.ciphertexts, i.usedCount)
+			_, err = prepared.Finish(testKeys, i.attempts, i.usedCount)
 		}
 		testutil.RequireErrorContains(t, err, expected)
 	}

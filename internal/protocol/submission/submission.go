@@ -1,5 +1,5 @@
 // Package submission builds and collects what a member sends in one round: its
-// write, its decoys and its count. It reads no clock and does no I/O. docs/dpf.md
+// write and its count. It reads no clock and does no I/O. docs/dpf.md
 // is the specification.
 //
 // A member calls [Prepare] a round ahead and sends the early parts, then calls
@@ -8,9 +8,13 @@
 package submission
 
 import (
+	"math/bits"
+
+	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
@@ -21,14 +25,36 @@ type Round struct {
 	Number        uint64
 }
 
-// GetTableContext returns the context of the round's table.
-func (r Round) GetTableContext() table.Context {
-	return table.Context{Geometry: r.GetGeometry(), LedgerID: r.LedgerID, Round: r.Number}
+// GetID returns what attempts, cells and session keys are bound to.
+func (r Round) GetID() attempt.Round {
+	return attempt.Round{LedgerID: r.LedgerID, ConfigurationHash: r.Configuration.Hash(), Number: r.Number}
 }
 
-// GetGeometry returns the dimensions of the round's table.
-func (r Round) GetGeometry() dpf.Geometry {
-	return table.NewGeometry(r.Configuration.Parameters)
+// GetFormat returns the format of the round's cells.
+func (r Round) GetFormat() *cell.Format {
+	return must.Get(cell.NewFormat(GetCellGeometry(r.Configuration.Parameters), r.GetID()))
+}
+
+// GetGeometry returns the dimensions of the round's shares.
+func (r Round) GetGeometry() dpf.Geometry { return getShareGeometry(r.Configuration.Parameters) }
+
+// GetCellGeometry returns the table of p. The configurations of earlier releases have cell counts
+// that are no power of two. Those get the first one from 15/16 of their count on, so 136 becomes 128.
+func GetCellGeometry(p ledger.Parameters) cell.Geometry {
+	leastCount := max(p.CellCount*15/16, p.WriteCount, cell.MinCellCount)
+	return cell.Geometry{ProjectionCount: p.ProjectionCount, CellCount: min(1<<bits.Len(uint(leastCount-1)), cell.MaxCellCount)}
+}
+
+func getShareGeometry(p ledger.Parameters) dpf.Geometry {
+	return dpf.Geometry{ProjectionCount: p.ProjectionCount, CellCount: GetCellGeometry(p).CellCount, PointCount: p.WriteCount}
+}
+
+// ConvertSlot returns the cell indices that slot names in g, in constant time.
+func ConvertSlot(g cell.Geometry, slot cell.Slot) (indices dpf.Slot) {
+	for projection := range g.ProjectionCount {
+		indices[projection] = uint16(g.GetCellIndex(slot, projection))
+	}
+	return indices
 }
 
 // GetShareContext returns the context of member's shares in the round.
@@ -36,20 +62,27 @@ func (r Round) GetShareContext(member uint32) dpf.Context {
 	return dpf.Context{LedgerID: r.LedgerID, ConfigurationHash: r.Configuration.Hash(), Round: r.Number, Member: member}
 }
 
-// GetEarlySize returns the size in bytes of an early part with decoyCount decoys.
-func GetEarlySize(p ledger.Parameters, decoyCount int) int {
-	return table.NewGeometry(p).GetEarlySize(decoyCount)
+// GetEarlySize returns the size of an early part in bytes.
+func GetEarlySize(p ledger.Parameters) int { return getShareGeometry(p).GetEarlySize() }
+
+// GetLateSize returns the size of a late part in bytes.
+func GetLateSize(p ledger.Parameters) int { return getShareGeometry(p).GetLateSize() + trailerSize }
+
+// trailerSize is the size of the fields of a latePart after its write.
+const trailerSize = len(attempt.Digest{}) + count.ProofSize + count.ShareSize
+
+// latePart holds the fields of a late part, in order, as pointers into its encoding.
+type latePart struct {
+	write []byte
+	// keys identifies the session keys under which the member has encrypted.
+	keys  *attempt.Digest
+	proof *count.Proof
+	// share is the only field that differs between the groups.
+	share *count.Share
 }
 
-// GetLateSize returns the size in bytes of a late part: the late part of the write,
-// the count proof, and one group's count share.
-func GetLateSize(p ledger.Parameters) int {
-	return table.NewGeometry(p).GetLateSize() + count.ProofSize + count.ShareSize
-}
-
-// splitLatePart locates the fields of a late part that has the correct size.
-func splitLatePart(part []byte) (write []byte, proof *count.Proof, share *count.Share) {
-	shareOffset := len(part) - count.ShareSize
-	proofOffset := shareOffset - count.ProofSize
-	return part[:proofOffset], (*count.Proof)(part[proofOffset:]), (*count.Share)(part[shareOffset:])
+// splitLatePart takes a late part of the correct size.
+func splitLatePart(part []byte) latePart {
+	write, trailer := part[:len(part)-trailerSize], part[len(part)-trailerSize:]
+	return latePart{write, (*attempt.Digest)(trailer), (*count.Proof)(trailer[len(attempt.Digest{}):]), (*count.Share)(trailer[trailerSize-count.ShareSize:])}
 }

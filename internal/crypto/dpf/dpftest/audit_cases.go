@@ -6,9 +6,8 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 )
 
-// auditFunctionCases apply to a write and to a decoy. They pass the local checks of
-// every group, and only dpf.CheckAudit rejects them.
-var auditFunctionCases = []Case{
+// auditCases pass the local checks of every group, and only dpf.CheckAudit rejects them.
+var auditCases = []Case{
 	// The digests are equal, and the tags do not cancel.
 	{Name: "extra-cell", corrupt: withUpdatedProof(func(d *draft) { activateCells(d, freeCell, 1) })},
 	{
@@ -24,6 +23,10 @@ var auditFunctionCases = []Case{
 		pairs[secondFreeCell] = pairs[freeCell]
 	})},
 	{Name: "extra-control-bit", corrupt: withUpdatedProof(func(d *draft) { flipControlBits(d, freeCell) })},
+	{Name: "extra-control-bit-of-last-point", corrupt: withUpdatedProof(func(d *draft) {
+		last := d.Allowance - 1
+		d.getExplicitProjection().controls[last/8*d.Geometry.CellCount+freeCell] ^= 1 << (last % 8)
+	})},
 	// The two errors are equal, so they would cancel in a plain XOR of the audit vector.
 	{Name: "two-extra-control-bits", corrupt: withUpdatedProof(func(d *draft) { flipControlBits(d, freeCell, secondFreeCell) })},
 	{Name: "missing-control-bit", corrupt: withUpdatedProof(func(d *draft) { flipControlBits(d, firstTargetCell) })},
@@ -51,11 +54,7 @@ var auditFunctionCases = []Case{
 		d.fillRandom(d.getLastProjection(1).correctionWords[0][:])
 	}},
 	{Name: "unequal-audit-words", corrupt: func(d *draft) { d.getLastProjection(2).auditWords[0][0] ^= 1 }},
-	{Name: "unequal-commitments", corrupt: func(d *draft) { replaceKey(d, 0) }},
-}
-
-// auditCases are like auditFunctionCases, for one kind of function or for a whole share.
-var auditCases = []Case{
+	{Name: "unequal-commitments", corrupt: replaceKey},
 	{Name: "unmatched-seed", corrupt: withUpdatedProof(flipSeedBit)},
 	{Name: "unmatched-master-seed", corrupt: withUpdatedProof(flipMasterSeedBit)},
 	{Name: "unequal-late-words", corrupt: func(d *draft) { d.shares[1].lateWords[d.Allowance-1][dpf.CellSize-1] ^= 1 }},
@@ -64,15 +63,6 @@ var auditCases = []Case{
 		regenerateTwoShares(d, 1)
 		d.updateCommitments()
 	}},
-	// The audited keys are valid, but the two holders of key 2 have different copies.
-	{Name: "decoy-unequal-key-copies", isDecoy: true, corrupt: func(d *draft) { replaceKey(d, 1) }},
-	// The two errors would cancel in the XOR of one tag per function under a common key.
-	{Name: "decoy-and-write-with-equal-errors", isDecoy: true, corrupt: func(d *draft) {
-		for _, s := range d.shares {
-			s.functions[0].auditWords[0][0][0] ^= 1
-			s.functions[d.number].auditWords[0][0][0] ^= 1
-		}
-	}},
 }
 
 // hasEarlyWords reports whether a write's last projection has early correction words.
@@ -80,12 +70,12 @@ func hasEarlyWords(s dpf.Statement) bool {
 	return s.Geometry.ProjectionCount > 1
 }
 
-// replaceKey changes key 2, and its commitment, in the share that has it at position.
-func replaceKey(d *draft, position int) {
-	const keyIndex = 2
-	f := d.getFunction(keyIndex - position)
-	f.keys[position].controls[0][freeCell] ^= 1
-	f.commitments[keyIndex] = d.shares[0].getDomain(d.number).computeCommitment(keyIndex, f.keys[position])
+// replaceKey changes key 2, and its commitment in the share of group 2 only.
+func replaceKey(d *draft) {
+	const group = 2
+	s := d.shares[group]
+	s.key.controls[0][freeCell] ^= 1
+	s.commitments[group] = s.getDomain().computeCommitment(group, s.key)
 }
 
 // activateCells gives cellCount cells the seeds of a target: one in all keys, and another in each.

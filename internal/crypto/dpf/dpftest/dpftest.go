@@ -26,14 +26,14 @@ func GeneratePoints(g dpf.Geometry, pointCount int, source *rand.ChaCha8) []dpf.
 	return points
 }
 
-// GenerateParts returns a valid submission that writes points and carries decoys.
-func GenerateParts(g dpf.Geometry, c dpf.Context, points, decoys []dpf.Point, random io.Reader) (Parts, error) {
+// GenerateParts returns a valid submission that writes points.
+func GenerateParts(g dpf.Geometry, c dpf.Context, points []dpf.Point, random io.Reader) (Parts, error) {
 	slots := make([]dpf.Slot, len(points))
 	for index := range points {
 		slots[index] = points[index].Slot
 	}
-	parts := dpf.NewParts(g, len(decoys))
-	if err := dpf.Generate(g, c, slots, decoys, random, parts); err != nil {
+	parts := dpf.NewParts(g)
+	if err := dpf.Generate(g, c, slots, random, parts); err != nil {
 		return Parts{}, err
 	}
 	for index := range points {
@@ -52,24 +52,13 @@ type Case struct {
 	// HasWrongSize reports that the early or the late parts do not have the expected size.
 	HasWrongSize bool
 
-	// isDecoy selects the function that corrupt edits: the last decoy, or the write.
-	isDecoy bool
 	// isApplicable is nil if the case exists for every statement.
 	isApplicable func(dpf.Statement) bool
 	// corrupt turns a valid submission of Allowance points into a malformed one.
 	corrupt func(*draft)
 }
 
-// listAllCases returns the cases that apply to any function twice: for the write and for a decoy.
-func listAllCases() []Case {
-	functionCases := slices.Concat(localFunctionCases, auditFunctionCases)
-	cases := slices.Concat(localCases, auditCases, functionCases)
-	for _, c := range functionCases {
-		c.Name, c.isDecoy = "decoy-"+c.Name, true
-		cases = append(cases, c)
-	}
-	return cases
-}
+func listAllCases() []Case { return slices.Concat(localCases, auditCases) }
 
 // ListCases returns the cases that exist for s, in a fixed order. It ignores s.Group, and
 // returns none unless the geometry is valid and 1 <= Allowance <= PointCount <= CellCount-2.
@@ -90,16 +79,13 @@ func FindCase(name string) (Case, bool) {
 // Build returns a new malformed submission for groups that check s. It ignores s.Group.
 func (c Case) Build(s dpf.Statement, random io.Reader) (parts Parts, err error) {
 	if !c.canBuild(s) {
-		return parts, fmt.Errorf("dpftest: case %q does not exist for geometry %+v, allowance %d and %d decoys", c.Name, s.Geometry, s.Allowance, s.DecoyCount)
+		return parts, fmt.Errorf("dpftest: case %q does not exist for geometry %+v and allowance %d", c.Name, s.Geometry, s.Allowance)
 	}
 	var seed [32]byte
 	if _, err := io.ReadFull(random, seed[:]); err != nil {
 		return parts, fmt.Errorf("dpftest: read %d bytes from random: %w", len(seed), err)
 	}
-	d := &draft{Statement: s, random: rand.NewChaCha8(seed), earlySize: s.Geometry.GetEarlySize(s.DecoyCount), lateSize: s.Geometry.GetLateSize()}
-	if c.isDecoy {
-		d.number = s.DecoyCount
-	}
+	d := &draft{Statement: s, random: rand.NewChaCha8(seed), earlySize: s.Geometry.GetEarlySize(), lateSize: s.Geometry.GetLateSize()}
 	d.generateShares(s.Allowance)
 	c.corrupt(d)
 	return d.encodeParts(), nil
@@ -108,7 +94,7 @@ func (c Case) Build(s dpf.Statement, random io.Reader) (parts Parts, err error) 
 func (c Case) canBuild(s dpf.Statement) bool {
 	g := s.Geometry
 	isInRange := g.Validate() == nil && s.Allowance >= 1 && s.Allowance <= g.PointCount && firstTargetCell+g.PointCount <= g.CellCount
-	return isInRange && c.corrupt != nil && (!c.isDecoy || s.DecoyCount > 0) && (c.isApplicable == nil || c.isApplicable(s))
+	return isInRange && c.corrupt != nil && (c.isApplicable == nil || c.isApplicable(s))
 }
 
 func requireAllowance(minimum int) func(dpf.Statement) bool {

@@ -9,9 +9,9 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 )
 
-var testGeometry = dpf.Geometry{ProjectionCount: 2, CellCount: 260, PointCount: 3}
+var testGeometry = dpf.Geometry{ProjectionCount: 2, CellCount: 260, PointCount: 10}
 
-var testStatement = dpf.Statement{Geometry: testGeometry, Allowance: 2, DecoyCount: 2}
+var testStatement = dpf.Statement{Geometry: testGeometry, Allowance: 9}
 
 func buildCase(t *testing.T, c Case) Parts {
 	t.Helper()
@@ -25,10 +25,8 @@ func buildCase(t *testing.T, c Case) Parts {
 // If updateProof were wrong, every case would be rejected for that reason alone.
 func TestUpdateProofPreservesValidSubmission(t *testing.T) {
 	keepDraft := func(*draft) {}
-	for _, isDecoy := range []bool{false, true} {
-		if !reflect.DeepEqual(buildCase(t, Case{corrupt: keepDraft}), buildCase(t, Case{isDecoy: isDecoy, corrupt: withUpdatedProof(keepDraft)})) {
-			t.Errorf("updateProof changed a valid submission; isDecoy is %t", isDecoy)
-		}
+	if !reflect.DeepEqual(buildCase(t, Case{corrupt: keepDraft}), buildCase(t, Case{corrupt: withUpdatedProof(keepDraft)})) {
+		t.Error("updateProof changed a valid submission")
 	}
 }
 
@@ -53,11 +51,9 @@ func evaluateParts(parts Parts) (isAccepted bool, changedCount int) {
 
 // If these keys were invalid, the cases that copy a cell would be rejected for that reason alone.
 func TestKeysWithZeroDerivedFieldsAreValid(t *testing.T) {
-	for _, isDecoy := range []bool{false, true} {
-		isAccepted, changedCount := evaluateParts(buildCase(t, Case{isDecoy: isDecoy, corrupt: withUpdatedProof((*draft).zeroDerivedFields)}))
-		if expected := testGeometry.ProjectionCount * testStatement.Allowance; !isAccepted || changedCount != expected {
-			t.Errorf("isDecoy %t: CheckAudit = %t with %d changed cells, expected true with %d", isDecoy, isAccepted, changedCount, expected)
-		}
+	isAccepted, changedCount := evaluateParts(buildCase(t, Case{corrupt: withUpdatedProof((*draft).zeroDerivedFields)}))
+	if expected := testGeometry.ProjectionCount * testStatement.Allowance; !isAccepted || changedCount != expected {
+		t.Errorf("CheckAudit = %t with %d changed cells, expected true with %d", isAccepted, changedCount, expected)
 	}
 }
 

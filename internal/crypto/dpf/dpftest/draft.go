@@ -6,7 +6,7 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 )
 
-// Point l of each function of a draft targets cell firstTargetCell+l in every projection.
+// Point l of a draft targets cell firstTargetCell+l in every projection.
 const (
 	freeCell = iota
 	secondFreeCell
@@ -18,15 +18,13 @@ type draft struct {
 	dpf.Statement
 	random *rand.ChaCha8
 	shares [dpf.GroupCount]*share
-	// number is the index of the function that the methods edit.
-	number int
 	// The encoded parts are truncated or padded to these sizes.
 	earlySize, lateSize int
 	// keepsEarlyDigest stops encodeParts from updating the digest that each late part names.
 	keepsEarlyDigest bool
 }
 
-// projection holds one projection of a function. It has pairs and controls if the group's own key has role 2.
+// projection holds one projection of a share. It has pairs and controls if the group's own key has role 2.
 type projection struct {
 	auditWords      []word
 	correctionWords []dpf.Cell
@@ -40,16 +38,13 @@ func (d *draft) fillRandom(buffer []byte) {
 
 // generateShares replaces the shares by a valid submission of random values.
 func (d *draft) generateShares(pointCount int) {
-	points, decoys := GeneratePoints(d.Geometry, pointCount, d.random), GeneratePoints(d.Geometry, d.DecoyCount, d.random)
+	points := GeneratePoints(d.Geometry, pointCount, d.random)
 	for index := range d.Geometry.ProjectionCount {
 		for point := range points {
 			points[point].Slot[index] = uint16(firstTargetCell + point)
 		}
-		for decoy := range decoys {
-			decoys[decoy].Slot[index] = firstTargetCell
-		}
 	}
-	parts, err := GenerateParts(d.Geometry, d.Context, points, decoys, d.random)
+	parts, err := GenerateParts(d.Geometry, d.Context, points, d.random)
 	if err != nil {
 		panic(err) // canBuild has checked the arguments.
 	}
@@ -73,14 +68,10 @@ func (d *draft) encodeParts() (parts Parts) {
 	return parts
 }
 
-func (d *draft) getFunction(group int) *function {
-	return d.shares[group].functions[d.number]
-}
-
 // getLastProjection returns the projection of a group that most cases corrupt.
 func (d *draft) getLastProjection(group int) projection {
-	f, last := d.getFunction(group), d.Geometry.ProjectionCount-1
-	return projection{f.auditWords[last], f.correctionWords[last], f.keys[0].pairs[last], f.keys[0].controls[last]}
+	f, last := d.shares[group], d.Geometry.ProjectionCount-1
+	return projection{f.auditWords[last], f.correctionWords[last], f.key.pairs[last], f.key.controls[last]}
 }
 
 // findGroup returns the group whose key has role in a projection.
@@ -94,7 +85,7 @@ func (d *draft) getExplicitProjection() projection {
 }
 
 func (d *draft) decodeOwnKey(group int) DecodedKey {
-	return d.shares[group].getDomain(d.number).decodeKey(d.getFunction(group).keys[0])
+	return d.shares[group].getDomain().decodeKey(d.shares[group].key)
 }
 
 // zeroDerivedFields replaces the keys by valid ones in which only role 2 is nonzero, so that
@@ -102,12 +93,12 @@ func (d *draft) decodeOwnKey(group int) DecodedKey {
 func (d *draft) zeroDerivedFields() {
 	for group, k := range newKeys(d.Geometry) {
 		for index, pairs := range k.pairs {
-			for point := range min(len(pairs), int(d.shares[group].getDomain(d.number).PointCount)) {
+			for point := range min(len(pairs), int(d.shares[group].getDomain().PointCount)) {
 				d.fillRandom(pairs[firstTargetCell+point][0][:])
-				k.controls[index][firstTargetCell+point] = 1 << point
+				k.controls[index][point/8*d.Geometry.CellCount+firstTargetCell+point] = 1 << (point % 8)
 			}
 		}
-		d.getFunction(group).keys[0] = k
+		d.shares[group].key = k
 	}
 }
 
@@ -118,16 +109,12 @@ func (d *draft) editLastProjections(edit func(projection)) {
 	}
 }
 
-// updateCommitments commits to each group's own key, and gives a decoy's other holder the same key.
+// updateCommitments commits to each group's key.
 func (d *draft) updateCommitments() {
 	for group, s := range d.shares {
-		f := d.getFunction(group)
-		if len(f.keys) > 1 {
-			f.keys[1] = d.getFunction((group + 1) % dpf.GroupCount).keys[0]
-		}
-		commitment := s.getDomain(d.number).computeCommitment(group, f.keys[0])
+		commitment := s.getDomain().computeCommitment(group, s.key)
 		for receiver := range d.shares {
-			d.getFunction(receiver).commitments[group] = commitment
+			d.shares[receiver].commitments[group] = commitment
 		}
 	}
 }
@@ -136,10 +123,10 @@ func (d *draft) updateCommitments() {
 func (d *draft) updateProof() {
 	d.updateCommitments()
 	for index := range d.Geometry.ProjectionCount {
-		for point := range int(d.shares[0].getDomain(d.number).PointCount) {
+		for point := range int(d.shares[0].getDomain().PointCount) {
 			auditWord := d.hashCell(index, firstTargetCell+point)
 			for group := range d.shares {
-				d.getFunction(group).auditWords[index][point] = auditWord
+				d.shares[group].auditWords[index][point] = auditWord
 			}
 		}
 	}
@@ -147,7 +134,7 @@ func (d *draft) updateProof() {
 
 // hashCell returns the XOR of the audit hashes of a cell's six seeds.
 func (d *draft) hashCell(projectionIndex, cellIndex int) (sum word) {
-	challenge := d.shares[0].getDomain(d.number).computeChallenge(d.getFunction(0))
+	challenge := d.shares[0].getDomain().computeChallenge(d.shares[0])
 	for group := range d.shares {
 		hash := hashPair(challenge, projectionIndex, cellIndex, d.decodeOwnKey(group).Pairs[projectionIndex][cellIndex])
 		xorInto(sum[:], hash[:])
@@ -159,7 +146,10 @@ func (d *draft) hashCell(projectionIndex, cellIndex int) (sum word) {
 func (d *draft) copyCell(destination, source int) {
 	d.zeroDerivedFields()
 	p := d.getExplicitProjection()
-	p.pairs[destination], p.controls[destination] = p.pairs[source], p.controls[source]
+	p.pairs[destination] = p.pairs[source]
+	for offset := 0; offset < len(p.controls); offset += d.Geometry.CellCount {
+		p.controls[offset+destination] = p.controls[offset+source]
+	}
 }
 
 // withUpdatedProof returns a corruption that applies edit and then updates the proof.

@@ -6,30 +6,24 @@ import (
 	"meridian.example/meridian/internal/crypto/dpf"
 )
 
-// share is the decoded early and late part of one group.
+// share is the decoded early and late part of one group. The outer index of its two-dimensional
+// fields, and of those of key, is the projection.
 type share struct {
 	statement           dpf.Statement
 	version, pointCount byte
-	// functions holds the write, then the decoys.
-	functions   []*function
-	earlyDigest [32]byte
-	lateWords   []dpf.Cell
-}
-
-// function is a write or a decoy. The outer index of its two-dimensional fields, and
-// of those of key, is the projection.
-type function struct {
-	commitments     [dpf.GroupCount][32]byte
-	auditWords      [][]word
-	correctionWords [][]dpf.Cell
-	keys            []*key
+	commitments         [dpf.GroupCount][32]byte
+	auditWords          [][]word
+	correctionWords     [][]dpf.Cell
+	key                 *key
+	earlyDigest         [32]byte
+	lateWords           []dpf.Cell
 }
 
 // key holds the encoded fields of a key. Each projection has only the fields of its role.
 type key struct {
 	salt   [32]byte
 	master [2]word
-	// firstSeeds belongs to role 1, and pairs and controls to role 2.
+	// firstSeeds belongs to role 1, and pairs and controls to role 2. controls is ordered by plane.
 	firstSeeds [][]word
 	pairs      [][][2]word
 	controls   [][]byte
@@ -46,7 +40,7 @@ func newKeys(g dpf.Geometry) (keys [dpf.GroupCount]*key) {
 			case 1:
 				k.firstSeeds[projection] = make([]word, g.CellCount)
 			case 2:
-				k.pairs[projection], k.controls[projection] = make([][2]word, g.CellCount), make([]byte, g.CellCount)
+				k.pairs[projection], k.controls[projection] = make([][2]word, g.CellCount), make([]byte, (g.PointCount+7)/8*g.CellCount)
 			}
 		}
 		keys[index], sizes[index] = k, len(slices.Concat(k.listFields()...))
@@ -61,28 +55,13 @@ func allocateRows[T any](rowCount, columnCount int) [][]T {
 	return slices.Collect(slices.Chunk(make([]T, rowCount*columnCount), columnCount))
 }
 
-func newFunction(s dpf.Statement, pointCapacity, keyCount int) *function {
-	f := &function{
-		auditWords:      allocateRows[word](s.Geometry.ProjectionCount, pointCapacity),
-		correctionWords: allocateRows[dpf.Cell](s.Geometry.ProjectionCount, pointCapacity),
-	}
-	keys := newKeys(s.Geometry)
-	for position := range keyCount {
-		f.keys = append(f.keys, keys[(s.Group+position)%dpf.GroupCount])
-	}
-	return f
-}
-
 func decodeShare(s dpf.Statement, early, late []byte) *share {
-	write := newFunction(s, s.Geometry.PointCount, 1)
-	write.correctionWords[0] = nil
+	g := s.Geometry
 	decoded := &share{
-		statement: s, version: early[0], pointCount: early[1],
-		functions: []*function{write}, lateWords: make([]dpf.Cell, s.Geometry.PointCount),
+		statement: s, version: early[0], pointCount: early[1], key: newKeys(g)[s.Group], lateWords: make([]dpf.Cell, g.PointCount),
+		auditWords: allocateRows[word](g.ProjectionCount, g.PointCount), correctionWords: allocateRows[dpf.Cell](g.ProjectionCount, g.PointCount),
 	}
-	for range s.DecoyCount {
-		decoded.functions = append(decoded.functions, newFunction(s, 1, 2))
-	}
+	decoded.correctionWords[0] = nil
 	fillFields(decoded.listEarlyFields(), early[2:])
 	fillFields(decoded.listLateFields(), late)
 	return decoded
@@ -101,19 +80,13 @@ func (s *share) encodeParts() (early, late []byte) {
 
 // listEarlyFields returns the storage of every field after the header, in encoding order.
 func (s *share) listEarlyFields() (fields [][]byte) {
-	for _, f := range s.functions {
-		fields = append(fields, f.commitments[0][:], f.commitments[1][:], f.commitments[2][:])
-		for _, words := range f.auditWords {
-			for point := range words {
-				fields = append(fields, words[point][:])
-			}
-		}
-		fields = append(fields, listCells(f.correctionWords...)...)
-		for _, k := range f.keys {
-			fields = append(fields, k.listFields()...)
+	fields = [][]byte{s.commitments[0][:], s.commitments[1][:], s.commitments[2][:]}
+	for _, words := range s.auditWords {
+		for point := range words {
+			fields = append(fields, words[point][:])
 		}
 	}
-	return fields
+	return slices.Concat(fields, listCells(s.correctionWords...), s.key.listFields())
 }
 
 func (s *share) listLateFields() [][]byte {

@@ -1,13 +1,9 @@
 package dpftest
 
-import (
-	"slices"
+import "meridian.example/meridian/internal/crypto/dpf"
 
-	"meridian.example/meridian/internal/crypto/dpf"
-)
-
-// localFunctionCases apply to a write and to a decoy. They fail a local check in at least one group.
-var localFunctionCases = []Case{
+// localCases fail a local check in at least one group.
+var localCases = []Case{
 	// Point 0 has no seeds of its own, so its audit word is zero and the tags cancel,
 	// yet its correction word is added to every cell. Only the rank check detects this.
 	{Name: "zero-audit-word", LocalErr: dpf.ErrRank, corrupt: withUpdatedProof(func(d *draft) {
@@ -16,25 +12,20 @@ var localFunctionCases = []Case{
 	})},
 	{Name: "seed-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: flipSeedBit},
 	{Name: "control-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.getExplicitProjection().controls[freeCell] ^= 1 }},
-	{Name: "salt-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.getFunction(0).keys[0].salt[0] ^= 1 }},
+	{Name: "salt-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.shares[0].key.salt[0] ^= 1 }},
 	{Name: "master-seed-changed-after-commitment", LocalErr: dpf.ErrCommitment, corrupt: flipMasterSeedBit},
 	{
 		Name: "nonzero-key-padding", LocalErr: dpf.ErrPadding,
 		isApplicable: func(s dpf.Statement) bool { return s.Geometry.ProjectionCount != dpf.GroupCount },
-		corrupt:      withUpdatedProof(func(d *draft) { d.getFunction(0).keys[0].padding[0] = 1 }),
+		corrupt:      withUpdatedProof(func(d *draft) { d.shares[0].key.padding[0] = 1 }),
 	},
-}
 
-// localCases are like localFunctionCases, for one kind of function or for a whole share.
-var localCases = []Case{
 	newSizeCase("empty-early-part", func(d *draft) { d.earlySize = 0 }),
 	newSizeCase("truncated-early-part", func(d *draft) { d.earlySize-- }),
 	newSizeCase("oversized-early-part", func(d *draft) { d.earlySize++ }),
 	newSizeCase("empty-late-part", func(d *draft) { d.lateSize = 0 }),
 	newSizeCase("truncated-late-part", func(d *draft) { d.lateSize-- }),
 	newSizeCase("oversized-late-part", func(d *draft) { d.lateSize++ }),
-	newSizeCase("unscheduled-decoy", func(d *draft) { changeDecoyCount(d, 1) }),
-	{Name: "decoy-omitted", LocalErr: dpf.ErrFormat, HasWrongSize: true, isDecoy: true, corrupt: func(d *draft) { changeDecoyCount(d, -1) }},
 	{Name: "unknown-version", LocalErr: dpf.ErrFormat, corrupt: func(d *draft) { d.shares[0].version++ }},
 
 	{Name: "zero-point-count", LocalErr: dpf.ErrPointCount, corrupt: func(d *draft) { declarePointCount(d, 0) }},
@@ -52,6 +43,11 @@ var localCases = []Case{
 	newPaddingCase("undeclared-control-bit", func(p projection) {
 		if p.controls != nil {
 			p.controls[len(p.controls)-1] |= 2
+		}
+	}),
+	newPaddingCase("undeclared-control-bit-of-first-plane", func(p projection) {
+		if p.controls != nil {
+			p.controls[0] |= 0x80
 		}
 	}),
 	newPaddingCase("undeclared-audit-word", func(p projection) { p.auditWords[1][0] = 1 }),
@@ -73,28 +69,13 @@ var localCases = []Case{
 		d.editLastProjections(func(p projection) { p.auditWords[0] = p.auditWords[1] })
 	}},
 
+	// The dependence spans two planes of control bytes.
+	{Name: "dependent-audit-words-of-two-planes", LocalErr: dpf.ErrRank, isApplicable: requireAllowance(9), corrupt: func(d *draft) {
+		d.editLastProjections(func(p projection) { p.auditWords[0] = p.auditWords[8] })
+	}},
+
 	{Name: "one-share-for-two-groups", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.shares[1] = d.shares[0] }},
 	{Name: "one-share-for-all-groups", LocalErr: dpf.ErrCommitment, corrupt: func(d *draft) { d.shares[1], d.shares[2] = d.shares[0], d.shares[0] }},
-	// The keys would still XOR to one point, but not be a replicated sharing of it.
-	{Name: "decoy-keys-swapped", LocalErr: dpf.ErrCommitment, isDecoy: true, corrupt: func(d *draft) {
-		for group := range d.shares {
-			slices.Reverse(d.getFunction(group).keys)
-		}
-	}},
-	{Name: "decoy-second-key-changed", LocalErr: dpf.ErrCommitment, isDecoy: true, corrupt: func(d *draft) {
-		d.getFunction(1).keys[1].pairs[0][freeCell][0][0] ^= 1
-	}},
-	{Name: "decoy-unmatched-seed", LocalErr: dpf.ErrCommonSeed, isDecoy: true, corrupt: withUpdatedProof(flipSeedBit)},
-	{Name: "decoy-undeclared-control-bit", LocalErr: dpf.ErrPadding, isDecoy: true, corrupt: withUpdatedProof(func(d *draft) { flipAllControls(d, 0b10) })},
-	{
-		Name: "decoy-repeated", LocalErr: dpf.ErrCommitment,
-		isApplicable: func(s dpf.Statement) bool { return s.DecoyCount > 1 },
-		corrupt: func(d *draft) {
-			for _, s := range d.shares {
-				s.functions[2] = s.functions[1]
-			}
-		},
-	},
 	newContextCase("other-ledger", func(c *dpf.Context) { c.LedgerID[0]++ }),
 	newContextCase("other-configuration", func(c *dpf.Context) { c.ConfigurationHash[0]++ }),
 	newContextCase("other-round", func(c *dpf.Context) { c.Round-- }),
@@ -116,13 +97,6 @@ func hasSeveralPoints(s dpf.Statement) bool {
 
 func newSizeCase(name string, corrupt func(*draft)) Case {
 	return Case{Name: name, LocalErr: dpf.ErrFormat, HasWrongSize: true, corrupt: corrupt}
-}
-
-// changeDecoyCount replaces the shares by a valid submission with difference more decoys.
-func changeDecoyCount(d *draft, difference int) {
-	d.DecoyCount += difference
-	d.earlySize = d.Geometry.GetEarlySize(d.DecoyCount)
-	d.generateShares(d.Allowance)
 }
 
 func newPaddingCase(name string, edit func(projection)) Case {
@@ -154,13 +128,13 @@ func declarePointCount(d *draft, pointCount int) {
 
 func flipAllControls(d *draft, bits byte) {
 	controls := d.getExplicitProjection().controls
-	for cellIndex := range controls {
+	for cellIndex := range d.Geometry.CellCount {
 		controls[cellIndex] ^= bits
 	}
 }
 
 func flipMasterSeedBit(d *draft) {
-	d.getFunction(0).keys[0].master[1][15] ^= 1
+	d.shares[0].key.master[1][15] ^= 1
 }
 
 func flipSeedBit(d *draft) {

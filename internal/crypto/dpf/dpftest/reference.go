@@ -20,31 +20,20 @@ type word = [16]byte
 
 // Evaluation is what one group computes from its share.
 type Evaluation struct {
-	// Table is the expansion of both parts of the write.
-	Table []byte
-	// DecoyTables holds the expansions of the two keys of each decoy.
-	DecoyTables [][2][]byte
-	Digest      [32]byte
-	Tag         [16]byte
+	// Table is the expansion of both parts.
+	Table  []byte
+	Digest [32]byte
+	Tag    [16]byte
 }
 
 // Evaluate evaluates a share without any optimization. It runs no local checks;
 // early and late must have the correct sizes.
 func Evaluate(s dpf.Statement, early, late []byte) (result Evaluation) {
 	decoded := decodeShare(s, early, late)
-	var auditVector []word
-	for number, f := range decoded.functions {
-		d := decoded.getDomain(number)
-		if number == 0 {
-			result.Table = d.expandKey(f, d.decodeKey(f.keys[0]), decoded.lateWords)
-		} else {
-			result.DecoyTables = append(result.DecoyTables, [2][]byte{d.expandKey(f, d.decodeKey(f.keys[0]), nil), d.expandKey(f, d.decodeKey(f.keys[1]), nil)})
-		}
-		auditVector = append(auditVector, d.computeAuditVector(f)...)
-	}
-	earlyDigest := decoded.computeEarlyDigest()
-	result.Digest = decoded.getDomain(0).computeHash("late", earlyDigest[:], slices.Concat(listCells(decoded.lateWords[:decoded.pointCount])...))
-	result.Tag = computeTag(earlyDigest, auditVector)
+	d, earlyDigest := decoded.getDomain(), decoded.computeEarlyDigest()
+	result.Table = d.expandKey(decoded)
+	result.Digest = d.computeHash("late", earlyDigest[:], slices.Concat(listCells(decoded.lateWords[:decoded.pointCount])...))
+	result.Tag = computeTag(earlyDigest, d.computeAuditVector(decoded))
 	return result
 }
 
@@ -53,71 +42,62 @@ type DecodedKey struct {
 	Salt       [32]byte
 	MasterSeed [2][16]byte
 	Pairs      [][][2][16]byte
-	Controls   [][]byte
+	// Bit l of a control belongs to point l.
+	Controls [][]uint32
 }
 
-// DecodeKeys returns the keys in an early part: that of the write, then two for each decoy.
-func DecodeKeys(s dpf.Statement, early []byte) (keys []DecodedKey) {
+// DecodeKey returns the key in an early part.
+func DecodeKey(s dpf.Statement, early []byte) DecodedKey {
 	decoded := decodeShare(s, early, make([]byte, s.Geometry.GetLateSize()))
-	for number, f := range decoded.functions {
-		for _, k := range f.keys {
-			keys = append(keys, decoded.getDomain(number).decodeKey(k))
-		}
-	}
-	return keys
+	return decoded.getDomain().decodeKey(decoded.key)
 }
 
-// domain holds the public inputs of every hash of one function.
+// domain holds the public inputs of every hash of a submission.
 type domain struct {
-	ProjectionCount, CellCount, PointCapacity, Number, PointCount uint32
-	Context                                                       dpf.Context
+	ProjectionCount, CellCount, PointCapacity, PointCount uint32
+	Context                                               dpf.Context
 }
 
-func (s *share) getDomain(number int) domain {
-	g, pointCount := s.statement.Geometry, uint32(1)
-	if number == 0 {
-		pointCount = uint32(s.pointCount)
-	}
-	return domain{uint32(g.ProjectionCount), uint32(g.CellCount), uint32(g.PointCount), uint32(number), pointCount, s.statement.Context}
+func (s *share) getDomain() domain {
+	g := s.statement.Geometry
+	return domain{uint32(g.ProjectionCount), uint32(g.CellCount), uint32(g.PointCount), uint32(s.pointCount), s.statement.Context}
 }
 
-func (s *share) computeEarlyDigest() (digest [32]byte) {
-	for number, f := range s.functions {
-		d := s.getDomain(number)
-		challenge := d.computeChallenge(f)
-		digest = d.computeHash("early", digest[:], challenge[:], encodeValue(slices.Concat(f.auditWords...)))
-	}
-	return digest
+func (s *share) computeEarlyDigest() [32]byte {
+	challenge := s.getDomain().computeChallenge(s)
+	return s.getDomain().computeHash("early", challenge[:], encodeValue(slices.Concat(s.auditWords...)))
 }
 
 func (d domain) computeHash(name string, parts ...[]byte) [32]byte {
-	return blake3.Sum256(slices.Concat([]byte("meridian/v3/dpf/"+name+"\x00"), encodeValue(d), slices.Concat(parts...)))
+	return blake3.Sum256(slices.Concat([]byte("meridian/v4/dpf/"+name+"\x00"), encodeValue(d), slices.Concat(parts...)))
 }
 
 func (d domain) computeCommitment(keyIndex int, k *key) [32]byte {
 	return d.computeHash("commitment", []byte{byte(keyIndex)}, slices.Concat(k.listFields()...))
 }
 
-func (d domain) computeChallenge(f *function) [32]byte {
-	return d.computeHash("challenge", encodeValue(f.commitments), slices.Concat(listCells(f.correctionWords...)...))
+func (d domain) computeChallenge(s *share) [32]byte {
+	return d.computeHash("challenge", encodeValue(s.commitments), slices.Concat(listCells(s.correctionWords...)...))
 }
 
 func (d domain) decodeKey(k *key) DecodedKey {
 	cellCount := int(d.CellCount)
-	decoded := DecodedKey{Salt: k.salt, MasterSeed: k.master, Pairs: slices.Clone(k.pairs), Controls: slices.Clone(k.controls)}
+	controlsSize := int(d.PointCapacity+7) / 8 * cellCount
+	decoded := DecodedKey{Salt: k.salt, MasterSeed: k.master, Pairs: slices.Clone(k.pairs)}
 	for projection, firstSeeds := range k.firstSeeds {
 		if k.pairs[projection] != nil {
+			decoded.Controls = append(decoded.Controls, joinPlanes(k.controls[projection], cellCount, dpf.MaxPointCount))
 			continue
 		}
 		var stream bytes.Buffer
-		for segment := 0; stream.Len() < 33*cellCount; segment++ {
+		for segment := 0; stream.Len() < controlsSize+32*cellCount; segment++ {
 			counter := encodeIndices(segment, projection)
 			cell := expandPair(k.master, counter[:])
 			stream.Write(cell[:])
 		}
-		pairs, controls := make([][2]word, cellCount), stream.Next(cellCount)
+		decoded.Controls = append(decoded.Controls, joinPlanes(stream.Next(controlsSize), cellCount, int(d.PointCount)))
+		pairs := make([][2]word, cellCount)
 		for cellIndex := range pairs {
-			controls[cellIndex] &= byte(1<<d.PointCount - 1)
 			if firstSeeds == nil {
 				pairs[cellIndex] = [2]word{word(stream.Next(16)), word(stream.Next(16))}
 			} else {
@@ -125,9 +105,18 @@ func (d domain) decodeKey(k *key) DecodedKey {
 				xorInto(pairs[cellIndex][1][:], firstSeeds[cellIndex][:])
 			}
 		}
-		decoded.Pairs[projection], decoded.Controls[projection] = pairs, controls
+		decoded.Pairs[projection] = pairs
 	}
 	return decoded
+}
+
+// joinPlanes returns the low bitCount control bits of each cell.
+func joinPlanes(planes []byte, cellCount, bitCount int) []uint32 {
+	controls := make([]uint32, cellCount)
+	for index, control := range planes {
+		controls[index%cellCount] |= uint32(control) << (index / cellCount * 8) & (1<<bitCount - 1)
+	}
+	return controls
 }
 
 // expandPair returns the XOR of the keystreams of two seeds.
@@ -144,13 +133,14 @@ func encodeIndices(index, projectionIndex int) (encoded word) {
 	return encoded
 }
 
-func (d domain) expandKey(f *function, k DecodedKey, lateWords []dpf.Cell) (table []byte) {
+func (d domain) expandKey(s *share) (table []byte) {
+	k := d.decodeKey(s.key)
 	for projection, pairs := range k.Pairs {
 		counter := d.computeHash("counter", []byte{byte(projection)})
 		counter[15] = 0
 		for cellIndex, pair := range pairs {
 			cell := expandPair(pair, counter[:16])
-			for _, words := range [][]dpf.Cell{f.correctionWords[projection], lateWords} {
+			for _, words := range [][]dpf.Cell{s.correctionWords[projection], s.lateWords} {
 				for point := range words {
 					if k.Controls[projection][cellIndex]>>point&1 != 0 {
 						xorInto(cell[:], words[point][:])
@@ -163,12 +153,12 @@ func (d domain) expandKey(f *function, k DecodedKey, lateWords []dpf.Cell) (tabl
 	return table
 }
 
-func (d domain) computeAuditVector(f *function) (vector []word) {
-	challenge, k := d.computeChallenge(f), d.decodeKey(f.keys[0])
+func (d domain) computeAuditVector(s *share) (vector []word) {
+	challenge, k := d.computeChallenge(s), d.decodeKey(s.key)
 	for projection, pairs := range k.Pairs {
 		for cellIndex, pair := range pairs {
 			element := hashPair(challenge, projection, cellIndex, pair)
-			for point, auditWord := range f.auditWords[projection] {
+			for point, auditWord := range s.auditWords[projection] {
 				if k.Controls[projection][cellIndex]>>point&1 != 0 {
 					xorInto(element[:], auditWord[:])
 				}

@@ -8,10 +8,11 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/dpf/dpftest"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/protocol/submission"
 )
 
@@ -19,35 +20,38 @@ import (
 type Parts struct{ Early, Late [dpf.GroupCount][]byte }
 
 // Author builds the submissions of one member in one round. Unless a method says
-// otherwise, a submission declares Allowance writes and carries valid decoys.
+// otherwise, a submission declares Allowance writes.
 type Author struct {
 	Round     submission.Round
 	Member    uint32
 	Allowance int
-	Random    io.Reader
+	// Keys identifies the session keys that the submission names.
+	Keys   attempt.Digest
+	Random io.Reader
 }
 
 // draft is the content of a submission under construction.
 type draft struct {
-	source         *rand.ChaCha8
-	points, decoys []dpf.Point
-	claimedCount   int
-	hasBadProof    bool
+	source       *rand.ChaCha8
+	points       []dpf.Point
+	claimedCount int
+	hasBadProof  bool
 }
 
-// BuildHonest returns a valid submission that writes ciphertexts.
-func (a Author) BuildHonest(ciphertexts [][]byte) (Parts, error) {
-	return a.BuildFalseCount(ciphertexts, len(ciphertexts))
+// BuildHonest returns a valid submission that writes attempts.
+func (a Author) BuildHonest(attempts []attempt.Attempt) (Parts, error) {
+	return a.BuildFalseCount(attempts, len(attempts))
 }
 
-// BuildFalseCount returns a submission that writes ciphertexts and claims claimedCount
+// BuildFalseCount returns a submission that writes attempts and claims claimedCount
 // writes, from 0 to Allowance. The groups accept it.
-func (a Author) BuildFalseCount(ciphertexts [][]byte, claimedCount int) (Parts, error) {
+func (a Author) BuildFalseCount(attempts []attempt.Attempt, claimedCount int) (Parts, error) {
 	return a.buildParts(func(d *draft) {
 		d.claimedCount = claimedCount
-		for _, ciphertext := range ciphertexts {
-			slot := table.GenerateSlot(a.Round.GetGeometry(), d.source)
-			d.points = append(d.points, dpf.Point{Slot: slot, Value: table.EncodeCell(a.Round.GetTableContext(), slot, ciphertext)})
+		format := a.Round.GetFormat()
+		for index := range attempts {
+			slot := cell.Slot(d.source.Uint64())
+			d.points = append(d.points, dpf.Point{Slot: submission.ConvertSlot(format.Geometry, slot), Value: format.Encode(&attempts[index], slot)})
 		}
 	})
 }
@@ -65,22 +69,9 @@ func (a Author) BuildPoints(points []dpf.Point, claimedCount int) (Parts, error)
 	return a.buildParts(func(d *draft) { d.claimedCount, d.points = claimedCount, points })
 }
 
-// BuildGarbageDecoys returns a submission whose decoys are random bytes instead of
-// attempts. The groups accept it.
-func (a Author) BuildGarbageDecoys() (Parts, error) {
-	return a.buildParts(func(d *draft) { d.decoys = dpftest.GeneratePoints(a.Round.GetGeometry(), len(d.decoys), d.source) })
-}
-
 // BuildBadProof returns a submission whose count proof parses and fails verification.
 func (a Author) BuildBadProof() (Parts, error) {
 	return a.buildParts(func(d *draft) { d.hasBadProof = true })
-}
-
-// BuildBadDecoy returns a submission with a decoy that passes the local checks and
-// fails the audit. It returns an error unless Member is a supplier in Round.
-func (a Author) BuildBadDecoy() (Parts, error) {
-	c, _ := dpftest.FindCase("decoy-all-cells-random")
-	return a.BuildMalformed(c)
 }
 
 // ListCases returns the arguments that BuildMalformed accepts.
@@ -98,10 +89,7 @@ func (a Author) BuildMalformed(c dpftest.Case) (Parts, error) {
 }
 
 func (a Author) getStatement() dpf.Statement {
-	return dpf.Statement{
-		Geometry: a.Round.GetGeometry(), Context: a.Round.GetShareContext(a.Member),
-		Allowance: a.Allowance, DecoyCount: submission.CountDecoys(a.Round, a.Member),
-	}
+	return dpf.Statement{Geometry: a.Round.GetGeometry(), Context: a.Round.GetShareContext(a.Member), Allowance: a.Allowance}
 }
 
 // buildParts encodes a submission without writes after edit has changed it.
@@ -111,23 +99,19 @@ func (a Author) buildParts(edit func(*draft)) (parts Parts, err error) {
 		return parts, fmt.Errorf("submissiontest: read %d bytes from Random: %w", len(seed), err)
 	}
 	d := &draft{source: rand.NewChaCha8(seed)}
-	d.decoys, err = submission.GenerateDecoys(a.Round, a.Member, d.source)
-	if err != nil {
-		return parts, err
-	}
 	edit(d)
 	if len(d.points) > a.Allowance {
 		return parts, fmt.Errorf("submissiontest: %d writes, expected at most %d", len(d.points), a.Allowance)
 	}
 	points := slices.Concat(d.points, make([]dpf.Point, a.Allowance-len(d.points)))
-	shares, err := dpftest.GenerateParts(a.Round.GetGeometry(), a.Round.GetShareContext(a.Member), points, d.decoys, d.source)
+	shares, err := dpftest.GenerateParts(a.Round.GetGeometry(), a.Round.GetShareContext(a.Member), points, d.source)
 	if err != nil {
 		return parts, err
 	}
 	return a.appendCount(Parts(shares), d)
 }
 
-// appendCount appends the count proof and a count share to each late part of a write. Groups
+// appendCount appends the keys, the count proof and a count share to each late part of a write. Groups
 // with different digests get different proofs, so that only the audit finds the difference.
 func (a Author) appendCount(parts Parts, d *draft) (Parts, error) {
 	var (
@@ -153,7 +137,7 @@ func (a Author) appendCount(parts Parts, d *draft) (Parts, error) {
 		if err != nil {
 			return Parts{}, err
 		}
-		parts.Late[group] = slices.Concat(parts.Late[group], proof[:], shares[group][:])
+		parts.Late[group] = slices.Concat(parts.Late[group], a.Keys[:], proof[:], shares[group][:])
 	}
 	return parts, nil
 }
